@@ -1,0 +1,92 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+
+	"nerova.example/ledger/protocol/codec"
+)
+
+// Domain is the first byte of every hash input. Each hashed type has its own.
+type Domain uint8
+
+// The hash domains. Values are frozen.
+const (
+	DomainAddress      Domain = 1
+	DomainTransaction  Domain = 2
+	DomainHeader       Domain = 3
+	DomainPayload      Domain = 4
+	DomainResult       Domain = 5
+	DomainMerkleNode   Domain = 6
+	DomainVote         Domain = 7
+	DomainValidatorSet Domain = 8
+	DomainStateKey     Domain = 9
+	DomainStateLeaf    Domain = 10
+	DomainStateNode    Domain = 11
+	DomainEffects      Domain = 12
+	DomainRules        Domain = 13
+	DomainGovernance   Domain = 14
+	DomainShard        Domain = 15
+	DomainSegment      Domain = 16
+	DomainDescriptor   Domain = 17
+	DomainPeerAddress  Domain = 18
+)
+
+// HashSize is the length of a Hash in bytes.
+const HashSize = sha256.Size
+
+// Hash is a SHA-256 digest. Its text form is hexadecimal.
+type Hash [HashSize]byte
+
+// ComputeHash returns SHA-256 of the domain byte followed by data.
+func ComputeHash(domain Domain, data []byte) Hash {
+	// Short inputs dominate, and a single call hashes them fastest.
+	var buffer [184]byte
+	if len(data) < len(buffer) {
+		buffer[0] = byte(domain)
+		return sha256.Sum256(buffer[:1+copy(buffer[1:], data)])
+	}
+	var digest Hash
+	hasher := sha256.New()
+	hasher.Write([]byte{byte(domain)})
+	hasher.Write(data)
+	hasher.Sum(digest[:0])
+	return digest
+}
+
+// ComputePairHash returns the hash of left followed by right.
+func ComputePairHash(domain Domain, left, right Hash) Hash {
+	var buffer [1 + 2*HashSize]byte
+	buffer[0] = byte(domain)
+	copy(buffer[1:], left[:])
+	copy(buffer[1+HashSize:], right[:])
+	return sha256.Sum256(buffer[:])
+}
+
+// ReadHash decodes a Hash.
+func ReadHash(r *codec.Reader) (hash Hash) {
+	r.Fill(hash[:])
+	return hash
+}
+
+// EncodeTo implements codec.Encoder.
+func (h Hash) EncodeTo(w *codec.Writer) { w.Fixed(h[:]) }
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error { return decodeHex("hash", h[:], text) }
+
+func decodeHex(name string, destination, text []byte) error {
+	if len(text) != 2*len(destination) {
+		return fmt.Errorf("%s has %d characters, expected %d hexadecimal digits", name, len(text), 2*len(destination))
+	}
+	if _, err := hex.Decode(destination, text); err != nil {
+		return fmt.Errorf("decode %s: %w", name, err)
+	}
+	return nil
+}

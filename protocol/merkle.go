@@ -1,0 +1,70 @@
+package protocol
+
+// MerkleTree is a binary hash tree over a list. Each level pairs adjacent
+// nodes; an unpaired last node moves up unchanged. Leaves must be hashes in a
+// domain other than DomainMerkleNode.
+type MerkleTree struct{ levels [][]Hash }
+
+// MaxMerklePathLength bounds the path of any tree with a 32-bit leaf count.
+const MaxMerklePathLength = 32
+
+// NewMerkleTree builds the tree. It retains leaves.
+func NewMerkleTree(leaves []Hash) *MerkleTree {
+	levels := [][]Hash{leaves}
+	for level := leaves; len(level) > 1; {
+		parents := make([]Hash, (len(level)+1)/2)
+		for index := range len(level) / 2 {
+			parents[index] = ComputePairHash(DomainMerkleNode, level[2*index], level[2*index+1])
+		}
+		if len(level)%2 == 1 {
+			parents[len(parents)-1] = level[len(level)-1]
+		}
+		levels = append(levels, parents)
+		level = parents
+	}
+	return &MerkleTree{levels: levels}
+}
+
+// Root returns the root, which is the zero Hash for an empty list.
+func (t *MerkleTree) Root() Hash {
+	if top := t.levels[len(t.levels)-1]; len(top) > 0 {
+		return top[0]
+	}
+	return Hash{}
+}
+
+// BuildPath returns the siblings of the leaf at index, from the leaf upward.
+func (t *MerkleTree) BuildPath(index int) []Hash {
+	path := make([]Hash, 0, len(t.levels)-1)
+	for _, level := range t.levels {
+		if sibling := index ^ 1; sibling < len(level) {
+			path = append(path, level[sibling])
+		}
+		index /= 2
+	}
+	return path
+}
+
+// VerifyMerklePath reports whether path proves that leaf is at index in the
+// list of leafCount leaves with the given root.
+func VerifyMerklePath(root, leaf Hash, index, leafCount int, path []Hash) bool {
+	if index < 0 || index >= leafCount {
+		return false
+	}
+	node := leaf
+	for width := leafCount; width > 1; index, width = index/2, (width+1)/2 {
+		if index^1 >= width {
+			continue
+		}
+		if len(path) == 0 {
+			return false
+		}
+		if index%2 == 0 {
+			node = ComputePairHash(DomainMerkleNode, node, path[0])
+		} else {
+			node = ComputePairHash(DomainMerkleNode, path[0], node)
+		}
+		path = path[1:]
+	}
+	return len(path) == 0 && node == root
+}

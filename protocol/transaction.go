@@ -1,0 +1,230 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+
+	"nerova.example/ledger/protocol/codec"
+)
+
+// Limits of a transaction, the same in every protocol version.
+const (
+	MaxTransactionSize = 128 << 10
+	MaxSigners         = 16
+	// MaxValidityMs is how far the expiry may lie after the block time.
+	MaxValidityMs = 5 * 60 * 1000
+)
+
+const (
+	// TransactionIDSize is the length of a TransactionID in bytes.
+	TransactionIDSize = 8 + HashSize
+
+	genesisOffset      = 3
+	signersOffset      = genesisOffset + HashSize + 8 + 8 + 1
+	signerSize         = 1 + PublicKeySize
+	minTransactionSize = signersOffset + signerSize + 4 + SignatureSize
+)
+
+// TransactionID is the expiry followed by the hash of the unsigned body, so IDs
+// sort by expiry. It omits signatures. Its text form is hexadecimal.
+type TransactionID [TransactionIDSize]byte
+
+// ExpiryMs returns the last block time at which the transaction can execute.
+func (id TransactionID) ExpiryMs() uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+// Digest returns the hash of the body, which every signer signs.
+func (id TransactionID) Digest() Hash { return Hash(id[8:]) }
+
+// EncodeTo implements codec.Encoder.
+func (id TransactionID) EncodeTo(w *codec.Writer) { w.Fixed(id[:]) }
+
+// ReadTransactionID decodes a TransactionID.
+func ReadTransactionID(r *codec.Reader) (id TransactionID) {
+	r.Fill(id[:])
+	return id
+}
+
+func (id TransactionID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id TransactionID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *TransactionID) UnmarshalText(text []byte) error {
+	return decodeHex("transaction ID", id[:], text)
+}
+
+// Kind identifies an operation, such as a transfer.
+type Kind uint8
+
+// Format identifies the layout of a payload.
+type Format struct {
+	// Version is the protocol version that introduced the layout.
+	Version Version
+	Kind    Kind
+}
+
+// Operation is a value that can be the payload of a transaction.
+type Operation interface {
+	codec.Encoder
+	Format() Format
+}
+
+// Body is the signed part of a transaction.
+type Body struct {
+	Format   Format
+	Genesis  Hash
+	ExpiryMs uint64
+	// Nonce distinguishes transactions whose other fields are equal.
+	Nonce   uint64
+	Signers []PublicKey
+	Payload []byte
+}
+
+// NewBody returns the body that carries operation.
+func NewBody(genesis Hash, expiryMs, nonce uint64, operation Operation, signers ...PublicKey) Body {
+	return Body{
+		Format: operation.Format(), Genesis: genesis, ExpiryMs: expiryMs, Nonce: nonce,
+		Signers: signers, Payload: codec.Encode(operation),
+	}
+}
+
+// EncodeTo implements codec.Encoder.
+func (b Body) EncodeTo(w *codec.Writer) {
+	w.Uint16(uint16(b.Format.Version))
+	w.Uint8(uint8(b.Format.Kind))
+	b.Genesis.EncodeTo(w)
+	w.Uint64(b.ExpiryMs)
+	w.Uint64(b.Nonce)
+	w.Uint8(uint8(len(b.Signers)))
+	for _, signer := range b.Signers {
+		w.Uint8(KeyTypeEd25519)
+		signer.EncodeTo(w)
+	}
+	w.Bytes(b.Payload)
+}
+
+// ComputeID returns the ID of every transaction with this body.
+func (b Body) ComputeID() TransactionID { return computeTransactionID(b.ExpiryMs, codec.Encode(b)) }
+
+func computeTransactionID(expiryMs uint64, body []byte) (id TransactionID) {
+	digest := ComputeHash(DomainTransaction, body)
+	binary.BigEndian.PutUint64(id[:], expiryMs)
+	copy(id[8:], digest[:])
+	return id
+}
+
+// Sign returns the transaction signed by keys, given in the order of Signers.
+func (b Body) Sign(keys ...*PrivateKey) (*Transaction, error) {
+	digest := b.ComputeID().Digest()
+	signatures := make([]Signature, len(keys))
+	for index, key := range keys {
+		if index >= len(b.Signers) || key.PublicKey() != b.Signers[index] {
+			return nil, fmt.Errorf("key %s is not signer %d of the transaction", key.PublicKey(), index)
+		}
+		signatures[index] = key.Sign(digest)
+	}
+	return b.AttachSignatures(signatures...)
+}
+
+// AttachSignatures returns the transaction with signatures, given in the order
+// of Signers. It does not verify them.
+func (b Body) AttachSignatures(signatures ...Signature) (*Transaction, error) {
+	if len(signatures) != len(b.Signers) || len(signatures) > MaxSigners {
+		return nil, fmt.Errorf("transaction has %d signers and %d signatures, expected equal counts of at most %d",
+			len(b.Signers), len(signatures), MaxSigners)
+	}
+	w := make(codec.Writer, 0, signersOffset+4+len(b.Payload)+len(signatures)*(signerSize+SignatureSize))
+	b.EncodeTo(&w)
+	for _, signature := range signatures {
+		w.Fixed(signature[:])
+	}
+	return DecodeTransaction(w)
+}
+
+// Transaction is an immutable, decoded envelope. The envelope is the same in
+// every protocol version; only the rules interpret the payload. Decoding does
+// not verify signatures.
+type Transaction struct {
+	encoded []byte
+	id      TransactionID
+}
+
+// PeekVersion returns the protocol version that encoded requires, so that a
+// release can refuse a newer format without parsing it.
+func PeekVersion(encoded []byte) Version { return Version(codec.NewReader(encoded).Uint16()) }
+
+// DecodeTransaction decodes an envelope and retains encoded. Its error is a *Refusal.
+func DecodeTransaction(encoded []byte) (*Transaction, error) {
+	if len(encoded) > MaxTransactionSize {
+		return nil, NewRefusal(RefusalOversized, "transaction has %d bytes, maximum is %d", len(encoded), MaxTransactionSize)
+	}
+	r := codec.NewReader(encoded)
+	r.Fixed(genesisOffset + HashSize)
+	expiryMs := r.Uint64()
+	r.Uint64()
+	signerCount := int(r.Uint8())
+	if signerCount == 0 || signerCount > MaxSigners {
+		r.Failf("signer count is %d, expected 1 to %d", signerCount, MaxSigners)
+	}
+	for range signerCount {
+		if keyType := r.Uint8(); keyType != KeyTypeEd25519 {
+			r.Failf("unknown key type %d", keyType)
+		}
+		r.Fixed(PublicKeySize)
+	}
+	r.Bytes(MaxTransactionSize)
+	bodySize := len(encoded) - r.Len()
+	r.Fixed(signerCount * SignatureSize)
+	if err := r.Finish(); err != nil {
+		return nil, NewRefusal(RefusalMalformed, "transaction envelope: %v", err)
+	}
+	return &Transaction{encoded: encoded, id: computeTransactionID(expiryMs, encoded[:bodySize])}, nil
+}
+
+// Bytes returns the canonical encoding. The caller must not modify it.
+func (t *Transaction) Bytes() []byte { return t.encoded }
+
+// ID returns the transaction ID.
+func (t *Transaction) ID() TransactionID { return t.id }
+
+// Format returns the layout of the payload.
+func (t *Transaction) Format() Format {
+	return Format{Version: PeekVersion(t.encoded), Kind: Kind(t.encoded[2])}
+}
+
+// Genesis returns the hash of the network for which the transaction is signed.
+func (t *Transaction) Genesis() Hash { return Hash(t.encoded[genesisOffset:]) }
+
+// Nonce returns the nonce.
+func (t *Transaction) Nonce() uint64 { return binary.BigEndian.Uint64(t.encoded[signersOffset-9:]) }
+
+// SignerCount returns the number of signers, which is at least 1.
+func (t *Transaction) SignerCount() int { return int(t.encoded[signersOffset-1]) }
+
+// Signer returns the key of the signer at index.
+func (t *Transaction) Signer(index int) PublicKey {
+	return PublicKey(t.encoded[signersOffset+index*signerSize+1:])
+}
+
+// Signature returns the signature of the signer at index.
+func (t *Transaction) Signature(index int) Signature {
+	return Signature(t.encoded[len(t.encoded)-(t.SignerCount()-index)*SignatureSize:])
+}
+
+// Payload returns the encoded operation. The caller must not modify it.
+func (t *Transaction) Payload() []byte {
+	count := t.SignerCount()
+	return t.encoded[signersOffset+count*signerSize+4 : len(t.encoded)-count*SignatureSize]
+}
+
+// VerifySignatures reports whether every signature is valid.
+func (t *Transaction) VerifySignatures() bool {
+	for index := range t.SignerCount() {
+		if !t.Signer(index).Verify(t.id.Digest(), t.Signature(index)) {
+			return false
+		}
+	}
+	return true
+}

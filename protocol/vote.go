@@ -1,0 +1,127 @@
+package protocol
+
+import (
+	"fmt"
+
+	"nerova.example/ledger/protocol/codec"
+)
+
+// Version is a protocol version: the number of a frozen set of rules.
+type Version uint16
+
+// VoteType is the step of a round that a validator signs. Within a round a
+// validator signs types in increasing order.
+type VoteType uint8
+
+// The vote types. Values are frozen.
+const (
+	VoteProposal  VoteType = 1
+	VotePrevote   VoteType = 2
+	VotePrecommit VoteType = 3
+	VoteTimeout   VoteType = 4
+)
+
+func (t VoteType) String() string {
+	if t < VoteProposal || t > VoteTimeout {
+		return fmt.Sprintf("vote type %d", uint8(t))
+	}
+	return [...]string{"proposal", "prevote", "precommit", "timeout"}[t-VoteProposal]
+}
+
+// Ballot is the statement that a vote signs. It holds no timestamp and no
+// software version, so every release produces the same signature.
+type Ballot struct {
+	Version Version  `json:"protocol_version"`
+	Height  uint64   `json:"height"`
+	Round   uint32   `json:"round"`
+	Type    VoteType `json:"type"`
+	// BlockHash is zero in a timeout.
+	BlockHash Hash `json:"block_hash"`
+}
+
+// ComputeDigest returns the hash that validators of the network genesis sign.
+func (b Ballot) ComputeDigest(genesis Hash) Hash {
+	w := make(codec.Writer, 0, 80)
+	genesis.EncodeTo(&w)
+	b.EncodeTo(&w)
+	return ComputeHash(DomainVote, w)
+}
+
+// EncodeTo implements codec.Encoder.
+func (b Ballot) EncodeTo(w *codec.Writer) {
+	w.Uint16(uint16(b.Version))
+	w.Uint64(b.Height)
+	w.Uint32(b.Round)
+	w.Uint8(uint8(b.Type))
+	b.BlockHash.EncodeTo(w)
+}
+
+// ReadBallot decodes a Ballot.
+func ReadBallot(r *codec.Reader) Ballot {
+	ballot := Ballot{
+		Version: Version(r.Uint16()), Height: r.Uint64(), Round: r.Uint32(),
+		Type: VoteType(r.Uint8()), BlockHash: ReadHash(r),
+	}
+	if ballot.Type < VoteProposal || ballot.Type > VoteTimeout {
+		r.Failf("unknown %s", ballot.Type)
+	}
+	if ballot.Type == VoteTimeout && ballot.BlockHash != (Hash{}) {
+		r.Failf("timeout has block hash %s, expected zero", ballot.BlockHash)
+	}
+	return ballot
+}
+
+// Vote is a signed Ballot whose signature has not been checked.
+type Vote struct {
+	Ballot
+	ValidatorIndex uint16    `json:"validator_index"`
+	Signature      Signature `json:"signature"`
+}
+
+// EncodeTo implements codec.Encoder.
+func (v Vote) EncodeTo(w *codec.Writer) {
+	v.Ballot.EncodeTo(w)
+	w.Uint16(v.ValidatorIndex)
+	w.Fixed(v.Signature[:])
+}
+
+// ReadVote decodes a Vote.
+func ReadVote(r *codec.Reader) Vote {
+	vote := Vote{Ballot: ReadBallot(r), ValidatorIndex: r.Uint16()}
+	r.Fill(vote.Signature[:])
+	return vote
+}
+
+// Verify checks the signature against validators, the set of the vote's height.
+func (v Vote) Verify(genesis Hash, validators *ValidatorSet) (VerifiedVote, error) {
+	if int(v.ValidatorIndex) >= validators.Len() {
+		return VerifiedVote{}, fmt.Errorf("validator index %d is outside a set of %d", v.ValidatorIndex, validators.Len())
+	}
+	if !validators.At(int(v.ValidatorIndex)).PublicKey.Verify(v.ComputeDigest(genesis), v.Signature) {
+		return VerifiedVote{}, fmt.Errorf("%s of validator %d at height %d has an invalid signature", v.Type, v.ValidatorIndex, v.Height)
+	}
+	return VerifiedVote{vote: v, validators: validators}, nil
+}
+
+// VerifiedVote is a Vote that passed Verify. Only such votes form certificates.
+type VerifiedVote struct {
+	vote       Vote
+	validators *ValidatorSet
+}
+
+// Vote returns the vote.
+func (v VerifiedVote) Vote() Vote { return v.vote }
+
+// IsFromSet reports whether the vote was verified against validators. It is
+// false for the zero value.
+func (v VerifiedVote) IsFromSet(validators *ValidatorSet) bool {
+	return v.validators != nil && v.validators.hash == validators.hash
+}
+
+// Evidence is a pair of votes by one validator for different blocks at the
+// same height, round and type.
+type Evidence struct {
+	PublicKey PublicKey `json:"public_key"`
+	First     Vote      `json:"first"`
+	Second    Vote      `json:"second"`
+}
