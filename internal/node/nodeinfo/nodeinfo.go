@@ -1,0 +1,115 @@
+// Package nodeinfo defines the values that a node reports to its API.
+package nodeinfo
+
+import (
+	"time"
+
+	"nerova.example/ledger/protocol"
+)
+
+// Outcome is the answer for one transaction of a submitted or watched batch.
+// Exactly one of Receipt, Refusal and IsDisputed is set.
+type Outcome struct {
+	// Index is the position of the transaction in the batch.
+	Index   int
+	Receipt *protocol.Receipt
+	Refusal *protocol.Refusal
+	// IsDisputed means that validators disagree on the transaction's result.
+	// It is not final: a receipt or a refusal follows.
+	IsDisputed bool
+}
+
+// Mode states whether a node votes, or why it does not.
+type Mode string
+
+// The modes of a node.
+const (
+	// ModeStarting waits for the restart handshake.
+	ModeStarting   Mode = "starting"
+	ModeCatchingUp Mode = "catching_up"
+	ModeVoting     Mode = "voting"
+	// ModeFollowing is a current node whose key is not in the validator set.
+	ModeFollowing Mode = "following"
+	// ModeFenced signs nothing until the fence height is committed.
+	ModeFenced   Mode = "fenced"
+	ModeDraining Mode = "draining"
+	// ModeDuplicateKey has seen another process that uses the same key.
+	ModeDuplicateKey Mode = "duplicate_key"
+	// ModeDiverged has computed another result for a committed block.
+	ModeDiverged Mode = "diverged"
+	// ModeUnsupportedVersion lacks the active rules or computes another digest for them.
+	ModeUnsupportedVersion Mode = "unsupported_version"
+)
+
+// Status is a node's view of itself and its peers.
+type Status struct {
+	PublicKey protocol.PublicKey
+	// ValidatorIndex is -1 for a follower.
+	ValidatorIndex int
+	Release        int
+	Supported      []protocol.Version
+	Mode           Mode
+	// Reason explains any mode other than ModeVoting.
+	Reason string
+	// IsCurrent is false while the node is behind or cut off from a quorum.
+	IsCurrent bool
+	// Header is the last committed header.
+	Header protocol.Header
+	Round  uint32
+	// NetworkHeight is the highest height that peers are known to have committed.
+	NetworkHeight uint64
+	PendingCount  int
+	// ClockSkew is the local clock minus the median of the peers' clocks.
+	ClockSkew     time.Duration
+	EvidenceCount int
+	Peers         []Peer
+	// Divergence is the latest report, or nil.
+	Divergence *Divergence
+}
+
+// Peer is a node's view of another node.
+type Peer struct {
+	PublicKey   protocol.PublicKey
+	IsConnected bool
+	// IsLive means connected, not draining and recently seen voting.
+	IsLive    bool
+	Release   int
+	Height    uint64
+	RoundTrip time.Duration
+}
+
+// Divergence reports a block for which the local result differs from the header.
+type Divergence struct {
+	Height    uint64        `json:"height"`
+	BlockHash protocol.Hash `json:"block_hash"`
+	// IsCommitted means that the block has a commit certificate, so the local
+	// result is the wrong one. For a mere proposal, either side may be wrong.
+	IsCommitted bool `json:"is_committed"`
+	// Transaction is the first one whose result differs, or nil if none
+	// explains the difference or the other side's results are not known yet.
+	Transaction *DivergentTransaction `json:"transaction,omitempty"`
+	Sides       []DivergenceSide      `json:"sides"`
+}
+
+// DivergentTransaction describes one transaction under both executions.
+type DivergentTransaction struct {
+	ID         protocol.TransactionID `json:"id"`
+	Index      int                    `json:"index"`
+	LocalCode  string                 `json:"local_code"`
+	RemoteCode string                 `json:"remote_code"`
+	// Key is the first state key whose value differs after the transaction.
+	Key            protocol.Hash `json:"key,omitzero"`
+	KeyDescription string        `json:"key_description,omitempty"`
+	// LocalValue and RemoteValue are hexadecimal.
+	LocalValue  string `json:"local_value,omitempty"`
+	RemoteValue string `json:"remote_value,omitempty"`
+}
+
+// DivergenceSide is a group of validators that computed the same result.
+type DivergenceSide struct {
+	StateRoot    protocol.Hash `json:"state_root"`
+	ReceiptsRoot protocol.Hash `json:"receipts_root"`
+	IsLocal      bool          `json:"is_local"`
+	Releases     []int         `json:"releases"`
+	Power        uint64        `json:"power"`
+}
