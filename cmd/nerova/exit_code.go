@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/protocol"
+)
+
+// The exit codes of every command.
+const (
+	exitSuccess           = 0
+	exitFailure           = 1
+	exitUsage             = 2
+	exitRefused           = 3
+	exitTransactionFailed = 4
+	exitNoAnswer          = 5
+	exitInterrupted       = 130
+)
+
+const exitCodeHelp = `Exit codes:
+    0  success
+    1  an error, or a check that did not pass
+    2  invalid command line
+    3  a node refused the request
+    4  the transaction is committed with a failure result
+    5  no verified answer in time; a submitted transaction may still commit
+  130  interrupted`
+
+// exitError is an error with the exit code that reports it.
+type exitError struct {
+	code  int
+	cause error
+}
+
+func (e *exitError) Error() string { return e.cause.Error() }
+func (e *exitError) Unwrap() error { return e.cause }
+
+// newUsageError reports an invalid flag or argument.
+func newUsageError(format string, arguments ...any) error {
+	return &exitError{code: exitUsage, cause: fmt.Errorf(format, arguments...)}
+}
+
+// assignExitCodes makes RunE of command and its subcommands return *exitError.
+// Any other error then comes from cobra's validation of the command line.
+func assignExitCodes(command *cobra.Command) {
+	for _, subcommand := range command.Commands() {
+		assignExitCodes(subcommand)
+	}
+	if !command.Runnable() {
+		// Without RunE, cobra answers an unknown subcommand with exit code 0.
+		command.Args = cobra.NoArgs
+		command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+	}
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			if err := run(command, arguments); err != nil {
+				return &exitError{code: selectExitCode(err), cause: err}
+			}
+			return nil
+		}
+	}
+}
+
+func selectExitCode(err error) int {
+	if explicit, found := errors.AsType[*exitError](err); found {
+		return explicit.code
+	}
+	refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
+	switch {
+	case errors.Is(err, context.Canceled):
+		return exitInterrupted
+	case errors.Is(err, context.DeadlineExceeded):
+		return exitNoAnswer
+	case !isRefusal:
+		return exitFailure
+	case refusal.Code == protocol.RefusalUnavailable || refusal.Code == protocol.RefusalUnknown:
+		return exitNoAnswer
+	default:
+		return exitRefused
+	}
+}

@@ -1,0 +1,62 @@
+// Command nerova runs a node of the Nerova ledger and its client, set-up and
+// test tools. This package holds only flags and output: one file per command.
+package main
+
+import (
+	"context"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// commandConstructors is filled by init functions, so that build tags decide
+// which commands a release has.
+var commandConstructors []func() *cobra.Command
+
+// registerCommand adds a top-level command.
+func registerCommand(newCommand func() *cobra.Command) {
+	commandConstructors = append(commandConstructors, newCommand)
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal starts a graceful stop. A second one ends the process.
+	context.AfterFunc(ctx, stop)
+	exitCode := runCommandLine(ctx, os.Args[1:], os.Stdout, os.Stderr)
+	stop()
+	os.Exit(exitCode)
+}
+
+// runCommandLine executes one command and returns the exit code.
+func runCommandLine(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	return reportError(command, err)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "nerova",
+		Short:         "A Byzantine fault tolerant settlement ledger",
+		Long:          "Nerova is a Byzantine fault tolerant settlement ledger.\n\n" + exitCodeHelp,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
+	for _, newCommand := range commandConstructors {
+		root.AddCommand(newCommand())
+	}
+	for _, command := range root.Commands() {
+		assignExitCodes(command)
+	}
+	return root
+}
