@@ -1,0 +1,137 @@
+// Package config reads and writes a node's config.toml and defines the layout
+// of its home directory.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"nerova.example/ledger/protocol"
+)
+
+const byteOrderMark = "\uFEFF"
+
+// Config holds a node's local settings. None affects the validity of a block.
+type Config struct {
+	GenesisBalances string  `toml:"genesis_balances" comment:"File of opening balances, imported when the data directory is empty. Empty: none.\nRelative paths in this file are relative to its directory."`
+	Peer            Peer    `toml:"peer"`
+	API             API     `toml:"api"`
+	Upgrade         Upgrade `toml:"upgrade"`
+	Log             Log     `toml:"log"`
+}
+
+// Peer configures connections to other nodes.
+type Peer struct {
+	ListenAddress string     `toml:"listen_address" comment:"host:port on which other nodes connect, over mutual TLS."`
+	Nodes         []PeerNode `toml:"nodes,omitempty" comment:"Followers, seeds and overrides of validators' addresses."`
+}
+
+// PeerNode admits a node outside the validator set, or overrides a validator's address.
+type PeerNode struct {
+	PublicKey protocol.PublicKey `toml:"public_key"`
+	// Address is empty for a node that only connects inbound.
+	Address string `toml:"address"`
+}
+
+// API configures the client API.
+type API struct {
+	ListenAddress  string `toml:"listen_address" comment:"host:port of the client API. An address other than loopback requires the three files below."`
+	TLSCertificate string `toml:"tls_certificate" comment:"PEM certificate chain."`
+	TLSKey         string `toml:"tls_key" comment:"PEM private key of tls_certificate."`
+	TokensFile     string `toml:"tokens_file" comment:"Bearer tokens of the admitted clients."`
+}
+
+// Upgrade configures readiness signals.
+type Upgrade struct {
+	MaxSignalVersion protocol.Version `toml:"max_signal_version" comment:"Highest protocol version for which to signal readiness; lower it to keep a rollback window.\n0: every version that this release supports."`
+}
+
+// Log configures logging.
+type Log struct {
+	Level slog.Level `toml:"level" comment:"DEBUG, INFO, WARN or ERROR."`
+}
+
+// Default returns the settings that apply to keys absent from the file.
+func Default() *Config {
+	return &Config{
+		Peer: Peer{ListenAddress: ":7400"},
+		API:  API{ListenAddress: "127.0.0.1:7401"},
+		Log:  Log{Level: slog.LevelInfo},
+	}
+}
+
+// Load reads and validates the configuration in home. Every path in the result
+// is absolute or empty.
+func Load(home string) (*Config, error) {
+	home, err := filepath.Abs(home)
+	if err != nil {
+		return nil, fmt.Errorf("resolve home directory: %w", err)
+	}
+	contents, err := os.ReadFile(FilePath(home))
+	if err != nil {
+		return nil, fmt.Errorf("read configuration: %w", err)
+	}
+	c, err := decodeConfig(contents)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", FilePath(home), err)
+	}
+	for _, path := range c.listPaths() {
+		*path = ResolvePath(home, *path)
+	}
+	return c, nil
+}
+
+// Save validates the configuration and writes it to home, with comments. Paths
+// inside home are stored as relative paths, so that the directory can be moved.
+func (c *Config) Save(home string) error {
+	if err := c.Validate(); err != nil {
+		return fmt.Errorf("%s: %w", FilePath(home), err)
+	}
+	home, err := filepath.Abs(home)
+	if err != nil {
+		return fmt.Errorf("resolve home directory: %w", err)
+	}
+	stored := *c
+	for _, path := range stored.listPaths() {
+		*path = strings.TrimPrefix(*path, home+string(filepath.Separator))
+	}
+	contents, err := toml.Marshal(stored)
+	if err != nil {
+		return fmt.Errorf("encode configuration: %w", err)
+	}
+	return os.WriteFile(FilePath(home), contents, 0o644)
+}
+
+func (c *Config) listPaths() []*string {
+	return []*string{&c.GenesisBalances, &c.API.TLSCertificate, &c.API.TLSKey, &c.API.TokensFile}
+}
+
+func decodeConfig(contents []byte) (*Config, error) {
+	c := Default()
+	reader := bytes.NewReader(bytes.TrimPrefix(contents, []byte(byteOrderMark)))
+	if err := toml.NewDecoder(reader).DisallowUnknownFields().Decode(c); err != nil {
+		return nil, describeDecodeError(err)
+	}
+	return c, c.Validate()
+}
+
+// describeDecodeError adds the line and the key, which the library's messages omit.
+func describeDecodeError(err error) error {
+	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
+		first := unknown.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(first.Key(), "."))
+	}
+	if invalid, isInvalid := errors.AsType[*toml.DecodeError](err); isInvalid {
+		line, _ := invalid.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}

@@ -1,0 +1,39 @@
+package config
+
+import "path/filepath"
+
+// FilePath returns the path of the configuration file in a node's home directory.
+func FilePath(home string) string { return filepath.Join(home, "config.toml") }
+
+// GenesisPath returns the path of the genesis document.
+func GenesisPath(home string) string { return filepath.Join(home, "genesis.json") }
+
+// KeyPath returns the path of the node's private key.
+func KeyPath(home string) string { return filepath.Join(home, "node.key") }
+
+// DataDirectory returns the directory that holds everything a node writes.
+func DataDirectory(home string) string { return filepath.Join(home, "data") }
+
+// StateDirectory returns the directory of the state store.
+func StateDirectory(home string) string { return filepath.Join(DataDirectory(home), "state") }
+
+// BlocksDirectory returns the directory of the block log.
+func BlocksDirectory(home string) string { return filepath.Join(DataDirectory(home), "blocks") }
+
+// SignerDirectory returns the directory of the signing record.
+func SignerDirectory(home string) string { return filepath.Join(DataDirectory(home), "signer") }
+
+// EvidencePath returns the path of the log of conflicting votes.
+func EvidencePath(home string) string { return filepath.Join(DataDirectory(home), "evidence.jsonl") }
+
+// DivergencePath returns the path of the divergence report.
+func DivergencePath(home string) string { return filepath.Join(DataDirectory(home), "divergence.json") }
+
+// ResolvePath interprets a relative path as relative to home. An empty path,
+// which means "not set", stays empty.
+func ResolvePath(home, path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(home, path)
+}

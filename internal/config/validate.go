@@ -1,0 +1,66 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+
+	"nerova.example/ledger/protocol"
+)
+
+// Validate reports invalid settings by their keys.
+func (c *Config) Validate() error { return errors.Join(c.Peer.validate(), c.API.validate()) }
+
+func (p Peer) validate() error {
+	if _, err := parseHost("peer.listen_address", p.ListenAddress, 0); err != nil {
+		return err
+	}
+	isListed := make(map[protocol.PublicKey]bool, len(p.Nodes))
+	for index, node := range p.Nodes {
+		name := fmt.Sprintf("peer.nodes[%d]", index)
+		if err := node.PublicKey.Validate(); err != nil {
+			return fmt.Errorf("%s.public_key is missing or invalid: %w", name, err)
+		}
+		if isListed[node.PublicKey] {
+			return fmt.Errorf("%s.public_key %s is listed twice", name, node.PublicKey)
+		}
+		isListed[node.PublicKey] = true
+		if node.Address == "" {
+			continue
+		}
+		if _, err := parseHost(name+".address", node.Address, 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a API) validate() error {
+	host, err := parseHost("api.listen_address", a.ListenAddress, 0)
+	if err != nil {
+		return err
+	}
+	if (a.TLSCertificate == "") != (a.TLSKey == "") {
+		return errors.New("api.tls_certificate and api.tls_key must be set together")
+	}
+	isLoopback := strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
+	if !isLoopback && (a.TLSCertificate == "" || a.TokensFile == "") {
+		return fmt.Errorf("api.listen_address %q is not a loopback address: "+
+			"set api.tls_certificate, api.tls_key and api.tokens_file", a.ListenAddress)
+	}
+	return nil
+}
+
+// parseHost checks that address has the form host:port and returns the host.
+func parseHost(name, address string, minPort uint64) (string, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", fmt.Errorf("%s is %q, expected host:port", name, address)
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number < minPort {
+		return "", fmt.Errorf("%s has port %q, expected a number from %d to 65535", name, port, minPort)
+	}
+	return host, nil
+}

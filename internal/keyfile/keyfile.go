@@ -1,0 +1,79 @@
+// Package keyfile stores an Ed25519 private key as a PKCS #8 PEM file, the
+// format of `openssl genpkey -algorithm ed25519`.
+package keyfile
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	blockType     = "PRIVATE KEY"
+	byteOrderMark = "\uFEFF"
+	maxFileBytes  = 16 << 10
+)
+
+// Create durably writes key to a new file that only its owner can read. It
+// never overwrites: if path exists, the error wraps fs.ErrExist.
+func Create(path string, key *protocol.PrivateKey) error {
+	seed := key.Seed()
+	encoded, err := x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
+	if err != nil {
+		return fmt.Errorf("encode key: %w", err)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return fmt.Errorf("create key file: %w", err)
+	}
+	err = errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: encoded}), file.Sync(), file.Close())
+	if err != nil {
+		return fmt.Errorf("write key file: %w", errors.Join(err, os.Remove(path)))
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return fmt.Errorf("sync key file directory: %w", err)
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// Load reads the key at path. No error contains any of the file's contents.
+func Load(path string) (*protocol.PrivateKey, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read key file: %w", err)
+	}
+	contents, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, fmt.Errorf("read key file: %w", err)
+	}
+	key, err := decodeKey(contents)
+	if err != nil {
+		return nil, fmt.Errorf("key file %s: %w", path, err)
+	}
+	return key, nil
+}
+
+func decodeKey(contents []byte) (*protocol.PrivateKey, error) {
+	if len(contents) > maxFileBytes {
+		return nil, fmt.Errorf("size exceeds the maximum of %d bytes", maxFileBytes)
+	}
+	block, rest := pem.Decode(bytes.TrimPrefix(contents, []byte(byteOrderMark)))
+	if next, _ := pem.Decode(rest); block == nil || block.Type != blockType || next != nil {
+		return nil, fmt.Errorf("expected exactly one PEM block of type %q", blockType)
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	key, isEd25519 := parsed.(ed25519.PrivateKey)
+	if err != nil || !isEd25519 {
+		return nil, errors.New("PEM block is not an Ed25519 key in PKCS #8 form")
+	}
+	return protocol.NewKeyFromSeed([protocol.SeedSize]byte(key.Seed())), nil
+}
