@@ -31,6 +31,7 @@ const (
 	DomainSegment      Domain = 16
 	DomainDescriptor   Domain = 17
 	DomainPeerAddress  Domain = 18
+	DomainStateSegment Domain = 32
 )
 
 // HashSize is the length of a Hash in bytes.
