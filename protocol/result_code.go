@@ -8,13 +8,41 @@ type ResultCode uint8
 
 // The result codes. Values are frozen.
 const (
-	ResultSucceeded         ResultCode = 0
+	ResultSucceeded ResultCode = 0
+	// ResultInsufficientFunds means that a balance would become negative.
 	ResultInsufficientFunds ResultCode = 1
+	// ResultOverflow means that a supply or a balance would exceed 128 bits.
+	ResultOverflow ResultCode = 2
+	// ResultUnknownAsset means that an asset ID is not defined.
+	ResultUnknownAsset ResultCode = 3
+	// ResultUnauthorized means that the signer is not the asset's issuer, or not a validator.
+	ResultUnauthorized ResultCode = 4
+	// ResultStaleSignal means that the counter does not exceed that of the stored signal.
+	ResultStaleSignal ResultCode = 5
+	// ResultUnknownProposal means that the proposal was enacted, was withdrawn, expired or never existed.
+	ResultUnknownProposal ResultCode = 6
+	// ResultTooManyProposals means that the proposer has reached a limit on its proposals.
+	ResultTooManyProposals ResultCode = 7
+	// ResultInvalidValidatorSet means that the actions do not yield a valid validator set.
+	ResultInvalidValidatorSet ResultCode = 8
+	// ResultInvalidAsset means that a new asset is invalid, repeats a code or exceeds MaxAssets.
+	ResultInvalidAsset ResultCode = 9
+	// ResultInvalidParameters means that new parameters fail Parameters.Validate.
+	ResultInvalidParameters ResultCode = 10
 )
 
 var resultNames = [...]string{
-	ResultSucceeded:         "succeeded",
-	ResultInsufficientFunds: "insufficient_funds",
+	ResultSucceeded:           "succeeded",
+	ResultInsufficientFunds:   "insufficient_funds",
+	ResultOverflow:            "overflow",
+	ResultUnknownAsset:        "unknown_asset",
+	ResultUnauthorized:        "unauthorized",
+	ResultStaleSignal:         "stale_signal",
+	ResultUnknownProposal:     "unknown_proposal",
+	ResultTooManyProposals:    "too_many_proposals",
+	ResultInvalidValidatorSet: "invalid_validator_set",
+	ResultInvalidAsset:        "invalid_asset",
+	ResultInvalidParameters:   "invalid_parameters",
 }
 
 func (c ResultCode) String() string {

@@ -58,6 +58,17 @@ func (id *TransactionID) UnmarshalText(text []byte) error {
 // Kind identifies an operation, such as a transfer.
 type Kind uint8
 
+// The kinds of protocol version 1. Values are frozen.
+const (
+	KindTransfer Kind = 1
+	KindMint     Kind = 2
+	KindBurn     Kind = 3
+	KindSignal   Kind = 4
+	KindPropose  Kind = 5
+	KindApprove  Kind = 6
+	KindWithdraw Kind = 7
+)
+
 // Format identifies the layout of a payload.
 type Format struct {
 	// Version is the protocol version that introduced the layout.

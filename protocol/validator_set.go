@@ -16,7 +16,7 @@ const (
 	MaxValidatorPower = 1 << 40
 )
 
-var operatorPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
+var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
 
 // Validator is one member of a ValidatorSet.
 type Validator struct {
@@ -31,8 +31,8 @@ func (v Validator) Validate() error {
 	if v.Power == 0 || v.Power > MaxValidatorPower {
 		return fmt.Errorf("power is %d, expected 1 to %d", v.Power, uint64(MaxValidatorPower))
 	}
-	if !operatorPattern.MatchString(v.Operator) {
-		return fmt.Errorf("operator %q does not match %s", v.Operator, operatorPattern)
+	if !namePattern.MatchString(v.Operator) {
+		return fmt.Errorf("operator %q does not match %s", v.Operator, namePattern)
 	}
 	return v.PublicKey.Validate()
 }

@@ -1,0 +1,102 @@
+package protocol
+
+import "nerova.example/ledger/protocol/codec"
+
+// ActionKind is the tag that precedes an encoded Action.
+type ActionKind uint8
+
+// The action kinds. Values are frozen.
+const (
+	ActionAddValidator    ActionKind = 1
+	ActionRemoveValidator ActionKind = 2
+	ActionSetPower        ActionKind = 3
+	ActionRotateKey       ActionKind = 4
+	ActionAddAsset        ActionKind = 5
+	ActionSetParameters   ActionKind = 6
+)
+
+// Action is one change in a governance proposal.
+type Action interface {
+	codec.Encoder
+	Kind() ActionKind
+}
+
+func readAction(r *codec.Reader) Action {
+	switch kind := ActionKind(r.Uint8()); kind {
+	case ActionAddValidator:
+		return AddValidator{Validator: ReadValidator(r)}
+	case ActionRemoveValidator:
+		return RemoveValidator{PublicKey: ReadPublicKey(r)}
+	case ActionSetPower:
+		return SetPower{PublicKey: ReadPublicKey(r), Power: r.Uint64()}
+	case ActionRotateKey:
+		return RotateKey{OldKey: ReadPublicKey(r), NewKey: ReadPublicKey(r)}
+	case ActionAddAsset:
+		return AddAsset{Asset: ReadAsset(r)}
+	case ActionSetParameters:
+		return SetParameters{Parameters: ReadParameters(r)}
+	default:
+		r.Failf("unknown action kind %d", kind)
+		return nil
+	}
+}
+
+// AddValidator appends a validator to the set.
+type AddValidator struct{ Validator }
+
+// Kind implements Action.
+func (AddValidator) Kind() ActionKind { return ActionAddValidator }
+
+// RemoveValidator removes a validator. Later validators move down one index.
+type RemoveValidator struct {
+	PublicKey PublicKey `json:"public_key"`
+}
+
+// Kind implements Action.
+func (RemoveValidator) Kind() ActionKind { return ActionRemoveValidator }
+
+// EncodeTo implements codec.Encoder.
+func (a RemoveValidator) EncodeTo(w *codec.Writer) { a.PublicKey.EncodeTo(w) }
+
+// SetPower changes the voting power of a validator.
+type SetPower struct {
+	PublicKey PublicKey `json:"public_key"`
+	Power     uint64    `json:"power"`
+}
+
+// Kind implements Action.
+func (SetPower) Kind() ActionKind { return ActionSetPower }
+
+// EncodeTo implements codec.Encoder.
+func (a SetPower) EncodeTo(w *codec.Writer) {
+	a.PublicKey.EncodeTo(w)
+	w.Uint64(a.Power)
+}
+
+// RotateKey replaces the key of a validator, which keeps its index, power and
+// operator. The old key's signal, proposals and approvals are discarded.
+type RotateKey struct {
+	OldKey PublicKey `json:"old_key"`
+	NewKey PublicKey `json:"new_key"`
+}
+
+// Kind implements Action.
+func (RotateKey) Kind() ActionKind { return ActionRotateKey }
+
+// EncodeTo implements codec.Encoder.
+func (a RotateKey) EncodeTo(w *codec.Writer) {
+	a.OldKey.EncodeTo(w)
+	a.NewKey.EncodeTo(w)
+}
+
+// AddAsset defines an asset with the next AssetID and no supply.
+type AddAsset struct{ Asset }
+
+// Kind implements Action.
+func (AddAsset) Kind() ActionKind { return ActionAddAsset }
+
+// SetParameters replaces all parameters.
+type SetParameters struct{ Parameters }
+
+// Kind implements Action.
+func (SetParameters) Kind() ActionKind { return ActionSetParameters }
