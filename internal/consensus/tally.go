@@ -1,0 +1,82 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+
+	"nerova.example/ledger/protocol"
+)
+
+// voteTally counts the first vote of each validator for one round and type.
+type voteTally struct {
+	validators *protocol.ValidatorSet
+	// votes is indexed by validator; nil means no vote.
+	votes []*protocol.VerifiedVote
+	power map[protocol.Hash]uint64
+}
+
+func newVoteTally(validators *protocol.ValidatorSet) *voteTally {
+	return &voteTally{
+		validators: validators,
+		votes:      make([]*protocol.VerifiedVote, validators.Len()),
+		power:      map[protocol.Hash]uint64{},
+	}
+}
+
+// add counts verified unless its validator has voted. It returns that earlier
+// vote, or whether this vote completes a quorum.
+func (t *voteTally) add(verified protocol.VerifiedVote) (earlier *protocol.VerifiedVote, completesQuorum bool) {
+	vote := verified.Vote()
+	if earlier = t.votes[vote.ValidatorIndex]; earlier != nil {
+		return earlier, false
+	}
+	t.votes[vote.ValidatorIndex] = &verified
+	hadQuorum := t.validators.IsQuorum(t.power[vote.BlockHash])
+	t.power[vote.BlockHash] += t.validators.At(int(vote.ValidatorIndex)).Power
+	return nil, !hadQuorum && t.validators.IsQuorum(t.power[vote.BlockHash])
+}
+
+func (t *voteTally) listVotes(blockHash protocol.Hash) []protocol.VerifiedVote {
+	var votes []protocol.VerifiedVote
+	for _, verified := range t.votes {
+		if verified != nil && verified.Vote().BlockHash == blockHash {
+			votes = append(votes, *verified)
+		}
+	}
+	return votes
+}
+
+// timeoutTally keeps the highest timeout of each validator, so its size does
+// not depend on the rounds that faulty validators name.
+type timeoutTally struct {
+	validators *protocol.ValidatorSet
+	// endedRounds[i] is the number of rounds that validator i has timed out of.
+	endedRounds []uint64
+}
+
+func (t *timeoutTally) add(vote protocol.Vote) {
+	t.endedRounds[vote.ValidatorIndex] = max(t.endedRounds[vote.ValidatorIndex], uint64(vote.Round)+1)
+}
+
+func (t *timeoutTally) hasTimedOut(validatorIndex int, round uint32) bool {
+	return t.endedRounds[validatorIndex] > uint64(round)
+}
+
+// findHighestRound returns the highest round, not below minRound, for which the
+// power that timed out satisfies isEnough.
+func (t *timeoutTally) findHighestRound(minRound uint32, isEnough func(power uint64) bool) (uint32, bool) {
+	var indexes []int
+	for index := range t.endedRounds {
+		if t.hasTimedOut(index, minRound) {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(t.endedRounds[b], t.endedRounds[a]) })
+	var power uint64
+	for _, index := range indexes {
+		if power += t.validators.At(index).Power; isEnough(power) {
+			return uint32(t.endedRounds[index] - 1), true
+		}
+	}
+	return 0, false
+}
