@@ -1,0 +1,160 @@
+// Package scenario defines scenario.json: the validators of a test network and
+// the upgrades and faults that are applied to them.
+package scenario
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+)
+
+// Defaults of the genesis parameters in a scenario.
+const (
+	DefaultActivationDelay = 20
+	DefaultBlockIntervalMs = 1000
+)
+
+// LatestRelease is the highest release that a scenario can name.
+const LatestRelease = 3
+
+// Action is the effect of an Event.
+type Action string
+
+// The actions. docs/devnet.md describes their effects.
+const (
+	Upgrade     Action = "upgrade"
+	Kill        Action = "kill"
+	Start       Action = "start"
+	Pause       Action = "pause"
+	Resume      Action = "resume"
+	Partition   Action = "partition"
+	Heal        Action = "heal"
+	SaveDisk    Action = "save_disk"
+	RestoreDisk Action = "restore_disk"
+	WipeDisk    Action = "wipe_disk"
+)
+
+var actions = []Action{Upgrade, Kill, Start, Pause, Resume, Partition, Heal, SaveDisk, RestoreDisk, WipeDisk}
+
+// IsNetworkAction reports whether the action changes links instead of processes.
+func (a Action) IsNetworkAction() bool { return a == Partition || a == Heal }
+
+// Scenario is the content of scenario.json.
+type Scenario struct {
+	Validators int   `json:"validators"`
+	Operators  int   `json:"operators"`
+	Power      Power `json:"power"`
+	// InitialRelease is also the protocol version of genesis.
+	InitialRelease int `json:"initial_release"`
+	// ActivationDelay is in blocks.
+	ActivationDelay uint64 `json:"activation_delay"`
+	BlockIntervalMs uint32 `json:"block_interval_ms"`
+	// Binaries replaces the binary of a release. A relative path is relative to
+	// the release directory.
+	Binaries map[int]string `json:"binaries,omitempty"`
+	Events   []Event        `json:"events"`
+}
+
+// Event applies one action to some validators.
+type Event struct {
+	AtMs    int64  `json:"at_ms"`
+	Action  Action `json:"action"`
+	Release int    `json:"release,omitempty"`
+	// Binary replaces the binary of Release for the targets of this upgrade only.
+	Binary string `json:"binary,omitempty"`
+	Target Target `json:"target"`
+}
+
+// Target selects the listed validators and all validators of the listed operators.
+type Target struct {
+	Operators  []int `json:"operators,omitempty"`
+	Validators []int `json:"validators,omitempty"`
+}
+
+func (t Target) isEmpty() bool { return len(t.Operators)+len(t.Validators) == 0 }
+
+// New returns a scenario without events that has one operator per validator.
+func New(validatorCount, initialRelease int) *Scenario {
+	return &Scenario{
+		Validators:      validatorCount,
+		Operators:       validatorCount,
+		InitialRelease:  initialRelease,
+		ActivationDelay: DefaultActivationDelay,
+		BlockIntervalMs: DefaultBlockIntervalMs,
+	}
+}
+
+// Load reads and validates a scenario file.
+func Load(path string) (*Scenario, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read scenario: %w", err)
+	}
+	scenario, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", path, err)
+	}
+	return scenario, nil
+}
+
+// Parse decodes and validates a scenario. An unknown field is an error, because
+// a misspelled one would silently change the test.
+func Parse(data []byte) (*Scenario, error) {
+	scenario := New(0, 1)
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\uFEFF"))))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(scenario); err != nil {
+		return nil, fmt.Errorf("decode JSON: %w", err)
+	}
+	if decoder.More() {
+		return nil, errors.New("unexpected data after the JSON object")
+	}
+	scenario.Operators = cmp.Or(scenario.Operators, scenario.Validators)
+	if err := scenario.Validate(); err != nil {
+		return nil, err
+	}
+	return scenario, nil
+}
+
+// ListEventsInOrder returns the events by time, and in file order at equal times.
+func (s *Scenario) ListEventsInOrder() []Event {
+	return slices.SortedStableFunc(slices.Values(s.Events), func(a, b Event) int { return cmp.Compare(a.AtMs, b.AtMs) })
+}
+
+// ResolveTarget returns the indexes of the selected validators in increasing
+// order. An empty target, which only heal may have, selects all.
+func (s *Scenario) ResolveTarget(target Target) []int {
+	var indexes []int
+	for index := range s.Validators {
+		if target.isEmpty() || slices.Contains(target.Validators, index) || slices.Contains(target.Operators, s.GetOperator(index)) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// GetOperator returns the operator of a validator.
+func (s *Scenario) GetOperator(validatorIndex int) int { return validatorIndex % s.Operators }
+
+// HasPartition reports whether peer traffic must pass through proxies.
+func (s *Scenario) HasPartition() bool {
+	return slices.ContainsFunc(s.Events, func(event Event) bool { return event.Action == Partition })
+}
+
+// GetEndMs returns the time of the last event.
+func (s *Scenario) GetEndMs() (endMs int64) {
+	for _, event := range s.Events {
+		endMs = max(endMs, event.AtMs)
+	}
+	return endMs
+}
+
+// GetBinary returns the path of a release's binary, which is absolute or
+// relative to the release directory.
+func (s *Scenario) GetBinary(release int) string {
+	return cmp.Or(s.Binaries[release], fmt.Sprintf("nerova-%d", release))
+}

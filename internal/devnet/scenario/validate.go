@@ -1,0 +1,102 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"nerova.example/ledger/protocol"
+)
+
+// maxEventTimeMs is 30 days.
+const maxEventTimeMs = 30 * 24 * 60 * 60 * 1000
+
+// Validate returns an error that names the first invalid field. The genesis
+// parameters are validated by the rules, when genesis is built.
+func (s *Scenario) Validate() error {
+	if err := cmp.Or(
+		checkRange("validators", s.Validators, 1, protocol.MaxValidators),
+		checkRange("operators", s.Operators, 1, s.Validators),
+		checkRange("initial_release", s.InitialRelease, 1, LatestRelease),
+		s.validatePower(),
+	); err != nil {
+		return err
+	}
+	for release := range s.Binaries {
+		if err := checkRange("release in binaries", release, 1, LatestRelease); err != nil {
+			return err
+		}
+	}
+	for index, event := range s.Events {
+		if err := cmp.Or(validateAction(event), s.validateTarget(event)); err != nil {
+			return fmt.Errorf("events[%d]: %w", index, err)
+		}
+	}
+	return s.validateRestores()
+}
+
+func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("%s is %v, expected %v to %v", name, value, minimum, maximum)
+	}
+	return nil
+}
+
+func (s *Scenario) validatePower() error {
+	if s.Power.List != nil && len(s.Power.List) != s.Validators {
+		return fmt.Errorf("power has %d elements, expected one for each of the %d validators", len(s.Power.List), s.Validators)
+	}
+	for index, power := range s.Power.List {
+		if err := checkRange(fmt.Sprintf("power[%d]", index), power, 1, protocol.MaxValidatorPower); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func validateAction(event Event) error {
+	if err := checkRange("at_ms", event.AtMs, 0, maxEventTimeMs); err != nil {
+		return err
+	}
+	switch {
+	case !slices.Contains(actions, event.Action):
+		return fmt.Errorf("action is %q, expected one of %v", event.Action, actions)
+	case event.Action == Upgrade:
+		return checkRange("release", event.Release, 1, LatestRelease)
+	case event.Release != 0 || event.Binary != "":
+		return fmt.Errorf("release and binary are valid only with action upgrade, not with %s", event.Action)
+	default:
+		return nil
+	}
+}
+
+func (s *Scenario) validateTarget(event Event) error {
+	if event.Target.isEmpty() && event.Action != Heal {
+		return errors.New("target has neither operators nor validators")
+	}
+	for _, operator := range event.Target.Operators {
+		if err := checkRange("target operator", operator, 0, s.Operators-1); err != nil {
+			return err
+		}
+	}
+	for _, validator := range event.Target.Validators {
+		if err := checkRange("target validator", validator, 0, s.Validators-1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Scenario) validateRestores() error {
+	isSaved := make([]bool, s.Validators)
+	for _, event := range s.ListEventsInOrder() {
+		for _, index := range s.ResolveTarget(event.Target) {
+			if event.Action == RestoreDisk && !isSaved[index] {
+				return fmt.Errorf("restore_disk at %d ms: validator %d has no earlier save_disk", event.AtMs, index)
+			}
+			isSaved[index] = isSaved[index] || event.Action == SaveDisk
+		}
+	}
+	return nil
+}
