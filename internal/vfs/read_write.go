@@ -23,11 +23,24 @@ func ReadFile(fs FS, path string) (data []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	data = make([]byte, size)
-	if readSize, err := file.ReadAt(data, 0); readSize < len(data) {
-		return nil, fmt.Errorf("read %s: %w", path, err)
+	return ReadRange(file, 0, size)
+}
+
+// ReadRange returns exactly size bytes at offset. If the file is shorter, the error matches io.EOF.
+func ReadRange(file File, offset, size int64) ([]byte, error) {
+	data := make([]byte, size)
+	if readSize, err := file.ReadAt(data, offset); readSize < len(data) {
+		return nil, fmt.Errorf("read %d bytes at offset %d: %w", size, offset, err)
 	}
 	return data, nil
+}
+
+// WriteDurably writes data at offset and syncs the file.
+func WriteDurably(file File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 // WriteFileAtomically durably replaces the file at path. After a crash the file has either its old
