@@ -1,0 +1,117 @@
+package signer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+const (
+	formatVersion = 1
+	voteTypeCount = int(protocol.VoteTimeout)
+)
+
+// Record is what a validator must remember to resume voting safely.
+type Record struct {
+	// Ballots holds the latest ballot of each type at the last signed height, in signing order.
+	Ballots []protocol.Ballot
+	// Lock is the prevote certificate of the latest precommit at that height, or nil.
+	Lock *protocol.Certificate
+	// FenceHeight is the highest height at which signing is forbidden.
+	FenceHeight uint64
+	// IsOverridden is true from OverrideFence until a ballot above the cleared fence is signed or
+	// a new fence is set.
+	IsOverridden bool
+}
+
+// storedRecord is the payload of the record file.
+type storedRecord struct {
+	Record
+	publicKey          protocol.PublicKey
+	genesis            protocol.Hash
+	clearedFenceHeight uint64
+}
+
+func compareSteps(a, b protocol.Ballot) int {
+	return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Round, b.Round), cmp.Compare(a.Type, b.Type))
+}
+
+func describeBallot(ballot protocol.Ballot) string {
+	return fmt.Sprintf("%s at height %d, round %d", ballot.Type, ballot.Height, ballot.Round)
+}
+
+// getLastBallot returns the zero ballot, which precedes all others, if nothing was signed.
+func (r Record) getLastBallot() protocol.Ballot {
+	if len(r.Ballots) == 0 {
+		return protocol.Ballot{}
+	}
+	return r.Ballots[len(r.Ballots)-1]
+}
+
+func (r Record) conflictsWith(ballot protocol.Ballot) bool {
+	return slices.ContainsFunc(r.Ballots, func(signed protocol.Ballot) bool {
+		return compareSteps(signed, ballot) == 0 && signed != ballot
+	})
+}
+
+// withBallot returns the record after signing ballot and leaves the receiver's slices unchanged.
+func (r storedRecord) withBallot(ballot protocol.Ballot, lock *protocol.Certificate) (storedRecord, error) {
+	last := r.getLastBallot()
+	if r.conflictsWith(ballot) {
+		return r, fmt.Errorf("%w: %s for block %s", ErrConflict, describeBallot(ballot), ballot.BlockHash)
+	}
+	if compareSteps(ballot, last) < 0 {
+		return r, fmt.Errorf("%w: %s precedes %s", ErrRegression, describeBallot(ballot), describeBallot(last))
+	}
+	// A ballot that the decoder rejects would make the whole record unreadable.
+	if _, err := codec.Decode(codec.Encode(ballot), protocol.ReadBallot); err != nil {
+		return r, fmt.Errorf("%s: %w", describeBallot(ballot), err)
+	}
+	if ballot.Height > last.Height {
+		r.Ballots, r.Lock = nil, nil
+	}
+	if ballot.Type == protocol.VotePrecommit {
+		prevote := ballot
+		prevote.Type = protocol.VotePrevote
+		if lock == nil || lock.Ballot != prevote {
+			return r, fmt.Errorf("%w: %s", ErrMissingLock, describeBallot(ballot))
+		}
+		r.Lock = new(*lock)
+	}
+	otherTypes := slices.DeleteFunc(slices.Clone(r.Ballots), func(signed protocol.Ballot) bool { return signed.Type == ballot.Type })
+	r.Ballots = slices.Concat(otherTypes, []protocol.Ballot{ballot})
+	r.IsOverridden = r.IsOverridden && ballot.Height <= r.clearedFenceHeight
+	return r, nil
+}
+
+// EncodeTo implements codec.Encoder.
+func (r storedRecord) EncodeTo(w *codec.Writer) {
+	w.Uint16(formatVersion)
+	r.publicKey.EncodeTo(w)
+	r.genesis.EncodeTo(w)
+	w.Uint64(r.clearedFenceHeight)
+	w.Uint64(r.FenceHeight)
+	w.Bool(r.IsOverridden)
+	codec.WriteList(w, r.Ballots)
+	w.Bool(r.Lock != nil)
+	if r.Lock != nil {
+		r.Lock.EncodeTo(w)
+	}
+}
+
+func readStoredRecord(r *codec.Reader) storedRecord {
+	if version := r.Uint16(); version != formatVersion {
+		r.Failf("format version is %d, this release supports %d", version, formatVersion)
+	}
+	record := storedRecord{publicKey: protocol.ReadPublicKey(r), genesis: protocol.ReadHash(r), clearedFenceHeight: r.Uint64()}
+	record.FenceHeight = r.Uint64()
+	record.IsOverridden = r.Bool()
+	record.Ballots = codec.ReadList(r, voteTypeCount, protocol.HashSize, protocol.ReadBallot)
+	if r.Bool() {
+		record.Lock = new(protocol.ReadCertificate(r))
+	}
+	return record
+}
