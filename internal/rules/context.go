@@ -1,0 +1,91 @@
+package rules
+
+import (
+	"fmt"
+	"slices"
+
+	"nerova.example/ledger/protocol"
+)
+
+// Context is an instruction's access to the block in execution. A keyIndex is
+// an index into the instruction's own keys. Writes to those keys are discarded
+// unless the instruction succeeds.
+type Context struct {
+	Height uint64
+	TimeMs uint64
+
+	definition *Definition
+	// system equals parent until the first EditSystem.
+	parent, system *System
+	overlay        *overlay
+	accesses       []access
+	usedQuota      map[protocol.PublicKey]int
+	err            error
+}
+
+// GetSystem returns the system state after the block's earlier transactions.
+// The caller must not modify it.
+func (c *Context) GetSystem() *System { return c.system }
+
+// EditSystem returns the block's own copy of the system state. Changes to it
+// are never rolled back, whatever the result of the instruction.
+// The caller replaces a signal or proposal instead of modifying it.
+func (c *Context) EditSystem() *System {
+	if c.system == c.parent {
+		c.system = c.parent.clone()
+	}
+	return c.system
+}
+
+// ChargeQuota adds cost to what validator has been charged in this block,
+// whatever the instruction's result, and returns the total.
+func (c *Context) ChargeQuota(validator protocol.PublicKey, cost int) int {
+	if c.usedQuota == nil {
+		c.usedQuota = map[protocol.PublicKey]int{}
+	}
+	c.usedQuota[validator] += cost
+	return c.usedQuota[validator]
+}
+
+// GetAmount returns a balance or a supply, which is 0 if absent.
+func (c *Context) GetAmount(keyIndex int) protocol.Amount {
+	access := &c.accesses[keyIndex]
+	amount, err := protocol.DecodeBalance(c.overlay.getValue(access.before))
+	if err != nil {
+		c.err = fmt.Errorf("decode state value at key %s: %w", c.overlay.keys[access.slot], err)
+	}
+	return amount
+}
+
+// SetBalance writes a balance in the state format of the active version.
+// debited is the sum of the instruction's debits from that balance.
+func (c *Context) SetBalance(keyIndex int, amount, debited protocol.Amount) {
+	access, start := &c.accesses[keyIndex], len(c.overlay.arena)
+	update := BalanceUpdate{Previous: c.overlay.getValue(access.before), Amount: amount, Debited: debited}
+	c.definition.WriteBalance(&c.overlay.arena, update)
+	access.after = c.overlay.getSpanFrom(start)
+}
+
+// SetValue writes a value that is not a balance.
+func (c *Context) SetValue(keyIndex int, value []byte) {
+	c.accesses[keyIndex].after = c.overlay.storeValue(value)
+}
+
+// beginBlock advances the validator sets and closes expired proposals.
+func (c *Context) beginBlock() {
+	if c.parent.Validators.Hash() != c.parent.NextValidators.Hash() {
+		c.EditSystem().Validators = c.parent.NextValidators
+	}
+	isExpired := func(proposal *protocol.Proposal) bool { return proposal.ExpiryMs < c.TimeMs }
+	if slices.ContainsFunc(c.parent.Proposals, isExpired) {
+		system := c.EditSystem()
+		system.Proposals = slices.DeleteFunc(system.Proposals, isExpired)
+	}
+}
+
+func (c *Context) applyInstruction(index int, instruction Instruction) protocol.ResultCode {
+	c.accesses = c.overlay.beginTransaction(index)
+	code := instruction.Apply(c)
+	c.overlay.endTransaction(index, code == protocol.ResultSucceeded)
+	return code
+}

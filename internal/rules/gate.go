@@ -1,0 +1,135 @@
+package rules
+
+import (
+	"fmt"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// Decode parses a submitted transaction and applies Check. The version gate
+// comes first, so every release refuses a newer format in the same way without
+// parsing it. The error is a *protocol.Refusal.
+func (r *Registry) Decode(system *System, encoded []byte) (*protocol.Transaction, error) {
+	transaction, err := decodeEnvelope(system, encoded)
+	if err == nil {
+		err = r.Check(system, transaction)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return transaction, nil
+}
+
+// Check returns a *protocol.Refusal unless the transaction's format is active,
+// its network is this one and its payload is well-formed. Admission, proposal,
+// validation and replay all pass through it. It checks no signature or expiry.
+func (r *Registry) Check(system *System, transaction *protocol.Transaction) error {
+	if _, refusal := r.decodeInstruction(system, transaction); refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+// AppendKeys appends the state keys that executing the transaction reads, or
+// nothing if it fails Check.
+func (r *Registry) AppendKeys(keys []protocol.Hash, system *System, transaction *protocol.Transaction) []protocol.Hash {
+	instruction, refusal := r.decodeInstruction(system, transaction)
+	if refusal != nil {
+		return keys
+	}
+	return instruction.AppendKeys(keys)
+}
+
+// Admit applies Check and the admission policy, and returns a refusal or nil
+// for each transaction. Without fees, the policy is what keeps keys that hold
+// nothing from filling blocks with failure receipts.
+func (r *Registry) Admit(system *System, reader StateReader, transactions []*protocol.Transaction) ([]*protocol.Refusal, error) {
+	refusals := make([]*protocol.Refusal, len(transactions))
+	steps := make([]step, len(transactions))
+	keys := make([]protocol.Hash, 0, typicalKeyCount*len(transactions))
+	for index, transaction := range transactions {
+		var instruction Instruction
+		if instruction, refusals[index] = r.decodeInstruction(system, transaction); refusals[index] == nil {
+			steps[index], keys = newStep(instruction, keys)
+		}
+	}
+	values, err := reader.GetMany(keys)
+	if err != nil {
+		return nil, fmt.Errorf("read state for admission: %w", err)
+	}
+	for index, step := range steps {
+		if refusals[index] == nil {
+			refusals[index] = step.instruction.Admit(system, values[:len(step.keys)])
+			values = values[len(step.keys):]
+		}
+	}
+	return refusals, nil
+}
+
+// CheckExpiry returns a *protocol.Refusal unless a block with time blockTimeMs
+// may include the transaction. The code RefusalExpired here says nothing about
+// earlier blocks, which the caller must consult before it answers a client.
+func CheckExpiry(id protocol.TransactionID, blockTimeMs uint64) error {
+	expiryMs := id.ExpiryMs()
+	if expiryMs < blockTimeMs {
+		return protocol.NewRefusal(protocol.RefusalExpired, "expiry_ms %d is before block time %d", expiryMs, blockTimeMs)
+	}
+	if expiryMs-blockTimeMs > protocol.MaxValidityMs {
+		return protocol.NewRefusal(protocol.RefusalExpiryTooFar, "expiry_ms %d is more than %d ms after block time %d",
+			expiryMs, protocol.MaxValidityMs, blockTimeMs)
+	}
+	return nil
+}
+
+// IsSystemTransaction reports whether the transaction is a readiness signal or
+// part of governance.
+func IsSystemTransaction(transaction *protocol.Transaction) bool {
+	kind := transaction.Format().Kind
+	return protocol.KindSignal <= kind && kind <= protocol.KindWithdraw
+}
+
+func decodeEnvelope(system *System, encoded []byte) (*protocol.Transaction, error) {
+	if refusal := system.checkActive(protocol.PeekVersion(encoded)); refusal != nil {
+		return nil, refusal
+	}
+	return protocol.DecodeTransaction(encoded)
+}
+
+func (s *System) checkActive(version protocol.Version) *protocol.Refusal {
+	if version > s.Version {
+		return protocol.NewRefusal(protocol.RefusalFeatureNotActive,
+			"transaction requires protocol version %d, the active version is %d", version, s.Version)
+	}
+	return nil
+}
+
+func (r *Registry) decodeInstruction(system *System, transaction *protocol.Transaction) (Instruction, *protocol.Refusal) {
+	definition, err := r.findDefinition(system)
+	if err != nil {
+		return nil, protocol.NewRefusal(protocol.RefusalUnavailable, "%v", err)
+	}
+	return definition.decodeInstruction(system, transaction)
+}
+
+func (d *Definition) decodeInstruction(system *System, transaction *protocol.Transaction) (Instruction, *protocol.Refusal) {
+	format := transaction.Format()
+	if refusal := system.checkActive(format.Version); refusal != nil {
+		return nil, refusal
+	}
+	if transaction.Genesis() != system.Genesis {
+		return nil, protocol.NewRefusal(protocol.RefusalWrongNetwork,
+			"transaction is signed for genesis %s, expected %s", transaction.Genesis(), system.Genesis)
+	}
+	decode := d.findDecoder(format)
+	if decode == nil {
+		return nil, protocol.NewRefusal(protocol.RefusalMalformed,
+			"protocol version %d introduces no transaction of kind %d", format.Version, format.Kind)
+	}
+	reader := codec.NewReader(transaction.Payload())
+	instruction := decode(reader, transaction)
+	if err := reader.Finish(); err != nil {
+		return nil, protocol.NewRefusal(protocol.RefusalMalformed, "transaction of kind %d: %v", format.Kind, err)
+	}
+	return instruction, nil
+}

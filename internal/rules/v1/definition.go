@@ -1,0 +1,36 @@
+// Package v1 defines protocol version 1: transfers, minting and burning,
+// readiness signals and governance. Its behavior is frozen.
+package v1
+
+import (
+	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// Define returns the rules of version 1.
+func Define() rules.Definition {
+	return rules.Definition{
+		Version: 1,
+		Operations: []rules.Operation{
+			{Format: protocol.Transfer{}.Format(), Decode: NewDecoder(protocol.ReadTransfer, NewTransfer)},
+			{Format: protocol.Mint{}.Format(), Decode: NewDecoder(protocol.ReadMint, newMint)},
+			{Format: protocol.Burn{}.Format(), Decode: NewDecoder(protocol.ReadBurn, newBurn)},
+			{Format: protocol.Signal{}.Format(), Decode: newSystemDecoder(protocol.ReadSignal, applySignal)},
+			{Format: protocol.Propose{}.Format(), Decode: newSystemDecoder(protocol.ReadPropose, applyPropose)},
+			{Format: protocol.Approve{}.Format(), Decode: newSystemDecoder(protocol.ReadApprove, applyApprove)},
+			{Format: protocol.Withdraw{}.Format(), Decode: newSystemDecoder(protocol.ReadWithdraw, applyWithdraw)},
+		},
+		WriteBalance: func(w *codec.Writer, update rules.BalanceUpdate) { update.Amount.EncodeTo(w) },
+	}
+}
+
+// NewDecoder returns the decoder of an operation that has exactly one signer.
+func NewDecoder[T any](read func(*codec.Reader) T, newInstruction func(*protocol.Transaction, T) rules.Instruction) rules.Decoder {
+	return func(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+		if transaction.SignerCount() != 1 {
+			r.Failf("signer count is %d, expected 1", transaction.SignerCount())
+		}
+		return newInstruction(transaction, read(r))
+	}
+}
