@@ -1,45 +1,93 @@
 // Package sigverify verifies transaction signatures in parallel batches and
-// caches successes. Its results equal those of protocol.PublicKey.Verify.
+// caches successes, so that a node verifies each signature once. Its results
+// equal those of protocol.PublicKey.Verify, which implements ZIP-215.
+// journal/signature-verification.md has the measurements behind its constants.
 package sigverify
 
 import (
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"cmp"
+	"encoding/binary"
+	"slices"
 
 	"nerova.example/ledger/internal/parallel"
 	"nerova.example/ledger/protocol"
 )
 
-var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+// A batch equation has a fixed cost of about 100 signatures, so a call is split
+// among workers only into batches of at least minParallelBatchSize. Above
+// maxBatchSize the cost for each signature no longer falls.
+const (
+	minParallelBatchSize = 256
+	maxBatchSize         = 2048
+)
 
-// Verifier is safe for concurrent use.
-type Verifier struct{}
+// Verifier verifies transaction signatures. It is safe for concurrent use and
+// starts no background goroutine.
+type Verifier struct{ successes *successCache }
 
-// New returns a Verifier.
-func New() *Verifier { return &Verifier{} }
+// New returns a Verifier with an empty cache.
+func New() *Verifier { return &Verifier{successes: newSuccessCache(cacheGenerationSize)} }
 
-// FindInvalid returns the ascending indexes of the transactions that have an invalid signature.
+// signatureCheck refers to one signature of one transaction and holds its result.
+type signatureCheck struct {
+	keyPrefix        uint64
+	transactionIndex int32
+	signerIndex      uint8
+	isValid          bool
+}
+
+// FindInvalid returns the ascending indexes of the transactions that have an
+// invalid signature, or nil if there are none.
 func (v *Verifier) FindInvalid(transactions protocol.Transactions) []int {
-	isInvalid := make([]bool, len(transactions))
-	_ = parallel.ForEachRange(len(transactions), 256, func(start, end int) error {
-		batch := ed25519.NewBatchVerifierWithCapacity(end - start)
-		for _, transaction := range transactions[start:end] {
-			for index := range transaction.SignerCount() {
-				key, digest, signature := transaction.Signer(index), transaction.ID().Digest(), transaction.Signature(index)
-				batch.AddWithOptions(key[:], digest[:], signature[:], zip215)
-			}
-		}
-		if !batch.VerifyBatchOnly(nil) {
-			for index := start; index < end; index++ {
-				isInvalid[index] = !transactions[index].VerifySignatures()
-			}
+	misses := v.successes.findMisses(transactions)
+	if len(misses) == 0 {
+		return nil
+	}
+	checks := listChecks(transactions, misses)
+	batchCount := computeBatchCount(len(checks), parallel.WorkerCount())
+	_ = parallel.ForEachRange(batchCount, 1, func(start, end int) error {
+		for index := start; index < end; index++ {
+			verifyBatch(transactions, checks[index*len(checks)/batchCount:(index+1)*len(checks)/batchCount])
 		}
 		return nil
 	})
-	var invalid []int
-	for index := range isInvalid {
-		if isInvalid[index] {
-			invalid = append(invalid, index)
+
+	var invalidIndexes []int
+	for _, check := range checks {
+		if !check.isValid {
+			invalidIndexes = append(invalidIndexes, int(check.transactionIndex))
 		}
 	}
-	return invalid
+	slices.Sort(invalidIndexes)
+	v.successes.add(slices.DeleteFunc(misses, func(miss cacheMiss) bool {
+		_, isInvalid := slices.BinarySearch(invalidIndexes, miss.transactionIndex)
+		return isInvalid
+	}))
+	return slices.Compact(invalidIndexes)
+}
+
+// listChecks returns the signatures of the missed transactions, sorted so that
+// those of one public key are adjacent and can share one term of an equation.
+func listChecks(transactions protocol.Transactions, misses []cacheMiss) []signatureCheck {
+	checks := make([]signatureCheck, 0, len(misses))
+	for _, miss := range misses {
+		transaction := transactions[miss.transactionIndex]
+		for signerIndex := range transaction.SignerCount() {
+			key := transaction.Signer(signerIndex)
+			checks = append(checks, signatureCheck{
+				keyPrefix:        binary.LittleEndian.Uint64(key[:]),
+				transactionIndex: int32(miss.transactionIndex),
+				signerIndex:      uint8(signerIndex),
+			})
+		}
+	}
+	slices.SortFunc(checks, func(a, b signatureCheck) int { return cmp.Compare(a.keyPrefix, b.keyPrefix) })
+	return checks
+}
+
+// computeBatchCount returns the fewest batches that load every worker equally.
+func computeBatchCount(signatureCount, workerCount int) int {
+	workerCount = max(1, min(workerCount, signatureCount/minParallelBatchSize))
+	signaturesPerPass := workerCount * maxBatchSize
+	return (signatureCount + signaturesPerPass - 1) / signaturesPerPass * workerCount
 }

@@ -1,0 +1,169 @@
+package sigverify
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"nerova.example/ledger/protocol"
+)
+
+func deriveKey(account uint64) *protocol.PrivateKey {
+	var seed [protocol.SeedSize]byte
+	binary.BigEndian.PutUint64(seed[:], account)
+	return protocol.NewKeyFromSeed(seed)
+}
+
+func signTransaction(t require.TestingT, nonce int, accounts ...uint64) *protocol.Transaction {
+	body := protocol.Body{Nonce: uint64(nonce)}
+	var keys []*protocol.PrivateKey
+	for _, account := range accounts {
+		key := deriveKey(account)
+		keys, body.Signers = append(keys, key), append(body.Signers, key.PublicKey())
+	}
+	transaction, err := body.Sign(keys...)
+	require.NoError(t, err)
+	return transaction
+}
+
+// signSkewedTransactions draws senders log-uniformly from 10 million accounts,
+// which approximates a Zipf distribution with exponent 1.
+func signSkewedTransactions(t require.TestingT, count int) protocol.Transactions {
+	random := rand.New(rand.NewPCG(1, 2))
+	transactions := make(protocol.Transactions, count)
+	for index := range transactions {
+		transactions[index] = signTransaction(t, index, uint64(math.Pow(1e7, random.Float64())))
+	}
+	return transactions
+}
+
+// flipSignatureBit returns a copy with the same ID. bit counts from the first signature.
+func flipSignatureBit(t require.TestingT, transaction *protocol.Transaction, bit int) *protocol.Transaction {
+	encoded := slices.Clone(transaction.Bytes())
+	encoded[len(encoded)-transaction.SignerCount()*protocol.SignatureSize+bit/8] ^= 1 << (bit % 8)
+	corrupted, err := protocol.DecodeTransaction(encoded)
+	require.NoError(t, err)
+	return corrupted
+}
+
+// lowestResponseBit is a bit of s: flipping it leaves a signature that decodes but is invalid.
+const lowestResponseBit = 256
+
+func findInvalidIndividually(transactions protocol.Transactions) (invalidIndexes []int) {
+	for index, transaction := range transactions {
+		if !transaction.VerifySignatures() {
+			invalidIndexes = append(invalidIndexes, index)
+		}
+	}
+	return invalidIndexes
+}
+
+func TestFindInvalidMatchesIndividualVerification(t *testing.T) {
+	// One small cache serves every case, so that hits and evictions both occur.
+	verifier := &Verifier{successes: newSuccessCache(50)}
+	rapid.Check(t, func(t *rapid.T) {
+		transactions := make(protocol.Transactions, rapid.IntRange(0, 60).Draw(t, "count"))
+		corruptionPeriod := rapid.SampledFrom([]int{1, 3, 40, 1000}).Draw(t, "corruptionPeriod")
+		for index := range transactions {
+			accounts := rapid.SliceOfN(rapid.Uint64Range(0, 9), 1, 3).Draw(t, "accounts")
+			transactions[index] = signTransaction(t, rapid.IntRange(0, 20).Draw(t, "nonce"), accounts...)
+			if rapid.IntRange(1, corruptionPeriod).Draw(t, "corruption") == corruptionPeriod {
+				bit := rapid.IntRange(0, 8*len(accounts)*protocol.SignatureSize-1).Draw(t, "bit")
+				transactions[index] = flipSignatureBit(t, transactions[index], bit)
+			}
+		}
+		expected := findInvalidIndividually(transactions)
+		require.Equal(t, expected, verifier.FindInvalid(transactions))
+		require.Equal(t, expected, verifier.FindInvalid(transactions), "second call")
+	})
+}
+
+func TestFindInvalidLocatesInvalidSignaturesInEveryGroup(t *testing.T) {
+	valid := signSkewedTransactions(t, 4*groupSize+1)
+	for first := range valid {
+		for _, expected := range [][]int{{first}, {first / 2, first}, {first / 3, first / 2, first}} {
+			expected = slices.Compact(expected)
+			transactions := slices.Clone(valid)
+			for _, index := range expected {
+				transactions[index] = flipSignatureBit(t, valid[index], lowestResponseBit)
+			}
+			require.Equal(t, expected, New().FindInvalid(transactions))
+		}
+	}
+}
+
+func TestFindInvalidSupportsConcurrentCallsOfSeveralBatches(t *testing.T) {
+	transactions := signSkewedTransactions(t, maxBatchSize+100)
+	expected := []int{0, 700, 701, len(transactions) - 1}
+	for _, index := range expected {
+		transactions[index] = flipSignatureBit(t, transactions[index], lowestResponseBit)
+	}
+	verifier := &Verifier{successes: newSuccessCache(1000)}
+	results := make([][]int, 3)
+	var callers sync.WaitGroup
+	for index := range results {
+		callers.Go(func() { results[index] = verifier.FindInvalid(transactions) })
+	}
+	callers.Wait()
+	require.Equal(t, [][]int{expected, expected, expected}, results)
+}
+
+func TestCacheDistinguishesEverySignatureOfOneID(t *testing.T) {
+	verifier := New()
+	valid := signTransaction(t, 0, make([]uint64, protocol.MaxSigners)...)
+	for bit := 0; bit < 8*protocol.MaxSigners*protocol.SignatureSize; bit += 250 {
+		transactions := protocol.Transactions{flipSignatureBit(t, valid, bit), valid}
+		require.Equal(t, valid.ID(), transactions[0].ID())
+		require.Equal(t, []int{0}, verifier.FindInvalid(transactions))
+		require.Empty(t, verifier.successes.findMisses(transactions[1:]))
+		require.Len(t, verifier.successes.findMisses(transactions[:1]), 1)
+	}
+}
+
+func TestCacheDistinguishesBodiesWithOneSignature(t *testing.T) {
+	verifier := New()
+	valid := signTransaction(t, 0, 1)
+	require.Nil(t, verifier.FindInvalid(protocol.Transactions{valid}))
+	forged := attachSignature(t, 1, valid.Signer(0), valid.Signature(0))
+	require.Equal(t, []int{0}, verifier.FindInvalid(protocol.Transactions{forged}))
+}
+
+func TestCacheHoldsBetweenOneAndTwoGenerations(t *testing.T) {
+	const generationSize = 10
+	cache := newSuccessCache(generationSize)
+	transactions := signSkewedTransactions(t, 5*generationSize)
+	for count := 1; count <= len(transactions); count++ {
+		cache.add(cache.findMisses(transactions[count-1 : count]))
+		require.Empty(t, cache.findMisses(transactions[max(0, count-generationSize):count]))
+		evicted := transactions[:max(0, count-2*generationSize)]
+		require.Len(t, cache.findMisses(evicted), len(evicted))
+	}
+}
+
+func TestComputeBatchCountRespectsSizeLimits(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		signatureCount := rapid.IntRange(1, 100_000).Draw(t, "signatureCount")
+		batchCount := computeBatchCount(signatureCount, rapid.IntRange(1, 64).Draw(t, "workerCount"))
+		require.LessOrEqual(t, signatureCount, batchCount*maxBatchSize)
+		require.GreaterOrEqual(t, signatureCount/batchCount, min(signatureCount, minParallelBatchSize))
+	})
+}
+
+func BenchmarkFindInvalid(b *testing.B) {
+	transactions := signSkewedTransactions(b, 20_000)
+	for _, count := range []int{1, 20, 300, 5000, 20_000} {
+		b.Run(fmt.Sprintf("count=%d", count), func(b *testing.B) {
+			for b.Loop() {
+				require.Nil(b, New().FindInvalid(transactions[:count]))
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/signature")
+		})
+	}
+}
