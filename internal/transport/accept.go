@@ -1,0 +1,153 @@
+package transport
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// The limit of unauthenticated inbound connections is one for each lane of
+	// each admitted peer's candidates, plus extraHandshakeCount.
+	extraHandshakeCount = 256
+	// acceptRetryDelay follows an error such as running out of file descriptors.
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+var errTooManyHandshakes = errors.New("evicted by newer handshakes")
+
+// handshakeList bounds unauthenticated connections. It evicts the oldest, since
+// refusing the newest would let idle connections lock out every peer.
+type handshakeList struct {
+	mutex   sync.Mutex
+	cancels list.List // of context.CancelCauseFunc, oldest first
+}
+
+func (l *handshakeList) add(cancel context.CancelCauseFunc, maxCount int) (remove func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.cancels.Len() >= maxCount {
+		l.cancels.Remove(l.cancels.Front()).(context.CancelCauseFunc)(errTooManyHandshakes)
+	}
+	element := l.cancels.PushBack(cancel)
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.cancels.Remove(element)
+	}
+}
+
+func (t *Transport) getMaxHandshakeCount() int {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return len(t.peers)*maxCandidateCount*LaneCount + extraHandshakeCount
+}
+
+func (t *Transport) acceptConnections() {
+	for {
+		conn, err := t.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			t.refusalLog.Do(func() { t.logger.Warn("accepting a peer connection failed", "error", err) })
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		ctx, cancel := context.WithCancelCause(t.ctx)
+		remove := t.handshakes.add(cancel, t.getMaxHandshakeCount())
+		t.goroutines.Go(func() {
+			err := t.admitConnection(ctx, conn)
+			cancel(err)
+			remove()
+			if err != nil {
+				t.logRefusal(conn.RemoteAddr(), context.Cause(ctx))
+			}
+		})
+	}
+}
+
+// logRefusal omits connections that the dialer abandoned, as overlapping dials do.
+func (t *Transport) logRefusal(address net.Addr, err error) {
+	if t.ctx.Err() == nil && !isClosedByPeer(err) {
+		t.refusalLog.Do(func() { t.logger.Warn("refused a peer connection", "address", address, "error", err) })
+	}
+}
+
+// admitConnection passes conn to a candidate, or closes it.
+func (t *Transport) admitConnection(ctx context.Context, conn net.Conn) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, errHandshakeTimeout)
+	defer cancel()
+	keepOpen := closeOnCancel(ctx, conn)
+	p, accepted, err := t.authenticateDialer(conn)
+	if err != nil && ctx.Err() == nil {
+		return err
+	}
+	if err != nil || !keepOpen() {
+		return context.Cause(ctx)
+	}
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	c := t.findOrStartInboundCandidate(p, accepted.remoteHello.sessionID)
+	closeOnCancel(c.ctx, conn)
+	if err := c.addConnection(accepted.remoteHello.lane, accepted); err != nil {
+		c.cancel(err)
+	}
+	return nil
+}
+
+func (t *Transport) authenticateDialer(conn net.Conn) (*peerState, *connection, error) {
+	buffered, err := newSocket(conn)
+	if err != nil {
+		return nil, nil, err
+	}
+	// After a pause the backlog holds thousands of abandoned connections, each
+	// with a readable ClientHello that would cost a key exchange and a signature.
+	if buffered.getStatus().isClosedByPeer {
+		return nil, nil, io.EOF
+	}
+	var p *peerState
+	selectConfig := func(clientHello *tls.ClientHelloInfo) (*tls.Config, error) {
+		key, err := parseServerName(clientHello.ServerName)
+		if err != nil {
+			return nil, err
+		}
+		if p = t.findPeer(key); p == nil {
+			return nil, fmt.Errorf("key %s is neither a validator nor a configured peer", key)
+		}
+		return newTLSConfig(t.certificate, key), nil
+	}
+	config := &tls.Config{GetConfigForClient: selectConfig, SessionTicketsDisabled: true}
+	accepted := &connection{socket: buffered, tls: tls.Server(buffered, config)}
+	if err := accepted.tls.Handshake(); err != nil {
+		return nil, nil, err
+	}
+	return p, accepted, t.exchangeHellos(accepted, randomID{}, 0)
+}
+
+func (t *Transport) findPeer(key protocol.PublicKey) *peerState {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.peers[key]
+}
+
+// findOrStartInboundCandidate requires t.mutex.
+func (t *Transport) findOrStartInboundCandidate(p *peerState, sessionID randomID) *candidate {
+	for _, c := range p.candidates {
+		if !c.isOutbound && c.sessionID == sessionID {
+			return c
+		}
+	}
+	c := t.startCandidate(p, sessionID, false)
+	c.markAuthenticated()
+	return c
+}

@@ -1,0 +1,105 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// handshakeTimeout limits the time until the other side is authenticated.
+	handshakeTimeout = 5 * time.Second
+	// negotiationTimeout limits the rest. It is long so that a machine that is
+	// saturated with handshakes completes them instead of starting them again.
+	negotiationTimeout = 20 * time.Second
+	// maxCandidateCount limits the candidates per peer and direction.
+	maxCandidateCount = 3
+)
+
+var (
+	errHandshakeTimeout = errors.New("handshake timed out")
+	errSuperseded       = errors.New("superseded by another session")
+)
+
+// candidate collects the connections of a prospective session. Transport.mutex
+// guards its mutable fields. The session inherits its context.
+type candidate struct {
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	peer       *peerState
+	sessionID  randomID
+	isOutbound bool
+	timeout    *time.Timer
+
+	isAuthenticated bool
+	connections     [LaneCount]*connection
+	complete        chan struct{} // closed once every lane has a connection
+}
+
+// startCandidate requires t.mutex.
+func (t *Transport) startCandidate(p *peerState, sessionID randomID, isOutbound bool) *candidate {
+	c := &candidate{peer: p, sessionID: sessionID, isOutbound: isOutbound, complete: make(chan struct{})}
+	c.ctx, c.cancel = context.WithCancelCause(p.ctx)
+	c.timeout = time.AfterFunc(handshakeTimeout, func() { c.cancel(errHandshakeTimeout) })
+	p.addCandidate(c)
+	t.goroutines.Go(func() { t.runCandidate(c) })
+	return c
+}
+
+func (t *Transport) runCandidate(c *candidate) {
+	select {
+	case <-c.ctx.Done():
+	case <-c.complete:
+		if err := t.negotiateSession(c.peer, newSession(c, &t.counters)); err != nil {
+			c.cancel(err)
+		}
+	}
+	t.mutex.Lock()
+	c.timeout.Stop()
+	c.peer.removeCandidate(c)
+	isAuthenticated := c.isAuthenticated
+	t.mutex.Unlock()
+
+	switch p, err := c.peer, context.Cause(c.ctx); {
+	case err == nil || p.ctx.Err() != nil || errors.Is(err, errSuperseded) || errors.Is(err, errTransportClosed):
+	case isKeyRefusal(err) || isAuthenticated && !isClosedByPeer(err):
+		p.refusalLog.Do(func() { t.logger.Warn("peer handshake failed", "peer", p.key, "error", err) })
+	default:
+		p.unreachableLog.Do(func() { t.logger.Info("peer connection attempt failed", "peer", p.key, "error", err) })
+	}
+}
+
+// markAuthenticated records that the peer is reachable, which makes further
+// dials useless for now. It requires Transport.mutex.
+func (c *candidate) markAuthenticated() {
+	if c.isAuthenticated || c.ctx.Err() != nil {
+		return
+	}
+	c.isAuthenticated = true
+	c.timeout.Reset(negotiationTimeout)
+	c.peer.dialDelayTicks = slowRedialTicks
+	for _, other := range c.peer.candidates {
+		if !other.isAuthenticated {
+			other.cancel(errSuperseded)
+		}
+	}
+}
+
+// addConnection requires Transport.mutex.
+func (c *candidate) addConnection(lane Lane, added *connection) error {
+	if c.connections[lane] != nil {
+		return fmt.Errorf("session has two connections for the %s lane", lane)
+	}
+	for _, other := range c.connections {
+		if other != nil && other.remoteHello.processID != added.remoteHello.processID {
+			return errors.New("lanes of one session lead to different processes")
+		}
+	}
+	c.connections[lane] = added
+	if !slices.Contains(c.connections[:], nil) {
+		close(c.complete)
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+)
+
+const (
+	// redialTicks separates dials to an unreachable peer. They overlap, because
+	// the kernel retransmits a lost SYN only after a second or more.
+	redialTicks = 2
+	// slowRedialTicks applies after the peer has responded, so also after a refusal.
+	slowRedialTicks = 2 * ticksPerSecond
+	// maxDialsPerTick, less the negotiations in progress, limits new dials. The
+	// remaining peers wait for a later tick. A network of 150 is dialed at once.
+	maxDialsPerTick = 160
+	minDialsPerTick = 8
+)
+
+// startDueDials requires t.mutex. Random map order shares the limit among peers.
+func (t *Transport) startDueDials() {
+	remainingCount := maxDialsPerTick - t.countNegotiations()
+	for _, p := range t.peers {
+		if remainingCount > 0 && t.isDialDue(p) {
+			remainingCount--
+			c, address, isRetry := t.startCandidate(p, generateID(), true), p.address, p.hasDialed
+			p.dialDelayTicks, p.hasDialed = redialTicks, true
+			t.goroutines.Go(func() { t.dialLanes(c, address, isRetry) })
+		}
+	}
+}
+
+func (t *Transport) countNegotiations() (count int) {
+	for _, p := range t.peers {
+		for _, c := range p.candidates {
+			if c.isAuthenticated {
+				count++
+				break
+			}
+		}
+	}
+	// Peers that never finish negotiating must not stop all dials to the others.
+	return min(count, maxDialsPerTick-minDialsPerTick)
+}
+
+func (t *Transport) isDialDue(p *peerState) bool {
+	s := t.sessions[p.key]
+	return p.address != "" && p.dialDelayTicks == 0 && (s == nil || s.liveness.stalledTicks.Load() > 0)
+}
+
+// dialLanes opens all lanes concurrently. A retry waits for the first TCP
+// connection before it opens the others, so an unreachable peer costs one SYN.
+func (t *Transport) dialLanes(c *candidate, address string, isRetry bool) {
+	for lane := range Lane(LaneCount) {
+		connected := make(chan struct{})
+		t.goroutines.Go(func() {
+			if err := t.dialLane(c, address, lane, connected); err != nil {
+				c.cancel(err)
+			}
+		})
+		if isRetry && lane == LaneConsensus {
+			select {
+			case <-connected:
+			case <-c.ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+func (t *Transport) dialLane(c *candidate, address string, lane Lane, connected chan<- struct{}) error {
+	dialer := net.Dialer{KeepAlive: -1} // newSocket configures it
+	conn, err := dialer.DialContext(c.ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	closeOnCancel(c.ctx, conn)
+	close(connected)
+	buffered, err := newSocket(conn)
+	if err != nil {
+		return err
+	}
+	config := newTLSConfig(t.certificate, c.peer.key)
+	config.ServerName = ServerNameForDialer(t.publicKey)
+	dialed := &connection{socket: buffered, tls: tls.Client(buffered, config)}
+	if err := t.authenticateListener(c, dialed); err != nil {
+		return fmt.Errorf("TLS handshake with %s: %w", address, err)
+	}
+	if err := t.exchangeHellos(dialed, c.sessionID, lane); err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return c.addConnection(lane, dialed)
+}
+
+func (t *Transport) authenticateListener(c *candidate, dialed *connection) error {
+	err := dialed.tls.Handshake()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case err == nil:
+		c.markAuthenticated()
+	case isKeyRefusal(err):
+		c.peer.dialDelayTicks = slowRedialTicks
+	}
+	if isRemoteAlert(err) {
+		return fmt.Errorf("peer does not admit key %s: %w", t.publicKey, err)
+	}
+	return err
+}
+
+func closeOnCancel(ctx context.Context, conn net.Conn) (stop func() bool) {
+	return context.AfterFunc(ctx, func() { _ = conn.Close() })
+}

@@ -1,0 +1,77 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+)
+
+type frameType uint8
+
+// Frame types. Values are part of the wire format.
+const (
+	frameMessage frameType = 0
+	frameHello   frameType = 1
+	frameVerdict frameType = 2
+	framePing    frameType = 3
+	framePong    frameType = 4
+)
+
+const (
+	frameHeaderBytes = 6
+	// maxControlBytes limits the payload of every frame type but frameMessage.
+	maxControlBytes = 256
+
+	// A declared length reserves at most initialPayloadBytes. The buffer grows
+	// by payloadGrowthFactor whenever the sender has filled it.
+	initialPayloadBytes = 128 << 10
+	payloadGrowthFactor = 4
+)
+
+type frame struct {
+	frameType frameType
+	kind      uint8
+	payload   []byte
+}
+
+// writeTo leaves error reporting to writer.Flush: bufio errors are sticky.
+func (f frame) writeTo(writer *bufio.Writer) {
+	header := append(writer.AvailableBuffer(), byte(f.frameType), f.kind)
+	_, _ = writer.Write(binary.BigEndian.AppendUint32(header, uint32(len(f.payload))))
+	_, _ = writer.Write(f.payload)
+}
+
+// readFrame returns io.EOF only at a frame boundary.
+func readFrame(reader io.Reader, maxMessageBytes int) (frame, error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return frame{}, err
+	}
+	maxLength := maxControlBytes
+	if frameType(header[0]) == frameMessage {
+		maxLength = maxMessageBytes
+	}
+	length := binary.BigEndian.Uint32(header[2:])
+	if length > uint32(maxLength) {
+		return frame{}, fmt.Errorf("frame of type %d has %d bytes, maximum is %d", header[0], length, maxLength)
+	}
+	payload, err := readPayload(reader, int(length))
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return frame{frameType: frameType(header[0]), kind: header[1], payload: payload}, err
+}
+
+func readPayload(reader io.Reader, length int) ([]byte, error) {
+	var payload []byte
+	for len(payload) < length {
+		grown := make([]byte, min(length, max(initialPayloadBytes, payloadGrowthFactor*len(payload))))
+		if _, err := io.ReadFull(reader, grown[copy(grown, payload):]); err != nil {
+			return nil, err
+		}
+		payload = grown
+	}
+	return payload, nil
+}

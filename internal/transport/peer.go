@@ -1,0 +1,95 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"nerova.example/ledger/protocol"
+)
+
+// failureLogInterval limits repeated warnings about one peer, or about refused connections.
+const failureLogInterval = time.Minute
+
+var errPeerRemoved = errors.New("peer is no longer admitted")
+
+// Peer is a node that is admitted.
+type Peer struct {
+	PublicKey protocol.PublicKey
+	// Address is host:port, or empty for a peer that only connects inbound.
+	Address string
+}
+
+// peerState exists for each admitted key. Transport.mutex guards its mutable fields.
+type peerState struct {
+	ctx    context.Context // canceled when the peer is removed
+	cancel context.CancelCauseFunc
+	key    protocol.PublicKey
+	// Separate limits keep failed dials from hiding a refusal.
+	unreachableLog, refusalLog rate.Sometimes
+
+	address        string
+	candidates     []*candidate // oldest first
+	dialDelayTicks int64
+	hasDialed      bool // since the latest session was installed
+}
+
+func newPeerState(ctx context.Context, key protocol.PublicKey) *peerState {
+	p := &peerState{key: key}
+	p.ctx, p.cancel = context.WithCancelCause(ctx)
+	p.unreachableLog.Interval, p.refusalLog.Interval = failureLogInterval, failureLogInterval
+	return p
+}
+
+// SetPeers replaces the set of admitted peers. It disconnects those that are no
+// longer listed and dials the new ones. It ignores the local key. If a key is
+// listed more than once, its last non-empty address applies. No connection is
+// accepted before the first call.
+func (t *Transport) SetPeers(peers []Peer) {
+	addresses := make(map[protocol.PublicKey]string, len(peers))
+	for _, peer := range peers {
+		if peer.Address != "" || addresses[peer.PublicKey] == "" {
+			addresses[peer.PublicKey] = peer.Address
+		}
+	}
+	delete(addresses, t.publicKey)
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isClosed {
+		return
+	}
+	for key, p := range t.peers {
+		if _, isListed := addresses[key]; !isListed {
+			p.cancel(errPeerRemoved)
+			delete(t.peers, key)
+		}
+	}
+	for key, address := range addresses {
+		if t.peers[key] == nil {
+			t.peers[key] = newPeerState(t.ctx, key)
+		}
+		t.peers[key].address = address
+	}
+	t.acceptOnce.Do(func() { t.goroutines.Go(t.acceptConnections) })
+	t.startDueDials()
+}
+
+// addCandidate evicts the second oldest candidate of the same direction if there
+// are too many. The oldest keeps its full timeout, which a slow peer needs; the
+// newest ones find a path that has just been restored.
+func (p *peerState) addCandidate(added *candidate) {
+	p.candidates = append(p.candidates, added)
+	sameDirection := slices.DeleteFunc(slices.Clone(p.candidates), func(c *candidate) bool { return c.isOutbound != added.isOutbound })
+	if len(sameDirection) > maxCandidateCount {
+		sameDirection[1].cancel(errSuperseded)
+		p.removeCandidate(sameDirection[1])
+	}
+}
+
+func (p *peerState) removeCandidate(removed *candidate) {
+	p.candidates = slices.DeleteFunc(p.candidates, func(c *candidate) bool { return c == removed })
+}

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package transport
+
+import "syscall"
+
+// Other systems keep their TCP defaults and detect failures by silence alone.
+
+func tuneSocket(syscall.RawConn) {}
+
+func (*socket) getStatus() tcpStatus { return tcpStatus{} }

@@ -1,0 +1,193 @@
+// Package transport connects nodes over mutual TLS 1.3, identified by their
+// Ed25519 keys, and carries opaque messages on three independent lanes.
+//
+// Delivery is at most once and in order per lane. Messages may be lost when a
+// session ends, and the handler is told of every such end.
+//
+// A dial (dial.go) or an accepted connection (accept.go) creates a candidate,
+// which collects one connection per lane. Both sides then agree on whether it
+// becomes the peer's session (negotiation.go). A single ticker drives failure
+// detection (liveness.go) and redialing. docs/peer-protocol.md has the wire format.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"nerova.example/ledger/protocol"
+)
+
+var errTransportClosed = errors.New("transport is closed")
+
+// Handler receives a Transport's events. Its methods are called concurrently.
+// They may call every method of the Transport except Close.
+type Handler interface {
+	// HandleMessage runs on the goroutine that reads the peer's lane, and owns
+	// payload. Blocking applies backpressure to that lane.
+	HandleMessage(from protocol.PublicKey, lane Lane, kind uint8, payload []byte)
+	// HandlePeerChange alternates between true and false for each peer. All of
+	// a session's messages are handled between its two calls.
+	HandlePeerChange(peer protocol.PublicKey, isConnected bool)
+	// HandleDuplicateKey reports a peer's claim that it has a responsive session
+	// with another process that holds the local key. It repeats at each redial.
+	HandleDuplicateKey(reportedBy protocol.PublicKey)
+}
+
+// Config holds the arguments of New.
+type Config struct {
+	Key     *protocol.PrivateKey
+	Genesis protocol.Hash
+	// Listener must accept TCP connections. Transport.Close closes it.
+	Listener net.Listener
+	// Logger defaults to slog.Default().
+	Logger  *slog.Logger
+	Handler Handler
+}
+
+// Transport maintains a session with each admitted peer. It is safe for concurrent use.
+type Transport struct {
+	publicKey   protocol.PublicKey
+	certificate tls.Certificate
+	genesis     protocol.Hash
+	processID   randomID
+	listener    net.Listener
+	logger      *slog.Logger
+	handler     Handler
+
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	acceptOnce sync.Once
+	handshakes handshakeList
+	refusalLog rate.Sometimes
+	counters   [LaneCount]laneCounters
+
+	// mutex is never held during I/O or a call to the handler.
+	mutex sync.RWMutex
+	peers map[protocol.PublicKey]*peerState
+	// sessions holds each session until its end has been reported to the
+	// handler, even if its peer was removed. The next one waits for that.
+	sessions map[protocol.PublicKey]*session
+	isClosed bool
+}
+
+// New returns a Transport without peers. Call SetPeers to start connecting.
+func New(config Config) (*Transport, error) {
+	if config.Key == nil || config.Listener == nil || config.Handler == nil {
+		return nil, errors.New("transport configuration requires Key, Listener and Handler")
+	}
+	certificate, err := createCertificate(config.Key)
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{
+		publicKey:   config.Key.PublicKey(),
+		certificate: certificate,
+		genesis:     config.Genesis,
+		processID:   generateID(),
+		listener:    config.Listener,
+		logger:      cmp.Or(config.Logger, slog.Default()),
+		handler:     config.Handler,
+		refusalLog:  rate.Sometimes{Interval: failureLogInterval},
+		peers:       make(map[protocol.PublicKey]*peerState),
+		sessions:    make(map[protocol.PublicKey]*session),
+	}
+	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	t.goroutines.Go(t.runTicker)
+	return t, nil
+}
+
+// Send queues a message without blocking. It returns false, and drops the
+// message, if the peer is disconnected, the lane's queue is full or payload
+// exceeds lane.MaxPayloadBytes(). The caller must not modify payload afterwards.
+func (t *Transport) Send(to protocol.PublicKey, lane Lane, kind uint8, payload []byte) bool {
+	s := t.findOpenSession(to)
+	if s != nil && len(payload) <= lane.MaxPayloadBytes() && s.queues[lane].pushMessage(kind, payload) {
+		return true
+	}
+	t.counters[lane].dropped.addMessage(payload)
+	return false
+}
+
+// GetPeerInfo returns the path measurements of a peer, or false if it is disconnected.
+func (t *Transport) GetPeerInfo(peer protocol.PublicKey) (PeerInfo, bool) {
+	s := t.findOpenSession(peer)
+	if s == nil {
+		return PeerInfo{}, false
+	}
+	return s.path.getEstimate(), true
+}
+
+// Close sends queued messages for at most flushTimeout, closes every connection
+// and waits for all calls to the handler to return. The handler must therefore
+// not block indefinitely. Further calls do nothing.
+func (t *Transport) Close() error {
+	t.mutex.Lock()
+	wasClosed := t.isClosed
+	t.isClosed = true
+	t.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	err := t.listener.Close()
+	var flushes sync.WaitGroup
+	for _, s := range t.listSessions() {
+		flushes.Go(s.closeGracefully)
+	}
+	flushes.Wait()
+	t.cancel(errTransportClosed)
+	t.goroutines.Wait()
+	return err
+}
+
+func (t *Transport) findOpenSession(key protocol.PublicKey) *session {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if s := t.sessions[key]; s != nil && s.ctx.Err() == nil {
+		return s
+	}
+	return nil
+}
+
+func (t *Transport) listSessions() []*session {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Collect(maps.Values(t.sessions))
+}
+
+func (t *Transport) runTicker() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+			t.handleTick()
+		}
+	}
+}
+
+func (t *Transport) handleTick() {
+	for _, s := range t.listSessions() {
+		s.checkLiveness()
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, p := range t.peers {
+		p.dialDelayTicks = max(p.dialDelayTicks-1, 0)
+	}
+	if !t.isClosed {
+		t.startDueDials()
+	}
+}
