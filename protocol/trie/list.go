@@ -145,6 +145,16 @@ func (l List) Split(depth int) (left, right List) {
 	return l[:offset:offset], l[offset:]
 }
 
+// Partition returns the entries before, under and after prefix.
+func (l List) Partition(prefix Prefix) (before, inside, after List) {
+	start, _ := l.Search(0, &prefix.Bits)
+	end := start
+	for end < len(l) && prefix.Contains((*protocol.Hash)(l[end:])) {
+		_, end = l.locateValue(end)
+	}
+	return l[:start:start], l[start:end:end], l[end:]
+}
+
 // Validate returns an error unless the list is a canonical encoding.
 func (l List) Validate() error {
 	reader := codec.NewReader(l)
