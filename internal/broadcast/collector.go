@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -26,10 +27,10 @@ func NewCollector(header SegmentHeader) *Collector {
 func (c *Collector) Header() *SegmentHeader { return &c.header }
 
 // Add stores a shard that ReadShard or EncodeSegment returned, also once the
-// collector is complete. It ignores a duplicate and a shard of another segment.
+// collector is complete. It ignores a duplicate and a shard whose header differs
+// in any field, so every stored shard carries the signature that the caller verified.
 func (c *Collector) Add(shard *Shard) (isNew bool) {
-	if shard.Header.Root != c.header.Root || len(shard.Header.Relays) != len(c.shards) ||
-		len(shard.Data) != c.header.ComputeShardSize() || c.shards[shard.Index] != nil {
+	if !bytes.Equal(codec.Encode(&shard.Header), codec.Encode(&c.header)) || c.shards[shard.Index] != nil {
 		return false
 	}
 	c.shards[shard.Index] = shard

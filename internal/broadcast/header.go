@@ -19,7 +19,7 @@ const (
 	// MaxSegments bounds the number of segments of one block.
 	MaxSegments = 64
 	// MaxRelays bounds the number of shards of one segment.
-	MaxRelays = 32
+	MaxRelays = 64
 )
 
 // SegmentHeader is the proposer's signed commitment to one segment. Every shard
@@ -48,7 +48,7 @@ type SegmentHeader struct {
 
 // ComputeID returns the digest that identifies the segment and that Signature signs.
 func (h *SegmentHeader) ComputeID(genesis protocol.Hash) protocol.Hash {
-	w := make(codec.Writer, 0, 192)
+	w := make(codec.Writer, 0, 256)
 	genesis.EncodeTo(&w)
 	h.encodeUnsignedTo(&w)
 	return protocol.ComputeHash(protocol.DomainSegment, w)

@@ -5,19 +5,56 @@ import (
 	"slices"
 )
 
-// SelectRelays samples distinct relays from live for a segment of size bytes
-// and returns them with the number of shards that recover the segment.
+// maxPullProbability bounds the probability that a segment loses too many
+// relays when a third of the validators fail at once.
+const maxPullProbability = 0.005
+
+// SelectRelays samples distinct relays from live for a segment of size bytes,
+// and returns them with the number of shards that recover the segment. live
+// excludes the proposer and must not be empty. Equal arguments give equal results.
 func SelectRelays(live []uint16, seed uint64, size int) (relays []uint16, dataShardCount int) {
-	relayCount, dataShardCount := 24, 10
-	if size <= 64<<10 {
-		relayCount, dataShardCount = 10, 3
-	}
-	if len(live) <= relayCount {
-		relayCount, dataShardCount = len(live), min(dataShardCount, (len(live)+1)/2)
-	}
 	candidates := slices.Clone(live)
 	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(candidates), func(i, j int) {
 		candidates[i], candidates[j] = candidates[j], candidates[i]
 	})
-	return candidates[:relayCount:relayCount], dataShardCount
+	relayCount := min(len(live), selectRelayCount(size))
+	return slices.Clone(candidates[:relayCount]), computeDataShardCount(len(live), relayCount)
+}
+
+// selectRelayCount balances two costs: every relay adds a message for each
+// validator, and fewer relays need more redundancy and send more bytes each.
+// journal/relay-sampling.md derives the thresholds.
+func selectRelayCount(size int) int {
+	switch {
+	case size <= 32<<10:
+		return 5
+	case size <= 256<<10:
+		return 12
+	case size <= 1<<20:
+		return 24
+	default:
+		return MaxRelays
+	}
+}
+
+// computeDataShardCount returns the highest count that meets maxPullProbability.
+func computeDataShardCount(liveCount, relayCount int) int {
+	survivorCount := liveCount - (liveCount+1)/3
+	// probabilities[count] is the hypergeometric probability that exactly count
+	// of the relays drawn so far survive.
+	probabilities := [MaxRelays + 1]float64{0: 1}
+	for drawnCount := range relayCount {
+		for count := drawnCount; count >= 0; count-- {
+			nextSurvives := probabilities[count] * float64(survivorCount-count) / float64(liveCount-drawnCount)
+			probabilities[count+1] += nextSurvives
+			probabilities[count] -= nextSurvives
+		}
+	}
+	cumulativeProbability := 0.0
+	for count := range relayCount {
+		if cumulativeProbability += probabilities[count]; cumulativeProbability > maxPullProbability {
+			return count
+		}
+	}
+	return relayCount
 }

@@ -53,7 +53,7 @@ func decodeEquations(transactions protocol.Transactions, checks []signatureCheck
 		transaction, signerIndex := transactions[check.transactionIndex], int(check.signerIndex)
 		if signer := transaction.Signer(signerIndex); index == 0 || signer != key {
 			key, keyPoint = signer, &keyPoints[index]
-			isKeyValid = decodePoint(keyPoint, key)
+			isKeyValid = decodeKey(keyPoint, key)
 		}
 		decoded := equation{key: keyPoint, check: &checks[index]}
 		if isKeyValid && decoded.decodeSignature(key, transaction.ID().Digest(), transaction.Signature(signerIndex)) {
@@ -67,12 +67,12 @@ func decodeEquations(transactions protocol.Transactions, checks []signatureCheck
 // small order. It subtracts each failed group's residual from the batch's and
 // stops once the remainder has small order, which proves the later groups valid.
 func verifyGroups(equations []equation, residual *curve.EdwardsPoint) {
-	remaining, isPreviousGroupValid := equations, true
+	remaining, previousInvalidCount := equations, 0
 	for group := range slices.Chunk(equations, groupSize) {
 		remaining = remaining[len(group):]
-		if !isPreviousGroupValid {
+		if previousInvalidCount > 1 {
 			// Where invalid signatures are dense, a group's residual only adds cost.
-			isPreviousGroupValid = verifyIndividually(group)
+			previousInvalidCount = verifyIndividually(group)
 			continue
 		}
 		groupResidual := computeResidual(group)
@@ -80,7 +80,7 @@ func verifyGroups(equations []equation, residual *curve.EdwardsPoint) {
 			markValid(group)
 			continue
 		}
-		isPreviousGroupValid = verifyIndividually(group)
+		previousInvalidCount = verifyIndividually(group)
 		if residual.Sub(residual, groupResidual).IsSmallOrder() {
 			markValid(remaining)
 			return
@@ -88,14 +88,15 @@ func verifyGroups(equations []equation, residual *curve.EdwardsPoint) {
 	}
 }
 
-func verifyIndividually(equations []equation) (areAllValid bool) {
-	areAllValid = true
+func verifyIndividually(equations []equation) (invalidCount int) {
 	for index := range equations {
 		equation := &equations[index]
 		equation.check.isValid = equation.isSatisfied()
-		areAllValid = areAllValid && equation.check.isValid
+		if !equation.check.isValid {
+			invalidCount++
+		}
 	}
-	return areAllValid
+	return invalidCount
 }
 
 func markValid(equations []equation) {

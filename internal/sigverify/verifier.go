@@ -13,12 +13,12 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// A batch equation has a fixed cost of about 100 signatures, so a call is split
+// A batch equation has a fixed cost of about 120 signatures, so a call is split
 // among workers only into batches of at least minParallelBatchSize. Above
 // maxBatchSize the cost for each signature no longer falls.
 const (
 	minParallelBatchSize = 256
-	maxBatchSize         = 2048
+	maxBatchSize         = 4096
 )
 
 // Verifier verifies transaction signatures. It is safe for concurrent use and

@@ -1,0 +1,60 @@
+package broadcast
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var sizeClasses = []int{200, 150_000, 600_000, MaxSegmentSize}
+
+func listIndexes(count int) []uint16 {
+	indexes := make([]uint16, count)
+	for index := range indexes {
+		indexes[index] = uint16(index)
+	}
+	return indexes
+}
+
+func TestSelectRelaysReturnsValidCodeForEveryValidatorCount(t *testing.T) {
+	for liveCount := 1; liveCount < 1024; liveCount++ {
+		for _, size := range sizeClasses {
+			live := listIndexes(liveCount + 1)[1:]
+			relays, dataShardCount := SelectRelays(live, uint64(size), size)
+			header := SegmentHeader{Size: uint32(size), Relays: relays, DataShardCount: uint16(dataShardCount)}
+			require.NoError(t, header.checkLimits())
+			require.NotContains(t, relays, uint16(0))
+			require.True(t, slices.IsSorted(live), "live was modified")
+			repeated, _ := SelectRelays(live, uint64(size), size)
+			require.Equal(t, relays, repeated)
+		}
+	}
+}
+
+func TestSelectRelaysToleratesFailureOfOneThird(t *testing.T) {
+	const trialCount = 3000
+	for _, validatorCount := range []int{4, 7, 16, 150} {
+		live := listIndexes(validatorCount - 1)
+		for _, size := range sizeClasses {
+			pullCount := 0
+			for seed := range uint64(trialCount) {
+				relays, dataShardCount := SelectRelays(live, seed, size)
+				survivors := slices.DeleteFunc(relays, func(relay uint16) bool { return int(relay) < validatorCount/3 })
+				if len(survivors) < dataShardCount {
+					pullCount++
+				}
+			}
+			// The factor allows for sampling error.
+			require.LessOrEqual(t, float64(pullCount), 2*maxPullProbability*trialCount,
+				"validatorCount=%d size=%d", validatorCount, size)
+		}
+	}
+}
+
+func TestComputeDataShardCountAddsNoExcessRedundancy(t *testing.T) {
+	require.Equal(t, 2, computeDataShardCount(3, 3))
+	for relayCount, expected := range map[int]int{5: 1, 12: 4, 24: 10, 64: 35} {
+		require.Equal(t, expected, computeDataShardCount(149, relayCount))
+	}
+}
