@@ -70,7 +70,8 @@ func (d *Definition) SetOperation(format protocol.Format, decode Decoder) {
 	d.Operations = slices.Concat(others, []Operation{{Format: format, Decode: decode}})
 }
 
-func (d *Definition) findDecoder(format protocol.Format) Decoder {
+// FindDecoder returns the decoder of format, or nil.
+func (d *Definition) FindDecoder(format protocol.Format) Decoder {
 	for _, operation := range d.Operations {
 		if operation.Format == format {
 			return operation.Decode

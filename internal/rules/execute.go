@@ -45,7 +45,7 @@ type Execution struct {
 func (e *Execution) GetEffects(index int) []Effect { return e.overlay.appendEffects(nil, index) }
 
 // Execute validates and executes a block. system and reader hold the state
-// after input.Parent, and are not modified. The caller checks transaction
+// after input.Parent, and are not modified. The caller has checked transaction
 // signatures, and that no ID occurs twice in this block or the chain.
 func (r *Registry) Execute(system *System, reader StateReader, input Input) (*Execution, error) {
 	definition, err := r.findDefinition(system)

@@ -121,7 +121,7 @@ func (d *Definition) decodeInstruction(system *System, transaction *protocol.Tra
 		return nil, protocol.NewRefusal(protocol.RefusalWrongNetwork,
 			"transaction is signed for genesis %s, expected %s", transaction.Genesis(), system.Genesis)
 	}
-	decode := d.findDecoder(format)
+	decode := d.FindDecoder(format)
 	if decode == nil {
 		return nil, protocol.NewRefusal(protocol.RefusalMalformed,
 			"protocol version %d introduces no transaction of kind %d", format.Version, format.Kind)

@@ -47,14 +47,21 @@ func (r *Registry) CheckSupport(system *System) error {
 }
 
 func (r *Registry) findDefinition(system *System) (*Definition, error) {
-	index := int(system.Version) - 1
-	if index < 0 || index >= len(r.definitions) {
-		return nil, fmt.Errorf("%w: the network requires protocol version %d, this release supports up to version %d",
-			ErrUnsupportedVersion, system.Version, len(r.definitions))
+	definition, err := r.findVersion(system.Version)
+	if err != nil {
+		return nil, err
 	}
-	if digest := r.supported[index].Digest; digest != system.RulesDigest {
+	if digest := r.supported[system.Version-1].Digest; digest != system.RulesDigest {
 		return nil, fmt.Errorf("%w: the network committed %s for protocol version %d, this build computes %s",
 			ErrRulesDigestMismatch, system.RulesDigest, system.Version, digest)
 	}
-	return &r.definitions[index], nil
+	return definition, nil
+}
+
+func (r *Registry) findVersion(version protocol.Version) (*Definition, error) {
+	if version == 0 || int(version) > len(r.definitions) {
+		return nil, fmt.Errorf("%w: the network requires protocol version %d, this release supports up to version %d",
+			ErrUnsupportedVersion, version, len(r.definitions))
+	}
+	return &r.definitions[version-1], nil
 }

@@ -3,15 +3,21 @@
 package v1
 
 import (
+	_ "embed"
+
 	"nerova.example/ledger/internal/rules"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
 
+//go:embed vectors.json
+var vectors []byte
+
 // Define returns the rules of version 1.
 func Define() rules.Definition {
 	return rules.Definition{
 		Version: 1,
+		Vectors: vectors,
 		Operations: []rules.Operation{
 			{Format: protocol.Transfer{}.Format(), Decode: NewDecoder(protocol.ReadTransfer, NewTransfer)},
 			{Format: protocol.Mint{}.Format(), Decode: NewDecoder(protocol.ReadMint, newMint)},

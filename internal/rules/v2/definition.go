@@ -3,6 +3,8 @@
 package v2
 
 import (
+	_ "embed"
+
 	"nerova.example/ledger/internal/rules"
 	v1 "nerova.example/ledger/internal/rules/v1"
 	"nerova.example/ledger/protocol"
@@ -10,10 +12,14 @@ import (
 	"nerova.example/ledger/protocol/reference"
 )
 
+//go:embed vectors.json
+var vectors []byte
+
 // Define returns the rules of version 2.
 func Define() rules.Definition {
 	definition := v1.Define()
 	definition.Version = 2
+	definition.Vectors = vectors
 	definition.SetOperation(reference.Transfer{}.Format(), v1.NewDecoder(reference.ReadTransfer, newTransfer))
 	definition.WriteBalance = writeBalance
 	return definition

@@ -3,6 +3,8 @@
 package v3
 
 import (
+	_ "embed"
+
 	"nerova.example/ledger/internal/rules"
 	v2 "nerova.example/ledger/internal/rules/v2"
 	"nerova.example/ledger/protocol"
@@ -10,10 +12,14 @@ import (
 	"nerova.example/ledger/protocol/settlement"
 )
 
+//go:embed vectors.json
+var vectors []byte
+
 // Define returns the rules of version 3.
 func Define() rules.Definition {
 	definition := v2.Define()
 	definition.Version = 3
+	definition.Vectors = vectors
 	definition.SetOperation(settlement.Settlement{}.Format(), decodeSettlement)
 	definition.BuildHeaderExtension = buildHeaderExtension
 	return definition

@@ -1,0 +1,26 @@
+//go:build !release1 && !release2
+
+package conformance
+
+import (
+	"slices"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/settlement"
+)
+
+func init() { transactionGenerators[3] = generateSettlement }
+
+func generateSettlement(g *generator) *protocol.Transaction {
+	var operation settlement.Settlement
+	var keys []*protocol.PrivateKey
+	for range settlement.MinLegs + g.drawIndex(settlement.MaxLegs-settlement.MinLegs+1) {
+		key, transfer := DeriveAccountKey(g.drawAccountIndex()), g.drawTransfer()
+		leg := settlement.Leg{From: key.PublicKey().Address(), To: transfer.To, Asset: transfer.Asset, Amount: transfer.Amount}
+		if !slices.Contains(operation.ListSigners(), leg.From) {
+			keys = append(keys, key)
+		}
+		operation.Legs = append(operation.Legs, leg)
+	}
+	return g.SignOperation(operation, keys...)
+}
