@@ -1,0 +1,63 @@
+SHELL := bash
+.SHELLFLAGS := -euo pipefail -c
+.DELETE_ON_ERROR:
+
+FUZZ_TIME ?= 10s
+PACKAGES ?= ./...
+
+# Tools are built into .tools/ at a pinned version, apart from go.mod. The
+# version is part of the path, so changing it installs the tool again.
+GOLANGCI_LINT_VERSION := v2.16.0
+GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
+
+HAS_GIT := $(if $(wildcard .git),true,false)
+GO_BUILD := CGO_ENABLED=0 go build -trimpath -buildvcs=$(HAS_GIT)
+
+# A tag excludes the later protocol versions. The latest release has no tag.
+RELEASE_TAGS := release1 release2
+
+.PHONY: build
+build: ## Build bin/nerova, the latest release
+	@$(HAS_GIT) || echo "No .git found: building from the files in this directory, without a commit hash."
+	$(GO_BUILD) -o bin/nerova ./cmd/nerova
+
+.PHONY: releases
+releases: build ## Build bin/nerova and the releases bin/nerova-1, -2 and -3
+	@echo "Building every release from the working tree, selected by build tags."
+	$(GO_BUILD) -tags release1 -o bin/nerova-1 ./cmd/nerova
+	$(GO_BUILD) -tags release2 -o bin/nerova-2 ./cmd/nerova
+	$(GO_BUILD) -o bin/nerova-3 ./cmd/nerova
+
+# Some tests run the go command, whose inputs the test cache does not track.
+.PHONY: test
+test: ## Run every test
+	go test -count=1 -timeout 30m $(PACKAGES)
+
+.PHONY: test-race
+test-race: ## Run the tests with the race detector and -short
+	go test -race -short -timeout 30m $(PACKAGES)
+
+.PHONY: vet
+vet: ## Run go vet under each release's build tags
+	go vet $(PACKAGES)
+	for tag in $(RELEASE_TAGS); do go vet -tags $$tag $(PACKAGES); done
+
+.PHONY: lint
+lint: vet $(GOLANGCI_LINT) ## Run go vet and golangci-lint, and check that go.mod is tidy
+	$(GOLANGCI_LINT) run $(PACKAGES)
+	go mod tidy -diff
+
+.PHONY: format
+format: $(GOLANGCI_LINT) ## Format the code and order the imports
+	$(GOLANGCI_LINT) fmt $(PACKAGES)
+
+.PHONY: fuzz
+fuzz: ## Run each fuzz target in PACKAGES for FUZZ_TIME
+	scripts/fuzz.sh $(FUZZ_TIME) $(PACKAGES)
+
+.PHONY: help
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-10s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
+
+$(GOLANGCI_LINT):
+	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

@@ -1,0 +1,149 @@
+// Package determinism checks the source of packages whose output must depend
+// only on their input: the rules, because every validator must compute the same
+// result, and the replica, because a simulation must replay from its seed.
+package determinism
+
+import (
+	"fmt"
+	"go/ast"
+	"go/types"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/tools/go/packages"
+	"golang.org/x/tools/go/types/typeutil"
+)
+
+const internalPath = "nerova.example/ledger/internal/"
+
+// A check returns a description of the violation at node, or "".
+type check func(info *types.Info, node, parent ast.Node) string
+
+var ruleChecks = []check{checkEnvironment, checkConcurrency, checkMapIteration, checkFloatingPoint}
+
+func TestRulesAreDeterministic(t *testing.T) {
+	require.Empty(t, findViolations(t, ruleChecks, internalPath+"rules/..."))
+}
+
+func TestConsensusAndReplicaUseOnlyInjectedEnvironment(t *testing.T) {
+	checks := []check{checkEnvironment, checkConcurrency}
+	require.Empty(t, findViolations(t, checks, internalPath+"consensus/...", internalPath+"replica/..."))
+}
+
+func TestChecksReportExactlyTheMarkedLines(t *testing.T) {
+	source, err := os.ReadFile("testdata/example/example.go")
+	require.NoError(t, err)
+	var expected []string
+	for index, line := range strings.Split(string(source), "\n") {
+		if _, violation, isMarked := strings.Cut(line, "// violation: "); isMarked {
+			expected = append(expected, fmt.Sprintf("example/example.go:%d: %s", index+1, violation))
+		}
+	}
+	require.Equal(t, expected, findViolations(t, ruleChecks, "./testdata/example"))
+}
+
+// findViolations skips test files, and test support packages such as rulestest.
+func findViolations(t *testing.T, checks []check, patterns ...string) (violations []string) {
+	loaded, err := packages.Load(&packages.Config{Mode: packages.LoadSyntax}, patterns...)
+	require.NoError(t, err)
+	loaded = slices.DeleteFunc(loaded, func(p *packages.Package) bool { return strings.HasSuffix(p.Name, "test") })
+	require.NotEmpty(t, loaded)
+	for _, p := range loaded {
+		require.Empty(t, p.Errors)
+		for _, file := range p.Syntax {
+			violations = append(violations, checkFile(p, file, checks)...)
+		}
+	}
+	return slices.Compact(violations)
+}
+
+func checkFile(p *packages.Package, file *ast.File, checks []check) (violations []string) {
+	ast.PreorderStack(file, []ast.Node{nil}, func(node ast.Node, ancestors []ast.Node) bool {
+		for _, check := range checks {
+			if violation := check(p.TypesInfo, node, ancestors[len(ancestors)-1]); violation != "" {
+				position := p.Fset.Position(node.Pos())
+				violations = append(violations, fmt.Sprintf("%s/%s:%d: %s", p.Name, filepath.Base(position.Filename), position.Line, violation))
+			}
+		}
+		return true
+	})
+	return violations
+}
+
+// checkEnvironment forbids clocks, unseeded randomness, files and sockets.
+func checkEnvironment(info *types.Info, node, _ ast.Node) string {
+	identifier, _ := node.(*ast.Ident)
+	path, name := getQualifiedName(info.Uses[identifier])
+	isForbidden := false
+	switch path {
+	case "crypto/rand", "crypto/tls", "net", "net/http", "os", "os/exec", "runtime", "syscall":
+		isForbidden = name != "SplitHostPort" && name != "JoinHostPort"
+	case "math/rand", "math/rand/v2":
+		_, isFunction := info.Uses[identifier].(*types.Func)
+		isForbidden = isFunction && !strings.HasPrefix(name, "New")
+	case "time":
+		isForbidden = slices.Contains([]string{"After", "AfterFunc", "NewTicker", "NewTimer", "Now", "Since", "Sleep", "Tick", "Until"}, name)
+	}
+	if isForbidden {
+		return "use of " + path + "." + name
+	}
+	return ""
+}
+
+func checkConcurrency(info *types.Info, node, _ ast.Node) string {
+	switch node := node.(type) {
+	case *ast.GoStmt:
+		return "goroutine"
+	case *ast.SelectStmt:
+		return "select statement"
+	case *ast.CallExpr:
+		if callee := typeutil.StaticCallee(info, node); callee != nil && callee.Name() == "Go" && strings.Contains(callee.Pkg().Path(), "sync") {
+			return "goroutine"
+		}
+	}
+	return ""
+}
+
+// checkMapIteration permits only an iterator that is passed directly to slices.Sorted or a variant.
+func checkMapIteration(info *types.Info, node, parent ast.Node) string {
+	if loop, isLoop := node.(*ast.RangeStmt); isLoop {
+		if _, isMap := info.TypeOf(loop.X).Underlying().(*types.Map); isMap {
+			return "map iteration"
+		}
+	}
+	if path, name := getCallee(info, node); path == "maps" && slices.Contains([]string{"All", "Keys", "Values"}, name) {
+		if path, name := getCallee(info, parent); path != "slices" || !strings.HasPrefix(name, "Sorted") {
+			return "map iteration"
+		}
+	}
+	return ""
+}
+
+func checkFloatingPoint(info *types.Info, node, _ ast.Node) string {
+	expression, _ := node.(ast.Expr)
+	if value := info.Types[expression]; value.Type != nil {
+		if basic, isBasic := value.Type.Underlying().(*types.Basic); isBasic && basic.Info()&(types.IsFloat|types.IsComplex) != 0 {
+			return "floating point"
+		}
+	}
+	return ""
+}
+
+func getCallee(info *types.Info, node ast.Node) (path, name string) {
+	if call, isCall := node.(*ast.CallExpr); isCall {
+		return getQualifiedName(typeutil.Callee(info, call))
+	}
+	return "", ""
+}
+
+// getQualifiedName returns empty strings unless object is declared at package level.
+func getQualifiedName(object types.Object) (path, name string) {
+	if object == nil || object.Pkg() == nil || object.Parent() != object.Pkg().Scope() {
+		return "", ""
+	}
+	return object.Pkg().Path(), object.Name()
+}
