@@ -1,0 +1,110 @@
+package blocklog
+
+import (
+	"maps"
+	"slices"
+
+	"nerova.example/ledger/protocol"
+)
+
+const bucketDurationMs = 1000
+
+func computeBucketNumber(timeMs uint64) uint64 { return timeMs / bucketDurationMs }
+
+// computeWindowStart returns the earliest block time at which an ID with expiryMs can execute.
+func computeWindowStart(expiryMs uint64) uint64 {
+	return expiryMs - min(expiryMs, protocol.MaxValidityMs)
+}
+
+// computeRebuildStart returns the earliest block time of an ID that is pending after this record.
+func (s *summary) computeRebuildStart() uint64 {
+	return computeWindowStart(s.firstPendingBucket * bucketDurationMs)
+}
+
+// bucket holds the committed IDs that expire within the same second.
+type bucket struct {
+	table
+	// referenceHeight is the height of any one entry.
+	referenceHeight uint64
+	// flushedLeafCount belongs to the writer. After a restart the bucket is written again from its
+	// first leaf, and the duplicate entries are harmless.
+	flushedLeafCount int
+}
+
+// pendingIndex holds the buckets that are not yet completely written as runs.
+type pendingIndex struct {
+	seed    uint64
+	runSize int
+	buckets map[uint64]*bucket
+}
+
+func (p *pendingIndex) insertID(id *protocol.TransactionID, location Location) {
+	number := computeBucketNumber(id.ExpiryMs())
+	target := p.buckets[number]
+	if target == nil {
+		target = &bucket{table: newTable(minTableCapacity, 0), referenceHeight: location.Height}
+		p.buckets[number] = target
+	}
+	target.insertEntry(newEntry(hashID(p.seed, id), location), p.runSize)
+}
+
+func (p *pendingIndex) appendCandidates(candidates []candidate, id *protocol.TransactionID, queryIndex int) []candidate {
+	if source := p.buckets[computeBucketNumber(id.ExpiryMs())]; source != nil {
+		for _, match := range source.findEntries(hashID(p.seed, id)) {
+			candidates = append(candidates, candidate{match.getLocation(source.referenceHeight), *id, queryIndex})
+		}
+	}
+	return candidates
+}
+
+func (p *pendingIndex) removeBucketsBelow(firstPendingBucket uint64) {
+	maps.DeleteFunc(p.buckets, func(number uint64, _ *bucket) bool { return number < firstPendingBucket })
+}
+
+// selectFlush chooses the runs for the record at timeMs, oldest bucket first. Millions of IDs can
+// expire at once, after an outage or by a client's choice, so the amount is limited. The limit
+// exceeds addedCount, the IDs that this record adds, so a backlog always shrinks.
+func (p *pendingIndex) selectFlush(timeMs uint64, addedCount int) indexFlush {
+	flush := indexFlush{firstPendingBucket: computeBucketNumber(timeMs)}
+	var expiredNumbers []uint64
+	for number := range p.buckets {
+		if number < flush.firstPendingBucket {
+			expiredNumbers = append(expiredNumbers, number)
+		}
+	}
+	slices.Sort(expiredNumbers)
+
+	remainingCount := p.runSize + addedCount
+	for _, number := range expiredNumbers {
+		expired := p.buckets[number]
+		for _, leaf := range expired.appendLeaves(nil)[expired.flushedLeafCount:] {
+			if remainingCount <= 0 {
+				flush.firstPendingBucket = number
+				return flush
+			}
+			flush.runs = append(flush.runs, run{runHeader{number, p.seed, expired.referenceHeight}, leaf.collectEntries()})
+			remainingCount -= leaf.count
+			expired.flushedLeafCount++
+		}
+	}
+	return flush
+}
+
+func (l *Log) rebuildIndex(v *view) (*pendingIndex, error) {
+	index := &pendingIndex{seed: l.options.Seed, runSize: l.options.RunSize, buckets: map[uint64]*bucket{}}
+	last := v.active.getLastSummary()
+	err := l.walkBackward(v, v.getLastPosition(), func(at position) (bool, error) {
+		record := at.getSummary()
+		if record.timeMs < last.computeRebuildStart() {
+			return false, nil
+		}
+		results, err := l.readEncodedResults(at)
+		for resultIndex := range results.getCount() {
+			if id := results.getID(resultIndex); computeBucketNumber(id.ExpiryMs()) >= last.firstPendingBucket {
+				index.insertID(id, Location{record.height, resultIndex})
+			}
+		}
+		return true, err
+	})
+	return index, err
+}
