@@ -1,0 +1,150 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// maxBlockTimeout bounds the wait for a block from one node. The wait doubles
+// after each timeout, because the block may be large or the network idle.
+const maxBlockTimeout = 30 * time.Second
+
+var errNoBlock = errors.New("no block within the timeout")
+
+// BlockRange selects the blocks of a stream.
+type BlockRange struct {
+	// From is the first height. 0 selects 1.
+	From uint64
+	// To is the last height. With 0 the stream follows the chain.
+	To uint64
+	// HeadersOnly omits transactions and results.
+	HeadersOnly bool
+}
+
+// Block is a verified, committed block.
+type Block struct {
+	// CertifiedHeader is shared with receipts and must not be modified.
+	*protocol.CertifiedHeader
+	Transactions protocol.Transactions
+	// Results has an element for each transaction.
+	Results []protocol.Result
+}
+
+// StreamBlocks yields each block of blockRange exactly once, in order, also
+// across failover. It waits for heights that are not committed yet. An error
+// ends the sequence.
+func (c *Client) StreamBlocks(ctx context.Context, blockRange BlockRange, options ...Option) iter.Seq2[*Block, error] {
+	return func(yield func(*Block, error) bool) {
+		stream := blockStream{client: c, remaining: blockRange, yield: yield, timeout: c.config.computeCallTimeout()}
+		stream.remaining.From = max(blockRange.From, 1)
+		for !stream.isComplete() {
+			if err := c.callWithFailover(ctx, options, stream.followEndpoint); err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+	}
+}
+
+type blockStream struct {
+	client    *Client
+	remaining BlockRange
+	yield     func(*Block, error) bool
+	timeout   time.Duration
+	previous  *protocol.CertifiedHeader
+	isStopped bool
+}
+
+func (s *blockStream) isComplete() bool {
+	return s.isStopped || (s.remaining.To != 0 && s.remaining.From > s.remaining.To)
+}
+
+// followEndpoint reads from e until it fails. It returns nil if e delivered a
+// block, which restarts Config.RetryTimeout.
+func (s *blockStream) followEndpoint(ctx context.Context, e *endpoint) error {
+	firstHeight := s.remaining.From
+	callContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(s.timeout, func() { cancel(errNoBlock) })
+	defer timer.Stop()
+	err := s.receiveBlocks(callContext, e, timer)
+	if err != nil && errors.Is(context.Cause(callContext), errNoBlock) {
+		err, s.timeout = errNoBlock, min(2*s.timeout, maxBlockTimeout)
+	}
+	if s.remaining.From == firstHeight {
+		return err
+	}
+	if err != nil && ctx.Err() == nil {
+		_ = s.client.recordReadFailure(e, err) // The stream continues at another node.
+	}
+	return nil
+}
+
+func (s *blockStream) receiveBlocks(ctx context.Context, e *endpoint, timer *time.Timer) error {
+	call, err := e.service.StreamBlocks(ctx, &nerovav1.StreamBlocksRequest{
+		FromHeight: s.remaining.From, ToHeight: s.remaining.To, HeadersOnly: s.remaining.HeadersOnly,
+	})
+	if err != nil {
+		return err
+	}
+	defer call.Close()
+	for !s.isComplete() {
+		if !call.Receive() {
+			return cmp.Or(call.Err(), fmt.Errorf("block stream ended before height %d", s.remaining.From))
+		}
+		timer.Stop()
+		block, err := s.verifyBlock(ctx, e, call.Msg())
+		if err != nil {
+			return err
+		}
+		s.previous = block.CertifiedHeader
+		s.remaining.From++
+		s.isStopped = !s.yield(block, nil)
+		s.timeout = s.client.config.computeCallTimeout()
+		timer.Reset(s.timeout)
+	}
+	return nil
+}
+
+func (s *blockStream) verifyBlock(ctx context.Context, e *endpoint, message *nerovav1.StreamBlocksResponse) (*Block, error) {
+	certified, err := s.client.verifier.verifyHeader(ctx, e, message.GetCertifiedHeader())
+	if err != nil {
+		return nil, err
+	}
+	header := certified.Header
+	if header.Height != s.remaining.From {
+		return nil, fmt.Errorf("block has height %d, expected %d", header.Height, s.remaining.From)
+	}
+	if s.previous != nil && header.ParentHash != s.previous.Certificate.BlockHash {
+		return nil, fmt.Errorf("%w: height %d has parent %s, expected %s",
+			ErrConflictingCertificates, header.Height, header.ParentHash, s.previous.Certificate.BlockHash)
+	}
+	if s.remaining.HeadersOnly {
+		return &Block{CertifiedHeader: certified}, nil
+	}
+	return verifyBlockBody(certified, message)
+}
+
+func verifyBlockBody(certified *protocol.CertifiedHeader, message *nerovav1.StreamBlocksResponse) (*Block, error) {
+	header := certified.Header
+	transactions, transactionsError := codec.Decode(message.GetTransactions(), protocol.ReadTransactions)
+	results, resultsError := codec.Decode(message.GetResults(), protocol.ReadResults)
+	if err := errors.Join(transactionsError, resultsError); err != nil {
+		return nil, fmt.Errorf("decode block at height %d: %w", header.Height, err)
+	}
+	if !(&protocol.Block{Header: header, Transactions: transactions}).HasMatchingPayload() {
+		return nil, fmt.Errorf("transactions of height %d do not match the header", header.Height)
+	}
+	if len(results) != len(transactions) || protocol.NewReceiptsTree(results).Root() != header.ReceiptsRoot {
+		return nil, fmt.Errorf("results of height %d do not match the header", header.Height)
+	}
+	return &Block{CertifiedHeader: certified, Transactions: transactions, Results: results}, nil
+}

@@ -1,0 +1,137 @@
+// Package client is the Go SDK of the Nerova ledger.
+//
+// A Client trusts only the genesis hash and an optional checkpoint. It verifies
+// every receipt, balance, asset and block that it returns, and fails over when
+// a node is down, silent, behind or sends data that does not verify.
+package client
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// maxResponseSize holds the largest block with its results.
+	maxResponseSize = 48 << 20
+	// transactionValidity is about half of protocol.MaxValidityMs, which
+	// tolerates a local clock error of minutes in either direction.
+	transactionValidity = 2 * time.Minute
+)
+
+// Client is a connection to one network. It is safe for concurrent use, and a
+// process should share one, because it verifies each block only once.
+type Client struct {
+	config     Config
+	ctx        context.Context // ends at Close
+	cancel     context.CancelCauseFunc
+	transport  *http.Transport
+	endpoints  []*endpoint
+	verifier   *verifier
+	dispatcher *dispatcher
+}
+
+// New returns a client. It connects to each node on first use.
+func New(config Config) (*Client, error) {
+	config.applyDefaults()
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	c := &Client{config: config, transport: newTransport(config.TLS)}
+	for _, address := range config.Endpoints {
+		baseURL, err := config.resolveURL(address)
+		if err != nil {
+			return nil, err
+		}
+		sender := &httpClient{transport: c.transport, token: cmp.Or(config.EndpointTokens[address], config.Token)}
+		service := nerovav1connect.NewLedgerServiceClient(sender, baseURL, connect.WithReadMaxBytes(maxResponseSize))
+		c.endpoints = append(c.endpoints, &endpoint{address: address, service: service})
+	}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.verifier = newVerifier(c.ctx, &c.config, c.endpoints)
+	c.dispatcher = newDispatcher(c.ctx, &c.config, c.endpoints, c.verifier)
+	return c, nil
+}
+
+// Connect opens a stream to every endpoint and fetches the validator set, so
+// that the first submissions do not wait for either. It is optional, and fails
+// only if no endpoint supplies the validator set.
+func (c *Client) Connect(ctx context.Context) error {
+	handshakes := c.dispatcher.openAllStreams()
+	waitContext, cancel := context.WithTimeout(ctx, c.config.computeCallTimeout())
+	defer cancel()
+	err := c.callWithFailover(ctx, nil, c.verifier.synchronize)
+	for _, handshake := range handshakes {
+		select {
+		case <-handshake:
+		case <-waitContext.Done():
+		}
+	}
+	return err
+}
+
+// Close ends every request in progress with ErrClosed and closes the connections.
+func (c *Client) Close() {
+	c.dispatcher.shutDown(ErrClosed)
+	c.cancel(ErrClosed)
+	c.transport.CloseIdleConnections()
+}
+
+// GetVerifiedHeight returns the highest height that the client has verified.
+// Every later read reflects at least this height.
+func (c *Client) GetVerifiedHeight() uint64 {
+	height, _ := c.verifier.history.getProgress()
+	return height
+}
+
+// Sign returns a new transaction with a random nonce that expires in two
+// minutes. Each call creates a distinct payment: store the transaction before
+// submitting it, and repeat a submission with the same bytes.
+func (c *Client) Sign(operation protocol.Operation, keys ...*protocol.PrivateKey) (*protocol.Transaction, error) {
+	signers := make([]protocol.PublicKey, len(keys))
+	for index, key := range keys {
+		signers[index] = key.PublicKey()
+	}
+	expiryMs := uint64(time.Now().Add(transactionValidity).UnixMilli())
+	return protocol.NewBody(c.config.Genesis, expiryMs, rand.Uint64(), operation, signers...).Sign(keys...)
+}
+
+// Submit returns the verified, final receipt of transaction, whose result may
+// be a failure such as insufficient funds.
+//
+// A *protocol.Refusal means that no node holds a copy sent by this call. After
+// any other error the transaction may still commit: submit the same bytes again.
+func (c *Client) Submit(ctx context.Context, transaction *protocol.Transaction, options ...Option) (*protocol.Receipt, error) {
+	return c.runSubmission(ctx, &submission{id: transaction.ID(), transaction: transaction}, options)
+}
+
+// SubmitAsync is Submit without a goroutine per transaction. It never blocks.
+// It calls done exactly once, possibly before it returns and concurrently with
+// other callbacks. done must not block.
+func (c *Client) SubmitAsync(ctx context.Context, transaction *protocol.Transaction, done func(*protocol.Receipt, error), options ...Option) {
+	c.dispatcher.start(ctx, &submission{id: transaction.ID(), transaction: transaction, done: done}, options)
+}
+
+// WaitForReceipt returns the receipt of a transaction that was submitted to any
+// node, or the refusal "expired" once it can no longer commit.
+func (c *Client) WaitForReceipt(ctx context.Context, id protocol.TransactionID, options ...Option) (*protocol.Receipt, error) {
+	return c.runSubmission(ctx, &submission{id: id}, options)
+}
+
+func (c *Client) runSubmission(ctx context.Context, s *submission, options []Option) (receipt *protocol.Receipt, err error) {
+	finished := make(chan struct{})
+	s.done = func(finalReceipt *protocol.Receipt, finalError error) {
+		receipt, err = finalReceipt, finalError
+		close(finished)
+	}
+	c.dispatcher.start(ctx, s, options)
+	<-finished
+	return receipt, err
+}

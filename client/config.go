@@ -1,0 +1,159 @@
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"nerova.example/ledger/protocol"
+)
+
+// The defaults of Config.
+const (
+	DefaultHedgeDelay         = 2 * time.Second
+	DefaultRetryTimeout       = 15 * time.Second
+	DefaultMaxOverloadRetries = 3
+	DefaultMaxInFlight        = 500_000
+)
+
+// Config names a network and its nodes. Only Endpoints and Genesis are required.
+type Config struct {
+	// Endpoints lists nodes as host:port or as URLs. No node is trusted. A
+	// request tries the first one first, unless it has WithEndpoint.
+	Endpoints []string
+	// Genesis is the trusted hash of the network's genesis header.
+	Genesis protocol.Hash
+	// Checkpoint is trusted as a part of that network's history. Validator sets
+	// that were replaced before it cannot certify anything after it.
+	Checkpoint *protocol.Checkpoint
+	// Token is the bearer token for every endpoint that EndpointTokens omits.
+	Token string
+	// EndpointTokens maps elements of Endpoints to their tokens, so that one
+	// operator never sees the token that another has issued.
+	EndpointTokens map[string]string
+	// TLS configures HTTPS; see LoadTLSConfig. A host:port endpoint uses HTTPS
+	// unless TLS is nil and the host is loopback.
+	TLS *tls.Config
+	// HedgeDelay is how long a node may be silent before its transactions are
+	// also sent to another. Nodes send a heartbeat after 1.25 s.
+	HedgeDelay time.Duration
+	// RetryTimeout bounds the retries of a request that no node accepts.
+	RetryTimeout time.Duration
+	// MaxOverloadRetries bounds the retries of a transaction after "overloaded".
+	// A negative value disables them.
+	MaxOverloadRetries int
+	// MaxInFlight bounds the submissions in progress. Beyond it, the client
+	// itself refuses with "overloaded".
+	MaxInFlight int
+}
+
+func (c *Config) applyDefaults() {
+	c.HedgeDelay = cmp.Or(c.HedgeDelay, DefaultHedgeDelay)
+	c.RetryTimeout = cmp.Or(c.RetryTimeout, DefaultRetryTimeout)
+	c.MaxOverloadRetries = cmp.Or(c.MaxOverloadRetries, DefaultMaxOverloadRetries)
+	c.MaxInFlight = cmp.Or(c.MaxInFlight, DefaultMaxInFlight)
+}
+
+func (c *Config) validate() error {
+	switch {
+	case len(c.Endpoints) == 0:
+		return errors.New("Config.Endpoints is empty")
+	case c.Genesis == protocol.Hash{}:
+		return errors.New("Config.Genesis is not set")
+	case c.HedgeDelay < 0 || c.RetryTimeout < 0 || c.MaxInFlight < 0:
+		return errors.New("Config.HedgeDelay, RetryTimeout and MaxInFlight must not be negative")
+	case c.Checkpoint == nil:
+		return nil
+	case c.Checkpoint.Header.Height == 0 && c.Checkpoint.Header.ComputeHash() != c.Genesis:
+		return fmt.Errorf("Config.Checkpoint is genesis %s, expected %s", c.Checkpoint.Header.ComputeHash(), c.Genesis)
+	default:
+		return c.Checkpoint.Validate()
+	}
+}
+
+// computeBackoff returns the delay before an endpoint that failed is tried again.
+func (c *Config) computeBackoff() time.Duration { return c.HedgeDelay / 4 }
+
+// computeCallTimeout returns the time that one endpoint has to answer a call,
+// which may include connecting.
+func (c *Config) computeCallTimeout() time.Duration { return 2 * c.HedgeDelay }
+
+func (c *Config) resolveURL(address string) (string, error) {
+	text := address
+	if !strings.Contains(address, "://") {
+		host, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return "", fmt.Errorf("endpoint %q is neither host:port nor a URL", address)
+		}
+		text = "https://" + address
+		if c.TLS == nil && isLoopback(host) {
+			text = "http://" + address
+		}
+	}
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Hostname() == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return "", fmt.Errorf("endpoint %q is neither host:port nor an HTTP or HTTPS URL", address)
+	}
+	if parsed.Scheme == "http" && !isLoopback(parsed.Hostname()) {
+		return "", fmt.Errorf("endpoint %q is not loopback and requires HTTPS", address)
+	}
+	return text, nil
+}
+
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+// LoadTLSConfig returns a Config.TLS that trusts only the PEM certificates in caFile.
+func LoadTLSConfig(caFile string) (*tls.Config, error) {
+	encoded, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, fmt.Errorf("read CA file: %w", err)
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(encoded) {
+		return nil, fmt.Errorf("CA file %s contains no PEM certificate", caFile)
+	}
+	return &tls.Config{RootCAs: pool, MinVersion: tls.VersionTLS13}, nil
+}
+
+// Option modifies one request.
+type Option func(*requestOptions)
+
+type requestOptions struct {
+	endpointIndex int
+	isPinned      bool
+	handleDispute func()
+}
+
+// WithEndpoint tries Config.Endpoints[index] first, unless it is known to be unhealthy.
+func WithEndpoint(index int) Option {
+	return func(options *requestOptions) { options.endpointIndex = index }
+}
+
+// WithOnlyEndpoint uses Config.Endpoints[index] without failover.
+func WithOnlyEndpoint(index int) Option {
+	return func(options *requestOptions) { options.endpointIndex, options.isPinned = index, true }
+}
+
+// WithDisputeHandler calls handle if a node reports that validators disagree on
+// the transaction's result. The submission continues. handle must not block.
+func WithDisputeHandler(handle func()) Option {
+	return func(options *requestOptions) { options.handleDispute = handle }
+}
+
+func (c *Config) resolveOptions(options []Option) (requestOptions, error) {
+	var resolved requestOptions
+	for _, apply := range options {
+		apply(&resolved)
+	}
+	if resolved.endpointIndex < 0 || resolved.endpointIndex >= len(c.Endpoints) {
+		return resolved, fmt.Errorf("endpoint index is %d, expected 0 to %d", resolved.endpointIndex, len(c.Endpoints)-1)
+	}
+	return resolved, nil
+}

@@ -1,0 +1,197 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"nerova.example/ledger/protocol"
+)
+
+// submission is one call of Submit or WaitForReceipt.
+type submission struct {
+	id protocol.TransactionID
+	// transaction is nil when only the receipt is awaited.
+	transaction *protocol.Transaction
+	options     requestOptions
+	done        func(*protocol.Receipt, error)
+	// stopWatching ends the subscription to the caller's context.
+	stopWatching func() bool
+	startedAt    time.Time
+	// minHeight is the client's verified height at the start.
+	minHeight uint64
+
+	// attempts are the copies that await an answer. If there is none, the
+	// submission waits for retryAt and for a usable endpoint.
+	attempts []*attempt
+	retryAt  time.Time
+	// hasUnansweredCopy means that a stream ended after a copy was sent on it.
+	// That copy may commit until the expiry.
+	hasUnansweredCopy bool
+	// excluded lists the nodes that would repeat their refusal.
+	excluded []*endpoint
+	// refusal is the latest one. If isRefusalFinal, a retry cannot change it.
+	refusal        *protocol.Refusal
+	isRefusalFinal bool
+	overloadCount  int
+}
+
+func (s *submission) hasAttemptAt(e *endpoint) bool {
+	return slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.stream.endpoint == e })
+}
+
+// attempt is one copy of a submission on one stream.
+type attempt struct {
+	// submission is nil once the attempt is removed.
+	submission *submission
+	stream     *settleStream
+	queuedAt   time.Time
+	isSent     bool
+	// entryIndex identifies a sent attempt in the stream's responses.
+	entryIndex uint64
+	// isHedged means that another copy was sent because this one was slow.
+	isHedged bool
+}
+
+// dispatcher routes submissions to streams. One mutex guards the dispatcher,
+// its submissions, endpoints and streams; I/O, verification and callbacks run
+// outside it.
+type dispatcher struct {
+	ctx       context.Context // ends when the client closes
+	config    *Config
+	endpoints []*endpoint
+	verifier  *verifier
+
+	mutex       sync.Mutex
+	submissions map[*submission]struct{}
+	// callbacks run at the next unlock.
+	callbacks []func()
+	// cursor is the index of the endpoint that was last considered as a substitute.
+	cursor      int
+	isTickArmed bool
+	// shutdownError is set once the dispatcher accepts no more submissions.
+	shutdownError error
+}
+
+func newDispatcher(ctx context.Context, config *Config, endpoints []*endpoint, v *verifier) *dispatcher {
+	return &dispatcher{
+		ctx: ctx, config: config, endpoints: endpoints, verifier: v,
+		submissions: make(map[*submission]struct{}), cursor: rand.N(len(endpoints)),
+	}
+}
+
+func (d *dispatcher) unlock() {
+	callbacks := d.callbacks
+	d.callbacks = nil
+	d.mutex.Unlock()
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+func (d *dispatcher) start(ctx context.Context, s *submission, options []Option) {
+	var err error
+	if s.options, err = d.config.resolveOptions(options); err != nil {
+		s.done(nil, err)
+		return
+	}
+	s.minHeight, _ = d.verifier.history.getProgress()
+	d.mutex.Lock()
+	defer d.unlock()
+	s.startedAt = time.Now()
+	d.submissions[s] = struct{}{}
+	s.stopWatching = context.AfterFunc(ctx, func() {
+		d.mutex.Lock()
+		defer d.unlock()
+		d.finish(s, nil, ctx.Err())
+	})
+	switch {
+	case ctx.Err() != nil:
+		d.finish(s, nil, ctx.Err())
+	case d.shutdownError != nil:
+		d.finish(s, nil, d.shutdownError)
+	case len(d.submissions) > d.config.MaxInFlight:
+		d.finish(s, nil, protocol.NewRefusal(protocol.RefusalOverloaded, "Config.MaxInFlight of %d is reached", d.config.MaxInFlight))
+	default:
+		d.advance(s, s.startedAt)
+		d.armTick()
+	}
+}
+
+// finish completes s unless it is already complete.
+func (d *dispatcher) finish(s *submission, receipt *protocol.Receipt, err error) {
+	if _, isActive := d.submissions[s]; !isActive {
+		return
+	}
+	delete(d.submissions, s)
+	for len(s.attempts) > 0 {
+		s.attempts[0].remove()
+	}
+	d.callbacks = append(d.callbacks, func() {
+		s.stopWatching()
+		s.done(receipt, err)
+	})
+}
+
+// finishWithUnknownOutcome does not wrap a refusal, which callers would
+// interpret as proof that no copy is pending.
+func (d *dispatcher) finishWithUnknownOutcome(s *submission) {
+	reason := "no node answered"
+	if s.refusal != nil {
+		reason = s.refusal.Error()
+	}
+	d.finish(s, nil, fmt.Errorf("%w: %s", ErrOutcomeUnknown, reason))
+}
+
+// addAttempt queues a copy of s on a usable endpoint, if there is one.
+func (d *dispatcher) addAttempt(s *submission, now time.Time) bool {
+	e := d.selectEndpoint(s, now)
+	if e == nil {
+		return false
+	}
+	if e.stream == nil {
+		d.openStream(e)
+	}
+	a := &attempt{submission: s, stream: e.stream, queuedAt: now}
+	s.attempts = append(s.attempts, a)
+	e.stream.enqueue(a)
+	return true
+}
+
+// remove detaches the attempt. A later answer to it is ignored.
+func (a *attempt) remove() {
+	s := a.submission
+	s.attempts = slices.DeleteFunc(s.attempts, func(other *attempt) bool { return other == a })
+	a.submission = nil
+	a.stream.attemptCount--
+	if a.isSent {
+		delete(a.stream.sent, a.entryIndex)
+	}
+}
+
+// openAllStreams returns a channel per endpoint that closes when its handshake ends.
+func (d *dispatcher) openAllStreams() []<-chan struct{} {
+	d.mutex.Lock()
+	defer d.unlock()
+	handshakes := make([]<-chan struct{}, len(d.endpoints))
+	for index, e := range d.endpoints {
+		if e.stream == nil {
+			d.openStream(e)
+		}
+		handshakes[index] = e.stream.handshakeDone
+	}
+	return handshakes
+}
+
+// shutDown completes all current and future submissions with cause.
+func (d *dispatcher) shutDown(cause error) {
+	d.mutex.Lock()
+	defer d.unlock()
+	d.shutdownError = cause
+	for s := range d.submissions {
+		d.finish(s, nil, cause)
+	}
+}

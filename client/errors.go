@@ -1,0 +1,68 @@
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+var (
+	// ErrClosed ends the requests of a closed Client.
+	ErrClosed = errors.New("client is closed")
+	// ErrOutcomeUnknown means that no node reported whether the transaction
+	// executed. Client.WaitForReceipt can ask again later.
+	ErrOutcomeUnknown = errors.New("outcome of the transaction is unknown")
+	// ErrConflictingCertificates means that two blocks of one height are both
+	// certified, so a third of the voting power is faulty. The Client then
+	// verifies nothing more.
+	ErrConflictingCertificates = errors.New("conflicting certificates")
+	// ErrWrongNetwork means that a node has another genesis than Config.Genesis.
+	ErrWrongNetwork = errors.New("node belongs to another network")
+)
+
+// maxRetryAfter bounds the delay that a node can impose.
+const maxRetryAfter = 5 * time.Second
+
+func decodeRefusal(message *nerovav1.Refusal) *protocol.Refusal {
+	return &protocol.Refusal{
+		Code: protocol.RefusalCode(message.GetCode()), Message: message.GetMessage(),
+		RetryAfter: min(time.Duration(message.GetRetryAfterMs())*time.Millisecond, maxRetryAfter),
+	}
+}
+
+// wrapError names the endpoint, and converts an error detail to a *protocol.Refusal.
+func (e *endpoint) wrapError(err error) error {
+	if callError, found := errors.AsType[*connect.Error](err); found {
+		for _, detail := range callError.Details() {
+			value, _ := detail.Value() // An undecodable detail is nil.
+			if message, isRefusal := value.(*nerovav1.Refusal); isRefusal {
+				err = decodeRefusal(message)
+			}
+		}
+	}
+	return fmt.Errorf("node %s: %w", e.address, err)
+}
+
+// isPermanent reports whether retrying at the same endpoint cannot help.
+func isPermanent(err error) bool {
+	if refusal, found := errors.AsType[*protocol.Refusal](err); found {
+		return refusal.Code != protocol.RefusalUnavailable && refusal.Code != protocol.RefusalOverloaded
+	}
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isUntrusted || connect.CodeOf(err) == connect.CodeUnauthenticated ||
+		errors.Is(err, ErrWrongNetwork) || errors.Is(err, ErrConflictingCertificates)
+}
+
+// newUnavailableError reports that no endpoint served a request. cause is the last failure.
+func newUnavailableError(cause error) error {
+	if _, isRefusal := errors.AsType[*protocol.Refusal](cause); isRefusal || isPermanent(cause) {
+		return cause
+	}
+	return protocol.NewRefusal(protocol.RefusalUnavailable, "%v", cause)
+}

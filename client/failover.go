@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"nerova.example/ledger/protocol"
+)
+
+// callWithTimeout makes one unary call. Its own timeout is not reported as
+// context.DeadlineExceeded, which callers attribute to their context.
+func callWithTimeout[Request, Response any](
+	ctx context.Context, config *Config, call func(context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	callContext, cancel := context.WithTimeout(ctx, config.computeCallTimeout())
+	defer cancel()
+	response, err := call(callContext, request)
+	if err != nil && callContext.Err() != nil && ctx.Err() == nil {
+		return nil, fmt.Errorf("no response for %s", config.computeCallTimeout())
+	}
+	return response, err
+}
+
+// bindContext returns a context that also ends when the client closes.
+func (c *Client) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(c.ctx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// checkContext returns ErrClosed, the error of ctx, or nil.
+func (c *Client) checkContext(ctx context.Context) error {
+	if c.ctx.Err() != nil {
+		return ErrClosed
+	}
+	return ctx.Err()
+}
+
+// callWithFailover applies call to one endpoint after another until it
+// succeeds, every endpoint has failed permanently or Config.RetryTimeout ends.
+func (c *Client) callWithFailover(ctx context.Context, options []Option, call func(context.Context, *endpoint) error) error {
+	resolved, err := c.config.resolveOptions(options)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	for deadline := time.Now().Add(c.config.RetryTimeout); ; {
+		err := c.callEachEndpoint(ctx, resolved, call)
+		if err == nil || isPermanent(err) {
+			return err
+		}
+		if err := c.checkContext(ctx); err != nil {
+			return err
+		}
+		// A halted network is no reason to end a block stream.
+		if errors.Is(err, errNoBlock) {
+			deadline = time.Now().Add(c.config.RetryTimeout)
+		} else if time.Now().After(deadline) {
+			return newUnavailableError(err)
+		}
+		select {
+		case <-time.After(c.config.computeBackoff()):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// callEachEndpoint returns nil at the first success. Its error is permanent
+// only if every endpoint's is.
+func (c *Client) callEachEndpoint(ctx context.Context, options requestOptions, call func(context.Context, *endpoint) error) error {
+	if err := c.checkContext(ctx); err != nil {
+		return err
+	}
+	var failure error
+	for _, e := range c.dispatcher.orderCandidates(options) {
+		err := call(ctx, e)
+		if err == nil || c.checkContext(ctx) != nil {
+			return err
+		}
+		if err = c.recordReadFailure(e, err); failure == nil || isPermanent(failure) || errors.Is(err, errNoBlock) {
+			failure = err
+		}
+	}
+	return failure
+}
+
+// recordReadFailure marks e as unhealthy unless it refused only this request.
+func (c *Client) recordReadFailure(e *endpoint, err error) error {
+	err = e.wrapError(err)
+	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); !isRefusal || refusal.Code == protocol.RefusalUnavailable {
+		c.dispatcher.reportFailure(e, err)
+	}
+	return err
+}

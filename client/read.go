@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+// Balance is a proven amount.
+type Balance struct {
+	Amount protocol.Amount
+	// Block is the block after which the account held Amount. A proof cannot
+	// show that no later block exists: check its time if that matters.
+	Block *protocol.CertifiedHeader
+}
+
+// GetBalance returns the balance of an account, which is 0 before its first
+// credit. It reflects every receipt and block that this client has returned.
+func (c *Client) GetBalance(ctx context.Context, address protocol.Address, asset protocol.AssetID, options ...Option) (*Balance, error) {
+	request := &nerovav1.GetBalanceRequest{Address: address.String(), AssetId: uint32(asset), MinHeight: c.GetVerifiedHeight()}
+	var balance Balance
+	err := c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
+		response, err := callWithTimeout(ctx, &c.config, e.service.GetBalance, request)
+		if err != nil {
+			return err
+		}
+		key := protocol.ComputeBalanceKey(address, asset)
+		value, block, err := c.verifier.verifyState(ctx, e, response.GetProof(), key, request.GetMinHeight())
+		if err != nil {
+			return err
+		}
+		balance.Block = block
+		balance.Amount, err = protocol.DecodeBalance(value)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &balance, nil
+}
+
+// GetAssets returns the proven, complete list of assets, indexed by AssetID.
+func (c *Client) GetAssets(ctx context.Context, options ...Option) ([]protocol.Asset, error) {
+	minHeight := c.GetVerifiedHeight()
+	var assets []protocol.Asset
+	err := c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) (err error) {
+		assets, err = c.fetchAssets(ctx, e, minHeight)
+		return err
+	})
+	return assets, err
+}
+
+func (c *Client) fetchAssets(ctx context.Context, e *endpoint, minHeight uint64) ([]protocol.Asset, error) {
+	var assets []protocol.Asset
+	for {
+		request := &nerovav1.GetAssetsRequest{FirstAssetId: uint32(len(assets)), MinHeight: minHeight}
+		response, err := callWithTimeout(ctx, &c.config, e.service.GetAssets, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, proof := range listAssetProofs(response) {
+			value, _, err := c.verifier.verifyState(ctx, e, proof, protocol.ComputeAssetKey(protocol.AssetID(len(assets))), minHeight)
+			if err != nil {
+				return nil, fmt.Errorf("verify asset %d: %w", len(assets), err)
+			}
+			if value == nil {
+				return assets, nil
+			}
+			asset, err := protocol.DecodeAsset(value)
+			if err != nil {
+				return nil, fmt.Errorf("decode asset %d: %w", len(assets), err)
+			}
+			assets = append(assets, asset)
+		}
+	}
+}
+
+// listAssetProofs never returns an empty list, so every page either extends the
+// verified list, ends it or fails verification.
+func listAssetProofs(response *nerovav1.GetAssetsResponse) []*nerovav1.StateProof {
+	var proofs []*nerovav1.StateProof
+	for _, asset := range response.GetAssets() {
+		proofs = append(proofs, asset.GetProof())
+	}
+	if response.GetEndProof() != nil || len(proofs) == 0 {
+		proofs = append(proofs, response.GetEndProof())
+	}
+	return proofs
+}
+
+// GetStatus returns what the node at Config.Endpoints[endpointIndex] reports
+// about itself. The report carries no proof, and the call is not retried.
+func (c *Client) GetStatus(ctx context.Context, endpointIndex int) (*nerovav1.GetStatusResponse, error) {
+	if _, err := c.config.resolveOptions([]Option{WithEndpoint(endpointIndex)}); err != nil {
+		return nil, err
+	}
+	if err := c.checkContext(ctx); err != nil {
+		return nil, err
+	}
+	e := c.endpoints[endpointIndex]
+	status, err := callWithTimeout(ctx, &c.config, e.service.GetStatus, &nerovav1.GetStatusRequest{})
+	if err == nil {
+		err = c.verifier.checkGenesis(status.GetGenesisHash())
+	}
+	if err != nil {
+		return nil, e.wrapError(err)
+	}
+	return status, nil
+}
+
+// GetUpgradeStatus returns one node's tally of the readiness for the next
+// protocol version. The tally carries no proof.
+func (c *Client) GetUpgradeStatus(ctx context.Context, options ...Option) (*nerovav1.GetUpgradeStatusResponse, error) {
+	var status *nerovav1.GetUpgradeStatusResponse
+	err := c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) (err error) {
+		if status, err = callWithTimeout(ctx, &c.config, e.service.GetUpgradeStatus, &nerovav1.GetUpgradeStatusRequest{}); err != nil {
+			return err
+		}
+		return c.verifier.checkGenesis(status.GetGenesisHash())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return status, nil
+}

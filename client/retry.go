@@ -1,0 +1,118 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/protocol"
+)
+
+// advance decides what follows for a submission that has no attempt: another
+// copy, a delay, or its refusal as the result.
+func (d *dispatcher) advance(s *submission, now time.Time) {
+	if len(s.attempts) > 0 {
+		return
+	}
+	switch {
+	case !s.hasUnansweredCopy && (s.isRefusalFinal || now.Sub(s.startedAt) >= d.config.RetryTimeout):
+		d.finish(s, nil, d.selectFinalError(s))
+	case now.Before(s.retryAt) || d.addAttempt(s, now) || d.canRecover(s):
+	case s.hasUnansweredCopy:
+		d.finishWithUnknownOutcome(s)
+	default:
+		d.finish(s, nil, d.selectFinalError(s))
+	}
+}
+
+// canRecover reports whether any endpoint may take s later.
+func (d *dispatcher) canRecover(s *submission) bool {
+	return slices.ContainsFunc(d.listCandidates(s.options), func(e *endpoint) bool {
+		return !slices.Contains(s.excluded, e) && (e.stream != nil || !isPermanent(e.failure))
+	})
+}
+
+func (d *dispatcher) selectFinalError(s *submission) error {
+	preferred := d.endpoints[s.options.endpointIndex]
+	switch {
+	case s.refusal != nil:
+		return s.refusal
+	case preferred.failure != nil:
+		return newUnavailableError(preferred.failure)
+	default:
+		return cmp.Or(preferred.overload, protocol.NewRefusal(protocol.RefusalUnavailable, "no node admits transactions"))
+	}
+}
+
+// handleRefusal applies a node's refusal of attempt a.
+func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time) {
+	s, e, refusal := a.submission, a.stream.endpoint, answer.refusal
+	a.remove()
+	switch {
+	case isRefusalDisproved(s, answer, d.config.Genesis):
+		s.excluded = append(s.excluded, e)
+		refusal = protocol.NewRefusal(protocol.RefusalUnavailable, "node %s sent a false refusal: %v", e.address, refusal)
+	case refusal.Code == protocol.RefusalExpired:
+		d.handleExpiry(s, now)
+	case refusal.Code == protocol.RefusalUnknown || refusal.Code == protocol.RefusalPruned:
+		s.excluded = append(s.excluded, e)
+	case refusal.Code == protocol.RefusalOverloaded:
+		d.handleOverload(s, e, refusal, now)
+	case refusal.Code == protocol.RefusalUnavailable:
+		e.markUnhealthy(e.wrapError(refusal), now.Add(d.config.computeBackoff()))
+	case answer.nodeHeight < s.minHeight:
+		// The node may lack the block that funded the sender or activated the feature.
+		refusal = newBehindRefusal(answer.nodeHeight, s.minHeight)
+		e.markUnhealthy(e.wrapError(refusal), now.Add(d.config.computeBackoff()))
+	default:
+		s.isRefusalFinal, s.refusal = true, refusal
+		s.retryAt = now.Add(d.config.computeBackoff())
+		if s.hasUnansweredCopy {
+			s.transaction = nil // Wait by ID for the receipt of that copy, or for its expiry.
+		}
+	}
+	if !s.isRefusalFinal || refusal.Code == protocol.RefusalExpired {
+		s.refusal = refusal
+	}
+	d.advance(s, now)
+}
+
+func newBehindRefusal(nodeHeight, verifiedHeight uint64) *protocol.Refusal {
+	return protocol.NewRefusal(protocol.RefusalUnavailable, "node is at height %d, behind verified height %d", nodeHeight, verifiedHeight)
+}
+
+// isRefusalDisproved checks the refusals that the client can check.
+func isRefusalDisproved(s *submission, answer entryAnswer, genesis protocol.Hash) bool {
+	switch answer.refusal.Code {
+	case protocol.RefusalExpired:
+		return answer.provenTimeMs <= s.id.ExpiryMs()
+	case protocol.RefusalInvalidSignature:
+		return s.transaction == nil || s.transaction.VerifySignatures()
+	case protocol.RefusalWrongNetwork:
+		return s.transaction == nil || s.transaction.Genesis() == genesis
+	default:
+		return false
+	}
+}
+
+// handleExpiry stops waiting for failed nodes, whose copies can no longer
+// commit. A healthy node with a copy answers at about the same time, and its
+// receipt would disprove the refusal.
+func (d *dispatcher) handleExpiry(s *submission, now time.Time) {
+	s.isRefusalFinal, s.hasUnansweredCopy = true, false
+	for _, other := range slices.Clone(s.attempts) {
+		if other.stream.endpoint.failure != nil || d.diagnoseStall(other.stream, now) != nil {
+			other.remove()
+		}
+	}
+}
+
+func (d *dispatcher) handleOverload(s *submission, e *endpoint, refusal *protocol.Refusal, now time.Time) {
+	delay := cmp.Or(refusal.RetryAfter, d.config.computeBackoff())
+	if d.config.MaxOverloadRetries > 0 {
+		e.overload, e.overloadedUntil = refusal, now.Add(delay)
+	}
+	if s.overloadCount++; s.overloadCount > d.config.MaxOverloadRetries {
+		s.isRefusalFinal, s.refusal, s.retryAt = true, refusal, now.Add(delay)
+	}
+}

@@ -1,0 +1,198 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// batchInterval is the least time between two requests on a stream, unless
+	// the first was full. A request after an idle period is sent at once.
+	batchInterval = 15 * time.Millisecond
+	// A full request is well below the limits of the server.
+	maxBatchEntries = 2048
+	maxBatchSize    = 1 << 20
+)
+
+type settleCall = connect.BidiStreamForClientSimple[nerovav1.SettleRequest, nerovav1.SettleResponse]
+
+// settleStream is the Settle stream to one node. One goroutine sends its
+// requests and another verifies its responses.
+type settleStream struct {
+	dispatcher *dispatcher
+	endpoint   *endpoint
+	// wakeup signals the sending goroutine.
+	wakeup chan struct{}
+	// handshakeDone is closed after the first response or the stream's failure.
+	handshakeDone chan struct{}
+	// block is the last header received. Only the receiving goroutine uses it.
+	block *protocol.CertifiedHeader
+
+	// The dispatcher's mutex guards the remaining fields.
+	queue             []*attempt
+	sent              map[uint64]*attempt
+	attemptCount      int
+	nextEntryIndex    uint64
+	isHeartbeatNeeded bool
+	receivedAt        time.Time
+	// progressAt is when the stream last became busy or delivered a receipt.
+	progressAt             time.Time
+	advanceCountAtProgress uint64
+	// unavailability is the condition that the last heartbeat showed, or nil.
+	unavailability *protocol.Refusal
+	isStalled      bool
+}
+
+func (d *dispatcher) openStream(e *endpoint) {
+	stream := &settleStream{
+		dispatcher: d, endpoint: e, sent: make(map[uint64]*attempt),
+		wakeup: make(chan struct{}, 1), handshakeDone: make(chan struct{}),
+	}
+	e.stream = stream
+	go stream.run(d.ctx)
+}
+
+func (s *settleStream) run(ctx context.Context) {
+	endHandshake := sync.OnceFunc(func() { close(s.handshakeDone) })
+	defer endHandshake()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	call, err := s.endpoint.service.Settle(ctx)
+	if err != nil {
+		s.handleFailure(err)
+		return
+	}
+	// Nothing is sent before the first response, so a failure to connect leaves
+	// no doubt about whether the node has a transaction.
+	if err = s.receiveResponse(ctx, call); err == nil {
+		endHandshake()
+		go s.sendRequests(ctx, call)
+	}
+	for err == nil {
+		err = s.receiveResponse(ctx, call)
+	}
+	cancel()
+	s.handleFailure(err)
+	_, _ = call.CloseRequest(), call.CloseResponse() // The stream has already failed.
+}
+
+// handleFailure ends the stream and moves its attempts to other nodes.
+func (s *settleStream) handleFailure(cause error) {
+	d := s.dispatcher
+	if errors.Is(cause, ErrConflictingCertificates) {
+		d.shutDown(cause)
+	}
+	d.mutex.Lock()
+	defer d.unlock()
+	now := time.Now()
+	s.endpoint.stream = nil
+	s.endpoint.markUnhealthy(s.endpoint.wrapError(cause), now.Add(d.config.computeBackoff()))
+	affected := s.removeQueuedAttempts()
+	for _, a := range s.sent {
+		a.submission.hasUnansweredCopy = true
+		affected = append(affected, a.submission)
+		a.remove()
+	}
+	for _, submission := range affected {
+		d.advance(submission, now)
+	}
+}
+
+func (s *settleStream) enqueue(a *attempt) {
+	if s.attemptCount == 0 {
+		s.recordProgress(a.queuedAt)
+	}
+	s.attemptCount++
+	s.queue = append(s.queue, a)
+	s.wakeSender()
+}
+
+// removeQueuedAttempts returns the submissions whose copies were not sent yet.
+func (s *settleStream) removeQueuedAttempts() []*submission {
+	var affected []*submission
+	for _, a := range s.queue {
+		if a.submission != nil {
+			affected = append(affected, a.submission)
+			a.remove()
+		}
+	}
+	s.queue = nil
+	return affected
+}
+
+func (s *settleStream) recordProgress(now time.Time) {
+	s.progressAt = now
+	_, s.advanceCountAtProgress = s.dispatcher.verifier.history.getProgress()
+}
+
+func (s *settleStream) requestHeartbeat() {
+	s.isHeartbeatNeeded = true
+	s.wakeSender()
+}
+
+func (s *settleStream) wakeSender() {
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (s *settleStream) sendRequests(ctx context.Context, call *settleCall) {
+	for {
+		request, isFull := s.takeRequest()
+		if request == nil {
+			select {
+			case <-s.wakeup:
+				continue
+			case <-ctx.Done():
+				return
+			}
+		}
+		if call.Send(request) != nil {
+			return // The receiving goroutine gets the cause.
+		}
+		if !isFull {
+			time.Sleep(batchInterval)
+		}
+	}
+}
+
+// takeRequest moves queued attempts into a request. It returns nil if there is nothing to send.
+func (s *settleStream) takeRequest() (request *nerovav1.SettleRequest, isFull bool) {
+	s.dispatcher.mutex.Lock()
+	defer s.dispatcher.unlock()
+	request = &nerovav1.SettleRequest{}
+	entryCount, size := 0, 0
+	for ; len(s.queue) > 0 && entryCount < maxBatchEntries && size < maxBatchSize; s.queue = s.queue[1:] {
+		a := s.queue[0]
+		switch {
+		case a.submission == nil:
+			continue
+		case a.submission.transaction == nil:
+			request.TransactionIds = append(request.TransactionIds, a.submission.id.String())
+		case len(request.GetTransactionIds()) > 0:
+			return request, true // A request's transactions are indexed before its IDs.
+		default:
+			request.Transactions = append(request.Transactions, a.submission.transaction.Bytes())
+			size += len(a.submission.transaction.Bytes())
+		}
+		a.isSent, a.entryIndex = true, s.nextEntryIndex
+		s.sent[a.entryIndex] = a
+		s.nextEntryIndex++
+		entryCount++
+	}
+	if entryCount == 0 {
+		if !s.isHeartbeatNeeded {
+			return nil, false
+		}
+		s.isHeartbeatNeeded = false
+	}
+	return request, len(s.queue) > 0
+}

@@ -1,0 +1,142 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+// maxHeartbeatLag is the number of heights by which a healthy node's heartbeat
+// may trail the client's verified height. It allows for the time in transit.
+const maxHeartbeatLag = 2
+
+// entryAnswer is the outcome of one entry: a verified receipt, a refusal, or,
+// if both are nil, a dispute.
+type entryAnswer struct {
+	entryIndex uint64
+	receipt    *protocol.Receipt
+	refusal    *protocol.Refusal
+	nodeHeight uint64
+	// provenTimeMs is the time of the verified header that came with a refusal, or 0.
+	provenTimeMs uint64
+}
+
+// receiveResponse applies one response. An error ends the stream.
+func (s *settleStream) receiveResponse(ctx context.Context, call *settleCall) error {
+	response, err := call.Receive()
+	if err != nil {
+		return err
+	}
+	d := s.dispatcher
+	d.mutex.Lock()
+	s.receivedAt = time.Now() // Verification may wait for transitions, and that is not silence.
+	d.unlock()
+	answers, err := s.verifyOutcomes(ctx, response.GetOutcomes())
+	if err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.unlock()
+	now := time.Now()
+	if heartbeat := response.GetHeartbeat(); heartbeat != nil {
+		if err := s.applyHeartbeat(heartbeat, now); err != nil {
+			return err
+		}
+	}
+	return s.applyAnswers(answers, now)
+}
+
+func (s *settleStream) verifyOutcomes(ctx context.Context, outcomes *nerovav1.Outcomes) ([]entryAnswer, error) {
+	var answers []entryAnswer
+	for _, group := range outcomes.GetBlocks() {
+		if err := s.updateBlock(ctx, group); err != nil {
+			return nil, err
+		}
+		for _, message := range group.GetReceipts() {
+			receipt, err := verifyReceipt(message, s.block)
+			if err != nil {
+				return nil, err
+			}
+			answers = append(answers, entryAnswer{entryIndex: message.GetEntryIndex(), receipt: receipt})
+		}
+	}
+	var provenTimeMs uint64
+	if proof := outcomes.GetExpiryProof(); len(proof) > 0 {
+		block, err := s.dispatcher.verifier.verifyHeader(ctx, s.endpoint, proof)
+		if err != nil {
+			return nil, err
+		}
+		provenTimeMs = block.Header.TimeMs
+	}
+	for _, message := range outcomes.GetRefusals() {
+		answers = append(answers, entryAnswer{
+			entryIndex: message.GetEntryIndex(), refusal: decodeRefusal(message),
+			nodeHeight: message.GetNodeHeight(), provenTimeMs: provenTimeMs,
+		})
+	}
+	for _, entryIndex := range outcomes.GetDisputedEntryIndexes() {
+		answers = append(answers, entryAnswer{entryIndex: entryIndex})
+	}
+	return answers, nil
+}
+
+func (s *settleStream) updateBlock(ctx context.Context, group *nerovav1.BlockReceipts) (err error) {
+	if encoded := group.GetCertifiedHeader(); len(encoded) > 0 || s.block == nil {
+		s.block, err = s.dispatcher.verifier.verifyHeader(ctx, s.endpoint, encoded)
+	}
+	return err
+}
+
+func (s *settleStream) applyAnswers(answers []entryAnswer, now time.Time) error {
+	d := s.dispatcher
+	hasProgress := false
+	for _, answer := range answers {
+		a := s.sent[answer.entryIndex]
+		switch {
+		case a == nil: // The submission is already complete.
+		case answer.refusal != nil:
+			d.handleRefusal(a, answer, now)
+		case answer.receipt == nil:
+			if handle := a.submission.options.handleDispute; handle != nil {
+				d.callbacks, a.submission.options.handleDispute = append(d.callbacks, handle), nil
+			}
+		case answer.receipt.Result.ID != a.submission.id:
+			return fmt.Errorf("receipt is for transaction %s, expected %s", answer.receipt.Result.ID, a.submission.id)
+		default:
+			// The receipt of a hedged copy does not show that this node forwards transactions.
+			hasProgress = hasProgress || !a.isHedged
+			d.finish(a.submission, answer.receipt, nil)
+		}
+	}
+	if hasProgress {
+		s.recordProgress(now)
+	}
+	return nil
+}
+
+func (s *settleStream) applyHeartbeat(heartbeat *nerovav1.Heartbeat, now time.Time) error {
+	d, e := s.dispatcher, s.endpoint
+	if err := d.verifier.checkGenesis(heartbeat.GetGenesisHash()); err != nil {
+		return err
+	}
+	verifiedHeight, _ := d.verifier.history.getProgress()
+	switch {
+	case heartbeat.GetUnavailableReason() != "":
+		s.unavailability = protocol.NewRefusal(protocol.RefusalUnavailable, "%s", heartbeat.GetUnavailableReason())
+	case verifiedHeight > maxHeartbeatLag && heartbeat.GetHeight() < verifiedHeight-maxHeartbeatLag:
+		s.unavailability = newBehindRefusal(heartbeat.GetHeight(), verifiedHeight)
+	default:
+		if s.unavailability = nil; !now.Before(e.recoverAt) {
+			e.failure = nil
+		}
+		return nil
+	}
+	e.markUnhealthy(e.wrapError(s.unavailability), now)
+	for _, submission := range s.removeQueuedAttempts() {
+		d.advance(submission, now)
+	}
+	return nil
+}

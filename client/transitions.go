@@ -1,0 +1,166 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// A header shows when a transition is missing, unless a whole retired quorum
+// forged it. To learn of a transition that one node withholds, the client also
+// polls a random sample of its endpoints while it is in use.
+const (
+	pollEndpointCount = 4
+	pollInterval      = time.Minute
+	// After maxPollAge without a successful poll, verification waits for one.
+	maxPollAge = 10 * time.Minute
+)
+
+// synchronize obtains the current validator set, from source if no poll has it.
+func (v *verifier) synchronize(ctx context.Context, source *endpoint) error {
+	if err := v.waitForRecentPoll(ctx); err != nil {
+		return err
+	}
+	return v.fetchTransitions(ctx, source, math.MaxUint64)
+}
+
+func (v *verifier) waitForRecentPoll(ctx context.Context) error {
+	v.pollMutex.Lock()
+	age := time.Since(v.polledAt)
+	if age > pollInterval && v.pollDone == nil {
+		v.pollDone = make(chan struct{})
+		go v.runPoll()
+	}
+	done := v.pollDone
+	v.pollMutex.Unlock()
+	if age <= maxPollAge {
+		return nil
+	}
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (v *verifier) runPoll() {
+	hasSucceeded := v.pollEndpoints()
+	v.pollMutex.Lock()
+	defer v.pollMutex.Unlock()
+	if hasSucceeded {
+		v.polledAt = time.Now()
+	}
+	close(v.pollDone)
+	v.pollDone = nil
+}
+
+// pollEndpoints returns soon after the first success, so that a paused node
+// does not delay verification. Slower fetches continue.
+func (v *verifier) pollEndpoints() (hasSucceeded bool) {
+	sample := rand.Perm(len(v.endpoints))[:min(pollEndpointCount, len(v.endpoints))]
+	results := make(chan error, len(sample))
+	for _, index := range sample {
+		go func() { results <- v.fetchTransitions(v.ctx, v.endpoints[index], math.MaxUint64) }()
+	}
+	var timeout <-chan time.Time
+	for range sample {
+		select {
+		case err := <-results:
+			if err == nil && !hasSucceeded {
+				hasSucceeded, timeout = true, time.After(v.config.computeBackoff())
+			}
+		case <-timeout:
+			return true
+		}
+	}
+	return hasSucceeded
+}
+
+// fetchValidators fetches the transitions that header needs from source. After
+// a transition every stream needs the same ones, so one fetches while the
+// others wait, but only briefly, because its node may stall.
+func (v *verifier) fetchValidators(ctx context.Context, source *endpoint, header protocol.Header) (*protocol.ValidatorSet, error) {
+	backoff := v.config.computeBackoff()
+	select {
+	case v.fetchSlot <- struct{}{}:
+		defer func() { <-v.fetchSlot }()
+	case <-time.After(backoff + rand.N(backoff+1)):
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	if validators, err := v.history.findValidators(header); !errors.Is(err, errMissingTransition) {
+		return validators, err
+	}
+	if err := v.fetchTransitions(ctx, source, header.Height); err != nil {
+		return nil, err
+	}
+	return v.history.findValidators(header)
+}
+
+// fetchTransitions adds all transitions that source has after the last known
+// checkpoint below height.
+func (v *verifier) fetchTransitions(ctx context.Context, source *endpoint, height uint64) error {
+	previous, isFound := v.history.findCheckpoint(height)
+	if !isFound {
+		var err error
+		if previous, err = v.fetchGenesis(ctx, source); err != nil {
+			return err
+		}
+	}
+	var transitions []protocol.Checkpoint
+	for {
+		request := &nerovav1.GetTransitionsRequest{AfterHeight: previous.Header.Height}
+		response, err := callWithTimeout(ctx, v.config, source.service.GetTransitions, request)
+		if err != nil {
+			return err
+		}
+		for _, encoded := range response.GetCheckpoints() {
+			if previous, err = v.verifyTransition(previous, encoded); err != nil {
+				return err
+			}
+			transitions = append(transitions, previous)
+		}
+		if !response.GetHasMore() || len(response.GetCheckpoints()) == 0 {
+			return v.history.addTransitions(transitions)
+		}
+	}
+}
+
+func (v *verifier) verifyTransition(previous protocol.Checkpoint, encoded []byte) (protocol.Checkpoint, error) {
+	transition, err := codec.Decode(encoded, protocol.ReadCheckpoint)
+	if err != nil {
+		return transition, fmt.Errorf("decode transition: %w", err)
+	}
+	if !transition.Header.IsTransition() {
+		return transition, fmt.Errorf("height %d is not a transition", transition.Header.Height)
+	}
+	if err := checkSuccession(previous.Header, transition.Header); err != nil {
+		return transition, err
+	}
+	_, err = transition.Verify(v.config.Genesis, previous.Header.NextVersion, previous.NextValidators)
+	return transition, err
+}
+
+func (v *verifier) fetchGenesis(ctx context.Context, source *endpoint) (protocol.Checkpoint, error) {
+	response, err := callWithTimeout(ctx, v.config, source.service.GetGenesis, &nerovav1.GetGenesisRequest{})
+	if err != nil {
+		return protocol.Checkpoint{}, err
+	}
+	genesis, err := codec.Decode(response.GetCheckpoint(), protocol.ReadCheckpoint)
+	if err != nil {
+		return genesis, fmt.Errorf("decode genesis: %w", err)
+	}
+	if err := v.checkGenesis(genesis.Header.ComputeHash().String()); err != nil {
+		return genesis, err
+	}
+	v.history.addTrustedCheckpoint(genesis)
+	return genesis, nil
+}

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/trie"
+)
+
+// headerCacheSize is the number of verified headers that are retained. A header
+// replaces the one whose height is equal modulo this size.
+const headerCacheSize = 256
+
+// verifier turns the bytes that nodes send into verified values.
+type verifier struct {
+	ctx       context.Context // ends when the client closes
+	config    *Config
+	endpoints []*endpoint
+	history   history
+
+	// fetchSlot is held while missing transitions are fetched.
+	fetchSlot chan struct{}
+
+	pollMutex sync.Mutex
+	// polledAt is when a poll for transitions last succeeded.
+	polledAt time.Time
+	// pollDone is closed when the running poll ends. It is nil if none runs.
+	pollDone chan struct{}
+
+	// cacheMutex is held during signature checks, so that the streams that
+	// receive a block at the same time wait for a single check.
+	cacheMutex sync.Mutex
+	cache      [headerCacheSize]*protocol.CertifiedHeader
+	conflict   error
+}
+
+func newVerifier(ctx context.Context, config *Config, endpoints []*endpoint) *verifier {
+	v := &verifier{ctx: ctx, config: config, endpoints: endpoints, fetchSlot: make(chan struct{}, 1)}
+	if config.Checkpoint != nil {
+		v.history.addTrustedCheckpoint(*config.Checkpoint)
+	}
+	return v
+}
+
+// verifyHeader decodes a certified header from source and checks that it is
+// committed. The result holds the certificate that was verified, which may have
+// come from another node.
+func (v *verifier) verifyHeader(ctx context.Context, source *endpoint, encoded []byte) (*protocol.CertifiedHeader, error) {
+	block, err := codec.Decode(encoded, protocol.ReadCertifiedHeader)
+	if err != nil {
+		return nil, fmt.Errorf("decode header: %w", err)
+	}
+	if block.Header.Height == 0 {
+		return &block, v.checkGenesis(block.Header.ComputeHash().String())
+	}
+	if err := v.waitForRecentPoll(ctx); err != nil {
+		return nil, err
+	}
+	validators, err := v.history.findValidators(block.Header)
+	if errors.Is(err, errMissingTransition) {
+		validators, err = v.fetchValidators(ctx, source, block.Header)
+	}
+	if err != nil {
+		return nil, err
+	}
+	verified, err := v.verifyCertificate(&block, validators)
+	if err == nil {
+		v.history.addHeader(verified, validators)
+	}
+	return verified, err
+}
+
+func (v *verifier) checkGenesis(hash string) error {
+	if hash != v.config.Genesis.String() {
+		return fmt.Errorf("%w: genesis is %.64q, expected %s", ErrWrongNetwork, hash, v.config.Genesis)
+	}
+	return nil
+}
+
+// verifyCertificate requires that the caller has checked the eligibility of
+// validators and of the header's version.
+func (v *verifier) verifyCertificate(block *protocol.CertifiedHeader, validators *protocol.ValidatorSet) (*protocol.CertifiedHeader, error) {
+	v.cacheMutex.Lock()
+	defer v.cacheMutex.Unlock()
+	if v.conflict != nil {
+		return nil, v.conflict
+	}
+	height := block.Header.Height
+	cached := v.cache[height%headerCacheSize]
+	if cached != nil && cached.Certificate.BlockHash == block.Header.ComputeHash() {
+		return cached, nil
+	}
+	if _, err := block.Verify(v.config.Genesis, block.Header.Version, validators); err != nil {
+		return nil, err
+	}
+	if cached != nil && cached.Header.Height == height {
+		v.conflict = fmt.Errorf("%w: blocks %s and %s at height %d",
+			ErrConflictingCertificates, cached.Certificate.BlockHash, block.Certificate.BlockHash, height)
+		return nil, v.conflict
+	}
+	v.cache[height%headerCacheSize] = block
+	return block, nil
+}
+
+// verifyState returns the value of key at a height of at least minHeight. A nil
+// value is proven absent.
+func (v *verifier) verifyState(
+	ctx context.Context, source *endpoint, message *nerovav1.StateProof, key protocol.Hash, minHeight uint64,
+) ([]byte, *protocol.CertifiedHeader, error) {
+	block, err := v.verifyHeader(ctx, source, message.GetCertifiedHeader())
+	if err != nil {
+		return nil, nil, err
+	}
+	if block.Header.Height < minHeight {
+		return nil, nil, fmt.Errorf("state proof has height %d, expected at least %d", block.Header.Height, minHeight)
+	}
+	proof, err := codec.Decode(message.GetProof(), trie.ReadProof)
+	if err != nil {
+		return nil, nil, fmt.Errorf("decode state proof: %w", err)
+	}
+	value, err := proof.Verify(block.Header.StateRoot, key)
+	return value, block, err
+}
+
+// verifyReceipt decodes a receipt of block, which the caller has verified.
+func verifyReceipt(message *nerovav1.Receipt, block *protocol.CertifiedHeader) (*protocol.Receipt, error) {
+	result, err := codec.Decode(message.GetResult(), protocol.ReadResult)
+	if err != nil {
+		return nil, fmt.Errorf("decode result: %w", err)
+	}
+	// Otherwise a retired set could certify a new transaction at one of its old heights.
+	if expiryMs, timeMs := result.ID.ExpiryMs(), block.Header.TimeMs; expiryMs < timeMs || expiryMs-timeMs > protocol.MaxValidityMs {
+		return nil, fmt.Errorf("transaction %s cannot execute at block time %d", result.ID, timeMs)
+	}
+	path := message.GetPath()
+	if len(path)%protocol.HashSize != 0 || len(path) > protocol.MaxMerklePathLength*protocol.HashSize {
+		return nil, fmt.Errorf("receipt path has %d bytes, expected up to %d hashes", len(path), protocol.MaxMerklePathLength)
+	}
+	receipt := &protocol.Receipt{Result: result, Index: message.GetIndex(), Block: block}
+	receipt.Path = make([]protocol.Hash, len(path)/protocol.HashSize)
+	for index := range receipt.Path {
+		receipt.Path[index] = protocol.Hash(path[index*protocol.HashSize:])
+	}
+	return receipt, receipt.VerifyInclusion()
+}

@@ -1,0 +1,80 @@
+// Package credentials creates and reads the TLS certificate and the client
+// tokens that the API requires on any address other than loopback.
+package credentials
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+)
+
+const (
+	certificateLifetime = 5 * 365 * 24 * time.Hour
+	// certificateBackdating admits clients whose clocks are behind.
+	certificateBackdating = 24 * time.Hour
+)
+
+// CreateCertificate writes a self-signed server certificate for hosts, which
+// are DNS names or IP addresses, and its private key. Clients use the
+// certificate file as their CA file. It never overwrites a key.
+func CreateCertificate(certificatePath, keyPath string, hosts []string) error {
+	if len(hosts) == 0 {
+		return errors.New("create certificate: hosts is empty")
+	}
+	// Browsers accept P-256 certificates, but not Ed25519 ones.
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return fmt.Errorf("generate TLS key: %w", err)
+	}
+	template := newCertificateTemplate(hosts)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return fmt.Errorf("create certificate: %w", err)
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return fmt.Errorf("encode TLS key: %w", err)
+	}
+	if err := writeFile(keyPath, os.O_EXCL, 0o600, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})); err != nil {
+		return err
+	}
+	return writeFile(certificatePath, os.O_TRUNC, 0o644, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}))
+}
+
+func newCertificateTemplate(hosts []string) *x509.Certificate {
+	template := &x509.Certificate{
+		// A verifier selects trusted certificates by subject, so each needs its own.
+		Subject:     pkix.Name{CommonName: "nerova API", SerialNumber: rand.Text()},
+		NotBefore:   time.Now().Add(-certificateBackdating),
+		NotAfter:    time.Now().Add(certificateLifetime),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+		// The certificate is not a CA, so trusting it trusts no other.
+		BasicConstraintsValid: true,
+	}
+	for _, host := range hosts {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return template
+}
+
+func writeFile(path string, flag int, mode os.FileMode, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flag, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Sync(), file.Close())
+}
