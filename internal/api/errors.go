@@ -1,0 +1,79 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"net/http"
+	"runtime/debug"
+	"strconv"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+var errInternal = errors.New("internal error; the node's log has the cause")
+
+// statusCodes omits the refusals that are connect.CodeFailedPrecondition.
+var statusCodes = map[protocol.RefusalCode]connect.Code{
+	protocol.RefusalMalformed:        connect.CodeInvalidArgument,
+	protocol.RefusalOversized:        connect.CodeInvalidArgument,
+	protocol.RefusalInvalidSignature: connect.CodeInvalidArgument,
+	protocol.RefusalWrongNetwork:     connect.CodeInvalidArgument,
+	protocol.RefusalOverloaded:       connect.CodeResourceExhausted,
+	protocol.RefusalUnavailable:      connect.CodeUnavailable,
+	protocol.RefusalUnknown:          connect.CodeNotFound,
+	protocol.RefusalPruned:           connect.CodeNotFound,
+}
+
+func encodeRefusal(refusal *protocol.Refusal) *nerovav1.Refusal {
+	return &nerovav1.Refusal{
+		// Protobuf cannot encode invalid UTF-8, and a message may quote input.
+		Code: string(refusal.Code), Message: strings.ToValidUTF8(refusal.Message, "?"),
+		IsRetryable: refusal.Code.IsRetryable(), RetryAfterMs: uint32(refusal.RetryAfter.Milliseconds()),
+	}
+}
+
+// newRefusalError returns the error of a call that is refused as a whole.
+func newRefusalError(refusal *protocol.Refusal) error {
+	callError := connect.NewError(cmp.Or(statusCodes[refusal.Code], connect.CodeFailedPrecondition), refusal)
+	detail, err := connect.NewErrorDetail(encodeRefusal(refusal))
+	if err != nil {
+		return err
+	}
+	callError.AddDetail(detail)
+	if refusal.RetryAfter > 0 {
+		callError.Meta().Set("Retry-After", strconv.Itoa(int(math.Ceil(refusal.RetryAfter.Seconds()))))
+	}
+	return callError
+}
+
+// convertError returns what the client may see of err, which can be nil.
+func (s *service) convertError(ctx context.Context, err error) error {
+	if err == nil {
+		return nil
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if _, isCallError := errors.AsType[*connect.Error](err); isCallError {
+		return err
+	}
+	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
+		return newRefusalError(refusal)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	s.logger.Error("API call failed", "error", err)
+	return connect.NewError(connect.CodeInternal, errInternal)
+}
+
+func (s *service) reportPanic(_ context.Context, spec connect.Spec, _ http.Header, value any) error {
+	s.logger.Error("API handler panicked", "procedure", spec.Procedure, "value", value, "stack", string(debug.Stack()))
+	return connect.NewError(connect.CodeInternal, errInternal)
+}

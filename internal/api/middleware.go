@@ -1,0 +1,86 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
+	"nerova.example/ledger/protocol"
+)
+
+type quotaKey struct{}
+
+// getQuota returns the quota of the client that made the request of ctx.
+func getQuota(ctx context.Context) *quota {
+	clientQuota, _ := ctx.Value(quotaKey{}).(*quota) // serveRequest always sets it.
+	return clientQuota
+}
+
+// serveRequest applies authentication and limits before any of the body is read.
+func (s *Server) serveRequest(w http.ResponseWriter, request *http.Request) {
+	s.handlerMutex.RLock()
+	defer s.handlerMutex.RUnlock()
+	writer := &deadlineWriter{ResponseWriter: w, controller: http.NewResponseController(w), timeout: s.limits.WriteTimeout}
+	caller, err := s.admitRequest(request)
+	if err != nil {
+		_ = s.errorWriter.Write(writer, request, err) // A failure means that the client is gone.
+		return
+	}
+	defer caller.quota.requests.release(1)
+
+	ctx, cancel := context.WithCancelCause(context.WithValue(request.Context(), quotaKey{}, caller.quota))
+	defer cancel(nil)
+	defer context.AfterFunc(caller.validity, func() { cancel(context.Cause(caller.validity)) })()
+	if request.URL.Path == nerovav1connect.LedgerServiceSettleProcedure && request.ProtoMajor == 2 {
+		// A Settle stream may be idle. Only closing the body interrupts its read.
+		_ = writer.controller.SetReadDeadline(time.Time{}) // HTTP/2 never fails this call.
+		defer context.AfterFunc(ctx, func() { _ = request.Body.Close() })()
+	}
+	s.mux.ServeHTTP(writer, request.WithContext(ctx))
+}
+
+func (s *Server) admitRequest(request *http.Request) (*credential, error) {
+	caller, err := s.authenticator.authenticate(request)
+	switch {
+	case err != nil:
+		return nil, err
+	case s.ctx.Err() != nil:
+		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalUnavailable, "node is shutting down"))
+	case !caller.quota.requestRate.Allow():
+		return nil, newRefusalError(newOverloadRefusal(s.limits.RequestsPerSecond, "requests per second"))
+	case caller.quota.requests.acquire(1) == 0:
+		return nil, newRefusalError(newOverloadRefusal(s.limits.MaxRequests, "concurrent requests"))
+	default:
+		return caller, nil
+	}
+}
+
+// deadlineWriter bounds the time to send each message of a response, but not
+// the time between messages. Setting a deadline fails only on a closed
+// connection, which the next write reports.
+type deadlineWriter struct {
+	http.ResponseWriter
+	controller *http.ResponseController
+	timeout    time.Duration
+	isArmed    bool
+}
+
+func (w *deadlineWriter) Write(data []byte) (int, error) {
+	if !w.isArmed {
+		w.isArmed = true
+		_ = w.controller.SetWriteDeadline(time.Now().Add(w.timeout))
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// Flush implements http.Flusher.
+func (w *deadlineWriter) Flush() {
+	if w.controller.Flush() == nil {
+		w.isArmed = false
+		_ = w.controller.SetWriteDeadline(time.Time{})
+	}
+}
+
+// Unwrap supports http.ResponseController.
+func (w *deadlineWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -1,0 +1,75 @@
+package api
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// outcomeEncoder builds the Outcomes messages of one call.
+type outcomeEncoder struct {
+	backend Backend
+	// hasReadableFields adds the text fields of each receipt.
+	hasReadableFields bool
+	// lastHeight is the height of the last header that was sent.
+	lastHeight uint64
+}
+
+func (e *outcomeEncoder) encodeOutcomes(outcomes []entryOutcome) *nerovav1.Outcomes {
+	message := &nerovav1.Outcomes{}
+	groups := make(map[uint64]*nerovav1.BlockReceipts)
+	headers := make(map[uint64]*protocol.CertifiedHeader)
+	for _, outcome := range outcomes {
+		switch {
+		case outcome.Receipt != nil:
+			height := outcome.Receipt.Block.Header.Height
+			group := groups[height]
+			if group == nil {
+				group = &nerovav1.BlockReceipts{Height: height}
+				groups[height], headers[height] = group, outcome.Receipt.Block
+			}
+			group.Receipts = append(group.Receipts, e.encodeReceipt(outcome.entryIndex, outcome.Receipt))
+		case outcome.Refusal != nil:
+			e.appendRefusal(message, outcome)
+		default:
+			message.DisputedEntryIndexes = append(message.DisputedEntryIndexes, outcome.entryIndex)
+		}
+	}
+	message.Blocks = slices.SortedFunc(maps.Values(groups), func(a, b *nerovav1.BlockReceipts) int {
+		return cmp.Compare(a.GetHeight(), b.GetHeight())
+	})
+	for _, group := range message.GetBlocks() {
+		if height := group.GetHeight(); height != e.lastHeight {
+			group.CertifiedHeader, e.lastHeight = codec.Encode(headers[height]), height
+		}
+	}
+	return message
+}
+
+func (e *outcomeEncoder) encodeReceipt(entryIndex uint64, receipt *protocol.Receipt) *nerovav1.Receipt {
+	w := make(codec.Writer, 0, protocol.ResultSize+len(receipt.Path)*protocol.HashSize)
+	receipt.Result.EncodeTo(&w)
+	for index := range receipt.Path {
+		w.Fixed(receipt.Path[index][:])
+	}
+	message := &nerovav1.Receipt{
+		EntryIndex: entryIndex, Index: receipt.Index, Result: w[:protocol.ResultSize], Path: w[protocol.ResultSize:],
+	}
+	if e.hasReadableFields {
+		message.TransactionId, message.ResultCode = receipt.Result.ID.String(), receipt.Result.Code.String()
+	}
+	return message
+}
+
+func (e *outcomeEncoder) appendRefusal(message *nerovav1.Outcomes, outcome entryOutcome) {
+	refusal := encodeRefusal(outcome.Refusal)
+	refusal.EntryIndex, refusal.NodeHeight = outcome.entryIndex, outcome.nodeHeight
+	message.Refusals = append(message.Refusals, refusal)
+	if outcome.Refusal.Code == protocol.RefusalExpired && message.GetExpiryProof() == nil {
+		message.ExpiryProof = codec.Encode(e.backend.GetLastHeader())
+	}
+}

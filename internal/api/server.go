@@ -1,0 +1,144 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+	"golang.org/x/net/netutil"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
+	"nerova.example/ledger/protocol"
+)
+
+// Server serves the API of one node.
+type Server struct {
+	limits        Limits
+	mux           *http.ServeMux
+	httpServer    *http.Server
+	hasTLS        bool
+	authenticator *authenticator
+	errorWriter   *connect.ErrorWriter
+	// ctx is the parent of every request's context. Shutdown cancels it.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// handlerMutex is read-locked by each running handler.
+	handlerMutex sync.RWMutex
+}
+
+// service implements nerovav1connect.LedgerServiceHandler.
+type service struct {
+	backend     Backend
+	limits      Limits
+	logger      *slog.Logger
+	genesisHash string
+}
+
+// NewServer returns a server with the default limits.
+func NewServer(backend Backend, settings config.API, logger *slog.Logger) (*Server, error) {
+	return NewServerWithLimits(backend, settings, NewDefaultLimits(), logger)
+}
+
+// NewServerWithLimits returns a server. It reads the files that settings names.
+func NewServerWithLimits(backend Backend, settings config.API, limits Limits, logger *slog.Logger) (*Server, error) {
+	s := &Server{limits: limits, mux: http.NewServeMux(), errorWriter: connect.NewErrorWriter()}
+	s.httpServer = s.newHTTPServer(logger)
+	if s.hasTLS = settings.TLSCertificate != "" || settings.TLSKey != ""; s.hasTLS {
+		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificate, settings.TLSKey)
+		if err != nil {
+			return nil, fmt.Errorf("load api.tls_certificate and api.tls_key: %w", err)
+		}
+		s.httpServer.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13}
+	}
+	var err error
+	if s.authenticator, err = newAuthenticator(settings.TokensFile, limits, logger); err != nil {
+		return nil, err
+	}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	genesisHash := backend.GetGenesis().Header.ComputeHash().String()
+	s.registerServices(&service{backend: backend, limits: limits, logger: logger, genesisHash: genesisHash})
+	return s, nil
+}
+
+func (s *Server) newHTTPServer(logger *slog.Logger) *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler: http.HandlerFunc(s.serveRequest), Protocols: &protocols,
+		BaseContext:       func(net.Listener) context.Context { return s.ctx },
+		ReadHeaderTimeout: s.limits.ReadTimeout, ReadTimeout: s.limits.ReadTimeout,
+		IdleTimeout: idleConnectionTimeout, MaxHeaderBytes: maxHeaderSize,
+		// Anyone can cause a handshake error, so these must not fill the log.
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          maxStreamsPerConnection,
+			MaxReceiveBufferPerConnection: receiveWindowSize, MaxReceiveBufferPerStream: receiveWindowSize,
+			SendPingTimeout: idleConnectionTimeout / 2, WriteByteTimeout: s.limits.WriteTimeout,
+		},
+	}
+}
+
+func (s *Server) registerServices(handler *service) {
+	options := connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxRequestSize),
+		// Hashes and signatures do not compress.
+		connect.WithCompression("gzip", nil, nil),
+		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
+		connect.WithRecover(handler.reportPanic),
+	)
+	s.mux.Handle(nerovav1connect.NewLedgerServiceHandler(handler, options))
+	reflector := grpcreflect.NewStaticReflector(nerovav1connect.LedgerServiceName)
+	s.mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
+	s.mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
+}
+
+// Mux accepts further handlers, such as metrics. They share the API's
+// authentication and limits.
+func (s *Server) Mux() *http.ServeMux { return s.mux }
+
+// Serve accepts connections until Shutdown, and then returns nil. It closes listener.
+func (s *Server) Serve(listener net.Listener) error {
+	address, isTCP := listener.Addr().(*net.TCPAddr)
+	if isTCP && !address.IP.IsLoopback() && (!s.hasTLS || !s.authenticator.requiresToken()) {
+		err := fmt.Errorf("API address %s is not loopback: set api.tls_certificate, api.tls_key and api.tokens_file", address)
+		return errors.Join(err, listener.Close())
+	}
+	listener = netutil.LimitListener(listener, maxConnections)
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	go s.authenticator.watchTokensFile(ctx)
+	var err error
+	if s.hasTLS {
+		err = s.httpServer.ServeTLS(listener, "", "")
+	} else {
+		err = s.httpServer.Serve(listener)
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// Shutdown sends the outcomes that are already delivered, ends every call with
+// "unavailable" and closes the connections, forcibly once ctx ends. After it
+// returns, the server makes no call to the Backend.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.cancel(protocol.NewRefusal(protocol.RefusalUnavailable, "node is shutting down"))
+	err := s.httpServer.Shutdown(ctx)
+	if err != nil {
+		err = s.httpServer.Close()
+	}
+	s.handlerMutex.Lock()
+	defer s.handlerMutex.Unlock()
+	return err
+}

@@ -1,0 +1,141 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"connectrpc.com/connect"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+)
+
+// coalescingDelay lets the node finish delivering a block, which it does batch
+// by batch, so that the block's receipts share a response.
+const coalescingDelay = 2 * time.Millisecond
+
+type settleCall = connect.BidiStream[nerovav1.SettleRequest, nerovav1.SettleResponse]
+
+// settleStream is one Settle call. The handler's goroutine receives requests
+// and a second one sends responses, so admission never delays a receipt.
+type settleStream struct {
+	service *service
+	call    *settleCall
+	entries *tracker
+	encoder outcomeEncoder
+
+	heartbeatRequested chan struct{}
+	// responseSent signals that the queue has shrunk.
+	responseSent chan struct{}
+	// requestsDone is closed when the client has sent its last request.
+	requestsDone chan struct{}
+	// responsesDone is closed when the sending goroutine has ended.
+	responsesDone chan struct{}
+}
+
+// Settle implements nerovav1connect.LedgerServiceHandler.
+func (s *service) Settle(ctx context.Context, call *settleCall) error {
+	stream := &settleStream{
+		service: s, call: call, entries: newTracker(s.backend, getQuota(ctx)), encoder: outcomeEncoder{backend: s.backend},
+		heartbeatRequested: make(chan struct{}, 1), responseSent: make(chan struct{}, 1),
+		requestsDone: make(chan struct{}), responsesDone: make(chan struct{}),
+	}
+	defer stream.entries.close()
+	sendContext, stopSending := context.WithCancel(ctx)
+	defer func() {
+		stopSending()
+		<-stream.responsesDone
+	}()
+	var sendError error
+	go func() {
+		defer close(stream.responsesDone)
+		sendError = stream.sendResponses(sendContext)
+	}()
+	if err := stream.receiveRequests(); err != nil {
+		return s.convertError(ctx, err)
+	}
+	close(stream.requestsDone)
+	<-stream.responsesDone
+	return s.convertError(ctx, sendError)
+}
+
+func (s *settleStream) receiveRequests() error {
+	for s.waitForQueueSpace() {
+		request, err := s.call.Receive()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		if len(request.GetTransactions())+len(request.GetTransactionIds()) == 0 {
+			sendSignal(s.heartbeatRequested)
+		} else if err := s.entries.addEntries(request.GetTransactions(), request.GetTransactionIds()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForQueueSpace applies backpressure to a client that does not read. It
+// returns false if no more responses can be sent.
+func (s *settleStream) waitForQueueSpace() bool {
+	for {
+		if queuedCount, _ := s.entries.getState(); queuedCount < maxQueuedOutcomes {
+			return true
+		}
+		select {
+		case <-s.responseSent:
+		case <-s.responsesDone:
+			return false
+		}
+	}
+}
+
+// sendResponses runs until every entry of a complete request stream is answered.
+func (s *settleStream) sendResponses(ctx context.Context) error {
+	requestsDone := s.requestsDone
+	var heartbeatDue <-chan time.Time
+	for err := s.sendHeartbeat(); ; {
+		queuedCount, hasPending := s.entries.getState()
+		if err != nil || (requestsDone == nil && !hasPending && queuedCount == 0) {
+			return err
+		}
+		if hasPending && heartbeatDue == nil {
+			heartbeatDue = time.After(s.service.limits.HeartbeatInterval)
+		}
+		select {
+		case <-s.entries.changed:
+			if queuedCount, _ := s.entries.getState(); queuedCount > 0 {
+				time.Sleep(coalescingDelay)
+				heartbeatDue, err = nil, s.sendOutcomes()
+			}
+		case <-heartbeatDue:
+			heartbeatDue, err = nil, s.sendHeartbeat()
+		case <-s.heartbeatRequested:
+			err = s.sendHeartbeat()
+			time.Sleep(coalescingDelay) // This bounds the rate of requested heartbeats.
+		case <-requestsDone:
+			requestsDone = nil
+		case <-ctx.Done():
+			return errors.Join(s.sendOutcomes(), ctx.Err())
+		}
+	}
+}
+
+func (s *settleStream) sendOutcomes() error {
+	for {
+		outcomes := s.entries.takeOutcomes(maxOutcomesPerResponse)
+		if len(outcomes) == 0 {
+			return nil
+		}
+		if err := s.call.Send(&nerovav1.SettleResponse{Outcomes: s.encoder.encodeOutcomes(outcomes)}); err != nil {
+			return err
+		}
+		sendSignal(s.responseSent)
+	}
+}
+
+func (s *settleStream) sendHeartbeat() error {
+	return s.call.Send(&nerovav1.SettleResponse{Heartbeat: s.service.buildHeartbeat()})
+}

@@ -1,0 +1,74 @@
+package api
+
+import (
+	"context"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// provenValue is a state value, nil if absent, with its proof.
+type provenValue struct {
+	value  []byte
+	height uint64
+	proof  *nerovav1.StateProof
+}
+
+// proveKey takes the value from the verified proof, so a node with corrupt
+// state returns an error even to a client that does not verify.
+func (s *service) proveKey(ctx context.Context, key protocol.Hash, minHeight uint64) (provenValue, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, minHeightTimeout,
+		protocol.NewRefusal(protocol.RefusalUnavailable, "node did not reach min_height %d within %s", minHeight, minHeightTimeout))
+	defer cancel()
+	proof, block, err := s.backend.ProveKey(ctx, key, minHeight)
+	if err != nil {
+		return provenValue{}, s.convertError(ctx, err)
+	}
+	value, err := proof.Verify(block.Header.StateRoot, key)
+	return provenValue{
+		value: value, height: block.Header.Height,
+		proof: &nerovav1.StateProof{Proof: codec.Encode(proof), CertifiedHeader: codec.Encode(block)},
+	}, s.convertError(ctx, err)
+}
+
+// GetBalance implements nerovav1connect.LedgerServiceHandler.
+func (s *service) GetBalance(ctx context.Context, request *nerovav1.GetBalanceRequest) (*nerovav1.GetBalanceResponse, error) {
+	address, err := protocol.ParseAddress(request.GetAddress())
+	if err != nil {
+		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalMalformed, "%v", err))
+	}
+	key := protocol.ComputeBalanceKey(address, protocol.AssetID(request.GetAssetId()))
+	proven, err := s.proveKey(ctx, key, request.GetMinHeight())
+	if err != nil {
+		return nil, err
+	}
+	amount, err := protocol.DecodeBalance(proven.value)
+	if err != nil {
+		return nil, s.convertError(ctx, err)
+	}
+	return &nerovav1.GetBalanceResponse{Amount: amount.String(), Height: proven.height, Proof: proven.proof}, nil
+}
+
+// GetAssets implements nerovav1connect.LedgerServiceHandler.
+func (s *service) GetAssets(ctx context.Context, request *nerovav1.GetAssetsRequest) (*nerovav1.GetAssetsResponse, error) {
+	response := &nerovav1.GetAssetsResponse{}
+	for assetID := request.GetFirstAssetId(); len(response.GetAssets()) < maxPageSize; assetID++ {
+		proven, err := s.proveKey(ctx, protocol.ComputeAssetKey(protocol.AssetID(assetID)), request.GetMinHeight())
+		if err != nil {
+			return nil, err
+		}
+		if proven.value == nil {
+			response.EndProof = proven.proof
+			break
+		}
+		asset, err := protocol.DecodeAsset(proven.value)
+		if err != nil {
+			return nil, s.convertError(ctx, err)
+		}
+		response.Assets = append(response.Assets, &nerovav1.Asset{
+			AssetId: assetID, Code: asset.Code, Scale: uint32(asset.Scale), Issuer: asset.Issuer.String(), Proof: proven.proof,
+		})
+	}
+	return response, nil
+}

@@ -1,0 +1,93 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"connectrpc.com/connect"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// Submit implements nerovav1connect.LedgerServiceHandler.
+func (s *service) Submit(ctx context.Context, request *nerovav1.SubmitRequest) (*nerovav1.SubmitResponse, error) {
+	outcomes, err := s.waitForOutcomes(ctx, [][]byte{request.GetTransaction()}, nil, request.GetTimeoutMs())
+	if err != nil {
+		return nil, err
+	}
+	state := "pending"
+	for _, outcome := range outcomes {
+		if outcome.Refusal != nil {
+			return nil, newRefusalError(outcome.Refusal)
+		}
+		if receipt := outcome.Receipt; receipt != nil {
+			return &nerovav1.SubmitResponse{
+				Receipt: codec.Encode(receipt), TransactionId: receipt.Result.ID.String(),
+				ResultCode: receipt.Result.Code.String(), Height: receipt.Block.Header.Height, Index: receipt.Index,
+			}, nil
+		}
+		state = "disputed"
+	}
+	return nil, connect.NewError(connect.CodeDeadlineExceeded,
+		errors.New("transaction is "+state+" and may still commit: submit the same bytes again"))
+}
+
+// SubmitBatch implements nerovav1connect.LedgerServiceHandler.
+func (s *service) SubmitBatch(ctx context.Context, request *nerovav1.SubmitBatchRequest) (*nerovav1.SubmitBatchResponse, error) {
+	outcomes, err := s.waitForOutcomes(ctx, request.GetTransactions(), nil, request.GetTimeoutMs())
+	if err != nil {
+		return nil, err
+	}
+	message, pending := s.encodeBatch(outcomes, len(request.GetTransactions()))
+	return &nerovav1.SubmitBatchResponse{Outcomes: message, PendingEntryIndexes: pending}, nil
+}
+
+// WaitForReceipts implements nerovav1connect.LedgerServiceHandler.
+func (s *service) WaitForReceipts(ctx context.Context, request *nerovav1.WaitForReceiptsRequest) (*nerovav1.WaitForReceiptsResponse, error) {
+	outcomes, err := s.waitForOutcomes(ctx, nil, request.GetTransactionIds(), request.GetTimeoutMs())
+	if err != nil {
+		return nil, err
+	}
+	message, pending := s.encodeBatch(outcomes, len(request.GetTransactionIds()))
+	return &nerovav1.WaitForReceiptsResponse{Outcomes: message, PendingEntryIndexes: pending}, nil
+}
+
+// waitForOutcomes returns the outcomes that arrive before the timeout or the end
+// of ctx. The latter is no refusal, because the entries are already admitted.
+func (s *service) waitForOutcomes(ctx context.Context, transactions [][]byte, hexIDs []string, timeoutMs uint32) ([]entryOutcome, error) {
+	entries := newTracker(s.backend, getQuota(ctx))
+	defer entries.close()
+	if err := entries.addEntries(transactions, hexIDs); err != nil {
+		return nil, s.convertError(ctx, err)
+	}
+	timeout := cmp.Or(time.Duration(timeoutMs)*time.Millisecond, defaultWaitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, min(timeout, maxWaitTimeout))
+	defer cancel()
+	for {
+		if _, hasPending := entries.getState(); !hasPending || ctx.Err() != nil {
+			return entries.takeOutcomes(math.MaxInt), nil
+		}
+		select {
+		case <-entries.changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *service) encodeBatch(outcomes []entryOutcome, entryCount int) (message *nerovav1.Outcomes, pendingIndexes []uint64) {
+	isFinal := make([]bool, entryCount)
+	for _, outcome := range outcomes {
+		isFinal[outcome.entryIndex] = !outcome.IsDisputed
+	}
+	for entryIndex := range entryCount {
+		if !isFinal[entryIndex] {
+			pendingIndexes = append(pendingIndexes, uint64(entryIndex))
+		}
+	}
+	encoder := outcomeEncoder{backend: s.backend, hasReadableFields: true}
+	return encoder.encodeOutcomes(outcomes), pendingIndexes
+}
