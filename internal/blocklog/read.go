@@ -69,7 +69,21 @@ func (l *Log) VerifyChecksums() error {
 		return err
 	}
 	return l.walkBackward(v, v.getLastPosition(), func(at position) (bool, error) {
-		_, err := l.readSections(at, sectionHeader, sectionRunPages)
-		return true, err
+		return readSegmentFile(l.fs, at.segment.path, func(file segmentFile) (bool, error) {
+			return true, file.verifyRecord(at.getSummary(), at.segment.marker)
+		})
 	})
+}
+
+// verifyRecord includes the prefix, which other reads of a sealed segment do not use.
+func (f segmentFile) verifyRecord(record *summary, marker uint64) error {
+	prefix, err := f.readRange(record.offset, int64(recordPrefixSize))
+	if err != nil {
+		return err
+	}
+	if stored, isValid := decodeRecordPrefix(prefix, marker, record.offset); !isValid || stored != *record {
+		return newCorruptionError(f.path, "invalid prefix of block %d", record.height)
+	}
+	_, err = f.readSections(record, sectionHeader, sectionRunPages)
+	return err
 }
