@@ -1,0 +1,115 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/state"
+	"nerova.example/ledger/protocol"
+)
+
+var (
+	// ErrStaleParent means that another block was committed before the execution began.
+	ErrStaleParent = errors.New("parent is no longer the head")
+	// ErrResultMismatch means that local execution does not reproduce a block's header.
+	ErrResultMismatch = errors.New("execution result differs from the header")
+)
+
+// Executed is a block with its locally computed header and uncommitted state changes.
+type Executed struct {
+	*rules.Execution
+	Transactions protocol.Transactions
+	Hash         protocol.Hash
+	// RulesDuration and HashingDuration are reported as metrics.
+	RulesDuration, HashingDuration time.Duration
+	update                         *state.Update
+}
+
+// Block returns the executed block.
+func (e *Executed) Block() *protocol.Block {
+	return &protocol.Block{Header: e.Header, Transactions: e.Transactions}
+}
+
+// Execute computes the child of parent that input describes, and changes
+// nothing. It does not check transaction signatures. An input that the rules or
+// replay protection forbid gives rules.ErrInvalidBlock.
+func (c *Chain) Execute(parent *Head, input rules.Input) (*Executed, error) {
+	head, view := c.AcquireView()
+	defer view.Release()
+	if head != parent {
+		return nil, ErrStaleParent
+	}
+	startedAt := time.Now()
+	if err := c.checkReplayProtection(input.Transactions, parent.Header.Height+1); err != nil {
+		return nil, err
+	}
+	input.Parent = parent.Header
+	execution, err := c.registry.Execute(parent.System, view, input)
+	if err != nil {
+		return nil, err
+	}
+	executedAt := time.Now()
+	update, err := view.Stage(execution.Writes)
+	if err != nil {
+		return nil, err
+	}
+	execution.Header.StateRoot = update.Root()
+	return &Executed{
+		Execution: execution, Transactions: input.Transactions, Hash: execution.Header.ComputeHash(),
+		RulesDuration: executedAt.Sub(startedAt), HashingDuration: time.Since(executedAt), update: update,
+	}, nil
+}
+
+// Validate executes block on parent and compares the result with its header.
+// With ErrResultMismatch it also returns the local result.
+func (c *Chain) Validate(parent *Head, block *protocol.Block) (*Executed, error) {
+	header := block.Header
+	if header.ParentHash != parent.Hash || header.Height != parent.Header.Height+1 || header.Version != parent.System.Version {
+		return nil, fmt.Errorf("%w: height %d, version %d and parent %s do not follow block %s at height %d",
+			rules.ErrInvalidBlock, header.Height, header.Version, header.ParentHash, parent.Hash, parent.Header.Height)
+	}
+	executed, err := c.Execute(parent, rules.Input{
+		TimeMs: header.TimeMs, ProposerIndex: header.ProposerIndex, NextVersion: header.NextVersion, Transactions: block.Transactions,
+	})
+	if err == nil && executed.Hash != header.ComputeHash() {
+		err = fmt.Errorf("%w: local state root %s and receipts root %s, header %s and %s", ErrResultMismatch,
+			executed.Header.StateRoot, executed.Header.ReceiptsRoot, header.StateRoot, header.ReceiptsRoot)
+	}
+	return executed, err
+}
+
+// checkReplayProtection ignores index entries from height onward, which exist
+// when a block is replayed after a crash.
+func (c *Chain) checkReplayProtection(transactions protocol.Transactions, height uint64) error {
+	executed, err := c.log.FindExecuted(transactions, height)
+	if err != nil {
+		return err
+	}
+	if len(executed) > 0 {
+		return fmt.Errorf("%w: transaction %s is already committed", rules.ErrInvalidBlock, transactions[executed[0]].ID())
+	}
+	digests := make(map[protocol.Hash]struct{}, len(transactions))
+	for index, transaction := range transactions {
+		if digests[transaction.ID().Digest()] = struct{}{}; len(digests) == index {
+			return fmt.Errorf("%w: transaction %s occurs twice", rules.ErrInvalidBlock, transaction.ID())
+		}
+	}
+	return nil
+}
+
+// Prefetch loads the state that transactions touch, so that a later execution
+// does not wait for the disk.
+func (c *Chain) Prefetch(transactions protocol.Transactions) {
+	head, view := c.AcquireView()
+	defer view.Release()
+	if c.registry.CheckSupport(head.System) != nil {
+		return
+	}
+	keys := make([]protocol.Hash, 0, 2*len(transactions))
+	for _, transaction := range transactions {
+		keys = c.registry.AppendKeys(keys, head.System, transaction)
+	}
+	view.Prefetch(keys)
+}

@@ -1,0 +1,162 @@
+// Package mempool holds the transactions that this node admitted until they
+// commit or expire. There is no gossip: the admitting node alone is responsible
+// for getting a transaction to a proposer.
+package mempool
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// MaxCount and MaxSize bound the pending transactions and their bytes.
+	MaxCount = 200_000
+	MaxSize  = 64 << 20
+	// systemReserveSize is extra room for readiness signals and governance, so
+	// that client load cannot block an upgrade.
+	systemReserveSize = 4 << 20
+)
+
+// ErrFull means that the pool is at its admission limit.
+var ErrFull = errors.New("mempool is full")
+
+type entry struct {
+	transaction *protocol.Transaction
+	// forwardedHeight is the height by which the transaction is expected to
+	// commit, or zero if it must be forwarded.
+	forwardedHeight uint64
+	isRemoved       bool
+}
+
+// Pool is a bounded queue of verified transactions in admission order. It is
+// safe for concurrent use.
+type Pool struct {
+	mutex          sync.Mutex
+	entries        map[protocol.TransactionID]*entry
+	queue          []*entry
+	size           int
+	admissionLimit int
+}
+
+// New returns an empty Pool.
+func New() *Pool {
+	return &Pool{entries: map[protocol.TransactionID]*entry{}, admissionLimit: MaxCount}
+}
+
+// Add appends a transaction whose signatures are verified. Adding a pending ID
+// again succeeds and changes nothing.
+func (p *Pool) Add(transaction *protocol.Transaction) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.entries[transaction.ID()] != nil {
+		return nil
+	}
+	size := p.size + len(transaction.Bytes())
+	hasRoom := len(p.entries) < p.admissionLimit && size <= MaxSize
+	if rules.IsSystemTransaction(transaction) {
+		hasRoom = size <= MaxSize+systemReserveSize
+	}
+	if !hasRoom {
+		return ErrFull
+	}
+	added := &entry{transaction: transaction}
+	p.entries[transaction.ID()] = added
+	p.queue = append(p.queue, added)
+	p.size = size
+	return nil
+}
+
+// Contains reports whether id is pending.
+func (p *Pool) Contains(id protocol.TransactionID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.entries[id] != nil
+}
+
+// Len returns the number of pending transactions.
+func (p *Pool) Len() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.entries)
+}
+
+// CountFreeSlots returns how many more transactions the pool would admit, so
+// that excess load can be refused before its signatures are checked.
+func (p *Pool) CountFreeSlots() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return max(0, p.admissionLimit-len(p.entries))
+}
+
+// SetAdmissionLimit sets the pending count, at most MaxCount, above which Add
+// fails. It evicts nothing.
+func (p *Pool) SetAdmissionLimit(limit int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.admissionLimit = min(limit, MaxCount)
+}
+
+// TakeUnforwarded returns the oldest maxCount transactions that must be
+// forwarded, and any system transactions, and marks them as forwarded for height.
+func (p *Pool) TakeUnforwarded(height uint64, maxCount int) protocol.Transactions {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var transactions protocol.Transactions
+	for _, pending := range p.queue {
+		if pending.forwardedHeight == 0 && (len(transactions) < maxCount || rules.IsSystemTransaction(pending.transaction)) {
+			pending.forwardedHeight = height
+			transactions = append(transactions, pending.transaction)
+		}
+	}
+	return transactions
+}
+
+// Requeue marks the transactions that were forwarded for a height from
+// minHeight to maxHeight as unforwarded, and returns their number.
+func (p *Pool) Requeue(minHeight, maxHeight uint64) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	count := 0
+	for _, pending := range p.queue {
+		if pending.forwardedHeight >= max(1, minHeight) && pending.forwardedHeight <= maxHeight {
+			pending.forwardedHeight = 0
+			count++
+		}
+	}
+	return count
+}
+
+// RemoveSettled removes the transactions of a committed block, and those that
+// no block after blockTimeMs can include. It returns the number of the former.
+func (p *Pool) RemoveSettled(results []protocol.Result, blockTimeMs uint64) (committedCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.entries) == 0 {
+		return 0
+	}
+	for index := range results {
+		if pending := p.entries[results[index].ID]; pending != nil {
+			pending.isRemoved = true
+			committedCount++
+		}
+	}
+	p.removeEntries(func(pending *entry) bool {
+		return pending.isRemoved || pending.transaction.ID().ExpiryMs() <= blockTimeMs
+	})
+	return committedCount
+}
+
+func (p *Pool) removeEntries(shouldRemove func(*entry) bool) {
+	p.queue = slices.DeleteFunc(p.queue, func(pending *entry) bool {
+		if !shouldRemove(pending) {
+			return false
+		}
+		delete(p.entries, pending.transaction.ID())
+		p.size -= len(pending.transaction.Bytes())
+		return true
+	})
+}

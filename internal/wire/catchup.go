@@ -1,0 +1,66 @@
+package wire
+
+import (
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// BlockRequest asks for the committed block at Height.
+type BlockRequest struct{ Height uint64 }
+
+// Kind implements Message.
+func (BlockRequest) Kind() Kind { return KindBlockRequest }
+
+// EncodeTo implements Message.
+func (m BlockRequest) EncodeTo(w *codec.Writer) { w.Uint64(m.Height) }
+
+func readBlockRequest(r *codec.Reader) Message { return BlockRequest{Height: r.Uint64()} }
+
+// Block answers BlockRequest with a block and its unverified commit certificate.
+type Block struct {
+	Block       *protocol.Block
+	Certificate protocol.Certificate
+}
+
+// Kind implements Message.
+func (Block) Kind() Kind { return KindBlock }
+
+// CertifiedHeader returns the header with its certificate.
+func (m Block) CertifiedHeader() protocol.CertifiedHeader {
+	return protocol.CertifiedHeader{Header: m.Block.Header, Certificate: m.Certificate}
+}
+
+// EncodeTo implements Message.
+func (m Block) EncodeTo(w *codec.Writer) {
+	m.CertifiedHeader().EncodeTo(w)
+	m.Block.Transactions.EncodeTo(w)
+}
+
+func readBlock(r *codec.Reader) Message {
+	certified := protocol.ReadCertifiedHeader(r)
+	block := &protocol.Block{Header: certified.Header, Transactions: protocol.ReadTransactions(r)}
+	if !block.HasMatchingPayload() {
+		r.Failf("payload of height %d does not match its header", block.Header.Height)
+	}
+	return Block{Block: block, Certificate: certified.Certificate}
+}
+
+// EncodedBlock is a Block as the block log stores it, sent without decoding.
+type EncodedBlock []byte
+
+// Kind implements Message.
+func (EncodedBlock) Kind() Kind { return KindBlock }
+
+// EncodeTo implements Message.
+func (m EncodedBlock) EncodeTo(w *codec.Writer) { w.Fixed(m) }
+
+// BlockUnavailable answers a BlockRequest for a height that the sender does not hold.
+type BlockUnavailable struct{ Height uint64 }
+
+// Kind implements Message.
+func (BlockUnavailable) Kind() Kind { return KindBlockUnavailable }
+
+// EncodeTo implements Message.
+func (m BlockUnavailable) EncodeTo(w *codec.Writer) { w.Uint64(m.Height) }
+
+func readBlockUnavailable(r *codec.Reader) Message { return BlockUnavailable{Height: r.Uint64()} }

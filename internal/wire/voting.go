@@ -1,0 +1,70 @@
+package wire
+
+import (
+	"nerova.example/ledger/internal/broadcast"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// Vote carries the sender's own prevote, precommit or timeout.
+type Vote struct {
+	Vote protocol.Vote
+	// Certificate accompanies a timeout: the sender's highest prevote certificate.
+	Certificate *protocol.Certificate
+}
+
+// Kind implements Message.
+func (Vote) Kind() Kind { return KindVote }
+
+// EncodeTo implements Message.
+func (m Vote) EncodeTo(w *codec.Writer) {
+	m.Vote.EncodeTo(w)
+	writeOptional(w, m.Certificate)
+}
+
+func readVote(r *codec.Reader) Message {
+	message := Vote{Vote: protocol.ReadVote(r), Certificate: readOptional(r, protocol.ReadCertificate)}
+	if message.Vote.Type == protocol.VoteProposal {
+		r.Failf("vote message has type %s", message.Vote.Type)
+	}
+	return message
+}
+
+// Proposal is the sender's own proposal. The payload of a new block is the
+// concatenation of Segments without the Excluded positions. A block that is
+// proposed again has a Certificate instead.
+type Proposal struct {
+	Vote        protocol.Vote
+	Header      protocol.Header
+	Segments    []protocol.Hash
+	Excluded    Bitmap
+	Certificate *protocol.Certificate
+}
+
+// Kind implements Message.
+func (Proposal) Kind() Kind { return KindProposal }
+
+// EncodeTo implements Message.
+func (m Proposal) EncodeTo(w *codec.Writer) {
+	m.Vote.EncodeTo(w)
+	m.Header.EncodeTo(w)
+	codec.WriteList(w, m.Segments)
+	w.Bytes(m.Excluded)
+	writeOptional(w, m.Certificate)
+}
+
+func readProposal(r *codec.Reader) Message {
+	message := Proposal{
+		Vote: protocol.ReadVote(r), Header: protocol.ReadHeader(r),
+		Segments: codec.ReadList(r, broadcast.MaxSegments, protocol.HashSize, protocol.ReadHash),
+		Excluded: readBitmap(r), Certificate: readOptional(r, protocol.ReadCertificate),
+	}
+	expected := protocol.Ballot{
+		Version: message.Header.Version, Height: message.Header.Height, Round: message.Vote.Round,
+		Type: protocol.VoteProposal, BlockHash: message.Header.ComputeHash(),
+	}
+	if message.Vote.Ballot != expected {
+		r.Failf("proposal signs %+v, expected %+v", message.Vote.Ballot, expected)
+	}
+	return message
+}
