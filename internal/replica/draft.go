@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/broadcast"
+	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// A proposer streams a segment once minSegmentCount transactions wait and
+	// minSegmentInterval has passed. Smaller segments cost more messages than
+	// they save time after the cutoff.
+	minSegmentCount    = 500
+	minSegmentInterval = 120 * time.Millisecond
+	// maxDraftSize leaves room for the length prefix of each segment.
+	maxDraftSize = protocol.MaxPayloadSize - 4*broadcast.MaxSegments
+)
+
+// draft collects the transactions that were forwarded to this node for one height.
+type draft struct {
+	// count and size cover every accepted transaction, verified or not.
+	count, size   int
+	countBySender map[*peer]int
+	unverified    protocol.Transactions
+	isVerifying   bool
+	isQueued      map[protocol.Hash]bool
+	// queued is verified and not yet in one of segments.
+	queued    protocol.Transactions
+	segments  []*segment
+	segmentAt time.Duration
+}
+
+func newDraft() draft {
+	return draft{countBySender: map[*peer]int{}, isQueued: map[protocol.Hash]bool{}}
+}
+
+// handleForward drops what does not fit. The sender forwards it again.
+func (r *Replica) handleForward(sender *peer, message wire.Forward) {
+	if message.Height == relayHeight {
+		r.adoptTransactions(sender, message.Transactions)
+		return
+	}
+	h := r.findHeight(message.Height)
+	if h == nil || !h.isValidator() {
+		return
+	}
+	d := &h.draft
+	// Each sender keeps a share of the block, so that none can crowd out the others.
+	shareCount := max(1, r.capacity.blockLimit/(4*len(h.peers)))
+	senderCount := d.countBySender[sender]
+	for _, transaction := range message.Transactions {
+		size := d.size + 4 + len(transaction.Bytes())
+		if size <= maxDraftSize && (d.count < r.capacity.blockLimit || senderCount < shareCount || rules.IsSystemTransaction(transaction)) {
+			d.unverified = append(d.unverified, transaction)
+			d.count, d.size = d.count+1, size
+			senderCount++
+		}
+	}
+	d.countBySender[sender] = senderCount
+	r.verifyDraft(d)
+}
+
+// verifyDraft runs one verification at a time, so batches grow with the load.
+func (r *Replica) verifyDraft(d *draft) {
+	if d.isVerifying || len(d.unverified) == 0 {
+		return
+	}
+	transactions := d.unverified
+	d.unverified, d.isVerifying = nil, true
+	r.findInvalid(transactions, func(invalidIndexes []int) {
+		for index, transaction := range transactions {
+			if _, isInvalid := slices.BinarySearch(invalidIndexes, index); isInvalid || d.isQueued[transaction.ID().Digest()] {
+				d.count, d.size = d.count-1, d.size-4-len(transaction.Bytes())
+				continue
+			}
+			d.isQueued[transaction.ID().Digest()] = true
+			d.queued = append(d.queued, transaction)
+		}
+		d.isVerifying = false
+		r.verifyDraft(d)
+	})
+}
+
+// streamDraft sends a segment ahead of the cutoff if enough transactions wait.
+// It leaves half of the segments for the cutoff and for later rounds.
+func (r *Replica) streamDraft(h *height, round uint32) {
+	d := &h.draft
+	if len(d.queued) >= minSegmentCount && len(d.segments) < broadcast.MaxSegments/2 && r.isDue(d.segmentAt+minSegmentInterval) {
+		transactions := d.queued
+		r.flushDraft(h, round)
+		r.prefetch(transactions)
+	}
+}
+
+// flushDraft sends every queued transaction in segments.
+func (r *Replica) flushDraft(h *height, round uint32) {
+	d := &h.draft
+	for _, transactions := range splitBySize(d.queued, broadcast.MaxSegmentSize) {
+		if h.segmentUsage[uint16(h.selfIndex)].hasRoomFor(transactions.ComputeSize()) {
+			d.segments = append(d.segments, r.sendSegment(h, round, transactions))
+		}
+	}
+	d.queued, d.segmentAt = nil, r.environment.Now()
+}
+
+// splitBySize cuts transactions into runs whose encodings have at most maxSize bytes.
+func splitBySize(transactions protocol.Transactions, maxSize int) []protocol.Transactions {
+	var runs []protocol.Transactions
+	start, size := 0, 4
+	for index, transaction := range transactions {
+		encodedSize := 4 + len(transaction.Bytes())
+		if size += encodedSize; size > maxSize {
+			runs = append(runs, transactions[start:index])
+			start, size = index, 4+encodedSize
+		}
+	}
+	if start < len(transactions) {
+		runs = append(runs, transactions[start:])
+	}
+	return runs
+}

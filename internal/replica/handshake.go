@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/signer"
+	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// handshake decides when a starting validator may sign. Its disk may be old or
+// empty, so it first learns from a quorum what an earlier process could have signed.
+type handshake struct {
+	isComplete bool
+	// isRecordStale means that the signing record is missing or lacks a known vote.
+	isRecordStale bool
+	// isOverridden means that the operator accepts the risk of forgotten votes.
+	isOverridden bool
+	// maxForgottenHeight bounds the votes of earlier processes, once isComplete.
+	maxForgottenHeight uint64
+	fenceHeight        uint64
+	helloAt            time.Duration
+}
+
+func newHandshake(signer *signer.Signer) handshake {
+	record := signer.Record()
+	return handshake{isRecordStale: !signer.HasRecord(), isOverridden: record.IsOverridden, fenceHeight: record.FenceHeight}
+}
+
+func (r *Replica) handleHello(sender *peer, hello wire.Hello) {
+	// The log is ahead of the head if this release cannot replay its last blocks.
+	height := max(r.head.Header.Height, r.config.Chain.Log().Height())
+	r.environment.Send(wire.HelloReply{Nonce: hello.Nonce, Height: height, LastVote: sender.lastVote}, sender.key)
+}
+
+func (r *Replica) handleHelloReply(sender *peer, reply wire.HelloReply) {
+	if reply.Nonce != r.config.Nonce {
+		return
+	}
+	if sender.helloHeight == nil {
+		sender.helloHeight = &reply.Height
+	}
+	if vote := reply.LastVote; vote != nil && r.self.key.Verify(vote.ComputeDigest(r.genesis), vote.Signature) {
+		r.checkOwnBallot(vote.Ballot)
+	}
+	r.requestAdvance()
+}
+
+// hasCaughtUpWith reports whether other has answered the handshake and this node
+// has itself verified the height in that answer. A false height thus never counts.
+func (r *Replica) hasCaughtUpWith(other *peer) bool {
+	return other.helloHeight != nil && *other.helloHeight <= r.head.Header.Height
+}
+
+// advanceHandshake completes once a quorum of the set of head+2 has answered with
+// heights up to the head. Height head+2 then had no certificate, whose signers
+// would have committed head+1, so no earlier process signed above head+2.
+func (r *Replica) advanceHandshake() {
+	state, h := &r.handshake, r.next
+	if state.isComplete {
+		return
+	}
+	power := h.sumPower(func(index int) bool {
+		return r.hasCaughtUpWith(h.peers[index]) || (index == h.selfIndex && !state.isRecordStale)
+	})
+	if !h.validators.IsQuorum(power) {
+		r.repeatHello()
+		return
+	}
+	state.isComplete, state.maxForgottenHeight = true, h.number
+	if state.isRecordStale {
+		r.setFence()
+	}
+	// The other validators may be starting too, so leave them time to connect.
+	r.progressAt = r.environment.Now()
+	r.current.round.proposeAt = max(r.current.round.proposeAt, r.progressAt+collectionDelay)
+	r.logger.Info("completed the restart handshake", "height", r.head.Header.Height, "fence_height", state.fenceHeight)
+}
+
+func (r *Replica) repeatHello() {
+	if !r.isDue(r.handshake.helloAt + resendInterval) {
+		return
+	}
+	r.handshake.helloAt = r.environment.Now()
+	for _, other := range r.peers {
+		if other.isConnected && other.helloHeight == nil {
+			r.environment.Send(wire.Hello{Nonce: r.config.Nonce}, other.key)
+		}
+	}
+}
+
+// checkOwnBallot compares a ballot that this node's key verifiably signed with
+// the signing record.
+func (r *Replica) checkOwnBallot(ballot protocol.Ballot) {
+	state := &r.handshake
+	switch {
+	case r.config.Signer.Covers(ballot):
+	case state.isComplete && ballot.Height > state.maxForgottenHeight:
+		r.halt(nodeinfo.ModeDuplicateKey, fmt.Sprintf(
+			"another process signed a %s at height %d, round %d with this node's key", ballot.Type, ballot.Height, ballot.Round))
+	case state.isOverridden:
+	case state.isComplete:
+		r.setFence()
+	default:
+		state.isRecordStale = true
+	}
+}
+
+func (r *Replica) setFence() {
+	state := &r.handshake
+	state.fenceHeight = max(state.fenceHeight, state.maxForgottenHeight)
+	if err := r.config.Signer.SetFence(state.fenceHeight); err != nil {
+		r.fail(fmt.Errorf("record the fence at height %d: %w", state.fenceHeight, err))
+		return
+	}
+	r.logger.Warn("the signing record is missing or older than this key's votes; signing nothing up to the fence",
+		"fence_height", state.fenceHeight)
+}
+
+// HandleDuplicateKey records that a peer refused a session because another
+// responsive process holds this node's key.
+func (r *Replica) HandleDuplicateKey(reportedBy protocol.PublicKey) {
+	r.getPeer(reportedBy).reportsDuplicate = true
+	r.requestAdvance()
+}

@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/chain"
+	"nerova.example/ledger/internal/consensus"
+	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// recentBlockCount is how many committed executions stay in memory.
+const recentBlockCount = 3
+
+// height holds everything that is discarded when its block commits.
+type height struct {
+	number     uint64
+	validators *protocol.ValidatorSet
+	// selfIndex is this node's index in validators, or -1.
+	selfIndex int
+	// peers is indexed like validators.
+	peers     []*peer
+	otherKeys []protocol.PublicKey
+	rankings  map[uint32]*consensus.Ranking
+
+	draft        draft
+	segments     map[protocol.Hash]*segment
+	segmentUsage map[uint16]segmentUsage
+
+	// The remaining fields are used once the height is current.
+	machine    *consensus.Machine
+	beganAt    time.Duration
+	round      round
+	proposals  []*proposal
+	candidates []*candidate
+	bodyPull   pull
+	// disputes is indexed like validators.
+	disputes [][]wire.Dispute
+	// ownVotes holds the latest message of each vote type, for resending.
+	ownVotes            [protocol.VoteTimeout + 1]wire.Message
+	isVerifyingDownload bool
+	isCommitting        bool
+}
+
+func (r *Replica) newHeight(number uint64, validators *protocol.ValidatorSet) *height {
+	h := &height{
+		number: number, validators: validators, selfIndex: -1,
+		rankings:     map[uint32]*consensus.Ranking{},
+		segments:     map[protocol.Hash]*segment{},
+		segmentUsage: map[uint16]segmentUsage{},
+		draft:        newDraft(),
+		disputes:     make([][]wire.Dispute, validators.Len()),
+	}
+	for index := range validators.Len() {
+		member := r.getPeer(validators.At(index).PublicKey)
+		h.peers = append(h.peers, member)
+		if member == r.self {
+			h.selfIndex = index
+		} else {
+			h.otherKeys = append(h.otherKeys, member.key)
+		}
+	}
+	return h
+}
+
+func (h *height) isValidator() bool { return h.selfIndex >= 0 }
+
+// isSender reports whether sender is the validator at validatorIndex.
+func (h *height) isSender(sender *peer, validatorIndex uint16) bool {
+	return int(validatorIndex) < len(h.peers) && h.peers[validatorIndex] == sender
+}
+
+func (h *height) sumPower(isIncluded func(validatorIndex int) bool) uint64 {
+	var power uint64
+	for index := range h.peers {
+		if isIncluded(index) {
+			power += h.validators.At(index).Power
+		}
+	}
+	return power
+}
+
+// findHeight returns the current or the next height, or nil.
+func (r *Replica) findHeight(number uint64) *height {
+	switch number {
+	case r.current.number:
+		return r.current
+	case r.next.number:
+		return r.next
+	}
+	return nil
+}
+
+// beginHeight makes the child of the head the current height, with its proposal due at cutoffAt.
+func (r *Replica) beginHeight(cutoffAt time.Duration) {
+	h := r.next
+	r.current, r.next = h, r.newHeight(h.number+1, r.head.System.NextValidators)
+	h.machine = consensus.NewMachine(h.number, r.head.System.Version, h.validators)
+	h.beganAt = r.environment.Now()
+	h.round = round{proposeAt: max(cutoffAt, h.beganAt)}
+	r.self.status.Height, r.self.status.EarliestHeight = r.head.Header.Height, r.config.Chain.Log().EarliestHeight()
+	if err := r.config.Chain.CheckSupport(); err != nil {
+		r.halt(nodeinfo.ModeUnsupportedVersion, err.Error())
+	}
+}
+
+// commitCandidate makes a decided and executed block durable, then begins the next height.
+func (r *Replica) commitCandidate(decided *candidate, certificate *protocol.VerifiedCertificate) {
+	r.current.isCommitting = true
+	startedAt := r.environment.Now()
+	var head *chain.Head
+	r.runAsync(func() (err error) {
+		head, err = r.config.Chain.Commit(decided.executed, certificate)
+		return err
+	}, func() {
+		r.observeSince(StageBlockSync, startedAt)
+		r.finishHeight(head, decided.executed)
+	})
+}
+
+func (r *Replica) finishHeight(head *chain.Head, executed *chain.Executed) {
+	h := r.current
+	r.head, r.progressAt = head, r.environment.Now()
+	committedCount := r.config.Pool.RemoveSettled(executed.Results, head.Header.TimeMs)
+	r.observer.HandleCommit(head, executed)
+	if len(r.recent) == recentBlockCount {
+		r.recent = slices.Delete(r.recent, 0, 1)
+	}
+	r.recent = append(r.recent, executed)
+	r.downloader.MarkCommitted(h.number)
+	r.excludeDisputed()
+	r.clockSkew = r.measureClockSkew()
+	r.updateAdmissionLimit(committedCount, r.config.Pool.Requeue(0, h.number))
+
+	cutoffAt, wasProposed := r.estimateCutoff(head)
+	if wasProposed {
+		r.observer.ObserveStage(StageCommit, r.progressAt-cutoffAt)
+		r.updateCapacity(len(executed.Transactions), r.progressAt-cutoffAt)
+	}
+	if head.Header.ProposerIndex == protocol.NoProposer {
+		r.recordFailedProposals()
+		r.beginHeight(r.progressAt + min(collectionDelay, r.getBlockInterval()))
+	} else {
+		r.beginHeight(cutoffAt + r.getBlockInterval())
+	}
+	if vote, found := head.Certificate.FindVote(h.selfIndex); found {
+		r.checkOwnBallot(vote.Ballot)
+	}
+	r.notifyFollowers(h)
+	r.replayDeferred()
+}
+
+// estimateCutoff returns the monotonic time at which the proposer closed the
+// committed block, and whether its proposal was seen. Block time gives every
+// node the same estimate while clocks agree; the arrival of the proposal bounds
+// the error when they do not.
+func (r *Replica) estimateCutoff(head *chain.Head) (time.Duration, bool) {
+	now := r.environment.Now()
+	cutoffAt := now - r.computeBlockAge(head.Header.TimeMs)
+	for _, proposed := range r.current.proposals {
+		if proposed.Vote.BlockHash == head.Hash {
+			return min(max(cutoffAt, proposed.receivedAt-maxProposalDelay), proposed.receivedAt), true
+		}
+	}
+	return min(cutoffAt, now), false
+}
+
+// notifyFollowers announces a commit to the peers that saw no votes for it.
+func (r *Replica) notifyFollowers(committed *height) {
+	for _, other := range r.peers {
+		if _, isValidator := committed.validators.FindIndex(other.key); other.isConnected && !isValidator {
+			r.environment.Send(r.self.status, other.key)
+		}
+	}
+}

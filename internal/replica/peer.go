@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// maxDeferredMessages bounds the early messages kept per peer. The oldest is dropped.
+	maxDeferredMessages = 24
+	// maxDeferredShardSize bounds the early shards of all peers in bytes.
+	maxDeferredShardSize = 64 << 20
+)
+
+// peer is what this node knows about another node, or about itself.
+type peer struct {
+	key         protocol.PublicKey
+	isConnected bool
+	// status is the last one received; votes raise its Height. It is a claim.
+	status wire.Status
+	// lastVote is unverified. It is only returned to its sender, which verifies it.
+	lastVote *protocol.Vote
+	// votedHeight is the highest height at which the peer prevoted or precommitted.
+	votedHeight uint64
+	// helloHeight is the height in the first handshake reply, or nil.
+	helloHeight      *uint64
+	reportsDuplicate bool
+	// deferred holds messages for a height or round that has not begun here.
+	deferred []wire.Message
+	// adoptingCount is the number of its relayed transactions being verified.
+	adoptingCount int
+	// logRequestCount is the number of its requests in the block server.
+	logRequestCount int
+	// servedUntil is the time at which the peer's pull allowance is whole again.
+	servedUntil time.Duration
+}
+
+func (r *Replica) getPeer(key protocol.PublicKey) *peer {
+	if r.peersByKey[key] == nil {
+		r.peersByKey[key] = &peer{key: key}
+		r.peers = append(r.peers, r.peersByKey[key])
+	}
+	return r.peersByKey[key]
+}
+
+// HandlePeerChange processes the start or the end of a session with a peer.
+func (r *Replica) HandlePeerChange(key protocol.PublicKey, isConnected bool) {
+	if r.hasFailed || key == r.self.key {
+		return
+	}
+	changed := r.getPeer(key)
+	changed.isConnected, changed.reportsDuplicate = isConnected, false
+	r.setPeerStatus(changed, wire.Status{Release: changed.status.Release})
+	if isConnected {
+		r.environment.Send(wire.Hello{Nonce: r.config.Nonce}, key)
+		r.environment.Send(r.self.status, key)
+	}
+	r.requestAdvance()
+}
+
+func (r *Replica) handleStatus(sender *peer, status wire.Status) {
+	hasArrived := status.Height == r.head.Header.Height && (sender.status.Height < status.Height || sender.status.Versions == nil)
+	status.Height = max(status.Height, sender.status.Height)
+	r.setPeerStatus(sender, status)
+	if status.Height < r.head.Header.Height {
+		r.environment.Send(r.self.status, sender.key)
+	} else if hasArrived && !r.isStopped() {
+		r.sendOwnVotes(sender.key)
+	}
+	r.requestAdvance()
+}
+
+func (r *Replica) setPeerStatus(target *peer, status wire.Status) {
+	target.status = status
+	r.downloader.SetPeerRange(target.key, status.EarliestHeight, status.Height, r.getRoundTrip(target))
+}
+
+func (r *Replica) getRoundTrip(target *peer) time.Duration {
+	info, _ := r.environment.GetPeerInfo(target.key)
+	return info.RoundTrip
+}
+
+func (r *Replica) recordLastVote(sender *peer, vote protocol.Vote) {
+	if last := sender.lastVote; last == nil || compareBallots(vote.Ballot, last.Ballot) > 0 {
+		sender.lastVote = &vote
+	}
+	if vote.Type == protocol.VotePrevote || vote.Type == protocol.VotePrecommit {
+		sender.votedHeight = max(sender.votedHeight, vote.Height)
+	}
+	if status := sender.status; vote.Height > 0 && vote.Height-1 > status.Height {
+		status.Height = vote.Height - 1
+		r.setPeerStatus(sender, status)
+	}
+}
+
+// compareBallots orders ballots as a validator signs them.
+func compareBallots(a, b protocol.Ballot) int {
+	return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Round, b.Round), cmp.Compare(a.Type, b.Type))
+}
+
+func (r *Replica) deferMessage(sender *peer, message wire.Message) {
+	if r.deferredShardSize+getShardSize(message) > maxDeferredShardSize {
+		return
+	}
+	if len(sender.deferred) == maxDeferredMessages {
+		r.deferredShardSize -= getShardSize(sender.deferred[0])
+		sender.deferred = slices.Delete(sender.deferred, 0, 1)
+	}
+	r.deferredShardSize += getShardSize(message)
+	sender.deferred = append(sender.deferred, message)
+}
+
+func getShardSize(message wire.Message) int {
+	if shard, isShard := message.(wire.Shard); isShard {
+		return len(shard.Data)
+	}
+	return 0
+}
+
+// replayDeferred handles the early messages again. Those still early are deferred again.
+func (r *Replica) replayDeferred() {
+	for _, sender := range r.peers {
+		messages := sender.deferred
+		sender.deferred = nil
+		for _, message := range messages {
+			r.deferredShardSize -= getShardSize(message)
+			if !r.isStopped() {
+				r.handleWhileRunning(sender, message)
+			}
+		}
+	}
+}
+
+// computeNetworkHeight returns the highest height that more than one third of
+// power claims to have committed. A follower, which has few peers, takes the
+// claim of half of them. The result only delays voting and answering; it never
+// decides what is committed.
+func (r *Replica) computeNetworkHeight() uint64 {
+	var ahead []*peer
+	connectedCount := 0
+	for _, other := range r.peers {
+		if other.isConnected {
+			connectedCount++
+			if other.status.Height > r.head.Header.Height {
+				ahead = append(ahead, other)
+			}
+		}
+	}
+	slices.SortFunc(ahead, func(a, b *peer) int { return cmp.Compare(b.status.Height, a.status.Height) })
+	validators := r.current.validators
+	var power uint64
+	for position, other := range ahead {
+		if index, found := validators.FindIndex(other.key); found {
+			power += validators.At(index).Power
+		}
+		if validators.ExceedsOneThird(power) || (!r.current.isValidator() && 2*(position+1) > connectedCount) {
+			return other.status.Height
+		}
+	}
+	return r.head.Header.Height
+}
+
+// measureClockSkew returns the local clock minus the median clock of this node and its peers.
+func (r *Replica) measureClockSkew() time.Duration {
+	offsets := []time.Duration{0}
+	for _, other := range r.current.peers {
+		if info, isConnected := r.environment.GetPeerInfo(other.key); isConnected {
+			offsets = append(offsets, info.ClockOffset)
+		}
+	}
+	slices.Sort(offsets)
+	return -offsets[len(offsets)/2]
+}

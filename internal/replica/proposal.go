@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// proposal is a verified proposal and the progress of collecting its payload.
+// It is kept apart from the candidate, so that a faulty proposer that names
+// another's header with the wrong segments cannot spoil that block.
+type proposal struct {
+	wire.Proposal
+	receivedAt time.Duration
+	assembly   taskState
+	// hasAllShards means that only local work remains before assembly.
+	hasAllShards bool
+	segmentPull  pull
+	// segments is set once they have formed the proposed block.
+	segments []*segment
+}
+
+func (r *Replica) handleProposal(sender *peer, message wire.Proposal) {
+	h, vote := r.current, message.Vote
+	if vote.Height > h.number || (vote.Height == h.number && vote.Round > h.machine.Round()) {
+		r.deferMessage(sender, message)
+		return
+	}
+	if !r.addVote(sender, vote, message.Certificate) {
+		return
+	}
+	isRepeated := slices.ContainsFunc(h.proposals, func(other *proposal) bool {
+		return other.Vote.Round == vote.Round && other.Vote.ValidatorIndex == vote.ValidatorIndex
+	})
+	if !isRepeated {
+		now := r.environment.Now()
+		added := &proposal{Proposal: message, receivedAt: now, segmentPull: pull{nextAt: now + pullInterval}}
+		if message.Certificate != nil {
+			added.assembly = taskDone
+		}
+		h.proposals = append(h.proposals, added)
+		r.requestAdvance()
+	}
+	r.performEffects()
+}
+
+// advanceProposals judges the proposals again on every call, because a proposer
+// becomes acceptable when a better-ranked validator stops being live.
+func (r *Replica) advanceProposals() {
+	h := r.current
+	for _, proposed := range h.proposals {
+		vote := proposed.Vote
+		_, isCertified := h.machine.FindCertifiedRound(vote.BlockHash)
+		isCurrent := vote.Round == h.machine.Round() && r.isProposerChosen()
+		if proposed.assembly == taskPending &&
+			(isCertified || (isCurrent && r.ranksWithin(plausibleProposerCount, h, vote.Round, vote.ValidatorIndex))) {
+			r.assembleProposal(proposed)
+		} else {
+			proposed.hasAllShards = false
+		}
+		if !isCurrent || !r.ranksWithin(1, h, vote.Round, vote.ValidatorIndex) {
+			continue
+		}
+		if !h.round.hasProposal {
+			h.round.hasProposal = true
+			r.observer.ObserveStage(StageProposalDelivery, max(0, proposed.receivedAt-h.round.proposeAt))
+		}
+		if isCertified || r.passesLocalChecks(proposed) {
+			h.machine.Endorse(vote.BlockHash)
+		}
+	}
+	r.performEffects()
+}
+
+// passesLocalChecks applies the checks that are no validity rules, because they
+// depend on this node. A prevote certificate waives them.
+func (r *Replica) passesLocalChecks(proposed *proposal) bool {
+	header := proposed.Header
+	return header.ProposerIndex == proposed.Vote.ValidatorIndex &&
+		r.computeBlockAge(header.TimeMs).Abs() <= clockTolerance &&
+		(header.NextVersion == header.Version || r.isReadyForDueUpgrade(r.self))
+}
+
+func (h *height) isAssembling(blockHash protocol.Hash) bool {
+	return slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
+		return proposed.Vote.BlockHash == blockHash && (proposed.hasAllShards || proposed.assembly == taskRunning)
+	})
+}
+
+// assembleProposal pulls the missing segments and, once all are verified, turns
+// them into a candidate.
+func (r *Replica) assembleProposal(proposed *proposal) {
+	h := r.current
+	var segments []*segment
+	var requests []wire.Message
+	for _, id := range proposed.Segments {
+		switch held := h.segments[id]; {
+		case held == nil || held.decoding == taskPending:
+			requests = append(requests, wire.SegmentRequest{Reference: wire.Reference{Height: h.number, Hash: id}})
+		case held.decoding == taskDone:
+			segments = append(segments, held)
+		}
+	}
+	if proposed.hasAllShards = len(requests) == 0; !proposed.hasAllShards {
+		r.advancePull(&proposed.segmentPull, proposed.Vote.BlockHash, requests...)
+	}
+	if len(segments) < len(proposed.Segments) {
+		return
+	}
+	proposed.assembly = taskRunning
+	var block *protocol.Block
+	var err error
+	r.runAsync(func() error {
+		block, err = assembleBlock(proposed.Proposal, segments)
+		return nil
+	}, func() {
+		proposed.assembly = taskDone
+		if err != nil {
+			r.logger.Warn("rejected a proposal", "height", h.number, "proposer", proposed.Vote.ValidatorIndex, "error", err)
+		} else if h == r.current {
+			r.observeSince(StageDissemination, proposed.receivedAt)
+			proposed.segments = segments
+			r.addCandidate(block)
+		}
+	})
+}
+
+func assembleBlock(proposed wire.Proposal, segments []*segment) (*protocol.Block, error) {
+	offset := 0
+	for _, part := range segments {
+		if part.err != nil {
+			return nil, part.err
+		}
+		for _, index := range part.invalidIndexes {
+			if !proposed.Excluded.Contains(offset + index) {
+				return nil, fmt.Errorf("transaction %s has an invalid signature", part.transactions[index].ID())
+			}
+		}
+		offset += len(part.transactions)
+	}
+	block := &protocol.Block{Header: proposed.Header, Transactions: selectTransactions(segments, proposed.Excluded)}
+	if len(block.Transactions) > protocol.MaxBlockTransactions || block.Transactions.ComputeSize() > protocol.MaxPayloadSize {
+		return nil, fmt.Errorf("payload of %d transactions exceeds the block limits", len(block.Transactions))
+	}
+	if !block.HasMatchingPayload() {
+		return nil, errors.New("segments do not match the payload hash")
+	}
+	return block, nil
+}
+
+// selectTransactions concatenates segments without the excluded positions.
+func selectTransactions(segments []*segment, excluded wire.Bitmap) protocol.Transactions {
+	var selected protocol.Transactions
+	position := 0
+	for _, part := range segments {
+		selected = slices.Grow(selected, len(part.transactions))
+		for _, transaction := range part.transactions {
+			if !excluded.Contains(position) {
+				selected = append(selected, transaction)
+			}
+			position++
+		}
+	}
+	return selected
+}

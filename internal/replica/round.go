@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/consensus"
+	"nerova.example/ledger/protocol"
+)
+
+// plausibleProposerCount is how many of the best-ranked live validators may
+// make this node verify and execute their blocks. It exceeds one because nodes
+// can briefly disagree on who is live.
+const plausibleProposerCount = 3
+
+// round holds the timers and choices of the current round.
+type round struct {
+	// chooseAt is when the proposer of a later round is chosen.
+	chooseAt time.Duration
+	// proposeAt is the cutoff: the time at which the proposal is due.
+	proposeAt time.Duration
+	resentAt  time.Duration
+	votedAt   time.Duration
+	// isEligible records, from chooseAt on, whose timeout opened the round.
+	isEligible []bool
+	// hasProposal is set once a proposal from an accepted proposer has arrived.
+	hasProposal bool
+	// isBuilding is set once this node has begun its own or the empty block.
+	isBuilding bool
+}
+
+func (r *Replica) enterRound(number uint32) {
+	now := r.environment.Now()
+	r.current.round = round{chooseAt: now + timeoutGrace, proposeAt: now + collectionDelay}
+	if consensus.IsLeaderless(number) {
+		r.current.round.proposeAt = now + timeoutGrace
+	}
+	r.logger.Warn("entered a later round", "height", r.current.number, "round", number)
+	r.requestAdvance()
+	r.replayDeferred()
+}
+
+// isProposerChosen reports whether the grace period of the current round is
+// over, and fixes the eligible validators when it ends.
+func (r *Replica) isProposerChosen() bool {
+	h := r.current
+	if h.machine.Round() == 0 || h.round.isEligible != nil {
+		return true
+	}
+	if !r.isDue(h.round.chooseAt) {
+		return false
+	}
+	h.round.isEligible = make([]bool, len(h.peers))
+	for index := range h.peers {
+		h.round.isEligible[index] = h.machine.HasTimedOut(index, h.machine.Round()-1)
+	}
+	r.excludeDisputed()
+	return true
+}
+
+func (h *height) getRanking(round uint32) *consensus.Ranking {
+	if h.rankings[round] == nil {
+		h.rankings[round] = consensus.NewRanking(h.validators, h.number, round)
+	}
+	return h.rankings[round]
+}
+
+// isAvailable reports whether the validator is connected and offers to propose.
+func (h *height) isAvailable(validatorIndex int) bool {
+	return h.peers[validatorIndex].isConnected && h.peers[validatorIndex].status.ProposeUntil >= h.number
+}
+
+// hasVotedRecently reports whether the validator is connected and voted at the
+// parent of h or, while those votes may still be in flight, at the height before.
+func (r *Replica) hasVotedRecently(h *height, validatorIndex int) bool {
+	validator := h.peers[validatorIndex]
+	if !validator.isConnected || validator.votedHeight+2 < h.number {
+		return false
+	}
+	return validator.votedHeight+1 >= h.number || h == r.next || !r.isDue(h.beganAt+voteGrace)
+}
+
+// isVotingSteadily reports whether the validator voted recently and is not draining.
+func (r *Replica) isVotingSteadily(h *height, validatorIndex int) bool {
+	return h.peers[validatorIndex].status.ProposeUntil == noProposeLimit && r.hasVotedRecently(h, validatorIndex)
+}
+
+// getLivenessTest returns this node's judgment of who can propose in a round.
+func (r *Replica) getLivenessTest(h *height, round uint32) func(validatorIndex int) bool {
+	if round > 0 {
+		return func(index int) bool {
+			if round == h.machine.Round() && h.round.isEligible != nil {
+				return h.isAvailable(index) && h.round.isEligible[index]
+			}
+			return h.isAvailable(index) && h.machine.HasTimedOut(index, round-1)
+		}
+	}
+	isLive := func(index int) bool {
+		return h.isAvailable(index) && h.peers[index].status.ProposeFrom <= h.number && r.hasVotedRecently(h, index)
+	}
+	for index := range h.peers {
+		if isLive(index) {
+			return isLive
+		}
+	}
+	// Nobody has voted yet at genesis or after a restart of the whole network.
+	return h.isAvailable
+}
+
+// chooseProposer returns the best-ranked live validator, or nil.
+func (r *Replica) chooseProposer(h *height, round uint32) *peer {
+	if consensus.IsLeaderless(round) {
+		return nil
+	}
+	index, found := h.getRanking(round).FindFirst(r.getLivenessTest(h, round))
+	if !found {
+		return nil
+	}
+	return h.peers[index]
+}
+
+// ranksWithin reports whether fewer than liveCount live validators outrank a proposer.
+func (r *Replica) ranksWithin(liveCount int, h *height, round uint32, proposerIndex uint16) bool {
+	return !consensus.IsLeaderless(round) &&
+		h.getRanking(round).IsWithinFirst(liveCount, int(proposerIndex), r.getLivenessTest(h, round))
+}
+
+func (r *Replica) advanceRoundTimers() {
+	h := r.current
+	if h.machine.CommitCertificate() != nil {
+		return
+	}
+	timeout := roundTimeout
+	if !h.round.hasProposal && h.machine.Step() == 0 && !consensus.IsLeaderless(h.machine.Round()) {
+		timeout = proposalTimeout
+	}
+	extension := timeoutIncrement * time.Duration(min(maxTimeoutIncrements, int(h.machine.Round()/3)+r.capacity.slowHeightCount))
+	if h.machine.IsVoting() && h.machine.Step() < protocol.VoteTimeout && r.isDue(h.round.proposeAt+timeout+extension) {
+		r.logger.Warn("round timed out", "height", h.number, "round", h.machine.Round(),
+			"has_proposal", h.round.hasProposal, "step", int(h.machine.Step()))
+		h.machine.TimeOut()
+		r.performEffects()
+	}
+	if r.isDue(max(h.round.proposeAt, h.round.resentAt, h.round.votedAt) + resendInterval + extension) {
+		h.round.resentAt = r.environment.Now()
+		r.environment.Send(r.self.status, r.listConnectedKeys()...)
+		r.sendOwnVotes(h.otherKeys...)
+	}
+}

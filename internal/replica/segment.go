@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"nerova.example/ledger/internal/broadcast"
+	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// segment is a run of transactions that a proposer disseminates ahead of its
+// proposal, so that signature checks and disk reads precede the cutoff.
+type segment struct {
+	id        protocol.Hash
+	collector *broadcast.Collector
+	decoding  taskState
+	// The remaining fields are immutable once decoding is done.
+	transactions   protocol.Transactions
+	invalidIndexes []int
+	err            error
+}
+
+// segmentUsage is what one proposer has sent at one height.
+type segmentUsage struct{ count, size int }
+
+func (u segmentUsage) hasRoomFor(size int) bool {
+	return u.count < broadcast.MaxSegments && u.size+size <= protocol.MaxPayloadSize
+}
+
+func (h *height) addSegment(id protocol.Hash, header broadcast.SegmentHeader) *segment {
+	usage := h.segmentUsage[header.ProposerIndex]
+	h.segmentUsage[header.ProposerIndex] = segmentUsage{count: usage.count + 1, size: usage.size + int(header.Size)}
+	h.segments[id] = &segment{id: id, collector: broadcast.NewCollector(header)}
+	return h.segments[id]
+}
+
+// sendSegment disseminates verified transactions as this node's next segment of h.
+func (r *Replica) sendSegment(h *height, round uint32, transactions protocol.Transactions) *segment {
+	header := broadcast.SegmentHeader{
+		Height: h.number, Round: round, ProposerIndex: uint16(h.selfIndex), Sequence: uint16(h.segmentUsage[uint16(h.selfIndex)].count),
+	}
+	seed := h.number*broadcast.MaxSegments + uint64(header.Sequence)
+	header.Relays, header.DataShardCount = r.selectRelays(h, seed, transactions.ComputeSize())
+	id, shards, err := broadcast.EncodeSegment(r.genesis, r.config.Key, header, transactions)
+	if err != nil {
+		panic(fmt.Sprintf("replica: own segment violates a limit: %v", err))
+	}
+	sent := h.addSegment(id, shards[0].Header)
+	sent.decoding, sent.transactions = taskDone, transactions
+	for index, shard := range shards {
+		sent.collector.Add(shard)
+		if relay := h.peers[header.Relays[index]]; relay != r.self {
+			r.environment.Send(wire.Shard{Shard: shard}, relay.key)
+		}
+	}
+	return sent
+}
+
+// selectRelays samples from the validators that voted recently, or else from
+// the connected ones. A lone validator names itself.
+func (r *Replica) selectRelays(h *height, seed uint64, size int) (relays []uint16, dataShardCount uint16) {
+	var voting, connected []uint16
+	for index, validator := range h.peers {
+		if validator != r.self && validator.isConnected {
+			connected = append(connected, uint16(index))
+			if r.isVotingSteadily(h, index) {
+				voting = append(voting, uint16(index))
+			}
+		}
+	}
+	for _, eligible := range [][]uint16{voting, connected} {
+		if len(eligible) > 0 {
+			relays, count := broadcast.SelectRelays(eligible, seed, size)
+			return relays, uint16(count)
+		}
+	}
+	return []uint16{uint16(h.selfIndex)}, 1
+}
+
+func (r *Replica) handleShard(sender *peer, message wire.Shard) {
+	header := &message.Header
+	h := r.findHeight(header.Height)
+	if header.Height > r.next.number || (h != nil && header.Round > 0 && (h == r.next || header.Round > h.machine.Round())) {
+		r.deferMessage(sender, message)
+		return
+	}
+	if h == nil {
+		return
+	}
+	id := header.ComputeID(r.genesis)
+	held := h.segments[id]
+	if held == nil {
+		if !r.acceptsSegment(h, id, header) {
+			return
+		}
+		held = h.addSegment(id, *header)
+	}
+	if !held.collector.Add(message.Shard) {
+		return
+	}
+	if int(header.Relays[message.Index]) == h.selfIndex {
+		proposerKey := h.peers[header.ProposerIndex].key
+		r.environment.Send(message, slices.DeleteFunc(slices.Clone(h.otherKeys), func(key protocol.PublicKey) bool { return key == proposerKey })...)
+	}
+	if held.decoding == taskPending && held.collector.IsComplete() {
+		r.decodeSegment(held)
+	}
+}
+
+// acceptsSegment bounds the work that other validators can cause: only a
+// plausible proposer's segments are verified, and only one block's worth.
+func (r *Replica) acceptsSegment(h *height, id protocol.Hash, header *broadcast.SegmentHeader) bool {
+	if int(header.ProposerIndex) >= len(h.peers) || !h.segmentUsage[header.ProposerIndex].hasRoomFor(int(header.Size)) {
+		return false
+	}
+	isPulled := slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
+		return proposed.segmentPull.attemptCount > 0 && slices.Contains(proposed.Segments, id)
+	})
+	return (isPulled || r.ranksWithin(plausibleProposerCount, h, header.Round, header.ProposerIndex)) &&
+		h.peers[header.ProposerIndex].key.Verify(id, header.Signature)
+}
+
+// decodeSegment decodes, then checks signatures and prefetches concurrently.
+// Execution does not wait for the prefetch, which only warms the cache.
+func (r *Replica) decodeSegment(held *segment) {
+	held.decoding = taskRunning
+	collector := held.collector.Snapshot()
+	var transactions protocol.Transactions
+	var err error
+	r.runAsync(func() error {
+		transactions, err = collector.Decode()
+		return nil
+	}, func() {
+		startedAt := r.environment.Now()
+		r.prefetch(transactions)
+		r.findInvalid(transactions, func(invalidIndexes []int) {
+			held.decoding, held.transactions, held.invalidIndexes, held.err = taskDone, transactions, invalidIndexes, err
+			r.observeSince(StageSignatures, startedAt)
+		})
+	})
+}
+
+func (r *Replica) findInvalid(transactions protocol.Transactions, done func(invalidIndexes []int)) {
+	var invalidIndexes []int
+	r.runAsync(func() error {
+		invalidIndexes = r.config.Verifier.FindInvalid(transactions)
+		return nil
+	}, func() { done(invalidIndexes) })
+}
+
+func (r *Replica) prefetch(transactions protocol.Transactions) {
+	startedAt := r.environment.Now()
+	r.runAsync(func() error {
+		r.config.Chain.Prefetch(transactions)
+		return nil
+	}, func() { r.observeSince(StagePrefetch, startedAt) })
+}
+
+func (r *Replica) handleSegmentRequest(sender *peer, request wire.SegmentRequest) {
+	held := r.current.segments[request.Hash]
+	if held == nil || !held.collector.IsComplete() || !r.chargePullAllowance(sender, int(held.collector.Header().Size)) {
+		return
+	}
+	for _, shard := range held.collector.Shards()[:held.collector.Header().DataShardCount] {
+		r.environment.Send(wire.Shard{Shard: shard}, sender.key)
+	}
+}

@@ -1,0 +1,79 @@
+package replica
+
+import "time"
+
+// With 1 s blocks the longest path through two failed rounds and a leaderless
+// round is interval + roundTimeout + collectionDelay + roundTimeout +
+// timeoutGrace = 4.07 s, plus four message delays, which keeps the 5 s bound.
+const (
+	// proposalTimeout ends a round in which no proposal arrives, and
+	// roundTimeout any other. Both run from the time that the proposal is due.
+	proposalTimeout = 800 * time.Millisecond
+	roundTimeout    = 1300 * time.Millisecond
+	// timeoutIncrement is added to both for each leaderless round that failed,
+	// and for each recent height whose proposals were too slow.
+	timeoutIncrement     = 500 * time.Millisecond
+	maxTimeoutIncrements = 40
+	// timeoutGrace is how long after a round opens the timeouts of the previous
+	// round still make their senders eligible to propose.
+	timeoutGrace = 120 * time.Millisecond
+	// collectionDelay lets the proposer of a later round receive transactions.
+	collectionDelay = timeoutGrace + 230*time.Millisecond
+	// voteGrace is how long after a commit the late votes of that height are
+	// awaited before their senders stop counting as live.
+	voteGrace = 300 * time.Millisecond
+	// maxProposalDelay bounds how long before a proposal's arrival its cutoff is
+	// assumed to have been, whatever the wall clocks say.
+	maxProposalDelay = 300 * time.Millisecond
+
+	// clockTolerance bounds the difference between block time and the local
+	// clock when prevoting. A node whose skew exceeds half of it does not propose.
+	clockTolerance = 10 * time.Second
+
+	// pullInterval separates the requests for a missing segment, body or result.
+	pullInterval = 250 * time.Millisecond
+	// resendInterval separates repetitions of own votes while a round is stalled.
+	resendInterval = time.Second
+	// maxTimerDelay is the longest time between two calls of Advance.
+	maxTimerDelay = 200 * time.Millisecond
+)
+
+// isDue reports whether deadline has passed. If not, it arranges a call of
+// Advance at that time, so a deadline needs no timer of its own.
+func (r *Replica) isDue(deadline time.Duration) bool {
+	if r.environment.Now() >= deadline {
+		return true
+	}
+	if deadline < r.timerDeadline {
+		r.timerDeadline = deadline
+		r.environment.SetTimer(deadline)
+	}
+	return false
+}
+
+// requestAdvance arranges a call of Advance after the current event.
+func (r *Replica) requestAdvance() {
+	if now := r.environment.Now(); now < r.timerDeadline {
+		r.timerDeadline = now
+		r.environment.SetTimer(now)
+	}
+}
+
+func (r *Replica) getBlockInterval() time.Duration {
+	return time.Duration(r.head.System.Parameters.BlockIntervalMs) * time.Millisecond
+}
+
+// computeBlockAge returns the local wall time minus blockTimeMs, saturated at
+// one day either way.
+func (r *Replica) computeBlockAge(blockTimeMs uint64) time.Duration {
+	const dayMs = 24 * 60 * 60 * 1000
+	nowMs := r.environment.WallTimeMs()
+	if nowMs >= blockTimeMs {
+		return time.Duration(min(nowMs-blockTimeMs, dayMs)) * time.Millisecond
+	}
+	return -time.Duration(min(blockTimeMs-nowMs, dayMs)) * time.Millisecond
+}
+
+func (r *Replica) observeSince(stage Stage, startedAt time.Duration) {
+	r.observer.ObserveStage(stage, r.environment.Now()-startedAt)
+}
