@@ -1,0 +1,37 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/daemon"
+	"nerova.example/ledger/internal/node"
+	"nerova.example/ledger/internal/release"
+)
+
+func init() { registerCommand(newNodeCommand) }
+
+func newNodeCommand() *cobra.Command {
+	var home string
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run a validator or follower",
+		Long: "Run the node of a home directory. It recovers from a crash and catches up unattended.\n" +
+			"SIGTERM hands over its pending transactions and its turn to propose before it exits.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := config.Load(home)
+			if err != nil {
+				return err
+			}
+			return daemon.Run(command.Context(), node.Options{
+				Home: home, Config: settings, Registry: release.NewRegistry(), Release: release.Number,
+				Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.Log.Level})),
+			})
+		},
+	}
+	command.Flags().StringVar(&home, "home", ".", "directory with config.toml, genesis.json and node.key")
+	return command
+}

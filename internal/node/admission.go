@@ -1,0 +1,210 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"nerova.example/ledger/internal/chain"
+	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/protocol"
+)
+
+// expiryToleranceMs admits an expiry slightly beyond the validity window, for
+// clients whose clock is ahead. The transaction waits until it is valid.
+const expiryToleranceMs = 2_000
+
+// submission is one entry of a submitted or watched batch.
+type submission struct {
+	nodeinfo.Outcome
+	id protocol.TransactionID
+	// transaction is nil for a watched ID.
+	transaction *protocol.Transaction
+}
+
+func (s *submission) isUndecided() bool { return s.Receipt == nil && s.Refusal == nil }
+
+// Submit admits transactions on the caller's goroutine. deliver, which must not
+// block, receives one final outcome for each index; those known at once arrive
+// before Submit returns. cancel ends the delivery but withdraws no transaction.
+func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+	startedAt := time.Now()
+	head, view := n.chain.AcquireView()
+	defer view.Release()
+	submissions := n.decodeSubmissions(encoded, head)
+	n.checkSignatures(submissions)
+	n.addToPool(submissions, head, view)
+	n.metrics.observeStage(stageAdmission, time.Since(startedAt))
+	return n.awaitOutcomes(submissions, head, deliver)
+}
+
+// Watch is Submit for transactions that were submitted to any node.
+func (n *Node) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+	head, unavailable := n.chain.Head(), n.checkAvailability()
+	submissions := make([]submission, len(ids))
+	for index, id := range ids {
+		submissions[index] = submission{Outcome: nodeinfo.Outcome{Index: index}, id: id}
+		n.lookUpOutcome(&submissions[index], head, unavailable)
+	}
+	return n.awaitOutcomes(submissions, head, deliver)
+}
+
+// decodeSubmissions applies every check that is cheaper than a signature check.
+func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head) []submission {
+	decode := func(data []byte) (*protocol.Transaction, error) { return n.chain.Registry().Decode(head.System, data) }
+	unavailable := n.checkAvailability()
+	if err := n.chain.Registry().CheckSupport(head.System); err != nil {
+		unavailable = convertToRefusal(err)
+	}
+	if unavailable != nil {
+		// The rules of an old head prove nothing, but its receipts are final.
+		decode = protocol.DecodeTransaction
+	}
+	overloaded, freeCount := newOverloadedRefusal(head), n.pool.CountFreeSlots()
+	submissions := make([]submission, len(encoded))
+	for index, data := range encoded {
+		entry := &submissions[index]
+		entry.Index = index
+		transaction, err := decode(data)
+		if err != nil {
+			entry.Refusal = cmp.Or(unavailable, convertToRefusal(err))
+			continue
+		}
+		entry.transaction, entry.id = transaction, transaction.ID()
+		n.lookUpOutcome(entry, head, unavailable)
+		if entry.isUndecided() && !rules.IsSystemTransaction(transaction) {
+			if freeCount--; freeCount < 0 && !n.pool.Contains(entry.id) {
+				entry.Refusal = overloaded
+			}
+		}
+	}
+	return submissions
+}
+
+// lookUpOutcome decides an entry by its ID alone, if possible. head must have
+// been read before the call, so that the index includes every block up to it.
+func (n *Node) lookUpOutcome(entry *submission, head *chain.Head, unavailable *protocol.Refusal) {
+	receipt, err := n.receipts.findReceipt(entry.id)
+	maxExpiryMs := max(head.Header.TimeMs, n.loop.WallTimeMs()) + protocol.MaxValidityMs + expiryToleranceMs
+	switch {
+	case err != nil:
+		entry.Refusal = convertToRefusal(err)
+	case receipt != nil:
+		entry.Receipt = receipt
+	case unavailable == nil && entry.id.ExpiryMs() > maxExpiryMs:
+		entry.Refusal = protocol.NewRefusal(protocol.RefusalExpiryTooFar,
+			"expiry %d is more than %d ms ahead of the current time", entry.id.ExpiryMs(), protocol.MaxValidityMs)
+	default:
+		entry.Refusal = cmp.Or(n.checkExpired(entry.id, head), unavailable)
+	}
+}
+
+// checkExpired returns the final answer for an ID that is in no block up to head,
+// or nil if a later block can include it.
+func (n *Node) checkExpired(id protocol.TransactionID, head *chain.Head) *protocol.Refusal {
+	switch {
+	case id.ExpiryMs() >= head.Header.TimeMs:
+		return nil
+	case !n.chain.Log().CoversValidityWindow(id):
+		return protocol.NewRefusal(protocol.RefusalUnknown, "this node does not hold every block before expiry %d", id.ExpiryMs())
+	}
+	return protocol.NewRefusal(protocol.RefusalExpired, "expiry %d is before block time %d, and no block holds the transaction",
+		id.ExpiryMs(), head.Header.TimeMs)
+}
+
+// checkSignatures also covers resubmissions, so that a wrongly signed copy is never acknowledged.
+func (n *Node) checkSignatures(submissions []submission) {
+	entries, transactions := selectSubmissions(submissions, func(entry *submission) bool { return entry.Refusal == nil })
+	for _, position := range n.verifier.FindInvalid(transactions) {
+		entries[position].Receipt = nil
+		entries[position].Refusal = protocol.NewRefusal(protocol.RefusalInvalidSignature, "a signature does not match its signer and the body")
+	}
+}
+
+func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules.StateReader) {
+	entries, transactions := selectSubmissions(submissions, (*submission).isUndecided)
+	if len(entries) == 0 {
+		return
+	}
+	refusals, err := n.chain.Registry().Admit(head.System, state, transactions)
+	for position, entry := range entries {
+		switch {
+		case err != nil:
+			entry.Refusal = convertToRefusal(err)
+		case refusals[position] != nil:
+			entry.Refusal = refusals[position]
+		case n.pool.Add(entry.transaction) != nil:
+			entry.Refusal = newOverloadedRefusal(head)
+		}
+	}
+}
+
+// awaitOutcomes delivers the decided entries and registers the others.
+func (n *Node) awaitOutcomes(submissions []submission, head *chain.Head, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+	var decided []nodeinfo.Outcome
+	var ids []protocol.TransactionID
+	var indexes []int
+	for _, entry := range submissions {
+		if entry.isUndecided() {
+			ids, indexes = append(ids, entry.id), append(indexes, entry.Index)
+		} else {
+			decided = append(decided, entry.Outcome)
+		}
+	}
+	if len(decided) > 0 {
+		deliver(decided)
+	}
+	cancel = n.waiters.add(ids, indexes, deliver)
+	if n.chain.Log().Height() != head.Header.Height {
+		n.resolveCommitted(ids)
+	}
+	return cancel
+}
+
+// resolveCommitted handles IDs whose block committed between their look-up and
+// their registration.
+func (n *Node) resolveCommitted(ids []protocol.TransactionID) {
+	var results []protocol.Result
+	for _, id := range ids {
+		receipt, err := n.receipts.findReceipt(id)
+		if err != nil {
+			// Waiting on would end in a false "expired".
+			n.waiters.refuseAll(convertToRefusal(err))
+			return
+		}
+		if receipt != nil {
+			results = append(results, receipt.Result)
+			n.waiters.resolveReceipt(receipt)
+		}
+	}
+	if len(results) > 0 {
+		n.pool.RemoveSettled(results, 0)
+	}
+}
+
+func selectSubmissions(submissions []submission, isSelected func(*submission) bool) ([]*submission, protocol.Transactions) {
+	entries := make([]*submission, 0, len(submissions))
+	transactions := make(protocol.Transactions, 0, len(submissions))
+	for index := range submissions {
+		if entry := &submissions[index]; isSelected(entry) {
+			entries, transactions = append(entries, entry), append(transactions, entry.transaction)
+		}
+	}
+	return entries, transactions
+}
+
+func newOverloadedRefusal(head *chain.Head) *protocol.Refusal {
+	return &protocol.Refusal{
+		Code: protocol.RefusalOverloaded, Message: "this node holds as many pending transactions as it can commit soon",
+		RetryAfter: time.Duration(head.System.Parameters.BlockIntervalMs) * time.Millisecond,
+	}
+}
+
+// convertToRefusal reports any local failure as `unavailable`, so that the client asks another node.
+func convertToRefusal(err error) *protocol.Refusal {
+	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
+		return refusal
+	}
+	return protocol.NewRefusal(protocol.RefusalUnavailable, "%v", err)
+}

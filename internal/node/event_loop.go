@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// Queue lengths of the event loop. A full queue blocks the connection's reader,
+// which slows the sender through TCP.
+const (
+	urgentQueueLength = 4096
+	bulkQueueLength   = 64
+)
+
+// eventLoop serializes all calls of the replica. Consensus messages and finished
+// work go before transactions and blocks, so client load cannot delay a vote.
+type eventLoop struct {
+	startedAt    time.Time
+	timer        *time.Timer
+	urgent, bulk chan func()
+	workers      sync.WaitGroup
+	lifetime     context.Context
+	// stop ends run with the given error.
+	stop context.CancelCauseFunc
+}
+
+func newEventLoop() *eventLoop {
+	loop := &eventLoop{
+		startedAt: time.Now(), timer: time.NewTimer(0),
+		urgent: make(chan func(), urgentQueueLength), bulk: make(chan func(), bulkQueueLength),
+	}
+	loop.lifetime, loop.stop = context.WithCancelCause(context.Background())
+	return loop
+}
+
+func (l *eventLoop) run(handleTimer func()) error {
+	handleTimer()
+	for l.lifetime.Err() == nil {
+		select {
+		case event := <-l.urgent:
+			event()
+		case event := <-l.bulk:
+			for range len(l.urgent) {
+				(<-l.urgent)()
+			}
+			event()
+		case <-l.timer.C:
+			handleTimer()
+		case <-l.lifetime.Done():
+		}
+	}
+	if err := context.Cause(l.lifetime); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// post queues event, or drops it if the loop has stopped.
+func (l *eventLoop) post(queue chan func(), event func()) {
+	select {
+	case queue <- event:
+	case <-l.lifetime.Done():
+	}
+}
+
+func (l *eventLoop) Now() time.Duration { return time.Since(l.startedAt) }
+
+func (l *eventLoop) WallTimeMs() uint64 { return uint64(time.Now().UnixMilli()) }
+
+func (l *eventLoop) SetTimer(deadline time.Duration) { l.timer.Reset(deadline - l.Now()) }
+
+func (l *eventLoop) RunAsync(work, done func()) {
+	l.workers.Go(func() {
+		work()
+		l.post(l.urgent, done)
+	})
+}

@@ -1,0 +1,140 @@
+// Package node runs a replica on real sockets, disks and clocks, and offers it
+// to the API: admission, receipts and proven reads.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"nerova.example/ledger/internal/chain"
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/genesis"
+	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/internal/mempool"
+	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/replica"
+	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/sigverify"
+	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/protocol"
+)
+
+// drainTimeout bounds how long a stopping node waits for its pending
+// transactions and its own proposal.
+const drainTimeout = 4 * time.Second
+
+// Options selects the home directory and the release of a Node.
+type Options struct {
+	Home     string
+	Config   *config.Config
+	Registry *rules.Registry
+	Release  int
+	Logger   *slog.Logger
+}
+
+// Node is a validator or follower. Its exported methods are safe for concurrent use.
+type Node struct {
+	logger   *slog.Logger
+	storage  *storage
+	chain    *chain.Chain
+	pool     *mempool.Pool
+	verifier *sigverify.Verifier
+	waiters  *waiters
+	receipts *receiptReader
+	metrics  *metrics
+
+	loop    *eventLoop
+	network *network
+	// replica is used only on the event loop.
+	replica *replica.Replica
+
+	availability atomic.Pointer[replica.Availability]
+	statusCache  statusCache
+	// nextCommit is closed and replaced at each commit.
+	nextCommit atomic.Pointer[chan struct{}]
+}
+
+// Open recovers the data directory and listens for peers. The caller must call Run.
+func Open(options Options) (*Node, error) {
+	key, err := keyfile.Load(config.KeyPath(options.Home))
+	if err != nil {
+		return nil, err
+	}
+	document, err := genesis.Load(config.GenesisPath(options.Home))
+	if err != nil {
+		return nil, err
+	}
+	storage, err := openStorage(options, document, key)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		logger: options.Logger, storage: storage, chain: storage.chain,
+		pool: mempool.New(), verifier: sigverify.New(), waiters: newWaiters(),
+		receipts: newReceiptReader(storage.chain.Log()), metrics: newMetrics(), loop: newEventLoop(),
+	}
+	n.availability.Store(&replica.Availability{Mode: nodeinfo.ModeStarting})
+	n.nextCommit.Store(new(make(chan struct{})))
+	n.network = newNetwork(options, document, n.loop)
+	n.replica, err = replica.New(replica.Config{
+		Key: key, Chain: n.chain, Signer: storage.signer, Pool: n.pool, Verifier: n.verifier,
+		FS: vfs.OS, Home: options.Home, Release: options.Release,
+		MaxSignalVersion: options.Config.Upgrade.MaxSignalVersion, Nonce: rand.Uint64(), Logger: options.Logger,
+	}, environment{n.loop, n.network}, observer{n})
+	if err == nil {
+		err = n.network.start(key, n.replica, n.chain.Head().System)
+	}
+	if err != nil {
+		return nil, errors.Join(err, storage.close())
+	}
+	return n, nil
+}
+
+// Run runs the node until it fails, or until ctx ends and the node has drained.
+func (n *Node) Run(ctx context.Context) error {
+	n.logger.Info("node started", "height", n.chain.Head().Header.Height)
+	stopWatching := context.AfterFunc(ctx, func() {
+		n.loop.post(n.loop.urgent, n.replica.Drain)
+		time.AfterFunc(drainTimeout, func() { n.loop.stop(nil) })
+	})
+	defer stopWatching()
+	err := n.loop.run(n.replica.Advance)
+	n.availability.Store(&replica.Availability{Mode: nodeinfo.ModeDraining, Reason: "the node has stopped"})
+	n.waiters.refuseAll(n.checkAvailability())
+	if err != nil {
+		return fmt.Errorf("node stopped at height %d: %w", n.chain.Head().Header.Height, err)
+	}
+	return nil
+}
+
+// Close disconnects from the peers and checkpoints the state. The API must have stopped.
+func (n *Node) Close() error {
+	n.loop.stop(nil)
+	err := n.network.transport.Close()
+	n.loop.workers.Wait()
+	return errors.Join(err, n.storage.close())
+}
+
+// environment implements replica.Environment.
+type environment struct {
+	*eventLoop
+	*network
+}
+
+// checkAvailability returns the refusal that clients get now, or nil.
+func (n *Node) checkAvailability() *protocol.Refusal {
+	availability := n.availability.Load()
+	if availability.Mode != nodeinfo.ModeDraining && n.loop.Now() < availability.CurrentUntil {
+		return nil
+	}
+	reason := availability.Reason
+	if availability.CurrentUntil != 0 && availability.Mode != nodeinfo.ModeDraining {
+		reason = "no block was committed recently"
+	}
+	return protocol.NewRefusal(protocol.RefusalUnavailable, "node status is %s: %s", availability.Mode, reason)
+}

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/chain"
+	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/replica"
+	"nerova.example/ledger/protocol"
+)
+
+// observer implements replica.Observer.
+type observer struct{ *Node }
+
+func (o observer) HandleCommit(head *chain.Head, executed *chain.Executed) {
+	close(*o.nextCommit.Swap(new(make(chan struct{}))))
+	startedAt := time.Now()
+	o.waiters.resolveBlock(&blockReceipts{header: head.CertifiedHeader, results: executed.Results, tree: executed.ReceiptsTree})
+	o.waiters.refuseIf(func(id protocol.TransactionID) *protocol.Refusal {
+		refusal := o.checkExpired(id, head)
+		if refusal == nil {
+			return nil
+		}
+		// An ID that was registered after its block committed gets its receipt from resolveCommitted.
+		if _, isCommitted, err := o.chain.Log().FindTransaction(id); err != nil {
+			return convertToRefusal(err)
+		} else if isCommitted {
+			return nil
+		}
+		return refusal
+	})
+	o.ObserveStage(stageReceiptDelivery, time.Since(startedAt))
+	o.network.updatePeers(head.System)
+	o.logger.Debug("committed a block", "height", head.Header.Height, "round", head.Certificate.Round,
+		"proposer", head.Header.ProposerIndex, "transaction_count", head.Header.TransactionCount)
+	if head.Header.IsTransition() {
+		o.logger.Info("rules or validators change after this height", "height", head.Header.Height,
+			"protocol_version", head.System.Version, "validator_count", head.System.Validators.Len())
+	}
+}
+
+func (o observer) HandleDisputed(ids []protocol.TransactionID) { o.waiters.reportDisputed(ids) }
+
+func (o observer) HandleAvailability(availability replica.Availability) {
+	previous := o.availability.Swap(&availability)
+	if previous.Mode != availability.Mode {
+		o.logger.Info("status changed", "status", availability.Mode, "reason", availability.Reason, "height", o.chain.Head().Header.Height)
+	}
+	switch mode := availability.Mode; {
+	case availability.IsDrained:
+		o.loop.stop(nil)
+	case mode == nodeinfo.ModeDiverged || mode == nodeinfo.ModeUnsupportedVersion || mode == nodeinfo.ModeDuplicateKey:
+		o.waiters.refuseAll(o.checkAvailability())
+	}
+}
+
+func (o observer) HandleFailure(err error) { o.loop.stop(err) }
+
+func (o observer) ObserveStage(stage replica.Stage, duration time.Duration) {
+	o.metrics.observeStage(stage, duration)
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/replica"
+	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/trie"
+)
+
+// GetStatus returns the node's view of itself and its peers. Polling cannot load
+// the event loop: one call at a time reaches it, and its answer is reused until
+// the status changes or statusLifetime passes.
+func (n *Node) GetStatus() nodeinfo.Status {
+	cache := &n.statusCache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	availability := n.availability.Load()
+	if availability == cache.availability && n.loop.Now() < cache.expiresAt {
+		return cache.status
+	}
+	reply := make(chan nodeinfo.Status, 1)
+	n.loop.post(n.loop.bulk, func() { reply <- n.replica.GetStatus() })
+	select {
+	case cache.status = <-reply:
+	case <-n.loop.lifetime.Done():
+		cache.status.Mode, cache.status.IsCurrent = nodeinfo.ModeDraining, false
+	}
+	cache.availability, cache.expiresAt = availability, n.loop.Now()+statusLifetime
+	return cache.status
+}
+
+const statusLifetime = 100 * time.Millisecond
+
+type statusCache struct {
+	mutex        sync.Mutex
+	status       nodeinfo.Status
+	availability *replica.Availability
+	expiresAt    time.Duration
+}
+
+// GetSystem returns the system state after the last committed block.
+func (n *Node) GetSystem() *rules.System { return n.chain.Head().System }
+
+// GetLastHeader returns the last committed header.
+func (n *Node) GetLastHeader() *protocol.CertifiedHeader { return n.chain.Head().CertifiedHeader }
+
+// GetGenesis returns the checkpoint at height 0.
+func (n *Node) GetGenesis() protocol.Checkpoint { return n.chain.Genesis() }
+
+// ProveKey returns a proof of key in the latest state, once that is at least at
+// minHeight. It refuses rather than present an old state as current.
+func (n *Node) ProveKey(ctx context.Context, key protocol.Hash, minHeight uint64) (*trie.Proof, *protocol.CertifiedHeader, error) {
+	if refusal := n.checkAvailability(); refusal != nil {
+		return nil, nil, refusal
+	}
+	if err := n.WaitForHeight(ctx, minHeight); err != nil {
+		return nil, nil, err
+	}
+	head, view := n.chain.AcquireView()
+	defer view.Release()
+	proof, err := view.Prove(key)
+	return proof, head.CertifiedHeader, err
+}
+
+// WaitForHeight returns once height is committed. It refuses if the node stops
+// being current first, so that the client moves to another node.
+func (n *Node) WaitForHeight(ctx context.Context, height uint64) error {
+	const availabilityCheckInterval = time.Second
+	for {
+		nextCommit := *n.nextCommit.Load()
+		if n.chain.Head().Header.Height >= height {
+			return nil
+		}
+		if refusal := n.checkAvailability(); refusal != nil {
+			return refusal
+		}
+		select {
+		case <-nextCommit:
+		case <-time.After(availabilityCheckInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// ReadHeader returns the certified header at height.
+func (n *Node) ReadHeader(height uint64) (protocol.CertifiedHeader, error) {
+	if height == 0 {
+		return n.chain.Genesis().CertifiedHeader, nil
+	}
+	return n.chain.Log().ReadHeader(height)
+}
+
+// ReadEncodedBlock returns the certified header and the transactions at height, encoded.
+func (n *Node) ReadEncodedBlock(height uint64) ([]byte, error) {
+	return n.chain.Log().ReadEncodedBlock(height)
+}
+
+// ReadResults returns the results of the block at height.
+func (n *Node) ReadResults(height uint64) ([]protocol.Result, error) {
+	return n.chain.Log().ReadResults(height)
+}
+
+// ReadTransitions returns up to maxCount changes of validator set or version above afterHeight.
+func (n *Node) ReadTransitions(afterHeight uint64, maxCount int) ([]protocol.Checkpoint, error) {
+	return n.chain.Log().ReadTransitions(afterHeight, maxCount)
+}
