@@ -51,6 +51,11 @@ lint: vet $(GOLANGCI_LINT) ## Run go vet and golangci-lint, and check that go.mo
 format: $(GOLANGCI_LINT) ## Format the code and order the imports
 	$(GOLANGCI_LINT) fmt $(PACKAGES)
 
+.PHONY: generate
+generate: ## Lint and format proto/, and regenerate its Go code
+	GOBIN="$(CURDIR)/.tools/protobuf" go -C tools/protobuf install tool
+	cd proto && export PATH="$(CURDIR)/.tools/protobuf:$$PATH" && buf format -w && buf lint && buf generate
+
 .PHONY: fuzz
 fuzz: ## Run each fuzz target in PACKAGES for FUZZ_TIME
 	scripts/fuzz.sh $(FUZZ_TIME) $(PACKAGES)

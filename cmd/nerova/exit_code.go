@@ -70,10 +70,11 @@ func selectExitCode(err error) int {
 		return explicit.code
 	}
 	refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
+	_, isPending := errors.AsType[*pendingTransactionError](err)
 	switch {
 	case errors.Is(err, context.Canceled):
 		return exitInterrupted
-	case errors.Is(err, context.DeadlineExceeded):
+	case isPending || errors.Is(err, context.DeadlineExceeded):
 		return exitNoAnswer
 	case !isRefusal:
 		return exitFailure

@@ -42,15 +42,19 @@ func printResult(command *cobra.Command, value any, writeText func(w io.Writer))
 // reportError writes err to standard error and returns its exit code.
 func reportError(command *cobra.Command, err error) int {
 	report := struct {
-		Error       string               `json:"error"`
-		RefusalCode protocol.RefusalCode `json:"code,omitempty"`
-		ExitCode    int                  `json:"exit_code"`
+		Error         string                 `json:"error"`
+		RefusalCode   protocol.RefusalCode   `json:"code,omitempty"`
+		TransactionID protocol.TransactionID `json:"transaction_id,omitzero"`
+		ExitCode      int                    `json:"exit_code"`
 	}{Error: escapeControlCharacters(err.Error()), ExitCode: exitUsage}
 	if explicit, found := errors.AsType[*exitError](err); found {
 		report.ExitCode = explicit.code
 	}
 	if refusal, found := errors.AsType[*protocol.Refusal](err); found {
 		report.RefusalCode = refusal.Code
+	}
+	if pending, found := errors.AsType[*pendingTransactionError](err); found {
+		report.TransactionID = pending.id
 	}
 	stderr := command.ErrOrStderr()
 	if isJSONOutput(command) {

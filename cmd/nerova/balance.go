@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/protocol"
+)
+
+func init() { registerCommand(newBalanceCommand) }
+
+type balanceRow struct {
+	Asset   string           `json:"asset"`
+	AssetID protocol.AssetID `json:"asset_id"`
+	// Amount has the asset's decimal places. Units counts its smallest unit.
+	Amount string          `json:"amount"`
+	Units  protocol.Amount `json:"units"`
+	Height uint64          `json:"height"`
+	TimeMs uint64          `json:"block_time_ms"`
+}
+
+func newBalanceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "balance ADDRESS",
+		Short:   "Print an account's balances, each verified against a certified block",
+		Example: "  nerova balance --node 127.0.0.1:7401 --genesis genesis.json nrv5c1e...",
+		Args:    cobra.ExactArgs(1),
+	}
+	assetName := command.Flags().String("asset", "", "asset `code` or ID (default: every asset)")
+	setClientAction(command, func(ledger *client.Client, arguments []string) error {
+		address, err := protocol.ParseAddress(arguments[0])
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		rows, err := readBalances(command, ledger, address, *assetName)
+		if err != nil {
+			return err
+		}
+		return printResult(command, map[string]any{"address": address, "balances": rows}, func(w io.Writer) {
+			fmt.Fprintln(w, "ASSET\tBALANCE\tHEIGHT\tBLOCK TIME")
+			for _, row := range rows {
+				fmt.Fprintf(w, "%s\t%s\t%d\t%s\n", row.Asset, row.Amount, row.Height, formatUnixMs(row.TimeMs))
+			}
+		})
+	})
+	return command
+}
+
+func readBalances(command *cobra.Command, ledger *client.Client, address protocol.Address, assetName string) ([]balanceRow, error) {
+	assets, err := ledger.GetAssets(command.Context())
+	if err != nil {
+		return nil, err
+	}
+	startID, endID := protocol.AssetID(0), protocol.AssetID(len(assets))
+	if assetName != "" {
+		if startID, err = findAsset(assets, assetName); err != nil {
+			return nil, err
+		}
+		endID = startID + 1
+	}
+	rows := []balanceRow{}
+	for assetID := startID; assetID < endID; assetID++ {
+		balance, err := ledger.GetBalance(command.Context(), address, assetID)
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, balanceRow{
+			Asset: assets[assetID].Code, AssetID: assetID,
+			Amount: balance.Amount.FormatDecimal(assets[assetID].Scale), Units: balance.Amount,
+			Height: balance.Block.Header.Height, TimeMs: balance.Block.Header.TimeMs,
+		})
+	}
+	return rows, nil
+}

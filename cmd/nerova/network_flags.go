@@ -1,0 +1,147 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/genesis"
+	"nerova.example/ledger/protocol"
+)
+
+// commandRetryTimeout is shorter than the SDK's default, because a person waits.
+const commandRetryTimeout = 5 * time.Second
+
+// networkFlags name the network of a client command.
+type networkFlags struct {
+	nodes                            []string
+	genesis, tokenFile, caFile, home string
+	timeout                          time.Duration
+}
+
+// setClientAction adds the network flags to command, and makes it call run with
+// a client and with --timeout applied to the command's context.
+func setClientAction(command *cobra.Command, run func(ledger *client.Client, arguments []string) error) *networkFlags {
+	network, flags := &networkFlags{}, command.Flags()
+	flags.StringSliceVar(&network.nodes, "node", nil, "API `address` of a node, as host:port or URL; repeat it for failover ($NEROVA_NODE)")
+	flags.StringVar(&network.genesis, "genesis", "", "trusted genesis `file or hash` ($NEROVA_GENESIS)")
+	flags.StringVar(&network.tokenFile, "token-file", "", "`file` that holds the client token ($NEROVA_TOKEN_FILE)")
+	flags.StringVar(&network.caFile, "ca-file", "", "PEM `file` of the trusted TLS certificates ($NEROVA_CA_FILE)")
+	flags.StringVar(&network.home, "home", "", "node home `directory` that supplies --node, --genesis and --ca-file ($NEROVA_HOME)")
+	flags.DurationVar(&network.timeout, "timeout", 3*time.Minute, "longest wait for a verified answer")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ledger, err := network.openClient()
+		if err != nil {
+			return err
+		}
+		defer ledger.Close()
+		ctx, cancel := context.WithTimeout(command.Context(), network.timeout)
+		defer cancel()
+		command.SetContext(ctx)
+		return run(ledger, arguments)
+	}
+	return network
+}
+
+func (f *networkFlags) openClient() (*client.Client, error) {
+	f.applyEnvironment()
+	if err := f.applyHome(); err != nil {
+		return nil, err
+	}
+	if len(f.nodes) == 0 || f.genesis == "" {
+		return nil, newUsageError("name the network with --node and --genesis, or with --home")
+	}
+	settings := client.Config{Endpoints: f.nodes, RetryTimeout: commandRetryTimeout}
+	if settings.Genesis.UnmarshalText([]byte(f.genesis)) != nil {
+		document, err := genesis.Load(f.genesis)
+		if err != nil {
+			return nil, newUsageError("--genesis is neither 64 hexadecimal digits nor a genesis file: %w", err)
+		}
+		settings.Checkpoint = new(document.Checkpoint())
+		settings.Genesis = settings.Checkpoint.Header.ComputeHash()
+	}
+	if err := f.loadCredentials(&settings); err != nil {
+		return nil, err
+	}
+	ledger, err := client.New(settings)
+	if err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	return ledger, nil
+}
+
+// applyEnvironment fills unset flags. The flag --home overrides the variables
+// that it replaces, or it would not select the network that it names.
+func (f *networkFlags) applyEnvironment() {
+	f.tokenFile = cmp.Or(f.tokenFile, os.Getenv("NEROVA_TOKEN_FILE"))
+	if f.home != "" {
+		return
+	}
+	f.home = os.Getenv("NEROVA_HOME")
+	f.genesis = cmp.Or(f.genesis, os.Getenv("NEROVA_GENESIS"))
+	f.caFile = cmp.Or(f.caFile, os.Getenv("NEROVA_CA_FILE"))
+	if len(f.nodes) == 0 {
+		f.nodes = strings.Fields(strings.ReplaceAll(os.Getenv("NEROVA_NODE"), ",", " "))
+	}
+}
+
+func (f *networkFlags) applyHome() error {
+	if f.home == "" {
+		return nil
+	}
+	settings, err := config.Load(f.home)
+	if err != nil {
+		return err
+	}
+	f.genesis = cmp.Or(f.genesis, config.GenesisPath(f.home))
+	f.caFile = cmp.Or(f.caFile, settings.API.TLSCertificate)
+	if len(f.nodes) > 0 {
+		return nil
+	}
+	host, port, err := net.SplitHostPort(settings.API.ListenAddress)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	f.nodes = []string{net.JoinHostPort(host, port)}
+	return err
+}
+
+func (f *networkFlags) loadCredentials(settings *client.Config) (err error) {
+	if f.tokenFile != "" {
+		token, err := os.ReadFile(f.tokenFile)
+		if err != nil {
+			return fmt.Errorf("read --token-file: %w", err)
+		}
+		settings.Token = strings.TrimSpace(string(token))
+	}
+	if f.caFile != "" {
+		settings.TLS, err = client.LoadTLSConfig(f.caFile)
+	}
+	return err
+}
+
+// findAsset resolves the value of --asset: a code in any letter case, an ID, or
+// nothing if the network has a single asset.
+func findAsset(assets []protocol.Asset, name string) (protocol.AssetID, error) {
+	var matches []protocol.AssetID
+	codes := make([]string, len(assets))
+	for index, asset := range assets {
+		codes[index] = asset.Code
+		if name == "" || strings.EqualFold(name, asset.Code) || name == strconv.Itoa(index) {
+			matches = append(matches, protocol.AssetID(index))
+		}
+	}
+	if len(matches) != 1 {
+		return 0, newUsageError("--asset is %q, expected exactly one of: %.200s", name, strings.Join(codes, ", "))
+	}
+	return matches[0], nil
+}

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+)
+
+func init() { registerCommand(newStatusCommand) }
+
+type nodeReport struct {
+	Node   string                                   `json:"node"`
+	Status jsonMessage[*nerovav1.GetStatusResponse] `json:"status,omitzero"`
+	Error  string                                   `json:"error,omitempty"`
+}
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Print each node's height, release and peers, and why it does not vote",
+		Args:  cobra.NoArgs,
+	}
+	hasPeerTable := command.Flags().Bool("peers", false, "list every peer")
+	var network *networkFlags
+	network = setClientAction(command, func(ledger *client.Client, _ []string) error {
+		reports := collectNodeReports(command, ledger, network.nodes)
+		err := printResult(command, reports, func(w io.Writer) {
+			for index, report := range reports {
+				if index > 0 {
+					fmt.Fprintln(w)
+				}
+				report.writeText(w, *hasPeerTable)
+			}
+		})
+		for _, report := range reports {
+			if err == nil && report.Error != "" {
+				err = &exitError{code: exitNoAnswer, cause: fmt.Errorf("no status from node %s", report.Node)}
+			}
+		}
+		return err
+	})
+	return command
+}
+
+func collectNodeReports(command *cobra.Command, ledger *client.Client, nodes []string) []nodeReport {
+	reports := make([]nodeReport, len(nodes))
+	var group sync.WaitGroup
+	for index, node := range nodes {
+		group.Go(func() {
+			status, err := ledger.GetStatus(command.Context(), index)
+			reports[index].Node, reports[index].Status.message = node, status
+			if err != nil {
+				reports[index].Error = err.Error()
+			}
+		})
+	}
+	group.Wait()
+	return reports
+}
+
+func (r nodeReport) writeText(w io.Writer, hasPeerTable bool) {
+	fmt.Fprintf(w, "Node:\t%s\n", r.Node)
+	if r.Error != "" {
+		fmt.Fprintf(w, "Error:\t%s\n", r.Error)
+		return
+	}
+	status := r.Status.message
+	fmt.Fprintf(w, "Network:\t%s\nPublic key:\t%s\n", status.GetNetworkName(), status.GetPublicKey())
+	if status.GetValidatorIndex() >= 0 {
+		fmt.Fprintf(w, "Validator index:\t%d\n", status.GetValidatorIndex())
+	}
+	fmt.Fprintf(w, "Mode:\t%s\n", status.GetMode())
+	if status.GetReason() != "" {
+		fmt.Fprintf(w, "Reason:\t%s\n", status.GetReason())
+	}
+	fmt.Fprintf(w, "Release:\t%d\nProtocol version:\t%d\n", status.GetRelease(), status.GetProtocolVersion())
+	fmt.Fprintf(w, "Height:\t%d at %s; now in round %d\n", status.GetHeight(), formatUnixMs(status.GetBlockTimeMs()), status.GetRound())
+	if !status.GetIsCurrent() {
+		fmt.Fprintf(w, "Warning:\tthe node is not current; the highest known height is %d\n", status.GetNetworkHeight())
+	}
+	fmt.Fprintf(w, "Pending transactions:\t%d\nClock skew:\t%.0f ms\n", status.GetPendingCount(), status.GetClockSkewMs())
+	if status.GetEvidenceCount() > 0 {
+		fmt.Fprintf(w, "Conflicting vote pairs:\t%d\n", status.GetEvidenceCount())
+	}
+	writePeers(w, status.GetPeers(), hasPeerTable)
+	var divergence bytes.Buffer
+	if json.Indent(&divergence, []byte(status.GetDivergenceReport()), "", "  ") == nil {
+		fmt.Fprintf(w, "Divergence report:\n%s\n", &divergence)
+	}
+}
+
+func writePeers(w io.Writer, peers []*nerovav1.Peer, hasTable bool) {
+	connectedCount, liveCount := 0, 0
+	for _, peer := range peers {
+		if peer.GetIsConnected() {
+			connectedCount++
+		}
+		if peer.GetIsLive() {
+			liveCount++
+		}
+	}
+	fmt.Fprintf(w, "Peers:\t%d known, %d connected, %d live\n", len(peers), connectedCount, liveCount)
+	if !hasTable {
+		return
+	}
+	fmt.Fprintln(w, "\nPEER\tOPERATOR\tCONNECTED\tLIVE\tRELEASE\tHEIGHT\tROUND TRIP")
+	for _, peer := range peers {
+		fmt.Fprintf(w, "%.16s\t%s\t%t\t%t\t%d\t%d\t%.1f ms\n", peer.GetPublicKey(), peer.GetOperator(),
+			peer.GetIsConnected(), peer.GetIsLive(), peer.GetRelease(), peer.GetHeight(), peer.GetRoundTripMs())
+	}
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+)
+
+func init() { registerCommand(newUpgradeCommand) }
+
+func newUpgradeCommand() *cobra.Command {
+	statusCommand := &cobra.Command{
+		Use:   "status",
+		Short: "Print readiness by operator, the missing power and the scheduled activation",
+		Args:  cobra.NoArgs,
+	}
+	setClientAction(statusCommand, func(ledger *client.Client, _ []string) error {
+		status, err := ledger.GetUpgradeStatus(statusCommand.Context())
+		if err != nil {
+			return err
+		}
+		return printResult(statusCommand, jsonMessage[*nerovav1.GetUpgradeStatusResponse]{status},
+			func(w io.Writer) { writeUpgradeStatus(w, status) })
+	})
+	command := &cobra.Command{Use: "upgrade", Short: "Inspect the upgrade to the next protocol version"}
+	command.AddCommand(statusCommand)
+	return command
+}
+
+func writeUpgradeStatus(w io.Writer, status *nerovav1.GetUpgradeStatusResponse) {
+	fmt.Fprintf(w, "Active version:\t%d at height %d\n", status.GetActiveVersion(), status.GetHeight())
+	if !status.GetIsCurrent() {
+		fmt.Fprintln(w, "Warning:\tthe node is not current")
+	}
+	fmt.Fprintf(w, "Next version:\t%d\n", status.GetNextVersion())
+	if status.GetRulesDigest() != "" {
+		fmt.Fprintf(w, "Rules digest:\t%s\n", status.GetRulesDigest())
+	}
+	fmt.Fprintf(w, "Ready power:\t%d of %d; %d required, %d missing\n",
+		status.GetReadyPower(), status.GetTotalPower(), status.GetRequiredPower(), status.GetMissingPower())
+	if status.GetScheduledHeight() == 0 {
+		fmt.Fprintln(w, "Activation:\tnot scheduled")
+	} else {
+		fmt.Fprintf(w, "Activation:\tafter height %d, about %s\n", status.GetScheduledHeight(), formatUnixMs(status.GetEstimatedTimeMs()))
+	}
+	fmt.Fprintln(w, "\nOPERATOR\tREADY VALIDATORS\tREADY POWER\tPOWER WITH ANOTHER DIGEST")
+	for _, operator := range status.GetOperators() {
+		fmt.Fprintf(w, "%s\t%d of %d\t%d of %d\t%d\n", operator.GetOperator(), operator.GetReadyCount(),
+			operator.GetValidatorCount(), operator.GetReadyPower(), operator.GetPower(), operator.GetMismatchedPower())
+	}
+}
