@@ -1,0 +1,178 @@
+package loadgen
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	maxGeneratedAmount = 100
+	maxGeneratedLegs   = 4
+	maxRate            = 10_000_000
+	maxSkew            = 4
+)
+
+// overdraftAmount is 2^127, more than any generated workload can accumulate.
+var overdraftAmount = protocol.NewAmountFromBytes([protocol.AmountSize]byte{0x80})
+
+// Workload describes a synthetic trace. Equal values give equal traces.
+type Workload struct {
+	Seed   uint64
+	Header TraceHeader
+	// Phases run in order, each with Poisson arrivals.
+	Phases []Phase
+	// NodeCount of 0 leaves the node of every line open.
+	NodeCount int
+	// AccountSkew and NodeSkew are Zipf exponents; 0 is uniform. Account 0 is
+	// the busiest; the order of the nodes depends on Seed.
+	AccountSkew, NodeSkew float64
+	// IsSingleNode sends every line to node 0.
+	IsSingleNode bool
+
+	// HotSenderShare is the share of transactions that account 0 sends.
+	HotSenderShare float64
+	// NewAccountShare is the share of transfers that credit a new account.
+	NewAccountShare float64
+	// ReferenceShare is the share of transfers that carry a reference.
+	ReferenceShare float64
+	// SettlementShare is the share of transactions that are settlements.
+	SettlementShare float64
+	// OverdraftShare is the share of transactions that must fail for lack of funds.
+	OverdraftShare float64
+	// ResubmitShare is the share of lines that repeat a uniformly drawn earlier line.
+	ResubmitShare float64
+}
+
+// GenerateTrace returns the trace of workload. It is generated on each use, not stored.
+func GenerateTrace(workload Workload) (*Trace, error) {
+	if err := workload.validate(); err != nil {
+		return nil, fmt.Errorf("workload: %w", err)
+	}
+	return newTrace(workload.Header, workload.Phases, workload.generateOperations)
+}
+
+func (w Workload) validate() error {
+	err := w.Header.validate()
+	checkRange := func(name string, value, maximum float64) {
+		if isInRange := value >= 0 && value <= maximum; !isInRange {
+			err = errors.Join(err, fmt.Errorf("%s is %g, expected 0 to %g", name, value, maximum))
+		}
+	}
+	checkRange("node count", float64(w.NodeCount), protocol.MaxValidators)
+	checkRange("account skew", w.AccountSkew, maxSkew)
+	checkRange("node skew", w.NodeSkew, maxSkew)
+	checkRange("hot sender share", w.HotSenderShare, 1)
+	checkRange("new account share", w.NewAccountShare, 1)
+	checkRange("reference share", w.ReferenceShare, 1)
+	checkRange("settlement share", w.SettlementShare, 1)
+	checkRange("overdraft share", w.OverdraftShare, 1)
+	checkRange("resubmit share", w.ResubmitShare, 1)
+	remainingMs := float64(maxDurationMs)
+	for _, phase := range w.Phases {
+		checkRange(fmt.Sprintf("rate of phase %q", phase.Name), phase.Rate, maxRate)
+		checkRange(fmt.Sprintf("duration_ms of phase %q", phase.Name), float64(phase.DurationMs), remainingMs)
+		remainingMs -= float64(phase.DurationMs)
+	}
+	return err
+}
+
+type generator struct {
+	Workload
+	random          *rand.Rand
+	accounts, nodes zipf
+	nodeOrder       []int
+	newAccountCount uint64
+}
+
+func (w Workload) generateOperations(yield func(Operation, error) bool) {
+	random := rand.New(rand.NewPCG(w.Seed, 0))
+	g := generator{
+		Workload: w, random: random, nodeOrder: random.Perm(w.NodeCount),
+		accounts: newZipf(w.Header.Accounts, w.AccountSkew), nodes: newZipf(uint64(w.NodeCount), w.NodeSkew),
+	}
+	line, startMs := uint64(firstOperationLine), int64(0)
+	for _, phase := range w.Phases {
+		drawGapMs := func() float64 { return random.ExpFloat64() * 1000 / phase.Rate }
+		for offsetMs := drawGapMs(); offsetMs < float64(phase.DurationMs); offsetMs += drawGapMs() {
+			if !yield(g.drawOperation(line, startMs+int64(offsetMs)), nil) {
+				return
+			}
+			line++
+		}
+		startMs += phase.DurationMs
+	}
+}
+
+func (g *generator) drawBool(probability float64) bool { return g.random.Float64() < probability }
+
+func (g *generator) drawOperation(line uint64, atMs int64) Operation {
+	operation := Operation{Line: line, AtMs: atMs, Node: g.drawNode()}
+	switch {
+	case line > firstOperationLine && g.drawBool(g.ResubmitShare):
+		operation.Kind, operation.TargetLine = KindResubmit, firstOperationLine+g.random.Uint64N(line-firstOperationLine)
+		return operation
+	case g.drawBool(g.SettlementShare):
+		operation.Kind, operation.Legs = KindSettlement, g.drawCycle()
+	default:
+		operation.Kind, operation.Legs = KindTransfer, []Leg{g.drawLeg(g.drawSender())}
+		if g.drawBool(g.NewAccountShare) {
+			operation.Legs[0].To = g.Header.Accounts + g.newAccountCount
+			g.newAccountCount++
+		}
+		if g.drawBool(g.ReferenceShare) {
+			operation.Reference = "INV-" + strconv.FormatUint(line, 10)
+		}
+	}
+	if g.drawBool(g.OverdraftShare) {
+		operation.Legs[0].Amount = overdraftAmount
+	}
+	return operation
+}
+
+func (g *generator) drawNode() int {
+	switch {
+	case g.IsSingleNode:
+		return 0
+	case g.NodeCount == 0:
+		return AnyNode
+	default:
+		return g.nodeOrder[g.nodes.drawIndex(g.random)]
+	}
+}
+
+func (g *generator) drawSender() uint64 {
+	if g.drawBool(g.HotSenderShare) {
+		return 0
+	}
+	return g.accounts.drawIndex(g.random)
+}
+
+func (g *generator) drawLeg(from uint64) Leg {
+	to := g.accounts.drawIndex(g.random)
+	if to == from {
+		to = (from + 1) % g.Header.Accounts
+	}
+	return Leg{
+		From: from, To: to, Asset: protocol.AssetID(g.random.Uint32N(g.Header.Assets)),
+		Amount: protocol.NewAmount(1 + g.random.Uint64N(maxGeneratedAmount)),
+	}
+}
+
+// drawCycle returns legs in which each receiver pays the next, and the last pays
+// the first sender unless it is that sender.
+func (g *generator) drawCycle() []Leg {
+	legs := make([]Leg, 2+g.random.IntN(maxGeneratedLegs-1))
+	from := g.drawSender()
+	for index := range legs {
+		legs[index] = g.drawLeg(from)
+		from = legs[index].To
+	}
+	if last := &legs[len(legs)-1]; last.From != legs[0].From {
+		last.To = legs[0].From
+	}
+	return legs
+}

@@ -1,0 +1,97 @@
+package loadgen
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+
+	"nerova.example/ledger/protocol"
+)
+
+// Outcome is what a client finally learned about one trace line.
+type Outcome string
+
+// The outcomes. The first two come with a verified receipt.
+const (
+	OutcomeSucceeded  Outcome = "succeeded"
+	OutcomeFailed     Outcome = "failed"
+	OutcomeRefused    Outcome = "refused"
+	OutcomeUnanswered Outcome = "unanswered"
+)
+
+// HistoryRecord is one line of history.jsonl.
+type HistoryRecord struct {
+	Line uint64 `json:"line"`
+	// AtMs is the scheduled send time; the actual one is AtMs + LatenessMs.
+	AtMs       int64   `json:"at_ms"`
+	LatenessMs int64   `json:"lateness_ms,omitempty"`
+	DoneMs     int64   `json:"done_ms"`
+	Outcome    Outcome `json:"outcome"`
+	// Code names the failure or the refusal.
+	Code string `json:"code,omitempty"`
+	// Height, Index and BlockHash are set with a receipt.
+	Height    uint64        `json:"height,omitempty"`
+	Index     *uint32       `json:"index,omitempty"`
+	BlockHash protocol.Hash `json:"block_hash,omitzero"`
+
+	Op OperationKind `json:"op"`
+	// Node is the endpoint that was tried first.
+	Node int                    `json:"node"`
+	ID   protocol.TransactionID `json:"id"`
+	// OriginalLine is the line that first sent the bytes of a resubmission.
+	OriginalLine uint64 `json:"original_line,omitempty"`
+	// Version is the protocol version that the transaction requires.
+	Version protocol.Version `json:"version"`
+	// PermittedRefusal is set if the transaction's content can justify a refusal.
+	PermittedRefusal protocol.RefusalCode `json:"permitted_refusal,omitempty"`
+	// Error explains an unanswered line.
+	Error string `json:"error,omitempty"`
+}
+
+// HasReceipt reports whether the client verified a receipt.
+func (r *HistoryRecord) HasReceipt() bool {
+	return r.Outcome == OutcomeSucceeded || r.Outcome == OutcomeFailed
+}
+
+// Nonce returns the transaction's nonce: the line that first sent it.
+func (r *HistoryRecord) Nonce() uint64 {
+	if r.Op == KindResubmit {
+		return r.OriginalLine
+	}
+	return r.Line
+}
+
+func (r *HistoryRecord) setAnswer(receipt *protocol.Receipt, err error) {
+	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
+		r.Outcome, r.Code = OutcomeRefused, string(refusal.Code)
+		return
+	}
+	if err != nil {
+		r.Outcome, r.Error = OutcomeUnanswered, err.Error()
+		return
+	}
+	r.Outcome, r.Height, r.Index = OutcomeSucceeded, receipt.Block.Header.Height, new(receipt.Index)
+	r.BlockHash = receipt.Block.Certificate.BlockHash
+	if code := receipt.Result.Code; code != protocol.ResultSucceeded {
+		r.Outcome, r.Code = OutcomeFailed, code.String()
+	}
+}
+
+// ReadHistory streams the records of a history file.
+func ReadHistory(path string) iter.Seq2[HistoryRecord, error] {
+	return readLines(path, parseHistoryRecord)
+}
+
+func parseHistoryRecord(_ uint64, text []byte) (record HistoryRecord, err error) {
+	if err := json.Unmarshal(text, &record); err != nil {
+		return record, err
+	}
+	if !record.HasReceipt() && record.Outcome != OutcomeRefused && record.Outcome != OutcomeUnanswered {
+		return record, fmt.Errorf("outcome is %q, expected succeeded, failed, refused or unanswered", record.Outcome)
+	}
+	if record.HasReceipt() && (record.Height == 0 || record.Index == nil) {
+		return record, fmt.Errorf("outcome is %s, but height or index is missing", record.Outcome)
+	}
+	return record, nil
+}

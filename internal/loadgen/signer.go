@@ -1,0 +1,89 @@
+package loadgen
+
+import (
+	"slices"
+	"time"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/reference"
+	"nerova.example/ledger/protocol/settlement"
+)
+
+// validityMs is the time from a line's scheduled send to its expiry. Half the
+// maximum leaves equal slack for an outage and for block time that lags.
+const validityMs = protocol.MaxValidityMs / 2
+
+// Signer turns trace lines into transactions. The bytes depend only on the line,
+// the genesis hash and the start time, so any machine can resubmit any line.
+// It is safe for concurrent use.
+type Signer struct {
+	genesis protocol.Hash
+	startMs int64
+	keys    keyCache
+}
+
+// NewSigner returns the Signer of a run that starts at startTime.
+func NewSigner(genesis protocol.Hash, startTime time.Time) *Signer {
+	return &Signer{genesis: genesis, startMs: startTime.UnixMilli()}
+}
+
+// SignOperation signs a transfer or a settlement, valid or not. The error is a
+// *protocol.Refusal if the operation does not fit in a transaction envelope.
+func (s *Signer) SignOperation(operation Operation) (*protocol.Transaction, error) {
+	accounts := operation.listSigners()
+	keys, signers := make([]*protocol.PrivateKey, len(accounts)), make([]protocol.PublicKey, len(accounts))
+	for index, account := range accounts {
+		keys[index] = s.keys.getKey(account).key
+		signers[index] = keys[index].PublicKey()
+	}
+	expiryMs := uint64(s.startMs + operation.AtMs + validityMs)
+	return protocol.NewBody(s.genesis, expiryMs, operation.Line, s.buildPayload(operation), signers...).Sign(keys...)
+}
+
+func (s *Signer) buildPayload(operation Operation) protocol.Operation {
+	if operation.Kind == KindSettlement {
+		legs := make([]settlement.Leg, len(operation.Legs))
+		for index, leg := range operation.Legs {
+			from, to := s.keys.getKey(leg.From).address, s.keys.getKey(leg.To).address
+			legs[index] = settlement.Leg{From: from, To: to, Asset: leg.Asset, Amount: leg.Amount}
+		}
+		return settlement.Settlement{Legs: legs}
+	}
+	leg := operation.Legs[0]
+	transfer := protocol.Transfer{To: s.keys.getKey(leg.To).address, Asset: leg.Asset, Amount: leg.Amount}
+	if operation.Reference != "" {
+		return reference.Transfer{Transfer: transfer, Reference: operation.Reference}
+	}
+	return transfer
+}
+
+// listSigners returns the debited accounts, adjusted to the count that an
+// envelope allows, so that a node gets to refuse an invalid number of legs.
+func (o Operation) listSigners() []uint64 {
+	var accounts []uint64
+	for _, leg := range o.Legs {
+		if len(accounts) < protocol.MaxSigners && !slices.Contains(accounts, leg.From) {
+			accounts = append(accounts, leg.From)
+		}
+	}
+	if len(accounts) == 0 {
+		return []uint64{0}
+	}
+	return accounts
+}
+
+// findPermittedRefusal returns the refusal that the content can justify, or "".
+func (o Operation) findPermittedRefusal(header TraceHeader) protocol.RefusalCode {
+	hasValidLegCount := o.Kind == KindTransfer || len(o.Legs) >= settlement.MinLegs && len(o.Legs) <= settlement.MaxLegs
+	switch {
+	case !hasValidLegCount, len(o.Reference) > reference.MaxSize,
+		slices.ContainsFunc(o.Legs, func(leg Leg) bool { return leg.Amount.IsZero() }):
+		return protocol.RefusalMalformed
+	case slices.ContainsFunc(o.Legs, func(leg Leg) bool { return uint32(leg.Asset) >= header.Assets }):
+		return protocol.RefusalUnknownAsset
+	case header.InitialBalance.IsZero(), !slices.ContainsFunc(o.Legs, func(leg Leg) bool { return leg.From < header.Accounts }):
+		return protocol.RefusalUnknownSender
+	default:
+		return ""
+	}
+}
