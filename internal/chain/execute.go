@@ -42,7 +42,7 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (*Executed, error) {
 		return nil, ErrStaleParent
 	}
 	startedAt := time.Now()
-	if err := c.checkReplayProtection(input.Transactions, parent.Header.Height+1); err != nil {
+	if err := c.checkReplayProtection(input, parent.Header.Height+1); err != nil {
 		return nil, err
 	}
 	input.Parent = parent.Header
@@ -81,22 +81,23 @@ func (c *Chain) Validate(parent *Head, block *protocol.Block) (*Executed, error)
 }
 
 // checkReplayProtection ignores index entries from height onward, which exist
-// when a block is replayed after a crash.
-func (c *Chain) checkReplayProtection(transactions protocol.Transactions, height uint64) error {
-	executed, err := c.log.FindExecuted(transactions, height)
-	if err != nil {
-		return err
-	}
-	if len(executed) > 0 {
-		return fmt.Errorf("%w: transaction %s is already committed", rules.ErrInvalidBlock, transactions[executed[0]].ID())
-	}
-	digests := make(map[protocol.Hash]struct{}, len(transactions))
-	for index, transaction := range transactions {
+// when a block is replayed after a crash. It checks expiry first, because only
+// unexpired IDs are indexed in memory.
+func (c *Chain) checkReplayProtection(input rules.Input, height uint64) error {
+	digests := make(map[protocol.Hash]struct{}, len(input.Transactions))
+	for index, transaction := range input.Transactions {
+		if err := rules.CheckExpiry(transaction.ID(), input.TimeMs); err != nil {
+			return fmt.Errorf("%w: transaction %s: %w", rules.ErrInvalidBlock, transaction.ID(), err)
+		}
 		if digests[transaction.ID().Digest()] = struct{}{}; len(digests) == index {
 			return fmt.Errorf("%w: transaction %s occurs twice", rules.ErrInvalidBlock, transaction.ID())
 		}
 	}
-	return nil
+	executed, err := c.log.FindExecuted(input.Transactions, height)
+	if len(executed) > 0 {
+		return fmt.Errorf("%w: transaction %s is already committed", rules.ErrInvalidBlock, input.Transactions[executed[0]].ID())
+	}
+	return err
 }
 
 // Prefetch loads the state that transactions touch, so that a later execution

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/broadcast"
-	"nerova.example/ledger/internal/rules"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -145,7 +144,7 @@ func (r *Replica) relayTransactions() {
 func (r *Replica) adoptTransactions(sender *peer, transactions protocol.Transactions) {
 	nowMs := max(r.environment.WallTimeMs(), r.head.Header.TimeMs+1)
 	transactions = slices.DeleteFunc(slices.Clone(transactions), func(transaction *protocol.Transaction) bool {
-		return r.config.Chain.Registry().Check(r.head.System, transaction) != nil || rules.CheckExpiry(transaction.ID(), nowMs) != nil
+		return !r.canInclude(r.head, transaction, nowMs)
 	})
 	if sender.adoptingCount > r.capacity.blockLimit {
 		return

@@ -97,16 +97,24 @@ func (r *Replica) buildBlock(segments []*segment, excluded wire.Bitmap) {
 // excludeInvalid adds the transactions that the child of parent must not hold.
 // Segments are sent before their parent commits, so they can contain some.
 func (r *Replica) excludeInvalid(excluded *wire.Bitmap, transactions protocol.Transactions, parent *chain.Head, timeMs uint64) error {
-	committed, err := r.config.Chain.Log().FindExecuted(transactions, parent.Header.Height+1)
-	for _, position := range committed {
-		excluded.Add(position)
-	}
+	valid, positions := make(protocol.Transactions, 0, len(transactions)), make([]int, 0, len(transactions))
 	for position, transaction := range transactions {
-		if r.config.Chain.Registry().Check(parent.System, transaction) != nil || rules.CheckExpiry(transaction.ID(), timeMs) != nil {
+		if r.canInclude(parent, transaction, timeMs) {
+			valid, positions = append(valid, transaction), append(positions, position)
+		} else {
 			excluded.Add(position)
 		}
 	}
+	committed, err := r.config.Chain.Log().FindExecuted(valid, parent.Header.Height+1)
+	for _, index := range committed {
+		excluded.Add(positions[index])
+	}
 	return err
+}
+
+// canInclude reports whether the rules allow transaction in a child of parent with time timeMs.
+func (r *Replica) canInclude(parent *chain.Head, transaction *protocol.Transaction, timeMs uint64) bool {
+	return r.config.Chain.Registry().Check(parent.System, transaction) == nil && rules.CheckExpiry(transaction.ID(), timeMs) == nil
 }
 
 // buildOwnCandidate runs execute off the event loop. If this node has still
