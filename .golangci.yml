@@ -68,7 +68,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{consensus,state,blocklog,signer,transport,chain,mempool,broadcast,catchup,wire,replica,node,api,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{consensus,state,blocklog,signer,transport,chain,mempool,broadcast,catchup,wire,replica,node,api,daemon,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
             - {pkg: nerova.example/ledger/internal/consensus, desc: it is in a higher layer}
@@ -76,7 +76,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{state,blocklog,signer,transport,chain,mempool,broadcast,catchup,wire,replica,node,api,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{state,blocklog,signer,transport,chain,mempool,broadcast,catchup,wire,replica,node,api,daemon,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
             - {pkg: nerova.example/ledger/internal/state, desc: it is in a higher layer}
@@ -87,7 +87,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{chain,mempool,broadcast,catchup,wire,replica,node,api,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{chain,mempool,broadcast,catchup,wire,replica,node,api,daemon,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
             - {pkg: nerova.example/ledger/internal/chain, desc: it is in a higher layer}
@@ -99,7 +99,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{replica,node,api,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{replica,node,api,daemon,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
             - {pkg: nerova.example/ledger/internal/replica, desc: it is in a higher layer}
@@ -107,7 +107,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{node,api,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{node,api,daemon,devnet,loadgen,checker,sim}/**"
             - "!$test"
           allow: [nerova.example/ledger/internal/node/nodeinfo] # value types only
           deny:
@@ -116,7 +116,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{api,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{api,daemon,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
             - {pkg: nerova.example/ledger/internal/api, desc: it is in a higher layer}
@@ -124,9 +124,10 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{daemon,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
+            - {pkg: nerova.example/ledger/internal/daemon, desc: it is in a higher layer}
             - {pkg: nerova.example/ledger/internal/devnet, desc: it is in a higher layer}
             - {pkg: nerova.example/ledger/internal/loadgen, desc: it is in a higher layer}
             - {pkg: nerova.example/ledger/internal/checker, desc: it is in a higher layer}

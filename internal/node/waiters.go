@@ -43,11 +43,11 @@ func (w *waiters) add(ids []protocol.TransactionID, indexes []int, deliver func(
 	return func() { w.remove(added) }
 }
 
-func (w *waiters) remove(cancelled *batch) {
+func (w *waiters) remove(canceled *batch) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for _, id := range cancelled.ids {
-		if remaining := slices.DeleteFunc(w.byID[id], func(entry waiter) bool { return entry.batch == cancelled }); len(remaining) > 0 {
+	for _, id := range canceled.ids {
+		if remaining := slices.DeleteFunc(w.byID[id], func(entry waiter) bool { return entry.batch == canceled }); len(remaining) > 0 {
 			w.byID[id] = remaining
 		} else {
 			delete(w.byID, id)
