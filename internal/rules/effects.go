@@ -42,6 +42,9 @@ func hashEffects(w *codec.Writer, effects []Effect) protocol.EffectsDigest {
 
 // readWord returns the 16 bytes at offset of value padded with zeros.
 func readWord(value []byte, offset int) protocol.Amount {
+	if offset+protocol.AmountSize <= len(value) {
+		return protocol.NewAmountFromBytes([protocol.AmountSize]byte(value[offset:]))
+	}
 	var word [protocol.AmountSize]byte
 	copy(word[:], value[min(offset, len(value)):])
 	return protocol.NewAmountFromBytes(word)

@@ -64,6 +64,7 @@ func (d *Definition) executeBlock(system *System, reader StateReader, input Inpu
 	if err != nil {
 		return nil, fmt.Errorf("%w at height %d: %w", ErrInvalidBlock, context.Height, err)
 	}
+	payloadHash := startPayloadHash(input.Transactions)
 	if context.overlay, err = loadOverlay(reader, steps); err != nil {
 		return nil, err
 	}
@@ -83,7 +84,7 @@ func (d *Definition) executeBlock(system *System, reader StateReader, input Inpu
 		Writes: append(context.overlay.listWrites(), listSystemWrites(system, context.system)...),
 	}
 	execution.completeResults(input.Transactions)
-	execution.Header = d.buildHeader(system, input, execution)
+	execution.Header = d.buildHeader(system, input, execution, <-payloadHash)
 	return execution, nil
 }
 
@@ -94,10 +95,11 @@ func (d *Definition) decodeBlock(system *System, input Input) ([]step, error) {
 	}
 	steps := make([]step, len(input.Transactions))
 	return steps, parallel.ForEachRange(len(steps), minChunkSize, func(start, end int) error {
+		var reader codec.Reader
 		keys := make([]protocol.Hash, 0, typicalKeyCount*(end-start))
 		for index := start; index < end; index++ {
 			transaction := input.Transactions[index]
-			instruction, refusal := d.decodeInstruction(system, transaction)
+			instruction, refusal := d.decodeInstruction(&reader, system, transaction)
 			if refusal != nil {
 				return fmt.Errorf("transaction %d: %w", index, refusal)
 			}
@@ -132,6 +134,18 @@ func (input Input) checkFields(system *System) error {
 	return nil
 }
 
+// startPayloadHash hashes a large payload concurrently with the serial phase
+// of execution, because one SHA-256 computation cannot be split.
+func startPayloadHash(transactions protocol.Transactions) <-chan protocol.Hash {
+	result := make(chan protocol.Hash, 1)
+	if len(transactions) < minChunkSize {
+		result <- transactions.ComputeHash()
+	} else {
+		go func() { result <- transactions.ComputeHash() }()
+	}
+	return result
+}
+
 // completeResults adds IDs and effects digests to the results and builds their tree.
 func (e *Execution) completeResults(transactions protocol.Transactions) {
 	leaves := make([]protocol.Hash, len(e.Results))
@@ -149,11 +163,11 @@ func (e *Execution) completeResults(transactions protocol.Transactions) {
 	e.ReceiptsTree = protocol.NewMerkleTree(leaves)
 }
 
-func (d *Definition) buildHeader(system *System, input Input, execution *Execution) protocol.Header {
+func (d *Definition) buildHeader(system *System, input Input, execution *Execution, payloadHash protocol.Hash) protocol.Header {
 	header := protocol.Header{
 		Version: system.Version, NextVersion: input.NextVersion, Height: input.Parent.Height + 1, TimeMs: input.TimeMs,
 		ParentHash: input.Parent.ComputeHash(), ProposerIndex: input.ProposerIndex,
-		TransactionCount: uint32(len(input.Transactions)), PayloadHash: input.Transactions.ComputeHash(),
+		TransactionCount: uint32(len(input.Transactions)), PayloadHash: payloadHash,
 		ReceiptsRoot:   execution.ReceiptsTree.Root(),
 		ValidatorsHash: system.Validators.Hash(), NextValidatorsHash: system.NextValidators.Hash(),
 	}

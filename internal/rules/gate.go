@@ -109,10 +109,11 @@ func (r *Registry) decodeInstruction(system *System, transaction *protocol.Trans
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.RefusalUnavailable, "%v", err)
 	}
-	return definition.decodeInstruction(system, transaction)
+	return definition.decodeInstruction(new(codec.Reader), system, transaction)
 }
 
-func (d *Definition) decodeInstruction(system *System, transaction *protocol.Transaction) (Instruction, *protocol.Refusal) {
+// decodeInstruction overwrites reader, which lets a loop allocate only one.
+func (d *Definition) decodeInstruction(reader *codec.Reader, system *System, transaction *protocol.Transaction) (Instruction, *protocol.Refusal) {
 	format := transaction.Format()
 	if refusal := system.checkActive(format.Version); refusal != nil {
 		return nil, refusal
@@ -126,7 +127,7 @@ func (d *Definition) decodeInstruction(system *System, transaction *protocol.Tra
 		return nil, protocol.NewRefusal(protocol.RefusalMalformed,
 			"protocol version %d introduces no transaction of kind %d", format.Version, format.Kind)
 	}
-	reader := codec.NewReader(transaction.Payload())
+	*reader = *codec.NewReader(transaction.Payload())
 	instruction := decode(reader, transaction)
 	if err := reader.Finish(); err != nil {
 		return nil, protocol.NewRefusal(protocol.RefusalMalformed, "transaction of kind %d: %v", format.Kind, err)

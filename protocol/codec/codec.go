@@ -114,30 +114,34 @@ func (r *Reader) Fill(destination []byte) { copy(destination, r.Fixed(len(destin
 
 // Uint8 reads one byte.
 func (r *Reader) Uint8() uint8 {
-	var buffer [1]byte
-	r.Fill(buffer[:])
-	return buffer[0]
+	if data := r.Fixed(1); data != nil {
+		return data[0]
+	}
+	return 0
 }
 
 // Uint16 reads a big-endian 16-bit integer.
 func (r *Reader) Uint16() uint16 {
-	var buffer [2]byte
-	r.Fill(buffer[:])
-	return binary.BigEndian.Uint16(buffer[:])
+	if data := r.Fixed(2); data != nil {
+		return binary.BigEndian.Uint16(data)
+	}
+	return 0
 }
 
 // Uint32 reads a big-endian 32-bit integer.
 func (r *Reader) Uint32() uint32 {
-	var buffer [4]byte
-	r.Fill(buffer[:])
-	return binary.BigEndian.Uint32(buffer[:])
+	if data := r.Fixed(4); data != nil {
+		return binary.BigEndian.Uint32(data)
+	}
+	return 0
 }
 
 // Uint64 reads a big-endian 64-bit integer.
 func (r *Reader) Uint64() uint64 {
-	var buffer [8]byte
-	r.Fill(buffer[:])
-	return binary.BigEndian.Uint64(buffer[:])
+	if data := r.Fixed(8); data != nil {
+		return binary.BigEndian.Uint64(data)
+	}
+	return 0
 }
 
 // Bool reads one byte that must be 0 or 1.
