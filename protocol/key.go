@@ -55,7 +55,8 @@ func (k *PrivateKey) PublicKey() PublicKey { return PublicKey(k.key[SeedSize:]) 
 func (k *PrivateKey) Sign(digest Hash) Signature { return Signature(ed25519.Sign(k.key, digest[:])) }
 
 // Format implements fmt.Formatter so that no verb prints the seed.
-func (k *PrivateKey) Format(state fmt.State, _ rune) {
+// The value receiver covers a dereferenced key too.
+func (k PrivateKey) Format(state fmt.State, _ rune) {
 	_, _ = fmt.Fprintf(state, "private key of %s", k.PublicKey())
 }
 

@@ -111,14 +111,17 @@ func (s *scenario) commitBlock(name string, modifiers ...func(*rules.Input)) {
 	require.Equal(s.t, s.System.ListEntries(), loaded.ListEntries(), name)
 }
 
-func (s *scenario) requireInvalidBlock(name string, modify func(*rules.Input)) *protocol.Refusal {
+// requireInvalidBlock returns the refusal code if a transaction is the cause.
+func (s *scenario) requireInvalidBlock(name string, modify func(*rules.Input)) protocol.RefusalCode {
 	s.t.Helper()
 	input := s.NewInput()
 	modify(&input)
 	_, err := s.AppendBlock(name, input)
 	require.ErrorIs(s.t, err, rules.ErrInvalidBlock, name)
-	refusal, _ := errors.AsType[*protocol.Refusal](err)
-	return refusal
+	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
+		return refusal.Code
+	}
+	return ""
 }
 
 // requireRefusal offers a block whose only transaction has body, signed by keys.
@@ -126,8 +129,8 @@ func (s *scenario) requireRefusal(name string, expected protocol.RefusalCode, bo
 	s.t.Helper()
 	transaction, err := body.Sign(keys...)
 	require.NoError(s.t, err, name)
-	refusal := s.requireInvalidBlock(name, func(input *rules.Input) { input.Transactions = protocol.Transactions{transaction} })
-	require.Equal(s.t, expected, refusal.Code, name)
+	actual := s.requireInvalidBlock(name, func(input *rules.Input) { input.Transactions = protocol.Transactions{transaction} })
+	require.Equal(s.t, expected, actual, name)
 }
 
 func (s *scenario) requireMalformed(name string, operation protocol.Operation, keys ...*protocol.PrivateKey) {
