@@ -28,8 +28,8 @@ type submission struct {
 	// submission waits for retryAt and for a usable endpoint.
 	attempts []*attempt
 	retryAt  time.Time
-	// hasUnansweredCopy means that a stream ended after a copy was sent on it.
-	// That copy may commit until the expiry.
+	// hasUnansweredCopy means that a node may have admitted a copy whose outcome
+	// it will not report. That copy may commit until the expiry.
 	hasUnansweredCopy bool
 	// excluded lists the nodes that would repeat their refusal.
 	excluded []*endpoint
@@ -70,7 +70,10 @@ type dispatcher struct {
 	// callbacks run at the next unlock.
 	callbacks []func()
 	// cursor is the index of the endpoint that was last considered as a substitute.
-	cursor      int
+	cursor int
+	// exhaustedAt is when a search last found no healthy endpoint. It saves
+	// repeating the search for every waiting submission of one tick.
+	exhaustedAt time.Time
 	isTickArmed bool
 	// shutdownError is set once the dispatcher accepts no more submissions.
 	shutdownError error

@@ -21,6 +21,8 @@ type endpoint struct {
 	// recoverAt is the earliest time at which a heartbeat clears failure.
 	recoverAt time.Time
 	probedAt  time.Time
+	// stallCount is the number of stalls since the node last delivered a receipt.
+	stallCount int
 	// overload is the last "overloaded" refusal, which applies until overloadedUntil.
 	overload        *protocol.Refusal
 	overloadedUntil time.Time
@@ -61,7 +63,7 @@ func (d *dispatcher) selectEndpoint(s *submission, now time.Time) *endpoint {
 	switch {
 	case isUsable(preferred):
 		return preferred
-	case s.options.isPinned:
+	case s.options.isPinned || now.Equal(d.exhaustedAt):
 		return nil
 	case isUsable(preferred.substitute):
 		return preferred.substitute
@@ -73,6 +75,9 @@ func (d *dispatcher) selectEndpoint(s *submission, now time.Time) *endpoint {
 			preferred.substitute = candidate
 			return candidate
 		}
+	}
+	if !slices.ContainsFunc(d.endpoints, func(e *endpoint) bool { return d.checkEndpoint(e, now) }) {
+		d.exhaustedAt = now
 	}
 	return nil
 }

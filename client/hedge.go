@@ -22,6 +22,9 @@ const (
 	// maxUnbudgetedCopies stops a transaction that no node can commit, such as
 	// a disputed one, from spreading to every node.
 	maxUnbudgetedCopies = 3
+	// maxBackoffDoublings applies to a node that stalls repeatedly although its
+	// heartbeats are healthy. By default it is avoided for up to 8 s, less than RetryTimeout.
+	maxBackoffDoublings = 4
 	// outcomeGracePeriod is how long after the expiry a submission waits for an answer.
 	outcomeGracePeriod = time.Minute
 )
@@ -45,7 +48,8 @@ func (d *dispatcher) handleTick() {
 		stall := d.diagnoseStall(e.stream, now)
 		if e.stream.isStalled = stall != nil; e.stream.isStalled {
 			if e.failure == nil {
-				e.markUnhealthy(e.wrapError(stall), now.Add(d.config.computeBackoff()))
+				e.markUnhealthy(e.wrapError(stall), now.Add(d.config.computeBackoff()<<min(e.stallCount, maxBackoffDoublings)))
+				e.stallCount++
 			}
 			e.stream.removeQueuedAttempts()
 		}

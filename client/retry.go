@@ -48,6 +48,7 @@ func (d *dispatcher) selectFinalError(s *submission) error {
 func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time) {
 	s, e, refusal := a.submission, a.stream.endpoint, answer.refusal
 	a.remove()
+	s.hasUnansweredCopy = s.hasUnansweredCopy || answer.wasAdmitted
 	switch {
 	case isRefusalDisproved(s, answer, d.config.Genesis):
 		s.excluded = append(s.excluded, e)

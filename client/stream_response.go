@@ -16,10 +16,11 @@ const maxHeartbeatLag = 2
 // entryAnswer is the outcome of one entry: a verified receipt, a refusal, or,
 // if both are nil, a dispute.
 type entryAnswer struct {
-	entryIndex uint64
-	receipt    *protocol.Receipt
-	refusal    *protocol.Refusal
-	nodeHeight uint64
+	entryIndex  uint64
+	receipt     *protocol.Receipt
+	refusal     *protocol.Refusal
+	nodeHeight  uint64
+	wasAdmitted bool
 	// provenTimeMs is the time of the verified header that came with a refusal, or 0.
 	provenTimeMs uint64
 }
@@ -74,7 +75,7 @@ func (s *settleStream) verifyOutcomes(ctx context.Context, outcomes *nerovav1.Ou
 	for _, message := range outcomes.GetRefusals() {
 		answers = append(answers, entryAnswer{
 			entryIndex: message.GetEntryIndex(), refusal: decodeRefusal(message),
-			nodeHeight: message.GetNodeHeight(), provenTimeMs: provenTimeMs,
+			nodeHeight: message.GetNodeHeight(), wasAdmitted: message.GetWasAdmitted(), provenTimeMs: provenTimeMs,
 		})
 	}
 	for _, entryIndex := range outcomes.GetDisputedEntryIndexes() {
@@ -113,6 +114,7 @@ func (s *settleStream) applyAnswers(answers []entryAnswer, now time.Time) error 
 	}
 	if hasProgress {
 		s.recordProgress(now)
+		s.endpoint.stallCount = 0
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func (e *outcomeEncoder) encodeReceipt(entryIndex uint64, receipt *protocol.Rece
 
 func (e *outcomeEncoder) appendRefusal(message *nerovav1.Outcomes, outcome entryOutcome) {
 	refusal := encodeRefusal(outcome.Refusal)
-	refusal.EntryIndex, refusal.NodeHeight = outcome.entryIndex, outcome.nodeHeight
+	refusal.EntryIndex, refusal.NodeHeight, refusal.WasAdmitted = outcome.entryIndex, outcome.nodeHeight, outcome.WasAdmitted
 	message.Refusals = append(message.Refusals, refusal)
 	if outcome.Refusal.Code == protocol.RefusalExpired && message.GetExpiryProof() == nil {
 		message.ExpiryProof = codec.Encode(e.backend.GetLastHeader())

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
 
@@ -21,16 +22,17 @@ func (s *service) Submit(ctx context.Context, request *nerovav1.SubmitRequest) (
 	}
 	state := "pending"
 	for _, outcome := range outcomes {
-		if outcome.Refusal != nil {
-			return nil, newRefusalError(outcome.Refusal)
-		}
-		if receipt := outcome.Receipt; receipt != nil {
+		switch receipt := outcome.Receipt; {
+		case receipt != nil:
 			return &nerovav1.SubmitResponse{
 				Receipt: codec.Encode(receipt), TransactionId: receipt.Result.ID.String(),
 				ResultCode: receipt.Result.Code.String(), Height: receipt.Block.Header.Height, Index: receipt.Index,
 			}, nil
+		case outcome.IsDisputed:
+			state = "disputed"
+		case !outcome.WasAdmitted || outcome.Refusal.Code == protocol.RefusalExpired:
+			return nil, newRefusalError(outcome.Refusal)
 		}
-		state = "disputed"
 	}
 	return nil, connect.NewError(connect.CodeDeadlineExceeded,
 		errors.New("transaction is "+state+" and may still commit: submit the same bytes again"))

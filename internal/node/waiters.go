@@ -81,7 +81,7 @@ func (w *waiters) refuseIf(check func(protocol.TransactionID) *protocol.Refusal)
 	w.deliverAfter(func() {
 		for id := range w.byID {
 			if refusal := check(id); refusal != nil {
-				w.collect(id, nodeinfo.Outcome{Refusal: refusal})
+				w.collect(id, nodeinfo.Outcome{Refusal: refusal, WasAdmitted: true})
 			}
 		}
 	})

@@ -14,6 +14,9 @@ type Outcome struct {
 	Index   int
 	Receipt *protocol.Receipt
 	Refusal *protocol.Refusal
+	// WasAdmitted means that Refusal ends the wait for an admitted entry. Unless
+	// it is "expired", a forwarded copy of the transaction may still commit.
+	WasAdmitted bool
 	// IsDisputed means that validators disagree on the transaction's result.
 	// It is not final: a receipt or a refusal follows.
 	IsDisputed bool

@@ -777,7 +777,10 @@ type Refusal struct {
 	IsRetryable  bool   `protobuf:"varint,4,opt,name=is_retryable,json=isRetryable,proto3" json:"is_retryable,omitempty"`
 	RetryAfterMs uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// For an entry: the node had committed at least this height when it refused.
-	NodeHeight    uint64 `protobuf:"varint,6,opt,name=node_height,json=nodeHeight,proto3" json:"node_height,omitempty"`
+	NodeHeight uint64 `protobuf:"varint,6,opt,name=node_height,json=nodeHeight,proto3" json:"node_height,omitempty"`
+	// The node admitted the entry and then stopped waiting for it. Unless the code
+	// is "expired", a copy that it forwarded may still commit.
+	WasAdmitted   bool `protobuf:"varint,7,opt,name=was_admitted,json=wasAdmitted,proto3" json:"was_admitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,6 +857,13 @@ func (x *Refusal) GetNodeHeight() uint64 {
 	return 0
 }
 
+func (x *Refusal) GetWasAdmitted() bool {
+	if x != nil {
+		return x.WasAdmitted
+	}
+	return false
+}
+
 var File_nerova_v1_submission_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_submission_proto_rawDesc = "" +
@@ -911,7 +921,7 @@ const file_nerova_v1_submission_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\fR\x04path\x12%\n" +
 	"\x0etransaction_id\x18\x05 \x01(\tR\rtransactionId\x12\x1f\n" +
 	"\vresult_code\x18\x06 \x01(\tR\n" +
-	"resultCode\"\xc2\x01\n" +
+	"resultCode\"\xe5\x01\n" +
 	"\aRefusal\x12\x1f\n" +
 	"\ventry_index\x18\x01 \x01(\x04R\n" +
 	"entryIndex\x12\x12\n" +
@@ -920,7 +930,8 @@ const file_nerova_v1_submission_proto_rawDesc = "" +
 	"\fis_retryable\x18\x04 \x01(\bR\visRetryable\x12$\n" +
 	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12\x1f\n" +
 	"\vnode_height\x18\x06 \x01(\x04R\n" +
-	"nodeHeightB0Z.nerova.example/ledger/proto/nerova/v1;nerovav1b\x06proto3"
+	"nodeHeight\x12!\n" +
+	"\fwas_admitted\x18\a \x01(\bR\vwasAdmittedB0Z.nerova.example/ledger/proto/nerova/v1;nerovav1b\x06proto3"
 
 var (
 	file_nerova_v1_submission_proto_rawDescOnce sync.Once
