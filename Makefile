@@ -28,6 +28,23 @@ releases: build ## Build bin/nerova and the releases bin/nerova-1, -2 and -3
 	$(GO_BUILD) -tags release2 -o bin/nerova-2 ./cmd/nerova
 	$(GO_BUILD) -o bin/nerova-3 ./cmd/nerova
 
+.PHONY: demo
+demo: releases ## Upgrade a local network twice under load, and check the history
+	rm -rf .devnet/demo
+	bin/nerova devnet run --directory .devnet/demo --validators 7 --rolling-upgrade --activation-delay 10 \
+		--duration 90s --rate 1000 --accounts 10000 --assets 2 \
+		--reference-share 0.01 --settlement-share 0.01 --overdraft-share 0.001 --resubmit-share 0.001
+
+# Commits are compared by this benchmark, so its flags must not change. Each is
+# explicit, so that a new default does not change it either.
+.PHONY: bench
+bench: releases ## Measure the latency of a rolling upgrade under skewed load with bursts
+	rm -rf .devnet/bench
+	bin/nerova devnet run --directory .devnet/bench --validators 7 --operators 7 --power equal \
+		--rolling-upgrade --initial-release 1 --activation-delay 10 --block-interval-ms 1000 \
+		--duration 80s --rate 3000 --bursts 2 --burst-duration 10s --burst-rate 10000 \
+		--accounts 100000 --assets 1 --initial-balance 1000000000 --account-skew 1 --node-skew 0.5
+
 # Some tests run the go command, whose inputs the test cache does not track.
 .PHONY: test
 test: ## Run every test

@@ -56,7 +56,7 @@ func GenerateTrace(workload Workload) (*Trace, error) {
 }
 
 func (w Workload) validate() error {
-	err := w.Header.validate()
+	err := w.Header.Validate()
 	checkRange := func(name string, value, maximum float64) {
 		if isInRange := value >= 0 && value <= maximum; !isInRange {
 			err = errors.Join(err, fmt.Errorf("%s is %g, expected 0 to %g", name, value, maximum))

@@ -101,7 +101,8 @@ func newTrace(header TraceHeader, phases []Phase, operations iter.Seq2[Operation
 	return trace, nil
 }
 
-func (h TraceHeader) validate() error {
+// Validate checks that there are accounts and assets.
+func (h TraceHeader) Validate() error {
 	if h.Accounts == 0 || h.Assets == 0 {
 		return fmt.Errorf("accounts is %d and assets is %d, expected at least 1 of each", h.Accounts, h.Assets)
 	}

@@ -69,7 +69,7 @@ func parseHeader(_ uint64, text []byte) (header jsonHeader, err error) {
 	if header.InitialBalance == nil {
 		return header, errors.New("expected a header with accounts, assets and initial_balance")
 	}
-	return header, header.convert().validate()
+	return header, header.convert().Validate()
 }
 
 func (h jsonHeader) convert() TraceHeader {

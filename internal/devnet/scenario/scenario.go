@@ -52,7 +52,7 @@ type Scenario struct {
 	InitialRelease int `json:"initial_release"`
 	// ActivationDelay is in blocks.
 	ActivationDelay uint64 `json:"activation_delay"`
-	BlockIntervalMs uint32 `json:"block_interval_ms"`
+	BlockIntervalMs uint64 `json:"block_interval_ms"`
 	// Binaries replaces the binary of a release. A relative path is relative to
 	// the release directory.
 	Binaries map[int]string `json:"binaries,omitempty"`
@@ -99,6 +99,15 @@ func Load(path string) (*Scenario, error) {
 		return nil, fmt.Errorf("scenario %s: %w", path, err)
 	}
 	return scenario, nil
+}
+
+// Save writes the scenario in the format that Load reads.
+func (s *Scenario) Save(path string) error {
+	data, err := json.MarshalIndent(s, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode scenario: %w", err)
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o600)
 }
 
 // Parse decodes and validates a scenario. An unknown field is an error, because

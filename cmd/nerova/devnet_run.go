@@ -1,0 +1,82 @@
+//go:build !release1 && !release2
+
+package main
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/internal/devnet"
+)
+
+type devnetRunFlags struct {
+	options  devnet.RunOptions
+	scenario scenarioFlags
+	workload workloadFlags
+	fleet    fleetFlags
+}
+
+func newDevnetRunCommand() *cobra.Command {
+	var f devnetRunFlags
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Run a trace and a scenario on a new network, and check the history",
+		Long: "Run a trace and a scenario on a new network, stop it, and write history.jsonl and report.json.\n" +
+			"Without --trace or --scenario, flags describe them. The exit code is 0 only if no promise was violated.",
+		Example: "  nerova devnet run --trace trace.jsonl --scenario scenario.json --release-directory bin --directory run\n" +
+			"  nerova devnet run --validators 7 --rolling-upgrade --duration 2m --rate 3000 --directory run",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.runCommand(command) },
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&f.workload.path, "trace", "", "trace file")
+	flags.StringVar(&f.scenario.path, "scenario", "", "scenario file")
+	flags.StringVar(&f.options.ReleaseDirectory, "release-directory", "", "directory of nerova-1, nerova-2 and nerova-3 (default: that of this program)")
+	addDevnetOptionFlags(flags, &f.options.Options)
+	flags.Uint64Var(&f.options.Seed, "seed", 0, "seed of the keys and of a generated trace or scenario (default: random)")
+	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", devnet.DefaultDrainTimeout, "longest wait for answers after the last line")
+	flags.DurationVar(&f.options.ConvergenceTimeout, "convergence-timeout", devnet.DefaultConvergenceTimeout, "longest wait for validators to catch up at the end")
+	f.scenario.addEventFlags(flags)
+	f.workload.addFlags(flags)
+	f.fleet.addFlags(flags)
+	return command
+}
+
+func (f *devnetRunFlags) runCommand(command *cobra.Command) error {
+	if err := f.completeOptions(command); err != nil {
+		return err
+	}
+	if f.options.Fleet != nil {
+		return f.fleet.runMachine(command, f.options)
+	}
+	report, err := devnet.Run(command.Context(), f.options)
+	if err != nil {
+		return err
+	}
+	return printDevnetReport(command, report, filepath.Join(f.options.Directory, devnet.ReportFileName))
+}
+
+func (f *devnetRunFlags) completeOptions(command *cobra.Command) error {
+	options := &f.options
+	if err := completeDevnetOptions(command, &options.Options); err != nil {
+		return err
+	}
+	if options.DrainTimeout <= 0 || options.ConvergenceTimeout <= 0 {
+		return newUsageError("--drain-timeout is %v and --convergence-timeout is %v, expected positive values", options.DrainTimeout, options.ConvergenceTimeout)
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	options.ReleaseDirectory = cmp.Or(options.ReleaseDirectory, filepath.Dir(executable))
+	options.Seed = selectSeed(command.Flags(), options.Seed)
+	if options.Fleet, err = f.fleet.buildFleet(command.Flags()); err != nil {
+		return err
+	}
+	options.Trace, options.Scenario, err = buildRunInputs(&f.workload, &f.scenario, options.Seed)
+	return err
+}

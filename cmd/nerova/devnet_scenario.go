@@ -1,0 +1,79 @@
+//go:build !release1 && !release2
+
+package main
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"nerova.example/ledger/internal/devnet/scenario"
+)
+
+// scenarioFlags selects a scenario file or describes a generated scenario.
+type scenarioFlags struct {
+	flags            *pflag.FlagSet
+	path             string
+	values           scenario.Scenario
+	power            string
+	isRollingUpgrade bool
+}
+
+// addNetworkFlags adds the flags that describe the validators and genesis.
+func (f *scenarioFlags) addNetworkFlags(flags *pflag.FlagSet) {
+	f.flags = flags
+	flags.IntVar(&f.values.Validators, "validators", 4, "number of validators")
+	flags.IntVar(&f.values.Operators, "operators", 0, "number of operators (default: one for each validator)")
+	flags.StringVar(&f.power, "power", "equal", "voting power: equal, zipf or comma-separated integers")
+	flags.IntVar(&f.values.InitialRelease, "initial-release", 0, "release and protocol version at genesis (default: the latest, or 1 before a rolling upgrade)")
+	flags.Uint64Var(&f.values.ActivationDelay, "activation-delay", scenario.DefaultActivationDelay, "blocks from readiness to activation")
+	flags.Uint64Var(&f.values.BlockIntervalMs, "block-interval-ms", scenario.DefaultBlockIntervalMs, "block interval in milliseconds")
+}
+
+func (f *scenarioFlags) addEventFlags(flags *pflag.FlagSet) {
+	f.addNetworkFlags(flags)
+	flags.BoolVar(&f.isRollingUpgrade, "rolling-upgrade", false, "upgrade one operator at a time to each later release, so that all versions activate")
+}
+
+func (f *scenarioFlags) buildScenario(duration time.Duration, seed uint64) (*scenario.Scenario, error) {
+	if f.path != "" {
+		return f.loadScenario()
+	}
+	plan := f.values
+	plan.Operators = cmp.Or(plan.Operators, plan.Validators)
+	encodedPower := strconv.Quote(f.power)
+	if strings.ContainsAny(f.power, "0123456789") {
+		encodedPower = "[" + f.power + "]"
+	}
+	err := plan.Power.UnmarshalJSON([]byte(encodedPower))
+	if f.isRollingUpgrade {
+		plan.InitialRelease = cmp.Or(plan.InitialRelease, 1)
+		err = cmp.Or(err, plan.AddRollingUpgrade(duration, seed))
+	} else {
+		plan.InitialRelease = cmp.Or(plan.InitialRelease, scenario.LatestRelease)
+	}
+	if err := cmp.Or(err, plan.Validate()); err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	return &plan, nil
+}
+
+func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
+	if err := rejectFlags(f.flags, "with --scenario", "validators", "operators", "power", "initial-release", "rolling-upgrade"); err != nil {
+		return nil, err
+	}
+	plan, err := scenario.Load(f.path)
+	if err != nil {
+		return nil, err
+	}
+	if f.flags.Changed("activation-delay") {
+		plan.ActivationDelay = f.values.ActivationDelay
+	}
+	if f.flags.Changed("block-interval-ms") {
+		plan.BlockIntervalMs = f.values.BlockIntervalMs
+	}
+	return plan, nil
+}

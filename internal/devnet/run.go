@@ -1,0 +1,212 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/checker"
+	"nerova.example/ledger/internal/devnet/scenario"
+	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/internal/parallel"
+)
+
+// Default limits of the waits at the end of a run.
+const (
+	DefaultDrainTimeout       = 30 * time.Second
+	DefaultConvergenceTimeout = 30 * time.Second
+)
+
+const (
+	// StartupTimeout bounds the wait for a new network's first block.
+	StartupTimeout = 3 * time.Minute
+	// signingLeadTime lets the load generator sign ahead of the first line.
+	signingLeadTime = time.Second
+)
+
+// RunOptions describes a run.
+type RunOptions struct {
+	Options
+	Scenario *scenario.Scenario
+	Trace    *loadgen.Trace
+	Seed     uint64
+	// DrainTimeout bounds the wait for answers after the last line of the trace.
+	DrainTimeout time.Duration
+	// ConvergenceTimeout bounds the following wait for validators to catch up.
+	ConvergenceTimeout time.Duration
+}
+
+func (o RunOptions) buildSpecification() Specification {
+	return Specification{Scenario: o.Scenario, Accounts: o.Trace.Header, Seed: o.Seed}
+}
+
+// runner holds the steps of a run that one machine and a fleet have in common.
+// A step that fails adds to summary.Failures, and the later steps still run.
+type runner struct {
+	RunOptions
+	network    *Network
+	loadClient *client.Client
+	startTime  time.Time
+	progress   loadgen.Progress
+	reads      loadgen.Reads
+	summary    Summary
+	// firstSummarizedHeight keeps the summaries of a fleet small.
+	firstSummarizedHeight uint64
+}
+
+func newRunner(options RunOptions) *runner {
+	return &runner{RunOptions: options, summary: Summary{MachineCount: 1, Seed: options.Seed, DurationMs: options.Trace.DurationMs}}
+}
+
+// Run runs the trace and the scenario on a new network on this machine, and
+// writes history.jsonl and report.json. Violations are not an error.
+func Run(ctx context.Context, options RunOptions) (report *Report, err error) {
+	r := newRunner(options)
+	if r.network, err = CreateNetwork(ctx, options.buildSpecification(), options.Options); err != nil {
+		return nil, err
+	}
+	defer r.network.Close() //nolint:errcheck // A completed run has already stopped the validators.
+	if err := r.startLocalNetwork(ctx); err != nil {
+		return nil, err
+	}
+	r.startTime = time.Now().Add(signingLeadTime)
+	r.runWorkload(ctx, loadgen.Config{ReadsBalances: true})
+	r.recordStatuses(ctx)
+	r.stopValidators()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	r.network.logf("checking the history and every validator's chain")
+	r.summarizeValidators()
+	r.summary.addFailure(r.checkStoredBlocks(ctx))
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	r.summary.Genesis = r.network.Genesis
+	if report, err = MergeSummaries([]*Summary{&r.summary}, MergeOptions{}); err != nil {
+		return nil, err
+	}
+	return report, report.Save(filepath.Join(r.network.Directory, ReportFileName))
+}
+
+func (r *runner) startLocalNetwork(ctx context.Context) (err error) {
+	if err := r.network.Start(); err != nil {
+		return err
+	}
+	if err := r.network.WaitUntilVoting(ctx, time.Now().Add(StartupTimeout)); err != nil {
+		return fmt.Errorf("start the network: %w", err)
+	}
+	if r.loadClient, err = r.network.NewClient(); err != nil {
+		return err
+	}
+	return r.loadClient.Connect(ctx)
+}
+
+func (r *runner) getHistoryPath() string { return filepath.Join(r.network.Directory, HistoryFileName) }
+
+// runWorkload returns when the scenario and, on a client machine, the trace have
+// ended. share holds the fields of loadgen.Config that differ between machines.
+func (r *runner) runWorkload(ctx context.Context, share loadgen.Config) {
+	r.summary.StartTime, r.summary.GenesisHash = r.startTime, r.network.Genesis.Hash()
+	var machineUsage usageMeter
+	stopSampling := startBackgroundTask(ctx, func(ctx context.Context) { repeatUntilDone(ctx, monitorInterval, machineUsage.addMachineSample) })
+	defer startBackgroundTask(ctx, r.reportProgress)()
+	eventsErr := make(chan error)
+	go func() { eventsErr <- r.network.runEvents(ctx, r.startTime) }()
+
+	endTime := addMilliseconds(r.startTime, max(r.Trace.DurationMs, r.Scenario.GetEndMs()))
+	if r.loadClient != nil {
+		share.MinDuration = endTime.Sub(r.startTime)
+		r.summary.addFailure(r.sendLoad(ctx, share))
+	}
+	r.summary.addFailure(<-eventsErr)
+	r.summary.addFailure(sleepUntil(ctx, endTime))
+	stopSampling()
+	r.summary.Usage = machineUsage.computeUsage(r.startTime, r.Trace)
+}
+
+func (r *runner) sendLoad(ctx context.Context, config loadgen.Config) error {
+	config.Trace, config.StartTime, config.DrainTimeout = r.Trace, r.startTime, r.DrainTimeout
+	config.Client, config.NodeCount, config.Genesis = r.loadClient, r.Scenario.Validators, r.summary.GenesisHash
+	config.HistoryPath, config.Progress = r.getHistoryPath(), &r.progress
+	result, err := loadgen.Run(ctx, config)
+	if err != nil {
+		return fmt.Errorf("send the trace: %w", err)
+	}
+	r.summary.Statistics, r.reads = result.Statistics, result.Reads
+	return nil
+}
+
+// recordStatuses leaves it to the checker whether a validator that has not
+// converged violates a promise.
+func (r *runner) recordStatuses(ctx context.Context) {
+	statuses, err := r.network.WaitForConvergence(ctx, time.Now().Add(r.ConvergenceTimeout))
+	if err != nil && ctx.Err() == nil {
+		r.network.logf("no convergence within %v: %v", r.ConvergenceTimeout, err)
+	}
+	for _, status := range statuses {
+		r.summary.Validators = append(r.summary.Validators, ValidatorReport{ValidatorStatus: status})
+	}
+}
+
+func (r *runner) stopValidators() {
+	r.summary.EndMs = time.Since(r.startTime).Milliseconds()
+	r.summary.addFailure(r.network.stopValidators())
+}
+
+// summarizeValidators reads the disks of the stopped validators.
+func (r *runner) summarizeValidators() {
+	reports := r.summary.Validators
+	r.summary.Nodes = make([]*checker.NodeSummary, len(reports))
+	_ = parallel.ForEachRange(len(reports), 1, func(start, end int) error {
+		for position := start; position < end; position++ {
+			v := r.network.validators[position]
+			r.summary.Nodes[position] = checker.SummarizeNode(r.buildNodeInput(v))
+		}
+		return nil
+	})
+	for position, v := range r.network.validators {
+		reports[position].Height = r.summary.Nodes[position].Height
+		v.mutex.Lock()
+		reports[position].Usage = v.usage.computeUsage(r.startTime, r.Trace)
+		for _, observation := range v.record.Observations {
+			observation.AtMs -= r.startTime.UnixMilli()
+			r.summary.Observations = append(r.summary.Observations, observation)
+		}
+		v.mutex.Unlock()
+	}
+}
+
+// buildNodeInput has two validators report their whole chain and state. For the
+// others, the hashes of the last headers cover both.
+func (r *runner) buildNodeInput(v *validator) checker.NodeInput {
+	input := checker.NodeInput{Index: v.index, Home: v.home, Genesis: r.network.Genesis, FromHeight: r.firstSummarizedHeight}
+	if v.index == 0 || v.index == r.Scenario.Validators-1 {
+		input.ScanState, input.FromHeight = true, 0
+	}
+	return input
+}
+
+func (r *runner) checkStoredBlocks(ctx context.Context) error {
+	history, err := checker.NewChecker(checker.Config{
+		Genesis: r.network.Genesis, BalancesPath: r.network.manifest.BalancesPath, StartTime: r.startTime,
+	})
+	if err != nil {
+		return fmt.Errorf("start the checker: %w", err)
+	}
+	var homes []string
+	for _, validator := range r.network.validators {
+		homes = append(homes, validator.home)
+	}
+	r.summary.addFailure(history.AddBlocksFromHomes(ctx, homes))
+	return r.checkHistory(history)
+}
+
+func (r *runner) checkHistory(history *checker.Checker) (err error) {
+	if r.summary.History, err = history.CheckHistory(r.getHistoryPath(), r.reads); err != nil {
+		return fmt.Errorf("check the history: %w", err)
+	}
+	return nil
+}

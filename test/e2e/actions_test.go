@@ -1,0 +1,121 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/blocklog"
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/devnet"
+	"nerova.example/ledger/internal/devnet/scenario"
+	"nerova.example/ledger/internal/vfs"
+)
+
+func TestEveryActionUnderLoad(t *testing.T) {
+	plan := newFastScenario(7, 2,
+		newEvent(500, scenario.SaveDisk, 0, 1),
+		newEvent(1000, scenario.Kill, 2), newEvent(3000, scenario.Start, 2),
+		newEvent(2000, scenario.Pause, 3), newEvent(5000, scenario.Resume, 3),
+		newEvent(7000, scenario.Partition, 4, 5), newEvent(10_000, scenario.Heal, 4, 5),
+		newEvent(12_000, scenario.RestoreDisk, 0),
+		newEvent(15_000, scenario.Kill, 1), newEvent(15_000, scenario.RestoreDisk, 1), newEvent(15_000, scenario.Start, 1),
+		newEvent(18_000, scenario.WipeDisk, 6),
+		newUpgrade(21_000, 3, 2), newUpgrade(22_000, 2, 2),
+	)
+	// Validators that lose their disks hold under a third of the power, so the
+	// test does not depend on how fast each of them recovers.
+	plan.Power.List = []uint64{1, 1, 2, 2, 2, 1, 1}
+	workload := newWorkload(7, 24_000, 200)
+	workload.ReferenceShare, workload.ResubmitShare = 0.1, 0.1
+
+	result := runScenario(t, plan, writeTrace(t, workload))
+
+	requireVoting(t, result.Report, 2, 2, 2, 2, 2, 2, 2)
+	for _, record := range result.history {
+		require.True(t, record.HasReceipt(), "%+v", record)
+	}
+}
+
+func waitForStatus(t *testing.T, network *devnet.Network, index int, isExpected func(devnet.ValidatorStatus) bool) {
+	t.Helper()
+	require.Eventually(t, func() bool { return isExpected(network.PollStatuses(t.Context())[index]) }, waitTimeout, pollInterval)
+}
+
+// waitForBlocks waits until validator 0 has committed blockCount more blocks.
+func waitForBlocks(t *testing.T, network *devnet.Network, blockCount uint64) {
+	t.Helper()
+	height := network.PollStatuses(t.Context())[0].Height + blockCount
+	waitForStatus(t, network, 0, func(status devnet.ValidatorStatus) bool { return status.Height >= height })
+}
+
+func requireConvergence(t *testing.T, network *devnet.Network) {
+	t.Helper()
+	statuses, err := network.WaitForConvergence(t.Context(), time.Now().Add(waitTimeout))
+	require.NoError(t, err)
+	for _, status := range statuses {
+		require.Equal(t, "voting", status.Status, "%+v", status)
+	}
+}
+
+func readStoredHeight(t *testing.T, home string) uint64 {
+	t.Helper()
+	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(home), blocklog.Options{ReadOnly: true})
+	require.NoError(t, err)
+	defer log.Close()
+	return log.Height()
+}
+
+// A fault that had no effect would let every fault test pass.
+func TestFaultsTakeEffect(t *testing.T) {
+	const target = 3
+	network, _ := startNetwork(t, newFastScenario(4, 3, newEvent(0, scenario.Partition, target)))
+	home := devnet.GetHomeDirectory(network.Directory, target)
+	applyActions := func(actions ...scenario.Action) {
+		for _, action := range actions {
+			require.NoError(t, network.ApplyEvent(newEvent(0, action, target)))
+		}
+	}
+
+	applyActions(scenario.Pause, scenario.SaveDisk)
+	savedHeight := readStoredHeight(t, home)
+	waitForBlocks(t, network, 2)
+	require.Equal(t, savedHeight, readStoredHeight(t, home))
+
+	applyActions(scenario.Resume)
+	requireConvergence(t, network)
+	applyActions(scenario.Partition)
+	waitForBlocks(t, network, 5)
+	statuses := network.PollStatuses(t.Context())
+	require.LessOrEqual(t, statuses[target].Height+3, statuses[0].Height)
+	applyActions(scenario.Heal)
+	requireConvergence(t, network)
+
+	applyActions(scenario.Kill, scenario.RestoreDisk)
+	require.Equal(t, devnet.StatusStopped, network.PollStatuses(t.Context())[target].Status)
+	require.Equal(t, savedHeight, readStoredHeight(t, home))
+
+	applyActions(scenario.WipeDisk)
+	require.NoDirExists(t, config.DataDirectory(home))
+	applyActions(scenario.Start)
+	requireConvergence(t, network)
+}
+
+func TestCrashOfANamedBinaryFailsTheRun(t *testing.T) {
+	upgrade := newUpgrade(0, 3, 1)
+	upgrade.Binary = writeLines(t, "#!/bin/sh", `echo "$MARKER"; exit 7`)
+	require.NoError(t, os.Chmod(upgrade.Binary, 0o700))
+
+	result := executeScenario(t, newFastScenario(4, 3, upgrade), writeTrace(t, newWorkload(4, 2000, 50)), "--node-env", "MARKER=index {index}")
+
+	require.ErrorContains(t, result.exitErr, "exit status 1")
+	require.Len(t, result.Violations, 1)
+	require.EqualValues(t, "crash", result.Violations[0].Kind)
+	require.Equal(t, devnet.StatusCrashed, result.Validators[1].Status)
+	log, err := os.ReadFile(filepath.Join(devnet.GetHomeDirectory(result.directory, 1), devnet.LogFileName))
+	require.NoError(t, err)
+	require.Contains(t, string(log), "index 1\n")
+}
