@@ -77,6 +77,10 @@ generate: ## Lint and format proto/, and regenerate its Go code
 fuzz: ## Run each fuzz target in PACKAGES for FUZZ_TIME
 	scripts/fuzz.sh $(FUZZ_TIME) $(PACKAGES)
 
+.PHONY: model
+model: ## Check the Spin models of consensus and the restart fence (needs spin and gcc)
+	model/check.sh
+
 .PHONY: help
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-10s %s\n", $$1, $$2}' $(MAKEFILE_LIST)

@@ -1,0 +1,135 @@
+/*
+ * Progress and the confirming block. After any asynchronous execution of the
+ * first rounds, the network stabilizes: votes in transit are lost, the faulty
+ * validator stops, no proposer ever proposes, and timers fire only when no
+ * message is in transit. The height must commit in the first leaderless round
+ * whose preceding round had no timeout before stabilization.
+ *
+ * Block 1 confirms an upgrade that SUPPORTER_COUNT correct validators run. It
+ * must not commit unless they and the faulty validator are a quorum.
+ */
+
+#ifndef ASYNCHRONOUS_ROUND_COUNT
+#define ASYNCHRONOUS_ROUND_COUNT 2
+#endif
+#ifndef SUPPORTER_COUNT
+#define SUPPORTER_COUNT 3
+#endif
+#define ROUND_COUNT 6
+#define EMPTY_BLOCK 0
+#define CONFIRMING_BLOCK 1
+#define IS_LEADERLESS(round) ((round) % 3 == 2)
+#define IS_ASYNCHRONOUS (isInitialized && faultyPower > 0)
+#define IS_STABLE (faultyPower == 0)
+
+#define IS_SUPPORTED(block) ((block) != CONFIRMING_BLOCK || !self.lacksUpgrade)
+#ifdef CONFIRM_WITHOUT_SUPPORT
+#define IS_ENDORSABLE(block) true
+#else
+#define IS_ENDORSABLE(block) (IS_SUPPORTED(block) || self.certified[block] != 0)
+#endif
+#ifdef REQUIRE_SUPPORT_DESPITE_CERTIFICATE
+#define IS_VALID(block) IS_SUPPORTED(block)
+#else
+#define IS_VALID(block) true
+#endif
+
+#include "machine.pml"
+#include "asynchrony.pml"
+
+bool isInitialized;
+byte deadlineRound;
+/* The prevote certificate that each validator's highest timeout carries; none if it predates stabilization. */
+byte timeoutCertificates[CORRECT_COUNT];
+/* The ballot that each validator endorsed when it entered a leaderless round. */
+byte endorsed[CORRECT_COUNT];
+hidden byte chosenBlock;
+
+#define CHOICE (IS_ROUND_CERTIFIED -> self.highest : endorsed[_pid])
+
+#define RECEIVE_OPTIONS(sender) \
+	:: d_step { IS_STABLE && timeoutCertificates[sender] > self.highest -> recordCertificate(timeoutCertificates[sender]) } \
+	:: d_step { \
+		IS_STABLE && CAN_JOIN_TIMEOUT(validators[sender].endedRounds - 1) -> \
+		self.round = validators[sender].endedRounds - 1; \
+		sendTimeout() \
+	}
+
+inline sendTimeout() {
+	assert(self.round < deadlineRound);
+	castTimeout();
+	timeoutCertificates[_pid] = self.highest
+}
+
+inline enterNextRound() {
+#ifndef COUNT_TIMEOUT_BEFORE_CERTIFICATE
+	/* The quorum consists of all correct validators. */
+	for (loopIndex : 0 .. CORRECT_COUNT - 1) {
+		recordCertificate(timeoutCertificates[loopIndex])
+	}
+#endif
+	self.round = MAX(self.round, self.endedRounds);
+	if
+	:: IS_LEADERLESS(self.round) ->
+#ifdef ALWAYS_ENDORSE_EMPTY_BLOCK
+		endorsed[_pid] = BALLOT(self.round, EMPTY_BLOCK)
+#else
+		endorsed[_pid] = BALLOT(self.round, (self.highest == 0 -> EMPTY_BLOCK : BLOCK_OF(self.highest)))
+#endif
+	:: else
+	fi
+}
+
+inline stepSynchronously() {
+	if
+	RECEIVE_OPTIONS(0) RECEIVE_OPTIONS(1) RECEIVE_OPTIONS(2)
+	:: d_step {
+		IS_STABLE && ROUND_OF(CHOICE) == self.round && IS_VALID(BLOCK_OF(CHOICE)) && CAN_PREVOTE(BLOCK_OF(CHOICE)) ->
+		chosenBlock = BLOCK_OF(CHOICE);
+		castPrevote(chosenBlock)
+	}
+	:: d_step {
+		IS_STABLE && HAS_QUORUM(prevotes, endorsed[_pid]) && endorsed[_pid] > self.highest ->
+		recordCertificate(endorsed[_pid])
+	}
+	:: d_step { IS_STABLE && CAN_PRECOMMIT && IS_VALID(BLOCK_OF(self.highest)) -> castPrecommit() }
+	:: d_step { IS_STABLE && CAN_END_ROUND -> enterNextRound() }
+	:: atomic { timeout && !isDecided && STEP < TIMEOUT -> sendTimeout() }
+	fi
+}
+
+active [CORRECT_COUNT] proctype runValidator() {
+end:
+	do
+	:: atomic { stepAsynchronously(); sortValidators() }
+	:: stepSynchronously()
+	od
+}
+
+inline checkConfirmation() {
+	assert(decidedBlock != CONFIRMING_BLOCK || SUPPORTER_COUNT + 1 >= QUORUM)
+}
+
+/* If the validators deadlock before a decision, Spin reports an invalid end state here. */
+active proctype stabilizeNetwork() {
+	d_step {
+		for (loopIndex : SUPPORTER_COUNT .. CORRECT_COUNT - 1) {
+			validators[loopIndex].lacksUpgrade = true
+		}
+		isInitialized = true
+	}
+	d_step {
+		checkConfirmation();
+		faultyPower = 0;
+		deadlineRound = (TIMEOUT_POWER(1) == 0 -> 2 : 5);
+		/* In the worst case only the faulty validator saw a precommit certificate. */
+		isDecided = false;
+		decidedBlock = EMPTY_BLOCK;
+		for (loopIndex : 0 .. BALLOT(ROUND_COUNT, 0) - 1) {
+			prevotes[loopIndex] = 0;
+			precommits[loopIndex] = 0
+		}
+		skip
+	}
+	d_step { isDecided -> checkConfirmation() }
+}
