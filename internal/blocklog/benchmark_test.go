@@ -1,11 +1,15 @@
 package blocklog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,6 +86,62 @@ func measureHeapSize() float64 {
 	return float64(statistics.HeapAlloc)
 }
 
+// reportCPUTime starts a measurement that depends less on other processes than elapsed time does.
+func reportCPUTime(b *testing.B, idsPerIteration int) (finish func()) {
+	b.Helper()
+	readCPUTime := func() int64 {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	start := readCPUTime()
+	return func() { b.ReportMetric(float64(readCPUTime()-start)/float64(b.N*idsPerIteration), "cpu-ns/ID") }
+}
+
+// BenchmarkBucket compares the table of one bucket with built-in maps, from the first insertion
+// to the sorted run. See journal/transaction-index.md.
+func BenchmarkBucket(b *testing.B) {
+	results := newTestChain(b, 0).addBlock(1000, peakRate, 0).Results
+	measure := func(name string, build func() (retained any)) {
+		b.Run(name, func(b *testing.B) {
+			initialSize := measureHeapSize()
+			retained := build()
+			retainedSize := measureHeapSize() - initialSize
+			runtime.KeepAlive(retained)
+			defer reportCPUTime(b, peakRate)()
+			for b.Loop() {
+				build()
+			}
+			b.ReportMetric(retainedSize/peakRate, "heap-B/ID")
+		})
+	}
+	measure("map-of-ids", func() any {
+		locations := map[protocol.TransactionID]uint64{}
+		for index := range results {
+			locations[results[index].ID] = uint64(index)
+		}
+		sorted := slices.SortedFunc(maps.Keys(locations), func(a, b protocol.TransactionID) int { return bytes.Compare(a[:], b[:]) })
+		require.Len(b, sorted, peakRate)
+		return locations
+	})
+	measure("map-of-hashes", func() any {
+		locations := map[uint64]uint64{}
+		for index := range results {
+			locations[hashID(1, &results[index].ID)] = uint64(index)
+		}
+		require.Len(b, slices.Sorted(maps.Keys(locations)), peakRate)
+		return locations
+	})
+	measure("table", func() any {
+		root := newTable(minTableCapacity, 0)
+		for index := range results {
+			root.insertEntry(newEntry(hashID(1, &results[index].ID), Location{1, uint32(index)}), defaultRunSize)
+		}
+		require.Len(b, root.collectEntries(), peakRate)
+		return root
+	})
+}
+
 // BenchmarkIndex measures a log with 12 million unexpired IDs.
 func BenchmarkIndex(b *testing.B) {
 	directory, chain := b.TempDir(), newTestChain(b, 0)
@@ -89,6 +149,7 @@ func BenchmarkIndex(b *testing.B) {
 	require.NoError(b, log.InstallSnapshot(nil, streamFullWindow(chain)))
 	heapSize := measureHeapSize()
 	b.Run("open", func(b *testing.B) {
+		defer reportCPUTime(b, peakRate*windowBlockCount)()
 		for b.Loop() {
 			_, err := Open(vfs.OS, directory, Options{ReadOnly: true})
 			require.NoError(b, err)
@@ -97,12 +158,12 @@ func BenchmarkIndex(b *testing.B) {
 	})
 	measureQueries := func(name string, queries protocol.Transactions, expectedCount int) {
 		b.Run(name, func(b *testing.B) {
+			defer reportCPUTime(b, len(queries))()
 			for b.Loop() {
 				executed, err := log.FindExecuted(queries, log.Height()+1)
 				require.NoError(b, err)
 				require.Len(b, executed, expectedCount)
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(queries)), "ns/ID")
 		})
 	}
 	var sameExpiry, anyExpiry protocol.Transactions

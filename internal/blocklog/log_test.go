@@ -53,7 +53,13 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 				})
 				require.NoError(t, chain.installSnapshot(log, uint64(max(firstHeight, 1)), uint64(len(chain.records))))
 			},
-			"compare": func(*rapid.T) { chain.requireMatches(log) },
+			"": func(t *rapid.T) {
+				if height := log.Height(); height > 0 {
+					record := chain.records[height-rapid.Uint64Range(1, height).Draw(t, "age")]
+					chain.requireBodyMatches(log, record)
+					chain.requireIndexMatches(log, record)
+				}
+			},
 		})
 		require.Len(t, chain.records, int(log.Height()))
 		chain.requireMatches(log)

@@ -1,7 +1,9 @@
 package signer
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -157,6 +159,23 @@ func TestRecordBelongsToOneProcessKeyAndNetwork(t *testing.T) {
 	require.ErrorContains(t, err, "belongs to key "+testKey.PublicKey().String())
 	_, err = Open(fs, signerDirectory, testKey, protocol.Hash{3})
 	require.ErrorContains(t, err, "belongs to network "+testGenesis.String())
+}
+
+// BenchmarkRecordWrite compares the designs in journal/signing-record.md.
+func BenchmarkRecordWrite(b *testing.B) {
+	file, value := slotFile{fs: vfs.OS, path: filepath.Join(b.TempDir(), recordFileName)}, make([]byte, 7000)
+	for name, write := range map[string]func() error{
+		"one-slot":   func() error { return file.write(value) },
+		"both-slots": func() error { return errors.Join(file.write(value), file.write(value)) },
+		"rename":     func() error { return vfs.WriteFileAtomically(vfs.OS, file.path+"-renamed", value) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				require.NoError(b, write())
+			}
+		})
+	}
+	require.NoError(b, file.close())
 }
 
 func BenchmarkSign(b *testing.B) {
