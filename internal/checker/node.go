@@ -48,8 +48,8 @@ type NodeSummary struct {
 }
 
 // SummarizeNode verifies every header and certificate that a node stores, its
-// state root and its reports. It writes nothing. A missing directory, as after a
-// wipe, is not a violation; an unreadable one is.
+// log's checksums, its state root and its reports. It writes nothing. A missing
+// directory, as after a wipe, is not a violation; an unreadable one is.
 func SummarizeNode(input NodeInput) *NodeSummary {
 	inspector := nodeInspector{input: input, name: describeNode(input.Index), NodeSummary: &NodeSummary{Index: input.Index}}
 	stateRoot, stateErr := inspector.readState()
@@ -145,7 +145,7 @@ func (n nodeInspector) verifyLog(stateRoot *protocol.Hash) error {
 		if n.Height > 0 && n.StateHeight > n.Height {
 			n.Violations.addf(KindLostBlock, "%s has state of height %d, but its log ends at height %d", n.name, n.StateHeight, n.Height)
 		}
-		return nil
+		return log.VerifyChecksums()
 	})
 }
 
