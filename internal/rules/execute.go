@@ -64,7 +64,6 @@ func (d *Definition) executeBlock(system *System, reader StateReader, input Inpu
 	if err != nil {
 		return nil, fmt.Errorf("%w at height %d: %w", ErrInvalidBlock, context.Height, err)
 	}
-	payloadHash := startPayloadHash(input.Transactions)
 	if context.overlay, err = loadOverlay(reader, steps); err != nil {
 		return nil, err
 	}
@@ -83,8 +82,9 @@ func (d *Definition) executeBlock(system *System, reader StateReader, input Inpu
 		Results: results, System: context.system, overlay: context.overlay,
 		Writes: append(context.overlay.listWrites(), listSystemWrites(system, context.system)...),
 	}
-	execution.completeResults(input.Transactions)
-	execution.Header = d.buildHeader(system, input, execution, <-payloadHash)
+	leaves := execution.completeResults(input.Transactions)
+	execution.Header = d.buildHeader(system, input, results)
+	execution.completeHeader(input.Transactions, leaves)
 	return execution, nil
 }
 
@@ -134,20 +134,8 @@ func (input Input) checkFields(system *System) error {
 	return nil
 }
 
-// startPayloadHash hashes a large payload concurrently with the serial phase
-// of execution, because one SHA-256 computation cannot be split.
-func startPayloadHash(transactions protocol.Transactions) <-chan protocol.Hash {
-	result := make(chan protocol.Hash, 1)
-	if len(transactions) < minChunkSize {
-		result <- transactions.ComputeHash()
-	} else {
-		go func() { result <- transactions.ComputeHash() }()
-	}
-	return result
-}
-
-// completeResults adds IDs and effects digests to the results and builds their tree.
-func (e *Execution) completeResults(transactions protocol.Transactions) {
+// completeResults adds IDs and effects digests to the results and returns their hashes.
+func (e *Execution) completeResults(transactions protocol.Transactions) []protocol.Hash {
 	leaves := make([]protocol.Hash, len(e.Results))
 	_ = parallel.ForEachRange(len(leaves), minChunkSize, func(start, end int) error {
 		var effects []Effect
@@ -160,19 +148,38 @@ func (e *Execution) completeResults(transactions protocol.Transactions) {
 		}
 		return nil
 	})
-	e.ReceiptsTree = protocol.NewMerkleTree(leaves)
+	return leaves
 }
 
-func (d *Definition) buildHeader(system *System, input Input, execution *Execution, payloadHash protocol.Hash) protocol.Header {
+// completeHeader adds the payload hash and the receipts root. Each is serial
+// and they cost about the same, so a large block computes them concurrently.
+func (e *Execution) completeHeader(transactions protocol.Transactions, leaves []protocol.Hash) {
+	tasks := []func(){
+		func() { e.Header.PayloadHash = transactions.ComputeHash() },
+		func() { e.ReceiptsTree = protocol.NewMerkleTree(leaves) },
+	}
+	tasksPerWorker := 1
+	if len(transactions) < minChunkSize {
+		tasksPerWorker = len(tasks)
+	}
+	_ = parallel.ForEachRange(len(tasks), tasksPerWorker, func(start, end int) error {
+		for _, runTask := range tasks[start:end] {
+			runTask()
+		}
+		return nil
+	})
+	e.Header.ReceiptsRoot = e.ReceiptsTree.Root()
+}
+
+func (d *Definition) buildHeader(system *System, input Input, results []protocol.Result) protocol.Header {
 	header := protocol.Header{
 		Version: system.Version, NextVersion: input.NextVersion, Height: input.Parent.Height + 1, TimeMs: input.TimeMs,
 		ParentHash: input.Parent.ComputeHash(), ProposerIndex: input.ProposerIndex,
-		TransactionCount: uint32(len(input.Transactions)), PayloadHash: payloadHash,
-		ReceiptsRoot:   execution.ReceiptsTree.Root(),
-		ValidatorsHash: system.Validators.Hash(), NextValidatorsHash: system.NextValidators.Hash(),
+		TransactionCount: uint32(len(input.Transactions)),
+		ValidatorsHash:   system.Validators.Hash(), NextValidatorsHash: system.NextValidators.Hash(),
 	}
 	if d.BuildHeaderExtension != nil {
-		header.Extension = d.BuildHeaderExtension(input, execution.Results)
+		header.Extension = d.BuildHeaderExtension(input, results)
 	}
 	return header
 }

@@ -73,7 +73,13 @@ func (l *systemLoader) loadProposals() []*protocol.Proposal {
 		return codec.ReadList(r, trie.MaxValueSize/protocol.HashSize, protocol.HashSize, protocol.ReadHash)
 	})
 	computeKey := func(index int) protocol.Hash { return protocol.ComputeProposalKey(ids[index]) }
-	return loadValues(l, len(ids), computeKey, protocol.ReadProposal)
+	proposals := loadValues(l, len(ids), computeKey, protocol.ReadProposal)
+	for index, proposal := range proposals {
+		if l.err == nil && proposal.ID != ids[index] {
+			l.err = fmt.Errorf("proposal at key %s has ID %s, expected %s", computeKey(index), proposal.ID, ids[index])
+		}
+	}
+	return proposals
 }
 
 func (l *systemLoader) loadSignals(validators *protocol.ValidatorSet) map[protocol.PublicKey]*protocol.Signal {
