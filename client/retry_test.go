@@ -1,0 +1,139 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/api/apitest"
+	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/protocol"
+)
+
+func TestRefusalOfCurrentNodeIsReturned(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay})
+	for _, code := range []protocol.RefusalCode{protocol.RefusalFeatureNotActive, protocol.RefusalUnknownSender, protocol.RefusalMalformed, "future_code"} {
+		c.nodes[0].SetBehavior(newRefusingBehavior(code))
+		_, err := ledger.Submit(t.Context(), c.SignTransfers(1)[0])
+		requireRefusal(t, code, err)
+	}
+	require.Empty(t, c.nodes[1].ListReceived())
+}
+
+func TestRefusalsThatFailOver(t *testing.T) {
+	t.Parallel()
+	behind := newRefusingBehavior(protocol.RefusalUnknownSender)
+	behind.Lag = 1
+	for name, behavior := range map[string]apitest.Behavior{
+		"node behind the verified height": behind,
+		"overloaded":                      {Refusal: &protocol.Refusal{Code: protocol.RefusalOverloaded, RetryAfter: time.Hour}},
+		"unknown":                         newRefusingBehavior(protocol.RefusalUnknown),
+		"false expired":                   newRefusingBehavior(protocol.RefusalExpired),
+		"false invalid_signature":         newRefusingBehavior(protocol.RefusalInvalidSignature),
+		"false wrong_network":             newRefusingBehavior(protocol.RefusalWrongNetwork),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 2)
+			ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay, Checkpoint: new(c.CommitBlock(apitest.BlockOptions{}))})
+			c.nodes[0].SetBehavior(behavior)
+			results := submitAll(t.Context(), ledger, c.SignTransfers(1))
+			c.waitForPending(1, 1)
+			c.commitBlocks(1)
+			c.requireReceipts(results, c.GenesisCommittee)
+			require.Len(t, c.nodes[0].ListReceived(), 1)
+		})
+	}
+}
+
+func TestOverloadRetriesAreBounded(t *testing.T) {
+	t.Parallel()
+	for maxRetries, expectedCopies := range map[int]int{-1: 1, 0: 1 + DefaultMaxOverloadRetries, 1: 2} {
+		c := newCluster(t, 1)
+		c.nodes[0].SetBehavior(newRefusingBehavior(protocol.RefusalOverloaded))
+		_, err := c.newClient(Config{MaxOverloadRetries: maxRetries}).Submit(t.Context(), c.SignTransfers(1)[0])
+		requireRefusal(t, protocol.RefusalOverloaded, err)
+		require.Len(t, c.nodes[0].ListReceived(), expectedCopies)
+	}
+}
+
+func TestUnreachableNodesAreUnavailableAfterRetryTimeout(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	for _, server := range c.servers {
+		server.IsPaused.Store(true)
+	}
+	ledger := c.newClient(Config{HedgeDelay: 50 * time.Millisecond, RetryTimeout: 200 * time.Millisecond})
+	_, err := ledger.Submit(t.Context(), c.SignTransfers(1)[0])
+	requireRefusal(t, protocol.RefusalUnavailable, err)
+	_, err = ledger.GetAssets(t.Context())
+	requireRefusal(t, protocol.RefusalUnavailable, err)
+}
+
+func TestPinnedSubmissionDoesNotFailOver(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.nodes[1].SetBehavior(newRefusingBehavior(protocol.RefusalUnavailable))
+	_, err := c.newClient(Config{RetryTimeout: 200 * time.Millisecond}).Submit(t.Context(), c.SignTransfers(1)[0], WithOnlyEndpoint(1))
+	requireRefusal(t, protocol.RefusalUnavailable, err)
+	require.Empty(t, c.nodes[0].ListReceived())
+}
+
+// startOrphanedSubmission lets node 0 admit a transaction and fail, and returns
+// once node 1, which refuses the transaction, is asked to watch its ID.
+func startOrphanedSubmission(t *testing.T, failNode func(*cluster)) (*cluster, protocol.TransactionID, chan submitResult) {
+	c := newCluster(t, 2)
+	c.nodes[1].SetBehavior(newRefusingBehavior(protocol.RefusalFeatureNotActive))
+	transactions := c.SignTransfers(1)
+	results := submitAll(t.Context(), c.newClient(Config{}), transactions)
+	c.waitForPending(0, 1)
+	failNode(c)
+	c.waitForPending(1, 1)
+	require.Empty(t, results)
+	return c, transactions[0].ID(), results
+}
+
+func TestRefusalIsWithheldWhileAnAdmittedCopyMayCommit(t *testing.T) {
+	t.Parallel()
+	for name, failNode := range map[string]func(*cluster){
+		"broken connection": func(c *cluster) { c.servers[0].Stop() },
+		"unavailable after admission": func(c *cluster) {
+			c.nodes[0].SetBehavior(apitest.Behavior{Mode: nodeinfo.ModeDiverged})
+			c.nodes[0].DeliverToPending(nodeinfo.Outcome{Refusal: &protocol.Refusal{Code: protocol.RefusalUnavailable}, WasAdmitted: true})
+		},
+	} {
+		t.Run(name+" then receipt", func(t *testing.T) {
+			t.Parallel()
+			c, _, results := startOrphanedSubmission(t, failNode)
+			c.commitBlocks(1)
+			c.requireReceipts(results, c.GenesisCommittee)
+		})
+		t.Run(name+" then expiry", func(t *testing.T) {
+			t.Parallel()
+			c, id, results := startOrphanedSubmission(t, failNode)
+			c.CommitBlock(apitest.BlockOptions{TimeMs: id.ExpiryMs() + 1})
+			requireRefusal(t, protocol.RefusalExpired, (<-results).err)
+		})
+	}
+}
+
+func TestRefusalOfHedgeIsWithheldWhileTheFirstCopyIsPending(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.nodes[1].SetBehavior(newRefusingBehavior(protocol.RefusalUnknownSender))
+	ledger := c.newClient(Config{HedgeDelay: time.Second})
+	require.NoError(t, ledger.Connect(t.Context()))
+	results := submitAll(t.Context(), ledger, c.SignTransfers(1))
+	apitest.WaitUntil(t, func() bool {
+		ledger.dispatcher.mutex.Lock()
+		defer ledger.dispatcher.unlock()
+		for s := range ledger.dispatcher.submissions {
+			return s.isRefusalFinal
+		}
+		return true
+	})
+	c.commitBlocks(1)
+	c.requireReceipts(results, c.GenesisCommittee)
+}
