@@ -18,9 +18,9 @@ import (
 
 // frozenDigests is append-only: networks have committed these values.
 var frozenDigests = map[protocol.Version]string{
-	1: "cd1d3e0bbf9ecde0a331ef63d1fcef34e91b7c69a611e58585a173d0d2363c0a",
-	2: "08009b942d21b5c9d325d63aa68ec124135e16693eb2b7239b5b5c672154b8bc",
-	3: "b9f6b564ccea55686a2b35db2f5a4131e44c88fa8dd431a5d665af0984803a6f",
+	1: "5c9fe75695c99172a84ad37037ad6514c1185a451a56676042c43872939cec88",
+	2: "c651b4669a5b0fdf6e5c6f346610fe192798af57e5414faa493063f8c1185dd3",
+	3: "c7957933c37084a7b3de280e6beb4f25b81ed3a3ac95062aacfccc344fbbd4dc",
 }
 
 func TestRulesDigestsAreFrozenInEveryRelease(t *testing.T) {

@@ -90,6 +90,13 @@ func runInvalidTransactions(s *scenario) {
 
 	id := s.addTransaction(protocol.ResultSucceeded, newTransfer(2, 0, 1), key)
 	s.commitBlock("expiry equal to the block time", func(input *rules.Input) { input.TimeMs = id.ExpiryMs() })
+
+	body := s.NewBody(newTransfer(2, 0, 1), key)
+	body.ExpiryMs = s.NewInput().TimeMs + protocol.MaxValidityMs
+	transaction, err := body.Sign(key)
+	require.NoError(s.t, err)
+	_, err = s.AppendBlock("latest valid expiry", s.NewInput(transaction))
+	require.NoError(s.t, err)
 }
 
 func runInvalidHeaders(s *scenario) {

@@ -128,6 +128,19 @@ func (s *scenario) requireValidatorHashes(expected, expectedNext protocol.Hash) 
 	require.Equal(s.t, expectedNext, s.Header.NextValidatorsHash)
 }
 
+func runSingleValidatorQuorum(s *scenario) {
+	before := s.System.NextValidators.Hash()
+	open := s.addPropose(protocol.ResultSucceeded, 0, newAddAsset("SEK"))
+	increase := s.addPropose(protocol.ResultSucceeded, 0, protocol.SetPower{PublicKey: derivePublicKey(0), Power: protocol.MaxValidatorPower})
+	s.addApprove(protocol.ResultSucceeded, 1, increase)
+	s.addApprove(protocol.ResultSucceeded, 6, increase)
+	s.addApprove(protocol.ResultSucceeded, 0, open)
+	s.addApprove(protocol.ResultUnknownProposal, 0, open)
+	s.addPropose(protocol.ResultSucceeded, 0, protocol.SetPower{PublicKey: derivePublicKey(0), Power: 5})
+	s.commitBlock("a validator with a quorum of power enacts by a repeated approval, and by proposing")
+	require.Equal(s.t, before, s.System.NextValidators.Hash())
+}
+
 // runActivation comes last, because its confirming block ends the version.
 func runActivation(s *scenario) {
 	target := protocol.VersionDigest{Version: s.System.Version + 1, Digest: protocol.Hash{1}}

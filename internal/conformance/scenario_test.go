@@ -32,6 +32,7 @@ var scenarioParts = []struct {
 	{1, runInvalidProposals},
 	{1, runProposalLifecycle},
 	{1, runValidatorChanges},
+	{1, runSingleValidatorQuorum},
 	{1, runActivation},
 }
 

@@ -82,6 +82,7 @@ func TestInvalidProposalsConsumeOnlyTheirProposersQuota(t *testing.T) {
 		transactions = append(transactions, signPropose(chain, 0, slices.Repeat([]protocol.Action{newAddValidator(2)}, protocol.MaxProposalActions)...))
 	}
 	results := commitBlock(t, chain, append(transactions, signPropose(chain, 0, newAddValidator(2)), signPropose(chain, 1, newAddValidator(2)))...).Results
+	require.Equal(t, protocol.ResultInvalidValidatorSet, results[len(transactions)-1].Code)
 	require.Equal(t, protocol.ResultTooManyProposals, results[len(transactions)].Code)
 	require.Equal(t, protocol.ResultSucceeded, results[len(transactions)+1].Code)
 	require.Equal(t, protocol.ResultSucceeded, commitBlock(t, chain, signPropose(chain, 0, newAddValidator(2))).Results[0].Code)
