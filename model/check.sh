@@ -44,6 +44,7 @@ check_model "$disagreement" locking -DUNLOCK_ON_OLDER_CERTIFICATE
 check_model "$disagreement" locking -DFORGET_LOCK
 
 check_model "$no_error" progress -DBLOCK_COUNT=3
+check_model "$no_error" progress -DASYNCHRONOUS_ROUND_COUNT=3
 check_model "$missed_deadline" progress -DALWAYS_ENDORSE_EMPTY_BLOCK
 check_model "$missed_deadline" progress -DCOUNT_TIMEOUT_BEFORE_CERTIFICATE
 check_model "$deadlock" progress -DCOUNT_TIMEOUT_FOR_ONE_ROUND

@@ -1,0 +1,53 @@
+# Model checking the departures from Tendermint
+
+## Problem
+
+Tendermint's proof does not cover several proposers in a round, timeouts in place of nil
+votes, a round without a proposer, the confirming block or the restart fence. Random
+schedules rarely reach the three-round interleavings in which locking fails.
+`docs/model.md` lists the properties, state counts and mutations.
+
+## Making the search finish
+
+The models have no channels. Votes are counters, a validator may learn any certificate
+that the counters allow at any time, and the Byzantine validator adds one to every tally.
+Proposals are absent: any block may be endorsed in any round, which includes every ranking.
+
+| Attempt | Result |
+|---|---|
+| Locking, 3 rounds, 2 blocks | Stopped unfinished at about 10 million states |
+| The same, with the three correct validators sorted after each step | 4.4 million states, 49 to 67 s |
+| Progress, 3 asynchronous rounds | Stopped unfinished at about 10 million states |
+| The same, sorted | 7.2 million states, 52 s |
+| Progress, 2 asynchronous rounds, sorted | 0.3 million states, 5 s; used for the mutations |
+| Fence, 6 heights | 8.0 million states, 34 s, no error |
+| Fence, 5 heights | 3.5 million states, 23 s; the same six mutations fail, so this is the default |
+
+Four rounds of locking were not attempted.
+
+## Findings
+
+- **R1 to R7 are safe within the bounds,** with restarts at any step.
+- **A prevote certificate must waive support for the next version.** Read literally,
+  "only validators that run the version prevote its confirming block" stalls a height.
+  Two supporters and the faulty validator certify the block, one supporter locks it, and
+  the faulty one stops. The third correct validator refuses that block and the locked one
+  refuses every other. With the waiver the height commits, and the block's first
+  certificate still consists of validators that claim support.
+- **Every part of the fence is necessary.** A margin of one height, the validator set of
+  one height earlier, replies without a nonce, and counting the validator's own power
+  each leave a forgotten vote above the fence. So a bound that was computed while the
+  signing record still seemed intact must not serve as the fence when a late reply
+  shows that the record is stale.
+- **The fence assumes that correct peers remember their height.** A second lost disk
+  beside one Byzantine validator of four breaks it.
+
+## Wrong guesses
+
+- Without timeout certificates, resending only the current round's timeout was expected to
+  deadlock. The mutation passed: the validator that is ahead times out of its own round,
+  and that vote counts for the earlier one. Resending older timeouts only saves time. The
+  rule that progress does need is that a timeout counts for all earlier rounds.
+- A resent timeout was expected to need the sender's newest certificate. The model passes
+  even if timeouts from before stabilization carry none, because the timeouts that open
+  the decisive leaderless round are new.
