@@ -95,9 +95,9 @@ func (c *cluster) requireReceipts(results chan submitResult, signers apitest.Com
 }
 
 // settleTransfers requires that blocks are being committed by the genesis committee.
-func (c *cluster) settleTransfers(ledger *Client, count int, options ...Option) []*protocol.Receipt {
+func (c *cluster) settleTransfers(ledger *Client, count int) []*protocol.Receipt {
 	c.t.Helper()
-	return c.requireReceipts(submitAll(c.t.Context(), ledger, c.SignTransfers(count), options...), c.GenesisCommittee)
+	return c.requireReceipts(submitAll(c.t.Context(), ledger, c.SignTransfers(count)), c.GenesisCommittee)
 }
 
 func newRefusingBehavior(code protocol.RefusalCode) apitest.Behavior {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nerova.example/ledger/protocol"
@@ -64,6 +65,8 @@ type dispatcher struct {
 	config    *Config
 	endpoints []*endpoint
 	verifier  *verifier
+	// busyStreamCount is the number of streams that have attempts.
+	busyStreamCount atomic.Int64
 
 	mutex       sync.Mutex
 	submissions map[*submission]struct{}
@@ -169,7 +172,9 @@ func (a *attempt) remove() {
 	s := a.submission
 	s.attempts = slices.DeleteFunc(s.attempts, func(other *attempt) bool { return other == a })
 	a.submission = nil
-	a.stream.attemptCount--
+	if a.stream.attemptCount--; a.stream.attemptCount == 0 {
+		a.stream.dispatcher.busyStreamCount.Add(-1)
+	}
 	if a.isSent {
 		delete(a.stream.sent, a.entryIndex)
 	}

@@ -16,6 +16,9 @@ const (
 	// batchInterval is the least time between two requests on a stream, unless
 	// the first was full. A request after an idle period is sent at once.
 	batchInterval = 15 * time.Millisecond
+	// maxRequestsPerSecond lengthens that interval once more than 37 streams are
+	// busy, because each packet costs far more CPU time than each transaction.
+	maxRequestsPerSecond = 2500
 	// A full request is well below the limits of the server.
 	maxBatchEntries = 2048
 	maxBatchSize    = 1 << 20
@@ -108,6 +111,7 @@ func (s *settleStream) handleFailure(cause error) {
 func (s *settleStream) enqueue(a *attempt) {
 	if s.attemptCount == 0 {
 		s.recordProgress(a.queuedAt)
+		s.dispatcher.busyStreamCount.Add(1)
 	}
 	s.attemptCount++
 	s.queue = append(s.queue, a)
@@ -159,7 +163,7 @@ func (s *settleStream) sendRequests(ctx context.Context, call *settleCall) {
 			return // The receiving goroutine gets the cause.
 		}
 		if !isFull {
-			time.Sleep(batchInterval)
+			time.Sleep(max(batchInterval, time.Duration(s.dispatcher.busyStreamCount.Load())*time.Second/maxRequestsPerSecond))
 		}
 	}
 }
