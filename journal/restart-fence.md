@@ -15,7 +15,13 @@ Let H be the local head when the counted replies hold more than two thirds of th
 
 ## A late reply with an unknown vote
 
-The first rule was that any unknown own vote after the handshake means a second process, and stops the validator. But the one peer that saw a forgotten vote can simply be the slowest to answer, and that would strand a correct validator until an operator restarted it. An unknown vote at or below H+2 now sets the fence; only one above H+2, which no earlier process can have signed, stops the node.
+The first rule was that any unknown own vote after the handshake means a second process, and stops the validator. But the one peer that saw a forgotten vote can simply be the slowest to answer, and that would strand a correct validator until an operator restarted it. An unknown vote at or below H+2 now marks the record stale; only one above H+2, which no earlier process can have signed, stops the node.
+
+Our second attempt was also wrong: it fenced at the H+2 of the completed handshake. That handshake had counted the node's own power, and the Spin model refutes the bound when the forgetful node counts itself. The handshake now reopens and waits for a quorum without it.
+
+## Staleness must be durable
+
+The mark was first kept in memory. A node could find its own signature in a downloaded block, store the block, crash before the fence was set, and at the next start see no proof at all. The mark is now in the signing record, and is written before the block that proves it.
 
 ## Duplicate processes
 

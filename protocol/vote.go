@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 
 	"nerova.example/ledger/protocol/codec"
@@ -37,6 +38,11 @@ type Ballot struct {
 	Type    VoteType `json:"type"`
 	// BlockHash is zero in a timeout.
 	BlockHash Hash `json:"block_hash"`
+}
+
+// CompareStep orders ballots as a validator signs them: by height, round and type.
+func (b Ballot) CompareStep(other Ballot) int {
+	return cmp.Or(cmp.Compare(b.Height, other.Height), cmp.Compare(b.Round, other.Round), cmp.Compare(b.Type, other.Type))
 }
 
 // ComputeDigest returns the hash that validators of the network genesis sign.

@@ -26,7 +26,7 @@ type handshake struct {
 
 func newHandshake(signer *signer.Signer) handshake {
 	record := signer.Record()
-	return handshake{isRecordStale: !signer.HasRecord(), isOverridden: record.IsOverridden, fenceHeight: record.FenceHeight}
+	return handshake{isRecordStale: !signer.HasRecord() || record.IsStale, isOverridden: record.IsOverridden, fenceHeight: record.FenceHeight}
 }
 
 func (r *Replica) handleHello(sender *peer, hello wire.Hello) {
@@ -100,11 +100,12 @@ func (r *Replica) checkOwnBallot(ballot protocol.Ballot) {
 	case state.isComplete && ballot.Height > state.maxForgottenHeight:
 		r.halt(nodeinfo.ModeDuplicateKey, fmt.Sprintf(
 			"another process signed a %s at height %d, round %d with this node's key", ballot.Type, ballot.Height, ballot.Round))
-	case state.isOverridden:
-	case state.isComplete:
-		r.setFence()
-	default:
-		state.isRecordStale = true
+	case !state.isOverridden && !state.isRecordStale:
+		// A completed handshake counted this node's own power, so its bound no longer holds.
+		state.isComplete, state.isRecordStale = false, true
+		if err := r.config.Signer.MarkStale(); err != nil {
+			r.fail(fmt.Errorf("mark the signing record as stale: %w", err))
+		}
 	}
 }
 

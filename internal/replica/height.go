@@ -109,6 +109,12 @@ func (r *Replica) beginHeight(cutoffAt time.Duration) {
 // commitCandidate makes a decided and executed block durable, then begins the next height.
 func (r *Replica) commitCandidate(decided *candidate, certificate *protocol.VerifiedCertificate) {
 	r.current.isCommitting = true
+	// A later start does not look at this certificate again, so the check precedes the write.
+	if vote, found := certificate.Certificate().FindVote(r.current.selfIndex); found {
+		if r.checkOwnBallot(vote.Ballot); r.isStopped() {
+			return
+		}
+	}
 	startedAt := r.environment.Now()
 	var head *chain.Head
 	r.runAsync(func() (err error) {
@@ -144,9 +150,6 @@ func (r *Replica) finishHeight(head *chain.Head, executed *chain.Executed) {
 		r.beginHeight(r.progressAt + min(collectionDelay, r.getBlockInterval()))
 	} else {
 		r.beginHeight(cutoffAt + r.getBlockInterval())
-	}
-	if vote, found := head.Certificate.FindVote(h.selfIndex); found {
-		r.checkOwnBallot(vote.Ballot)
 	}
 	r.notifyFollowers(h)
 	r.replayDeferred()

@@ -85,7 +85,7 @@ func (r *Replica) getRoundTrip(target *peer) time.Duration {
 }
 
 func (r *Replica) recordLastVote(sender *peer, vote protocol.Vote) {
-	if last := sender.lastVote; last == nil || compareBallots(vote.Ballot, last.Ballot) > 0 {
+	if last := sender.lastVote; last == nil || vote.CompareStep(last.Ballot) > 0 {
 		sender.lastVote = &vote
 	}
 	if vote.Type == protocol.VotePrevote || vote.Type == protocol.VotePrecommit {
@@ -95,11 +95,6 @@ func (r *Replica) recordLastVote(sender *peer, vote protocol.Vote) {
 		status.Height = vote.Height - 1
 		r.setPeerStatus(sender, status)
 	}
-}
-
-// compareBallots orders ballots as a validator signs them.
-func compareBallots(a, b protocol.Ballot) int {
-	return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Round, b.Round), cmp.Compare(a.Type, b.Type))
 }
 
 func (r *Replica) deferMessage(sender *peer, message wire.Message) {

@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -25,6 +24,8 @@ type Record struct {
 	// IsOverridden is true from OverrideFence until a ballot above the cleared fence is signed or
 	// a new fence is set.
 	IsOverridden bool
+	// IsStale is true from MarkStale until SetFence or OverrideFence.
+	IsStale bool
 }
 
 // storedRecord is the payload of the record file.
@@ -33,10 +34,6 @@ type storedRecord struct {
 	publicKey          protocol.PublicKey
 	genesis            protocol.Hash
 	clearedFenceHeight uint64
-}
-
-func compareSteps(a, b protocol.Ballot) int {
-	return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Round, b.Round), cmp.Compare(a.Type, b.Type))
 }
 
 func describeBallot(ballot protocol.Ballot) string {
@@ -53,7 +50,7 @@ func (r Record) getLastBallot() protocol.Ballot {
 
 func (r Record) conflictsWith(ballot protocol.Ballot) bool {
 	return slices.ContainsFunc(r.Ballots, func(signed protocol.Ballot) bool {
-		return compareSteps(signed, ballot) == 0 && signed != ballot
+		return signed.CompareStep(ballot) == 0 && signed != ballot
 	})
 }
 
@@ -63,7 +60,7 @@ func (r storedRecord) withBallot(ballot protocol.Ballot, lock *protocol.Certific
 	if r.conflictsWith(ballot) {
 		return r, fmt.Errorf("%w: %s for block %s", ErrConflict, describeBallot(ballot), ballot.BlockHash)
 	}
-	if compareSteps(ballot, last) < 0 {
+	if ballot.CompareStep(last) < 0 {
 		return r, fmt.Errorf("%w: %s precedes %s", ErrRegression, describeBallot(ballot), describeBallot(last))
 	}
 	// A ballot that the decoder rejects would make the whole record unreadable.
@@ -95,6 +92,7 @@ func (r storedRecord) EncodeTo(w *codec.Writer) {
 	w.Uint64(r.clearedFenceHeight)
 	w.Uint64(r.FenceHeight)
 	w.Bool(r.IsOverridden)
+	w.Bool(r.IsStale)
 	codec.WriteList(w, r.Ballots)
 	w.Bool(r.Lock != nil)
 	if r.Lock != nil {
@@ -108,7 +106,7 @@ func readStoredRecord(r *codec.Reader) storedRecord {
 	}
 	record := storedRecord{publicKey: protocol.ReadPublicKey(r), genesis: protocol.ReadHash(r), clearedFenceHeight: r.Uint64()}
 	record.FenceHeight = r.Uint64()
-	record.IsOverridden = r.Bool()
+	record.IsOverridden, record.IsStale = r.Bool(), r.Bool()
 	record.Ballots = codec.ReadList(r, voteTypeCount, protocol.HashSize, protocol.ReadBallot)
 	if r.Bool() {
 		record.Lock = new(protocol.ReadCertificate(r))

@@ -158,8 +158,8 @@ func (s *Signer) recordBallot(ballot protocol.Ballot, lock *protocol.Certificate
 	defer s.writeMutex.Unlock()
 	record := s.record.Load()
 	switch {
-	case record == nil:
-		return fmt.Errorf("%w: signing record %s is missing or corrupt", ErrFenced, s.recordFile.path)
+	case record == nil || record.IsStale:
+		return fmt.Errorf("%w: signing record %s is missing, corrupt or stale", ErrFenced, s.recordFile.path)
 	case ballot.Height <= record.FenceHeight:
 		return fmt.Errorf("%w through height %d: %s", ErrFenced, record.FenceHeight, describeBallot(ballot))
 	case slices.Contains(record.Ballots, ballot):
@@ -177,7 +177,17 @@ func (s *Signer) recordBallot(ballot protocol.Ballot, lock *protocol.Certificate
 func (s *Signer) Covers(ballot protocol.Ballot) bool {
 	record := s.Record()
 	return !record.conflictsWith(ballot) &&
-		(ballot.Height <= record.FenceHeight || compareSteps(ballot, record.getLastBallot()) <= 0)
+		(ballot.Height <= record.FenceHeight || ballot.CompareStep(record.getLastBallot()) <= 0)
+}
+
+// MarkStale durably forbids signing until SetFence or OverrideFence. The proof that the record
+// lacks a vote may not be available again after a crash.
+func (s *Signer) MarkStale() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	record := s.getRecordOrZero()
+	record.IsStale = true
+	return s.storeRecord(record)
 }
 
 // SetFence durably forbids signing at or below height. It creates a missing record, ends an
@@ -186,7 +196,7 @@ func (s *Signer) SetFence(height uint64) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	record := s.getRecordOrZero()
-	record.FenceHeight, record.IsOverridden = max(record.FenceHeight, height), false
+	record.FenceHeight, record.IsOverridden, record.IsStale = max(record.FenceHeight, height), false, false
 	return s.storeRecord(record)
 }
 
@@ -197,7 +207,7 @@ func (s *Signer) OverrideFence() error {
 	defer s.writeMutex.Unlock()
 	record := s.getRecordOrZero()
 	record.clearedFenceHeight = max(record.clearedFenceHeight, record.FenceHeight)
-	record.FenceHeight, record.IsOverridden = 0, true
+	record.FenceHeight, record.IsOverridden, record.IsStale = 0, true, false
 	return s.storeRecord(record)
 }
 
