@@ -32,7 +32,7 @@ releases: build ## Build bin/nerova and the releases bin/nerova-1, -2 and -3
 demo: releases ## Upgrade a local network twice under load, and check the history
 	rm -rf .devnet/demo
 	bin/nerova devnet run --directory .devnet/demo --validators 7 --rolling-upgrade --activation-delay 10 \
-		--duration 90s --rate 1000 --accounts 10000 --assets 2 \
+		--duration 80s --rate 1000 --accounts 10000 --assets 2 \
 		--reference-share 0.01 --settlement-share 0.01 --overdraft-share 0.001 --resubmit-share 0.001
 
 # Commits are compared by this benchmark, so its flags must not change. Each is

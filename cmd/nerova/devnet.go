@@ -26,7 +26,7 @@ func addDevnetOptionFlags(flags *pflag.FlagSet, options *devnet.Options) {
 	flags.StringVar(&options.Directory, "directory", "", "directory of the network's files (required)")
 	flags.StringVar(&options.CacheDirectory, "cache-directory", "", "directory in which runs share opening balances")
 	flags.StringArrayVar(&options.NodeArguments, "node-flag", nil,
-		"extra argument of every node; {index}, {home} and {debug_port} are replaced (repeatable)")
+		"extra argument of every node; {index} and {home} are replaced (repeatable)")
 	flags.StringArrayVar(&options.NodeEnvironment, "node-env", nil, "extra NAME=value of every node, with the same replacements (repeatable)")
 }
 

@@ -6,6 +6,10 @@ import (
 	"time"
 )
 
+// readClockMs returns Unix time, but ignores steps of the wall clock during the
+// run, which a test of clock skew causes.
+func (n *Network) readClockMs() int64 { return n.openTime.Add(time.Since(n.openTime)).UnixMilli() }
+
 func addMilliseconds(base time.Time, milliseconds int64) time.Time {
 	return base.Add(time.Duration(milliseconds) * time.Millisecond)
 }

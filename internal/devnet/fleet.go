@@ -140,8 +140,6 @@ const (
 	apiPortOffset
 	// The node listens here when a proxy has its peer port.
 	backendPortOffset
-	// The runner leaves this port to the node's extra flags.
-	debugPortOffset
 )
 
 // location is a block of ports on one machine.

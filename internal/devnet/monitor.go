@@ -178,16 +178,20 @@ func (n *Network) WaitUntilVoting(ctx context.Context, deadline time.Time) error
 	return err
 }
 
-// WaitForConvergence waits until every validator that can make progress votes
-// and has passed the highest height that any had at the call. It returns the
-// statuses also with an error.
+// WaitForConvergence waits until every running validator answers, and then until
+// each that is connected to a quorum votes and has passed the highest of their
+// heights. It returns the statuses also with an error.
 func (n *Network) WaitForConvergence(ctx context.Context, deadline time.Time) ([]ValidatorStatus, error) {
+	statuses, err := n.waitForStatuses(ctx, deadline, func(s ValidatorStatus) bool { return s.Status != StatusUnreachable })
+	if err != nil {
+		return statuses, err
+	}
 	var targetHeight uint64
 	sidePowers := map[string]uint64{}
 	for index, validator := range n.Genesis.Validators {
 		sidePowers[n.partitions.GetSide(index)] += validator.Power
 	}
-	for _, status := range n.PollStatuses(ctx) {
+	for _, status := range statuses {
 		targetHeight = max(targetHeight, status.Height)
 		if slices.Contains(finalStatuses, status.Status) {
 			sidePowers[n.partitions.GetSide(status.Index)] -= n.Genesis.Validators[status.Index].Power
@@ -195,6 +199,6 @@ func (n *Network) WaitForConvergence(ctx context.Context, deadline time.Time) ([
 	}
 	validatorSet := n.Genesis.Checkpoint().NextValidators
 	return n.waitForStatuses(ctx, deadline, func(s ValidatorStatus) bool {
-		return s.isVoting() && s.Height > targetHeight || !validatorSet.IsQuorum(sidePowers[n.partitions.GetSide(s.Index)]) && s.Status != StatusUnreachable
+		return s.isVoting() && s.Height > targetHeight || !validatorSet.IsQuorum(sidePowers[n.partitions.GetSide(s.Index)])
 	})
 }

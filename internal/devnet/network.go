@@ -29,7 +29,7 @@ type Options struct {
 	// CacheDirectory holds the opening balances. It defaults to Directory.
 	CacheDirectory string
 	// NodeArguments and NodeEnvironment are added to every node process, with
-	// {index}, {home} and {debug_port} replaced by the validator's values.
+	// {index} and {home} replaced by the validator's values.
 	NodeArguments, NodeEnvironment []string
 	// Fleet is nil if everything runs on this machine.
 	Fleet *Fleet
@@ -62,6 +62,7 @@ type Network struct {
 	partitions *partition.Table
 	// statusClient is separate from the load's client, so polls never queue behind load.
 	statusClient *client.Client
+	openTime     time.Time
 	// cleanups run in reverse order.
 	cleanups []func()
 }
@@ -83,7 +84,10 @@ func newNetwork(saved manifest, options Options) (*Network, error) {
 	if saved.ReleaseDirectory, err = filepath.Abs(cmp.Or(options.ReleaseDirectory, saved.ReleaseDirectory)); err != nil {
 		return nil, err
 	}
-	return &Network{Directory: directory, options: options, manifest: saved, partitions: partition.NewTable(saved.Scenario.Validators)}, nil
+	return &Network{
+		Directory: directory, options: options, manifest: saved,
+		partitions: partition.NewTable(saved.Scenario.Validators), openTime: time.Now(),
+	}, nil
 }
 
 // OpenNetwork opens an existing network, with each validator on the release

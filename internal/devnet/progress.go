@@ -3,9 +3,8 @@ package devnet
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"time"
-
-	"nerova.example/ledger/internal/devnet/scenario"
 )
 
 const progressInterval = 3 * time.Second
@@ -32,11 +31,11 @@ func (r *runner) reportProgress(ctx context.Context) {
 
 func (n *Network) describeValidators() string {
 	var highest ValidatorStatus
-	var releaseCounts [scenario.LatestRelease]int
+	var releases []byte // One digit for each validator.
 	votingCount := 0
 	for _, validator := range n.validators {
 		status := validator.getStatus()
-		releaseCounts[status.Release-1]++
+		releases = strconv.AppendInt(releases, int64(status.Release), 10)
 		if status.Height >= highest.Height {
 			highest = status
 		}
@@ -44,6 +43,6 @@ func (n *Network) describeValidators() string {
 			votingCount++
 		}
 	}
-	return fmt.Sprintf("height %-3d  protocol %d  on each release %v  voting %d/%d",
-		highest.Height, highest.ProtocolVersion, releaseCounts, votingCount, len(n.validators))
+	return fmt.Sprintf("height %-3d  protocol %d  releases %s  voting %d/%d",
+		highest.Height, highest.ProtocolVersion, releases, votingCount, len(n.validators))
 }

@@ -67,7 +67,7 @@ func Run(ctx context.Context, options RunOptions) (report *Report, err error) {
 	if r.network, err = CreateNetwork(ctx, options.buildSpecification(), options.Options); err != nil {
 		return nil, err
 	}
-	defer r.network.Close() //nolint:errcheck // A completed run has already stopped the validators.
+	defer r.network.Close() // A completed run has already stopped the validators.
 	if err := r.startLocalNetwork(ctx); err != nil {
 		return nil, err
 	}

@@ -46,7 +46,7 @@ func (r *runner) runFleetPart(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	defer r.network.Close() //nolint:errcheck // A completed run has already stopped the validators.
+	defer r.network.Close() // A completed run has already stopped the validators.
 	r.summary.Machine = r.Fleet.Machines[r.Fleet.MachineIndex]
 	phases, err := r.listenForBarrier(ctx)
 	if err != nil {

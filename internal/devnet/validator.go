@@ -67,7 +67,7 @@ func (v *validator) updateState(change func()) {
 		}
 	}
 	// Strictly increasing times keep the order through any sort.
-	observation.AtMs = max(time.Now().UnixMilli(), observation.AtMs+1)
+	observation.AtMs = max(v.network.readClockMs(), observation.AtMs+1)
 	v.record.Observations = append(v.record.Observations, observation)
 }
 
@@ -131,8 +131,7 @@ func (v *validator) restoreProcess() error {
 }
 
 func (v *validator) buildCommand() process.Command {
-	replacer := strings.NewReplacer("{index}", strconv.Itoa(v.index), "{home}", v.home,
-		"{debug_port}", strconv.Itoa(v.network.locations[v.index].basePort+debugPortOffset))
+	replacer := strings.NewReplacer("{index}", strconv.Itoa(v.index), "{home}", v.home)
 	command := process.Command{
 		Path: v.network.resolveBinary(v.record.Binary), Arguments: []string{"node", "--home", v.home}, LogPath: v.getLogPath(),
 	}

@@ -168,9 +168,9 @@ func executeScenario(t *testing.T, plan *scenario.Scenario, tracePath string, fl
 }
 
 // runScenario is executeScenario for a run that must keep every promise.
-func runScenario(t *testing.T, plan *scenario.Scenario, tracePath string, flags ...string) runResult {
+func runScenario(t *testing.T, plan *scenario.Scenario, tracePath string) runResult {
 	t.Helper()
-	result := executeScenario(t, plan, tracePath, flags...)
+	result := executeScenario(t, plan, tracePath)
 	require.Empty(t, result.Violations)
 	require.NoError(t, result.exitErr)
 	require.EqualValues(t, len(result.history), result.Checked.HistoryLines)

@@ -15,7 +15,7 @@ import (
 
 const (
 	// BlockSize is the number of ports in a block, including the first one.
-	BlockSize = 5
+	BlockSize = 4
 
 	minPort    = 10000
 	maxPort    = 65535
