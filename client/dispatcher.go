@@ -38,6 +38,8 @@ type submission struct {
 	refusal        *protocol.Refusal
 	isRefusalFinal bool
 	overloadCount  int
+	// isExpired means that a verified block is later than the expiry.
+	isExpired bool
 }
 
 func (s *submission) hasAttemptAt(e *endpoint) bool {

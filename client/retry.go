@@ -15,7 +15,7 @@ func (d *dispatcher) advance(s *submission, now time.Time) {
 		return
 	}
 	switch {
-	case !s.hasUnansweredCopy && (s.isRefusalFinal || now.Sub(s.startedAt) >= d.config.RetryTimeout):
+	case s.isExpired, !s.hasUnansweredCopy && (s.isRefusalFinal || now.Sub(s.startedAt) >= d.config.RetryTimeout):
 		d.finish(s, nil, d.selectFinalError(s))
 	case now.Before(s.retryAt) || d.addAttempt(s, now) || d.canRecover(s):
 	case s.hasUnansweredCopy:
@@ -54,7 +54,7 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 		s.excluded = append(s.excluded, e)
 		refusal = protocol.NewRefusal(protocol.RefusalUnavailable, "node %s sent a false refusal: %v", e.address, refusal)
 	case refusal.Code == protocol.RefusalExpired:
-		d.handleExpiry(s, now)
+		d.handleExpiry(s, e, now)
 	case refusal.Code == protocol.RefusalUnknown || refusal.Code == protocol.RefusalPruned:
 		s.excluded = append(s.excluded, e)
 	case refusal.Code == protocol.RefusalOverloaded:
@@ -96,16 +96,21 @@ func isRefusalDisproved(s *submission, answer entryAnswer, genesis protocol.Hash
 	}
 }
 
-// handleExpiry stops waiting for failed nodes, whose copies can no longer
-// commit. A healthy node with a copy answers at about the same time, and its
-// receipt would disprove the refusal.
-func (d *dispatcher) handleExpiry(s *submission, now time.Time) {
-	s.isRefusalFinal, s.hasUnansweredCopy = true, false
+// handleExpiry applies a proof that the transaction can no longer commit. That
+// it did not commit earlier is only the claim of e, and a false claim invites a
+// second payment. So the result waits for another healthy node, if there is
+// one, whose receipt would disprove the claim.
+func (d *dispatcher) handleExpiry(s *submission, e *endpoint, now time.Time) {
 	for _, other := range slices.Clone(s.attempts) {
 		if other.stream.endpoint.failure != nil || d.diagnoseStall(other.stream, now) != nil {
 			other.remove()
 		}
 	}
+	s.excluded = append(s.excluded, e)
+	if !s.isExpired && len(s.attempts) == 0 {
+		d.addAttempt(s, now)
+	}
+	s.isRefusalFinal, s.isExpired = true, true
 }
 
 func (d *dispatcher) handleOverload(s *submission, e *endpoint, refusal *protocol.Refusal, now time.Time) {

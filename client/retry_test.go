@@ -137,3 +137,22 @@ func TestRefusalOfHedgeIsWithheldWhileTheFirstCopyIsPending(t *testing.T) {
 	c.commitBlocks(1)
 	c.requireReceipts(results, c.GenesisCommittee)
 }
+
+func TestExpiryIsCheckedAtASecondNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	ledger, transactions := c.newClient(Config{HedgeDelay: inactiveHedgeDelay}), c.SignTransfers(2)
+	results := submitAll(t.Context(), ledger, transactions[:1])
+	c.waitForPending(0, 1)
+	c.commitBlocks(1)
+	expected := c.requireReceipts(results, c.GenesisCommittee)[0]
+	c.CommitBlock(apitest.BlockOptions{TimeMs: transactions[0].ID().ExpiryMs() + 1})
+	c.nodes[0].SetBehavior(newRefusingBehavior(protocol.RefusalExpired))
+
+	actual, err := ledger.Submit(t.Context(), transactions[0])
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	_, err = ledger.Submit(t.Context(), transactions[1])
+	requireRefusal(t, protocol.RefusalExpired, err)
+	require.Equal(t, transactions, c.nodes[1].ListReceived())
+}

@@ -85,7 +85,7 @@ func (r nodeReport) writeText(w io.Writer, hasPeerTable bool) {
 	if !status.GetIsCurrent() {
 		fmt.Fprintf(w, "Warning:\tthe node is not current; the highest known height is %d\n", status.GetNetworkHeight())
 	}
-	fmt.Fprintf(w, "Pending transactions:\t%d\nClock skew:\t%.0f ms\n", status.GetPendingCount(), status.GetClockSkewMs())
+	fmt.Fprintf(w, "Pending transactions:\t%d\nClock skew:\t%d ms\n", status.GetPendingCount(), int64(status.GetClockSkewMs()))
 	if status.GetEvidenceCount() > 0 {
 		fmt.Fprintf(w, "Conflicting vote pairs:\t%d\n", status.GetEvidenceCount())
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -26,6 +27,9 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 	message, isMessage := value.(proto.Message)
 	if !isMessage {
 		return fmt.Errorf("%T is not a protobuf message", value)
+	}
+	if len(data) == 0 {
+		return errors.New("request body is empty, expected a JSON object such as {}")
 	}
 	return protojson.Unmarshal(data, message)
 }

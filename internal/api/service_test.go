@@ -46,6 +46,7 @@ func TestInvalidRequestsNameTheCause(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
 	for _, testCase := range []struct{ method, body, expected string }{
+		{"GetStatus", ``, "request body is empty"},
 		{"Submit", `{}`, "malformed"},
 		{"Submit", `{"transaction": "?"}`, "invalid value for bytes field"},
 		{"GetBalance", `{"address": "alice"}`, `does not start with "nrv"`},
