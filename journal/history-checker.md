@@ -46,3 +46,9 @@ One run each, on an 8-core AMD EPYC machine at a load average near 37, so wall t
 
 - Load generator without the SDK, 500,000 lines over 10 million accounts: 44 µs of CPU a line with Zipf traffic, 56 µs with uniform traffic, where the key cache almost never hits. With Zipf traffic, signing is 46% of the profile and key derivation 28%. Writing the history with `encoding/json` and updating the histograms is 3%, so a custom encoder was not worth writing.
 - Checker, 100,000 transfers, wall time for each: 5.5 µs with the history, 6.2 µs with the model, 10.7 µs with signatures. Arbitrary-precision arithmetic is affordable, and keeps the model independent of the node's 128-bit carries.
+
+## First run with faults
+
+Four validators took 500 tx/s for 88 s through an activation, a pause and a partition of half the power, a wipe, a kill of all nodes and a downgrade. Outages of up to 9.3 s raised no liveness alarm, and the model agreed with every result and with the final state.
+
+The checker reported 3 of 44,300 lines. Each was a settlement, sent before version 3 to a node that was being killed. The SDK withheld the next node's `feature_not_active`, because the first copy might still commit, and waited for the expiry. A check of the chain alone would have passed this run: it takes the rule that silence is not a refusal.
