@@ -55,7 +55,7 @@ func (c *Checker) addBlocksFromLog(ctx context.Context, log *blocklog.Log) error
 // AddBlocksFromAPI adds the blocks after Height() up to lastHeight. With
 // math.MaxUint64 it follows the chain until ctx ends. It can be called again
 // after an error. The stream carries no validator sets, so the set must not change.
-func (c *Checker) AddBlocksFromAPI(ctx context.Context, source *client.Client, lastHeight uint64) error {
+func (c *Checker) AddBlocksFromAPI(ctx context.Context, source *client.Client, lastHeight uint64, options ...client.Option) error {
 	if c.Height() >= lastHeight {
 		return nil
 	}
@@ -63,7 +63,7 @@ func (c *Checker) AddBlocksFromAPI(ctx context.Context, source *client.Client, l
 	if lastHeight != math.MaxUint64 {
 		blocks.To = lastHeight
 	}
-	for block, err := range source.StreamBlocks(ctx, blocks) {
+	for block, err := range source.StreamBlocks(ctx, blocks, options...) {
 		if err != nil {
 			return fmt.Errorf("read block %d: %w", c.Height()+1, err)
 		}

@@ -42,6 +42,8 @@ func TestFleetGivesEachLineToOneClientOfItsRegion(t *testing.T) {
 	}
 	require.Len(t, addresses, validatorCount+len(testMachines))
 
+	require.Equal(t, 4, (&Fleet{Machines: testMachines, MachineIndex: 5}).selectBlockSource(validators))
+
 	expectedClients := [][]int{{3, 4}, {5}, {3, 4, 5}}
 	for node := range validatorCount {
 		var senders []int

@@ -132,6 +132,21 @@ func (f *Fleet) newLineSelector(validators []location) func(line uint64, node in
 	}
 }
 
+// selectBlockSource returns the validator from which this client machine reads
+// blocks first: one in its region if possible, and not the same for all machines.
+func (f *Fleet) selectBlockSource(validators []location) int {
+	var candidates []int
+	for index, validator := range validators {
+		if f.Machines[validator.machineIndex].Region == f.Machines[f.MachineIndex].Region {
+			candidates = append(candidates, index)
+		}
+	}
+	if len(candidates) == 0 {
+		return f.MachineIndex % len(validators)
+	}
+	return candidates[f.MachineIndex%len(candidates)]
+}
+
 const loopbackHost = "127.0.0.1"
 
 // Offsets in a block of ports. Offset 0 holds the reservation.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/checker"
 	"nerova.example/ledger/internal/devnet/barrier"
 	"nerova.example/ledger/internal/loadgen"
@@ -136,15 +137,16 @@ func (r *runner) runClientMachine(ctx context.Context, phases *barrier.Barrier) 
 		return err
 	}
 	r.connectBeforeStart(ctx)
+	source := client.WithEndpoint(r.Fleet.selectBlockSource(r.network.locations))
 	stopStream := startBackgroundTask(ctx, func(ctx context.Context) {
 		// An error that persists is reported by the last call, below.
-		repeatUntilDone(ctx, monitorInterval, func() { _ = history.AddBlocksFromAPI(ctx, r.loadClient, math.MaxUint64) })
+		repeatUntilDone(ctx, monitorInterval, func() { _ = history.AddBlocksFromAPI(ctx, r.loadClient, math.MaxUint64, source) })
 	})
 	r.runWorkload(ctx, loadgen.Config{IsSelected: r.Fleet.newLineSelector(r.network.locations), ReadsBalances: hasModel})
 	r.runFinalStep(ctx, phases, func(ctx context.Context) {
 		lastHeight := r.findHighestHeight(ctx)
 		stopStream()
-		if err := history.AddBlocksFromAPI(ctx, r.loadClient, lastHeight); err != nil {
+		if err := history.AddBlocksFromAPI(ctx, r.loadClient, lastHeight, source); err != nil {
 			r.summary.addFailure(fmt.Errorf("read blocks %d to %d: %w", history.Height()+1, lastHeight, err))
 		}
 	})
