@@ -57,6 +57,8 @@ func New(config Config) (*Client, error) {
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.verifier = newVerifier(c.ctx, &c.config, c.endpoints)
 	c.dispatcher = newDispatcher(c.ctx, &c.config, c.endpoints, c.verifier)
+	// Any balance comes with the latest header. The dispatcher repeats a failed call.
+	c.dispatcher.fetchLatestHeader = func() { _, _ = c.GetBalance(c.ctx, protocol.Address{}, 0) }
 	return c, nil
 }
 

@@ -16,9 +16,10 @@ import (
 type submission struct {
 	id protocol.TransactionID
 	// transaction is nil when only the receipt is awaited.
-	transaction *protocol.Transaction
-	options     requestOptions
-	done        func(*protocol.Receipt, error)
+	transaction     *protocol.Transaction
+	requiredVersion protocol.Version
+	options         requestOptions
+	done            func(*protocol.Receipt, error)
 	// stopWatching ends the subscription to the caller's context.
 	stopWatching func() bool
 	startedAt    time.Time
@@ -32,6 +33,9 @@ type submission struct {
 	// hasUnansweredCopy means that a node may have admitted a copy whose outcome
 	// it will not report. That copy may commit until the expiry.
 	hasUnansweredCopy bool
+	// unansweredAt and unansweredHeight date the last such copy.
+	unansweredAt     time.Time
+	unansweredHeight uint64
 	// excluded lists the nodes that would repeat their refusal.
 	excluded []*endpoint
 	// refusal is the latest one. If isRefusalFinal, a retry cannot change it.
@@ -53,6 +57,8 @@ type attempt struct {
 	stream     *settleStream
 	queuedAt   time.Time
 	isSent     bool
+	// hasTransaction means that the bytes were sent, not only the ID.
+	hasTransaction bool
 	// entryIndex identifies a sent attempt in the stream's responses.
 	entryIndex uint64
 	// isHedged means that another copy was sent because this one was slow.
@@ -69,6 +75,9 @@ type dispatcher struct {
 	verifier  *verifier
 	// busyStreamCount is the number of streams that have attempts.
 	busyStreamCount atomic.Int64
+	// fetchLatestHeader blocks while it verifies the latest header of any node.
+	fetchLatestHeader func()
+	isFetchingHeader  atomic.Bool
 
 	mutex       sync.Mutex
 	submissions map[*submission]struct{}
@@ -105,6 +114,9 @@ func (d *dispatcher) start(ctx context.Context, s *submission, options []Option)
 	if s.options, err = d.config.resolveOptions(options); err != nil {
 		s.done(nil, err)
 		return
+	}
+	if s.transaction != nil {
+		s.requiredVersion = s.transaction.Format().Version
 	}
 	s.minHeight, _ = d.verifier.history.getProgress()
 	d.mutex.Lock()

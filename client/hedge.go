@@ -59,6 +59,8 @@ func (d *dispatcher) handleTick() {
 		switch {
 		case now.After(s.computeDeadline()):
 			d.finishWithUnknownOutcome(s)
+		case d.checkInactiveFeature(s):
+			d.finish(s, nil, s.refusal)
 		case len(s.attempts) == 0:
 			d.advance(s, now)
 		default:

@@ -165,6 +165,12 @@ func (h *history) findCheckpoint(height uint64) (protocol.Checkpoint, bool) {
 	return protocol.Checkpoint{}, false
 }
 
+func (h *history) getLatest() protocol.Header {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.latest
+}
+
 func (h *history) getProgress() (height, advanceCount uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

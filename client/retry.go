@@ -47,8 +47,10 @@ func (d *dispatcher) selectFinalError(s *submission) error {
 // handleRefusal applies a node's refusal of attempt a.
 func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time) {
 	s, e, refusal := a.submission, a.stream.endpoint, answer.refusal
+	if answer.wasAdmitted {
+		d.recordUnansweredCopy(a, now)
+	}
 	a.remove()
-	s.hasUnansweredCopy = s.hasUnansweredCopy || answer.wasAdmitted
 	switch {
 	case isRefusalDisproved(s, answer, d.config.Genesis):
 		s.excluded = append(s.excluded, e)
@@ -68,6 +70,9 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 	default:
 		s.isRefusalFinal, s.refusal = true, refusal
 		s.retryAt = now.Add(d.config.computeBackoff())
+		if a.hasTransaction {
+			s.unansweredHeight = max(s.unansweredHeight, answer.nodeHeight)
+		}
 		if s.hasUnansweredCopy {
 			s.transaction = nil // Wait by ID for the receipt of that copy, or for its expiry.
 		}

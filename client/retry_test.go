@@ -156,3 +156,34 @@ func TestExpiryIsCheckedAtASecondNode(t *testing.T) {
 	requireRefusal(t, protocol.RefusalExpired, err)
 	require.Equal(t, transactions, c.nodes[1].ListReceived())
 }
+
+func TestInactiveFeatureIsReportedOnceLaterBlocksLackIt(t *testing.T) {
+	t.Parallel()
+	for _, nextVersion := range []protocol.Version{1, 2} {
+		c, key := newCluster(t, 2), protocol.GenerateKey()
+		c.nodes[0].SetBehavior(apitest.Behavior{IsCensoring: true})
+		c.nodes[1].SetBehavior(newRefusingBehavior(protocol.RefusalFeatureNotActive))
+		transaction, err := protocol.Body{
+			Format: protocol.Format{Version: 2}, Genesis: c.Genesis, Signers: []protocol.PublicKey{key.PublicKey()},
+			ExpiryMs: uint64(time.Now().Add(4 * time.Minute).UnixMilli()),
+		}.Sign(key)
+		require.NoError(t, err)
+		ledger := c.newClient(Config{})
+		results := submitAll(t.Context(), ledger, protocol.Transactions{transaction})
+		c.waitForPending(0, 1)
+		c.servers[0].Stop()
+		c.waitForPending(1, 1)
+		require.Empty(t, results)
+		c.StartCommitting(testBlockInterval, apitest.BlockOptions{NextVersion: nextVersion})
+		if nextVersion == 1 {
+			requireRefusal(t, protocol.RefusalFeatureNotActive, (<-results).err)
+			continue
+		}
+		// The feature is active, so the lost copy may commit much later.
+		for _, err := range ledger.StreamBlocks(t.Context(), BlockRange{To: 30}, WithOnlyEndpoint(1)) {
+			require.NoError(t, err)
+		}
+		c.AddNode().Submit([][]byte{transaction.Bytes()}, func([]nodeinfo.Outcome) {})
+		c.requireReceipts(results, c.GenesisCommittee)
+	}
+}

@@ -99,7 +99,7 @@ func (s *settleStream) handleFailure(cause error) {
 	s.endpoint.markUnhealthy(s.endpoint.wrapError(cause), now.Add(d.config.computeBackoff()))
 	affected := s.removeQueuedAttempts()
 	for _, a := range s.sent {
-		a.submission.hasUnansweredCopy = true
+		d.recordUnansweredCopy(a, now)
 		affected = append(affected, a.submission)
 		a.remove()
 	}
@@ -185,6 +185,7 @@ func (s *settleStream) takeRequest() (request *nerovav1.SettleRequest, isFull bo
 			return request, true // A request's transactions are indexed before its IDs.
 		default:
 			request.Transactions = append(request.Transactions, a.submission.transaction.Bytes())
+			a.hasTransaction = true
 			size += len(a.submission.transaction.Bytes())
 		}
 		a.isSent, a.entryIndex = true, s.nextEntryIndex

@@ -42,6 +42,8 @@ A caller who sees a refusal may sign the payment again, so a refusal is withheld
 
 The first version took every refusal to mean "not admitted". That was wrong: a node also answers `unavailable` when it stops waiting for transactions that it has already forwarded. Refusals now carry `was_admitted`. The first version also accepted `expired` from one node, given a certified later block. That proves that the transaction will not commit, not that it did not, so a second node is now asked. A proof of absence would need the results of every block in the 5-minute window.
 
+Withholding was also too strict. The history checker found 3 of 44,300 lines unanswered in a run with killed nodes: each used an inactive format, lost its first node in flight, and waited minutes for `expired`. The version never decreases, so a later verified block without the feature shows that the lost copy was not admitted, and the client then returns `feature_not_active`. "Later" means three heights above both the refusing node and the client, and after the failure by the local clock; it is wrong only if the heights lag and the clock is behind at once. `unknown_sender` after a lost copy still waits for the expiry.
+
 ## Retired validator sets
 
 Checking that a set was eligible at the header's height is not enough: a retired quorum can forge a block at one of its own old heights and put a new transaction in it. The client therefore also requires that the block's time precedes the next known transition and lies within the transaction's validity window. A node can also omit a pair of transitions that restores the previous set and still present a list that links, so transitions are merged into the known list at any height, not only appended.
