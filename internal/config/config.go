@@ -29,14 +29,15 @@ type Config struct {
 
 // Peer configures connections to other nodes.
 type Peer struct {
-	ListenAddress string     `toml:"listen_address" comment:"host:port on which other nodes connect, over mutual TLS."`
-	Nodes         []PeerNode `toml:"nodes,omitempty" comment:"Followers, seeds and overrides of validators' addresses."`
+	ListenAddress     string     `toml:"listen_address" comment:"host:port on which other nodes connect, over mutual TLS."`
+	AdvertisedAddress string     `toml:"advertised_address" comment:"host:port that other nodes dial. The node signs and announces it. Empty: announce nothing."`
+	Nodes             []PeerNode `toml:"nodes,omitempty" comment:"Followers, seeds and overrides of validators' addresses. Changes apply without a restart."`
 }
 
 // PeerNode admits a node outside the validator set, or overrides a validator's address.
 type PeerNode struct {
 	PublicKey protocol.PublicKey `toml:"public_key"`
-	// Address is empty for a node that only connects inbound.
+	// Address overrides the address that the node announces, unless it is empty.
 	Address string `toml:"address"`
 }
 

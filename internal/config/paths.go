@@ -29,6 +29,11 @@ func EvidencePath(home string) string { return filepath.Join(DataDirectory(home)
 // DivergencePath returns the path of the divergence report.
 func DivergencePath(home string) string { return filepath.Join(DataDirectory(home), "divergence.json") }
 
+// PeerAddressesPath returns the path of the address records learned from peers.
+func PeerAddressesPath(home string) string {
+	return filepath.Join(DataDirectory(home), "peer_addresses")
+}
+
 // ResolvePath interprets a relative path as relative to home. An empty path,
 // which means "not set", stays empty.
 func ResolvePath(home, path string) string {

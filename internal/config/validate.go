@@ -3,12 +3,29 @@ package config
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
+	"regexp"
 	"strconv"
 	"strings"
 
 	"nerova.example/ledger/protocol"
 )
+
+// MaxPeerNodes bounds Peer.Nodes.
+const MaxPeerNodes = 4096
+
+// hostPattern matches a DNS name or an IP address that, with a port, fits in 255 bytes.
+var hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:-]{1,240}$`)
+
+// ValidateAdvertisedAddress checks that another machine can dial address. Errors call it name.
+func ValidateAdvertisedAddress(name, address string) error {
+	host, err := parseHost(name, address, 1)
+	if err == nil && (!hostPattern.MatchString(host) || net.ParseIP(host).IsUnspecified() || len(address) > math.MaxUint8) {
+		return fmt.Errorf("%s is %q, expected a DNS name or a specific IP address, and a port", name, address)
+	}
+	return err
+}
 
 // Validate reports invalid settings by their keys.
 func (c *Config) Validate() error { return errors.Join(c.Peer.validate(), c.API.validate()) }
@@ -16,6 +33,14 @@ func (c *Config) Validate() error { return errors.Join(c.Peer.validate(), c.API.
 func (p Peer) validate() error {
 	if _, err := parseHost("peer.listen_address", p.ListenAddress, 0); err != nil {
 		return err
+	}
+	if p.AdvertisedAddress != "" {
+		if err := ValidateAdvertisedAddress("peer.advertised_address", p.AdvertisedAddress); err != nil {
+			return err
+		}
+	}
+	if len(p.Nodes) > MaxPeerNodes {
+		return fmt.Errorf("peer.nodes has %d entries, maximum is %d", len(p.Nodes), MaxPeerNodes)
 	}
 	isListed := make(map[protocol.PublicKey]bool, len(p.Nodes))
 	for index, node := range p.Nodes {

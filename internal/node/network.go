@@ -4,32 +4,34 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/genesis"
+	"nerova.example/ledger/internal/node/discovery"
 	"nerova.example/ledger/internal/replica"
 	"nerova.example/ledger/internal/rules"
 	"nerova.example/ledger/internal/transport"
+	"nerova.example/ledger/internal/vfs"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
 
-// network connects the replica to the transport.
+// network connects the replica and the peer directory to the transport.
 type network struct {
+	home      string
 	settings  config.Peer
 	addresses map[protocol.PublicKey]string
 	logger    *slog.Logger
 	loop      *eventLoop
 	transport *transport.Transport
 	replica   *replica.Replica
-	// admitted holds the previous, current and next validator set. The previous
-	// one stays connected so that a removed validator learns of its removal.
-	admitted [3]*protocol.ValidatorSet
+	directory *discovery.Directory
 }
 
 func newNetwork(options Options, document *genesis.Document, loop *eventLoop) *network {
-	n := &network{settings: options.Config.Peer, addresses: map[protocol.PublicKey]string{}, logger: options.Logger, loop: loop}
+	n := &network{home: options.Home, settings: options.Config.Peer, addresses: map[protocol.PublicKey]string{}, logger: options.Logger, loop: loop}
 	for _, validator := range document.Validators {
 		n.addresses[validator.PublicKey] = validator.PeerAddress
 	}
@@ -46,31 +48,36 @@ func (n *network) start(key *protocol.PrivateKey, target *replica.Replica, syste
 	if err != nil {
 		return err
 	}
-	n.admitted[0], n.admitted[1] = system.Validators, system.Validators
+	n.directory = discovery.New(discovery.Config{
+		Key: key, Genesis: system.Genesis, Settings: n.settings, GenesisAddresses: n.addresses,
+		FS: vfs.OS, Path: config.PeerAddressesPath(n.home), Network: n, Logger: n.logger,
+	})
 	n.updatePeers(system)
+	n.loop.workers.Go(func() { n.directory.Run(n.loop.lifetime) })
+	n.loop.workers.Go(n.watchConfiguredNodes)
 	return nil
 }
 
-// updatePeers admits the committed validators and the configured nodes.
+// updatePeers admits the committed validators.
 func (n *network) updatePeers(system *rules.System) {
-	if n.admitted[1] == system.Validators && n.admitted[2] == system.NextValidators {
-		return
-	}
-	if n.admitted[1].Hash() != system.Validators.Hash() {
-		n.admitted[0] = n.admitted[1]
-	}
-	n.admitted[1], n.admitted[2] = system.Validators, system.NextValidators
-	var peers []transport.Peer
-	for _, set := range n.admitted {
-		for _, validator := range set.Validators() {
-			peers = append(peers, transport.Peer{PublicKey: validator.PublicKey, Address: n.addresses[validator.PublicKey]})
-		}
-	}
-	for _, configured := range n.settings.Nodes {
-		peers = append(peers, transport.Peer{PublicKey: configured.PublicKey, Address: configured.Address})
-	}
-	n.transport.SetPeers(peers)
+	n.directory.SetValidators(system.Validators, system.NextValidators)
 }
+
+// watchConfiguredNodes applies changes of peer.nodes, so that admitting a follower needs no restart.
+func (n *network) watchConfiguredNodes() {
+	applied := n.settings.Nodes
+	config.Watch(n.loop.lifetime, n.home, func(settings *config.Config, err error) {
+		if err != nil {
+			n.logger.Error("keeping the previous peer.nodes; the node would not start with this configuration", "error", err)
+		} else if !slices.Equal(settings.Peer.Nodes, applied) {
+			applied = settings.Peer.Nodes
+			n.directory.SetConfiguredNodes(applied)
+			n.logger.Info("reloaded peer.nodes", "node_count", len(applied))
+		}
+	})
+}
+
+func (n *network) SetPeers(peers []transport.Peer) { n.transport.SetPeers(peers) }
 
 func (n *network) Send(message wire.Message, recipients ...protocol.PublicKey) {
 	kind, payload := message.Kind(), codec.Encode(message)
@@ -93,6 +100,9 @@ func (n *network) HandleMessage(from protocol.PublicKey, lane transport.Lane, ki
 		n.logger.Debug("ignored a peer message", "peer", from, "kind", kind, "error", err)
 		return
 	}
+	if n.directory.HandleMessage(from, message) {
+		return
+	}
 	queue := n.loop.bulk
 	if lane == transport.LaneConsensus {
 		queue = n.loop.urgent
@@ -101,6 +111,7 @@ func (n *network) HandleMessage(from protocol.PublicKey, lane transport.Lane, ki
 }
 
 func (n *network) HandlePeerChange(peer protocol.PublicKey, isConnected bool) {
+	n.directory.HandlePeerChange(peer, isConnected)
 	n.loop.post(n.loop.urgent, func() { n.replica.HandlePeerChange(peer, isConnected) })
 }
 

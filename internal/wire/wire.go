@@ -34,6 +34,8 @@ const (
 	KindBlockRequest     Kind = 16
 	KindBlock            Kind = 17
 	KindBlockUnavailable Kind = 18
+	KindAddressRequest   Kind = 24
+	KindAddresses        Kind = 25
 )
 
 // ErrUnknownKind marks a message from a newer release. It is no reason to disconnect.
@@ -69,6 +71,8 @@ var definitions = map[Kind]definition{
 	KindBlockRequest:     {transport.LaneSync, readBlockRequest},
 	KindBlock:            {transport.LaneSync, readBlock},
 	KindBlockUnavailable: {transport.LaneSync, readBlockUnavailable},
+	KindAddressRequest:   {transport.LaneBulk, readAddressRequest},
+	KindAddresses:        {transport.LaneBulk, readAddresses},
 }
 
 // Lane returns the connection on which messages of the kind are sent.
