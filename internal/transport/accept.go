@@ -27,21 +27,29 @@ var errTooManyHandshakes = errors.New("evicted by newer handshakes")
 // handshakeList bounds unauthenticated connections. It evicts the oldest, since
 // refusing the newest would let idle connections lock out every peer.
 type handshakeList struct {
-	mutex   sync.Mutex
-	cancels list.List // of context.CancelCauseFunc, oldest first
+	mutex    sync.Mutex
+	timeouts list.List // of *handshakeTimeout, oldest first
 }
 
 func (l *handshakeList) add(cancel context.CancelCauseFunc, maxCount int) (remove func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for l.cancels.Len() >= maxCount {
-		l.cancels.Remove(l.cancels.Front()).(context.CancelCauseFunc)(errTooManyHandshakes)
+	for l.timeouts.Len() >= maxCount {
+		l.timeouts.Remove(l.timeouts.Front()).(*handshakeTimeout).cancel(errTooManyHandshakes)
 	}
-	element := l.cancels.PushBack(cancel)
+	element := l.timeouts.PushBack(&handshakeTimeout{remainingTicks: handshakeTicks, cancel: cancel})
 	return func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.cancels.Remove(element)
+		l.timeouts.Remove(element)
+	}
+}
+
+func (l *handshakeList) expireEntries() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for element := l.timeouts.Front(); element != nil; element = element.Next() {
+		element.Value.(*handshakeTimeout).advance()
 	}
 }
 
@@ -82,10 +90,8 @@ func (t *Transport) logRefusal(address net.Addr, err error) {
 	}
 }
 
-// admitConnection passes conn to a candidate, or closes it.
+// admitConnection passes conn to a candidate. Until then, canceling ctx closes it.
 func (t *Transport) admitConnection(ctx context.Context, conn net.Conn) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, errHandshakeTimeout)
-	defer cancel()
 	keepOpen := closeOnCancel(ctx, conn)
 	p, accepted, err := t.authenticateDialer(conn)
 	if err != nil && ctx.Err() == nil {

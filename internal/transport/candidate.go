@@ -5,15 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 )
 
 const (
-	// handshakeTimeout limits the time until the other side is authenticated.
-	handshakeTimeout = 5 * time.Second
-	// negotiationTimeout limits the rest. It is long so that a machine that is
+	// handshakeTicks limits the time until the other side is authenticated.
+	handshakeTicks = 5 * ticksPerSecond
+	// negotiationTicks limits the rest. It is long so that a machine that is
 	// saturated with handshakes completes them instead of starting them again.
-	negotiationTimeout = 20 * time.Second
+	negotiationTicks = 20 * ticksPerSecond
 	// maxCandidateCount limits the candidates per peer and direction.
 	maxCandidateCount = 3
 )
@@ -23,6 +22,18 @@ var (
 	errSuperseded       = errors.New("superseded by another session")
 )
 
+// handshakeTimeout cancels a handshake after a number of ticks.
+type handshakeTimeout struct {
+	remainingTicks int64
+	cancel         context.CancelCauseFunc
+}
+
+func (t *handshakeTimeout) advance() {
+	if t.remainingTicks--; t.remainingTicks == 0 {
+		t.cancel(errHandshakeTimeout)
+	}
+}
+
 // candidate collects the connections of a prospective session. Transport.mutex
 // guards its mutable fields. The session inherits its context.
 type candidate struct {
@@ -31,8 +42,8 @@ type candidate struct {
 	peer       *peerState
 	sessionID  randomID
 	isOutbound bool
-	timeout    *time.Timer
 
+	timeout         handshakeTimeout
 	isAuthenticated bool
 	connections     [LaneCount]*connection
 	complete        chan struct{} // closed once every lane has a connection
@@ -42,7 +53,7 @@ type candidate struct {
 func (t *Transport) startCandidate(p *peerState, sessionID randomID, isOutbound bool) *candidate {
 	c := &candidate{peer: p, sessionID: sessionID, isOutbound: isOutbound, complete: make(chan struct{})}
 	c.ctx, c.cancel = context.WithCancelCause(p.ctx)
-	c.timeout = time.AfterFunc(handshakeTimeout, func() { c.cancel(errHandshakeTimeout) })
+	c.timeout = handshakeTimeout{remainingTicks: handshakeTicks, cancel: c.cancel}
 	p.addCandidate(c)
 	t.goroutines.Go(func() { t.runCandidate(c) })
 	return c
@@ -57,7 +68,6 @@ func (t *Transport) runCandidate(c *candidate) {
 		}
 	}
 	t.mutex.Lock()
-	c.timeout.Stop()
 	c.peer.removeCandidate(c)
 	isAuthenticated := c.isAuthenticated
 	t.mutex.Unlock()
@@ -78,7 +88,7 @@ func (c *candidate) markAuthenticated() {
 		return
 	}
 	c.isAuthenticated = true
-	c.timeout.Reset(negotiationTimeout)
+	c.timeout.remainingTicks = negotiationTicks
 	c.peer.dialDelayTicks = slowRedialTicks
 	for _, other := range c.peer.candidates {
 		if !other.isAuthenticated {

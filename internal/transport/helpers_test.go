@@ -56,7 +56,12 @@ func startNode(tb testing.TB, options ...func(*Config)) *testNode {
 	transport, err := New(config)
 	require.NoError(tb, err)
 	n.Transport, n.key = transport, config.Key
-	tb.Cleanup(func() { require.NoError(tb, n.Close()) })
+	tb.Cleanup(func() {
+		require.NoError(tb, n.Close())
+		if tb.Failed() && n.log.Len() > 0 {
+			tb.Logf("log of %s:\n%s", n.publicKey, n.log.String())
+		}
+	})
 	return n
 }
 

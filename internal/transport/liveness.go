@@ -114,15 +114,22 @@ func (s *session) isRetransmitting() bool {
 	})
 }
 
+// isPathBroken distinguishes packet loss from a slow process, whose kernel
+// still acknowledges what it receives.
+func (s *session) isPathBroken() bool {
+	return s.isRetransmitting() ||
+		s.isSilentFor(stallTicks) && s.connections[LaneConsensus].socket.getStatus().retransmissionCount > 0
+}
+
 // probePeer reports whether the peer answers a new ping before the session
-// closes, stalls or is silent for timeoutTicks. Only the answer proves that the
+// closes, breaks or is silent for timeoutTicks. Only the answer proves that the
 // remote process is alive: other input may have been in flight when it exited.
 func (s *session) probePeer(ctx context.Context, timeoutTicks int64) (isResponsive bool, err error) {
 	sentAt := s.sendPing()
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for tickCount := int64(0); timestamp(s.liveness.lastEcho.Load()) < sentAt; tickCount++ {
-		if s.isSilentFor(stallTicks) || s.isRetransmitting() || tickCount >= timeoutTicks && s.isSilentFor(timeoutTicks) {
+		if s.isPathBroken() || tickCount >= timeoutTicks && s.isSilentFor(timeoutTicks) {
 			return false, nil
 		}
 		select {

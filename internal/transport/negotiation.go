@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"nerova.example/ledger/protocol/codec"
 )
@@ -96,7 +95,7 @@ func (t *Transport) decideLast(p *peerState, s *session) error {
 // closes unless that answers a ping. If it accepts s, it calls onAccept while
 // it holds t.mutex and the peer has no session.
 func (t *Transport) resolveConflict(s *session, onAccept func()) (decision, error) {
-	for {
+	for s.ctx.Err() == nil {
 		t.mutex.Lock()
 		existing, isClosed := t.sessions[s.peerKey], t.isClosed
 		if existing == nil && !isClosed {
@@ -111,7 +110,9 @@ func (t *Transport) resolveConflict(s *session, onAccept func()) (decision, erro
 		}
 		refusal, timeoutTicks := decisionDuplicateKey, probeTicks
 		if existing.getRemoteProcessID() == s.getRemoteProcessID() {
-			refusal, timeoutTicks = decisionRedundant, stallTicks
+			// A process that needed long for a handshake may need as long for a pong.
+			handshakeDuration := s.connections[LaneConsensus].socket.createdAt.getElapsed()
+			refusal, timeoutTicks = decisionRedundant, probeTicks+int64(handshakeDuration/tickInterval)
 		}
 		if isResponsive, err := existing.probePeer(s.ctx, timeoutTicks); isResponsive || err != nil {
 			return refusal, err
@@ -120,9 +121,9 @@ func (t *Transport) resolveConflict(s *session, onAccept func()) (decision, erro
 		select {
 		case <-existing.done:
 		case <-s.ctx.Done():
-			return 0, context.Cause(s.ctx)
 		}
 	}
+	return 0, context.Cause(s.ctx)
 }
 
 func (s *session) sendVerdict(local decision) {
@@ -139,8 +140,6 @@ func (s *session) refuse(local decision) error {
 		reason = errDuplicateRemoteKey
 	}
 	s.sendVerdict(local)
-	timer := time.AfterFunc(handshakeTimeout, func() { s.cancel(reason) })
-	defer timer.Stop()
 	_, _ = io.CopyN(io.Discard, s.connections[LaneConsensus].tls, 1)
 	return reason
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -34,11 +35,13 @@ var (
 // system call for each record of 16 KiB.
 type socket struct {
 	*net.TCPConn
-	raw syscall.RawConn
+	raw       syscall.RawConn
+	createdAt timestamp
 
 	// Only the reading goroutine uses these fields.
 	readBuffer      *[socketBufferBytes]byte
 	unread          []byte
+	records         recordSplitter
 	handshakeBytes  int
 	isAuthenticated bool
 
@@ -60,7 +63,7 @@ func newSocket(conn net.Conn) (*socket, error) {
 	// Without lingering, a closed socket neither retransmits stale data nor
 	// occupies a port. A graceful shutdown waits for the peer to close instead.
 	err = errors.Join(tcp.SetLinger(0), tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdleTime}))
-	return &socket{TCPConn: tcp, raw: raw}, err
+	return &socket{TCPConn: tcp, raw: raw, createdAt: getTimestamp()}, err
 }
 
 func (s *socket) Read(destination []byte) (int, error) {
@@ -69,7 +72,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 			return 0, err
 		}
 	}
-	count := copy(destination, s.unread)
+	count := copy(destination, s.records.takePrefix(s.unread[:min(len(s.unread), len(destination))]))
 	if s.unread = s.unread[count:]; len(s.unread) == 0 {
 		readBuffers.Put(s.readBuffer)
 		s.readBuffer, s.unread = nil, nil
@@ -136,6 +139,28 @@ func (s *socket) flushBatch() error {
 	writeBuffers.Put(s.writeBuffer)
 	s.writeBuffer = nil
 	return err
+}
+
+// recordSplitter keeps reads from crossing the end of a TLS record. When
+// crypto/tls reads ahead, its input buffer doubles and never shrinks.
+type recordSplitter struct {
+	header       [5]byte // content type, version, body length
+	headerLength int
+	bodyLength   int // what remains of the current record
+}
+
+// takePrefix returns the prefix of data that belongs to the current header or body.
+func (r *recordSplitter) takePrefix(data []byte) []byte {
+	if r.bodyLength > 0 {
+		count := min(len(data), r.bodyLength)
+		r.bodyLength -= count
+		return data[:count]
+	}
+	count := copy(r.header[r.headerLength:], data)
+	if r.headerLength += count; r.headerLength == len(r.header) {
+		r.headerLength, r.bodyLength = 0, int(binary.BigEndian.Uint16(r.header[3:]))
+	}
+	return data[:count]
 }
 
 // tcpStatus is the kernel's view of a connection. The zero value means that no

@@ -12,6 +12,9 @@ import (
 // maxSampleCount is the window of the minimum filter.
 const maxSampleCount = 8
 
+// maxRoundTrip limits what a peer can claim.
+const maxRoundTrip = 20 * time.Second
+
 // PeerInfo describes the path to a peer.
 type PeerInfo struct {
 	// RoundTrip is the lowest recent round-trip time, so it excludes queueing.
@@ -59,7 +62,7 @@ func readPong(r *codec.Reader) pong {
 
 // computeSample evaluates a pong that arrived at arrivalTime, elapsed after its ping left.
 func (p pong) computeSample(elapsed time.Duration, arrivalTime time.Time) PeerInfo {
-	roundTrip := min(max(elapsed-p.responseDelay, 0), negotiationTimeout)
+	roundTrip := min(max(elapsed-p.responseDelay, 0), maxRoundTrip)
 	return PeerInfo{RoundTrip: roundTrip, ClockOffset: p.wallTime.Add(roundTrip / 2).Sub(arrivalTime)}
 }
 

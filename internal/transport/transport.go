@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -173,12 +174,16 @@ func (t *Transport) runTicker() {
 		case <-t.ctx.Done():
 			return
 		case <-ticker.C:
+			// A timer wakes its goroutine ahead of the run queue. Yielding makes
+			// ticks, and so all timeouts, slow down when the process is overloaded.
+			runtime.Gosched()
 			t.handleTick()
 		}
 	}
 }
 
 func (t *Transport) handleTick() {
+	t.handshakes.expireEntries()
 	for _, s := range t.listSessions() {
 		s.checkLiveness()
 	}
@@ -186,6 +191,9 @@ func (t *Transport) handleTick() {
 	defer t.mutex.Unlock()
 	for _, p := range t.peers {
 		p.dialDelayTicks = max(p.dialDelayTicks-1, 0)
+		for _, c := range p.candidates {
+			c.timeout.advance()
+		}
 	}
 	if !t.isClosed {
 		t.startDueDials()

@@ -48,7 +48,8 @@ func TestChecksReportExactlyTheMarkedLines(t *testing.T) {
 
 // findViolations skips test files, and test support packages such as rulestest.
 func findViolations(t *testing.T, checks []check, patterns ...string) (violations []string) {
-	loaded, err := packages.Load(&packages.Config{Mode: packages.LoadSyntax}, patterns...)
+	const mode = packages.NeedName | packages.NeedSyntax | packages.NeedTypes | packages.NeedTypesInfo
+	loaded, err := packages.Load(&packages.Config{Mode: mode}, patterns...)
 	require.NoError(t, err)
 	loaded = slices.DeleteFunc(loaded, func(p *packages.Package) bool { return strings.HasSuffix(p.Name, "test") })
 	require.NotEmpty(t, loaded)
