@@ -1,103 +1,101 @@
 package state
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"nerova.example/ledger/internal/vfs"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
 
-const importTableSize = 64 << 20
+// importCacheSize bounds each cache during an import, which revisits few nodes.
+const importCacheSize = 32 << 20
 
 // ComputeRoot returns the root of entries, which must be sorted by key.
 func ComputeRoot(entries iter.Seq2[trie.Entry, error]) (protocol.Hash, error) {
 	return trie.ComputeRoot(entries)
 }
 
-// Import atomically creates a store at height from entries sorted by key.
-func Import(fs vfs.FS, directory string, height uint64, entries iter.Seq2[trie.Entry, error]) (root protocol.Hash, err error) {
-	if names, _ := fs.List(directory); len(names) > 0 {
-		return root, fmt.Errorf("import state: directory %s is not empty", directory)
-	}
-	temporaryDirectory := filepath.Clean(directory) + vfs.TemporarySuffix
-	if err := errors.Join(fs.RemoveAll(temporaryDirectory), fs.RemoveAll(directory)); err != nil {
-		return root, err
-	}
-	database, err := pebble.Open(temporaryDirectory, newPebbleOptions(Options{}))
+// Import creates a store at height from entries sorted by key, in bounded memory.
+// Until it has succeeded, Open returns ErrNotInitialized.
+func Import(fs vfs.FS, directory string, height uint64, entries iter.Seq2[trie.Entry, error]) (protocol.Hash, error) {
+	store, err := openForImport(fs, directory, Options{}, func() (*manifest, error) {
+		if _, err := readManifest(fs, directory); err == nil {
+			return nil, errors.New("directory already holds a state")
+		} else if !errors.Is(err, ErrNotInitialized) {
+			return nil, err
+		}
+		return &manifest{status: statusImportingEntries, root: emptyChild.reference}, nil
+	})
 	if err != nil {
-		return root, err
+		return protocol.Hash{}, err
 	}
-	root, err = ingestEntries(database, temporaryDirectory, height, entries)
-	if err = errors.Join(err, database.Flush(), database.Close()); err != nil {
-		return root, errors.Join(err, fs.RemoveAll(temporaryDirectory))
+	if err = store.importEntries(entries); err == nil {
+		err = store.finishImport(height)
 	}
-	if err := fs.Rename(temporaryDirectory, directory); err != nil {
-		return root, err
-	}
-	return root, fs.SyncDirectory(filepath.Dir(temporaryDirectory))
+	return store.latest.Root(), errors.Join(err, store.Close())
 }
 
-// ingestEntries writes sorted tables directly, which needs no compaction.
-func ingestEntries(database *pebble.DB, directory string, height uint64, entries iter.Seq2[trie.Entry, error]) (protocol.Hash, error) {
-	leaves := tableWriter{database: database, path: filepath.Join(directory, "leaves.import")}
-	hashes := tableWriter{database: database, path: filepath.Join(directory, "hashes.import")}
-	root, err := trie.Builder[protocol.Hash]{
-		BuildLeaf: func(prefix trie.Prefix, leaf trie.List) (protocol.Hash, error) {
-			hash := trie.ComputeLeafHash(leaf)
-			return hash, errors.Join(leaves.addRecord(encodeKey(leafKeyspace, prefix), leaf), hashes.addRecord(encodeKey(hashKeyspace, prefix), hash[:]))
-		},
-		BuildNode: func(_ trie.Prefix, left, right protocol.Hash) (protocol.Hash, error) {
-			return trie.ComputeNodeHash(left, right), nil
-		},
-	}.Build(entries)
-	if err = errors.Join(err, leaves.ingestTable(), hashes.ingestTable()); err != nil {
-		return root, err
+// openForImport creates any missing file, and durably installs the manifest that
+// prepareManifest returns.
+func openForImport(fs vfs.FS, directory string, options Options, prepareManifest func() (*manifest, error)) (*Store, error) {
+	if err := fs.MkdirAll(directory); err != nil {
+		return nil, err
 	}
-	return root, database.Set([]byte{metadataKeyspace}, encodeMetadata(height, &node{hash: root}), pebble.NoSync)
+	store, err := openStore(fs, directory, options, func() (*manifest, error) {
+		prepared, err := prepareManifest()
+		if err != nil {
+			return nil, err
+		}
+		file, err := fs.Open(filepath.Join(directory, pageFileName), vfs.OpenOrCreate)
+		if err != nil {
+			return nil, err
+		}
+		return prepared, errors.Join(file.Close(), writeManifest(fs, directory, prepared))
+	})
+	if err == nil {
+		store.pages.leaves.setMaxSize(importCacheSize)
+		store.pages.branches.maxCount = importCacheSize / pageSize
+	}
+	return store, err
 }
 
-type tableWriter struct {
-	database *pebble.DB
-	path     string
-	table    *sstable.Writer
-	size     int
-}
-
-func (w *tableWriter) addRecord(key, value []byte) error {
-	if w.table == nil {
-		file, err := pebblevfs.Default.Create(w.path, pebblevfs.WriteCategoryUnspecified)
+func (s *Store) importEntries(entries iter.Seq2[trie.Entry, error]) error {
+	var writes []trie.Entry
+	for batch, err := range trie.EncodeBatches(entries, trie.MaxChunkSize) {
 		if err != nil {
 			return err
 		}
-		options := newPebbleOptions(Options{}).MakeWriterOptions(0, w.database.TableFormat())
-		w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+		writes = writes[:0]
+		for entry := range batch.All() {
+			writes = append(writes, entry)
+		}
+		if err := s.commitEdit(edit{writes: writes}); err != nil {
+			return err
+		}
 	}
-	if err := w.table.Set(key, value); err != nil {
-		return err
-	}
-	if w.size += len(key) + len(value); w.size < importTableSize {
-		return nil
-	}
-	return w.ingestTable()
+	return nil
 }
 
-func (w *tableWriter) ingestTable() error {
-	table := w.table
-	if w.table, w.size = nil, 0; table == nil {
-		return nil
-	}
-	if err := table.Close(); err != nil {
+// commitEdit applies one step of an import, during which heights only count steps.
+func (s *Store) commitEdit(e edit) error {
+	update, err := s.latest.stageEdit(e)
+	if err != nil {
 		return err
 	}
-	return w.database.Ingest(context.Background(), []string{w.path})
+	update.writeCount = 0 // No block is replayed after a crash.
+	return s.Commit(update)
+}
+
+// finishImport durably declares the contents to be the state at height. Only
+// Close may follow.
+func (s *Store) finishImport(height uint64) error {
+	if err := s.Checkpoint(); err != nil {
+		return err
+	}
+	final := *s.durable.Load()
+	final.status, final.height = statusComplete, height
+	return writeManifest(s.fs, s.directory, &final)
 }

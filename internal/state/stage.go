@@ -1,146 +1,167 @@
 package state
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 	"sync"
 
+	"nerova.example/ledger/internal/parallel"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
 
-// Subtrees above maxParallelDepth are staged on goroutines of their own.
-const maxParallelDepth = 3
-
-// Update is a staged state that is not committed. It may simply be dropped.
+// Update is a staged state that is not committed. It stays valid after its view
+// is released, and may simply be dropped.
 type Update struct {
-	baseHeight uint64
-	root       *node
-	changes    []leafChange
-}
-
-// leafChange is one write to Pebble. A later change overrides an earlier one.
-type leafChange struct {
-	prefix    trie.Prefix
-	hash      protocol.Hash
-	leaf      trie.List
-	isDeleted bool
+	base *View
+	root subtree
+	// pageCount and writeCount are what committing adds to the backlog.
+	pageCount, writeCount int
+	// replacedLeaves leave the cache at the commit.
+	replacedLeaves []cacheKey
 }
 
 // Root returns the state root after the update.
-func (u *Update) Root() protocol.Hash { return u.root.hash }
+func (u *Update) Root() protocol.Hash { return u.root.computeHash() }
 
-// Stage computes the state after writes, which have unique keys in any order.
-// An empty value deletes its key. Neither the view nor writes is modified.
+// Stage computes the state after writes, which have unique keys in any order. An
+// empty value deletes its key. Stage neither modifies nor retains writes.
 func (v *View) Stage(writes []trie.Entry) (*Update, error) {
-	writes = slices.Clone(writes)
-	slices.SortFunc(writes, trie.CompareEntries)
-	for index, write := range writes {
-		if index > 0 && write.Key == writes[index-1].Key {
+	sorted := make([]trie.Entry, 0, len(writes))
+	for _, index := range sortIndexes(len(writes), func(index int32) *protocol.Hash { return &writes[index].Key }) {
+		write := &writes[index]
+		if len(sorted) > 0 && write.Key == sorted[len(sorted)-1].Key {
 			return nil, fmt.Errorf("key %s is written twice", write.Key)
 		}
 		if len(write.Value) > trie.MaxValueSize {
 			return nil, write.Validate()
 		}
+		sorted = append(sorted, *write)
 	}
-	stager := stager{view: v}
-	root, err := stager.stageSubtree(v.root, trie.Prefix{}, writes)
+	return v.stageEdit(edit{writes: sorted})
+}
+
+func (v *View) stageEdit(e edit) (*Update, error) {
+	if e.isEmpty() {
+		return &Update{base: v, root: v.root}, nil
+	}
+	s := newStager(v, parallel.WorkerCount())
+	result, err := s.stageSubtree(v.root, e)
 	if err != nil {
 		return nil, err
 	}
-	return &Update{baseHeight: v.height, root: root.node, changes: stager.changes}, nil
+	root := newRootSubtree(s.buildBranch(result, len(s.stack)))
+	return &Update{base: v, root: root, pageCount: s.pageCount, writeCount: len(e.writes), replacedLeaves: s.replacedLeaves}, nil
 }
 
+// stager applies an edit to the trie, copying the paths that change.
 type stager struct {
-	view    *View
-	changes []leafChange
+	packer
+	view              *View
+	backlogBaseHeight uint64
+	// workerCount is the number of goroutines that the current subtree may use.
+	workerCount    int
+	scratch        trie.List
+	replacedLeaves []cacheKey
 }
 
-// stagedNode carries the entries of a new leaf, which its parent may merge.
-type stagedNode struct {
-	*node
-	leaf      *verifiedLeaf
-	hasShrunk bool
-}
-
-func (s *stager) stageSubtree(subtree *node, prefix trie.Prefix, writes []trie.Entry) (stagedNode, error) {
-	if len(writes) == 0 {
-		return stagedNode{node: subtree}, nil
+func newStager(view *View, workerCount int) *stager {
+	return &stager{
+		packer:            packer{height: view.height + 1, maxChildCount: view.store.options.maxChildCount},
+		view:              view,
+		backlogBaseHeight: view.store.backlogBaseHeight.Load(),
+		workerCount:       workerCount,
 	}
-	if subtree.isLeaf() {
-		previous, err := s.view.readLeaf(subtree, prefix)
-		if err != nil {
-			return stagedNode{}, err
-		}
-		entries := make(trie.List, 0, len(previous.entries)+128).AppendMerged(previous.entries, writes)
-		result := s.buildSubtree(prefix, entries, previous)
-		result.hasShrunk = len(entries) < len(previous.entries)
+}
+
+func (s *stager) stageSubtree(previous subtree, e edit) (span, error) {
+	switch depth := previous.depth; {
+	case e.isEmpty():
+		return s.pushSubtree(previous), nil
+	case len(e.replacements) > 0 && e.replacements[0].prefix.Depth == depth:
+		result := s.pushEntries(e.replacements[0].entries, depth, emptyLeaf)
+		result.hasShrunk = true
 		return result, nil
+	case !previous.isSingleChild():
+		return s.stageHalves(previous, e.split(depth))
 	}
-	middle := sort.Search(len(writes), func(index int) bool { return trie.GetBit(&writes[index].Key, prefix.Depth) == 1 })
-	if prefix.Depth < maxParallelDepth && len(writes) > minKeysPerWorker {
-		return s.stageInParallel(subtree, prefix, writes[:middle], writes[middle:])
+	contents, err := s.view.store.pages.loadOnlyChild(previous)
+	if err != nil {
+		return span{}, err
 	}
-	left, leftErr := s.stageSubtree(subtree.children[0], prefix.AppendBit(0), writes[:middle])
-	right, rightErr := s.stageSubtree(subtree.children[1], prefix.AppendBit(1), writes[middle:])
-	if err := errors.Join(leftErr, rightErr); err != nil {
-		return stagedNode{}, err
+	s.recordReplacedNode(previous.getFirstChild(), previous.position)
+	if !previous.isLeaf() {
+		result, err := s.stageSubtree(newSubtree(contents, previous.position), e)
+		result.previousBranch = contents
+		return result, err
 	}
-	return s.joinChildren(prefix, left, right)
+	s.scratch = e.appendResult(s.scratch[:0], contents.getEntries())
+	result := s.pushEntries(s.scratch, previous.depth, contents)
+	result.hasShrunk = len(s.scratch) < len(contents.leaf)
+	return result, nil
 }
 
-func (s *stager) stageInParallel(subtree *node, prefix trie.Prefix, leftWrites, rightWrites []trie.Entry) (stagedNode, error) {
-	var right stagedNode
-	var rightErr error
-	var worker sync.WaitGroup
-	rightStager := stager{view: s.view}
-	worker.Go(func() {
-		right, rightErr = rightStager.stageSubtree(subtree.children[1], prefix.AppendBit(1), rightWrites)
-	})
-	left, leftErr := s.stageSubtree(subtree.children[0], prefix.AppendBit(0), leftWrites)
+func (s *stager) recordReplacedNode(replaced child, at position) {
+	if replaced.dirty != nil && replaced.dirty.height > s.backlogBaseHeight {
+		s.pageCount -= int(replaced.pageCount)
+	} else if replaced.isLeaf() && replaced.resolve() == nil {
+		s.replacedLeaves = append(s.replacedLeaves, cacheKey{at.keyHead, replaced.page})
+	}
+}
+
+func (s *stager) stageHalves(previous subtree, edits [2]edit) (_ span, err error) {
+	var left, right span
+	if halves := previous.split(); s.workerCount > 1 && min(len(edits[0].writes), len(edits[1].writes)) >= minKeysPerWorker {
+		left, right, err = s.stageHalvesInParallel(halves, edits)
+	} else if left, err = s.stageSubtree(halves[0], edits[0]); err == nil {
+		right, err = s.stageSubtree(halves[1], edits[1])
+	}
+	if err != nil {
+		return span{}, err
+	}
+	return s.mergeOrJoin(left, right, previous.position)
+}
+
+// stageHalvesInParallel gives each half an equal share of the workers, which
+// balances them because keys are hashes.
+func (s *stager) stageHalvesInParallel(halves [2]subtree, edits [2]edit) (left, right span, err error) {
+	workerCount := s.workerCount
+	s.workerCount = (workerCount + 1) / 2
+	var (
+		rightStager = newStager(s.view, s.workerCount)
+		rightErr    error
+		worker      sync.WaitGroup
+	)
+	worker.Go(func() { right, rightErr = rightStager.stageSubtree(halves[1], edits[1]) })
+	left, err = s.stageSubtree(halves[0], edits[0])
 	worker.Wait()
-	if err := errors.Join(leftErr, rightErr); err != nil {
-		return stagedNode{}, err
-	}
-	s.changes = append(s.changes, rightStager.changes...)
-	return s.joinChildren(prefix, left, right)
+	right.start = len(s.stack)
+	s.stack = append(s.stack, rightStager.stack...)
+	s.replacedLeaves = append(s.replacedLeaves, rightStager.replacedLeaves...)
+	s.pageCount += rightStager.pageCount
+	s.workerCount = workerCount
+	return left, right, cmp.Or(err, rightErr)
 }
 
-func (s *stager) joinChildren(prefix trie.Prefix, left, right stagedNode) (_ stagedNode, err error) {
-	if left.isLeaf() && right.isLeaf() && (left.hasShrunk || right.hasShrunk) {
-		var entries trie.List
-		for bit, child := range []stagedNode{left, right} {
-			if child.leaf == nil {
-				if child.leaf, err = s.view.readLeaf(child.node, prefix.AppendBit(bit)); err != nil {
-					return stagedNode{}, err
-				}
-			}
-			entries = append(entries, child.leaf.entries...)
-		}
-		if entries.FitsLeaf() {
-			for bit := range 2 {
-				s.changes = append(s.changes, leafChange{prefix: prefix.AppendBit(bit), isDeleted: true})
-			}
-			merged := s.buildSubtree(prefix, entries, &verifiedLeaf{})
-			merged.hasShrunk = true
-			return merged, nil
-		}
+// mergeOrJoin combines the top two spans. Sibling leaves did not fit one leaf
+// before the edit, so they are read only if one of them has shrunk.
+func (s *stager) mergeOrJoin(left, right span, at position) (span, error) {
+	children := s.stack[left.start:]
+	if hasShrunk := left.hasShrunk || right.hasShrunk; !hasShrunk || len(children) > 2 || max(left.level, right.level) > 0 {
+		return s.joinSpans(left, right, at.depth), nil
 	}
-	return stagedNode{node: newInnerNode(left.node, right.node)}, nil
-}
-
-func (s *stager) buildSubtree(prefix trie.Prefix, entries trie.List, previous *verifiedLeaf) stagedNode {
-	if entries.FitsLeaf() {
-		hashes := trie.AppendSegmentHashes(make([]byte, 0, trie.SegmentHashesSize), entries, previous.entries, previous.segmentHashes)
-		hash := trie.CombineSegmentHashes(hashes)
-		s.changes = append(s.changes, leafChange{prefix: prefix, hash: hash, leaf: entries})
-		return stagedNode{node: &node{hash: hash}, leaf: &verifiedLeaf{entries: entries}}
+	leftLeaf, leftErr := s.view.store.pages.loadNode(children[0], at.appendBit(0))
+	rightLeaf, rightErr := s.view.store.pages.loadNode(children[1], at.appendBit(1))
+	if err := cmp.Or(leftErr, rightErr); err != nil {
+		return span{}, err
 	}
-	s.changes = append(s.changes, leafChange{prefix: prefix, isDeleted: true})
-	leftEntries, rightEntries := entries.Split(prefix.Depth)
-	left := s.buildSubtree(prefix.AppendBit(0), leftEntries, previous)
-	right := s.buildSubtree(prefix.AppendBit(1), rightEntries, previous)
-	return stagedNode{node: newInnerNode(left.node, right.node)}
+	entries := slices.Concat(leftLeaf.getEntries(), rightLeaf.getEntries())
+	if !entries.FitsLeaf() {
+		return s.joinSpans(left, right, at.depth), nil
+	}
+	s.stack = s.stack[:left.start]
+	merged := s.pushEntries(entries, at.depth, leftLeaf)
+	merged.hasShrunk = true
+	return merged, nil
 }

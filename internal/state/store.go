@@ -1,165 +1,196 @@
-// Package state stores the state trie: leaves in Pebble, inner nodes in memory.
-// The block log is the write-ahead log, so a commit does not wait for the disk.
 package state
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
+	"sync/atomic"
 
 	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/protocol/trie"
 )
 
 var (
 	// ErrNotInitialized means that the directory holds no state.
 	ErrNotInitialized = errors.New("state is not initialized")
-	// ErrCorrupt means that stored bytes do not match their hash.
+	// ErrImportIncomplete means that an Importer has started and not finished.
+	ErrImportIncomplete = errors.New("snapshot import is incomplete")
+	// ErrCorrupt means that stored bytes are missing or do not match their hash.
+	// An Importer repairs the store.
 	ErrCorrupt = errors.New("state is corrupt")
+
+	errReadOnly = errors.New("state store is read-only")
+	errClosed   = errors.New("state store is closed")
 )
 
 const (
-	defaultCacheSize = 512 << 20
-	memoryTableSize  = 128 << 20
-	// checkpointBlockCount bounds the replay after a crash when blocks are small.
-	checkpointBlockCount = 256
+	// defaultCacheSize holds the leaves of about 10 million balances. Above
+	// largeStateSize it is halved: the second half would add few hits, and branches
+	// need the memory.
+	defaultCacheSize = 768 << 20
+	largeStateSize   = 2 << 30
+	// maxCachedBranchCount holds every branch of about 900 GB of entries.
+	maxCachedBranchCount = 5_000_000
 )
 
 // Options configures a Store. The zero value is the default.
 type Options struct {
-	// ReadOnly opens the store without writing to it.
+	// ReadOnly opens the store without writing to it; Commit then fails.
 	ReadOnly bool
-	// CacheSize bounds the cached bytes.
+	// CacheSize bounds the bytes of cached leaves, each counted as one page. The
+	// default is 768 MiB, or 384 MiB for more than 2 GiB of pages.
 	CacheSize int64
+	// HasManualCheckpoints leaves checkpoints to Checkpoint and Close, so that the
+	// store writes only on the caller's goroutine and in a deterministic order. It
+	// is for simulation: nothing then bounds memory or the replay after a crash.
+	HasManualCheckpoints bool
+
+	// These let tests build many levels and many chunks from few entries.
+	maxChildCount, maxChunkPageCount int
 }
 
 // Store holds the latest committed state. It is safe for concurrent use.
 type Store struct {
-	database *pebble.DB
-	options  Options
+	fs        vfs.FS
+	directory string
+	options   Options
+	lock      io.Closer
+	pages     pageFile
+
+	viewMutex sync.Mutex
+	// views holds the unreleased views by ascending height.
+	views []*View
+	// latest is written under both mutexes.
+	latest *View
 
 	commitMutex sync.Mutex
-	viewMutex   sync.Mutex
-	latest      *View
+	backlog     backlog
+	// backlogBaseHeight is the height of the last started checkpoint.
+	backlogBaseHeight atomic.Uint64
+	// checkpointResult is set from the start of a background checkpoint until its result is read.
+	checkpointResult chan error
+	// writeErr is permanent, because a failed fsync may have dropped written pages.
+	writeErr   error
+	stallCount atomic.Uint64
+
+	// The running checkpoint writes these.
+	durable  atomic.Pointer[manifest]
+	liveSize atomic.Int64
+	// durableMinHeight is the lowest height whose view may read the pages of durable.
+	durableMinHeight uint64
+	retained         []retainedPages
 }
 
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
-
-func newPebbleOptions(options Options) *pebble.Options {
-	result := &pebble.Options{
-		CacheSize:                   cmp.Or(options.CacheSize, defaultCacheSize) + 2*memoryTableSize,
-		DisableWAL:                  true,
-		FormatMajorVersion:          pebble.FormatNewest,
-		L0StopWritesThreshold:       24,
-		LBaseMaxBytes:               512 << 20,
-		Logger:                      quietLogger{pebble.DefaultLogger},
-		MemTableSize:                memoryTableSize,
-		MemTableStopWritesThreshold: 4,
-		ReadOnly:                    options.ReadOnly,
-	}
-	result.TargetFileSizes[0] = 32 << 20
-	for index := range result.Levels {
-		// Keys are hashes, so compression gains little. One leaf fills a block.
-		result.Levels[index].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-		result.Levels[index].BlockSize = 2048
-		result.Levels[index].IndexBlockSize = 256 << 10
-		result.Levels[index].FilterPolicy = bloom.FilterPolicy(10)
-	}
-	result.EnsureDefaults()
-	return result
-}
-
-// Open opens the store at its last durable checkpoint.
+// Open locks the directory and opens the store at its last durable checkpoint.
+// It reads only the manifest.
 func Open(fs vfs.FS, directory string, options Options) (*Store, error) {
-	if names, _ := fs.List(directory); len(names) == 0 {
+	return openStore(fs, directory, options, func() (*manifest, error) {
+		durable, err := readManifest(fs, directory)
+		if err == nil && durable.status != statusComplete {
+			return nil, ErrImportIncomplete
+		}
+		return durable, err
+	})
+}
+
+// openStore opens the checkpoint that prepareManifest returns under the directory lock.
+func openStore(fs vfs.FS, directory string, options Options, prepareManifest func() (*manifest, error)) (*Store, error) {
+	if options.CacheSize < 0 {
+		return nil, fmt.Errorf("state cache size is %d, expected at least 0", options.CacheSize)
+	}
+	lock, err := fs.LockDirectory(directory)
+	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("open %s: %w", directory, ErrNotInitialized)
+	} else if err != nil {
+		return nil, err
 	}
-	database, err := pebble.Open(directory, newPebbleOptions(options))
+	options.maxChildCount = cmp.Or(options.maxChildCount, maxChildCount)
+	options.maxChunkPageCount = cmp.Or(options.maxChunkPageCount, trie.MaxChunkSize/pageSize)
+	s := &Store{fs: fs, directory: directory, options: options, lock: lock}
+	durable, err := prepareManifest()
+	if err == nil {
+		err = s.openPageFile()
+	}
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", directory, err)
+		return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), lock.Close())
 	}
-	height, root, err := loadTrie(database)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), database.Close())
-	}
-	return &Store{database: database, options: options, latest: newView(database, height, root)}, nil
+	s.setDurable(durable)
+	s.configureCaches()
+	s.publishView(durable.height, newRootSubtree(child{reference: durable.root}))
+	return s, nil
 }
 
-// AcquireView returns the latest committed state. The caller must release it.
-func (s *Store) AcquireView() *View {
-	s.viewMutex.Lock()
-	defer s.viewMutex.Unlock()
-	s.latest.referenceCount.Add(1)
-	return s.latest
+func (s *Store) configureCaches() {
+	cacheSize := int64(defaultCacheSize)
+	if s.liveSize.Load() > largeStateSize {
+		cacheSize /= 2
+	}
+	s.pages.leaves.setMaxSize(cmp.Or(s.options.CacheSize, cacheSize))
+	s.pages.branches.maxCount = maxCachedBranchCount
 }
 
-// Commit makes update, which must be staged on the latest view, the next height.
-func (s *Store) Commit(update *Update) error {
-	s.commitMutex.Lock()
-	defer s.commitMutex.Unlock()
-	previous := s.latest
-	if update.baseHeight != previous.height {
-		return fmt.Errorf("update is staged on height %d, expected %d", update.baseHeight, previous.height)
-	}
-	height := previous.height + 1
-	size := 0
-	for _, change := range update.changes {
-		size += len(change.leaf) + 128
-	}
-	batch := s.database.NewBatchWithSize(size + 128)
-	for _, change := range update.changes {
-		leafKey, hashKey := encodeKey(leafKeyspace, change.prefix), encodeKey(hashKeyspace, change.prefix)
-		var err error
-		if change.isDeleted {
-			err = errors.Join(batch.Delete(leafKey, nil), batch.Delete(hashKey, nil))
-		} else {
-			err = errors.Join(batch.Set(leafKey, change.leaf, nil), batch.Set(hashKey, change.hash[:], nil))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if err := batch.Set([]byte{metadataKeyspace}, encodeMetadata(height, update.root), nil); err != nil {
+func (s *Store) openPageFile() (err error) {
+	s.pages.path = filepath.Join(s.directory, pageFileName)
+	mode := vfs.ReadWrite
+	if s.options.ReadOnly {
+		mode, s.writeErr = vfs.ReadOnly, errReadOnly
+	} else if err := s.fs.SyncDirectory(s.directory); err != nil {
+		// A killed process may have renamed the manifest without syncing. A power loss
+		// would restore the previous one, whose pages this process will overwrite.
 		return err
 	}
-	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
-		return fmt.Errorf("commit height %d: %w", height, err)
+	if s.pages.file, err = s.fs.Open(s.pages.path, mode); errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
+		return err
 	}
-	view := newView(s.database, height, update.root)
-	s.viewMutex.Lock()
-	s.latest = view
-	s.viewMutex.Unlock()
-	previous.Release()
-	if height%checkpointBlockCount != 0 {
-		return nil
-	}
-	_, err := s.database.AsyncFlush()
-	return err
+	s.pages.file.Advise(0, 0, vfs.AdviseRandom)
+	return nil
 }
 
-func encodeMetadata(height uint64, root *node) []byte {
-	return append(binary.BigEndian.AppendUint64(nil, height), root.hash[:]...)
-}
-
-// Close checkpoints and closes the store. Every view must have been released.
+// Close checkpoints and closes the store. Reads through its views may then fail.
 func (s *Store) Close() (err error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	if s.database == nil {
+	if errors.Is(s.writeErr, errClosed) {
 		return nil
 	}
-	s.latest.Release()
 	if !s.options.ReadOnly {
-		err = s.database.Flush()
+		err = s.checkpointLatest()
 	}
-	err = errors.Join(err, s.database.Close())
-	s.database = nil
-	return err
+	s.writeErr = errClosed
+	return errors.Join(err, s.pages.file.Close(), s.lock.Close())
+}
+
+// Statistics describes a store. Counts start at Open.
+type Statistics struct {
+	// CheckpointHeight is the height at which the store would open after a crash.
+	// Recovery needs every later block.
+	CheckpointHeight uint64
+	// LiveSize is the size in bytes of that checkpoint's pages.
+	LiveSize int64
+	// BranchCacheSize is the size in bytes of the branches in memory.
+	BranchCacheSize int64
+	// ReadPageCount and WrittenPageCount count 4 KiB pages, and WriteCallCount the
+	// writes of consecutive pages.
+	ReadPageCount, WrittenPageCount, WriteCallCount uint64
+	// StallCount counts the commits that waited because the disk was too slow.
+	StallCount uint64
+}
+
+// GetStatistics returns the store's statistics without waiting for the disk.
+func (s *Store) GetStatistics() Statistics {
+	return Statistics{
+		CheckpointHeight: s.durable.Load().height,
+		LiveSize:         s.liveSize.Load(),
+		BranchCacheSize:  s.pages.branches.getSize(),
+		ReadPageCount:    s.pages.readPageCount.Load(),
+		WrittenPageCount: s.pages.writtenPageCount.Load(),
+		WriteCallCount:   s.pages.writeCallCount.Load(),
+		StallCount:       s.stallCount.Load(),
+	}
 }

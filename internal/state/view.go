@@ -2,156 +2,107 @@ package state
 
 import (
 	"bytes"
-	"fmt"
-	"iter"
-	"sync"
-	"sync/atomic"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"nerova.example/ledger/internal/parallel"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
 
-const (
-	minKeysPerWorker   = 64
-	prefetchQueueDepth = 32
-	// maxVerifiedLeafCount bounds a view's cache; further leaves are not cached.
-	maxVerifiedLeafCount = 100_000
-)
-
 // View is the immutable state after one height. It is safe for concurrent use.
+// Until it is released, checkpoints do not reuse its pages.
 type View struct {
-	snapshot       *pebble.Snapshot
-	height         uint64
-	root           *node
-	referenceCount atomic.Int64
-
-	// verifiedLeaves maps *node to trie.List, so that Prefetch, GetMany and Stage
-	// read and hash a leaf once.
-	verifiedLeaves    sync.Map
-	verifiedLeafCount atomic.Int64
+	store  *Store
+	height uint64
+	root   subtree
+	// referenceCount is guarded by store.viewMutex.
+	referenceCount int
 }
 
-type verifiedLeaf struct {
-	entries       trie.List
-	segmentHashes []byte
+// AcquireView returns the latest committed state. The caller must release it.
+func (s *Store) AcquireView() *View {
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	s.latest.referenceCount++
+	return s.latest
 }
 
-func newView(database *pebble.DB, height uint64, root *node) *View {
-	view := &View{snapshot: database.NewSnapshot(), height: height, root: root}
-	view.referenceCount.Store(1)
-	return view
-}
-
-// Release ends the caller's use of the view.
+// Release ends one AcquireView call's use of the view.
 func (v *View) Release() {
-	if v.referenceCount.Add(-1) == 0 {
-		_ = v.snapshot.Close() // Closing a snapshot performs no I/O.
+	s := v.store
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	if v.referenceCount == 0 {
+		panic("state: view is released more often than it was acquired")
 	}
+	v.referenceCount--
+	s.removeUnusedViews()
+}
+
+func (s *Store) publishView(height uint64, root subtree) {
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	s.latest = &View{store: s, height: height, root: root}
+	s.views = append(s.views, s.latest)
+	s.removeUnusedViews()
+}
+
+func (s *Store) removeUnusedViews() {
+	s.views = slices.DeleteFunc(s.views, func(v *View) bool { return v.referenceCount == 0 && v != s.latest })
+}
+
+func (s *Store) hasViewBetween(minHeight, maxHeight uint64) bool {
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	return slices.ContainsFunc(s.views, func(v *View) bool { return minHeight <= v.height && v.height <= maxHeight })
 }
 
 // Height returns the height of the last block that the view reflects.
 func (v *View) Height() uint64 { return v.height }
 
 // Root returns the state root.
-func (v *View) Root() protocol.Hash { return v.root.hash }
+func (v *View) Root() protocol.Hash { return v.root.computeHash() }
 
-func (v *View) readLeaf(leafNode *node, prefix trie.Prefix) (*verifiedLeaf, error) {
-	cached, _ := v.verifiedLeaves.Load(leafNode)
-	if leaf, isCached := cached.(*verifiedLeaf); isCached {
-		return leaf, nil
-	}
-	encoded, closer, err := v.snapshot.Get(encodeKey(leafKeyspace, prefix))
-	if err != nil {
-		return nil, fmt.Errorf("%w: read leaf %s: %w", ErrCorrupt, prefix, err)
-	}
-	defer closer.Close()
-	leaf := &verifiedLeaf{bytes.Clone(encoded), trie.AppendSegmentHashes(make([]byte, 0, trie.SegmentHashesSize), encoded, nil, nil)}
-	if trie.CombineSegmentHashes(leaf.segmentHashes) != leafNode.hash {
-		return nil, fmt.Errorf("%w: leaf %s does not have hash %s", ErrCorrupt, prefix, leafNode.hash)
-	}
-	if v.verifiedLeafCount.Add(1) <= maxVerifiedLeafCount {
-		v.verifiedLeaves.Store(leafNode, leaf)
-	}
-	return leaf, nil
-}
-
-func (v *View) findLeaf(key *protocol.Hash, visitSibling func(*node)) (*verifiedLeaf, error) {
-	current, depth := v.root, 0
-	for ; !current.isLeaf(); depth++ {
-		bit := trie.GetBit(key, depth)
-		visitSibling(current.children[1-bit])
-		current = current.children[bit]
-	}
-	return v.readLeaf(current, trie.NewPrefix(*key, depth))
-}
-
-// Get returns the value of key, or nil if it is absent. The caller must not
-// modify the value.
+// Get returns the value of key, or nil if it is absent.
 func (v *View) Get(key protocol.Hash) ([]byte, error) {
-	leaf, err := v.findLeaf(&key, func(*node) {})
-	if err != nil {
-		return nil, err
-	}
-	return leaf.entries.FindValue(&key), nil
-}
-
-// GetMany is Get for each key, in parallel.
-func (v *View) GetMany(keys []protocol.Hash) ([][]byte, error) {
-	values := make([][]byte, len(keys))
-	return values, parallel.ForEachRange(len(keys), minKeysPerWorker, func(start, end int) (err error) {
-		for index := start; index < end && err == nil; index++ {
-			values[index], err = v.Get(keys[index])
-		}
-		return err
-	})
-}
-
-// Prefetch loads the leaves of keys. The later read reports any error.
-func (v *View) Prefetch(keys []protocol.Hash) {
-	var readers sync.WaitGroup
-	readerCount := min(prefetchQueueDepth, 1+len(keys)/minKeysPerWorker)
-	for readerIndex := range readerCount {
-		readers.Go(func() {
-			for index := readerIndex; index < len(keys); index += readerCount {
-				_, _ = v.Get(keys[index])
-			}
-		})
-	}
-	readers.Wait()
+	entries, err := v.findLeaf(key, nil)
+	return bytes.Clone(entries.FindValue(&key)), err
 }
 
 // Prove returns the proof of key's value or absence.
 func (v *View) Prove(key protocol.Hash) (*trie.Proof, error) {
 	var siblings []protocol.Hash
-	leaf, err := v.findLeaf(&key, func(sibling *node) { siblings = append(siblings, sibling.hash) })
+	entries, err := v.findLeaf(key, &siblings)
 	if err != nil {
 		return nil, err
 	}
-	return &trie.Proof{Siblings: siblings, Leaf: bytes.Clone(leaf.entries)}, nil
+	return &trie.Proof{Siblings: siblings, Leaf: bytes.Clone(entries)}, nil
 }
 
-// Entries iterates over every entry in key order.
-func (v *View) Entries() iter.Seq2[trie.Entry, error] {
-	return func(yield func(trie.Entry, error) bool) { v.yieldEntries(v.root, trie.Prefix{}, yield) }
-}
-
-func (v *View) yieldEntries(subtree *node, prefix trie.Prefix, yield func(trie.Entry, error) bool) bool {
-	if !subtree.isLeaf() {
-		return v.yieldEntries(subtree.children[0], prefix.AppendBit(0), yield) &&
-			v.yieldEntries(subtree.children[1], prefix.AppendBit(1), yield)
-	}
-	leaf, err := v.readLeaf(subtree, prefix)
+func (v *View) findLeaf(key protocol.Hash, siblings *[]protocol.Hash) (trie.List, error) {
+	found, err := v.findSubtree(trie.Prefix{Bits: key, Depth: trie.KeyBitCount}, siblings)
 	if err != nil {
-		yield(trie.Entry{}, err)
-		return false
+		return nil, err
 	}
-	for entry := range leaf.entries.All() {
-		if !yield(entry, nil) {
-			return false
+	leaf, err := v.store.pages.loadOnlyChild(found)
+	if err != nil {
+		return nil, err
+	}
+	return leaf.getEntries(), nil
+}
+
+// findSubtree returns the subtree at prefix, or the leaf above it. If siblings is
+// not nil, it appends the hashes beside the path.
+func (v *View) findSubtree(prefix trie.Prefix, siblings *[]protocol.Hash) (subtree, error) {
+	current := v.root
+	for depth := 0; depth < prefix.Depth && !current.isLeaf(); depth++ {
+		halves, err := v.store.pages.loadHalves(current)
+		if err != nil {
+			return subtree{}, err
+		}
+		bit := trie.GetBit(&prefix.Bits, depth)
+		if current = halves[bit]; siblings != nil {
+			*siblings = append(*siblings, halves[1-bit].computeHash())
 		}
 	}
-	return true
+	return current, nil
 }

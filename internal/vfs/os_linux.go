@@ -28,6 +28,12 @@ func (f osFile) Advise(offset, length int64, advice Advice) {
 	})
 }
 
+func (f osFile) getAvailableSize() (int64, error) {
+	var status unix.Statfs_t
+	err := f.callWithDescriptor(func(descriptor int) error { return unix.Fstatfs(descriptor, &status) })
+	return int64(status.Bavail) * status.Frsize, err
+}
+
 // callWithDescriptor keeps the descriptor open during systemCall and retries it after a signal.
 func (f osFile) callWithDescriptor(systemCall func(descriptor int) error) error {
 	connection, err := f.SyscallConn()

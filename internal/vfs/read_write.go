@@ -5,12 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"path/filepath"
 )
 
 // TemporarySuffix ends the name of a file that an atomic write has not yet renamed. A crash can
 // leave one behind; the next write of the same path replaces it.
 const TemporarySuffix = ".tmp"
+
+// GetAvailableSize returns the bytes by which file could grow before its file system is full, or
+// math.MaxInt64 if that is unknown.
+func GetAvailableSize(file File) int64 {
+	if reporter, isSupported := file.(interface{ getAvailableSize() (int64, error) }); isSupported {
+		if size, err := reporter.getAvailableSize(); err == nil {
+			return size
+		}
+	}
+	return math.MaxInt64
+}
 
 // ReadFile returns the contents of the file at path.
 func ReadFile(fs FS, path string) (data []byte, err error) {

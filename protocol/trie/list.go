@@ -75,12 +75,21 @@ func (l List) locateValue(offset int) (start, end int) {
 // not below key, and whether the two keys are equal.
 func (l List) Search(offset int, key *protocol.Hash) (entryOffset int, isFound bool) {
 	keyHead := binary.BigEndian.Uint64(key[:])
-	for ; offset < len(l); _, offset = l.locateValue(offset) {
-		if binary.BigEndian.Uint64(l[offset:]) < keyHead {
-			continue
+	for offset < len(l) {
+		if binary.BigEndian.Uint64(l[offset:]) >= keyHead {
+			if order := bytes.Compare(l[offset:offset+protocol.HashSize], key[:]); order >= 0 {
+				return offset, order == 0
+			}
 		}
-		if order := bytes.Compare(l[offset:offset+protocol.HashSize], key[:]); order >= 0 {
-			return offset, order == 0
+		// With constant steps for the sizes of balances, the processor predicts the
+		// next offset and overlaps the cache misses of successive entries.
+		switch l[offset+protocol.HashSize] {
+		case 16:
+			offset += protocol.HashSize + 1 + 16
+		case 32:
+			offset += protocol.HashSize + 1 + 32
+		default:
+			_, offset = l.locateValue(offset)
 		}
 	}
 	return offset, false

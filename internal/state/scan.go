@@ -1,0 +1,142 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+
+	"nerova.example/ledger/protocol/trie"
+)
+
+var errScanStopped = errors.New("scan stopped")
+
+// scanFunc receives a node, or the error of reading it. If it returns nil after
+// an error, the scan skips that subtree.
+type scanFunc func(prefix trie.Prefix, r reference, contents *node, err error) error
+
+// scanNodes visits the nodes of a subtree in preorder. It adds nothing to the
+// caches, so serving a snapshot does not evict the working set.
+func (f *pageFile) scanNodes(s subtree, prefix trie.Prefix, visit scanFunc) error {
+	f.startReads(s)
+	return f.scanChildren(s, prefix, visit)
+}
+
+func (f *pageFile) scanChildren(s subtree, prefix trie.Prefix, visit scanFunc) error {
+	if !s.isSingleChild() {
+		halves := s.split()
+		if err := f.scanChildren(halves[0], prefix.AppendBit(0), visit); err != nil {
+			return err
+		}
+		return f.scanChildren(halves[1], prefix.AppendBit(1), visit)
+	}
+	var readErr error
+	c := s.getFirstChild()
+	contents := f.findNode(&c, s.position)
+	if contents == nil {
+		contents, readErr = f.readNode(&c.reference, s.depth)
+	}
+	if err := visit(prefix, c.reference, contents, readErr); err != nil || contents == nil || c.isLeaf() {
+		return err
+	}
+	return f.scanNodes(newSubtree(contents, s.position), prefix, visit)
+}
+
+// startReads starts one read for each run of the children's consecutive pages.
+func (f *pageFile) startReads(s subtree) {
+	var firstPage, pageCount uint32
+	for c, at := range s.iterateChildren {
+		if f.findNode(&c, at) != nil {
+			continue
+		}
+		if c.page != firstPage+pageCount {
+			f.startRead(firstPage, pageCount)
+			firstPage, pageCount = c.page, 0
+		}
+		pageCount += uint32(c.pageCount)
+	}
+	f.startRead(firstPage, pageCount)
+}
+
+// Entries iterates over every entry in key order. An error ends the iteration.
+// The caller must not modify the values.
+func (v *View) Entries() iter.Seq2[trie.Entry, error] {
+	return func(yield func(trie.Entry, error) bool) {
+		err := v.store.pages.scanNodes(v.root, trie.Prefix{}, func(_ trie.Prefix, _ reference, contents *node, err error) error {
+			if err != nil {
+				return err
+			}
+			for entry := range contents.getEntries().All() {
+				if !yield(entry, nil) {
+					return errScanStopped
+				}
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errScanStopped) {
+			yield(trie.Entry{}, err)
+		}
+	}
+}
+
+// ReadChunk returns the subtree at prefix if it fits a chunk, and otherwise its
+// largest leftmost subtree that does. The chunk's siblings then tell the receiver
+// the hashes of the remaining subtrees, which it requests unless it has them.
+func (v *View) ReadChunk(prefix trie.Prefix) (*trie.Chunk, error) {
+	pages, chunk := &v.store.pages, &trie.Chunk{Prefix: prefix}
+	current, err := v.findSubtree(prefix, &chunk.Siblings)
+	if err != nil {
+		return nil, err
+	}
+	if len(chunk.Siblings) < prefix.Depth {
+		return nil, fmt.Errorf("state at height %d has no subtree at prefix %s", v.height, prefix)
+	}
+	for !current.isLeaf() {
+		pageCount, err := pages.countLeafPages(current, v.store.options.maxChunkPageCount)
+		if err != nil {
+			return nil, err
+		}
+		if pageCount <= v.store.options.maxChunkPageCount {
+			chunk.Entries = make(trie.List, 0, pageCount*pageSize)
+			break
+		}
+		halves, err := pages.loadHalves(current)
+		if err != nil {
+			return nil, err
+		}
+		current, chunk.Prefix = halves[0], chunk.Prefix.AppendBit(0)
+		chunk.Siblings = append(chunk.Siblings, halves[1].computeHash())
+	}
+	if err := pages.scanNodes(current, chunk.Prefix, func(_ trie.Prefix, _ reference, contents *node, err error) error {
+		if err == nil {
+			chunk.Entries = append(chunk.Entries, contents.getEntries()...)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return chunk, nil
+}
+
+// countLeafPages counts the pages of a subtree's leaves, and stops above maxCount.
+func (f *pageFile) countLeafPages(s subtree, maxCount int) (int, error) {
+	pageCount := 0
+	for c, at := range s.iterateChildren {
+		if pageCount > maxCount {
+			break
+		}
+		if c.isLeaf() {
+			pageCount += int(c.pageCount)
+			continue
+		}
+		branch, err := f.loadNode(c, at)
+		if err != nil {
+			return 0, err
+		}
+		branchPageCount, err := f.countLeafPages(newSubtree(branch, at), maxCount-pageCount)
+		if err != nil {
+			return 0, err
+		}
+		pageCount += branchPageCount
+	}
+	return pageCount, nil
+}
