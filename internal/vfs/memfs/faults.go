@@ -168,6 +168,24 @@ func (n *inode) clone() *inode {
 	return &inode{entries: entries, durableEntries: maps.Clone(entries), data: slices.Clone(n.data)}
 }
 
+// CloneDurable returns an independent copy of what Crash(0) would leave.
+func (fs *FS) CloneDurable() *FS {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	clone := New()
+	clone.root = fs.root.cloneDurableEntries()
+	clone.root.applyCrash(nil)
+	return clone
+}
+
+func (n *inode) cloneDurableEntries() *inode {
+	entries := maps.Clone(n.durableEntries)
+	for name, child := range entries {
+		entries[name] = child.cloneDurableEntries()
+	}
+	return &inode{durableEntries: entries, data: slices.Clone(n.data), unsyncedWrites: n.unsyncedWrites}
+}
+
 // FlipBit inverts one stored bit of the file at path, like a media error.
 func (fs *FS) FlipBit(path string, bitIndex int64) error {
 	return fs.runLocked("flip bit", path, func() error {

@@ -1,0 +1,260 @@
+package sim
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/vfs/memfs"
+	"nerova.example/ledger/internal/wire"
+)
+
+// fault is one kind of failure. inject applies it to targets for duration.
+type fault struct {
+	name   string
+	inject func(s *simulation, targets []*host, duration time.Duration)
+}
+
+var faults = []fault{
+	newHostFault("message_loss", loseMessages),
+	newHostFault("message_reordering", reorderMessages),
+	newHostFault("message_duplication", duplicateMessages),
+	newHostFault("connection_reset", resetConnections),
+	newHostFault("pause", pauseProcess),
+	newHostFault("slow_workers", slowWorkers),
+	newHostFault("clock_step", stepClock),
+	newHostFault("kill", killProcess),
+	newHostFault("power_loss", losePower),
+	newHostFault("power_loss_at_write", losePowerAtWrite),
+	newHostFault("power_loss_at_send", losePowerAtSend),
+	newHostFault("power_loss_in_recovery", losePowerInRecovery),
+	newHostFault("full_disk", fillDisk),
+	newHostFault("restored_disk", restoreDisk),
+	newHostFault("wiped_disk", wipeDisk),
+	newHostFault("downgrade", downgradeRelease),
+	{"vote_loss", loseVotes},
+	{"partition", partitionBothWays},
+	{"one_way_partition", partitionOneWay},
+}
+
+// newHostFault applies inject, which reports whether the fault was possible, to each target.
+func newHostFault(name string, inject func(s *simulation, target *host, duration time.Duration) bool) fault {
+	return fault{name, func(s *simulation, targets []*host, duration time.Duration) {
+		injectedCount := 0
+		for _, target := range targets {
+			if inject(s, target, duration) {
+				s.incrementCounter("fault/" + name)
+				injectedCount++
+			}
+		}
+		if injectedCount == len(s.hosts) {
+			s.incrementCounter("fault/" + name + "_on_all_hosts")
+		}
+	}}
+}
+
+func (s *simulation) scheduleFaults() {
+	if len(s.plan.faults) == 0 {
+		return
+	}
+	drawGap := func() time.Duration { return s.random.drawDuration(0, 2*s.plan.meanFaultGap) }
+	for startAt := drawGap(); startAt < s.plan.faultsEndAt; startAt += drawGap() {
+		s.scheduleAt(startAt, s.injectRandomFault)
+	}
+}
+
+func (s *simulation) injectRandomFault() {
+	selected, hostCount := drawElement(s.random, s.plan.faults...), len(s.hosts)
+	targetCount := drawElement(s.random, 1, 1, 1, (hostCount-1)/3, (hostCount-1)/3, 1+s.random.IntN(hostCount), hostCount)
+	maxDuration := drawElement(s.random, 300*time.Millisecond, 2*time.Second, 5*time.Second, 15*time.Second)
+	targets, duration := s.shuffleHosts()[:targetCount], min(s.random.drawDuration(0, maxDuration), s.plan.faultsEndAt-s.now)
+	s.writeTrace("FAULT %s on %v for %s", selected.name, targets, duration)
+	selected.inject(s, targets, duration)
+}
+
+func loseMessages(s *simulation, target *host, duration time.Duration) bool {
+	target.lossyUntil = s.now + duration
+	target.markImpaired(target.lossyUntil)
+	return true
+}
+
+func reorderMessages(s *simulation, target *host, duration time.Duration) bool {
+	target.reorderingUntil = s.now + duration
+	target.markImpaired(target.reorderingUntil + maxMessageDelay)
+	return true
+}
+
+func duplicateMessages(s *simulation, target *host, duration time.Duration) bool {
+	target.duplicatingUntil = s.now + duration
+	return true
+}
+
+func loseVotes(s *simulation, _ []*host, duration time.Duration) {
+	s.incrementCounter("fault/vote_loss")
+	for _, target := range s.hosts {
+		target.voteLossUntil = s.now + duration
+		target.markImpaired(target.voteLossUntil)
+	}
+}
+
+func partitionBothWays(s *simulation, targets []*host, duration time.Duration) {
+	s.incrementCounter("fault/partition")
+	isInside, isOutside := s.splitHosts(targets, duration)
+	s.blockTraffic(isInside, isOutside, duration)
+	s.blockTraffic(isOutside, isInside, duration)
+}
+
+func partitionOneWay(s *simulation, targets []*host, duration time.Duration) {
+	s.incrementCounter("fault/one_way_partition")
+	isSource, isDestination := s.splitHosts(targets, duration)
+	if s.random.drawBool(50) {
+		isSource, isDestination = isDestination, isSource
+	}
+	s.blockTraffic(isSource, isDestination, duration)
+}
+
+// splitHosts puts targets, up to half of the hosts, inside. In some partitions a
+// part of the other hosts is on neither side, and so reaches both.
+func (s *simulation) splitHosts(targets []*host, duration time.Duration) (isInside, isOutside []bool) {
+	isInside, isOutside = make([]bool, len(s.hosts)), make([]bool, len(s.hosts))
+	for _, target := range targets[:min(len(targets), len(s.hosts)/2)] {
+		isInside[target.index] = true
+		target.markImpaired(s.now + duration)
+	}
+	outsidePercent := drawElement(s.random, 100, 100, 50)
+	for index := range isOutside {
+		isOutside[index] = !isInside[index] && s.random.drawBool(outsidePercent)
+	}
+	return isInside, isOutside
+}
+
+func (s *simulation) blockTraffic(isSource, isDestination []bool, duration time.Duration) {
+	s.partitions = append(s.partitions, &partition{
+		isSource: isSource, isDestination: isDestination, endsAt: s.now + duration, retransmits: s.random.drawBool(50),
+	})
+}
+
+func resetConnections(s *simulation, target *host, _ time.Duration) bool {
+	running := target.process
+	if running == nil {
+		return false
+	}
+	target.markImpaired(s.now)
+	s.closeLinks(running)
+	for _, closed := range running.links {
+		if closed != nil {
+			running.removeLink(closed.remote.host)
+		}
+	}
+	return true
+}
+
+func pauseProcess(s *simulation, target *host, duration time.Duration) bool {
+	if target.process == nil {
+		return false
+	}
+	target.pausedUntil = s.now + duration
+	target.markImpaired(target.pausedUntil)
+	s.scheduleAt(target.pausedUntil, target.process.runBacklog)
+	return true
+}
+
+func slowWorkers(s *simulation, target *host, duration time.Duration) bool {
+	target.slowUntil = s.now + duration
+	target.markImpaired(target.slowUntil)
+	return true
+}
+
+func stepClock(s *simulation, target *host, duration time.Duration) bool {
+	if !s.canBecomeFaulty(target) {
+		return false
+	}
+	maxStep := drawElement(s.random, 3*time.Second, 15*time.Second, 4*time.Hour)
+	target.clockStep = s.random.drawDuration(-maxStep, maxStep)
+	s.writeTrace("%s has a clock step of %s", target, target.clockStep)
+	s.scheduleAfter(duration, func() { target.clockStep = 0 })
+	return true
+}
+
+func killProcess(s *simulation, target *host, duration time.Duration) bool {
+	s.killHost(target, s.random.drawDuration(duration/2, duration))
+	return true
+}
+
+func losePower(s *simulation, target *host, duration time.Duration) bool {
+	s.cutPower(target, s.random.drawDuration(duration/2, duration))
+	return true
+}
+
+func losePowerAtWrite(s *simulation, target *host, duration time.Duration) bool {
+	if target.process == nil || target.process.crash != nil {
+		return false
+	}
+	target.process.crashAtDiskOperation(1+s.random.IntN(20), duration)
+	return true
+}
+
+// losePowerAtSend interrupts a broadcast, so that only some peers receive it.
+func losePowerAtSend(s *simulation, target *host, duration time.Duration) bool {
+	if target.process == nil || target.process.crash != nil {
+		return false
+	}
+	target.process.crash = &pendingCrash{
+		downtime: duration, sendCount: 1 + s.random.IntN(2*len(s.hosts)),
+		kind: drawElement(s.random, wire.KindVote, wire.KindVote, wire.KindProposal, wire.KindShard),
+	}
+	return true
+}
+
+func losePowerInRecovery(s *simulation, target *host, duration time.Duration) bool {
+	target.crashesInRecovery = true
+	return drawElement(s.random, killProcess, losePowerAtWrite)(s, target, duration)
+}
+
+func fillDisk(s *simulation, target *host, duration time.Duration) bool {
+	target.diskFullUntil = s.now + duration
+	target.disk.SetCapacity(target.disk.UsedSize() + s.random.Int64N(2000))
+	return true
+}
+
+// restoreDisk puts a backup back after duration. The backup is taken now, or was taken by an earlier call.
+func restoreDisk(s *simulation, target *host, duration time.Duration) bool {
+	if !s.canBecomeFaulty(target) {
+		return false
+	}
+	if target.backup == nil || s.random.drawBool(70) {
+		target.backup = target.disk.Clone()
+	}
+	s.scheduleAfter(duration, func() {
+		if s.isFaultPhase() && s.canBecomeFaulty(target) {
+			s.incrementCounter("branch/started_from_backup")
+			s.writeTrace("%s is restored from its backup", target)
+			s.killHost(target, 0)
+			s.replaceDisk(target, target.backup.Clone())
+			s.votes.markRestored(target)
+		}
+	})
+	return true
+}
+
+func wipeDisk(s *simulation, target *host, duration time.Duration) bool {
+	if !s.canBecomeFaulty(target) {
+		return false
+	}
+	s.killHost(target, duration/4)
+	s.replaceDisk(target, memfs.New())
+	return true
+}
+
+// downgradeRelease may come before or after the activation of the dropped version.
+func downgradeRelease(s *simulation, target *host, duration time.Duration) bool {
+	upgraded := target.build
+	if upgraded.release != s.plan.targetVersion {
+		return false
+	}
+	s.installBuild(target, build{release: upgraded.release - 1, isDefective: upgraded.isDefective})
+	s.scheduleAfter(duration, func() {
+		if s.isFaultPhase() {
+			s.installBuild(target, upgraded)
+		}
+	})
+	return true
+}
