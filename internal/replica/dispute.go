@@ -54,6 +54,10 @@ func (r *Replica) findUndisputedSubset() (segments []*segment, excluded wire.Bit
 		if len(named) == 0 || proposed.segments == nil || proposed.Vote.Round >= h.machine.Round() {
 			continue
 		}
+		// A subset of a block that the rules forbid may be forbidden too.
+		if block := h.findCandidate(proposed.Vote.BlockHash); block.executed == nil && block.mismatch == nil {
+			continue
+		}
 		excluded = slices.Clone(proposed.Excluded)
 		blockIndex := 0
 		for position := range selectTransactions(proposed.segments, nil) {
