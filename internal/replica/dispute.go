@@ -45,6 +45,14 @@ func (h *height) hasDisputes(blockHash protocol.Hash) bool {
 	return h.validators.ExceedsOneThird(h.sumPower(func(index int) bool { return h.findDispute(index, blockHash) != nil }))
 }
 
+// hasSupport reports whether more than one third of power prevoted a proposal of the block.
+func (h *height) hasSupport(blockHash protocol.Hash) bool {
+	return slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
+		prevoters := h.machine.ListPrevoters(proposed.Vote.Round, blockHash)
+		return h.validators.ExceedsOneThird(h.sumPower(func(index int) bool { return slices.Contains(prevoters, index) }))
+	})
+}
+
 // findUndisputedSubset returns the payload of the latest disputed proposal of an
 // earlier round, without every transaction that any validator named.
 func (r *Replica) findUndisputedSubset() (segments []*segment, excluded wire.Bitmap, found bool) {
@@ -90,7 +98,9 @@ func (h *height) collectNamedIndexes(blockHash protocol.Hash) wire.Bitmap {
 }
 
 // excludeDisputed extends an exclusion beyond the height if more than one third
-// of power named the transaction, so that faulty validators alone cannot censor.
+// of power named the transaction and more than one third prevoted its block. Only
+// then do correct validators disagree: all of them dispute whatever results a
+// faulty proposer falsifies, which must not let it censor those transactions.
 func (r *Replica) excludeDisputed() {
 	h, now := r.current, r.environment.Now()
 	maps.DeleteFunc(r.disputedUntil, func(_ protocol.TransactionID, retryAt time.Duration) bool { return retryAt <= now })
@@ -99,6 +109,9 @@ func (r *Replica) excludeDisputed() {
 			continue
 		}
 		r.reportDivergence(block)
+		if !h.hasSupport(block.hash) {
+			continue
+		}
 		var ids []protocol.TransactionID
 		for index, power := range h.sumDisputePower(block) {
 			id := block.block.Transactions[index].ID()
