@@ -103,8 +103,7 @@ func (s *simulation) findSourceStart(p *process) time.Duration {
 // may have voted from a lost disk, and above its fence.
 func (p *process) isPastFence() bool {
 	record, mode := p.signer.Record(), p.availability.Mode
-	return (mode == nodeinfo.ModeVoting || mode == nodeinfo.ModeFollowing) && p.votedHeight > p.host.lostHeight+2 &&
-		!record.IsStale && p.height >= record.FenceHeight
+	return mode == nodeinfo.ModeVoting && p.votedHeight > p.host.lostHeight+2 && !record.IsStale && p.height >= record.FenceHeight
 }
 
 // findQuorumStart returns since when one group with more than two thirds of power has been online.

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/vfs/memfs"
 	"nerova.example/ledger/internal/wire"
 )
@@ -27,9 +29,9 @@ var faults = []fault{
 	newHostFault("power_loss_at_send", losePowerAtSend),
 	newHostFault("power_loss_in_recovery", losePowerInRecovery),
 	newHostFault("full_disk", fillDisk),
-	newHostFault("restored_disk", restoreDisk),
 	newHostFault("wiped_disk", wipeDisk),
 	newHostFault("downgrade", downgradeRelease),
+	{"restored_disk", restoreDisks},
 	{"vote_loss", loseVotes},
 	{"partition", partitionBothWays},
 	{"one_way_partition", partitionOneWay},
@@ -65,9 +67,22 @@ func (s *simulation) injectRandomFault() {
 	selected, hostCount := drawElement(s.random, s.plan.faults...), len(s.hosts)
 	targetCount := drawElement(s.random, 1, 1, 1, (hostCount-1)/3, (hostCount-1)/3, 1+s.random.IntN(hostCount), hostCount)
 	maxDuration := drawElement(s.random, 300*time.Millisecond, 2*time.Second, 5*time.Second, 15*time.Second)
-	targets, duration := s.shuffleHosts()[:targetCount], min(s.random.drawDuration(0, maxDuration), s.plan.faultsEndAt-s.now)
+	if s.random.drawBool(3) {
+		maxDuration = s.plan.faultsEndAt
+	}
+	targets := drawElement(s.random, s.shuffleHosts, s.shuffleHosts, s.listNextProposers)()[:targetCount]
+	duration := min(s.random.drawDuration(0, maxDuration), s.plan.faultsEndAt-s.now)
 	s.writeTrace("FAULT %s on %v for %s", selected.name, targets, duration)
 	selected.inject(s, targets, duration)
+}
+
+// listNextProposers returns all hosts, beginning with the best-ranked proposers of the next height.
+func (s *simulation) listNextProposers() (ranked []*host) {
+	validators := s.ledger.system.Validators
+	for index := range consensus.NewRanking(validators, s.ledger.header.Height+1, 0).All {
+		ranked = append(ranked, s.hostsByKey[validators.At(index).PublicKey]...)
+	}
+	return append(ranked, slices.DeleteFunc(slices.Clone(s.hosts), func(other *host) bool { return getPower(validators, other) > 0 })...)
 }
 
 func loseMessages(s *simulation, target *host, duration time.Duration) bool {
@@ -215,24 +230,26 @@ func fillDisk(s *simulation, target *host, duration time.Duration) bool {
 	return true
 }
 
-// restoreDisk puts a backup back after duration. The backup is taken now, or was taken by an earlier call.
-func restoreDisk(s *simulation, target *host, duration time.Duration) bool {
-	if !s.canBecomeFaulty(target) {
-		return false
-	}
-	if target.backup == nil || s.random.drawBool(70) {
-		target.backup = target.disk.Clone()
-	}
-	s.scheduleAfter(duration, func() {
-		if s.isFaultPhase() && s.canBecomeFaulty(target) {
-			s.incrementCounter("branch/started_from_backup")
-			s.writeTrace("%s is restored from its backup", target)
-			s.killHost(target, 0)
-			s.replaceDisk(target, target.backup.Clone())
-			s.votes.markRestored(target)
+// restoreDisks puts backups back after duration. Each is taken now, or was taken by an earlier call.
+func restoreDisks(s *simulation, targets []*host, duration time.Duration) {
+	for _, target := range targets {
+		if target.backup == nil || s.random.drawBool(70) {
+			target.backup = target.disk.Clone()
 		}
-	})
-	return true
+		s.scheduleAfter(duration, func() {
+			if s.isFaultPhase() && s.canBecomeFaulty(target) {
+				s.restoreBackup(target)
+			}
+		})
+	}
+}
+
+func (s *simulation) restoreBackup(target *host) {
+	s.incrementCounter("fault/restored_disk")
+	s.writeTrace("%s is restored from its backup", target)
+	s.killHost(target, 0)
+	s.replaceDisk(target, target.backup.Clone())
+	s.votes.markRestored(target)
 }
 
 func wipeDisk(s *simulation, target *host, duration time.Duration) bool {

@@ -32,7 +32,7 @@ func (p *process) HandleCommit(head *chain.Head, executed *chain.Executed) {
 // HandleDisputed implements replica.Observer.
 func (p *process) HandleDisputed(ids []protocol.TransactionID) {
 	if s := p.simulation; s.plan.defect != defectOnFortyPercent && !p.host.isByzantine {
-		s.reportViolation("no_censorship", "%s excludes transaction %s, which at most one third of power disputes", p.host, ids[0])
+		s.reportViolation("no_censorship", "%s excludes transaction %s, on which all correct validators agree", p.host, ids[0])
 	}
 }
 
