@@ -68,7 +68,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{consensus,state,blocklog,signer,transport,chain,mempool,broadcast,catchup,wire,replica,node,api,daemon,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{consensus,state,blocklog,signer,transport,chain,mempool,broadcast,catchup,snapshot,datadir,wire,replica,node,api,daemon,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
             - {pkg: nerova.example/ledger/internal/consensus, desc: it is in a higher layer}
@@ -76,7 +76,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{state,blocklog,signer,transport,chain,mempool,broadcast,catchup,wire,replica,node,api,daemon,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{state,blocklog,signer,transport,chain,mempool,broadcast,catchup,snapshot,datadir,wire,replica,node,api,daemon,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
             - {pkg: nerova.example/ledger/internal/state, desc: it is in a higher layer}
@@ -87,13 +87,15 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{chain,mempool,broadcast,catchup,wire,replica,node,api,daemon,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{chain,mempool,broadcast,catchup,snapshot,datadir,wire,replica,node,api,daemon,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
             - {pkg: nerova.example/ledger/internal/chain, desc: it is in a higher layer}
             - {pkg: nerova.example/ledger/internal/mempool, desc: it is in a higher layer}
             - {pkg: nerova.example/ledger/internal/broadcast, desc: it is in a higher layer}
             - {pkg: nerova.example/ledger/internal/catchup, desc: it is in a higher layer}
+            - {pkg: nerova.example/ledger/internal/snapshot, desc: it is in a higher layer}
+            - {pkg: nerova.example/ledger/internal/datadir, desc: it is in a higher layer}
             - {pkg: nerova.example/ledger/internal/wire, desc: it is in a higher layer}
         layer-6:
           list-mode: lax

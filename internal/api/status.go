@@ -29,6 +29,13 @@ func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (
 	for _, peer := range status.Peers {
 		response.Peers = append(response.Peers, encodePeer(peer, system.Validators))
 	}
+	if progress := status.Progress; progress != nil {
+		response.Reason += "; " + progress.String()
+		response.SyncProgress = &nerovav1.SyncProgress{
+			Stage: progress.Stage, Fraction: progress.Fraction, RemainingMs: uint64(progress.Remaining.Milliseconds()),
+			BlocksPerSecond: progress.BlocksPerSecond, BytesPerSecond: progress.BytesPerSecond,
+		}
+	}
 	if status.Divergence != nil {
 		report, err := json.Marshal(status.Divergence)
 		if err != nil {

@@ -32,19 +32,32 @@ func decodeSectionsAt[T any](l *Log, at position, first, last section, read func
 }
 
 func readRecord(r *codec.Reader) *Record {
-	record := &Record{
-		CertifiedHeader: protocol.ReadCertifiedHeader(r), Transactions: protocol.ReadTransactions(r), Results: protocol.ReadResults(r),
+	record := &Record{CertifiedHeader: protocol.ReadCertifiedHeader(r), Transactions: protocol.ReadTransactions(r)}
+	return record.readOutcome(r)
+}
+
+// readOutcome decodes the sections after the transactions, and returns r.
+func (r *Record) readOutcome(reader *codec.Reader) *Record {
+	r.Results = protocol.ReadResults(reader)
+	if r.Header.IsTransition() {
+		r.NextValidators = protocol.ReadValidatorSet(reader)
 	}
-	if record.Header.IsTransition() {
-		record.NextValidators = protocol.ReadValidatorSet(r)
-	}
-	return record
+	return r
 }
 
 // ReadRecord returns the record of height. Like all reads by height, it returns ErrNotCommitted
 // above Height, a *PrunedError for data that the log does not hold, and ErrCorrupt for damage.
 func (l *Log) ReadRecord(height uint64) (*Record, error) {
 	return decodeSections(l, height, sectionHeader, sectionValidators, readRecord)
+}
+
+// ReadRecordWithoutTransactions is ReadRecord that also serves a record from InstallSnapshot.
+func (l *Log) ReadRecordWithoutTransactions(height uint64) (*Record, error) {
+	certified, err := l.ReadHeader(height)
+	if err != nil {
+		return nil, err
+	}
+	return decodeSections(l, height, sectionResults, sectionValidators, (&Record{CertifiedHeader: certified}).readOutcome)
 }
 
 // ReadHeader returns the certified header of height, also for a record from InstallSnapshot.

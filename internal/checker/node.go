@@ -90,7 +90,7 @@ func readLog(home string, read func(*blocklog.Log) error) error {
 func (n nodeInspector) readState() (root *protocol.Hash, err error) {
 	directory := config.StateDirectory(n.input.Home)
 	store, err := state.Open(vfs.OS, directory, state.Options{ReadOnly: true})
-	if errors.Is(err, state.ErrNotInitialized) || isMissing(directory) {
+	if errors.Is(err, state.ErrNotInitialized) || errors.Is(err, state.ErrImportIncomplete) || isMissing(directory) {
 		return nil, nil
 	}
 	if err != nil {

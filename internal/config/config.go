@@ -20,10 +20,12 @@ const byteOrderMark = "\uFEFF"
 
 // Config holds a node's local settings. None affects the validity of a block.
 type Config struct {
-	GenesisBalances string  `toml:"genesis_balances" comment:"File of opening balances, imported when the data directory is empty. Empty: none.\nRelative paths in this file are relative to its directory."`
+	GenesisBalances string  `toml:"genesis_balances" comment:"File of opening balances, imported when the data directory is empty. Empty: load a snapshot from peers.\nRelative paths in this file are relative to its directory."`
 	Peer            Peer    `toml:"peer"`
 	API             API     `toml:"api"`
 	Upgrade         Upgrade `toml:"upgrade"`
+	Sync            Sync    `toml:"sync"`
+	History         History `toml:"history"`
 	Log             Log     `toml:"log"`
 }
 
@@ -64,6 +66,7 @@ func Default() *Config {
 	return &Config{
 		Peer: Peer{ListenAddress: ":7400"},
 		API:  API{ListenAddress: "127.0.0.1:7401"},
+		Sync: Sync{AllowSnapshots: true, MinSnapshotGap: defaultMinSnapshotGap},
 		Log:  Log{Level: slog.LevelInfo},
 	}
 }
@@ -111,7 +114,7 @@ func (c *Config) Save(home string) error {
 }
 
 func (c *Config) listPaths() []*string {
-	return []*string{&c.GenesisBalances, &c.API.TLSCertificate, &c.API.TLSKey, &c.API.TokensFile}
+	return []*string{&c.GenesisBalances, &c.API.TLSCertificate, &c.API.TLSKey, &c.API.TokensFile, &c.History.ArchiveDirectory}
 }
 
 func decodeConfig(contents []byte) (*Config, error) {

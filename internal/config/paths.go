@@ -34,6 +34,14 @@ func PeerAddressesPath(home string) string {
 	return filepath.Join(DataDirectory(home), "peer_addresses")
 }
 
+// SnapshotRequestPath returns the path of the file that exists while a snapshot is needed.
+func SnapshotRequestPath(home string) string {
+	return filepath.Join(DataDirectory(home), "snapshot.json")
+}
+
+// ConflictPath returns the path of the conflicting certificates that stopped a snapshot.
+func ConflictPath(home string) string { return filepath.Join(DataDirectory(home), "conflict.json") }
+
 // ResolvePath interprets a relative path as relative to home. An empty path,
 // which means "not set", stays empty.
 func ResolvePath(home, path string) string {

@@ -28,7 +28,9 @@ func ValidateAdvertisedAddress(name, address string) error {
 }
 
 // Validate reports invalid settings by their keys.
-func (c *Config) Validate() error { return errors.Join(c.Peer.validate(), c.API.validate()) }
+func (c *Config) Validate() error {
+	return errors.Join(c.Peer.validate(), c.API.validate(), c.Sync.validate(), c.History.validate())
+}
 
 func (p Peer) validate() error {
 	if _, err := parseHost("peer.listen_address", p.ListenAddress, 0); err != nil {

@@ -2,12 +2,8 @@ package daemon
 
 import (
 	"errors"
-	"io/fs"
-	"net"
 	"net/http"
 	"net/http/pprof"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -15,17 +11,20 @@ import (
 	"nerova.example/ledger/internal/node"
 )
 
-// serveAdministration serves profiles and metrics on admin.sock in the home
+// serveAdministration serves profiles, metrics, backup and repair on admin.sock in the home
 // directory, to the node's own user. A failure does not keep the node from voting.
-func serveAdministration(options node.Options, running *node.Node) (stop func()) {
+func serveAdministration(options node.Options, running service) (stop func()) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	mux.Handle("/metrics", promhttp.HandlerFor(running.GetMetrics(), promhttp.HandlerOpts{}))
+	if running, isNode := running.(*node.Node); isNode {
+		mux.Handle("/metrics", promhttp.HandlerFor(running.GetMetrics(), promhttp.HandlerOpts{}))
+		registerMaintenance(mux, running)
+	}
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	go func() {
-		listener, err := listenOnSocket(filepath.Join(options.Home, "admin.sock"))
+		listener, err := listenOnSocket(options.Home)
 		if err == nil {
 			err = server.Serve(listener)
 		}
@@ -34,20 +33,4 @@ func serveAdministration(options node.Options, running *node.Node) (stop func())
 		}
 	}()
 	return func() { _ = server.Close() }
-}
-
-// listenOnSocket replaces a socket that a crash left behind. The lock on the
-// data directory guarantees that no running node owns it.
-func listenOnSocket(path string) (net.Listener, error) {
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	listener, err := net.Listen("unix", path)
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Chmod(path, 0o600); err != nil {
-		return nil, errors.Join(err, listener.Close())
-	}
-	return listener, nil
 }

@@ -18,9 +18,36 @@ import (
 // shutdownTimeout bounds the delivery of the last receipts to slow clients.
 const shutdownTimeout = 500 * time.Millisecond
 
+// recoveryDelay keeps a failure that recurs at once from occupying a core.
+const recoveryDelay = 200 * time.Millisecond
+
+// service is a node, or the synchronizer that replaces it while a snapshot is loaded.
+type service interface {
+	api.Backend
+	Run(ctx context.Context) error
+	Close() error
+}
+
 // Run serves until the node fails, or until ctx ends and the node has drained.
-func Run(ctx context.Context, options node.Options) (err error) {
-	running, err := node.Open(options)
+// When the node needs a snapshot, it closes the node, loads one and opens the
+// node again, so no component has to survive the replacement of its state.
+func Run(ctx context.Context, options node.Options) error {
+	for cause := serve(ctx, options, node.Open); cause != nil; {
+		if isRecoverable, err := node.PrepareRecovery(options.Home, cause); err != nil || !isRecoverable {
+			return errors.Join(cause, err)
+		}
+		if time.Sleep(recoveryDelay); ctx.Err() != nil {
+			return nil
+		}
+		if cause = serve(ctx, options, node.OpenSynchronizer); cause == nil && ctx.Err() == nil {
+			cause = serve(ctx, options, node.Open)
+		}
+	}
+	return nil
+}
+
+func serve[Service service](ctx context.Context, options node.Options, open func(node.Options) (Service, error)) (err error) {
+	running, err := open(options)
 	if err != nil {
 		return err
 	}

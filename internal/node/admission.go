@@ -128,6 +128,7 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 		return
 	}
 	refusals, err := n.chain.Registry().Admit(head.System, state, transactions)
+	n.stopIfCorrupt(err)
 	for position, entry := range entries {
 		switch {
 		case err != nil:

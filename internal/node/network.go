@@ -9,7 +9,6 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/genesis"
 	"nerova.example/ledger/internal/node/discovery"
-	"nerova.example/ledger/internal/replica"
 	"nerova.example/ledger/internal/rules"
 	"nerova.example/ledger/internal/transport"
 	"nerova.example/ledger/internal/vfs"
@@ -17,6 +16,18 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
+
+// peerHandler is called on the event loop.
+type peerHandler interface {
+	HandleMessage(from protocol.PublicKey, message wire.Message)
+	HandlePeerChange(peer protocol.PublicKey, isConnected bool)
+	HandleDuplicateKey(reportedBy protocol.PublicKey)
+}
+
+// snapshotHandler is called on a connection's goroutine, and does not block.
+type snapshotHandler interface {
+	HandleMessage(from protocol.PublicKey, message wire.SnapshotMessage)
+}
 
 // network connects the replica and the peer directory to the transport.
 type network struct {
@@ -26,7 +37,8 @@ type network struct {
 	logger    *slog.Logger
 	loop      *eventLoop
 	transport *transport.Transport
-	replica   *replica.Replica
+	replica   peerHandler
+	snapshots snapshotHandler
 	directory *discovery.Directory
 }
 
@@ -38,7 +50,7 @@ func newNetwork(options Options, document *genesis.Document, loop *eventLoop) *n
 	return n
 }
 
-func (n *network) start(key *protocol.PrivateKey, target *replica.Replica, system *rules.System) error {
+func (n *network) start(key *protocol.PrivateKey, target peerHandler, system *rules.System) error {
 	listener, err := net.Listen("tcp", n.settings.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
@@ -101,6 +113,10 @@ func (n *network) HandleMessage(from protocol.PublicKey, lane transport.Lane, ki
 		return
 	}
 	if n.directory.HandleMessage(from, message) {
+		return
+	}
+	if message, isSnapshotMessage := message.(wire.SnapshotMessage); isSnapshotMessage {
+		n.snapshots.HandleMessage(from, message)
 		return
 	}
 	queue := n.loop.bulk

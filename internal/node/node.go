@@ -20,6 +20,7 @@ import (
 	"nerova.example/ledger/internal/replica"
 	"nerova.example/ledger/internal/rules"
 	"nerova.example/ledger/internal/sigverify"
+	"nerova.example/ledger/internal/snapshot"
 	"nerova.example/ledger/internal/vfs"
 	"nerova.example/ledger/protocol"
 )
@@ -47,6 +48,9 @@ type Node struct {
 	waiters  *waiters
 	receipts *receiptReader
 	metrics  *metrics
+
+	snapshots   *snapshot.Server
+	maintenance maintenance
 
 	loop    *eventLoop
 	network *network
@@ -78,6 +82,7 @@ func Open(options Options) (*Node, error) {
 		pool: mempool.New(), verifier: sigverify.New(), waiters: newWaiters(),
 		receipts: newReceiptReader(storage.chain.Log()), metrics: newMetrics(), loop: newEventLoop(),
 	}
+	n.maintenance.options = options
 	n.availability.Store(&replica.Availability{Mode: nodeinfo.ModeStarting})
 	n.nextCommit.Store(new(make(chan struct{})))
 	n.network = newNetwork(options, document, n.loop)
@@ -87,6 +92,8 @@ func Open(options Options) (*Node, error) {
 		MaxSignalVersion: options.Config.Upgrade.MaxSignalVersion, Nonce: rand.Uint64(), Logger: options.Logger,
 	}, environment{n.loop, n.network}, observer{n})
 	if err == nil {
+		n.snapshots = snapshot.NewServer(n.chain, n.network, n.reportServingError)
+		n.network.snapshots = n.snapshots
 		err = n.network.start(key, n.replica, n.chain.Head().System)
 	}
 	if err != nil {
@@ -103,6 +110,7 @@ func (n *Node) Run(ctx context.Context) error {
 		time.AfterFunc(drainTimeout, func() { n.loop.stop(nil) })
 	})
 	defer stopWatching()
+	n.startMaintenance()
 	err := n.loop.run(n.replica.Advance)
 	n.availability.Store(&replica.Availability{Mode: nodeinfo.ModeDraining, Reason: "the node has stopped"})
 	n.waiters.refuseAll(n.checkAvailability())
@@ -117,6 +125,8 @@ func (n *Node) Close() error {
 	n.loop.stop(nil)
 	err := n.network.transport.Close()
 	n.loop.workers.Wait()
+	n.maintenance.fileMutex.Lock()
+	defer n.maintenance.fileMutex.Unlock()
 	return errors.Join(err, n.storage.close())
 }
 

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
+	"nerova.example/ledger/internal/blocklog"
 	"nerova.example/ledger/internal/node/nodeinfo"
 	"nerova.example/ledger/internal/replica"
 	"nerova.example/ledger/internal/rules"
@@ -27,6 +29,9 @@ func (n *Node) GetStatus() nodeinfo.Status {
 	n.loop.post(n.loop.bulk, func() { reply <- n.replica.GetStatus() })
 	select {
 	case cache.status = <-reply:
+		if cache.status.Mode == nodeinfo.ModeCatchingUp {
+			cache.status.Progress = n.maintenance.progress.Load()
+		}
 	case <-n.loop.lifetime.Done():
 		cache.status.Mode, cache.status.IsCurrent = nodeinfo.ModeDraining, false
 	}
@@ -64,6 +69,7 @@ func (n *Node) ProveKey(ctx context.Context, key protocol.Hash, minHeight uint64
 	head, view := n.chain.AcquireView()
 	defer view.Release()
 	proof, err := view.Prove(key)
+	n.stopIfCorrupt(err)
 	return proof, head.CertifiedHeader, err
 }
 
@@ -93,20 +99,28 @@ func (n *Node) ReadHeader(height uint64) (protocol.CertifiedHeader, error) {
 	if height == 0 {
 		return n.chain.Genesis().CertifiedHeader, nil
 	}
-	return n.chain.Log().ReadHeader(height)
+	return refuseIfPruned(n.chain.Log().ReadHeader(height))
 }
 
 // ReadEncodedBlock returns the certified header and the transactions at height, encoded.
 func (n *Node) ReadEncodedBlock(height uint64) ([]byte, error) {
-	return n.chain.Log().ReadEncodedBlock(height)
+	return refuseIfPruned(n.chain.Log().ReadEncodedBlock(height))
 }
 
 // ReadResults returns the results of the block at height.
 func (n *Node) ReadResults(height uint64) ([]protocol.Result, error) {
-	return n.chain.Log().ReadResults(height)
+	return refuseIfPruned(n.chain.Log().ReadResults(height))
 }
 
 // ReadTransitions returns up to maxCount changes of validator set or version above afterHeight.
 func (n *Node) ReadTransitions(afterHeight uint64, maxCount int) ([]protocol.Checkpoint, error) {
 	return n.chain.Log().ReadTransitions(afterHeight, maxCount)
+}
+
+// refuseIfPruned lets the client see the earliest height that this node holds.
+func refuseIfPruned[T any](value T, err error) (T, error) {
+	if pruned, isPruned := errors.AsType[*blocklog.PrunedError](err); isPruned {
+		err = protocol.NewRefusal(protocol.RefusalPruned, "%v", pruned)
+	}
+	return value, err
 }

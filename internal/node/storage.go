@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"nerova.example/ledger/internal/blocklog"
 	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/datadir"
 	"nerova.example/ledger/internal/genesis"
 	"nerova.example/ledger/internal/signer"
 	"nerova.example/ledger/internal/state"
@@ -21,6 +23,8 @@ import (
 type storage struct {
 	chain   *chain.Chain
 	signer  *signer.Signer
+	log     *blocklog.Log
+	state   *state.Store
 	closers []io.Closer
 }
 
@@ -34,47 +38,69 @@ func openStorage(options Options, document *genesis.Document, key *protocol.Priv
 
 func (s *storage) open(options Options, document *genesis.Document, key *protocol.PrivateKey) (err error) {
 	checkpoint := document.Checkpoint()
-	if s.signer, err = signer.Open(vfs.OS, config.SignerDirectory(options.Home), key, checkpoint.Header.ComputeHash()); err != nil {
+	if err := s.openSignerAndLog(options, checkpoint, key); err != nil {
+		return err
+	}
+	if request, err := datadir.LoadSnapshotRequest(options.Home); err != nil || request != nil {
+		return cmp.Or(err, errSnapshotNeeded)
+	}
+	if s.state, err = s.openState(options, document); err != nil {
+		return err
+	}
+	s.closers = append(s.closers, s.state)
+	s.chain, err = chain.Open(checkpoint, options.Registry, s.state, s.log)
+	if errors.Is(err, blocklog.ErrNotCommitted) || errors.Is(err, blocklog.ErrPruned) {
+		return fmt.Errorf("%w: the block log does not continue the state: %w", errSnapshotNeeded, err)
+	}
+	return err
+}
+
+func (s *storage) openSignerAndLog(options Options, genesis protocol.Checkpoint, key *protocol.PrivateKey) (err error) {
+	if s.signer, err = signer.Open(vfs.OS, config.SignerDirectory(options.Home), key, genesis.Header.ComputeHash()); err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.signer)
 	if corruption := s.signer.Corruption(); corruption != nil {
 		options.Logger.Error("treating the signing record as missing", "error", corruption)
 	}
-	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(options.Home), blocklog.Options{})
-	if err != nil {
-		return err
+	if s.log, err = blocklog.Open(vfs.OS, config.BlocksDirectory(options.Home), blocklog.Options{}); err == nil {
+		s.closers = append(s.closers, s.log)
 	}
-	s.closers = append(s.closers, log)
-	store, err := openState(options, document)
-	if err != nil {
-		return err
-	}
-	s.closers = append(s.closers, store)
-	s.chain, err = chain.Open(checkpoint, options.Registry, store, log)
 	return err
 }
 
 // openState opens the state store, and first imports the genesis state into an empty one.
-func openState(options Options, document *genesis.Document) (*state.Store, error) {
+func (s *storage) openState(options Options, document *genesis.Document) (*state.Store, error) {
 	directory := config.StateDirectory(options.Home)
 	store, err := state.Open(vfs.OS, directory, state.Options{})
 	if !errors.Is(err, state.ErrNotInitialized) {
 		return store, err
 	}
-	balances := entryfile.IterateSlice(nil)
-	if options.Config.GenesisBalances != "" {
-		balances = entryfile.Read(options.Config.GenesisBalances)
+	if settings := options.Config.Sync; s.log.EarliestHeight() > 1 || (settings.AllowSnapshots && s.log.Height() > settings.MinSnapshotGap) {
+		return nil, fmt.Errorf("%w: the state is missing at height %d", errSnapshotNeeded, s.log.Height())
 	}
-	root, err := state.Import(vfs.OS, directory, 0, entryfile.Merge(document.SystemEntries(), balances))
-	if err != nil {
-		return nil, fmt.Errorf("import the genesis state: %w", err)
-	}
-	if root != document.StateRoot {
-		return nil, errors.Join(fmt.Errorf("genesis_balances %q gives state root %s, but genesis.json names %s",
-			options.Config.GenesisBalances, root, document.StateRoot), vfs.OS.RemoveAll(directory))
+	if err := importGenesisState(directory, document, options.Config.GenesisBalances); err != nil {
+		return nil, err
 	}
 	return state.Open(vfs.OS, directory, state.Options{})
+}
+
+func importGenesisState(directory string, document *genesis.Document, balancesPath string) error {
+	balances := entryfile.IterateSlice(nil)
+	if balancesPath != "" {
+		balances = entryfile.Read(balancesPath)
+	}
+	switch root, err := state.Import(vfs.OS, directory, 0, entryfile.Merge(document.SystemEntries(), balances)); {
+	case err != nil:
+		return fmt.Errorf("import the genesis state: %w", err)
+	case root == document.StateRoot:
+		return nil
+	case balancesPath == "":
+		return errors.Join(fmt.Errorf("%w: genesis_balances is not set", errSnapshotNeeded), vfs.OS.RemoveAll(directory))
+	default:
+		return errors.Join(fmt.Errorf("genesis_balances %q gives state root %s, but genesis.json names %s",
+			balancesPath, root, document.StateRoot), vfs.OS.RemoveAll(directory))
+	}
 }
 
 func (s *storage) close() (err error) {

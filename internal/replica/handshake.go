@@ -32,6 +32,10 @@ func newHandshake(signer *signer.Signer) handshake {
 func (r *Replica) handleHello(sender *peer, hello wire.Hello) {
 	// The log is ahead of the head if this release cannot replay its last blocks.
 	height := max(r.head.Header.Height, r.config.Chain.Log().Height())
+	// The log may have been truncated or replaced, but a ballot shows that its parent was committed here.
+	if ballots := r.config.Signer.Record().Ballots; len(ballots) > 0 {
+		height = max(height, ballots[0].Height-1)
+	}
 	r.environment.Send(wire.HelloReply{Nonce: hello.Nonce, Height: height, LastVote: sender.lastVote}, sender.key)
 }
 

@@ -29,6 +29,9 @@ func (r *Replica) handleBlockRequest(sender *peer, request wire.BlockRequest) {
 	log := r.config.Chain.Log()
 	if request.Height < max(1, log.EarliestHeight()) || request.Height > log.Height() {
 		r.environment.Send(wire.BlockUnavailable(request), sender.key)
+		// Pruning is not announced, so the peer may have an outdated range.
+		r.self.status.EarliestHeight = log.EarliestHeight()
+		r.environment.Send(r.self.status, sender.key)
 		return
 	}
 	r.enqueueLogRequest(sender, func() (wire.Message, int, error) {

@@ -149,6 +149,7 @@ func (r *Replica) GetStatus() nodeinfo.Status {
 				PublicKey: other.key, IsConnected: other.isConnected,
 				IsLive:  isValidator && r.isVotingSteadily(h, index),
 				Release: int(other.status.Release), Height: other.status.Height, RoundTrip: r.getRoundTrip(other),
+				EarliestHeight: other.status.EarliestHeight,
 			})
 		}
 	}

@@ -36,6 +36,13 @@ const (
 	KindBlockUnavailable Kind = 18
 	KindAddressRequest   Kind = 24
 	KindAddresses        Kind = 25
+	KindSnapshotQuery    Kind = 32
+	KindSnapshotOffer    Kind = 33
+	KindChunkRequest     Kind = 34
+	KindChunk            Kind = 35
+	KindRecordRequest    Kind = 36
+	KindRecord           Kind = 37
+	KindSnapshotRefusal  Kind = 38
 )
 
 // ErrUnknownKind marks a message from a newer release. It is no reason to disconnect.
@@ -73,6 +80,13 @@ var definitions = map[Kind]definition{
 	KindBlockUnavailable: {transport.LaneSync, readBlockUnavailable},
 	KindAddressRequest:   {transport.LaneBulk, readAddressRequest},
 	KindAddresses:        {transport.LaneBulk, readAddresses},
+	KindSnapshotQuery:    {transport.LaneSync, readSnapshotQuery},
+	KindSnapshotOffer:    {transport.LaneSync, readSnapshotOffer},
+	KindChunkRequest:     {transport.LaneSync, readChunkRequest},
+	KindChunk:            {transport.LaneSync, readChunk},
+	KindRecordRequest:    {transport.LaneSync, readRecordRequest},
+	KindRecord:           {transport.LaneSync, readRecord},
+	KindSnapshotRefusal:  {transport.LaneSync, readSnapshotRefusal},
 }
 
 // Lane returns the connection on which messages of the kind are sent.

@@ -10,6 +10,7 @@ import (
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/trie"
 )
 
 func buildSamples(tb testing.TB) []wire.Message {
@@ -27,6 +28,9 @@ func buildSamples(tb testing.TB) []wire.Message {
 	_, shards, err := broadcast.EncodeSegment(protocol.Hash{}, key, broadcast.SegmentHeader{DataShardCount: 1, Relays: []uint16{1, 2}}, transactions)
 	require.NoError(tb, err)
 	reference := wire.Reference{Height: 5, Hash: protocol.Hash{9}}
+	validators, err := protocol.NewValidatorSet([]protocol.Validator{{PublicKey: key.PublicKey(), Power: 1, Operator: "a"}})
+	require.NoError(tb, err)
+	transition := protocol.CertifiedHeader{Header: protocol.Header{Height: 5, NextValidatorsHash: validators.Hash()}, Certificate: certificate}
 	return []wire.Message{
 		wire.AddressRequest{Known: []wire.AddressVersion{{PublicKey: key.PublicKey(), Sequence: 7}}},
 		wire.Addresses{Records: []wire.AddressRecord{{Address: "localhost:7400", Signature: protocol.Signature{1}}}},
@@ -48,6 +52,16 @@ func buildSamples(tb testing.TB) []wire.Message {
 		wire.BlockRequest{Height: 5},
 		wire.Block{Block: block, Certificate: certificate},
 		wire.BlockUnavailable{Height: 5},
+		wire.SnapshotQuery{RequestID: 1, AfterHeight: 2, RetainHeight: new(uint64(3))},
+		wire.SnapshotOffer{
+			RequestID: 1, Transitions: []protocol.Checkpoint{{CertifiedHeader: transition, NextValidators: validators}},
+			Head: transition, EarliestHeight: 2, Snapshots: []protocol.CertifiedHeader{transition},
+		},
+		wire.ChunkRequest{RequestID: 1, Height: 2, Prefix: trie.Prefix{Depth: 3}},
+		wire.Chunk{RequestID: 1, Chunk: &trie.Chunk{Prefix: trie.Prefix{Depth: 1}, Siblings: []protocol.Hash{{1}}, Entries: trie.List{2}}},
+		wire.RecordRequest{RequestID: 1, Height: 2, IncludesTransactions: true},
+		wire.Record{RequestID: 1, Block: transition, Transactions: transactions, Results: []protocol.Result{{Code: 1}}, NextValidators: validators},
+		wire.SnapshotRefusal{RequestID: 1},
 	}
 }
 

@@ -66,6 +66,8 @@ type Status struct {
 	ClockSkew     time.Duration
 	EvidenceCount int
 	Peers         []Peer
+	// Progress is nil unless the node is catching up.
+	Progress *Progress
 	// Divergence is the latest report, or nil.
 	Divergence *Divergence
 }
@@ -79,6 +81,8 @@ type Peer struct {
 	Release   int
 	Height    uint64
 	RoundTrip time.Duration
+	// EarliestHeight is the first block that the peer claims to hold.
+	EarliestHeight uint64
 }
 
 // Divergence reports a block for which the local result differs from the header.

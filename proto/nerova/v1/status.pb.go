@@ -90,8 +90,10 @@ type GetStatusResponse struct {
 	Peers         []*Peer `protobuf:"bytes,19,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The latest divergence report as a JSON document, or empty.
 	DivergenceReport string `protobuf:"bytes,20,opt,name=divergence_report,json=divergenceReport,proto3" json:"divergence_report,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set while the node replays blocks or loads a snapshot.
+	SyncProgress  *SyncProgress `protobuf:"bytes,24,opt,name=sync_progress,json=syncProgress,proto3" json:"sync_progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -264,6 +266,95 @@ func (x *GetStatusResponse) GetDivergenceReport() string {
 	return ""
 }
 
+func (x *GetStatusResponse) GetSyncProgress() *SyncProgress {
+	if x != nil {
+		return x.SyncProgress
+	}
+	return nil
+}
+
+type SyncProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// replaying_blocks; or for a snapshot comparing_peers, checking_local_state,
+	// downloading_state and downloading_blocks, in that order.
+	Stage string `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	// The completed part of the stage, from 0 to 1.
+	Fraction float64 `protobuf:"fixed64,2,opt,name=fraction,proto3" json:"fraction,omitempty"`
+	// Set in replaying_blocks.
+	BlocksPerSecond float64 `protobuf:"fixed64,3,opt,name=blocks_per_second,json=blocksPerSecond,proto3" json:"blocks_per_second,omitempty"`
+	// Set in the stages that download.
+	BytesPerSecond float64 `protobuf:"fixed64,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// The estimated rest of the stage, or 0 if it is unknown.
+	RemainingMs   uint64 `protobuf:"varint,5,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncProgress) Reset() {
+	*x = SyncProgress{}
+	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncProgress) ProtoMessage() {}
+
+func (x *SyncProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncProgress.ProtoReflect.Descriptor instead.
+func (*SyncProgress) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SyncProgress) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *SyncProgress) GetFraction() float64 {
+	if x != nil {
+		return x.Fraction
+	}
+	return 0
+}
+
+func (x *SyncProgress) GetBlocksPerSecond() float64 {
+	if x != nil {
+		return x.BlocksPerSecond
+	}
+	return 0
+}
+
+func (x *SyncProgress) GetBytesPerSecond() float64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *SyncProgress) GetRemainingMs() uint64 {
+	if x != nil {
+		return x.RemainingMs
+	}
+	return 0
+}
+
 type Peer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
@@ -281,7 +372,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	mi := &file_nerova_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +384,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	mi := &file_nerova_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +397,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Peer) GetPublicKey() string {
@@ -366,7 +457,7 @@ type GetUpgradeStatusRequest struct {
 
 func (x *GetUpgradeStatusRequest) Reset() {
 	*x = GetUpgradeStatusRequest{}
-	mi := &file_nerova_v1_status_proto_msgTypes[3]
+	mi := &file_nerova_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +469,7 @@ func (x *GetUpgradeStatusRequest) String() string {
 func (*GetUpgradeStatusRequest) ProtoMessage() {}
 
 func (x *GetUpgradeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[3]
+	mi := &file_nerova_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +482,7 @@ func (x *GetUpgradeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 type GetUpgradeStatusResponse struct {
@@ -423,7 +514,7 @@ type GetUpgradeStatusResponse struct {
 
 func (x *GetUpgradeStatusResponse) Reset() {
 	*x = GetUpgradeStatusResponse{}
-	mi := &file_nerova_v1_status_proto_msgTypes[4]
+	mi := &file_nerova_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +526,7 @@ func (x *GetUpgradeStatusResponse) String() string {
 func (*GetUpgradeStatusResponse) ProtoMessage() {}
 
 func (x *GetUpgradeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[4]
+	mi := &file_nerova_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +539,7 @@ func (x *GetUpgradeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetUpgradeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetUpgradeStatusResponse) GetHeight() uint64 {
@@ -557,7 +648,7 @@ type OperatorReadiness struct {
 
 func (x *OperatorReadiness) Reset() {
 	*x = OperatorReadiness{}
-	mi := &file_nerova_v1_status_proto_msgTypes[5]
+	mi := &file_nerova_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +660,7 @@ func (x *OperatorReadiness) String() string {
 func (*OperatorReadiness) ProtoMessage() {}
 
 func (x *OperatorReadiness) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[5]
+	mi := &file_nerova_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +673,7 @@ func (x *OperatorReadiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorReadiness.ProtoReflect.Descriptor instead.
 func (*OperatorReadiness) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OperatorReadiness) GetOperator() string {
@@ -632,7 +723,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xbc\x05\n" +
+	"\x10GetStatusRequest\"\xfa\x05\n" +
 	"\x11GetStatusResponse\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\tR\vgenesisHash\x12!\n" +
 	"\fnetwork_name\x18\x02 \x01(\tR\vnetworkName\x12\x1d\n" +
@@ -657,7 +748,14 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\rclock_skew_ms\x18\x11 \x01(\x01R\vclockSkewMs\x12%\n" +
 	"\x0eevidence_count\x18\x12 \x01(\rR\revidenceCount\x12%\n" +
 	"\x05peers\x18\x13 \x03(\v2\x0f.nerova.v1.PeerR\x05peers\x12+\n" +
-	"\x11divergence_report\x18\x14 \x01(\tR\x10divergenceReport\"\xd3\x01\n" +
+	"\x11divergence_report\x18\x14 \x01(\tR\x10divergenceReport\x12<\n" +
+	"\rsync_progress\x18\x18 \x01(\v2\x17.nerova.v1.SyncProgressR\fsyncProgress\"\xb9\x01\n" +
+	"\fSyncProgress\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x1a\n" +
+	"\bfraction\x18\x02 \x01(\x01R\bfraction\x12*\n" +
+	"\x11blocks_per_second\x18\x03 \x01(\x01R\x0fblocksPerSecond\x12(\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\x12!\n" +
+	"\fremaining_ms\x18\x05 \x01(\x04R\vremainingMs\"\xd3\x01\n" +
 	"\x04Peer\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x1a\n" +
@@ -708,23 +806,25 @@ func file_nerova_v1_status_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_status_proto_rawDescData
 }
 
-var file_nerova_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_nerova_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_nerova_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: nerova.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: nerova.v1.GetStatusResponse
-	(*Peer)(nil),                     // 2: nerova.v1.Peer
-	(*GetUpgradeStatusRequest)(nil),  // 3: nerova.v1.GetUpgradeStatusRequest
-	(*GetUpgradeStatusResponse)(nil), // 4: nerova.v1.GetUpgradeStatusResponse
-	(*OperatorReadiness)(nil),        // 5: nerova.v1.OperatorReadiness
+	(*SyncProgress)(nil),             // 2: nerova.v1.SyncProgress
+	(*Peer)(nil),                     // 3: nerova.v1.Peer
+	(*GetUpgradeStatusRequest)(nil),  // 4: nerova.v1.GetUpgradeStatusRequest
+	(*GetUpgradeStatusResponse)(nil), // 5: nerova.v1.GetUpgradeStatusResponse
+	(*OperatorReadiness)(nil),        // 6: nerova.v1.OperatorReadiness
 }
 var file_nerova_v1_status_proto_depIdxs = []int32{
-	2, // 0: nerova.v1.GetStatusResponse.peers:type_name -> nerova.v1.Peer
-	5, // 1: nerova.v1.GetUpgradeStatusResponse.operators:type_name -> nerova.v1.OperatorReadiness
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: nerova.v1.GetStatusResponse.peers:type_name -> nerova.v1.Peer
+	2, // 1: nerova.v1.GetStatusResponse.sync_progress:type_name -> nerova.v1.SyncProgress
+	6, // 2: nerova.v1.GetUpgradeStatusResponse.operators:type_name -> nerova.v1.OperatorReadiness
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_status_proto_init() }
@@ -738,7 +838,7 @@ func file_nerova_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_status_proto_rawDesc), len(file_nerova_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,28 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/internal/datadir"
+)
+
+func init() { registerCommand(newRestoreCommand) }
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore DIRECTORY",
+		Short: "Verify a backup and copy it into the home directory of a stopped node",
+		Long: "Restore a backup of any node of the same network. The previous state and blocks are renamed, not deleted.\n" +
+			"The signing record is left as it is; if it is missing, the validator fences itself at its next start.",
+		Args: cobra.ExactArgs(1),
+	}
+	home := addHomeFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		summary, err := datadir.Restore(command.Context(), arguments[0], *home)
+		if err != nil {
+			return err
+		}
+		return printDataSummary(command, summary)
+	}
+	return command
+}

@@ -1,0 +1,38 @@
+package config
+
+import (
+	"errors"
+
+	"nerova.example/ledger/protocol"
+)
+
+// defaultMinSnapshotGap is 14 hours of 1 s blocks, which replay within half an hour.
+const defaultMinSnapshotGap = 50_000
+
+// Sync configures how a node that is behind catches up.
+type Sync struct {
+	AllowSnapshots           bool          `toml:"allow_snapshots" comment:"false: never skip a block, as an archive node requires. A repair still loads the state from peers."`
+	MinSnapshotGap           uint64        `toml:"min_snapshot_gap" comment:"A gap of fewer blocks is never skipped while a peer holds them."`
+	CheckpointHeight         uint64        `toml:"checkpoint_height" comment:"A recent height and the hash of its validator set, from 'nerova verify' on a trusted node or backup.\nA history that lacks them is rejected. 0: trust only genesis."`
+	CheckpointValidatorsHash protocol.Hash `toml:"checkpoint_validators_hash"`
+}
+
+// History configures pruning.
+type History struct {
+	RetainedBlocks   uint64 `toml:"retained_blocks" comment:"Number of recent blocks to keep at least. Older ones are removed in whole files. 0: keep all."`
+	ArchiveDirectory string `toml:"archive_directory" comment:"Directory to which the removed files are moved. Empty: delete them."`
+}
+
+func (s Sync) validate() error {
+	if (s.CheckpointHeight == 0) != (s.CheckpointValidatorsHash == protocol.Hash{}) {
+		return errors.New("sync.checkpoint_height and sync.checkpoint_validators_hash must be set together")
+	}
+	return nil
+}
+
+func (h History) validate() error {
+	if h.ArchiveDirectory != "" && h.RetainedBlocks == 0 {
+		return errors.New("history.archive_directory requires history.retained_blocks above 0")
+	}
+	return nil
+}

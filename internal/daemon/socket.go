@@ -1,0 +1,86 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+const (
+	socketName = "admin.sock"
+	// maxSocketPathLength leaves room for the terminating zero of sockaddr_un.
+	maxSocketPathLength = len(syscall.RawSockaddrUnix{}.Path) - 1
+)
+
+// ErrNotRunning means that no node listens on the administrative socket.
+var ErrNotRunning = errors.New("no node is running")
+
+// useSocketPath calls use with a name of the socket in home that fits a socket
+// address. Linux can name a directory of any depth by an open descriptor.
+func useSocketPath[T any](home string, use func(path string) (T, error)) (result T, err error) {
+	if path := filepath.Join(home, socketName); len(path) <= maxSocketPathLength {
+		return use(path)
+	}
+	directory, err := os.Open(home)
+	if err != nil {
+		return result, err
+	}
+	defer directory.Close()
+	return use(fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), socketName))
+}
+
+// listenOnSocket replaces the socket of an earlier node. The lock on the data
+// directory guarantees that no running node owns it.
+func listenOnSocket(home string) (net.Listener, error) {
+	return useSocketPath(home, func(path string) (net.Listener, error) {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
+		if err != nil {
+			return nil, err
+		}
+		// A descriptor in path may name another directory by then.
+		listener.SetUnlinkOnClose(path == filepath.Join(home, socketName))
+		if err := os.Chmod(path, 0o600); err != nil {
+			return nil, errors.Join(err, listener.Close())
+		}
+		return listener, nil
+	})
+}
+
+// CallAdministration posts a request to the node that runs in home, and returns the body of its response.
+func CallAdministration(ctx context.Context, home, path string, arguments url.Values) ([]byte, error) {
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return useSocketPath(home, func(path string) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "unix", path) })
+	}}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+path+"?"+arguments.Encode(), http.NoBody)
+	if err != nil {
+		return nil, err
+	}
+	response, err := transport.RoundTrip(request)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) {
+		return nil, fmt.Errorf("%w in %s", ErrNotRunning, home)
+	} else if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	switch response.StatusCode {
+	case http.StatusOK:
+		return body, err
+	case http.StatusNotFound:
+		return nil, fmt.Errorf("the node in %s does not serve %s now; it may be loading a snapshot", home, path)
+	default:
+		return nil, errors.New(strings.TrimSpace(string(body)))
+	}
+}

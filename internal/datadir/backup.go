@@ -1,0 +1,164 @@
+package datadir
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/time/rate"
+
+	"nerova.example/ledger/internal/chain"
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/genesis"
+	"nerova.example/ledger/internal/state"
+	"nerova.example/ledger/internal/vfs"
+)
+
+const (
+	// backupBytesPerSecond leaves most of a disk's bandwidth to the running node.
+	backupBytesPerSecond = 100 << 20
+	// copyStepSize is synced at a time, so that a vote's fsync never waits behind more.
+	copyStepSize = 8 << 20
+)
+
+// WriteBackup copies the committed state and blocks of the running node in home to
+// directory, which must be empty or missing, and returns the state's height. The
+// copy has the layout of a home directory, without the key and the signing record:
+// a restored record would be outdated. genesis.json is written last.
+func WriteBackup(ctx context.Context, home string, source *chain.Chain, directory string) (uint64, error) {
+	if entries, err := os.ReadDir(directory); len(entries) > 0 {
+		return 0, errors.Join(fmt.Errorf("backup directory %s is not empty", directory), err)
+	}
+	if err := vfs.OS.MkdirAll(config.BlocksDirectory(directory)); err != nil {
+		return 0, err
+	}
+	limiter := rate.NewLimiter(backupBytesPerSecond, copyStepSize)
+	// The view is acquired first, so the copied log reaches its height.
+	_, view := source.AcquireView()
+	defer view.Release()
+	if err := source.Log().ForEachFile(func(path string, size int64) error {
+		return copyFile(ctx, path, config.BlocksDirectory(directory), size, limiter)
+	}); err != nil {
+		return 0, fmt.Errorf("copy the block log: %w", err)
+	}
+	if err := copyState(ctx, view, config.StateDirectory(directory), limiter); err != nil {
+		return 0, fmt.Errorf("copy the state: %w", err)
+	}
+	document, err := os.ReadFile(config.GenesisPath(home))
+	if err != nil {
+		return 0, err
+	}
+	return view.Height(), vfs.WriteFileAtomically(vfs.OS, config.GenesisPath(directory), document)
+}
+
+func copyState(ctx context.Context, view *state.View, directory string, limiter *rate.Limiter) error {
+	importer, err := state.OpenImporter(vfs.OS, directory, state.Options{})
+	if err != nil {
+		return err
+	}
+	defer importer.Close()
+	for importer.SetTarget(view.Height(), view.Root()); !importer.IsComplete(); {
+		chunk, err := view.ReadChunk(importer.ListMissing(1)[0])
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(importer.AddChunk(chunk), limiter.WaitN(ctx, len(chunk.Entries))); err != nil {
+			return err
+		}
+	}
+	return importer.Finish()
+}
+
+// copyFile durably copies the first size bytes of sourcePath into directory.
+func copyFile(ctx context.Context, sourcePath, directory string, size int64, limiter *rate.Limiter) error {
+	source, err := os.Open(sourcePath)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	destination, err := os.OpenFile(filepath.Join(directory, filepath.Base(sourcePath)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	defer destination.Close()
+	for ; size > 0; size -= copyStepSize {
+		copiedSize, err := io.CopyN(destination, source, min(size, copyStepSize))
+		if err := errors.Join(err, destination.Sync(), limiter.WaitN(ctx, int(copiedSize))); err != nil {
+			return fmt.Errorf("copy %s: %w", sourcePath, err)
+		}
+	}
+	return vfs.OS.SyncDirectory(directory)
+}
+
+// Restore copies a backup into the home directory of a stopped node, verifies the
+// copy and then activates it. It sets aside the previous state and blocks, and
+// keeps the signing record.
+func Restore(ctx context.Context, backupDirectory, home string) (Summary, error) {
+	lock, err := lockHome(home)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer lock.Close()
+	staging := filepath.Join(config.DataDirectory(home), "restore"+vfs.TemporarySuffix)
+	defer os.RemoveAll(staging)
+	if err := stageBackup(ctx, backupDirectory, home, staging); err != nil {
+		return Summary{}, err
+	}
+	summary, err := Verify(ctx, staging)
+	if err != nil {
+		return Summary{}, fmt.Errorf("backup %s is invalid: %w", backupDirectory, err)
+	}
+	// A crash between these steps leaves a node without state, which it recovers unattended.
+	if err := setAside(config.StateDirectory(home), config.BlocksDirectory(home), config.DivergencePath(home)); err != nil {
+		return Summary{}, err
+	}
+	for _, getDirectory := range []func(string) string{config.BlocksDirectory, config.StateDirectory} {
+		if err := renameDurably(getDirectory(staging), getDirectory(home)); err != nil {
+			return Summary{}, err
+		}
+	}
+	return summary, RemoveSnapshotRequest(home)
+}
+
+func stageBackup(ctx context.Context, backupDirectory, home, staging string) error {
+	expected, err := genesis.Load(config.GenesisPath(home))
+	if err != nil {
+		return err
+	}
+	actual, err := genesis.Load(config.GenesisPath(backupDirectory))
+	if err != nil {
+		return fmt.Errorf("%s is not a complete backup: %w", backupDirectory, err)
+	}
+	if actual.Hash() != expected.Hash() {
+		return fmt.Errorf("backup %s belongs to network %s, expected %s", backupDirectory, actual.Hash(), expected.Hash())
+	}
+	if err := os.RemoveAll(staging); err != nil {
+		return err
+	}
+	for _, getDirectory := range []func(string) string{config.BlocksDirectory, config.StateDirectory} {
+		if err := copyDirectory(ctx, getDirectory(backupDirectory), getDirectory(staging)); err != nil {
+			return err
+		}
+	}
+	return expected.Save(config.GenesisPath(staging))
+}
+
+func copyDirectory(ctx context.Context, source, destination string) error {
+	entries, err := os.ReadDir(source)
+	if err := errors.Join(err, vfs.OS.MkdirAll(destination)); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		if err := copyFile(ctx, filepath.Join(source, entry.Name()), destination, info.Size(), rate.NewLimiter(rate.Inf, 0)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

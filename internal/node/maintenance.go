@@ -1,0 +1,120 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"nerova.example/ledger/internal/catchup"
+	"nerova.example/ledger/internal/datadir"
+	"nerova.example/ledger/internal/node/nodeinfo"
+)
+
+const (
+	catchUpSampleInterval = 500 * time.Millisecond
+	pruneInterval         = 5 * time.Second
+	progressLogInterval   = 10 * time.Second
+)
+
+// maintenance is the work beside the event loop: serving snapshots, supervising
+// catch-up, pruning and backups.
+type maintenance struct {
+	options Options
+	// progress is nil unless the node is catching up.
+	progress atomic.Pointer[nodeinfo.Progress]
+	// fileMutex keeps pruning and Close from running during a backup.
+	fileMutex sync.Mutex
+}
+
+// startMaintenance starts goroutines that end with the event loop.
+func (n *Node) startMaintenance() {
+	var monitor catchup.Monitor
+	progressLog := rate.Sometimes{Interval: progressLogInterval}
+	n.loop.workers.Go(func() { n.snapshots.Run(n.loop.lifetime) })
+	n.repeatUntilStopped(catchUpSampleInterval, func() { n.superviseCatchUp(&monitor, &progressLog) })
+	if n.maintenance.options.Config.History.RetainedBlocks > 0 {
+		n.repeatUntilStopped(pruneInterval, func() {
+			if err := n.pruneBlocks(); err != nil {
+				n.logger.Error("cannot prune blocks", "error", err)
+			}
+		})
+	}
+}
+
+func (n *Node) repeatUntilStopped(interval time.Duration, task func()) {
+	n.loop.workers.Go(func() { repeatUntilDone(n.loop.lifetime, interval, task) })
+}
+
+func repeatUntilDone(ctx context.Context, interval time.Duration, task func()) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+			task()
+		}
+	}
+}
+
+func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Sometimes) {
+	var status nodeinfo.Status
+	if n.availability.Load().Mode == nodeinfo.ModeCatchingUp {
+		status = n.GetStatus()
+	}
+	if status.NetworkHeight <= status.Header.Height {
+		*monitor = catchup.Monitor{}
+		n.maintenance.progress.Store(nil)
+		return
+	}
+	monitor.AddSample(catchup.Sample{Time: n.loop.Now(), Height: status.Header.Height, NetworkHeight: status.NetworkHeight})
+	progress := monitor.GetProgress()
+	n.maintenance.progress.Store(&progress)
+	progressLog.Do(func() {
+		n.logger.Info("catching up", "height", status.Header.Height, "network_height", status.NetworkHeight, "progress", progress.String())
+	})
+	settings, stateSize := n.maintenance.options.Config.Sync, n.storage.state.GetStatistics().LiveSize
+	if reason := monitor.FindSnapshotReason(settings, status.Peers, stateSize); reason != "" {
+		n.loop.stop(fmt.Errorf("%w: %s", errSnapshotNeeded, reason))
+	}
+}
+
+// pruneBlocks keeps the retention, the blocks from the durable state checkpoint
+// on, and what the receivers of a snapshot need.
+func (n *Node) pruneBlocks() error {
+	n.maintenance.fileMutex.Lock()
+	defer n.maintenance.fileMutex.Unlock()
+	log, settings := n.chain.Log(), n.maintenance.options.Config.History
+	if log.Height() <= settings.RetainedBlocks {
+		return nil
+	}
+	servedHeight, err := n.snapshots.FindFirstRequiredHeight()
+	if err != nil {
+		return err
+	}
+	previousHeight := log.EarliestHeight()
+	err = log.Prune(min(log.Height()-settings.RetainedBlocks+1, n.storage.state.GetStatistics().CheckpointHeight, servedHeight),
+		settings.ArchiveDirectory)
+	if log.EarliestHeight() != previousHeight {
+		n.logger.Info("pruned blocks", "earliest_height", log.EarliestHeight())
+	}
+	return err
+}
+
+// WriteBackup copies the state and the blocks to directory while the node runs,
+// and returns the height of the state.
+func (n *Node) WriteBackup(ctx context.Context, directory string) (uint64, error) {
+	n.maintenance.fileMutex.Lock()
+	defer n.maintenance.fileMutex.Unlock()
+	if n.loop.lifetime.Err() != nil {
+		return 0, errors.New("the node is stopping")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.loop.lifetime, cancel)()
+	return datadir.WriteBackup(ctx, n.maintenance.options.Home, n.chain, directory)
+}

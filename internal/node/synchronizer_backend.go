@@ -1,0 +1,109 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/snapshot"
+	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/trie"
+)
+
+// sessionForwarder stands in for the replica, and ignores its messages.
+type sessionForwarder struct{ *snapshot.Client }
+
+func (sessionForwarder) HandleMessage(protocol.PublicKey, wire.Message) {}
+
+func (sessionForwarder) HandleDuplicateKey(protocol.PublicKey) {}
+
+// GetStatus reports the progress. Its header is the last verified transition.
+func (s *Synchronizer) GetStatus() nodeinfo.Status {
+	history, networkHeight := s.client.GetHistory()
+	progress := s.client.GetProgress()
+	status := nodeinfo.Status{
+		PublicKey: s.publicKey, ValidatorIndex: -1, Release: s.options.Release,
+		Mode: nodeinfo.ModeCatchingUp, Reason: fmt.Sprintf("loading a snapshot (%s)", s.reason),
+		Header: history.GetLatest().Header, NetworkHeight: networkHeight, Progress: &progress,
+	}
+	if reason := s.unsupportedReason.Load(); reason != nil {
+		status.Mode, status.Reason, status.Progress = nodeinfo.ModeUnsupportedVersion, *reason, nil
+	}
+	if index, isValidator := history.GetLatest().NextValidators.FindIndex(s.publicKey); isValidator {
+		status.ValidatorIndex = index
+	}
+	for _, entry := range s.options.Registry.Supported() {
+		status.Supported = append(status.Supported, entry.Version)
+	}
+	for _, key := range s.client.ListConnected() {
+		status.Peers = append(status.Peers, nodeinfo.Peer{PublicKey: key, IsConnected: true})
+	}
+	return status
+}
+
+// GetSystem returns the verified version and validator set, with the parameters of genesis.
+func (s *Synchronizer) GetSystem() *rules.System {
+	history, _ := s.client.GetHistory()
+	latest := history.GetLatest()
+	return &rules.System{
+		Genesis: s.genesis.Header.ComputeHash(), Version: latest.Header.NextVersion,
+		Validators: latest.NextValidators, NextValidators: latest.NextValidators, Parameters: s.document.Parameters,
+	}
+}
+
+// GetGenesis returns the checkpoint at height 0.
+func (s *Synchronizer) GetGenesis() protocol.Checkpoint { return s.genesis }
+
+// GetLastHeader returns the header at height 0, because nothing is admitted.
+func (s *Synchronizer) GetLastHeader() *protocol.CertifiedHeader { return &s.genesis.CertifiedHeader }
+
+func newSynchronizingRefusal() *protocol.Refusal {
+	return protocol.NewRefusal(protocol.RefusalUnavailable, "node status is %s: loading a snapshot", nodeinfo.ModeCatchingUp)
+}
+
+func refuseBatch(count int, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+	outcomes, refusal := make([]nodeinfo.Outcome, count), newSynchronizingRefusal()
+	for index := range outcomes {
+		outcomes[index] = nodeinfo.Outcome{Index: index, Refusal: refusal}
+	}
+	deliver(outcomes)
+	return func() {}
+}
+
+// Submit refuses every transaction.
+func (*Synchronizer) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+	return refuseBatch(len(encoded), deliver)
+}
+
+// Watch refuses every ID.
+func (*Synchronizer) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+	return refuseBatch(len(ids), deliver)
+}
+
+// ProveKey refuses.
+func (*Synchronizer) ProveKey(context.Context, protocol.Hash, uint64) (*trie.Proof, *protocol.CertifiedHeader, error) {
+	return nil, nil, newSynchronizingRefusal()
+}
+
+// WaitForHeight refuses.
+func (*Synchronizer) WaitForHeight(context.Context, uint64) error { return newSynchronizingRefusal() }
+
+// ReadHeader refuses.
+func (*Synchronizer) ReadHeader(uint64) (protocol.CertifiedHeader, error) {
+	return protocol.CertifiedHeader{}, newSynchronizingRefusal()
+}
+
+// ReadEncodedBlock refuses.
+func (*Synchronizer) ReadEncodedBlock(uint64) ([]byte, error) { return nil, newSynchronizingRefusal() }
+
+// ReadResults refuses.
+func (*Synchronizer) ReadResults(uint64) ([]protocol.Result, error) {
+	return nil, newSynchronizingRefusal()
+}
+
+// ReadTransitions refuses.
+func (*Synchronizer) ReadTransitions(uint64, int) ([]protocol.Checkpoint, error) {
+	return nil, newSynchronizingRefusal()
+}
