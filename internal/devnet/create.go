@@ -34,6 +34,8 @@ type Specification struct {
 	AssetScale uint8 `json:"asset_scale"`
 	// Seed determines the validators' keys and the API credentials of a fleet.
 	Seed uint64 `json:"seed"`
+	// GenesisTime defaults to the time of creation. An earlier one leaves room for generated blocks.
+	GenesisTime time.Time `json:"genesis_time,omitzero"`
 }
 
 // deriveSecret returns the same bytes on every machine that has the same seed.
@@ -41,7 +43,8 @@ func deriveSecret(seed uint64, purpose string) [sha256.Size]byte {
 	return sha256.Sum256(fmt.Appendf(nil, "nerova devnet %d %s", seed, purpose))
 }
 
-func deriveValidatorKey(seed uint64, index int) *protocol.PrivateKey {
+// DeriveValidatorKey returns the key of validator index in a network with that seed.
+func DeriveValidatorKey(seed uint64, index int) *protocol.PrivateKey {
 	return protocol.NewKeyFromSeed(deriveSecret(seed, fmt.Sprintf("validator %d", index)))
 }
 
@@ -108,14 +111,14 @@ func (n *Network) checkScenarioBinaries() error {
 
 func (n *Network) buildGenesis() (*genesis.Document, error) {
 	plan, accounts := n.manifest.Scenario, n.manifest.Accounts
-	genesisTime := time.Now()
+	genesisTime := cmp.Or(n.manifest.GenesisTime, time.Now())
 	if n.options.Fleet != nil {
 		genesisTime = n.options.Fleet.StartTime.Add(-maxStartDelay)
 	}
 	document := genesis.New("devnet", uint64(genesisTime.UnixMilli()), release.NewRegistry().Supported()[plan.InitialRelease-1])
 	document.Parameters.ActivationDelay, document.Parameters.BlockIntervalMs = plan.ActivationDelay, plan.BlockIntervalMs
 	for index, location := range n.locations {
-		document.AddValidator(deriveValidatorKey(n.manifest.Seed, index).PublicKey(), plan.Power.GetValue(index),
+		document.AddValidator(DeriveValidatorKey(n.manifest.Seed, index).PublicKey(), plan.Power.GetValue(index),
 			fmt.Sprintf("operator-%d", plan.GetOperator(index)), location.formatAddress(peerPortOffset))
 	}
 	supply, ok := accounts.InitialBalance.Mul(accounts.Accounts)
@@ -155,7 +158,7 @@ func (n *Network) createHome(v *validator) error {
 			return err
 		}
 	}
-	plan, key := n.manifest.Scenario, deriveValidatorKey(n.manifest.Seed, v.index)
+	plan, key := n.manifest.Scenario, DeriveValidatorKey(n.manifest.Seed, v.index)
 	v.record = record{Release: plan.InitialRelease, Binary: plan.GetBinary(plan.InitialRelease)}
 	settings := config.Default()
 	settings.GenesisBalances = n.manifest.BalancesPath

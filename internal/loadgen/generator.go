@@ -83,7 +83,7 @@ func (w Workload) validate() error {
 type generator struct {
 	Workload
 	random          *rand.Rand
-	accounts, nodes zipf
+	accounts, nodes Zipf
 	nodeOrder       []int
 	newAccountCount uint64
 }
@@ -92,7 +92,7 @@ func (w Workload) generateOperations(yield func(Operation, error) bool) {
 	random := rand.New(rand.NewPCG(w.Seed, 0))
 	g := generator{
 		Workload: w, random: random, nodeOrder: random.Perm(w.NodeCount),
-		accounts: newZipf(w.Header.Accounts, w.AccountSkew), nodes: newZipf(uint64(w.NodeCount), w.NodeSkew),
+		accounts: NewZipf(w.Header.Accounts, w.AccountSkew), nodes: NewZipf(uint64(w.NodeCount), w.NodeSkew),
 	}
 	line, startMs := uint64(firstOperationLine), int64(0)
 	for _, phase := range w.Phases {
@@ -140,7 +140,7 @@ func (g *generator) drawNode() int {
 	case g.NodeCount == 0:
 		return AnyNode
 	default:
-		return g.nodeOrder[g.nodes.drawIndex(g.random)]
+		return g.nodeOrder[g.nodes.DrawIndex(g.random)]
 	}
 }
 
@@ -148,11 +148,11 @@ func (g *generator) drawSender() uint64 {
 	if g.drawBool(g.HotSenderShare) {
 		return 0
 	}
-	return g.accounts.drawIndex(g.random)
+	return g.accounts.DrawIndex(g.random)
 }
 
 func (g *generator) drawLeg(from uint64) Leg {
-	to := g.accounts.drawIndex(g.random)
+	to := g.accounts.DrawIndex(g.random)
 	if to == from {
 		to = (from + 1) % g.Header.Accounts
 	}

@@ -167,9 +167,9 @@ func TestZipfMatchesItsDistribution(t *testing.T) {
 			weights[index] = math.Pow(float64(index+1), -exponent)
 			totalWeight += weights[index]
 		}
-		sampler := newZipf(rankCount, exponent)
+		sampler := NewZipf(rankCount, exponent)
 		for range sampleCount {
-			counts[sampler.drawIndex(random)]++
+			counts[sampler.DrawIndex(random)]++
 		}
 		for index, actual := range counts {
 			expected := sampleCount * weights[index] / totalWeight

@@ -5,36 +5,37 @@ import (
 	"math/rand/v2"
 )
 
-// zipf draws index i of count with probability proportional to (i+1)^-exponent,
+// Zipf draws index i of count with probability proportional to (i+1)^-exponent,
 // exactly and in constant memory, by rejection-inversion. The standard library's
 // sampler requires an exponent above 1.
-type zipf struct {
+type Zipf struct {
 	count     uint64
 	exponent  float64
 	low, high float64
 }
 
-func newZipf(count uint64, exponent float64) zipf {
-	z := zipf{count: count, exponent: exponent}
+// NewZipf returns the distribution over count indexes. An exponent of 0 is uniform.
+func NewZipf(count uint64, exponent float64) Zipf {
+	z := Zipf{count: count, exponent: exponent}
 	z.low, z.high = z.integrateDensity(1.5)-1, z.integrateDensity(float64(count)+0.5)
 	return z
 }
 
-func (z zipf) integrateDensity(x float64) float64 {
+func (z Zipf) integrateDensity(x float64) float64 {
 	if z.exponent == 1 {
 		return math.Log(x)
 	}
 	return math.Expm1((1-z.exponent)*math.Log(x)) / (1 - z.exponent)
 }
 
-func (z zipf) invertIntegral(area float64) float64 {
+func (z Zipf) invertIntegral(area float64) float64 {
 	if z.exponent == 1 {
 		return math.Exp(area)
 	}
 	return math.Exp(math.Log1p((1-z.exponent)*area) / (1 - z.exponent))
 }
 
-func (z zipf) drawIndex(random *rand.Rand) uint64 {
+func (z Zipf) DrawIndex(random *rand.Rand) uint64 {
 	if z.exponent == 0 {
 		return random.Uint64N(z.count)
 	}

@@ -1,0 +1,135 @@
+// Command rejoin measures how fast a validator returns to a network under load,
+// by replaying blocks or by loading a snapshot. docs/synchronization.md has the results.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"nerova.example/ledger/benchmarks/rejoin/fixture"
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/devnet"
+	"nerova.example/ledger/internal/devnet/scenario"
+	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/protocol"
+)
+
+const runningValidatorCount = 4
+
+type settings struct {
+	devnet.Options
+	fixture.History
+	accountCount        uint64
+	rate                float64
+	usesSnapshot        bool
+	cpus, dataDirectory string
+}
+
+func main() {
+	var s settings
+	flag.StringVar(&s.Directory, "directory", ".devnet/rejoin", "directory of the network; an existing one is reused")
+	flag.StringVar(&s.ReleaseDirectory, "release-directory", "bin", "directory of nerova-1, nerova-2 and nerova-3")
+	flag.IntVar(&s.BlockCount, "blocks", 20_000, "number of generated blocks")
+	flag.IntVar(&s.TransactionsPerBlock, "transactions", 3000, "payments per generated block")
+	flag.Uint64Var(&s.accountCount, "accounts", 10_000_000, "number of accounts")
+	flag.Float64Var(&s.AccountSkew, "account-skew", 1, "Zipf exponent of the generated payments; 0 is uniform")
+	flag.IntVar(&s.TemporaryValidatorCount, "temporary-validators", 146, "validators that exist only in the generated blocks")
+	flag.Float64Var(&s.rate, "rate", 3000, "transactions per second while the validator returns")
+	flag.BoolVar(&s.usesSnapshot, "snapshot", false, "load a snapshot instead of replaying")
+	flag.StringVar(&s.cpus, "cpus", "0,1", "CPUs of the returning validator, as for taskset")
+	flag.StringVar(&s.dataDirectory, "data-directory", "", "parent of the returning validator's temporary data directory (default: -directory)")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := runBenchmark(ctx, s)
+	if stop(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runBenchmark(ctx context.Context, s settings) (err error) {
+	network, err := openNetwork(ctx, s)
+	if err != nil {
+		return err
+	}
+	dataDirectory, err := prepareReturningHome(network, s)
+	defer func() { err = errors.Join(err, network.Close(), os.RemoveAll(dataDirectory)) }()
+	if err != nil {
+		return err
+	}
+	if err := network.Start(); err != nil {
+		return err
+	}
+	if _, err := network.WaitForConvergence(ctx, time.Now().Add(devnet.StartupTimeout)); err != nil {
+		return err
+	}
+	stopLoad, err := fixture.StartLoad(ctx, network, s.rate)
+	if err != nil {
+		return err
+	}
+	measurementErr := measureReturn(ctx, network, s)
+	load, err := stopLoad()
+	log.Printf("client latency meanwhile: %+v ms, outcomes %v", load.Latency, load.Outcomes)
+	return errors.Join(measurementErr, err)
+}
+
+func openNetwork(ctx context.Context, s settings) (*devnet.Network, error) {
+	if devnet.HasNetwork(s.Directory) {
+		return devnet.OpenNetwork(s.Options)
+	}
+	log.Printf("generating %d accounts and %d blocks of %d payments", s.accountCount, s.BlockCount, s.TransactionsPerBlock)
+	plan := scenario.New(runningValidatorCount, 1)
+	plan.Binaries = map[int]string{1: "nerova-3"}
+	return fixture.CreateNetwork(ctx, devnet.Specification{
+		Scenario: plan, Seed: rand.Uint64(),
+		Accounts: loadgen.TraceHeader{Accounts: s.accountCount, Assets: 1, InitialBalance: protocol.NewAmount(1e12)},
+	}, s.Options, s.History, 0)
+}
+
+// prepareReturningHome gives the returning validator a new, empty data directory, and returns it.
+func prepareReturningHome(network *devnet.Network, s settings) (string, error) {
+	home := devnet.GetHomeDirectory(network.Directory, fixture.ReturningIndex)
+	nodeSettings, homeErr := config.Load(home)
+	peerSettings, peerErr := config.Load(devnet.GetHomeDirectory(network.Directory, fixture.ReturningIndex+1))
+	parent, pathErr := filepath.Abs(cmp.Or(s.dataDirectory, network.Directory))
+	if err := errors.Join(homeErr, peerErr, pathErr, network.ApplyEvent(newReturningEvent(scenario.Kill))); err != nil {
+		return "", err
+	}
+	nodeSettings.Sync.AllowSnapshots, nodeSettings.Sync.MinSnapshotGap = s.usesSnapshot, protocol.MaxValidityMs/fixture.BlockIntervalMs
+	if nodeSettings.GenesisBalances = peerSettings.GenesisBalances; s.usesSnapshot {
+		nodeSettings.GenesisBalances = ""
+	}
+	dataDirectory, err := os.MkdirTemp(parent, "returning-")
+	if err != nil {
+		return "", err
+	}
+	link := config.DataDirectory(home)
+	return dataDirectory, errors.Join(nodeSettings.Save(home), os.RemoveAll(link), os.Symlink(dataDirectory, link))
+}
+
+func newReturningEvent(action scenario.Action) scenario.Event {
+	return scenario.Event{Action: action, Target: scenario.Target{Validators: []int{fixture.ReturningIndex}}}
+}
+
+// startPinned starts the returning validator on s.cpus, which it must see from its first instruction.
+func startPinned(network *devnet.Network, s settings) error {
+	binary, err := filepath.Abs(filepath.Join(s.ReleaseDirectory, "nerova-3"))
+	if err != nil {
+		return err
+	}
+	event := newReturningEvent(scenario.Upgrade)
+	event.Release, event.Binary = 3, filepath.Join(network.Directory, "nerova-pinned")
+	if err := os.WriteFile(event.Binary, fmt.Appendf(nil, "#!/bin/sh\nexec taskset -c %q %q \"$@\"\n", s.cpus, binary), 0o700); err != nil {
+		return err
+	}
+	return network.ApplyEvent(event)
+}
