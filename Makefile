@@ -45,6 +45,10 @@ bench: releases ## Measure the latency of a rolling upgrade under skewed load wi
 		--duration 80s --rate 3000 --bursts 2 --burst-duration 10s --burst-rate 10000 \
 		--accounts 100000 --assets 1 --initial-balance 1000000000 --account-skew 1 --node-skew 0.5
 
+.PHONY: bench-rejoin
+bench-rejoin: releases ## Build bin/bench-rejoin, which measures catch-up and snapshot synchronization
+	$(GO_BUILD) -o bin/bench-rejoin ./benchmarks/rejoin
+
 # Some tests run the go command, whose inputs the test cache does not track.
 .PHONY: test
 test: ## Run every test

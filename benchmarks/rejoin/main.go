@@ -79,7 +79,10 @@ func runBenchmark(ctx context.Context, s settings) (err error) {
 	measurementErr := measureReturn(ctx, network, s)
 	load, err := stopLoad()
 	log.Printf("client latency meanwhile: %+v ms, outcomes %v", load.Latency, load.Outcomes)
-	return errors.Join(measurementErr, err)
+	if err := errors.Join(measurementErr, err); err != nil {
+		return err
+	}
+	return confirmVote(ctx, network)
 }
 
 func openNetwork(ctx context.Context, s settings) (*devnet.Network, error) {

@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/devnet"
 	"nerova.example/ledger/internal/devnet/process"
+	"nerova.example/ledger/internal/devnet/scenario"
 	"nerova.example/ledger/internal/node/nodeinfo"
 	"nerova.example/ledger/internal/snapshot"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
@@ -43,16 +44,30 @@ func measureReturn(ctx context.Context, network *devnet.Network, s settings) err
 			return errors.New("the returning validator exited; see its node.log")
 		}
 	}
-	for block, err := range connection.StreamBlocks(ctx, client.BlockRange{From: current.last.GetHeight(), HeadersOnly: true}) {
+	log.Printf("result: its status is voting after %.1f s", time.Since(startedAt).Seconds())
+	return errors.Join(ctx.Err(), reportUsage(network.PollStatuses(ctx)[fixture.ReturningIndex].ProcessID))
+}
+
+// confirmVote ends another validator, because a certificate holds only the first quorum of votes.
+func confirmVote(ctx context.Context, network *devnet.Network) error {
+	connection, err := network.NewClient()
+	if err != nil {
+		return err
+	}
+	height := network.PollStatuses(ctx)[fixture.ReturningIndex].Height
+	if err := network.ApplyEvent(scenario.Event{Action: scenario.Kill, Target: scenario.Target{Validators: []int{runningValidatorCount - 1}}}); err != nil {
+		return err
+	}
+	for block, err := range connection.StreamBlocks(ctx, client.BlockRange{From: height, HeadersOnly: true}) {
 		if err != nil {
 			return err
 		}
 		if _, hasSigned := block.Certificate.FindVote(fixture.ReturningIndex); hasSigned {
-			log.Printf("its vote is in the certificate of height %d, %.1f s after its start", block.Header.Height, time.Since(startedAt).Seconds())
+			log.Printf("its vote is in the certificate of height %d", block.Header.Height)
 			break
 		}
 	}
-	return reportUsage(network.PollStatuses(ctx)[fixture.ReturningIndex].ProcessID)
+	return nil
 }
 
 // stage holds the first and the latest status of one stage of synchronization.

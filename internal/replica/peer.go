@@ -132,7 +132,8 @@ func (r *Replica) replayDeferred() {
 
 // computeNetworkHeight returns the highest height that more than one third of
 // power claims to have committed. A follower, which has few peers, takes the
-// claim of half of them. The result only delays voting and answering; it never
+// claim of half of them; so does a starting validator, whose set may be outdated.
+// The result only delays voting and answering; it never
 // decides what is committed.
 func (r *Replica) computeNetworkHeight() uint64 {
 	var ahead []*peer
@@ -146,13 +147,13 @@ func (r *Replica) computeNetworkHeight() uint64 {
 		}
 	}
 	slices.SortFunc(ahead, func(a, b *peer) int { return cmp.Compare(b.status.Height, a.status.Height) })
-	validators := r.current.validators
+	validators, countsPeers := r.current.validators, !r.current.isValidator() || !r.handshake.isComplete
 	var power uint64
 	for position, other := range ahead {
 		if index, found := validators.FindIndex(other.key); found {
 			power += validators.At(index).Power
 		}
-		if validators.ExceedsOneThird(power) || (!r.current.isValidator() && 2*(position+1) > connectedCount) {
+		if validators.ExceedsOneThird(power) || (countsPeers && 2*(position+1) > connectedCount) {
 			return other.status.Height
 		}
 	}

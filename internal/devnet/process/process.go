@@ -133,8 +133,11 @@ type Usage struct {
 
 // ReadUsage reads /proc. The rusage of wait4 is not used, because its peak
 // memory includes that of the parent at the time of the fork.
-func (p *Process) ReadUsage() (Usage, error) {
-	entry, err := procfs.NewProc(p.ID())
+func (p *Process) ReadUsage() (Usage, error) { return ReadUsage(p.ID()) }
+
+// ReadUsage is Process.ReadUsage for a process that is known by its ID.
+func ReadUsage(processID int) (Usage, error) {
+	entry, err := procfs.NewProc(processID)
 	if err != nil {
 		return Usage{}, err
 	}
