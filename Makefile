@@ -81,6 +81,15 @@ generate: ## Lint and format proto/, and regenerate its Go code
 fuzz: ## Run each fuzz target in PACKAGES for FUZZ_TIME
 	scripts/fuzz.sh $(FUZZ_TIME) $(PACKAGES)
 
+.PHONY: soak
+soak: ## Build bin/soak and simulate new seeds; SOAK_FLAGS passes options
+	$(GO_BUILD) -o bin/soak ./internal/sim/soak
+	bin/soak $(SOAK_FLAGS)
+
+.PHONY: mutations
+mutations: ## Check that the simulator catches each injected protocol bug
+	go run ./internal/sim/mutations
+
 .PHONY: model
 model: ## Check the Spin models of consensus and the restart fence (needs spin and gcc)
 	model/check.sh

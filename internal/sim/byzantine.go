@@ -6,6 +6,7 @@ import (
 
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 )
 
 // behavior is one way in which a Byzantine validator departs from the production
@@ -28,6 +29,9 @@ var behaviors = []behavior{
 	{name: "forge_proposal", replace: forgeProposals},
 	{name: "forge_prevote_certificate", replace: forgePrevoteCertificate},
 	{name: "forge_served_block", replace: forgeServedBlock},
+	{name: "corrupt_message", replace: corruptMessage},
+	{name: "replay_message", react: replayMessage},
+	{name: "reveal_certificate_late", react: revealCertificateLate},
 	{name: "echo_vote", react: echoVote},
 	{name: "propose_out_of_turn", react: proposeOutOfTurn},
 	{name: "dispute_falsely", react: disputeFalsely},
@@ -149,6 +153,32 @@ func lieAboutHeight(p *process, message wire.Message, recipients []protocol.Publ
 	default:
 		return false
 	}
+	return true
+}
+
+// corruptMessage changes one byte, if the result still decodes.
+func corruptMessage(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
+	s, payload := p.simulation, codec.Encode(message)
+	payload[s.random.IntN(len(payload))] += drawElement[byte](s.random, 1, 128, 255)
+	corrupted, err := wire.Decode(message.Kind(), payload)
+	if err == nil {
+		s.sendMessage(p, corrupted, recipients)
+	}
+	return err == nil
+}
+
+// replayMessage later sends another host's message as its own, intact or corrupted.
+func replayMessage(p *process, _ *host, message wire.Message) bool {
+	s := p.simulation
+	if !s.drawByzantineTurn() {
+		return false
+	}
+	p.scheduleEvent(s.random.drawDuration(0, min(maxMessageDelay, s.plan.faultsEndAt-s.now)), func() {
+		recipients := []protocol.PublicKey{drawElement(s.random, s.hosts...).key.PublicKey()}
+		if s.random.drawBool(50) || !corruptMessage(p, message, recipients) {
+			s.sendMessage(p, message, recipients)
+		}
+	})
 	return true
 }
 

@@ -57,6 +57,10 @@ func (v *voteHistory) verifySignature(key protocol.PublicKey, digest protocol.Ha
 	return v.isVerified[entry]
 }
 
+func (v *voteHistory) hasSent(voter *host, ballot protocol.Ballot) bool {
+	return slices.ContainsFunc(v.ballots[voterHeight{voter, ballot.Height}], func(sent sentBallot) bool { return sent.Ballot == ballot })
+}
+
 func (v *voteHistory) markRestored(voter *host) {
 	for height := range voter.lostHeight + 2 {
 		ballots := v.ballots[voterHeight{voter, height}]
@@ -72,7 +76,7 @@ func (s *simulation) checkVote(p *process, vote protocol.Vote) {
 		p.votedHeight = vote.Height
 	}
 	key := voterHeight{p.host, vote.Height}
-	if p.host.isByzantine || slices.ContainsFunc(s.votes.ballots[key], func(sent sentBallot) bool { return sent.Ballot == vote.Ballot }) {
+	if p.host.isByzantine || s.votes.hasSent(p.host, vote.Ballot) {
 		return
 	}
 	s.votes.power[vote.Ballot] += s.ledger.getValidators(vote.Height).At(int(vote.ValidatorIndex)).Power

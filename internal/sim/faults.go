@@ -7,6 +7,7 @@ import (
 	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/vfs/memfs"
 	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/protocol"
 )
 
 // fault is one kind of failure. inject applies it to targets for duration.
@@ -104,9 +105,15 @@ func duplicateMessages(s *simulation, target *host, duration time.Duration) bool
 
 func loseVotes(s *simulation, _ []*host, duration time.Duration) {
 	s.incrementCounter("fault/vote_loss")
+	s.voteLossUntil = s.now + duration
+	s.voteLossPercents = [...]uint64{
+		protocol.VoteProposal:  drawElement[uint64](s.random, 0, 20),
+		protocol.VotePrevote:   drawElement[uint64](s.random, 25, 50, 75),
+		protocol.VotePrecommit: drawElement[uint64](s.random, 75, 90),
+		protocol.VoteTimeout:   drawElement[uint64](s.random, 0, 0, 20),
+	}
 	for _, target := range s.hosts {
-		target.voteLossUntil = s.now + duration
-		target.markImpaired(target.voteLossUntil)
+		target.markImpaired(s.voteLossUntil)
 	}
 }
 

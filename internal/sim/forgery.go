@@ -27,15 +27,19 @@ func forgeProposals(p *process, message wire.Message, recipients []protocol.Publ
 			continue
 		}
 		block := s.forgeBlock(uint16(proposerIndex))
-		ballot := original.Vote.Ballot
-		ballot.BlockHash = block.Header.ComputeHash()
-		segmentID := p.sendForgedSegment(block, ballot.Round, group)
-		s.sendMessage(p, wire.Proposal{Vote: p.forgeVote(ballot), Header: block.Header, Segments: []protocol.Hash{segmentID}}, group)
+		p.sendForgedProposal(block, original.Vote.Ballot, group)
 		if s.random.drawBool(30) {
 			p.sendFalseDispute(block.Header)
 		}
 	}
 	return true
+}
+
+// sendForgedProposal proposes block at the height and round of ballot.
+func (p *process) sendForgedProposal(block *protocol.Block, ballot protocol.Ballot, recipients []protocol.PublicKey) {
+	ballot.BlockHash = block.Header.ComputeHash()
+	segments := []protocol.Hash{p.sendForgedSegment(block, ballot.Round, recipients)}
+	p.simulation.sendMessage(p, wire.Proposal{Vote: p.forgeVote(ballot), Header: block.Header, Segments: segments}, recipients)
 }
 
 // forgeBlock returns a child of the last committed block with at most one flaw.
@@ -149,6 +153,41 @@ func forgePrevoteCertificate(p *process, message wire.Message, recipients []prot
 	forged.Certificate = new(p.forgeCertificate(ballot))
 	p.simulation.sendMessage(p, forged, recipients)
 	return true
+}
+
+// revealCertificateLate colludes: when a round ends, it completes the correct
+// prevotes of that round with those of all Byzantine keys, and shows the
+// certificate to only some validators while they choose their next block.
+func revealCertificateLate(p *process, source *host, message wire.Message) bool {
+	s := p.simulation
+	timeout, _ := extractVote(message)
+	if timeout.Type != protocol.VoteTimeout || s.random.IntN(len(s.hosts)*len(s.hosts)) >= 8 {
+		return false
+	}
+	for _, sent := range s.votes.ballots[voterHeight{source, timeout.Height}] {
+		if sent.Type == protocol.VotePrevote && sent.Round == timeout.Round && s.canHaveCertificate(sent.Ballot) {
+			revealed := wire.Vote{Vote: p.forgeVote(timeout.Ballot), Certificate: s.completeCertificate(sent.Ballot)}
+			p.scheduleEvent(s.random.drawDuration(0, 500*time.Millisecond), func() {
+				s.sendMessage(p, revealed, s.splitRecipients(s.listKeys())[0])
+			})
+			return true
+		}
+	}
+	return false
+}
+
+// completeCertificate signs for the Byzantine validators and for the correct ones
+// that sent ballot. Signatures are deterministic, so the latter are the sent ones.
+func (s *simulation) completeCertificate(ballot protocol.Ballot) *protocol.Certificate {
+	certificate := &protocol.Certificate{Ballot: ballot}
+	for index, validator := range s.ledger.getValidators(ballot.Height).Validators() {
+		if voter := s.hostsByKey[validator.PublicKey][0]; voter.isByzantine || s.votes.hasSent(voter, ballot) {
+			certificate.Signatures = append(certificate.Signatures, protocol.CertificateSignature{
+				ValidatorIndex: uint16(index), Signature: voter.key.Sign(ballot.ComputeDigest(s.ledger.system.Genesis)),
+			})
+		}
+	}
+	return certificate
 }
 
 // forgeCertificate holds the own signature alone, repeated, or under every validator's index.

@@ -41,8 +41,8 @@ type host struct {
 	crashesInRecovery bool
 
 	// Each fault lasts until the given time.
-	stoppedUntil, pausedUntil, slowUntil, diskFullUntil          time.Duration
-	lossyUntil, reorderingUntil, duplicatingUntil, voteLossUntil time.Duration
+	stoppedUntil, pausedUntil, slowUntil, diskFullUntil time.Duration
+	lossyUntil, reorderingUntil, duplicatingUntil       time.Duration
 	// impairedUntil is the end of every fault that makes the host count as offline.
 	impairedUntil time.Duration
 	// connectedSince and onlineSince are zero unless updateOnlineStatus counts the host as such.

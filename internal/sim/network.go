@@ -76,14 +76,18 @@ func (s *simulation) transmitMessage(sender *process, established *link, message
 }
 
 // losesVote hides whole voting steps from destination. Unlike independent loss,
-// this often leaves a certificate, and so a lock, with only some validators.
+// this often leaves a certificate, and so a lock, with only some validators. In
+// half of the rounds it also hides the timeouts that would reveal the certificate.
 func (s *simulation) losesVote(destination *host, message wire.Message) bool {
-	if s.now >= destination.voteLossUntil {
+	if s.now >= s.voteLossUntil {
 		return false
 	}
 	vote, isVote := extractVote(message)
-	lossPercent := [...]uint64{protocol.VoteProposal: 10, protocol.VotePrevote: 55, protocol.VotePrecommit: 75, protocol.VoteTimeout: 0}
-	return isVote && hashValues(s.options.Seed, vote.Height, uint64(vote.Round), uint64(vote.Type), uint64(destination.index))%100 < lossPercent[vote.Type]
+	stepHash := hashValues(s.options.Seed, vote.Height, uint64(vote.Round), uint64(vote.Type))
+	if timeout, _ := message.(wire.Vote); timeout.Certificate != nil && stepHash%2 == 0 {
+		return true
+	}
+	return isVote && hashValues(stepHash, uint64(destination.index))%100 < s.voteLossPercents[vote.Type]
 }
 
 func (p *process) receiveMessage(source *host, message wire.Message) {

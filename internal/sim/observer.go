@@ -44,6 +44,11 @@ func (p *process) HandleAvailability(availability replica.Availability) {
 		s.writeTrace("%s is %s: %s", p.host, availability.Mode, availability.Reason)
 		p.checkMode(availability)
 	}
+	// The last block may be known only to nodes outside the quorum that answered the handshake.
+	if availability.Mode != nodeinfo.ModeFollowing && availability.Mode != nodeinfo.ModeDraining &&
+		p.Now() < availability.CurrentUntil && p.height+1 < p.startHeight {
+		s.reportViolation("fresh_start", "%s answers clients at height %d, but started at network height %d", p.host, p.height, p.startHeight)
+	}
 	if p.availability = availability; availability.IsDrained {
 		p.exit = p.closeStorage
 	}

@@ -24,6 +24,8 @@ type process struct {
 	host       *host
 	build      build
 	startedAt  time.Duration
+	// startHeight is the network's height at startedAt.
+	startHeight uint64
 
 	signer  *signer.Signer
 	store   *state.Store
@@ -64,7 +66,7 @@ var logOptions = blocklog.Options{Seed: 1, SegmentSize: 32 << 10, RunSize: 256}
 
 func (s *simulation) startProcess(target *host) {
 	p := &process{
-		simulation: s, host: target, build: target.build, startedAt: s.now,
+		simulation: s, host: target, build: target.build, startedAt: s.now, startHeight: s.ledger.header.Height,
 		timerDeadline: never, pool: mempool.New(), links: make([]*link, len(s.hosts)),
 	}
 	target.process = p

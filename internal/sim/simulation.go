@@ -42,6 +42,7 @@ func (o Options) FormatReplayCommand() string {
 
 // Violation is the first property that a schedule broke.
 type Violation struct {
+	Seed     uint64 `json:"seed"`
 	Property string `json:"property"`
 	Detail   string `json:"detail"`
 	Replay   string `json:"replay"`
@@ -78,6 +79,9 @@ type simulation struct {
 	hosts      []*host
 	hostsByKey map[protocol.PublicKey][]*host
 	partitions []*partition
+	// voteLossPercents is indexed by vote type.
+	voteLossPercents [protocol.VoteTimeout + 1]uint64
+	voteLossUntil    time.Duration
 	// verifier memoizes a pure function, so all processes share it to save CPU time.
 	verifier *sigverify.Verifier
 
@@ -140,7 +144,7 @@ func (s *simulation) reportViolation(property, format string, arguments ...any) 
 	if s.result.Violation == nil {
 		detail := fmt.Sprintf("at %.3f s: ", s.now.Seconds()) + fmt.Sprintf(format, arguments...)
 		s.writeTrace("VIOLATION of %s %s", property, detail)
-		s.result.Violation = &Violation{Property: property, Detail: detail, Replay: s.options.FormatReplayCommand()}
+		s.result.Violation = &Violation{Seed: s.options.Seed, Property: property, Detail: detail, Replay: s.options.FormatReplayCommand()}
 	}
 }
 

@@ -72,9 +72,7 @@ func (s *simulation) scheduleWorkload() {
 
 func (s *simulation) submitPayment() {
 	if s.plan.defect != defectNowhere && s.now > s.plan.faultsEndAt/5 && s.random.drawBool(35) {
-		transfer := protocol.Transfer{To: getAddress(s.random.IntN(accountCount)), Amount: protocol.NewAmount(defectTriggerAmount)}
-		trigger := s.signOperation(transfer, longValidity, getAccountKeys()[s.random.IntN(accountCount)])
-		s.submitTransaction(trigger).isDisputed = true
+		s.submitTransaction(s.createDefectTrigger()).isDisputed = true
 		return
 	}
 	validity := longValidity
@@ -82,6 +80,11 @@ func (s *simulation) submitPayment() {
 		validity = s.random.drawDuration(0, shortValidity)
 	}
 	s.submitTransaction(s.createPayment(protocol.Version(1+s.random.IntN(s.plan.targetVersion)), validity))
+}
+
+func (s *simulation) createDefectTrigger() *protocol.Transaction {
+	transfer := protocol.Transfer{To: getAddress(s.random.IntN(accountCount)), Amount: protocol.NewAmount(defectTriggerAmount)}
+	return s.signOperation(transfer, longValidity, getAccountKeys()[s.random.IntN(accountCount)])
 }
 
 // createPayment returns a payment in the format that version introduced. Some are overdrafts.

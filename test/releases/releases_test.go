@@ -56,6 +56,7 @@ func TestReleaseLinksOnlyItsOwnAndEarlierVersions(t *testing.T) {
 			}
 		}
 		require.NotContains(t, linked, modulePath+"internal/rules/rulestest")
+		require.NotContains(t, linked, modulePath+"internal/sim")
 	}
 }
 

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func requireNoViolation(t *testing.T, result Result, err error) {
+	t.Helper()
+	require.NoError(t, err)
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+	require.GreaterOrEqual(t, result.Height, uint64(MinHeight))
+	require.Positive(t, result.Counters["branch/activation"])
+}
+
+func TestFixedSeeds(t *testing.T) {
+	seedCount := uint64(50)
+	if testing.Short() {
+		seedCount = 2
+	}
+	var mutex sync.Mutex
+	var summary Summary
+	t.Run("seed", func(t *testing.T) {
+		for seed := range seedCount {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				result, err := Run(t.Context(), Options{Seed: seed})
+				requireNoViolation(t, result, err)
+				mutex.Lock()
+				defer mutex.Unlock()
+				summary.AddResult(result)
+			})
+		}
+	})
+	if testing.Short() || summary.ScheduleCount < int(seedCount) {
+		return
+	}
+	for _, expected := range faults {
+		require.Positive(t, summary.Counters["fault/"+expected.name], expected.name)
+	}
+	for _, expected := range behaviors {
+		require.Positive(t, summary.Counters["byzantine/"+expected.name], expected.name)
+	}
+}
+
+func TestSeedDeterminesEveryMessage(t *testing.T) {
+	runSchedule := func(options Options) Result {
+		random := newRandom(options.Seed)
+		plan := drawFaultlessPlan(random, MinValidatorCount)
+		plan.faults, plan.behaviors, plan.hasTwins = faults, behaviors, true
+		result, err := newSimulation(options, random, plan).run(t.Context())
+		requireNoViolation(t, result, err)
+		return result
+	}
+	var trace bytes.Buffer
+	expected := runSchedule(Options{Seed: 1})
+	require.Equal(t, expected, runSchedule(Options{Seed: 1, Trace: &trace, TracesMessages: true}))
+	require.Contains(t, trace.String(), "precommit of height 50")
+	require.NotEqual(t, expected.Fingerprint, runSchedule(Options{Seed: 2}).Fingerprint)
+}
+
+func TestRunStopsWhenContextEnds(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := Run(ctx, Options{})
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestSummariesMergeLikeTheirResults(t *testing.T) {
+	results := []Result{
+		{ValidatorCount: 4, Height: 50, MaxBlockGap: 3e9, Counters: map[string]int{"fault/kill": 2}},
+		{ValidatorCount: 7, Height: 9, MaxBlockGap: 1e9, Counters: map[string]int{"fault/kill": 1}, Violation: &Violation{Property: "agreement"}},
+	}
+	var actual Summary
+	for _, result := range results {
+		var part Summary
+		part.AddResult(result)
+		actual.Merge(part)
+	}
+	require.Equal(t, Summary{
+		ScheduleCount: 2, ViolationCount: 1, HeightCount: 59, MaxBlockGapMs: 3000, Violations: []Violation{{Property: "agreement"}},
+		Counters: map[string]int{"fault/kill": 3, "validators/004": 1, "validators/007": 1, "violation/agreement": 1},
+	}, actual)
+}
