@@ -24,6 +24,8 @@ type peer struct {
 	status wire.Status
 	// lastVote is unverified. It is only returned to its sender, which verifies it.
 	lastVote *protocol.Vote
+	// verifiedVotes holds the last verified vote of each type.
+	verifiedVotes [protocol.VoteTimeout + 1]protocol.VerifiedVote
 	// votedHeight is the highest height at which the peer prevoted or precommitted.
 	votedHeight uint64
 	// helloHeight is the height in the first handshake reply, or nil.

@@ -140,7 +140,8 @@ func (r *Replica) advanceRoundTimers() {
 		h.machine.TimeOut()
 		r.performEffects()
 	}
-	if r.isDue(max(h.round.proposeAt, h.round.resentAt, h.round.votedAt) + resendInterval + extension) {
+	// Resends do not slow down with the timeouts: they end a long round as soon as the network recovers.
+	if r.isDue(max(h.round.proposeAt, h.round.resentAt, h.round.votedAt) + resendInterval) {
 		h.round.resentAt = r.environment.Now()
 		r.environment.Send(r.self.status, r.listConnectedKeys()...)
 		r.sendOwnVotes(h.otherKeys...)

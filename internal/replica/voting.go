@@ -81,7 +81,7 @@ func (r *Replica) addVote(sender *peer, vote protocol.Vote, certificate *protoco
 	if vote.Height != h.number || vote.Version != r.head.System.Version || !h.isSender(sender, vote.ValidatorIndex) {
 		return false
 	}
-	verified, err := vote.Verify(r.genesis, h.validators)
+	verified, err := r.verifyVote(sender, vote)
 	if err == nil && certificate != nil {
 		err = r.addPrevoteCertificate(certificate)
 	}
@@ -91,6 +91,15 @@ func (r *Replica) addVote(sender *peer, vote protocol.Vote, certificate *protoco
 	}
 	h.machine.AddVote(verified)
 	return true
+}
+
+// verifyVote checks a signature once, however often a stalled round repeats the vote.
+func (r *Replica) verifyVote(sender *peer, vote protocol.Vote) (verified protocol.VerifiedVote, err error) {
+	if verified = sender.verifiedVotes[vote.Type]; verified.Vote() != vote {
+		verified, err = vote.Verify(r.genesis, r.current.validators)
+		sender.verifiedVotes[vote.Type] = verified
+	}
+	return verified, err
 }
 
 func (r *Replica) addPrevoteCertificate(certificate *protocol.Certificate) error {
