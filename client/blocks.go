@@ -36,6 +36,13 @@ type Block struct {
 	Transactions protocol.Transactions
 	// Results has an element for each transaction.
 	Results []protocol.Result
+
+	receiptsTree *protocol.MerkleTree
+}
+
+// BuildReceipt returns the receipt of Transactions[index].
+func (b *Block) BuildReceipt(index int) *protocol.Receipt {
+	return &protocol.Receipt{Result: b.Results[index], Index: uint32(index), Path: b.receiptsTree.BuildPath(index), Block: b.CertifiedHeader}
 }
 
 // StreamBlocks yields each block of blockRange exactly once, in order, also
@@ -143,8 +150,9 @@ func verifyBlockBody(certified *protocol.CertifiedHeader, message *nerovav1.Stre
 	if !(&protocol.Block{Header: header, Transactions: transactions}).HasMatchingPayload() {
 		return nil, fmt.Errorf("transactions of height %d do not match the header", header.Height)
 	}
-	if len(results) != len(transactions) || protocol.NewReceiptsTree(results).Root() != header.ReceiptsRoot {
+	tree := protocol.NewReceiptsTree(results)
+	if len(results) != len(transactions) || tree.Root() != header.ReceiptsRoot {
 		return nil, fmt.Errorf("results of height %d do not match the header", header.Height)
 	}
-	return &Block{CertifiedHeader: certified, Transactions: transactions, Results: results}, nil
+	return &Block{CertifiedHeader: certified, Transactions: transactions, Results: results, receiptsTree: tree}, nil
 }

@@ -86,6 +86,9 @@ func (c *Client) Close() {
 	c.transport.CloseIdleConnections()
 }
 
+// GetGenesisHash returns Config.Genesis.
+func (c *Client) GetGenesisHash() protocol.Hash { return c.config.Genesis }
+
 // GetVerifiedHeight returns the highest height that the client has verified.
 // Every later read reflects at least this height.
 func (c *Client) GetVerifiedHeight() uint64 {

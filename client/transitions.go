@@ -139,14 +139,18 @@ func (v *verifier) verifyTransition(previous protocol.Checkpoint, encoded []byte
 	if err != nil {
 		return transition, fmt.Errorf("decode transition: %w", err)
 	}
+	return transition, checkTransition(v.config.Genesis, previous, transition)
+}
+
+func checkTransition(genesis protocol.Hash, previous, transition protocol.Checkpoint) error {
 	if !transition.Header.IsTransition() {
-		return transition, fmt.Errorf("height %d is not a transition", transition.Header.Height)
+		return fmt.Errorf("height %d is not a transition", transition.Header.Height)
 	}
 	if err := checkSuccession(previous.Header, transition.Header); err != nil {
-		return transition, err
+		return err
 	}
-	_, err = transition.Verify(v.config.Genesis, previous.Header.NextVersion, previous.NextValidators)
-	return transition, err
+	_, err := transition.Verify(genesis, previous.Header.NextVersion, previous.NextValidators)
+	return err
 }
 
 func (v *verifier) fetchGenesis(ctx context.Context, source *endpoint) (protocol.Checkpoint, error) {

@@ -134,10 +134,6 @@ func verifyReceipt(message *nerovav1.Receipt, block *protocol.CertifiedHeader) (
 	if err != nil {
 		return nil, fmt.Errorf("decode result: %w", err)
 	}
-	// Otherwise a retired set could certify a new transaction at one of its old heights.
-	if expiryMs, timeMs := result.ID.ExpiryMs(), block.Header.TimeMs; expiryMs < timeMs || expiryMs-timeMs > protocol.MaxValidityMs {
-		return nil, fmt.Errorf("transaction %s cannot execute at block time %d", result.ID, timeMs)
-	}
 	path := message.GetPath()
 	if len(path)%protocol.HashSize != 0 || len(path) > protocol.MaxMerklePathLength*protocol.HashSize {
 		return nil, fmt.Errorf("receipt path has %d bytes, expected up to %d hashes", len(path), protocol.MaxMerklePathLength)
@@ -147,5 +143,15 @@ func verifyReceipt(message *nerovav1.Receipt, block *protocol.CertifiedHeader) (
 	for index := range receipt.Path {
 		receipt.Path[index] = protocol.Hash(path[index*protocol.HashSize:])
 	}
-	return receipt, receipt.VerifyInclusion()
+	return receipt, checkReceipt(receipt)
+}
+
+// checkReceipt checks everything but the certificate of the receipt's block.
+func checkReceipt(receipt *protocol.Receipt) error {
+	// Otherwise a retired set could certify a new transaction at one of its old heights.
+	id, timeMs := receipt.Result.ID, receipt.Block.Header.TimeMs
+	if id.ExpiryMs() < timeMs || id.ExpiryMs()-timeMs > protocol.MaxValidityMs {
+		return fmt.Errorf("transaction %s cannot execute at block time %d", id, timeMs)
+	}
+	return receipt.VerifyInclusion()
 }

@@ -27,6 +27,8 @@ const (
 	RefusalUnknown RefusalCode = "unknown"
 	// RefusalPruned means that this node no longer holds the requested height.
 	RefusalPruned RefusalCode = "pruned"
+	// RefusalNotIndexed means that this node keeps no statement index.
+	RefusalNotIndexed RefusalCode = "not_indexed"
 )
 
 // IsRetryable reports whether the same bytes can succeed later or at another node.

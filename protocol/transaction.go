@@ -116,6 +116,34 @@ func (b Body) EncodeTo(w *codec.Writer) {
 	w.Bytes(b.Payload)
 }
 
+// ReadBody decodes a Body. Its payload aliases the input.
+func ReadBody(r *codec.Reader) Body {
+	b := Body{
+		Format:  Format{Version: Version(r.Uint16()), Kind: Kind(r.Uint8())},
+		Genesis: ReadHash(r), ExpiryMs: r.Uint64(), Nonce: r.Uint64(),
+	}
+	for range readSignerCount(r) {
+		b.Signers = append(b.Signers, readSigner(r))
+	}
+	b.Payload = r.Bytes(MaxTransactionSize)
+	return b
+}
+
+func readSignerCount(r *codec.Reader) int {
+	signerCount := int(r.Uint8())
+	if signerCount == 0 || signerCount > MaxSigners {
+		r.Failf("signer count is %d, expected 1 to %d", signerCount, MaxSigners)
+	}
+	return signerCount
+}
+
+func readSigner(r *codec.Reader) PublicKey {
+	if keyType := r.Uint8(); keyType != KeyTypeEd25519 {
+		r.Failf("unknown key type %d", keyType)
+	}
+	return ReadPublicKey(r)
+}
+
 // ComputeID returns the ID of every transaction with this body.
 func (b Body) ComputeID() TransactionID { return computeTransactionID(b.ExpiryMs, codec.Encode(b)) }
 
@@ -175,15 +203,9 @@ func DecodeTransaction(encoded []byte) (*Transaction, error) {
 	r.Fixed(genesisOffset + HashSize)
 	expiryMs := r.Uint64()
 	r.Uint64()
-	signerCount := int(r.Uint8())
-	if signerCount == 0 || signerCount > MaxSigners {
-		r.Failf("signer count is %d, expected 1 to %d", signerCount, MaxSigners)
-	}
+	signerCount := readSignerCount(r)
 	for range signerCount {
-		if keyType := r.Uint8(); keyType != KeyTypeEd25519 {
-			r.Failf("unknown key type %d", keyType)
-		}
-		r.Fixed(PublicKeySize)
+		readSigner(r)
 	}
 	r.Bytes(MaxTransactionSize)
 	bodySize := len(encoded) - r.Len()
@@ -196,6 +218,9 @@ func DecodeTransaction(encoded []byte) (*Transaction, error) {
 
 // Bytes returns the canonical encoding. The caller must not modify it.
 func (t *Transaction) Bytes() []byte { return t.encoded }
+
+// Body returns the signed part. The caller must not modify its payload.
+func (t *Transaction) Body() Body { return ReadBody(codec.NewReader(t.encoded)) }
 
 // ID returns the transaction ID.
 func (t *Transaction) ID() TransactionID { return t.id }

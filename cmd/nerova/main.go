@@ -57,6 +57,7 @@ func newRootCommand() *cobra.Command {
 	}
 	for _, command := range root.Commands() {
 		assignExitCodes(command)
+		assignCompletions(command)
 	}
 	return root
 }

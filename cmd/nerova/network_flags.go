@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"os"
-	"strconv"
 	"strings"
 	"time"
 
@@ -26,6 +26,9 @@ type networkFlags struct {
 	nodes                            []string
 	genesis, tokenFile, caFile, home string
 	timeout                          time.Duration
+	// isLongRunning selects the settings of a long, unattended run: no default timeout,
+	// and retries for as long as the SDK allows.
+	isLongRunning bool
 }
 
 // setClientAction adds the network flags to command, and makes it call run with
@@ -44,6 +47,9 @@ func setClientAction(command *cobra.Command, run func(ledger *client.Client, arg
 			return err
 		}
 		defer ledger.Close()
+		if network.isLongRunning && !flags.Changed("timeout") {
+			return run(ledger, arguments)
+		}
 		ctx, cancel := context.WithTimeout(command.Context(), network.timeout)
 		defer cancel()
 		command.SetContext(ctx)
@@ -61,13 +67,11 @@ func (f *networkFlags) openClient() (*client.Client, error) {
 		return nil, newUsageError("name the network with --node and --genesis, or with --home")
 	}
 	settings := client.Config{Endpoints: f.nodes, RetryTimeout: commandRetryTimeout}
-	if settings.Genesis.UnmarshalText([]byte(f.genesis)) != nil {
-		document, err := genesis.Load(f.genesis)
-		if err != nil {
-			return nil, newUsageError("--genesis is neither 64 hexadecimal digits nor a genesis file: %w", err)
-		}
-		settings.Checkpoint = new(document.Checkpoint())
-		settings.Genesis = settings.Checkpoint.Header.ComputeHash()
+	if f.isLongRunning {
+		settings.RetryTimeout, settings.MaxOverloadRetries = client.DefaultRetryTimeout, math.MaxInt
+	}
+	if err := f.loadGenesis(&settings); err != nil {
+		return nil, err
 	}
 	if err := f.loadCredentials(&settings); err != nil {
 		return nil, err
@@ -129,19 +133,32 @@ func (f *networkFlags) loadCredentials(settings *client.Config) (err error) {
 	return err
 }
 
-// findAsset resolves the value of --asset: a code in any letter case, an ID, or
-// nothing if the network has a single asset.
-func findAsset(assets []protocol.Asset, name string) (protocol.AssetID, error) {
-	var matches []protocol.AssetID
-	codes := make([]string, len(assets))
-	for index, asset := range assets {
-		codes[index] = asset.Code
-		if name == "" || strings.EqualFold(name, asset.Code) || name == strconv.Itoa(index) {
-			matches = append(matches, protocol.AssetID(index))
+func (f *networkFlags) loadGenesis(settings *client.Config) error {
+	if settings.Genesis.UnmarshalText([]byte(f.genesis)) != nil {
+		document, err := genesis.Load(f.genesis)
+		if err != nil {
+			return newUsageError("--genesis is neither 64 hexadecimal digits nor a genesis file: %w", err)
 		}
+		settings.Checkpoint = new(document.Checkpoint())
+		settings.Genesis = settings.Checkpoint.Header.ComputeHash()
 	}
-	if len(matches) != 1 {
-		return 0, newUsageError("--asset is %q, expected exactly one of: %.200s", name, strings.Join(codes, ", "))
+	return nil
+}
+
+// addGenesisFlags adds the flags of a command that verifies without a node.
+func addGenesisFlags(command *cobra.Command) *networkFlags {
+	network := &networkFlags{}
+	command.Flags().StringVar(&network.genesis, "genesis", "", "trusted genesis `file or hash` ($NEROVA_GENESIS)")
+	command.Flags().StringVar(&network.home, "home", "", "node home `directory` that supplies --genesis ($NEROVA_HOME)")
+	return network
+}
+
+func (f *networkFlags) loadGenesisHash() (protocol.Hash, error) {
+	if f.applyEnvironment(); f.genesis == "" && f.home == "" {
+		return protocol.Hash{}, newUsageError("name the trusted network with --genesis or --home")
 	}
-	return matches[0], nil
+	f.genesis = cmp.Or(f.genesis, config.GenesisPath(f.home))
+	var settings client.Config
+	err := f.loadGenesis(&settings)
+	return settings.Genesis, err
 }

@@ -32,9 +32,27 @@ func printResult(command *cobra.Command, value any, writeText func(w io.Writer))
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(value)
 	}
+	return writeTable(command.OutOrStdout(), writeText)
+}
+
+// printNotice writes progress to standard error, unless --json is set.
+func printNotice(command *cobra.Command, message string) {
+	if !isJSONOutput(command) {
+		fmt.Fprintln(command.ErrOrStderr(), escapeControlCharacters(message))
+	}
+}
+
+// printWarning reports a failure that does not change the exit code.
+func printWarning(command *cobra.Command, message string) {
+	if printNotice(command, "nerova: warning: "+message); isJSONOutput(command) {
+		_ = json.NewEncoder(command.ErrOrStderr()).Encode(map[string]string{"warning": message}) // There is no other channel.
+	}
+}
+
+func writeTable(output io.Writer, writeText func(w io.Writer)) error {
 	var text strings.Builder
 	writeText(&text)
-	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	_, err := io.WriteString(table, escapeControlCharacters(text.String()))
 	return errors.Join(err, table.Flush())
 }

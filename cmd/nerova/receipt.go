@@ -17,21 +17,43 @@ func init() { registerCommand(newReceiptCommand) }
 
 func newReceiptCommand() *cobra.Command {
 	wait := &cobra.Command{
-		Use:   "wait TRANSACTION_ID",
-		Short: "Wait until a transaction commits or expires, and verify its receipt",
-		Args:  cobra.ExactArgs(1),
+		Use:     "wait TRANSACTION_ID",
+		Short:   "Wait until a transaction commits or expires, and verify its receipt",
+		Example: "  nerova receipt wait 000001a2c4... --receipt rent.receipts",
+		Args:    cobra.ExactArgs(1),
 	}
+	addReceiptFlag(wait)
 	setClientAction(wait, func(ledger *client.Client, arguments []string) error {
 		var id protocol.TransactionID
 		if err := id.UnmarshalText([]byte(arguments[0])); err != nil {
 			return newUsageError("%w", err)
 		}
+		if err := checkReceiptFlag(wait); err != nil {
+			return err
+		}
 		receipt, err := ledger.WaitForReceipt(wait.Context(), id)
+		if err == nil && getReceiptPath(wait) != "" {
+			if err := fetchAndSaveReceipt(wait, ledger, receipt); err != nil {
+				return fmt.Errorf("the transaction is committed, but --receipt was not written: %w", err)
+			}
+		}
 		return reportReceipt(wait, id, receipt, err)
 	})
-	command := &cobra.Command{Use: "receipt", Short: "Look up the outcome of a transaction"}
-	command.AddCommand(wait)
+	command := &cobra.Command{Use: "receipt", Short: "Look up and verify the outcomes of transactions"}
+	command.AddCommand(wait, newReceiptVerifyCommand())
 	return command
+}
+
+// fetchAndSaveReceipt takes the transaction of receipt from its block.
+func fetchAndSaveReceipt(command *cobra.Command, ledger *client.Client, receipt *protocol.Receipt) error {
+	committed, height := client.CommittedTransaction{Receipt: receipt}, receipt.Block.Header.Height
+	for block, err := range ledger.StreamBlocks(command.Context(), client.BlockRange{From: height, To: height}) {
+		if err != nil {
+			return err
+		}
+		committed.Body = block.Transactions[receipt.Index].Body()
+	}
+	return saveReceipt(command, ledger, committed)
 }
 
 // reportReceipt prints receipt, or explains err. Only a successful transaction exits with 0.
@@ -41,19 +63,12 @@ func reportReceipt(command *cobra.Command, id protocol.TransactionID, receipt *p
 	} else if err != nil {
 		return &pendingTransactionError{id: id, cause: err}
 	}
-	header := receipt.Block.Header
 	result := struct {
-		ID         protocol.TransactionID `json:"transaction_id"`
-		ResultCode string                 `json:"result_code"`
-		Height     uint64                 `json:"height"`
-		Index      uint32                 `json:"index"`
-		BlockHash  protocol.Hash          `json:"block_hash"`
-		TimeMs     uint64                 `json:"block_time_ms"`
-		Receipt    []byte                 `json:"receipt"`
-	}{id, receipt.Result.Code.String(), header.Height, receipt.Index, header.ComputeHash(), header.TimeMs, codec.Encode(receipt)}
+		outcomeReport
+		Receipt []byte `json:"receipt"`
+	}{describeOutcome(receipt), codec.Encode(receipt)}
 	err = printResult(command, result, func(w io.Writer) {
-		fmt.Fprintf(w, "Result:\t%s\nTransaction:\t%s\n", result.ResultCode, id)
-		fmt.Fprintf(w, "Block:\theight %d, index %d, %s\n", result.Height, result.Index, formatUnixMs(result.TimeMs))
+		result.writeText(w)
 		fmt.Fprintf(w, "Certificate:\t%d validator signatures verified\n", len(receipt.Block.Certificate.Signatures))
 	})
 	if err == nil && receipt.Result.Code != protocol.ResultSucceeded {

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
@@ -10,75 +8,104 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func init() { registerCommand(newTransferCommand) }
+func init() {
+	registerCommand(newTransferCommand)
+	registerCommand(newMintCommand)
+	registerCommand(newBurnCommand)
+}
 
-type transferFlags struct{ keyFile, recipient, amount, asset string }
-
-// buildOperationFunc applies the flags of later protocol versions to a transfer.
-type buildOperationFunc func(protocol.Transfer) (protocol.Operation, error)
+const repetitionHelp = "Each run is a new transaction. If a run ends without an answer, get its outcome\n" +
+	"with 'nerova receipt wait' before running it again."
 
 func newTransferCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "transfer --key FILE --to ADDRESS --amount AMOUNT",
-		Short: "Sign and submit a transfer, and verify its final receipt",
-		Long: "Sign and submit a transfer, and verify its final receipt.\n\n" +
-			"Each run is a new payment. If a run ends without an answer, get its outcome\n" +
-			"with 'nerova receipt wait' before paying again.",
-		Example: "  nerova transfer --home node0 --key alice.key --to nrv5c1e... --amount 12.50 --asset EUR",
-		Args:    cobra.NoArgs,
+		Use:   "transfer --key FILE (--to ADDRESS --amount AMOUNT | --file CSV)",
+		Short: "Pay one recipient or a CSV file, and verify the receipts",
+		Long: "Pay one recipient or a CSV file, and verify the receipts.\n\nWith --to:\n" + repetitionHelp + "\n\nWith --file:\n" +
+			"The columns are to, amount, and optionally asset and reference. Every row is\n" +
+			"validated before any is sent. Running the command again never pays a row twice,\n" +
+			"as long as the state directory beside the file is kept.",
+		Example: "  nerova transfer --key alice.key --to nrv5c1e... --amount 12.50 --asset EUR --receipt rent.receipts\n" +
+			"  nerova transfer --key alice.key --file payments.csv --dry-run\n" +
+			"  nerova transfer --key alice.key --file payments.csv",
+		Args: cobra.NoArgs,
 	}
-	var values transferFlags
-	flags := command.Flags()
-	flags.StringVar(&values.keyFile, "key", "", "key `file` of the sender")
-	flags.StringVar(&values.recipient, "to", "", "`address` of the recipient")
-	flags.StringVar(&values.amount, "amount", "", "`decimal` amount, such as 12.50; it is never rounded")
-	flags.StringVar(&values.asset, "asset", "", "asset `code` or ID; optional if the network has one asset")
-	for _, name := range []string{"key", "to", "amount"} {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
-	buildOperation := addReferenceFlag(command)
-	setClientAction(command, func(ledger *client.Client, _ []string) error {
-		transaction, err := values.signTransfer(command, ledger, buildOperation)
-		if err != nil {
-			return err
+	single, file := addSignedPaymentFlags(command, protocol.KindTransfer), addPaymentFileFlags(command)
+	network := setClientAction(command, func(ledger *client.Client, _ []string) error {
+		if command.Flag("file").Changed {
+			return file.payFile(command, ledger, single.keyFile, single.asset)
 		}
-		if !isJSONOutput(command) {
-			fmt.Fprintf(command.ErrOrStderr(), "Submitting transaction %s\n", transaction.ID())
-		}
-		receipt, err := ledger.Submit(command.Context(), transaction)
-		return reportReceipt(command, transaction.ID(), receipt, err)
+		return single.submitPayment(command, ledger)
 	})
+	command.PreRunE = func(command *cobra.Command, _ []string) error { return selectTransferMode(command, network) }
 	return command
 }
 
-func (f transferFlags) signTransfer(command *cobra.Command, ledger *client.Client, buildOperation buildOperationFunc) (*protocol.Transaction, error) {
-	recipient, err := protocol.ParseAddress(f.recipient)
-	if err != nil {
-		return nil, newUsageError("--to: %w", err)
-	}
+func newMintCommand() *cobra.Command {
+	return setIssuerAction(protocol.KindMint, &cobra.Command{
+		Use:     "mint --key FILE --to ADDRESS --amount AMOUNT",
+		Short:   "Add to an asset's supply, as its issuer",
+		Example: "  nerova mint --key issuer.key --to nrv5c1e... --amount 1000000 --asset EUR",
+	})
+}
+
+func newBurnCommand() *cobra.Command {
+	return setIssuerAction(protocol.KindBurn, &cobra.Command{
+		Use:     "burn --key FILE --amount AMOUNT",
+		Short:   "Remove a part of the issuer's own balance from an asset's supply",
+		Example: "  nerova burn --key issuer.key --amount 1000000 --asset EUR",
+	})
+}
+
+func setIssuerAction(kind protocol.Kind, command *cobra.Command) *cobra.Command {
+	command.Long, command.Args = command.Short+".\n\n"+repetitionHelp, cobra.NoArgs
+	values := addSignedPaymentFlags(command, kind)
+	setClientAction(command, func(ledger *client.Client, _ []string) error { return values.submitPayment(command, ledger) })
+	return command
+}
+
+type signedPaymentFlags struct {
+	*paymentFlags
+	keyFile string
+}
+
+func addSignedPaymentFlags(command *cobra.Command, kind protocol.Kind) *signedPaymentFlags {
+	f := &signedPaymentFlags{}
+	command.Flags().SortFlags = false
+	command.Flags().StringVar(&f.keyFile, "key", "", "key `file` of the signer")
+	cobra.CheckErr(command.MarkFlagRequired("key"))
+	f.paymentFlags = addPaymentFlags(command, kind)
+	addReceiptFlag(command)
+	return f
+}
+
+func (f *signedPaymentFlags) submitPayment(command *cobra.Command, ledger *client.Client) error {
 	key, err := keyfile.Load(f.keyFile)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	// The scale is proven, or a node could multiply the amount by a power of ten.
-	assets, err := ledger.GetAssets(command.Context())
+	operation, err := f.buildOperation(command, ledger, key.PublicKey())
 	if err != nil {
-		return nil, fmt.Errorf("nothing was submitted: read the assets: %w", err)
+		return err
 	}
-	assetID, err := findAsset(assets, f.asset)
+	transaction, err := ledger.Sign(operation, key)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	amount, err := protocol.ParseDecimal(f.amount, assets[assetID].Scale)
-	if err != nil {
-		return nil, newUsageError("--amount in %s: %w", assets[assetID].Code, err)
+	return submitTransaction(command, ledger, transaction)
+}
+
+func submitTransaction(command *cobra.Command, ledger *client.Client, transaction *protocol.Transaction) error {
+	if err := checkReceiptFlag(command); err != nil {
+		return err
 	}
-	if amount.IsZero() {
-		return nil, newUsageError("--amount is 0, expected a positive amount")
+	printNotice(command, "Submitting transaction "+transaction.ID().String())
+	receipt, err := ledger.Submit(command.Context(), transaction)
+	if err == nil {
+		// An error exit would invite a second payment.
+		if err := saveReceipt(command, ledger, client.CommittedTransaction{Body: transaction.Body(), Receipt: receipt}); err != nil {
+			printWarning(command, "the transaction is committed, but --receipt was not written; use 'nerova receipt wait': "+err.Error())
+		}
 	}
-	operation, err := buildOperation(protocol.Transfer{To: recipient, Asset: assetID, Amount: amount})
-	if err != nil {
-		return nil, err
-	}
-	return ledger.Sign(operation, key)
+	return reportReceipt(command, transaction.ID(), receipt, err)
 }

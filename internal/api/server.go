@@ -23,6 +23,7 @@ import (
 type Server struct {
 	limits        Limits
 	mux           *http.ServeMux
+	service       *service
 	httpServer    *http.Server
 	hasTLS        bool
 	authenticator *authenticator
@@ -40,6 +41,8 @@ type service struct {
 	limits      Limits
 	logger      *slog.Logger
 	genesisHash string
+	// statements is nil unless the node keeps the index.
+	statements StatementReader
 }
 
 // NewServer returns a server with the default limits.
@@ -64,7 +67,8 @@ func NewServerWithLimits(backend Backend, settings config.API, limits Limits, lo
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	genesisHash := backend.GetGenesis().Header.ComputeHash().String()
-	s.registerServices(&service{backend: backend, limits: limits, logger: logger, genesisHash: genesisHash})
+	s.service = &service{backend: backend, limits: limits, logger: logger, genesisHash: genesisHash}
+	s.registerServices(s.service)
 	return s, nil
 }
 

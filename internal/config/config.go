@@ -20,13 +20,14 @@ const byteOrderMark = "\uFEFF"
 
 // Config holds a node's local settings. None affects the validity of a block.
 type Config struct {
-	GenesisBalances string  `toml:"genesis_balances" comment:"File of opening balances, imported when the data directory is empty. Empty: load a snapshot from peers.\nRelative paths in this file are relative to its directory."`
-	Peer            Peer    `toml:"peer"`
-	API             API     `toml:"api"`
-	Upgrade         Upgrade `toml:"upgrade"`
-	Sync            Sync    `toml:"sync"`
-	History         History `toml:"history"`
-	Log             Log     `toml:"log"`
+	GenesisBalances string     `toml:"genesis_balances" comment:"File of opening balances, imported when the data directory is empty. Empty: load a snapshot from peers.\nRelative paths in this file are relative to its directory."`
+	Peer            Peer       `toml:"peer"`
+	API             API        `toml:"api"`
+	Upgrade         Upgrade    `toml:"upgrade"`
+	Sync            Sync       `toml:"sync"`
+	History         History    `toml:"history"`
+	Statements      Statements `toml:"statements"`
+	Log             Log        `toml:"log"`
 }
 
 // Peer configures connections to other nodes.
@@ -54,6 +55,14 @@ type API struct {
 // Upgrade configures readiness signals.
 type Upgrade struct {
 	MaxSignalVersion protocol.Version `toml:"max_signal_version" comment:"Highest protocol version for which to signal readiness; lower it to keep a rollback window.\n0: every version that this release supports."`
+}
+
+// Statements configures account statements.
+type Statements struct {
+	// IsEnabled adds GetStatement. It is off by default because the index takes
+	// CPU time and disk writes from a validator; turn it on at a follower.
+	// See journal/statement-index.md.
+	IsEnabled bool `toml:"enabled" comment:"Index committed transactions by account and serve statements. Meant for followers."`
 }
 
 // Log configures logging.

@@ -50,3 +50,6 @@ func ResolvePath(home, path string) string {
 	}
 	return filepath.Join(home, path)
 }
+
+// StatementsDirectory holds the statement index, which is rebuilt if it is missing.
+func StatementsDirectory(home string) string { return filepath.Join(DataDirectory(home), "statements") }

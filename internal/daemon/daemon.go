@@ -61,6 +61,7 @@ func serve[Service service](ctx context.Context, options node.Options, open func
 		return fmt.Errorf("listen for clients: %w", err)
 	}
 	defer serveAdministration(options, running)()
+	defer serveStatements(options, running, server)()
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(listener) })

@@ -107,6 +107,9 @@ func (n *Node) ReadEncodedBlock(height uint64) ([]byte, error) {
 	return refuseIfPruned(n.chain.Log().ReadEncodedBlock(height))
 }
 
+// GetEarliestHeight returns the first height whose transactions the node holds.
+func (n *Node) GetEarliestHeight() uint64 { return n.chain.Log().EarliestHeight() }
+
 // ReadResults returns the results of the block at height.
 func (n *Node) ReadResults(height uint64) ([]protocol.Result, error) {
 	return refuseIfPruned(n.chain.Log().ReadResults(height))

@@ -51,6 +51,9 @@ const (
 	// LedgerServiceStreamBlocksProcedure is the fully-qualified name of the LedgerService's
 	// StreamBlocks RPC.
 	LedgerServiceStreamBlocksProcedure = "/nerova.v1.LedgerService/StreamBlocks"
+	// LedgerServiceGetStatementProcedure is the fully-qualified name of the LedgerService's
+	// GetStatement RPC.
+	LedgerServiceGetStatementProcedure = "/nerova.v1.LedgerService/GetStatement"
 	// LedgerServiceGetGenesisProcedure is the fully-qualified name of the LedgerService's GetGenesis
 	// RPC.
 	LedgerServiceGetGenesisProcedure = "/nerova.v1.LedgerService/GetGenesis"
@@ -80,6 +83,8 @@ type LedgerServiceClient interface {
 	GetAssets(context.Context, *v1.GetAssetsRequest) (*v1.GetAssetsResponse, error)
 	// StreamBlocks returns consecutive committed blocks.
 	StreamBlocks(context.Context, *v1.StreamBlocksRequest) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error)
+	// GetStatement returns a page of an account's transactions with their receipts.
+	GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error)
 	// GetGenesis returns the genesis checkpoint.
 	GetGenesis(context.Context, *v1.GetGenesisRequest) (*v1.GetGenesisResponse, error)
 	// GetTransitions returns the checkpoints that change the validator set or the protocol version.
@@ -148,6 +153,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("StreamBlocks")),
 			connect.WithClientOptions(opts...),
 		),
+		getStatement: connect.NewClient[v1.GetStatementRequest, v1.GetStatementResponse](
+			httpClient,
+			baseURL+LedgerServiceGetStatementProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetStatement")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getGenesis: connect.NewClient[v1.GetGenesisRequest, v1.GetGenesisResponse](
 			httpClient,
 			baseURL+LedgerServiceGetGenesisProcedure,
@@ -188,6 +200,7 @@ type ledgerServiceClient struct {
 	getBalance       *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
 	getAssets        *connect.Client[v1.GetAssetsRequest, v1.GetAssetsResponse]
 	streamBlocks     *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
+	getStatement     *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
 	getGenesis       *connect.Client[v1.GetGenesisRequest, v1.GetGenesisResponse]
 	getTransitions   *connect.Client[v1.GetTransitionsRequest, v1.GetTransitionsResponse]
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
@@ -249,6 +262,15 @@ func (c *ledgerServiceClient) StreamBlocks(ctx context.Context, req *v1.StreamBl
 	return c.streamBlocks.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// GetStatement calls nerova.v1.LedgerService.GetStatement.
+func (c *ledgerServiceClient) GetStatement(ctx context.Context, req *v1.GetStatementRequest) (*v1.GetStatementResponse, error) {
+	response, err := c.getStatement.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetGenesis calls nerova.v1.LedgerService.GetGenesis.
 func (c *ledgerServiceClient) GetGenesis(ctx context.Context, req *v1.GetGenesisRequest) (*v1.GetGenesisResponse, error) {
 	response, err := c.getGenesis.CallUnary(ctx, connect.NewRequest(req))
@@ -301,6 +323,8 @@ type LedgerServiceHandler interface {
 	GetAssets(context.Context, *v1.GetAssetsRequest) (*v1.GetAssetsResponse, error)
 	// StreamBlocks returns consecutive committed blocks.
 	StreamBlocks(context.Context, *v1.StreamBlocksRequest, *connect.ServerStream[v1.StreamBlocksResponse]) error
+	// GetStatement returns a page of an account's transactions with their receipts.
+	GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error)
 	// GetGenesis returns the genesis checkpoint.
 	GetGenesis(context.Context, *v1.GetGenesisRequest) (*v1.GetGenesisResponse, error)
 	// GetTransitions returns the checkpoints that change the validator set or the protocol version.
@@ -365,6 +389,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("StreamBlocks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetStatementHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetStatementProcedure,
+		svc.GetStatement,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetStatement")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetGenesisHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetGenesisProcedure,
 		svc.GetGenesis,
@@ -409,6 +440,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetAssetsHandler.ServeHTTP(w, r)
 		case LedgerServiceStreamBlocksProcedure:
 			ledgerServiceStreamBlocksHandler.ServeHTTP(w, r)
+		case LedgerServiceGetStatementProcedure:
+			ledgerServiceGetStatementHandler.ServeHTTP(w, r)
 		case LedgerServiceGetGenesisProcedure:
 			ledgerServiceGetGenesisHandler.ServeHTTP(w, r)
 		case LedgerServiceGetTransitionsProcedure:
@@ -452,6 +485,10 @@ func (UnimplementedLedgerServiceHandler) GetAssets(context.Context, *v1.GetAsset
 
 func (UnimplementedLedgerServiceHandler) StreamBlocks(context.Context, *v1.StreamBlocksRequest, *connect.ServerStream[v1.StreamBlocksResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.StreamBlocks is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.GetStatement is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetGenesis(context.Context, *v1.GetGenesisRequest) (*v1.GetGenesisResponse, error) {

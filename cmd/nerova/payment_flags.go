@@ -1,0 +1,104 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/csvfile"
+	"nerova.example/ledger/internal/release"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
+)
+
+// paymentFlags describe a transfer, a mint or a burn.
+type paymentFlags struct {
+	kind                                protocol.Kind
+	recipient, amount, asset, reference string
+}
+
+func addPaymentFlags(command *cobra.Command, kind protocol.Kind) *paymentFlags {
+	f, flags := &paymentFlags{kind: kind}, command.Flags()
+	flags.StringVar(&f.amount, "amount", "", "`decimal` amount, such as 12.50; it is never rounded")
+	flags.StringVar(&f.asset, "asset", "", "asset `code` or ID; optional if the network has one asset")
+	if kind != protocol.KindBurn {
+		flags.StringVar(&f.recipient, "to", "", "`address` of the recipient")
+	}
+	if kind == protocol.KindTransfer && release.Number >= 2 {
+		flags.StringVar(&f.reference, "reference", "", "payment reference `text` of at most 140 bytes; needs protocol version 2")
+	}
+	return f
+}
+
+func (f *paymentFlags) buildOperation(command *cobra.Command, ledger *client.Client, signer protocol.PublicKey) (protocol.Operation, error) {
+	transfer, asset, err := f.parseTransfer(command, ledger)
+	switch {
+	case err != nil:
+		return nil, err
+	case f.kind == protocol.KindTransfer:
+		operation, err := payment.NewTransfer(transfer, f.reference)
+		if err != nil {
+			return nil, newUsageError("--reference: %w", err)
+		}
+		return operation, nil
+	case signer.Address() != asset.Issuer:
+		return nil, newUsageError("the signer is account %s, but the issuer of %s is %s", signer.Address(), asset.Code, asset.Issuer)
+	case f.kind == protocol.KindMint:
+		return protocol.Mint(transfer), nil
+	default:
+		return protocol.Burn{Asset: transfer.Asset, Amount: transfer.Amount}, nil
+	}
+}
+
+func (f *paymentFlags) parseTransfer(command *cobra.Command, ledger *client.Client) (transfer protocol.Transfer, asset protocol.Asset, err error) {
+	for _, name := range []string{"to", "amount"} {
+		if flag := command.Flag(name); flag != nil && !flag.Changed {
+			return transfer, asset, newUsageError("--%s is required", name)
+		}
+	}
+	if f.kind != protocol.KindBurn {
+		if transfer.To, err = protocol.ParseAddress(f.recipient); err != nil {
+			return transfer, asset, newUsageError("--to: %w", err)
+		}
+	}
+	assets, err := fetchAssets(command, ledger)
+	if err != nil {
+		return transfer, asset, err
+	}
+	if transfer.Asset, err = findAsset(assets, f.asset); err != nil {
+		return transfer, asset, err
+	}
+	asset = assets[transfer.Asset]
+	if transfer.Amount, err = protocol.ParseDecimal(f.amount, asset.Scale); err != nil {
+		err = newUsageError("--amount in %s: %w", asset.Code, err)
+	} else if transfer.Amount.IsZero() {
+		err = newUsageError("--amount is 0, expected a positive amount")
+	}
+	return transfer, asset, err
+}
+
+// fetchAssets returns proven scales, or a node could multiply an amount by a power of ten.
+func fetchAssets(command *cobra.Command, ledger *client.Client) ([]protocol.Asset, error) {
+	assets, err := ledger.GetAssets(command.Context())
+	if err != nil {
+		return nil, fmt.Errorf("nothing was submitted: read the assets: %w", err)
+	}
+	return assets, nil
+}
+
+// findAsset resolves the value of --asset.
+func findAsset(assets []protocol.Asset, name string) (protocol.AssetID, error) {
+	id, err := csvfile.FindAsset(assets, name)
+	if err != nil {
+		return 0, newUsageError("--%w", err)
+	}
+	return id, nil
+}
+
+// addCSVFlags returns options that lack only the assets.
+func addCSVFlags(command *cobra.Command) *csvfile.Options {
+	options := &csvfile.Options{ReportIgnoredColumn: func(name string) { printNotice(command, fmt.Sprintf("Ignoring column %q", name)) }}
+	command.Flags().StringVar(&options.DecimalSeparator, "decimal-separator", "", "`character` before the decimals in the file, . or , (needed for amounts such as 1,234)")
+	return options
+}

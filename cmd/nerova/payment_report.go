@@ -1,0 +1,88 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
+)
+
+// paymentReport is a payment in its assets' codes and decimals.
+type paymentReport struct {
+	Kind      string      `json:"kind"`
+	Legs      []legReport `json:"legs"`
+	Reference string      `json:"reference"`
+}
+
+type legReport struct {
+	From   *protocol.Address `json:"from"`
+	To     *protocol.Address `json:"to"`
+	Asset  string            `json:"asset"`
+	Amount string            `json:"amount"`
+	Units  protocol.Amount   `json:"units"`
+}
+
+func describePayment(decoded payment.Payment, assets map[protocol.AssetID]protocol.Asset) (paymentReport, error) {
+	report := paymentReport{Kind: decoded.Kind, Legs: []legReport{}, Reference: decoded.Reference}
+	for _, leg := range decoded.Legs {
+		asset, isProven := assets[leg.Asset]
+		if !isProven {
+			return report, fmt.Errorf("the definition of asset %d is not proven", leg.Asset)
+		}
+		report.Legs = append(report.Legs, legReport{
+			From: leg.From, To: leg.To, Asset: asset.Code, Amount: leg.Amount.FormatDecimal(asset.Scale), Units: leg.Amount,
+		})
+	}
+	return report, nil
+}
+
+func (r paymentReport) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Operation:\t%s\n", r.Kind)
+	for _, leg := range r.Legs {
+		fmt.Fprintf(w, "Amount:\t%s %s\n", leg.Amount, leg.Asset)
+		if leg.From != nil {
+			fmt.Fprintf(w, "  from\t%s\n", leg.From)
+		}
+		if leg.To != nil {
+			fmt.Fprintf(w, "  to\t%s\n", leg.To)
+		}
+	}
+	if r.Reference != "" {
+		// Unquoted, a line break in the reference could forge an "Amount:" line.
+		fmt.Fprintf(w, "Reference:\t%q\n", r.Reference)
+	}
+}
+
+// outcomeReport is the readable part of a receipt.
+type outcomeReport struct {
+	ID         protocol.TransactionID `json:"transaction_id"`
+	ResultCode string                 `json:"result_code"`
+	Height     uint64                 `json:"height"`
+	Index      uint32                 `json:"index"`
+	BlockHash  protocol.Hash          `json:"block_hash"`
+	TimeMs     uint64                 `json:"block_time_ms"`
+}
+
+func describeOutcome(receipt *protocol.Receipt) outcomeReport {
+	return outcomeReport{
+		ID: receipt.Result.ID, ResultCode: receipt.Result.Code.String(), Height: receipt.Block.Header.Height, Index: receipt.Index,
+		BlockHash: receipt.Block.Certificate.BlockHash, TimeMs: receipt.Block.Header.TimeMs,
+	}
+}
+
+func (r outcomeReport) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Result:\t%s\nTransaction:\t%s\n", r.ResultCode, r.ID)
+	fmt.Fprintf(w, "Block:\theight %d, index %d, %s\n", r.Height, r.Index, formatUnixMs(r.TimeMs))
+}
+
+// committedReport is a payment with its outcome.
+type committedReport struct {
+	outcomeReport
+	paymentReport
+}
+
+func (r committedReport) writeText(w io.Writer) {
+	r.outcomeReport.writeText(w)
+	r.paymentReport.writeText(w)
+}

@@ -1,0 +1,214 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/internal/offline"
+	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/protocol"
+)
+
+func init() { registerCommand(newTransactionCommand) }
+
+func newTransactionCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "transaction",
+		Short: "Sign a transaction offline or with several parties",
+		Long:  "Sign a transaction offline or with several parties. Only 'create' and 'submit' need a\nnode, and neither needs a private key.",
+	}
+	command.AddCommand(newTransactionCreateCommand(), newTransactionInspectCommand(), newTransactionSignCommand(),
+		newTransactionCombineCommand(), newTransactionSubmitCommand())
+	return command
+}
+
+func newTransactionInspectCommand() *cobra.Command {
+	return setDraftAction(&cobra.Command{
+		Use:     "inspect FILE",
+		Short:   "Verify a transaction file offline and show what it pays and who has signed",
+		Example: "  nerova transaction inspect --genesis genesis.json payment.json",
+		Args:    cobra.ExactArgs(1),
+	}, func(*offline.Draft, []string) error { return nil })
+}
+
+func newTransactionSignCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "sign FILE (--key FILE | --signature HEX)",
+		Short:   "Add a signature to a transaction file, offline",
+		Example: "  nerova transaction sign --genesis genesis.json --key vault.key payment.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	keyFile := command.Flags().String("key", "", "key `file` of a signer")
+	signatureText := command.Flags().String("signature", "", "`hexadecimal` Ed25519 signature of the 32-byte digest, made elsewhere")
+	command.MarkFlagsOneRequired("key", "signature")
+	command.MarkFlagsMutuallyExclusive("key", "signature")
+	return setDraftAction(command, func(draft *offline.Draft, arguments []string) error {
+		if err := addSignature(draft, *keyFile, *signatureText); err != nil {
+			return err
+		}
+		return saveDraft(draft, arguments[0])
+	})
+}
+
+func addSignature(draft *offline.Draft, keyFile, signatureText string) error {
+	if keyFile == "" {
+		var signature protocol.Signature
+		if err := signature.UnmarshalText([]byte(signatureText)); err != nil {
+			return newUsageError("--signature: %w", err)
+		}
+		return draft.AddSignature(signature)
+	}
+	key, err := keyfile.Load(keyFile)
+	if err != nil {
+		return err
+	}
+	return draft.Sign(key)
+}
+
+func newTransactionCombineCommand() *cobra.Command {
+	return setDraftAction(&cobra.Command{
+		Use:     "combine FILE COPY...",
+		Short:   "Add the signatures of other parties' copies to a transaction file",
+		Example: "  nerova transaction combine --genesis genesis.json swap.json from-bank-a.json from-bank-b.json",
+		Args:    cobra.MinimumNArgs(2),
+	}, func(draft *offline.Draft, arguments []string) error {
+		for _, path := range arguments[1:] {
+			other, err := loadDraft(path, draft.Body.Genesis)
+			if err != nil {
+				return err
+			}
+			if err := draft.MergeSignatures(other); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+		}
+		return saveDraft(draft, arguments[0])
+	})
+}
+
+func newTransactionSubmitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "submit FILE",
+		Short:   "Submit a fully signed transaction file and verify its receipt",
+		Long:    "Submit a fully signed transaction file and verify its receipt. A file executes at\nmost once: submitting it again returns the same receipt.",
+		Example: "  nerova transaction submit --wait payment.json --receipt payment.receipts",
+		Args:    cobra.ExactArgs(1),
+	}
+	shouldWait := command.Flags().Bool("wait", false, "wait until the transaction's validity window opens")
+	addReceiptFlag(command)
+	network := setClientAction(command, func(ledger *client.Client, arguments []string) error {
+		draft, err := loadDraft(arguments[0], ledger.GetGenesisHash())
+		if err != nil {
+			return err
+		}
+		transaction, err := draft.BuildTransaction()
+		if err != nil {
+			return err
+		}
+		if err := waitForValidity(command, computeValidFromMs(draft.Body), *shouldWait); err != nil {
+			return err
+		}
+		return submitTransaction(command, ledger, transaction)
+	})
+	command.PreRun = func(*cobra.Command, []string) { network.isLongRunning = *shouldWait }
+	return command
+}
+
+func waitForValidity(command *cobra.Command, validFromMs uint64, shouldWait bool) error {
+	delay := time.Until(time.UnixMilli(int64(validFromMs)))
+	if delay <= 0 {
+		return nil
+	} else if !shouldWait {
+		return protocol.NewRefusal(protocol.RefusalExpiryTooFar, "the transaction is valid from %s: submit it then, or add --wait", formatUnixMs(validFromMs))
+	}
+	printNotice(command, "Waiting until "+formatUnixMs(validFromMs))
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-command.Context().Done():
+		return fmt.Errorf("nothing was submitted: %w", command.Context().Err())
+	}
+}
+
+func computeValidFromMs(body protocol.Body) uint64 {
+	return body.ExpiryMs - min(body.ExpiryMs, protocol.MaxValidityMs)
+}
+
+// setDraftAction makes command load its first argument, apply edit and print the draft.
+func setDraftAction(command *cobra.Command, edit func(draft *offline.Draft, arguments []string) error) *cobra.Command {
+	network := addGenesisFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		genesisHash, err := network.loadGenesisHash()
+		if err != nil {
+			return err
+		}
+		draft, err := loadDraft(arguments[0], genesisHash)
+		if err != nil {
+			return err
+		}
+		if err := edit(draft, arguments); err != nil {
+			return err
+		}
+		return printDraft(command, draft)
+	}
+	return command
+}
+
+func loadDraft(path string, genesisHash protocol.Hash) (*offline.Draft, error) {
+	input, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	draft, err := offline.ReadDraft(input)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	} else if draft.Body.Genesis != genesisHash {
+		return nil, fmt.Errorf("%s belongs to the network with genesis %s, expected %s", path, draft.Body.Genesis, genesisHash)
+	}
+	return draft, nil
+}
+
+func saveDraft(draft *offline.Draft, path string) error {
+	contents, err := draft.Encode()
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomically(vfs.OS, path, contents)
+}
+
+type signerReport struct {
+	Address   protocol.Address   `json:"address"`
+	PublicKey protocol.PublicKey `json:"public_key"`
+	HasSigned bool               `json:"has_signed"`
+}
+
+func printDraft(command *cobra.Command, draft *offline.Draft) (err error) {
+	id := draft.Body.ComputeID()
+	report := struct {
+		ID          protocol.TransactionID `json:"transaction_id"`
+		Digest      protocol.Hash          `json:"digest"`
+		ValidFromMs uint64                 `json:"valid_from_ms"`
+		ExpiryMs    uint64                 `json:"expiry_ms"`
+		paymentReport
+		Signers []signerReport `json:"signers"`
+	}{ID: id, Digest: id.Digest(), ValidFromMs: computeValidFromMs(draft.Body), ExpiryMs: id.ExpiryMs()}
+	if report.paymentReport, err = describePayment(draft.Payment, draft.Assets); err != nil {
+		return err
+	}
+	for _, signer := range draft.Body.Signers {
+		report.Signers = append(report.Signers, signerReport{Address: signer.Address(), PublicKey: signer, HasSigned: draft.HasSignature(signer)})
+	}
+	return printResult(command, report, func(w io.Writer) {
+		fmt.Fprintf(w, "Transaction:\t%s\nValid:\tfrom %s to %s\n", id, formatUnixMs(report.ValidFromMs), formatUnixMs(report.ExpiryMs))
+		report.writeText(w)
+		for _, signer := range report.Signers {
+			fmt.Fprintf(w, "%s\t%s\n", map[bool]string{true: "Signed by:", false: "Not signed by:"}[signer.HasSigned], signer.Address)
+		}
+	})
+}

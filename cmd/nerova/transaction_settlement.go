@@ -1,0 +1,79 @@
+//go:build !release1 && !release2
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/csvfile"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/settlement"
+)
+
+func init() { laterDraftCommands = append(laterDraftCommands, newSettlementDraftCommand) }
+
+func newSettlementDraftCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "settlement --file CSV --signer PUBLIC_KEY... --output FILE",
+		Short: "Write an unsigned atomic settlement of 2 to 16 legs",
+		Long: "Write an unsigned atomic settlement of 2 to 16 legs. The file has the columns from,\n" +
+			"to, asset and amount. Give --signer for every debited account, in any order.\nIt needs protocol version 3.",
+		Example: "  nerova transaction create settlement --file legs.csv --signer 3b6a27bc... --signer 8f40c5ad... --output swap.json",
+	}
+	path := command.Flags().String("file", "", "CSV `file` of the legs")
+	cobra.CheckErr(command.MarkFlagRequired("file"))
+	format := addCSVFlags(command)
+	return setCreateAction(command, func(ledger *client.Client, keys []protocol.PublicKey) (_ protocol.Operation, _ []protocol.PublicKey, err error) {
+		if format.Assets, err = fetchAssets(command, ledger); err != nil {
+			return nil, nil, err
+		}
+		operation, err := readLegs(*path, *format)
+		if err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", *path, err)
+		}
+		signers, err := orderSigners(operation, keys)
+		return operation, signers, err
+	})
+}
+
+func readLegs(path string, format csvfile.Options) (operation settlement.Settlement, err error) {
+	input, err := os.Open(path)
+	if err != nil {
+		return operation, err
+	}
+	defer input.Close()
+	for row, err := range csvfile.ReadPayments(input, format) {
+		switch {
+		case err != nil:
+			return operation, err
+		case row.From == nil:
+			return operation, errors.New(`file has no column "from"`)
+		case row.Reference != "":
+			return operation, fmt.Errorf("line %d: a settlement cannot carry a reference", row.Line)
+		case len(operation.Legs) == settlement.MaxLegs:
+			return operation, fmt.Errorf("line %d: a settlement has at most %d legs", row.Line, settlement.MaxLegs)
+		}
+		operation.Legs = append(operation.Legs, settlement.Leg{From: *row.From, To: row.Address, Asset: row.Asset, Amount: row.Amount})
+	}
+	return operation, nil
+}
+
+func orderSigners(operation settlement.Settlement, keys []protocol.PublicKey) (signers []protocol.PublicKey, err error) {
+	for _, address := range operation.ListSigners() {
+		index := slices.IndexFunc(keys, func(key protocol.PublicKey) bool { return key.Address() == address })
+		if index < 0 {
+			return nil, newUsageError("--signer lacks the public key of the debited account %s", address)
+		}
+		signers = append(signers, keys[index])
+	}
+	if len(keys) != len(signers) {
+		return nil, newUsageError("--signer has %d keys, but %d accounts are debited", len(keys), len(signers))
+	}
+	return signers, nil
+}

@@ -1,0 +1,148 @@
+// Package offline defines the file in which a transaction travels between its
+// signers. A signer verifies all that the file states without a node.
+package offline
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/payment"
+)
+
+const (
+	fileFormat  = "nerova-transaction-1"
+	maxFileSize = 64 << 20
+)
+
+// document has no readable copy of the payment, which could differ from the
+// bytes that are signed.
+type document struct {
+	Format     string                                    `json:"format"`
+	Body       []byte                                    `json:"body"`
+	Signatures map[protocol.PublicKey]protocol.Signature `json:"signatures"`
+	ChainProof []byte                                    `json:"chain_proof"`
+}
+
+// Draft is a payment with the verified signatures that it has so far.
+type Draft struct {
+	Body    protocol.Body
+	Payment payment.Payment
+	// Assets holds the proven definition of every asset of Payment.
+	Assets map[protocol.AssetID]protocol.Asset
+
+	proof      *client.ChainProof
+	signatures map[protocol.PublicKey]protocol.Signature
+}
+
+// NewDraft returns an unsigned draft. proof must cover the assets of body.
+func NewDraft(body protocol.Body, proof *client.ChainProof) (*Draft, error) {
+	decoded, err := payment.Decode(body)
+	if err != nil {
+		return nil, err
+	} else if len(decoded.Legs) == 0 {
+		return nil, fmt.Errorf("operation %q is not a payment", decoded.Kind)
+	}
+	// A signature is valid only on the network of body.Genesis.
+	chain, err := proof.Verify(body.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	for _, asset := range decoded.ListAssets() {
+		if _, isProven := chain.Assets[asset]; !isProven {
+			return nil, fmt.Errorf("chain_proof lacks asset %d", asset)
+		}
+	}
+	return &Draft{Body: body, Payment: decoded, Assets: chain.Assets, proof: proof, signatures: map[protocol.PublicKey]protocol.Signature{}}, nil
+}
+
+// ReadDraft decodes and verifies the output of Encode.
+func ReadDraft(input io.Reader) (*Draft, error) {
+	var stored document
+	decoder := json.NewDecoder(io.LimitReader(input, maxFileSize))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&stored); err != nil {
+		return nil, fmt.Errorf("not a transaction file of at most %d bytes: %w", maxFileSize, err)
+	} else if stored.Format != fileFormat {
+		return nil, fmt.Errorf("format is %.40q, expected %q", stored.Format, fileFormat)
+	}
+	body, bodyError := codec.Decode(stored.Body, protocol.ReadBody)
+	proof, proofError := codec.Decode(stored.ChainProof, client.ReadChainProof)
+	if err := errors.Join(bodyError, proofError); err != nil {
+		return nil, err
+	}
+	draft, err := NewDraft(body, proof)
+	if err != nil {
+		return nil, err
+	}
+	for signer, signature := range stored.Signatures {
+		if !slices.Contains(body.Signers, signer) || !signer.Verify(body.ComputeID().Digest(), signature) {
+			return nil, fmt.Errorf("signature of %s does not match the transaction", signer)
+		}
+		draft.signatures[signer] = signature
+	}
+	return draft, nil
+}
+
+// Encode returns the contents of the transaction file.
+func (d *Draft) Encode() ([]byte, error) {
+	stored := document{Format: fileFormat, Body: codec.Encode(d.Body), Signatures: d.signatures, ChainProof: codec.Encode(d.proof)}
+	encoded, err := json.MarshalIndent(stored, "", "  ")
+	return append(encoded, '\n'), err
+}
+
+// Sign adds the signature of key.
+func (d *Draft) Sign(key *protocol.PrivateKey) error {
+	if !slices.Contains(d.Body.Signers, key.PublicKey()) {
+		return fmt.Errorf("account %s is not a signer of the transaction", key.PublicKey().Address())
+	}
+	return d.AddSignature(key.Sign(d.Body.ComputeID().Digest()))
+}
+
+// AddSignature adds a signature of the transaction's digest by any of its signers.
+func (d *Draft) AddSignature(signature protocol.Signature) error {
+	digest := d.Body.ComputeID().Digest()
+	for _, signer := range d.Body.Signers {
+		if signer.Verify(digest, signature) {
+			d.signatures[signer] = signature
+			return nil
+		}
+	}
+	return fmt.Errorf("signature is not that of a signer over digest %s", digest)
+}
+
+// MergeSignatures adds the signatures of another copy of the transaction.
+func (d *Draft) MergeSignatures(other *Draft) error {
+	if actual, expected := other.Body.ComputeID(), d.Body.ComputeID(); actual != expected {
+		return fmt.Errorf("transaction is %s, expected %s", actual, expected)
+	}
+	maps.Copy(d.signatures, other.signatures)
+	return nil
+}
+
+// HasSignature reports whether signer has signed.
+func (d *Draft) HasSignature(signer protocol.PublicKey) bool {
+	_, isSigned := d.signatures[signer]
+	return isSigned
+}
+
+// BuildTransaction returns the transaction, or names the accounts that have not signed.
+func (d *Draft) BuildTransaction() (*protocol.Transaction, error) {
+	var signatures []protocol.Signature
+	var missing []error
+	for _, signer := range d.Body.Signers {
+		if signatures = append(signatures, d.signatures[signer]); !d.HasSignature(signer) {
+			missing = append(missing, fmt.Errorf("account %s has not signed", signer.Address()))
+		}
+	}
+	if len(missing) > 0 {
+		return nil, errors.Join(missing...)
+	}
+	return d.Body.AttachSignatures(signatures...)
+}

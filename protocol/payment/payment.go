@@ -1,0 +1,93 @@
+// Package payment presents every operation that moves an asset in one form, for
+// receipts, statements and signers. It knows the formats of the release that it
+// is built into.
+package payment
+
+import (
+	"fmt"
+	"slices"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// Leg is one movement of an asset.
+type Leg struct {
+	// From is nil in a mint, and To is nil in a burn.
+	From, To *protocol.Address
+	Asset    protocol.AssetID
+	Amount   protocol.Amount
+}
+
+// Debits reports whether the leg takes from the account.
+func (l Leg) Debits(address protocol.Address) bool { return l.From != nil && *l.From == address }
+
+// Credits reports whether the leg pays into the account.
+func (l Leg) Credits(address protocol.Address) bool { return l.To != nil && *l.To == address }
+
+// Payment is what a transaction moves if it succeeds.
+type Payment struct {
+	// Kind is "transfer", "mint", "burn" or "settlement", or else names an
+	// operation that has no legs.
+	Kind      string
+	Legs      []Leg
+	Reference string
+}
+
+// Involves reports whether any leg debits or credits the account.
+func (p Payment) Involves(address protocol.Address) bool {
+	return slices.ContainsFunc(p.Legs, func(leg Leg) bool { return leg.Debits(address) || leg.Credits(address) })
+}
+
+// ListAssets returns the asset of each leg.
+func (p Payment) ListAssets() (assets []protocol.AssetID) {
+	for _, leg := range p.Legs {
+		assets = append(assets, leg.Asset)
+	}
+	return assets
+}
+
+type readFunc func(r *codec.Reader, signer *protocol.Address) Payment
+
+// readers is extended by the files of later protocol versions.
+var readers = map[protocol.Format]readFunc{
+	protocol.Transfer{}.Format(): func(r *codec.Reader, signer *protocol.Address) Payment {
+		return newCredit("transfer", signer, protocol.ReadTransfer(r))
+	},
+	protocol.Mint{}.Format(): func(r *codec.Reader, _ *protocol.Address) Payment {
+		return newCredit("mint", nil, protocol.Transfer(protocol.ReadMint(r)))
+	},
+	protocol.Burn{}.Format(): func(r *codec.Reader, signer *protocol.Address) Payment {
+		burn := protocol.ReadBurn(r)
+		return Payment{Kind: "burn", Legs: []Leg{{From: signer, Asset: burn.Asset, Amount: burn.Amount}}}
+	},
+}
+
+var systemKinds = map[protocol.Format]string{
+	{Version: 1, Kind: protocol.KindSignal}: "signal", {Version: 1, Kind: protocol.KindPropose}: "propose",
+	{Version: 1, Kind: protocol.KindApprove}: "approve", {Version: 1, Kind: protocol.KindWithdraw}: "withdraw",
+}
+
+func newCredit(kind string, from *protocol.Address, transfer protocol.Transfer) Payment {
+	return Payment{Kind: kind, Legs: []Leg{{From: from, To: &transfer.To, Asset: transfer.Asset, Amount: transfer.Amount}}}
+}
+
+// Decode interprets the payload of body, which must have a signer.
+func Decode(body protocol.Body) (Payment, error) {
+	if kind, isSystem := systemKinds[body.Format]; isSystem {
+		return Payment{Kind: kind}, nil
+	}
+	read := readers[body.Format]
+	if read == nil {
+		return Payment{}, fmt.Errorf("this release cannot read operation kind %d of protocol version %d", body.Format.Kind, body.Format.Version)
+	}
+	return codec.Decode(body.Payload, func(r *codec.Reader) Payment { return read(r, new(body.Signers[0].Address())) })
+}
+
+// NewTransfer returns the oldest operation that can carry reference, which may be empty.
+func NewTransfer(transfer protocol.Transfer, reference string) (protocol.Operation, error) {
+	if reference == "" {
+		return transfer, nil
+	}
+	return attachReference(transfer, reference)
+}

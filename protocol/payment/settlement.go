@@ -1,0 +1,19 @@
+//go:build !release1 && !release2
+
+package payment
+
+import (
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/settlement"
+)
+
+func init() {
+	readers[settlement.Settlement{}.Format()] = func(r *codec.Reader, _ *protocol.Address) Payment {
+		decoded := Payment{Kind: "settlement"}
+		for _, leg := range settlement.ReadSettlement(r).Legs {
+			decoded.Legs = append(decoded.Legs, Leg{From: &leg.From, To: &leg.To, Asset: leg.Asset, Amount: leg.Amount})
+		}
+		return decoded
+	}
+}
