@@ -102,7 +102,8 @@ func (d *Draft) Sign(key *protocol.PrivateKey) error {
 	if !slices.Contains(d.Body.Signers, key.PublicKey()) {
 		return fmt.Errorf("account %s is not a signer of the transaction", key.PublicKey().Address())
 	}
-	return d.AddSignature(key.Sign(d.Body.ComputeID().Digest()))
+	d.signatures[key.PublicKey()] = key.Sign(d.Body.ComputeID().Digest())
+	return nil
 }
 
 // AddSignature adds a signature of the transaction's digest by any of its signers.
