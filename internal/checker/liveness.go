@@ -48,6 +48,8 @@ type Observation struct {
 	Side string `json:"side,omitempty"`
 	// HasLostDisk means that the process started on a wiped or restored disk.
 	HasLostDisk bool `json:"has_lost_disk,omitempty"`
+	// IsByzantine means that the scenario declares that the binary violates the protocol.
+	IsByzantine bool `json:"is_byzantine,omitempty"`
 	// Mode is what this process last reported, or "" if it has not answered yet.
 	Mode nodeinfo.Mode `json:"mode,omitempty"`
 }
@@ -115,7 +117,7 @@ func (r *recovery) advanceTo(next Observation, commits commitTimes) int64 {
 
 	caughtUpMs := r.sinceMs + startupTimeoutMs + catchUpMsPerBlock*int64(commits.findHeightAt(r.sinceMs))
 	switch {
-	case next.Process != ProcessRunning:
+	case next.Process != ProcessRunning, next.IsByzantine:
 		return neverMs
 	case r.mayBeFenced && next.Mode == nodeinfo.ModeFenced:
 		if height := commits.findHeightAt(next.AtMs) + fenceBlockCount; height < len(commits) {

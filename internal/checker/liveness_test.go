@@ -32,6 +32,7 @@ func TestLiveness(t *testing.T) {
 		observations []Observation
 	}{
 		"voting":                      {true, nil},
+		"declared Byzantine":          {false, []Observation{run(1000, voting, func(o *Observation) { o.IsByzantine = true })}},
 		"stopped within 5 s":          {false, []Observation{stop(35_000)}},
 		"stopped after 5 s":           {true, []Observation{stop(35_001)}},
 		"resumed 5 s before":          {false, []Observation{observe(30_000, ProcessPaused, voting), run(55_000, voting)}},

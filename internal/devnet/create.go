@@ -101,6 +101,9 @@ func (n *Network) createFiles(ctx context.Context) (err error) {
 func (n *Network) checkScenarioBinaries() error {
 	plan := n.manifest.Scenario
 	err := n.checkBinary(plan.GetBinary(plan.InitialRelease))
+	for _, binary := range plan.InitialBinaries {
+		err = cmp.Or(err, n.checkBinary(binary))
+	}
 	for _, event := range plan.Events {
 		if event.Action == scenario.Upgrade {
 			err = cmp.Or(err, n.checkBinary(cmp.Or(event.Binary, plan.GetBinary(event.Release))))
@@ -159,7 +162,7 @@ func (n *Network) createHome(v *validator) error {
 		}
 	}
 	plan, key := n.manifest.Scenario, DeriveValidatorKey(n.manifest.Seed, v.index)
-	v.record = record{Release: plan.InitialRelease, Binary: plan.GetBinary(plan.InitialRelease)}
+	v.record = record{Release: plan.InitialRelease, Binary: plan.GetInitialBinary(v.index)}
 	settings := config.Default()
 	settings.GenesisBalances = n.manifest.BalancesPath
 	return cmp.Or(

@@ -36,6 +36,9 @@ type RunOptions struct {
 	DrainTimeout time.Duration
 	// ConvergenceTimeout bounds the following wait for validators to catch up.
 	ConvergenceTimeout time.Duration
+	// Control, if set, is called at the start time, and its return ends the trace.
+	// It serves tests whose faults depend on the state of the network.
+	Control func(*Network)
 }
 
 func (o RunOptions) buildSpecification() Specification {
@@ -117,6 +120,10 @@ func (r *runner) runWorkload(ctx context.Context, share loadgen.Config) {
 	go func() { eventsErr <- r.network.runEvents(ctx, r.startTime) }()
 
 	endTime := addMilliseconds(r.startTime, max(r.Trace.DurationMs, r.Scenario.GetEndMs()))
+	if r.Control != nil {
+		endTime, share.Stop = r.startTime, r.startControl()
+		defer func() { <-share.Stop }()
+	}
 	if r.loadClient != nil {
 		share.MinDuration = endTime.Sub(r.startTime)
 		r.summary.addFailure(r.sendLoad(ctx, share))
@@ -125,6 +132,16 @@ func (r *runner) runWorkload(ctx context.Context, share loadgen.Config) {
 	r.summary.addFailure(sleepUntil(ctx, endTime))
 	stopSampling()
 	r.summary.Usage = machineUsage.computeUsage(r.startTime, r.Trace)
+}
+
+// startControl returns a channel that is closed when Control has returned.
+func (r *runner) startControl() <-chan struct{} {
+	done := make(chan struct{})
+	time.AfterFunc(time.Until(r.startTime), func() {
+		defer close(done)
+		r.Control(r.network)
+	})
+	return done
 }
 
 func (r *runner) sendLoad(ctx context.Context, config loadgen.Config) error {

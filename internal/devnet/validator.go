@@ -3,6 +3,7 @@ package devnet
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -59,6 +60,7 @@ func (v *validator) updateState(change func()) {
 	observation := checker.Observation{
 		Validator: v.index, Process: v.state, Release: v.record.Release, Mode: v.status.mode,
 		Side: v.network.partitions.GetSide(v.index), HasLostDisk: v.record.HasLostDisk,
+		IsByzantine: slices.Contains(v.network.manifest.Scenario.Byzantine, v.index),
 	}
 	if count := len(v.record.Observations); count > 0 {
 		last := v.record.Observations[count-1]

@@ -42,6 +42,9 @@ type Config struct {
 	// DrainTimeout is how long lines may stay unanswered after both the trace and
 	// MinDuration have ended. Zero means 30 s.
 	DrainTimeout time.Duration
+	// Stop, once closed, ends the trace early and starts DrainTimeout. The
+	// history omits the lines that were not sent.
+	Stop <-chan struct{}
 	// Progress is optional.
 	Progress *Progress
 }

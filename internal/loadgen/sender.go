@@ -36,6 +36,7 @@ func (r *runner) sendTrace(ctx context.Context) (*Statistics, error) {
 	endMs := max(r.Trace.DurationMs, r.MinDuration.Milliseconds())
 	submitContext, cancel := context.WithDeadline(ctx, r.convertTime(endMs).Add(r.DrainTimeout))
 	defer cancel()
+	go r.cancelAfterStop(submitContext, cancel)
 
 	signed, submitted := make(chan *batch, maxSignedBatches), make(chan *batch, maxUnwrittenBatches)
 	statistics := newStatistics(r.Trace.Phases)
@@ -52,6 +53,15 @@ func (r *runner) sendTrace(ctx context.Context) (*Statistics, error) {
 	})
 	group.Go(func() error { return r.writeHistory(submitted, statistics) })
 	return statistics, group.Wait()
+}
+
+func (r *runner) cancelAfterStop(ctx context.Context, cancel context.CancelFunc) {
+	select {
+	case <-r.Stop:
+		r.waitUntil(ctx, r.readClockMs()+r.DrainTimeout.Milliseconds())
+		cancel()
+	case <-ctx.Done():
+	}
 }
 
 func enqueueBatch(ctx context.Context, queue chan<- *batch, next *batch) error {
@@ -127,6 +137,12 @@ func (r *runner) fillBatch(b *batch, submissions []submission, signer *Signer) {
 func (r *runner) submitBatch(ctx context.Context, b *batch) {
 	b.signing.Wait()
 	for index, transaction := range b.transactions {
+		select {
+		case <-r.Stop:
+			b.records, b.transactions = b.records[:index], nil
+			return
+		default:
+		}
 		record := &b.records[index]
 		r.waitUntil(ctx, record.AtMs)
 		r.Progress.Sent.Add(1)

@@ -56,7 +56,12 @@ type Scenario struct {
 	// Binaries replaces the binary of a release. A relative path is relative to
 	// the release directory.
 	Binaries map[int]string `json:"binaries,omitempty"`
-	Events   []Event        `json:"events"`
+	// InitialBinaries replaces the binary of a validator until its first upgrade.
+	InitialBinaries map[int]string `json:"initial_binaries,omitempty"`
+	// Byzantine lists the validators whose binaries violate the protocol. The
+	// liveness check never counts them as online; no other check changes.
+	Byzantine []int   `json:"byzantine,omitempty"`
+	Events    []Event `json:"events"`
 }
 
 // Event applies one action to some validators.
@@ -166,4 +171,9 @@ func (s *Scenario) GetEndMs() (endMs int64) {
 // relative to the release directory.
 func (s *Scenario) GetBinary(release int) string {
 	return cmp.Or(s.Binaries[release], fmt.Sprintf("nerova-%d", release))
+}
+
+// GetInitialBinary is GetBinary for a validator's first start.
+func (s *Scenario) GetInitialBinary(validatorIndex int) string {
+	return cmp.Or(s.InitialBinaries[validatorIndex], s.GetBinary(s.InitialRelease))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"nerova.example/ledger/protocol"
@@ -25,6 +26,11 @@ func (s *Scenario) Validate() error {
 	}
 	for release := range s.Binaries {
 		if err := checkRange("release in binaries", release, 1, LatestRelease); err != nil {
+			return err
+		}
+	}
+	for _, index := range slices.Concat(slices.Sorted(maps.Keys(s.InitialBinaries)), s.Byzantine) {
+		if err := checkRange("validator in initial_binaries or byzantine", index, 0, s.Validators-1); err != nil {
 			return err
 		}
 	}
