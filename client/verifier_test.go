@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -206,4 +207,22 @@ func TestNodeOfAnotherNetworkIsRejected(t *testing.T) {
 	require.ErrorIs(t, err, ErrWrongNetwork)
 	_, err = ledger.GetStatus(t.Context(), 0)
 	require.ErrorIs(t, err, ErrWrongNetwork)
+}
+
+func TestOneBadSignatureAmong101OrMoreIsRejected(t *testing.T) {
+	t.Parallel()
+	c := &cluster{Network: apitest.NewNetwork(t, 150), t: t}
+	c.startNode(nil)
+	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay})
+	valid, otherBlock := c.CommitBlock(apitest.BlockOptions{}).CertifiedHeader, c.CommitBlock(apitest.BlockOptions{}).Certificate
+	for _, signerCount := range []int{101, 102, 150} {
+		for _, badIndex := range []int{0, signerCount / 2, signerCount - 1} {
+			forged := valid
+			forged.Certificate.Signatures = slices.Clone(valid.Certificate.Signatures[:signerCount])
+			forged.Certificate.Signatures[badIndex] = otherBlock.Signatures[badIndex]
+			require.ErrorIs(t, checkHeader(t, ledger, 0, &forged), protocol.ErrInvalidCertificate)
+		}
+	}
+	valid.Certificate.Signatures = valid.Certificate.Signatures[:101]
+	require.NoError(t, checkHeader(t, ledger, 0, &valid))
 }

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"encoding"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -109,5 +110,41 @@ func FuzzDecodeConsensusValues(f *testing.F) {
 		requireCanonical(t, data, protocol.ReadTransactions)
 		requireCanonical(t, data, protocol.ReadBlock)
 		requireCanonical(t, data, settlement.ReadHeaderExtension)
+	})
+}
+
+func FuzzDecodeStateValues(f *testing.F) {
+	f.Add(codec.Encode(protocol.NewAmount(5)))
+	f.Add(codec.Encode(protocol.Asset{Code: "EUR", Scale: 2}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		requireCanonical(t, data, protocol.ReadAmount)
+		requireCanonical(t, data, protocol.ReadAsset)
+		requireCanonical(t, data, protocol.ReadParameters)
+		if amount, err := protocol.DecodeBalance(data); err == nil && data != nil {
+			require.Equal(t, data[:protocol.AmountSize], codec.Encode(amount))
+		}
+	})
+}
+
+func FuzzUnmarshalText(f *testing.F) {
+	key := protocol.NewKeyFromSeed([32]byte{1}).PublicKey()
+	for _, text := range []string{key.String(), key.Address().String(), protocol.TransactionID{}.String(), key.String() + key.String(), "1250"} {
+		f.Add([]byte(text))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		for _, value := range []interface {
+			encoding.TextMarshaler
+			encoding.TextUnmarshaler
+		}{new(protocol.Address), new(protocol.Amount), new(protocol.Hash), new(protocol.PublicKey), new(protocol.Signature), new(protocol.TransactionID)} {
+			if value.UnmarshalText(text) != nil {
+				continue
+			}
+			expected, err := value.MarshalText()
+			require.NoError(t, err)
+			require.NoError(t, value.UnmarshalText(expected))
+			actual, err := value.MarshalText()
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
 	})
 }

@@ -131,3 +131,16 @@ type Evidence struct {
 	First     Vote      `json:"first"`
 	Second    Vote      `json:"second"`
 }
+
+// Verify checks that PublicKey signed both votes in the network genesis, and that they conflict.
+func (e Evidence) Verify(genesis Hash) error {
+	if e.First.CompareStep(e.Second.Ballot) != 0 || e.First.BlockHash == e.Second.BlockHash {
+		return fmt.Errorf("ballots %+v and %+v do not conflict", e.First.Ballot, e.Second.Ballot)
+	}
+	for _, vote := range []Vote{e.First, e.Second} {
+		if !e.PublicKey.Verify(vote.ComputeDigest(genesis), vote.Signature) {
+			return fmt.Errorf("%s for block %s is not signed by %s", vote.Type, vote.BlockHash, e.PublicKey)
+		}
+	}
+	return nil
+}

@@ -92,6 +92,8 @@ type Divergence struct {
 	// IsCommitted means that the block has a commit certificate, so the local
 	// result is the wrong one. For a mere proposal, either side may be wrong.
 	IsCommitted bool `json:"is_committed"`
+	// Error is why this node rejected the block, or empty if only others did.
+	Error string `json:"error,omitempty"`
 	// Transaction is the first one whose result differs, or nil if none
 	// explains the difference or the other side's results are not known yet.
 	Transaction *DivergentTransaction `json:"transaction,omitempty"`

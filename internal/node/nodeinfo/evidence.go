@@ -1,0 +1,41 @@
+package nodeinfo
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"nerova.example/ledger/protocol"
+)
+
+// LoadEvidence reads and verifies an evidence file. A missing file holds no evidence.
+func LoadEvidence(path string, genesis protocol.Hash) ([]protocol.Evidence, error) {
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	pairs, err := parseEvidence(content, genesis)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return pairs, nil
+}
+
+func parseEvidence(content []byte, genesis protocol.Hash) ([]protocol.Evidence, error) {
+	pairs := []protocol.Evidence{}
+	for line := range bytes.Lines(content) {
+		var pair protocol.Evidence
+		err := json.Unmarshal(line, &pair)
+		if err == nil {
+			err = pair.Verify(genesis)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", len(pairs)+1, err)
+		}
+		pairs = append(pairs, pair)
+	}
+	return pairs, nil
+}
