@@ -13,7 +13,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore DIRECTORY",
 		Short: "Verify a backup and copy it into the home directory of a stopped node",
 		Long: "Restore a backup of any node of the same network. The previous state and blocks are renamed, not deleted.\n" +
-			"The signing record is left as it is; if it is missing, the validator fences itself at its next start.",
+			"The signing record is kept; if it is missing or older than the backup, the validator fences itself at its next start.",
 		Args: cobra.ExactArgs(1),
 	}
 	home := addHomeFlag(command)

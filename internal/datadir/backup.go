@@ -13,6 +13,9 @@ import (
 	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/genesis"
+	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/internal/signer"
+	"nerova.example/ledger/internal/snapshot"
 	"nerova.example/ledger/internal/state"
 	"nerova.example/ledger/internal/vfs"
 )
@@ -97,11 +100,11 @@ func copyFile(ctx context.Context, sourcePath, directory string, size int64, lim
 // copy and then activates it. It sets aside the previous state and blocks, and
 // keeps the signing record.
 func Restore(ctx context.Context, backupDirectory, home string) (Summary, error) {
-	lock, err := lockHome(home)
+	keySigner, err := openSigner(home)
 	if err != nil {
 		return Summary{}, err
 	}
-	defer lock.Close()
+	defer keySigner.Close()
 	staging := filepath.Join(config.DataDirectory(home), "restore"+vfs.TemporarySuffix)
 	defer os.RemoveAll(staging)
 	if err := stageBackup(ctx, backupDirectory, home, staging); err != nil {
@@ -110,6 +113,9 @@ func Restore(ctx context.Context, backupDirectory, home string) (Summary, error)
 	summary, err := Verify(ctx, staging)
 	if err != nil {
 		return Summary{}, fmt.Errorf("backup %s is invalid: %w", backupDirectory, err)
+	}
+	if err := snapshot.RecordSkippedCertificates(keySigner, 1, summary.Height); err != nil {
+		return Summary{}, err
 	}
 	// A crash between these steps leaves a node without state, which it recovers unattended.
 	if err := setAside(config.StateDirectory(home), config.BlocksDirectory(home), config.DivergencePath(home)); err != nil {
@@ -121,6 +127,17 @@ func Restore(ctx context.Context, backupDirectory, home string) (Summary, error)
 		}
 	}
 	return summary, RemoveSnapshotRequest(home)
+}
+
+// openSigner also excludes a running node.
+func openSigner(home string) (*signer.Signer, error) {
+	key, keyErr := keyfile.Load(config.KeyPath(home))
+	document, genesisErr := genesis.Load(config.GenesisPath(home))
+	if err := errors.Join(keyErr, genesisErr); err != nil {
+		return nil, err
+	}
+	opened, err := signer.Open(vfs.OS, config.SignerDirectory(home), key, document.Hash())
+	return opened, explainLock(err)
 }
 
 func stageBackup(ctx context.Context, backupDirectory, home, staging string) error {

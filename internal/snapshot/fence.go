@@ -1,6 +1,9 @@
 package snapshot
 
-import "nerova.example/ledger/protocol"
+import (
+	"nerova.example/ledger/internal/signer"
+	"nerova.example/ledger/protocol"
+)
 
 // checkOwnVote does for a downloaded certificate what replay does: a signature of
 // this key that the record lacks proves that the disk is outdated. The mark is
@@ -12,28 +15,29 @@ func (c *Client) checkOwnVote(certified protocol.CertifiedHeader) error {
 		return nil
 	}
 	if vote, hasSigned := certified.Certificate.FindVote(index); hasSigned && !c.config.Signer.Covers(vote.Ballot) {
-		return c.markRecordStale()
+		return markRecordStale(c.config.Signer)
 	}
 	return nil
 }
 
-// checkSkippedCertificates assumes that the certificates between the log and
-// firstHeight hold such a signature, unless the record accounts for all those heights.
-func (c *Client) checkSkippedCertificates(firstHeight uint64) error {
-	record := c.config.Signer.Record()
-	firstUncheckedHeight := max(c.config.Log.Height(), record.FenceHeight) + 1
+// RecordSkippedCertificates must precede storing a chain whose certificates from
+// firstHeight to lastHeight this node will never check. It assumes that they hold
+// such a signature, unless the signing record accounts for all those heights.
+func RecordSkippedCertificates(keySigner *signer.Signer, firstHeight, lastHeight uint64) error {
+	record := keySigner.Record()
+	firstHeight = max(firstHeight, record.FenceHeight+1)
 	if len(record.Ballots) > 0 {
-		firstUncheckedHeight = max(firstUncheckedHeight, record.Ballots[0].Height)
+		firstHeight = max(firstHeight, record.Ballots[0].Height)
 	}
-	if firstHeight <= firstUncheckedHeight {
+	if firstHeight > lastHeight {
 		return nil
 	}
-	return c.markRecordStale()
+	return markRecordStale(keySigner)
 }
 
-func (c *Client) markRecordStale() error {
-	if record := c.config.Signer.Record(); record.IsStale || record.IsOverridden {
+func markRecordStale(keySigner *signer.Signer) error {
+	if record := keySigner.Record(); record.IsStale || record.IsOverridden {
 		return nil
 	}
-	return c.config.Signer.MarkStale()
+	return keySigner.MarkStale()
 }

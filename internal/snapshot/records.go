@@ -38,7 +38,7 @@ func (c *Client) downloadRecords(ctx context.Context, target protocol.CertifiedH
 	if err != nil {
 		return err
 	}
-	if err := c.checkSkippedCertificates(firstHeight); err != nil {
+	if err := RecordSkippedCertificates(c.config.Signer, log.Height()+1, firstHeight-1); err != nil {
 		return err
 	}
 	return log.InstallSnapshot(c.survey.Load().history.checkpoints[1:], c.streamRecords(ctx, firstHeight, target, false))
