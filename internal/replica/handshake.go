@@ -18,6 +18,8 @@ type handshake struct {
 	isRecordStale bool
 	// isOverridden means that the operator accepts the risk of forgotten votes.
 	isOverridden bool
+	// forgottenBallot is, under an override, the latest own ballot that the record lacks.
+	forgottenBallot protocol.Ballot
 	// maxForgottenHeight bounds the votes of earlier processes, once isComplete.
 	maxForgottenHeight uint64
 	fenceHeight        uint64
@@ -104,12 +106,25 @@ func (r *Replica) checkOwnBallot(ballot protocol.Ballot) {
 	case state.isComplete && ballot.Height > state.maxForgottenHeight:
 		r.halt(nodeinfo.ModeDuplicateKey, fmt.Sprintf(
 			"another process signed a %s at height %d, round %d with this node's key", ballot.Type, ballot.Height, ballot.Round))
+	case state.isOverridden && ballot.CompareStep(state.forgottenBallot) > 0:
+		state.forgottenBallot = ballot
 	case !state.isOverridden && !state.isRecordStale:
 		// A completed handshake counted this node's own power, so its bound no longer holds.
 		state.isComplete, state.isRecordStale = false, true
 		if err := r.config.Signer.MarkStale(); err != nil {
 			r.fail(fmt.Errorf("mark the signing record as stale: %w", err))
 		}
+	}
+}
+
+// endForgottenRound records a timeout for the round of the latest forgotten
+// ballot. A timeout conflicts with nothing, and the signer then refuses every
+// ballot up to that round, so no vote that a peer returned is contradicted.
+func (r *Replica) endForgottenRound() {
+	forgotten := r.handshake.forgottenBallot
+	timeout := protocol.Ballot{Version: r.head.System.Version, Height: forgotten.Height, Round: forgotten.Round, Type: protocol.VoteTimeout}
+	if timeout.Height == r.current.number && !r.config.Signer.Covers(timeout) {
+		r.signBallot(timeout, nil)
 	}
 }
 

@@ -100,6 +100,9 @@ func (r *Replica) computeAvailability() Availability {
 		return Availability{Mode: nodeinfo.ModeCatchingUp, Reason: fmt.Sprintf("height is %d of %d", r.head.Header.Height, r.networkHeight)}
 	case !h.isValidator():
 		return r.computeFollowerAvailability()
+	case !r.handshake.isComplete && r.handshake.isRecordStale:
+		return Availability{Mode: nodeinfo.ModeStarting,
+			Reason: "the signing record is missing or outdated, so other validators with more than two thirds of power must answer the handshake"}
 	case !r.handshake.isComplete:
 		return Availability{Mode: nodeinfo.ModeStarting, Reason: "waiting for handshake replies from more than two thirds of power"}
 	}

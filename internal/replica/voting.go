@@ -20,6 +20,7 @@ func (r *Replica) advanceVoting() {
 	if h.machine.IsVoting() || !r.canSign() || r.networkHeight >= h.number {
 		return
 	}
+	r.endForgottenRound()
 	record := r.config.Signer.Record()
 	var last *protocol.Ballot
 	if len(record.Ballots) > 0 && record.Ballots[0].Height >= h.number {
