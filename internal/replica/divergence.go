@@ -53,6 +53,9 @@ func (r *Replica) reportDivergence(block *candidate) {
 		Height: r.current.number, BlockHash: block.hash, IsCommitted: isCommitted,
 		Transaction: r.describeFirstDifference(block.mismatch), Sides: r.listSides(block),
 	}
+	if block.err != nil {
+		r.divergence.Error = block.err.Error()
+	}
 	data, err := json.Marshal(r.divergence)
 	r.logger.Error("execution results differ", "report", json.RawMessage(data))
 	if err == nil && isCommitted {

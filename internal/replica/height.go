@@ -11,8 +11,14 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// recentBlockCount is how many committed executions stay in memory.
-const recentBlockCount = 3
+// Committed executions stay in memory for peers that lag or diverge. Only they
+// hold the effects that a divergence report needs, and a defective release
+// first executes the blocks that committed while it was being installed.
+const (
+	minRecentBlocks       = 3
+	maxRecentBlocks       = 64
+	maxRecentTransactions = 40_000
+)
 
 // height holds everything that is discarded when its block commits.
 type height struct {
@@ -131,10 +137,7 @@ func (r *Replica) finishHeight(head *chain.Head, executed *chain.Executed) {
 	r.head, r.progressAt = head, r.environment.Now()
 	committedCount := r.config.Pool.RemoveSettled(executed.Results, head.Header.TimeMs)
 	r.observer.HandleCommit(head, executed)
-	if len(r.recent) == recentBlockCount {
-		r.recent = slices.Delete(r.recent, 0, 1)
-	}
-	r.recent = append(r.recent, executed)
+	r.addRecent(executed)
 	r.downloader.MarkCommitted(h.number)
 	r.excludeDisputed()
 	r.clockSkew = r.measureClockSkew()
@@ -153,6 +156,18 @@ func (r *Replica) finishHeight(head *chain.Head, executed *chain.Executed) {
 	}
 	r.notifyFollowers(h)
 	r.replayDeferred()
+}
+
+func (r *Replica) addRecent(executed *chain.Executed) {
+	r.recent = append(r.recent, executed)
+	transactionCount := 0
+	for index, block := range slices.Backward(r.recent) {
+		transactionCount += len(block.Transactions)
+		if blockCount := len(r.recent) - index; blockCount > maxRecentBlocks || (blockCount > minRecentBlocks && transactionCount > maxRecentTransactions) {
+			r.recent = slices.Delete(r.recent, 0, index+1)
+			return
+		}
+	}
 }
 
 // estimateCutoff returns the monotonic time at which the proposer closed the

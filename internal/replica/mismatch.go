@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 
 	"nerova.example/ledger/internal/chain"
@@ -59,10 +60,24 @@ func (r *Replica) handleEffects(message wire.Effects) {
 	if block == nil || block.mismatch == nil {
 		return
 	}
-	if m := block.mismatch; m.remoteResult != nil && !m.hasRemoteEffects && rules.ComputeEffectsDigest(message.Effects) == m.remoteResult.Effects {
+	if m := block.mismatch; m.remoteResult != nil && !m.hasRemoteEffects &&
+		verifyEffects(message.Effects, m.remoteResult.Effects, m.local.GetEffects(m.firstIndex)) {
 		m.hasRemoteEffects, m.remoteEffects = true, message.Effects
 		r.reportDivergence(block)
 	}
+}
+
+// verifyEffects checks a peer's effects of the first differing transaction. The
+// digest covers only differences, so the values before must equal the local ones.
+func verifyEffects(remote []rules.Effect, digest protocol.EffectsDigest, local []rules.Effect) bool {
+	for _, known := range local {
+		if slices.ContainsFunc(remote, func(effect rules.Effect) bool {
+			return effect.Key == known.Key && !bytes.Equal(effect.Before, known.Before)
+		}) {
+			return false
+		}
+	}
+	return rules.ComputeEffectsDigest(remote) == digest
 }
 
 // compareResults reports the difference, disputes the block and gives up on its
