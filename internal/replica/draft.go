@@ -18,13 +18,17 @@ const (
 	minSegmentInterval = 120 * time.Millisecond
 	// maxDraftSize leaves room for the length prefix of each segment.
 	maxDraftSize = protocol.MaxPayloadSize - 4*broadcast.MaxSegments
+	// reservedDraftSize is divided equally among the senders.
+	reservedDraftSize = maxDraftSize / 4
+	// maxPrioritizedCount signals and governance transactions of each sender enter a full draft.
+	maxPrioritizedCount = 2
 )
 
 // draft collects the transactions that were forwarded to this node for one height.
 type draft struct {
 	// count and size cover every accepted transaction, verified or not.
 	count, size   int
-	countBySender map[*peer]int
+	usageBySender map[*peer]draftUsage
 	unverified    protocol.Transactions
 	isVerifying   bool
 	isQueued      map[protocol.Hash]bool
@@ -34,8 +38,11 @@ type draft struct {
 	segmentAt time.Duration
 }
 
+// draftUsage is what a draft has accepted from one sender.
+type draftUsage struct{ count, size, systemCount int }
+
 func newDraft() draft {
-	return draft{countBySender: map[*peer]int{}, isQueued: map[protocol.Hash]bool{}}
+	return draft{usageBySender: map[*peer]draftUsage{}, isQueued: map[protocol.Hash]bool{}}
 }
 
 // handleForward drops what does not fit. The sender forwards it again.
@@ -48,20 +55,31 @@ func (r *Replica) handleForward(sender *peer, message wire.Forward) {
 	if h == nil || !h.isValidator() {
 		return
 	}
-	d := &h.draft
-	// Each sender keeps a share of the block, so that none can crowd out the others.
-	shareCount := max(1, r.capacity.blockLimit/(4*len(h.peers)))
-	senderCount := d.countBySender[sender]
-	for _, transaction := range message.Transactions {
-		size := d.size + 4 + len(transaction.Bytes())
-		if size <= maxDraftSize && (d.count < r.capacity.blockLimit || senderCount < shareCount || rules.IsSystemTransaction(transaction)) {
-			d.unverified = append(d.unverified, transaction)
-			d.count, d.size = d.count+1, size
-			senderCount++
+	h.draft.addTransactions(sender, message.Transactions, r.capacity.blockLimit, len(h.peers))
+	r.verifyDraft(&h.draft)
+}
+
+// addTransactions keeps a share of the count and of the size for each sender, so
+// that none can crowd out the others.
+func (d *draft) addTransactions(sender *peer, transactions protocol.Transactions, blockLimit, validatorCount int) {
+	shareCount, shareSize := max(1, blockLimit/(4*validatorCount)), reservedDraftSize/validatorCount
+	usage := d.usageBySender[sender]
+	for _, transaction := range transactions {
+		size, isPrioritized := 4+len(transaction.Bytes()), usage.systemCount < maxPrioritizedCount && rules.IsSystemTransaction(transaction)
+		maxSize := maxDraftSize - reservedDraftSize
+		if usage.size+size <= shareSize || (isPrioritized && size <= shareSize) {
+			maxSize = maxDraftSize
+		}
+		if d.size+size > maxSize || (d.count >= blockLimit && usage.count >= shareCount && !isPrioritized) {
+			continue
+		}
+		d.unverified = append(d.unverified, transaction)
+		d.count, d.size, usage.count, usage.size = d.count+1, d.size+size, usage.count+1, usage.size+size
+		if isPrioritized {
+			usage.systemCount++
 		}
 	}
-	d.countBySender[sender] = senderCount
-	r.verifyDraft(d)
+	d.usageBySender[sender] = usage
 }
 
 // verifyDraft runs one verification at a time, so batches grow with the load.
