@@ -111,7 +111,9 @@ func (r *Replica) computeAvailability() Availability {
 		availability.Mode = nodeinfo.ModeFenced
 		availability.Reason = fmt.Sprintf("the signing record may lack votes, so nothing is signed until height %d is committed", r.handshake.fenceHeight)
 	}
-	if h.validators.IsQuorum(h.sumPower(func(index int) bool { return h.peers[index].isConnected })) {
+	// The height of a peer that has just connected is unknown until its status arrives.
+	hasKnownHeight := func(index int) bool { return h.peers[index].isConnected && h.peers[index].status.Versions != nil }
+	if h.validators.IsQuorum(h.sumPower(hasKnownHeight)) {
 		availability.CurrentUntil = r.progressAt + r.getBlockInterval() + staleDelay
 	} else if availability.Reason == "" {
 		availability.Reason = "connected to no more than two thirds of power"
