@@ -89,3 +89,12 @@ func FuzzDecodeHandshake(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseServerName(f *testing.F) {
+	f.Add(ServerNameForDialer([32]byte{1}))
+	f.Fuzz(func(t *testing.T, serverName string) {
+		if key, err := parseServerName(serverName); err == nil {
+			require.Equal(t, serverName, ServerNameForDialer(key))
+		}
+	})
+}

@@ -159,12 +159,17 @@ func executeScenario(t *testing.T, plan *scenario.Scenario, tracePath string, fl
 		"devnet", "run", "--trace", tracePath, "--scenario", writeScenario(t, plan),
 		"--release-directory", releaseDirectory, "--directory", result.directory,
 	}, flags...)...).Run()
-	result.Report = readReport(t, result.directory)
-	for record, err := range loadgen.ReadHistory(filepath.Join(result.directory, devnet.HistoryFileName)) {
-		require.NoError(t, err)
-		result.history = append(result.history, record)
-	}
+	result.Report, result.history = readReport(t, result.directory), readHistory(t, result.directory)
 	return result
+}
+
+func readHistory(t *testing.T, directory string) (history []loadgen.HistoryRecord) {
+	t.Helper()
+	for record, err := range loadgen.ReadHistory(filepath.Join(directory, devnet.HistoryFileName)) {
+		require.NoError(t, err)
+		history = append(history, record)
+	}
+	return history
 }
 
 // runScenario is executeScenario for a run that must keep every promise.

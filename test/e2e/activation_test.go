@@ -1,0 +1,134 @@
+package e2e
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/devnet/scenario"
+	"nerova.example/ledger/internal/node/nodeinfo"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+)
+
+func (r *checkedRun) waitForVersion(version uint32) {
+	r.t.Helper()
+	r.waitForUpgradeStatus(func(status *nerovav1.GetUpgradeStatusResponse) bool { return status.GetActiveVersion() == version })
+}
+
+func TestBuildThatReadsTheNextVersionDifferentlyIsNotReady(t *testing.T) {
+	t.Parallel()
+	plan := newFastScenario(6, 2)
+	plan.InitialBinaries = map[int]string{4: faultWrongVersion3, 5: faultWrongVersion3}
+	run := startBackgroundLoad(t, plan)
+	run.switchRelease(3, 0, 1, 2, 3)
+	hasAllSignals := func(status *nerovav1.GetUpgradeStatusResponse) bool {
+		var mismatchedPower uint64
+		for _, operator := range status.GetOperators() {
+			mismatchedPower += operator.GetMismatchedPower()
+		}
+		return status.GetReadyPower() == 4 && mismatchedPower == 2
+	}
+	run.waitForUpgradeStatus(hasAllSignals)
+	run.waitForBlocks(2 * fastActivationDelay)
+	status := run.waitForUpgradeStatus(hasAllSignals)
+	require.Zero(t, status.GetScheduledHeight())
+	require.EqualValues(t, 2, status.GetActiveVersion())
+
+	run.switchRelease(3, 4)
+	run.waitForVersion(3)
+	require.Contains(t, run.waitForMode(nodeinfo.ModeUnsupportedVersion, 5).GetReason(), "rules digest mismatch")
+	run.requirePromises()
+}
+
+func TestStaleReleaseStopsAtActivationAndResumesFromItsDisk(t *testing.T) {
+	t.Parallel()
+	const stale = 4
+	plan := newFastScenario(5, 1)
+	plan.Power.List = []uint64{2, 2, 2, 2, 1}
+	run := startBackgroundLoad(t, plan)
+	run.switchRelease(2, 0, 1, 2, 3)
+
+	status := run.waitForMode(nodeinfo.ModeUnsupportedVersion, stale)
+	require.Contains(t, status.GetReason(), "requires protocol version 2")
+	run.applyAction(scenario.Kill, stale)
+	run.applyAction(scenario.Start, stale)
+	run.waitForMode(nodeinfo.ModeUnsupportedVersion, stale)
+	run.waitForBlocks(5)
+	require.Equal(t, status.GetHeight(), readStoredHeight(t, run.getHome(stale)))
+	_, err := run.readUnverifiedBalance(t.Context(), stale)
+	require.ErrorContains(t, err, "requires protocol version 2")
+	run.switchRelease(2, stale)
+
+	result := run.requirePromises()
+
+	requireVoting(t, result.Report, 2, 2, 2, 2, 2)
+	require.Equal(t, status.GetHeight()+1, result.Activations[0].Height)
+	require.Greater(t, uint64(len(run.readHeaders(stale))), status.GetHeight(), "the log continues from height 1, without a snapshot")
+}
+
+func TestRollbackJustBeforeTheConfirmingBlockKeepsTheOldRules(t *testing.T) {
+	t.Parallel()
+	plan := newFastScenario(4, 1)
+	plan.BlockIntervalMs, plan.ActivationDelay = 500, 8
+	run := startBackgroundLoad(t, plan)
+	waitForLastBlocks := func() (scheduledHeight uint64) {
+		return run.waitForUpgradeStatus(func(status *nerovav1.GetUpgradeStatusResponse) bool {
+			return status.GetScheduledHeight() != 0 && status.GetHeight()+4 >= status.GetScheduledHeight()
+		}).GetScheduledHeight()
+	}
+	requireOldRulesAfter := func(height uint64) {
+		status := run.waitForStatus(0, func(status *nerovav1.GetStatusResponse) bool { return status.GetHeight() > height })
+		require.EqualValues(t, 1, status.GetProtocolVersion())
+	}
+
+	// One validator is between its releases at the scheduled height, so its signal still stands.
+	run.switchRelease(2, 0, 1, 2, 3)
+	scheduledHeight := waitForLastBlocks()
+	run.applyAction(scenario.Kill, 3)
+	requireOldRulesAfter(scheduledHeight)
+	run.switchRelease(1, 3)
+	run.waitForUpgradeStatus(func(status *nerovav1.GetUpgradeStatusResponse) bool { return status.GetScheduledHeight() == 0 })
+
+	// Half of the power rolls back at once. A confirmation would leave no quorum for the new rules.
+	run.switchRelease(2, 3)
+	scheduledHeight = waitForLastBlocks()
+	run.applyAction(scenario.Kill, 2, 3)
+	run.switchRelease(1, 2, 3)
+	requireOldRulesAfter(scheduledHeight)
+
+	result := run.requirePromises()
+	requireVoting(t, result.Report, 2, 2, 1, 1)
+	require.Empty(t, result.Activations)
+}
+
+func TestThreeReleasesStayConnectedAndAllPropose(t *testing.T) {
+	t.Parallel()
+	run := startBackgroundLoad(t, newFastScenario(4, 1))
+	run.switchRelease(3, 2, 3)
+	run.switchRelease(2, 2)
+	requireConvergence(t, run.Network)
+	countDisconnections := func() (count int) {
+		for index := range 4 {
+			count += len(run.findLogEntries(index, "peer disconnected"))
+		}
+		return count
+	}
+	expectedCount := countDisconnections()
+	require.NotZero(t, expectedCount, "the restarts are logged")
+
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	proposalCounts := map[uint16]int{}
+	for block, err := range run.client.StreamBlocks(ctx, client.BlockRange{From: run.getStatus(0).GetHeight() + 1, HeadersOnly: true}) {
+		require.NoError(t, err)
+		// Validator i runs release i.
+		if proposalCounts[block.Header.ProposerIndex]++; min(proposalCounts[1], proposalCounts[2], proposalCounts[3]) >= 2 {
+			break
+		}
+	}
+
+	require.Equal(t, expectedCount, countDisconnections())
+	requireVoting(t, run.requirePromises().Report, 1, 1, 2, 3)
+}

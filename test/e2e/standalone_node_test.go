@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/devnet"
+	"nerova.example/ledger/internal/devnet/ports"
+	"nerova.example/ledger/internal/devnet/process"
+	"nerova.example/ledger/internal/genesis"
+	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/protocol"
+)
+
+// standaloneNode is a process that no devnet.Network controls.
+type standaloneNode struct {
+	*process.Process
+	home, peerAddress string
+	release           int
+	client            *client.Client
+}
+
+// startStandaloneNode starts a release on free ports, with an empty data directory.
+func startStandaloneNode(t *testing.T, release int, key *protocol.PrivateKey, document *genesis.Document, settings *config.Config) *standaloneNode {
+	t.Helper()
+	block, err := ports.Reserve(0)
+	require.NoError(t, err)
+	t.Cleanup(block.Release)
+	node := &standaloneNode{release: release, home: prepareDirectory(t), peerAddress: fmt.Sprintf("127.0.0.1:%d", block.Base+1)}
+	settings.Peer.ListenAddress, settings.API.ListenAddress = node.peerAddress, fmt.Sprintf("127.0.0.1:%d", block.Base+2)
+	require.NoError(t, errors.Join(settings.Save(node.home), document.Save(config.GenesisPath(node.home)), keyfile.Create(config.KeyPath(node.home), key)))
+	node.startProcess(t)
+	node.client, err = client.New(client.Config{Endpoints: []string{settings.API.ListenAddress}, Genesis: document.Hash()})
+	require.NoError(t, err)
+	t.Cleanup(node.client.Close)
+	return node
+}
+
+func (n *standaloneNode) startProcess(t *testing.T) {
+	t.Helper()
+	var err error
+	n.Process, err = process.Start(process.Command{
+		Path:      filepath.Join(releaseDirectory, fmt.Sprintf("nerova-%d", n.release)),
+		Arguments: []string{"node", "--home", n.home}, LogPath: filepath.Join(n.home, devnet.LogFileName),
+	})
+	require.NoError(t, err)
+	t.Cleanup(n.Kill)
+}
