@@ -134,6 +134,7 @@ type devnetDescription struct {
 	Validators      []devnetValidator `json:"validators"`
 	Accounts        []devnetAccount   `json:"accounts"`
 	TransferCommand string            `json:"transfer_command"`
+	DashboardURL    string            `json:"dashboard_url"`
 }
 
 type devnetValidator struct {
@@ -151,6 +152,7 @@ type devnetAccount struct {
 func describeDevnet(network *devnet.Network, statuses []devnet.ValidatorStatus) devnetDescription {
 	d := devnetDescription{GenesisHash: network.Genesis.Hash(), GenesisPath: config.GenesisPath(network.Directory)}
 	endpoints := network.ListEndpoints()
+	d.DashboardURL = endpoints[0]
 	for index, status := range statuses {
 		d.Validators = append(d.Validators, devnetValidator{
 			ValidatorStatus: status, Endpoint: endpoints[index], ProcessID: status.ProcessID, Home: devnet.GetHomeDirectory(network.Directory, index),
@@ -174,6 +176,7 @@ func (d devnetDescription) writeText(w io.Writer) {
 	for _, account := range d.Accounts {
 		fmt.Fprintf(w, "%s\t%s\n", account.Address, account.KeyPath)
 	}
+	fmt.Fprintf(w, "\nDashboard: %s (every endpoint serves one)\n", d.DashboardURL)
 	fmt.Fprintf(w, "\nSend a transfer from another terminal:\n\n  %s\n\nPress Ctrl-C to stop the network.\n", d.TransferCommand)
 }
 

@@ -22,6 +22,10 @@ func (s *Server) serveRequest(w http.ResponseWriter, request *http.Request) {
 	s.handlerMutex.RLock()
 	defer s.handlerMutex.RUnlock()
 	writer := &deadlineWriter{ResponseWriter: w, controller: http.NewResponseController(w), timeout: s.limits.WriteTimeout}
+	if _, pattern := s.publicMux.Handler(request); pattern != "" {
+		s.publicMux.ServeHTTP(writer, request)
+		return
+	}
 	caller, err := s.admitRequest(request)
 	if err != nil {
 		_ = s.errorWriter.Write(writer, request, err) // A failure means that the client is gone.

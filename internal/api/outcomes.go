@@ -66,6 +66,7 @@ func (e *outcomeEncoder) encodeReceipt(entryIndex uint64, receipt *protocol.Rece
 }
 
 func (e *outcomeEncoder) appendRefusal(message *nerovav1.Outcomes, outcome entryOutcome) {
+	refusalCounter.WithLabelValues(string(outcome.Refusal.Code)).Inc()
 	refusal := encodeRefusal(outcome.Refusal)
 	refusal.EntryIndex, refusal.NodeHeight, refusal.WasAdmitted = outcome.entryIndex, outcome.nodeHeight, outcome.WasAdmitted
 	message.Refusals = append(message.Refusals, refusal)

@@ -23,6 +23,7 @@ import (
 type Server struct {
 	limits        Limits
 	mux           *http.ServeMux
+	publicMux     http.ServeMux
 	service       *service
 	httpServer    *http.Server
 	hasTLS        bool
@@ -109,6 +110,10 @@ func (s *Server) registerServices(handler *service) {
 // Mux accepts further handlers, such as metrics. They share the API's
 // authentication and limits.
 func (s *Server) Mux() *http.ServeMux { return s.mux }
+
+// PublicMux accepts handlers of GET requests that need no token. They must be
+// cheap and must disclose no ledger data.
+func (s *Server) PublicMux() *http.ServeMux { return &s.publicMux }
 
 // Serve accepts connections until Shutdown, and then returns nil. It closes listener.
 func (s *Server) Serve(listener net.Listener) error {

@@ -15,14 +15,8 @@ func (s *service) GetUpgradeStatus(context.Context, *nerovav1.GetUpgradeStatusRe
 	// In this order, system is at least as recent as the header.
 	status := s.backend.GetStatus()
 	system := s.backend.GetSystem()
-	leading := rules.Tally{VersionDigest: protocol.VersionDigest{Version: system.Version + 1}}
-	for _, tally := range system.TallySignals(leading.Version) {
-		if tally.Power > leading.Power {
-			leading = tally
-		}
-	}
-	parameters, totalPower := system.Parameters, system.NextValidators.TotalPower()
-	requiredPower := (totalPower*parameters.ReadinessNumerator + parameters.ReadinessDenominator - 1) / parameters.ReadinessDenominator
+	leading := system.SummarizeReadiness()
+	parameters, totalPower, requiredPower := system.Parameters, leading.TotalPower, leading.RequiredPower
 	response := &nerovav1.GetUpgradeStatusResponse{
 		GenesisHash: s.genesisHash, Height: status.Header.Height, IsCurrent: status.IsCurrent,
 		ActiveVersion: uint32(system.Version), NextVersion: uint32(leading.Version),

@@ -6,20 +6,18 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"nerova.example/ledger/internal/node"
 )
 
 // serveAdministration serves profiles, metrics, backup and repair on admin.sock in the home
 // directory, to the node's own user. A failure does not keep the node from voting.
-func serveAdministration(options node.Options, running service) (stop func()) {
+func serveAdministration(options node.Options, running service, metrics http.Handler) (stop func()) {
 	mux := http.NewServeMux()
+	mux.Handle("/metrics", metrics)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	if running, isNode := running.(*node.Node); isNode {
-		mux.Handle("/metrics", promhttp.HandlerFor(running.GetMetrics(), promhttp.HandlerOpts{}))
 		registerMaintenance(mux, running)
 	}
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}

@@ -60,7 +60,7 @@ func serve[Service service](ctx context.Context, options node.Options, open func
 	if err != nil {
 		return fmt.Errorf("listen for clients: %w", err)
 	}
-	defer serveAdministration(options, running)()
+	defer serveAdministration(options, running, registerMonitoring(options, running, server))()
 	defer serveStatements(options, running, server)()
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -101,6 +101,7 @@ func (r *runner) startLocalNetwork(ctx context.Context) (err error) {
 	if err := r.network.WaitUntilVoting(ctx, time.Now().Add(StartupTimeout)); err != nil {
 		return fmt.Errorf("start the network: %w", err)
 	}
+	r.network.logf("dashboard: %s", r.network.ListEndpoints()[0])
 	if r.loadClient, err = r.network.NewClient(); err != nil {
 		return err
 	}

@@ -36,7 +36,10 @@ func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome)) (cance
 	n.checkSignatures(submissions)
 	n.addToPool(submissions, head, view)
 	n.metrics.observeStage(stageAdmission, time.Since(startedAt))
-	return n.awaitOutcomes(submissions, head, deliver)
+	return n.awaitOutcomes(submissions, head, func(outcomes []nodeinfo.Outcome) {
+		n.metrics.latency.recordReceipts(outcomes, head.Header.Height, time.Since(startedAt))
+		deliver(outcomes)
+	})
 }
 
 // Watch is Submit for transactions that were submitted to any node.

@@ -4,9 +4,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"nerova.example/ledger/internal/replica"
+	"nerova.example/ledger/internal/transport"
+	"nerova.example/ledger/protocol"
 )
 
 // The stages that the node measures outside the replica.
@@ -15,26 +17,88 @@ const (
 	stageReceiptDelivery replica.Stage = "receipt_delivery"
 )
 
+// metrics are updated once per block, segment or batch, never per transaction.
+// Package monitoring adds those that derive from the node's status.
 type metrics struct {
-	registry *prometheus.Registry
-	stages   *prometheus.HistogramVec
+	registry                           *prometheus.Registry
+	stages                             *prometheus.HistogramVec
+	latency                            latencyRecorder
+	blocks, failedRounds, transactions prometheus.Counter
 }
 
 func newMetrics() *metrics {
+	registry := prometheus.NewRegistry()
+	factory := promauto.With(registry)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
 	m := &metrics{
-		registry: prometheus.NewRegistry(),
-		stages: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		registry: registry,
+		stages: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "nerova_stage_duration_seconds",
 			Help:    "Duration of each stage between admission and receipt.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 1.5, 24),
 		}, []string{"stage"}),
+		blocks:       newCounter("nerova_committed_blocks_total", "Blocks committed, including replayed ones."),
+		failedRounds: newCounter("nerova_failed_rounds_total", "Rounds that preceded the committing round of those blocks."),
+		transactions: newCounter("nerova_committed_transactions_total", "Transactions in those blocks."),
 	}
-	m.registry.MustRegister(m.stages, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(&m.latency)
 	return m
 }
 
 func (m *metrics) observeStage(stage replica.Stage, duration time.Duration) {
 	m.stages.WithLabelValues(string(stage)).Observe(duration.Seconds())
+}
+
+func (m *metrics) observeCommit(block *protocol.CertifiedHeader) {
+	m.blocks.Inc()
+	m.failedRounds.Add(float64(block.Certificate.Round))
+	m.transactions.Add(float64(block.Header.TransactionCount))
+}
+
+func (m *metrics) registerGauge(name, help string, labels prometheus.Labels, read func() int64) {
+	m.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels},
+		func() float64 { return float64(read()) }))
+}
+
+func (m *metrics) registerCounter(name, help string, labels prometheus.Labels, read func() uint64) {
+	m.registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels},
+		func() float64 { return float64(read()) }))
+}
+
+// registerStatistics exports what the components count anyway. It is read only at a scrape.
+func (n *Node) registerStatistics() {
+	m, read := n.metrics, n.storage.state.GetStatistics
+	m.registerGauge("nerova_state_checkpoint_height", "Height at which the state opens after a crash.", nil,
+		func() int64 { return int64(read().CheckpointHeight) })
+	m.registerGauge("nerova_state_size_bytes", "Size of the pages of the last checkpoint.", nil, func() int64 { return read().LiveSize })
+	m.registerGauge("nerova_state_cache_bytes", "Size of the trie branches in memory.", nil, func() int64 { return read().BranchCacheSize })
+	m.registerCounter("nerova_state_read_pages_total", "4 KiB pages read.", nil, func() uint64 { return read().ReadPageCount })
+	m.registerCounter("nerova_state_written_pages_total", "4 KiB pages written.", nil, func() uint64 { return read().WrittenPageCount })
+	m.registerCounter("nerova_state_stalls_total", "Commits that waited for a checkpoint.", nil, func() uint64 { return read().StallCount })
+	m.registerGauge("nerova_earliest_height", "First block that the node retains.", nil, func() int64 { return int64(n.GetEarliestHeight()) })
+	m.registerGauge("nerova_mempool_free_slots", "Transactions that the node would admit before it refuses as overloaded.", nil,
+		func() int64 { return int64(max(n.pool.CountFreeSlots(), 0)) })
+	for name, queue := range map[string]chan func(){"urgent": n.loop.urgent, "bulk": n.loop.bulk} {
+		m.registerGauge("nerova_event_queue_length", "Events that wait for the event loop.", prometheus.Labels{"queue": name},
+			func() int64 { return int64(len(queue)) })
+	}
+	for lane := range transport.LaneCount {
+		m.registerLane(n.network.transport, transport.Lane(lane))
+	}
+}
+
+func (m *metrics) registerLane(source *transport.Transport, lane transport.Lane) {
+	read := func() transport.LaneStatistics { return source.GetStatistics()[lane] }
+	registerTraffic := func(event string, readMessages, readBytes func() uint64) {
+		labels := prometheus.Labels{"lane": lane.String(), "event": event}
+		m.registerCounter("nerova_transport_messages_total", "Peer messages sent, received or dropped.", labels, readMessages)
+		m.registerCounter("nerova_transport_bytes_total", "Payload bytes of those messages.", labels, readBytes)
+	}
+	registerTraffic("sent", func() uint64 { return read().SentMessages }, func() uint64 { return read().SentBytes })
+	registerTraffic("received", func() uint64 { return read().ReceivedMessages }, func() uint64 { return read().ReceivedBytes })
+	registerTraffic("dropped", func() uint64 { return read().DroppedMessages }, func() uint64 { return read().DroppedBytes })
 }
 
 // GetMetrics returns the node's Prometheus metrics.

@@ -99,6 +99,7 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, storage.close())
 	}
+	n.registerStatistics()
 	return n, nil
 }
 

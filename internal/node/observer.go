@@ -30,6 +30,7 @@ func (o observer) HandleCommit(head *chain.Head, executed *chain.Executed) {
 		return refusal
 	})
 	o.ObserveStage(stageReceiptDelivery, time.Since(startedAt))
+	o.metrics.observeCommit(head.CertifiedHeader)
 	o.network.updatePeers(head.System)
 	o.logger.Debug("committed a block", "height", head.Header.Height, "round", head.Certificate.Round,
 		"proposer", head.Header.ProposerIndex, "transaction_count", head.Header.TransactionCount)
@@ -58,4 +59,7 @@ func (o observer) HandleFailure(err error) { o.loop.stop(err) }
 
 func (o observer) ObserveStage(stage replica.Stage, duration time.Duration) {
 	o.metrics.observeStage(stage, duration)
+	if stage == replica.StageCommit {
+		o.metrics.latency.recordCommit(o.chain.Head().Header.Height, duration)
+	}
 }
