@@ -3,43 +3,69 @@ package daemon
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"nerova.example/ledger/internal/parallel"
+	"nerova.example/ledger/internal/state"
+	"nerova.example/ledger/internal/vfs"
 )
 
-// By default Go lets the heap double between collections. A node's heap is mostly
-// the state store's caches, so doubling would waste 8 GB at 400 GB of state.
+// journal/memory-first-touch.md has the measurements behind these values.
 const (
-	heapGrowthSize       = 640 << 20
+	// By default Go lets the heap double between collections. A node's heap is mostly
+	// the state store's caches, so doubling would waste 8 GB at 400 GB of state.
+	minHeapGrowthSize    = 32 << 20
+	maxHeapGrowthSize    = 512 << 20
 	minHeapGrowthPercent = 15
-	maxHeapGrowthPercent = 100
-	heapSampleInterval   = 500 * time.Millisecond
+	// maxReservedSize is the heap of a node whose state cache is full.
+	maxReservedSize    = 1536 << 20
+	reservationStep    = 32 << 20
+	heapSampleInterval = 100 * time.Millisecond
+	// extraThreadCount lets the kernel run the event loop and the sockets at once
+	// while workers occupy every core; Go's scheduler would make them wait 10 ms.
+	extraThreadCount = 2
 )
 
-// LimitHeapGrowth adjusts the process's garbage collector until ctx ends, so that
-// the heap grows by about heapGrowthSize between collections. Unlike a fixed memory
-// limit, this cannot cause continuous collection when the state grows. Setting the
-// GOGC environment variable disables it.
-func LimitHeapGrowth(ctx context.Context) {
-	if os.Getenv("GOGC") != "" {
+// TuneRuntime adjusts the scheduler, and the garbage collector until ctx ends.
+// The environment variables GOMAXPROCS, GOGC and GOMEMLIMIT take precedence.
+//
+// On a virtual machine the first write to a page can cost 20 µs, several times
+// the work done on it. So the heap is touched ahead of the first burst, and is
+// kept instead of being returned to the system between bursts.
+func TuneRuntime(ctx context.Context, stateDirectory string) {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(parallel.WorkerCount() + extraThreadCount)
+	}
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for ticks, appliedPercent := time.Tick(heapSampleInterval), maxHeapGrowthPercent; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	debug.SetGCPercent(-1)
+	defer debug.SetGCPercent(100)
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	getSize := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+	for ticks, appliedLimit := time.Tick(heapSampleInterval), int64(0); ctx.Err() == nil; <-ticks {
 		metrics.Read(samples)
-		if percent := computeHeapGrowthPercent(samples[0].Value.Uint64()); percent != appliedPercent {
-			debug.SetGCPercent(percent)
-			appliedPercent = percent
+		liveSize, totalSize := getSize(0), getSize(1)
+		overheadSize := totalSize - getSize(2) - getSize(3) - getSize(4)
+		reservedSize := min(3*state.GetFileSize(vfs.OS, stateDirectory), maxReservedSize)
+		// Unlike a fixed limit, this one follows the live heap and cannot cause continuous collection.
+		limit := max(reservedSize, computeHeapGoal(liveSize)+overheadSize)
+		if max(limit, appliedLimit)-min(limit, appliedLimit) > minHeapGrowthSize/4 {
+			debug.SetMemoryLimit(limit)
+			appliedLimit = limit
+		}
+		if totalSize < reservedSize*7/8 {
+			populatePages(make([]byte, reservationStep))
 		}
 	}
 }
 
-func computeHeapGrowthPercent(liveSize uint64) int {
-	return int(min(max(100*heapGrowthSize/max(liveSize, 1), minHeapGrowthPercent), maxHeapGrowthPercent))
+func computeHeapGoal(liveSize int64) int64 {
+	return liveSize + max(minHeapGrowthSize, min(2*liveSize, maxHeapGrowthSize), liveSize*minHeapGrowthPercent/100)
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestHeapGrowthPercentFallsAsLiveHeapGrows(t *testing.T) {
-	for liveSize, expected := range map[uint64]int{0: 100, heapGrowthSize: 100, 2 * heapGrowthSize: 50, 8 << 30: 15} {
-		require.Equal(t, expected, computeHeapGrowthPercent(liveSize), "liveSize %d", liveSize)
+func TestHeapGrowthShareFallsAsLiveHeapGrows(t *testing.T) {
+	for liveMiB, expectedMiB := range map[int64]int64{0: 32, 100: 300, 1000: 1512, 8000: 9200} {
+		require.Equal(t, expectedMiB<<20, computeHeapGoal(liveMiB<<20), "live heap of %d MiB", liveMiB)
 	}
 }

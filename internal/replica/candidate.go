@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/internal/rules"
@@ -66,7 +67,7 @@ func (r *Replica) advanceCandidates() {
 	for _, block := range h.candidates {
 		certificate := h.machine.CommitCertificate()
 		isDecided := certificate != nil && certificate.Ballot().BlockHash == block.hash
-		if block.execution == taskPending && (certificate == nil || isDecided) {
+		if block.execution == taskPending && (certificate == nil || isDecided) && !h.isExecutingOutline() {
 			r.executeCandidate(block)
 		}
 		if block.saving == taskPending && certificate == nil && h.machine.IsVoting() {
@@ -89,7 +90,7 @@ func (r *Replica) advanceCandidates() {
 
 func (r *Replica) executeCandidate(block *candidate) {
 	block.execution = taskRunning
-	parent := r.head
+	h, parent, startedAt := r.current, r.head, r.environment.Now()
 	var executed *chain.Executed
 	var validationErr error
 	r.runAsync(func() error {
@@ -103,8 +104,7 @@ func (r *Replica) executeCandidate(block *candidate) {
 		switch {
 		case validationErr == nil:
 			block.executed = executed
-			r.observer.ObserveStage(StageExecution, executed.RulesDuration)
-			r.observer.ObserveStage(StageHashing, executed.HashingDuration)
+			r.recordExecution(h, executed, startedAt)
 		case !errors.Is(validationErr, chain.ErrStaleParent):
 			block.err = validationErr
 			r.logger.Warn("rejected a block", "height", block.block.Header.Height, "block", block.hash, "error", validationErr)
@@ -113,6 +113,12 @@ func (r *Replica) executeCandidate(block *candidate) {
 			}
 		}
 	})
+}
+
+func (r *Replica) recordExecution(h *height, executed *chain.Executed, startedAt time.Duration) {
+	h.executionDuration = r.environment.Now() - startedAt
+	r.observer.ObserveStage(StageExecution, executed.RulesDuration)
+	r.observer.ObserveStage(StageHashing, executed.HashingDuration)
 }
 
 func ignoreStaleParent(err error) error {

@@ -4,16 +4,19 @@ import (
 	"slices"
 	"time"
 
+	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/protocol"
 )
 
 const (
 	// initialBlockLimit and minBlockLimit are transaction counts.
-	initialBlockLimit = 48_000
-	minBlockLimit     = 2_000
-	// minCommitBudget is the time from cutoff to commit that blocks may take
-	// even if the block interval is shorter.
-	minCommitBudget = 900 * time.Millisecond
+	initialBlockLimit = 24_000
+	minBlockLimit     = 500
+	// commitBudget is the time from cutoff to decision that a full block should take.
+	commitBudget = 900 * time.Millisecond
+	// estimateWindow is the number of blocks whose median sets the block limit,
+	// so that one slow proposer does not shrink the next block.
+	estimateWindow = 3
 	// minAdmissionLimit lets a node that got nothing into a full block try again.
 	minAdmissionLimit = 64
 )
@@ -22,43 +25,83 @@ const (
 type capacity struct {
 	// blockLimit is the number of transactions that this node accepts for its block.
 	blockLimit int
+	estimates  []int
 	// slowHeightCount rises when proposals arrive but do not commit in time.
 	slowHeightCount int
+	// congestedCount is the number of consecutive blocks without room for this node's transactions.
+	congestedCount int
 }
 
-// updateCapacity steers blockLimit toward the size that commits within the budget.
-func (r *Replica) updateCapacity(transactionCount int, commitDuration time.Duration) {
+// updateCapacity estimates from one block how many transactions fit in the
+// budget. Most of a small block's duration is network delay, so spare time is
+// converted at the local cost per transaction, doubled for the work around execution.
+func (r *Replica) updateCapacity(executed *chain.Executed, decisionDuration time.Duration) {
 	c := &r.capacity
-	budget := max(minCommitBudget, min(r.getBlockInterval(), roundTimeout)*9/10)
-	affordableCount := int(int64(transactionCount) * int64(budget) / int64(max(commitDuration, time.Millisecond)))
-	if commitDuration > budget {
-		c.blockLimit = max(minBlockLimit, c.blockLimit*3/4, min(c.blockLimit, affordableCount))
-	} else {
-		c.blockLimit = max(c.blockLimit, min(c.blockLimit*9/8, max(affordableCount, initialBlockLimit), protocol.MaxBlockTransactions))
-	}
-	if c.slowHeightCount > 0 && commitDuration < proposalTimeout+time.Duration(c.slowHeightCount-1)*timeoutIncrement {
+	if c.slowHeightCount > 0 && decisionDuration < proposalTimeout+time.Duration(c.slowHeightCount-1)*timeoutIncrement {
 		c.slowHeightCount--
+	}
+	count := len(executed.Transactions)
+	if count < minBlockLimit/2 {
+		return
+	}
+	const minCost = 5 * time.Microsecond
+	budget := commitBudget + time.Duration(c.slowHeightCount)*timeoutIncrement/2
+	if decisionDuration > budget {
+		c.addEstimate(int(time.Duration(count) * budget / decisionDuration))
+	} else {
+		cost := 2 * max(minCost, r.current.executionDuration/time.Duration(count))
+		c.addEstimate(count + int((budget-decisionDuration)/cost))
+	}
+}
+
+func (c *capacity) addEstimate(count int) {
+	c.estimates = append(c.estimates[max(0, len(c.estimates)+1-estimateWindow):], count)
+	median := slices.Sorted(slices.Values(c.estimates))[len(c.estimates)/2]
+	c.blockLimit = min(max(median, minBlockLimit), protocol.MaxBlockTransactions*4/5)
+}
+
+// getMaxBlockCount returns the block limit plus the shares reserved for each sender.
+func (c *capacity) getMaxBlockCount() int { return c.blockLimit * 5 / 4 }
+
+// recordFailedRound shrinks the next block below one that did not commit in
+// time. The backlog of a failed round would otherwise make it larger.
+func (r *Replica) recordFailedRound() {
+	c, count := &r.capacity, r.current.round.transactionCount
+	if count > c.blockLimit/2 && !r.current.hasRejection() {
+		c.estimates = nil
+		c.addEstimate(min(count, c.blockLimit) / 2)
 	}
 }
 
 // recordFailedProposals follows an empty block of a leaderless round. Without
 // it, a network too slow for its timeouts would commit only empty blocks.
 func (r *Replica) recordFailedProposals() {
-	h, c := r.current, &r.capacity
-	wasRejected := slices.ContainsFunc(h.candidates, func(block *candidate) bool { return block.err != nil || h.hasDisputes(block.hash) })
-	if len(h.proposals) >= 2 && !wasRejected {
+	if h, c := r.current, &r.capacity; h.attemptedRoundCount >= 2 && !h.hasRejection() {
 		c.slowHeightCount = min(maxTimeoutIncrements, c.slowHeightCount+1)
-		c.blockLimit = max(minBlockLimit, c.blockLimit/2)
 	}
 }
 
+// hasRejection reports whether a block failed for its contents, not for its speed.
+func (h *height) hasRejection() bool {
+	return slices.ContainsFunc(h.candidates, func(block *candidate) bool { return block.err != nil || h.hasDisputes(block.hash) })
+}
+
 // updateAdmissionLimit refuses excess load early instead of queueing it. While
-// full blocks leave this node's transactions behind, it holds only what it can
-// expect to commit within about two blocks.
+// full blocks leave this node's transactions behind, it holds eight, then four,
+// then two blocks' worth of its share. The first steps absorb the backlog of a
+// failed round without a refusal.
 func (r *Replica) updateAdmissionLimit(committedCount, leftBehindCount int) {
-	limit := 3 * r.capacity.blockLimit
-	if leftBehindCount > committedCount/2 && int(r.head.Header.TransactionCount) >= r.capacity.blockLimit*3/4 {
-		limit = max(minAdmissionLimit, 2*committedCount, 3*r.capacity.blockLimit/len(r.current.peers))
+	c, header := &r.capacity, r.head.Header
+	isFull := int(header.TransactionCount) >= c.blockLimit/2 || header.ProposerIndex == protocol.NoProposer
+	if isFull && leftBehindCount > committedCount/4 {
+		c.congestedCount = min(c.congestedCount+1, 3)
+	} else {
+		c.congestedCount = max(c.congestedCount-1, 0)
+	}
+	limit := 3 * max(c.blockLimit, initialBlockLimit/2)
+	if c.congestedCount > 0 {
+		shareCount := max(committedCount, 2*c.blockLimit/len(r.current.peers))
+		limit = min(limit, max(minAdmissionLimit, shareCount*16>>c.congestedCount))
 	}
 	r.config.Pool.SetAdmissionLimit(limit)
 }

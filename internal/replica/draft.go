@@ -118,7 +118,7 @@ func (r *Replica) streamDraft(h *height, round uint32) {
 func (r *Replica) flushDraft(h *height, round uint32) {
 	d := &h.draft
 	for _, transactions := range splitBySize(d.queued, broadcast.MaxSegmentSize) {
-		if h.segmentUsage[uint16(h.selfIndex)].hasRoomFor(transactions.ComputeSize()) {
+		if h.hasSegmentRoom(uint16(h.selfIndex), transactions.ComputeSize()) {
 			d.segments = append(d.segments, r.sendSegment(h, round, transactions))
 		}
 	}

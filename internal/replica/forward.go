@@ -79,7 +79,7 @@ func (r *Replica) chooseForwardTarget() (forwardTarget, time.Duration) {
 		return cutoffAt - r.getRoundTrip(proposer)/2 - forwardMargin
 	}
 	target := forwardTarget{proposer: r.chooseProposer(h, h.machine.Round()), height: h.number, round: h.machine.Round()}
-	if target.proposer != nil && !h.round.hasProposal && h.findLeadingCertificate() == nil {
+	if target.proposer != nil && !h.round.isClosed && h.findLeadingCertificate() == nil {
 		deadline := computeDeadline(target.proposer, h.round.proposeAt)
 		if f.flushedAt < deadline && r.environment.Now() < deadline+forwardMargin {
 			return target, deadline

@@ -31,9 +31,10 @@ type height struct {
 	otherKeys []protocol.PublicKey
 	rankings  map[uint32]*consensus.Ranking
 
-	draft        draft
-	segments     map[protocol.Hash]*segment
-	segmentUsage map[uint16]segmentUsage
+	draft              draft
+	segments           map[protocol.Hash]*segment
+	segmentUsage       map[uint16]segmentUsage
+	unverifiedSegments []*segment
 
 	// The remaining fields are used once the height is current.
 	machine    *consensus.Machine
@@ -42,6 +43,11 @@ type height struct {
 	proposals  []*proposal
 	candidates []*candidate
 	bodyPull   pull
+	// attemptedRoundCount is the number of rounds in which a proposer closed a block.
+	attemptedRoundCount int
+	executionDuration   time.Duration
+	// decidedAt is when the commit certificate became known.
+	decidedAt time.Duration
 	// disputes is indexed like validators.
 	disputes [][]wire.Dispute
 	// ownVotes holds the latest message of each vote type, for resending.
@@ -146,7 +152,7 @@ func (r *Replica) finishHeight(head *chain.Head, executed *chain.Executed) {
 	cutoffAt, wasProposed := r.estimateCutoff(head)
 	if wasProposed {
 		r.observer.ObserveStage(StageCommit, r.progressAt-cutoffAt)
-		r.updateCapacity(len(executed.Transactions), r.progressAt-cutoffAt)
+		r.updateCapacity(executed, h.decidedAt-cutoffAt)
 	}
 	if head.Header.ProposerIndex == protocol.NoProposer {
 		r.recordFailedProposals()
@@ -179,7 +185,11 @@ func (r *Replica) estimateCutoff(head *chain.Head) (time.Duration, bool) {
 	cutoffAt := now - r.computeBlockAge(head.Header.TimeMs)
 	for _, proposed := range r.current.proposals {
 		if proposed.Vote.BlockHash == head.Hash {
-			return min(max(cutoffAt, proposed.receivedAt-maxProposalDelay), proposed.receivedAt), true
+			seenAt := proposed.receivedAt
+			if r.current.round.isClosed {
+				seenAt = min(seenAt, r.current.round.closedAt)
+			}
+			return min(max(cutoffAt, seenAt-maxProposalDelay), seenAt), true
 		}
 	}
 	return min(cutoffAt, now), false

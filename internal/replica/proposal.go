@@ -54,7 +54,7 @@ func (r *Replica) advanceProposals() {
 	h := r.current
 	for _, proposed := range h.proposals {
 		vote := proposed.Vote
-		_, isCertified := h.machine.FindCertifiedRound(vote.BlockHash)
+		isCertified := h.isCertified(vote.BlockHash)
 		isCurrent := vote.Round == h.machine.Round() && r.isProposerChosen()
 		if proposed.assembly == taskPending &&
 			(isCertified || (isCurrent && r.ranksWithin(plausibleProposerCount, h, vote.Round, vote.ValidatorIndex))) {
@@ -67,6 +67,7 @@ func (r *Replica) advanceProposals() {
 		}
 		if !h.round.hasProposal {
 			h.round.hasProposal = true
+			r.recordAttempt(proposed.receivedAt, proposed.Header.TransactionCount)
 			r.observer.ObserveStage(StageProposalDelivery, max(0, proposed.receivedAt-h.round.proposeAt))
 		}
 		if isCertified || r.passesLocalChecks(proposed) {
@@ -85,6 +86,13 @@ func (r *Replica) passesLocalChecks(proposed *proposal) bool {
 		(header.NextVersion == header.Version || r.isReadyForDueUpgrade(r.self))
 }
 
+// isCertified reports whether the block has a prevote or a commit certificate.
+func (h *height) isCertified(blockHash protocol.Hash) bool {
+	_, isPrevoted := h.machine.FindCertifiedRound(blockHash)
+	commit := h.machine.CommitCertificate()
+	return isPrevoted || (commit != nil && commit.Ballot().BlockHash == blockHash)
+}
+
 func (h *height) isAssembling(blockHash protocol.Hash) bool {
 	return slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
 		return proposed.Vote.BlockHash == blockHash && (proposed.hasAllShards || proposed.assembly == taskRunning)
@@ -92,30 +100,29 @@ func (h *height) isAssembling(blockHash protocol.Hash) bool {
 }
 
 // assembleProposal pulls the missing segments and, once all are verified, turns
-// them into a candidate.
+// them into a candidate. A block with a certificate needs no signature checks.
 func (r *Replica) assembleProposal(proposed *proposal) {
 	h := r.current
-	var segments []*segment
 	var requests []wire.Message
 	for _, id := range proposed.Segments {
-		switch held := h.segments[id]; {
-		case held == nil || held.decoding == taskPending:
+		if held := h.segments[id]; held == nil || held.decoding == taskPending {
 			requests = append(requests, wire.SegmentRequest{Reference: wire.Reference{Height: h.number, Hash: id}})
-		case held.decoding == taskDone:
-			segments = append(segments, held)
 		}
 	}
 	if proposed.hasAllShards = len(requests) == 0; !proposed.hasAllShards {
 		r.advancePull(&proposed.segmentPull, proposed.Vote.BlockHash, requests...)
 	}
+	segments := h.findSegments(proposed.Segments, !h.isCertified(proposed.Vote.BlockHash))
 	if len(segments) < len(proposed.Segments) {
 		return
 	}
 	proposed.assembly = taskRunning
-	var block *protocol.Block
+	block := &protocol.Block{Header: proposed.Header}
 	var err error
 	r.runAsync(func() error {
-		block, err = assembleBlock(proposed.Proposal, segments)
+		if block.Transactions, err = assemblePayload(segments, proposed.Excluded); err == nil && !block.HasMatchingPayload() {
+			err = errors.New("segments do not match the payload hash")
+		}
 		return nil
 	}, func() {
 		proposed.assembly = taskDone
@@ -129,27 +136,24 @@ func (r *Replica) assembleProposal(proposed *proposal) {
 	})
 }
 
-func assembleBlock(proposed wire.Proposal, segments []*segment) (*protocol.Block, error) {
+func assemblePayload(segments []*segment, excluded wire.Bitmap) (protocol.Transactions, error) {
 	offset := 0
 	for _, part := range segments {
 		if part.err != nil {
 			return nil, part.err
 		}
 		for _, index := range part.invalidIndexes {
-			if !proposed.Excluded.Contains(offset + index) {
+			if !excluded.Contains(offset + index) {
 				return nil, fmt.Errorf("transaction %s has an invalid signature", part.transactions[index].ID())
 			}
 		}
 		offset += len(part.transactions)
 	}
-	block := &protocol.Block{Header: proposed.Header, Transactions: selectTransactions(segments, proposed.Excluded)}
-	if len(block.Transactions) > protocol.MaxBlockTransactions || block.Transactions.ComputeSize() > protocol.MaxPayloadSize {
-		return nil, fmt.Errorf("payload of %d transactions exceeds the block limits", len(block.Transactions))
+	transactions := selectTransactions(segments, excluded)
+	if len(transactions) > protocol.MaxBlockTransactions || transactions.ComputeSize() > protocol.MaxPayloadSize {
+		return nil, fmt.Errorf("payload of %d transactions exceeds the block limits", len(transactions))
 	}
-	if !block.HasMatchingPayload() {
-		return nil, errors.New("segments do not match the payload hash")
-	}
-	return block, nil
+	return transactions, nil
 }
 
 // selectTransactions concatenates segments without the excluded positions.

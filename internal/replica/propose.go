@@ -22,7 +22,7 @@ func (r *Replica) advanceProposing() {
 		return
 	}
 	round, highest := h.machine.Round(), h.machine.HighestCertificate()
-	if h.round.hasProposal && r.chooseProposer(r.next, 0) == r.self {
+	if h.round.isClosed && r.chooseProposer(r.next, 0) == r.self {
 		r.streamDraft(r.next, 0)
 	}
 	switch {
@@ -54,60 +54,73 @@ func (r *Replica) proposeNewBlock(round uint32) {
 		return
 	}
 	r.flushDraft(h, round)
-	r.buildBlock(slices.Clone(h.draft.segments), r.excludeByPolicy(h.draft.segments, round))
+	r.buildBlock(slices.Clone(h.draft.segments), r.excludeDisputedFrom(h.draft.segments))
 }
 
-// excludeByPolicy leaves out disputed transactions and, after repeated failures
-// at this height, those beyond a shrinking limit.
-func (r *Replica) excludeByPolicy(segments []*segment, round uint32) wire.Bitmap {
+func (r *Replica) excludeDisputedFrom(segments []*segment) wire.Bitmap {
 	var excluded wire.Bitmap
-	maxCount := max(minBlockLimit, protocol.MaxBlockTransactions>>min(round, 16))
 	for position, transaction := range selectTransactions(segments, nil) {
-		if _, isDisputed := r.disputedUntil[transaction.ID()]; isDisputed || position >= maxCount {
+		if _, isDisputed := r.disputedUntil[transaction.ID()]; isDisputed {
 			excluded.Add(position)
 		}
 	}
 	return excluded
 }
 
-// buildBlock executes segments without the excluded positions and proposes the result.
+// buildBlock announces the outline of a block of segments without the excluded
+// positions, then executes and proposes it.
 func (r *Replica) buildBlock(segments []*segment, excluded wire.Bitmap) {
-	parent, startedAt := r.head, r.environment.Now()
-	input := rules.Input{
-		TimeMs:        max(parent.Header.TimeMs+1, r.environment.WallTimeMs()),
-		ProposerIndex: uint16(r.current.selfIndex),
-		NextVersion:   r.chooseNextVersion(),
+	h, parent, startedAt, maxCount := r.current, r.head, r.environment.Now(), r.capacity.getMaxBlockCount()
+	h.round.isBuilding = true
+	planned := wire.Outline{
+		Height: h.number, Round: h.machine.Round(), Excluded: excluded,
+		TimeMs: max(parent.Header.TimeMs+1, r.environment.WallTimeMs()), NextVersion: r.chooseNextVersion(),
 	}
-	r.buildOwnCandidate(func() (*chain.Executed, error) {
-		if err := r.excludeInvalid(&excluded, selectTransactions(segments, nil), parent, input.TimeMs); err != nil {
-			return nil, err
+	for _, part := range segments {
+		planned.Segments = append(planned.Segments, part.id)
+	}
+	input := rules.Input{TimeMs: planned.TimeMs, ProposerIndex: uint16(h.selfIndex), NextVersion: planned.NextVersion}
+	r.runAsync(func() error {
+		err := r.excludeInvalid(&planned, selectTransactions(segments, nil), parent, maxCount)
+		input.Transactions = selectTransactions(segments, planned.Excluded)
+		return err
+	}, func() {
+		if !r.hasSignedNothing(h, planned.Round) {
+			return
 		}
-		input.Transactions = selectTransactions(segments, excluded)
-		return r.config.Chain.Execute(parent, input)
-	}, func(executed *chain.Executed) {
-		message := wire.Proposal{Header: executed.Header, Excluded: excluded}
-		for _, part := range segments {
-			message.Segments = append(message.Segments, part.id)
-		}
-		r.sendProposal(message)
-		r.observeSince(StagePropose, startedAt)
+		r.environment.Send(planned, h.otherKeys...)
+		r.recordAttempt(startedAt, planned.TransactionCount)
+		r.buildOwnCandidate(input, func(executed *chain.Executed) {
+			r.sendProposal(wire.Proposal{Header: executed.Header, Segments: planned.Segments, Excluded: planned.Excluded})
+			r.observeSince(StagePropose, startedAt)
+		})
 	})
 }
 
-// excludeInvalid adds the transactions that the child of parent must not hold.
-// Segments are sent before their parent commits, so they can contain some.
-func (r *Replica) excludeInvalid(excluded *wire.Bitmap, transactions protocol.Transactions, parent *chain.Head, timeMs uint64) error {
+// excludeInvalid excludes the transactions that the child of parent must not
+// hold, and those beyond maxCount. Segments are sent before their parent
+// commits, so they can contain both.
+func (r *Replica) excludeInvalid(planned *wire.Outline, transactions protocol.Transactions, parent *chain.Head, maxCount int) error {
 	valid, positions := make(protocol.Transactions, 0, len(transactions)), make([]int, 0, len(transactions))
 	for position, transaction := range transactions {
-		if r.canInclude(parent, transaction, timeMs) {
+		if !planned.Excluded.Contains(position) && r.canInclude(parent, transaction, planned.TimeMs) {
 			valid, positions = append(valid, transaction), append(positions, position)
 		} else {
-			excluded.Add(position)
+			planned.Excluded.Add(position)
 		}
 	}
 	committed, err := r.config.Chain.Log().FindExecuted(valid, parent.Header.Height+1)
 	for _, index := range committed {
-		excluded.Add(positions[index])
+		planned.Excluded.Add(positions[index])
+	}
+	for index, position := range positions {
+		if !planned.Excluded.Contains(position) {
+			if planned.TransactionCount < protocol.MaxBlockTransactions && (int(planned.TransactionCount) < maxCount || rules.IsSystemTransaction(valid[index])) {
+				planned.TransactionCount++
+			} else {
+				planned.Excluded.Add(position)
+			}
+		}
 	}
 	return err
 }
@@ -117,17 +130,23 @@ func (r *Replica) canInclude(parent *chain.Head, transaction *protocol.Transacti
 	return r.config.Chain.Registry().Check(parent.System, transaction) == nil && rules.CheckExpiry(transaction.ID(), timeMs) == nil
 }
 
-// buildOwnCandidate runs execute off the event loop. If this node has still
+// hasSignedNothing reports whether round of h is current and this node has not voted in it.
+func (r *Replica) hasSignedNothing(h *height, round uint32) bool {
+	return h == r.current && h.machine.Round() == round && h.machine.Step() == 0
+}
+
+// buildOwnCandidate executes input off the event loop. If this node has still
 // signed nothing in the same round, it adds the block and calls done.
-func (r *Replica) buildOwnCandidate(execute func() (*chain.Executed, error), done func(*chain.Executed)) {
-	h, round := r.current, r.current.machine.Round()
+func (r *Replica) buildOwnCandidate(input rules.Input, done func(*chain.Executed)) {
+	h, parent, round, startedAt := r.current, r.head, r.current.machine.Round(), r.environment.Now()
 	h.round.isBuilding = true
 	var executed *chain.Executed
 	r.runAsync(func() (err error) {
-		executed, err = execute()
+		executed, err = r.config.Chain.Execute(parent, input)
 		return ignoreStaleParent(err)
 	}, func() {
-		if executed != nil && h == r.current && h.machine.Round() == round && h.machine.Step() == 0 {
+		if executed != nil && r.hasSignedNothing(h, round) {
+			r.recordExecution(h, executed, startedAt)
 			r.addOwnCandidate(executed)
 			done(executed)
 		}
@@ -154,9 +173,7 @@ func (r *Replica) endorseWithoutLeader() {
 		h.machine.Endorse(highest.Ballot().BlockHash)
 	} else if !h.round.isBuilding {
 		input := rules.Input{TimeMs: parent.Header.TimeMs + 1, ProposerIndex: protocol.NoProposer, NextVersion: parent.System.Version}
-		r.buildOwnCandidate(
-			func() (*chain.Executed, error) { return r.config.Chain.Execute(parent, input) },
-			func(executed *chain.Executed) { h.machine.Endorse(executed.Hash) })
+		r.buildOwnCandidate(input, func(executed *chain.Executed) { h.machine.Endorse(executed.Hash) })
 	}
 	r.performEffects()
 }

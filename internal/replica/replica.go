@@ -65,12 +65,13 @@ type Replica struct {
 	networkHeight     uint64
 	clockSkew         time.Duration
 
-	handshake  handshake
-	downloader *catchup.Downloader
-	server     blockServer
-	forwarder  forwarder
-	capacity   capacity
-	signalID   protocol.TransactionID
+	handshake          handshake
+	downloader         *catchup.Downloader
+	server             blockServer
+	forwarder          forwarder
+	capacity           capacity
+	isVerifyingSegment bool
+	signalID           protocol.TransactionID
 	// disputedUntil holds the transactions that proposers exclude, with the time of their retry.
 	disputedUntil map[protocol.TransactionID]time.Duration
 	divergence    *nodeinfo.Divergence
@@ -118,7 +119,8 @@ func (r *Replica) Advance() {
 	r.networkHeight = r.computeNetworkHeight()
 	for _, step := range [...]func(){
 		r.advanceHandshake, r.advanceVoting, r.advanceForwarding, r.advanceProposing,
-		r.advanceProposals, r.advanceCandidates, r.advanceRoundTimers, r.advanceDownloads, r.advanceSignal,
+		r.advanceProposals, r.advanceOutline, r.advanceCandidates, r.advanceSegments,
+		r.advanceRoundTimers, r.advanceDownloads, r.advanceSignal,
 	} {
 		if r.isStopped() {
 			break
@@ -182,6 +184,8 @@ func (r *Replica) handleWhileRunning(sender *peer, message wire.Message) {
 		r.handleVote(sender, message)
 	case wire.Proposal:
 		r.handleProposal(sender, message)
+	case wire.Outline:
+		r.handleOutline(sender, message)
 	case wire.Dispute:
 		r.handleDispute(sender, message)
 	case wire.Forward:

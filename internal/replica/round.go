@@ -22,6 +22,12 @@ type round struct {
 	votedAt   time.Duration
 	// isEligible records, from chooseAt on, whose timeout opened the round.
 	isEligible []bool
+	// isClosed is set, with closedAt and transactionCount, once the outline or the
+	// proposal of an accepted proposer has arrived.
+	isClosed         bool
+	closedAt         time.Duration
+	transactionCount int
+	outline          *outline
 	// hasProposal is set once a proposal from an accepted proposer has arrived.
 	hasProposal bool
 	// isBuilding is set once this node has begun its own or the empty block.
@@ -30,6 +36,7 @@ type round struct {
 
 func (r *Replica) enterRound(number uint32) {
 	now := r.environment.Now()
+	r.recordFailedRound()
 	r.current.round = round{chooseAt: now + timeoutGrace, proposeAt: now + collectionDelay}
 	if consensus.IsLeaderless(number) {
 		r.current.round.proposeAt = now + timeoutGrace
@@ -130,13 +137,13 @@ func (r *Replica) advanceRoundTimers() {
 		return
 	}
 	timeout := roundTimeout
-	if !h.round.hasProposal && h.machine.Step() == 0 && !consensus.IsLeaderless(h.machine.Round()) {
+	if !h.round.isClosed && h.machine.Step() == 0 && !consensus.IsLeaderless(h.machine.Round()) {
 		timeout = proposalTimeout
 	}
 	extension := timeoutIncrement * time.Duration(min(maxTimeoutIncrements, int(h.machine.Round()/3)+r.capacity.slowHeightCount))
 	if h.machine.IsVoting() && h.machine.Step() < protocol.VoteTimeout && r.isDue(h.round.proposeAt+timeout+extension) {
 		r.logger.Warn("round timed out", "height", h.number, "round", h.machine.Round(),
-			"has_proposal", h.round.hasProposal, "step", int(h.machine.Step()))
+			"has_proposal", h.round.hasProposal, "transaction_count", h.round.transactionCount, "step", int(h.machine.Step()))
 		h.machine.TimeOut()
 		r.performEffects()
 	}

@@ -14,23 +14,28 @@ import (
 type segment struct {
 	id        protocol.Hash
 	collector *broadcast.Collector
-	decoding  taskState
-	// The remaining fields are immutable once decoding is done.
-	transactions   protocol.Transactions
-	invalidIndexes []int
-	err            error
+	// Decoding sets transactions and err, then verification sets invalidIndexes.
+	decoding, verification taskState
+	transactions           protocol.Transactions
+	invalidIndexes         []int
+	err                    error
 }
 
 // segmentUsage is what one proposer has sent at one height.
 type segmentUsage struct{ count, size int }
 
-func (u segmentUsage) hasRoomFor(size int) bool {
-	return u.count < broadcast.MaxSegments && u.size+size <= protocol.MaxPayloadSize
+func (u segmentUsage) add(size int) segmentUsage {
+	return segmentUsage{count: u.count + 1, size: u.size + size}
+}
+
+// hasSegmentRoom reports whether a proposer may send another segment of size bytes.
+func (h *height) hasSegmentRoom(proposerIndex uint16, size int) bool {
+	used := h.segmentUsage[proposerIndex].add(size)
+	return used.count <= broadcast.MaxSegments && used.size <= protocol.MaxPayloadSize
 }
 
 func (h *height) addSegment(id protocol.Hash, header broadcast.SegmentHeader) *segment {
-	usage := h.segmentUsage[header.ProposerIndex]
-	h.segmentUsage[header.ProposerIndex] = segmentUsage{count: usage.count + 1, size: usage.size + int(header.Size)}
+	h.segmentUsage[header.ProposerIndex] = h.segmentUsage[header.ProposerIndex].add(int(header.Size))
 	h.segments[id] = &segment{id: id, collector: broadcast.NewCollector(header)}
 	return h.segments[id]
 }
@@ -47,7 +52,7 @@ func (r *Replica) sendSegment(h *height, round uint32, transactions protocol.Tra
 		panic(fmt.Sprintf("replica: own segment violates a limit: %v", err))
 	}
 	sent := h.addSegment(id, shards[0].Header)
-	sent.decoding, sent.transactions = taskDone, transactions
+	sent.decoding, sent.verification, sent.transactions = taskDone, taskDone, transactions
 	for index, shard := range shards {
 		sent.collector.Add(shard)
 		if relay := h.peers[header.Relays[index]]; relay != r.self {
@@ -104,14 +109,14 @@ func (r *Replica) handleShard(sender *peer, message wire.Shard) {
 		r.environment.Send(message, slices.DeleteFunc(slices.Clone(h.otherKeys), func(key protocol.PublicKey) bool { return key == proposerKey })...)
 	}
 	if held.decoding == taskPending && held.collector.IsComplete() {
-		r.decodeSegment(held)
+		r.decodeSegment(h, held)
 	}
 }
 
 // acceptsSegment bounds the work that other validators can cause: only a
 // plausible proposer's segments are verified, and only one block's worth.
 func (r *Replica) acceptsSegment(h *height, id protocol.Hash, header *broadcast.SegmentHeader) bool {
-	if int(header.ProposerIndex) >= len(h.peers) || !h.segmentUsage[header.ProposerIndex].hasRoomFor(int(header.Size)) {
+	if int(header.ProposerIndex) >= len(h.peers) || !h.hasSegmentRoom(header.ProposerIndex, int(header.Size)) {
 		return false
 	}
 	isPulled := slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
@@ -119,42 +124,6 @@ func (r *Replica) acceptsSegment(h *height, id protocol.Hash, header *broadcast.
 	})
 	return (isPulled || r.ranksWithin(plausibleProposerCount, h, header.Round, header.ProposerIndex)) &&
 		h.peers[header.ProposerIndex].key.Verify(id, header.Signature)
-}
-
-// decodeSegment decodes, then checks signatures and prefetches concurrently.
-// Execution does not wait for the prefetch, which only warms the cache.
-func (r *Replica) decodeSegment(held *segment) {
-	held.decoding = taskRunning
-	collector := held.collector.Snapshot()
-	var transactions protocol.Transactions
-	var err error
-	r.runAsync(func() error {
-		transactions, err = collector.Decode()
-		return nil
-	}, func() {
-		startedAt := r.environment.Now()
-		r.prefetch(transactions)
-		r.findInvalid(transactions, func(invalidIndexes []int) {
-			held.decoding, held.transactions, held.invalidIndexes, held.err = taskDone, transactions, invalidIndexes, err
-			r.observeSince(StageSignatures, startedAt)
-		})
-	})
-}
-
-func (r *Replica) findInvalid(transactions protocol.Transactions, done func(invalidIndexes []int)) {
-	var invalidIndexes []int
-	r.runAsync(func() error {
-		invalidIndexes = r.config.Verifier.FindInvalid(transactions)
-		return nil
-	}, func() { done(invalidIndexes) })
-}
-
-func (r *Replica) prefetch(transactions protocol.Transactions) {
-	startedAt := r.environment.Now()
-	r.runAsync(func() error {
-		r.config.Chain.Prefetch(transactions)
-		return nil
-	}, func() { r.observeSince(StagePrefetch, startedAt) })
 }
 
 func (r *Replica) handleSegmentRequest(sender *peer, request wire.SegmentRequest) {

@@ -17,6 +17,10 @@ const (
 	// proposeLeadHeights is how many heights ahead a starting validator announces
 	// that it will propose, so that every peer has connected and heard of it.
 	proposeLeadHeights = 2
+	// A validator that lags by maxExecutionLag would propose late, so it gives up
+	// its turns for laggingPauseHeights.
+	maxExecutionLag     = 100 * time.Millisecond
+	laggingPauseHeights = 10
 	// staleDelay is how long after a block is due the node still counts as current.
 	staleDelay = 4 * time.Second
 )
@@ -53,14 +57,22 @@ func (r *Replica) announceStatus() {
 	case r.current.machine.IsVoting():
 		until = noProposeLimit
 	}
-	if until == status.ProposeUntil {
-		return
-	}
-	if status.ProposeUntil == 0 {
+	switch {
+	case until != 0 && status.ProposeUntil == 0:
 		status.ProposeFrom = r.current.number + proposeLeadHeights
+	case until != 0 && status.ProposeFrom <= r.next.number+1 && r.isLagging():
+		status.ProposeFrom = r.current.number + laggingPauseHeights
+	case until == status.ProposeUntil:
+		return
 	}
 	status.ProposeUntil = until
 	r.environment.Send(*status, r.listConnectedKeys()...)
+}
+
+// isLagging reports whether this node is still executing a block that a quorum decided a while ago.
+func (r *Replica) isLagging() bool {
+	h := r.current
+	return h.machine.CommitCertificate() != nil && h.machine.IsVoting() && !h.isCommitting && r.isDue(h.decidedAt+maxExecutionLag)
 }
 
 func (r *Replica) listConnectedKeys() []protocol.PublicKey {

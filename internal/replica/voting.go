@@ -131,6 +131,7 @@ func (r *Replica) performEffects() {
 		case consensus.EnterRound:
 			r.enterRound(effect.Round)
 		case consensus.Commit:
+			r.current.decidedAt = r.environment.Now()
 			if r.current.machine.Step() == protocol.VotePrecommit {
 				r.observeSince(StagePrecommit, r.current.round.votedAt)
 			}

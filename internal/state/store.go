@@ -194,3 +194,15 @@ func (s *Store) GetStatistics() Statistics {
 		StallCount:       s.stallCount.Load(),
 	}
 }
+
+// GetFileSize returns the size in bytes of the store in directory, which may be
+// open or importing, or zero if there is none.
+func GetFileSize(fs vfs.FS, directory string) int64 {
+	file, err := fs.Open(filepath.Join(directory, pageFileName), vfs.ReadOnly)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	size, _ := file.Size()
+	return size
+}

@@ -56,7 +56,7 @@ func (m Proposal) EncodeTo(w *codec.Writer) {
 func readProposal(r *codec.Reader) Message {
 	message := Proposal{
 		Vote: protocol.ReadVote(r), Header: protocol.ReadHeader(r),
-		Segments: codec.ReadList(r, broadcast.MaxSegments, protocol.HashSize, protocol.ReadHash),
+		Segments: readSegmentIDs(r),
 		Excluded: readBitmap(r), Certificate: readOptional(r, protocol.ReadCertificate),
 	}
 	expected := protocol.Ballot{
@@ -67,4 +67,41 @@ func readProposal(r *codec.Reader) Message {
 		r.Failf("proposal signs %+v, expected %+v", message.Vote.Ballot, expected)
 	}
 	return message
+}
+
+// Outline announces the input of the sender's Proposal before the sender has
+// executed it. It is a hint, and unsigned.
+type Outline struct {
+	Height           uint64
+	Round            uint32
+	TimeMs           uint64
+	NextVersion      protocol.Version
+	TransactionCount uint32
+	Segments         []protocol.Hash
+	Excluded         Bitmap
+}
+
+// Kind implements Message.
+func (Outline) Kind() Kind { return KindOutline }
+
+// EncodeTo implements Message.
+func (m Outline) EncodeTo(w *codec.Writer) {
+	w.Uint64(m.Height)
+	w.Uint32(m.Round)
+	w.Uint64(m.TimeMs)
+	w.Uint16(uint16(m.NextVersion))
+	w.Uint32(m.TransactionCount)
+	codec.WriteList(w, m.Segments)
+	w.Bytes(m.Excluded)
+}
+
+func readOutline(r *codec.Reader) Message {
+	return Outline{
+		Height: r.Uint64(), Round: r.Uint32(), TimeMs: r.Uint64(), NextVersion: protocol.Version(r.Uint16()),
+		TransactionCount: r.Uint32(), Segments: readSegmentIDs(r), Excluded: readBitmap(r),
+	}
+}
+
+func readSegmentIDs(r *codec.Reader) []protocol.Hash {
+	return codec.ReadList(r, broadcast.MaxSegments, protocol.HashSize, protocol.ReadHash)
 }

@@ -34,6 +34,7 @@ const (
 	KindBlockRequest     Kind = 16
 	KindBlock            Kind = 17
 	KindBlockUnavailable Kind = 18
+	KindOutline          Kind = 19
 	KindAddressRequest   Kind = 24
 	KindAddresses        Kind = 25
 	KindSnapshotQuery    Kind = 32
@@ -65,6 +66,7 @@ var definitions = map[Kind]definition{
 	KindStatus:           {transport.LaneConsensus, readStatus},
 	KindVote:             {transport.LaneConsensus, readVote},
 	KindProposal:         {transport.LaneConsensus, readProposal},
+	KindOutline:          {transport.LaneConsensus, readOutline},
 	KindDispute:          {transport.LaneConsensus, readDispute},
 	KindForward:          {transport.LaneBulk, readForward},
 	KindShard:            {transport.LaneBulk, readShard},

@@ -40,6 +40,7 @@ func buildSamples(tb testing.TB) []wire.Message {
 		wire.Vote{Vote: prevote, Certificate: &certificate},
 		wire.Proposal{Vote: proposal, Header: header, Segments: []protocol.Hash{{1}}, Excluded: wire.Bitmap{5}},
 		wire.Dispute{Reference: reference, StateRoot: protocol.Hash{1}, Causes: wire.Bitmap{1}, Dependents: wire.Bitmap{2}},
+		wire.Outline{Height: 5, Round: 1, TimeMs: 2, NextVersion: 3, TransactionCount: 4, Segments: []protocol.Hash{{1}}, Excluded: wire.Bitmap{5}},
 		wire.Forward{Height: 5, Transactions: transactions},
 		wire.Shard{Shard: shards[1]},
 		wire.SegmentRequest{Reference: reference},

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package daemon
+
+func populatePages(buffer []byte) { clear(buffer) }
