@@ -30,6 +30,8 @@ type capacity struct {
 	slowHeightCount int
 	// congestedCount is the number of consecutive blocks without room for this node's transactions.
 	congestedCount int
+	// ownCount and totalCount are decaying sums of this node's and of all committed transactions.
+	ownCount, totalCount int
 }
 
 // updateCapacity estimates from one block how many transactions fit in the
@@ -86,12 +88,30 @@ func (h *height) hasRejection() bool {
 	return slices.ContainsFunc(h.candidates, func(block *candidate) bool { return block.err != nil || h.hasDisputes(block.hash) })
 }
 
+// computeShareCount returns how many transactions of a full block this node can
+// expect to supply: its recent share, and at least an equal one.
+func (r *Replica) computeShareCount() int {
+	c := &r.capacity
+	return max(c.blockLimit*c.ownCount/(c.totalCount+1), c.blockLimit/len(r.current.peers)+1)
+}
+
+// computeForwardLimit bounds what this node sends to one proposer. Under a
+// backlog every node could fill a block, and together they would swamp each
+// proposer in turn, so that the backlog never ends.
+func (r *Replica) computeForwardLimit() int {
+	if r.capacity.congestedCount == 0 && r.current.machine.Round() == 0 {
+		return r.capacity.blockLimit
+	}
+	return min(r.capacity.blockLimit, r.computeShareCount()*3/2)
+}
+
 // updateAdmissionLimit refuses excess load early instead of queueing it. While
 // full blocks leave this node's transactions behind, it holds eight, then four,
 // then two blocks' worth of its share. The first steps absorb the backlog of a
 // failed round without a refusal.
 func (r *Replica) updateAdmissionLimit(committedCount, leftBehindCount int) {
 	c, header := &r.capacity, r.head.Header
+	c.ownCount, c.totalCount = c.ownCount*7/8+committedCount, c.totalCount*7/8+int(header.TransactionCount)
 	isFull := int(header.TransactionCount) >= c.blockLimit/2 || header.ProposerIndex == protocol.NoProposer
 	if isFull && leftBehindCount > committedCount/4 {
 		c.congestedCount = min(c.congestedCount+1, 3)
@@ -100,8 +120,7 @@ func (r *Replica) updateAdmissionLimit(committedCount, leftBehindCount int) {
 	}
 	limit := 3 * max(c.blockLimit, initialBlockLimit/2)
 	if c.congestedCount > 0 {
-		shareCount := max(committedCount, 2*c.blockLimit/len(r.current.peers))
-		limit = min(limit, max(minAdmissionLimit, shareCount*16>>c.congestedCount))
+		limit = min(limit, max(minAdmissionLimit, r.computeShareCount()*16>>c.congestedCount))
 	}
 	r.config.Pool.SetAdmissionLimit(limit)
 }

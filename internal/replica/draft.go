@@ -103,6 +103,16 @@ func (r *Replica) verifyDraft(d *draft) {
 	})
 }
 
+// releaseCommitted frees the room of transactions that were also forwarded to the
+// proposer of a later round of the parent.
+func (d *draft) releaseCommitted(results []protocol.Result) {
+	for index := 0; index < len(results) && len(d.isQueued) > 0; index++ {
+		if d.isQueued[results[index].ID.Digest()] {
+			d.count--
+		}
+	}
+}
+
 // streamDraft sends a segment ahead of the cutoff if enough transactions wait.
 // It leaves half of the segments for the cutoff and for later rounds.
 func (r *Replica) streamDraft(h *height, round uint32) {

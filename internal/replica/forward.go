@@ -66,7 +66,7 @@ func (r *Replica) advanceForwarding() {
 		return
 	}
 	f.flushedAt = r.environment.Now()
-	transactions := r.config.Pool.TakeUnforwarded(target.height, r.capacity.blockLimit-f.sentCount)
+	transactions := r.config.Pool.TakeUnforwarded(target.height, r.computeForwardLimit()-f.sentCount)
 	f.sentCount += len(transactions)
 	r.sendForward(target.proposer, target.height, transactions)
 	r.requestAdvance()

@@ -145,6 +145,7 @@ func (r *Replica) finishHeight(head *chain.Head, executed *chain.Executed) {
 	r.observer.HandleCommit(head, executed)
 	r.addRecent(executed)
 	r.downloader.MarkCommitted(h.number)
+	r.next.draft.releaseCommitted(executed.Results)
 	r.excludeDisputed()
 	r.clockSkew = r.measureClockSkew()
 	r.updateAdmissionLimit(committedCount, r.config.Pool.Requeue(0, h.number))
