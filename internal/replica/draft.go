@@ -16,6 +16,8 @@ const (
 	// they save time after the cutoff.
 	minSegmentCount    = 500
 	minSegmentInterval = 120 * time.Millisecond
+	// maxVerificationCount lets a backlog be streamed while its rest is verified.
+	maxVerificationCount = 3000
 	// maxDraftSize leaves room for the length prefix of each segment.
 	maxDraftSize = protocol.MaxPayloadSize - 4*broadcast.MaxSegments
 	// reservedDraftSize is divided equally among the senders.
@@ -56,7 +58,18 @@ func (r *Replica) handleForward(sender *peer, message wire.Forward) {
 		return
 	}
 	h.draft.addTransactions(sender, message.Transactions, r.capacity.blockLimit, len(h.peers))
-	r.verifyDraft(&h.draft)
+	r.advanceDrafts()
+}
+
+// advanceDrafts checks forwarded signatures, except while they would compete with
+// the execution of the current block or can no longer enter it.
+func (r *Replica) advanceDrafts() {
+	if h := r.current; !h.round.isBuilding && !h.round.isClosed {
+		r.verifyDraft(&h.draft)
+	}
+	if !r.current.isExecuting() {
+		r.verifyDraft(&r.next.draft)
+	}
 }
 
 // addTransactions keeps a share of the count and of the size for each sender, so
@@ -87,8 +100,8 @@ func (r *Replica) verifyDraft(d *draft) {
 	if d.isVerifying || len(d.unverified) == 0 {
 		return
 	}
-	transactions := d.unverified
-	d.unverified, d.isVerifying = nil, true
+	transactions := d.unverified[:min(len(d.unverified), maxVerificationCount)]
+	d.unverified, d.isVerifying = d.unverified[len(transactions):], true
 	r.findInvalid(transactions, func(invalidIndexes []int) {
 		for index, transaction := range transactions {
 			if _, isInvalid := slices.BinarySearch(invalidIndexes, index); isInvalid || d.isQueued[transaction.ID().Digest()] {
@@ -99,7 +112,6 @@ func (r *Replica) verifyDraft(d *draft) {
 			d.queued = append(d.queued, transaction)
 		}
 		d.isVerifying = false
-		r.verifyDraft(d)
 	})
 }
 

@@ -78,9 +78,9 @@ func (r *Replica) chooseForwardTarget() (forwardTarget, time.Duration) {
 	computeDeadline := func(proposer *peer, cutoffAt time.Duration) time.Duration {
 		return cutoffAt - r.getRoundTrip(proposer)/2 - forwardMargin
 	}
-	target := forwardTarget{proposer: r.chooseProposer(h, h.machine.Round()), height: h.number, round: h.machine.Round()}
+	target := forwardTarget{proposer: h.round.proposer, height: h.number, round: h.machine.Round()}
 	if target.proposer != nil && !h.round.isClosed && h.findLeadingCertificate() == nil {
-		deadline := computeDeadline(target.proposer, h.round.proposeAt)
+		deadline := computeDeadline(target.proposer, h.round.getCutoff())
 		if f.flushedAt < deadline && r.environment.Now() < deadline+forwardMargin {
 			return target, deadline
 		}
@@ -89,7 +89,7 @@ func (r *Replica) chooseForwardTarget() (forwardTarget, time.Duration) {
 	if target.proposer == nil {
 		return target, 0
 	}
-	return target, computeDeadline(target.proposer, h.round.proposeAt+r.getBlockInterval())
+	return target, computeDeadline(target.proposer, h.round.getCutoff()+r.getBlockInterval())
 }
 
 // computeFlushTime returns the first time of the schedule that follows flushedAt.

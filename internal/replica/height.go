@@ -46,6 +46,7 @@ type height struct {
 	// attemptedRoundCount is the number of rounds in which a proposer closed a block.
 	attemptedRoundCount int
 	executionDuration   time.Duration
+	ownExecutionCount   int
 	// decidedAt is when the commit certificate became known.
 	decidedAt time.Duration
 	// disputes is indexed like validators.
@@ -112,6 +113,9 @@ func (r *Replica) beginHeight(cutoffAt time.Duration) {
 	h.machine = consensus.NewMachine(h.number, r.head.System.Version, h.validators)
 	h.beganAt = r.environment.Now()
 	h.round = round{proposeAt: max(cutoffAt, h.beganAt)}
+	if target := r.forwarder.target; target.height == h.number {
+		h.round.proposer = target.proposer
+	}
 	r.self.status.Height, r.self.status.EarliestHeight = r.head.Header.Height, r.config.Chain.Log().EarliestHeight()
 	if err := r.config.Chain.CheckSupport(); err != nil {
 		r.halt(nodeinfo.ModeUnsupportedVersion, err.Error())

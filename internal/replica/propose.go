@@ -46,11 +46,11 @@ func (r *Replica) proposeNewBlock(round uint32) {
 		r.buildBlock(segments, excluded)
 		return
 	}
-	if !r.isDue(h.round.proposeAt) {
+	if !r.isDue(h.round.getCutoff()) {
 		r.streamDraft(h, round)
 		return
 	}
-	if h.draft.isVerifying && !r.isDue(h.round.proposeAt+maxCutoffDelay) {
+	if h.draft.isVerifying && !r.isDue(h.round.getCutoff()+maxCutoffDelay) {
 		return
 	}
 	r.flushDraft(h, round)
@@ -140,11 +140,13 @@ func (r *Replica) hasSignedNothing(h *height, round uint32) bool {
 func (r *Replica) buildOwnCandidate(input rules.Input, done func(*chain.Executed)) {
 	h, parent, round, startedAt := r.current, r.head, r.current.machine.Round(), r.environment.Now()
 	h.round.isBuilding = true
+	h.ownExecutionCount++
 	var executed *chain.Executed
 	r.runAsync(func() (err error) {
 		executed, err = r.config.Chain.Execute(parent, input)
 		return ignoreStaleParent(err)
 	}, func() {
+		h.ownExecutionCount--
 		if executed != nil && r.hasSignedNothing(h, round) {
 			r.recordExecution(h, executed, startedAt)
 			r.addOwnCandidate(executed)

@@ -118,8 +118,8 @@ func (r *Replica) Advance() {
 	r.environment.SetTimer(r.timerDeadline)
 	r.networkHeight = r.computeNetworkHeight()
 	for _, step := range [...]func(){
-		r.advanceHandshake, r.advanceVoting, r.advanceForwarding, r.advanceProposing,
-		r.advanceProposals, r.advanceOutline, r.advanceCandidates, r.advanceSegments,
+		r.advanceHandshake, r.advanceVoting, r.trackProposer, r.advanceForwarding, r.advanceProposing,
+		r.advanceProposals, r.advanceOutline, r.advanceCandidates, r.advanceSegments, r.advanceDrafts,
 		r.advanceRoundTimers, r.advanceDownloads, r.advanceSignal,
 	} {
 		if r.isStopped() {

@@ -18,8 +18,11 @@ type round struct {
 	chooseAt time.Duration
 	// proposeAt is the cutoff: the time at which the proposal is due.
 	proposeAt time.Duration
-	resentAt  time.Duration
-	votedAt   time.Duration
+	// replacedAt is when another validator took over from the expected proposer.
+	proposer   *peer
+	replacedAt time.Duration
+	resentAt   time.Duration
+	votedAt    time.Duration
 	// isEligible records, from chooseAt on, whose timeout opened the round.
 	isEligible []bool
 	// isClosed is set, with closedAt and transactionCount, once the outline or the
@@ -32,6 +35,25 @@ type round struct {
 	hasProposal bool
 	// isBuilding is set once this node has begun its own or the empty block.
 	isBuilding bool
+}
+
+// getCutoff returns proposeAt, or a slightly later time if a replacement proposer
+// has yet to receive the transactions. The round's timeouts do not move.
+func (current *round) getCutoff() time.Duration {
+	return min(max(current.proposeAt, current.replacedAt+collectionDelay-timeoutGrace), current.proposeAt+collectionDelay)
+}
+
+// trackProposer notes a change of the current round's expected proposer.
+func (r *Replica) trackProposer() {
+	h := r.current
+	if !r.isProposerChosen() {
+		return
+	}
+	proposer := r.chooseProposer(h, h.machine.Round())
+	if h.round.proposer != proposer && h.round.proposer != nil {
+		h.round.replacedAt = r.environment.Now()
+	}
+	h.round.proposer = proposer
 }
 
 func (r *Replica) enterRound(number uint32) {

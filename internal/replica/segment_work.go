@@ -56,7 +56,8 @@ func (r *Replica) advanceSegments() {
 }
 
 func (h *height) isExecuting() bool {
-	return h.isExecutingOutline() || slices.ContainsFunc(h.candidates, func(block *candidate) bool { return block.execution == taskRunning })
+	return h.ownExecutionCount > 0 || h.isExecutingOutline() ||
+		slices.ContainsFunc(h.candidates, func(block *candidate) bool { return block.execution == taskRunning })
 }
 
 func (r *Replica) findInvalid(transactions protocol.Transactions, done func(invalidIndexes []int)) {

@@ -19,8 +19,8 @@ const (
 	proposeLeadHeights = 2
 	// A validator that lags by maxExecutionLag would propose late, so it gives up
 	// its turns for laggingPauseHeights.
-	maxExecutionLag     = 100 * time.Millisecond
-	laggingPauseHeights = 10
+	maxExecutionLag     = 30 * time.Millisecond
+	laggingPauseHeights = 30
 	// staleDelay is how long after a block is due the node still counts as current.
 	staleDelay = 4 * time.Second
 )
@@ -69,10 +69,13 @@ func (r *Replica) announceStatus() {
 	r.environment.Send(*status, r.listConnectedKeys()...)
 }
 
-// isLagging reports whether this node is still executing a block that a quorum decided a while ago.
+// isLagging reports whether this node is still executing a block that a quorum
+// decided a while ago. The next proposer keeps its turn: it lags because it is
+// collecting its block, which a replacement would have to start from nothing.
 func (r *Replica) isLagging() bool {
 	h := r.current
-	return h.machine.CommitCertificate() != nil && h.machine.IsVoting() && !h.isCommitting && r.isDue(h.decidedAt+maxExecutionLag)
+	return h.machine.CommitCertificate() != nil && h.machine.IsVoting() && !h.isCommitting &&
+		r.isDue(h.decidedAt+maxExecutionLag) && r.chooseProposer(r.next, 0) != r.self
 }
 
 func (r *Replica) listConnectedKeys() []protocol.PublicKey {
