@@ -10,16 +10,28 @@ const (
 	checkpointBlockCount = 32
 )
 
+// coldReplayLiveSize is the live size above which updates rarely share a branch.
+// Replay then reads a page for each page written, and a longer interval saves no write.
+const coldReplayLiveSize = 32 << 30
+
+func computeCheckpointPageCount(liveSize int64) int {
+	if liveSize > coldReplayLiveSize {
+		return checkpointPageCount / 2
+	}
+	return checkpointPageCount
+}
+
 // backlog measures the commits since the start of the last checkpoint.
 type backlog struct{ pageCount, writeCount, blockCount int }
 
-func (b backlog) isCheckpointDue() bool {
-	return b.pageCount >= checkpointPageCount || b.writeCount >= checkpointWriteCount || b.blockCount >= checkpointBlockCount
+func (b backlog) isCheckpointDue(liveSize int64) bool {
+	return b.pageCount >= computeCheckpointPageCount(liveSize) ||
+		b.writeCount >= checkpointWriteCount || b.blockCount >= checkpointBlockCount
 }
 
 // isFull reports whether commits must wait for the running checkpoint.
-func (b backlog) isFull() bool {
-	return b.pageCount >= checkpointPageCount*3/2 || b.writeCount >= checkpointWriteCount*3/2
+func (b backlog) isFull(liveSize int64) bool {
+	return b.pageCount >= computeCheckpointPageCount(liveSize)*3/2 || b.writeCount >= checkpointWriteCount*3/2
 }
 
 // Commit makes update, which must be staged on the latest view, the state of the
@@ -36,7 +48,7 @@ func (s *Store) Commit(update *Update) error {
 	s.backlog.blockCount++
 	if len(s.checkpointResult) > 0 {
 		s.waitForCheckpoint()
-	} else if s.checkpointResult != nil && s.backlog.isFull() {
+	} else if s.checkpointResult != nil && s.backlog.isFull(s.liveSize.Load()) {
 		s.stallCount.Add(1)
 		s.waitForCheckpoint()
 	}
@@ -47,7 +59,7 @@ func (s *Store) Commit(update *Update) error {
 	for _, key := range update.replacedLeaves {
 		s.pages.leaves.removeLeaf(key)
 	}
-	if s.checkpointResult == nil && s.backlog.isCheckpointDue() && !s.options.HasManualCheckpoints {
+	if s.checkpointResult == nil && s.backlog.isCheckpointDue(s.liveSize.Load()) && !s.options.HasManualCheckpoints {
 		view, result := s.beginCheckpoint(), make(chan error, 1)
 		s.checkpointResult = result
 		go func() { result <- s.writeCheckpoint(view) }()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -195,6 +196,28 @@ func TestReadersSeeOneHeightDuringBackgroundCheckpoints(t *testing.T) {
 	summary, err := Verify(vfs.OS, directory)
 	require.NoError(t, err)
 	require.Equal(t, contents.computeRoot(), summary.Root)
+}
+
+func TestCommitWaitsForCheckpointOnlyWithFullBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openTestStore(t, importModel(t, model{}), Options{})
+		runningCheckpoint := make(chan error, 1)
+		store.checkpointResult = runningCheckpoint
+		store.backlog.pageCount = checkpointPageCount
+		require.NoError(t, commitWrites(store, nil))
+
+		store.liveSize.Store(coldReplayLiveSize + 1) // Halves the limit.
+		commitResult := make(chan error, 1)
+		go func() { commitResult <- commitWrites(store, nil) }()
+		synctest.Wait()
+		require.Empty(t, commitResult)
+		require.Equal(t, uint64(1), store.GetStatistics().StallCount)
+		require.Equal(t, uint64(1), store.AcquireView().Height())
+
+		runningCheckpoint <- nil
+		require.NoError(t, <-commitResult)
+		require.NoError(t, store.Close())
+	})
 }
 
 func TestInvalidUseIsRefused(t *testing.T) {
