@@ -39,7 +39,10 @@ func (c *Client) downloadState(ctx context.Context, target protocol.Header) (err
 		}
 	}
 	c.progress.beginStage(StageState)
-	c.importer.SetTarget(target.Height, target.StateRoot)
+	if hash := target.ComputeHash(); hash != c.targetHash {
+		c.targetHash = hash
+		c.importer.SetTarget(target.Height, target.StateRoot)
+	}
 	download, startedAt := chunkDownload{Client: c, height: target.Height}, time.Now()
 	if err := download.fetchMissing(ctx); err != nil {
 		return err

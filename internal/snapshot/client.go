@@ -58,6 +58,8 @@ type Client struct {
 	minRetryHeight uint64
 	// importer is opened only once there is a target, because that invalidates the local state.
 	importer *state.Importer
+	// targetHash names the block whose state the importer loads.
+	targetHash protocol.Hash
 }
 
 // NewClient returns a Client without peers.
@@ -105,8 +107,12 @@ func (c *Client) Run(ctx context.Context) (err error) {
 		if err := c.loadTarget(ctx, target); !errors.Is(err, errNoSource) {
 			return err
 		}
-		c.logger.Warn("no peer completes the snapshot; selecting another", "height", target.Header.Height, "stage", c.GetProgress().Stage)
-		c.resumeHeight, c.minRetryHeight = nil, target.Header.Height+1
+		progress := c.GetProgress()
+		c.logger.Warn("lost every source of the snapshot", "height", target.Header.Height, "progress", progress.String())
+		// Sources that have delivered may return after a short outage.
+		if c.resumeHeight = &target.Header.Height; progress.Fraction == 0 {
+			c.resumeHeight, c.minRetryHeight = nil, target.Header.Height+1
+		}
 	}
 }
 

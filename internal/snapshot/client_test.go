@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"nerova.example/ledger/internal/state"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/trie"
 )
 
 func TestSnapshotBeforeAtAndAfterEachTransitionContinuesTheChain(t *testing.T) {
@@ -137,6 +139,34 @@ func TestSnapshotMovesToNewerRootAfterLosingItsSource(t *testing.T) {
 			return reply
 		}))
 		require.EqualValues(t, shortHistory+1, node.requireEqualHead(t, from).Head().Header.Height)
+	})
+}
+
+func TestSnapshotKeepsItsRootAndChunksThroughOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		from, node := newCompleteSource(t, shortHistory, manyBalances), newReceiver(t, 0)
+		var mutex sync.Mutex
+		var outageEnd time.Time
+		deliveryCounts := map[trie.Prefix]int{}
+		require.NoError(t, node.synchronize(t, from, func(reply wire.Message) wire.Message {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if time.Now().Before(outageEnd) {
+				return nil
+			}
+			if chunk, isChunk := reply.(wire.Chunk); isChunk {
+				if deliveryCounts[chunk.Chunk.Prefix]++; outageEnd.IsZero() {
+					outageEnd = time.Now().Add(time.Minute)
+					require.NoError(t, from.generator.ExtendTo(t.Context(), shortHistory+5))
+				}
+			}
+			return reply
+		}))
+		require.EqualValues(t, shortHistory, *node.resumeHeight)
+		require.Greater(t, len(deliveryCounts), 1)
+		for prefix, count := range deliveryCounts {
+			require.Equal(t, 1, count, "chunk %s", prefix)
+		}
 	})
 }
 

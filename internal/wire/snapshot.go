@@ -25,7 +25,8 @@ type SnapshotMessage interface {
 	GetRequestID() RequestID
 }
 
-// SnapshotQuery asks for a SnapshotOffer.
+// SnapshotQuery asks for a SnapshotOffer. Both use another lane than chunks, so
+// that a lease is renewed while the link is saturated.
 type SnapshotQuery struct {
 	RequestID
 	// AfterHeight excludes the transitions up to that height.
