@@ -5,6 +5,7 @@ package chain
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"nerova.example/ledger/internal/blocklog"
 	"nerova.example/ledger/internal/rules"
@@ -27,6 +28,7 @@ type Chain struct {
 	registry *rules.Registry
 	store    *state.Store
 	log      *blocklog.Log
+	ahead    atomic.Pointer[executionAhead]
 
 	// mutex makes the head and the store's latest view change together.
 	mutex sync.RWMutex

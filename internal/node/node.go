@@ -89,6 +89,7 @@ func Open(options Options) (*Node, error) {
 	n.replica, err = replica.New(replica.Config{
 		Key: key, Chain: n.chain, Signer: storage.signer, Pool: n.pool, Verifier: n.verifier,
 		FS: vfs.OS, Home: options.Home, Release: options.Release,
+		CheckpointHeight: options.Config.Sync.CheckpointHeight, CheckpointValidatorsHash: options.Config.Sync.CheckpointValidatorsHash,
 		MaxSignalVersion: options.Config.Upgrade.MaxSignalVersion, Nonce: rand.Uint64(), Logger: options.Logger,
 	}, environment{n.loop, n.network}, observer{n})
 	if err == nil {

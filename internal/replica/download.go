@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"fmt"
 	"time"
 
+	"nerova.example/ledger/internal/chain"
+	"nerova.example/ledger/internal/node/nodeinfo"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -10,6 +13,12 @@ import (
 // downloadDelay is how long voting may take on a proposal in hand before the
 // block is downloaded from a peer that has committed it.
 const downloadDelay = time.Second
+
+// download is a height's block from a peer. certificate is set once it is verified.
+type download struct {
+	block       *protocol.Block
+	certificate *protocol.VerifiedCertificate
+}
 
 func (r *Replica) handleBlock(sender *peer, message wire.Block) {
 	if r.downloader.AddBlock(r.environment.Now(), sender.key, message) {
@@ -31,34 +40,55 @@ func (r *Replica) advanceDownloads() {
 	for _, request := range r.downloader.PlanRequests(r.environment.Now(), firstHeight) {
 		r.environment.Send(wire.BlockRequest{Height: request.Height}, request.Peer)
 	}
-	if downloaded := r.downloader.PeekBlock(h.number); downloaded != nil && !hasDecidedBlock && !h.isVerifyingDownload {
-		r.verifyDownload(downloaded)
+	switch {
+	case h.isCommitting:
+		decided := h.findCandidate(certificate.Ballot().BlockHash).executed
+		r.verifyDownload(r.next, decided.System.Version, decided)
+	case hasDecidedBlock:
+	case h.download.certificate != nil:
+		r.addCandidate(h.download.block)
+		h.machine.AddCertificate(h.download.certificate)
+		r.requestAdvance()
+	default:
+		r.verifyDownload(h, r.head.System.Version, nil)
 	}
 }
 
-// verifyDownload takes the validator set and the version from the verified head,
-// never from the peer.
-func (r *Replica) verifyDownload(downloaded *wire.Block) {
-	h, version := r.current, r.head.System.Version
-	h.isVerifyingDownload = true
+// verifyDownload takes the validator set and the version from verified history,
+// never from the peer. committingParent is set if h is the next height, whose
+// execution then overlaps with the parent's fsync.
+func (r *Replica) verifyDownload(h *height, version protocol.Version, committingParent *chain.Executed) {
+	downloaded := r.downloader.PeekBlock(h.number)
+	if downloaded == nil || h.download.block != nil {
+		return
+	}
+	h.download.block = downloaded.Block
 	var certificate *protocol.VerifiedCertificate
 	var err error
 	r.runAsync(func() error {
 		certificate, err = downloaded.CertifiedHeader().Verify(r.genesis, version, h.validators)
+		if err == nil && committingParent != nil {
+			r.config.Chain.ExecuteAhead(committingParent, downloaded.Block)
+		}
 		return nil
 	}, func() {
-		h.isVerifyingDownload = false
-		if h != r.current {
-			return
+		h.download.certificate = certificate
+		if err != nil && r.downloader.PeekBlock(h.number) == downloaded {
+			r.logger.Warn("rejected a downloaded block", "height", h.number, "peer", r.downloader.RejectBlock(h.number), "error", err)
 		}
 		if err != nil {
-			r.logger.Warn("rejected a downloaded block", "height", h.number, "peer", r.downloader.RejectBlock(h.number), "error", err)
-			return
-		}
-		r.addCandidate(downloaded.Block)
-		h.machine.AddCertificate(certificate)
-		if following := r.downloader.PeekBlock(h.number + 1); following != nil {
-			r.prefetch(following.Block.Transactions)
+			h.download.block = nil
 		}
 	})
+	if following := r.downloader.PeekBlock(h.number + 1); following != nil {
+		r.prefetch(following.Block.Transactions)
+	}
+}
+
+// compareWithCheckpoint stops a node that has replayed a history which a retired quorum forged.
+func (r *Replica) compareWithCheckpoint() {
+	if h, expected := r.current, r.config.CheckpointValidatorsHash; h.number == r.config.CheckpointHeight && h.validators.Hash() != expected {
+		r.halt(nodeinfo.ModeDiverged, fmt.Sprintf("height %d has validator set %s, but sync.checkpoint_validators_hash is %s",
+			h.number, h.validators.Hash(), expected))
+	}
 }

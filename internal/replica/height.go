@@ -34,6 +34,7 @@ type height struct {
 	draft              draft
 	segments           map[protocol.Hash]*segment
 	segmentUsage       map[uint16]segmentUsage
+	download           download
 	unverifiedSegments []*segment
 
 	// The remaining fields are used once the height is current.
@@ -52,9 +53,8 @@ type height struct {
 	// disputes is indexed like validators.
 	disputes [][]wire.Dispute
 	// ownVotes holds the latest message of each vote type, for resending.
-	ownVotes            [protocol.VoteTimeout + 1]wire.Message
-	isVerifyingDownload bool
-	isCommitting        bool
+	ownVotes     [protocol.VoteTimeout + 1]wire.Message
+	isCommitting bool
 }
 
 func (r *Replica) newHeight(number uint64, validators *protocol.ValidatorSet) *height {
@@ -120,6 +120,7 @@ func (r *Replica) beginHeight(cutoffAt time.Duration) {
 	if err := r.config.Chain.CheckSupport(); err != nil {
 		r.halt(nodeinfo.ModeUnsupportedVersion, err.Error())
 	}
+	r.compareWithCheckpoint()
 }
 
 // commitCandidate makes a decided and executed block durable, then begins the next height.

@@ -36,6 +36,9 @@ type Config struct {
 	Release int
 	// MaxSignalVersion holds back the readiness signal for later versions. Zero holds back none.
 	MaxSignalVersion protocol.Version
+	// CheckpointValidatorsHash is the set that the operator requires at CheckpointHeight, unless that is zero.
+	CheckpointHeight         uint64
+	CheckpointValidatorsHash protocol.Hash
 	// Nonce must be random for each process.
 	Nonce  uint64
 	Logger *slog.Logger
@@ -116,7 +119,7 @@ func (r *Replica) Advance() {
 	}
 	r.timerDeadline = r.environment.Now() + maxTimerDelay
 	r.environment.SetTimer(r.timerDeadline)
-	r.networkHeight = r.computeNetworkHeight()
+	r.networkHeight = max(r.computeNetworkHeight(), r.config.CheckpointHeight)
 	for _, step := range [...]func(){
 		r.advanceHandshake, r.advanceVoting, r.trackProposer, r.advanceForwarding, r.advanceProposing,
 		r.advanceProposals, r.advanceOutline, r.advanceCandidates, r.advanceSegments, r.advanceDrafts,

@@ -22,7 +22,17 @@ import (
 func TestValidatorReplaysBothActivationsAndSetChanges(t *testing.T) {
 	network := createAgedNetwork(t, testAccounts)
 	network.startUnderLoad()
-	network.applyAction(scenario.Start, returning)
+	startWithCheckpoint := func(height uint64) {
+		network.editConfig(returning, func(settings *config.Config) {
+			settings.Sync.CheckpointHeight, settings.Sync.CheckpointValidatorsHash = height, network.Genesis.Checkpoint().NextValidators.Hash()
+		})
+		network.applyAction(scenario.Start, returning)
+	}
+	// The genesis set returns only at the end of the history.
+	startWithCheckpoint(100)
+	waitForStatus(t, network.Network, returning, func(status devnet.ValidatorStatus) bool { return status.Status == "diverged" && status.Height == 99 })
+	network.applyAction(scenario.Kill, returning)
+	startWithCheckpoint(generatedBlockCount)
 	summary := network.stopAndVerify()[returning]
 	require.EqualValues(t, 1, summary.EarliestHeight)
 	require.Zero(t, network.countLogLines(returning, "snapshot"))
