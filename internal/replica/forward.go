@@ -21,10 +21,6 @@ const (
 
 	// relayHeight marks a follower's batch, which the recipient forwards on.
 	relayHeight = 0
-	// A follower sends a batch every relayInterval, and sends a transaction to
-	// its next peer if it is not committed within relayRetryHeights.
-	relayInterval     = 25 * time.Millisecond
-	relayRetryHeights = 2
 )
 
 type forwardTarget struct {
@@ -111,31 +107,6 @@ func (r *Replica) sendForward(recipient *peer, height uint64, transactions proto
 		} else {
 			r.environment.Send(message, recipient.key)
 		}
-	}
-}
-
-// relayTransactions hands a follower's transactions to one of its current peers,
-// preferring validators that vote. A retry goes to the next peer.
-func (r *Replica) relayTransactions() {
-	if !r.isDue(r.forwarder.flushedAt + relayInterval) {
-		return
-	}
-	r.forwarder.flushedAt = r.environment.Now()
-	r.isDue(r.forwarder.flushedAt + relayInterval)
-	var voting, others []*peer
-	for _, other := range r.peers {
-		if other.status.ProposeUntil == noProposeLimit && other.status.Height+1 >= r.head.Header.Height {
-			voting = append(voting, other)
-		} else if other.isConnected && other.status.Height >= r.head.Header.Height {
-			others = append(others, other)
-		}
-	}
-	if len(voting) == 0 {
-		voting = others
-	}
-	if len(voting) > 0 {
-		recipient := voting[r.current.number/(relayRetryHeights+1)%uint64(len(voting))]
-		r.sendForward(recipient, relayHeight, r.config.Pool.TakeUnforwarded(r.current.number+relayRetryHeights, r.capacity.blockLimit))
 	}
 }
 

@@ -22,6 +22,8 @@ type peer struct {
 	isConnected bool
 	// status is the last one received; votes raise its Height. It is a claim.
 	status wire.Status
+	// leadHeight is the last height that the peer claimed before this node committed it.
+	leadHeight uint64
 	// lastVote is unverified. It is only returned to its sender, which verifies it.
 	lastVote *protocol.Vote
 	// verifiedVotes holds the last verified vote of each type.
@@ -78,6 +80,9 @@ func (r *Replica) handleStatus(sender *peer, status wire.Status) {
 
 func (r *Replica) setPeerStatus(target *peer, status wire.Status) {
 	target.status = status
+	if status.Height > r.head.Header.Height {
+		target.leadHeight = status.Height
+	}
 	r.downloader.SetPeerRange(target.key, status.EarliestHeight, status.Height, r.getRoundTrip(target))
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/node/nodeinfo"
@@ -134,19 +133,6 @@ func (r *Replica) computeAvailability() Availability {
 		availability.Reason = "connected to no more than two thirds of power"
 	}
 	return availability
-}
-
-// computeFollowerAvailability relies on block time, because a follower's few
-// peers may themselves be behind.
-func (r *Replica) computeFollowerAvailability() Availability {
-	if !slices.ContainsFunc(r.peers, r.hasCaughtUpWith) {
-		return Availability{Mode: nodeinfo.ModeStarting, Reason: "waiting for a handshake reply from a peer"}
-	}
-	maxAge := r.getBlockInterval() + staleDelay
-	if r.computeBlockAge(r.head.Header.TimeMs) > maxAge+clockTolerance {
-		return Availability{Mode: nodeinfo.ModeCatchingUp, Reason: fmt.Sprintf("the block at height %d is not recent", r.head.Header.Height)}
-	}
-	return Availability{Mode: nodeinfo.ModeFollowing, Reason: "the key is not in the validator set", CurrentUntil: r.progressAt + maxAge}
 }
 
 // GetStatus returns the node's view of itself and its peers.
