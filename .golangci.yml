@@ -68,7 +68,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{consensus,state,blocklog,signer,transport,chain,mempool,broadcast,catchup,snapshot,datadir,wire,replica,node,api,monitoring,dashboard,daemon,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{consensus,state,blocklog,signer,transport,chain,mempool,broadcast,catchup,snapshot,datadir,wire,replica,node,api,monitoring,dashboard,daemon,setup,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
             - {pkg: nerova.example/ledger/internal/consensus, desc: it is in a higher layer}
@@ -76,7 +76,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{state,blocklog,signer,transport,chain,mempool,broadcast,catchup,snapshot,datadir,wire,replica,node,api,monitoring,dashboard,daemon,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{state,blocklog,signer,transport,chain,mempool,broadcast,catchup,snapshot,datadir,wire,replica,node,api,monitoring,dashboard,daemon,setup,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
             - {pkg: nerova.example/ledger/internal/state, desc: it is in a higher layer}
@@ -87,7 +87,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{chain,mempool,broadcast,catchup,snapshot,datadir,wire,replica,node,api,monitoring,dashboard,daemon,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{chain,mempool,broadcast,catchup,snapshot,datadir,wire,replica,node,api,monitoring,dashboard,daemon,setup,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
             - {pkg: nerova.example/ledger/internal/chain, desc: it is in a higher layer}
@@ -101,7 +101,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{replica,node,api,monitoring,dashboard,daemon,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{replica,node,api,monitoring,dashboard,daemon,setup,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
             - {pkg: nerova.example/ledger/internal/replica, desc: it is in a higher layer}
@@ -109,7 +109,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{node,api,monitoring,dashboard,daemon,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{node,api,monitoring,dashboard,daemon,setup,devnet,loadgen,checker,sim}/**"
             - "!$test"
           allow: [nerova.example/ledger/internal/node/nodeinfo] # value types only
           deny:
@@ -118,7 +118,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{api,monitoring,dashboard,daemon,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{api,monitoring,dashboard,daemon,setup,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
             - {pkg: nerova.example/ledger/internal/api, desc: it is in a higher layer}
@@ -128,7 +128,7 @@ linters:
           list-mode: lax
           files:
             - "${base-path}/internal/**"
-            - "!${base-path}/internal/{daemon,devnet,loadgen,checker,sim}/**"
+            - "!${base-path}/internal/{daemon,setup,devnet,loadgen,checker,sim}/**"
             - "!$test"
           deny:
             - {pkg: nerova.example/ledger/internal/daemon, desc: it is in a higher layer}

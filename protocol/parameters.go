@@ -12,17 +12,17 @@ const dayMs = 24 * 60 * 60 * 1000
 // Parameters are the settings of a network that genesis and governance choose.
 type Parameters struct {
 	// NetworkName is for display. The genesis hash identifies the network.
-	NetworkName     string `json:"network_name"`
-	BlockIntervalMs uint64 `json:"block_interval_ms"`
+	NetworkName     string `json:"network_name" toml:"network_name"`
+	BlockIntervalMs uint64 `json:"block_interval_ms" toml:"block_interval_ms"`
 	// ActivationDelay is the number of blocks from the block that schedules a
 	// version to the first block that may confirm it.
-	ActivationDelay uint64 `json:"activation_delay"`
+	ActivationDelay uint64 `json:"activation_delay" toml:"activation_delay"`
 	// ReadinessNumerator over ReadinessDenominator is the least fraction of
 	// total power that schedules a version.
-	ReadinessNumerator   uint64 `json:"readiness_numerator"`
-	ReadinessDenominator uint64 `json:"readiness_denominator"`
+	ReadinessNumerator   uint64 `json:"readiness_numerator" toml:"readiness_numerator"`
+	ReadinessDenominator uint64 `json:"readiness_denominator" toml:"readiness_denominator"`
 	// ProposalLifetimeMs is the block time for which a governance proposal stays open.
-	ProposalLifetimeMs uint64 `json:"proposal_lifetime_ms"`
+	ProposalLifetimeMs uint64 `json:"proposal_lifetime_ms" toml:"proposal_lifetime_ms"`
 }
 
 // NewDefaultParameters returns the parameters of a production network.

@@ -104,7 +104,7 @@ func TestTextFromNodeCannotControlTheTerminal(t *testing.T) {
 func TestStatusCommands(t *testing.T) {
 	startFakeNode(t)
 	for commandLine, expected := range map[string]string{
-		"status --peers":        `operator-1 +true`,
+		"status --peers":        `operator-1 +1 +true`,
 		"status --json":         `"height": 0`,
 		"upgrade status":        `0 of 4; 4 required, 4 missing`,
 		"upgrade status --json": `"ready_power": 0`,

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/genesis"
+	"nerova.example/ledger/internal/setup"
 	"nerova.example/ledger/protocol"
 )
 
@@ -39,7 +41,7 @@ func setClientAction(command *cobra.Command, run func(ledger *client.Client, arg
 	flags.StringVar(&network.genesis, "genesis", "", "trusted genesis `file or hash` ($NEROVA_GENESIS)")
 	flags.StringVar(&network.tokenFile, "token-file", "", "`file` that holds the client token ($NEROVA_TOKEN_FILE)")
 	flags.StringVar(&network.caFile, "ca-file", "", "PEM `file` of the trusted TLS certificates ($NEROVA_CA_FILE)")
-	flags.StringVar(&network.home, "home", "", "node home `directory` that supplies --node, --genesis and --ca-file ($NEROVA_HOME)")
+	flags.StringVar(&network.home, "home", "", "node home `directory` that supplies --node, --genesis, --ca-file and --token-file ($NEROVA_HOME)")
 	flags.DurationVar(&network.timeout, "timeout", 3*time.Minute, "longest wait for a verified answer")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ledger, err := network.openClient()
@@ -110,6 +112,11 @@ func (f *networkFlags) applyHome() error {
 	f.caFile = cmp.Or(f.caFile, settings.API.TLSCertificate)
 	if len(f.nodes) > 0 {
 		return nil
+	}
+	// The operator's token goes only to the node that issued it.
+	tokenPath := filepath.Join(f.home, setup.OperatorTokenFileName)
+	if _, err := os.Stat(tokenPath); err == nil {
+		f.tokenFile = cmp.Or(f.tokenFile, tokenPath)
 	}
 	host, port, err := net.SplitHostPort(settings.API.ListenAddress)
 	if host == "" || net.ParseIP(host).IsUnspecified() {

@@ -2,14 +2,17 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/node/nodeinfo"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
@@ -28,9 +31,13 @@ func newStatusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	hasPeerTable := command.Flags().Bool("peers", false, "list every peer")
+	expectedMode := command.Flags().String("wait-for", "", "wait until every node is current in this `mode`: voting or following")
 	var network *networkFlags
 	network = setClientAction(command, func(ledger *client.Client, _ []string) error {
-		reports := collectNodeReports(command, ledger, network.nodes)
+		if !slices.Contains([]nodeinfo.Mode{"", nodeinfo.ModeVoting, nodeinfo.ModeFollowing}, nodeinfo.Mode(*expectedMode)) {
+			return newUsageError("--wait-for is %q, expected voting or following", *expectedMode)
+		}
+		reports, waitErr := waitForMode(command, ledger, network.nodes, *expectedMode)
 		err := printResult(command, reports, func(w io.Writer) {
 			for index, report := range reports {
 				if index > 0 {
@@ -44,9 +51,27 @@ func newStatusCommand() *cobra.Command {
 				err = &exitError{code: exitNoAnswer, cause: fmt.Errorf("no status from node %s", report.Node)}
 			}
 		}
-		return err
+		return cmp.Or(err, waitErr)
 	})
 	return command
+}
+
+// waitForMode returns the last reports that the timeout did not interrupt. An empty expectedMode asks once.
+func waitForMode(command *cobra.Command, ledger *client.Client, nodes []string, expectedMode string) (reports []nodeReport, err error) {
+	ctx := command.Context()
+	isPending := func(report nodeReport) bool {
+		return expectedMode != "" && (report.Status.message.GetMode() != expectedMode || !report.Status.message.GetIsCurrent())
+	}
+	pollUntil(ctx, func() bool {
+		if latest := collectNodeReports(command, ledger, nodes); reports == nil || ctx.Err() == nil {
+			reports = latest
+		}
+		return !slices.ContainsFunc(reports, isPending)
+	})
+	if slices.ContainsFunc(reports, isPending) {
+		return reports, fmt.Errorf("wait for mode %s: %w", expectedMode, ctx.Err())
+	}
+	return reports, nil
 }
 
 func collectNodeReports(command *cobra.Command, ledger *client.Client, nodes []string) []nodeReport {
@@ -74,12 +99,13 @@ func (r nodeReport) writeText(w io.Writer, hasPeerTable bool) {
 	status := r.Status.message
 	fmt.Fprintf(w, "Network:\t%s\nPublic key:\t%s\n", status.GetNetworkName(), status.GetPublicKey())
 	if status.GetValidatorIndex() >= 0 {
-		fmt.Fprintf(w, "Validator index:\t%d\n", status.GetValidatorIndex())
+		fmt.Fprintf(w, "Validator:\tindex %d, operator %s, power %d\n", status.GetValidatorIndex(), status.GetOperator(), status.GetPower())
 	}
 	fmt.Fprintf(w, "Mode:\t%s\n", status.GetMode())
 	if status.GetReason() != "" {
 		fmt.Fprintf(w, "Reason:\t%s\n", status.GetReason())
 	}
+	writeDiagnosis(w, status)
 	fmt.Fprintf(w, "Release:\t%d\nProtocol version:\t%d\n", status.GetRelease(), status.GetProtocolVersion())
 	fmt.Fprintf(w, "Height:\t%d at %s; now in round %d\n", status.GetHeight(), formatUnixMs(status.GetBlockTimeMs()), status.GetRound())
 	if !status.GetIsCurrent() {
@@ -110,9 +136,9 @@ func writePeers(w io.Writer, peers []*nerovav1.Peer, hasTable bool) {
 	if !hasTable {
 		return
 	}
-	fmt.Fprintln(w, "\nPEER\tOPERATOR\tCONNECTED\tLIVE\tRELEASE\tHEIGHT\tROUND TRIP")
+	fmt.Fprintln(w, "\nPEER\tOPERATOR\tPOWER\tCONNECTED\tLIVE\tRELEASE\tHEIGHT\tROUND TRIP")
 	for _, peer := range peers {
-		fmt.Fprintf(w, "%.16s\t%s\t%t\t%t\t%d\t%d\t%.1f ms\n", peer.GetPublicKey(), peer.GetOperator(),
+		fmt.Fprintf(w, "%.16s\t%s\t%d\t%t\t%t\t%d\t%d\t%.1f ms\n", peer.GetPublicKey(), peer.GetOperator(), peer.GetPower(),
 			peer.GetIsConnected(), peer.GetIsLive(), peer.GetRelease(), peer.GetHeight(), peer.GetRoundTripMs())
 	}
 }

@@ -26,8 +26,8 @@ func newUpgradeCommand() *cobra.Command {
 		return printResult(statusCommand, jsonMessage[*nerovav1.GetUpgradeStatusResponse]{status},
 			func(w io.Writer) { writeUpgradeStatus(w, status) })
 	})
-	command := &cobra.Command{Use: "upgrade", Short: "Inspect the upgrade to the next protocol version"}
-	command.AddCommand(statusCommand)
+	command := &cobra.Command{Use: "upgrade", Short: "Check a release, a restart, and the readiness for the next protocol version"}
+	command.AddCommand(statusCommand, newUpgradeCheckCommand(), newCanRestartCommand())
 	return command
 }
 

@@ -50,6 +50,19 @@ func (s *service) GetBalance(ctx context.Context, request *nerovav1.GetBalanceRe
 	return &nerovav1.GetBalanceResponse{Amount: amount.String(), Height: proven.height, Proof: proven.proof}, nil
 }
 
+// GetState implements nerovav1connect.LedgerServiceHandler.
+func (s *service) GetState(ctx context.Context, request *nerovav1.GetStateRequest) (*nerovav1.GetStateResponse, error) {
+	var key protocol.Hash
+	if err := key.UnmarshalText([]byte(request.GetKey())); err != nil {
+		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalMalformed, "key: %v", err))
+	}
+	proven, err := s.proveKey(ctx, key, request.GetMinHeight())
+	if err != nil {
+		return nil, err
+	}
+	return &nerovav1.GetStateResponse{Value: proven.value, Height: proven.height, Proof: proven.proof}, nil
+}
+
 // GetAssets implements nerovav1connect.LedgerServiceHandler.
 func (s *service) GetAssets(ctx context.Context, request *nerovav1.GetAssetsRequest) (*nerovav1.GetAssetsResponse, error) {
 	response := &nerovav1.GetAssetsResponse{}

@@ -23,6 +23,8 @@ func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (
 		PendingCount: uint32(status.PendingCount), EvidenceCount: uint32(status.EvidenceCount),
 		ClockSkewMs: convertToMilliseconds(status.ClockSkew),
 	}
+	response.TotalPower = system.Validators.TotalPower()
+	response.Operator, response.Power = findOperatorAndPower(system.Validators, status.PublicKey)
 	for _, version := range status.Supported {
 		response.SupportedVersions = append(response.SupportedVersions, uint32(version))
 	}
@@ -51,10 +53,15 @@ func encodePeer(peer nodeinfo.Peer, validators *protocol.ValidatorSet) *nerovav1
 		PublicKey: peer.PublicKey.String(), IsConnected: peer.IsConnected, IsLive: peer.IsLive,
 		Release: uint32(peer.Release), Height: peer.Height, RoundTripMs: convertToMilliseconds(peer.RoundTrip),
 	}
-	if index, isValidator := validators.FindIndex(peer.PublicKey); isValidator {
-		message.Operator = validators.At(index).Operator
-	}
+	message.Operator, message.Power = findOperatorAndPower(validators, peer.PublicKey)
 	return message
+}
+
+func findOperatorAndPower(validators *protocol.ValidatorSet, key protocol.PublicKey) (operator string, power uint64) {
+	if index, isValidator := validators.FindIndex(key); isValidator {
+		return validators.At(index).Operator, validators.At(index).Power
+	}
+	return "", 0
 }
 
 func convertToMilliseconds(duration time.Duration) float64 {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -39,9 +40,9 @@ type Peer struct {
 
 // PeerNode admits a node outside the validator set, or overrides a validator's address.
 type PeerNode struct {
-	PublicKey protocol.PublicKey `toml:"public_key"`
+	PublicKey protocol.PublicKey `toml:"public_key" json:"public_key"`
 	// Address overrides the address that the node announces, unless it is empty.
-	Address string `toml:"address"`
+	Address string `toml:"address" json:"address"`
 }
 
 // API configures the client API.
@@ -128,11 +129,19 @@ func (c *Config) listPaths() []*string {
 
 func decodeConfig(contents []byte) (*Config, error) {
 	c := Default()
-	reader := bytes.NewReader(bytes.TrimPrefix(contents, []byte(byteOrderMark)))
-	if err := toml.NewDecoder(reader).DisallowUnknownFields().Decode(c); err != nil {
-		return nil, describeDecodeError(err)
+	if err := DecodeTOML(contents, c); err != nil {
+		return nil, err
 	}
 	return c, c.Validate()
+}
+
+// DecodeTOML decodes a file that an operator edits into value. An unknown key is an error.
+func DecodeTOML(contents []byte, value any) error {
+	if !utf8.Valid(contents) {
+		return errors.New("text is not valid UTF-8; save the file with that encoding")
+	}
+	reader := bytes.NewReader(bytes.TrimPrefix(contents, []byte(byteOrderMark)))
+	return describeDecodeError(toml.NewDecoder(reader).DisallowUnknownFields().Decode(value))
 }
 
 // describeDecodeError adds the line and the key, which the library's messages omit.

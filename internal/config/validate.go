@@ -72,12 +72,16 @@ func (a API) validate() error {
 	if (a.TLSCertificate == "") != (a.TLSKey == "") {
 		return errors.New("api.tls_certificate and api.tls_key must be set together")
 	}
-	isLoopback := strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
-	if !isLoopback && (a.TLSCertificate == "" || a.TokensFile == "") {
+	if !IsLoopbackHost(host) && (a.TLSCertificate == "" || a.TokensFile == "") {
 		return fmt.Errorf("api.listen_address %q is not a loopback address: "+
 			"set api.tls_certificate, api.tls_key and api.tokens_file", a.ListenAddress)
 	}
 	return nil
+}
+
+// IsLoopbackHost reports whether only this machine can reach host.
+func IsLoopbackHost(host string) bool {
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }
 
 // parseHost checks that address has the form host:port and returns the host.

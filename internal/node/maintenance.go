@@ -36,6 +36,7 @@ func (n *Node) startMaintenance() {
 	var monitor catchup.Monitor
 	progressLog := rate.Sometimes{Interval: progressLogInterval}
 	n.loop.workers.Go(func() { n.snapshots.Run(n.loop.lifetime) })
+	n.loop.workers.Go(n.expirePinnedState)
 	n.repeatUntilStopped(catchUpSampleInterval, func() { n.superviseCatchUp(&monitor, &progressLog) })
 	if n.maintenance.options.Config.History.RetainedBlocks > 0 {
 		n.repeatUntilStopped(pruneInterval, func() {

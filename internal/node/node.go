@@ -59,6 +59,7 @@ type Node struct {
 
 	availability atomic.Pointer[replica.Availability]
 	statusCache  statusCache
+	pinned       pinnedState
 	// nextCommit is closed and replaced at each commit.
 	nextCommit atomic.Pointer[chan struct{}]
 }

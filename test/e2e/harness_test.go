@@ -68,7 +68,7 @@ func buildBinary(name, tags string) error {
 
 // prepareDirectory builds the releases and returns a directory that is kept,
 // with the nodes' logs, if the test fails.
-func prepareDirectory(t *testing.T) string {
+func prepareDirectory(t testing.TB) string {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("starts validator processes")

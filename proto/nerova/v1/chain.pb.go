@@ -198,6 +198,121 @@ func (x *GetBalanceResponse) GetProof() *StateProof {
 	return nil
 }
 
+type GetStateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A state key in hexadecimal.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// As in GetBalanceRequest.
+	MinHeight     uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStateRequest) Reset() {
+	*x = GetStateRequest{}
+	mi := &file_nerova_v1_chain_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStateRequest) ProtoMessage() {}
+
+func (x *GetStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_chain_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStateRequest.ProtoReflect.Descriptor instead.
+func (*GetStateRequest) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetStateRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *GetStateRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+type GetStateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the key is absent.
+	Value         []byte      `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	Height        uint64      `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Proof         *StateProof `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStateResponse) Reset() {
+	*x = GetStateResponse{}
+	mi := &file_nerova_v1_chain_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStateResponse) ProtoMessage() {}
+
+func (x *GetStateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_chain_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStateResponse.ProtoReflect.Descriptor instead.
+func (*GetStateResponse) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetStateResponse) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *GetStateResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetStateResponse) GetProof() *StateProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type GetAssetsRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	FirstAssetId uint32                 `protobuf:"varint,1,opt,name=first_asset_id,json=firstAssetId,proto3" json:"first_asset_id,omitempty"`
@@ -209,7 +324,7 @@ type GetAssetsRequest struct {
 
 func (x *GetAssetsRequest) Reset() {
 	*x = GetAssetsRequest{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[3]
+	mi := &file_nerova_v1_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +336,7 @@ func (x *GetAssetsRequest) String() string {
 func (*GetAssetsRequest) ProtoMessage() {}
 
 func (x *GetAssetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[3]
+	mi := &file_nerova_v1_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +349,7 @@ func (x *GetAssetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAssetsRequest.ProtoReflect.Descriptor instead.
 func (*GetAssetsRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{3}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetAssetsRequest) GetFirstAssetId() uint32 {
@@ -263,7 +378,7 @@ type GetAssetsResponse struct {
 
 func (x *GetAssetsResponse) Reset() {
 	*x = GetAssetsResponse{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[4]
+	mi := &file_nerova_v1_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +390,7 @@ func (x *GetAssetsResponse) String() string {
 func (*GetAssetsResponse) ProtoMessage() {}
 
 func (x *GetAssetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[4]
+	mi := &file_nerova_v1_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +403,7 @@ func (x *GetAssetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAssetsResponse.ProtoReflect.Descriptor instead.
 func (*GetAssetsResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{4}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetAssetsResponse) GetAssets() []*Asset {
@@ -319,7 +434,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[5]
+	mi := &file_nerova_v1_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +446,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[5]
+	mi := &file_nerova_v1_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +459,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Asset) GetAssetId() uint32 {
@@ -395,7 +510,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[6]
+	mi := &file_nerova_v1_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +522,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[6]
+	mi := &file_nerova_v1_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +535,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -463,7 +578,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[7]
+	mi := &file_nerova_v1_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +590,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[7]
+	mi := &file_nerova_v1_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +603,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamBlocksResponse) GetHeight() uint64 {
@@ -555,7 +670,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[8]
+	mi := &file_nerova_v1_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +682,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[8]
+	mi := &file_nerova_v1_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +695,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{8}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{10}
 }
 
 type GetGenesisResponse struct {
@@ -594,7 +709,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[9]
+	mi := &file_nerova_v1_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +721,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[9]
+	mi := &file_nerova_v1_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +734,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{9}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetGenesisResponse) GetGenesisHash() string {
@@ -645,7 +760,7 @@ type GetTransitionsRequest struct {
 
 func (x *GetTransitionsRequest) Reset() {
 	*x = GetTransitionsRequest{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[10]
+	mi := &file_nerova_v1_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +772,7 @@ func (x *GetTransitionsRequest) String() string {
 func (*GetTransitionsRequest) ProtoMessage() {}
 
 func (x *GetTransitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[10]
+	mi := &file_nerova_v1_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +785,7 @@ func (x *GetTransitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionsRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionsRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{10}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetTransitionsRequest) GetAfterHeight() uint64 {
@@ -691,7 +806,7 @@ type GetTransitionsResponse struct {
 
 func (x *GetTransitionsResponse) Reset() {
 	*x = GetTransitionsResponse{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[11]
+	mi := &file_nerova_v1_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +818,7 @@ func (x *GetTransitionsResponse) String() string {
 func (*GetTransitionsResponse) ProtoMessage() {}
 
 func (x *GetTransitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[11]
+	mi := &file_nerova_v1_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +831,7 @@ func (x *GetTransitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionsResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionsResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{11}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetTransitionsResponse) GetCheckpoints() [][]byte {
@@ -749,6 +864,14 @@ const file_nerova_v1_chain_proto_rawDesc = "" +
 	"min_height\x18\x03 \x01(\x04R\tminHeight\"q\n" +
 	"\x12GetBalanceResponse\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\tR\x06amount\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12+\n" +
+	"\x05proof\x18\x03 \x01(\v2\x15.nerova.v1.StateProofR\x05proof\"B\n" +
+	"\x0fGetStateRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\"m\n" +
+	"\x10GetStateResponse\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12+\n" +
 	"\x05proof\x18\x03 \x01(\v2\x15.nerova.v1.StateProofR\x05proof\"W\n" +
 	"\x10GetAssetsRequest\x12$\n" +
@@ -803,31 +926,34 @@ func file_nerova_v1_chain_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_chain_proto_rawDescData
 }
 
-var file_nerova_v1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_nerova_v1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_nerova_v1_chain_proto_goTypes = []any{
 	(*StateProof)(nil),             // 0: nerova.v1.StateProof
 	(*GetBalanceRequest)(nil),      // 1: nerova.v1.GetBalanceRequest
 	(*GetBalanceResponse)(nil),     // 2: nerova.v1.GetBalanceResponse
-	(*GetAssetsRequest)(nil),       // 3: nerova.v1.GetAssetsRequest
-	(*GetAssetsResponse)(nil),      // 4: nerova.v1.GetAssetsResponse
-	(*Asset)(nil),                  // 5: nerova.v1.Asset
-	(*StreamBlocksRequest)(nil),    // 6: nerova.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),   // 7: nerova.v1.StreamBlocksResponse
-	(*GetGenesisRequest)(nil),      // 8: nerova.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),     // 9: nerova.v1.GetGenesisResponse
-	(*GetTransitionsRequest)(nil),  // 10: nerova.v1.GetTransitionsRequest
-	(*GetTransitionsResponse)(nil), // 11: nerova.v1.GetTransitionsResponse
+	(*GetStateRequest)(nil),        // 3: nerova.v1.GetStateRequest
+	(*GetStateResponse)(nil),       // 4: nerova.v1.GetStateResponse
+	(*GetAssetsRequest)(nil),       // 5: nerova.v1.GetAssetsRequest
+	(*GetAssetsResponse)(nil),      // 6: nerova.v1.GetAssetsResponse
+	(*Asset)(nil),                  // 7: nerova.v1.Asset
+	(*StreamBlocksRequest)(nil),    // 8: nerova.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),   // 9: nerova.v1.StreamBlocksResponse
+	(*GetGenesisRequest)(nil),      // 10: nerova.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),     // 11: nerova.v1.GetGenesisResponse
+	(*GetTransitionsRequest)(nil),  // 12: nerova.v1.GetTransitionsRequest
+	(*GetTransitionsResponse)(nil), // 13: nerova.v1.GetTransitionsResponse
 }
 var file_nerova_v1_chain_proto_depIdxs = []int32{
 	0, // 0: nerova.v1.GetBalanceResponse.proof:type_name -> nerova.v1.StateProof
-	5, // 1: nerova.v1.GetAssetsResponse.assets:type_name -> nerova.v1.Asset
-	0, // 2: nerova.v1.GetAssetsResponse.end_proof:type_name -> nerova.v1.StateProof
-	0, // 3: nerova.v1.Asset.proof:type_name -> nerova.v1.StateProof
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0, // 1: nerova.v1.GetStateResponse.proof:type_name -> nerova.v1.StateProof
+	7, // 2: nerova.v1.GetAssetsResponse.assets:type_name -> nerova.v1.Asset
+	0, // 3: nerova.v1.GetAssetsResponse.end_proof:type_name -> nerova.v1.StateProof
+	0, // 4: nerova.v1.Asset.proof:type_name -> nerova.v1.StateProof
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_chain_proto_init() }
@@ -841,7 +967,7 @@ func file_nerova_v1_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_chain_proto_rawDesc), len(file_nerova_v1_chain_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

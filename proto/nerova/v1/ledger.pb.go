@@ -24,7 +24,7 @@ var File_nerova_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x15nerova/v1/chain.proto\x1a\x19nerova/v1/statement.proto\x1a\x16nerova/v1/status.proto\x1a\x1anerova/v1/submission.proto2\xe9\a\n" +
+	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x15nerova/v1/chain.proto\x1a\x19nerova/v1/statement.proto\x1a\x16nerova/v1/status.proto\x1a\x1anerova/v1/submission.proto2\xb3\b\n" +
 	"\rLedgerService\x12B\n" +
 	"\x06Submit\x12\x18.nerova.v1.SubmitRequest\x1a\x19.nerova.v1.SubmitResponse\"\x03\x90\x02\x02\x12Q\n" +
 	"\vSubmitBatch\x12\x1d.nerova.v1.SubmitBatchRequest\x1a\x1e.nerova.v1.SubmitBatchResponse\"\x03\x90\x02\x02\x12A\n" +
@@ -32,7 +32,8 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\x0fWaitForReceipts\x12!.nerova.v1.WaitForReceiptsRequest\x1a\".nerova.v1.WaitForReceiptsResponse\"\x03\x90\x02\x01\x12N\n" +
 	"\n" +
 	"GetBalance\x12\x1c.nerova.v1.GetBalanceRequest\x1a\x1d.nerova.v1.GetBalanceResponse\"\x03\x90\x02\x01\x12K\n" +
-	"\tGetAssets\x12\x1b.nerova.v1.GetAssetsRequest\x1a\x1c.nerova.v1.GetAssetsResponse\"\x03\x90\x02\x01\x12Q\n" +
+	"\tGetAssets\x12\x1b.nerova.v1.GetAssetsRequest\x1a\x1c.nerova.v1.GetAssetsResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\bGetState\x12\x1a.nerova.v1.GetStateRequest\x1a\x1b.nerova.v1.GetStateResponse\"\x03\x90\x02\x01\x12Q\n" +
 	"\fStreamBlocks\x12\x1e.nerova.v1.StreamBlocksRequest\x1a\x1f.nerova.v1.StreamBlocksResponse0\x01\x12T\n" +
 	"\fGetStatement\x12\x1e.nerova.v1.GetStatementRequest\x1a\x1f.nerova.v1.GetStatementResponse\"\x03\x90\x02\x01\x12N\n" +
 	"\n" +
@@ -48,24 +49,26 @@ var file_nerova_v1_ledger_proto_goTypes = []any{
 	(*WaitForReceiptsRequest)(nil),   // 3: nerova.v1.WaitForReceiptsRequest
 	(*GetBalanceRequest)(nil),        // 4: nerova.v1.GetBalanceRequest
 	(*GetAssetsRequest)(nil),         // 5: nerova.v1.GetAssetsRequest
-	(*StreamBlocksRequest)(nil),      // 6: nerova.v1.StreamBlocksRequest
-	(*GetStatementRequest)(nil),      // 7: nerova.v1.GetStatementRequest
-	(*GetGenesisRequest)(nil),        // 8: nerova.v1.GetGenesisRequest
-	(*GetTransitionsRequest)(nil),    // 9: nerova.v1.GetTransitionsRequest
-	(*GetStatusRequest)(nil),         // 10: nerova.v1.GetStatusRequest
-	(*GetUpgradeStatusRequest)(nil),  // 11: nerova.v1.GetUpgradeStatusRequest
-	(*SubmitResponse)(nil),           // 12: nerova.v1.SubmitResponse
-	(*SubmitBatchResponse)(nil),      // 13: nerova.v1.SubmitBatchResponse
-	(*SettleResponse)(nil),           // 14: nerova.v1.SettleResponse
-	(*WaitForReceiptsResponse)(nil),  // 15: nerova.v1.WaitForReceiptsResponse
-	(*GetBalanceResponse)(nil),       // 16: nerova.v1.GetBalanceResponse
-	(*GetAssetsResponse)(nil),        // 17: nerova.v1.GetAssetsResponse
-	(*StreamBlocksResponse)(nil),     // 18: nerova.v1.StreamBlocksResponse
-	(*GetStatementResponse)(nil),     // 19: nerova.v1.GetStatementResponse
-	(*GetGenesisResponse)(nil),       // 20: nerova.v1.GetGenesisResponse
-	(*GetTransitionsResponse)(nil),   // 21: nerova.v1.GetTransitionsResponse
-	(*GetStatusResponse)(nil),        // 22: nerova.v1.GetStatusResponse
-	(*GetUpgradeStatusResponse)(nil), // 23: nerova.v1.GetUpgradeStatusResponse
+	(*GetStateRequest)(nil),          // 6: nerova.v1.GetStateRequest
+	(*StreamBlocksRequest)(nil),      // 7: nerova.v1.StreamBlocksRequest
+	(*GetStatementRequest)(nil),      // 8: nerova.v1.GetStatementRequest
+	(*GetGenesisRequest)(nil),        // 9: nerova.v1.GetGenesisRequest
+	(*GetTransitionsRequest)(nil),    // 10: nerova.v1.GetTransitionsRequest
+	(*GetStatusRequest)(nil),         // 11: nerova.v1.GetStatusRequest
+	(*GetUpgradeStatusRequest)(nil),  // 12: nerova.v1.GetUpgradeStatusRequest
+	(*SubmitResponse)(nil),           // 13: nerova.v1.SubmitResponse
+	(*SubmitBatchResponse)(nil),      // 14: nerova.v1.SubmitBatchResponse
+	(*SettleResponse)(nil),           // 15: nerova.v1.SettleResponse
+	(*WaitForReceiptsResponse)(nil),  // 16: nerova.v1.WaitForReceiptsResponse
+	(*GetBalanceResponse)(nil),       // 17: nerova.v1.GetBalanceResponse
+	(*GetAssetsResponse)(nil),        // 18: nerova.v1.GetAssetsResponse
+	(*GetStateResponse)(nil),         // 19: nerova.v1.GetStateResponse
+	(*StreamBlocksResponse)(nil),     // 20: nerova.v1.StreamBlocksResponse
+	(*GetStatementResponse)(nil),     // 21: nerova.v1.GetStatementResponse
+	(*GetGenesisResponse)(nil),       // 22: nerova.v1.GetGenesisResponse
+	(*GetTransitionsResponse)(nil),   // 23: nerova.v1.GetTransitionsResponse
+	(*GetStatusResponse)(nil),        // 24: nerova.v1.GetStatusResponse
+	(*GetUpgradeStatusResponse)(nil), // 25: nerova.v1.GetUpgradeStatusResponse
 }
 var file_nerova_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: nerova.v1.LedgerService.Submit:input_type -> nerova.v1.SubmitRequest
@@ -74,26 +77,28 @@ var file_nerova_v1_ledger_proto_depIdxs = []int32{
 	3,  // 3: nerova.v1.LedgerService.WaitForReceipts:input_type -> nerova.v1.WaitForReceiptsRequest
 	4,  // 4: nerova.v1.LedgerService.GetBalance:input_type -> nerova.v1.GetBalanceRequest
 	5,  // 5: nerova.v1.LedgerService.GetAssets:input_type -> nerova.v1.GetAssetsRequest
-	6,  // 6: nerova.v1.LedgerService.StreamBlocks:input_type -> nerova.v1.StreamBlocksRequest
-	7,  // 7: nerova.v1.LedgerService.GetStatement:input_type -> nerova.v1.GetStatementRequest
-	8,  // 8: nerova.v1.LedgerService.GetGenesis:input_type -> nerova.v1.GetGenesisRequest
-	9,  // 9: nerova.v1.LedgerService.GetTransitions:input_type -> nerova.v1.GetTransitionsRequest
-	10, // 10: nerova.v1.LedgerService.GetStatus:input_type -> nerova.v1.GetStatusRequest
-	11, // 11: nerova.v1.LedgerService.GetUpgradeStatus:input_type -> nerova.v1.GetUpgradeStatusRequest
-	12, // 12: nerova.v1.LedgerService.Submit:output_type -> nerova.v1.SubmitResponse
-	13, // 13: nerova.v1.LedgerService.SubmitBatch:output_type -> nerova.v1.SubmitBatchResponse
-	14, // 14: nerova.v1.LedgerService.Settle:output_type -> nerova.v1.SettleResponse
-	15, // 15: nerova.v1.LedgerService.WaitForReceipts:output_type -> nerova.v1.WaitForReceiptsResponse
-	16, // 16: nerova.v1.LedgerService.GetBalance:output_type -> nerova.v1.GetBalanceResponse
-	17, // 17: nerova.v1.LedgerService.GetAssets:output_type -> nerova.v1.GetAssetsResponse
-	18, // 18: nerova.v1.LedgerService.StreamBlocks:output_type -> nerova.v1.StreamBlocksResponse
-	19, // 19: nerova.v1.LedgerService.GetStatement:output_type -> nerova.v1.GetStatementResponse
-	20, // 20: nerova.v1.LedgerService.GetGenesis:output_type -> nerova.v1.GetGenesisResponse
-	21, // 21: nerova.v1.LedgerService.GetTransitions:output_type -> nerova.v1.GetTransitionsResponse
-	22, // 22: nerova.v1.LedgerService.GetStatus:output_type -> nerova.v1.GetStatusResponse
-	23, // 23: nerova.v1.LedgerService.GetUpgradeStatus:output_type -> nerova.v1.GetUpgradeStatusResponse
-	12, // [12:24] is the sub-list for method output_type
-	0,  // [0:12] is the sub-list for method input_type
+	6,  // 6: nerova.v1.LedgerService.GetState:input_type -> nerova.v1.GetStateRequest
+	7,  // 7: nerova.v1.LedgerService.StreamBlocks:input_type -> nerova.v1.StreamBlocksRequest
+	8,  // 8: nerova.v1.LedgerService.GetStatement:input_type -> nerova.v1.GetStatementRequest
+	9,  // 9: nerova.v1.LedgerService.GetGenesis:input_type -> nerova.v1.GetGenesisRequest
+	10, // 10: nerova.v1.LedgerService.GetTransitions:input_type -> nerova.v1.GetTransitionsRequest
+	11, // 11: nerova.v1.LedgerService.GetStatus:input_type -> nerova.v1.GetStatusRequest
+	12, // 12: nerova.v1.LedgerService.GetUpgradeStatus:input_type -> nerova.v1.GetUpgradeStatusRequest
+	13, // 13: nerova.v1.LedgerService.Submit:output_type -> nerova.v1.SubmitResponse
+	14, // 14: nerova.v1.LedgerService.SubmitBatch:output_type -> nerova.v1.SubmitBatchResponse
+	15, // 15: nerova.v1.LedgerService.Settle:output_type -> nerova.v1.SettleResponse
+	16, // 16: nerova.v1.LedgerService.WaitForReceipts:output_type -> nerova.v1.WaitForReceiptsResponse
+	17, // 17: nerova.v1.LedgerService.GetBalance:output_type -> nerova.v1.GetBalanceResponse
+	18, // 18: nerova.v1.LedgerService.GetAssets:output_type -> nerova.v1.GetAssetsResponse
+	19, // 19: nerova.v1.LedgerService.GetState:output_type -> nerova.v1.GetStateResponse
+	20, // 20: nerova.v1.LedgerService.StreamBlocks:output_type -> nerova.v1.StreamBlocksResponse
+	21, // 21: nerova.v1.LedgerService.GetStatement:output_type -> nerova.v1.GetStatementResponse
+	22, // 22: nerova.v1.LedgerService.GetGenesis:output_type -> nerova.v1.GetGenesisResponse
+	23, // 23: nerova.v1.LedgerService.GetTransitions:output_type -> nerova.v1.GetTransitionsResponse
+	24, // 24: nerova.v1.LedgerService.GetStatus:output_type -> nerova.v1.GetStatusResponse
+	25, // 25: nerova.v1.LedgerService.GetUpgradeStatus:output_type -> nerova.v1.GetUpgradeStatusResponse
+	13, // [13:26] is the sub-list for method output_type
+	0,  // [0:13] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -91,7 +91,12 @@ type GetStatusResponse struct {
 	// The latest divergence report as a JSON document, or empty.
 	DivergenceReport string `protobuf:"bytes,20,opt,name=divergence_report,json=divergenceReport,proto3" json:"divergence_report,omitempty"`
 	// Set while the node replays blocks or loads a snapshot.
-	SyncProgress  *SyncProgress `protobuf:"bytes,24,opt,name=sync_progress,json=syncProgress,proto3" json:"sync_progress,omitempty"`
+	SyncProgress *SyncProgress `protobuf:"bytes,24,opt,name=sync_progress,json=syncProgress,proto3" json:"sync_progress,omitempty"`
+	// Empty and 0 for a follower.
+	Operator string `protobuf:"bytes,30,opt,name=operator,proto3" json:"operator,omitempty"`
+	Power    uint64 `protobuf:"varint,31,opt,name=power,proto3" json:"power,omitempty"`
+	// The power of the validator set of the next height.
+	TotalPower    uint64 `protobuf:"varint,32,opt,name=total_power,json=totalPower,proto3" json:"total_power,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +278,27 @@ func (x *GetStatusResponse) GetSyncProgress() *SyncProgress {
 	return nil
 }
 
+func (x *GetStatusResponse) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetPower() uint64 {
+	if x != nil {
+		return x.Power
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetTotalPower() uint64 {
+	if x != nil {
+		return x.TotalPower
+	}
+	return 0
+}
+
 type SyncProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// replaying_blocks; or for a snapshot comparing_peers, checking_local_state,
@@ -362,10 +388,12 @@ type Peer struct {
 	Operator    string `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
 	IsConnected bool   `protobuf:"varint,3,opt,name=is_connected,json=isConnected,proto3" json:"is_connected,omitempty"`
 	// Connected, not draining and recently seen voting.
-	IsLive        bool    `protobuf:"varint,4,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
-	Release       uint32  `protobuf:"varint,5,opt,name=release,proto3" json:"release,omitempty"`
-	Height        uint64  `protobuf:"varint,6,opt,name=height,proto3" json:"height,omitempty"`
-	RoundTripMs   float64 `protobuf:"fixed64,7,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	IsLive      bool    `protobuf:"varint,4,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	Release     uint32  `protobuf:"varint,5,opt,name=release,proto3" json:"release,omitempty"`
+	Height      uint64  `protobuf:"varint,6,opt,name=height,proto3" json:"height,omitempty"`
+	RoundTripMs float64 `protobuf:"fixed64,7,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	// 0 for a follower.
+	Power         uint64 `protobuf:"varint,8,opt,name=power,proto3" json:"power,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +473,13 @@ func (x *Peer) GetHeight() uint64 {
 func (x *Peer) GetRoundTripMs() float64 {
 	if x != nil {
 		return x.RoundTripMs
+	}
+	return 0
+}
+
+func (x *Peer) GetPower() uint64 {
+	if x != nil {
+		return x.Power
 	}
 	return 0
 }
@@ -723,7 +758,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xfa\x05\n" +
+	"\x10GetStatusRequest\"\xcd\x06\n" +
 	"\x11GetStatusResponse\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\tR\vgenesisHash\x12!\n" +
 	"\fnetwork_name\x18\x02 \x01(\tR\vnetworkName\x12\x1d\n" +
@@ -749,13 +784,17 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\x0eevidence_count\x18\x12 \x01(\rR\revidenceCount\x12%\n" +
 	"\x05peers\x18\x13 \x03(\v2\x0f.nerova.v1.PeerR\x05peers\x12+\n" +
 	"\x11divergence_report\x18\x14 \x01(\tR\x10divergenceReport\x12<\n" +
-	"\rsync_progress\x18\x18 \x01(\v2\x17.nerova.v1.SyncProgressR\fsyncProgress\"\xb9\x01\n" +
+	"\rsync_progress\x18\x18 \x01(\v2\x17.nerova.v1.SyncProgressR\fsyncProgress\x12\x1a\n" +
+	"\boperator\x18\x1e \x01(\tR\boperator\x12\x14\n" +
+	"\x05power\x18\x1f \x01(\x04R\x05power\x12\x1f\n" +
+	"\vtotal_power\x18  \x01(\x04R\n" +
+	"totalPower\"\xb9\x01\n" +
 	"\fSyncProgress\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x1a\n" +
 	"\bfraction\x18\x02 \x01(\x01R\bfraction\x12*\n" +
 	"\x11blocks_per_second\x18\x03 \x01(\x01R\x0fblocksPerSecond\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\x12!\n" +
-	"\fremaining_ms\x18\x05 \x01(\x04R\vremainingMs\"\xd3\x01\n" +
+	"\fremaining_ms\x18\x05 \x01(\x04R\vremainingMs\"\xe9\x01\n" +
 	"\x04Peer\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x1a\n" +
@@ -764,7 +803,8 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\ais_live\x18\x04 \x01(\bR\x06isLive\x12\x18\n" +
 	"\arelease\x18\x05 \x01(\rR\arelease\x12\x16\n" +
 	"\x06height\x18\x06 \x01(\x04R\x06height\x12\"\n" +
-	"\rround_trip_ms\x18\a \x01(\x01R\vroundTripMs\"\x19\n" +
+	"\rround_trip_ms\x18\a \x01(\x01R\vroundTripMs\x12\x14\n" +
+	"\x05power\x18\b \x01(\x04R\x05power\"\x19\n" +
 	"\x17GetUpgradeStatusRequest\"\x82\x04\n" +
 	"\x18GetUpgradeStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12%\n" +

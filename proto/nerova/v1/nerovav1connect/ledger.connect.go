@@ -48,6 +48,8 @@ const (
 	LedgerServiceGetBalanceProcedure = "/nerova.v1.LedgerService/GetBalance"
 	// LedgerServiceGetAssetsProcedure is the fully-qualified name of the LedgerService's GetAssets RPC.
 	LedgerServiceGetAssetsProcedure = "/nerova.v1.LedgerService/GetAssets"
+	// LedgerServiceGetStateProcedure is the fully-qualified name of the LedgerService's GetState RPC.
+	LedgerServiceGetStateProcedure = "/nerova.v1.LedgerService/GetState"
 	// LedgerServiceStreamBlocksProcedure is the fully-qualified name of the LedgerService's
 	// StreamBlocks RPC.
 	LedgerServiceStreamBlocksProcedure = "/nerova.v1.LedgerService/StreamBlocks"
@@ -81,6 +83,8 @@ type LedgerServiceClient interface {
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	// GetAssets returns the assets with their proof.
 	GetAssets(context.Context, *v1.GetAssetsRequest) (*v1.GetAssetsResponse, error)
+	// GetState returns any state value, such as the validator set or a proposal, with its proof.
+	GetState(context.Context, *v1.GetStateRequest) (*v1.GetStateResponse, error)
 	// StreamBlocks returns consecutive committed blocks.
 	StreamBlocks(context.Context, *v1.StreamBlocksRequest) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error)
 	// GetStatement returns a page of an account's transactions with their receipts.
@@ -147,6 +151,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getState: connect.NewClient[v1.GetStateRequest, v1.GetStateResponse](
+			httpClient,
+			baseURL+LedgerServiceGetStateProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetState")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		streamBlocks: connect.NewClient[v1.StreamBlocksRequest, v1.StreamBlocksResponse](
 			httpClient,
 			baseURL+LedgerServiceStreamBlocksProcedure,
@@ -199,6 +210,7 @@ type ledgerServiceClient struct {
 	waitForReceipts  *connect.Client[v1.WaitForReceiptsRequest, v1.WaitForReceiptsResponse]
 	getBalance       *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
 	getAssets        *connect.Client[v1.GetAssetsRequest, v1.GetAssetsResponse]
+	getState         *connect.Client[v1.GetStateRequest, v1.GetStateResponse]
 	streamBlocks     *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
 	getStatement     *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
 	getGenesis       *connect.Client[v1.GetGenesisRequest, v1.GetGenesisResponse]
@@ -251,6 +263,15 @@ func (c *ledgerServiceClient) GetBalance(ctx context.Context, req *v1.GetBalance
 // GetAssets calls nerova.v1.LedgerService.GetAssets.
 func (c *ledgerServiceClient) GetAssets(ctx context.Context, req *v1.GetAssetsRequest) (*v1.GetAssetsResponse, error) {
 	response, err := c.getAssets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetState calls nerova.v1.LedgerService.GetState.
+func (c *ledgerServiceClient) GetState(ctx context.Context, req *v1.GetStateRequest) (*v1.GetStateResponse, error) {
+	response, err := c.getState.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -321,6 +342,8 @@ type LedgerServiceHandler interface {
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	// GetAssets returns the assets with their proof.
 	GetAssets(context.Context, *v1.GetAssetsRequest) (*v1.GetAssetsResponse, error)
+	// GetState returns any state value, such as the validator set or a proposal, with its proof.
+	GetState(context.Context, *v1.GetStateRequest) (*v1.GetStateResponse, error)
 	// StreamBlocks returns consecutive committed blocks.
 	StreamBlocks(context.Context, *v1.StreamBlocksRequest, *connect.ServerStream[v1.StreamBlocksResponse]) error
 	// GetStatement returns a page of an account's transactions with their receipts.
@@ -383,6 +406,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetStateHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetStateProcedure,
+		svc.GetState,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetState")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceStreamBlocksHandler := connect.NewServerStreamHandlerSimple(
 		LedgerServiceStreamBlocksProcedure,
 		svc.StreamBlocks,
@@ -438,6 +468,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetBalanceHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAssetsProcedure:
 			ledgerServiceGetAssetsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetStateProcedure:
+			ledgerServiceGetStateHandler.ServeHTTP(w, r)
 		case LedgerServiceStreamBlocksProcedure:
 			ledgerServiceStreamBlocksHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStatementProcedure:
@@ -481,6 +513,10 @@ func (UnimplementedLedgerServiceHandler) GetBalance(context.Context, *v1.GetBala
 
 func (UnimplementedLedgerServiceHandler) GetAssets(context.Context, *v1.GetAssetsRequest) (*v1.GetAssetsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.GetAssets is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetState(context.Context, *v1.GetStateRequest) (*v1.GetStateResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.GetState is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) StreamBlocks(context.Context, *v1.StreamBlocksRequest, *connect.ServerStream[v1.StreamBlocksResponse]) error {

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/governance"
+	"nerova.example/ledger/protocol"
+)
+
+func init() { registerCommand(newGovernanceCommand) }
+
+func newGovernanceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "governance",
+		Short: "Change validators, assets and parameters",
+		Long: "Change validators, assets and parameters. A proposal takes effect once validators with\n" +
+			"more than two thirds of power have approved it. Everything shown is verified against a certificate.",
+	}
+	command.AddCommand(newProposeCommand(), newApproveCommand(), newWithdrawCommand(),
+		newProposalListCommand(), newProposalShowCommand(), newGovernanceStateCommand())
+	return command
+}
+
+type proposalReport struct {
+	governance.Tally
+	governance.Review
+}
+
+func newProposalListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "Print the open proposals", Args: cobra.NoArgs}
+	setClientAction(command, func(ledger *client.Client, _ []string) error {
+		proposals, err := ledger.ListProposals(command.Context())
+		if err != nil {
+			return err
+		}
+		state, err := governance.FetchState(command.Context(), ledger)
+		if err != nil {
+			return err
+		}
+		reports := make([]proposalReport, len(proposals))
+		for index, proposal := range proposals {
+			reports[index] = proposalReport{state.TallyApprovals(proposal), state.ReviewActions(proposal.Actions)}
+		}
+		return printResult(command, reports, func(w io.Writer) {
+			fmt.Fprintln(w, "PROPOSAL\tAPPROVED POWER\tEXPIRES\tACTIONS\tFIRST ACTION")
+			for _, report := range reports {
+				fmt.Fprintf(w, "%s\t%d; %d required\t%s\t%d\t%s\n", report.ID, report.ApprovedPower, report.RequiredPower,
+					formatUnixMs(report.ExpiryMs), len(report.Actions), report.Actions[0].Kind)
+			}
+		})
+	})
+	return command
+}
+
+func newProposalShowCommand() *cobra.Command {
+	command := &cobra.Command{Use: "show PROPOSAL_ID", Short: "Print what a proposal would change, and who has approved it", Args: cobra.ExactArgs(1)}
+	setClientAction(command, func(ledger *client.Client, arguments []string) error {
+		proposal, state, err := fetchOpenProposal(command.Context(), ledger, arguments[0])
+		if err != nil {
+			return err
+		}
+		report := proposalReport{state.TallyApprovals(proposal), state.ReviewActions(proposal.Actions)}
+		return printResult(command, report, func(w io.Writer) {
+			fmt.Fprintf(w, "Proposal:\t%s\nProposer:\t%s\n", report.ID, report.Proposer)
+			writeReview(w, report.Review)
+			writeTally(w, report.Tally)
+		})
+	})
+	return command
+}
+
+func newGovernanceStateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "state", Short: "Print the current validators, parameters and assets", Args: cobra.NoArgs}
+	setClientAction(command, func(ledger *client.Client, _ []string) error {
+		state, err := governance.FetchState(command.Context(), ledger)
+		if err != nil {
+			return err
+		}
+		return printResult(command, state, func(w io.Writer) {
+			fmt.Fprintln(w, "VALIDATOR\tOPERATOR\tPOWER")
+			for _, validator := range state.Validators.Validators() {
+				fmt.Fprintf(w, "%s\t%s\t%d of %d\n", validator.PublicKey, validator.Operator, validator.Power, state.Validators.TotalPower())
+			}
+			fmt.Fprintln(w, "\nPARAMETER\tVALUE")
+			for _, parameter := range governance.ListParameters(state.Parameters) {
+				fmt.Fprintf(w, "%s\t%s\n", parameter.Name, parameter.Value)
+			}
+			fmt.Fprintln(w, "\nASSET\tSCALE\tISSUER")
+			for _, asset := range state.Assets {
+				fmt.Fprintf(w, "%s\t%d\t%s\n", asset.Code, asset.Scale, asset.Issuer)
+			}
+		})
+	})
+	return command
+}
+
+// fetchOpenProposal accepts no prefix of an ID, which a second proposal could be made to share.
+func fetchOpenProposal(ctx context.Context, ledger *client.Client, text string) (*protocol.Proposal, governance.State, error) {
+	var id protocol.Hash
+	if err := id.UnmarshalText([]byte(text)); err != nil {
+		return nil, governance.State{}, newUsageError("PROPOSAL_ID: %w", err)
+	}
+	proposal, err := ledger.GetProposal(ctx, id)
+	if err != nil {
+		return nil, governance.State{}, err
+	} else if proposal == nil {
+		return nil, governance.State{}, fmt.Errorf("no open proposal has ID %s: if the ID is right, %s",
+			id, governance.ExplainResultCode(protocol.ResultUnknownProposal))
+	}
+	state, err := governance.FetchState(ctx, ledger)
+	return proposal, state, err
+}
+
+func writeReview(w io.Writer, review governance.Review) {
+	for index, action := range review.Actions {
+		fmt.Fprintf(w, "Action %d:\t%s\n", index+1, action.Description)
+	}
+	writeWarnings(w, review.Warnings)
+}
+
+func writeTally(w io.Writer, tally governance.Tally) {
+	fmt.Fprintf(w, "Approved power:\t%d; %d required\n", tally.ApprovedPower, tally.RequiredPower)
+	fmt.Fprintf(w, "Approved by:\t%s\nNot approved by:\t%s\n", formatOperators(tally.Approved), formatOperators(tally.NotApproved))
+	fmt.Fprintf(w, "Expires:\t%s\n", formatUnixMs(tally.ExpiryMs))
+}
+
+func formatOperators(operators []governance.OperatorPower) string {
+	if len(operators) == 0 {
+		return "none"
+	}
+	entries := make([]string, len(operators))
+	for index, operator := range operators {
+		entries[index] = fmt.Sprintf("%s (%d)", operator.Name, operator.Power)
+	}
+	return strings.Join(entries, ", ")
+}

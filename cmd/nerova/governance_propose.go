@@ -1,0 +1,180 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/governance"
+	"nerova.example/ledger/internal/setup"
+	"nerova.example/ledger/protocol"
+)
+
+// actionFlag is a repeatable flag that adds one action to a proposal.
+type actionFlag struct {
+	name, usage string
+	parse       func(state governance.State, text string) (protocol.Action, error)
+}
+
+var actionFlags = []actionFlag{
+	{"add-validator", "add the node of a descriptor file: `DESCRIPTOR=POWER`", parseAddValidator},
+	{"remove-validator", "remove a `VALIDATOR`", parseRemoveValidator},
+	{"set-power", "change a voting power: `VALIDATOR=POWER`", parseSetPower},
+	{"rotate-key", "replace a key with that of a descriptor file: `VALIDATOR=DESCRIPTOR`", parseRotateKey},
+	{"add-asset", "define an asset: `CODE:SCALE:ISSUER`", parseAddAsset},
+}
+
+type actionArgument struct {
+	flag actionFlag
+	text string
+}
+
+func newProposeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "propose",
+		Short: "Open a proposal, with the approval of the proposing validator",
+		Long: "Open a proposal. Its actions take effect together, in the order of their flags.\n" +
+			"VALIDATOR is a public key, at least its first 16 digits, or the name of an operator with one validator.",
+		Example: "  nerova governance propose --home alpha --add-validator echo.toml=1 --remove-validator delta\n" +
+			"  nerova governance propose --home alpha --set-parameter activation_delay=86400",
+		Args: cobra.NoArgs,
+	}
+	var arguments []actionArgument
+	for _, flag := range actionFlags {
+		command.Flags().Func(flag.name, flag.usage, func(text string) error {
+			arguments = append(arguments, actionArgument{flag, text})
+			return nil
+		})
+	}
+	assignments := command.Flags().StringArray("set-parameter", nil, "change a parameter: `NAME=VALUE`")
+	isDryRun := command.Flags().Bool("dry-run", false, "print the actions and warnings, and submit nothing")
+	setGovernanceAction(command, func(signer *governanceSigner, _ []string) error {
+		state, err := governance.FetchState(command.Context(), signer.ledger)
+		if err != nil {
+			return err
+		}
+		actions, err := parseActions(state, arguments, *assignments)
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		if *isDryRun {
+			review := state.ReviewActions(actions)
+			_, err := state.ApplyActions(actions)
+			return cmp.Or(printResult(command, review, func(w io.Writer) { writeReview(w, review) }), err)
+		}
+		if err := checkProposalIsNew(command, signer.ledger, actions); err != nil {
+			return err
+		}
+		return signer.submitOperation(protocol.Propose{Actions: actions}, state, &protocol.Proposal{Actions: actions})
+	})
+	return command
+}
+
+// checkProposalIsNew keeps a repeated command from splitting the approvals between two proposals.
+func checkProposalIsNew(command *cobra.Command, ledger *client.Client, actions []protocol.Action) error {
+	proposals, err := ledger.ListProposals(command.Context())
+	for _, proposal := range proposals {
+		if slices.Equal(proposal.Actions, actions) {
+			return fmt.Errorf("open proposal %s already has these actions", proposal.ID)
+		}
+	}
+	return err
+}
+
+func parseActions(state governance.State, arguments []actionArgument, assignments []string) (actions []protocol.Action, err error) {
+	for _, argument := range arguments {
+		action, err := argument.flag.parse(state, argument.text)
+		if err != nil {
+			return nil, fmt.Errorf("--%s %s: %w", argument.flag.name, argument.text, err)
+		}
+		actions = append(actions, action)
+	}
+	if len(assignments) > 0 {
+		parameters, err := governance.AssignParameters(state.Parameters, assignments)
+		if err != nil {
+			return nil, fmt.Errorf("--set-parameter: %w", err)
+		}
+		actions = append(actions, protocol.SetParameters{Parameters: parameters})
+	}
+	if len(actions) == 0 || len(actions) > protocol.MaxProposalActions {
+		return nil, fmt.Errorf("the flags give %d actions, expected 1 to %d", len(actions), protocol.MaxProposalActions)
+	}
+	return actions, nil
+}
+
+// cutPower splits at the last "=", because a path may contain one.
+func cutPower(text string) (subject string, power uint64, err error) {
+	index := strings.LastIndex(text, "=")
+	if power, err = strconv.ParseUint(text[index+1:], 10, 64); index < 0 || err != nil {
+		return "", 0, errors.New("expected =POWER at the end, with an integer")
+	}
+	return text[:index], power, nil
+}
+
+func loadValidator(descriptorPath string, power uint64) (protocol.Validator, error) {
+	descriptor, err := setup.LoadDescriptor(descriptorPath)
+	if err != nil {
+		return protocol.Validator{}, err
+	}
+	return descriptor.BuildValidator(power)
+}
+
+func parseAddValidator(_ governance.State, text string) (protocol.Action, error) {
+	path, power, err := cutPower(text)
+	if err != nil {
+		return nil, err
+	}
+	validator, err := loadValidator(path, power)
+	return protocol.AddValidator{Validator: validator}, err
+}
+
+func parseRemoveValidator(state governance.State, text string) (protocol.Action, error) {
+	key, err := state.ResolveKey(text)
+	return protocol.RemoveValidator{PublicKey: key}, err
+}
+
+func parseSetPower(state governance.State, text string) (protocol.Action, error) {
+	selector, power, err := cutPower(text)
+	if err != nil {
+		return nil, err
+	}
+	key, err := state.ResolveKey(selector)
+	return protocol.SetPower{PublicKey: key, Power: power}, err
+}
+
+func parseRotateKey(state governance.State, text string) (protocol.Action, error) {
+	selector, path, hasPath := strings.Cut(text, "=")
+	if !hasPath {
+		return nil, errors.New("expected VALIDATOR=DESCRIPTOR")
+	}
+	oldKey, keyErr := state.ResolveKey(selector)
+	successor, descriptorErr := loadValidator(path, 0)
+	if err := cmp.Or(keyErr, descriptorErr); err != nil {
+		return nil, err
+	}
+	if index, found := state.Validators.FindIndex(oldKey); found && state.Validators.At(index).Operator != successor.Operator {
+		return nil, fmt.Errorf("the descriptor names operator %s, expected %s", successor.Operator, state.Validators.At(index).Operator)
+	}
+	return protocol.RotateKey{OldKey: oldKey, NewKey: successor.PublicKey}, nil
+}
+
+func parseAddAsset(_ governance.State, text string) (protocol.Action, error) {
+	fields := strings.Split(text, ":")
+	if len(fields) != 3 {
+		return nil, errors.New("expected CODE:SCALE:ISSUER")
+	}
+	scale, err := strconv.ParseUint(fields[1], 10, 8)
+	if err != nil {
+		return nil, fmt.Errorf("scale is %q, expected a number of decimal places", fields[1])
+	}
+	issuer, err := protocol.ParseAddress(fields[2])
+	asset := protocol.Asset{Code: strings.ToUpper(fields[0]), Scale: uint8(scale), Issuer: issuer}
+	return protocol.AddAsset{Asset: asset}, cmp.Or(err, asset.Validate())
+}

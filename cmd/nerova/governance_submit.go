@@ -1,0 +1,133 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/governance"
+	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+func newApproveCommand() *cobra.Command {
+	return newProposalOperationCommand("approve", "Add this validator's power to a proposal; review it first with 'show'",
+		func(id protocol.Hash) protocol.Operation { return protocol.Approve{ProposalID: id} })
+}
+
+func newWithdrawCommand() *cobra.Command {
+	return newProposalOperationCommand("withdraw", "Take back this validator's approval; from the proposer, close the proposal",
+		func(id protocol.Hash) protocol.Operation { return protocol.Withdraw{ProposalID: id} })
+}
+
+func newProposalOperationCommand(name, summary string, newOperation func(id protocol.Hash) protocol.Operation) *cobra.Command {
+	command := &cobra.Command{Use: name + " PROPOSAL_ID", Short: summary, Args: cobra.ExactArgs(1)}
+	setGovernanceAction(command, func(signer *governanceSigner, arguments []string) error {
+		proposal, state, err := fetchOpenProposal(command.Context(), signer.ledger, arguments[0])
+		if err != nil {
+			return err
+		}
+		return signer.submitOperation(newOperation(proposal.ID), state, proposal)
+	})
+	return command
+}
+
+// governanceSigner submits the governance transactions of one validator.
+type governanceSigner struct {
+	command *cobra.Command
+	ledger  *client.Client
+	keyPath string
+}
+
+func setGovernanceAction(command *cobra.Command, run func(signer *governanceSigner, arguments []string) error) {
+	signer := &governanceSigner{command: command}
+	command.Flags().StringVar(&signer.keyPath, "key", "", "key `file` of the validator (default: node.key in --home)")
+	var network *networkFlags
+	network = setClientAction(command, func(ledger *client.Client, arguments []string) error {
+		if signer.keyPath == "" && network.home == "" {
+			return newUsageError("name the validator's key with --home or --key")
+		}
+		signer.ledger, signer.keyPath = ledger, cmp.Or(signer.keyPath, config.KeyPath(network.home))
+		return run(signer, arguments)
+	})
+}
+
+// governanceResult is a receipt with the state of its proposal afterwards.
+type governanceResult struct {
+	ProposalID protocol.Hash `json:"proposal_id"`
+	governance.Review
+	TransactionID protocol.TransactionID `json:"transaction_id"`
+	ResultCode    string                 `json:"result_code"`
+	Height        uint64                 `json:"height"`
+	Receipt       []byte                 `json:"receipt"`
+	// Status is "open", "enacted", "closed" or, if no node proves any of these, "unknown".
+	Status string            `json:"status"`
+	Tally  *governance.Tally `json:"tally,omitempty"`
+}
+
+// submitOperation signs and submits operation, which concerns proposal. A new proposal has no ID yet.
+func (s *governanceSigner) submitOperation(operation protocol.Operation, before governance.State, proposal *protocol.Proposal) error {
+	receipt, err := s.commitOperation(operation)
+	if err != nil {
+		return err
+	}
+	code := receipt.Result.Code
+	result := &governanceResult{
+		ProposalID: cmp.Or(proposal.ID, protocol.ComputeProposalID(receipt.Result.ID)), Review: before.ReviewActions(proposal.Actions),
+		TransactionID: receipt.Result.ID, ResultCode: code.String(), Height: receipt.Block.Header.Height, Receipt: codec.Encode(receipt),
+	}
+	result.Status, result.Tally = s.fetchProposalStatus(result.ProposalID, before, proposal.Actions)
+	if err := printResult(s.command, result, result.writeText); err != nil || code == protocol.ResultSucceeded {
+		return err
+	}
+	return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s: %s", code, governance.ExplainResultCode(code))}
+}
+
+func (s *governanceSigner) commitOperation(operation protocol.Operation) (*protocol.Receipt, error) {
+	key, err := keyfile.Load(s.keyPath)
+	if err != nil {
+		return nil, err
+	}
+	transaction, err := s.ledger.Sign(operation, key)
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := s.ledger.Submit(s.command.Context(), transaction)
+	if _, isRefusal := errors.AsType[*protocol.Refusal](err); err != nil && !isRefusal {
+		return nil, &pendingTransactionError{id: transaction.ID(), cause: err}
+	}
+	return receipt, err
+}
+
+// fetchProposalStatus infers enactment from the state, because a receipt has the
+// same code for every approval. A failed read must not hide the receipt.
+func (s *governanceSigner) fetchProposalStatus(id protocol.Hash, before governance.State, actions []protocol.Action) (string, *governance.Tally) {
+	proposal, proposalErr := s.ledger.GetProposal(s.command.Context(), id)
+	after, stateErr := governance.FetchState(s.command.Context(), s.ledger)
+	expected, actionsErr := before.ApplyActions(actions)
+	switch {
+	case proposalErr != nil || stateErr != nil:
+		return "unknown", nil
+	case proposal != nil:
+		return "open", new(after.TallyApprovals(proposal))
+	case actionsErr == nil && after.Equal(expected) && !after.Equal(before):
+		return "enacted", nil
+	default:
+		return "closed", nil
+	}
+}
+
+func (r *governanceResult) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Proposal:\t%s\n", r.ProposalID)
+	writeReview(w, r.Review)
+	fmt.Fprintf(w, "Transaction:\t%s\nResult:\t%s at height %d\nStatus:\t%s\n", r.TransactionID, r.ResultCode, r.Height, r.Status)
+	if r.Tally != nil {
+		writeTally(w, *r.Tally)
+	}
+}

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/upgrade"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+)
+
+const (
+	statusPollInterval = 200 * time.Millisecond
+	// warningClockSkewMs is the skew above which a validator stops proposing.
+	warningClockSkewMs = 5000
+)
+
+// adviceByMode tells an operator what to do about a node that does not vote.
+var adviceByMode = map[nodeinfo.Mode]string{
+	nodeinfo.ModeStarting:           "if this lasts, look for unreachable or refusing peers with --peers and in the log",
+	nodeinfo.ModeCatchingUp:         "wait; if the height does not rise, add a current node with 'nerova peer add'",
+	nodeinfo.ModeFenced:             "wait for the other validators to commit that height; if they have no quorum, see 'nerova fence --help'",
+	nodeinfo.ModeDuplicateKey:       "stop all processes with this key, then start exactly one",
+	nodeinfo.ModeDiverged:           "keep the divergence report, install a correct release, then run 'nerova repair'",
+	nodeinfo.ModeUnsupportedVersion: "restart on a release that supports the active version; it continues from this disk",
+}
+
+// writeDiagnosis explains what the mode alone does not.
+func writeDiagnosis(w io.Writer, status *nerovav1.GetStatusResponse) {
+	if advice := adviceByMode[nodeinfo.Mode(status.GetMode())]; advice != "" {
+		fmt.Fprintf(w, "Next step:\t%s\n", advice)
+	}
+	if math.Abs(status.GetClockSkewMs()) > warningClockSkewMs {
+		fmt.Fprintln(w, "Warning:\tcorrect the clock: a validator stops proposing at a skew of 5 s, and refuses proposals at 10 s")
+	}
+	if liveness := upgrade.MeasureLiveness(status); liveness != nil {
+		writeLiveness(w, liveness)
+	}
+}
+
+func writeLiveness(w io.Writer, liveness *upgrade.Liveness) {
+	fmt.Fprintf(w, "Live power:\t%d of %d; %d required\n", liveness.LivePower, liveness.TotalPower, liveness.QuorumPower)
+	if len(liveness.NotLive) > 0 {
+		fmt.Fprintf(w, "Not live:\t%s\n", formatOperators(liveness.NotLive))
+	}
+}
+
+// pollUntil calls isDone until it returns true or ctx ends.
+func pollUntil(ctx context.Context, isDone func() bool) {
+	for !isDone() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(statusPollInterval):
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/daemon"
+	"nerova.example/ledger/internal/genesis"
+	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/internal/release"
+	"nerova.example/ledger/internal/upgrade"
+)
+
+func newUpgradeCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check",
+		Short: "Re-execute a running node's newest blocks with this binary, and compare the results",
+		Long: "Run this with the binary that is about to replace the running one, whether newer or older.\n" +
+			"It loads the node's configuration, compares rules digests, and re-executes blocks as they commit.\n" +
+			"State comes as proofs over admin.sock: the command opens no data file and writes nothing.",
+		Example: "  bin/nerova-2 upgrade check --home alpha",
+		Args:    cobra.NoArgs,
+	}
+	home := addHomeFlag(command)
+	blockCount := command.Flags().Int("blocks", 10, "`number` of blocks to compare")
+	timeout := command.Flags().Duration("timeout", 10*time.Minute, "longest duration of the check")
+	command.RunE = func(*cobra.Command, []string) error {
+		if *blockCount < 1 {
+			return newUsageError("--blocks is %d, expected at least 1", *blockCount)
+		}
+		_, configErr := config.Load(*home)
+		_, keyErr := keyfile.Load(config.KeyPath(*home))
+		document, genesisErr := genesis.Load(config.GenesisPath(*home))
+		if err := cmp.Or(configErr, keyErr, genesisErr); err != nil {
+			return fmt.Errorf("this binary would not start: %w", err)
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		summary, err := upgrade.ReplayBlocks(ctx, daemon.ReplaySource{Home: *home}, release.NewRegistry(), document.Hash(), *blockCount)
+		if err != nil {
+			return err
+		}
+		return printResult(command, summary, func(w io.Writer) {
+			fmt.Fprintf(w, "Result:\trelease %d reproduces every block under protocol version %d\n", release.Number, summary.ActiveVersion)
+			fmt.Fprintf(w, "Compared:\t%d blocks with %d transactions, from height %d to %d\n",
+				summary.BlockCount, summary.TransactionCount, summary.FirstHeight, summary.LastHeight)
+			writeWarnings(w, summary.Warnings)
+		})
+	}
+	return command
+}

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/upgrade"
+)
+
+func newCanRestartCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "can-restart [VALIDATOR...]",
+		Short: "Exit with 0 if stopping these validators now leaves a quorum, and with 1 if not",
+		Long: "Exit with 0 if stopping these validators now leaves a quorum, and with 1 if not.\n" +
+			"VALIDATOR is a public key, at least its first 16 digits, or an operator. The default is the node asked.\n\n" +
+			"The answer is one validator's view and reserves nothing: --reserve-percent leaves room\n" +
+			"for other operators that stop at the same moment.",
+		Example: "  nerova upgrade can-restart --home alpha --wait && systemctl restart nerova",
+	}
+	reservePercent := command.Flags().Uint8("reserve-percent", 0, "`percent` of total power that must remain live beyond the quorum")
+	waits := command.Flags().Bool("wait", false, "ask again until the answer is yes, or until --timeout")
+	var network *networkFlags
+	network = setClientAction(command, func(ledger *client.Client, selectors []string) error {
+		if len(network.nodes) != 1 || *reservePercent > 33 || slices.Contains(selectors, "") {
+			return newUsageError("expected one --node, a --reserve-percent of at most 33 and no empty VALIDATOR")
+		}
+		var verdict *upgrade.RestartVerdict
+		var err error
+		pollUntil(command.Context(), func() bool {
+			verdict, err = fetchRestartVerdict(command, ledger, selectors, uint64(*reservePercent))
+			return !*waits || (err == nil && verdict.CanRestart) || (err != nil && selectExitCode(err) == exitUsage)
+		})
+		if err != nil {
+			return err
+		}
+		if err := printResult(command, verdict, func(w io.Writer) { writeRestartVerdict(w, verdict) }); err != nil || verdict.CanRestart {
+			return err
+		}
+		return errors.New(verdict.Reason)
+	})
+	return command
+}
+
+func fetchRestartVerdict(command *cobra.Command, ledger *client.Client, selectors []string, reservePercent uint64) (*upgrade.RestartVerdict, error) {
+	status, err := ledger.GetStatus(command.Context(), 0)
+	if err != nil {
+		return nil, &exitError{code: exitNoAnswer, cause: err}
+	}
+	verdict, err := upgrade.EvaluateRestart(status, selectors, reservePercent)
+	if err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	return verdict, nil
+}
+
+func writeRestartVerdict(w io.Writer, verdict *upgrade.RestartVerdict) {
+	fmt.Fprintf(w, "Can restart:\t%t\nReason:\t%s\n", verdict.CanRestart, verdict.Reason)
+	if verdict.Liveness != nil {
+		writeLiveness(w, verdict.Liveness)
+	}
+}

@@ -1,0 +1,242 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/csvfile"
+	"nerova.example/ledger/internal/devnet/ports"
+	"nerova.example/ledger/internal/devnet/process"
+	"nerova.example/ledger/internal/genesis"
+	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/internal/release"
+	"nerova.example/ledger/internal/setup"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+const latestRelease = 3
+
+// consortium is a network whose nodes are set up and governed with the
+// operators' commands. Unlike a devnet, its membership changes.
+type consortium struct {
+	tb        testing.TB
+	directory string
+	genesis   *genesis.Document
+}
+
+// member is one node of a consortium.
+type member struct {
+	*consortium
+	setup.Descriptor
+	home, apiAddress string
+	process          *process.Process
+}
+
+// foundConsortium starts validatorCount validators on release number, which is
+// also the first protocol version. editGenesis may change the unsealed document.
+func foundConsortium(tb testing.TB, validatorCount, number int, editGenesis ...func(*genesis.Document)) (*consortium, []*member) {
+	tb.Helper()
+	c := &consortium{tb: tb, directory: prepareDirectory(tb)}
+	c.genesis = genesis.New("test", uint64(time.Now().UnixMilli()), release.NewRegistry().Supported()[number-1])
+	c.genesis.Parameters.BlockIntervalMs, c.genesis.Parameters.ActivationDelay = fastBlockIntervalMs, fastActivationDelay
+	validators := make([]*member, validatorCount)
+	for index := range validators {
+		validator := c.createMember(fmt.Sprintf("founder-%d", index), fmt.Sprintf("operator-%d", index))
+		c.genesis.AddValidator(validator.PublicKey, 1, validator.Operator, validator.PeerAddress)
+		validators[index] = validator
+	}
+	for _, edit := range editGenesis {
+		edit(c.genesis)
+	}
+	c.assembleGenesis()
+	for _, validator := range validators {
+		validator.installGenesis()
+		validator.start(number)
+	}
+	waitUntilCurrent("voting", validators...)
+	return c, validators
+}
+
+func (c *consortium) getGenesisDirectory() string { return filepath.Join(c.directory, "genesis") }
+
+// assembleGenesis funds testAccounts.
+func (c *consortium) assembleGenesis() {
+	supply, _ := testAccounts.InitialBalance.Mul(testAccounts.Accounts)
+	for index := range testAccounts.Assets {
+		c.genesis.AddAsset(protocol.Asset{Code: fmt.Sprintf("X%d", index), Issuer: loadgen.DeriveKey(0).PublicKey().Address()}, supply)
+	}
+	assembly := setup.Assembly{Document: c.genesis, OutputDirectory: c.getGenesisDirectory(), ReportProgress: func(string, uint64) {}}
+	assembly.Balances = func(yield func(csvfile.Row, error) bool) {
+		for index := range testAccounts.Accounts * uint64(testAccounts.Assets) {
+			balance := csvfile.Row{
+				Address: loadgen.DeriveKey(index % testAccounts.Accounts).PublicKey().Address(),
+				Asset:   protocol.AssetID(index / testAccounts.Accounts), Amount: testAccounts.InitialBalance,
+			}
+			if !yield(balance, nil) {
+				return
+			}
+		}
+	}
+	require.NoError(c.tb, assembly.Run(c.tb.Context()))
+}
+
+func reserveAddresses(tb testing.TB) (first, second string) {
+	tb.Helper()
+	block, err := ports.Reserve(0)
+	require.NoError(tb, err)
+	tb.Cleanup(block.Release)
+	return fmt.Sprintf("127.0.0.1:%d", block.Base+1), fmt.Sprintf("127.0.0.1:%d", block.Base+2)
+}
+
+func (c *consortium) createMember(name, operator string, flags ...string) *member {
+	peerAddress, apiAddress := reserveAddresses(c.tb)
+	m := &member{consortium: c, home: filepath.Join(c.directory, name), apiAddress: apiAddress}
+	m.runCommand(0, append([]string{"init", "--operator", operator, "--advertised-address", peerAddress, "--api-address", apiAddress}, flags...)...)
+	var err error
+	m.Descriptor, err = setup.LoadDescriptor(m.getDescriptorPath())
+	require.NoError(c.tb, err)
+	return m
+}
+
+// startFollower returns a current follower that only m admits and that knows only m.
+func (m *member) startFollower(name string) *member {
+	follower := m.createMember(name, m.Operator, "--seed", m.getDescriptorPath())
+	m.runCommand(0, "peer", "add", follower.PublicKey.String())
+	follower.installGenesis()
+	follower.start(latestRelease)
+	waitUntilCurrent("following", follower)
+	return follower
+}
+
+func (m *member) getDescriptorPath() string { return filepath.Join(m.home, setup.DescriptorFileName) }
+
+func (m *member) installGenesis() {
+	m.runCommand(0, "genesis", "install", "--hash", m.genesis.Hash().String(), m.getGenesisDirectory())
+}
+
+func getReleasePath(number int) string {
+	return filepath.Join(releaseDirectory, fmt.Sprintf("nerova-%d", number))
+}
+
+func (m *member) start(number int) {
+	started, err := process.Start(process.Command{Path: getReleasePath(number), Arguments: []string{"node", "--home", m.home}, LogPath: m.home + ".log"})
+	require.NoError(m.tb, err)
+	m.tb.Cleanup(started.Kill)
+	m.process = started
+}
+
+func (m *member) stop() { require.NoError(m.tb, m.process.Stop(waitTimeout)) }
+
+func (m *member) editConfig(edit func(*config.Config)) {
+	settings, err := config.Load(m.home)
+	require.NoError(m.tb, err)
+	edit(settings)
+	require.NoError(m.tb, settings.Save(m.home))
+}
+
+// runCommand runs the latest release on m's home directory and returns its standard output.
+func (m *member) runCommand(expectedExitCode int, arguments ...string) string {
+	m.tb.Helper()
+	var stdout, stderr strings.Builder
+	command := exec.CommandContext(m.tb.Context(), getReleasePath(latestRelease), append(arguments, "--home", m.home)...)
+	command.Stdout, command.Stderr = &stdout, &stderr
+	err := command.Run()
+	require.Equal(m.tb, expectedExitCode, command.ProcessState.ExitCode(), "%v: %v\n%s%s", command.Args, err, &stdout, &stderr)
+	return stdout.String()
+}
+
+type governanceOutput struct {
+	ProposalID string `json:"proposal_id"`
+	ResultCode string `json:"result_code"`
+	Height     uint64 `json:"height"`
+	Receipt    []byte `json:"receipt"`
+	Status     string `json:"status"`
+}
+
+func (m *member) runGovernance(expectedExitCode int, arguments ...string) (output governanceOutput) {
+	m.tb.Helper()
+	require.NoError(m.tb, json.Unmarshal([]byte(m.runCommand(expectedExitCode, append([]string{"governance", "--json"}, arguments...)...)), &output))
+	return output
+}
+
+// enactProposal has quorum[0] propose and the others approve, and returns the height of the enactment.
+func enactProposal(quorum []*member, flags ...string) uint64 {
+	tb := quorum[0].tb
+	tb.Helper()
+	output := quorum[0].runGovernance(0, append([]string{"propose"}, flags...)...)
+	for _, approver := range quorum[1:] {
+		require.Equal(tb, "open", output.Status)
+		output = approver.runGovernance(0, "approve", output.ProposalID)
+	}
+	require.Equal(tb, "enacted", output.Status)
+	return output.Height
+}
+
+// newClient returns a client that trusts the genesis hash and, unless it is nil, checkpoint.
+func (c *consortium) newClient(checkpoint *protocol.Checkpoint, members ...*member) *client.Client {
+	settings := client.Config{Genesis: c.genesis.Hash(), Checkpoint: checkpoint}
+	for _, m := range members {
+		settings.Endpoints = append(settings.Endpoints, m.apiAddress)
+	}
+	connection, err := client.New(settings)
+	require.NoError(c.tb, err)
+	c.tb.Cleanup(connection.Close)
+	return connection
+}
+
+func (m *member) waitForStatus(isExpected func(*nerovav1.GetStatusResponse) bool) {
+	m.tb.Helper()
+	connection := m.newClient(nil, m)
+	require.EventuallyWithT(m.tb, func(t *assert.CollectT) {
+		status, err := connection.GetStatus(m.tb.Context(), 0)
+		require.NoError(t, err)
+		require.True(t, isExpected(status), "%s: %v", m.home, status)
+	}, waitTimeout, pollInterval)
+}
+
+func waitUntilCurrent(mode string, members ...*member) {
+	for _, m := range members {
+		m.tb.Helper()
+		m.waitForStatus(func(status *nerovav1.GetStatusResponse) bool {
+			return status.GetMode() == mode && status.GetIsCurrent()
+		})
+	}
+}
+
+// waitUntilAllLive waits until each of validators receives the votes of all the others.
+func waitUntilAllLive(validators ...*member) {
+	for _, m := range validators {
+		m.tb.Helper()
+		m.waitForStatus(func(status *nerovav1.GetStatusResponse) bool {
+			liveCount := 1
+			for _, peer := range status.GetPeers() {
+				if peer.GetIsLive() {
+					liveCount++
+				}
+			}
+			return status.GetMode() == "voting" && liveCount == len(validators)
+		})
+	}
+}
+
+// settleTransfer returns the verified receipt of a transfer of one unit to recipient.
+func settleTransfer(tb testing.TB, connection *client.Client, recipient protocol.Address) *protocol.Receipt {
+	tb.Helper()
+	transaction, err := connection.Sign(protocol.Transfer{To: recipient, Amount: protocol.NewAmount(1)}, loadgen.DeriveKey(1))
+	require.NoError(tb, err)
+	receipt, err := connection.Submit(tb.Context(), transaction)
+	require.NoError(tb, err)
+	require.Equal(tb, protocol.ResultSucceeded, receipt.Result.Code)
+	return receipt
+}
