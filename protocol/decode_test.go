@@ -8,6 +8,7 @@ import (
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
 )
@@ -70,6 +71,9 @@ func FuzzDecodeTransaction(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, data, rebuilt.Bytes())
 		require.Equal(t, decoded.ID(), body.ComputeID())
+		if interpreted, err := payment.Decode(body); err == nil {
+			require.NotEmpty(t, interpreted.Kind)
+		}
 	})
 }
 

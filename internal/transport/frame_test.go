@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 	"runtime"
+	"slices"
 	"testing"
 	"testing/iotest"
 
@@ -96,5 +97,22 @@ func FuzzParseServerName(f *testing.F) {
 		if key, err := parseServerName(serverName); err == nil {
 			require.Equal(t, serverName, ServerNameForDialer(key))
 		}
+	})
+}
+
+func FuzzRecordSplitter(f *testing.F) {
+	f.Add([]byte{23, 3, 3, 0, 2, 1, 2, 23, 3, 3, 0, 0, 23}, uint8(3))
+	f.Fuzz(func(t *testing.T, data []byte, readSize uint8) {
+		splitData := func(readSize int) (splitter recordSplitter) {
+			for chunk := range slices.Chunk(data, readSize) {
+				for len(chunk) > 0 {
+					prefix := splitter.takePrefix(chunk)
+					require.NotEmpty(t, prefix)
+					chunk = chunk[len(prefix):]
+				}
+			}
+			return splitter
+		}
+		require.Equal(t, splitData(1), splitData(1+int(readSize)))
 	})
 }
