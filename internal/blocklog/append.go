@@ -58,6 +58,11 @@ func (l *Log) writeRecord(active *segment, record *Record) error {
 func (l *Log) extendSegment(active *segment, record *Record, flush indexFlush) (*segment, error) {
 	var added summary
 	l.buffer, added = encodeRecord(l.buffer, active, record, flush)
+	// Old blocks are rarely read. Dropping them lets this write reuse their page cache instead of growing it.
+	const cachedSize = 32 << 20
+	if added.offset > cachedSize {
+		l.activeFile.Advise(0, added.offset-cachedSize, vfs.AdviseDontNeed)
+	}
 	return active.withSummary(added), vfs.WriteDurably(l.activeFile, l.buffer, added.offset)
 }
 

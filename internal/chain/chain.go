@@ -33,6 +33,8 @@ type Chain struct {
 	// mutex makes the head and the store's latest view change together.
 	mutex sync.RWMutex
 	head  *Head
+
+	latestResults atomic.Pointer[Results]
 }
 
 // Open resumes from the store's checkpoint and replays the later blocks of log,

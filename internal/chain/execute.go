@@ -50,6 +50,7 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (*Executed, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.latestResults.Store(&Results{List: execution.Results, Tree: execution.ReceiptsTree})
 	executedAt := time.Now()
 	update, err := view.Stage(execution.Writes)
 	if err != nil {
@@ -60,6 +61,21 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (*Executed, error) {
 		Execution: execution, Transactions: input.Transactions, Hash: execution.Header.ComputeHash(),
 		RulesDuration: executedAt.Sub(startedAt), HashingDuration: time.Since(executedAt), update: update,
 	}, nil
+}
+
+// Results is a block's results with their Merkle tree.
+type Results struct {
+	List []protocol.Result
+	Tree *protocol.MerkleTree
+}
+
+// FindResults returns the results of the latest execution if header commits to
+// them, or nil. They are available while the state is still being hashed.
+func (c *Chain) FindResults(header protocol.Header) *Results {
+	if results := c.latestResults.Load(); results != nil && results.Tree.Root() == header.ReceiptsRoot {
+		return results
+	}
+	return nil
 }
 
 // Validate executes block on parent and compares the result with its header.

@@ -60,6 +60,8 @@ type Node struct {
 	availability atomic.Pointer[replica.Availability]
 	statusCache  statusCache
 	pinned       pinnedState
+	// acknowledgedHeight is that of the latest receipts, which can be one above the head.
+	acknowledgedHeight atomic.Uint64
 	// nextCommit is closed and replaced at each commit.
 	nextCommit atomic.Pointer[chan struct{}]
 }

@@ -12,9 +12,16 @@ import (
 // observer implements replica.Observer.
 type observer struct{ *Node }
 
+func (o observer) HandleDecision(certified *protocol.CertifiedHeader, results *chain.Results) {
+	startedAt := time.Now()
+	o.acknowledgedHeight.Store(certified.Header.Height)
+	o.waiters.resolveBlock(&blockReceipts{header: certified, results: results.List, tree: results.Tree})
+	o.ObserveStage(stageReceiptDelivery, time.Since(startedAt))
+}
+
 func (o observer) HandleCommit(head *chain.Head, executed *chain.Executed) {
 	close(*o.nextCommit.Swap(new(make(chan struct{}))))
-	startedAt := time.Now()
+	// A waiter may have registered since HandleDecision.
 	o.waiters.resolveBlock(&blockReceipts{header: head.CertifiedHeader, results: executed.Results, tree: executed.ReceiptsTree})
 	o.waiters.refuseIf(func(id protocol.TransactionID) *protocol.Refusal {
 		refusal := o.checkExpired(id, head)
@@ -29,7 +36,6 @@ func (o observer) HandleCommit(head *chain.Head, executed *chain.Executed) {
 		}
 		return refusal
 	})
-	o.ObserveStage(stageReceiptDelivery, time.Since(startedAt))
 	o.metrics.observeCommit(head.CertifiedHeader)
 	o.network.updatePeers(head.System)
 	o.logger.Debug("committed a block", "height", head.Header.Height, "round", head.Certificate.Round,

@@ -63,7 +63,7 @@ func (n *Node) ProveKey(ctx context.Context, key protocol.Hash, minHeight uint64
 	if refusal := n.checkAvailability(); refusal != nil {
 		return nil, nil, refusal
 	}
-	if err := n.WaitForHeight(ctx, minHeight); err != nil {
+	if err := n.WaitForHeight(ctx, max(minHeight, n.acknowledgedHeight.Load())); err != nil {
 		return nil, nil, err
 	}
 	head, view := n.chain.AcquireView()

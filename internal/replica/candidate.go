@@ -74,18 +74,38 @@ func (r *Replica) advanceCandidates() {
 			block.saving = taskRunning
 			r.runAsync(func() error { return r.config.Signer.SaveBlock(block.block) }, func() { block.saving = taskDone })
 		}
-		if block.executed != nil && isDecided && !h.isCommitting {
-			r.commitCandidate(block, certificate)
+		if isDecided {
+			r.advanceDecided(block, certificate)
 		}
 		if block.executed != nil && block.saving == taskDone {
 			h.machine.MarkValid(block.hash)
 		}
-		if block.err != nil && isDecided {
-			r.stopDiverged(block)
-		}
 	}
 	r.performEffects()
 	r.pullCertifiedBody()
+}
+
+// advanceDecided commits the decided block, and releases its receipts without
+// waiting for the state root or the block log.
+func (r *Replica) advanceDecided(block *candidate, certificate *protocol.VerifiedCertificate) {
+	const resultsPollInterval = 15 * time.Millisecond
+	h := r.current
+	if block.err != nil {
+		r.stopDiverged(block)
+		return
+	}
+	if block.executed != nil && !h.isCommitting {
+		r.commitCandidate(block, certificate)
+	}
+	if h.isDecisionReported {
+		return
+	}
+	if results := r.config.Chain.FindResults(block.block.Header); results != nil {
+		h.isDecisionReported = true
+		r.observer.HandleDecision(&protocol.CertifiedHeader{Header: block.block.Header, Certificate: certificate.Certificate()}, results)
+	} else {
+		r.isDue(r.environment.Now() + resultsPollInterval)
+	}
 }
 
 func (r *Replica) executeCandidate(block *candidate) {

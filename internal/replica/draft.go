@@ -16,8 +16,11 @@ const (
 	// they save time after the cutoff.
 	minSegmentCount    = 500
 	minSegmentInterval = 120 * time.Millisecond
-	// maxVerificationCount lets a backlog be streamed while its rest is verified.
-	maxVerificationCount = 3000
+	// A proposer sends segments before it has verified them, so that it and the
+	// validators verify at the same time. maxUnverifiedCount bounds the work that a
+	// faulty sender can cause that way, and the wait after the cutoff.
+	maxUnverifiedCount = 12_000
+	forwardBanDuration = time.Hour
 	// maxDraftSize leaves room for the length prefix of each segment.
 	maxDraftSize = protocol.MaxPayloadSize - 4*broadcast.MaxSegments
 	// reservedDraftSize is divided equally among the senders.
@@ -28,13 +31,12 @@ const (
 
 // draft collects the transactions that were forwarded to this node for one height.
 type draft struct {
-	// count and size cover every accepted transaction, verified or not.
+	// count and size cover every accepted transaction.
 	count, size   int
 	usageBySender map[*peer]draftUsage
-	unverified    protocol.Transactions
-	isVerifying   bool
-	isQueued      map[protocol.Hash]bool
-	// queued is verified and not yet in one of segments.
+	// senders holds the first sender of each transaction, by digest.
+	senders map[protocol.Hash]*peer
+	// queued is not yet in one of segments.
 	queued    protocol.Transactions
 	segments  []*segment
 	segmentAt time.Duration
@@ -44,7 +46,7 @@ type draft struct {
 type draftUsage struct{ count, size, systemCount int }
 
 func newDraft() draft {
-	return draft{usageBySender: map[*peer]draftUsage{}, isQueued: map[protocol.Hash]bool{}}
+	return draft{usageBySender: map[*peer]draftUsage{}, senders: map[protocol.Hash]*peer{}}
 }
 
 // handleForward drops what does not fit. The sender forwards it again.
@@ -54,21 +56,12 @@ func (r *Replica) handleForward(sender *peer, message wire.Forward) {
 		return
 	}
 	h := r.findHeight(message.Height)
-	if h == nil || !h.isValidator() {
+	if h == nil || !h.isValidator() || r.environment.Now() < sender.bannedUntil {
 		return
 	}
 	h.draft.addTransactions(sender, message.Transactions, r.capacity.blockLimit, len(h.peers))
-	r.advanceDrafts()
-}
-
-// advanceDrafts checks forwarded signatures, except while they would compete with
-// the execution of the current block or can no longer enter it.
-func (r *Replica) advanceDrafts() {
-	if h := r.current; !h.round.isBuilding && !h.round.isClosed {
-		r.verifyDraft(&h.draft)
-	}
-	if !r.current.isExecuting() {
-		r.verifyDraft(&r.next.draft)
+	if len(h.draft.queued) >= minSegmentCount && r.isDue(h.draft.segmentAt+minSegmentInterval) {
+		r.requestAdvance()
 	}
 }
 
@@ -86,40 +79,38 @@ func (d *draft) addTransactions(sender *peer, transactions protocol.Transactions
 		if d.size+size > maxSize || (d.count >= blockLimit && usage.count >= shareCount && !isPrioritized) {
 			continue
 		}
-		d.unverified = append(d.unverified, transaction)
+		if d.senders[transaction.ID().Digest()] != nil {
+			continue
+		}
+		d.senders[transaction.ID().Digest()] = sender
 		d.count, d.size, usage.count, usage.size = d.count+1, d.size+size, usage.count+1, usage.size+size
 		if isPrioritized {
 			usage.systemCount++
+			d.queued = slices.Insert(d.queued, 0, transaction)
+		} else {
+			d.queued = append(d.queued, transaction)
 		}
 	}
 	d.usageBySender[sender] = usage
 }
 
-// verifyDraft runs one verification at a time, so batches grow with the load.
-func (r *Replica) verifyDraft(d *draft) {
-	if d.isVerifying || len(d.unverified) == 0 {
-		return
-	}
-	transactions := d.unverified[:min(len(d.unverified), maxVerificationCount)]
-	d.unverified, d.isVerifying = d.unverified[len(transactions):], true
-	r.findInvalid(transactions, func(invalidIndexes []int) {
-		for index, transaction := range transactions {
-			if _, isInvalid := slices.BinarySearch(invalidIndexes, index); isInvalid || d.isQueued[transaction.ID().Digest()] {
-				d.count, d.size = d.count-1, d.size-4-len(transaction.Bytes())
-				continue
-			}
-			d.isQueued[transaction.ID().Digest()] = true
-			d.queued = append(d.queued, transaction)
+// banSenders ignores, for a while, the senders of a segment's invalid
+// signatures. Correct nodes verify at admission, so those senders are faulty.
+func (r *Replica) banSenders(d *draft, verified *segment) {
+	for _, index := range verified.invalidIndexes {
+		sender := d.senders[verified.transactions[index].ID().Digest()]
+		if now := r.environment.Now(); sender.bannedUntil <= now {
+			sender.bannedUntil = now + forwardBanDuration
+			r.logger.Warn("ignoring transactions from a peer that forwarded an invalid signature", "peer", sender.key)
 		}
-		d.isVerifying = false
-	})
+	}
 }
 
 // releaseCommitted frees the room of transactions that were also forwarded to the
 // proposer of a later round of the parent.
 func (d *draft) releaseCommitted(results []protocol.Result) {
-	for index := 0; index < len(results) && len(d.isQueued) > 0; index++ {
-		if d.isQueued[results[index].ID.Digest()] {
+	for index := 0; index < len(results) && len(d.senders) > 0; index++ {
+		if d.senders[results[index].ID.Digest()] != nil {
 			d.count--
 		}
 	}
@@ -129,22 +120,35 @@ func (d *draft) releaseCommitted(results []protocol.Result) {
 // It leaves half of the segments for the cutoff and for later rounds.
 func (r *Replica) streamDraft(h *height, round uint32) {
 	d := &h.draft
-	if len(d.queued) >= minSegmentCount && len(d.segments) < broadcast.MaxSegments/2 && r.isDue(d.segmentAt+minSegmentInterval) {
-		transactions := d.queued
+	if d.countSendable() >= minSegmentCount && len(d.segments) < broadcast.MaxSegments/2 && r.isDue(d.segmentAt+minSegmentInterval) {
 		r.flushDraft(h, round)
-		r.prefetch(transactions)
 	}
 }
 
-// flushDraft sends every queued transaction in segments.
+func (d *draft) countUnverified() int {
+	count := 0
+	for _, sent := range d.segments {
+		if sent.verification != taskDone {
+			count += len(sent.transactions)
+		}
+	}
+	return count
+}
+
+func (d *draft) countSendable() int {
+	return min(len(d.queued), maxUnverifiedCount-d.countUnverified())
+}
+
+// flushDraft sends the queued transactions in segments.
 func (r *Replica) flushDraft(h *height, round uint32) {
 	d := &h.draft
-	for _, transactions := range splitBySize(d.queued, broadcast.MaxSegmentSize) {
+	count := d.countSendable()
+	for _, transactions := range splitBySize(d.queued[:count:count], broadcast.MaxSegmentSize) {
 		if h.hasSegmentRoom(uint16(h.selfIndex), transactions.ComputeSize()) {
 			d.segments = append(d.segments, r.sendSegment(h, round, transactions))
 		}
 	}
-	d.queued, d.segmentAt = nil, r.environment.Now()
+	d.queued, d.segmentAt = d.queued[count:], r.environment.Now()
 }
 
 // splitBySize cuts transactions into runs whose encodings have at most maxSize bytes.

@@ -30,6 +30,10 @@ type Environment interface {
 
 // Observer receives a replica's results on the event loop. It must not block.
 type Observer interface {
+	// HandleDecision reports the final results of a block that is not yet durable
+	// here: its certificate shows that a quorum has made it durable. HandleCommit
+	// may come without it.
+	HandleDecision(certified *protocol.CertifiedHeader, results *chain.Results)
 	// HandleCommit reports a durable block, which is now the head.
 	HandleCommit(head *chain.Head, executed *chain.Executed)
 	// HandleDisputed reports transactions that proposers exclude for now.

@@ -53,8 +53,9 @@ type height struct {
 	// disputes is indexed like validators.
 	disputes [][]wire.Dispute
 	// ownVotes holds the latest message of each vote type, for resending.
-	ownVotes     [protocol.VoteTimeout + 1]wire.Message
-	isCommitting bool
+	ownVotes           [protocol.VoteTimeout + 1]wire.Message
+	isDecisionReported bool
+	isCommitting       bool
 }
 
 func (r *Replica) newHeight(number uint64, validators *protocol.ValidatorSet) *height {

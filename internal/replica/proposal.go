@@ -136,18 +136,29 @@ func (r *Replica) assembleProposal(proposed *proposal) {
 	})
 }
 
-func assemblePayload(segments []*segment, excluded wire.Bitmap) (protocol.Transactions, error) {
+// listInvalidPositions returns the positions of wrongly signed transactions in the concatenation of segments.
+func listInvalidPositions(segments []*segment) []int {
+	var positions []int
 	offset := 0
+	for _, part := range segments {
+		for _, index := range part.invalidIndexes {
+			positions = append(positions, offset+index)
+		}
+		offset += len(part.transactions)
+	}
+	return positions
+}
+
+func assemblePayload(segments []*segment, excluded wire.Bitmap) (protocol.Transactions, error) {
 	for _, part := range segments {
 		if part.err != nil {
 			return nil, part.err
 		}
-		for _, index := range part.invalidIndexes {
-			if !excluded.Contains(offset + index) {
-				return nil, fmt.Errorf("transaction %s has an invalid signature", part.transactions[index].ID())
-			}
+	}
+	for _, position := range listInvalidPositions(segments) {
+		if !excluded.Contains(position) {
+			return nil, fmt.Errorf("transaction at position %d has an invalid signature", position)
 		}
-		offset += len(part.transactions)
 	}
 	transactions := selectTransactions(segments, excluded)
 	if len(transactions) > protocol.MaxBlockTransactions || transactions.ComputeSize() > protocol.MaxPayloadSize {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/internal/consensus"
@@ -10,9 +9,6 @@ import (
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 )
-
-// maxCutoffDelay is how long the cutoff waits for signature checks in progress.
-const maxCutoffDelay = 30 * time.Millisecond
 
 // advanceProposing streams segments while this node expects to propose, and
 // builds the block at the cutoff.
@@ -43,22 +39,28 @@ func (r *Replica) advanceProposing() {
 func (r *Replica) proposeNewBlock(round uint32) {
 	h := r.current
 	if segments, excluded, found := r.findUndisputedSubset(); found {
-		r.buildBlock(segments, excluded)
+		r.buildBlock(segments, excluded, r.environment.WallTimeMs())
 		return
 	}
-	if !r.isDue(h.round.getCutoff()) {
-		r.streamDraft(h, round)
-		return
+	if h.round.cutoffTimeMs == 0 {
+		if !r.isDue(h.round.getCutoff()) {
+			r.streamDraft(h, round)
+			return
+		}
+		h.round.cutoffTimeMs = r.environment.WallTimeMs()
+		r.flushDraft(h, round)
 	}
-	if h.draft.isVerifying && !r.isDue(h.round.getCutoff()+maxCutoffDelay) {
-		return
+	if h.draft.countUnverified() == 0 {
+		r.buildBlock(slices.Clone(h.draft.segments), r.excludeRejected(h.draft.segments), h.round.cutoffTimeMs)
 	}
-	r.flushDraft(h, round)
-	r.buildBlock(slices.Clone(h.draft.segments), r.excludeDisputedFrom(h.draft.segments))
 }
 
-func (r *Replica) excludeDisputedFrom(segments []*segment) wire.Bitmap {
+// excludeRejected returns the positions of wrongly signed and of disputed transactions.
+func (r *Replica) excludeRejected(segments []*segment) wire.Bitmap {
 	var excluded wire.Bitmap
+	for _, position := range listInvalidPositions(segments) {
+		excluded.Add(position)
+	}
 	for position, transaction := range selectTransactions(segments, nil) {
 		if _, isDisputed := r.disputedUntil[transaction.ID()]; isDisputed {
 			excluded.Add(position)
@@ -69,12 +71,12 @@ func (r *Replica) excludeDisputedFrom(segments []*segment) wire.Bitmap {
 
 // buildBlock announces the outline of a block of segments without the excluded
 // positions, then executes and proposes it.
-func (r *Replica) buildBlock(segments []*segment, excluded wire.Bitmap) {
+func (r *Replica) buildBlock(segments []*segment, excluded wire.Bitmap, timeMs uint64) {
 	h, parent, startedAt, maxCount := r.current, r.head, r.environment.Now(), r.capacity.getMaxBlockCount()
 	h.round.isBuilding = true
 	planned := wire.Outline{
 		Height: h.number, Round: h.machine.Round(), Excluded: excluded,
-		TimeMs: max(parent.Header.TimeMs+1, r.environment.WallTimeMs()), NextVersion: r.chooseNextVersion(),
+		TimeMs: max(parent.Header.TimeMs+1, timeMs), NextVersion: r.chooseNextVersion(),
 	}
 	for _, part := range segments {
 		planned.Segments = append(planned.Segments, part.id)

@@ -122,7 +122,7 @@ func (r *Replica) Advance() {
 	r.networkHeight = max(r.computeNetworkHeight(), r.config.CheckpointHeight)
 	for _, step := range [...]func(){
 		r.advanceHandshake, r.advanceVoting, r.trackProposer, r.advanceForwarding, r.advanceProposing,
-		r.advanceProposals, r.advanceOutline, r.advanceCandidates, r.advanceSegments, r.advanceDrafts,
+		r.advanceProposals, r.advanceOutline, r.advanceCandidates, r.advanceSegments,
 		r.advanceRoundTimers, r.advanceDownloads, r.advanceSignal,
 	} {
 		if r.isStopped() {

@@ -33,6 +33,8 @@ type round struct {
 	outline          *outline
 	// hasProposal is set once a proposal from an accepted proposer has arrived.
 	hasProposal bool
+	// cutoffTimeMs is the wall time at which this node sent the last segment of its block.
+	cutoffTimeMs uint64
 	// isBuilding is set once this node has begun its own or the empty block.
 	isBuilding bool
 }
@@ -158,7 +160,7 @@ func (r *Replica) advanceRoundTimers() {
 	if h.machine.CommitCertificate() != nil {
 		return
 	}
-	timeout := roundTimeout
+	timeout := roundTimeout + min(time.Duration(h.round.transactionCount)*timeoutPerTransaction, maxSizeAllowance)
 	if !h.round.isClosed && h.machine.Step() == 0 && !consensus.IsLeaderless(h.machine.Round()) {
 		timeout = proposalTimeout
 	}

@@ -40,7 +40,7 @@ func (h *height) addSegment(id protocol.Hash, header broadcast.SegmentHeader) *s
 	return h.segments[id]
 }
 
-// sendSegment disseminates verified transactions as this node's next segment of h.
+// sendSegment disseminates transactions as this node's next segment of h.
 func (r *Replica) sendSegment(h *height, round uint32, transactions protocol.Transactions) *segment {
 	header := broadcast.SegmentHeader{
 		Height: h.number, Round: round, ProposerIndex: uint16(h.selfIndex), Sequence: uint16(h.segmentUsage[uint16(h.selfIndex)].count),
@@ -52,7 +52,8 @@ func (r *Replica) sendSegment(h *height, round uint32, transactions protocol.Tra
 		panic(fmt.Sprintf("replica: own segment violates a limit: %v", err))
 	}
 	sent := h.addSegment(id, shards[0].Header)
-	sent.decoding, sent.verification, sent.transactions = taskDone, taskDone, transactions
+	sent.decoding, sent.transactions = taskDone, transactions
+	h.unverifiedSegments = append(h.unverifiedSegments, sent)
 	for index, shard := range shards {
 		sent.collector.Add(shard)
 		if relay := h.peers[header.Relays[index]]; relay != r.self {

@@ -51,6 +51,9 @@ func (r *Replica) advanceSegments() {
 	r.prefetch(held.transactions)
 	r.findInvalid(held.transactions, func(invalidIndexes []int) {
 		held.verification, held.invalidIndexes, r.isVerifyingSegment = taskDone, invalidIndexes, false
+		if slices.Contains(h.draft.segments, held) {
+			r.banSenders(&h.draft, held)
+		}
 		r.observeSince(StageSignatures, startedAt)
 	})
 }

@@ -15,7 +15,10 @@ import (
 // checkpointPercent is the share of commits that a state checkpoint follows.
 const checkpointPercent = 15
 
-// HandleCommit implements replica.Observer. It is the moment at which a node acknowledges transactions.
+// HandleDecision implements replica.Observer.
+func (p *process) HandleDecision(*protocol.CertifiedHeader, *chain.Results) {}
+
+// HandleCommit implements replica.Observer.
 func (p *process) HandleCommit(head *chain.Head, executed *chain.Executed) {
 	s := p.simulation
 	s.checkCommit(p, head, executed)
