@@ -36,6 +36,8 @@ type submission struct {
 	// unansweredAt and unansweredHeight date the last such copy.
 	unansweredAt     time.Time
 	unansweredHeight uint64
+	// refusedTransaction holds transaction while only an unanswered copy is awaited.
+	refusedTransaction *protocol.Transaction
 	// excluded lists the nodes that would repeat their refusal.
 	excluded []*endpoint
 	// refusal is the latest one. If isRefusalFinal, a retry cannot change it.

@@ -56,6 +56,7 @@ func (d *dispatcher) handleTick() {
 	}
 	hedgeBudget := hedgesPerTick
 	for s := range d.submissions {
+		d.resumeAfterActivation(s)
 		switch {
 		case now.After(s.computeDeadline()):
 			d.finishWithUnknownOutcome(s)

@@ -38,6 +38,25 @@ func (d *dispatcher) checkInactiveFeature(s *submission) bool {
 	return false
 }
 
+// resumeAfterActivation discards a withheld "feature_not_active" once the feature
+// is active. The unanswered copy may now commit, so the refusal can never be
+// returned, and without a new copy the submission would wait for its expiry.
+func (d *dispatcher) resumeAfterActivation(s *submission) {
+	if s.refusedTransaction == nil || s.refusal.Code != protocol.RefusalFeatureNotActive {
+		return
+	}
+	latest := d.verifier.history.getLatest()
+	if latest.NextVersion < s.requiredVersion {
+		return
+	}
+	s.transaction, s.refusedTransaction, s.isRefusalFinal, s.minHeight = s.refusedTransaction, nil, false, latest.Height
+	for _, a := range slices.Clone(s.attempts) {
+		if !a.hasTransaction {
+			a.remove()
+		}
+	}
+}
+
 // startHeaderFetch advances the verified height of a client that gets no receipts.
 func (d *dispatcher) startHeaderFetch() {
 	if d.isFetchingHeader.CompareAndSwap(false, true) {

@@ -74,7 +74,8 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 			s.unansweredHeight = max(s.unansweredHeight, answer.nodeHeight)
 		}
 		if s.hasUnansweredCopy {
-			s.transaction = nil // Wait by ID for the receipt of that copy, or for its expiry.
+			// Wait by ID for the receipt of that copy, or for its expiry.
+			s.transaction, s.refusedTransaction = nil, cmp.Or(s.transaction, s.refusedTransaction)
 		}
 	}
 	if !s.isRefusalFinal || refusal.Code == protocol.RefusalExpired {

@@ -174,16 +174,13 @@ func TestInactiveFeatureIsReportedOnceLaterBlocksLackIt(t *testing.T) {
 		c.servers[0].Stop()
 		c.waitForPending(1, 1)
 		require.Empty(t, results)
+		c.nodes[1].SetBehavior(apitest.Behavior{})
 		c.StartCommitting(testBlockInterval, apitest.BlockOptions{NextVersion: nextVersion})
 		if nextVersion == 1 {
 			requireRefusal(t, protocol.RefusalFeatureNotActive, (<-results).err)
 			continue
 		}
-		// The feature is active, so the lost copy may commit much later.
-		for _, err := range ledger.StreamBlocks(t.Context(), BlockRange{To: 30}, WithOnlyEndpoint(1)) {
-			require.NoError(t, err)
-		}
-		c.AddNode().Submit([][]byte{transaction.Bytes()}, func([]nodeinfo.Outcome) {})
+		// The feature is active, so the lost copy may commit, and the client sends another.
 		c.requireReceipts(results, c.GenesisCommittee)
 	}
 }
