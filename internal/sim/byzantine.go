@@ -19,6 +19,8 @@ type behavior struct {
 	react func(p *process, source *host, message wire.Message) bool
 }
 
+var proposalForgery = behavior{name: "forge_proposal", replace: forgeProposals}
+
 var behaviors = []behavior{
 	{name: "withhold_proposal", replace: withholdProposal},
 	{name: "withhold_data", replace: withholdData},
@@ -26,7 +28,7 @@ var behaviors = []behavior{
 	{name: "vote_for_other_block", replace: voteForOtherBlock},
 	{name: "sign_wrongly", replace: signWrongly},
 	{name: "lie_about_height", replace: lieAboutHeight},
-	{name: "forge_proposal", replace: forgeProposals},
+	proposalForgery,
 	{name: "forge_prevote_certificate", replace: forgePrevoteCertificate},
 	{name: "forge_served_block", replace: forgeServedBlock},
 	{name: "corrupt_message", replace: corruptMessage},

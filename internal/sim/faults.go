@@ -34,6 +34,7 @@ var faults = []fault{
 	newHostFault("downgrade", downgradeRelease),
 	{"restored_disk", restoreDisks},
 	{"vote_loss", loseVotes},
+	{"quorum_exchange", exchangeQuorum},
 	{"partition", partitionBothWays},
 	{"one_way_partition", partitionOneWay},
 }
@@ -114,6 +115,19 @@ func loseVotes(s *simulation, _ []*host, duration time.Duration) {
 	}
 	for _, target := range s.hosts {
 		target.markImpaired(s.voteLossUntil)
+	}
+}
+
+// exchangeQuorum lets rounds fail while some validators are down. As they return,
+// as many others stop, so the new quorum begins in different rounds.
+func exchangeQuorum(s *simulation, _ []*host, duration time.Duration) {
+	s.incrementCounter("fault/quorum_exchange")
+	loseVotes(s, nil, duration)
+	s.voteLossPercents[protocol.VotePrevote], s.voteLossPercents[protocol.VoteTimeout] = 100, 0
+	shuffled, groupSize := s.shuffleHosts(), (s.plan.validatorCount-1)/3
+	for index, first := range shuffled[:groupSize] {
+		s.cutPower(first, duration)
+		s.scheduleAfter(duration, func() { s.cutPower(shuffled[groupSize+index], 2*maxBlockGap) })
 	}
 }
 

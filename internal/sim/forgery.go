@@ -93,7 +93,7 @@ func (s *simulation) createInvalidPayload() protocol.Transactions {
 		return protocol.Transactions{s.createPayment(1, -time.Minute)}
 	}
 	s.incrementCounter("byzantine/wrongly_signed_transaction")
-	if pending := s.workload.pending; len(pending) > 0 {
+	if pending := s.workload.pending; len(pending) > 0 && pending[len(pending)-1].holder != nil {
 		// A wrongly signed copy must not displace the original.
 		payment = pending[len(pending)-1].transaction
 	}

@@ -56,8 +56,11 @@ func drawPlan(r random, validatorCount int) plan {
 	case draw < 16:
 		p.defect = defectOnOneValidator
 	}
-	if r.drawBool(40) {
+	if r.drawBool(35) {
 		p.behaviors, p.hasTwins = drawSubset(r, behaviors, drawElement(r, 20, 50)), r.drawBool(35)
+	} else if r.drawBool(12) {
+		// A forged block has one of many flaws, and other behaviors mostly keep it from arriving.
+		p.behaviors = []behavior{proposalForgery}
 	}
 	if r.drawBool(35) {
 		p.drawSetChange(r)

@@ -83,3 +83,20 @@ func TestFullDiskStoresPrefixAndCloneIsIndependent(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+func TestCloneDurableOmitsUnsyncedChangesAndKeepsTheOriginal(t *testing.T) {
+	fs := New()
+	require.NoError(t, vfs.WriteFileAtomically(fs, "file", []byte("synced")))
+	file, err := fs.Open("file", vfs.ReadWrite)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("unsynced"), 0)
+	require.NoError(t, err)
+	require.NoError(t, fs.Rename("file", "renamed"))
+
+	durable, err := vfs.ReadFile(fs.CloneDurable(), "file")
+	require.NoError(t, err)
+	require.Equal(t, "synced", string(durable))
+	visible, err := vfs.ReadFile(fs, "renamed")
+	require.NoError(t, err)
+	require.Equal(t, "unsynced", string(visible))
+}
