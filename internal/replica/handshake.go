@@ -60,6 +60,20 @@ func (r *Replica) hasCaughtUpWith(other *peer) bool {
 	return other.helloHeight != nil && *other.helloHeight <= r.head.Header.Height
 }
 
+// hasQuorumOfReplies counts this node too, unless its record is stale.
+func (r *Replica) hasQuorumOfReplies(h *height) bool {
+	return h.validators.IsQuorum(h.sumPower(func(index int) bool {
+		return r.hasCaughtUpWith(h.peers[index]) || (index == h.selfIndex && !r.handshake.isRecordStale)
+	}))
+}
+
+// isHandshakeSufficient reports whether the replies allow signing at the current
+// height. An intact record needs no fence, and so no bound on later heights: the
+// last height of a validator set does not wait for a quorum of the next set.
+func (r *Replica) isHandshakeSufficient() bool {
+	return r.handshake.isComplete || (!r.handshake.isRecordStale && r.hasQuorumOfReplies(r.current))
+}
+
 // advanceHandshake completes once a quorum of the set of head+2 has answered with
 // heights up to the head. Height head+2 then had no certificate, whose signers
 // would have committed head+1, so no earlier process signed above head+2.
@@ -68,10 +82,7 @@ func (r *Replica) advanceHandshake() {
 	if state.isComplete {
 		return
 	}
-	power := h.sumPower(func(index int) bool {
-		return r.hasCaughtUpWith(h.peers[index]) || (index == h.selfIndex && !state.isRecordStale)
-	})
-	if !h.validators.IsQuorum(power) {
+	if !r.hasQuorumOfReplies(h) {
 		r.repeatHello()
 		return
 	}

@@ -10,7 +10,7 @@ import (
 
 // canSign reports whether signing at the current height is safe.
 func (r *Replica) canSign() bool {
-	return r.handshake.isComplete && r.current.isValidator() && r.current.number > r.handshake.fenceHeight && !r.isStopped()
+	return r.isHandshakeSufficient() && r.current.isValidator() && r.current.number > r.handshake.fenceHeight && !r.isStopped()
 }
 
 // advanceVoting starts voting at the current height, from the signing record if

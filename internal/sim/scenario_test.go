@@ -179,3 +179,20 @@ func TestTransactionsSettleOnNetworkTooSlowForInitialTimeouts(t *testing.T) {
 	require.Positive(t, runScenario(t, s).Counters["branch/empty_leaderless_block"])
 	require.Greater(t, executedCount, len(s.ledger.isExecuted)/4)
 }
+
+func TestRestartedValidatorVotesWhileOnlyTheOutgoingSetHasAQuorum(t *testing.T) {
+	s := newScenario(t, 4, func(p *plan) { p.changedPowers[3] = 30 })
+	var restartBeforeChange func()
+	restartBeforeChange = func() {
+		if system := s.ledger.system; system.Validators.Hash() == system.NextValidators.Hash() {
+			s.scheduleAfter(time.Millisecond, restartBeforeChange)
+			return
+		}
+		s.scheduleAfter(200*time.Millisecond, func() {
+			s.killHost(s.hosts[0], 0)
+			s.killHost(s.hosts[3], 2*maxBlockGap)
+		})
+	}
+	restartBeforeChange()
+	require.Equal(t, 1, runScenario(t, s).Counters["branch/validator_set_change"])
+}
