@@ -49,10 +49,27 @@ bench: releases ## Measure the latency of a rolling upgrade under skewed load wi
 bench-rejoin: releases ## Build bin/bench-rejoin, which measures catch-up and snapshot synchronization
 	$(GO_BUILD) -o bin/bench-rejoin ./benchmarks/rejoin
 
+# -mod=mod lets the benchmark's go.mod follow the dependencies of the ledger's.
+.PHONY: bench-cometbft
+bench-cometbft: ## Build bin/cometbft-bench, which runs the same load on CometBFT
+	cd benchmarks/cometbft && $(GO_BUILD) -mod=mod -o ../../bin/cometbft-bench .
+
+# Apart from "test", because compiling and linting CometBFT's dependencies takes minutes.
+.PHONY: test-cometbft
+test-cometbft: bench-cometbft $(GOLANGCI_LINT) ## Lint and test the CometBFT benchmark
+	cd benchmarks/cometbft && ../../$(GOLANGCI_LINT) run && go test -trimpath .
+
 # Some tests run the go command, whose inputs the test cache does not track.
-.PHONY: test
-test: ## Run every test
+.PHONY: test-go
+test-go: ## Run the Go tests
 	go test -count=1 -timeout 30m $(PACKAGES)
+
+.PHONY: test-typescript
+test-typescript: build ## Compile and test the TypeScript client (needs Node.js 20.19 or later)
+	cd clients/typescript && npm ci --no-audit --no-fund && npm test
+
+.PHONY: test
+test: test-go test-typescript ## Run every test
 
 .PHONY: test-race
 test-race: ## Run the tests with the race detector and -short
@@ -96,7 +113,7 @@ model: ## Check the Spin models of consensus and the restart fence (needs spin a
 
 .PHONY: help
 help: ## List the targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-10s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-16s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
 
 $(GOLANGCI_LINT):
 	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

@@ -1,0 +1,13 @@
+export { Client, type Balance, type ClientOptions } from "./client.js";
+export { ApiError, OutcomeUnknownError, RefusalError, VerificationError } from "./errors.js";
+export { createSigner, deriveAddress, parseAddress, parseKeyFile, type Signer } from "./keys.js";
+export type { Action, Operation, SettlementLeg } from "./operations.js";
+export { verifyReceipt, type Receipt } from "./receipt.js";
+export type { Outcome } from "./submission.js";
+export {
+  computeProposalId,
+  computeTransactionId,
+  signTransaction,
+  type SigningOptions,
+} from "./transaction.js";
+export { TrustChain } from "./trust.js";

@@ -1,0 +1,80 @@
+// Receipts and their Merkle paths.
+import { readCertifiedHeader, type Header } from "./blocks.js";
+import { bytesToHex, decodeExactly, equalBytes, Reader } from "./encoding.js";
+import { requireValid } from "./errors.js";
+import { computeHash } from "./keys.js";
+import type { TrustChain } from "./trust.js";
+
+const RESULT_BYTES = 49;
+const MAX_PATH_LENGTH = 32;
+const RESULT_CODES = [
+  "succeeded",
+  "insufficient_funds",
+  "overflow",
+  "unknown_asset",
+  "unauthorized",
+  "stale_signal",
+  "unknown_proposal",
+  "too_many_proposals",
+  "invalid_validator_set",
+  "invalid_asset",
+  "invalid_parameters",
+];
+
+/** The verified, final outcome of a transaction. */
+export interface Receipt {
+  transactionId: string;
+  /** "succeeded", or a failure such as "insufficient_funds". */
+  code: string;
+  height: bigint;
+  timeMs: bigint;
+  /** The canonical encoding, which verifyReceipt accepts. */
+  encoded: Uint8Array;
+}
+
+/** Verifies offline that the receipt is committed and belongs to transactionId. */
+export function verifyReceipt(
+  encoded: Uint8Array,
+  transactionId: string,
+  chain: Pick<TrustChain, "verifyHeader">,
+): Receipt {
+  const { result, index, path, certified } = decodeExactly(encoded, (reader) => ({
+    result: reader.readFixed(RESULT_BYTES),
+    index: reader.readNumber(32),
+    path: reader.readList(MAX_PATH_LENGTH, () => reader.readFixed(32)),
+    certified: readCertifiedHeader(reader),
+  }));
+  const resultReader = new Reader(result);
+  const actualId = bytesToHex(resultReader.readFixed(40));
+  const code = resultReader.readNumber(8);
+  requireValid(
+    actualId === transactionId.toLowerCase(),
+    `receipt is for transaction ${actualId}, expected ${transactionId}`,
+  );
+  verifyPath(result, index, path, certified.header);
+  chain.verifyHeader(certified);
+  const { height, timeMs } = certified.header;
+  return { transactionId: actualId, code: RESULT_CODES[code] ?? `failure_${code}`, height, timeMs, encoded };
+}
+
+function verifyPath(result: Uint8Array, index: number, path: Uint8Array[], header: Header): void {
+  requireValid(
+    index < header.transactionCount,
+    `receipt index ${index} is outside a block of ${header.transactionCount}`,
+  );
+  let node = computeHash("result", result);
+  let usedCount = 0;
+  for (let width = header.transactionCount; width > 1; width = Math.ceil(width / 2), index >>>= 1) {
+    const isRightChild = index % 2 === 1;
+    if (!isRightChild && index + 1 === width) continue;
+    const sibling = path[usedCount++];
+    requireValid(sibling, `receipt path of ${path.length} hashes is too short`);
+    node = isRightChild
+      ? computeHash("receiptsNode", sibling, node)
+      : computeHash("receiptsNode", node, sibling);
+  }
+  requireValid(
+    usedCount === path.length && equalBytes(node, header.receiptsRoot),
+    "receipt path does not lead to receipts_root",
+  );
+}

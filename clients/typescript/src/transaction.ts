@@ -1,0 +1,92 @@
+// The transaction envelope.
+import { randomBytes } from "node:crypto";
+import {
+  bytesToHex,
+  concatBytes,
+  encodeBytes,
+  encodeBytes32,
+  encodeUnsigned,
+  hexToBytes,
+  Reader,
+} from "./encoding.js";
+import { requireInRange } from "./errors.js";
+import {
+  computeHash,
+  deriveAddress,
+  encodeTypedKey,
+  formatAddress,
+  parseAddress,
+  type Signer,
+} from "./keys.js";
+import { encodePayload, getFormatVersion, OPERATION_KINDS, type Operation } from "./operations.js";
+
+const DEFAULT_VALIDITY_MS = 120_000;
+const MAX_TRANSACTION_BYTES = 131_072;
+
+export interface SigningOptions {
+  /** In hexadecimal. */
+  genesisHash: string;
+  /** Unix milliseconds; by default two minutes from now. */
+  expiryMs?: bigint;
+  /** Random by default. */
+  nonce?: bigint;
+}
+
+/** Returns the signed bytes, without network access. A settlement's signers may be in any order. */
+export async function signTransaction(
+  operation: Operation,
+  signers: readonly Signer[],
+  options: SigningOptions,
+): Promise<Uint8Array> {
+  const payload = encodePayload(operation);
+  const orderedSigners = orderSigners(operation, signers);
+  const body = concatBytes(
+    encodeUnsigned("formatVersion", getFormatVersion(operation), 16),
+    Uint8Array.of(OPERATION_KINDS[operation.type]),
+    encodeBytes32("genesisHash", hexToBytes(options.genesisHash)),
+    encodeUnsigned("expiryMs", options.expiryMs ?? Date.now() + DEFAULT_VALIDITY_MS, 64),
+    encodeUnsigned("nonce", options.nonce ?? randomBytes(8).readBigUInt64BE(), 64),
+    Uint8Array.of(orderedSigners.length),
+    ...orderedSigners.map((signer) => encodeTypedKey(signer.publicKey)),
+    encodeBytes(payload),
+  );
+  const digest = computeHash("transaction", body);
+  return concatBytes(body, ...(await Promise.all(orderedSigners.map((signer) => signer.signDigest(digest)))));
+}
+
+function orderSigners(operation: Operation, signers: readonly Signer[]): readonly Signer[] {
+  if (operation.type !== "settlement") {
+    if (signers.length !== 1)
+      throw new RangeError(`${operation.type} has ${signers.length} signers, expected 1`);
+    return signers;
+  }
+  const senders = new Set(operation.legs.map((leg) => formatAddress(parseAddress(leg.from))));
+  return [...senders].map((sender) => {
+    const signer = signers.find((candidate) => deriveAddress(candidate.publicKey) === sender);
+    if (!signer) throw new RangeError(`signers lacks the key of sender ${sender}`);
+    return signer;
+  });
+}
+
+/** Returns the hexadecimal ID of a signed transaction of any format. */
+export function computeTransactionId(transaction: Uint8Array): string {
+  requireInRange("transaction length", transaction.length, 1, MAX_TRANSACTION_BYTES);
+  const reader = new Reader(transaction);
+  const [expiry, body] = reader.readWithEncoding(() => {
+    reader.readFixed(2 + 1 + 32); // format_version, kind, genesis_hash
+    const expiry = reader.readFixed(8);
+    reader.readFixed(8); // nonce
+    reader.readFixed(reader.readNumber(8) * 33); // signers
+    reader.readBytes(); // payload
+    return expiry;
+  });
+  return bytesToHex(concatBytes(expiry, computeHash("transaction", body)));
+}
+
+export function getExpiryMs(transactionId: string): bigint {
+  return new Reader(hexToBytes(transactionId)).readBigInt(64);
+}
+
+export function computeProposalId(transactionId: string): Uint8Array {
+  return computeHash("proposalId", hexToBytes(transactionId));
+}

@@ -1,0 +1,70 @@
+// Follows the validator set and protocol version through transitions.
+import {
+  matchesContext,
+  readCertifiedHeader,
+  readValidatorSet,
+  verifyCertifiedHeader,
+  type CertifiedHeader,
+  type Header,
+  type TrustContext,
+} from "./blocks.js";
+import { bytesToHex, decodeExactly, equalBytes, type Reader } from "./encoding.js";
+import { requireValid } from "./errors.js";
+
+type Checkpoint = ReturnType<typeof readCheckpoint>;
+
+function readCheckpoint(reader: Reader) {
+  const checkpoint = { ...readCertifiedHeader(reader), validatorSet: readValidatorSet(reader) };
+  requireValid(
+    equalBytes(checkpoint.validatorSet.hash, checkpoint.header.nextValidatorsHash),
+    `checkpoint at height ${checkpoint.header.height} has a set that does not match next_validators_hash`,
+  );
+  return checkpoint;
+}
+
+/** The verified checkpoints of one network. It needs no network access. */
+export class TrustChain {
+  readonly #genesis: Checkpoint;
+  readonly #transitions: Checkpoint[] = [];
+
+  /** Only genesisHash must come from a trusted source. */
+  constructor(genesisHash: string, genesisCheckpoint: Uint8Array) {
+    this.#genesis = decodeExactly(genesisCheckpoint, readCheckpoint);
+    const actualHash = bytesToHex(this.#genesis.header.hash);
+    requireValid(
+      actualHash === genesisHash.toLowerCase(),
+      `genesis hash is ${actualHash}, expected ${genesisHash}`,
+    );
+  }
+
+  get lastCheckpointHeight(): bigint {
+    return this.#transitions.at(-1)?.header.height ?? 0n;
+  }
+
+  /** Ignores a height that is already covered, since concurrent calls fetch the same transitions. */
+  addTransition(encodedCheckpoint: Uint8Array): void {
+    const checkpoint = decodeExactly(encodedCheckpoint, readCheckpoint);
+    const { header } = checkpoint;
+    if (header.height <= this.lastCheckpointHeight) return;
+    requireValid(
+      header.version !== header.nextVersion || !equalBytes(header.validatorsHash, header.nextValidatorsHash),
+      `checkpoint at height ${header.height} is not a transition`,
+    );
+    this.verifyHeader(checkpoint);
+    this.#transitions.push(checkpoint);
+  }
+
+  needsTransitions(header: Header): boolean {
+    return !matchesContext(header, this.#getContext(header.height));
+  }
+
+  verifyHeader(certified: CertifiedHeader): void {
+    verifyCertifiedHeader(certified, this.#getContext(certified.header.height));
+  }
+
+  #getContext(height: bigint): TrustContext {
+    const { header, validatorSet } =
+      this.#transitions.findLast((checkpoint) => checkpoint.header.height < height) ?? this.#genesis;
+    return { genesisHash: this.#genesis.header.hash, version: header.nextVersion, validatorSet };
+  }
+}

@@ -1,0 +1,225 @@
+// Runs the client against four validator processes. `make build` builds their binary.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync, symlinkSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { text } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import {
+  Client,
+  computeProposalId,
+  createSigner,
+  deriveAddress,
+  OutcomeUnknownError,
+  parseKeyFile,
+  RefusalError,
+  signTransaction,
+  VerificationError,
+  type ClientOptions,
+  type Operation,
+  type Signer,
+} from "../src/index.js";
+
+const OPENING_BALANCE = 1_000_000n;
+
+interface Network {
+  genesis_hash: string;
+  validators: { endpoint: string; home: string; process_id: number }[];
+  accounts: { key_path: string }[];
+}
+
+async function startNetwork(context: TestContext): Promise<Network> {
+  const directory = mkdtempSync(join(tmpdir(), "nerova-"));
+  const flags = `--json --initial-release 1 --activation-delay 5 --block-interval-ms 100 --initial-balance ${OPENING_BALANCE}`;
+  // The latest release starts a chain of version 1, and then activates versions 2 and 3 by itself.
+  const binary = join(directory, "nerova-1");
+  symlinkSync(join(import.meta.dirname, "../../../../bin/nerova"), binary);
+  const runner = spawn(
+    binary,
+    [
+      "devnet",
+      "up",
+      "--directory",
+      join(directory, "network"),
+      "--release-directory",
+      directory,
+      ...flags.split(" "),
+    ],
+    { stdio: ["ignore", "pipe", "inherit"] },
+  );
+  const exited = once(runner, "exit");
+  context.after(async () => {
+    runner.kill();
+    await exited;
+    rmSync(directory, { recursive: true });
+  });
+  let output = "";
+  for await (const line of createInterface(runner.stdout)) {
+    output += line;
+    if (line === "}") break;
+  }
+  return JSON.parse(output);
+}
+
+/** Starts a faulty node: a proxy that alters the responses of one method. Returns its URL. */
+async function startProxy(
+  context: TestContext,
+  target: string,
+  method: string,
+  alterResponse: (body: any) => unknown,
+): Promise<string> {
+  const server = createServer(async (request, response) => {
+    const upstream = await fetch(target + request.url, {
+      method: "POST",
+      headers: { "Content-Type": "application/json" },
+      body: await text(request),
+    });
+    const body = await upstream.json();
+    if (upstream.ok && request.url?.endsWith(`/${method}`)) await alterResponse(body);
+    response.writeHead(upstream.status).end(JSON.stringify(body));
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+test("devnet", { timeout: 300_000 }, async (context) => {
+  const network = await startNetwork(context);
+  const genesisHash = network.genesis_hash;
+  const urls = network.validators.map(({ endpoint }) => endpoint) as [string, string, ...string[]];
+  const createClient = (urls: string[], options?: Partial<ClientOptions>) =>
+    new Client({ genesisHash, endpoints: urls.map((url) => ({ url })), ...options });
+  const client = createClient(urls);
+  const loadSigner = (path: string) => parseKeyFile(readFileSync(path, "utf8"));
+  const [issuer, payee] = network.accounts.map(({ key_path }) => loadSigner(key_path)) as [Signer, Signer];
+  const issuerAddress = deriveAddress(issuer.publicKey);
+  const payeeAddress = deriveAddress(payee.publicKey);
+  const transfer = { type: "transfer", to: payeeAddress, assetId: 0, amount: 5n } as const;
+  const signTransfer = (expiryMs?: bigint) => signTransaction(transfer, [issuer], { genesisHash, expiryMs });
+  const getPayeeBalance = async (reader = client) => (await reader.getBalance(payeeAddress, 0)).amount;
+
+  /** Submits the operation, again while its format is not active, and requires success. */
+  async function settleOperation(operation: Operation, ...signers: Signer[]) {
+    const transaction = await signTransaction(operation, signers, { genesisHash });
+    for (;;) {
+      const [outcome] = await client.submitBatch([transaction]);
+      if (!(outcome instanceof Error)) {
+        assert.equal(outcome?.code, "succeeded");
+        return outcome;
+      }
+      if (!(outcome instanceof RefusalError && outcome.code === "feature_not_active")) throw outcome;
+      await sleep(100);
+    }
+  }
+
+  await context.test("a repeated submission pays once", async () => {
+    const transaction = await signTransfer();
+    const receipt = await client.submitTransaction(transaction);
+    assert.equal((await createClient([urls[1]]).submitTransaction(transaction)).height, receipt.height);
+    assert.equal(await getPayeeBalance(), OPENING_BALANCE + 5n);
+  });
+
+  await context.test("every payment format settles, across two activations", async () => {
+    await settleOperation({ ...transfer, type: "mint" }, issuer);
+    await settleOperation({ type: "burn", assetId: 0, amount: 1n }, issuer);
+    await settleOperation({ ...transfer, reference: "Rechnung Zürich" }, issuer);
+    const legs = [
+      { ...transfer, from: issuerAddress },
+      { from: payeeAddress, to: issuerAddress, assetId: 0, amount: 2n },
+    ];
+    await settleOperation({ type: "settlement", legs }, payee, issuer);
+    assert.equal(await getPayeeBalance(), OPENING_BALANCE + 18n);
+  });
+
+  await context.test("a batch returns receipts, failures and refusals in order", async () => {
+    const unfundedSigner = createSigner(new Uint8Array(32));
+    const outcomes = await client.submitBatch(
+      await Promise.all([
+        signTransfer(),
+        signTransaction({ ...transfer, amount: 2n ** 100n }, [issuer], { genesisHash }),
+        signTransaction(transfer, [issuer], { genesisHash, expiryMs: BigInt(Date.now() - 10_000) }),
+      ]),
+    );
+    assert.deepEqual(
+      outcomes.map((outcome) => ("code" in outcome ? outcome.code : outcome)),
+      ["succeeded", "insufficient_funds", "expired"],
+    );
+    assert.equal((await client.getBalance(deriveAddress(unfundedSigner.publicKey), 0)).amount, 0n);
+  });
+
+  await context.test("a new client follows a change of the validator set", async () => {
+    const [proposer, ...others] = network.validators.map(({ home }) =>
+      loadSigner(join(home, "node.key")),
+    ) as [Signer, Signer, Signer];
+    const actions = [{ type: "setPower", publicKey: others[0].publicKey, power: 2n } as const];
+    const proposalId = computeProposalId(
+      (await settleOperation({ type: "propose", actions }, proposer)).transactionId,
+    );
+    await settleOperation({ type: "approve", proposalId }, others[0]);
+    const { height } = await settleOperation({ type: "approve", proposalId }, others[1]);
+    assert.equal(
+      (await createClient(urls).getBalance(payeeAddress, 0, height + 2n)).amount,
+      await getPayeeBalance(),
+    );
+  });
+
+  await context.test("another network, omitted transitions and old state are rejected", async (context) => {
+    await assert.rejects(
+      getPayeeBalance(createClient(urls, { genesisHash: "11".repeat(32) })),
+      /genesis hash is/,
+    );
+    await assert.rejects(getPayeeBalance(createClient(urls, { maxStateAgeMs: -60_000 })), /maxStateAgeMs/);
+    const proxy = await startProxy(context, urls[0], "GetTransitions", (body) => body.checkpoints.pop());
+    await assert.rejects(getPayeeBalance(createClient([proxy])), VerificationError);
+  });
+
+  await context.test("an altered result is never returned", async (context) => {
+    const proxy = await startProxy(context, urls[0], "SubmitBatch", (body) => {
+      for (const receipt of body.outcomes.blocks[0]?.receipts ?? []) {
+        receipt.result = Buffer.from(receipt.result, "base64").fill(1, 40, 41).toString("base64");
+      }
+    });
+    const transaction = await signTransfer();
+    await assert.rejects(createClient([proxy]).submitTransaction(transaction), OutcomeUnknownError);
+    assert.equal((await createClient([proxy, urls[1]]).submitTransaction(transaction)).code, "succeeded");
+  });
+
+  await context.test("a refusal is not final while another copy is unanswered", async (context) => {
+    const silentProxy = await startProxy(context, urls[0], "SubmitBatch", () => new Promise(() => {}));
+    const refusingProxy = await startProxy(context, urls[0], "SubmitBatch", (body) => {
+      body.outcomes = { refusals: [{ code: "unknown_sender" }, { code: "unknown_sender" }] };
+    });
+    await assert.rejects(
+      createClient([refusingProxy], { attemptTimeoutMs: 60_000 }).submitTransaction(await signTransfer()),
+      RefusalError,
+    );
+    const failoverClient = createClient([silentProxy, refusingProxy, urls[1]]);
+    await getPayeeBalance(failoverClient);
+    assert.equal((await failoverClient.submitTransaction(await signTransfer())).code, "succeeded");
+  });
+
+  await context.test("expiry needs a proof and a second endpoint", async (context) => {
+    const proxy = await startProxy(
+      context,
+      urls[0],
+      "SubmitBatch",
+      (body) => delete body.outcomes.expiry_proof,
+    );
+    const transaction = await signTransfer(BigInt(Date.now() - 10_000));
+    await assert.rejects(
+      createClient([proxy, urls[1]], { timeoutMs: 1000 }).submitTransaction(transaction),
+      OutcomeUnknownError,
+    );
+  });
+
+  await context.test("the client fails over from a killed node", async () => {
+    process.kill(network.validators[0]!.process_id, "SIGKILL");
+    assert.equal((await createClient(urls).submitTransaction(await signTransfer())).code, "succeeded");
+  });
+});
