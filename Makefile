@@ -57,7 +57,7 @@ bench-cometbft: ## Build bin/cometbft-bench, which runs the same load on CometBF
 # Apart from "test", because compiling and linting CometBFT's dependencies takes minutes.
 .PHONY: test-cometbft
 test-cometbft: bench-cometbft $(GOLANGCI_LINT) ## Lint and test the CometBFT benchmark
-	cd benchmarks/cometbft && ../../$(GOLANGCI_LINT) run && go test -trimpath .
+	cd benchmarks/cometbft && ../../$(GOLANGCI_LINT) run && CGO_ENABLED=0 go test -trimpath .
 
 # Some tests run the go command, whose inputs the test cache does not track.
 .PHONY: test-go

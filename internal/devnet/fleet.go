@@ -114,6 +114,13 @@ func (f *Fleet) assignLocations(validatorCount int) (validators, barriers []loca
 	return validators, barriers
 }
 
+// SelectLines returns loadgen.Config.IsSelected for a load that another runner
+// sends to validatorCount validators on this fleet.
+func (f *Fleet) SelectLines(validatorCount int) func(line uint64, node int) bool {
+	validators, _ := f.assignLocations(validatorCount)
+	return f.newLineSelector(validators)
+}
+
 // newLineSelector returns this machine's share of a trace. The client machines
 // in the region of a line's node take turns; if there is none, all of them do.
 func (f *Fleet) newLineSelector(validators []location) func(line uint64, node int) bool {
