@@ -55,7 +55,7 @@ func startBrowser(t *testing.T) *rod.Browser {
 	}
 	require.NoError(t, err)
 	process := launcher.New().Bin(path).Leakless(false).NoSandbox(os.Geteuid() == 0).
-		Set("disable-gpu").Set("disable-quic").Set("disable-component-update").Set("no-proxy-server").
+		Set("disable-gpu").Set("disable-quic").Set("disable-component-update").Set("no-proxy-server").Set("hide-scrollbars").
 		Set("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
 	controlURL, err := process.Launch()
 	require.NoError(t, err)

@@ -1,7 +1,7 @@
 // Divergence reports and evidence of conflicting votes.
 
 import { createBadge, createCode, createFields, createHeading, createNote, createSearchLink, createTable, getElement, setChildren } from "./elements.js";
-import { abbreviateHash, escapeInvisible, formatCount, formatNumber, formatPercent } from "./format.js";
+import { abbreviateHash, formatCount, formatNumber, formatPercent } from "./format.js";
 import { sumPower } from "./validators.js";
 
 export function renderDivergence({ divergence, validators, height }) {
@@ -42,7 +42,7 @@ export function renderEvidence({ evidence_count: count, validators }, evidence) 
     createHeading("Evidence of conflicting votes", createBadge(formatCount(count, "pair"), "critical")),
     createNote("Each validator below signed two blocks in one step. “nerova evidence” prints the signed votes."),
     createTable(evidence, [
-      ["Operator", (pair) => escapeInvisible(findOperator(pair))],
+      ["Operator", findOperator],
       ["Public key", (pair) => createCode(abbreviateHash(pair.public_key))],
       ["Height", (pair) => formatNumber(pair.first.height)],
       ["Round", (pair) => pair.first.round],

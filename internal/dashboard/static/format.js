@@ -28,5 +28,5 @@ export const escapeInvisible = (text) =>
 
 export function formatProposer(block) {
   if (block.proposer_index === null) return "none (leaderless round)";
-  return escapeInvisible(block.proposer_operator) || `validator ${block.proposer_index} of an earlier set`;
+  return block.proposer_operator || `validator ${block.proposer_index} of an earlier set`;
 }

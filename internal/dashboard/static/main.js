@@ -59,7 +59,9 @@ function renderConnection(error) {
 async function pollNode() {
   try {
     if (document.hidden && state.overview) return;
+    const token = getToken();
     const error = await loadOverview().catch((reason) => reason);
+    if (token !== getToken()) return;
     renderConnection(error);
     if (!error) renderOverview();
   } finally {

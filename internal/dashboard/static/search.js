@@ -1,6 +1,6 @@
 // Look-up of a block, a transaction or an account. The query is the URL fragment, so a result has a link.
 
-import { fetchJSON } from "./api.js";
+import { AuthenticationError, fetchJSON } from "./api.js";
 import {
   createBadge, createCode, createElement, createFields, createHeading, createNote, createSearchLink, createTable, getElement, setChildren,
 } from "./elements.js";
@@ -15,10 +15,12 @@ export async function runSearch() {
     panel.hidden = true;
     return;
   }
-  const [title, ...content] = await loadResult().catch((error) => ["Look-up failed", createElement("p", { class: "critical" }, error.message)]);
+  const result = await loadResult().catch((error) => error);
   if (searchNumber !== latestSearchNumber) return;
+  const [title, ...content] = result instanceof Error ? ["Look-up failed", createElement("p", { class: "critical" }, result.message)] : result;
   setChildren("search-result", createHeading(title, createSearchLink("", "Close")), content);
-  panel.hidden = !getElement("token-form").hidden && title === "Look-up failed";
+  // The token form reports this error, and repeats the search.
+  panel.hidden = result instanceof AuthenticationError;
   panel.scrollIntoView({ block: "nearest" });
 }
 

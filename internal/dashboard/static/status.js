@@ -33,12 +33,13 @@ export function renderStatus(overview, blocks) {
   const isStalled = color === "good" && !node.is_ready;
   renderMode(isStalled ? "no recent block" : formatCode(node.mode), isStalled ? "critical" : color);
   setChildren("network-name", escapeInvisible(overview.parameters.network_name));
-  setChildren("node-name", `${self ? `Validator ${self.index} of ${escapeInvisible(self.operator)}` : "Follower"} · release ${node.release}`);
+  setChildren("node-name", `${self ? `Validator ${self.index} of ${self.operator}` : "Follower"} · release ${node.release}`);
   setChildren("genesis", `This is one node’s view, not verified by the browser. Times are UTC. Genesis ${overview.genesis}`);
   setChildren("notices",
     color !== "good" && createNotice(color, `This node is not ${self ? "voting" : "following"}: ${node.reason}`, node.progress, advice),
     isStalled && createNotice("critical", `This node is not committing blocks, and refuses transactions (round ${node.round})`,
-      node.mode === "voting" && node.reason, "Check which validators are offline, and this node’s own connectivity."),
+      node.mode === "voting" && node.reason && `Reason: ${node.reason}.`,
+      "Check which validators are offline, and this node’s own connectivity."),
     Math.abs(node.clock_skew_ms) > MAX_CLOCK_SKEW_MS && createNotice("warning",
       `The clock is ${formatDuration(Math.abs(node.clock_skew_ms))} ${node.clock_skew_ms > 0 ? "ahead of" : "behind"} the peers’ median`),
     overview.blocks_error && createNotice("critical", `Recent blocks cannot be read: ${overview.blocks_error}`));
@@ -65,12 +66,12 @@ function createLivePowerFigure({ node, validators }) {
 function renderFigures(overview, blocks) {
   const { node, height, network_height: networkHeight } = overview;
   const recent = blocks.slice(-AVERAGED_BLOCK_COUNT - 1);
-  const measured = recent.findLast((block) => block.receipt_p99_ms);
+  const measured = node.is_ready && recent.findLast((block) => block.receipt_p99_ms);
   const failedRoundCount = blocks.reduce((sum, block) => sum + block.round, 0);
   setChildren("figures",
     createFigure("Height", formatNumber(height),
       networkHeight > height + 1 ? `${formatNumber(networkHeight - height)} behind the network` : `protocol version ${overview.protocol_version}`),
-    createFigure("Throughput", recent.length > 1 ? `${formatNumber(computeRate(recent))} tx/s` : "–", `last ${AVERAGED_BLOCK_COUNT} blocks`),
+    createFigure("Throughput", node.is_ready && recent.length > 1 ? `${formatNumber(computeRate(recent))} tx/s` : "–", `last ${AVERAGED_BLOCK_COUNT} blocks`),
     createFigure("Admission to receipt, p99", measured ? formatDuration(measured.receipt_p99_ms) : "–",
       measured ? `median ${formatDuration(measured.receipt_p50_ms)}` : "no recent submission here"),
     createLivePowerFigure(overview),

@@ -1,7 +1,7 @@
 // Upgrade readiness, power by release, and the validators of each operator.
 
 import { createBadge, createElement, createHeading, createLegend, createNote, getElement, setChildren } from "./elements.js";
-import { escapeInvisible, formatCount, formatDuration, formatNumber, formatPercent } from "./format.js";
+import { formatCount, formatDuration, formatNumber, formatPercent } from "./format.js";
 
 // At most three adjacent releases run at once.
 const RELEASE_COLOR_COUNT = 3;
@@ -40,6 +40,10 @@ function createScheduleBadge({ upgrade, height, parameters }) {
 
 function renderUpgrade(overview) {
   const { version, ready_power: readyPower, required_power: requiredPower, total_power: totalPower } = overview.upgrade;
+  if (overview.node.mode === "catching_up") {
+    setChildren("upgrade", createHeading("Readiness for the next protocol version"), createNote("Unknown until the node has caught up."));
+    return;
+  }
   const mismatchedPower = sumPower(overview.validators.filter((validator) => validator.signal === "mismatched"));
   setChildren("upgrade",
     createHeading(`Readiness for protocol version ${version}`, createScheduleBadge(overview)),
@@ -81,7 +85,7 @@ function createValidator({ index, release, liveness, signal, power, public_key: 
 
 function renderOperators({ validators, upgrade }) {
   const totalPower = sumPower(validators);
-  const operators = [...Map.groupBy(validators, (validator) => escapeInvisible(validator.operator))]
+  const operators = [...Map.groupBy(validators, (validator) => validator.operator)]
     .sort(([first], [second]) => first.localeCompare(second, "en", { numeric: true }));
   getElement("operators").classList.toggle("dense", validators.length >= MIN_DENSE_VALIDATOR_COUNT);
   setChildren("operators", operators.map(([name, members]) =>

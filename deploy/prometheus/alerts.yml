@@ -1,0 +1,104 @@
+# docs/monitoring.md says what to do about each alert. `make check-deploy` tests them.
+groups:
+  - name: nerova-node
+    rules:
+      - alert: NerovaNodeDown
+        expr: up{job="nerova"} == 0 or nerova_healthy == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node does not answer, or its event loop is blocked.
+      - alert: NerovaNodeHalted
+        expr: max without (mode) (nerova_status{mode=~"diverged|duplicate_key|unsupported_version"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The node has stopped voting and needs an operator.
+      - alert: NerovaValidatorNotVoting
+        expr: nerova_is_validator == 1 and ignoring (mode) nerova_status{mode="voting"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The validator has not voted for 5 minutes.
+      - alert: NerovaHeightStalled
+        expr: changes(nerova_height[45s]) == 0 and nerova_ready == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The node commits no blocks.
+      - alert: NerovaClockSkew
+        expr: abs(nerova_clock_skew_seconds) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The clock differs from those of the peers by more than 1 s.
+      - alert: NerovaStateStoreStalls
+        expr: increase(nerova_state_stalls_total[5m]) > 0 and nerova_ready == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Commits wait for the disk.
+
+  - name: nerova-network
+    rules:
+      - alert: NerovaQuorumLost
+        expr: 3 * nerova_live_power <= 2 * nerova_voting_power
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No more than two thirds of power is live.
+      - alert: NerovaQuorumAtRisk
+        expr: nerova_live_power / nerova_voting_power <= 0.75
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A quarter or more of power is not live.
+      - alert: NerovaRoundsFailing
+        expr: rate(nerova_failed_rounds_total[10m]) / rate(nerova_committed_blocks_total[10m]) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 2 rounds fail per 100 blocks.
+      - alert: NerovaResultsDisagree
+        expr: nerova_divergence_height > 0 and nerova_height - nerova_divergence_height < 600
+        labels: {severity: critical}
+        annotations:
+          summary: The node computed another result than a proposer within the last 600 blocks.
+      - alert: NerovaConflictingVotes
+        expr: delta(nerova_evidence_records[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A validator signed conflicting votes within the last hour.
+
+  - name: nerova-upgrade
+    rules:
+      - alert: NerovaUpgradeRequired
+        expr: nerova_upgrade_scheduled_height > 0 and nerova_upgrade_supported == 0
+        labels: {severity: warning}
+        annotations:
+          summary: A protocol version that this release lacks is scheduled.
+      - alert: NerovaUpgradeImminent
+        expr: (nerova_upgrade_scheduled_height - nerova_height) * nerova_block_interval_seconds < 86400 and nerova_upgrade_scheduled_height > 0 and nerova_upgrade_supported == 0
+        labels: {severity: critical}
+        annotations:
+          summary: A protocol version that this release lacks activates within a day.
+      - alert: NerovaRulesDigestMismatch
+        expr: nerova_upgrade_mismatched_power > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Validators signal different rules digests for the next version.
+
+  - name: nerova-clients
+    rules:
+      - alert: NerovaLatencyHigh
+        expr: histogram_quantile(0.99, rate(nerova_receipt_latency_seconds_bucket[5m])) > 1 + nerova_block_interval_seconds
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 from admission to receipt exceeds the block interval by more than 1 s.
+      - alert: NerovaOverloaded
+        expr: sum without (code) (rate(nerova_refusals_total{code="overloaded"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The node keeps refusing transactions as overloaded.
