@@ -9,6 +9,7 @@ PACKAGES ?= ./...
 # version is part of the path, so changing it installs the tool again.
 GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
+GOVULNCHECK_VERSION := v1.10.0
 
 HAS_GIT := $(if $(wildcard .git),true,false)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath -buildvcs=$(HAS_GIT)
@@ -27,6 +28,14 @@ releases: build ## Build bin/nerova and the releases bin/nerova-1, -2 and -3
 	$(GO_BUILD) -tags release1 -o bin/nerova-1 ./cmd/nerova
 	$(GO_BUILD) -tags release2 -o bin/nerova-2 ./cmd/nerova
 	$(GO_BUILD) -o bin/nerova-3 ./cmd/nerova
+
+.PHONY: install
+install: ## Install the latest release in GOBIN
+	CGO_ENABLED=0 go install -trimpath -buildvcs=$(HAS_GIT) ./cmd/nerova
+
+.PHONY: dist
+dist: ## Build reproducible archives for linux/amd64 and linux/arm64 in dist/
+	scripts/dist.sh
 
 .PHONY: demo
 demo: releases ## Upgrade a local network twice under load, and check the history
@@ -84,6 +93,14 @@ vet: ## Run go vet under each release's build tags
 lint: vet $(GOLANGCI_LINT) ## Run go vet and golangci-lint, and check that go.mod is tidy
 	$(GOLANGCI_LINT) run $(PACKAGES)
 	go mod tidy -diff
+
+.PHONY: check-deploy
+check-deploy: ## Test the alert rules and the systemd unit (needs promtool and systemd-analyze)
+	scripts/check_deploy.sh
+
+.PHONY: vulncheck
+vulncheck: ## Report known vulnerabilities in called code (needs the Go vulnerability database)
+	go run golang.org/x/vuln/cmd/govulncheck@$(GOVULNCHECK_VERSION) ./...
 
 .PHONY: format
 format: $(GOLANGCI_LINT) ## Format the code and order the imports

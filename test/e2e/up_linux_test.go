@@ -23,11 +23,18 @@ type runningDevnet struct {
 		ProcessID int    `json:"process_id"`
 	} `json:"validators"`
 	TransferCommand string `json:"transfer_command"`
+	DashboardURL    string `json:"dashboard_url"`
+	GenesisHash     string `json:"genesis_hash"`
 }
 
 func startDevnetUp(t *testing.T, directory string, flags ...string) *runningDevnet {
 	t.Helper()
-	up := &runningDevnet{command: newCommand(t, append([]string{"devnet", "up", "--json", "--directory", directory}, flags...)...)}
+	return startDevnetCommand(t, newCommand(t, append([]string{"devnet", "up", "--json", "--directory", directory}, flags...)...))
+}
+
+func startDevnetCommand(t *testing.T, command *exec.Cmd) *runningDevnet {
+	t.Helper()
+	up := &runningDevnet{command: command}
 	up.command.Stdout = nil
 	output, err := up.command.StdoutPipe()
 	require.NoError(t, err)
