@@ -80,10 +80,10 @@ func newSample(status nodeinfo.Status, system *rules.System) *Sample {
 
 func (s *Sample) classifyLiveness(peer nodeinfo.Peer) Liveness {
 	switch {
+	case !peer.IsConnected && s.ValidatorIndex >= 0: // A follower connects to only a few validators.
+		return LivenessOffline
 	case !s.HasLiveness:
 		return LivenessUnknown
-	case !peer.IsConnected:
-		return LivenessOffline
 	case peer.IsLive:
 		return LivenessVoting
 	default:
