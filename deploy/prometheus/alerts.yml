@@ -62,7 +62,7 @@ groups:
         expr: nerova_divergence_height > 0 and nerova_height - nerova_divergence_height < 600
         labels: {severity: critical}
         annotations:
-          summary: The node computed another result than a proposer within the last 600 blocks.
+          summary: Validators computed different results for one of the last 600 blocks.
       - alert: NerovaConflictingVotes
         expr: delta(nerova_evidence_records[1h]) > 0
         labels: {severity: critical}

@@ -158,7 +158,7 @@ tests:
         eval_time: 30m
         exp_alerts:
           - exp_labels: {job: nerova, instance: firing-1, severity: critical}
-            exp_annotations: {summary: "The node computed another result than a proposer within the last 600 blocks."}
+            exp_annotations: {summary: "Validators computed different results for one of the last 600 blocks."}
 
   # Quiet: old evidence.
   - interval: 1m

@@ -13,8 +13,8 @@ export function renderDivergence({ divergence, validators, height }) {
       divergence.is_committed ? createBadge("committed block", "critical") : createBadge(`proposal${age}`, "warning")),
     createNote(divergence.is_committed
       ? "The network certified another result than this node computed. The node has stopped voting."
-      : "This node computed another result than a proposer, and did not vote for the proposal. Either side may be wrong."),
-    createFields({ Block: createCode(divergence.block_hash), ...describeTransaction(divergence.transaction) }),
+      : "Validators computed different results for a proposal. Without a commit certificate, either side may be wrong."),
+    createFields({ Block: createCode(divergence.block_hash), "Rejected here": divergence.error, ...describeTransaction(divergence.transaction) }),
     createTable(divergence.sides ?? [], [
       ["Side", (side) => (side.is_local ? "with this node" : "other")],
       ["Releases", (side) => side.releases?.join(", ")],
