@@ -1,0 +1,31 @@
+# Comparing with CometBFT
+
+## Problem
+
+A ratio to CometBFT means little unless CometBFT is tuned and neither JSON-RPC nor its application is the limit. The [benchmark](../benchmarks/cometbft/README.md) therefore reuses the ledger's load generator and verifier, and omits work that the ledger does.
+
+## Choices
+
+These come from reading the v1.0.1 source and from estimates. No gain was measured by itself.
+
+| Question | Options | Choice |
+|---|---|---|
+| Peers | Each of a height's 300 votes is sent and announced on each link, and a busy link flushes 100 times a second at 10 ms. At 275 µs per packet, a full mesh of 150 needs about 4 cores for sending alone, and 8 peers 0.2. A sparse graph that ignores regions crosses them several times per phase. | Four peers in the region and one in each other region: one long hop. |
+| Transaction gossip | Flooding sends one message per transaction and link. The built-in fanout limit k picks the first peers to connect, so about e^-k of the nodes would receive nothing and propose almost empty blocks. | A tree of unconditional peers, which the limit exempts, and the limit at 1. It tolerates few failures, and the run has none. |
+| Signatures | `CheckTx` sees one transaction at a time. A batch in `FinalizeBlock` delays the height. | Background batches every 100 ms; the block verifies only the rest. |
+| Several transfers per CometBFT transaction | It would amortize the mempool's cost. | Not done: it is another workload, or a second mempool in front of CometBFT's. |
+
+No setting removes the consensus reactor's 100 µs polling timer. The source was left unmodified.
+
+## Local check
+
+Four validators and the client in one process, pinned to 4 cores of a shared machine at load averages around 40 to 70. One run per row, with `--rate 3000,10000`; the first had a third step of 20,000.
+
+| Gossip | p99 at 3,000 (ms) | Cores | Committed/s at 10,000 | p99 at 10,000 (ms) | Cores |
+|---|---|---|---|---|---|
+| tree, 7 s steps | 937 | 1.11 | 3832 | 11152 | 1.51 |
+| tree, 10 s steps | 892 | 1.19 | 2946 | infinite | 1.26 |
+| flood, 10 s steps | 1357 | 1.47 | 8028 | 4450 | 2.16 |
+| tree, 10 s steps | 329 | 1.36 | 8282 | 3432 | 2.21 |
+
+An earlier measurement of a tuned CometBFT on 4 shared cores had p99 1.15 s at 3,000 tx/s and was unstable at 10,000, which agrees. At 10,000 the process got only a part of its 4 cores, so those columns neither show CometBFT's limit nor rank the two kinds of gossip.
