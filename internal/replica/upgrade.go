@@ -29,7 +29,8 @@ func (r *Replica) advanceSignal() {
 	if hasNothingToSignal || slices.Equal(committed.Versions, versions) || r.config.Pool.Contains(r.signalID) {
 		return
 	}
-	expiryMs := max(r.head.Header.TimeMs, r.environment.WallTimeMs()-uint64(r.clockSkew.Milliseconds())) + signalValidityMs
+	// The local clock is not used: an expiry far ahead would keep the signal pending, and so prevent the next one.
+	expiryMs := r.head.Header.TimeMs + signalValidityMs
 	signal := protocol.Signal{Counter: committed.Counter + 1, Versions: versions}
 	transaction, err := protocol.NewBody(r.genesis, expiryMs, r.config.Nonce, signal, r.self.key).Sign(r.config.Key)
 	if err != nil {
