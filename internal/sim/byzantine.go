@@ -29,6 +29,7 @@ var behaviors = []behavior{
 	{name: "sign_wrongly", replace: signWrongly},
 	{name: "lie_about_height", replace: lieAboutHeight},
 	proposalForgery,
+	{name: "lie_in_outline", replace: lieInOutline},
 	{name: "forge_prevote_certificate", replace: forgePrevoteCertificate},
 	{name: "forge_served_block", replace: forgeServedBlock},
 	{name: "corrupt_message", replace: corruptMessage},
@@ -71,6 +72,7 @@ func (s *simulation) reactAsByzantine(p *process, source *host, message wire.Mes
 // forgeVote signs ballot without the signer, and so without its protection.
 func (p *process) forgeVote(ballot protocol.Ballot) protocol.Vote {
 	ledger := &p.simulation.ledger
+	p.simulation.votes.hasForgedVote[ballot.Height] = true
 	index, _ := ledger.getValidators(ballot.Height).FindIndex(p.host.key.PublicKey())
 	return protocol.Vote{Ballot: ballot, ValidatorIndex: uint16(index), Signature: p.host.key.Sign(ballot.ComputeDigest(ledger.system.Genesis))}
 }
@@ -158,6 +160,29 @@ func lieAboutHeight(p *process, message wire.Message, recipients []protocol.Publ
 	return true
 }
 
+// lieInOutline announces another block than the one that it then proposes.
+func lieInOutline(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
+	s := p.simulation
+	forged, isOutline := message.(wire.Outline)
+	if !isOutline {
+		return false
+	}
+	switch s.random.IntN(5) {
+	case 0:
+		forged.TimeMs = drawElement(s.random, 0, forged.TimeMs+1, math.MaxUint64)
+	case 1:
+		forged.NextVersion++
+	case 2:
+		forged.TransactionCount = protocol.MaxBlockTransactions
+	case 3:
+		forged.Segments = slices.Repeat(forged.Segments[:min(1, len(forged.Segments))], 2)
+	default:
+		forged.Excluded = wire.Bitmap{byte(s.random.Uint32())}
+	}
+	s.sendMessage(p, forged, recipients)
+	return true
+}
+
 // corruptMessage changes one byte, if the result still decodes.
 func corruptMessage(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
 	s, payload := p.simulation, codec.Encode(message)
@@ -199,7 +224,7 @@ func echoVote(p *process, source *host, message wire.Message) bool {
 }
 
 func proposeOutOfTurn(p *process, _ *host, message wire.Message) bool {
-	return p.simulation.drawByzantineTurn() && forgeProposals(p, message, p.simulation.listKeys())
+	return message.Kind() == wire.KindProposal && p.simulation.drawByzantineTurn() && forgeProposals(p, message, p.simulation.listKeys())
 }
 
 // drawByzantineTurn selects about one of the Byzantine hosts that react to a broadcast.

@@ -67,7 +67,7 @@ func (s *simulation) checkCommit(p *process, head *chain.Head, executed *chain.E
 	if height != p.height+1 {
 		s.reportViolation("gapless_prefix", "%s committed height %d after height %d", p.host, height, p.height)
 	}
-	s.checkCertificate(p, head)
+	s.checkDecision(p, head.CertifiedHeader)
 	if height > s.ledger.header.Height {
 		s.appendBlock(head, executed.Transactions)
 	} else if expected := s.ledger.hashes[height]; head.Hash != expected {
@@ -75,8 +75,15 @@ func (s *simulation) checkCommit(p *process, head *chain.Head, executed *chain.E
 	}
 }
 
+// checkDecision requires one block per height among all acknowledgements and
+// commits, so a block that is acknowledged but in no log must still commit.
+func (s *simulation) checkDecision(p *process, certified *protocol.CertifiedHeader) {
+	s.checkCertificate(p, certified)
+	s.recordDecision(certified.Header.Height, certified.Header.ComputeHash())
+}
+
 // checkCertificate shares no code with the production verifier but the check of a single signature.
-func (s *simulation) checkCertificate(p *process, head *chain.Head) {
+func (s *simulation) checkCertificate(p *process, head *protocol.CertifiedHeader) {
 	ballot := protocol.Ballot{
 		Version: head.Header.Version, Height: head.Header.Height, Round: head.Certificate.Round,
 		Type: protocol.VotePrecommit, BlockHash: head.Header.ComputeHash(),
@@ -162,7 +169,7 @@ func (s *simulation) checkRecovery(p *process) {
 		s.incrementCounter("branch/first_commit_found_in_recovery")
 		record, err := log.ReadRecord(p.height)
 		requireNoError(err)
-		s.checkCertificate(p, p.chain.Head())
+		s.checkDecision(p, p.chain.Head().CertifiedHeader)
 		s.appendBlock(p.chain.Head(), record.Transactions)
 	} else if actual, expected := p.chain.Head().Hash, s.ledger.hashes[p.height]; actual != expected {
 		s.reportViolation("agreement", "%s recovered block %s at height %d, another node committed %s", p.host, actual, p.height, expected)

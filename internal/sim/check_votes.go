@@ -40,12 +40,14 @@ type voteHistory struct {
 	decided    map[uint64]protocol.Hash
 	headers    map[protocol.Hash]protocol.Header
 	isVerified map[signedDigest]bool
+	// hasForgedVote is indexed by height, which may lie beyond the fault phase.
+	hasForgedVote map[uint64]bool
 }
 
 func newVoteHistory() voteHistory {
 	return voteHistory{
 		ballots: map[voterHeight][]sentBallot{}, power: map[protocol.Ballot]uint64{}, decided: map[uint64]protocol.Hash{},
-		headers: map[protocol.Hash]protocol.Header{}, isVerified: map[signedDigest]bool{},
+		headers: map[protocol.Hash]protocol.Header{}, isVerified: map[signedDigest]bool{}, hasForgedVote: map[uint64]bool{},
 	}
 }
 
@@ -116,13 +118,16 @@ func (s *simulation) checkPrecommit(p *process, ballot protocol.Ballot) {
 	if !s.canHavePrevoteCertificate(ballot, ballot.Round) {
 		s.reportViolation("locking", "%s sent the %s without a prevote quorum", p.host, describeBallot(ballot))
 	}
-	if !s.canHaveCertificate(ballot) {
-		return
+	if s.canHaveCertificate(ballot) {
+		s.recordDecision(ballot.Height, ballot.BlockHash)
 	}
-	if decided, exists := s.votes.decided[ballot.Height]; exists && decided != ballot.BlockHash {
-		s.reportViolation("agreement", "blocks %s and %s can both be committed at height %d", decided, ballot.BlockHash, ballot.Height)
+}
+
+func (s *simulation) recordDecision(height uint64, blockHash protocol.Hash) {
+	if decided, exists := s.votes.decided[height]; exists && decided != blockHash {
+		s.reportViolation("agreement", "blocks %s and %s can both be committed at height %d", decided, blockHash, height)
 	}
-	s.votes.decided[ballot.Height] = ballot.BlockHash
+	s.votes.decided[height] = blockHash
 }
 
 // checkReadiness requires that the first certificate of a confirming block holds only validators that run its version.

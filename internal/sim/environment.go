@@ -42,7 +42,7 @@ func (p *process) updateTimer() {
 func (p *process) RunAsync(work, done func()) {
 	p.scheduleEvent(p.drawWorkDelay(), func() {
 		work()
-		p.scheduleEvent(p.drawWorkDelay(), done)
+		p.scheduleEvent(p.drawWorkDelay()+time.Duration(p.blockSize)*p.simulation.plan.workTimePerTransaction, done)
 	})
 }
 
@@ -57,6 +57,15 @@ func (p *process) drawWorkDelay() time.Duration {
 	}
 }
 
+// updateBlockSize infers from the messages which block the workers process, because their tasks are opaque.
+func (p *process) updateBlockSize(message wire.Message) {
+	if outline, isOutline := message.(wire.Outline); isOutline {
+		p.blockSize = outline.TransactionCount
+	} else if vote, _ := extractVote(message); vote.Type >= protocol.VotePrecommit {
+		p.blockSize = 0
+	}
+}
+
 // Send implements replica.Environment.
 func (p *process) Send(message wire.Message, recipients ...protocol.PublicKey) {
 	s := p.simulation
@@ -66,6 +75,7 @@ func (p *process) Send(message wire.Message, recipients ...protocol.PublicKey) {
 	if vote, isVote := extractVote(message); isVote {
 		s.checkVote(p, vote)
 	}
+	p.updateBlockSize(message)
 	if p.isMisbehaving() {
 		s.sendAsByzantine(p, message, recipients)
 	} else {

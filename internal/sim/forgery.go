@@ -13,6 +13,9 @@ import (
 // forgeProposals replaces a proposal with one or two others, which ignore any lock.
 func forgeProposals(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
 	s := p.simulation
+	if message.Kind() == wire.KindOutline {
+		return true // sendForgedProposal sends its own.
+	}
 	original, isProposal := message.(wire.Proposal)
 	proposerIndex, isValidator := s.ledger.system.Validators.FindIndex(p.host.key.PublicKey())
 	if !isProposal || !isValidator || original.Header.Height != s.ledger.header.Height+1 {
@@ -39,7 +42,18 @@ func forgeProposals(p *process, message wire.Message, recipients []protocol.Publ
 func (p *process) sendForgedProposal(block *protocol.Block, ballot protocol.Ballot, recipients []protocol.PublicKey) {
 	ballot.BlockHash = block.Header.ComputeHash()
 	segments := []protocol.Hash{p.sendForgedSegment(block, ballot.Round, recipients)}
-	p.simulation.sendMessage(p, wire.Proposal{Vote: p.forgeVote(ballot), Header: block.Header, Segments: segments}, recipients)
+	s, header := p.simulation, block.Header
+	var delay time.Duration
+	if s.random.drawBool(50) {
+		// The delay lets the recipients execute the outline, which is a second way to become a candidate.
+		delay = s.random.drawDuration(0, 100*time.Millisecond)
+		s.sendMessage(p, wire.Outline{
+			Height: header.Height, Round: ballot.Round, TimeMs: header.TimeMs, NextVersion: header.NextVersion,
+			TransactionCount: header.TransactionCount, Segments: segments,
+		}, recipients)
+	}
+	proposal := wire.Proposal{Vote: p.forgeVote(ballot), Header: header, Segments: segments}
+	p.scheduleEvent(delay, func() { s.sendMessage(p, proposal, recipients) })
 }
 
 // forgeBlock returns a child of the last committed block with at most one flaw.

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"nerova.example/ledger/internal/transport"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -30,7 +31,7 @@ func (s *simulation) sendMessage(sender *process, message wire.Message, recipien
 	for _, key := range recipients {
 		for _, destination := range s.hostsByKey[key] {
 			if established := sender.links[destination.index]; established != nil && !sender.hasLostPower() {
-				s.transmitMessage(sender, established, decoded)
+				s.transmitMessage(sender, established, decoded, len(payload))
 				sender.countSend(decoded.Kind())
 			}
 		}
@@ -45,7 +46,7 @@ func (p *process) countSend(kind wire.Kind) {
 	}
 }
 
-func (s *simulation) transmitMessage(sender *process, established *link, message wire.Message) {
+func (s *simulation) transmitMessage(sender *process, established *link, message wire.Message, size int) {
 	source, destination := sender.host, established.remote.host
 	isAffected := func(sourceUntil, destinationUntil time.Duration) bool {
 		return s.now < max(sourceUntil, destinationUntil) && s.random.drawBool(messageFaultPercent)
@@ -62,6 +63,10 @@ func (s *simulation) transmitMessage(sender *process, established *link, message
 	}
 	if blocking != nil {
 		arrival += blocking.endsAt - s.now
+	}
+	if recipient := established.remote; s.plan.ingressTimePerByte > 0 && message.Kind().Lane() == transport.LaneBulk {
+		recipient.ingressFreeAt = max(recipient.ingressFreeAt, s.now) + time.Duration(size)*s.plan.ingressTimePerByte
+		arrival += recipient.ingressFreeAt - s.now
 	}
 	if isAffected(source.duplicatingUntil, destination.duplicatingUntil) {
 		s.scheduleAt(arrival+s.random.drawDuration(0, maxMessageDelay), deliverMessage)
@@ -98,6 +103,7 @@ func (p *process) receiveMessage(source *host, message wire.Message) {
 	if p.isMisbehaving() && !source.isByzantine {
 		p.simulation.reactAsByzantine(p, source, message)
 	}
+	p.updateBlockSize(message)
 	p.replica.HandleMessage(source.key.PublicKey(), message)
 }
 

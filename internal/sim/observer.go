@@ -15,8 +15,14 @@ import (
 // checkpointPercent is the share of commits that a state checkpoint follows.
 const checkpointPercent = 15
 
-// HandleDecision implements replica.Observer.
-func (p *process) HandleDecision(*protocol.CertifiedHeader, *chain.Results) {}
+// HandleDecision implements replica.Observer. It is the moment at which a node acknowledges transactions.
+func (p *process) HandleDecision(certified *protocol.CertifiedHeader, results *chain.Results) {
+	s := p.simulation
+	s.checkDecision(p, certified)
+	if protocol.NewReceiptsTree(results.List).Root() != certified.Header.ReceiptsRoot {
+		s.reportViolation("receipts", "%s acknowledged results that the header of height %d does not commit to", p.host, certified.Header.Height)
+	}
+}
 
 // HandleCommit implements replica.Observer.
 func (p *process) HandleCommit(head *chain.Head, executed *chain.Executed) {

@@ -33,6 +33,10 @@ type plan struct {
 	// hasLaggard keeps one validator from supporting the target version.
 	hasLaggard bool
 	hasBurst   bool
+
+	// Only overload scenarios set these. ingressTimePerByte limits each host's bulk lane.
+	// workTimePerTransaction slows every worker task while a block is being decided.
+	ingressTimePerByte, workTimePerTransaction time.Duration
 }
 
 // defectScope says which validators execute one kind of transfer wrongly.

@@ -44,6 +44,10 @@ type process struct {
 	// exit, once set, ends the process after the current event.
 	exit func()
 
+	// ingressFreeAt and blockSize, a transaction count, are the state of the plan's cost model.
+	ingressFreeAt time.Duration
+	blockSize     uint32
+
 	height, votedHeight uint64
 	caughtUpAt          time.Duration
 	hadRecord           bool

@@ -12,7 +12,7 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-var isTraced = flag.Bool("trace-scenario", false, "print the trace of each scripted scenario")
+var isTraced = flag.Bool("trace-scenario", false, "print the trace and messages of each scripted scenario")
 
 // newScenario returns a wide-area network of equal validators with 1 s blocks,
 // which has no faults but those that editPlan enables and the caller schedules.
@@ -32,7 +32,7 @@ func newScenario(t *testing.T, validatorCount int, editPlan func(*plan)) *simula
 	}
 	var options Options
 	if *isTraced {
-		options.Trace = t.Output()
+		options.Trace, options.TracesMessages = t.Output(), true
 	}
 	return newSimulation(options, newRandom(options.Seed), plan)
 }
@@ -150,9 +150,9 @@ func TestDisputeOfForbiddenBlockStopsNoProposer(t *testing.T) {
 }
 
 func TestOneProposerWithWrongResultsExcludesNothing(t *testing.T) {
-	s := newScenario(t, 4, func(p *plan) { p.behaviors = []behavior{{name: "defective"}} })
+	s := newScenario(t, 4, func(p *plan) { p.behaviors, p.faultsEndAt = []behavior{{name: "defective"}}, 130*time.Second })
 	defective := s.hosts[slices.IndexFunc(s.hosts, func(candidate *host) bool { return candidate.isByzantine })]
-	for submitAt := 26 * time.Second; submitAt < s.plan.faultsEndAt; submitAt += 100 * time.Millisecond {
+	for submitAt := s.plan.faultsEndAt / 2; submitAt < s.plan.faultsEndAt; submitAt += 100 * time.Millisecond {
 		s.scheduleAt(submitAt, func() {
 			s.installBuild(defective, build{release: s.plan.targetVersion, isDefective: true})
 			if running := defective.process; running != nil && running.build.isDefective {
@@ -195,4 +195,38 @@ func TestRestartedValidatorVotesWhileOnlyTheOutgoingSetHasAQuorum(t *testing.T) 
 	}
 	restartBeforeChange()
 	require.Equal(t, 1, runScenario(t, s).Counters["branch/validator_set_change"])
+}
+
+func TestSignalSentUnderWrongClockDoesNotBlockActivation(t *testing.T) {
+	s := newScenario(t, 4, nil)
+	require.True(t, stepClock(s, s.hosts[0], 40*time.Second))
+	s.hosts[0].clockStep = 4 * time.Hour
+	runScenario(t, s)
+}
+
+func TestTransactionsKeepSettlingUnderOverload(t *testing.T) {
+	// The network can settle about 2,000 transactions a second. An outage leaves a backlog of ten times that.
+	const backlogCount, outageStart, outage = 20_000, 35 * time.Second, 3 * time.Second
+	s := newScenario(t, 7, func(p *plan) {
+		p.ingressTimePerByte, p.workTimePerTransaction = 500*time.Nanosecond, 60*time.Microsecond
+	})
+	submitPayments := func(count int) {
+		for range count {
+			s.submitTransaction(s.createPayment(1, longValidity))
+		}
+	}
+	for submitAt := outageStart - 4*time.Second; submitAt < outageStart; submitAt += 100 * time.Millisecond {
+		s.scheduleAt(submitAt, func() { submitPayments(100) })
+	}
+	s.scheduleAt(outageStart, func() {
+		submitPayments(backlogCount)
+		partitionBothWays(s, s.hosts, outage)
+	})
+	var executedCounts []int
+	for sampleAt := outageStart + outage; sampleAt < s.plan.faultsEndAt; sampleAt += maxBlockGap {
+		s.scheduleAt(sampleAt, func() { executedCounts = append(executedCounts, len(s.ledger.isExecuted)) })
+	}
+	runScenario(t, s)
+	require.IsIncreasing(t, executedCounts)
+	require.Less(t, executedCounts[1], backlogCount, "the backlog must exceed the capacity")
 }
