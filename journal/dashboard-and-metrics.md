@@ -39,4 +39,4 @@ Probes need no token, and `GetStatus` blocks while the event loop does. Calling 
 
 ## Not tested
 
-The page was seen with 4 and 14 real validators. The 150-validator layout, the divergence report and the evidence table are tested against a fake node. The systemd unit passes `systemd-analyze verify` with an exposure level of 1.4, but has not been started under systemd. `govulncheck` could not reach its database.
+The page was seen with 4 and 14 real validators. The 150-validator layout, the divergence report and the evidence table are tested against a fake node. The systemd unit passes `systemd-analyze verify` with an exposure level of 1.4, and its filter allows all 54 system calls that `strace` saw in a start, a backup and a stop. It has not been started under systemd. `govulncheck` could not reach its database.

@@ -55,7 +55,7 @@ func TestDashboardFollowsARollingUpgradeAndItsOwnNodeRestart(t *testing.T) {
 	page.WaitForText("#node-name", "release 2")
 	page.WaitForText("#figures", "protocol version 2")
 	page.WaitForText("#mode", "voting")
-	require.Equal(t, 1, page.CountElements("#throughput .activation"))
+	page.WaitForText("#throughput", "version 1 → 2")
 
 	const markup = `<img src=x onerror="document.title=1"><b>INV-1</b>`
 	receipt, err := submitMonitoredOperation(t, connection, reference.Transfer{Transfer: monitoredTransfer, Reference: markup + "\u202e"})
