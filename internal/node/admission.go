@@ -131,6 +131,9 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 		return
 	}
 	refusals, err := n.chain.Registry().Admit(head.System, state, transactions)
+	if height := n.acknowledgedHeight.Load(); height > head.Header.Height && cmp.Or(refusals...) != nil {
+		refusals, err = n.admitAtHeight(height, transactions)
+	}
 	n.stopIfCorrupt(err)
 	for position, entry := range entries {
 		switch {
@@ -142,6 +145,17 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 			entry.Refusal = newOverloadedRefusal(head)
 		}
 	}
+}
+
+// admitAtHeight repeats the admission policy once height is committed. Receipts
+// leave before that, and a refusal must not contradict one.
+func (n *Node) admitAtHeight(height uint64, transactions protocol.Transactions) ([]*protocol.Refusal, error) {
+	if err := n.WaitForHeight(n.loop.lifetime, height); err != nil {
+		return nil, err
+	}
+	head, view := n.chain.AcquireView()
+	defer view.Release()
+	return n.chain.Registry().Admit(head.System, view, transactions)
 }
 
 // awaitOutcomes delivers the decided entries and registers the others.

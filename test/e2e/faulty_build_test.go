@@ -39,6 +39,8 @@ const (
 	faultClockBehind = "clock-behind"
 	// faultSmallBlocks has a capacity of about 25 transactions a block.
 	faultSmallBlocks = "small-blocks"
+	// faultSlowBlockLog takes 200 ms longer to store a committed block.
+	faultSlowBlockLog = "slow-block-log"
 
 	defectiveAmount = 666
 	// injectionMessage is logged with the height of each faulty vote or proposal.
@@ -47,7 +49,7 @@ const (
 
 var faults = []string{
 	faultWrongResult, faultWrongRoot, faultWrongVersion3, faultOtherBlock, faultStaleVersion, faultConflictingVotes,
-	faultWithheldVotes, faultInactiveFormat, faultDisputedDuplicate, faultClockAhead, faultClockBehind, faultSmallBlocks,
+	faultWithheldVotes, faultInactiveFormat, faultDisputedDuplicate, faultClockAhead, faultClockBehind, faultSmallBlocks, faultSlowBlockLog,
 }
 
 func prepareFaultyBuild(t *testing.T) {

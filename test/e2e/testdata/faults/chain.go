@@ -1,8 +1,11 @@
 package chain
 
 import (
+	"time"
+
 	"nerova.example/ledger/internal/release"
 	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/protocol"
 )
 
 // Execute imitates a defect of the trie: every result is right, but any write gives another root.
@@ -13,4 +16,11 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (*Executed, error) {
 		executed.Hash = executed.Header.ComputeHash()
 	}
 	return executed, err
+}
+
+func (c *Chain) Commit(executed *Executed, certificate *protocol.VerifiedCertificate) (*Head, error) {
+	if release.Fault == "slow-block-log" {
+		time.Sleep(200 * time.Millisecond)
+	}
+	return c.CommitWithoutFault(executed, certificate)
 }

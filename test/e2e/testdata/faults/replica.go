@@ -95,4 +95,8 @@ func (r *Replica) updateAdmissionLimit(committedCount, leftBehindCount int) {
 		r.capacity.blockLimit = 25
 	}
 	r.updateAdmissionLimitWithoutFault(committedCount, leftBehindCount)
+	if release.Fault == "small-blocks" && r.capacity.congestedCount == 0 {
+		// Without congestion the limit has a floor, which is sized for full-size blocks.
+		r.config.Pool.SetAdmissionLimit(3 * r.capacity.blockLimit)
+	}
 }
