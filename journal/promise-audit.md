@@ -1,0 +1,46 @@
+# The first audit of the promises
+
+## Problem
+
+The five promises had been tested by their authors, with timed faults on correct binaries. Nothing had run a faulty build, a fence override or a second process. This audit was done by a model that had written none of the code. It listed the promises of `docs/promises.md`, `docs/api.md` and `docs/sdk.md`, read the replica, node and client for ways to break each, and checked recorded histories against them.
+
+## How faults get into a process
+
+| Option | Result |
+|---|---|
+| Hooks in the node | Rejected: releases would contain them. |
+| A test-only main package | Can replace the rules, but not votes, proposals or the clock. |
+| An overlay that replaces source lines | One build for each fault, and it breaks with every edit of the replica. |
+| An overlay that renames a method and adds a wrapper (chosen) | One build; its file name selects the fault. It depends on a few signatures, and still compiled after proposing was rewritten. `go vet` does not see these files. |
+
+Timed scenarios would have needed guesses such as "the upgrade is scheduled by 8 s", which fail on a busy machine. A test now applies each fault when the network reaches a state, the load runs until the test returns, and the checker judges the whole run. Expected reports are matched by the test, so the checker has no list of tolerated violations. The first 26 tests took 213 s on two shared cores.
+
+## Findings
+
+| Defect | Found by | Fix |
+|---|---|---|
+| After an override, a validator prevoted another block in a round whose prevote a peer had just returned to it. | Reading; reproduced with a mock peer | It first times that round out. |
+| A proposer that disputed its own block of duplicate IDs made the next proposer exit. | Reading; the simulator found and fixed it first | Invalid payloads are not reused. |
+| One validator could fill every proposer's draft by size, or by count with signals. | Reading | Shares of the size, and two prioritized transactions for each sender. |
+| A release that diverged while catching up named no key or value: peers kept the effects of 3 blocks. That is when a new release first runs. | Reading; reproduced | Up to 64 blocks or 40,000 transactions are kept. The memory cost was not measured. |
+| A peer could falsify a report's remote value, because the digest covers only differences. | Reading | The values before must equal the local ones. |
+| A reconnected node counted as current before any peer had stated its height. | Reading; not reproduced | Only peers with a status count. |
+| A wiped validator with a third of the power stayed `starting` and did not say why. | Reading; reproduced | The reason names the signing record. |
+| The SDK gave no answer until the expiry if a node died with a copy, another answered `feature_not_active`, and the feature then activated. | Random scenarios: 2 of 720,542 lines | It submits again. |
+| Once receipts left before the block log's fsync, the same node refused the credited account with `unknown_sender`. | Reading; reproduced with a slow log | A refusal waits for the acknowledged height and is checked again. |
+
+## Random scenarios
+
+Six runs of 80 s used 7 validators, 1,500 tx/s, 500 ms blocks and two rolling upgrades, with overlapping kills, pauses and partitions of up to all validators and lost disks on two: 352 events. The checker found no violation in 720,542 lines and 3,781 reads. It permits an unanswered line, so the SDK's defect showed only in the outcome counts; the tests require an answer to every line. After the fix, the two affected scenarios ran again with every line answered.
+
+In one run, 35,000 transactions or so waited through a 22 s outage. Three heights then committed empty, and transfers settled 9 s after the first of them. That kept the promise, but not its purpose. The block limit and forwarding have since been reworked; this backlog was not measured again.
+
+## Wrong guesses
+
+- The first override test wiped the likeliest proposer and passed without the fix: a restarted validator does not propose for two heights. Only a mock peer that offers a second proposal showed the defect.
+- The late-round test dropped a validator's outgoing votes. That validator still counted them itself and completed a certificate in round 2, so the height was not stalled. The fault now signs no prevote; the assertion is unchanged.
+- The overload test saw 350 pending transactions against a bound of 200 after the admission limit gained a floor of 36,000, which the reduced blocks did not scale. The faulty build now scales it; the bound is unchanged.
+
+## Not covered
+
+Killing a process drops no unsynced write. A file size limit stands in for a full volume. Overload ran for 8 s against reduced blocks, not for minutes against real capacity. Faulty builds are all of the latest release.
