@@ -28,7 +28,7 @@ func (s *Store) writeCheckpoint(view *View) error {
 	if err != nil {
 		return err
 	}
-	writer := checkpointWriter{pageWriter: pageWriter{pages: &s.pages}, allocator: allocator}
+	writer := checkpointWriter{pageWriter: pageWriter{pages: &s.pages, pacer: &s.pacer}, allocator: allocator}
 	next := &manifest{status: previous.status, height: view.height, livePages: slices.Clone(previous.livePages)}
 	if next.root, err = writer.writeSubtree(view.root.getFirstChild(), position{}); err != nil {
 		return err

@@ -1,13 +1,24 @@
 package state
 
-import "fmt"
+import (
+	"fmt"
+	"math/rand/v2"
+)
 
-// A checkpoint starts when the commits since the start of the previous one reach
+// A checkpoint starts before the commits since the start of the previous one exceed
 // any of these counts. They bound memory and the replay after a crash.
 const (
 	checkpointPageCount  = 256 << 20 / pageSize
 	checkpointWriteCount = 250_000
 	checkpointBlockCount = 32
+)
+
+// At these percentages of the counts above, a checkpoint may start, the running
+// one stops pausing, and commits wait for it.
+const (
+	minStartPercent = 75
+	urgentPercent   = 50
+	stallPercent    = 150
 )
 
 // coldReplayLiveSize is the live size above which updates rarely share a branch.
@@ -24,15 +35,16 @@ func computeCheckpointPageCount(liveSize int64) int {
 // backlog measures the commits since the start of the last checkpoint.
 type backlog struct{ pageCount, writeCount, blockCount int }
 
-func (b backlog) isCheckpointDue(liveSize int64) bool {
-	return b.pageCount >= computeCheckpointPageCount(liveSize) ||
-		b.writeCount >= checkpointWriteCount || b.blockCount >= checkpointBlockCount
+// computePercent returns the highest of the counts, as a percentage of its limit.
+func (b backlog) computePercent(liveSize int64) int {
+	return max(100*b.pageCount/computeCheckpointPageCount(liveSize),
+		100*b.writeCount/checkpointWriteCount,
+		min(100, 100*b.blockCount/checkpointBlockCount)) // Empty blocks never wait.
 }
 
-// isFull reports whether commits must wait for the running checkpoint.
-func (b backlog) isFull(liveSize int64) bool {
-	return b.pageCount >= computeCheckpointPageCount(liveSize)*3/2 || b.writeCount >= checkpointWriteCount*3/2
-}
+// drawStartPercent differs between nodes, so that they do not all checkpoint at
+// the same height and delay the same quorum.
+func drawStartPercent() int { return minStartPercent + rand.IntN(100-minStartPercent+1) }
 
 // Commit makes update, which must be staged on the latest view, the state of the
 // next height. It waits for the disk only if checkpoints cannot keep up. After a
@@ -46,9 +58,13 @@ func (s *Store) Commit(update *Update) error {
 	s.backlog.pageCount += update.pageCount
 	s.backlog.writeCount += update.writeCount
 	s.backlog.blockCount++
+	backlogPercent := s.backlog.computePercent(s.liveSize.Load())
+	if backlogPercent >= urgentPercent {
+		s.pacer.isCheckpointUrgent.Store(true)
+	}
 	if len(s.checkpointResult) > 0 {
 		s.waitForCheckpoint()
-	} else if s.checkpointResult != nil && s.backlog.isFull(s.liveSize.Load()) {
+	} else if s.checkpointResult != nil && backlogPercent >= stallPercent {
 		s.stallCount.Add(1)
 		s.waitForCheckpoint()
 	}
@@ -59,9 +75,10 @@ func (s *Store) Commit(update *Update) error {
 	for _, key := range update.replacedLeaves {
 		s.pages.leaves.removeLeaf(key)
 	}
-	if s.checkpointResult == nil && s.backlog.isCheckpointDue(s.liveSize.Load()) && !s.options.HasManualCheckpoints {
+	if s.checkpointResult == nil && backlogPercent >= s.startPercent && !s.options.HasManualCheckpoints {
 		view, result := s.beginCheckpoint(), make(chan error, 1)
 		s.checkpointResult = result
+		s.pacer.isCheckpointUrgent.Store(backlogPercent >= stallPercent)
 		go func() { result <- s.writeCheckpoint(view) }()
 	}
 	return nil
@@ -76,6 +93,7 @@ func (s *Store) Checkpoint() error {
 }
 
 func (s *Store) checkpointLatest() error {
+	s.pacer.isCheckpointUrgent.Store(true)
 	if s.checkpointResult != nil {
 		s.waitForCheckpoint()
 	}
@@ -88,7 +106,7 @@ func (s *Store) checkpointLatest() error {
 // beginCheckpoint returns the view to write. It needs no reference, because only
 // a later checkpoint can reuse its pages.
 func (s *Store) beginCheckpoint() *View {
-	s.backlog = backlog{}
+	s.backlog, s.startPercent = backlog{}, drawStartPercent()
 	s.backlogBaseHeight.Store(s.latest.height)
 	return s.latest
 }

@@ -17,6 +17,8 @@ const (
 
 // GetMany is Get for each key. It reads and verifies pages in parallel.
 func (v *View) GetMany(keys []protocol.Hash) ([][]byte, error) {
+	v.store.pacer.beginBatch()
+	defer v.store.pacer.endBatch()
 	values := make([][]byte, len(keys))
 	if err := v.lookUpKeys(keys, values); err != nil {
 		return nil, err

@@ -125,6 +125,7 @@ const (
 // pageWriter coalesces the writes of consecutive pages.
 type pageWriter struct {
 	pages     *pageFile
+	pacer     *pacer
 	buffer    []byte
 	firstPage uint32
 
@@ -147,6 +148,7 @@ func (w *pageWriter) flushBuffer() error {
 	if len(w.buffer) == 0 {
 		return nil
 	}
+	w.pacer.waitForBatches()
 	if _, err := w.pages.file.WriteAt(w.buffer, int64(w.firstPage)*pageSize); err != nil {
 		return err
 	}

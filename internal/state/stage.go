@@ -28,6 +28,8 @@ func (u *Update) Root() protocol.Hash { return u.root.computeHash() }
 // Stage computes the state after writes, which have unique keys in any order. An
 // empty value deletes its key. Stage neither modifies nor retains writes.
 func (v *View) Stage(writes []trie.Entry) (*Update, error) {
+	v.store.pacer.beginBatch()
+	defer v.store.pacer.endBatch()
 	sorted := make([]trie.Entry, 0, len(writes))
 	for _, index := range sortIndexes(len(writes), func(index int32) *protocol.Hash { return &writes[index].Key }) {
 		write := &writes[index]

@@ -60,6 +60,7 @@ type Store struct {
 	options   Options
 	lock      io.Closer
 	pages     pageFile
+	pacer     pacer
 
 	viewMutex sync.Mutex
 	// views holds the unreleased views by ascending height.
@@ -69,6 +70,8 @@ type Store struct {
 
 	commitMutex sync.Mutex
 	backlog     backlog
+	// startPercent is the backlog at which the next checkpoint starts.
+	startPercent int
 	// backlogBaseHeight is the height of the last started checkpoint.
 	backlogBaseHeight atomic.Uint64
 	// checkpointResult is set from the start of a background checkpoint until its result is read.
@@ -110,7 +113,7 @@ func openStore(fs vfs.FS, directory string, options Options, prepareManifest fun
 	}
 	options.maxChildCount = cmp.Or(options.maxChildCount, maxChildCount)
 	options.maxChunkPageCount = cmp.Or(options.maxChunkPageCount, trie.MaxChunkSize/pageSize)
-	s := &Store{fs: fs, directory: directory, options: options, lock: lock}
+	s := &Store{fs: fs, directory: directory, options: options, lock: lock, startPercent: drawStartPercent()}
 	durable, err := prepareManifest()
 	if err == nil {
 		err = s.openPageFile()
