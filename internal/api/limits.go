@@ -4,8 +4,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"nerova.example/ledger/internal/parallel"
 	"nerova.example/ledger/protocol"
 )
 
@@ -48,6 +50,14 @@ type Limits struct {
 	// MaxBlockStreams is low because each stream holds a block in memory.
 	MaxBlockStreams   int
 	RequestsPerSecond int
+	// MaxParallelism bounds the large batches, and separately the statement pages,
+	// that the node works on at once. Further ones wait.
+	MaxParallelism int
+	// MaxConnections is below the node's limit, which one client thus cannot reach.
+	MaxConnections int
+	// MaxUnauthenticated and MaxUnauthenticatedPerAddress bound the connections
+	// that have not presented a token. ReadTimeout bounds their lifetime.
+	MaxUnauthenticated, MaxUnauthenticatedPerAddress int
 	// ReadTimeout bounds the time to receive a request other than Settle.
 	ReadTimeout time.Duration
 	// WriteTimeout ends a call whose client does not read a response.
@@ -60,7 +70,10 @@ type Limits struct {
 func NewDefaultLimits() Limits {
 	return Limits{
 		MaxInFlight: 250_000, // 50,000 tx/s through a block gap of 5 s.
-		MaxRequests: 1 << 14, MaxBlockStreams: 16, RequestsPerSecond: 10_000,
+		MaxRequests: 1 << 14, MaxBlockStreams: 16,
+		// These two keep one client below about half of the node's CPU time.
+		RequestsPerSecond: 1500 * parallel.WorkerCount(), MaxParallelism: max(1, parallel.WorkerCount()/2),
+		MaxConnections: maxConnections * 3 / 4, MaxUnauthenticated: maxConnections / 8, MaxUnauthenticatedPerAddress: 512,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
 		// Above the block interval, so that a busy stream needs no heartbeat.
 		HeartbeatInterval: 1250 * time.Millisecond,
@@ -69,15 +82,18 @@ func NewDefaultLimits() Limits {
 
 // quota is what remains of one client's Limits.
 type quota struct {
-	inFlight, requests, blockStreams allowance
-	requestRate                      *rate.Limiter
+	inFlight, requests, blockStreams, connections allowance
+	admissionSlots, statementSlots                *semaphore.Weighted
+	requestRate                                   *rate.Limiter
 }
 
 func newQuota(limits Limits) *quota {
 	return &quota{
 		inFlight: allowance{limit: limits.MaxInFlight}, requests: allowance{limit: limits.MaxRequests},
-		blockStreams: allowance{limit: limits.MaxBlockStreams},
-		requestRate:  rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond),
+		blockStreams: allowance{limit: limits.MaxBlockStreams}, connections: allowance{limit: limits.MaxConnections},
+		admissionSlots: semaphore.NewWeighted(int64(limits.MaxParallelism)),
+		statementSlots: semaphore.NewWeighted(int64(limits.MaxParallelism)),
+		requestRate:    rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond),
 	}
 }
 
@@ -88,9 +104,14 @@ type allowance struct {
 }
 
 func (a *allowance) acquire(count int) (grantedCount int) {
+	return a.acquireWithin(count, func(int) int { return a.limit })
+}
+
+// acquireWithin also applies the limit that computeLimit derives from the current use.
+func (a *allowance) acquireWithin(count int, computeLimit func(used int) int) (grantedCount int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	grantedCount = min(count, a.limit-a.used)
+	grantedCount = max(0, min(count, min(a.limit, computeLimit(a.used))-a.used))
 	a.used += grantedCount
 	return grantedCount
 }

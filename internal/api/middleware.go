@@ -51,10 +51,13 @@ func (s *Server) admitRequest(request *http.Request) (*credential, error) {
 		return nil, err
 	case s.ctx.Err() != nil:
 		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalUnavailable, "node is shutting down"))
-	case !caller.quota.requestRate.Allow():
-		return nil, newRefusalError(newOverloadRefusal(s.limits.RequestsPerSecond, "requests per second"))
+	case !claimConnection(request.Context(), &caller.quota.connections):
+		return nil, newRefusalError(newOverloadRefusal(s.limits.MaxConnections, "connections"))
 	case caller.quota.requests.acquire(1) == 0:
 		return nil, newRefusalError(newOverloadRefusal(s.limits.MaxRequests, "concurrent requests"))
+	case !caller.quota.waitForRate(request.Context()):
+		caller.quota.requests.release(1)
+		return nil, newRefusalError(newOverloadRefusal(s.limits.RequestsPerSecond, "requests per second"))
 	default:
 		return caller, nil
 	}

@@ -79,7 +79,7 @@ func (s *Server) newHTTPServer(logger *slog.Logger) *http.Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler: http.HandlerFunc(s.serveRequest), Protocols: &protocols,
+		Handler: http.HandlerFunc(s.serveRequest), Protocols: &protocols, ConnContext: attachConnection,
 		BaseContext:       func(net.Listener) context.Context { return s.ctx },
 		ReadHeaderTimeout: s.limits.ReadTimeout, ReadTimeout: s.limits.ReadTimeout,
 		IdleTimeout: idleConnectionTimeout, MaxHeaderBytes: maxHeaderSize,
@@ -123,6 +123,9 @@ func (s *Server) Serve(listener net.Listener) error {
 		return errors.Join(err, listener.Close())
 	}
 	listener = netutil.LimitListener(listener, maxConnections)
+	if s.authenticator.requiresToken() {
+		listener = newConnectionLimiter(listener, s.limits)
+	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	go s.authenticator.watchTokensFile(ctx)

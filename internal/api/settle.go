@@ -52,7 +52,7 @@ func (s *service) Settle(ctx context.Context, call *settleCall) error {
 		defer close(stream.responsesDone)
 		sendError = stream.sendResponses(sendContext)
 	}()
-	if err := stream.receiveRequests(); err != nil {
+	if err := stream.receiveRequests(ctx); err != nil {
 		return s.convertError(ctx, err)
 	}
 	close(stream.requestsDone)
@@ -60,7 +60,7 @@ func (s *service) Settle(ctx context.Context, call *settleCall) error {
 	return s.convertError(ctx, sendError)
 }
 
-func (s *settleStream) receiveRequests() error {
+func (s *settleStream) receiveRequests(ctx context.Context) error {
 	for s.waitForQueueSpace() {
 		request, err := s.call.Receive()
 		if errors.Is(err, io.EOF) {
@@ -70,7 +70,7 @@ func (s *settleStream) receiveRequests() error {
 		}
 		if len(request.GetTransactions())+len(request.GetTransactionIds()) == 0 {
 			sendSignal(s.heartbeatRequested)
-		} else if err := s.entries.addEntries(request.GetTransactions(), request.GetTransactionIds()); err != nil {
+		} else if err := s.entries.addEntries(ctx, request.GetTransactions(), request.GetTransactionIds()); err != nil {
 			return err
 		}
 	}

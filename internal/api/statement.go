@@ -37,6 +37,11 @@ func (s *service) GetStatement(ctx context.Context, request *nerovav1.GetStateme
 	} else if s.statements == nil {
 		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalNotIndexed, "node keeps no statement index: see statements.enabled in its config.toml"))
 	}
+	slots := getQuota(ctx).statementSlots
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return nil, s.convertError(ctx, err)
+	}
+	defer slots.Release(1)
 	ctx, cancel := context.WithTimeoutCause(ctx, minHeightTimeout,
 		protocol.NewRefusal(protocol.RefusalUnavailable, "statement index did not serve height %d within %s", query.MinHeight, minHeightTimeout))
 	defer cancel()

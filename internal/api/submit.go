@@ -63,7 +63,7 @@ func (s *service) WaitForReceipts(ctx context.Context, request *nerovav1.WaitFor
 func (s *service) waitForOutcomes(ctx context.Context, transactions [][]byte, hexIDs []string, timeoutMs uint32) ([]entryOutcome, error) {
 	entries := newTracker(s.backend, getQuota(ctx))
 	defer entries.close()
-	if err := entries.addEntries(transactions, hexIDs); err != nil {
+	if err := entries.addEntries(ctx, transactions, hexIDs); err != nil {
 		return nil, s.convertError(ctx, err)
 	}
 	timeout := cmp.Or(time.Duration(timeoutMs)*time.Millisecond, defaultWaitTimeout)

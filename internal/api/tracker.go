@@ -1,7 +1,10 @@
 package api
 
 import (
+	"context"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"nerova.example/ledger/internal/node/nodeinfo"
 	"nerova.example/ledger/protocol"
@@ -31,8 +34,9 @@ type subscription struct {
 //
 // Only the call's handler goroutine may use addEntries and close.
 type tracker struct {
-	backend  Backend
-	inFlight *allowance
+	backend        Backend
+	inFlight       *allowance
+	admissionSlots *semaphore.Weighted
 	// changed signals new outcomes, and the first pending entry.
 	changed        chan struct{}
 	nextEntryIndex uint64
@@ -46,13 +50,13 @@ type tracker struct {
 
 func newTracker(backend Backend, clientQuota *quota) *tracker {
 	return &tracker{
-		backend: backend, inFlight: &clientQuota.inFlight,
+		backend: backend, inFlight: &clientQuota.inFlight, admissionSlots: clientQuota.admissionSlots,
 		changed: make(chan struct{}, 1), subscriptions: make(map[*subscription]struct{}),
 	}
 }
 
 // addEntries submits transactions and watches hexIDs.
-func (t *tracker) addEntries(transactions [][]byte, hexIDs []string) error {
+func (t *tracker) addEntries(ctx context.Context, transactions [][]byte, hexIDs []string) error {
 	if count := len(transactions) + len(hexIDs); count > maxBatchEntries {
 		return protocol.NewRefusal(protocol.RefusalOversized, "request has %d entries, maximum is %d", count, maxBatchEntries)
 	}
@@ -61,6 +65,12 @@ func (t *tracker) addEntries(transactions [][]byte, hexIDs []string) error {
 		if err := ids[index].UnmarshalText([]byte(text)); err != nil {
 			return protocol.NewRefusal(protocol.RefusalMalformed, "transaction_ids[%d]: %v", index, err)
 		}
+	}
+	if len(transactions)+len(ids) >= minBulkEntryCount {
+		if err := t.admissionSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer t.admissionSlots.Release(1)
 	}
 	subscribeEntries(t, transactions, t.backend.Submit)
 	subscribeEntries(t, ids, t.backend.Watch)
@@ -71,9 +81,13 @@ func (t *tracker) addEntries(transactions [][]byte, hexIDs []string) error {
 func subscribeEntries[T any](t *tracker, entries []T, subscribe func([]T, func([]nodeinfo.Outcome)) func()) {
 	firstEntryIndex := t.nextEntryIndex
 	t.nextEntryIndex += uint64(len(entries))
-	grantedCount := t.inFlight.acquire(len(entries))
+	limit := t.inFlight.limit
+	grantedCount := t.inFlight.acquireWithin(len(entries), func(used int) int {
+		limit = min(limit, computeShare(t.backend, used))
+		return limit
+	})
 	if grantedCount < len(entries) {
-		t.refuseEntries(firstEntryIndex+uint64(grantedCount), t.nextEntryIndex)
+		t.refuseEntries(firstEntryIndex+uint64(grantedCount), t.nextEntryIndex, limit)
 	}
 	if grantedCount == 0 {
 		return
@@ -90,8 +104,8 @@ func subscribeEntries[T any](t *tracker, entries []T, subscribe func([]T, func([
 	added.cancel = subscribe(entries[:grantedCount], func(outcomes []nodeinfo.Outcome) { t.deliverOutcomes(added, outcomes) })
 }
 
-func (t *tracker) refuseEntries(startIndex, endIndex uint64) {
-	outcome := nodeinfo.Outcome{Refusal: newOverloadRefusal(t.inFlight.limit, "transactions in flight")}
+func (t *tracker) refuseEntries(startIndex, endIndex uint64, limit int) {
+	outcome := nodeinfo.Outcome{Refusal: newOverloadRefusal(limit, "transactions in flight")}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for entryIndex := startIndex; entryIndex < endIndex; entryIndex++ {

@@ -92,6 +92,13 @@ func (p *Pool) CountFreeSlots() int {
 	return max(0, p.admissionLimit-len(p.entries))
 }
 
+// GetOccupancy returns the number of pending transactions and the admission limit.
+func (p *Pool) GetOccupancy() (count, limit int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.entries), p.admissionLimit
+}
+
 // SetAdmissionLimit sets the pending count, at most MaxCount, above which Add
 // fails. It evicts nothing.
 func (p *Pool) SetAdmissionLimit(limit int) {

@@ -48,6 +48,9 @@ type statusCache struct {
 	expiresAt    time.Duration
 }
 
+// GetPoolOccupancy returns the number of pending transactions and its current limit.
+func (n *Node) GetPoolOccupancy() (count, limit int) { return n.pool.GetOccupancy() }
+
 // GetSystem returns the system state after the last committed block.
 func (n *Node) GetSystem() *rules.System { return n.chain.Head().System }
 

@@ -1,0 +1,24 @@
+package api
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNodeLimitEvictsFromTheAddressWithMostConnections(t *testing.T) {
+	limiter := newConnectionLimiter(nil, Limits{MaxUnauthenticated: 3, MaxUnauthenticatedPerAddress: 3, ReadTimeout: time.Hour})
+	addConnection := func(host string) (added, evicted *limitedConnection) {
+		pipe, _ := net.Pipe()
+		added = &limitedConnection{Conn: pipe, limiter: limiter, source: computeSource(&net.TCPAddr{IP: net.ParseIP(host)})}
+		t.Cleanup(func() { _ = added.Close() })
+		return added, limiter.addConnection(added)
+	}
+	addConnection("192.0.2.1")
+	expected, _ := addConnection("2001:db8::1")
+	addConnection("2001:db8::2")
+	_, actual := addConnection("192.0.2.2")
+	require.Same(t, expected, actual)
+}

@@ -1,0 +1,94 @@
+package api_test
+
+import (
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/api"
+	"nerova.example/ledger/internal/api/apitest"
+	"nerova.example/ledger/internal/config"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+func (f *fixture) openConnection() net.Conn {
+	connection, err := net.Dial("tcp", f.server.Address)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = connection.Close() })
+	require.NoError(f.t, connection.SetDeadline(time.Now().Add(time.Minute)))
+	return connection
+}
+
+func TestIdleUnauthenticatedConnectionsAreEvictedOldestFirst(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(settings *config.API, limits *api.Limits) {
+		settings.TokensFile, limits.MaxUnauthenticatedPerAddress, limits.ReadTimeout = createCredentials(t).TokensFile, 2, time.Hour
+	})
+	established := f.openStream(f.newService("first"))
+	evicted := []net.Conn{f.openConnection(), f.openConnection()}
+	f.openConnection()
+	f.openStream(f.newService("second"))
+	for _, connection := range evicted {
+		_, err := connection.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF)
+	}
+	require.NoError(t, established.Send(&nerovav1.SettleRequest{}))
+	_, err := established.Receive()
+	require.NoError(t, err)
+}
+
+func TestRefusedRequestDoesNotKeepItsConnectionOpen(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(settings *config.API, limits *api.Limits) {
+		settings.TokensFile, limits.ReadTimeout = createCredentials(t).TokensFile, time.Second
+	})
+	connection := f.openConnection()
+	_, err := io.WriteString(connection, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	require.NoError(t, err)
+	_, err = io.ReadAll(connection)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+func TestEachClientHasItsOwnConnectionLimit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(settings *config.API, limits *api.Limits) {
+		settings.TokensFile, limits.MaxConnections = createCredentials(t).TokensFile, 1
+	})
+	getStatus := func(token string) error {
+		_, err := f.newService(token).GetStatus(t.Context(), &nerovav1.GetStatusRequest{})
+		return err
+	}
+	connection := f.openConnection()
+	_, err := io.WriteString(connection, "GET /missing HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer first\r\n\r\n")
+	require.NoError(t, err)
+	_, err = connection.Read(make([]byte, 1))
+	require.NoError(t, err)
+	requireRefusalDetail(t, protocol.RefusalOverloaded, getStatus("first"))
+	require.NoError(t, getStatus("second"))
+	require.NoError(t, connection.Close())
+	apitest.WaitUntil(t, func() bool { return getStatus("first") == nil })
+}
+
+type boundedNode struct{ *apitest.Node }
+
+func (n boundedNode) GetPoolOccupancy() (count, limit int) { return n.CountPending(), 640 }
+
+func TestOneClientCannotFillTheMempool(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	settings := config.API{TokensFile: createCredentials(t).TokensFile}
+	f.baseURL = "http://" + apitest.StartConfiguredServer(t, boundedNode{f.node}, settings, api.NewDefaultLimits()).Address
+	for index, token := range []string{"first", "second"} {
+		call := f.openStream(f.newService(token))
+		require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(640)}))
+		outcomes, err := receiveOutcomes(call)
+		require.NoError(t, err)
+		require.EqualValues(t, protocol.RefusalOverloaded, outcomes.GetRefusals()[0].GetCode())
+		f.waitForPending([]int{560, 560 + 70}[index])
+	}
+}
