@@ -1,0 +1,151 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/devnet"
+	"nerova.example/ledger/internal/devnet/scenario"
+	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/protocol"
+)
+
+// payer is a working directory with treasury.key, beside a network whose
+// validator 0 serves statements.
+type payer struct {
+	t               *testing.T
+	network         *devnet.Network
+	ledger          *client.Client
+	directory, home string
+}
+
+func startPayer(t *testing.T, release int) *payer {
+	network, err := devnet.CreateNetwork(t.Context(), devnet.Specification{Scenario: newFastScenario(2, release), Accounts: testAccounts, AssetScale: 2},
+		devnet.Options{Directory: prepareDirectory(t), ReleaseDirectory: releaseDirectory})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, network.Close()) })
+	p := &payer{t: t, network: network, directory: t.TempDir(), home: devnet.GetHomeDirectory(network.Directory, 0)}
+	settings, err := config.Load(p.home)
+	require.NoError(t, err)
+	settings.Statements.IsEnabled = true
+	require.NoError(t, settings.Save(p.home))
+	require.NoError(t, network.Start())
+	require.NoError(t, network.WaitUntilVoting(t.Context(), time.Now().Add(waitTimeout)))
+	p.ledger, err = network.NewClient()
+	require.NoError(t, err)
+	require.NoError(t, keyfile.Create(p.getPath("treasury.key"), loadgen.DeriveKey(0)))
+	require.NoError(t, os.Symlink(filepath.Join(releaseDirectory, fmt.Sprint("nerova-", release)), p.getPath("nerova")))
+	return p
+}
+
+func (p *payer) getPath(name string) string { return filepath.Join(p.directory, name) }
+
+func (p *payer) newShell(script string) *exec.Cmd {
+	command := exec.CommandContext(p.t.Context(), "sh", "-euc", script)
+	command.Dir, command.Env = p.directory, []string{"PATH=" + p.directory + ":" + os.Getenv("PATH"), "NEROVA_HOME=" + p.home}
+	return command
+}
+
+func (p *payer) requireExitCode(expected int, script string) string {
+	p.t.Helper()
+	command := p.newShell(script)
+	output, err := command.CombinedOutput()
+	require.Equal(p.t, expected, command.ProcessState.ExitCode(), "%v: %s", err, output)
+	return string(output)
+}
+
+func (p *payer) getUnits(address protocol.Address, asset protocol.AssetID) string {
+	// Following one more block makes the read reflect what other clients were told.
+	status, err := p.ledger.GetStatus(p.t.Context(), 0)
+	require.NoError(p.t, err)
+	for _, err := range p.ledger.StreamBlocks(p.t.Context(), client.BlockRange{From: status.GetHeight() + 1, To: status.GetHeight() + 1, HeadersOnly: true}) {
+		require.NoError(p.t, err)
+	}
+	balance, err := p.ledger.GetBalance(p.t.Context(), address, asset)
+	require.NoError(p.t, err)
+	return balance.Amount.String()
+}
+
+func TestPaymentsManual(t *testing.T) {
+	p := startPayer(t, 3)
+	manual, err := os.ReadFile("../../docs/payments.md")
+	require.NoError(t, err)
+	var script strings.Builder
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(manual, -1) {
+		script.Write(block[1])
+	}
+	output := p.requireExitCode(0, script.String())
+	t.Log(output)
+	require.Contains(t, output, "4 (3 recorded by earlier runs)")
+	require.Regexp(t, `settlement +succeeded +-1000\.00 USD`, output)
+	key, err := keyfile.Load(p.getPath("bank.key"))
+	require.NoError(t, err)
+	bank := key.PublicKey().Address()
+	require.Equal(t, "351300", p.getUnits(bank, 0))
+	require.Equal(t, "9950", p.getUnits(bank, 1))
+	p.requireExitCode(0, `ID=$(nerova receipt verify rent.receipts | awk '/^Transaction/ {print $2}')
+		nerova receipt wait "$ID" --receipt again.receipts && nerova receipt verify again.receipts "$ID"`)
+
+	listEntries := "nerova statement " + bank.String() + " | grep succeeded"
+	expected := p.requireExitCode(0, listEntries)
+	require.Equal(t, 9, strings.Count(expected, "\n"))
+	require.NoError(t, p.network.ApplyEvent(newEvent(0, scenario.Kill, 0, 1)))
+	require.Contains(t, p.requireExitCode(0, "nerova receipt verify payments.receipts"), "Verified receipts: 4")
+	require.NoError(t, p.network.ApplyEvent(newEvent(0, scenario.Start, 0, 1)))
+	require.NoError(t, p.network.WaitUntilVoting(t.Context(), time.Now().Add(waitTimeout)))
+	require.Equal(t, expected, p.requireExitCode(0, listEntries))
+}
+
+func TestKilledAndConcurrentRunsPayEachRowOnce(t *testing.T) {
+	const rowCount, pay = 10_000, "exec nerova transfer --key treasury.key --asset EUR --file payments.csv"
+	p, recipient := startPayer(t, 1), protocol.Address{1}
+	writeFile := func(header, rowFormat string) {
+		require.NoError(t, os.WriteFile(p.getPath("payments.csv"), []byte(header+strings.Repeat(fmt.Sprintf(rowFormat, recipient), rowCount)), 0o600))
+	}
+	writeFile("to,amount\n", "%s,0.01\n")
+	for _, recordIndex := range []int{1, 2} {
+		command := p.newShell(pay)
+		require.NoError(t, command.Start())
+		require.Eventually(t, func() bool {
+			_, err := os.Stat(p.getPath(fmt.Sprintf("payments.csv.batch/%08d.record", recordIndex)))
+			return err == nil
+		}, waitTimeout, time.Millisecond)
+		require.NoError(t, command.Process.Kill())
+		_ = command.Wait() // It reports the signal.
+	}
+	writeFile("Payments\r\nTo;Amount\r\n", "%s;0,01\r\n")
+	first, second := p.newShell(pay), p.newShell(pay)
+	require.NoError(t, first.Start())
+	require.Contains(t, []error{second.Run(), first.Wait()}, nil)
+	p.requireExitCode(0, pay)
+	require.Equal(t, fmt.Sprint(rowCount), p.getUnits(recipient, 0))
+	results, err := os.ReadFile(p.getPath("payments.results.csv"))
+	require.NoError(t, err)
+	require.Equal(t, rowCount, bytes.Count(results, []byte(",paid,")))
+}
+
+func TestInvalidRowStopsTheFileAndReferencesStayText(t *testing.T) {
+	const pay = "nerova transfer --key treasury.key --asset EUR --file payments.csv"
+	p, recipient := startPayer(t, 2), protocol.Address{1}
+	contents := fmt.Sprintf("to,amount,reference\n%[1]s,1,\"=1+1\x1b[2J\nAmount: 9\"\n%[1]s,1.000,\n", recipient)
+	require.NoError(t, os.WriteFile(p.getPath("payments.csv"), []byte(contents), 0o600))
+	require.Contains(t, p.requireExitCode(1, pay), `line 4: amount "1.000" is 1 with a decimal point and 1000 with a decimal comma`)
+	p.requireExitCode(2, "nerova transfer --key treasury.key --asset EUR --amount 1 --dry-run --to "+recipient.String())
+	require.Equal(t, "0", p.getUnits(recipient, 0))
+	require.Contains(t, p.requireExitCode(0, pay+" --decimal-separator . && cat payments.results.csv"), `,"'=1+1`)
+	for _, script := range []string{"nerova receipt verify payments.receipts", "nerova statement " + recipient.String()} {
+		require.Contains(t, p.requireExitCode(0, script), `"=1+1\x1b[2J\nAmount: 9"`)
+	}
+}
