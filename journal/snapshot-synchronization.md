@@ -1,0 +1,47 @@
+# Snapshots are leased views, loaded by a separate phase of the process
+
+## Problem
+
+Replay does about 30 blocks/s, so a month of absence costs a day, and pruned blocks cannot be replayed at all. A diverged or corrupt state needs the same transfer. The state can be 400 GB, and the serving validators must keep voting.
+
+## Where the receiver runs
+
+| Option | Consequence |
+|---|---|
+| A mode of the replica | Every holder of the chain (admission, receipts, reads, the block server) must survive the replacement of the store, and the simulator must model it. |
+| A command that the operator runs | Not unattended. |
+| Close the node, run a synchronizer, open the node (chosen) | The path into and out of it is the ordinary restart, which is already tested. It costs two reconnections. The log showed 0.66 s from `loaded a snapshot` to `node started`. |
+
+One file, `snapshot.json`, makes the phase durable. Every cause, from `nerova repair` to a bad page, is an error that ends the node and writes that file.
+
+## Which state peers serve
+
+Chunks from several peers fit together only under one root.
+
+1. Retain a view every N heights. Every validator would always hold back page reuse, for an event that is rare.
+2. Serve the latest state and heal afterwards. By arithmetic, not measured: 400 GB is about 200,000 chunks, and 6,000 uniform writes a second touch them in about half a minute, against 50 chunks a second of download. It never converges.
+3. The receiver leases a height two blocks ahead at up to 16 peers (chosen). It costs nothing when nobody synchronizes, and 1.9 s at the start with 1 s blocks. If the network has halted, it leases the head instead.
+
+The same arithmetic says that losing the root means starting again. Two mistakes in the first version would have lost it; we found both by reading. Lease renewals shared a connection with up to 64 MB of queued chunks, so below about 20 MB/s they would time out and every source would seem gone. They now use the bulk lane. And any moment without a source abandoned the root; it is now kept if its sources have delivered anything. The test for that then showed the first chunk being fetched twice, because setting the same target again reset the list of missing subtrees.
+
+## Conflicting histories
+
+The first idea was that the earliest transition wins, since it proves the retirement of the set that signed the other. That is wrong: a retired quorum can also sign a transition *before* the real one. Only a mere block by a retired set can be dismissed. Two transitions that exclude each other stop the node. Comparing one peer's list with another's is not enough either, because a set that returns (A, B, A) lets a peer omit two transitions and still verify, so the receiver checks the union.
+
+A checkpoint is a height and a validator set hash, not a block hash. A block's header may be pruned everywhere; the transitions that determine a set never are.
+
+## A repair must not leave a hole
+
+The state arrives a few heights above the local log. Storing only results for those heights would make an archive node's history start there. Whole blocks can be stored without executing them, because their headers commit to their results, so short gaps are filled with whole blocks. That also lets an archive node be repaired at all.
+
+## The restart fence
+
+Replay notices an outdated signing record by finding the node's own signature in a certificate. The synchronizer does the same for each certificate that it stores, and marks the record stale if it skips any height that the record does not account for. Marking it always was simpler, but a network that waits for the repair of 40% of its power would then need an override. For the same reason an optional snapshot is chosen only while the network advances without the node.
+
+We first missed that `nerova restore` skips certificates too. It now applies the same rule.
+
+A node whose log was truncated or set aside could answer another node's handshake with a height below one that it had committed. The reply is now at least the parent of its last signed ballot, and a synchronizer does not answer. A node that has lost its record as well cannot know, and counts toward the faulty third until it has caught up.
+
+## Not optimized
+
+Chunks are verified and stored under one mutex, and each is hashed twice. A peer that sends valid but tiny chunks, or leases every slot, slows a snapshot down but cannot corrupt it.
