@@ -42,6 +42,12 @@ We first missed that `nerova restore` skips certificates too. It now applies the
 
 A node whose log was truncated or set aside could answer another node's handshake with a height below one that it had committed. The reply is now at least the parent of its last signed ballot, and a synchronizer does not answer. A node that has lost its record as well cannot know, and counts toward the faulty third until it has caught up.
 
-## Not optimized
+## Speed
 
-Chunks are verified and stored under one mutex, and each is hashed twice. A peer that sends valid but tiny chunks, or leases every slot, slows a snapshot down but cannot corrupt it.
+With 10 million accounts (499 MB), three servers and two shared cores at load averages of 24 to 33, three runs gave 47, 25 and 70 MB/s. The first two had 3,000 tx/s of load, the third 100. A profile of the third had 67% of the CPU time inside one mutex: 38% verifying and 29% storing. That is a ceiling near 140 MB/s on any number of cores, so verification now precedes the mutex. Two runs afterwards gave 39 and 75 MB/s: the noise hides any gain. Storing still hashes each leaf a second time.
+
+The clients' p99 was 2.5 to 5 s in the four runs that recorded it. The receiver shared a disk and cores with the validators, so this does not show what serving costs on separate machines.
+
+## Known limit
+
+A peer that sends valid but tiny chunks, or leases every slot, slows a snapshot down but cannot corrupt it.

@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -21,6 +20,7 @@ const maxChunksInFlight = 32
 type chunkDownload struct {
 	*Client
 	height uint64
+	root   protocol.Hash
 	// importerMutex guards the importer and receivedSize.
 	importerMutex sync.Mutex
 	receivedSize  int
@@ -43,7 +43,7 @@ func (c *Client) downloadState(ctx context.Context, target protocol.Header) (err
 		c.targetHash = hash
 		c.importer.SetTarget(target.Height, target.StateRoot)
 	}
-	download, startedAt := chunkDownload{Client: c, height: target.Height}, time.Now()
+	download, startedAt := chunkDownload{Client: c, height: target.Height, root: target.StateRoot}, time.Now()
 	if err := download.fetchMissing(ctx); err != nil {
 		return err
 	}
@@ -95,11 +95,12 @@ func (d *chunkDownload) addChunk(requested trie.Prefix, chunk *trie.Chunk) error
 	if chunk.Prefix.Bits != requested.Bits || chunk.Prefix.Depth < requested.Depth {
 		return fmt.Errorf("%w: chunk has prefix %s, expected the start of %s", errInvalidReply, chunk.Prefix, requested)
 	}
+	if err := chunk.Verify(d.root); err != nil {
+		return fmt.Errorf("%w: %w", errInvalidReply, err)
+	}
 	d.importerMutex.Lock()
 	defer d.importerMutex.Unlock()
-	if err := d.importer.AddChunk(chunk); errors.Is(err, trie.ErrInvalidProof) {
-		return fmt.Errorf("%w: %w", errInvalidReply, err)
-	} else if err != nil {
+	if err := d.importer.AddVerifiedChunk(chunk); err != nil {
 		return err
 	}
 	d.receivedSize += len(chunk.Entries)

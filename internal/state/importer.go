@@ -112,6 +112,12 @@ func (i *Importer) AddChunk(chunk *trie.Chunk) error {
 	if err := chunk.Verify(i.root); err != nil {
 		return err
 	}
+	return i.AddVerifiedChunk(chunk)
+}
+
+// AddVerifiedChunk is AddChunk for a chunk that the caller has verified against the
+// target's root, which it can do on other goroutines.
+func (i *Importer) AddVerifiedChunk(chunk *trie.Chunk) error {
 	index := slices.IndexFunc(i.missing, func(prefix trie.Prefix) bool {
 		return prefix.Depth <= chunk.Prefix.Depth && prefix.Contains(&chunk.Prefix.Bits)
 	})

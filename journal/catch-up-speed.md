@@ -1,0 +1,43 @@
+# Replay stays on the consensus path, and is bound by the state store
+
+## Problem
+
+A validator must replay blocks of 3,000 transactions at ten times live speed on two cores, and the goal is thirty. A downloaded block becomes a candidate like any other, so certificate check, execution, hashing and fsync ran one after another. We guessed that this serial chain was the limit.
+
+## Measurements
+
+All are from `bin/bench-rejoin` on two cores of a shared machine, and wall times vary by a factor of three with its load. Rates count only the generated, full blocks.
+
+The guess was mostly wrong. With 1 million accounts and a load average near 7, the unchanged node did 29 blocks/s and already used about 1.7 of its 2 cores: hashing is parallel, and decoding, prefetch, checkpoints and garbage collection fill the gaps.
+
+With 10 million accounts, a 10 s profile:
+
+| Work | Share of CPU time |
+|---|---|
+| Copying and hashing changed leaves and branches | 47% |
+| State lookups, prefetch included | 20% |
+| Checkpoints | 7% |
+| Garbage collection | 6% |
+| Certificates of 150 validators | 2% |
+| Receiving and decoding | 2% |
+
+## Options
+
+1. **Execute the next block during the fsync** (kept). The certificate check and the rules of block h+1 run on the uncommitted writes of h. Seconds for the generated blocks, in alternating runs:
+
+   | Accounts | Before | After |
+   |---|---|---|
+   | 1 million, 594 blocks | 19.5, 18.5 | 22.0, 15.4 |
+   | 10 million, 394 blocks | 44.2, 38.5, 33.2 | 42.2, 47.3, 37.3 |
+
+   **These runs show no gain.** Other jobs took any idle core, so they could not show one. We kept it because the append took 10 ms of wall time per block, which is otherwise serial and grows on a network disk. If a quiet machine shows no gain either, remove `chain/ahead.go`.
+2. **Hash once for a batch of blocks** (not built). With Zipf traffic we estimate 40% fewer leaves per block for batches of 32. But the state roots inside a batch would never be checked, and a divergence could not be reported at its height.
+3. **Check only the last certificate of a run of linked headers** (not built). It saves 2% at most, and the restart fence needs each certificate.
+
+What remains is the state store's cost per changed leaf, which live blocks pay too.
+
+## Two gaps found while writing the benchmark
+
+A returning validator judged the network's height by the power of its peers in its own, outdated set. With 3 of 150 former members reachable it would have reported `starting` throughout, with no progress and no switch to a snapshot. Until its handshake completes, it now counts peers instead.
+
+A certificate holds only the first quorum of votes, so the returning validator's signature took up to 10 heights to appear in one. The benchmark and the tests stop another validator to prove that its votes count.
