@@ -1,0 +1,64 @@
+# The simulator, and the bugs that it found
+
+## Problem
+
+The Spin models cover the voting rules. The replica around them (dissemination, disputes,
+signals, the handshake, catch-up) had met faults only in a few runs of real processes, at a
+minute each and never twice alike. `docs/simulator.md` describes the result.
+
+## Decisions
+
+These were decided by reasoning; the rejected options were not built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Signatures | Real: 0.5 CPU-s per small schedule, 140 at 150 validators | A stub needs a hook in `protocol`, and hides every bug about bad signatures |
+| Byzantine validators | The production replica behind a message filter that holds the key, and twins | A separate attacker must be kept in step with every message that the protocol gains |
+| Safety check | On each vote, assuming that Byzantine keys signed everything | Comparing commits only: a broken lock forks only after several more rare events |
+| Durability | Crashes inside events, and opening the durable part of the disk as a vote leaves | Crashes between events alone never fall between a send and its fsync |
+| Fault mix | A random subset per schedule | With all faults at once a quorum is rarely online for 5 s, so the bound is not tested |
+| Who is online | Derived from the injected faults | The node's own mode: a validator stuck in `starting` would excuse itself (bug 4) |
+| Regressions | Scripted scenarios | A seed means another schedule as soon as the replica sends one more message |
+
+## Bugs
+
+None forked the chain or lost an acknowledged transaction. Each has a test in `scenario_test.go`.
+
+1. **One faulty proposer could stop correct ones** (first 40 seeds). It proposed a transaction
+   twice and disputed its own block. The next proposer executed the undisputed subset and took
+   the error for a storage failure. A subset now comes only from a block that executed locally.
+2. **One faulty proposer could censor any transaction** (first 40 seeds). A transaction was
+   excluded for 30 s once more than a third of power disputed it, but every correct validator
+   disputes a falsified result. Exclusion now also needs prevotes of more than a third.
+3. **Resends slowed down with the timeouts.** After ten minutes of lost prevotes no block
+   followed within 5 s of the network's recovery. The first script passed by luck, because its
+   outage ended late in a round; it now ends at three points. Votes are resent every second.
+4. **The last height of a validator set waited for the next set** (1 of 675 seeds). A restarted
+   validator needed handshake replies from a quorum of the set two heights ahead. Only the
+   fence needs that bound, so with an intact record a quorum of the current set now suffices.
+5. **A wrong clock blocked an upgrade until the next restart** (2 of 14,500 seeds). A readiness
+   signal sent with the clock hours ahead could neither commit nor expire, and no second one is
+   sent while one is pending. Its expiry now comes from block time.
+
+One of those 14,500 seeds was the checker's error. A formerly Byzantine validator honored a
+timeout that it had forged for a future height, and was counted as online there.
+
+## Injected bugs
+
+`make mutations` builds 23 bugs. At first three survived 250 seeds:
+
+| Survivor | Likely cause | Change |
+|---|---|---|
+| Transaction signatures unchecked | The wrongly signed copy was often of an inactive transaction, and rejected for that | Copy an admitted transaction |
+| Bug 1 restored | Other Byzantine behaviors displaced the forged proposal | 8% of schedules only forge proposals |
+| Timeouts of a third not joined | No quorum depended on a validator many rounds behind | The `quorum_exchange` fault, in whose first run bug 4 appeared |
+
+## Open: overload on a slow link
+
+The overload scenario releases a backlog of 20,000 transactions on 7 validators. With 2 MB/s
+of ingress per host every height settles transactions while the backlog lasts, although five
+in a row need round 1. With 1 MB/s and cheaper execution, two heights end empty and the next
+exceeds 5 s. The block limit is estimated from execution time alone, so forwards fill the link
+for seconds, and each empty height adds 500 ms to both timeouts although blocks could still
+shrink. The model's single queue per host is harsher than TCP. The scenario also passes
+without the forwarding limit and without halving failed blocks, so it pins neither.
