@@ -15,12 +15,17 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/api/credentials"
 	"nerova.example/ledger/protocol"
 )
 
-const tokensReloadInterval = time.Second
+const (
+	tokensReloadInterval = time.Second
+	// earlyReloadInterval bounds the reloads that unknown tokens cause.
+	earlyReloadInterval = 100 * time.Millisecond
+)
 
 // credential is one valid token.
 type credential struct {
@@ -39,12 +44,17 @@ type authenticator struct {
 	limits    Limits
 	logger    *slog.Logger
 
+	earlyReload rate.Sometimes
+	// loadMutex keeps an earlier read of the file from replacing a later one.
+	loadMutex sync.Mutex
+
 	mutex       sync.RWMutex
 	credentials map[protocol.Hash]*credential
 }
 
 func newAuthenticator(path string, limits Limits, logger *slog.Logger) (*authenticator, error) {
 	a := &authenticator{path: path, limits: limits, logger: logger, credentials: make(map[protocol.Hash]*credential)}
+	a.earlyReload.Interval = earlyReloadInterval
 	if !a.requiresToken() {
 		a.anonymous = &credential{quota: newQuota(limits), validity: context.Background()}
 	} else if err := a.loadTokens(); err != nil {
@@ -67,13 +77,21 @@ func (a *authenticator) authenticate(request *http.Request) (*credential, error)
 	if !strings.EqualFold(scheme, "Bearer") || token == "" {
 		return nil, newAuthenticationError(`request lacks the header "Authorization: Bearer TOKEN"`)
 	}
-	a.mutex.RLock()
-	defer a.mutex.RUnlock()
-	// The time of the lookup depends only on the hash, which does not reveal a token.
-	if caller := a.credentials[credentials.ComputeTokenHash(token)]; caller != nil {
+	if a.findCredential(token) == nil {
+		// The token may be newer than the last reload. watchTokensFile logs any error.
+		a.earlyReload.Do(func() { _ = a.loadTokens() })
+	}
+	if caller := a.findCredential(token); caller != nil {
 		return caller, nil
 	}
 	return nil, newAuthenticationError("token is unknown or revoked")
+}
+
+func (a *authenticator) findCredential(token string) *credential {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	// The time of the lookup depends only on the hash, which does not reveal a token.
+	return a.credentials[credentials.ComputeTokenHash(token)]
 }
 
 func newAuthenticationError(message string) error {
@@ -100,6 +118,8 @@ func (a *authenticator) watchTokensFile(ctx context.Context) {
 // loadTokens applies the valid lines of the file, so that a typing error neither
 // undoes a revocation nor locks out other clients. A missing file has no lines.
 func (a *authenticator) loadTokens() error {
+	a.loadMutex.Lock()
+	defer a.loadMutex.Unlock()
 	text, readError := os.ReadFile(a.path)
 	if readError != nil && !errors.Is(readError, fs.ErrNotExist) {
 		return readError
