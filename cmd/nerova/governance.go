@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +13,8 @@ import (
 	"nerova.example/ledger/internal/governance"
 	"nerova.example/ledger/protocol"
 )
+
+const proposalLookupTimeout = 5 * time.Second
 
 func init() { registerCommand(newGovernanceCommand) }
 
@@ -106,7 +109,14 @@ func fetchOpenProposal(ctx context.Context, ledger *client.Client, text string) 
 	if err := id.UnmarshalText([]byte(text)); err != nil {
 		return nil, governance.State{}, newUsageError("PROPOSAL_ID: %w", err)
 	}
-	proposal, err := ledger.GetProposal(ctx, id)
+	// A node that is still current may be a few blocks behind the proposer's.
+	var proposal *protocol.Proposal
+	var err error
+	deadline := time.Now().Add(proposalLookupTimeout)
+	pollUntil(ctx, func() bool {
+		proposal, err = ledger.GetProposal(ctx, id)
+		return proposal != nil || err != nil || time.Now().After(deadline)
+	})
 	if err != nil {
 		return nil, governance.State{}, err
 	} else if proposal == nil {

@@ -39,6 +39,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&options.ListenAddress, "listen-address", "", "`host:port` to listen on for peers (default: the advertised port)")
 	flags.StringVar(&options.APIAddress, "api-address", config.Default().API.ListenAddress, "`host:port` to listen on for clients")
 	flags.StringSliceVar(&options.APIHosts, "api-host", nil, "DNS `name` or IP address for the API certificate; enables TLS and tokens")
+	flags.BoolVar(&options.StartsFromSnapshot, "from-snapshot", false, "join a running network without its opening balances")
 	seeds := flags.StringArray("seed", nil, "`node` to connect to first: a descriptor file, or KEY@host:port; repeatable")
 	cobra.CheckErr(command.MarkFlagRequired("operator"))
 	command.MarkFlagsOneRequired("advertised-address", "seed")

@@ -38,6 +38,8 @@ type HomeOptions struct {
 	// enable TLS and tokens, as any APIAddress other than loopback does.
 	APIHosts []string
 	Seeds    []config.PeerNode
+	// StartsFromSnapshot loads the state from peers instead of the opening balances.
+	StartsFromSnapshot bool
 }
 
 // CreateHome fills home, which must be absent or empty, and returns the
@@ -70,7 +72,9 @@ func CreateHome(home string, options HomeOptions) (Descriptor, error) {
 
 func (o HomeOptions) buildConfig() *config.Config {
 	settings := config.Default()
-	settings.GenesisBalances = BalancesFileName
+	if !o.StartsFromSnapshot {
+		settings.GenesisBalances = BalancesFileName
+	}
 	settings.Peer.AdvertisedAddress, settings.Peer.Nodes = o.AdvertisedAddress, o.Seeds
 	settings.Peer.ListenAddress = cmp.Or(o.ListenAddress, deriveListenAddress(o.AdvertisedAddress))
 	settings.API.ListenAddress = cmp.Or(o.APIAddress, settings.API.ListenAddress)

@@ -93,6 +93,9 @@ func newLeafNode(leaf trie.List) partialNode {
 
 // computeRoot returns the state root after writes, whose keys are unique.
 func (s *partialState) computeRoot(writes []trie.Entry) (protocol.Hash, error) {
+	if len(writes) == 0 {
+		return s.root.hash, nil
+	}
 	keys := make([]protocol.Hash, len(writes))
 	for index, write := range writes {
 		keys[index] = write.Key

@@ -110,8 +110,8 @@ func (c *consortium) createMember(name, operator string, flags ...string) *membe
 }
 
 // startFollower returns a current follower that only m admits and that knows only m.
-func (m *member) startFollower(name string) *member {
-	follower := m.createMember(name, m.Operator, "--seed", m.getDescriptorPath())
+func (m *member) startFollower(name string, flags ...string) *member {
+	follower := m.createMember(name, m.Operator, append(flags, "--seed", m.getDescriptorPath())...)
 	m.runCommand(0, "peer", "add", follower.PublicKey.String())
 	follower.installGenesis()
 	follower.start(latestRelease)

@@ -53,7 +53,7 @@ func TestChainedFollowersSettleAndReportDisconnection(t *testing.T) {
 
 	validator.runCommand(0, "peer", "add", followers[0].getDescriptorPath())
 	waitUntilCurrent("following", followers...)
-	connection := network.newClient(nil, followers[2])
+	connection := network.newClient(nil, followers[2].startFollower("from-snapshot", "--from-snapshot"))
 	settleTransfer(t, connection, recipient)
 	balance, err := connection.GetBalance(t.Context(), recipient, 0)
 	require.NoError(t, err)
