@@ -45,7 +45,8 @@ timeout that it had forged for a future height, and was counted as online there.
 
 ## Injected bugs
 
-`make mutations` builds 23 bugs. At first three survived 250 seeds:
+`make mutations` builds 23 bugs. In one run all were caught: 18 within 40 seeds, the slowest at
+seed 708. At first three survived 250 seeds:
 
 | Survivor | Likely cause | Change |
 |---|---|---|
