@@ -44,6 +44,10 @@ func (r *Replica) updateCapacity(executed *chain.Executed, decisionDuration time
 	}
 	count := len(executed.Transactions)
 	if count < minBlockLimit/2 {
+		// A block this small measures nothing, so the limit drifts back to its initial value.
+		if c.blockLimit < initialBlockLimit && c.congestedCount == 0 {
+			c.addEstimate(min(c.blockLimit*5/4, initialBlockLimit))
+		}
 		return
 	}
 	const minCost = 5 * time.Microsecond
@@ -58,7 +62,7 @@ func (r *Replica) updateCapacity(executed *chain.Executed, decisionDuration time
 
 func (c *capacity) addEstimate(count int) {
 	c.estimates = append(c.estimates[max(0, len(c.estimates)+1-estimateWindow):], count)
-	median := slices.Sorted(slices.Values(c.estimates))[len(c.estimates)/2]
+	median := slices.Sorted(slices.Values(c.estimates))[(len(c.estimates)-1)/2]
 	c.blockLimit = min(max(median, minBlockLimit), protocol.MaxBlockTransactions*4/5)
 }
 
@@ -69,16 +73,17 @@ func (c *capacity) getMaxBlockCount() int { return c.blockLimit * 5 / 4 }
 // time. The backlog of a failed round would otherwise make it larger.
 func (r *Replica) recordFailedRound() {
 	c, count := &r.capacity, r.current.round.transactionCount
-	if count > c.blockLimit/2 && !r.current.hasRejection() {
+	if count >= minBlockLimit && !r.current.hasRejection() {
 		c.estimates = nil
-		c.addEstimate(min(count, c.blockLimit) / 2)
+		c.blockLimit = max(minBlockLimit, min(count*3/4, c.blockLimit/2))
 	}
 }
 
 // recordFailedProposals follows an empty block of a leaderless round. Without
-// it, a network too slow for its timeouts would commit only empty blocks.
+// it, a network too slow for its timeouts would commit only empty blocks. Longer
+// timeouts stretch the 5 s bound, so they come only once blocks cannot shrink much more.
 func (r *Replica) recordFailedProposals() {
-	if h, c := r.current, &r.capacity; h.attemptedRoundCount >= 2 && !h.hasRejection() {
+	if h, c := r.current, &r.capacity; h.attemptedRoundCount >= 2 && h.lastAttemptCount <= 4*minBlockLimit && !h.hasRejection() {
 		c.slowHeightCount = min(maxTimeoutIncrements, c.slowHeightCount+1)
 	}
 }

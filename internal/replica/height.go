@@ -44,10 +44,11 @@ type height struct {
 	proposals  []*proposal
 	candidates []*candidate
 	bodyPull   pull
-	// attemptedRoundCount is the number of rounds in which a proposer closed a block.
-	attemptedRoundCount int
-	executionDuration   time.Duration
-	ownExecutionCount   int
+	// attemptedRoundCount is the number of rounds in which a proposer closed a block,
+	// and lastAttemptCount the number of transactions in the last such block.
+	attemptedRoundCount, lastAttemptCount int
+	executionDuration                     time.Duration
+	ownExecutionCount                     int
 	// decidedAt is when the commit certificate became known.
 	decidedAt time.Duration
 	// disputes is indexed like validators.

@@ -160,9 +160,11 @@ func (r *Replica) advanceRoundTimers() {
 	if h.machine.CommitCertificate() != nil {
 		return
 	}
-	timeout := roundTimeout + min(time.Duration(h.round.transactionCount)*timeoutPerTransaction, maxSizeAllowance)
+	timeout := roundTimeout
 	if !h.round.isClosed && h.machine.Step() == 0 && !consensus.IsLeaderless(h.machine.Round()) {
 		timeout = proposalTimeout
+	} else if h.machine.Round() == 0 {
+		timeout += firstRoundAllowance
 	}
 	extension := timeoutIncrement * time.Duration(min(maxTimeoutIncrements, int(h.machine.Round()/3)+r.capacity.slowHeightCount))
 	if h.machine.IsVoting() && h.machine.Step() < protocol.VoteTimeout && r.isDue(h.round.proposeAt+timeout+extension) {

@@ -73,7 +73,7 @@ func (r *Replica) announceStatus() {
 // collecting its block, which a replacement would have to start from nothing.
 func (r *Replica) isLagging() bool {
 	h := r.current
-	return h.machine.CommitCertificate() != nil && h.machine.IsVoting() && !h.isCommitting &&
+	return h.machine.CommitCertificate() != nil && h.machine.IsVoting() && !h.isCommitting && h.bodyPull.nextAt == 0 &&
 		r.isDue(h.decidedAt+maxExecutionLag) && r.chooseProposer(r.next, 0) != r.self
 }
 

@@ -3,16 +3,16 @@ package replica
 import "time"
 
 // With 1 s blocks the longest path through two failed rounds and a leaderless
-// round is interval + roundTimeout + collectionDelay + roundTimeout +
-// timeoutGrace = 4.07 s, plus size allowances and four message delays, which keeps the 5 s bound.
+// round is interval + 2 roundTimeout + firstRoundAllowance + collectionDelay +
+// timeoutGrace = 4.47 s, plus two message delays, which keeps the 5 s bound.
 const (
 	// proposalTimeout ends a round in which no proposal arrives, and
 	// roundTimeout any other. Both run from the time that the proposal is due.
 	proposalTimeout = 800 * time.Millisecond
 	roundTimeout    = 1300 * time.Millisecond
-	// A large block extends roundTimeout a little; the next one is half its size.
-	timeoutPerTransaction = 8 * time.Microsecond
-	maxSizeAllowance      = 300 * time.Millisecond
+	// firstRoundAllowance extends roundTimeout in round 0. With a bare quorum the
+	// slowest validator decides, and a later round would need it just the same.
+	firstRoundAllowance = 400 * time.Millisecond
 	// timeoutIncrement is added to both for each leaderless round that failed,
 	// and for each recent height whose proposals were too slow.
 	timeoutIncrement     = 500 * time.Millisecond
