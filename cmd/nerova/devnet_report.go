@@ -24,6 +24,7 @@ func printDevnetReport(command *cobra.Command, report *devnet.Report, path strin
 		}
 		fmt.Fprintf(w, "\nreport\t%s\nseed\t%d\nviolations\t%d\n", path, report.Seed, len(report.Violations))
 		writeValidatorFigures(w, report.Validators)
+		writeRestartFigures(w, report.Validators)
 		writeBlockFigures(w, report)
 		writeLatencyFigures(w, report.Summary)
 	})
@@ -47,6 +48,24 @@ func writeValidatorFigures(w io.Writer, validators []devnet.ValidatorReport) {
 	}
 	fmt.Fprintf(w, "cpu per validator\t%.2f cores (highest %.2f)\n", totalCores/float64(len(validators)), maxCores)
 	fmt.Fprintf(w, "peak memory\t%d MiB\n", peakMemoryBytes>>20)
+}
+
+func writeRestartFigures(w io.Writer, validators []devnet.ValidatorReport) {
+	slowest := map[string]devnet.Restart{}
+	for _, validator := range validators {
+		for _, restart := range validator.Restarts {
+			signal := "SIGTERM"
+			if restart.WasKilled {
+				signal = "SIGKILL"
+			}
+			if restart.CommitAfterMs > slowest[signal].CommitAfterMs {
+				slowest[signal] = restart
+			}
+		}
+	}
+	for _, signal := range slices.Sorted(maps.Keys(slowest)) {
+		fmt.Fprintf(w, "slowest restart\tafter %s: voting in %d ms, next commit in %d ms\n", signal, slowest[signal].VotingAfterMs, slowest[signal].CommitAfterMs)
+	}
 }
 
 func writeBlockFigures(w io.Writer, report *devnet.Report) {

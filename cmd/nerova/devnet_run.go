@@ -38,6 +38,7 @@ func newDevnetRunCommand() *cobra.Command {
 	flags.StringVar(&f.options.ReleaseDirectory, "release-directory", "", "directory of nerova-1, nerova-2 and nerova-3 (default: that of this program)")
 	addDevnetOptionFlags(flags, &f.options.Options)
 	flags.Uint64Var(&f.options.Seed, "seed", 0, "seed of the keys and of a generated trace or scenario (default: random)")
+	flags.Uint64Var(&f.options.FillerCount, "filler-balances", 0, "number of unused balances, of 49 bytes each, that enlarge the state")
 	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", devnet.DefaultDrainTimeout, "longest wait for answers after the last line")
 	flags.DurationVar(&f.options.ConvergenceTimeout, "convergence-timeout", devnet.DefaultConvergenceTimeout, "longest wait for validators to catch up at the end")
 	f.scenario.addEventFlags(flags)

@@ -7,6 +7,7 @@ package checker
 
 import (
 	"fmt"
+	"iter"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"nerova.example/ledger/internal/genesis"
 	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/trie"
 )
 
 // Config describes one client machine's part of the check.
@@ -25,6 +27,8 @@ type Config struct {
 	// BalancesPath, the entry file of the opening balances, enables the ledger
 	// model. One machine must set it: the one that recorded balance reads.
 	BalancesPath string
+	// FillerBalances, if set, are further opening balances that no transaction uses.
+	FillerBalances iter.Seq2[trie.Entry, error]
 	// This machine verifies the transaction signatures of the heights that equal
 	// ShardIndex modulo ShardCount. A ShardCount of 0 means 1.
 	ShardIndex, ShardCount int
@@ -80,7 +84,7 @@ func NewChecker(config Config) (*Checker, error) {
 	c.headers = newHeaderVerifier("chain", checkpoint, &c.summary.Violations)
 	if config.BalancesPath != "" {
 		var err error
-		if c.replay, err = newModelReplay(config.Genesis, config.BalancesPath, &c.summary); err != nil {
+		if c.replay, err = newModelReplay(config, &c.summary); err != nil {
 			return nil, err
 		}
 	}

@@ -3,7 +3,6 @@ package checker
 import (
 	"nerova.example/ledger/internal/blocklog"
 	"nerova.example/ledger/internal/checker/model"
-	"nerova.example/ledger/internal/genesis"
 	"nerova.example/ledger/internal/loadgen"
 	"nerova.example/ledger/internal/state/entryfile"
 	"nerova.example/ledger/protocol"
@@ -22,12 +21,12 @@ type modelReplay struct {
 	summary *HistorySummary
 }
 
-func newModelReplay(document *genesis.Document, balancesPath string, summary *HistorySummary) (*modelReplay, error) {
-	assets := make([]model.Asset, len(document.Assets))
-	for index, asset := range document.Assets {
+func newModelReplay(config Config, summary *HistorySummary) (*modelReplay, error) {
+	assets := make([]model.Asset, len(config.Genesis.Assets))
+	for index, asset := range config.Genesis.Assets {
 		assets[index] = model.Asset{Issuer: asset.Issuer, Supply: asset.Supply}
 	}
-	ledger, err := model.NewLedger(assets, entryfile.Read(balancesPath))
+	ledger, err := model.NewLedger(assets, entryfile.Read(config.BalancesPath), config.FillerBalances)
 	if err != nil {
 		return nil, err
 	}

@@ -30,6 +30,9 @@ const maxAccountKeyFiles = 4
 type Specification struct {
 	Scenario *scenario.Scenario  `json:"scenario"`
 	Accounts loadgen.TraceHeader `json:"accounts"`
+	// FillerCount is the number of balances that enlarge the state and that no
+	// transaction uses. No file holds them, so a wiped validator needs a snapshot.
+	FillerCount uint64 `json:"filler_count,omitempty"`
 	// AssetScale is the number of decimal places of every asset.
 	AssetScale uint8 `json:"asset_scale"`
 	// Seed determines the validators' keys and the API credentials of a fleet.
@@ -56,6 +59,9 @@ func CreateNetwork(ctx context.Context, specification Specification, options Opt
 	}
 	if err := specification.Scenario.Validate(); err != nil {
 		return nil, fmt.Errorf("scenario: %w", err)
+	}
+	if specification.FillerCount > maxFillerCount {
+		return nil, fmt.Errorf("filler balance count is %d, maximum is %d", specification.FillerCount, uint64(maxFillerCount))
 	}
 	network, err := newNetwork(manifest{Specification: specification}, options)
 	if err != nil {
@@ -125,12 +131,14 @@ func (n *Network) buildGenesis() (*genesis.Document, error) {
 			fmt.Sprintf("operator-%d", plan.GetOperator(index)), location.formatAddress(peerPortOffset))
 	}
 	supply, ok := accounts.InitialBalance.Mul(accounts.Accounts)
-	if !ok {
+	assetSupply, isFillerInRange := supply.Add(protocol.NewAmount(n.manifest.FillerCount))
+	if !ok || !isFillerInRange {
 		return nil, fmt.Errorf("%d accounts times an initial balance of %v exceeds 128 bits", accounts.Accounts, accounts.InitialBalance)
 	}
 	issuer := loadgen.DeriveKey(0).PublicKey().Address()
 	for index := range int(accounts.Assets) {
-		document.AddAsset(protocol.Asset{Code: formatAssetCode(index), Scale: n.manifest.AssetScale, Issuer: issuer}, supply)
+		document.AddAsset(protocol.Asset{Code: formatAssetCode(index), Scale: n.manifest.AssetScale, Issuer: issuer}, assetSupply)
+		assetSupply = supply // Only asset 0 has filler balances.
 	}
 	return document, document.Validate()
 }
@@ -145,7 +153,7 @@ func formatAssetCode(index int) string {
 // importGenesisState returns the state root. A machine with validators gets it
 // from the import into its first one, which saves a pass over all balances.
 func (n *Network) importGenesisState(systemEntries []trie.Entry) (protocol.Hash, error) {
-	entries := entryfile.Merge(systemEntries, entryfile.Read(n.manifest.BalancesPath))
+	entries := mergeFiller(n.manifest.FillerCount, entryfile.Merge(systemEntries, entryfile.Read(n.manifest.BalancesPath)))
 	if len(n.validators) == 0 {
 		return state.ComputeRoot(entries)
 	}
@@ -164,7 +172,9 @@ func (n *Network) createHome(v *validator) error {
 	plan, key := n.manifest.Scenario, DeriveValidatorKey(n.manifest.Seed, v.index)
 	v.record = record{Release: plan.InitialRelease, Binary: plan.GetInitialBinary(v.index)}
 	settings := config.Default()
-	settings.GenesisBalances = n.manifest.BalancesPath
+	if n.manifest.FillerCount == 0 {
+		settings.GenesisBalances = n.manifest.BalancesPath
+	}
 	return cmp.Or(
 		keyfile.Create(config.KeyPath(v.home), key),
 		signer.CreateRecord(vfs.OS, config.SignerDirectory(v.home), key.PublicKey()),

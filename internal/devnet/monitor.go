@@ -98,6 +98,7 @@ func (v *validator) pollStatus(ctx context.Context) {
 				mode: nodeinfo.Mode(answer.GetMode()), reason: answer.GetReason(), height: answer.GetHeight(),
 				version: answer.GetProtocolVersion(), isCurrent: answer.GetIsCurrent(), isFresh: true,
 			}
+			v.restarts.recordStatus(v.status)
 			// Once it votes again, a later restart has no excuse for being fenced.
 			v.record.HasLostDisk = v.record.HasLostDisk && v.status.mode != nodeinfo.ModeVoting
 		}

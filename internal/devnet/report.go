@@ -34,6 +34,7 @@ type Activation struct {
 type ValidatorReport struct {
 	ValidatorStatus
 	Usage
+	Restarts []Restart `json:"restarts,omitempty"`
 }
 
 // MachineReport describes one machine. Its Usage covers all processes and the kernel.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"nerova.example/ledger/client"
@@ -11,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/devnet/scenario"
 	"nerova.example/ledger/internal/loadgen"
 	"nerova.example/ledger/internal/parallel"
+	"nerova.example/ledger/internal/state/entryfile"
 )
 
 // Default limits of the waits at the end of a run.
@@ -32,6 +34,8 @@ type RunOptions struct {
 	Scenario *scenario.Scenario
 	Trace    *loadgen.Trace
 	Seed     uint64
+	// FillerCount is described at Specification.
+	FillerCount uint64
 	// DrainTimeout bounds the wait for answers after the last line of the trace.
 	DrainTimeout time.Duration
 	// ConvergenceTimeout bounds the following wait for validators to catch up.
@@ -42,7 +46,7 @@ type RunOptions struct {
 }
 
 func (o RunOptions) buildSpecification() Specification {
-	return Specification{Scenario: o.Scenario, Accounts: o.Trace.Header, Seed: o.Seed}
+	return Specification{Scenario: o.Scenario, Accounts: o.Trace.Header, Seed: o.Seed, FillerCount: o.FillerCount}
 }
 
 // runner holds the steps of a run that one machine and a fleet have in common.
@@ -82,8 +86,7 @@ func Run(ctx context.Context, options RunOptions) (report *Report, err error) {
 		return nil, ctx.Err()
 	}
 	r.network.logf("checking the history and every validator's chain")
-	r.summarizeValidators()
-	r.summary.addFailure(r.checkStoredBlocks(ctx))
+	r.summary.addFailure(r.checkStoppedNetwork(ctx))
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
@@ -189,6 +192,7 @@ func (r *runner) summarizeValidators() {
 		reports[position].Height = r.summary.Nodes[position].Height
 		v.mutex.Lock()
 		reports[position].Usage = v.usage.computeUsage(r.startTime, r.Trace)
+		reports[position].Restarts = v.restarts.listRestarts(r.startTime)
 		for _, observation := range v.record.Observations {
 			observation.AtMs -= r.startTime.UnixMilli()
 			r.summary.Observations = append(r.summary.Observations, observation)
@@ -207,10 +211,19 @@ func (r *runner) buildNodeInput(v *validator) checker.NodeInput {
 	return input
 }
 
-func (r *runner) checkStoredBlocks(ctx context.Context) error {
-	history, err := checker.NewChecker(checker.Config{
-		Genesis: r.network.Genesis, BalancesPath: r.network.manifest.BalancesPath, StartTime: r.startTime,
-	})
+// enableModel gives the checker the opening balances.
+func (r *runner) enableModel(config *checker.Config) {
+	config.BalancesPath = r.network.manifest.BalancesPath
+	config.FillerBalances = mergeFiller(r.network.manifest.FillerCount, entryfile.IterateSlice(nil))
+}
+
+func (r *runner) checkStoppedNetwork(ctx context.Context) error {
+	var summarizer sync.WaitGroup
+	summarizer.Go(r.summarizeValidators) // It and NewChecker each read every balance.
+	config := checker.Config{Genesis: r.network.Genesis, StartTime: r.startTime}
+	r.enableModel(&config)
+	history, err := checker.NewChecker(config)
+	summarizer.Wait()
 	if err != nil {
 		return fmt.Errorf("start the checker: %w", err)
 	}

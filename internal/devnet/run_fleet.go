@@ -127,7 +127,7 @@ func (r *runner) runClientMachine(ctx context.Context, phases *barrier.Barrier) 
 	}
 	hasModel := config.ShardIndex == 0
 	if hasModel {
-		config.BalancesPath = r.network.manifest.BalancesPath
+		r.enableModel(&config)
 	}
 	history, err := checker.NewChecker(config)
 	if err != nil {

@@ -46,10 +46,11 @@ type validator struct {
 	mutex  sync.Mutex
 	record record
 	// process is nil unless state is running or paused.
-	process *process.Process
-	state   checker.ProcessState
-	status  nodeStatus
-	usage   usageMeter
+	process  *process.Process
+	state    checker.ProcessState
+	status   nodeStatus
+	usage    usageMeter
+	restarts restartMeter
 }
 
 // updateState applies change under the mutex and records the state that results.
@@ -151,12 +152,14 @@ func (v *validator) startProcess() error {
 	if current, _ := v.getProcess(); current != nil {
 		return nil
 	}
+	launchTime := time.Now()
 	started, err := process.Start(v.buildCommand())
 	if err != nil {
 		return fmt.Errorf("start validator %d: %w", v.index, err)
 	}
 	v.updateState(func() {
 		v.process, v.state = started, checker.ProcessRunning
+		v.restarts.recordLaunch(launchTime, v.record.IsKilled)
 		v.record.IsKilled, v.record.IsPaused = false, false
 		v.usage.restartCounter()
 	})

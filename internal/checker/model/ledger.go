@@ -5,12 +5,12 @@ package model
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"math/big"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
@@ -55,8 +55,7 @@ func ComputeEntryDigest(key protocol.Hash, value []byte) Digest {
 		return 0
 	}
 	input := make([]byte, 0, protocol.HashSize+2*protocol.AmountSize)
-	hash := sha256.Sum256(append(append(input, key[:]...), value...))
-	return Digest(binary.BigEndian.Uint64(hash[:]))
+	return Digest(xxhash.Sum64(append(append(input, key[:]...), value...)))
 }
 
 func (c cell) computeDigest(key protocol.Hash) Digest {
@@ -75,29 +74,45 @@ type Ledger struct {
 }
 
 // NewLedger returns the ledger at genesis. balances must be sorted by key.
-func NewLedger(assets []Asset, balances iter.Seq2[trie.Entry, error]) (*Ledger, error) {
+// fillerBalances, which may be nil, count toward the supply and the digest, but
+// are not retained, so no transaction may use them.
+func NewLedger(assets []Asset, balances, fillerBalances iter.Seq2[trie.Entry, error]) (*Ledger, error) {
 	l := &Ledger{assets: assets, written: map[protocol.Hash]cell{}}
-	var totalSupply, totalBalance, amount big.Int
+	var totalSupply, totalBalance big.Int
 	for index, asset := range assets {
 		supply := asset.Supply.BigInt()
 		totalSupply.Add(&totalSupply, supply)
 		l.replaceCell(protocol.ComputeSupplyKey(protocol.AssetID(index)), cell{}, cell{amount: truncateToWord(supply), wordCount: 1})
 	}
-	for entry, err := range balances {
-		if err != nil {
-			return nil, fmt.Errorf("read opening balances: %w", err)
-		}
-		if len(entry.Value) != protocol.AmountSize {
-			return nil, fmt.Errorf("opening balance %s has %d bytes, expected %d", entry.Key, len(entry.Value), protocol.AmountSize)
-		}
-		l.opening = append(l.opening, openingBalance{keyPrefix: word(entry.Key[:]), amount: word(entry.Value)})
-		l.digest += ComputeEntryDigest(entry.Key, entry.Value)
-		totalBalance.Add(&totalBalance, amount.SetBytes(entry.Value))
+	err := l.addBalances(balances, &totalBalance, true)
+	if err == nil && fillerBalances != nil {
+		err = l.addBalances(fillerBalances, &totalBalance, false)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if totalBalance.Cmp(&totalSupply) != 0 {
 		return nil, fmt.Errorf("opening balances sum to %s, expected the total genesis supply %s", &totalBalance, &totalSupply)
 	}
 	return l, nil
+}
+
+func (l *Ledger) addBalances(balances iter.Seq2[trie.Entry, error], total *big.Int, shouldRetain bool) error {
+	var amount big.Int
+	for entry, err := range balances {
+		if err != nil {
+			return fmt.Errorf("read opening balances: %w", err)
+		}
+		if len(entry.Value) != protocol.AmountSize {
+			return fmt.Errorf("opening balance %s has %d bytes, expected %d", entry.Key, len(entry.Value), protocol.AmountSize)
+		}
+		if shouldRetain {
+			l.opening = append(l.opening, openingBalance{keyPrefix: word(entry.Key[:]), amount: word(entry.Value)})
+		}
+		l.digest += ComputeEntryDigest(entry.Key, entry.Value)
+		total.Add(total, amount.SetBytes(entry.Value))
+	}
+	return nil
 }
 
 // Digest returns the digest of the current state.

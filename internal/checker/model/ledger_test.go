@@ -32,7 +32,7 @@ func TestModelImportsNoNodeCode(t *testing.T) {
 
 func TestOpeningBalancesMustSumToSupply(t *testing.T) {
 	balances := []trie.Entry{genesis.NewBalanceEntry(protocol.Address{}, 0, protocol.NewAmount(9))}
-	_, err := NewLedger([]Asset{{Supply: protocol.NewAmount(10)}}, entryfile.IterateSlice(balances))
+	_, err := NewLedger([]Asset{{Supply: protocol.NewAmount(10)}}, entryfile.IterateSlice(balances), nil)
 	require.ErrorContains(t, err, "sum to 9, expected the total genesis supply 10")
 }
 
@@ -80,7 +80,7 @@ func TestModelAgreesWithRules(t *testing.T) {
 		require.NoError(t, err)
 		system, err := rules.LoadSystem(document.Hash(), state)
 		require.NoError(t, err)
-		ledger, err := NewLedger([]Asset{{issuer, supply}, {Issuer: issuer}}, entryfile.IterateSlice([]trie.Entry{genesis.NewBalanceEntry(issuer, 0, supply)}))
+		ledger, err := NewLedger([]Asset{{issuer, supply}, {Issuer: issuer}}, entryfile.IterateSlice([]trie.Entry{genesis.NewBalanceEntry(issuer, 0, supply)}), nil)
 		require.NoError(t, err)
 
 		input := rules.Input{Parent: document.Checkpoint().Header, TimeMs: 2, NextVersion: system.Version}
