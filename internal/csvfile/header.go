@@ -98,6 +98,9 @@ func openTable(input io.Reader, options Options) (*table, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
+	if bytes.ContainsRune(preamble, '\r') && !bytes.ContainsRune(preamble, '\n') {
+		return nil, errors.New(`lines end with a carriage return alone: save the file as "CSV UTF-8", not "CSV (Macintosh)"`)
+	}
 	for _, separator := range separators {
 		if _, err := readHeader(newRecordReader(bytes.NewReader(preamble), separator)); errors.Is(err, errNoHeader) {
 			continue

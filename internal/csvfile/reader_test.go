@@ -52,6 +52,7 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 	const header = "to,asset,amount,reference\n"
 	for text, expected := range map[string]string{
 		"":                                   "no header row",
+		"to,amount\r$A,1\r":                  "carriage return",
 		"$A,EUR,1\n":                         "no header row",
 		"$A,EUR,1\n" + header:                "line 1 has an address and an amount",
 		"to,amount\n$A,1\n":                  `no column "asset"`,
