@@ -53,6 +53,11 @@ func (s *Store) writeCheckpoint(view *View) error {
 func (s *Store) setDurable(durable *manifest) {
 	s.durable.Store(durable)
 	s.liveSize.Store(durable.livePages.countPages() * pageSize)
+	// A small state stays in the page cache across a restart. For a large one, filling
+	// and reclaiming the page cache costs more than its few hits save.
+	if s.liveSize.Load() > s.options.maxBufferedSize {
+		vfs.EnableDirectIO(s.pages.file)
+	}
 }
 
 func (s *Store) newAllocator(durable *manifest) (*allocator, error) {
@@ -106,7 +111,7 @@ func (w *checkpointWriter) writeSubtree(c child, at position) (_ reference, err 
 		return reference{}, err
 	}
 	w.newPages.addPages(&c.reference)
-	if err := w.writeNode(c.page, contents); err != nil {
+	if err := w.writeNode(&c.reference, contents); err != nil {
 		return reference{}, err
 	}
 	if w.unpublished = append(w.unpublished, writtenNode{c, at, contents}); w.isSyncDue() {

@@ -35,7 +35,6 @@ func (v *View) lookUpKeys(keys []protocol.Hash, values [][]byte) error {
 	return parallel.ForEachRange(len(keys), minKeysPerWorker, func(start, end int) error {
 		worker := lookupWorker{pages: &v.store.pages, keys: keys, values: values}
 		for batch := range slices.Chunk(indexes[start:end], readQueueDepth) {
-			worker.queue = worker.queue[:0]
 			worker.enqueueChildren(v.root, batch)
 			if err := worker.drainQueue(); err != nil {
 				return err
@@ -52,17 +51,16 @@ type lookupWorker struct {
 	keys  []protocol.Hash
 	// values is nil in a prefetch.
 	values [][]byte
-	queue  []lookupTask
+	// queue collects the children of level, and missing the nodes of level to read.
+	level, queue []lookupTask
+	missing      []*pendingNode
 	// valueArena holds copies of the values, so that they do not retain whole leaves.
 	valueArena []byte
 }
 
 // lookupTask is a node and the keys below it.
 type lookupTask struct {
-	child child
-	// contents is nil while the node is being read.
-	contents   *node
-	position   position
+	pendingNode
 	keyIndexes []int32
 }
 
@@ -70,11 +68,7 @@ func (w *lookupWorker) enqueueChildren(s subtree, keyIndexes []int32) {
 	switch {
 	case len(keyIndexes) == 0:
 	case s.isSingleChild():
-		task := lookupTask{child: s.getFirstChild(), position: s.position, keyIndexes: keyIndexes}
-		if task.contents = w.pages.findNode(&task.child, s.position); task.contents == nil {
-			w.pages.startRead(task.child.page, uint32(task.child.pageCount))
-		}
-		w.queue = append(w.queue, task)
+		w.queue = append(w.queue, lookupTask{w.pages.findPendingNode(s.getFirstChild(), s.position), keyIndexes})
 	default:
 		halves := s.split()
 		left, right := splitByBit(keyIndexes, s.depth, func(index *int32) *protocol.Hash { return &w.keys[*index] })
@@ -83,19 +77,36 @@ func (w *lookupWorker) enqueueChildren(s subtree, keyIndexes []int32) {
 	}
 }
 
-func (w *lookupWorker) drainQueue() (err error) {
-	for index := 0; index < len(w.queue); index++ {
-		task := w.queue[index]
-		if task.contents == nil {
-			if task.contents, err = w.pages.loadNode(task.child, task.position); err != nil {
-				return err
+func (w *lookupWorker) drainQueue() error {
+	for len(w.queue) > 0 {
+		w.level, w.queue = w.queue, w.level[:0]
+		if err := w.loadLevel(); err != nil {
+			return err
+		}
+		for index := range w.level {
+			if task := &w.level[index]; !task.child.isLeaf() {
+				w.enqueueChildren(newSubtree(task.contents, task.position), task.keyIndexes)
+			} else if w.values != nil {
+				w.copyValues(task.contents, task.keyIndexes)
 			}
 		}
-		if !task.child.isLeaf() {
-			w.enqueueChildren(newSubtree(task.contents, task.position), task.keyIndexes)
-		} else if w.values != nil {
-			w.copyValues(task.contents, task.keyIndexes)
+	}
+	return nil
+}
+
+func (w *lookupWorker) loadLevel() error {
+	w.missing = w.missing[:0]
+	for index := range w.level {
+		if task := &w.level[index]; task.contents == nil {
+			w.missing = append(w.missing, &task.pendingNode)
 		}
+	}
+	w.pages.readNodes(w.missing)
+	for _, read := range w.missing {
+		if read.err != nil {
+			return read.err
+		}
+		w.pages.cacheNode(&read.child.reference, read.position, read.contents)
 	}
 	return nil
 }

@@ -24,8 +24,6 @@ type pageFile struct {
 	writeCallCount   atomic.Uint64
 }
 
-var pageBuffers = sync.Pool{New: func() any { return new([pageSize]byte) }}
-
 // findNode returns the child's node if it is in memory. Otherwise it sets c.page
 // and returns nil.
 func (f *pageFile) findNode(c *child, at position) *node {
@@ -58,11 +56,11 @@ func (f *pageFile) loadNode(c child, at position) (*node, error) {
 	if found := f.findNode(&c, at); found != nil {
 		return found, nil
 	}
-	loaded, err := f.readNode(&c.reference, at.depth)
-	if err == nil {
-		f.cacheNode(&c.reference, at, loaded)
+	pending := pendingNode{child: c, position: at}
+	if f.readNodes([]*pendingNode{&pending}); pending.err == nil {
+		f.cacheNode(&c.reference, at, pending.contents)
 	}
-	return loaded, err
+	return pending.contents, pending.err
 }
 
 // loadOnlyChild is loadNode for a subtree of one child.
@@ -82,92 +80,62 @@ func (f *pageFile) loadHalves(s subtree) ([2]subtree, error) {
 	return s.split(), nil
 }
 
-// startRead asks the operating system to read the pages without waiting, which
-// gives the disk a deep queue without a thread per request.
-func (f *pageFile) startRead(page, pageCount uint32) {
-	if pageCount > 0 {
-		f.file.Advise(int64(page)*pageSize, int64(pageCount)*pageSize, vfs.AdviseWillNeed)
+// pendingNode is a child whose node is being loaded.
+type pendingNode struct {
+	child    child
+	position position
+	// contents and err are both nil until the node is found in memory or read.
+	contents *node
+	err      error
+}
+
+func (f *pageFile) findPendingNode(c child, at position) pendingNode {
+	pending := pendingNode{child: c, position: at}
+	pending.contents = f.findNode(&pending.child, at)
+	return pending
+}
+
+// readNodes reads nodes concurrently and verifies them, bypassing the caches.
+func (f *pageFile) readNodes(nodes []*pendingNode) {
+	requests := make([]vfs.Request, len(nodes))
+	for index, pending := range nodes {
+		requests[index] = vfs.Request{Buffer: acquireBuffer(pending.child.pageCount), Offset: int64(pending.child.page) * pageSize}
+		f.readPageCount.Add(uint64(pending.child.pageCount))
+	}
+	vfs.ReadBatch(f.file, requests)
+	for index, pending := range nodes {
+		pending.contents, pending.err = f.decodeRead(requests[index], &pending.child.reference, pending.position.depth)
+		releaseBuffer(requests[index].Buffer)
 	}
 }
 
-// readNode reads and verifies a node, bypassing the caches.
-func (f *pageFile) readNode(r *reference, depth int) (*node, error) {
-	buffer, _ := pageBuffers.Get().(*[pageSize]byte)
-	defer pageBuffers.Put(buffer)
-	pages := buffer[:]
-	if r.pageCount > 1 {
-		pages = make([]byte, int(r.pageCount)*pageSize)
-	}
-	f.readPageCount.Add(uint64(r.pageCount))
-	if size, err := f.file.ReadAt(pages, int64(r.page)*pageSize); size < len(pages) {
+func (f *pageFile) decodeRead(read vfs.Request, r *reference, depth int) (*node, error) {
+	if err := read.Err; err != nil {
 		// A truncated file and an unreadable sector need the same repair as a wrong hash.
 		if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 		return nil, fmt.Errorf("read page %d of %s: %w", r.page, f.path, err)
 	}
-	decoded, err := decodePages(pages, r, depth)
+	decoded, err := decodePages(read.Buffer, r, depth)
 	if err != nil {
 		return nil, fmt.Errorf("%w: page %d of %s: %w", ErrCorrupt, r.page, f.path, err)
 	}
 	return decoded, nil
 }
 
-const (
-	// maxWriteSize bounds one write of consecutive pages.
-	maxWriteSize = 1 << 20
-	// A checkpoint syncs after this many bytes or writes. That keeps the disk's
-	// queue short, so the fsync of a vote never waits behind a whole checkpoint.
-	maxUnsyncedSize       = 8 << 20
-	maxUnsyncedWriteCount = 512
-)
+var pageBuffers = sync.Pool{New: func() any { return (*[pageSize]byte)(vfs.NewAlignedBuffer(pageSize)) }}
 
-// pageWriter coalesces the writes of consecutive pages.
-type pageWriter struct {
-	pages     *pageFile
-	pacer     *pacer
-	buffer    []byte
-	firstPage uint32
-
-	unsyncedSize       int
-	unsyncedWriteCount int
+func acquireBuffer(pageCount uint8) []byte {
+	if pageCount > 1 {
+		return vfs.NewAlignedBuffer(int(pageCount) * pageSize)
+	}
+	buffer, _ := pageBuffers.Get().(*[pageSize]byte)
+	return buffer[:]
 }
 
-func (w *pageWriter) writeNode(page uint32, n *node) error {
-	if page != w.firstPage+uint32(len(w.buffer)/pageSize) || len(w.buffer) >= maxWriteSize {
-		if err := w.flushBuffer(); err != nil {
-			return err
-		}
-		w.firstPage = page
+func releaseBuffer(buffer []byte) {
+	if len(buffer) == pageSize {
+		pageBuffers.Put((*[pageSize]byte)(buffer))
 	}
-	w.buffer = appendPages(w.buffer, n)
-	return nil
-}
-
-func (w *pageWriter) flushBuffer() error {
-	if len(w.buffer) == 0 {
-		return nil
-	}
-	w.pacer.waitForBatches()
-	if _, err := w.pages.file.WriteAt(w.buffer, int64(w.firstPage)*pageSize); err != nil {
-		return err
-	}
-	w.pages.writtenPageCount.Add(uint64(len(w.buffer) / pageSize))
-	w.pages.writeCallCount.Add(1)
-	w.unsyncedSize += len(w.buffer)
-	w.unsyncedWriteCount++
-	w.buffer = w.buffer[:0]
-	return nil
-}
-
-func (w *pageWriter) isSyncDue() bool {
-	return w.unsyncedSize >= maxUnsyncedSize || w.unsyncedWriteCount >= maxUnsyncedWriteCount
-}
-
-func (w *pageWriter) syncPages() error {
-	if err := w.flushBuffer(); err != nil || w.unsyncedSize == 0 {
-		return err
-	}
-	w.unsyncedSize, w.unsyncedWriteCount = 0, 0
-	return w.pages.file.Sync()
 }

@@ -17,44 +17,31 @@ type scanFunc func(prefix trie.Prefix, r reference, contents *node, err error) e
 // scanNodes visits the nodes of a subtree in preorder. It adds nothing to the
 // caches, so serving a snapshot does not evict the working set.
 func (f *pageFile) scanNodes(s subtree, prefix trie.Prefix, visit scanFunc) error {
-	f.startReads(s)
-	return f.scanChildren(s, prefix, visit)
+	children := make([]pendingNode, 0, s.end-s.start)
+	var missing []*pendingNode
+	for c, at := range s.iterateChildren {
+		if children = append(children, f.findPendingNode(c, at)); children[len(children)-1].contents == nil {
+			missing = append(missing, &children[len(children)-1])
+		}
+	}
+	f.readNodes(missing)
+	return f.scanChildren(s, children, prefix, visit)
 }
 
-func (f *pageFile) scanChildren(s subtree, prefix trie.Prefix, visit scanFunc) error {
+func (f *pageFile) scanChildren(s subtree, children []pendingNode, prefix trie.Prefix, visit scanFunc) error {
 	if !s.isSingleChild() {
 		halves := s.split()
-		if err := f.scanChildren(halves[0], prefix.AppendBit(0), visit); err != nil {
+		middle := halves[1].start - s.start
+		if err := f.scanChildren(halves[0], children[:middle], prefix.AppendBit(0), visit); err != nil {
 			return err
 		}
-		return f.scanChildren(halves[1], prefix.AppendBit(1), visit)
+		return f.scanChildren(halves[1], children[middle:], prefix.AppendBit(1), visit)
 	}
-	var readErr error
-	c := s.getFirstChild()
-	contents := f.findNode(&c, s.position)
-	if contents == nil {
-		contents, readErr = f.readNode(&c.reference, s.depth)
-	}
-	if err := visit(prefix, c.reference, contents, readErr); err != nil || contents == nil || c.isLeaf() {
+	loaded := &children[0]
+	if err := visit(prefix, loaded.child.reference, loaded.contents, loaded.err); err != nil || loaded.err != nil || loaded.child.isLeaf() {
 		return err
 	}
-	return f.scanNodes(newSubtree(contents, s.position), prefix, visit)
-}
-
-// startReads starts one read for each run of the children's consecutive pages.
-func (f *pageFile) startReads(s subtree) {
-	var firstPage, pageCount uint32
-	for c, at := range s.iterateChildren {
-		if f.findNode(&c, at) != nil {
-			continue
-		}
-		if c.page != firstPage+pageCount {
-			f.startRead(firstPage, pageCount)
-			firstPage, pageCount = c.page, 0
-		}
-		pageCount += uint32(c.pageCount)
-	}
-	f.startRead(firstPage, pageCount)
+	return f.scanNodes(newSubtree(loaded.contents, s.position), prefix, visit)
 }
 
 // Entries iterates over every entry in key order. An error ends the iteration.

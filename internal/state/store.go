@@ -51,6 +51,8 @@ type Options struct {
 
 	// These let tests build many levels and many chunks from few entries.
 	maxChildCount, maxChunkPageCount int
+	// maxBufferedSize lets tests use direct I/O on a small state.
+	maxBufferedSize int64
 }
 
 // Store holds the latest committed state. It is safe for concurrent use.
@@ -113,6 +115,7 @@ func openStore(fs vfs.FS, directory string, options Options, prepareManifest fun
 	}
 	options.maxChildCount = cmp.Or(options.maxChildCount, maxChildCount)
 	options.maxChunkPageCount = cmp.Or(options.maxChunkPageCount, trie.MaxChunkSize/pageSize)
+	options.maxBufferedSize = cmp.Or(options.maxBufferedSize, largeStateSize)
 	s := &Store{fs: fs, directory: directory, options: options, lock: lock, startPercent: drawStartPercent()}
 	durable, err := prepareManifest()
 	if err == nil {

@@ -159,12 +159,18 @@ func TestLongLivedViewBoundsFileGrowth(t *testing.T) {
 
 func TestReadersSeeOneHeightDuringBackgroundCheckpoints(t *testing.T) {
 	t.Parallel()
+	t.Run("buffered", func(t *testing.T) { checkConcurrentReaders(t, largeStateSize) })
+	t.Run("direct", func(t *testing.T) { checkConcurrentReaders(t, 1) })
+}
+
+func checkConcurrentReaders(t *testing.T, maxBufferedSize int64) {
+	t.Helper()
 	const entryCount, finalHeight = 600, 12 * checkpointBlockCount
 	contents, keys := newBalances(entryCount, 0)
 	directory := t.TempDir()
 	_, err := Import(vfs.OS, directory, 0, contents.streamEntries())
 	require.NoError(t, err)
-	store, err := Open(vfs.OS, directory, Options{CacheSize: 1, maxChildCount: 3})
+	store, err := Open(vfs.OS, directory, Options{CacheSize: 1, maxChildCount: 3, maxBufferedSize: maxBufferedSize})
 	require.NoError(t, err)
 	var readers errgroup.Group
 	for range 2 {

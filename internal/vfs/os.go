@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -30,7 +31,7 @@ func (osFS) Open(path string, mode OpenMode) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return &osFile{File: file}, nil
 }
 
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
@@ -89,9 +90,12 @@ func (osFS) LockDirectory(directory string) (io.Closer, error) {
 	return file, nil
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	isDirect atomic.Bool
+}
 
-func (f osFile) Size() (int64, error) {
+func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err

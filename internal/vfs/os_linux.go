@@ -14,28 +14,28 @@ var adviceFlags = [...]int{
 }
 
 // Sync uses fdatasync, which skips timestamps: an overwrite then needs no journal commit.
-func (f osFile) Sync() error {
+func (f *osFile) Sync() error {
 	if err := f.callWithDescriptor(unix.Fdatasync); err != nil {
 		return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
 	}
 	return nil
 }
 
-func (f osFile) Advise(offset, length int64, advice Advice) {
+func (f *osFile) Advise(offset, length int64, advice Advice) {
 	// A rejected hint affects only speed.
 	_ = f.callWithDescriptor(func(descriptor int) error {
 		return unix.Fadvise(descriptor, offset, length, adviceFlags[advice])
 	})
 }
 
-func (f osFile) getAvailableSize() (int64, error) {
+func (f *osFile) getAvailableSize() (int64, error) {
 	var status unix.Statfs_t
 	err := f.callWithDescriptor(func(descriptor int) error { return unix.Fstatfs(descriptor, &status) })
 	return int64(status.Bavail) * status.Frsize, err
 }
 
 // callWithDescriptor keeps the descriptor open during systemCall and retries it after a signal.
-func (f osFile) callWithDescriptor(systemCall func(descriptor int) error) error {
+func (f *osFile) callWithDescriptor(systemCall func(descriptor int) error) error {
 	connection, err := f.SyscallConn()
 	if err != nil {
 		return err

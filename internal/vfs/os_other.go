@@ -2,4 +2,4 @@
 
 package vfs
 
-func (osFile) Advise(int64, int64, Advice) {}
+func (*osFile) Advise(int64, int64, Advice) {}
