@@ -1,0 +1,58 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code at the time of the decision; the [manual](../README.md#documentation) describes it today.
+
+## Consensus and recovery
+
+- [deterministic-replica](deterministic-replica.md): one event loop that the node and the simulator share.
+- [round-changes](round-changes.md): timeout votes instead of nil votes and timeout certificates.
+- [restart-fence](restart-fence.md): bounding the votes that an old or empty disk has forgotten.
+- [catch-up-speed](catch-up-speed.md): replay on the consensus path, and what limits it.
+- [snapshot-synchronization](snapshot-synchronization.md): leased views, loaded by a separate phase of the process.
+
+## Protocol versions
+
+- [versioned-rules](versioned-rules.md): one engine, with a definition for each version.
+- [rules-digest](rules-digest.md): readiness signals hash the outcomes of frozen vectors.
+- [upgrade-check](upgrade-check.md): a new binary executes live blocks on state proofs.
+
+## Latency and throughput
+
+- [block-pipeline](block-pipeline.md): removing work between the cutoff and the receipt.
+- [overload-control](overload-control.md): block, forwarding and admission limits that end a backlog.
+- [block-execution](block-execution.md): parallel hashing around a serial core.
+- [signature-verification](signature-verification.md): ZIP-215 batches with merged and cached keys.
+- [memory-first-touch](memory-first-touch.md): populating the heap before a burst needs it.
+
+## Network
+
+- [peer-transport](peer-transport.md): sessions of three TCP connections, and recovery from outages.
+- [relay-sampling](relay-sampling.md): the number of relays and shards for a segment.
+- [peer-addresses](peer-addresses.md): signed address records, pulled for disconnected peers.
+- [followers](followers.md): downloading on notification and relaying toward the validators.
+
+## Storage
+
+- [state-commitment](state-commitment.md): what a trie leaf hashes.
+- [state-store](state-store.md): a copy-on-write page file instead of Pebble.
+- [transaction-index](transaction-index.md): exact replay protection in 20 bytes for each ID.
+- [signing-record](signing-record.md): one sync for each vote, distinguishing torn writes from damage.
+- [statement-index](statement-index.md): indexing positions instead of receipts.
+
+## Clients and operators
+
+- [client-streams-and-failover](client-streams-and-failover.md): batching, hedging, and when a refusal is final.
+- [client-fairness](client-fairness.md): limits that keep one client from taking a whole node.
+- [payment-batches](payment-batches.md): paying each row of a file at most once.
+- [genesis-assembly](genesis-assembly.md): one genesis hash without a trusted assembler.
+- [dashboard-and-metrics](dashboard-and-metrics.md): monitoring that does not slow the event loop.
+
+## Verification
+
+- [simulator](simulator.md): deterministic fault schedules, and the bugs that they found.
+- [model-checking](model-checking.md): Spin models of the departures from Tendermint.
+- [history-checker](history-checker.md): checking histories that are too large to collect.
+- [test-network-runner](test-network-runner.md): one runner for a machine and a fleet.
+- [promise-audit](promise-audit.md): faulty builds and recorded histories against each promise.
+- [second-implementation](second-implementation.md): a TypeScript client as a test of the specification.
+- [cometbft-comparison](cometbft-comparison.md): tuning CometBFT for a fair comparison.
