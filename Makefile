@@ -23,11 +23,8 @@ build: ## Build bin/nerova, the latest release
 	$(GO_BUILD) -o bin/nerova ./cmd/nerova
 
 .PHONY: releases
-releases: build ## Build bin/nerova and the releases bin/nerova-1, -2 and -3
-	@echo "Building every release from the working tree, selected by build tags."
-	$(GO_BUILD) -tags release1 -o bin/nerova-1 ./cmd/nerova
-	$(GO_BUILD) -tags release2 -o bin/nerova-2 ./cmd/nerova
-	$(GO_BUILD) -o bin/nerova-3 ./cmd/nerova
+releases: build ## Build bin/nerova, bin/nerova-1 and -2 from releases.toml, and bin/nerova-3
+	scripts/build_releases.sh bin
 
 .PHONY: install
 install: ## Install the latest release in GOBIN

@@ -47,24 +47,14 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// buildReleases builds the pinned releases from their commits, so a test that
+// runs release 1 or 2 does not exercise the node of the working tree.
 var buildReleases = sync.OnceValue(func() error {
-	for name, tag := range map[string]string{"nerova-1": "release1", "nerova-2": "release2", "nerova-3": ""} {
-		if err := buildBinary(name, tag); err != nil {
-			return err
-		}
+	if output, err := exec.Command("../../scripts/build_releases.sh", releaseDirectory).CombinedOutput(); err != nil {
+		return fmt.Errorf("build the releases: %w\n%s", err, output)
 	}
 	return nil
 })
-
-// buildBinary builds cmd/nerova into releaseDirectory, where a scenario can name it.
-func buildBinary(name, tags string) error {
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-tags", tags,
-		"-o", filepath.Join(releaseDirectory, name), "nerova.example/ledger/cmd/nerova").CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("build %s: %w\n%s", name, err, output)
-	}
-	return nil
-}
 
 // prepareDirectory builds the releases and returns a directory that is kept,
 // with the nodes' logs, if the test fails.

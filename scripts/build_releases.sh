@@ -1,0 +1,51 @@
+#!/usr/bin/env bash
+# Usage: build_releases.sh OUTPUT_DIRECTORY
+# Builds nerova-N for each release: the latest from the working tree, the others
+# from their commits in releases.toml. Concurrent runs may share the cache.
+set -euo pipefail
+
+LATEST_RELEASE=3
+
+mkdir -p "${1:?usage: build_releases.sh OUTPUT_DIRECTORY}"
+output_directory=$(cd "$1" && pwd)
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+cache_directory=$PWD/.tools/releases/$(go env GOVERSION)-$(go env GOOS)-$(go env GOARCH)
+checkout_directory=$(mktemp -d)
+trap 'rm -rf "$checkout_directory"' EXIT
+
+build_release() {
+	local number=$1 source_directory=$2 output_path=$3 has_git=false
+	[[ -e $source_directory/.git ]] && has_git=true
+	CGO_ENABLED=0 go -C "$source_directory" build -trimpath -buildvcs=$has_git -tags "release$number" -o "$output_path" ./cmd/nerova
+}
+
+# The source is a clone instead of an archive, so the commit that `nerova version`
+# prints is the one that the go command found there.
+build_pinned_release() {
+	local number=$1 commit=$2
+	local cached_path=$cache_directory/nerova-$number-$commit source_directory=$checkout_directory/$number
+	if [[ ! -x $cached_path ]]; then
+		git clone --quiet --shared --no-checkout . "$source_directory"
+		git -C "$source_directory" checkout --quiet --detach "$commit"
+		build_release "$number" "$source_directory" "$cached_path.$$"
+		mv "$cached_path.$$" "$cached_path"
+	fi
+	# Unlike cp, install replaces a binary that is running.
+	install "$cached_path" "$output_directory/nerova-$number"
+}
+
+pinned_releases=$(scripts/list_pinned_releases.sh)
+if [[ -z $pinned_releases ]]; then
+	echo "Building every release from the working tree, selected by build tags."
+fi
+for number in $(seq "$LATEST_RELEASE"); do
+	commit=$(awk -v number="$number" '$1 == number {print $2}' <<<"$pinned_releases")
+	if [[ -n $commit ]]; then
+		echo "nerova-$number: commit $commit"
+		build_pinned_release "$number" "$commit"
+	else
+		echo "nerova-$number: working tree"
+		build_release "$number" "$PWD" "$output_directory/nerova-$number"
+	fi
+done
