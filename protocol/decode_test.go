@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"encoding"
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -127,6 +128,25 @@ func FuzzDecodeStateValues(f *testing.F) {
 		if amount, err := protocol.DecodeBalance(data); err == nil && data != nil {
 			require.Equal(t, data[:protocol.AmountSize], codec.Encode(amount))
 		}
+		if supply, err := protocol.DecodeSupply(data); err == nil && data != nil {
+			require.Equal(t, data, codec.Encode(supply))
+		}
+	})
+}
+
+func FuzzValidatorSetJSON(f *testing.F) {
+	seed, err := json.Marshal([]protocol.Validator{{PublicKey: protocol.NewKeyFromSeed([32]byte{1}).PublicKey(), Power: 1, Operator: "a"}})
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var expected, actual protocol.ValidatorSet
+		if expected.UnmarshalJSON(data) != nil {
+			return
+		}
+		encoded, err := expected.MarshalJSON()
+		require.NoError(t, err)
+		require.NoError(t, actual.UnmarshalJSON(encoded))
+		require.Equal(t, expected.Hash(), actual.Hash())
 	})
 }
 

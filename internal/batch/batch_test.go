@@ -254,3 +254,14 @@ func FuzzApplyRecord(f *testing.F) {
 		}
 	})
 }
+
+func FuzzReadSketch(f *testing.F) {
+	f.Add([]byte{0, 0, 0, 1, 1, 2, 3, 4, 5, 6, 7, 8})
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		fileSystem := memfs.New()
+		require.NoError(t, vfs.WriteFileAtomically(fileSystem, "/"+sketchName, encoded))
+		if sketch, err := readSketch(fileSystem, "/"); err == nil {
+			require.Len(t, encoded, 4+8*len(sketch))
+		}
+	})
+}
