@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,25 +16,43 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
-// scenarioParts make up the vectors of each version from firstVersion on. A new
-// part must name a version whose vectors are not recorded yet.
-var scenarioParts = []struct {
+// scenarioPart is a section of the vectors of every version from firstVersion on.
+type scenarioPart struct {
 	firstVersion protocol.Version
+	name         string
 	run          func(*scenario)
-}{
-	{1, runTransfers},
-	{1, runIssuance},
-	{1, runInvalidTransactions},
-	{1, runInvalidHeaders},
-	{2, runReferences},
-	{2, runCumulativeDebits},
-	{3, runSettlements},
-	{3, runInvalidSettlements},
-	{1, runInvalidProposals},
-	{1, runProposalLifecycle},
-	{1, runValidatorChanges},
-	{1, runSingleValidatorQuorum},
-	{1, runActivation},
+}
+
+// A new version appends to scenarioParts from its own file. To change a result,
+// it repeats the name of the part that it replaces.
+var scenarioParts = []scenarioPart{
+	{1, "transfers", runTransfers},
+	{1, "issuance", runIssuance},
+	{1, "invalid transactions", runInvalidTransactions},
+	{1, "invalid headers", runInvalidHeaders},
+	{2, "references", runReferences},
+	{2, "cumulative debits", runCumulativeDebits},
+	{3, "settlements", runSettlements},
+	{3, "invalid settlements", runInvalidSettlements},
+	{1, "invalid proposals", runInvalidProposals},
+	{1, "proposal lifecycle", runProposalLifecycle},
+	{1, "validator changes", runValidatorChanges},
+	{1, "single validator quorum", runSingleValidatorQuorum},
+}
+
+func selectScenarioParts(version protocol.Version) (selected []scenarioPart) {
+	for _, part := range scenarioParts {
+		if part.firstVersion > version {
+			continue
+		}
+		if index := slices.IndexFunc(selected, func(other scenarioPart) bool { return other.name == part.name }); index >= 0 {
+			selected[index] = part
+		} else {
+			selected = append(selected, part)
+		}
+	}
+	// No block of version can follow the confirmation of its successor.
+	return append(selected, scenarioPart{1, "activation", runActivation})
 }
 
 // TestScenarioMatchesVectors checks each version's rules against results stated
@@ -62,10 +81,8 @@ func recordScenario(t *testing.T, registry *rules.Registry, version protocol.Ver
 	// The 40 accounts make the state larger than one trie leaf.
 	chain, err := NewChain(registry, version, []uint64{5, 3, 1, 1, 2}, 40)
 	require.NoError(t, err)
-	for _, part := range scenarioParts {
-		if part.firstVersion <= version {
-			part.run(&scenario{Chain: chain, t: t})
-		}
+	for _, part := range selectScenarioParts(version) {
+		part.run(&scenario{Chain: chain, t: t})
 	}
 	outcomes, err := registry.ExecuteVectors(&chain.Vectors)
 	require.NoError(t, err)

@@ -56,6 +56,8 @@ type Instruction interface {
 	// AppendKeys appends the distinct balance and supply keys that the
 	// instruction accesses. Admit and Apply refer to them by index.
 	AppendKeys(keys []protocol.Hash) []protocol.Hash
+	// DescribeKey names the key at keyIndex, for divergence reports.
+	DescribeKey(keyIndex int) string
 	// Admit applies the admission policy to the values of those keys. It is not
 	// a validity rule: Apply must handle an instruction that Admit refuses.
 	Admit(system *System, values [][]byte) *protocol.Refusal

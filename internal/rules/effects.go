@@ -50,18 +50,11 @@ func readWord(value []byte, offset int) protocol.Amount {
 	return protocol.NewAmountFromBytes(word)
 }
 
-// KeyDescriber is implemented by an Instruction that has keys.
-type KeyDescriber interface {
-	// DescribeKey names the instruction's key at keyIndex for an operator.
-	DescribeKey(keyIndex int) string
-}
-
 // DescribeKey names a key that the transaction accesses, for divergence reports.
 func (r *Registry) DescribeKey(system *System, transaction *protocol.Transaction, key protocol.Hash) string {
-	instruction, _ := r.decodeInstruction(system, transaction)
-	if describer, ok := instruction.(KeyDescriber); ok {
+	if instruction, refusal := r.decodeInstruction(system, transaction); refusal == nil {
 		if keyIndex := slices.Index(instruction.AppendKeys(nil), key); keyIndex >= 0 {
-			return describer.DescribeKey(keyIndex)
+			return instruction.DescribeKey(keyIndex)
 		}
 	}
 	return "state key " + key.String()

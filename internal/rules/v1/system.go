@@ -25,6 +25,8 @@ func newSystemDecoder[T any](read func(*codec.Reader) T, handler systemHandler[T
 
 func (s *systemInstruction[T]) AppendKeys(keys []protocol.Hash) []protocol.Hash { return keys }
 
+func (s *systemInstruction[T]) DescribeKey(int) string { return "" }
+
 func (s *systemInstruction[T]) Admit(system *rules.System, _ [][]byte) *protocol.Refusal {
 	if signer := s.transaction.Signer(0); getPower(system, signer) == 0 {
 		return protocol.NewRefusal(protocol.RefusalUnknownSender, "public key %s is not a validator", signer)
