@@ -21,6 +21,7 @@ var frozenDigests = map[protocol.Version]string{
 	1: "5c9fe75695c99172a84ad37037ad6514c1185a451a56676042c43872939cec88",
 	2: "c651b4669a5b0fdf6e5c6f346610fe192798af57e5414faa493063f8c1185dd3",
 	3: "c7957933c37084a7b3de280e6beb4f25b81ed3a3ac95062aacfccc344fbbd4dc",
+	4: "99895cc948a8ac60ec7d3aecde3e5b51cc604c5ac0e9458b402970843b3b817f", // test-only
 }
 
 func TestRulesDigestsAreFrozenInEveryRelease(t *testing.T) {
