@@ -91,6 +91,25 @@ lint: vet $(GOLANGCI_LINT) ## Run go vet and golangci-lint, and check that go.mo
 	$(GOLANGCI_LINT) run $(PACKAGES)
 	go mod tidy -diff
 
+.PHONY: compatibility
+compatibility: check-api test-arm64 test-version4 ## Run the compatibility checks that "test" omits
+
+.PHONY: check-api
+check-api: ## Check that proto/ does not break clients of the pinned releases
+	scripts/check_api.sh
+
+.PHONY: test-arm64
+test-arm64: ## Check the vectors and signature verification on arm64 (needs qemu-aarch64)
+	CGO_ENABLED=0 GOARCH=arm64 go test -exec qemu-aarch64 -vet=off -short ./protocol ./protocol/trie ./internal/conformance ./internal/sigverify
+
+.PHONY: test-version4
+test-version4: ## Check the vectors of the test-only protocol version 4
+	go test -tags version4 ./internal/conformance
+
+.PHONY: check-guards
+check-guards: ## Check that each compatibility guard fails on an incompatible change to HEAD
+	scripts/check_guards.sh
+
 .PHONY: check-deploy
 check-deploy: ## Test the alert rules and the systemd unit (needs promtool and systemd-analyze)
 	scripts/check_deploy.sh

@@ -9,6 +9,7 @@ import (
 	"go/types"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -27,6 +28,13 @@ var ruleChecks = []check{checkEnvironment, checkConcurrency, checkMapIteration, 
 
 func TestRulesAreDeterministic(t *testing.T) {
 	require.Empty(t, findViolations(t, ruleChecks, internalPath+"rules/..."))
+}
+
+// The rules decode, hash and compute with these packages.
+func TestProtocolIsDeterministic(t *testing.T) {
+	violations := findViolations(t, ruleChecks, "nerova.example/ledger/protocol/...")
+	isKeyGeneration := regexp.MustCompile(`^protocol/key\.go:\d+: use of crypto/rand\.Read$`).MatchString
+	require.Empty(t, slices.DeleteFunc(violations, isKeyGeneration))
 }
 
 func TestConsensusAndReplicaUseOnlyInjectedEnvironment(t *testing.T) {
@@ -81,7 +89,7 @@ func checkEnvironment(info *types.Info, node, _ ast.Node) string {
 	path, name := getQualifiedName(info.Uses[identifier])
 	isForbidden := false
 	switch path {
-	case "crypto/rand", "crypto/tls", "net", "net/http", "os", "os/exec", "runtime", "syscall":
+	case "crypto/rand", "crypto/tls", "hash/maphash", "net", "net/http", "os", "os/exec", "runtime", "syscall":
 		isForbidden = name != "SplitHostPort" && name != "JoinHostPort"
 	case "math/rand", "math/rand/v2":
 		_, isFunction := info.Uses[identifier].(*types.Func)
@@ -109,6 +117,8 @@ func checkConcurrency(info *types.Info, node, _ ast.Node) string {
 	return ""
 }
 
+var mapIterationMethods = []string{"(*sync.Map).Range", "(reflect.Value).MapKeys", "(reflect.Value).MapRange"}
+
 // checkMapIteration permits only an iterator that is passed directly to slices.Sorted or a variant.
 func checkMapIteration(info *types.Info, node, parent ast.Node) string {
 	if loop, isLoop := node.(*ast.RangeStmt); isLoop {
@@ -120,6 +130,10 @@ func checkMapIteration(info *types.Info, node, parent ast.Node) string {
 		if path, name := getCallee(info, parent); path != "slices" || !strings.HasPrefix(name, "Sorted") {
 			return "map iteration"
 		}
+	}
+	identifier, _ := node.(*ast.Ident)
+	if method, isFunction := info.Uses[identifier].(*types.Func); isFunction && slices.Contains(mapIterationMethods, method.FullName()) {
+		return "map iteration"
 	}
 	return ""
 }

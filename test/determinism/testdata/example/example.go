@@ -2,6 +2,7 @@
 package example
 
 import (
+	"hash/maphash"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -16,6 +17,8 @@ func useForbiddenConstructs(values balances, group *sync.WaitGroup) {
 	for range values { // violation: map iteration
 	}
 	_ = slices.Collect(maps.Keys(values)) // violation: map iteration
+	new(sync.Map).Range(nil)              // violation: map iteration
+	_ = maphash.MakeSeed()                // violation: use of hash/maphash.MakeSeed
 	_ = int(clock.Second.Seconds())       // violation: floating point
 	_ = clock.Now                         // violation: use of time.Now
 	_ = rand.IntN(2)                      // violation: use of math/rand/v2.IntN

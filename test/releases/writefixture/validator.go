@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/devnet"
+	"nerova.example/ledger/internal/devnet/scenario"
+	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/reference"
+	"nerova.example/ledger/protocol/settlement"
+)
+
+const (
+	// accountCount makes the state several pages.
+	accountCount = 200
+	// batchCount is the number of batches that each process commits under the last version.
+	batchCount = 12
+	// validityMs is short, so that the block log stores index runs of expired IDs.
+	validityMs = 3000
+)
+
+// runValidator leaves a checkpoint from a graceful stop, and later blocks that only the log holds.
+func runValidator(ctx context.Context, directory string, release int) (err error) {
+	plan := scenario.New(1, 1)
+	plan.BlockIntervalMs, plan.ActivationDelay, plan.InitialBinaries = 250, 5, map[int]string{0: plan.GetBinary(release)}
+	accounts := loadgen.TraceHeader{Accounts: accountCount, Assets: 2, InitialBalance: protocol.NewAmount(1000)}
+	network, err := devnet.CreateNetwork(ctx, devnet.Specification{Scenario: plan, Accounts: accounts},
+		devnet.Options{Directory: directory, ReleaseDirectory: "bin"})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, network.Close()) }()
+	// The working tree imported this state. Without it, the release imports its own.
+	if err := errors.Join(os.RemoveAll(config.StateDirectory(devnet.GetHomeDirectory(directory, 0))), network.Start()); err != nil {
+		return err
+	}
+	target := scenario.Target{Validators: []int{0}}
+	for _, event := range []scenario.Event{{Action: scenario.Upgrade, Release: release, Target: target}, {Action: scenario.Kill, Target: target}} {
+		if err := commitBatches(ctx, network, protocol.Version(release)); err != nil {
+			return err
+		}
+		if err := network.ApplyEvent(event); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func commitBatches(ctx context.Context, network *devnet.Network, lastVersion protocol.Version) error {
+	connection, err := network.NewClient()
+	if err := errors.Join(err, network.WaitUntilVoting(ctx, time.Now().Add(timeout))); err != nil {
+		return err
+	}
+	for remainingCount := batchCount; remainingCount > 0; {
+		status, err := connection.GetStatus(ctx, 0)
+		if err != nil {
+			return err
+		}
+		version := protocol.Version(status.GetProtocolVersion())
+		if err := commitBatch(ctx, connection, version, status.GetHeight()); err != nil {
+			return fmt.Errorf("submit at height %d: %w", status.GetHeight(), err)
+		}
+		if version == lastVersion {
+			remainingCount--
+		}
+	}
+	return nil
+}
+
+// commitBatch commits every payment format of version, and an overdraft.
+func commitBatch(ctx context.Context, connection *client.Client, version protocol.Version, height uint64) error {
+	issuer := loadgen.DeriveKey(0)
+	transfer := protocol.Transfer{To: loadgen.DeriveKey(10 * height).PublicKey().Address(), Amount: protocol.NewAmount(2)}
+	leg := settlement.Leg{From: issuer.PublicKey().Address(), To: transfer.To, Asset: 1, Amount: transfer.Amount}
+	var group errgroup.Group
+	for _, operation := range []protocol.Operation{
+		transfer, protocol.Mint(transfer), protocol.Burn{Amount: transfer.Amount},
+		protocol.Transfer{To: transfer.To, Amount: protocol.MaxAmount()},
+		reference.Transfer{Transfer: transfer, Reference: "INV-1"},
+		settlement.Settlement{Legs: []settlement.Leg{leg, leg}},
+	} {
+		if operation.Format().Version > version {
+			continue
+		}
+		group.Go(func() error {
+			expiryMs := uint64(time.Now().UnixMilli()) + validityMs
+			transaction, err := protocol.NewBody(connection.GetGenesisHash(), expiryMs, height, operation, issuer.PublicKey()).Sign(issuer)
+			if err == nil {
+				_, err = connection.Submit(ctx, transaction)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
