@@ -101,12 +101,17 @@ func newDevnetPrepareCommand() *cobra.Command {
 
 func newDevnetMergeCommand() *cobra.Command {
 	var options devnet.MergeOptions
-	var outputPath string
+	var outputPath, partitionsPath string
 	command := &cobra.Command{
 		Use:   "merge DIRECTORY",
 		Short: "Merge the summaries of a fleet's machines, found below DIRECTORY, into report.json",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if partitionsPath != "" {
+				if err := options.LoadPartitions(partitionsPath); err != nil {
+					return err
+				}
+			}
 			summaries, err := devnet.LoadSummaries(arguments[0])
 			if err != nil {
 				return err
@@ -123,6 +128,6 @@ func newDevnetMergeCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&outputPath, "output", "", "path of the report (default: DIRECTORY/report.json)")
-	command.Flags().BoolVar(&options.HasExternalFaults, "external-faults", false, "skip the liveness check, because faults outside the scenario left no quorum")
+	command.Flags().StringVar(&partitionsPath, "partitions", "", "JSON file of the partitions that were applied from outside the scenario")
 	return command
 }

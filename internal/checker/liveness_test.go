@@ -8,6 +8,31 @@ import (
 	"nerova.example/ledger/internal/node/nodeinfo"
 )
 
+// checkStall judges blocks of version 2 that commit each second until 30 s, and
+// next at 60 s. Validator 3 is stopped, so the quorum depends on validator 0.
+func checkStall(t *testing.T, observations []Observation, partitions ...Partition) Violations {
+	f := newGenesisFixture(t, 1)
+	f.timeline.EndMs, f.timeline.Observations[3].Process = 61_000, ProcessStopped
+	f.timeline.Observations = append(f.timeline.Observations, observations...)
+	for _, partition := range partitions {
+		f.timeline.AddPartition(partition)
+	}
+	blocks, commits := make([]BlockSummary, 32), make(commitTimes, 32)
+	for height := range blocks {
+		blocks[height].NextVersion, commits[height] = 2, int64(height)*1000
+	}
+	commits[31] = 60_000
+	return checkLiveness(f.timeline, f.genesis.Checkpoint().NextValidators, blocks, commits)
+}
+
+func TestExternalPartitionExcusesOnlyTheTimeWithoutAQuorum(t *testing.T) {
+	require.Empty(t, checkStall(t, nil, Partition{35_000, 55_000, []int{0}}))
+	require.Empty(t, checkStall(t, nil, Partition{35_000, 45_000, []int{0}}, Partition{40_000, 55_000, []int{1}}))
+	require.NotEmpty(t, checkStall(t, nil, Partition{35_001, 55_000, []int{0}}))
+	require.NotEmpty(t, checkStall(t, nil, Partition{35_000, 54_999, []int{0}}))
+	require.NotEmpty(t, checkStall(t, nil, Partition{30_000, 60_000, []int{3}}))
+}
+
 func TestLiveness(t *testing.T) {
 	observe := func(atMs int64, process ProcessState, mode nodeinfo.Mode, edits ...func(*Observation)) Observation {
 		observation := Observation{AtMs: atMs, Process: process, Release: 3, Mode: mode}
@@ -25,8 +50,6 @@ func TestLiveness(t *testing.T) {
 	downgrade := func(o *Observation) { o.Release = 1 }
 	const voting, starting, fenced, catchingUp = nodeinfo.ModeVoting, nodeinfo.ModeStarting, nodeinfo.ModeFenced, nodeinfo.ModeCatchingUp
 
-	// Blocks of version 2 commit each second until 30 s, and then none until 60 s.
-	// Validator 3 is stopped, so the quorum depends on validator 0.
 	for name, test := range map[string]struct {
 		isViolation  bool
 		observations []Observation
@@ -55,15 +78,7 @@ func TestLiveness(t *testing.T) {
 		"fenced again after voting":   {true, []Observation{stop(1000), run(2000, voting, loseDisk), run(30_000, fenced, loseDisk)}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newGenesisFixture(t, 1)
-			f.timeline.EndMs, f.timeline.Observations[3].Process = 61_000, ProcessStopped
-			f.timeline.Observations = append(f.timeline.Observations, test.observations...)
-			blocks, commits := make([]BlockSummary, 32), make(commitTimes, 32)
-			for height := range blocks {
-				blocks[height].NextVersion, commits[height] = 2, int64(height)*1000
-			}
-			commits[31] = 60_000
-			violations := checkLiveness(f.timeline, f.genesis.Checkpoint().NextValidators, blocks, commits)
+			violations := checkStall(t, test.observations)
 			require.Equal(t, test.isViolation, len(violations) > 0, "%v", violations)
 		})
 	}

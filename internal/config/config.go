@@ -14,6 +14,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"nerova.example/ledger/internal/vfs"
 	"nerova.example/ledger/protocol"
 )
 
@@ -120,7 +121,7 @@ func (c *Config) Save(home string) error {
 	if err != nil {
 		return fmt.Errorf("encode configuration: %w", err)
 	}
-	return os.WriteFile(FilePath(home), contents, 0o644)
+	return vfs.WriteFileAtomically(vfs.OS, FilePath(home), contents)
 }
 
 func (c *Config) listPaths() []*string {

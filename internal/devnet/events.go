@@ -86,11 +86,13 @@ func (v *validator) runEvent(eventIndex int, event scenario.Event, startTime tim
 	}
 	v.network.logf("%s  %s", formatElapsed(startTime), description)
 	err := v.applyAction(event)
-	v.updateState(func() { v.record.NextEventIndex = eventIndex + 1 })
-	if err := errors.Join(err, v.saveRecord()); err != nil {
-		return fmt.Errorf("%s at %d ms: %w", description, event.AtMs, err)
-	}
-	return nil
+	v.updateState(func() {
+		v.record.NextEventIndex = eventIndex + 1
+		if err != nil {
+			v.record.Failures = append(v.record.Failures, fmt.Sprintf("%s at %d ms: %v", description, event.AtMs, err))
+		}
+	})
+	return v.saveRecord()
 }
 
 // ApplyEvent applies an event now, whatever its time, and returns when it is

@@ -18,9 +18,21 @@ const ViolationRunFailure = "run_failure"
 
 // MergeOptions describes what the runner could not observe.
 type MergeOptions struct {
-	// HasExternalFaults turns the liveness check off, because faults outside the
-	// scenario may have left no quorum.
-	HasExternalFaults bool
+	// Partitions were applied to the network from outside the scenario.
+	Partitions []checker.Partition
+}
+
+// LoadPartitions reads Partitions from a JSON file.
+func (o *MergeOptions) LoadPartitions(path string) error {
+	if err := readJSON(path, &o.Partitions); err != nil {
+		return err
+	}
+	for index, partition := range o.Partitions {
+		if partition.EndMs <= partition.StartMs || len(partition.Validators) == 0 {
+			return fmt.Errorf("%s: partition %d needs validators and an end_ms above its start_ms", path, index)
+		}
+	}
+	return nil
 }
 
 // merger accumulates the summaries of one run.
@@ -113,11 +125,11 @@ func (m *merger) buildReport(options MergeOptions) *Report {
 	if len(m.run.Nodes) == 0 {
 		m.run.Timeline.EndMs = 0
 	}
+	for _, partition := range options.Partitions {
+		m.run.Timeline.AddPartition(partition)
+	}
 	report := &m.report
 	report.Summary, report.Verdict = m.statistics.Summarize(), *checker.Judge(m.run)
-	if options.HasExternalFaults {
-		report.Violations = slices.DeleteFunc(report.Violations, func(v checker.Violation) bool { return v.Kind == checker.KindLiveness })
-	}
 	report.Violations = slices.Insert(report.Violations, 0, m.failures...)
 	report.computeBlockFigures(m.reference.Genesis.Version)
 	return report

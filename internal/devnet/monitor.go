@@ -66,6 +66,12 @@ func (v *validator) monitorProcess(ctx context.Context) {
 	repeatUntilDone(ctx, monitorInterval, func() {
 		v.sampleUsage()
 		v.pollStatus(ctx)
+		// Only a fleet run can be resumed.
+		if v.network.options.Fleet != nil && v.isRecordOutdated() {
+			if err := v.saveRecord(); err != nil {
+				v.network.logf("validator %d: %v", v.index, err)
+			}
+		}
 	})
 }
 
@@ -94,6 +100,9 @@ func (v *validator) pollStatus(ctx context.Context) {
 		case err != nil:
 			v.status.isFresh, v.status.reason = false, err.Error()
 		default:
+			if answer.GetIsCurrent() && answer.GetHeight() > v.status.height {
+				v.lastCommitTime = time.Now()
+			}
 			v.status = nodeStatus{
 				mode: nodeinfo.Mode(answer.GetMode()), reason: answer.GetReason(), height: answer.GetHeight(),
 				version: answer.GetProtocolVersion(), isCurrent: answer.GetIsCurrent(), isFresh: true,

@@ -193,6 +193,7 @@ func (r *runner) summarizeValidators() {
 		v.mutex.Lock()
 		reports[position].Usage = v.usage.computeUsage(r.startTime, r.Trace)
 		reports[position].Restarts = v.restarts.listRestarts(r.startTime)
+		r.summary.Failures = append(r.summary.Failures, v.record.Failures...)
 		for _, observation := range v.record.Observations {
 			observation.AtMs -= r.startTime.UnixMilli()
 			r.summary.Observations = append(r.summary.Observations, observation)

@@ -19,8 +19,11 @@ import (
 // stopTimeout is far above a node's drain time, so that only a hang exceeds it.
 const stopTimeout = 30 * time.Second
 
+// stallThreshold is well below the longest gap between commits that the checker permits.
+const stallThreshold = 2 * time.Second
+
 // record is the content of runner.json: what the runner needs to continue after
-// its own restart. It is saved after every event.
+// its own restart. It is saved after every event and every new observation.
 type record struct {
 	Release     int    `json:"release"`
 	Binary      string `json:"binary"`
@@ -29,6 +32,10 @@ type record struct {
 	HasLostDisk bool   `json:"has_lost_disk"`
 	// NextEventIndex follows the last event that was applied to this validator.
 	NextEventIndex int `json:"next_event_index"`
+	// Failures are the errors of those events.
+	Failures []string `json:"failures,omitempty"`
+	// SavedAtMs is the Unix time up to which Observations is known to be complete.
+	SavedAtMs int64 `json:"saved_at_ms"`
 	// Observations are in Unix time, because they begin before the trace clock is set.
 	Observations []checker.Observation `json:"observations"`
 }
@@ -51,6 +58,8 @@ type validator struct {
 	status   nodeStatus
 	usage    usageMeter
 	restarts restartMeter
+	// lastCommitTime is when a poll last showed a new, current height.
+	lastCommitTime time.Time
 }
 
 // updateState applies change under the mutex and records the state that results.
@@ -86,19 +95,29 @@ func (v *validator) saveRecord() error {
 	v.fileMutex.Lock()
 	defer v.fileMutex.Unlock()
 	v.mutex.Lock()
+	v.record.SavedAtMs = v.network.readClockMs()
 	snapshot := v.record
 	v.mutex.Unlock()
 	return writeJSON(filepath.Join(v.home, recordFileName), snapshot)
 }
 
-// loadRecord also records that the process ended with the previous runner. The
-// time of the last stored block is the latest at which it is known to have run.
+// isRecordOutdated reports whether a power loss would now hide a crash or a stall
+// from the checker. While blocks commit, their times show that the process ran.
+func (v *validator) isRecordOutdated() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	isStalled := v.state == checker.ProcessRunning && time.Since(v.lastCommitTime) > stallThreshold
+	return isStalled || v.record.Observations[len(v.record.Observations)-1].AtMs >= v.record.SavedAtMs
+}
+
+// loadRecord also records that the process ended with the previous runner, at
+// the latest time at which it is known to have run.
 func (v *validator) loadRecord() error {
 	if err := readJSON(filepath.Join(v.home, recordFileName), &v.record); err != nil || len(v.record.Observations) == 0 {
 		return err
 	}
 	stop := v.record.Observations[len(v.record.Observations)-1]
-	stop.AtMs, stop.Process, stop.Mode = max(stop.AtMs+1, v.readLastBlockTimeMs()), checker.ProcessStopped, ""
+	stop.AtMs, stop.Process, stop.Mode = max(stop.AtMs+1, v.record.SavedAtMs, v.readLastBlockTimeMs()), checker.ProcessStopped, ""
 	v.record.Observations = append(v.record.Observations, stop)
 	return nil
 }
