@@ -8,7 +8,7 @@ import (
 const (
 	leafCacheShardCount = 128
 	// leafCacheWayCount is high enough that one block's leaves rarely overflow a set.
-	leafCacheWayCount = 8
+	leafCacheWayCount = 16
 )
 
 // leafCache is a set-associative cache of verified leaves, which evicts the least

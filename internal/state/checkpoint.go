@@ -121,15 +121,16 @@ func (w *checkpointWriter) writeSubtree(c child, at position) (_ reference, err 
 }
 
 // writeChildren returns a copy of a dirty branch in which every child has a page.
-func (w *checkpointWriter) writeChildren(branch *node, at position) (*node, error) {
+func (w *checkpointWriter) writeChildren(branch *node, at position) (_ *node, err error) {
 	written := *branch
-	written.references, written.dirty = make([]reference, 0, len(branch.references)), nil
-	for c, childPosition := range newSubtree(branch, at).iterateChildren {
-		r, err := w.writeSubtree(c, childPosition)
-		if err != nil {
+	written.references, written.dirty = slices.Clone(branch.references), nil
+	for index, dirty := range branch.dirty {
+		r := &written.references[index]
+		if dirty == nil {
+			w.sharedPages.addPages(r)
+		} else if *r, err = w.writeSubtree(child{*r, dirty}, newSubtree(branch, at).locateChild(index)); err != nil {
 			return nil, err
 		}
-		written.references = append(written.references, r)
 	}
 	return &written, nil
 }
@@ -165,8 +166,14 @@ func (w *checkpointWriter) freeSubtree(c child, at position, livePages *pageSet)
 	} else if err != nil {
 		return err
 	}
-	for freed, freedPosition := range newSubtree(branch, at).iterateChildren {
-		if err := w.freeSubtree(freed, freedPosition, livePages); err != nil {
+	for index := range branch.references {
+		r := &branch.references[index]
+		if w.sharedPages.containsPage(r.page) {
+			continue
+		}
+		if r.isLeaf() {
+			livePages.removePages(r)
+		} else if err := w.freeSubtree(child{reference: *r}, newSubtree(branch, at).locateChild(index), livePages); err != nil {
 			return err
 		}
 	}

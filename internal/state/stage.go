@@ -93,6 +93,11 @@ func (s *stager) stageSubtree(previous subtree, e edit) (span, error) {
 		return span{}, err
 	}
 	s.recordReplacedNode(previous.getFirstChild(), previous.position)
+	if previous.getFirstChild().level == 1 {
+		if result, isPatched := s.patchBranch(contents, previous.position, e); isPatched {
+			return result, nil
+		}
+	}
 	if !previous.isLeaf() {
 		result, err := s.stageSubtree(newSubtree(contents, previous.position), e)
 		result.previousBranch = contents

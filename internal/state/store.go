@@ -28,10 +28,10 @@ var (
 )
 
 const (
-	// defaultCacheSize holds the leaves of about 10 million balances. Above
-	// largeStateSize it is halved: the second half would add few hits, and branches
-	// need the memory.
+	// defaultCacheSize holds the leaves of about 10 million balances. With half of it,
+	// a checkpoint's leaves evicted those of a cold block before it was staged.
 	defaultCacheSize = 768 << 20
+	// largeStateSize is the live size above which the store uses direct I/O.
 	largeStateSize   = 2 << 30
 	// maxCachedBranchCount holds every branch of about 900 GB of entries.
 	maxCachedBranchCount = 5_000_000
@@ -42,7 +42,7 @@ type Options struct {
 	// ReadOnly opens the store without writing to it; Commit then fails.
 	ReadOnly bool
 	// CacheSize bounds the bytes of cached leaves, each counted as one page. The
-	// default is 768 MiB, or 384 MiB for more than 2 GiB of pages.
+	// default is 768 MiB.
 	CacheSize int64
 	// HasManualCheckpoints leaves checkpoints to Checkpoint and Close, so that the
 	// store writes only on the caller's goroutine and in a deterministic order. It
@@ -125,18 +125,10 @@ func openStore(fs vfs.FS, directory string, options Options, prepareManifest fun
 		return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), lock.Close())
 	}
 	s.setDurable(durable)
-	s.configureCaches()
+	s.pages.leaves.setMaxSize(cmp.Or(options.CacheSize, defaultCacheSize))
+	s.pages.branches.maxCount = maxCachedBranchCount
 	s.publishView(durable.height, newRootSubtree(child{reference: durable.root}))
 	return s, nil
-}
-
-func (s *Store) configureCaches() {
-	cacheSize := int64(defaultCacheSize)
-	if s.liveSize.Load() > largeStateSize {
-		cacheSize /= 2
-	}
-	s.pages.leaves.setMaxSize(cmp.Or(s.options.CacheSize, cacheSize))
-	s.pages.branches.maxCount = maxCachedBranchCount
 }
 
 func (s *Store) openPageFile() (err error) {

@@ -47,7 +47,7 @@ func requireIntact(t require.TestingT, fs vfs.FS) Summary {
 
 func drawOptions(t *rapid.T) Options {
 	return Options{
-		CacheSize:         rapid.SampledFrom([]int64{1, 2 << 20, 0}).Draw(t, "CacheSize"),
+		CacheSize:         rapid.SampledFrom([]int64{1, 8 << 20, 0}).Draw(t, "CacheSize"),
 		maxChildCount:     rapid.SampledFrom([]int{2, 5, 20, 0}).Draw(t, "maxChildCount"),
 		maxChunkPageCount: rapid.SampledFrom([]int{1, 8, 0}).Draw(t, "maxChunkPageCount"),
 	}

@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"nerova.example/ledger/protocol"
@@ -46,31 +45,37 @@ func (s subtree) getFirstChild() child { return s.branch.getChild(s.start) }
 
 func (s subtree) getReferences() []reference { return s.branch.references[s.start:s.end] }
 
+// findMiddle returns the index of the first child of the right half.
+func (s subtree) findMiddle() int {
+	// A corrupt branch may lack the fork. Any split then leads to a hash mismatch.
+	return s.start + 1 + max(0, bytes.IndexByte(s.branch.forkDepths[s.start+1:s.end], uint8(s.depth)))
+}
+
 // split returns the halves of a subtree of several children, indexed by key bit.
 func (s subtree) split() [2]subtree {
-	// A corrupt branch may lack the fork. Any split then leads to a hash mismatch.
-	middle := 1 + max(0, bytes.IndexByte(s.branch.forkDepths[s.start+1:s.end], uint8(s.depth)))
+	middle := s.findMiddle()
 	return [2]subtree{
-		{s.branch, s.start, s.start + middle, min(2*s.heapIndex, topHashCount), s.appendBit(0)},
-		{s.branch, s.start + middle, s.end, min(2*s.heapIndex+1, topHashCount), s.appendBit(1)},
+		{s.branch, s.start, middle, min(2*s.heapIndex, topHashCount), s.appendBit(0)},
+		{s.branch, middle, s.end, min(2*s.heapIndex+1, topHashCount), s.appendBit(1)},
 	}
+}
+
+// locateChild returns the position of the branch's child at index.
+func (s subtree) locateChild(index int) position {
+	for s.end-s.start > 1 {
+		if middle := s.findMiddle(); index < middle {
+			s.end, s.position = middle, s.appendBit(0)
+		} else {
+			s.start, s.position = middle, s.appendBit(1)
+		}
+	}
+	return s.position
 }
 
 // iterateChildren yields the children and their positions in key order.
 func (s subtree) iterateChildren(yield func(child, position) bool) {
-	keyHead := s.keyHead
 	for index := s.start; index < s.end; index++ {
-		// A child is directly below the deeper of the forks on its two sides.
-		depth := s.depth
-		if index > s.start {
-			forkDepth := s.branch.references[index].forkDepth
-			forkBit := uint32(1) << 31 >> forkDepth
-			keyHead, depth = keyHead&^(math.MaxUint32>>forkDepth)|forkBit, int(forkDepth)+1
-		}
-		if index+1 < s.end {
-			depth = max(depth, int(s.branch.references[index+1].forkDepth)+1)
-		}
-		if !yield(s.branch.getChild(index), position{depth, keyHead}) {
+		if !yield(s.branch.getChild(index), s.locateChild(index)) {
 			return
 		}
 	}
