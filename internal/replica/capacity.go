@@ -70,12 +70,13 @@ func (c *capacity) addEstimate(count int) {
 func (c *capacity) getMaxBlockCount() int { return c.blockLimit * 5 / 4 }
 
 // recordFailedRound shrinks the next block below one that did not commit in
-// time. The backlog of a failed round would otherwise make it larger.
+// time. The backlog of a failed round would otherwise make it larger. The round may
+// have failed for another reason, so one failure leaves at least a quarter of the limit.
 func (r *Replica) recordFailedRound() {
 	c, count := &r.capacity, r.current.round.transactionCount
 	if count >= minBlockLimit && !r.current.hasRejection() {
 		c.estimates = nil
-		c.blockLimit = max(minBlockLimit, min(count*3/4, c.blockLimit/2))
+		c.blockLimit = max(minBlockLimit, c.blockLimit/4, min(count*3/4, c.blockLimit/2))
 	}
 }
 

@@ -11,11 +11,9 @@ import (
 )
 
 const (
-	// A proposer streams a segment once minSegmentCount transactions wait and
-	// minSegmentInterval has passed. Smaller segments cost more messages than
-	// they save time after the cutoff.
-	minSegmentCount    = 500
-	minSegmentInterval = 120 * time.Millisecond
+	// minSegmentCount is the fewest transactions streamed ahead of the cutoff.
+	// Smaller segments cost more messages than they save time after it.
+	minSegmentCount = 400
 	// A proposer sends segments before it has verified them, so that it and the
 	// validators verify at the same time. maxUnverifiedCount bounds the work that a
 	// faulty sender can cause that way, and the wait after the cutoff.
@@ -60,9 +58,6 @@ func (r *Replica) handleForward(sender *peer, message wire.Forward) {
 		return
 	}
 	h.draft.addTransactions(sender, message.Transactions, r.capacity.blockLimit, len(h.peers))
-	if len(h.draft.queued) >= minSegmentCount && r.isDue(h.draft.segmentAt+minSegmentInterval) {
-		r.requestAdvance()
-	}
 }
 
 // addTransactions keeps a share of the count and of the size for each sender, so
@@ -116,11 +111,17 @@ func (d *draft) releaseCommitted(results []protocol.Result) {
 	}
 }
 
-// streamDraft sends a segment ahead of the cutoff if enough transactions wait.
-// It leaves half of the segments for the cutoff and for later rounds.
-func (r *Replica) streamDraft(h *height, round uint32) {
+// streamDraft sends a segment ahead of cutoffAt after each wave of forwarded
+// batches, so that the last segment holds only the last, short wave. It leaves
+// half of the segments for the cutoff and for later rounds.
+func (r *Replica) streamDraft(h *height, round uint32, cutoffAt time.Duration) {
 	d := &h.draft
-	if d.countSendable() >= minSegmentCount && len(d.segments) < broadcast.MaxSegments/2 && r.isDue(d.segmentAt+minSegmentInterval) {
+	if !r.isDue(computeFlushTime(d.segmentAt, cutoffAt)) {
+		return
+	}
+	d.segmentAt = r.environment.Now()
+	r.requestAdvance()
+	if d.countSendable() >= minSegmentCount && len(d.segments) < broadcast.MaxSegments/2 {
 		r.flushDraft(h, round)
 	}
 }
@@ -148,7 +149,7 @@ func (r *Replica) flushDraft(h *height, round uint32) {
 			d.segments = append(d.segments, r.sendSegment(h, round, transactions))
 		}
 	}
-	d.queued, d.segmentAt = d.queued[count:], r.environment.Now()
+	d.queued = d.queued[count:]
 }
 
 // splitBySize cuts transactions into runs whose encodings have at most maxSize bytes.

@@ -16,8 +16,8 @@ const (
 	// Batches leave every forwardInterval, counted back from finalForwardInterval
 	// before the last one. Only the last batch affects latency, and keeping it
 	// small shortens the work after the cutoff.
-	forwardInterval      = 200 * time.Millisecond
-	finalForwardInterval = 100 * time.Millisecond
+	forwardInterval      = 180 * time.Millisecond
+	finalForwardInterval = 70 * time.Millisecond
 
 	// relayHeight marks a follower's batch, which the recipient forwards on.
 	relayHeight = 0

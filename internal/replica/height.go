@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -77,6 +78,12 @@ func (r *Replica) newHeight(number uint64, validators *protocol.ValidatorSet) *h
 			h.otherKeys = append(h.otherKeys, member.key)
 		}
 	}
+	// Sending to 150 peers takes about 15 ms, so the farthest go first.
+	roundTrips := make(map[protocol.PublicKey]time.Duration, len(h.peers))
+	for _, member := range h.peers {
+		roundTrips[member.key] = r.getRoundTrip(member)
+	}
+	slices.SortStableFunc(h.otherKeys, func(a, b protocol.PublicKey) int { return cmp.Compare(roundTrips[b], roundTrips[a]) })
 	return h
 }
 

@@ -19,7 +19,7 @@ func (r *Replica) advanceProposing() {
 	}
 	round, highest := h.machine.Round(), h.machine.HighestCertificate()
 	if h.round.isClosed && r.chooseProposer(r.next, 0) == r.self {
-		r.streamDraft(r.next, 0)
+		r.streamDraft(r.next, 0, h.round.getCutoff()+r.getBlockInterval())
 	}
 	switch {
 	case h.machine.CommitCertificate() != nil || h.machine.Step() != 0:
@@ -44,7 +44,7 @@ func (r *Replica) proposeNewBlock(round uint32) {
 	}
 	if h.round.cutoffTimeMs == 0 {
 		if !r.isDue(h.round.getCutoff()) {
-			r.streamDraft(h, round)
+			r.streamDraft(h, round, h.round.getCutoff())
 			return
 		}
 		h.round.cutoffTimeMs = r.environment.WallTimeMs()
