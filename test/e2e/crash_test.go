@@ -107,7 +107,7 @@ func TestReturningValidatorCatchesUpBeforeItAnswers(t *testing.T) {
 // Blocks are limited to about 100 transactions a second, so that ten times the capacity costs little CPU time.
 func TestOverloadIsRefusedWhileBlocksCommit(t *testing.T) {
 	t.Parallel()
-	const maxPendingCount = 200
+	const maxPendingCount, maxBlockTransactionCount = 200, 50
 	plan := newFastScenario(4, 3)
 	plan.Binaries = map[int]string{3: faultSmallBlocks}
 	run := startCheckedRun(t, plan, writeTrace(t, newWorkload(4, 10_000, 1000)))
@@ -121,6 +121,9 @@ func TestOverloadIsRefusedWhileBlocksCommit(t *testing.T) {
 	result := run.collectResult()
 
 	require.Empty(t, result.Violations)
+	for _, block := range result.Blocks {
+		require.LessOrEqual(t, int(block.TransactionCount), maxBlockTransactionCount, "faultSmallBlocks had no effect at height %d", block.Height)
+	}
 	require.Greater(t, result.Outcomes[loadgen.OutcomeRefused], result.Outcomes[loadgen.OutcomeSucceeded])
 	require.Equal(t, result.Outcomes[loadgen.OutcomeSucceeded], result.Checked.Transactions, "no refused transaction executes")
 	for _, record := range result.history {

@@ -90,6 +90,13 @@ func (r *Replica) proposeUnchecked(transactions protocol.Transactions) protocol.
 	return header.ComputeHash()
 }
 
+// addEstimate would raise the block limit to minBlockLimit between a decision and its commit.
+func (c *capacity) addEstimate(count int) {
+	if release.Fault != "small-blocks" {
+		c.addEstimateWithoutFault(count)
+	}
+}
+
 func (r *Replica) updateAdmissionLimit(committedCount, leftBehindCount int) {
 	if release.Fault == "small-blocks" {
 		r.capacity.blockLimit = 25
