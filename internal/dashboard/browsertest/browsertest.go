@@ -63,7 +63,10 @@ func startBrowser(t *testing.T) *rod.Browser {
 		process.Kill()
 		process.Cleanup()
 	})
-	return rod.New().ControlURL(controlURL).NoDefaultDevice().WithPanic(func(failure any) { t.Fatal(failure) }).MustConnect()
+	browser := rod.New().ControlURL(controlURL).NoDefaultDevice().WithPanic(func(failure any) { t.Fatal(failure) }).MustConnect()
+	// A killed browser leaves its temporary directory behind. The kill follows if this fails.
+	t.Cleanup(func() { _ = browser.Timeout(waitTimeout).Close() })
+	return browser
 }
 
 func (p *Page) watchErrors() {
