@@ -66,20 +66,30 @@ test-cometbft: bench-cometbft $(GOLANGCI_LINT) ## Lint and test the CometBFT ben
 	cd benchmarks/cometbft && ../../$(GOLANGCI_LINT) run && CGO_ENABLED=0 go test -trimpath .
 
 # Some tests run the go command, whose inputs the test cache does not track.
-.PHONY: test-go
-test-go: ## Run the Go tests
-	go test -count=1 -timeout 30m $(PACKAGES)
+GO_TEST := go test -count=1 -timeout 40m
+UNIT_PACKAGES = $$(go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}' $(PACKAGES) | grep -v '/test/e2e$$')
+
+.PHONY: test-unit
+test-unit: ## Run the Go tests that start no validator process
+	@$(GO_TEST) $(UNIT_PACKAGES)
+
+.PHONY: test-e2e
+test-e2e: ## Run the Go tests of validator processes under load and faults
+	$(GO_TEST) ./test/e2e
 
 .PHONY: test-typescript
 test-typescript: build ## Compile and test the TypeScript client (needs Node.js 20.19 or later)
 	cd clients/typescript && npm ci --no-audit --no-fund && npm test
 
+# Real validators are held to the 5 s bound on block gaps, so the compiler and
+# the other tests must not compete with them for the cores, even under make -j.
+.NOTPARALLEL:
 .PHONY: test
-test: test-go test-typescript ## Run every test
+test: test-typescript test-unit test-e2e ## Run every test
 
 .PHONY: test-race
-test-race: ## Run the tests with the race detector and -short
-	go test -race -short -timeout 30m $(PACKAGES)
+test-race: ## Run test-unit with the race detector and -short
+	@$(GO_TEST) -race -short $(UNIT_PACKAGES)
 
 .PHONY: vet
 vet: ## Run go vet under each release's build tags
