@@ -99,6 +99,10 @@ func (n *network) Send(message wire.Message, recipients ...protocol.PublicKey) {
 }
 
 func (n *network) GetPeerInfo(peer protocol.PublicKey) (transport.PeerInfo, bool) {
+	// The replica creates its first height before the transport starts.
+	if n.transport == nil {
+		return transport.PeerInfo{}, false
+	}
 	return n.transport.GetPeerInfo(peer)
 }
 
