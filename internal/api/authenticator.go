@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/api/credentials"
+	"nerova.example/ledger/internal/periodic"
 	"nerova.example/ledger/protocol"
 )
 
@@ -99,20 +100,18 @@ func newAuthenticationError(message string) error {
 }
 
 func (a *authenticator) watchTokensFile(ctx context.Context) {
+	if !a.requiresToken() {
+		return
+	}
 	var loggedMessage string
-	for a.requiresToken() {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(tokensReloadInterval):
-		}
+	periodic.RunTask(ctx, tokensReloadInterval, func() {
 		if err := a.loadTokens(); err == nil {
 			loggedMessage = ""
 		} else if err.Error() != loggedMessage {
 			loggedMessage = err.Error()
 			a.logger.Error("reload api.tokens_file", "path", a.path, "error", err)
 		}
-	}
+	})
 }
 
 // loadTokens applies the valid lines of the file, so that a typing error neither

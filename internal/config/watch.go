@@ -5,6 +5,8 @@ import (
 	"context"
 	"os"
 	"time"
+
+	"nerova.example/ledger/internal/periodic"
 )
 
 const watchInterval = 500 * time.Millisecond
@@ -14,19 +16,12 @@ const watchInterval = 500 * time.Millisecond
 // does not report a file that an editor has only partly written.
 func Watch(ctx context.Context, home string, handle func(*Config, error)) {
 	var previous, reported []byte
-	ticker := time.NewTicker(watchInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	periodic.RunTask(ctx, watchInterval, func() {
 		contents, err := os.ReadFile(FilePath(home))
 		if err == nil && bytes.Equal(contents, previous) && !bytes.Equal(contents, reported) {
 			reported = contents
 			handle(Load(home))
 		}
 		previous = contents
-	}
+	})
 }

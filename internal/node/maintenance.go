@@ -13,6 +13,7 @@ import (
 	"nerova.example/ledger/internal/catchup"
 	"nerova.example/ledger/internal/datadir"
 	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/periodic"
 )
 
 const (
@@ -48,18 +49,7 @@ func (n *Node) startMaintenance() {
 }
 
 func (n *Node) repeatUntilStopped(interval time.Duration, task func()) {
-	n.loop.workers.Go(func() { repeatUntilDone(n.loop.lifetime, interval, task) })
-}
-
-func repeatUntilDone(ctx context.Context, interval time.Duration, task func()) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(interval):
-			task()
-		}
-	}
+	n.loop.workers.Go(func() { periodic.RunTask(n.loop.lifetime, interval, task) })
 }
 
 func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Sometimes) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"nerova.example/ledger/internal/periodic"
 	"nerova.example/ledger/internal/state"
 	"nerova.example/ledger/internal/upgrade"
 	"nerova.example/ledger/protocol"
@@ -41,7 +42,7 @@ func (p *pinnedState) releaseIfIdle(minIdleTime time.Duration) {
 
 // expirePinnedState runs as a worker, so the view is released before the store closes.
 func (n *Node) expirePinnedState() {
-	repeatUntilDone(n.loop.lifetime, pinTimeout, func() { n.pinned.releaseIfIdle(pinTimeout) })
+	periodic.RunTask(n.loop.lifetime, pinTimeout, func() { n.pinned.releaseIfIdle(pinTimeout) })
 	n.pinned.releaseIfIdle(0)
 }
 

@@ -13,6 +13,7 @@ import (
 	"nerova.example/ledger/internal/datadir"
 	"nerova.example/ledger/internal/genesis"
 	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/internal/periodic"
 	"nerova.example/ledger/internal/rules"
 	"nerova.example/ledger/internal/snapshot"
 	"nerova.example/ledger/internal/vfs"
@@ -86,7 +87,7 @@ func (s *Synchronizer) Run(ctx context.Context) error {
 	loop := s.network.loop
 	loop.workers.Go(func() { _ = loop.run(func() {}) }) // Only Close stops it, without an error.
 	logContext, stopLogging := context.WithCancel(ctx)
-	go repeatUntilDone(logContext, progressLogInterval, func() {
+	go periodic.RunTask(logContext, progressLogInterval, func() {
 		logger.Info("loading a snapshot", "progress", s.client.GetProgress().String(), "peer_count", len(s.client.ListConnected()))
 	})
 	err := s.client.Run(ctx)

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/periodic"
 	"nerova.example/ledger/internal/transport"
 	"nerova.example/ledger/internal/vfs"
 	"nerova.example/ledger/internal/vfs/checksum"
@@ -113,17 +114,8 @@ func (d *Directory) SetConfiguredNodes(nodes []config.PeerNode) {
 
 // Run requests, applies and saves records until ctx ends. SetValidators must precede it.
 func (d *Directory) Run(ctx context.Context) {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			d.handleTick()
-		case <-ctx.Done():
-			d.saveBook()
-			return
-		}
-	}
+	periodic.RunTask(ctx, tickInterval, d.handleTick)
+	d.saveBook()
 }
 
 func (d *Directory) handleTick() {
