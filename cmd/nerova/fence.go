@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/node"
+	"nerova.example/ledger/internal/datadir"
 )
 
 func init() { registerCommand(newFenceCommand) }
@@ -35,7 +35,7 @@ func newFenceCommand() *cobra.Command {
 		if !*isRiskAccepted {
 			return newUsageError("nothing was changed, because --%s is not set.\n\n%s", acceptRiskFlag, fenceWarning)
 		}
-		key, err := node.OverrideFence(*home)
+		key, err := datadir.OverrideFence(*home)
 		if err != nil {
 			return err
 		}

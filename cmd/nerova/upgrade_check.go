@@ -11,8 +11,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/daemon"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/internal/datadir"
 	"nerova.example/ledger/internal/release"
 	"nerova.example/ledger/internal/upgrade"
 )
@@ -35,9 +34,8 @@ func newUpgradeCheckCommand() *cobra.Command {
 			return newUsageError("--blocks is %d, expected at least 1", *blockCount)
 		}
 		_, configErr := config.Load(*home)
-		_, keyErr := keyfile.Load(config.KeyPath(*home))
-		document, genesisErr := genesis.Load(config.GenesisPath(*home))
-		if err := cmp.Or(configErr, keyErr, genesisErr); err != nil {
+		_, document, identityErr := datadir.LoadIdentity(*home)
+		if err := cmp.Or(configErr, identityErr); err != nil {
 			return fmt.Errorf("this binary would not start: %w", err)
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)

@@ -12,10 +12,6 @@ import (
 
 	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/keyfile"
-	"nerova.example/ledger/internal/signer"
-	"nerova.example/ledger/internal/snapshot"
 	"nerova.example/ledger/internal/state"
 	"nerova.example/ledger/internal/vfs"
 )
@@ -94,88 +90,4 @@ func copyFile(ctx context.Context, sourcePath, directory string, size int64, lim
 		}
 	}
 	return vfs.OS.SyncDirectory(directory)
-}
-
-// Restore copies a backup into the home directory of a stopped node, verifies the
-// copy and then activates it. It sets aside the previous state and blocks, and
-// keeps the signing record.
-func Restore(ctx context.Context, backupDirectory, home string) (Summary, error) {
-	keySigner, err := openSigner(home)
-	if err != nil {
-		return Summary{}, err
-	}
-	defer keySigner.Close()
-	staging := filepath.Join(config.DataDirectory(home), "restore"+vfs.TemporarySuffix)
-	defer os.RemoveAll(staging)
-	if err := stageBackup(ctx, backupDirectory, home, staging); err != nil {
-		return Summary{}, err
-	}
-	summary, err := Verify(ctx, staging)
-	if err != nil {
-		return Summary{}, fmt.Errorf("backup %s is invalid: %w", backupDirectory, err)
-	}
-	if err := snapshot.RecordSkippedCertificates(keySigner, 1, summary.Height); err != nil {
-		return Summary{}, err
-	}
-	// A crash between these steps leaves a node without state, which it recovers unattended.
-	if err := setAside(config.StateDirectory(home), config.BlocksDirectory(home), config.DivergencePath(home)); err != nil {
-		return Summary{}, err
-	}
-	for _, getDirectory := range []func(string) string{config.BlocksDirectory, config.StateDirectory} {
-		if err := renameDurably(getDirectory(staging), getDirectory(home)); err != nil {
-			return Summary{}, err
-		}
-	}
-	return summary, RemoveSnapshotRequest(home)
-}
-
-// openSigner also excludes a running node.
-func openSigner(home string) (*signer.Signer, error) {
-	key, keyErr := keyfile.Load(config.KeyPath(home))
-	document, genesisErr := genesis.Load(config.GenesisPath(home))
-	if err := errors.Join(keyErr, genesisErr); err != nil {
-		return nil, err
-	}
-	opened, err := signer.Open(vfs.OS, config.SignerDirectory(home), key, document.Hash())
-	return opened, explainLock(err)
-}
-
-func stageBackup(ctx context.Context, backupDirectory, home, staging string) error {
-	expected, err := genesis.Load(config.GenesisPath(home))
-	if err != nil {
-		return err
-	}
-	actual, err := genesis.Load(config.GenesisPath(backupDirectory))
-	if err != nil {
-		return fmt.Errorf("%s is not a complete backup: %w", backupDirectory, err)
-	}
-	if actual.Hash() != expected.Hash() {
-		return fmt.Errorf("backup %s belongs to network %s, expected %s", backupDirectory, actual.Hash(), expected.Hash())
-	}
-	if err := os.RemoveAll(staging); err != nil {
-		return err
-	}
-	for _, getDirectory := range []func(string) string{config.BlocksDirectory, config.StateDirectory} {
-		if err := copyDirectory(ctx, getDirectory(backupDirectory), getDirectory(staging)); err != nil {
-			return err
-		}
-	}
-	return expected.Save(config.GenesisPath(staging))
-}
-
-func copyDirectory(ctx context.Context, source, destination string) error {
-	entries, err := os.ReadDir(source)
-	if err := errors.Join(err, vfs.OS.MkdirAll(destination)); err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if err != nil {
-			return err
-		}
-		if err := copyFile(ctx, filepath.Join(source, entry.Name()), destination, info.Size(), rate.NewLimiter(rate.Inf, 0)); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -1,12 +1,11 @@
 // Package datadir operates on a node's data directory as a whole: it prepares
-// a repair, and verifies, backs up and restores the state and the block log.
+// a repair, overrides a fence, and verifies, backs up and restores the state and
+// the block log.
 package datadir
 
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -70,7 +69,7 @@ func RequestSnapshot(home, reason string, obsoletePaths ...string) error {
 			return err
 		}
 	}
-	return setAside(obsoletePaths...)
+	return renameWithTimestamp(obsoletePaths...)
 }
 
 // RequestRepair is RequestSnapshot that also ends the stop after a divergence.
@@ -78,8 +77,8 @@ func RequestRepair(home string) error {
 	return RequestSnapshot(home, "the operator requested a repair", config.DivergencePath(home))
 }
 
-// setAside durably appends the current time to the name of each path that exists.
-func setAside(paths ...string) error {
+// renameWithTimestamp durably appends the current time to the name of each path that exists.
+func renameWithTimestamp(paths ...string) error {
 	suffix := time.Now().UTC().Format(".20060102T150405.000000Z")
 	for _, path := range paths {
 		if !pathExists(path) {
@@ -97,25 +96,6 @@ func renameDurably(oldPath, newPath string) error {
 		return err
 	}
 	return vfs.OS.SyncDirectory(filepath.Dir(newPath))
-}
-
-// lockHome takes the lock that a node takes first and holds while it runs.
-func lockHome(home string) (io.Closer, error) {
-	if _, err := os.Stat(config.GenesisPath(home)); err != nil {
-		return nil, fmt.Errorf("%s is not a node's home directory: %w", home, err)
-	}
-	if err := vfs.OS.MkdirAll(config.SignerDirectory(home)); err != nil {
-		return nil, err
-	}
-	lock, err := vfs.OS.LockDirectory(config.SignerDirectory(home))
-	return lock, explainLock(err)
-}
-
-func explainLock(err error) error {
-	if errors.Is(err, vfs.ErrLocked) {
-		return fmt.Errorf("stop the node first: %w", err)
-	}
-	return err
 }
 
 func pathExists(path string) bool {

@@ -13,8 +13,7 @@ import (
 
 	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/internal/datadir"
 	"nerova.example/ledger/internal/mempool"
 	"nerova.example/ledger/internal/node/nodeinfo"
 	"nerova.example/ledger/internal/replica"
@@ -68,11 +67,7 @@ type Node struct {
 
 // Open recovers the data directory and listens for peers. The caller must call Run.
 func Open(options Options) (*Node, error) {
-	key, err := keyfile.Load(config.KeyPath(options.Home))
-	if err != nil {
-		return nil, err
-	}
-	document, err := genesis.Load(config.GenesisPath(options.Home))
+	key, document, err := datadir.LoadIdentity(options.Home)
 	if err != nil {
 		return nil, err
 	}

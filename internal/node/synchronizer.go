@@ -12,7 +12,6 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/datadir"
 	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/keyfile"
 	"nerova.example/ledger/internal/periodic"
 	"nerova.example/ledger/internal/rules"
 	"nerova.example/ledger/internal/snapshot"
@@ -41,9 +40,8 @@ func OpenSynchronizer(options Options) (*Synchronizer, error) {
 	if _, err := os.Stat(config.ConflictPath(options.Home)); !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(err, newConflictAdvice(options.Home))
 	}
-	key, keyErr := keyfile.Load(config.KeyPath(options.Home))
-	document, genesisErr := genesis.Load(config.GenesisPath(options.Home))
-	if err := errors.Join(keyErr, genesisErr); err != nil {
+	key, document, err := datadir.LoadIdentity(options.Home)
+	if err != nil {
 		return nil, err
 	}
 	s := &Synchronizer{options: options, publicKey: key.PublicKey(), document: document, genesis: document.Checkpoint(), storage: &storage{}}

@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"errors"
@@ -6,8 +6,6 @@ import (
 
 	"nerova.example/ledger/internal/blocklog"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/keyfile"
 	"nerova.example/ledger/internal/signer"
 	"nerova.example/ledger/internal/vfs"
 	"nerova.example/ledger/protocol"
@@ -17,24 +15,14 @@ import (
 // signing record may lack votes. It refuses a validator that is not fenced,
 // because the override would disable the check at its next start.
 func OverrideFence(home string) (protocol.PublicKey, error) {
-	key, err := keyfile.Load(config.KeyPath(home))
+	opened, publicKey, err := openSigner(home)
 	if err != nil {
-		return protocol.PublicKey{}, err
-	}
-	document, err := genesis.Load(config.GenesisPath(home))
-	if err != nil {
-		return key.PublicKey(), err
-	}
-	opened, err := signer.Open(vfs.OS, config.SignerDirectory(home), key, document.Hash())
-	if errors.Is(err, vfs.ErrLocked) {
-		return key.PublicKey(), fmt.Errorf("stop the node first: %w", err)
-	} else if err != nil {
-		return key.PublicKey(), err
+		return publicKey, err
 	}
 	if err = requireFence(home, opened); err == nil {
 		err = opened.OverrideFence()
 	}
-	return key.PublicKey(), errors.Join(err, opened.Close())
+	return publicKey, errors.Join(err, opened.Close())
 }
 
 func requireFence(home string, opened *signer.Signer) error {
