@@ -126,3 +126,8 @@ func (r *latencyRecorder) Collect(output chan<- prometheus.Metric) {
 	}
 	output <- prometheus.MustNewConstHistogram(receiptLatencyDescription, total.count, total.sumSeconds, buckets)
 }
+
+// GetBlockLatency returns the measurements of a recent block that this process committed.
+func (n *Node) GetBlockLatency(height uint64) nodeinfo.BlockLatency {
+	return n.metrics.latency.getBlockLatency(height)
+}

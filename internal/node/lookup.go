@@ -1,10 +1,16 @@
 package node
 
 import (
-	"nerova.example/ledger/internal/blocklog"
+	"cmp"
+
+	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/internal/node/nodeinfo"
 	"nerova.example/ledger/protocol"
 )
+
+// expiryToleranceMs admits an expiry slightly beyond the validity window, for
+// clients whose clock is ahead. The transaction waits until it is valid.
+const expiryToleranceMs = 2_000
 
 // FindTransaction is Watch for one ID, without waiting.
 func (n *Node) FindTransaction(id protocol.TransactionID) nodeinfo.TransactionState {
@@ -14,12 +20,33 @@ func (n *Node) FindTransaction(id protocol.TransactionID) nodeinfo.TransactionSt
 	return nodeinfo.TransactionState{Receipt: entry.Receipt, Refusal: entry.Refusal, IsPending: isInPool && entry.isUndecided()}
 }
 
-// ReadRecord returns the block at height with its results.
-func (n *Node) ReadRecord(height uint64) (*blocklog.Record, error) {
-	return refuseIfPruned(n.chain.Log().ReadRecord(height))
+// lookUpOutcome decides an entry by its ID alone, if possible. head must have
+// been read before the call, so that the index includes every block up to it.
+func (n *Node) lookUpOutcome(entry *submission, head *chain.Head, unavailable *protocol.Refusal) {
+	receipt, err := n.receipts.findReceipt(entry.id)
+	maxExpiryMs := max(head.Header.TimeMs, n.loop.WallTimeMs()) + protocol.MaxValidityMs + expiryToleranceMs
+	switch {
+	case err != nil:
+		entry.Refusal = convertToRefusal(err)
+	case receipt != nil:
+		entry.Receipt = receipt
+	case unavailable == nil && entry.id.ExpiryMs() > maxExpiryMs:
+		entry.Refusal = protocol.NewRefusal(protocol.RefusalExpiryTooFar,
+			"expiry %d is more than %d ms ahead of the current time", entry.id.ExpiryMs(), protocol.MaxValidityMs)
+	default:
+		entry.Refusal = cmp.Or(n.checkExpired(entry.id, head), unavailable)
+	}
 }
 
-// GetBlockLatency returns the measurements of a recent block that this process committed.
-func (n *Node) GetBlockLatency(height uint64) nodeinfo.BlockLatency {
-	return n.metrics.latency.getBlockLatency(height)
+// checkExpired returns the final answer for an ID that is in no block up to head,
+// or nil if a later block can include it.
+func (n *Node) checkExpired(id protocol.TransactionID, head *chain.Head) *protocol.Refusal {
+	switch {
+	case id.ExpiryMs() >= head.Header.TimeMs:
+		return nil
+	case !n.chain.Log().CoversValidityWindow(id):
+		return protocol.NewRefusal(protocol.RefusalUnknown, "this node does not hold every block before expiry %d", id.ExpiryMs())
+	}
+	return protocol.NewRefusal(protocol.RefusalExpired, "expiry %d is before block time %d, and no block holds the transaction",
+		id.ExpiryMs(), head.Header.TimeMs)
 }

@@ -21,7 +21,6 @@ import (
 	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/internal/snapshot"
 	"nerova.example/ledger/internal/vfs"
-	"nerova.example/ledger/protocol"
 )
 
 // drainTimeout bounds how long a stopping node waits for its pending
@@ -134,17 +133,4 @@ func (n *Node) Close() error {
 type environment struct {
 	*eventLoop
 	*network
-}
-
-// checkAvailability returns the refusal that clients get now, or nil.
-func (n *Node) checkAvailability() *protocol.Refusal {
-	availability := n.availability.Load()
-	if availability.Mode != nodeinfo.ModeDraining && n.loop.Now() < availability.CurrentUntil {
-		return nil
-	}
-	reason := availability.Reason
-	if availability.CurrentUntil != 0 && availability.Mode != nodeinfo.ModeDraining {
-		reason = "no block was committed recently"
-	}
-	return protocol.NewRefusal(protocol.RefusalUnavailable, "node status is %s: %s", availability.Mode, reason)
 }

@@ -3,50 +3,13 @@ package node
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"nerova.example/ledger/internal/blocklog"
-	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/internal/replica"
 	"nerova.example/ledger/internal/rules"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
-
-// GetStatus returns the node's view of itself and its peers. Polling cannot load
-// the event loop: one call at a time reaches it, and its answer is reused until
-// the status changes or statusLifetime passes.
-func (n *Node) GetStatus() nodeinfo.Status {
-	cache := &n.statusCache
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	availability := n.availability.Load()
-	if availability == cache.availability && n.loop.Now() < cache.expiresAt {
-		return cache.status
-	}
-	reply := make(chan nodeinfo.Status, 1)
-	n.loop.post(n.loop.bulk, func() { reply <- n.replica.GetStatus() })
-	select {
-	case cache.status = <-reply:
-		if cache.status.Mode == nodeinfo.ModeCatchingUp {
-			cache.status.Progress = n.maintenance.progress.Load()
-		}
-	case <-n.loop.lifetime.Done():
-		cache.status.Mode, cache.status.IsCurrent = nodeinfo.ModeDraining, false
-	}
-	cache.availability, cache.expiresAt = availability, n.loop.Now()+statusLifetime
-	return cache.status
-}
-
-const statusLifetime = 100 * time.Millisecond
-
-type statusCache struct {
-	mutex        sync.Mutex
-	status       nodeinfo.Status
-	availability *replica.Availability
-	expiresAt    time.Duration
-}
 
 // GetPoolOccupancy returns the number of pending transactions and its current limit.
 func (n *Node) GetPoolOccupancy() (count, limit int) { return n.pool.GetOccupancy() }
@@ -116,6 +79,11 @@ func (n *Node) GetEarliestHeight() uint64 { return n.chain.Log().EarliestHeight(
 // ReadResults returns the results of the block at height.
 func (n *Node) ReadResults(height uint64) ([]protocol.Result, error) {
 	return refuseIfPruned(n.chain.Log().ReadResults(height))
+}
+
+// ReadRecord returns the block at height with its results.
+func (n *Node) ReadRecord(height uint64) (*blocklog.Record, error) {
+	return refuseIfPruned(n.chain.Log().ReadRecord(height))
 }
 
 // ReadTransitions returns up to maxCount changes of validator set or version above afterHeight.

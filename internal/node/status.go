@@ -1,0 +1,57 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/replica"
+	"nerova.example/ledger/protocol"
+)
+
+const statusLifetime = 100 * time.Millisecond
+
+type statusCache struct {
+	mutex        sync.Mutex
+	status       nodeinfo.Status
+	availability *replica.Availability
+	expiresAt    time.Duration
+}
+
+// GetStatus returns the node's view of itself and its peers. Polling cannot load
+// the event loop: one call at a time reaches it, and its answer is reused until
+// the status changes or statusLifetime passes.
+func (n *Node) GetStatus() nodeinfo.Status {
+	cache := &n.statusCache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	availability := n.availability.Load()
+	if availability == cache.availability && n.loop.Now() < cache.expiresAt {
+		return cache.status
+	}
+	reply := make(chan nodeinfo.Status, 1)
+	n.loop.post(n.loop.bulk, func() { reply <- n.replica.GetStatus() })
+	select {
+	case cache.status = <-reply:
+		if cache.status.Mode == nodeinfo.ModeCatchingUp {
+			cache.status.Progress = n.maintenance.progress.Load()
+		}
+	case <-n.loop.lifetime.Done():
+		cache.status.Mode, cache.status.IsCurrent = nodeinfo.ModeDraining, false
+	}
+	cache.availability, cache.expiresAt = availability, n.loop.Now()+statusLifetime
+	return cache.status
+}
+
+// checkAvailability returns the refusal that clients get now, or nil.
+func (n *Node) checkAvailability() *protocol.Refusal {
+	availability := n.availability.Load()
+	if availability.Mode != nodeinfo.ModeDraining && n.loop.Now() < availability.CurrentUntil {
+		return nil
+	}
+	reason := availability.Reason
+	if availability.CurrentUntil != 0 && availability.Mode != nodeinfo.ModeDraining {
+		reason = "no block was committed recently"
+	}
+	return protocol.NewRefusal(protocol.RefusalUnavailable, "node status is %s: %s", availability.Mode, reason)
+}
