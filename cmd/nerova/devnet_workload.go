@@ -3,7 +3,6 @@
 package main
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -26,23 +25,21 @@ func addOpeningBalanceFlags(flags *pflag.FlagSet, header *loadgen.TraceHeader, a
 
 // workloadFlags selects a trace file or describes a generated trace.
 type workloadFlags struct {
-	generatorFlags          *pflag.FlagSet
-	path                    string
-	workload                loadgen.Workload
-	duration, burstDuration time.Duration
-	rate, burstRate         float64
-	burstCount              uint16
+	generatorFlags *pflag.FlagSet
+	path           string
+	workload       loadgen.Workload
+	schedule       loadgen.BurstSchedule
 }
 
 func (f *workloadFlags) addFlags(commandFlags *pflag.FlagSet) {
 	flags, workload := pflag.NewFlagSet("workload", pflag.ContinueOnError), &f.workload
 	flags.SortFlags = false
 	addOpeningBalanceFlags(flags, &workload.Header, defaultAccountCount)
-	flags.DurationVar(&f.duration, "duration", 30*time.Second, "length of the trace, bursts included")
-	flags.Float64Var(&f.rate, "rate", 1000, "transactions per second outside bursts")
-	flags.Uint16Var(&f.burstCount, "bursts", 0, "number of bursts, each in the middle of an equal part of the trace")
-	flags.Float64Var(&f.burstRate, "burst-rate", 10_000, "transactions per second in a burst")
-	flags.DurationVar(&f.burstDuration, "burst-duration", 10*time.Second, "length of a burst")
+	flags.DurationVar(&f.schedule.Duration, "duration", 30*time.Second, "length of the trace, bursts included")
+	flags.Float64Var(&f.schedule.Rate, "rate", 1000, "transactions per second outside bursts")
+	flags.Uint16Var(&f.schedule.BurstCount, "bursts", 0, "number of bursts, each in the middle of an equal part of the trace")
+	flags.Float64Var(&f.schedule.BurstRate, "burst-rate", 10_000, "transactions per second in a burst")
+	flags.DurationVar(&f.schedule.BurstDuration, "burst-duration", 10*time.Second, "length of a burst")
 	flags.Float64Var(&workload.AccountSkew, "account-skew", 1, "Zipf exponent over senders and receivers; 0 is uniform")
 	flags.Float64Var(&workload.NodeSkew, "node-skew", 0.5, "Zipf exponent over the nodes that clients try first")
 	flags.BoolVar(&workload.IsSingleNode, "single-node", false, "send everything to validator 0 first")
@@ -66,10 +63,10 @@ func (f *workloadFlags) openTrace() (*loadgen.Trace, error) {
 }
 
 func (f *workloadFlags) generateTrace(nodeCount int, seed uint64) (*loadgen.Trace, error) {
-	if f.duration <= 0 || f.burstDuration <= 0 || f.burstDuration*time.Duration(f.burstCount) > f.duration {
-		return nil, newUsageError("--duration is %v, expected a positive value that covers %d bursts of %v", f.duration, f.burstCount, f.burstDuration)
+	if f.schedule.Duration <= 0 || f.schedule.BurstDuration <= 0 || f.schedule.BurstDuration*time.Duration(f.schedule.BurstCount) > f.schedule.Duration {
+		return nil, newUsageError("--duration is %v, expected a positive value that covers %d bursts of %v", f.schedule.Duration, f.schedule.BurstCount, f.schedule.BurstDuration)
 	}
-	f.workload.Seed, f.workload.NodeCount, f.workload.Phases = seed, nodeCount, f.buildPhases()
+	f.workload.Seed, f.workload.NodeCount, f.workload.Phases = seed, nodeCount, f.schedule.ListPhases()
 	trace, err := loadgen.GenerateTrace(f.workload)
 	if err != nil {
 		return nil, newUsageError("%w", err)
@@ -77,28 +74,10 @@ func (f *workloadFlags) generateTrace(nodeCount int, seed uint64) (*loadgen.Trac
 	return trace, nil
 }
 
-func (f *workloadFlags) buildPhases() (phases []loadgen.Phase) {
-	durationMs, burstMs, burstCount := f.duration.Milliseconds(), f.burstDuration.Milliseconds(), int64(f.burstCount)
-	var previousEndMs int64
-	addPhase := func(name string, number, endMs int64, rate float64) {
-		if endMs > previousEndMs {
-			phases = append(phases, loadgen.Phase{Name: fmt.Sprintf("%s %d", name, number), DurationMs: endMs - previousEndMs, Rate: rate})
-			previousEndMs = endMs
-		}
-	}
-	for index := range burstCount {
-		startMs := (2*index+1)*durationMs/(2*burstCount) - burstMs/2
-		addPhase("steady", index+1, startMs, f.rate)
-		addPhase("burst", index+1, startMs+burstMs, f.burstRate)
-	}
-	addPhase("steady", burstCount+1, durationMs, f.rate)
-	return phases
-}
-
 // buildRunInputs resolves the two in the order of their dependence: a generated
 // trace needs the number of validators, and a rolling upgrade needs the duration.
 func buildRunInputs(workload *workloadFlags, events *scenarioFlags, seed uint64) (trace *loadgen.Trace, plan *scenario.Scenario, err error) {
-	duration := workload.duration
+	duration := workload.schedule.Duration
 	if workload.path != "" {
 		if trace, err = workload.openTrace(); err != nil {
 			return nil, nil, err

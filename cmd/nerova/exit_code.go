@@ -39,6 +39,18 @@ type exitError struct {
 func (e *exitError) Error() string { return e.cause.Error() }
 func (e *exitError) Unwrap() error { return e.cause }
 
+// pendingTransactionError reports a transaction without a verified outcome.
+type pendingTransactionError struct {
+	id    protocol.TransactionID
+	cause error
+}
+
+func (e *pendingTransactionError) Error() string {
+	return fmt.Sprintf("%v; the transaction may be committed or may still commit: run 'nerova receipt wait %s'", e.cause, e.id)
+}
+
+func (e *pendingTransactionError) Unwrap() error { return e.cause }
+
 // newUsageError reports an invalid flag or argument.
 func newUsageError(format string, arguments ...any) error {
 	return &exitError{code: exitUsage, cause: fmt.Errorf(format, arguments...)}

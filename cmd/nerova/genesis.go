@@ -129,9 +129,3 @@ func printGenesis(command *cobra.Command, document *genesis.Document) error {
 		}
 	})
 }
-
-func writeWarnings(w io.Writer, warnings []string) {
-	for _, warning := range warnings {
-		fmt.Fprintf(w, "Warning:\t%s\n", warning)
-	}
-}

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/governance"
 	"nerova.example/ledger/internal/setup"
 	"nerova.example/ledger/protocol"
@@ -69,23 +67,12 @@ func newProposeCommand() *cobra.Command {
 			_, err := state.ApplyActions(actions)
 			return cmp.Or(printResult(command, review, func(w io.Writer) { writeReview(w, review) }), err)
 		}
-		if err := checkProposalIsNew(command, signer.ledger, actions); err != nil {
+		if err := governance.CheckProposalIsNew(command.Context(), signer.ledger, actions); err != nil {
 			return err
 		}
 		return signer.submitOperation(protocol.Propose{Actions: actions}, state, &protocol.Proposal{Actions: actions})
 	})
 	return command
-}
-
-// checkProposalIsNew keeps a repeated command from splitting the approvals between two proposals.
-func checkProposalIsNew(command *cobra.Command, ledger *client.Client, actions []protocol.Action) error {
-	proposals, err := ledger.ListProposals(command.Context())
-	for _, proposal := range proposals {
-		if slices.Equal(proposal.Actions, actions) {
-			return fmt.Errorf("open proposal %s already has these actions", proposal.ID)
-		}
-	}
-	return err
 }
 
 func parseActions(state governance.State, arguments []actionArgument, assignments []string) (actions []protocol.Action, err error) {

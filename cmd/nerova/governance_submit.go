@@ -66,9 +66,8 @@ type governanceResult struct {
 	ResultCode    string                 `json:"result_code"`
 	Height        uint64                 `json:"height"`
 	Receipt       []byte                 `json:"receipt"`
-	// Status is "open", "enacted", "closed" or, if no node proves any of these, "unknown".
-	Status string            `json:"status"`
-	Tally  *governance.Tally `json:"tally,omitempty"`
+	Status        governance.Status      `json:"status"`
+	Tally         *governance.Tally      `json:"tally,omitempty"`
 }
 
 // submitOperation signs and submits operation, which concerns proposal. A new proposal has no ID yet.
@@ -82,7 +81,7 @@ func (s *governanceSigner) submitOperation(operation protocol.Operation, before 
 		ProposalID: cmp.Or(proposal.ID, protocol.ComputeProposalID(receipt.Result.ID)), Review: before.ReviewActions(proposal.Actions),
 		TransactionID: receipt.Result.ID, ResultCode: code.String(), Height: receipt.Block.Header.Height, Receipt: codec.Encode(receipt),
 	}
-	result.Status, result.Tally = s.fetchProposalStatus(result.ProposalID, before, proposal.Actions)
+	result.Status, result.Tally = governance.FetchProposalStatus(s.command.Context(), s.ledger, result.ProposalID, before, proposal.Actions)
 	if err := printResult(s.command, result, result.writeText); err != nil || code == protocol.ResultSucceeded {
 		return err
 	}
@@ -103,24 +102,6 @@ func (s *governanceSigner) commitOperation(operation protocol.Operation) (*proto
 		return nil, &pendingTransactionError{id: transaction.ID(), cause: err}
 	}
 	return receipt, err
-}
-
-// fetchProposalStatus infers enactment from the state, because a receipt has the
-// same code for every approval. A failed read must not hide the receipt.
-func (s *governanceSigner) fetchProposalStatus(id protocol.Hash, before governance.State, actions []protocol.Action) (string, *governance.Tally) {
-	proposal, proposalErr := s.ledger.GetProposal(s.command.Context(), id)
-	after, stateErr := governance.FetchState(s.command.Context(), s.ledger)
-	expected, actionsErr := before.ApplyActions(actions)
-	switch {
-	case proposalErr != nil || stateErr != nil:
-		return "unknown", nil
-	case proposal != nil:
-		return "open", new(after.TallyApprovals(proposal))
-	case actionsErr == nil && after.Equal(expected) && !after.Equal(before):
-		return "enacted", nil
-	default:
-		return "closed", nil
-	}
 }
 
 func (r *governanceResult) writeText(w io.Writer) {

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/keyfile"
 	"nerova.example/ledger/internal/setup"
 	"nerova.example/ledger/protocol"
 )
@@ -71,16 +70,8 @@ func newDescriptorCommand() *cobra.Command {
 	home, operator := addHomeFlag(create), create.Flags().String("operator", "", operatorFlagUsage)
 	cobra.CheckErr(create.MarkFlagRequired("operator"))
 	create.RunE = func(*cobra.Command, []string) error {
-		settings, configErr := config.Load(*home)
-		key, keyErr := keyfile.Load(config.KeyPath(*home))
-		if err := cmp.Or(configErr, keyErr); err != nil {
-			return err
-		}
-		descriptor, err := setup.SignDescriptor(key, *operator, settings.Peer.AdvertisedAddress)
+		descriptor, err := setup.RenewDescriptor(*home, *operator)
 		if err != nil {
-			return err
-		}
-		if err := descriptor.Save(filepath.Join(*home, setup.DescriptorFileName)); err != nil {
 			return err
 		}
 		return printDescriptor(create, *home, descriptor)

@@ -1,5 +1,5 @@
 // Command nerova runs a node of the Nerova ledger and its client, set-up and
-// test tools. This package holds only flags and output: one file per command.
+// test tools. This package holds only flags and output.
 package main
 
 import (

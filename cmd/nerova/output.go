@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 	"unicode"
 
 	"github.com/spf13/cobra"
@@ -98,4 +99,14 @@ func escapeControlCharacters(text string) string {
 		}
 	}
 	return escaped.String()
+}
+
+func writeWarnings(w io.Writer, warnings []string) {
+	for _, warning := range warnings {
+		fmt.Fprintf(w, "Warning:\t%s\n", warning)
+	}
+}
+
+func formatUnixMs(timeMs uint64) string {
+	return time.UnixMilli(int64(timeMs)).UTC().Format(time.RFC3339)
 }

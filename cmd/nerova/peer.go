@@ -41,7 +41,7 @@ func newPeerEditCommand(name, summary string, edit func(home string, node config
 		if err != nil {
 			return newUsageError("%w", err)
 		}
-		if err := editHome(*home, func() error { return edit(*home, node) }); err != nil {
+		if err := setup.EditHome(*home, func() error { return edit(*home, node) }); err != nil {
 			return err
 		}
 		return printPeerNodes(command, *home)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,18 +43,6 @@ func newReceiptCommand() *cobra.Command {
 	return command
 }
 
-// fetchAndSaveReceipt takes the transaction of receipt from its block.
-func fetchAndSaveReceipt(command *cobra.Command, ledger *client.Client, receipt *protocol.Receipt) error {
-	committed, height := client.CommittedTransaction{Receipt: receipt}, receipt.Block.Header.Height
-	for block, err := range ledger.StreamBlocks(command.Context(), client.BlockRange{From: height, To: height}) {
-		if err != nil {
-			return err
-		}
-		committed.Body = block.Transactions[receipt.Index].Body()
-	}
-	return saveReceipt(command, ledger, committed)
-}
-
 // reportReceipt prints receipt, or explains err. Only a successful transaction exits with 0.
 func reportReceipt(command *cobra.Command, id protocol.TransactionID, receipt *protocol.Receipt, err error) error {
 	if _, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
@@ -75,20 +62,4 @@ func reportReceipt(command *cobra.Command, id protocol.TransactionID, receipt *p
 		return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s", result.ResultCode)}
 	}
 	return err
-}
-
-// pendingTransactionError reports a transaction without a verified outcome.
-type pendingTransactionError struct {
-	id    protocol.TransactionID
-	cause error
-}
-
-func (e *pendingTransactionError) Unwrap() error { return e.cause }
-
-func (e *pendingTransactionError) Error() string {
-	return fmt.Sprintf("%v; the transaction may be committed or may still commit: run 'nerova receipt wait %s'", e.cause, e.id)
-}
-
-func formatUnixMs(timeMs uint64) string {
-	return time.UnixMilli(int64(timeMs)).UTC().Format(time.RFC3339)
 }

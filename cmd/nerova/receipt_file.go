@@ -1,12 +1,8 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -48,11 +44,7 @@ func saveReceipt(command *cobra.Command, ledger *client.Client, committed client
 	if path == "" {
 		return nil
 	}
-	decoded, err := payment.Decode(committed.Body)
-	if err != nil {
-		return err
-	}
-	proof, err := ledger.GetChainProof(command.Context(), decoded.ListAssets())
+	proof, err := fetchChainProof(command, ledger, committed.Body)
 	if err != nil {
 		return err
 	}
@@ -64,86 +56,23 @@ func saveReceipt(command *cobra.Command, ledger *client.Client, committed client
 	return vfs.WriteStreamAtomically(vfs.OS, path, &contents)
 }
 
-func newReceiptVerifyCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "verify FILE [TRANSACTION_ID]",
-		Short: "Verify a receipt file offline and show what was paid",
-		Long: "Verify a receipt file and show what was paid. It needs no node and trusts only\n" +
-			"--genesis. With --json it prints one line per receipt. The exit code is 0 only if\n" +
-			"the whole file verifies and every transaction shown succeeded.",
-		Example: "  nerova receipt verify --genesis genesis.json rent.receipts",
-		Args:    cobra.RangeArgs(1, 2),
-	}
-	network := addGenesisFlags(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		var selectedID protocol.TransactionID
-		if len(arguments) > 1 {
-			if err := selectedID.UnmarshalText([]byte(arguments[1])); err != nil {
-				return newUsageError("%w", err)
-			}
-		}
-		genesisHash, err := network.loadGenesisHash()
+// fetchAndSaveReceipt takes the transaction of receipt from its block.
+func fetchAndSaveReceipt(command *cobra.Command, ledger *client.Client, receipt *protocol.Receipt) error {
+	committed, height := client.CommittedTransaction{Receipt: receipt}, receipt.Block.Header.Height
+	for block, err := range ledger.StreamBlocks(command.Context(), client.BlockRange{From: height, To: height}) {
 		if err != nil {
 			return err
 		}
-		input, err := os.Open(arguments[0])
-		if err != nil {
-			return err
-		}
-		defer input.Close()
-		file, err := client.OpenReceiptFile(input, genesisHash)
-		if err == nil {
-			output := bufio.NewWriter(command.OutOrStdout())
-			err = errors.Join(printReceipts(command, output, file, selectedID), output.Flush())
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", arguments[0], err)
-		}
-		return nil
+		committed.Body = block.Transactions[receipt.Index].Body()
 	}
-	return command
+	return saveReceipt(command, ledger, committed)
 }
 
-// printReceipts verifies every receipt, and prints all unless selectedID is set.
-func printReceipts(command *cobra.Command, output io.Writer, file *client.ReceiptFile, selectedID protocol.TransactionID) error {
-	receiptCount, failedCount := 0, 0
-	for committed, err := range file.VerifyReceipts() {
-		if err := errors.Join(err, command.Context().Err()); err != nil {
-			return err
-		} else if selectedID != (protocol.TransactionID{}) && committed.Receipt.Result.ID != selectedID {
-			continue
-		}
-		if err := printCommitted(command, output, committed, file.Assets); err != nil {
-			return err
-		}
-		if receiptCount++; committed.Receipt.Result.Code != protocol.ResultSucceeded {
-			failedCount++
-		}
-	}
-	switch {
-	case receiptCount == 0:
-		return errors.New("the file holds no matching receipt")
-	case failedCount > 0:
-		return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("%d of %d verified transactions failed and moved nothing", failedCount, receiptCount)}
-	case !isJSONOutput(command):
-		fmt.Fprintf(output, "Verified receipts: %d\n", receiptCount)
-	}
-	return nil
-}
-
-func printCommitted(command *cobra.Command, output io.Writer, committed client.CommittedTransaction, assets map[protocol.AssetID]protocol.Asset) error {
-	decoded, err := payment.Decode(committed.Body)
+// fetchChainProof returns what a file needs for body to be verified and shown offline.
+func fetchChainProof(command *cobra.Command, ledger *client.Client, body protocol.Body) (*client.ChainProof, error) {
+	decoded, err := payment.Decode(body)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	report := committedReport{outcomeReport: describeOutcome(committed.Receipt)}
-	if report.paymentReport, err = describePayment(decoded, assets); err != nil {
-		return err
-	} else if isJSONOutput(command) {
-		return json.NewEncoder(output).Encode(report)
-	}
-	return writeTable(output, func(w io.Writer) {
-		report.writeText(w)
-		fmt.Fprintln(w)
-	})
+	return ledger.GetChainProof(command.Context(), decoded.ListAssets())
 }

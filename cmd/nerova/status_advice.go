@@ -1,22 +1,17 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"math"
-	"time"
 
 	"nerova.example/ledger/internal/node/nodeinfo"
 	"nerova.example/ledger/internal/upgrade"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
-const (
-	statusPollInterval = 200 * time.Millisecond
-	// warningClockSkewMs is the skew above which a validator stops proposing.
-	warningClockSkewMs = 5000
-)
+// warningClockSkewMs is the skew above which a validator stops proposing.
+const warningClockSkewMs = 5000
 
 // adviceByMode tells an operator what to do about a node that does not vote.
 var adviceByMode = map[nodeinfo.Mode]string{
@@ -45,16 +40,5 @@ func writeLiveness(w io.Writer, liveness *upgrade.Liveness) {
 	fmt.Fprintf(w, "Live power:\t%d of %d; %d required\n", liveness.LivePower, liveness.TotalPower, liveness.QuorumPower)
 	if len(liveness.NotLive) > 0 {
 		fmt.Fprintf(w, "Not live:\t%s\n", formatOperators(liveness.NotLive))
-	}
-}
-
-// pollUntil calls isDone until it returns true or ctx ends.
-func pollUntil(ctx context.Context, isDone func() bool) {
-	for !isDone() {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(statusPollInterval):
-		}
 	}
 }

@@ -1,17 +1,15 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/api/credentials"
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/setup"
 )
 
 func init() { registerCommand(newTokenCommand) }
@@ -55,7 +53,7 @@ func setTokenAction(command *cobra.Command, run func(path string, arguments []st
 		if settings.API.TokensFile == "" {
 			return fmt.Errorf("%s does not set api.tokens_file, so the node admits every local client", config.FilePath(*home))
 		}
-		return editHome(*home, func() error { return run(settings.API.TokensFile, arguments) })
+		return setup.EditHome(*home, func() error { return run(settings.API.TokensFile, arguments) })
 	}
 }
 
@@ -74,21 +72,11 @@ func createToken(command *cobra.Command, path, clientName, outputPath string) er
 }
 
 func listTokens(command *cobra.Command, path string) error {
-	type tokenEntry struct {
-		Client string `json:"client"`
-		ID     string `json:"id"`
-	}
-	text, err := os.ReadFile(path)
-	if err != nil {
+	entries, err := credentials.ListTokens(path)
+	if entries == nil {
 		return err
 	}
-	clientNames, parseErr := credentials.ParseTokens(string(text))
-	entries := []tokenEntry{}
-	for hash, clientName := range clientNames {
-		entries = append(entries, tokenEntry{Client: clientName, ID: credentials.FormatTokenID(hash)})
-	}
-	slices.SortFunc(entries, func(a, b tokenEntry) int { return cmp.Or(cmp.Compare(a.Client, b.Client), cmp.Compare(a.ID, b.ID)) })
-	return errors.Join(parseErr, printResult(command, entries, func(w io.Writer) {
+	return errors.Join(err, printResult(command, entries, func(w io.Writer) {
 		fmt.Fprintln(w, "CLIENT\tID")
 		for _, entry := range entries {
 			fmt.Fprintf(w, "%s\t%s\n", entry.Client, entry.ID)

@@ -3,15 +3,11 @@ package main
 import (
 	"fmt"
 	"io"
-	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/keyfile"
 	"nerova.example/ledger/internal/offline"
-	"nerova.example/ledger/internal/vfs"
 	"nerova.example/ledger/protocol"
 )
 
@@ -52,7 +48,7 @@ func newTransactionSignCommand() *cobra.Command {
 		if err := addSignature(draft, *keyFile, *signatureText); err != nil {
 			return err
 		}
-		return saveDraft(draft, arguments[0])
+		return draft.Save(arguments[0])
 	})
 }
 
@@ -79,7 +75,7 @@ func newTransactionCombineCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(2),
 	}, func(draft *offline.Draft, arguments []string) error {
 		for _, path := range arguments[1:] {
-			other, err := loadDraft(path, draft.Body.Genesis)
+			other, err := offline.LoadDraft(path, draft.Body.Genesis)
 			if err != nil {
 				return err
 			}
@@ -87,56 +83,8 @@ func newTransactionCombineCommand() *cobra.Command {
 				return fmt.Errorf("%s: %w", path, err)
 			}
 		}
-		return saveDraft(draft, arguments[0])
+		return draft.Save(arguments[0])
 	})
-}
-
-func newTransactionSubmitCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "submit FILE",
-		Short:   "Submit a fully signed transaction file and verify its receipt",
-		Long:    "Submit a fully signed transaction file and verify its receipt. A file executes at\nmost once: submitting it again returns the same receipt.",
-		Example: "  nerova transaction submit --wait payment.json --receipt payment.receipts",
-		Args:    cobra.ExactArgs(1),
-	}
-	shouldWait := command.Flags().Bool("wait", false, "wait until the transaction's validity window opens")
-	addReceiptFlag(command)
-	network := setClientAction(command, func(ledger *client.Client, arguments []string) error {
-		draft, err := loadDraft(arguments[0], ledger.GetGenesisHash())
-		if err != nil {
-			return err
-		}
-		transaction, err := draft.BuildTransaction()
-		if err != nil {
-			return err
-		}
-		if err := waitForValidity(command, computeValidFromMs(draft.Body), *shouldWait); err != nil {
-			return err
-		}
-		return submitTransaction(command, ledger, transaction)
-	})
-	command.PreRun = func(*cobra.Command, []string) { network.isLongRunning = *shouldWait }
-	return command
-}
-
-func waitForValidity(command *cobra.Command, validFromMs uint64, shouldWait bool) error {
-	delay := time.Until(time.UnixMilli(int64(validFromMs)))
-	if delay <= 0 {
-		return nil
-	} else if !shouldWait {
-		return protocol.NewRefusal(protocol.RefusalExpiryTooFar, "the transaction is valid from %s: submit it then, or add --wait", formatUnixMs(validFromMs))
-	}
-	printNotice(command, "Waiting until "+formatUnixMs(validFromMs))
-	select {
-	case <-time.After(delay):
-		return nil
-	case <-command.Context().Done():
-		return fmt.Errorf("nothing was submitted: %w", command.Context().Err())
-	}
-}
-
-func computeValidFromMs(body protocol.Body) uint64 {
-	return body.ExpiryMs - min(body.ExpiryMs, protocol.MaxValidityMs)
 }
 
 // setDraftAction makes command load its first argument, apply edit and print the draft.
@@ -147,7 +95,7 @@ func setDraftAction(command *cobra.Command, edit func(draft *offline.Draft, argu
 		if err != nil {
 			return err
 		}
-		draft, err := loadDraft(arguments[0], genesisHash)
+		draft, err := offline.LoadDraft(arguments[0], genesisHash)
 		if err != nil {
 			return err
 		}
@@ -157,29 +105,6 @@ func setDraftAction(command *cobra.Command, edit func(draft *offline.Draft, argu
 		return printDraft(command, draft)
 	}
 	return command
-}
-
-func loadDraft(path string, genesisHash protocol.Hash) (*offline.Draft, error) {
-	input, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer input.Close()
-	draft, err := offline.ReadDraft(input)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	} else if draft.Body.Genesis != genesisHash {
-		return nil, fmt.Errorf("%s belongs to the network with genesis %s, expected %s", path, draft.Body.Genesis, genesisHash)
-	}
-	return draft, nil
-}
-
-func saveDraft(draft *offline.Draft, path string) error {
-	contents, err := draft.Encode()
-	if err != nil {
-		return err
-	}
-	return vfs.WriteFileAtomically(vfs.OS, path, contents)
 }
 
 type signerReport struct {
@@ -197,7 +122,7 @@ func printDraft(command *cobra.Command, draft *offline.Draft) (err error) {
 		ExpiryMs    uint64                 `json:"expiry_ms"`
 		paymentReport
 		Signers []signerReport `json:"signers"`
-	}{ID: id, Digest: id.Digest(), ValidFromMs: computeValidFromMs(draft.Body), ExpiryMs: id.ExpiryMs()}
+	}{ID: id, Digest: id.Digest(), ValidFromMs: draft.GetValidFromMs(), ExpiryMs: id.ExpiryMs()}
 	if report.paymentReport, err = describePayment(draft.Payment, draft.Assets); err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/offline"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/payment"
 )
 
 // laterDraftCommands holds the subcommands of protocol versions above 1.
@@ -80,11 +79,7 @@ func createDraft(command *cobra.Command, ledger *client.Client, body protocol.Bo
 	if err := checkNewFile("output", path); err != nil {
 		return err
 	}
-	decoded, err := payment.Decode(body)
-	if err != nil {
-		return err
-	}
-	proof, err := ledger.GetChainProof(command.Context(), decoded.ListAssets())
+	proof, err := fetchChainProof(command, ledger, body)
 	if err != nil {
 		return err
 	}
@@ -92,7 +87,7 @@ func createDraft(command *cobra.Command, ledger *client.Client, body protocol.Bo
 	if err != nil {
 		return err
 	}
-	if err := saveDraft(draft, path); err != nil {
+	if err := draft.Save(path); err != nil {
 		return err
 	}
 	return printDraft(command, draft)

@@ -1,12 +1,9 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"reflect"
 
 	"github.com/spf13/cobra"
 
@@ -40,7 +37,7 @@ The command fails if an outcome differs from the one that the input expects.`,
 			if len(outcomes) == 0 && executionErr != nil {
 				return executionErr
 			}
-			mismatchErr := replaceExpectedOutcomes(vectors, outcomes)
+			mismatchErr := conformance.ReplaceExpectedOutcomes(vectors, outcomes)
 			return errors.Join(mismatchErr, executionErr, printResult(command, vectors, func(w io.Writer) { writeBlockOutcomes(w, outcomes) }))
 		},
 	}
@@ -58,7 +55,7 @@ The command fails if an outcome differs from the one that the input expects.`,
 
 func loadOrGenerateVectors(inputPath string, options conformance.Options) (*rules.Vectors, error) {
 	if inputPath != "" {
-		return loadVectors(inputPath)
+		return conformance.LoadVectors(inputPath)
 	}
 	if err := options.Validate(release.NewRegistry()); err != nil {
 		return nil, newUsageError("%v", err)
@@ -68,32 +65,6 @@ func loadOrGenerateVectors(inputPath string, options conformance.Options) (*rule
 		return nil, err
 	}
 	return &chain.Vectors, nil
-}
-
-func loadVectors(path string) (*rules.Vectors, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	var vectors rules.Vectors
-	if err := json.Unmarshal(data, &vectors); err != nil {
-		return nil, fmt.Errorf("decode %s: %w", path, err)
-	}
-	return &vectors, nil
-}
-
-// replaceExpectedOutcomes leaves in vectors only what this build computed, and
-// returns an error for the first block that expected another outcome.
-func replaceExpectedOutcomes(vectors *rules.Vectors, outcomes []rules.Outcome) (err error) {
-	vectors.Blocks = vectors.Blocks[:len(outcomes)]
-	for index := range outcomes {
-		block, actual := &vectors.Blocks[index], &outcomes[index]
-		if err == nil && block.Expected != nil && !reflect.DeepEqual(block.Expected, actual) {
-			err = fmt.Errorf("outcome of blocks[%d] at height %d differs from the expected outcome", index, actual.Height)
-		}
-		block.Expected = actual
-	}
-	return err
 }
 
 func writeBlockOutcomes(w io.Writer, outcomes []rules.Outcome) {

@@ -147,3 +147,8 @@ func (d *Draft) BuildTransaction() (*protocol.Transaction, error) {
 	}
 	return d.Body.AttachSignatures(signatures...)
 }
+
+// GetValidFromMs returns the earliest block time at which the transaction can commit.
+func (d *Draft) GetValidFromMs() uint64 {
+	return d.Body.ExpiryMs - min(d.Body.ExpiryMs, protocol.MaxValidityMs)
+}

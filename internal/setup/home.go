@@ -127,3 +127,26 @@ func createEmptyDirectory(path string) error {
 	}
 	return err
 }
+
+// RenewDescriptor signs and saves the descriptor of home with its current advertised address.
+func RenewDescriptor(home, operator string) (Descriptor, error) {
+	settings, configErr := config.Load(home)
+	key, keyErr := keyfile.Load(config.KeyPath(home))
+	if err := cmp.Or(configErr, keyErr); err != nil {
+		return Descriptor{}, err
+	}
+	descriptor, err := SignDescriptor(key, operator, settings.Peer.AdvertisedAddress)
+	if err != nil {
+		return Descriptor{}, err
+	}
+	return descriptor, descriptor.Save(filepath.Join(home, DescriptorFileName))
+}
+
+// EditHome calls edit under a lock, so that concurrent commands cannot undo each other's changes.
+func EditHome(home string, edit func() error) error {
+	lock, err := vfs.OS.LockDirectory(home)
+	if err != nil {
+		return fmt.Errorf("lock the home directory: %w", err)
+	}
+	return errors.Join(edit(), lock.Close())
+}

@@ -1,11 +1,13 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"nerova.example/ledger/internal/vfs"
@@ -29,6 +31,29 @@ func CreateTokenFile(path, clientName, outputPath string) error {
 		return errors.Join(err, os.Remove(outputPath))
 	}
 	return nil
+}
+
+// TokenEntry identifies a token without revealing it.
+type TokenEntry struct {
+	Client string `json:"client"`
+	ID     string `json:"id"`
+}
+
+// ListTokens returns the tokens of the file at path, sorted by client name. With
+// an error about an invalid line it still returns those of the other lines; the
+// list is nil only if the file is unreadable.
+func ListTokens(path string) ([]TokenEntry, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	clientNames, err := ParseTokens(string(text))
+	entries := []TokenEntry{}
+	for hash, clientName := range clientNames {
+		entries = append(entries, TokenEntry{Client: clientName, ID: FormatTokenID(hash)})
+	}
+	slices.SortFunc(entries, func(a, b TokenEntry) int { return cmp.Or(cmp.Compare(a.Client, b.Client), cmp.Compare(a.ID, b.ID)) })
+	return entries, err
 }
 
 // RevokeTokens durably removes the tokens whose client name or ID is selector,

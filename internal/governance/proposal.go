@@ -1,0 +1,52 @@
+package governance
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/protocol"
+)
+
+// Status is the state of a proposal after a transaction that concerns it.
+type Status string
+
+// The statuses of a proposal.
+const (
+	StatusOpen    Status = "open"
+	StatusEnacted Status = "enacted"
+	StatusClosed  Status = "closed"
+	// StatusUnknown means that no node proved any of the others.
+	StatusUnknown Status = "unknown"
+)
+
+// CheckProposalIsNew keeps a repeated command from splitting the approvals between two proposals.
+func CheckProposalIsNew(ctx context.Context, ledger *client.Client, actions []protocol.Action) error {
+	proposals, err := ledger.ListProposals(ctx)
+	for _, proposal := range proposals {
+		if slices.Equal(proposal.Actions, actions) {
+			return fmt.Errorf("open proposal %s already has these actions", proposal.ID)
+		}
+	}
+	return err
+}
+
+// FetchProposalStatus returns the status of a proposal, and its tally if it is open.
+// It infers enactment from the state, because a receipt has the same code for
+// every approval. It returns no error, because a failed read must not hide the receipt.
+func FetchProposalStatus(ctx context.Context, ledger *client.Client, id protocol.Hash, before State, actions []protocol.Action) (Status, *Tally) {
+	proposal, proposalErr := ledger.GetProposal(ctx, id)
+	after, stateErr := FetchState(ctx, ledger)
+	expected, actionsErr := before.ApplyActions(actions)
+	switch {
+	case proposalErr != nil || stateErr != nil:
+		return StatusUnknown, nil
+	case proposal != nil:
+		return StatusOpen, new(after.TallyApprovals(proposal))
+	case actionsErr == nil && after.Equal(expected) && !after.Equal(before):
+		return StatusEnacted, nil
+	default:
+		return StatusClosed, nil
+	}
+}
