@@ -102,6 +102,42 @@ func TestWipedValidatorWithAThirdOfPowerNeedsTheOverride(t *testing.T) {
 	requireVoting(t, run.requirePromisesAfterOutage().Report, 3, 3, 3)
 }
 
+// Their answers of height 0 would give each other a fence at height 2, and once
+// they had two blocks they could commit a second chain without the last validator.
+func TestWipedValidatorsDoNotCompleteEachOthersHandshakes(t *testing.T) {
+	t.Parallel()
+	plan, wiped := newFastScenario(5, 3), []int{1, 2, 3, 4}
+	plan.Power.List = []uint64{1, 10, 10, 10, 10}
+	run := startBackgroundLoad(t, plan)
+	run.waitForBlocks(5)
+	run.applyAction(scenario.Kill, 1, 2)
+	stalledHeight := run.waitForTimeout(0)
+	run.applyAction(scenario.Kill, 0, 3, 4)
+	run.applyAction(scenario.WipeDisk, wiped...)
+	run.applyAction(scenario.Start, wiped...)
+	for _, index := range wiped {
+		run.waitForStatus(index, func(status *nerovav1.GetStatusResponse) bool {
+			return len(slices.DeleteFunc(status.GetPeers(), func(peer *nerovav1.Peer) bool { return peer.GetRelease() == 0 })) == len(wiped)-1
+		})
+	}
+
+	run.applyAction(scenario.Start, 0)
+	for _, index := range wiped {
+		run.waitForStatus(index, func(status *nerovav1.GetStatusResponse) bool {
+			require.Empty(t, run.findLogEntries(index, "signing nothing up to the fence"))
+			return status.GetHeight()+1 >= stalledHeight && status.GetMode() == string(nodeinfo.ModeStarting)
+		})
+	}
+	run.applyAction(scenario.Kill, wiped...)
+	for _, index := range wiped {
+		output, err := captureCommand(t, "fence", "override", "--home", run.getHome(index), overrideFlag)
+		require.NoError(t, err, output)
+	}
+	run.applyAction(scenario.Start, wiped...)
+	run.waitForBlocks(3)
+	requireVoting(t, run.requirePromisesAfterOutage().Report, 3, 3, 3, 3, 3)
+}
+
 // offerConflictingProposal answers the handshake with a prevote that the node has
 // forgotten, proposes another block for that round, and returns the node's status.
 func (m *mockValidators) offerConflictingProposal() *nerovav1.GetStatusResponse {
