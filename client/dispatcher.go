@@ -44,8 +44,10 @@ type submission struct {
 	refusal        *protocol.Refusal
 	isRefusalFinal bool
 	overloadCount  int
-	// isExpired means that a verified block is later than the expiry.
-	isExpired bool
+	// expiryClaimCount nodes have shown a verified block after the expiry and
+	// claimed that the transaction never executed, the first at expiredAt.
+	expiryClaimCount int
+	expiredAt        time.Time
 }
 
 func (s *submission) hasAttemptAt(e *endpoint) bool {

@@ -18,6 +18,9 @@ var (
 	// ErrOutcomeUnknown means that no node reported whether the transaction
 	// executed. Client.WaitForReceipt can ask again later.
 	ErrOutcomeUnknown = errors.New("outcome of the transaction is unknown")
+	// ErrExpiryUnconfirmed is an ErrOutcomeUnknown for a transaction that can no
+	// longer commit. Only one of several nodes has stated that it never executed.
+	ErrExpiryUnconfirmed = fmt.Errorf("%w: no second node confirmed that it expired without executing", ErrOutcomeUnknown)
 	// ErrConflictingCertificates means that two blocks of one height are both
 	// certified, so a third of the voting power is faulty. The Client then
 	// verifies nothing more.

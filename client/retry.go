@@ -15,7 +15,9 @@ func (d *dispatcher) advance(s *submission, now time.Time) {
 		return
 	}
 	switch {
-	case s.isExpired, !s.hasUnansweredCopy && (s.isRefusalFinal || now.Sub(s.startedAt) >= d.config.RetryTimeout):
+	case s.expiryClaimCount > 0:
+		d.confirmExpiry(s, now)
+	case !s.hasUnansweredCopy && (s.isRefusalFinal || now.Sub(s.startedAt) >= d.config.RetryTimeout):
 		d.finish(s, nil, d.selectFinalError(s))
 	case now.Before(s.retryAt) || d.addAttempt(s, now) || d.canRecover(s):
 	case s.hasUnansweredCopy:
@@ -73,7 +75,7 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 		if a.hasTransaction {
 			s.unansweredHeight = max(s.unansweredHeight, answer.nodeHeight)
 		}
-		if s.hasUnansweredCopy {
+		if s.hasUnansweredCopy || s.expiryClaimCount > 0 {
 			// Wait by ID for the receipt of that copy, or for its expiry.
 			s.transaction, s.refusedTransaction = nil, cmp.Or(s.transaction, s.refusedTransaction)
 		}
@@ -103,9 +105,7 @@ func isRefusalDisproved(s *submission, answer entryAnswer, genesis protocol.Hash
 }
 
 // handleExpiry applies a proof that the transaction can no longer commit. That
-// it did not commit earlier is only the claim of e, and a false claim invites a
-// second payment. So the result waits for another healthy node, if there is
-// one, whose receipt would disprove the claim.
+// it did not commit earlier is only the claim of e.
 func (d *dispatcher) handleExpiry(s *submission, e *endpoint, now time.Time) {
 	for _, other := range slices.Clone(s.attempts) {
 		if other.stream.endpoint.failure != nil || d.diagnoseStall(other.stream, now) != nil {
@@ -113,10 +113,21 @@ func (d *dispatcher) handleExpiry(s *submission, e *endpoint, now time.Time) {
 		}
 	}
 	s.excluded = append(s.excluded, e)
-	if !s.isExpired && len(s.attempts) == 0 {
+	s.isRefusalFinal, s.expiredAt = true, cmp.Or(s.expiredAt, now)
+	s.expiryClaimCount++
+}
+
+// confirmExpiry returns "expired" only on the claims of two nodes, unless the
+// caller uses just one, because a false claim invites a second payment.
+func (d *dispatcher) confirmExpiry(s *submission, now time.Time) {
+	switch {
+	case s.expiryClaimCount >= min(2, len(d.listCandidates(s.options))):
+		d.finish(s, nil, s.refusal)
+	case now.Sub(s.expiredAt) >= d.config.RetryTimeout || !d.canRecover(s):
+		d.finish(s, nil, ErrExpiryUnconfirmed)
+	case !now.Before(s.retryAt):
 		d.addAttempt(s, now)
 	}
-	s.isRefusalFinal, s.isExpired = true, true
 }
 
 func (d *dispatcher) handleOverload(s *submission, e *endpoint, refusal *protocol.Refusal, now time.Time) {

@@ -87,7 +87,9 @@ func startOrphanedSubmission(t *testing.T, failNode func(*cluster)) (*cluster, p
 	c := newCluster(t, 2)
 	c.nodes[1].SetBehavior(newRefusingBehavior(protocol.RefusalFeatureNotActive))
 	transactions := c.SignTransfers(1)
-	results := submitAll(t.Context(), c.newClient(Config{}), transactions)
+	ledger := c.newClient(Config{RetryTimeout: 2 * time.Second})
+	require.NoError(t, ledger.Connect(t.Context()))
+	results := submitAll(t.Context(), ledger, transactions)
 	c.waitForPending(0, 1)
 	failNode(c)
 	c.waitForPending(1, 1)
@@ -114,7 +116,7 @@ func TestRefusalIsWithheldWhileAnAdmittedCopyMayCommit(t *testing.T) {
 			t.Parallel()
 			c, id, results := startOrphanedSubmission(t, failNode)
 			c.CommitBlock(apitest.BlockOptions{TimeMs: id.ExpiryMs() + 1})
-			requireRefusal(t, protocol.RefusalExpired, (<-results).err)
+			require.ErrorIs(t, (<-results).err, ErrExpiryUnconfirmed, "the failed node cannot confirm the claim")
 		})
 	}
 }
@@ -155,6 +157,25 @@ func TestExpiryIsCheckedAtASecondNode(t *testing.T) {
 	_, err = ledger.Submit(t.Context(), transactions[1])
 	requireRefusal(t, protocol.RefusalExpired, err)
 	require.Equal(t, transactions, c.nodes[1].ListReceived())
+}
+
+func TestFalseExpiryWaitsForAnUnavailableSecondNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	ledger, transactions := c.newClient(Config{}), c.SignTransfers(1)
+	results := submitAll(t.Context(), ledger, transactions)
+	c.waitForPending(0, 1)
+	c.commitBlocks(1)
+	expected := c.requireReceipts(results, c.GenesisCommittee)
+	c.CommitBlock(apitest.BlockOptions{TimeMs: transactions[0].ID().ExpiryMs() + 1})
+	c.nodes[0].SetBehavior(newRefusingBehavior(protocol.RefusalExpired))
+	c.nodes[1].SetBehavior(newRefusingBehavior(protocol.RefusalUnavailable))
+
+	receivedCount := len(c.nodes[1].ListReceived())
+	results = submitAll(t.Context(), ledger, transactions)
+	apitest.WaitUntil(t, func() bool { return len(results) > 0 || len(c.nodes[1].ListReceived()) > receivedCount+1 })
+	c.nodes[1].SetBehavior(apitest.Behavior{})
+	require.Equal(t, expected, c.requireReceipts(results, c.GenesisCommittee))
 }
 
 func TestInactiveFeatureIsReportedOnceLaterBlocksLackIt(t *testing.T) {

@@ -175,7 +175,7 @@ func (p *pipeline) applyOutcome(received outcome) {
 		if p.unrecorded = append(p.unrecorded, received.CommittedTransaction); len(p.unrecorded) == chunkSize {
 			p.recordReceipts()
 		}
-	case isRefusal && refusal.Code == protocol.RefusalExpired:
+	case isRefusal && refusal.Code == protocol.RefusalExpired, errors.Is(received.err, client.ErrExpiryUnconfirmed):
 		p.expired = append(p.expired, received.attempt)
 	case isRefusal && refusal.Code == protocol.RefusalOverloaded: // The next pass resubmits it.
 	default:
