@@ -72,7 +72,7 @@ func (s *simulation) reactAsByzantine(p *process, source *host, message wire.Mes
 // forgeVote signs ballot without the signer, and so without its protection.
 func (p *process) forgeVote(ballot protocol.Ballot) protocol.Vote {
 	ledger := &p.simulation.ledger
-	p.simulation.votes.hasForgedVote[ballot.Height] = true
+	p.simulation.votes.hasForgedVote[hostHeight{p.host, ballot.Height}] = true
 	index, _ := ledger.getValidators(ballot.Height).FindIndex(p.host.key.PublicKey())
 	return protocol.Vote{Ballot: ballot, ValidatorIndex: uint16(index), Signature: p.host.key.Sign(ballot.ComputeDigest(ledger.system.Genesis))}
 }

@@ -65,7 +65,7 @@ func (s *simulation) checkSettlement(quorumSince time.Duration) {
 // has also caught up, unless it may be fenced.
 func (s *simulation) updateOnlineStatus(target *host) {
 	p := target.process
-	isByzantine := target.isByzantine && (s.isFaultPhase() || s.votes.hasForgedVote[s.ledger.header.Height+1])
+	isByzantine := target.isByzantine && (s.isFaultPhase() || s.votes.hasForgedVote[hostHeight{target, s.ledger.header.Height + 1}])
 	if p == nil || isByzantine || s.now < target.impairedUntil || !p.supportsActiveVersion() || p.availability.Mode == nodeinfo.ModeDiverged {
 		target.markImpaired(s.now)
 		return

@@ -40,14 +40,19 @@ type voteHistory struct {
 	decided    map[uint64]protocol.Hash
 	headers    map[protocol.Hash]protocol.Header
 	isVerified map[signedDigest]bool
-	// hasForgedVote is indexed by height, which may lie beyond the fault phase.
-	hasForgedVote map[uint64]bool
+	// hasForgedVote may name a height beyond the fault phase.
+	hasForgedVote map[hostHeight]bool
+}
+
+type hostHeight struct {
+	host   *host
+	height uint64
 }
 
 func newVoteHistory() voteHistory {
 	return voteHistory{
 		ballots: map[voterHeight][]sentBallot{}, power: map[protocol.Ballot]uint64{}, decided: map[uint64]protocol.Hash{},
-		headers: map[protocol.Hash]protocol.Header{}, isVerified: map[signedDigest]bool{}, hasForgedVote: map[uint64]bool{},
+		headers: map[protocol.Hash]protocol.Header{}, isVerified: map[signedDigest]bool{}, hasForgedVote: map[hostHeight]bool{},
 	}
 }
 
