@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,6 +56,8 @@ type link struct {
 	proxyAddress string
 	clientConfig *tls.Config
 	accepted     chan net.Conn
+	// forwardedCount includes connections whose handshake fails.
+	forwardedCount atomic.Int32
 }
 
 func startLink(t *testing.T) *link {
@@ -78,6 +81,7 @@ func startLink(t *testing.T) *link {
 			if err != nil {
 				return
 			}
+			l.forwardedCount.Add(1)
 			if connection.(*tls.Conn).HandshakeContext(t.Context()) == nil {
 				l.accepted <- connection
 			}
@@ -118,7 +122,7 @@ func TestProxyHoldsDataAndClosureUntilHeal(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
-func TestProxyHoldsNewConnectionsAcrossTheCutOnly(t *testing.T) {
+func TestProxyDropsNewConnectionsAcrossTheCutOnly(t *testing.T) {
 	l := startLink(t)
 	l.table.Partition([]int{1})
 	ctx, cancel := context.WithTimeout(t.Context(), silenceDuration)
@@ -131,4 +135,5 @@ func TestProxyHoldsNewConnectionsAcrossTheCutOnly(t *testing.T) {
 	connection, err := l.dialProxy(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, connection.Close())
+	require.EqualValues(t, 1, l.forwardedCount.Load())
 }

@@ -24,6 +24,8 @@ const (
 // During a partition it forwards neither data nor closure, and after the heal
 // it continues where it stopped. That is what TCP shows to an application whose
 // packets are dropped; discarding bytes instead would corrupt the TLS stream.
+// A connection that is opened meanwhile is never forwarded, as if its SYN were
+// lost. Otherwise the heal would deliver every abandoned dial at once.
 type Proxy struct {
 	Table *Table
 	// ValidatorIndex is the validator that listens at BackendAddress.
@@ -64,8 +66,8 @@ func (p *Proxy) forwardConnection(ctx context.Context, inbound net.Conn) {
 	if !isValidator {
 		dialerIndex = p.ValidatorIndex
 	}
-	waitForLink := func() error { return p.Table.waitUntilConnected(ctx, dialerIndex, p.ValidatorIndex) }
-	if waitForLink() != nil {
+	if isConnected, _ := p.Table.getLink(dialerIndex, p.ValidatorIndex); !isConnected {
+		_, _ = io.Copy(io.Discard, inbound)
 		return
 	}
 	backend, err := new(net.Dialer).DialContext(ctx, "tcp", p.BackendAddress)
@@ -75,6 +77,7 @@ func (p *Proxy) forwardConnection(ctx context.Context, inbound net.Conn) {
 	connectTimer.Stop()
 	context.AfterFunc(ctx, func() { _ = backend.Close() })
 
+	waitForLink := func() error { return p.Table.waitUntilConnected(ctx, dialerIndex, p.ValidatorIndex) }
 	var group sync.WaitGroup
 	group.Go(func() { copyStream(backend, io.MultiReader(hello, inbound), waitForLink) })
 	copyStream(inbound, backend, waitForLink)
