@@ -32,7 +32,7 @@ const (
 	// a checkpoint's leaves evicted those of a cold block before it was staged.
 	defaultCacheSize = 768 << 20
 	// largeStateSize is the live size above which the store uses direct I/O.
-	largeStateSize   = 2 << 30
+	largeStateSize = 2 << 30
 	// maxCachedBranchCount holds every branch of about 900 GB of entries.
 	maxCachedBranchCount = 5_000_000
 )
