@@ -47,9 +47,9 @@ check_guard "conversion that differs on arm64" internal/rules/v3/definition.go \
 	"$vectors_pass make test-arm64" 'FAIL: TestRulesDigestsAreFrozen'
 check_guard "stricter reference decoder" protocol/reference/reference.go \
 	's/!utf8.ValidString\(reference\)/& || reference[len(reference)-1] == 0x7F/' \
-	"$vectors_pass $releases_test FuzzReleasesAgree" 'release 2 differs from release'
+	"$vectors_pass $releases_test ReleasesAgree" 'release 2 differs from release'
 check_guard "burn of the whole balance fails" internal/rules/v1/issuance.go 's/!hasBalance \|\| !hasSupply/& || balance.IsZero()/' \
-	"$vectors_pass $releases_test FuzzReleasesAgree" 'differs from release'
+	"$vectors_pass $releases_test ReleasesAgree" 'differs from release'
 check_guard "burn is no longer a debit" internal/rules/v1/issuance.go 's/(holderKey, balance), amount/\1, protocol.Amount{}/' \
 	"$releases_test TestStoredChain" 'FAIL: TestStoredChainReplaysFromGenesis/release_2'
 check_guard "other hash in the transaction index" internal/blocklog/index_table.go 's/0x9E3779B97F4A7C15/0x9E3779B97F4A7C17/' \
@@ -60,7 +60,7 @@ check_guard "old wire version dropped" internal/transport/hello.go 's/(WireVersi
 	"$cluster_test" 'node 2 has status .*release:3'
 check_guard "state format that prevents a rollback" internal/state/manifest.go \
 	's/(formatVersion +)= 1/\1= 2/; s/version != formatVersion/version > formatVersion/' \
-	"$releases_test TestStored >/dev/null && $cluster_test" 'node 2 has status <nil>'
+	"$releases_test TestStored >/dev/null && $cluster_test" 'format version is 2'
 
 echo "$passed_count passed, $failed_count failed"
 ((failed_count == 0))

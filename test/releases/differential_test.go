@@ -30,20 +30,33 @@ func FuzzReleasesAgree(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
-		chain := corpus.generateChain(seed)
-		encoded, err := json.Marshal(chain)
-		require.NoError(t, err)
-		path := filepath.Join(t.TempDir(), "chain.json")
-		require.NoError(t, os.WriteFile(path, encoded, 0o600))
-
-		output, err := runVectors(t, release.Number, "--input", path)
-		require.NoError(t, err)
-		expected := slices.Collect(strings.Lines(output))
-		require.Len(t, expected, len(chain.Blocks))
-		for releaseNumber := 1; releaseNumber < release.Number; releaseNumber++ {
-			requireSameOutcomes(t, releaseNumber, path, chain, expected)
-		}
+		requireReleasesAgree(t, corpus.generateChain(seed))
 	})
+}
+
+func TestReleasesAgreeOnBoundaryBytes(t *testing.T) {
+	prepareReleases(t)
+	for _, definition := range release.ListDefinitions()[:release.Number-1] {
+		t.Run(fmt.Sprintf("version %d", definition.Version), func(t *testing.T) {
+			t.Parallel()
+			requireReleasesAgree(t, generateBoundaryChain(decodeVectors(t, definition)))
+		})
+	}
+}
+
+func requireReleasesAgree(t *testing.T, chain rules.Vectors) {
+	encoded, err := json.Marshal(chain)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "chain.json")
+	require.NoError(t, os.WriteFile(path, encoded, 0o600))
+
+	output, err := runVectors(t, release.Number, "--input", path)
+	require.NoError(t, err)
+	expected := slices.Collect(strings.Lines(output))
+	require.Len(t, expected, len(chain.Blocks))
+	for releaseNumber := 1; releaseNumber < release.Number; releaseNumber++ {
+		requireSameOutcomes(t, releaseNumber, path, chain, expected)
+	}
 }
 
 func requireSameOutcomes(t *testing.T, releaseNumber int, path string, chain rules.Vectors, expected []string) {

@@ -13,10 +13,56 @@ import (
 	"nerova.example/ledger/internal/rules"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/settlement"
 )
 
 // mutantBlockCount spreads the cost of starting a process over many inputs.
 const mutantBlockCount = 1500
+
+var boundaryBytes = []byte{0, 1, ' ', 0x7F, 0x80, 0xFF}
+
+func decodeVectors(t testing.TB, definition rules.Definition) (vectors rules.Vectors) {
+	require.NoError(t, json.Unmarshal(definition.Vectors, &vectors))
+	return vectors
+}
+
+// encodeUnsigned appends zeros as signatures, which the vector runner does not verify.
+func encodeUnsigned(body protocol.Body) []byte {
+	return append(codec.Encode(body), make([]byte, len(body.Signers)*protocol.SignatureSize)...)
+}
+
+// generateBoundaryChain takes the first valid transaction of each format in
+// frozen, and sets each byte of its payload to each of boundaryBytes.
+func generateBoundaryChain(frozen rules.Vectors) rules.Vectors {
+	header := protocol.ReadHeader(codec.NewReader(frozen.GenesisHeader))
+	var blocks []rules.BlockVector
+	for _, original := range listFirstValidBodies(frozen) {
+		for index := range original.Payload {
+			for _, value := range boundaryBytes {
+				body := original
+				body.ExpiryMs, body.Payload = header.TimeMs+1+uint64(len(blocks)), slices.Clone(original.Payload)
+				body.Payload[index] = value
+				blocks = append(blocks, rules.BlockVector{
+					TimeMs: body.ExpiryMs, NextVersion: header.Version, Transactions: []rules.HexBytes{encodeUnsigned(body)},
+				})
+			}
+		}
+	}
+	frozen.Blocks = blocks
+	return frozen
+}
+
+func listFirstValidBodies(frozen rules.Vectors) (bodies []protocol.Body) {
+	hasFormat := map[protocol.Format]bool{}
+	for _, block := range frozen.Blocks {
+		for _, encoded := range block.Transactions {
+			if body := protocol.ReadBody(codec.NewReader(encoded)); block.Expected.Rejection == "" && !hasFormat[body.Format] {
+				bodies, hasFormat[body.Format] = append(bodies, body), true
+			}
+		}
+	}
+	return bodies
+}
 
 type corpus struct {
 	// chains holds the frozen vectors and a generated chain of each version.
@@ -28,9 +74,7 @@ type corpus struct {
 func loadCorpus(t testing.TB) *corpus {
 	c := new(corpus)
 	for _, definition := range release.ListDefinitions() {
-		var frozen rules.Vectors
-		require.NoError(t, json.Unmarshal(definition.Vectors, &frozen))
-		c.addChain(frozen)
+		c.addChain(decodeVectors(t, definition))
 		generated, err := conformance.GenerateChain(release.NewRegistry(), conformance.Options{
 			LastVersion: definition.Version, BlocksPerVersion: conformance.MinBlocksPerVersion, TransactionsPerBlock: 30,
 		})
@@ -51,8 +95,7 @@ func (c *corpus) addChain(chain rules.Vectors) {
 }
 
 // generateChain returns a prefix of a corpus chain, followed by mutantBlockCount
-// blocks of mutated transactions of all versions. Signatures are zeros, because
-// the vector runner does not verify them.
+// blocks of mutated transactions of all versions.
 func (c *corpus) generateChain(seed uint64) rules.Vectors {
 	chain := c.chains[seed%uint64(len(c.chains))]
 	header := protocol.ReadHeader(codec.NewReader(chain.GenesisHeader))
@@ -88,8 +131,30 @@ func (m mutator) drawBlock(timeMs uint64, version protocol.Version) rules.BlockV
 		block.TimeMs -= uint64(m.IntN(3))
 	case 3, 4, 5, 6:
 		block.Transactions = append(block.Transactions, m.drawTransaction(timeMs), m.drawTransaction(timeMs))
+	case 7:
+		block.Transactions = m.drawAmountSeries(timeMs)
 	}
 	return block
+}
+
+// drawAmountSeries repeats a payment with the amounts 2^127, 2^126 and so on down
+// to 1. Those that succeed reach exactly a zero balance or the maximum supply,
+// whatever the state.
+func (m mutator) drawAmountSeries(timeMs uint64) (series []rules.HexBytes) {
+	// Each of these payloads ends in an amount.
+	operations := []protocol.Operation{protocol.Transfer{}, protocol.Mint{}, protocol.Burn{}, settlement.Settlement{}}
+	format, body := operations[m.IntN(len(operations))].Format(), m.drawBody()
+	for body.Format != format || len(body.Payload) < protocol.AmountSize {
+		body = m.drawBody()
+	}
+	body.Genesis, body.ExpiryMs, body.Payload = m.genesis, timeMs, slices.Clone(body.Payload)
+	amount := body.Payload[len(body.Payload)-protocol.AmountSize:]
+	for bitIndex := range 8 * protocol.AmountSize {
+		clear(amount)
+		amount[bitIndex/8] = 0x80 >> (bitIndex % 8)
+		series = append(series, encodeUnsigned(body))
+	}
+	return series
 }
 
 func (m mutator) drawBody() protocol.Body {
@@ -113,7 +178,7 @@ func (m mutator) drawTransaction(timeMs uint64) []byte {
 	case choice < 16:
 		body.Payload = m.mutateBytes(body.Payload)
 	}
-	encoded := append(codec.Encode(body), make([]byte, len(body.Signers)*protocol.SignatureSize)...)
+	encoded := encodeUnsigned(body)
 	if m.IntN(10) == 0 {
 		return m.mutateBytes(encoded)
 	}
@@ -141,7 +206,7 @@ func (m mutator) mutateBytes(original []byte) []byte {
 	case 4:
 		copy(data[index:], m.drawBody().Payload)
 	case 5, 6:
-		data[index] = []byte{0, 1, 0x7F, 0x80, 0xFF}[m.IntN(5)]
+		data[index] = boundaryBytes[m.IntN(len(boundaryBytes))]
 	case 7, 8:
 		data[index] += byte(2*m.IntN(2) - 1)
 	default:
