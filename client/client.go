@@ -69,7 +69,7 @@ func (c *Client) Connect(ctx context.Context) error {
 	handshakes := c.dispatcher.openAllStreams()
 	waitContext, cancel := context.WithTimeout(ctx, c.config.computeCallTimeout())
 	defer cancel()
-	err := c.callWithFailover(ctx, nil, c.verifier.synchronize)
+	err := c.callWithFailover(ctx, nil, c.verifier.synchronizeTransitions)
 	for _, handshake := range handshakes {
 		select {
 		case <-handshake:
@@ -121,7 +121,7 @@ func (c *Client) Submit(ctx context.Context, transaction *protocol.Transaction, 
 // It calls done exactly once, possibly before it returns and concurrently with
 // other callbacks. done must not block.
 func (c *Client) SubmitAsync(ctx context.Context, transaction *protocol.Transaction, done func(*protocol.Receipt, error), options ...Option) {
-	c.dispatcher.start(ctx, &submission{id: transaction.ID(), transaction: transaction, done: done}, options)
+	c.dispatcher.startSubmission(ctx, &submission{id: transaction.ID(), transaction: transaction, done: done}, options)
 }
 
 // WaitForReceipt returns the receipt of a transaction that was submitted to any
@@ -136,7 +136,7 @@ func (c *Client) runSubmission(ctx context.Context, s *submission, options []Opt
 		receipt, err = finalReceipt, finalError
 		close(finished)
 	}
-	c.dispatcher.start(ctx, s, options)
+	c.dispatcher.startSubmission(ctx, s, options)
 	<-finished
 	return receipt, err
 }

@@ -113,7 +113,7 @@ func (d *dispatcher) unlock() {
 	}
 }
 
-func (d *dispatcher) start(ctx context.Context, s *submission, options []Option) {
+func (d *dispatcher) startSubmission(ctx context.Context, s *submission, options []Option) {
 	var err error
 	if s.options, err = d.config.resolveOptions(options); err != nil {
 		s.done(nil, err)
@@ -130,23 +130,23 @@ func (d *dispatcher) start(ctx context.Context, s *submission, options []Option)
 	s.stopWatching = context.AfterFunc(ctx, func() {
 		d.mutex.Lock()
 		defer d.unlock()
-		d.finish(s, nil, ctx.Err())
+		d.finishSubmission(s, nil, ctx.Err())
 	})
 	switch {
 	case ctx.Err() != nil:
-		d.finish(s, nil, ctx.Err())
+		d.finishSubmission(s, nil, ctx.Err())
 	case d.shutdownError != nil:
-		d.finish(s, nil, d.shutdownError)
+		d.finishSubmission(s, nil, d.shutdownError)
 	case len(d.submissions) > d.config.MaxInFlight:
-		d.finish(s, nil, protocol.NewRefusal(protocol.RefusalOverloaded, "Config.MaxInFlight of %d is reached", d.config.MaxInFlight))
+		d.finishSubmission(s, nil, protocol.NewRefusal(protocol.RefusalOverloaded, "Config.MaxInFlight of %d is reached", d.config.MaxInFlight))
 	default:
-		d.advance(s, s.startedAt)
+		d.advanceSubmission(s, s.startedAt)
 		d.armTick()
 	}
 }
 
-// finish completes s unless it is already complete.
-func (d *dispatcher) finish(s *submission, receipt *protocol.Receipt, err error) {
+// finishSubmission completes s unless it is already complete.
+func (d *dispatcher) finishSubmission(s *submission, receipt *protocol.Receipt, err error) {
 	if _, isActive := d.submissions[s]; !isActive {
 		return
 	}
@@ -167,7 +167,7 @@ func (d *dispatcher) finishWithUnknownOutcome(s *submission) {
 	if s.refusal != nil {
 		reason = s.refusal.Error()
 	}
-	d.finish(s, nil, fmt.Errorf("%w: %s", ErrOutcomeUnknown, reason))
+	d.finishSubmission(s, nil, fmt.Errorf("%w: %s", ErrOutcomeUnknown, reason))
 }
 
 // addAttempt queues a copy of s on a usable endpoint, if there is one.
@@ -181,7 +181,7 @@ func (d *dispatcher) addAttempt(s *submission, now time.Time) bool {
 	}
 	a := &attempt{submission: s, stream: e.stream, queuedAt: now}
 	s.attempts = append(s.attempts, a)
-	e.stream.enqueue(a)
+	e.stream.enqueueAttempt(a)
 	return true
 }
 
@@ -218,6 +218,6 @@ func (d *dispatcher) shutDown(cause error) {
 	defer d.unlock()
 	d.shutdownError = cause
 	for s := range d.submissions {
-		d.finish(s, nil, cause)
+		d.finishSubmission(s, nil, cause)
 	}
 }

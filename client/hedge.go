@@ -61,9 +61,9 @@ func (d *dispatcher) handleTick() {
 		case now.After(s.computeDeadline()):
 			d.finishWithUnknownOutcome(s)
 		case d.checkInactiveFeature(s):
-			d.finish(s, nil, s.refusal)
+			d.finishSubmission(s, nil, s.refusal)
 		case len(s.attempts) == 0:
-			d.advance(s, now)
+			d.advanceSubmission(s, now)
 		default:
 			d.hedgeIfSlow(s, now, &hedgeBudget)
 		}

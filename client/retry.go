@@ -8,9 +8,9 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// advance decides what follows for a submission that has no attempt: another
+// advanceSubmission decides what follows for a submission that has no attempt: another
 // copy, a delay, or its refusal as the result.
-func (d *dispatcher) advance(s *submission, now time.Time) {
+func (d *dispatcher) advanceSubmission(s *submission, now time.Time) {
 	if len(s.attempts) > 0 {
 		return
 	}
@@ -18,12 +18,12 @@ func (d *dispatcher) advance(s *submission, now time.Time) {
 	case s.expiryClaimCount > 0:
 		d.confirmExpiry(s, now)
 	case !s.hasUnansweredCopy && (s.isRefusalFinal || now.Sub(s.startedAt) >= d.config.RetryTimeout):
-		d.finish(s, nil, d.selectFinalError(s))
+		d.finishSubmission(s, nil, d.selectFinalError(s))
 	case now.Before(s.retryAt) || d.addAttempt(s, now) || d.canRecover(s):
 	case s.hasUnansweredCopy:
 		d.finishWithUnknownOutcome(s)
 	default:
-		d.finish(s, nil, d.selectFinalError(s))
+		d.finishSubmission(s, nil, d.selectFinalError(s))
 	}
 }
 
@@ -83,7 +83,7 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 	if !s.isRefusalFinal || refusal.Code == protocol.RefusalExpired {
 		s.refusal = refusal
 	}
-	d.advance(s, now)
+	d.advanceSubmission(s, now)
 }
 
 func newBehindRefusal(nodeHeight, verifiedHeight uint64) *protocol.Refusal {
@@ -122,9 +122,9 @@ func (d *dispatcher) handleExpiry(s *submission, e *endpoint, now time.Time) {
 func (d *dispatcher) confirmExpiry(s *submission, now time.Time) {
 	switch {
 	case s.expiryClaimCount >= min(2, len(d.listCandidates(s.options))):
-		d.finish(s, nil, s.refusal)
+		d.finishSubmission(s, nil, s.refusal)
 	case now.Sub(s.expiredAt) >= d.config.RetryTimeout || !d.canRecover(s):
-		d.finish(s, nil, ErrExpiryUnconfirmed)
+		d.finishSubmission(s, nil, ErrExpiryUnconfirmed)
 	case !now.Before(s.retryAt):
 		d.addAttempt(s, now)
 	}

@@ -104,11 +104,11 @@ func (s *settleStream) handleFailure(cause error) {
 		a.remove()
 	}
 	for _, submission := range affected {
-		d.advance(submission, now)
+		d.advanceSubmission(submission, now)
 	}
 }
 
-func (s *settleStream) enqueue(a *attempt) {
+func (s *settleStream) enqueueAttempt(a *attempt) {
 	if s.attemptCount == 0 {
 		s.recordProgress(a.queuedAt)
 		s.dispatcher.busyStreamCount.Add(1)

@@ -109,7 +109,7 @@ func (s *settleStream) applyAnswers(answers []entryAnswer, now time.Time) error 
 		default:
 			// The receipt of a hedged copy does not show that this node forwards transactions.
 			hasProgress = hasProgress || !a.isHedged
-			d.finish(a.submission, answer.receipt, nil)
+			d.finishSubmission(a.submission, answer.receipt, nil)
 		}
 	}
 	if hasProgress {
@@ -138,7 +138,7 @@ func (s *settleStream) applyHeartbeat(heartbeat *nerovav1.Heartbeat, now time.Ti
 	}
 	e.markUnhealthy(e.wrapError(s.unavailability), now)
 	for _, submission := range s.removeQueuedAttempts() {
-		d.advance(submission, now)
+		d.advanceSubmission(submission, now)
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ func TestInterleavedSubmissionsAndWaitsGetTheirOwnReceipts(t *testing.T) {
 	done := func(receipt *protocol.Receipt, err error) { results <- submitResult{receipt, err} }
 	transactions := c.SignTransfers(3)
 	for index, transaction := range transactions {
-		ledger.dispatcher.start(t.Context(), &submission{id: transactions[2-index].ID(), done: done}, nil)
+		ledger.dispatcher.startSubmission(t.Context(), &submission{id: transactions[2-index].ID(), done: done}, nil)
 		ledger.SubmitAsync(t.Context(), transaction, done)
 	}
 	c.servers[0].IsPaused.Store(false)

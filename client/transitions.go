@@ -23,8 +23,8 @@ const (
 	maxPollAge = 10 * time.Minute
 )
 
-// synchronize obtains the current validator set, from source if no poll has it.
-func (v *verifier) synchronize(ctx context.Context, source *endpoint) error {
+// synchronizeTransitions obtains the current validator set, from source if no poll has it.
+func (v *verifier) synchronizeTransitions(ctx context.Context, source *endpoint) error {
 	if err := v.waitForRecentPoll(ctx); err != nil {
 		return err
 	}

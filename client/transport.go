@@ -13,7 +13,7 @@ import (
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 )
 
-// These timeouts only release the resources of a dead connection. Failover
+// These timeouts only release the resources of a failed connection. Failover
 // happens earlier, after Config.HedgeDelay.
 const (
 	dialTimeout  = 5 * time.Second

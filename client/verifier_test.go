@@ -87,7 +87,7 @@ func TestForgedReceiptIsRejectedAndFailsOver(t *testing.T) {
 			r.Block.Header.Version++
 			r.Block = c.forgeHeader(r.Block.Header, current)
 		},
-		"invented set": func(c *cluster, _ apitest.Committee, r *protocol.Receipt) {
+		"forged set": func(c *cluster, _ apitest.Committee, r *protocol.Receipt) {
 			r.Block = c.forgeHeader(r.Block.Header, apitest.NewCommittee(c.t, 4))
 		},
 		"retired set at a new height": func(c *cluster, _ apitest.Committee, r *protocol.Receipt) {

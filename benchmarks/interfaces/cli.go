@@ -89,7 +89,7 @@ func (b *benchmark) measurePaymentFile() {
 	}
 	var peakKiB []int64
 	measureCommand := func(feature string, output io.Writer, check func() error, arguments ...string) {
-		b.measure(fmt.Sprintf(feature, b.rowCount), "CLI", schedule{callCount: 1}, func(int) error {
+		b.measureCalls(fmt.Sprintf(feature, b.rowCount), "CLI", schedule{callCount: 1}, func(int) error {
 			state, err := b.runCommand(output, arguments...)
 			if err != nil {
 				return err

@@ -59,7 +59,7 @@ func (b *benchmark) measureBeside(name string, connectionCount int, call func(rp
 	}
 	transfers := b.signTransfers(probeSchedule.callCount)
 	time.Sleep(warmUpDuration)
-	b.measure("transfer beside "+name, "SDK", probeSchedule, func(index int) error {
+	b.measureCalls("transfer beside "+name, "SDK", probeSchedule, func(index int) error {
 		for {
 			if err := (sdkDriver{b}).submitOne(transfers[index]); !isOverloaded(err) {
 				return err
@@ -84,7 +84,7 @@ func (b *benchmark) measureConnectedClients() {
 	ctx, disconnect := context.WithCancel(b.ctx)
 	defer disconnect()
 	streams := make([]*connect.BidiStreamForClientSimple[nerovav1.SettleRequest, nerovav1.SettleResponse], b.clientCount)
-	b.measure("connect", "gRPC", schedule{callCount: b.clientCount, duration: 10 * time.Second}, func(index int) (err error) {
+	b.measureCalls("connect", "gRPC", schedule{callCount: b.clientCount, duration: 10 * time.Second}, func(index int) (err error) {
 		if streams[index], err = b.newGRPCDriver(measuredClient).service.Settle(ctx); err != nil {
 			return err
 		}
@@ -92,7 +92,7 @@ func (b *benchmark) measureConnectedClients() {
 		return cmp.Or(err, requireEqual("genesis", b.genesisHash.String(), response.GetHeartbeat().GetGenesisHash()))
 	})
 	transfers := b.signTransfers(b.clientCount)
-	b.measure("transfer from every client", "gRPC", schedule{callCount: b.clientCount, duration: 3 * time.Second}, func(index int) error {
+	b.measureCalls("transfer from every client", "gRPC", schedule{callCount: b.clientCount, duration: 3 * time.Second}, func(index int) error {
 		transfer := transfers[index : index+1]
 		err := streams[index].Send(&nerovav1.SettleRequest{Transactions: listEncodings(transfer)})
 		var response *nerovav1.SettleResponse

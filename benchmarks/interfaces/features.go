@@ -58,7 +58,7 @@ func (b *benchmark) measureFeatures() {
 	for _, d := range drivers {
 		b.measureReads(d, protocol.NewAmount(uint64(transferCount)))
 		if bulk, isBulk := d.driver.(bulkDriver); isBulk {
-			b.measure(fmt.Sprintf("blocks, %d tx", transactionCount), d.name, schedule{callCount: 5}, func(int) error {
+			b.measureCalls(fmt.Sprintf("blocks, %d tx", transactionCount), d.name, schedule{callCount: 5}, func(int) error {
 				actual, err := bulk.readBlocks(1, lastHeight)
 				return cmp.Or(err, requireEqual("transaction count", transactionCount, actual))
 			})
@@ -70,15 +70,15 @@ func (b *benchmark) measureFeatures() {
 func (b *benchmark) measureSubmissions(d namedDriver) (transferCount int) {
 	plan := schedule{callCount: min(d.readCount, 200), duration: time.Second}
 	transfers, settlements := b.signTransfers(plan.callCount), b.signSettlements(plan.callCount)
-	b.measure("transfer", d.name, plan, func(index int) error { return d.submitOne(transfers[index]) })
-	b.measure("16 legs", d.name, plan, func(index int) error { return d.submitOne(settlements[index]) })
+	b.measureCalls("transfer", d.name, plan, func(index int) error { return d.submitOne(transfers[index]) })
+	b.measureCalls("16 legs", d.name, plan, func(index int) error { return d.submitOne(settlements[index]) })
 	bulk, isBulk := d.driver.(bulkDriver)
 	if !isBulk {
 		return len(transfers)
 	}
 	batchPlan := schedule{callCount: 4, duration: 5 * time.Second}
 	batches := b.signTransfers(batchPlan.callCount * batchSize)
-	b.measure(fmt.Sprintf("batch of %d", batchSize), d.name, batchPlan, func(index int) error {
+	b.measureCalls(fmt.Sprintf("batch of %d", batchSize), d.name, batchPlan, func(index int) error {
 		return bulk.submitMany(batches[index*batchSize:][:batchSize])
 	})
 	return len(transfers) + len(batches)
@@ -86,10 +86,10 @@ func (b *benchmark) measureSubmissions(d namedDriver) (transferCount int) {
 
 func (b *benchmark) measureReads(d namedDriver, expectedBalance protocol.Amount) {
 	plan := schedule{callCount: d.readCount}
-	b.measure("status", d.name, plan, func(int) error { return d.readStatus() })
-	b.measure("balance", d.name, plan, func(int) error { return d.readBalance(recipient, expectedBalance) })
+	b.measureCalls("status", d.name, plan, func(int) error { return d.readStatus() })
+	b.measureCalls("balance", d.name, plan, func(int) error { return d.readBalance(recipient, expectedBalance) })
 	for _, pageSize := range []int{10, 1000} {
-		b.measure(fmt.Sprintf("statement of %d", pageSize), d.name, schedule{callCount: min(d.readCount, 20_000/pageSize)}, func(int) error {
+		b.measureCalls(fmt.Sprintf("statement of %d", pageSize), d.name, schedule{callCount: min(d.readCount, 20_000/pageSize)}, func(int) error {
 			entryCount, err := d.readStatement(recipient, pageSize)
 			return cmp.Or(err, requireEqual("entry count", pageSize, entryCount))
 		})

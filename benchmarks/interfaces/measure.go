@@ -24,8 +24,8 @@ func printHeader() {
 	fmt.Printf(rowFormat, "FEATURE", "VIA", "CALLS", "P50_MS", "P99_MS", "NODE_CPU_MS")
 }
 
-// measure prints the latency of call, and the node's whole CPU time per call.
-func (b *benchmark) measure(feature, via string, plan schedule, call func(index int) error) {
+// measureCalls prints the latency of call, and the node's whole CPU time per call.
+func (b *benchmark) measureCalls(feature, via string, plan schedule, call func(index int) error) {
 	latencies := make([]time.Duration, plan.callCount)
 	timeCall := func(index int, scheduledAt time.Time) {
 		if err := call(index); err != nil {

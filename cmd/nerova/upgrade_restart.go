@@ -18,7 +18,7 @@ func newCanRestartCommand() *cobra.Command {
 		Short: "Exit with 0 if stopping these validators now leaves a quorum, and with 1 if not",
 		Long: "Exit with 0 if stopping these validators now leaves a quorum, and with 1 if not.\n" +
 			"VALIDATOR is a public key, at least its first 16 digits, or an operator. The default is the node asked.\n\n" +
-			"The answer is one validator's view and reserves nothing: --reserve-percent leaves room\n" +
+			"The answer is one validator's view and reserves nothing: --reserve-percent adds a margin\n" +
 			"for other operators that stop at the same moment.",
 		Example: "  nerova upgrade can-restart --home alpha --wait && systemctl restart nerova",
 	}

@@ -63,7 +63,7 @@ func computeSource(address net.Addr) netip.Prefix {
 	return source
 }
 
-// addConnection returns the connection that must close to make room for c, if any.
+// addConnection returns the connection that must close to admit c, if any.
 func (l *connectionLimiter) addConnection(c *limitedConnection) *limitedConnection {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -7,7 +7,7 @@ import (
 
 const (
 	// A client may fill shareNumerator/shareDenominator of the mempool capacity
-	// that other clients leave, so a newcomer always finds room and competing
+	// that other clients leave, so a new client always has capacity and competing
 	// clients converge on equal shares.
 	shareNumerator, shareDenominator = 7, 8
 	// minShare entries always reach the node, which may already have their receipts.

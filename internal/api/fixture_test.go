@@ -25,7 +25,7 @@ type fixture struct {
 	node    *apitest.Node
 	server  *apitest.Server
 	baseURL string
-	// service speaks gRPC over unencrypted HTTP/2.
+	// service uses gRPC over unencrypted HTTP/2.
 	service nerovav1connect.LedgerServiceClient
 }
 

@@ -19,14 +19,14 @@ import (
 const (
 	// chunkSize is the number of transactions or receipts per journal record.
 	chunkSize = 4096
-	// maxInFlight is below the capacity of a block, which leaves room for other clients.
+	// maxInFlight is below the capacity of a block, so other clients keep a share.
 	maxInFlight      = 8 * chunkSize
 	validity         = 2 * time.Minute
 	progressInterval = time.Second
 )
 
 // checkPayable requires that the network accepts the rows' format and that the
-// sender can afford all of them. It returns the time of a recent block.
+// sender's balances cover them. It returns the time of a recent block.
 func (b *Batch) checkPayable(ctx context.Context, rows []*Row) (blockTimeMs uint64, err error) {
 	totals := assetSums{}
 	var requiredVersion protocol.Version

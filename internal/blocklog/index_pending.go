@@ -27,7 +27,7 @@ type bucket struct {
 	// referenceHeight is the height of any one entry.
 	referenceHeight uint64
 	// flushedLeafCount belongs to the writer. After a restart the bucket is written again from its
-	// first leaf, and the duplicate entries are harmless.
+	// first leaf, and the duplicate entries change no result.
 	flushedLeafCount int
 }
 

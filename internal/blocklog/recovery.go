@@ -121,7 +121,7 @@ func (f segmentFile) scanActiveSegment(firstHeight uint64, fileSize int64) (*seg
 	if err := f.excludeTornTail(active, fileSize); err != nil {
 		return nil, err
 	}
-	// The first record and all records of a snapshot were synced before the file got its name.
+	// The first record and all records of a snapshot were synced before the file was renamed.
 	if height := firstHeight + uint64(len(active.summaries)); height == firstHeight || height < active.firstBodyHeight {
 		return nil, newCorruptionError(f.path, "block %d is unreadable", height)
 	}

@@ -1,5 +1,5 @@
 // Package catchup plans the download of committed blocks from many peers. It
-// believes no peer: a claimed height only makes a peer a source to try, and the
+// trusts no peer: a claimed height only makes a peer a source to try, and the
 // caller verifies every block against the history before it.
 package catchup
 
@@ -161,7 +161,7 @@ func (d *Downloader) AddBlock(now time.Duration, key protocol.PublicKey, block w
 
 // MarkUnavailable records that a peer does not hold a height that it claimed.
 // The request is repeated when it would have timed out, which bounds the rate
-// at which a lying peer can cause requests.
+// at which a faulty peer can cause requests.
 func (d *Downloader) MarkUnavailable(key protocol.PublicKey, height uint64) {
 	if pending := d.downloads[height]; pending != nil && pending.block == nil && pending.current != nil && pending.current.key == key {
 		pending.failRequest()
@@ -200,7 +200,7 @@ func (d *Downloader) MarkCommitted(height uint64) {
 	default:
 		pending.current.failureCount = max(0, pending.current.failureCount-1)
 	}
-	// Old failures decay, so that one stall does not exclude a peer for good.
+	// Old failures decay, so that one stall does not exclude a peer permanently.
 	if height%(2*maxWindowBlocks) == 0 {
 		for _, peer := range d.sources {
 			peer.failureCount = max(0, peer.failureCount-1)

@@ -132,7 +132,7 @@ func (r *recovery) advanceTo(next Observation, commits commitTimes) int64 {
 	case next.Mode == nodeinfo.ModeCatchingUp:
 		return caughtUpMs
 	default:
-		// Any other reason for not voting is a defect, not an excuse.
+		// Any other reason for not voting is a defect, so the validator counts as online.
 		return next.AtMs
 	}
 }

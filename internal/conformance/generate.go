@@ -13,7 +13,7 @@ const (
 	generatedAccountCount = 200
 	// unfundedAccountCount accounts after the funded ones start with no balance.
 	unfundedAccountCount = 20
-	// MinBlocksPerVersion leaves room to signal, schedule and confirm a version.
+	// MinBlocksPerVersion suffices to signal, schedule and confirm a version.
 	MinBlocksPerVersion = ActivationDelay + 1
 	// MaxGeneratedTransactions bounds the memory of one version's blocks.
 	MaxGeneratedTransactions = 100_000

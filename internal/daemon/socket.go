@@ -17,7 +17,7 @@ import (
 
 const (
 	socketName = "admin.sock"
-	// maxSocketPathLength leaves room for the terminating zero of sockaddr_un.
+	// maxSocketPathLength excludes the terminating zero of sockaddr_un.
 	maxSocketPathLength = len(syscall.RawSockaddrUnix{}.Path) - 1
 )
 

@@ -108,7 +108,7 @@ func (v *validator) pollStatus(ctx context.Context) {
 				version: answer.GetProtocolVersion(), isCurrent: answer.GetIsCurrent(), isFresh: true,
 			}
 			v.restarts.recordStatus(v.status)
-			// Once it votes again, a later restart has no excuse for being fenced.
+			// Once it votes again, a later restart does not justify a fence.
 			v.record.HasLostDisk = v.record.HasLostDisk && v.status.mode != nodeinfo.ModeVoting
 		}
 	})

@@ -46,7 +46,7 @@ type Histogram struct {
 	Count uint64 `json:"count"`
 }
 
-// infiniteLatency is the sample of a transaction that got no usable answer.
+// infiniteLatency is the sample of a transaction without a usable answer.
 const infiniteLatency = math.MaxInt64
 
 // addSample rounds up to precisionBits significant bits, so that a percentile

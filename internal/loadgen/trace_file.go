@@ -51,7 +51,7 @@ func OpenTrace(path string) (*Trace, error) {
 		if err != nil {
 			return nil, err
 		}
-		return newTrace(header.convert(), header.Phases, func(yield func(Operation, error) bool) {
+		return newTrace(header.convertToTraceHeader(), header.Phases, func(yield func(Operation, error) bool) {
 			for operation, err := range readLines(path, parseOperation) {
 				if (err != nil || operation.Line >= firstOperationLine) && !yield(operation, err) {
 					return
@@ -69,10 +69,10 @@ func parseHeader(_ uint64, text []byte) (header jsonHeader, err error) {
 	if header.InitialBalance == nil {
 		return header, errors.New("expected a header with accounts, assets and initial_balance")
 	}
-	return header, header.convert().Validate()
+	return header, header.convertToTraceHeader().Validate()
 }
 
-func (h jsonHeader) convert() TraceHeader {
+func (h jsonHeader) convertToTraceHeader() TraceHeader {
 	return TraceHeader{Accounts: h.Accounts, Assets: h.Assets, InitialBalance: protocol.Amount(*h.InitialBalance)}
 }
 

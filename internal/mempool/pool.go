@@ -16,7 +16,7 @@ const (
 	// MaxCount and MaxSize bound the pending transactions and their bytes.
 	MaxCount = 200_000
 	MaxSize  = 64 << 20
-	// systemReserveSize is extra room for readiness signals and governance, so
+	// systemReserveSize is extra capacity for readiness signals and governance, so
 	// that client load cannot block an upgrade.
 	systemReserveSize = 4 << 20
 )

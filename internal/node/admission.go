@@ -152,7 +152,7 @@ func (n *Node) resolveCommitted(ids []protocol.TransactionID) {
 	for _, id := range ids {
 		receipt, err := n.receipts.findReceipt(id)
 		if err != nil {
-			// Waiting on would end in a false "expired".
+			// Waiting longer would end in a false "expired".
 			n.waiters.refuseAll(convertToRefusal(err))
 			return
 		}

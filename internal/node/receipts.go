@@ -23,7 +23,7 @@ func (b *blockReceipts) buildReceipt(index int) *protocol.Receipt {
 }
 
 // receiptReader finds the receipts of earlier blocks. It rebuilds one tree at a
-// time, so that a storm of resubmissions cannot occupy every core.
+// time, so that a burst of resubmissions cannot occupy every core.
 type receiptReader struct {
 	log         *blocklog.Log
 	mutex       sync.Mutex

@@ -12,7 +12,7 @@ import (
 	"nerova.example/ledger/protocol/trie"
 )
 
-// sessionForwarder stands in for the replica, and ignores its messages.
+// sessionForwarder replaces the replica, and ignores its messages.
 type sessionForwarder struct{ *snapshot.Client }
 
 func (sessionForwarder) HandleMessage(protocol.PublicKey, wire.Message) {}

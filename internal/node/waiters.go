@@ -59,20 +59,20 @@ func (w *waiters) resolveBlock(block *blockReceipts) {
 	w.deliverAfter(func() {
 		for index := 0; index < len(block.results) && len(w.byID) > 0; index++ {
 			if id := block.results[index].ID; w.byID[id] != nil {
-				w.collect(id, nodeinfo.Outcome{Receipt: block.buildReceipt(index)})
+				w.collectOutcome(id, nodeinfo.Outcome{Receipt: block.buildReceipt(index)})
 			}
 		}
 	})
 }
 
 func (w *waiters) resolveReceipt(receipt *protocol.Receipt) {
-	w.deliverAfter(func() { w.collect(receipt.Result.ID, nodeinfo.Outcome{Receipt: receipt}) })
+	w.deliverAfter(func() { w.collectOutcome(receipt.Result.ID, nodeinfo.Outcome{Receipt: receipt}) })
 }
 
 func (w *waiters) reportDisputed(ids []protocol.TransactionID) {
 	w.deliverAfter(func() {
 		for _, id := range ids {
-			w.collect(id, nodeinfo.Outcome{IsDisputed: true})
+			w.collectOutcome(id, nodeinfo.Outcome{IsDisputed: true})
 		}
 	})
 }
@@ -81,7 +81,7 @@ func (w *waiters) refuseIf(check func(protocol.TransactionID) *protocol.Refusal)
 	w.deliverAfter(func() {
 		for id := range w.byID {
 			if refusal := check(id); refusal != nil {
-				w.collect(id, nodeinfo.Outcome{Refusal: refusal, WasAdmitted: true})
+				w.collectOutcome(id, nodeinfo.Outcome{Refusal: refusal, WasAdmitted: true})
 			}
 		}
 	})
@@ -91,7 +91,7 @@ func (w *waiters) refuseAll(refusal *protocol.Refusal) {
 	w.refuseIf(func(protocol.TransactionID) *protocol.Refusal { return refusal })
 }
 
-func (w *waiters) collect(id protocol.TransactionID, outcome nodeinfo.Outcome) {
+func (w *waiters) collectOutcome(id protocol.TransactionID, outcome nodeinfo.Outcome) {
 	for _, entry := range w.byID[id] {
 		if len(entry.batch.ready) == 0 {
 			w.touched = append(w.touched, entry.batch)

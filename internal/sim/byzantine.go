@@ -27,9 +27,9 @@ var behaviors = []behavior{
 	{name: "send_to_subset", replace: sendToSubset},
 	{name: "vote_for_other_block", replace: voteForOtherBlock},
 	{name: "sign_wrongly", replace: signWrongly},
-	{name: "lie_about_height", replace: lieAboutHeight},
+	{name: "lie_about_height", replace: falsifyHeight},
 	proposalForgery,
-	{name: "lie_in_outline", replace: lieInOutline},
+	{name: "lie_in_outline", replace: falsifyOutline},
 	{name: "forge_prevote_certificate", replace: forgePrevoteCertificate},
 	{name: "forge_served_block", replace: forgeServedBlock},
 	{name: "corrupt_message", replace: corruptMessage},
@@ -46,7 +46,7 @@ func (p *process) isMisbehaving() bool { return p.host.isByzantine && p.simulati
 
 func (s *simulation) sendAsByzantine(p *process, message wire.Message, recipients []protocol.PublicKey) {
 	if vote, isVote := extractVote(message); isVote && s.plan.hasTwins {
-		// In each round, every peer hears exactly one of two twins.
+		// In each round, every peer receives from exactly one of two twins.
 		recipients = slices.DeleteFunc(slices.Clone(recipients), func(key protocol.PublicKey) bool {
 			hearsOriginal := hashValues(s.options.Seed, vote.Height, uint64(vote.Round), uint64(s.hostsByKey[key][0].index))%2 == 0
 			return hearsOriginal != (p.host.index == p.host.keyIndex)
@@ -137,7 +137,7 @@ func signWrongly(p *process, message wire.Message, recipients []protocol.PublicK
 	return true
 }
 
-func lieAboutHeight(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
+func falsifyHeight(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
 	s := p.simulation
 	height := drawElement(s.random, 0, p.height/2, p.height+1, p.height+3, p.height+1000, math.MaxUint64)
 	switch forged := message.(type) {
@@ -160,8 +160,8 @@ func lieAboutHeight(p *process, message wire.Message, recipients []protocol.Publ
 	return true
 }
 
-// lieInOutline announces another block than the one that it then proposes.
-func lieInOutline(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
+// falsifyOutline announces another block than the one that it then proposes.
+func falsifyOutline(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
 	s := p.simulation
 	forged, isOutline := message.(wire.Outline)
 	if !isOutline {

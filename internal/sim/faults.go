@@ -17,7 +17,7 @@ type fault struct {
 }
 
 var faults = []fault{
-	newHostFault("message_loss", loseMessages),
+	newHostFault("message_loss", dropMessages),
 	newHostFault("message_reordering", reorderMessages),
 	newHostFault("message_duplication", duplicateMessages),
 	newHostFault("connection_reset", resetConnections),
@@ -33,7 +33,7 @@ var faults = []fault{
 	newHostFault("wiped_disk", wipeDisk),
 	newHostFault("downgrade", downgradeRelease),
 	{"restored_disk", restoreDisks},
-	{"vote_loss", loseVotes},
+	{"vote_loss", dropVotes},
 	{"quorum_exchange", exchangeQuorum},
 	{"partition", partitionBothWays},
 	{"one_way_partition", partitionOneWay},
@@ -87,7 +87,7 @@ func (s *simulation) listNextProposers() (ranked []*host) {
 	return append(ranked, slices.DeleteFunc(slices.Clone(s.hosts), func(other *host) bool { return getPower(validators, other) > 0 })...)
 }
 
-func loseMessages(s *simulation, target *host, duration time.Duration) bool {
+func dropMessages(s *simulation, target *host, duration time.Duration) bool {
 	target.lossyUntil = s.now + duration
 	target.markImpaired(target.lossyUntil)
 	return true
@@ -104,7 +104,7 @@ func duplicateMessages(s *simulation, target *host, duration time.Duration) bool
 	return true
 }
 
-func loseVotes(s *simulation, _ []*host, duration time.Duration) {
+func dropVotes(s *simulation, _ []*host, duration time.Duration) {
 	s.incrementCounter("fault/vote_loss")
 	s.voteLossUntil = s.now + duration
 	s.voteLossPercents = [...]uint64{
@@ -122,7 +122,7 @@ func loseVotes(s *simulation, _ []*host, duration time.Duration) {
 // as many others stop, so the new quorum begins in different rounds.
 func exchangeQuorum(s *simulation, _ []*host, duration time.Duration) {
 	s.incrementCounter("fault/quorum_exchange")
-	loseVotes(s, nil, duration)
+	dropVotes(s, nil, duration)
 	s.voteLossPercents[protocol.VotePrevote], s.voteLossPercents[protocol.VoteTimeout] = 100, 0
 	shuffled, groupSize := s.shuffleHosts(), (s.plan.validatorCount-1)/3
 	for index, first := range shuffled[:groupSize] {

@@ -58,7 +58,7 @@ func (s *simulation) transmitMessage(sender *process, established *link, message
 	}
 	arrival := s.now + s.drawLatency(source, destination)
 	blocking := s.findPartition(source, destination)
-	if (blocking != nil && !blocking.retransmits) || isAffected(source.lossyUntil, destination.lossyUntil) || s.losesVote(destination, message) {
+	if (blocking != nil && !blocking.retransmits) || isAffected(source.lossyUntil, destination.lossyUntil) || s.dropsVote(destination, message) {
 		return
 	}
 	if blocking != nil {
@@ -80,10 +80,10 @@ func (s *simulation) transmitMessage(sender *process, established *link, message
 	s.scheduleAt(*lastArrival, deliverMessage)
 }
 
-// losesVote hides whole voting steps from destination. Unlike independent loss,
+// dropsVote hides whole voting steps from destination. Unlike independent loss,
 // this often leaves a certificate, and so a lock, with only some validators. In
 // half of the rounds it also hides the timeouts that would reveal the certificate.
-func (s *simulation) losesVote(destination *host, message wire.Message) bool {
+func (s *simulation) dropsVote(destination *host, message wire.Message) bool {
 	if s.now >= s.voteLossUntil {
 		return false
 	}

@@ -89,7 +89,7 @@ func TestCommitFollowsTenMinutesOfFailedRounds(t *testing.T) {
 		t.Run(outage.String(), func(t *testing.T) {
 			s := newScenario(t, 4, nil)
 			requireStallAndRecovery(t, s, outage, func() {
-				loseVotes(s, nil, outage)
+				dropVotes(s, nil, outage)
 				s.voteLossPercents = [...]uint64{protocol.VotePrevote: 100, protocol.VoteTimeout: 0}
 			})
 		})

@@ -1,7 +1,7 @@
 // Package snapshot transfers the state of one height, and the blocks that it
 // depends on, between nodes. It runs outside the replica's event loop.
 //
-// A Client believes no peer. It derives the validator set of every height from
+// A Client trusts no peer. It derives the validator set of every height from
 // certified transitions, compares them across peers, has several peers retain
 // the state of one certified height, and verifies each chunk and each record
 // against that header. docs/synchronization.md is the operator's manual.

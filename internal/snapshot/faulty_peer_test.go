@@ -26,16 +26,16 @@ func offerHistory(transitions []protocol.Checkpoint, head protocol.CertifiedHead
 func (s source) forgeHead(t *testing.T, after protocol.Checkpoint) protocol.CertifiedHeader {
 	t.Helper()
 	version := after.Header.NextVersion
-	return s.certify(t, protocol.Header{
+	return s.certifyHeader(t, protocol.Header{
 		Version: version, NextVersion: version, Height: 1 << 40, NextValidatorsHash: after.NextValidators.Hash(),
 	}, after.NextValidators)
 }
 
-func (s source) inventValidators(t *testing.T) *protocol.ValidatorSet {
+func (s source) forgeValidators(t *testing.T) *protocol.ValidatorSet {
 	t.Helper()
-	invented, err := protocol.NewValidatorSet(s.Genesis().NextValidators.Validators()[:1])
+	forgedSet, err := protocol.NewValidatorSet(s.Genesis().NextValidators.Validators()[:1])
 	require.NoError(t, err)
-	return invented
+	return forgedSet
 }
 
 func dropReplies[Reply wire.Message](reply wire.Message) wire.Message {
@@ -47,7 +47,7 @@ func dropReplies[Reply wire.Message](reply wire.Message) wire.Message {
 
 func listFaults(t *testing.T, from source) map[string]fault {
 	t.Helper()
-	transitions, invented := from.listTransitions(t), from.inventValidators(t)
+	transitions, forgedSet := from.listTransitions(t), from.forgeValidators(t)
 	modifySnapshots := func(modify func(*protocol.Header)) fault {
 		return modifyReplies(func(offer *wire.SnapshotOffer) {
 			offer.Snapshots = []protocol.CertifiedHeader{offer.Head}
@@ -56,12 +56,12 @@ func listFaults(t *testing.T, from source) map[string]fault {
 	}
 	return map[string]fault{
 		"false height":        modifyReplies(func(offer *wire.SnapshotOffer) { offer.Head.Header.Height += 1000 }),
-		"invented set":        offerHistory(nil, from.forgeHead(t, protocol.Checkpoint{CertifiedHeader: from.Genesis().CertifiedHeader, NextValidators: invented})),
+		"forged set":          offerHistory(nil, from.forgeHead(t, protocol.Checkpoint{CertifiedHeader: from.Genesis().CertifiedHeader, NextValidators: forgedSet})),
 		"retired set":         offerHistory(transitions[:1], from.forgeHead(t, transitions[0])),
 		"omitted transition":  offerHistory(slices.Delete(slices.Clone(transitions), 2, 3), *from.Head().CertifiedHeader),
 		"altered root":        modifySnapshots(func(header *protocol.Header) { header.StateRoot[0]++ }),
 		"altered version":     modifySnapshots(func(header *protocol.Header) { header.NextVersion-- }),
-		"altered next set":    modifySnapshots(func(header *protocol.Header) { header.NextValidatorsHash = invented.Hash() }),
+		"altered next set":    modifySnapshots(func(header *protocol.Header) { header.NextValidatorsHash = forgedSet.Hash() }),
 		"altered entry":       modifyReplies(func(reply *wire.Chunk) { reply.Chunk.Entries[len(reply.Chunk.Entries)-1]++ }),
 		"empty chunk":         modifyReplies(func(reply *wire.Chunk) { reply.Chunk.Entries = nil }),
 		"altered prefix":      modifyReplies(func(reply *wire.Chunk) { reply.Chunk.Prefix.Bits[0] ^= 0x80 }),
@@ -69,9 +69,9 @@ func listFaults(t *testing.T, from source) map[string]fault {
 		"omitted result":      modifyReplies(func(reply *wire.Record) { reply.Results = reply.Results[1:] }),
 		"omitted transaction": modifyReplies(func(reply *wire.Record) { reply.Transactions = reply.Transactions[1:] }),
 		"record of other set": modifyReplies(func(reply *wire.Record) {
-			reply.Block, reply.NextValidators = from.certify(t, reply.Block.Header, invented), invented
+			reply.Block, reply.NextValidators = from.certifyHeader(t, reply.Block.Header, forgedSet), forgedSet
 		}),
-		"altered set contents": modifyReplies(func(reply *wire.Record) { reply.NextValidators = invented }),
+		"altered set contents": modifyReplies(func(reply *wire.Record) { reply.NextValidators = forgedSet }),
 		"stalled offers":       dropReplies[wire.SnapshotOffer],
 		"stalled chunks":       dropReplies[wire.Chunk],
 		"stalled records":      dropReplies[wire.Record],
@@ -103,11 +103,11 @@ func TestSnapshotCompletesBesideFaultyPeer(t *testing.T) {
 func TestHistoryForgedByRetiredQuorumStopsUnlessCheckpointExcludesIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		from := newCompleteSource(t, shortHistory, 0)
-		transitions, invented := from.listTransitions(t), from.inventValidators(t)
+		transitions, forgedSet := from.listTransitions(t), from.forgeValidators(t)
 		realHeight := transitions[1].Header.Height
 		for _, height := range []uint64{realHeight - 1, realHeight, realHeight + 1} {
-			forged := protocol.Checkpoint{NextValidators: invented, CertifiedHeader: from.certify(t,
-				protocol.Header{Version: 1, NextVersion: 1, Height: height, NextValidatorsHash: invented.Hash()}, transitions[0].NextValidators)}
+			forged := protocol.Checkpoint{NextValidators: forgedSet, CertifiedHeader: from.certifyHeader(t,
+				protocol.Header{Version: 1, NextVersion: 1, Height: height, NextValidatorsHash: forgedSet.Hash()}, transitions[0].NextValidators)}
 			newForger := func() fault {
 				return offerHistory([]protocol.Checkpoint{transitions[0], forged}, from.forgeHead(t, forged))
 			}
@@ -126,7 +126,7 @@ func TestTwoCertifiedHeadsAtOneHeightStop(t *testing.T) {
 		from := newCompleteSource(t, shortHistory, 0)
 		header := from.Head().Header
 		header.StateRoot[0]++
-		forger := offerHistory(from.listTransitions(t), from.certify(t, header, from.Head().System.Validators))
+		forger := offerHistory(from.listTransitions(t), from.certifyHeader(t, header, from.Head().System.Validators))
 		require.ErrorAs(t, newReceiver(t, 0).synchronize(t, from, keepReply, forger), new(*ConflictError))
 	})
 }

@@ -92,8 +92,8 @@ func (s source) listTransitions(t *testing.T) []protocol.Checkpoint {
 	return transitions
 }
 
-// certify returns header as if validators had committed it.
-func (s source) certify(t *testing.T, header protocol.Header, validators *protocol.ValidatorSet) protocol.CertifiedHeader {
+// certifyHeader returns header as if validators had committed it.
+func (s source) certifyHeader(t *testing.T, header protocol.Header, validators *protocol.ValidatorSet) protocol.CertifiedHeader {
 	t.Helper()
 	header.ValidatorsHash = validators.Hash()
 	certificate, err := s.generator.CertifyHeader(header, validators)

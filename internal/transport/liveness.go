@@ -14,7 +14,7 @@ import (
 )
 
 // Failure detection counts ticks instead of comparing times. A process that is
-// paused or starved misses ticks, so it does not blame its peers for the gap.
+// paused or starved misses ticks, so it does not attribute the gap to its peers.
 const (
 	tickInterval   = 250 * time.Millisecond
 	ticksPerSecond = int64(time.Second / tickInterval)

@@ -1,5 +1,5 @@
 // Package upgrade answers an operator's two questions before a binary is
-// replaced: whether the network can spare the validator, and whether the other
+// replaced: whether a quorum remains without the validator, and whether the other
 // binary computes the same blocks.
 package upgrade
 

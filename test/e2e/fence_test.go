@@ -199,7 +199,7 @@ func TestSecondProcessWithTheSameKeySignsNothing(t *testing.T) {
 	second.Kill()
 	require.Empty(t, readSigningRecord(t, second.home).Ballots)
 
-	// A standby replaces a process that only seemed dead, and that process returns.
+	// A standby replaces a process that was only unresponsive, and that process returns.
 	run.applyAction(scenario.Pause, target)
 	standby := startStandaloneNode(t, 3, key, run.Genesis, settings)
 	waitForNodeStatus(t, standby.client, 0, hasMode(nodeinfo.ModeVoting))

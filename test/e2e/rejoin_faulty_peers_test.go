@@ -121,8 +121,8 @@ func TestReplayCompletesDespiteFaultyPeers(t *testing.T) {
 	network := createAgedNetwork(t, testAccounts, newEvent(0, scenario.Partition, returning))
 	retiredKey := devnet.DeriveValidatorKey(network.GetSpecification().Seed, 4)
 	network.returnThroughFaultyPeers(map[string]replyFault{
-		"invented set": network.forgeBlocks(protocol.GenerateKey()),
-		"retired set":  network.forgeBlocks(retiredKey, network.Genesis.Checkpoint().NextValidators.Validators()...),
+		"forged set":  network.forgeBlocks(protocol.GenerateKey()),
+		"retired set": network.forgeBlocks(retiredKey, network.Genesis.Checkpoint().NextValidators.Validators()...),
 		"false height, then no block": func(message wire.Message) (wire.Message, bool) {
 			status, isStatus := message.(wire.Status)
 			if status.Height = 1 << 60; isStatus {

@@ -49,7 +49,7 @@ func TestDamagedDataIsRepairedUnattended(t *testing.T) {
 		require.Eventually(t, func() bool { return network.countLogLines(returning, "loaded a snapshot") == index+1 }, waitTimeout, pollInterval)
 	}
 	require.EqualValues(t, 1, network.stopAndVerify()[returning].EarliestHeight, "no block is skipped in a short gap")
-	require.NotEmpty(t, listBlockFiles(t, config.BlocksDirectory(home)+".*"), "the corrupt log is set aside")
+	require.NotEmpty(t, listBlockFiles(t, config.BlocksDirectory(home)+".*"), "the corrupt log is renamed")
 }
 
 func TestRepairCommandEndsDivergence(t *testing.T) {

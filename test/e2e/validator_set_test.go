@@ -86,7 +86,7 @@ func TestWholeValidatorSetIsReplacedUnderLoad(t *testing.T) {
 }
 
 // runCheckedLoad calls change during a load on all members, stops them and
-// checks the history. It excuses no gap between blocks.
+// checks the history. The liveness check covers every gap between blocks.
 func (c *consortium) runCheckedLoad(members []*member, change func()) *checker.Verdict {
 	trace, err := loadgen.GenerateTrace(newWorkload(len(members), 10_000, 100))
 	require.NoError(c.tb, err)
@@ -166,11 +166,11 @@ func TestMemberOfFullValidatorSetIsReplacedInOneBlock(t *testing.T) {
 func TestInvalidValidatorSetsFailWithReceipts(t *testing.T) {
 	t.Parallel()
 	network, founders := foundConsortium(t, 2, latestRelease)
-	first, second, outsider := founders[0], founders[1], network.createMember("outsider", "operator-0")
+	first, second, nonmember := founders[0], founders[1], network.createMember("nonmember", "operator-0")
 	for name, flags := range map[string][]string{
 		"duplicate key":  {"--add-validator", second.getDescriptorPath() + "=1"},
-		"added twice":    {"--add-validator", outsider.getDescriptorPath() + "=1", "--rotate-key", "operator-0=" + outsider.getDescriptorPath()},
-		"unknown member": {"--remove-validator", outsider.PublicKey.String()},
+		"added twice":    {"--add-validator", nonmember.getDescriptorPath() + "=1", "--rotate-key", "operator-0=" + nonmember.getDescriptorPath()},
+		"unknown member": {"--remove-validator", nonmember.PublicKey.String()},
 		"empty set":      {"--remove-validator", "operator-0", "--remove-validator", "operator-1"},
 		"zero power":     {"--set-power", "operator-1=0"},
 	} {
@@ -178,12 +178,12 @@ func TestInvalidValidatorSetsFailWithReceipts(t *testing.T) {
 		require.Equal(t, []string{"invalid_validator_set", "closed"}, []string{output.ResultCode, output.Status}, name)
 		require.NotEmpty(t, output.Receipt, name)
 	}
-	first.runCommand(exitCodeRefused, "governance", "propose", "--set-power", "operator-1=2", "--key", config.KeyPath(outsider.home))
+	first.runCommand(exitCodeRefused, "governance", "propose", "--set-power", "operator-1=2", "--key", config.KeyPath(nonmember.home))
 
 	// A proposal that another has made invalid fails at its last approval.
-	staleID := first.runGovernance(0, "propose", "--add-validator", outsider.getDescriptorPath()+"=1").ProposalID
-	first.runCommand(1, "governance", "propose", "--add-validator", outsider.getDescriptorPath()+"=1")
-	enactProposal(founders, "--set-power", "operator-0=10", "--set-power", "operator-1=10", "--add-validator", outsider.getDescriptorPath()+"=1")
+	staleID := first.runGovernance(0, "propose", "--add-validator", nonmember.getDescriptorPath()+"=1").ProposalID
+	first.runCommand(1, "governance", "propose", "--add-validator", nonmember.getDescriptorPath()+"=1")
+	enactProposal(founders, "--set-power", "operator-0=10", "--set-power", "operator-1=10", "--add-validator", nonmember.getDescriptorPath()+"=1")
 	require.Contains(t, second.runCommand(0, "governance", "show", staleID), "would fail now with invalid_validator_set")
 	require.Equal(t, "invalid_validator_set", second.runGovernance(exitCodeTransactionFailed, "approve", staleID).ResultCode)
 	require.JSONEq(t, "[]", second.runCommand(0, "governance", "list", "--json"))

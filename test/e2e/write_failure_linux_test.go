@@ -12,7 +12,7 @@ import (
 	"nerova.example/ledger/internal/devnet/scenario"
 )
 
-// A file size limit stands in for a full volume, which only root could create.
+// A file size limit simulates a full volume, which only root could create.
 func TestFailedWriteStopsTheValidatorUntilItIsRestarted(t *testing.T) {
 	t.Parallel()
 	const target, maxFileSize = 3, 64 << 10

@@ -86,7 +86,7 @@ func RevokeTokens(path, selector string) (revokedCount int, err error) {
 }
 
 func isSelected(line, selector string) bool {
-	clientNames, _ := ParseTokens(line) // An invalid line admits nobody.
+	clientNames, _ := ParseTokens(line) // An invalid line holds no token.
 	for hash, clientName := range clientNames {
 		if selector == clientName || selector == FormatTokenID(hash) {
 			return true

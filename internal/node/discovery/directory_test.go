@@ -146,7 +146,7 @@ func TestRecordsSurvivePowerLossAndCorruptionIsIgnored(t *testing.T) {
 
 func TestInvalidOldAndUnadmittedRecordsAreIgnored(t *testing.T) {
 	nodes, _ := createNodes(t, 4, 3)
-	observer, relay, subject, outsider := nodes[0], nodes[1], nodes[2], nodes[3]
+	observer, relay, subject, unadmitted := nodes[0], nodes[1], nodes[2], nodes[3]
 	connectNodes(observer, relay)
 	connectNodes(observer, subject)
 	altered := subject.signRecord(testGenesis, math.MaxUint64, "other.test:1")
@@ -156,7 +156,7 @@ func TestInvalidOldAndUnadmittedRecordsAreIgnored(t *testing.T) {
 		"replayed":        subject.signRecord(testGenesis, 1, "other.test:1"),
 		"other network":   subject.signRecord(protocol.Hash{2}, math.MaxUint64, "other.test:1"),
 		"invalid address": subject.signRecord(testGenesis, math.MaxUint64, "other\n.test:1"),
-		"not admitted":    outsider.signRecord(testGenesis, 1, "other.test:1"),
+		"not admitted":    unadmitted.signRecord(testGenesis, 1, "other.test:1"),
 	} {
 		observer.HandleMessage(relay.publicKey, wire.Addresses{Records: []wire.AddressRecord{record}})
 		observer.handleTick()
