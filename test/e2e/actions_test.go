@@ -4,15 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/blocklog"
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/devnet"
 	"nerova.example/ledger/internal/devnet/scenario"
-	"nerova.example/ledger/internal/vfs"
 )
 
 func TestEveryActionUnderLoad(t *testing.T) {
@@ -38,35 +35,6 @@ func TestEveryActionUnderLoad(t *testing.T) {
 	for _, record := range result.history {
 		require.True(t, record.HasReceipt(), "%+v", record)
 	}
-}
-
-func waitForStatus(t *testing.T, network *devnet.Network, index int, isExpected func(devnet.ValidatorStatus) bool) {
-	t.Helper()
-	require.Eventually(t, func() bool { return isExpected(network.PollStatuses(t.Context())[index]) }, waitTimeout, pollInterval)
-}
-
-// waitForBlocks waits until validator 0 has committed blockCount more blocks.
-func waitForBlocks(t *testing.T, network *devnet.Network, blockCount uint64) {
-	t.Helper()
-	height := network.PollStatuses(t.Context())[0].Height + blockCount
-	waitForStatus(t, network, 0, func(status devnet.ValidatorStatus) bool { return status.Height >= height })
-}
-
-func requireConvergence(t *testing.T, network *devnet.Network) {
-	t.Helper()
-	statuses, err := network.WaitForConvergence(t.Context(), time.Now().Add(waitTimeout))
-	require.NoError(t, err)
-	for _, status := range statuses {
-		require.Equal(t, "voting", status.Status, "%+v", status)
-	}
-}
-
-func readStoredHeight(t *testing.T, home string) uint64 {
-	t.Helper()
-	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(home), blocklog.Options{ReadOnly: true})
-	require.NoError(t, err)
-	defer log.Close()
-	return log.Height()
 }
 
 // A fault that had no effect would let every fault test pass.

@@ -12,11 +12,6 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
-func (r *checkedRun) waitForVersion(version uint32) {
-	r.t.Helper()
-	r.waitForUpgradeStatus(func(status *nerovav1.GetUpgradeStatusResponse) bool { return status.GetActiveVersion() == version })
-}
-
 func TestBuildThatReadsTheNextVersionDifferentlyIsNotReady(t *testing.T) {
 	t.Parallel()
 	plan := newFastScenario(6, 2)

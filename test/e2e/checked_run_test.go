@@ -1,33 +1,19 @@
 package e2e
 
 import (
-	"bytes"
-	"context"
-	"encoding/json"
 	"fmt"
-	"net/http"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/blocklog"
 	"nerova.example/ledger/internal/checker"
-	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/devnet"
 	"nerova.example/ledger/internal/devnet/scenario"
 	"nerova.example/ledger/internal/loadgen"
-	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/internal/vfs"
-	nerovav1 "nerova.example/ledger/proto/nerova/v1"
-	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
 )
 
@@ -37,10 +23,7 @@ const backgroundRate = 100
 // checkedRun is a network under load whose faults the test applies one by one.
 // It ends with the history checker.
 type checkedRun struct {
-	*devnet.Network
-	t *testing.T
-	// client is not the one that sends the load.
-	client *client.Client
+	testNetwork
 	// stopLoad returns when the run has been checked.
 	stopLoad func() (*devnet.Report, error)
 }
@@ -67,7 +50,7 @@ func startCheckedRun(t *testing.T, plan *scenario.Scenario, tracePath string) *c
 		})
 		ended <- err
 	}()
-	run := &checkedRun{t: t}
+	run := &checkedRun{testNetwork: testNetwork{t: t}}
 	select {
 	case run.Network = <-started:
 	case err := <-ended:
@@ -126,20 +109,13 @@ func (r *checkedRun) requireRefusedAbsent(history []loadgen.HistoryRecord) {
 	for _, record := range history {
 		mayCommit[record.ID] = mayCommit[record.ID] || record.Outcome != loadgen.OutcomeRefused
 	}
-	log := r.openBlockLog(0)
+	log := openBlockLog(r.t, r.getHome(0))
 	defer log.Close()
 	for id := range mayCommit {
 		_, isCommitted, err := log.FindTransaction(id)
 		require.NoError(r.t, err)
 		require.False(r.t, isCommitted && !mayCommit[id], "transaction %s was refused", id)
 	}
-}
-
-func (r *checkedRun) openBlockLog(index int) *blocklog.Log {
-	r.t.Helper()
-	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(r.getHome(index)), blocklog.Options{ReadOnly: true})
-	require.NoError(r.t, err)
-	return log
 }
 
 // requirePromises ends the run. Every line must have a receipt, and every
@@ -172,124 +148,4 @@ func (r *checkedRun) requirePromisesAfterOutage() runResult {
 		require.True(r.t, record.HasReceipt() || record.Code == string(protocol.RefusalUnavailable), "%+v", record)
 	}
 	return result
-}
-
-func (r *checkedRun) applyAction(action scenario.Action, indexes ...int) {
-	r.t.Helper()
-	require.NoError(r.t, r.ApplyEvent(newEvent(0, action, indexes...)))
-}
-
-// switchRelease upgrades or rolls back one validator at a time.
-func (r *checkedRun) switchRelease(release int, indexes ...int) {
-	r.t.Helper()
-	for _, index := range indexes {
-		require.NoError(r.t, r.ApplyEvent(newUpgrade(0, release, index)))
-		r.waitForMode(nodeinfo.ModeVoting, index)
-	}
-}
-
-func (r *checkedRun) getHome(index int) string { return devnet.GetHomeDirectory(r.Directory, index) }
-
-// waitForNodeStatus returns the first status of an endpoint that isExpected accepts.
-func waitForNodeStatus(t *testing.T, connection *client.Client, index int, isExpected func(*nerovav1.GetStatusResponse) bool) *nerovav1.GetStatusResponse {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
-		status, err := connection.GetStatus(t.Context(), index)
-		if err == nil && isExpected(status) {
-			return status
-		}
-		require.True(t, time.Now().Before(deadline), "node %d has status %v, error %v", index, status, err)
-	}
-}
-
-func (r *checkedRun) waitForStatus(index int, isExpected func(*nerovav1.GetStatusResponse) bool) *nerovav1.GetStatusResponse {
-	r.t.Helper()
-	return waitForNodeStatus(r.t, r.client, index, isExpected)
-}
-
-func (r *checkedRun) getStatus(index int) *nerovav1.GetStatusResponse {
-	r.t.Helper()
-	return r.waitForStatus(index, func(*nerovav1.GetStatusResponse) bool { return true })
-}
-
-func (r *checkedRun) waitForMode(mode nodeinfo.Mode, index int) *nerovav1.GetStatusResponse {
-	r.t.Helper()
-	return r.waitForStatus(index, func(status *nerovav1.GetStatusResponse) bool { return status.GetMode() == string(mode) })
-}
-
-func (r *checkedRun) waitForBlocks(blockCount uint64) {
-	r.t.Helper()
-	height := r.getStatus(0).GetHeight() + blockCount
-	r.waitForStatus(0, func(status *nerovav1.GetStatusResponse) bool { return status.GetHeight() >= height })
-}
-
-func (r *checkedRun) waitForUpgradeStatus(isExpected func(*nerovav1.GetUpgradeStatusResponse) bool) (status *nerovav1.GetUpgradeStatusResponse) {
-	r.t.Helper()
-	require.Eventually(r.t, func() bool {
-		var err error
-		status, err = r.client.GetUpgradeStatus(r.t.Context())
-		return err == nil && isExpected(status)
-	}, waitTimeout, pollInterval)
-	return status
-}
-
-// readUnverifiedBalance reads account 0 once without min_height, as a client without the SDK would.
-func (r *checkedRun) readUnverifiedBalance(ctx context.Context, index int) (*nerovav1.GetBalanceResponse, error) {
-	service := nerovav1connect.NewLedgerServiceClient(http.DefaultClient, r.ListEndpoints()[index])
-	return service.GetBalance(ctx, &nerovav1.GetBalanceRequest{Address: loadgen.DeriveKey(0).PublicKey().Address().String()})
-}
-
-// logEntry holds the fields of a node's log that tests read.
-type logEntry struct {
-	Message string `json:"msg"`
-	Height  uint64
-	Error   string
-}
-
-// findLogEntries returns the entries of a validator's log whose message contains text.
-func (r *checkedRun) findLogEntries(index int, text string) (entries []logEntry) {
-	r.t.Helper()
-	for line := range bytes.Lines(r.readLog(index)) {
-		var entry logEntry
-		if json.Unmarshal(line, &entry) == nil && strings.Contains(entry.Message, text) {
-			entries = append(entries, entry)
-		}
-	}
-	return entries
-}
-
-func (r *checkedRun) waitForLogEntries(index int, text string, minCount int) []logEntry {
-	r.t.Helper()
-	require.Eventually(r.t, func() bool { return len(r.findLogEntries(index, text)) >= minCount }, waitTimeout, pollInterval)
-	return r.findLogEntries(index, text)
-}
-
-func (r *checkedRun) readLog(index int) []byte {
-	r.t.Helper()
-	data, err := os.ReadFile(filepath.Join(r.getHome(index), devnet.LogFileName))
-	require.NoError(r.t, err)
-	return data
-}
-
-// readHeaders returns the headers and certificates that a validator stores, from height 1.
-func (r *checkedRun) readHeaders(index int) []protocol.CertifiedHeader {
-	r.t.Helper()
-	log := r.openBlockLog(index)
-	defer log.Close()
-	var err error
-	headers := make([]protocol.CertifiedHeader, log.Height())
-	for position := range headers {
-		headers[position], err = log.ReadHeader(uint64(position + 1))
-		require.NoError(r.t, err)
-	}
-	return headers
-}
-
-// captureCommand returns both output streams of a command of the latest release.
-func captureCommand(t *testing.T, arguments ...string) (string, error) {
-	t.Helper()
-	command := newCommand(t, arguments...)
-	command.Stdout, command.Stderr = nil, nil
-	output, err := command.CombinedOutput()
-	return string(output), err
 }

@@ -13,9 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/csvfile"
-	"nerova.example/ledger/internal/devnet/ports"
 	"nerova.example/ledger/internal/devnet/process"
 	"nerova.example/ledger/internal/genesis"
 	"nerova.example/ledger/internal/loadgen"
@@ -24,8 +22,6 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
-
-const latestRelease = 3
 
 // consortium is a network whose nodes are set up and governed with the
 // operators' commands. Unlike a devnet, its membership changes.
@@ -91,14 +87,6 @@ func (c *consortium) assembleGenesis() {
 	require.NoError(c.tb, assembly.Run(c.tb.Context()))
 }
 
-func reserveAddresses(tb testing.TB) (first, second string) {
-	tb.Helper()
-	block, err := ports.Reserve(0)
-	require.NoError(tb, err)
-	tb.Cleanup(block.Release)
-	return fmt.Sprintf("127.0.0.1:%d", block.Base+1), fmt.Sprintf("127.0.0.1:%d", block.Base+2)
-}
-
 func (c *consortium) createMember(name, operator string, flags ...string) *member {
 	peerAddress, apiAddress := reserveAddresses(c.tb)
 	m := &member{consortium: c, home: filepath.Join(c.directory, name), apiAddress: apiAddress}
@@ -125,25 +113,11 @@ func (m *member) installGenesis() {
 	m.runCommand(0, "genesis", "install", "--hash", m.genesis.Hash().String(), m.getGenesisDirectory())
 }
 
-func getReleasePath(number int) string {
-	return filepath.Join(releaseDirectory, fmt.Sprintf("nerova-%d", number))
-}
-
 func (m *member) start(number int) {
-	started, err := process.Start(process.Command{Path: getReleasePath(number), Arguments: []string{"node", "--home", m.home}, LogPath: m.home + ".log"})
-	require.NoError(m.tb, err)
-	m.tb.Cleanup(started.Kill)
-	m.process = started
+	m.process = startNodeProcess(m.tb, number, m.home, m.home+".log")
 }
 
 func (m *member) stop() { require.NoError(m.tb, m.process.Stop(waitTimeout)) }
-
-func (m *member) editConfig(edit func(*config.Config)) {
-	settings, err := config.Load(m.home)
-	require.NoError(m.tb, err)
-	edit(settings)
-	require.NoError(m.tb, settings.Save(m.home))
-}
 
 // runCommand runs the latest release on m's home directory and returns its standard output.
 func (m *member) runCommand(expectedExitCode int, arguments ...string) string {

@@ -15,8 +15,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-const exitCodeNoAnswer = 5
-
 // startFollowerChain returns validator and hopCount followers, each behind the previous node.
 func startFollowerChain(validator *member, hopCount int) []*member {
 	chain := []*member{validator}

@@ -1,7 +1,11 @@
 // Package e2e tests the release binaries as real processes on loopback.
 //
-// Use runScenario for a timed scenario under the history checker, and
-// startNetwork for a test that reacts to the state of the network.
+// A test starts from one of these:
+//   - runScenario: a timed scenario under the history checker.
+//   - startBackgroundLoad: the same checks, with faults that the test applies one by one.
+//   - startNetwork: a network without load.
+//   - createAgedNetwork: a network with a long history that one validator has missed.
+//   - foundConsortium: a network whose membership changes.
 package e2e
 
 import (
@@ -76,6 +80,11 @@ func prepareDirectory(t testing.TB) string {
 	return directory
 }
 
+func waitUntil(tb testing.TB, condition func() bool) {
+	tb.Helper()
+	require.Eventually(tb, condition, waitTimeout, pollInterval)
+}
+
 func newFastScenario(validatorCount, initialRelease int, events ...scenario.Event) *scenario.Scenario {
 	plan := scenario.New(validatorCount, initialRelease)
 	plan.BlockIntervalMs, plan.ActivationDelay, plan.Events = fastBlockIntervalMs, fastActivationDelay, events
@@ -123,14 +132,6 @@ func writeScenario(t *testing.T, plan *scenario.Scenario) string {
 	path := filepath.Join(t.TempDir(), "scenario.json")
 	require.NoError(t, plan.Save(path))
 	return path
-}
-
-// newCommand returns a command of the latest release, which is killed when the test ends.
-func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
-	t.Helper()
-	command := exec.CommandContext(t.Context(), filepath.Join(releaseDirectory, "nerova-3"), arguments...)
-	command.Stdout, command.Stderr = t.Output(), t.Output()
-	return command
 }
 
 // runResult holds the outputs of `nerova devnet run`.

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -37,16 +36,13 @@ func startPayer(t *testing.T, release int) *payer {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, network.Close()) })
 	p := &payer{t: t, network: network, directory: t.TempDir(), home: devnet.GetHomeDirectory(network.Directory, 0)}
-	settings, err := config.Load(p.home)
-	require.NoError(t, err)
-	settings.Statements.IsEnabled = true
-	require.NoError(t, settings.Save(p.home))
+	editConfig(t, p.home, func(settings *config.Config) { settings.Statements.IsEnabled = true })
 	require.NoError(t, network.Start())
 	require.NoError(t, network.WaitUntilVoting(t.Context(), time.Now().Add(waitTimeout)))
 	p.ledger, err = network.NewClient()
 	require.NoError(t, err)
 	require.NoError(t, keyfile.Create(p.getPath("treasury.key"), loadgen.DeriveKey(0)))
-	require.NoError(t, os.Symlink(filepath.Join(releaseDirectory, fmt.Sprint("nerova-", release)), p.getPath("nerova")))
+	require.NoError(t, os.Symlink(getReleasePath(release), p.getPath("nerova")))
 	return p
 }
 
@@ -80,13 +76,7 @@ func (p *payer) getUnits(address protocol.Address, asset protocol.AssetID) strin
 
 func TestPaymentsManual(t *testing.T) {
 	p := startPayer(t, 3)
-	manual, err := os.ReadFile("../../docs/payments.md")
-	require.NoError(t, err)
-	var script strings.Builder
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(manual, -1) {
-		script.Write(block[1])
-	}
-	output := p.requireExitCode(0, script.String())
+	output := p.requireExitCode(0, extractShellBlocks(t, "payments.md"))
 	t.Log(output)
 	require.Contains(t, output, "4 (3 recorded by earlier runs)")
 	require.Regexp(t, `settlement +succeeded +-1000\.00 USD`, output)

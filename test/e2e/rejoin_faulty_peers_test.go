@@ -89,10 +89,10 @@ func (n *agedNetwork) returnThroughFaultyPeers(faults map[string]replyFault) {
 	status, err := n.client.GetStatus(n.t.Context(), returning)
 	require.NoError(n.t, err)
 	require.False(n.t, status.GetIsCurrent())
-	require.Eventually(n.t, func() bool {
+	waitUntil(n.t, func() bool {
 		status, err := n.client.GetStatus(n.t.Context(), returning)
 		return err == nil && status.GetMode() == "catching_up" && status.GetSyncProgress().GetStage() != ""
-	}, waitTimeout, pollInterval)
+	})
 	n.applyAction(scenario.Heal, returning)
 }
 

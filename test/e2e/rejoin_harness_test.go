@@ -2,15 +2,12 @@ package e2e
 
 import (
 	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/benchmarks/rejoin/fixture"
-	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/checker"
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/datadir"
@@ -29,9 +26,7 @@ const (
 // agedNetwork is four validators after a generated history with both activations
 // and four set changes, all of which the returning validator has missed.
 type agedNetwork struct {
-	*devnet.Network
-	t        *testing.T
-	client   *client.Client
+	testNetwork
 	stopLoad func() (loadgen.Summary, error)
 }
 
@@ -44,7 +39,7 @@ func createAgedNetwork(t *testing.T, accounts loadgen.TraceHeader, events ...sce
 		fixture.History{BlockCount: generatedBlockCount, TransactionsPerBlock: 10, AccountSkew: 1, TemporaryValidatorCount: 1}, 100<<10)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, network.Close()) })
-	return &agedNetwork{Network: network, t: t}
+	return &agedNetwork{testNetwork: testNetwork{Network: network, t: t}}
 }
 
 // startUnderLoad starts every validator but the returning one.
@@ -57,21 +52,6 @@ func (n *agedNetwork) startUnderLoad() {
 	require.NoError(n.t, err)
 	n.stopLoad, err = fixture.StartLoad(n.t.Context(), n.Network, rejoinRate)
 	require.NoError(n.t, err)
-}
-
-func (n *agedNetwork) getHome(index int) string { return devnet.GetHomeDirectory(n.Directory, index) }
-
-func (n *agedNetwork) applyAction(action scenario.Action, index int) {
-	n.t.Helper()
-	require.NoError(n.t, n.ApplyEvent(newEvent(0, action, index)))
-}
-
-func (n *agedNetwork) editConfig(index int, edit func(*config.Config)) {
-	n.t.Helper()
-	settings, err := config.Load(n.getHome(index))
-	require.NoError(n.t, err)
-	edit(settings)
-	require.NoError(n.t, settings.Save(n.getHome(index)))
 }
 
 // forceSnapshot makes an empty node skip all blocks before the replay-protection window.
@@ -88,16 +68,6 @@ func (n *agedNetwork) waitUntilVoting(index int) {
 	waitForStatus(n.t, n.Network, index, func(status devnet.ValidatorStatus) bool {
 		return status.Status == "voting" && status.Height > height && status.ProtocolVersion == 3
 	})
-}
-
-func (n *agedNetwork) countLogLines(index int, text string) int {
-	contents, _ := os.ReadFile(filepath.Join(n.getHome(index), devnet.LogFileName)) // It is missing before the first start.
-	return strings.Count(string(contents), text)
-}
-
-func (n *agedNetwork) waitForLogLine(index int, text string) {
-	n.t.Helper()
-	require.Eventually(n.t, func() bool { return n.countLogLines(index, text) > 0 }, waitTimeout, 2*time.Millisecond, text)
 }
 
 // stopAndVerify requires that the returning validator's votes complete a quorum,

@@ -10,12 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/blocklog"
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/devnet"
 	"nerova.example/ledger/internal/devnet/scenario"
 	"nerova.example/ledger/internal/loadgen"
-	"nerova.example/ledger/internal/vfs"
 	"nerova.example/ledger/protocol"
 )
 
@@ -123,8 +121,8 @@ func TestPruningFreesSpaceAndReturningValidatorLoadsSnapshot(t *testing.T) {
 	_, err := fmt.Sscanf(refusal.Message, "block 1 is not held by this node; the earliest height held is %d", &earliestHeight)
 	require.NoError(t, err)
 	require.Greater(t, earliestHeight, uint64(1))
-	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(network.getHome(1)), blocklog.Options{ReadOnly: true})
-	require.NoError(t, err)
+	log := openBlockLog(t, network.getHome(1))
+	defer log.Close()
 	require.GreaterOrEqual(t, log.EarliestHeight(), earliestHeight)
 
 	network.applyAction(scenario.Start, returning)
@@ -154,10 +152,10 @@ func TestLaggingValidatorWithFullPoolCatchesUp(t *testing.T) {
 	for _, payment := range payments {
 		network.client.SubmitAsync(t.Context(), payment, func(_ *protocol.Receipt, err error) { outcomes <- err }, client.WithEndpoint(returning))
 	}
-	require.Eventually(t, func() bool {
+	waitUntil(t, func() bool {
 		status, err := network.client.GetStatus(t.Context(), returning)
 		return err == nil && status.GetPendingCount() >= pendingCount/5
-	}, waitTimeout, pollInterval)
+	})
 	laggingHeight := network.PollStatuses(t.Context())[returning].Height
 	waitForStatus(t, network.Network, 1, func(status devnet.ValidatorStatus) bool { return status.Height > laggingHeight+20 })
 	network.applyAction(scenario.Heal, returning)

@@ -46,7 +46,7 @@ func TestDamagedDataIsRepairedUnattended(t *testing.T) {
 		_, err := datadir.Verify(t.Context(), home)
 		require.Error(t, err, "damage %d", index)
 		network.applyAction(scenario.Start, returning)
-		require.Eventually(t, func() bool { return network.countLogLines(returning, "loaded a snapshot") == index+1 }, waitTimeout, pollInterval)
+		waitUntil(t, func() bool { return network.countLogLines(returning, "loaded a snapshot") == index+1 })
 	}
 	require.EqualValues(t, 1, network.stopAndVerify()[returning].EarliestHeight, "no block is skipped in a short gap")
 	require.NotEmpty(t, listBlockFiles(t, config.BlocksDirectory(home)+".*"), "the corrupt log is renamed")
@@ -81,11 +81,9 @@ func TestBackupOfRunningNodeRestoresAnotherNode(t *testing.T) {
 	network.startUnderLoad()
 	requireFailure := func(expected string, arguments ...string) {
 		t.Helper()
-		command := newCommand(t, arguments...)
-		command.Stdout, command.Stderr = nil, nil
-		output, err := command.CombinedOutput()
+		output, err := captureCommand(t, arguments...)
 		require.Error(t, err)
-		require.Contains(t, string(output), expected)
+		require.Contains(t, output, expected)
 	}
 	home := network.getHome(returning)
 	requireFailure("no node is running", "backup", "--home", home, backup)

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -11,7 +10,6 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/devnet/ports"
 	"nerova.example/ledger/internal/devnet/process"
 	"nerova.example/ledger/internal/genesis"
 	"nerova.example/ledger/internal/keyfile"
@@ -29,13 +27,11 @@ type standaloneNode struct {
 // startStandaloneNode starts a release on free ports, with an empty data directory.
 func startStandaloneNode(t *testing.T, release int, key *protocol.PrivateKey, document *genesis.Document, settings *config.Config) *standaloneNode {
 	t.Helper()
-	block, err := ports.Reserve(0)
-	require.NoError(t, err)
-	t.Cleanup(block.Release)
-	node := &standaloneNode{release: release, home: prepareDirectory(t), peerAddress: fmt.Sprintf("127.0.0.1:%d", block.Base+1)}
-	settings.Peer.ListenAddress, settings.API.ListenAddress = node.peerAddress, fmt.Sprintf("127.0.0.1:%d", block.Base+2)
+	settings.Peer.ListenAddress, settings.API.ListenAddress = reserveAddresses(t)
+	node := &standaloneNode{release: release, home: prepareDirectory(t), peerAddress: settings.Peer.ListenAddress}
 	require.NoError(t, errors.Join(settings.Save(node.home), document.Save(config.GenesisPath(node.home)), keyfile.Create(config.KeyPath(node.home), key)))
 	node.startProcess(t)
+	var err error
 	node.client, err = client.New(client.Config{Endpoints: []string{settings.API.ListenAddress}, Genesis: document.Hash()})
 	require.NoError(t, err)
 	t.Cleanup(node.client.Close)
@@ -44,11 +40,5 @@ func startStandaloneNode(t *testing.T, release int, key *protocol.PrivateKey, do
 
 func (n *standaloneNode) startProcess(t *testing.T) {
 	t.Helper()
-	var err error
-	n.Process, err = process.Start(process.Command{
-		Path:      filepath.Join(releaseDirectory, fmt.Sprintf("nerova-%d", n.release)),
-		Arguments: []string{"node", "--home", n.home}, LogPath: filepath.Join(n.home, devnet.LogFileName),
-	})
-	require.NoError(t, err)
-	t.Cleanup(n.Kill)
+	n.Process = startNodeProcess(t, n.release, n.home, filepath.Join(n.home, devnet.LogFileName))
 }

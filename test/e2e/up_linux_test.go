@@ -59,14 +59,14 @@ func TestUpPrintsAWorkingTransferAndLeavesNoProcess(t *testing.T) {
 
 	require.NoError(t, up.command.Process.Kill())
 	for _, validator := range up.Validators {
-		require.Eventually(t, func() bool {
+		waitUntil(t, func() bool {
 			entry, err := procfs.NewProc(validator.ProcessID)
 			if err != nil {
 				return true
 			}
 			stat, err := entry.Stat()
 			return err == nil && stat.State == "Z"
-		}, waitTimeout, pollInterval)
+		})
 	}
 }
 

@@ -21,8 +21,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-const exitCodeRefused, exitCodeTransactionFailed = 3, 4
-
 func TestWholeValidatorSetIsReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	network, founders := foundConsortium(t, 4, latestRelease)
@@ -58,7 +56,7 @@ func TestWholeValidatorSetIsReplacedUnderLoad(t *testing.T) {
 	// only the other's old address.
 	for _, moved := range successors[:2] {
 		address, _ := reserveAddresses(t)
-		moved.editConfig(func(settings *config.Config) {
+		editConfig(t, moved.home, func(settings *config.Config) {
 			settings.Peer = config.Peer{ListenAddress: address, AdvertisedAddress: address}
 		})
 	}
@@ -100,7 +98,7 @@ func (c *consortium) runCheckedLoad(members []*member, change func()) *checker.V
 		result, err = loadgen.Run(c.tb.Context(), load)
 		return err
 	})
-	require.Eventually(c.tb, func() bool { return load.Progress.Succeeded.Load() >= 50 }, waitTimeout, pollInterval)
+	waitUntil(c.tb, func() bool { return load.Progress.Succeeded.Load() >= 50 })
 	change()
 	require.NoError(c.tb, group.Wait())
 	require.Equal(c.tb, trace.OperationCount, load.Progress.Succeeded.Load())
@@ -204,10 +202,10 @@ func TestReadinessAndRestartSafetyFollowTheValidatorSet(t *testing.T) {
 	connection := network.newClient(nil, ready...)
 	waitForReadiness := func(readyPower, totalPower uint64, isScheduled bool) {
 		t.Helper()
-		require.Eventually(t, func() bool {
+		waitUntil(t, func() bool {
 			status, err := connection.GetUpgradeStatus(t.Context())
 			return err == nil && status.GetReadyPower() == readyPower && status.GetTotalPower() == totalPower && (status.GetScheduledHeight() != 0) == isScheduled
-		}, waitTimeout, pollInterval)
+		})
 	}
 	waitForReadiness(3, 4, false)
 	enactProposal(ready, "--remove-validator", unready.Operator)

@@ -46,15 +46,15 @@ func newVersion4Scenario(t *testing.T) *scenario.Scenario {
 }
 
 // activateVersion4 returns the height at which each stale validator stopped.
-func (r *checkedRun) activateVersion4() (stopHeights []uint64) {
-	r.t.Helper()
-	r.switchRelease(4, 1, 2, 3)
-	r.waitForVersion(4)
-	r.waitForBlocks(3)
+func (n *testNetwork) activateVersion4() (stopHeights []uint64) {
+	n.t.Helper()
+	n.switchRelease(4, 1, 2, 3)
+	n.waitForVersion(4)
+	n.waitForBlocks(3)
 	for offset, index := range []int{staleOnRelease2, staleOnRelease3} {
-		status := r.waitForMode(nodeinfo.ModeUnsupportedVersion, index)
-		require.Contains(r.t, status.GetReason(), fmt.Sprintf("requires protocol version %d", 3+offset))
-		require.Equal(r.t, status.GetHeight(), readStoredHeight(r.t, r.getHome(index)))
+		status := n.waitForMode(nodeinfo.ModeUnsupportedVersion, index)
+		require.Contains(n.t, status.GetReason(), fmt.Sprintf("requires protocol version %d", 3+offset))
+		require.Equal(n.t, status.GetHeight(), readStoredHeight(n.t, n.getHome(index)))
 		stopHeights = append(stopHeights, status.GetHeight())
 	}
 	return stopHeights
@@ -82,7 +82,7 @@ func TestVersion4RollsOutUnderLoad(t *testing.T) {
 
 func TestVersion4ChangesResultsOnlyOnceActive(t *testing.T) {
 	t.Parallel()
-	run := &checkedRun{t: t}
+	run := &testNetwork{t: t}
 	run.Network, run.client = startNetwork(t, newVersion4Scenario(t))
 	sender := loadgen.DeriveKey(1)
 	toSender := protocol.Transfer{To: sender.PublicKey().Address(), Amount: protocol.NewAmount(5)}

@@ -13,11 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var (
-	shellBlockPattern = regexp.MustCompile("(?s)\n```sh\n(.*?\n)```\n")
-	// examplePortPattern matches the ports in the documentation.
-	examplePortPattern = regexp.MustCompile(`:74\d\d\b`)
-)
+// examplePortPattern matches the ports in the documentation.
+var examplePortPattern = regexp.MustCompile(`:74\d\d\b`)
 
 // walkthroughPrologue defines the assertions that the test adds between pages.
 const walkthroughPrologue = `set -euxo pipefail
@@ -87,25 +84,6 @@ func TestOperatorsFollowTheDocumentation(t *testing.T) {
 	output, readErr := os.ReadFile(log.Name())
 	require.NoError(t, readErr)
 	require.NoError(t, err, "%s", output[max(0, len(output)-3000):])
-}
-
-// extractShellBlocks returns the sh blocks of a page in docs/. A suffix "#prefix"
-// selects the section whose heading starts with prefix.
-func extractShellBlocks(t *testing.T, page string) (script string) {
-	t.Helper()
-	path, headingPrefix, hasSection := strings.Cut(page, "#")
-	contents, err := os.ReadFile(filepath.Join("../../docs", path))
-	require.NoError(t, err)
-	text := string(contents)
-	if hasSection {
-		_, text, _ = strings.Cut(text, "\n## "+headingPrefix)
-		text, _, _ = strings.Cut(text, "\n## ")
-	}
-	for _, match := range shellBlockPattern.FindAllStringSubmatch(text, -1) {
-		script += match[1]
-	}
-	require.NotEmpty(t, script, page)
-	return script
 }
 
 func replaceExamplePorts(t *testing.T, script string) string {
