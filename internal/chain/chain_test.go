@@ -1,0 +1,135 @@
+package chain
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/conformance"
+	"nerova.example/ledger/internal/release"
+	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/rules/rulestest"
+	"nerova.example/ledger/protocol"
+)
+
+func TestOpenReplaysTheBlocksAfterTheCheckpoint(t *testing.T) {
+	f := newFixture(t)
+	f.commitBlock(f.signTransfer(1))
+	require.NoError(t, f.store.Checkpoint())
+	f.commitBlock(f.signTransfer(2))
+	f.commitBlock(f.signTransfer(3))
+
+	require.NoError(t, f.reopenAfterPowerLoss(release.NewRegistry()))
+	head, view := f.AcquireView()
+	defer view.Release()
+	require.Equal(t, f.reference.Header.ComputeHash(), head.Hash)
+	require.Equal(t, f.reference.State.ComputeRoot(), view.Root())
+}
+
+func TestOpenRefusesAReleaseThatReplaysDifferently(t *testing.T) {
+	const defectiveAmount = 666
+	f := newFixture(t)
+	f.commitBlock(f.signTransfer(1))
+	f.commitBlock(f.signTransfer(defectiveAmount))
+
+	err := f.reopenAfterPowerLoss(rulestest.NewDefectiveRegistry(defectiveAmount, release.ListDefinitions()...))
+	require.ErrorIs(t, err, ErrResultMismatch)
+	require.ErrorContains(t, err, "replay height 2")
+	require.NoError(t, f.reopenAfterPowerLoss(release.NewRegistry()))
+}
+
+func TestOlderReleaseReplaysUpToTheActivationAndKeepsLaterBlocks(t *testing.T) {
+	f := newFixture(t)
+	f.commitBlock(f.reference.SignOperation(protocol.Signal{Counter: 1, Versions: f.Registry().Supported()[:2]}, conformance.DeriveValidatorKey(0)))
+	for range conformance.ActivationDelay {
+		f.commitBlock()
+	}
+	confirming := f.Head()
+	require.EqualValues(t, 2, confirming.Header.NextVersion)
+	f.commitBlock(f.signTransfer(1))
+
+	require.NoError(t, f.reopenAfterPowerLoss(rules.NewRegistry(release.ListDefinitions()[0])))
+	require.Equal(t, confirming.Hash, f.Head().Hash)
+	require.ErrorIs(t, f.CheckSupport(), rules.ErrUnsupportedVersion)
+
+	require.NoError(t, f.reopenAfterPowerLoss(release.NewRegistry()))
+	require.Equal(t, f.reference.Header.ComputeHash(), f.Head().Hash)
+}
+
+func TestTransactionExecutesAtMostOnce(t *testing.T) {
+	f := newFixture(t)
+	succeeded, failed, uncommitted := f.signTransfer(1), f.signTransfer(2*conformance.OpeningBalance), f.signTransfer(1)
+	f.commitBlock(succeeded, failed)
+	require.NoError(t, f.reopenAfterPowerLoss(release.NewRegistry()))
+
+	for repeated, expected := range map[*protocol.Transaction]string{
+		succeeded: "is already committed", failed: "is already committed", uncommitted: "occurs twice",
+	} {
+		_, err := f.Execute(f.Head(), f.reference.NewInput(uncommitted, repeated))
+		require.ErrorIs(t, err, rules.ErrInvalidBlock)
+		require.ErrorContains(t, err, repeated.ID().String()+" "+expected)
+	}
+}
+
+func TestValidateDistinguishesItsErrors(t *testing.T) {
+	f := newFixture(t)
+	parent, block := f.Head(), f.buildBlock(f.signTransfer(1))
+
+	wrongRoot := *block
+	wrongRoot.Header.StateRoot[0]++
+	local, err := f.Validate(parent, &wrongRoot)
+	require.ErrorIs(t, err, ErrResultMismatch)
+	require.Equal(t, block.Header, local.Header)
+
+	wrongParent := *block
+	wrongParent.Header.ParentHash[0]++
+	_, err = f.Validate(parent, &wrongParent)
+	require.ErrorIs(t, err, rules.ErrInvalidBlock)
+
+	f.commitExecuted(f.validateBlock(block))
+	_, err = f.Validate(parent, block)
+	require.ErrorIs(t, err, ErrStaleParent)
+}
+
+func TestHeadAdvancesOnlyWithACommitCertificateAndADurableBlock(t *testing.T) {
+	f := newFixture(t)
+	parent := f.Head()
+	other, err := f.Execute(parent, f.reference.NewInput())
+	require.NoError(t, err)
+	executed := f.validateBlock(f.buildBlock(f.signTransfer(1)))
+	for _, certificate := range []*protocol.VerifiedCertificate{
+		f.certifyBlock(executed, protocol.VotePrevote), f.certifyBlock(other, protocol.VotePrecommit),
+	} {
+		require.Panics(t, func() { _, _ = f.Commit(executed, certificate) })
+	}
+
+	f.fs.FailAfter(0)
+	_, err = f.Commit(executed, f.certifyBlock(executed, protocol.VotePrecommit))
+	require.ErrorContains(t, err, "append height 1")
+	require.Same(t, parent, f.Head())
+}
+
+func TestExecutionAheadReadsTheParentsWrites(t *testing.T) {
+	f := newFixture(t)
+	parent := f.validateBlock(f.buildBlock(f.signTransfer(conformance.OpeningBalance)))
+	child := f.buildBlock(f.signTransfer(1))
+	f.ExecuteAhead(parent, child)
+	ahead := f.ahead.Load().Execution
+	f.commitExecuted(parent)
+
+	executed := f.validateBlock(child)
+	require.Same(t, ahead, executed.Execution)
+	require.Equal(t, protocol.ResultInsufficientFunds, executed.Results[0].Code)
+}
+
+func TestExecutionAheadOfAnotherPayloadIsDiscarded(t *testing.T) {
+	f := newFixture(t)
+	parent := f.validateBlock(f.buildBlock())
+	otherPayload := protocol.Transactions{f.signTransfer(2)}
+	child := f.buildBlock(f.signTransfer(1))
+	f.ExecuteAhead(parent, &protocol.Block{Header: child.Header, Transactions: otherPayload})
+	require.NotNil(t, f.ahead.Load())
+	f.commitExecuted(parent)
+
+	require.Equal(t, child.Header, f.validateBlock(child).Header)
+}

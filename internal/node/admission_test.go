@@ -1,0 +1,207 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/genesis"
+	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/release"
+	"nerova.example/ledger/internal/signer"
+	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/reference"
+)
+
+// testTimeout only bounds a failing test.
+const testTimeout = time.Minute
+
+// testNode is the only validator of its network. Its key also issues asset 0.
+type testNode struct {
+	*Node
+	t       *testing.T
+	options Options
+	key     *protocol.PrivateKey
+	nonce   uint64
+	stop    func()
+}
+
+func startTestNode(t *testing.T) *testNode {
+	home := t.TempDir()
+	n := &testNode{t: t, key: protocol.GenerateKey(), options: Options{
+		Home: home, Config: config.Default(), Registry: release.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
+	}}
+	n.options.Config.Peer.ListenAddress = "127.0.0.1:0"
+	document := genesis.New("test", uint64(time.Now().UnixMilli()), release.NewRegistry().Supported()[0])
+	document.Parameters.BlockIntervalMs = 50
+	document.AddValidator(n.key.PublicKey(), 1, "operator", "")
+	document.AddAsset(protocol.Asset{Code: "EUR", Issuer: n.key.PublicKey().Address()}, protocol.Amount{})
+	_, err := document.SealBalances(nil)
+	require.NoError(t, errors.Join(err, document.Save(config.GenesisPath(home)), keyfile.Create(config.KeyPath(home), n.key),
+		signer.CreateRecord(vfs.OS, config.SignerDirectory(home), n.key.PublicKey())))
+	n.startAndWaitForFirstBlock()
+	return n
+}
+
+func (n *testNode) startAndWaitForFirstBlock() {
+	opened, err := Open(n.options)
+	require.NoError(n.t, err)
+	ctx, cancel := context.WithCancel(n.t.Context())
+	runErrors := make(chan error, 1)
+	go func() { runErrors <- opened.Run(ctx) }()
+	n.Node, n.stop = opened, sync.OnceFunc(func() {
+		cancel()
+		require.NoError(n.t, errors.Join(<-runErrors, opened.Close()))
+	})
+	n.t.Cleanup(n.stop)
+	require.Eventually(n.t, func() bool { return opened.checkAvailability() == nil }, testTimeout, time.Millisecond)
+	require.NoError(n.t, opened.WaitForHeight(ctx, 1))
+}
+
+func (n *testNode) signOperation(operation protocol.Operation, key *protocol.PrivateKey, validity time.Duration) *protocol.Transaction {
+	n.nonce++
+	expiryMs := uint64(time.Now().Add(validity).UnixMilli())
+	transaction, err := protocol.NewBody(n.GetSystem().Genesis, expiryMs, n.nonce, operation, key.PublicKey()).Sign(key)
+	require.NoError(n.t, err)
+	return transaction
+}
+
+func (n *testNode) signMint(validity time.Duration) *protocol.Transaction {
+	return n.signOperation(protocol.Mint{To: protocol.Address{1}, Amount: protocol.NewAmount(1)}, n.key, validity)
+}
+
+// awaitOutcome returns the outcome of a request with one entry.
+func (n *testNode) awaitOutcome(sendRequest func(deliver func([]nodeinfo.Outcome)) (cancel func())) (outcome nodeinfo.Outcome) {
+	delivered := make(chan nodeinfo.Outcome, 1)
+	cancel := sendRequest(func(outcomes []nodeinfo.Outcome) { delivered <- outcomes[0] })
+	defer cancel()
+	select {
+	case outcome = <-delivered:
+	case <-time.After(testTimeout):
+		n.t.Fatal("the node delivered no outcome")
+	}
+	return outcome
+}
+
+func (n *testNode) submitBytes(encoded []byte) nodeinfo.Outcome {
+	return n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() { return n.Submit([][]byte{encoded}, deliver) })
+}
+
+func (n *testNode) watchID(id protocol.TransactionID) nodeinfo.Outcome {
+	return n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() { return n.Watch([]protocol.TransactionID{id}, deliver) })
+}
+
+// requireSuccess returns the height of a verified receipt.
+func (n *testNode) requireSuccess(outcome nodeinfo.Outcome) uint64 {
+	n.t.Helper()
+	require.Nil(n.t, outcome.Refusal)
+	require.Equal(n.t, protocol.ResultSucceeded, outcome.Receipt.Result.Code)
+	system := n.GetSystem()
+	_, err := outcome.Receipt.Block.Verify(system.Genesis, system.Version, system.Validators)
+	require.NoError(n.t, errors.Join(err, outcome.Receipt.VerifyInclusion()))
+	return outcome.Receipt.Block.Header.Height
+}
+
+func (n *testNode) requireRefusal(expected protocol.RefusalCode, outcome nodeinfo.Outcome) {
+	n.t.Helper()
+	require.Nil(n.t, outcome.Receipt, "expected %s", expected)
+	require.Equal(n.t, expected, outcome.Refusal.Code, outcome.Refusal.Message)
+}
+
+func TestAdmissionNamesTheCauseOfEachRefusal(t *testing.T) {
+	t.Parallel()
+	n := startTestNode(t)
+	transfer := protocol.Transfer{To: protocol.Address{1}, Amount: protocol.NewAmount(1)}
+	otherNetwork := n.signMint(time.Minute).Body()
+	otherNetwork.Genesis[0]++
+	foreign, err := otherNetwork.Sign(n.key)
+	require.NoError(t, err)
+	for expected, transaction := range map[protocol.RefusalCode]*protocol.Transaction{
+		protocol.RefusalWrongNetwork:     foreign,
+		protocol.RefusalExpired:          n.signMint(-time.Hour),
+		protocol.RefusalExpiryTooFar:     n.signMint(time.Hour),
+		protocol.RefusalUnknownSender:    n.signOperation(transfer, protocol.GenerateKey(), time.Minute),
+		protocol.RefusalUnknownAsset:     n.signOperation(protocol.Burn{Asset: 1, Amount: transfer.Amount}, n.key, time.Minute),
+		protocol.RefusalFeatureNotActive: n.signOperation(reference.Transfer{Transfer: transfer, Reference: "INV-1"}, n.key, time.Minute),
+	} {
+		n.requireRefusal(expected, n.submitBytes(transaction.Bytes()))
+		require.False(t, n.pool.Contains(transaction.ID()), expected)
+	}
+	n.requireRefusal(protocol.RefusalMalformed, n.submitBytes(foreign.Bytes()[:10]))
+}
+
+func TestWronglySignedCopyNeitherConsumesAnIDNorGetsItsReceipt(t *testing.T) {
+	t.Parallel()
+	n := startTestNode(t)
+	valid := n.signMint(time.Minute).Bytes()
+	wronglySigned := slices.Clone(valid)
+	wronglySigned[len(wronglySigned)-protocol.SignatureSize]++
+
+	n.requireRefusal(protocol.RefusalInvalidSignature, n.submitBytes(wronglySigned))
+	n.requireSuccess(n.submitBytes(valid))
+	n.requireRefusal(protocol.RefusalInvalidSignature, n.submitBytes(wronglySigned))
+}
+
+func TestReadAfterAReceiptReflectsItWithoutAMinimumHeight(t *testing.T) {
+	t.Parallel()
+	n := startTestNode(t)
+	mint, key := n.signMint(time.Minute), protocol.ComputeBalanceKey(protocol.Address{1}, 0)
+	height := n.requireSuccess(n.submitBytes(mint.Bytes()))
+
+	proof, certified, err := n.ProveKey(t.Context(), key, 0)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, certified.Header.Height, height)
+	value, err := proof.Verify(certified.Header.StateRoot, key)
+	require.NoError(t, err)
+	balance, err := protocol.DecodeBalance(value)
+	require.NoError(t, err)
+	require.Equal(t, protocol.NewAmount(1), balance)
+}
+
+func TestStartingNodeReturnsStoredReceiptsAndRefusesTheRest(t *testing.T) {
+	t.Parallel()
+	n := startTestNode(t)
+	committed := n.signMint(time.Minute)
+	height := n.requireSuccess(n.submitBytes(committed.Bytes()))
+	require.NoError(t, n.WaitForHeight(t.Context(), height))
+	n.stop()
+
+	var err error
+	n.Node, err = Open(n.options)
+	require.NoError(t, err)
+	defer n.Close()
+	require.Equal(t, height, n.requireSuccess(n.submitBytes(committed.Bytes())))
+	require.Equal(t, height, n.requireSuccess(n.watchID(committed.ID())))
+	n.requireRefusal(protocol.RefusalUnavailable, n.submitBytes(n.signMint(time.Minute).Bytes()))
+	_, _, err = n.ProveKey(t.Context(), protocol.ComputeSupplyKey(0), 0)
+	require.ErrorContains(t, err, string(protocol.RefusalUnavailable))
+}
+
+func TestWatchedIDThatNeverCommitsExpires(t *testing.T) {
+	t.Parallel()
+	n := startTestNode(t)
+	id := n.signMint(time.Second).ID()
+	n.requireRefusal(protocol.RefusalExpired, n.watchID(id))
+	require.Greater(t, n.GetLastHeader().Header.TimeMs, id.ExpiryMs())
+}
+
+func TestCommitBetweenLookUpAndRegistrationStillDeliversTheReceipt(t *testing.T) {
+	t.Parallel()
+	n := startTestNode(t)
+	mint, earlierHead := n.signMint(time.Minute), n.chain.Head()
+	height := n.requireSuccess(n.submitBytes(mint.Bytes()))
+	require.NoError(t, n.WaitForHeight(t.Context(), height+1))
+
+	require.Equal(t, height, n.requireSuccess(n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() {
+		return n.awaitOutcomes([]submission{{id: mint.ID()}}, earlierHead, deliver)
+	})))
+}

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/protocol"
+)
+
+func TestEachWaitingEntryGetsExactlyOneFinalOutcome(t *testing.T) {
+	w, first, second := newWaiters(), protocol.TransactionID{1}, protocol.TransactionID{2}
+	var actual [][]nodeinfo.Outcome
+	w.add([]protocol.TransactionID{first, second, first}, []int{3, 5, 7}, func(outcomes []nodeinfo.Outcome) { actual = append(actual, outcomes) })
+	receipt, refusal := &protocol.Receipt{Result: protocol.Result{ID: first}}, protocol.NewRefusal(protocol.RefusalUnavailable, "stopped")
+
+	w.reportDisputed([]protocol.TransactionID{second})
+	for range 2 {
+		w.resolveReceipt(receipt)
+		w.refuseAll(refusal)
+	}
+	require.Equal(t, [][]nodeinfo.Outcome{
+		{{Index: 5, IsDisputed: true}},
+		{{Index: 3, Receipt: receipt}, {Index: 7, Receipt: receipt}},
+		{{Index: 5, Refusal: refusal, WasAdmitted: true}},
+	}, actual)
+	require.Empty(t, w.byID)
+}
+
+func TestDeliveryCanCancelItsOwnBatchWithoutAffectingAnother(t *testing.T) {
+	w, ids := newWaiters(), []protocol.TransactionID{{1}, {2}}
+	var canceledCount, otherCount int
+	var cancel func()
+	cancel = w.add(ids, []int{0, 1}, func(outcomes []nodeinfo.Outcome) {
+		canceledCount += len(outcomes)
+		cancel()
+	})
+	w.add(ids, []int{0, 1}, func(outcomes []nodeinfo.Outcome) { otherCount += len(outcomes) })
+
+	for _, id := range ids {
+		w.resolveReceipt(&protocol.Receipt{Result: protocol.Result{ID: id}})
+	}
+	require.Equal(t, 1, canceledCount)
+	require.Equal(t, 2, otherCount)
+}
