@@ -161,7 +161,7 @@ func (c *testChain) requireIndexMatches(log *Log, expected *Record) {
 		} else {
 			require.LessOrEqual(c.t, transaction.ID().ExpiryMs(), c.records[log.Height()-1].Header.TimeMs, "ID can be replayed")
 		}
-		isNeverExecuted, err := log.IsNeverExecuted(transaction.ID())
+		isNeverExecuted, err := checkNeverExecuted(log, transaction.ID())
 		require.NoError(c.t, err)
 		require.False(c.t, isNeverExecuted)
 		queries = append(queries, transaction, c.newTransaction(transaction.ID().ExpiryMs()))
@@ -192,4 +192,10 @@ func readFile(tb testing.TB, fs vfs.FS, path string) []byte {
 	contents, err := vfs.ReadFile(fs, path)
 	require.NoError(tb, err)
 	return contents
+}
+
+// checkNeverExecuted combines the two answers on which a node bases the refusal `expired`.
+func checkNeverExecuted(log *Log, id protocol.TransactionID) (bool, error) {
+	_, isFound, err := log.FindTransaction(id)
+	return err == nil && !isFound && log.CoversValidityWindow(id), err
 }

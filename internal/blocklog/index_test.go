@@ -95,7 +95,7 @@ func TestNeverExecutedRequiresWholeValidityWindow(t *testing.T) {
 	log := chain.createLog(memfs.New(), smallSegments, 3)
 	requireNeverExecuted := func(expected bool, expiryMs uint64) {
 		t.Helper()
-		actual, err := log.IsNeverExecuted(chain.newTransaction(expiryMs).ID())
+		actual, err := checkNeverExecuted(log, chain.newTransaction(expiryMs).ID())
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}

@@ -127,8 +127,8 @@ func readUntilHeight(log *Log, records []*Record, finalHeight uint64) error {
 				return err
 			}
 			for _, result := range record.Results {
-				if isNeverExecuted, err := log.IsNeverExecuted(result.ID); isNeverExecuted || err != nil {
-					return errors.Join(err, fmt.Errorf("IsNeverExecuted(%s) is %t", result.ID, isNeverExecuted))
+				if isNeverExecuted, err := checkNeverExecuted(log, result.ID); isNeverExecuted || err != nil {
+					return errors.Join(err, fmt.Errorf("checkNeverExecuted(%s) is %t", result.ID, isNeverExecuted))
 				}
 			}
 		}

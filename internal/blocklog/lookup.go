@@ -57,16 +57,6 @@ func (l *Log) CoversValidityWindow(id protocol.TransactionID) bool {
 	return v.active.getLastSummary().timeMs > id.ExpiryMs() && v.coverageStartMs <= computeWindowStart(id.ExpiryMs())
 }
 
-// IsNeverExecuted reports whether the log proves that id expired without executing. Coverage is
-// checked on both sides of the search, because an Append can add it and a Prune can remove it.
-func (l *Log) IsNeverExecuted(id protocol.TransactionID) (bool, error) {
-	if !l.CoversValidityWindow(id) {
-		return false, nil
-	}
-	_, isFound, err := l.FindTransaction(id)
-	return err == nil && !isFound && l.CoversValidityWindow(id), err
-}
-
 func (l *Log) findIDs(count int, getID func(index int) protocol.TransactionID) ([]candidate, error) {
 	return retryAfterPrune(l, func() ([]candidate, error) {
 		v, candidates, expiredIndexes := l.searchPendingIndex(count, getID)
