@@ -18,6 +18,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Latency and throughput
 
+- [baseline](baseline.md): the first complete version on the reference fleet.
 - [block-pipeline](block-pipeline.md): removing work between the cutoff and the receipt.
 - [overload-control](overload-control.md): block, forwarding and admission limits that end a backlog.
 - [block-execution](block-execution.md): parallel hashing around a serial core.
