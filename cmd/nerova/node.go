@@ -14,7 +14,7 @@ import (
 func init() { registerCommand(newNodeCommand) }
 
 func newNodeCommand() *cobra.Command {
-	var home string
+	var home *string
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run a validator or follower",
@@ -22,17 +22,17 @@ func newNodeCommand() *cobra.Command {
 			"SIGTERM hands over its pending transactions and its turn to propose before it exits.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			settings, err := config.Load(home)
+			settings, err := config.Load(*home)
 			if err != nil {
 				return err
 			}
-			go daemon.TuneRuntime(command.Context(), config.StateDirectory(home))
+			go daemon.TuneRuntime(command.Context(), config.StateDirectory(*home))
 			return daemon.Run(command.Context(), node.Options{
-				Home: home, Config: settings, Registry: release.NewRegistry(), Release: release.Number,
+				Home: *home, Config: settings, Registry: release.NewRegistry(), Release: release.Number,
 				Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.Log.Level})),
 			})
 		},
 	}
-	command.Flags().StringVar(&home, "home", ".", "directory with config.toml, genesis.json and node.key")
+	home = addHomeFlag(command)
 	return command
 }

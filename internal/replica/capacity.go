@@ -17,7 +17,7 @@ const (
 	// estimateWindow is the number of blocks whose median sets the block limit,
 	// so that one slow proposer does not shrink the next block.
 	estimateWindow = 3
-	// minAdmissionLimit lets a node that got nothing into a full block try again.
+	// minAdmissionLimit applies to a node with no transaction in recent full blocks.
 	minAdmissionLimit = 64
 )
 
@@ -28,14 +28,14 @@ type capacity struct {
 	estimates  []int
 	// slowHeightCount rises when proposals arrive but do not commit in time.
 	slowHeightCount int
-	// congestedCount is the number of consecutive blocks without room for this node's transactions.
+	// congestedCount is the number of consecutive blocks without capacity for this node's transactions.
 	congestedCount int
 	// ownCount and totalCount are decaying sums of this node's and of all committed transactions.
 	ownCount, totalCount int
 }
 
 // updateCapacity estimates from one block how many transactions fit in the
-// budget. Most of a small block's duration is network delay, so spare time is
+// budget. Most of a small block's duration is network delay, so the unused budget is
 // converted at the local cost per transaction, doubled for the work around execution.
 func (r *Replica) updateCapacity(executed *chain.Executed, decisionDuration time.Duration) {
 	c := &r.capacity
@@ -102,7 +102,7 @@ func (r *Replica) computeShareCount() int {
 }
 
 // computeForwardLimit bounds what this node sends to one proposer. Under a
-// backlog every node could fill a block, and together they would swamp each
+// backlog every node could fill a block, and together they would saturate each
 // proposer in turn, so that the backlog never ends.
 func (r *Replica) computeForwardLimit() int {
 	if r.capacity.congestedCount == 0 && r.current.machine.Round() == 0 {

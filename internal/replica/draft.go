@@ -19,7 +19,7 @@ const (
 	// faulty sender can cause that way, and the wait after the cutoff.
 	maxUnverifiedCount = 12_000
 	forwardBanDuration = time.Hour
-	// maxDraftSize leaves room for the length prefix of each segment.
+	// maxDraftSize reserves the length prefix of each segment.
 	maxDraftSize = protocol.MaxPayloadSize - 4*broadcast.MaxSegments
 	// reservedDraftSize is divided equally among the senders.
 	reservedDraftSize = maxDraftSize / 4
@@ -61,7 +61,7 @@ func (r *Replica) handleForward(sender *peer, message wire.Forward) {
 }
 
 // addTransactions keeps a share of the count and of the size for each sender, so
-// that none can crowd out the others.
+// that none can starve the others.
 func (d *draft) addTransactions(sender *peer, transactions protocol.Transactions, blockLimit, validatorCount int) {
 	shareCount, shareSize := max(1, blockLimit/(4*validatorCount)), reservedDraftSize/validatorCount
 	usage := d.usageBySender[sender]
@@ -101,7 +101,7 @@ func (r *Replica) banSenders(d *draft, verified *segment) {
 	}
 }
 
-// releaseCommitted frees the room of transactions that were also forwarded to the
+// releaseCommitted frees the capacity held by transactions that were also forwarded to the
 // proposer of a later round of the parent.
 func (d *draft) releaseCommitted(results []protocol.Result) {
 	for index := 0; index < len(results) && len(d.senders) > 0; index++ {
@@ -145,7 +145,7 @@ func (r *Replica) flushDraft(h *height, round uint32) {
 	d := &h.draft
 	count := d.countSendable()
 	for _, transactions := range splitBySize(d.queued[:count:count], broadcast.MaxSegmentSize) {
-		if h.hasSegmentRoom(uint16(h.selfIndex), transactions.ComputeSize()) {
+		if h.hasSegmentCapacity(uint16(h.selfIndex), transactions.ComputeSize()) {
 			d.segments = append(d.segments, r.sendSegment(h, round, transactions))
 		}
 	}

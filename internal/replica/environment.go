@@ -40,7 +40,7 @@ type Observer interface {
 	HandleDisputed(ids []protocol.TransactionID)
 	// HandleAvailability reports each change of Availability.
 	HandleAvailability(availability Availability)
-	// HandleFailure reports a storage error. The replica has stopped for good.
+	// HandleFailure reports a storage error. The replica has stopped permanently.
 	HandleFailure(err error)
 	// ObserveStage records the duration of one stage of a block.
 	ObserveStage(stage Stage, duration time.Duration)

@@ -80,7 +80,7 @@ func verifyEffects(remote []rules.Effect, digest protocol.EffectsDigest, local [
 	return rules.ComputeEffectsDigest(remote) == digest
 }
 
-// compareResults reports the difference, disputes the block and gives up on its
+// compareResults reports the difference, disputes the block and times out of its
 // round at once, because waiting cannot make this node vote for it.
 func (r *Replica) compareResults(block *candidate, remote []protocol.Result) {
 	h, m := r.current, block.mismatch

@@ -106,7 +106,7 @@ func New(config Config, environment Environment, observer Observer) (*Replica, e
 		disputedUntil: map[protocol.TransactionID]time.Duration{},
 	}
 	r.peersByKey[r.self.key] = r.self
-	r.self.status = wire.Status{Release: uint16(config.Release), Versions: r.listSignalledVersions()}
+	r.self.status = wire.Status{Release: uint16(config.Release), Versions: r.listSignaledVersions()}
 	r.next = r.newHeight(r.head.Header.Height+1, r.head.System.Validators)
 	r.beginHeight(environment.Now())
 	return r, errors.Join(r.loadDivergence(), r.loadEvidence())

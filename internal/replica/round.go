@@ -155,6 +155,11 @@ func (r *Replica) ranksWithin(liveCount int, h *height, round uint32, proposerIn
 		h.getRanking(round).IsWithinFirst(liveCount, int(proposerIndex), r.getLivenessTest(h, round))
 }
 
+// computeScale returns 1 for up to referenceValidatorCount validators, and one more
+// for each further multiple. A larger set needs longer for each voting phase, and
+// its resends would saturate the validators that are late because they are busy.
+func (h *height) computeScale() int { return 1 + (len(h.peers)-1)/referenceValidatorCount }
+
 func (r *Replica) advanceRoundTimers() {
 	h := r.current
 	if h.machine.CommitCertificate() != nil {
@@ -166,7 +171,7 @@ func (r *Replica) advanceRoundTimers() {
 	} else if h.machine.Round() == 0 {
 		timeout += firstRoundAllowance
 	}
-	extension := timeoutIncrement * time.Duration(min(maxTimeoutIncrements, int(h.machine.Round()/3)+r.capacity.slowHeightCount))
+	extension := timeoutIncrement * time.Duration(min(maxTimeoutIncrements, int(h.machine.Round()/3)+r.capacity.slowHeightCount+h.computeScale()-1))
 	if h.machine.IsVoting() && h.machine.Step() < protocol.VoteTimeout && r.isDue(h.round.proposeAt+timeout+extension) {
 		r.logger.Warn("round timed out", "height", h.number, "round", h.machine.Round(),
 			"has_proposal", h.round.hasProposal, "transaction_count", h.round.transactionCount, "step", int(h.machine.Step()))
@@ -174,7 +179,7 @@ func (r *Replica) advanceRoundTimers() {
 		r.performEffects()
 	}
 	// Resends do not slow down with the timeouts: they end a long round as soon as the network recovers.
-	if r.isDue(max(h.round.proposeAt, h.round.resentAt, h.round.votedAt) + resendInterval) {
+	if r.isDue(max(h.round.proposeAt, h.round.resentAt, h.round.votedAt) + resendInterval*time.Duration(h.computeScale()*h.computeScale())) {
 		h.round.resentAt = r.environment.Now()
 		r.environment.Send(r.self.status, r.listConnectedKeys()...)
 		r.sendOwnVotes(h.otherKeys...)

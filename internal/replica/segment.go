@@ -28,8 +28,8 @@ func (u segmentUsage) add(size int) segmentUsage {
 	return segmentUsage{count: u.count + 1, size: u.size + size}
 }
 
-// hasSegmentRoom reports whether a proposer may send another segment of size bytes.
-func (h *height) hasSegmentRoom(proposerIndex uint16, size int) bool {
+// hasSegmentCapacity reports whether a proposer may send another segment of size bytes.
+func (h *height) hasSegmentCapacity(proposerIndex uint16, size int) bool {
 	used := h.segmentUsage[proposerIndex].add(size)
 	return used.count <= broadcast.MaxSegments && used.size <= protocol.MaxPayloadSize
 }
@@ -117,7 +117,7 @@ func (r *Replica) handleShard(sender *peer, message wire.Shard) {
 // acceptsSegment bounds the work that other validators can cause: only a
 // plausible proposer's segments are verified, and only one block's worth.
 func (r *Replica) acceptsSegment(h *height, id protocol.Hash, header *broadcast.SegmentHeader) bool {
-	if int(header.ProposerIndex) >= len(h.peers) || !h.hasSegmentRoom(header.ProposerIndex, int(header.Size)) {
+	if int(header.ProposerIndex) >= len(h.peers) || !h.hasSegmentCapacity(header.ProposerIndex, int(header.Size)) {
 		return false
 	}
 	isPulled := slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {

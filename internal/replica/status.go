@@ -16,7 +16,7 @@ const (
 	// proposeLeadHeights is how many heights ahead a starting validator announces
 	// that it will propose, so that every peer has connected and heard of it.
 	proposeLeadHeights = 2
-	// A validator that lags by maxExecutionLag would propose late, so it gives up
+	// A validator that lags by maxExecutionLag would propose late, so it skips
 	// its turns for laggingPauseHeights.
 	maxExecutionLag     = 30 * time.Millisecond
 	laggingPauseHeights = 30
@@ -60,7 +60,7 @@ func (r *Replica) announceStatus() {
 	case until != 0 && status.ProposeUntil == 0:
 		status.ProposeFrom = r.current.number + proposeLeadHeights
 	case until != 0 && status.ProposeFrom <= r.next.number+1 && r.isLagging():
-		status.ProposeFrom = r.current.number + laggingPauseHeights
+		status.ProposeFrom = r.current.number + laggingPauseHeights*uint64(r.current.computeScale())
 	case until == status.ProposeUntil:
 		return
 	}

@@ -37,6 +37,8 @@ const (
 	pullInterval = 250 * time.Millisecond
 	// resendInterval separates repetitions of own votes while a round is stalled.
 	resendInterval = time.Second
+	// referenceValidatorCount is the largest set to which these durations apply unscaled.
+	referenceValidatorCount = 200
 	// maxTimerDelay is the longest time between two calls of Advance.
 	maxTimerDelay = 200 * time.Millisecond
 )

@@ -10,8 +10,8 @@ import (
 // signalValidityMs is the lifetime of a readiness transaction, after which a new one is sent.
 const signalValidityMs = 60_000
 
-// listSignalledVersions returns the supported versions that the operator does not hold back.
-func (r *Replica) listSignalledVersions() []protocol.VersionDigest {
+// listSignaledVersions returns the supported versions that the operator does not hold back.
+func (r *Replica) listSignaledVersions() []protocol.VersionDigest {
 	return slices.DeleteFunc(slices.Clone(r.config.Chain.Registry().Supported()), func(entry protocol.VersionDigest) bool {
 		return r.config.MaxSignalVersion != 0 && entry.Version > max(r.config.MaxSignalVersion, r.head.System.Version)
 	})
