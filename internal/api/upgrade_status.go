@@ -36,7 +36,6 @@ func (s *service) GetUpgradeStatus(context.Context, *nerovav1.GetUpgradeStatusRe
 // tallyOperators returns each operator's readiness for target, sorted by name.
 func tallyOperators(system *rules.System, target protocol.VersionDigest) []*nerovav1.OperatorReadiness {
 	operators := make(map[string]*nerovav1.OperatorReadiness)
-	hasTargetVersion := func(entry protocol.VersionDigest) bool { return entry.Version == target.Version }
 	for _, validator := range system.NextValidators.Validators() {
 		operator := operators[validator.Operator]
 		if operator == nil {
@@ -45,10 +44,11 @@ func tallyOperators(system *rules.System, target protocol.VersionDigest) []*nero
 		}
 		operator.ValidatorCount++
 		operator.Power += validator.Power
-		if signal, _ := system.FindSignal(validator.PublicKey); signal.Includes(target) {
+		switch system.ClassifySignal(validator.PublicKey, target) {
+		case rules.SignalReady:
 			operator.ReadyCount++
 			operator.ReadyPower += validator.Power
-		} else if slices.ContainsFunc(signal.Versions, hasTargetVersion) {
+		case rules.SignalMismatched:
 			operator.MismatchedPower += validator.Power
 		}
 	}

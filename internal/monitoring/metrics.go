@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/rules"
 )
 
 // maxConcurrentScrapes bounds the CPU time that scrapes can take. Further ones get status 503.
@@ -106,7 +107,7 @@ func (w gaugeWriter) writeUpgrade(s *Sample) {
 	w.writeGauge("nerova_upgrade_supported", "1 if this release has the next version.", convertBool(slices.Contains(s.Supported, s.Readiness.Version)), nil)
 	var mismatchedPower uint64
 	for _, validator := range s.Validators {
-		if validator.Signal == SignalMismatched {
+		if validator.Signal == rules.SignalMismatched {
 			mismatchedPower += validator.Power
 		}
 	}

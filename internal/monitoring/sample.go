@@ -1,8 +1,6 @@
 package monitoring
 
 import (
-	"slices"
-
 	"nerova.example/ledger/internal/node/nodeinfo"
 	"nerova.example/ledger/internal/rules"
 	"nerova.example/ledger/protocol"
@@ -21,24 +19,13 @@ const (
 	LivenessUnknown Liveness = "unknown"
 )
 
-// SignalState is a validator's committed readiness for the next version.
-type SignalState string
-
-// The values of SignalState.
-const (
-	SignalReady   SignalState = "ready"
-	SignalMissing SignalState = "missing"
-	// SignalMismatched means that the signal names another rules digest than the leading one.
-	SignalMismatched SignalState = "mismatched"
-)
-
 // Validator joins a member of the validator set with this node's view of it.
 type Validator struct {
 	protocol.Validator
-	Index    int         `json:"index"`
-	IsSelf   bool        `json:"is_self"`
-	Liveness Liveness    `json:"liveness"`
-	Signal   SignalState `json:"signal"`
+	Index    int               `json:"index"`
+	IsSelf   bool              `json:"is_self"`
+	Liveness Liveness          `json:"liveness"`
+	Signal   rules.SignalState `json:"signal"`
 	// Release is what the validator last claimed to run, or 0 if unknown.
 	Release int `json:"release"`
 }
@@ -69,7 +56,7 @@ func newSample(status nodeinfo.Status, system *rules.System) *Sample {
 		peer := peers[member.PublicKey]
 		validator := Validator{
 			Validator: member, Index: index, IsSelf: member.PublicKey == status.PublicKey,
-			Liveness: s.classifyLiveness(peer), Signal: s.classifySignal(member.PublicKey), Release: peer.Release,
+			Liveness: s.classifyLiveness(peer), Signal: system.ClassifySignal(member.PublicKey, s.Readiness.VersionDigest), Release: peer.Release,
 		}
 		if s.Validators = append(s.Validators, validator); validator.Liveness == LivenessVoting {
 			s.LivePower += member.Power
@@ -88,18 +75,6 @@ func (s *Sample) classifyLiveness(peer nodeinfo.Peer) Liveness {
 		return LivenessVoting
 	default:
 		return LivenessConnected
-	}
-}
-
-func (s *Sample) classifySignal(key protocol.PublicKey) SignalState {
-	hasNextVersion := func(entry protocol.VersionDigest) bool { return entry.Version == s.Readiness.Version }
-	switch signal, _ := s.System.FindSignal(key); {
-	case signal.Includes(s.Readiness.VersionDigest):
-		return SignalReady
-	case slices.ContainsFunc(signal.Versions, hasNextVersion):
-		return SignalMismatched
-	default:
-		return SignalMissing
 	}
 }
 

@@ -1,6 +1,10 @@
 package rules
 
-import "nerova.example/ledger/protocol"
+import (
+	"slices"
+
+	"nerova.example/ledger/protocol"
+)
 
 // Readiness is the progress toward the next protocol version. It is for reports
 // only: execution uses MeetsReadinessThreshold.
@@ -22,4 +26,28 @@ func (s *System) SummarizeReadiness() Readiness {
 	totalPower, denominator := s.NextValidators.TotalPower(), s.Parameters.ReadinessDenominator
 	requiredPower := (totalPower*s.Parameters.ReadinessNumerator + denominator - 1) / denominator
 	return Readiness{Tally: leading, RequiredPower: requiredPower, TotalPower: totalPower}
+}
+
+// SignalState is a validator's committed readiness for one version.
+type SignalState string
+
+// The values of SignalState.
+const (
+	SignalReady   SignalState = "ready"
+	SignalMissing SignalState = "missing"
+	// SignalMismatched means that the signal lists the version with another rules digest.
+	SignalMismatched SignalState = "mismatched"
+)
+
+// ClassifySignal compares the committed signal of validator with target.
+func (s *System) ClassifySignal(validator protocol.PublicKey, target protocol.VersionDigest) SignalState {
+	hasTargetVersion := func(entry protocol.VersionDigest) bool { return entry.Version == target.Version }
+	switch signal, _ := s.FindSignal(validator); {
+	case signal.Includes(target):
+		return SignalReady
+	case slices.ContainsFunc(signal.Versions, hasTargetVersion):
+		return SignalMismatched
+	default:
+		return SignalMissing
+	}
 }
