@@ -109,15 +109,6 @@ func (c *Client) fetchAssetProof(ctx context.Context, e *endpoint, id protocol.A
 	return asset, err
 }
 
-// listTransitions returns genesis, followed by the transitions whose set is known.
-func (h *history) listTransitions() []protocol.Checkpoint {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(h.checkpoints), func(c protocol.Checkpoint) bool {
-		return c.NextValidators == nil || (c.Header.Height > 0 && !c.Header.IsTransition())
-	})
-}
-
 // VerifiedChain is the content of a ChainProof that has been verified.
 type VerifiedChain struct {
 	Assets  map[protocol.AssetID]protocol.Asset

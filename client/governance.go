@@ -4,29 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/trie"
 )
-
-// GetState returns the proven value of a state key, or nil if it is proven
-// absent, with the block after which that held. Like GetBalance, it reflects
-// everything that this client has returned.
-func (c *Client) GetState(ctx context.Context, key protocol.Hash, options ...Option) (value []byte, block *protocol.CertifiedHeader, err error) {
-	request := &nerovav1.GetStateRequest{Key: key.String(), MinHeight: c.GetVerifiedHeight()}
-	err = c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
-		response, err := callWithTimeout(ctx, &c.config, e.service.GetState, request)
-		if err == nil {
-			value, block, err = c.verifier.verifyState(ctx, e, response.GetProof(), key, request.GetMinHeight())
-		}
-		return err
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	return value, block, nil
-}
 
 // GetValidators returns the latest validator set, whose members approve
 // proposals. It certifies blocks two heights after it is committed.

@@ -165,6 +165,15 @@ func (h *history) findCheckpoint(height uint64) (protocol.Checkpoint, bool) {
 	return protocol.Checkpoint{}, false
 }
 
+// listTransitions returns genesis, followed by the transitions whose set is known.
+func (h *history) listTransitions() []protocol.Checkpoint {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(h.checkpoints), func(c protocol.Checkpoint) bool {
+		return c.NextValidators == nil || (c.Header.Height > 0 && !c.Header.IsTransition())
+	})
+}
+
 func (h *history) getLatest() protocol.Header {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -41,6 +41,24 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address, asset
 	return &balance, nil
 }
 
+// GetState returns the proven value of a state key, or nil if it is proven
+// absent, with the block after which that held. Like GetBalance, it reflects
+// everything that this client has returned.
+func (c *Client) GetState(ctx context.Context, key protocol.Hash, options ...Option) (value []byte, block *protocol.CertifiedHeader, err error) {
+	request := &nerovav1.GetStateRequest{Key: key.String(), MinHeight: c.GetVerifiedHeight()}
+	err = c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
+		response, err := callWithTimeout(ctx, &c.config, e.service.GetState, request)
+		if err == nil {
+			value, block, err = c.verifier.verifyState(ctx, e, response.GetProof(), key, request.GetMinHeight())
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return value, block, nil
+}
+
 // GetAssets returns the proven, complete list of assets, indexed by AssetID.
 func (c *Client) GetAssets(ctx context.Context, options ...Option) ([]protocol.Asset, error) {
 	minHeight := c.GetVerifiedHeight()

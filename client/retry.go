@@ -8,8 +8,8 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// advanceSubmission decides what follows for a submission that has no attempt: another
-// copy, a delay, or its refusal as the result.
+// advanceSubmission decides what follows for a submission that has no attempt:
+// another copy, a delay, or its refusal as the result.
 func (d *dispatcher) advanceSubmission(s *submission, now time.Time) {
 	if len(s.attempts) > 0 {
 		return

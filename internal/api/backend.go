@@ -27,7 +27,8 @@ type Backend interface {
 	GetSystem() *rules.System
 	GetGenesis() protocol.Checkpoint
 	// GetLastHeader returns the header of the state that admission uses. It is
-	// called for every batch, and is updated before a block's outcomes are delivered.
+	// called for every batch, and is updated before "expired" is delivered.
+	// A block's receipts can be delivered earlier.
 	GetLastHeader() *protocol.CertifiedHeader
 
 	// ProveKey waits for minHeight and proves key in the latest state.

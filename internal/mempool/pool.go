@@ -56,11 +56,11 @@ func (p *Pool) Add(transaction *protocol.Transaction) error {
 		return nil
 	}
 	size := p.size + len(transaction.Bytes())
-	hasRoom := len(p.entries) < p.admissionLimit && size <= MaxSize
+	hasCapacity := len(p.entries) < p.admissionLimit && size <= MaxSize
 	if rules.IsSystemTransaction(transaction) {
-		hasRoom = size <= MaxSize+systemReserveSize
+		hasCapacity = size <= MaxSize+systemReserveSize
 	}
-	if !hasRoom {
+	if !hasCapacity {
 		return ErrFull
 	}
 	added := &entry{transaction: transaction}
@@ -87,9 +87,8 @@ func (p *Pool) Len() int {
 // CountFreeSlots returns how many more transactions the pool would admit, so
 // that excess load can be refused before its signatures are checked.
 func (p *Pool) CountFreeSlots() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return max(0, p.admissionLimit-len(p.entries))
+	count, limit := p.GetOccupancy()
+	return max(0, limit-count)
 }
 
 // GetOccupancy returns the number of pending transactions and the admission limit.
