@@ -50,6 +50,10 @@ check_guard "stricter reference decoder" protocol/reference/reference.go \
 	"$vectors_pass $releases_test ReleasesAgree" 'release 2 differs from release'
 check_guard "burn of the whole balance fails" internal/rules/v1/issuance.go 's/!hasBalance \|\| !hasSupply/& || balance.IsZero()/' \
 	"$vectors_pass $releases_test ReleasesAgree" 'differs from release'
+check_guard "space allowed in an asset code" protocol/asset.go 's/A-Z0-9\._-/A-Z0-9. _-/' \
+	"$vectors_pass $releases_test ReleasesAgreeOnBoundary" 'differs from release'
+check_guard "longer activation delay allowed" protocol/parameters.go 's/1, 1<<32/1, 1<<40/' \
+	"$vectors_pass $releases_test ReleasesAgreeOnBoundary" 'differs from release'
 check_guard "burn is no longer a debit" internal/rules/v1/issuance.go 's/(holderKey, balance), amount/\1, protocol.Amount{}/' \
 	"$releases_test TestStoredChain" 'FAIL: TestStoredChainReplaysFromGenesis/release_2'
 check_guard "other hash in the transaction index" internal/blocklog/index_table.go 's/0x9E3779B97F4A7C15/0x9E3779B97F4A7C17/' \

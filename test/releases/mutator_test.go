@@ -16,8 +16,13 @@ import (
 	"nerova.example/ledger/protocol/settlement"
 )
 
-// mutantBlockCount spreads the cost of starting a process over many inputs.
-const mutantBlockCount = 1500
+const (
+	// mutantBlockCount spreads the cost of starting a process over many inputs.
+	mutantBlockCount     = 1500
+	maxSamplePayloadSize = 256
+	// boundaryIntervalMs exceeds the longest proposal lifetime, so open proposals never reach their limit.
+	boundaryIntervalMs = 1 << 35
+)
 
 var boundaryBytes = []byte{0, 1, ' ', 0x7F, 0x80, 0xFF}
 
@@ -31,16 +36,16 @@ func encodeUnsigned(body protocol.Body) []byte {
 	return append(codec.Encode(body), make([]byte, len(body.Signers)*protocol.SignatureSize)...)
 }
 
-// generateBoundaryChain takes the first valid transaction of each format in
-// frozen, and sets each byte of its payload to each of boundaryBytes.
+// generateBoundaryChain sets each payload byte of each sample of frozen to each
+// of boundaryBytes, in a block of its own.
 func generateBoundaryChain(frozen rules.Vectors) rules.Vectors {
 	header := protocol.ReadHeader(codec.NewReader(frozen.GenesisHeader))
 	var blocks []rules.BlockVector
-	for _, original := range listFirstValidBodies(frozen) {
+	for _, original := range listSampleBodies(frozen) {
 		for index := range original.Payload {
 			for _, value := range boundaryBytes {
 				body := original
-				body.ExpiryMs, body.Payload = header.TimeMs+1+uint64(len(blocks)), slices.Clone(original.Payload)
+				body.ExpiryMs, body.Payload = header.TimeMs+boundaryIntervalMs*uint64(len(blocks)+1), slices.Clone(original.Payload)
 				body.Payload[index] = value
 				blocks = append(blocks, rules.BlockVector{
 					TimeMs: body.ExpiryMs, NextVersion: header.Version, Transactions: []rules.HexBytes{encodeUnsigned(body)},
@@ -52,12 +57,18 @@ func generateBoundaryChain(frozen rules.Vectors) rules.Vectors {
 	return frozen
 }
 
-func listFirstValidBodies(frozen rules.Vectors) (bodies []protocol.Body) {
-	hasFormat := map[protocol.Format]bool{}
+// listSampleBodies returns one successful transaction of each format and payload
+// size. The size distinguishes the actions of proposals.
+func listSampleBodies(frozen rules.Vectors) (bodies []protocol.Body) {
 	for _, block := range frozen.Blocks {
-		for _, encoded := range block.Transactions {
-			if body := protocol.ReadBody(codec.NewReader(encoded)); block.Expected.Rejection == "" && !hasFormat[body.Format] {
-				bodies, hasFormat[body.Format] = append(bodies, body), true
+		for index, result := range block.Expected.Results {
+			body := protocol.ReadBody(codec.NewReader(block.Transactions[index]))
+			isSimilar := func(other protocol.Body) bool {
+				return other.Format == body.Format && len(other.Payload) == len(body.Payload)
+			}
+			hasSucceeded := protocol.ResultCode(result[protocol.TransactionIDSize]) == protocol.ResultSucceeded
+			if hasSucceeded && len(body.Payload) <= maxSamplePayloadSize && !slices.ContainsFunc(bodies, isSimilar) {
+				bodies = append(bodies, body)
 			}
 		}
 	}
