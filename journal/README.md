@@ -14,6 +14,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [versioned-rules](versioned-rules.md): one engine, with a definition for each version.
 - [rules-digest](rules-digest.md): readiness signals hash the outcomes of frozen vectors.
+- [pinned-releases](pinned-releases.md): releases from different commits, and what the compatibility guards miss.
 - [upgrade-check](upgrade-check.md): a new binary executes live blocks on state proofs.
 
 ## Latency and throughput

@@ -1,0 +1,59 @@
+# Releases built from pinned commits
+
+## Problem
+
+Releases 1 to 3 were three builds of one tree, selected by build tags. A change to shared code changed all three alike, so no comparison between them could fail. The product exists for the opposite case: code that has changed for weeks must agree with its predecessors.
+
+## Options
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Build tags only | None | Kept as the fallback without git history. |
+| Commit the binaries, or copies of the source | Tens of megabytes for each pin, or the tree three times | Not tried. |
+| `git archive` of a commit, with its hash in `-ldflags` | The printed hash is a claim of the script, and the old source needs a variable for it | Not tried. |
+| `git clone --shared` of a commit | 15 s for all four binaries on 8 cores with a warm build cache | Chosen. The go command records the commit that it built, and `-trimpath` shares compiled packages between the checkouts. |
+
+The first pins were `5b1d24a` and `73a500f`. Between them the state store gained batched direct I/O. Pinning has a price: an end-to-end test that starts on release 1 no longer sees a fix in the working tree until the pin moves.
+
+## Can the guards fail?
+
+`scripts/check_guards.sh` applies one incompatible change at a time. Every guard but one failed as it should at the first attempt. The exception was the differential fuzzer.
+
+It mutates the transactions of the frozen and generated chains, 1,500 blocks for each process start, and needs no signing because the vector runner checks no signatures. Its 36,000 blocks reached all 11 result codes and six rejection codes, and half of them were valid. I took that as evidence of strength. It then missed both changes written to test it.
+
+| Change to the tree | Frozen vectors | Random mutation | Detected after adding |
+|---|---|---|---|
+| A reference may not end in 0x7F | missed | missed | A sweep of six boundary values through every payload byte |
+| A burn of the whole balance fails | missed | missed | A series of the amounts 2^127 down to 1, which empties any balance exactly without knowing the state |
+
+Both additions were made with the answer known, so I tried six more changes:
+
+| Change to the tree | Frozen vectors | Differential tests |
+|---|---|---|
+| The asset ID is truncated to 16 bits | missed | detected |
+| The signal counter is compared as signed | missed | detected |
+| A repeated approval no longer enacts | detected | missed |
+| An asset code may contain a space | missed | missed, then detected |
+| The largest activation delay is 2^40 instead of 2^32 | missed | missed, then detected |
+| The largest block interval is 9,999 ms instead of 10,000 | missed | missed |
+
+The sweep had used one proposal, and so one kind of action. It now uses each successful payload size, which detects two more. The last change is still missed: nothing steers a mutation to an arbitrary constant. Three of six is the only unbiased figure, so these guards do not replace a review of changes under `protocol/` and `internal/rules/`.
+
+The real releases never disagreed, including in a 60 s run of 284 seeds (426,000 blocks).
+
+## Mixed cluster
+
+With four validators, three outvote one that cannot read a message or its own signing record. The guard therefore has three, so each certificate needs every release. One validator goes through all six ordered pairs of releases on one disk.
+
+## Stored data
+
+A cluster test writes its disks seconds before it reads them, and follows the pins when they move. The fixtures do not move: 67, 75 and 84 kB, written by the release binaries. They are opened in the test process, because a node would compare their block times with its clock. Their transactions expire after 3 s, so that the index reaches the disk. A sealed segment needs 4,096 records and was left out for size.
+
+## What version 4 showed
+
+Version 4 was written after the first pinning. The node, the API and the wire needed no change, and its first rollout through releases 2 and 3 passed. It exposed two weaknesses of the structure:
+
+- `DescribeKey` was an optional interface. An instruction that embeds its predecessor lost it without a compile error, and divergence reports would have shown raw keys. It is now a method of `Instruction`.
+- All versions shared one scenario, which could grow but not change a result. A version can now replace a part by name from its own file.
+
+The checker's model and the simulator do not know version 4. The rollout under the checker therefore uses transfers whose results did not change, and a second cluster test checks the changed ones through receipts.
