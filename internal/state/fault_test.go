@@ -143,10 +143,11 @@ func TestFullDiskStopsCommitsAndLosesNoCheckpoint(t *testing.T) {
 		fs.SetCapacity(initial.UsedSize() + freeSize)
 		store := openTestStore(t, fs, Options{CacheSize: 1})
 		require.NoError(t, commitWrites(store, changed.listEntries()))
-		for range checkpointBlockCount - 1 {
+		// The checkpoint starts at a random height, and any later commit may report its failure.
+		for store.checkpointResult == nil {
+			require.Less(t, store.latest.height, uint64(checkpointBlockCount))
 			require.NoError(t, commitWrites(store, nil))
 		}
-		require.NotNil(t, store.checkpointResult)
 		require.ErrorIs(t, store.Checkpoint(), syscall.ENOSPC)
 		fs.SetCapacity(memfs.Unlimited)
 		require.ErrorIs(t, commitWrites(store, nil), syscall.ENOSPC)
