@@ -65,17 +65,13 @@ bench-cometbft: ## Build bin/cometbft-bench, which runs the same load on CometBF
 test-cometbft: bench-cometbft $(GOLANGCI_LINT) ## Lint and test the CometBFT benchmark
 	cd benchmarks/cometbft && ../../$(GOLANGCI_LINT) run && CGO_ENABLED=0 go test -trimpath .
 
-# Some tests run the go command, whose inputs the test cache does not track.
-GO_TEST := go test -count=1 -timeout 40m
-UNIT_PACKAGES = $$(go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}' $(PACKAGES) | grep -v '/test/e2e$$')
-
 .PHONY: test-unit
 test-unit: ## Run the Go tests that start no validator process
-	@$(GO_TEST) $(UNIT_PACKAGES)
+	scripts/test_unit.sh "$(PACKAGES)"
 
 .PHONY: test-e2e
 test-e2e: ## Run the Go tests of validator processes under load and faults
-	$(GO_TEST) ./test/e2e
+	go test -count=1 -timeout 40m ./test/e2e
 
 .PHONY: test-typescript
 test-typescript: build ## Compile and test the TypeScript client (needs Node.js 20.19 or later)
@@ -89,7 +85,7 @@ test: test-typescript test-unit test-e2e ## Run every test
 
 .PHONY: test-race
 test-race: ## Run test-unit with the race detector and -short
-	@$(GO_TEST) -race -short $(UNIT_PACKAGES)
+	scripts/test_unit.sh "$(PACKAGES)" -race -short
 
 .PHONY: vet
 vet: ## Run go vet under each release's build tags
