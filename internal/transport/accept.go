@@ -112,7 +112,7 @@ func (t *Transport) admitConnection(ctx context.Context, conn net.Conn) error {
 }
 
 func (t *Transport) authenticateDialer(conn net.Conn) (*peerState, *connection, error) {
-	buffered, err := newSocket(conn)
+	buffered, err := newSocket(conn, t.getTimeScale())
 	if err != nil {
 		return nil, nil, err
 	}

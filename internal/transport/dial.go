@@ -16,12 +16,13 @@ const (
 	// maxDialsPerTick, less the negotiations in progress, limits new dials. The
 	// remaining peers wait for a later tick. A network of 150 is dialed at once.
 	maxDialsPerTick = 160
+	// Peers that never finish negotiating must not stop all dials to the others.
 	minDialsPerTick = 8
 )
 
 // startDueDials requires t.mutex. Random map order shares the limit among peers.
 func (t *Transport) startDueDials() {
-	remainingCount := maxDialsPerTick - t.countNegotiations()
+	remainingCount := max(minDialsPerTick, maxDialsPerTick/t.timeScale-t.countNegotiations())
 	for _, p := range t.peers {
 		if remainingCount > 0 && t.isDialDue(p) {
 			remainingCount--
@@ -32,17 +33,18 @@ func (t *Transport) startDueDials() {
 	}
 }
 
+// countNegotiations includes unauthenticated handshakes only in a large network,
+// where bounding their work matters more than the fastest end of a partition.
 func (t *Transport) countNegotiations() (count int) {
 	for _, p := range t.peers {
 		for _, c := range p.candidates {
-			if c.isAuthenticated {
+			if c.isAuthenticated || t.timeScale > 1 {
 				count++
 				break
 			}
 		}
 	}
-	// Peers that never finish negotiating must not stop all dials to the others.
-	return min(count, maxDialsPerTick-minDialsPerTick)
+	return count
 }
 
 func (t *Transport) isDialDue(p *peerState) bool {
@@ -78,7 +80,7 @@ func (t *Transport) dialLane(c *candidate, address string, lane Lane, connected 
 	}
 	closeOnCancel(c.ctx, conn)
 	close(connected)
-	buffered, err := newSocket(conn)
+	buffered, err := newSocket(conn, t.getTimeScale())
 	if err != nil {
 		return err
 	}

@@ -68,12 +68,16 @@ func (t *Transport) SetPeers(peers []Peer) {
 			delete(t.peers, key)
 		}
 	}
+	dialedPeerCount := 0
 	for key, address := range addresses {
 		if t.peers[key] == nil {
 			t.peers[key] = newPeerState(t.ctx, key)
 		}
-		t.peers[key].address = address
+		if t.peers[key].address = address; address != "" {
+			dialedPeerCount++
+		}
 	}
+	t.timeScale = computeTimeScale(dialedPeerCount)
 	t.acceptOnce.Do(func() { t.goroutines.Go(t.acceptConnections) })
 	t.startDueDials()
 }

@@ -50,7 +50,7 @@ type socket struct {
 	writeBuffer *bufio.Writer // non-nil between beginBatch and flushBatch
 }
 
-func newSocket(conn net.Conn) (*socket, error) {
+func newSocket(conn net.Conn, timeScale int) (*socket, error) {
 	tcp, isTCP := conn.(*net.TCPConn)
 	if !isTCP {
 		return nil, fmt.Errorf("connection has type %T, expected *net.TCPConn", conn)
@@ -59,7 +59,7 @@ func newSocket(conn net.Conn) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	tuneSocket(raw)
+	tuneSocket(raw, timeScale)
 	// Without lingering, a closed socket neither retransmits stale data nor
 	// occupies a port. A graceful shutdown waits for the peer to close instead.
 	err = errors.Join(tcp.SetLinger(0), tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdleTime}))

@@ -14,7 +14,7 @@ func TestStatusShowsAbandonedConnectionWithUnreadInput(t *testing.T) {
 	conn, err := listener.Accept()
 	require.NoError(t, err)
 	defer conn.Close()
-	accepted, err := newSocket(conn)
+	accepted, err := newSocket(conn, 1)
 	require.NoError(t, err)
 	require.Equal(t, tcpStatus{}, accepted.getStatus())
 

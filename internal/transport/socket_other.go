@@ -6,6 +6,6 @@ import "syscall"
 
 // Other systems keep their TCP defaults and detect failures by silence alone.
 
-func tuneSocket(syscall.RawConn) {}
+func tuneSocket(syscall.RawConn, int) {}
 
 func (*socket) getStatus() tcpStatus { return tcpStatus{} }

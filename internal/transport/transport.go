@@ -80,6 +80,8 @@ type Transport struct {
 	// handler, even if its peer was removed. The next one waits for that.
 	sessions map[protocol.PublicKey]*session
 	isClosed bool
+	// timeScale is the length of a tick in units of tickInterval.
+	timeScale int
 }
 
 // New returns a Transport without peers. Call SetPeers to start connecting.
@@ -102,6 +104,7 @@ func New(config Config) (*Transport, error) {
 		refusalLog:  rate.Sometimes{Interval: failureLogInterval},
 		peers:       make(map[protocol.PublicKey]*peerState),
 		sessions:    make(map[protocol.PublicKey]*session),
+		timeScale:   1,
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.goroutines.Go(t.runTicker)
@@ -169,7 +172,7 @@ func (t *Transport) listSessions() []*session {
 func (t *Transport) runTicker() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for {
+	for intervalCount := 1; ; intervalCount++ {
 		select {
 		case <-t.ctx.Done():
 			return
@@ -177,7 +180,9 @@ func (t *Transport) runTicker() {
 			// A timer wakes its goroutine ahead of the run queue. Yielding makes
 			// ticks, and so all timeouts, slow down when the process is overloaded.
 			runtime.Gosched()
-			t.handleTick()
+			if intervalCount%t.getTimeScale() == 0 {
+				t.handleTick()
+			}
 		}
 	}
 }

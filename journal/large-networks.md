@@ -1,0 +1,30 @@
+# The transport at 500 validators
+
+## Problem
+
+The first run of 500 validators on 150 two-core machines never committed height 1. Every machine was at 100% CPU, half of it in the kernel and the network tunnel, and the logs showed handshake timeouts and more than ten rounds. No profile was taken, so the causes below come from reading the code and from the cost of a small message there, 250-300 µs.
+
+A machine with four validators holds 2,000 sessions, or 6,000 TLS connections. Its votes alone, 4,000 a block, cost 1.1 core-seconds. The transport's timers were chosen for 149 sessions, and each added work when the machine was late:
+
+| Trigger | Work | Size on that machine |
+|---|---|---|
+| A dial is unauthenticated after 0.5 s | Another dial; the limit counted only authenticated ones | Up to 2,560 dials a second, of 3 connections each |
+| No vote for 1.5 s | Ping and pong | 1,300-2,700 messages a second, 0.4-0.7 core |
+| No input for 2.5 s | A replacement session | 6,000 handshakes |
+| A late TCP acknowledgement | Retransmission without backoff | Every connection with a vote in flight |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Slow all timers in proportion to the number of peers | Chosen. The total rate of pings and dials stays that of a small network, and nothing changes below 240 peers. |
+| Slow the timers when the process is overloaded | Already there, and insufficient: it sees the process's run queue, not the tunnel's or the peer's. |
+| Longer timers at every size | Not built: a healed partition must commit within 5 s at 150 validators. |
+| One connection for all lanes | Not built: a third of the handshakes, but shards would delay votes. |
+| Slow the address exchange | Not needed: it sends at most 4 requests a second for each node, at any size. |
+
+At 500 validators a tick lasts 1 s instead of 250 ms. A node starts dials only up to 40 handshakes in progress, but at least 8 a tick, and TCP keeps its exponential backoff.
+
+## Cost
+
+At that size a silent peer stays connected for 32 s instead of 8 s; proposer selection does not wait for that, because it requires recent votes. A restarted validator is dialed within 2 s instead of 0.5 s. After a long partition, reconnecting to hundreds of peers takes an estimated 10-20 s, so the 5 s recovery bound is not expected to hold from 240 validators on.
