@@ -84,9 +84,15 @@ func (r *Replica) recordFailedRound() {
 // it, a network too slow for its timeouts would commit only empty blocks. Longer
 // timeouts stretch the 5 s bound, so they come only once blocks cannot shrink much more.
 func (r *Replica) recordFailedProposals() {
-	if h, c := r.current, &r.capacity; h.attemptedRoundCount >= 2 && h.lastAttemptCount <= 4*minBlockLimit && !h.hasRejection() {
+	if h, c := r.current, &r.capacity; h.attemptedRoundCount >= 2 && h.lastAttemptCount <= 4*minBlockLimit && !h.hasRejection() && h.hasAvailableQuorum() {
 		c.slowHeightCount = min(maxTimeoutIncrements, c.slowHeightCount+1)
 	}
+}
+
+// hasAvailableQuorum reports whether a quorum took part in the first round and offers to propose. A validator
+// with a wrong clock withdraws that offer, and prevotes no proposal however long the timeouts are.
+func (h *height) hasAvailableQuorum() bool {
+	return h.validators.IsQuorum(h.sumPower(func(index int) bool { return h.isAvailable(index) && h.machine.HasTimedOut(index, 0) }))
 }
 
 // hasRejection reports whether a block failed for its contents, not for its speed.

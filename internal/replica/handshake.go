@@ -50,7 +50,9 @@ func (r *Replica) handleHelloReply(sender *peer, reply wire.HelloReply) {
 	if reply.Nonce != r.config.Nonce {
 		return
 	}
-	if sender.helloHeight == nil {
+	// Every reply follows this process's start, so the lowest suffices. A false height
+	// must not keep its sender from counting once that is repaired.
+	if sender.helloHeight == nil || reply.Height < *sender.helloHeight {
 		sender.helloHeight = &reply.Height
 	}
 	if vote := reply.LastVote; vote != nil && r.self.key.Verify(vote.ComputeDigest(r.genesis), vote.Signature) {

@@ -176,6 +176,7 @@ func (r *Replica) finishHeight(head *chain.Head, executed *chain.Executed) {
 		r.beginHeight(cutoffAt + r.getBlockInterval())
 	}
 	r.notifyFollowers(h)
+	r.requestMissedStatuses(h)
 	r.replayDeferred()
 }
 

@@ -30,7 +30,7 @@ type peer struct {
 	verifiedVotes [protocol.VoteTimeout + 1]protocol.VerifiedVote
 	// votedHeight is the highest height at which the peer prevoted or precommitted.
 	votedHeight uint64
-	// helloHeight is the height in the first handshake reply, or nil.
+	// helloHeight is the lowest height in its handshake replies, or nil.
 	helloHeight      *uint64
 	reportsDuplicate bool
 	// deferred holds messages for a height or round that has not begun here.
@@ -71,6 +71,10 @@ func (r *Replica) HandlePeerChange(key protocol.PublicKey, isConnected bool) {
 func (r *Replica) handleStatus(sender *peer, status wire.Status) {
 	hasArrived := status.Height == r.head.Header.Height && (sender.status.Height < status.Height || sender.status.Versions == nil)
 	status.Height = max(status.Height, sender.status.Height)
+	// ProposeFrom is zero only before a process's first offer, so a late copy of such a status withdraws nothing.
+	if status.ProposeFrom == 0 {
+		status.ProposeFrom, status.ProposeUntil = sender.status.ProposeFrom, sender.status.ProposeUntil
+	}
 	r.setPeerStatus(sender, status)
 	if status.Height < r.head.Header.Height {
 		r.environment.Send(r.self.status, sender.key)
@@ -78,6 +82,17 @@ func (r *Replica) handleStatus(sender *peer, status wire.Status) {
 		r.sendOwnVotes(sender.key)
 	}
 	r.requestAdvance()
+}
+
+// requestMissedStatuses sends a Hello, which is also answered with a status, to each validator
+// that votes without offering to propose. A status is announced once, so a lost or
+// reordered one would otherwise exclude its sender from proposing and from readiness indefinitely.
+func (r *Replica) requestMissedStatuses(committed *height) {
+	for _, other := range committed.peers {
+		if other != r.self && other.isConnected && other.status.ProposeUntil == 0 && other.votedHeight+1 >= committed.number {
+			r.environment.Send(wire.Hello{Nonce: r.config.Nonce}, other.key)
+		}
+	}
 }
 
 func (r *Replica) setPeerStatus(target *peer, status wire.Status) {

@@ -153,6 +153,7 @@ func (r *Replica) handleInAnyMode(sender *peer, message wire.Message) bool {
 	switch message := message.(type) {
 	case wire.Hello:
 		r.handleHello(sender, message)
+		r.environment.Send(r.self.status, sender.key)
 	case wire.Status:
 		r.handleStatus(sender, message)
 	case wire.BlockRequest:

@@ -61,6 +61,8 @@ func (r *Replica) trackProposer() {
 func (r *Replica) enterRound(number uint32) {
 	now := r.environment.Now()
 	r.recordFailedRound()
+	// The local clock may have failed the round, which the peers must learn before the height ends.
+	r.clockSkew = r.measureClockSkew()
 	r.current.round = round{chooseAt: now + timeoutGrace, proposeAt: now + collectionDelay}
 	if consensus.IsLeaderless(number) {
 		r.current.round.proposeAt = now + timeoutGrace
@@ -165,13 +167,13 @@ func (r *Replica) advanceRoundTimers() {
 	if h.machine.CommitCertificate() != nil {
 		return
 	}
-	timeout := roundTimeout
+	timeout, incrementCount := roundTimeout, int(h.machine.Round()/3)+r.capacity.slowHeightCount
 	if !h.round.isClosed && h.machine.Step() == 0 && !consensus.IsLeaderless(h.machine.Round()) {
 		timeout = proposalTimeout
-	} else if h.machine.Round() == 0 {
+	} else if h.machine.Round() == 0 && incrementCount == 0 {
 		timeout += firstRoundAllowance
 	}
-	extension := timeoutIncrement * time.Duration(min(maxTimeoutIncrements, int(h.machine.Round()/3)+r.capacity.slowHeightCount+h.computeScale()-1))
+	extension := timeoutIncrement * time.Duration(min(maxTimeoutIncrements, incrementCount+h.computeScale()-1))
 	if h.machine.IsVoting() && h.machine.Step() < protocol.VoteTimeout && r.isDue(h.round.proposeAt+timeout+extension) {
 		r.logger.Warn("round timed out", "height", h.number, "round", h.machine.Round(),
 			"has_proposal", h.round.hasProposal, "transaction_count", h.round.transactionCount, "step", int(h.machine.Step()))

@@ -12,6 +12,7 @@ const (
 	roundTimeout    = 1300 * time.Millisecond
 	// firstRoundAllowance extends roundTimeout in round 0. With a bare quorum the
 	// slowest validator decides, and a later round would need it just the same.
+	// The first timeoutIncrement replaces it: with both, the height after an empty block could exceed 5 s.
 	firstRoundAllowance = 400 * time.Millisecond
 	// timeoutIncrement is added to both for each leaderless round that failed,
 	// and for each recent height whose proposals were too slow.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/protocol"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	maxByzantineBlockGap = 20 * time.Second
 	// maxSettlementDelay bounds the time from admission to commit while a quorum is online.
 	maxSettlementDelay = 20 * time.Second
+	// maxPrevotingClockOffset is the replica's clock tolerance minus the greatest error of a proposer's clock.
+	maxPrevotingClockOffset = 8 * time.Second
 	// maxCatchUpDelay bounds the time that a connected node takes to reach the network's height.
 	maxCatchUpDelay = 20 * time.Second
 	// maxRecoveryDelay bounds the time from the end of the fault phase to the end of
@@ -29,7 +32,7 @@ func (s *simulation) checkLiveness() {
 	for _, target := range s.hosts {
 		s.updateOnlineStatus(target)
 	}
-	quorumSince, hasQuorum := s.findQuorumStart()
+	quorumSince, hasQuorum := s.findQuorumStart(func(member *host) time.Duration { return member.onlineSince })
 	if !hasQuorum {
 		return
 	}
@@ -40,6 +43,8 @@ func (s *simulation) checkLiveness() {
 	if gap > bound {
 		s.reportViolation("block_gap", "height %d is not committed after %s with a quorum online", s.ledger.header.Height+1, gap)
 	}
+	// A validator with a wrong clock prevotes only the empty block, so it counts for block_gap alone.
+	quorumSince, _ = s.findQuorumStart(func(member *host) time.Duration { return max(member.onlineSince, member.wrongClockAt) })
 	if len(s.plan.behaviors) > 0 {
 		quorumSince = max(quorumSince, s.plan.faultsEndAt)
 	}
@@ -65,8 +70,11 @@ func (s *simulation) checkSettlement(quorumSince time.Duration) {
 // has also caught up, unless it may be fenced.
 func (s *simulation) updateOnlineStatus(target *host) {
 	p := target.process
+	if target.getClockOffset().Abs() > maxPrevotingClockOffset {
+		target.wrongClockAt = s.now
+	}
 	isByzantine := target.isByzantine && (s.isFaultPhase() || s.votes.hasForgedVote[hostHeight{target, s.ledger.header.Height + 1}])
-	if p == nil || isByzantine || s.now < target.impairedUntil || !p.supportsActiveVersion() || p.availability.Mode == nodeinfo.ModeDiverged {
+	if p == nil || isByzantine || s.now < target.impairedUntil || !p.supportsActiveVersion() || p.isDiverging() {
 		target.markImpaired(s.now)
 		return
 	}
@@ -89,6 +97,14 @@ func (s *simulation) updateOnlineStatus(target *host) {
 	}
 }
 
+// isDiverging reports whether the process has diverged, or has a defective build that rejected a block with
+// a prevote quorum. The other validators may be locked on that block, so it cannot help to commit this height.
+func (p *process) isDiverging() bool {
+	s := p.simulation
+	return p.availability.Mode == nodeinfo.ModeDiverged || (p.build.isDefective && slices.ContainsFunc(p.rejectedBlocks,
+		func(hash protocol.Hash) bool { return s.votes.certifiedHeights[hash] > s.ledger.header.Height }))
+}
+
 // findSourceStart returns since when a host that is ahead of p has been connected.
 func (s *simulation) findSourceStart(p *process) time.Duration {
 	since := s.now
@@ -108,14 +124,14 @@ func (p *process) isPastFence() bool {
 }
 
 // findQuorumStart returns since when one group with more than two thirds of power has been online.
-func (s *simulation) findQuorumStart() (time.Duration, bool) {
+func (s *simulation) findQuorumStart(getStart func(*host) time.Duration) (time.Duration, bool) {
 	online := slices.DeleteFunc(slices.Clone(s.hosts), func(target *host) bool { return target.onlineSince == 0 })
-	slices.SortFunc(online, func(a, b *host) int { return cmp.Compare(a.onlineSince, b.onlineSince) })
+	slices.SortFunc(online, func(a, b *host) int { return cmp.Compare(getStart(a), getStart(b)) })
 	validators := s.ledger.system.Validators
 	var power uint64
 	for _, member := range online {
 		if power += getPower(validators, member); 3*power > 2*validators.TotalPower() {
-			return member.onlineSince, true
+			return getStart(member), true
 		}
 	}
 	return 0, false

@@ -40,6 +40,8 @@ type voteHistory struct {
 	decided    map[uint64]protocol.Hash
 	headers    map[protocol.Hash]protocol.Header
 	isVerified map[signedDigest]bool
+	// certifiedHeights holds the height of each block for which a prevote certificate can exist.
+	certifiedHeights map[protocol.Hash]uint64
 	// hasForgedVote may name a height beyond the fault phase.
 	hasForgedVote map[hostHeight]bool
 }
@@ -53,6 +55,7 @@ func newVoteHistory() voteHistory {
 	return voteHistory{
 		ballots: map[voterHeight][]sentBallot{}, power: map[protocol.Ballot]uint64{}, decided: map[uint64]protocol.Hash{},
 		headers: map[protocol.Hash]protocol.Header{}, isVerified: map[signedDigest]bool{}, hasForgedVote: map[hostHeight]bool{},
+		certifiedHeights: map[protocol.Hash]uint64{},
 	}
 }
 
@@ -99,6 +102,9 @@ func (s *simulation) checkVote(p *process, vote protocol.Vote) {
 	switch vote.Type {
 	case protocol.VotePrevote:
 		s.checkReadiness(p, vote.Ballot)
+		if s.canHaveCertificate(vote.Ballot) {
+			s.votes.certifiedHeights[vote.BlockHash] = vote.Height
+		}
 	case protocol.VotePrecommit:
 		s.checkPrecommit(p, vote.Ballot)
 	}

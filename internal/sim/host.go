@@ -5,6 +5,8 @@ import (
 	"math"
 	"time"
 
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/vfs"
 	"nerova.example/ledger/internal/vfs/memfs"
 	"nerova.example/ledger/protocol"
 )
@@ -45,6 +47,8 @@ type host struct {
 	lossyUntil, reorderingUntil, duplicatingUntil       time.Duration
 	// impairedUntil is the end of every fault that makes the host count as offline.
 	impairedUntil time.Duration
+	// wrongClockAt is the last time at which the clock was more than maxPrevotingClockOffset off.
+	wrongClockAt time.Duration
 	// connectedSince and onlineSince are zero unless updateOnlineStatus counts the host as such.
 	connectedSince, onlineSince time.Duration
 }
@@ -53,6 +57,11 @@ func (h *host) String() string { return fmt.Sprintf("host %d", h.index) }
 
 func (h *host) markImpaired(until time.Duration) {
 	h.impairedUntil, h.connectedSince, h.onlineSince = max(h.impairedUntil, until), 0, 0
+}
+
+func (h *host) hasDivergenceReport() bool {
+	_, err := vfs.ReadFile(h.disk, config.DivergencePath(homeDirectory))
+	return err == nil
 }
 
 // startStoppedHosts acts as each host's service manager.

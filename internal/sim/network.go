@@ -104,7 +104,19 @@ func (p *process) receiveMessage(source *host, message wire.Message) {
 		p.simulation.reactAsByzantine(p, source, message)
 	}
 	p.updateBlockSize(message)
-	p.replica.HandleMessage(source.key.PublicKey(), message)
+	p.replica.HandleMessage(source.key.PublicKey(), p.removeForgedFutureVote(message))
+}
+
+// removeForgedFutureVote stands in for the key rotation that repairs a Byzantine validator. Its peers
+// would otherwise return a vote forged for a far height forever, and rightly stop it as a duplicate key.
+func (p *process) removeForgedFutureVote(message wire.Message) wire.Message {
+	s := p.simulation
+	reply, isReply := message.(wire.HelloReply)
+	if !isReply || !p.host.isByzantine || s.isFaultPhase() || reply.LastVote == nil || reply.LastVote.Height <= s.ledger.header.Height+1 {
+		return message
+	}
+	reply.LastVote = nil
+	return reply
 }
 
 func extractVote(message wire.Message) (protocol.Vote, bool) {

@@ -101,6 +101,11 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	if !h.host.isByzantine {
 		h.simulation.incrementCounter("log/" + record.Message)
 	}
+	for attribute := range record.Attrs {
+		if hash, isHash := attribute.Value.Any().(protocol.Hash); isHash && record.Message == "rejected a block" {
+			h.rejectedBlocks = append(h.rejectedBlocks, hash)
+		}
+	}
 	if h.simulation.options.Trace != nil {
 		h.simulation.writeTrace("%s logs %s %v", h.host, record.Message, slices.Collect(record.Attrs))
 	}

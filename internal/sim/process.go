@@ -26,6 +26,7 @@ type process struct {
 	startedAt  time.Duration
 	// startHeight is the network's height at startedAt.
 	startHeight uint64
+	nonce       uint64
 
 	signer  *signer.Signer
 	store   *state.Store
@@ -51,6 +52,7 @@ type process struct {
 	height, votedHeight uint64
 	caughtUpAt          time.Duration
 	hadRecord           bool
+	rejectedBlocks      []protocol.Hash
 	// reportedBallot is the latest own vote in any handshake reply.
 	reportedBallot protocol.Ballot
 }
@@ -104,9 +106,10 @@ func (p *process) openReplica() (err error) {
 	if err := p.openChain(); err != nil {
 		return err
 	}
+	p.nonce = s.random.Uint64()
 	p.replica, err = replica.New(replica.Config{
 		Key: p.host.key, Chain: p.chain, Signer: p.signer, Pool: p.pool, Verifier: s.verifier,
-		FS: disk, Home: homeDirectory, Release: p.build.release, Nonce: s.random.Uint64(), Logger: slog.New(logHandler{p}),
+		FS: disk, Home: homeDirectory, Release: p.build.release, Nonce: p.nonce, Logger: slog.New(logHandler{p}),
 	}, p, p)
 	return err
 }

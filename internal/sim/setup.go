@@ -94,6 +94,10 @@ func (s *simulation) assignWidespreadDefect() {
 			power += added
 		}
 	}
+	// Uneven powers can leave the others a quorum. The defective hosts then diverge and lose their disks.
+	for _, candidate := range s.hosts {
+		candidate.isFaultyByRole = candidate.build.isDefective && 3*power < totalPower
+	}
 	s.incrementCounter("fault/defect_on_forty_percent")
 }
 
@@ -149,7 +153,8 @@ func (s *simulation) repairHosts() {
 		if target.isByzantine || target.build.isDefective {
 			s.killHost(target, 0)
 		}
-		if target.hasDiverged {
+		// A node that diverges while it drains reports the mode draining, but still writes its report.
+		if target.hasDiverged || (target.build.isDefective && target.hasDivergenceReport()) {
 			s.replaceDisk(target, memfs.New())
 		}
 		if target.index != target.keyIndex {

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// scheduleWhen runs action once, in the first millisecond in which isReady holds.
+func scheduleWhen(s *simulation, isReady func() bool, action func()) {
+	s.scheduleAfter(time.Millisecond, func() {
+		if isReady() {
+			action()
+		} else {
+			scheduleWhen(s, isReady, action)
+		}
+	})
+}
+
+func injectMessage(source, destination *host, message wire.Message) {
+	recipient := destination.process
+	recipient.postEvent(func() { recipient.receiveMessage(source, message) })
+}
+
+func countLivePeers(observer *host) (liveCount int) {
+	for _, peer := range observer.process.replica.GetStatus().Peers {
+		if peer.IsLive {
+			liveCount++
+		}
+	}
+	return liveCount
+}
+
+func TestOutdatedStatusDoesNotExcludeValidator(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		proposeFrom uint64
+		checkDelay  time.Duration
+	}{
+		"late_copy_of_first_status":   {proposeFrom: 0, checkDelay: time.Microsecond},
+		"lost_offer_after_withdrawal": {proposeFrom: 3, checkDelay: 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, 4, nil)
+			var liveCount int
+			s.scheduleAt(40*time.Second, func() {
+				injectMessage(s.hosts[1], s.hosts[0], wire.Status{ProposeFrom: testCase.proposeFrom, Versions: s.ledger.registry.Supported()})
+				s.scheduleAfter(testCase.checkDelay, func() { liveCount = countLivePeers(s.hosts[0]) })
+			})
+			runScenario(t, s)
+			require.Equal(t, 3, liveCount)
+		})
+	}
+}
+
+func TestFalseHandshakeHeightIsReplacedByLaterReply(t *testing.T) {
+	s := newScenario(t, 4, nil)
+	s.scheduleAt(35*time.Second, func() {
+		restarted := s.hosts[0]
+		s.killHost(restarted, 0)
+		s.killHost(s.hosts[3], 2*maxBlockGap)
+		s.startProcess(restarted)
+		injectMessage(s.hosts[1], restarted, wire.HelloReply{Nonce: restarted.process.nonce, Height: 1000})
+	})
+	runScenario(t, s)
+}
+
+func TestWrongClockInBareQuorumDoesNotRaiseTimeouts(t *testing.T) {
+	const outage = 2 * maxSettlementDelay
+	s := newScenario(t, 4, func(p *plan) { p.faultsEndAt = 100 * time.Second })
+	s.scheduleAt(s.plan.faultsEndAt-outage, func() {
+		s.cutPower(s.hosts[3], outage)
+		stepClock(s, s.hosts[0], outage)
+		s.hosts[0].clockStep = time.Hour
+	})
+	require.GreaterOrEqual(t, runScenario(t, s).Counters["branch/empty_leaderless_block"], int(outage/maxBlockGap))
+}
+
+func TestRepairedValidatorVotesAfterForgingVoteOfFarHeight(t *testing.T) {
+	forgeTimeout := func(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
+		if vote, isVote := extractVote(message); isVote {
+			timeout := protocol.Ballot{Version: vote.Version, Height: math.MaxUint64, Type: protocol.VoteTimeout}
+			p.simulation.sendMessage(p, wire.Vote{Vote: p.forgeVote(timeout)}, recipients)
+		}
+		return false
+	}
+	s := newScenario(t, 7, func(p *plan) { p.behaviors = []behavior{{name: "scripted", replace: forgeTimeout}} })
+	var stopCount int
+	s.scheduleAt(s.plan.faultsEndAt, func() { stopCount = s.result.Counters["mode/duplicate_key"] })
+	result := runScenario(t, s)
+	require.Equal(t, stopCount, result.Counters["mode/duplicate_key"])
+}
+
+func TestValidatorThatDivergesWhileDrainingIsRepaired(t *testing.T) {
+	s := newScenario(t, 4, nil)
+	defective := s.hosts[0]
+	s.scheduleAt(30*time.Second, func() { s.installBuild(defective, build{release: s.plan.targetVersion, isDefective: true}) })
+	for submitAt := 40 * time.Second; submitAt < 45*time.Second; submitAt += time.Second {
+		s.scheduleAt(submitAt, func() { s.submitTransaction(s.createDefectTrigger()) })
+	}
+	scheduleWhen(s, func() bool { return defective.process != nil && len(defective.process.rejectedBlocks) > 0 }, func() {
+		defective.stoppedUntil = s.plan.faultsEndAt + time.Second
+		// A pending transaction keeps the process running until the rejected block commits.
+		requireNoError(defective.process.pool.Add(s.createPayment(1, longValidity)))
+		defective.process.drain()
+	})
+	counters := runScenario(t, s).Counters
+	require.Equal(t, 1, counters["log/stopped voting"])
+	require.Zero(t, counters["mode/diverged"])
+}
