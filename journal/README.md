@@ -28,7 +28,9 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Network
 
+- [dissemination-alternatives](dissemination-alternatives.md): whole blocks, segments and batches; direct and relayed votes.
 - [peer-transport](peer-transport.md): sessions of three TCP connections, and recovery from outages.
+- [large-networks](large-networks.md): transport timers that scale with the number of peers.
 - [relay-sampling](relay-sampling.md): the number of relays and shards for a segment.
 - [peer-addresses](peer-addresses.md): signed address records, pulled for disconnected peers.
 - [followers](followers.md): downloading on notification and relaying toward the validators.
