@@ -11,7 +11,6 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/snapshot"
 	"nerova.example/ledger/internal/vfs"
 )
 
@@ -19,7 +18,7 @@ import (
 // copy and then activates it. It renames the previous state and blocks, and
 // keeps the signing record.
 func Restore(ctx context.Context, backupDirectory, home string) (Summary, error) {
-	keySigner, _, err := openSigner(home)
+	keySigner, key, err := openSigner(home)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -29,11 +28,12 @@ func Restore(ctx context.Context, backupDirectory, home string) (Summary, error)
 	if err := stageBackup(ctx, backupDirectory, home, staging); err != nil {
 		return Summary{}, err
 	}
-	summary, err := Verify(ctx, staging)
+	var verifier logVerifier
+	summary, err := verifier.verifyHome(ctx, staging)
 	if err != nil {
 		return Summary{}, fmt.Errorf("backup %s is invalid: %w", backupDirectory, err)
 	}
-	if err := snapshot.RecordSkippedCertificates(keySigner, 1, summary.Height); err != nil {
+	if err := verifier.history.RecordSkippedCertificates(keySigner, key, 1, summary.Height); err != nil {
 		return Summary{}, err
 	}
 	// A crash between these steps leaves a node without state, which it recovers unattended.

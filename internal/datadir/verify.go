@@ -38,6 +38,10 @@ type Summary struct {
 // checks them against the certificates from genesis on. It executes no
 // transaction and writes nothing.
 func Verify(ctx context.Context, home string) (Summary, error) {
+	return new(logVerifier).verifyHome(ctx, home)
+}
+
+func (v *logVerifier) verifyHome(ctx context.Context, home string) (Summary, error) {
 	document, err := genesis.Load(config.GenesisPath(home))
 	if err != nil {
 		return Summary{}, err
@@ -51,14 +55,14 @@ func Verify(ctx context.Context, home string) (Summary, error) {
 		return Summary{}, err
 	}
 	defer log.Close()
-	verifier := logVerifier{log: log, genesis: document.Checkpoint()}
-	if err := errors.Join(verifier.verifyLog(ctx), verifier.verifyStateRoot(stored)); err != nil {
+	v.log, v.genesis = log, document.Checkpoint()
+	if err := errors.Join(v.verifyLog(ctx), v.verifyStateRoot(stored)); err != nil {
 		return Summary{}, err
 	}
-	last, err := verifier.readHeader(log.Height())
+	last, err := v.readHeader(log.Height())
 	return Summary{
 		Height: last.Height, BlockHash: last.ComputeHash(), ValidatorsHash: last.ValidatorsHash, EarliestHeight: log.EarliestHeight(),
-		RecordCount: verifier.recordCount.Load(), StateHeight: stored.Height, EntryCount: stored.EntryCount,
+		RecordCount: v.recordCount.Load(), StateHeight: stored.Height, EntryCount: stored.EntryCount,
 	}, err
 }
 

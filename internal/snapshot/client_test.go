@@ -85,6 +85,7 @@ func TestSigningRecordIsMarkedStaleIfItMayLackVotes(t *testing.T) {
 			"no own vote in any certificate":      {validatorIndex: 0},
 			"own vote in a certificate":           {validatorIndex: 3, isStale: true},
 			"certificates are skipped":            {validatorIndex: 0, skipsBlocks: true, isStale: true},
+			"the key has never been a validator":  {validatorIndex: 1000, skipsBlocks: true},
 			"the record is above those skipped":   {validatorIndex: 3, skipsBlocks: true, lastSignedHeight: longHistory + 1},
 			"own vote above the record in window": {validatorIndex: 3, skipsBlocks: true, lastSignedHeight: longHistory - 1, isStale: true},
 		} {

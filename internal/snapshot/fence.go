@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"math"
+
 	"nerova.example/ledger/internal/signer"
 	"nerova.example/ledger/protocol"
 )
@@ -22,10 +24,11 @@ func (c *Client) checkOwnVote(certified protocol.CertifiedHeader) error {
 
 // RecordSkippedCertificates must precede storing a chain whose certificates from
 // firstHeight to lastHeight this node will never check. It assumes that they hold
-// such a signature, unless the signing record accounts for all those heights.
-func RecordSkippedCertificates(keySigner *signer.Signer, firstHeight, lastHeight uint64) error {
+// such a signature, unless the signing record accounts for all those heights or
+// key joined later. Fencing new keys would halt a network that adds a third of its power.
+func (h History) RecordSkippedCertificates(keySigner *signer.Signer, key protocol.PublicKey, firstHeight, lastHeight uint64) error {
 	record := keySigner.Record()
-	firstHeight = max(firstHeight, record.FenceHeight+1)
+	firstHeight = max(firstHeight, record.FenceHeight+1, h.findJoinHeight(key))
 	if len(record.Ballots) > 0 {
 		firstHeight = max(firstHeight, record.Ballots[0].Height)
 	}
@@ -33,6 +36,16 @@ func RecordSkippedCertificates(keySigner *signer.Signer, firstHeight, lastHeight
 		return nil
 	}
 	return markRecordStale(keySigner)
+}
+
+// findJoinHeight returns the first height whose set holds key, or math.MaxUint64.
+func (h History) findJoinHeight(key protocol.PublicKey) uint64 {
+	for _, checkpoint := range h.checkpoints {
+		if _, isValidator := checkpoint.NextValidators.FindIndex(key); isValidator {
+			return checkpoint.Header.Height + 1
+		}
+	}
+	return math.MaxUint64
 }
 
 func markRecordStale(keySigner *signer.Signer) error {

@@ -38,10 +38,11 @@ func (c *Client) downloadRecords(ctx context.Context, target protocol.CertifiedH
 	if err != nil {
 		return err
 	}
-	if err := RecordSkippedCertificates(c.config.Signer, log.Height()+1, firstHeight-1); err != nil {
+	history := c.survey.Load().history
+	if err := history.RecordSkippedCertificates(c.config.Signer, c.config.PublicKey, log.Height()+1, firstHeight-1); err != nil {
 		return err
 	}
-	return log.InstallSnapshot(c.survey.Load().history.checkpoints[1:], c.streamRecords(ctx, firstHeight, target, false))
+	return log.InstallSnapshot(history.checkpoints[1:], c.streamRecords(ctx, firstHeight, target, false))
 }
 
 func (c *Client) compareWithLog(target protocol.CertifiedHeader) error {
