@@ -129,6 +129,7 @@ type requestOptions struct {
 	endpointIndex int
 	isPinned      bool
 	handleDispute func()
+	handleRefusal func(*protocol.Refusal)
 }
 
 // WithEndpoint tries Config.Endpoints[index] first, unless it is known to be unhealthy.
@@ -145,6 +146,12 @@ func WithOnlyEndpoint(index int) Option {
 // the transaction's result. The submission continues. handle must not block.
 func WithDisputeHandler(handle func()) Option {
 	return func(options *requestOptions) { options.handleDispute = handle }
+}
+
+// WithRefusalHandler calls handle with each node's refusal of a submission, also
+// with one that is withheld because another copy may commit. handle must not block.
+func WithRefusalHandler(handle func(*protocol.Refusal)) Option {
+	return func(options *requestOptions) { options.handleRefusal = handle }
 }
 
 func (c *Config) resolveOptions(options []Option) (requestOptions, error) {

@@ -53,6 +53,9 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 		d.recordUnansweredCopy(a, now)
 	}
 	a.remove()
+	if handle := s.options.handleRefusal; handle != nil {
+		d.callbacks = append(d.callbacks, func() { handle(answer.refusal) })
+	}
 	switch {
 	case isRefusalDisproved(s, answer, d.config.Genesis):
 		s.excluded = append(s.excluded, e)

@@ -64,7 +64,8 @@ func (g *featureGate) checkRecord(record *loadgen.HistoryRecord, violations *Vio
 	case protocol.RefusalOverloaded, protocol.RefusalUnavailable:
 		// A node may give these answers without reading the transaction.
 	default:
-		if sentMs < window.startMs {
+		// The SDK withholds the refusal while a silent node holds a copy.
+		if sentMs < window.startMs && !record.WasInactive {
 			violations.addf(KindFeatureGate, "line %d was sent at %d ms, long before version %d was active, and is %s with code %q, expected %s",
 				record.Line, sentMs, record.Version, record.Outcome, record.Code, protocol.RefusalFeatureNotActive)
 		}

@@ -45,6 +45,8 @@ type HistoryRecord struct {
 	Version protocol.Version `json:"version"`
 	// PermittedRefusal is set if the transaction's content can justify a refusal.
 	PermittedRefusal protocol.RefusalCode `json:"permitted_refusal,omitempty"`
+	// WasInactive means that a node answered feature_not_active, whatever the outcome.
+	WasInactive bool `json:"was_inactive,omitempty"`
 	// Error explains an unanswered line.
 	Error string `json:"error,omitempty"`
 }

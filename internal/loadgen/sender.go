@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -150,16 +151,27 @@ func (r *runner) submitBatch(ctx context.Context, b *batch) {
 			r.Progress.addOutcome(record.Outcome)
 			continue
 		}
-		record.LatenessMs = r.readClockMs() - record.AtMs
-		b.unanswered.Add(1)
-		r.Client.SubmitAsync(ctx, transaction, func(receipt *protocol.Receipt, err error) {
-			record.DoneMs = r.readClockMs()
-			record.setAnswer(receipt, err)
-			r.Progress.addOutcome(record.Outcome)
-			b.unanswered.Done()
-		}, client.WithEndpoint(record.Node))
+		r.submitTransaction(ctx, transaction, record, &b.unanswered)
 	}
 	b.transactions = nil
+}
+
+func (r *runner) submitTransaction(ctx context.Context, transaction *protocol.Transaction, record *HistoryRecord, unanswered *sync.WaitGroup) {
+	record.LatenessMs = r.readClockMs() - record.AtMs
+	unanswered.Add(1)
+	var wasInactive atomic.Bool
+	options := []client.Option{client.WithEndpoint(record.Node)}
+	if record.Version > 1 {
+		options = append(options, client.WithRefusalHandler(func(refusal *protocol.Refusal) {
+			wasInactive.CompareAndSwap(false, refusal.Code == protocol.RefusalFeatureNotActive)
+		}))
+	}
+	r.Client.SubmitAsync(ctx, transaction, func(receipt *protocol.Receipt, err error) {
+		record.DoneMs, record.WasInactive = r.readClockMs(), wasInactive.Load()
+		record.setAnswer(receipt, err)
+		r.Progress.addOutcome(record.Outcome)
+		unanswered.Done()
+	}, options...)
 }
 
 func (r *runner) writeHistory(submitted <-chan *batch, statistics *Statistics) error {

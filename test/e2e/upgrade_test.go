@@ -59,3 +59,19 @@ func TestNewFormatIsRefusedWhileFortyPercentHasUpgraded(t *testing.T) {
 	require.Equal(t, map[string]uint64{"feature_not_active": blockCount}, result.ExpectedRefusals.Codes)
 	require.Equal(t, map[loadgen.Outcome]uint64{loadgen.OutcomeSucceeded: blockCount * (transactionsPerBlock - 1)}, result.Outcomes)
 }
+
+func TestLineAtANodeThatIsPausedAcrossTheActivationIsNoViolation(t *testing.T) {
+	t.Parallel()
+	plan := newFastScenario(4, 1)
+	plan.Power.List, plan.ActivationDelay = []uint64{1, 10, 10, 10}, fastActivationDelay
+	paused := scenario.Target{Validators: []int{0}}
+	plan.Events = []scenario.Event{
+		{Action: scenario.Pause, Target: paused}, newUpgrade(12_000, 2, 1, 2, 3), {AtMs: 20_000, Action: scenario.Resume, Target: paused},
+	}
+
+	result := runScenario(t, plan, writeLines(t, `{"accounts": 2, "assets": 1, "initial_balance": 1}`,
+		`{"at_ms": 1000, "node": 0, "op": "transfer", "from": 0, "to": 1, "asset": 0, "amount": 1, "reference": "INV-1"}`))
+
+	require.Empty(t, result.Violations)
+	require.True(t, result.history[0].WasInactive)
+}
