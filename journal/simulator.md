@@ -43,6 +43,45 @@ None forked the chain or lost an acknowledged transaction. Each has a test in `s
 One of those 14,500 seeds was the checker's error. A formerly Byzantine validator honored a
 timeout that it had forged for a future height, and was counted as online there.
 
+## The first large soak
+
+100,800 small schedules at e1ae492 gave 20 violations, none of safety. The seeds replay only
+at that commit. Fifteen came from three bugs, each with scenarios in `recovery_test.go` that
+fail without the fix.
+
+6. **An outdated status blocked upgrades indefinitely** (6637886, 6658078, 6658328, 6694895; a
+   failed round in 6636600). A status is sent once. If the offer to propose was lost, or a copy of
+   the status before it arrived later, that peer never counted the validator as ready. A copy of
+   the first status now withdraws nothing, and a validator that votes without an offer is asked
+   again after each commit. A periodic broadcast was rejected: it adds messages to healthy heights.
+7. **A false handshake height outlived its sender's repair** (6700540, 6726546). Only the first
+   reply counted, so a restarted validator that needed that peer never voted. The lowest now counts.
+8. **Refusals were taken for a slow network** (a wrong clock: 6653845, 6666847, 6676210, 6680416,
+   6681995, 6712661, 6732880; disputes of under a third: 6667221). In a bare quorum one member
+   prevoted only the empty block, and each such height added 500 ms to the timeouts. They now rise
+   only if a quorum offers to propose and disputed nothing. The clock is also measured after each
+   failed round, so a wrong one withdraws its offer within the height.
+
+The first guess for bug 8 was `firstRoundAllowance`. No violation had unraised timeouts, but
+the allowance did add to the first increment: 4.82 s of timers after an empty block. The
+increment now replaces it, which took the scripted gap from 5.25 s to 4.85 s; without an
+increment it is 4.29 s. Shortening round 1 instead would have left the timeouts
+rising, and given a loaded network 900 ms to recover.
+
+Five violations were the simulator's errors:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 6671422 | A defective node diverged while draining, so the operator did not wipe it | The operator also reads the divergence report |
+| 6690190 | Uneven powers put the "40%" defect on under a third. With one more wipe, over a third lost their disks and stayed fenced | Those hosts count toward the faulty third |
+| 6704572 | Peers kept returning a vote forged for a far height, which rightly stopped its repaired signer as a duplicate key | The repair removes such votes from its handshake replies |
+| 6644374, 6663349 | A bare quorum needed a defective validator to prevote a locked block that it had rejected | It is not online at that height |
+
+One check was narrowed for the new scenario of bug 8: a bare quorum with a wrong clock commits
+only empty blocks, so that validator does not count for `settlement`. Letting it follow the others'
+prevotes was rejected. From inside, two right clocks and one wrong look like two wrong and one
+right, and a block time that is hours ahead cannot be undone.
+
 ## Injected bugs
 
 `make mutations` builds 23 bugs. In one run all were caught: 18 within 40 seeds, the slowest at

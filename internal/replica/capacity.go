@@ -89,10 +89,12 @@ func (r *Replica) recordFailedProposals() {
 	}
 }
 
-// hasAvailableQuorum reports whether a quorum took part in the first round and offers to propose. A validator
-// with a wrong clock withdraws that offer, and prevotes no proposal however long the timeouts are.
+// hasAvailableQuorum reports whether a quorum took part in the first round, disputed nothing and offers
+// to propose. A validator with a wrong clock withdraws that offer. No timeout makes it or a disputer prevote.
 func (h *height) hasAvailableQuorum() bool {
-	return h.validators.IsQuorum(h.sumPower(func(index int) bool { return h.isAvailable(index) && h.machine.HasTimedOut(index, 0) }))
+	return h.validators.IsQuorum(h.sumPower(func(index int) bool {
+		return h.isAvailable(index) && h.machine.HasTimedOut(index, 0) && len(h.disputes[index]) == 0
+	}))
 }
 
 // hasRejection reports whether a block failed for its contents, not for its speed.

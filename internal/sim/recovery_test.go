@@ -2,11 +2,13 @@ package sim
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -78,6 +80,49 @@ func TestWrongClockInBareQuorumDoesNotRaiseTimeouts(t *testing.T) {
 		s.hosts[0].clockStep = time.Hour
 	})
 	require.GreaterOrEqual(t, runScenario(t, s).Counters["branch/empty_leaderless_block"], int(outage/maxBlockGap))
+}
+
+// measureEmptyBlockGap returns the time between the first two empty blocks of a bare quorum whose
+// prevotes arrive only in leaderless rounds. If isDisputing, one member disputes every proposal.
+func measureEmptyBlockGap(t *testing.T, isDisputing bool) (gap time.Duration) {
+	t.Helper()
+	const outageStart = 35 * time.Second
+	failProposals := func(p *process, message wire.Message, _ []protocol.PublicKey) bool {
+		s := p.simulation
+		switch vote, _ := extractVote(message); {
+		case s.now < outageStart:
+		case vote.Type == protocol.VotePrecommit:
+			s.voteLossUntil, s.voteLossPercents[protocol.VotePrevote] = s.plan.faultsEndAt, 100
+		case vote.Type == protocol.VoteTimeout && consensus.IsLeaderless(vote.Round+1):
+			s.voteLossUntil = 0
+		case vote.Type == protocol.VotePrevote && isDisputing && !consensus.IsLeaderless(vote.Round):
+			p.sendFalseDispute(s.votes.headers[vote.BlockHash])
+		}
+		return false
+	}
+	s := newScenario(t, 4, func(p *plan) { p.behaviors = []behavior{{name: "scripted", replace: failProposals}} })
+	correct := s.hosts[slices.IndexFunc(s.hosts, func(candidate *host) bool { return !candidate.isByzantine })]
+	s.scheduleAt(outageStart, func() { s.killHost(correct, s.plan.faultsEndAt-outageStart) })
+	scheduleWhen(s, func() bool { return s.now > outageStart && s.ledger.header.ProposerIndex == protocol.NoProposer }, func() {
+		height, committedAt := s.ledger.header.Height, s.ledger.committedAt
+		scheduleWhen(s, func() bool { return s.ledger.header.Height > height }, func() {
+			require.EqualValues(t, protocol.NoProposer, s.ledger.header.ProposerIndex)
+			gap = s.ledger.committedAt - committedAt
+		})
+	})
+	runScenario(t, s)
+	require.Positive(t, gap)
+	t.Logf("the gap is %s", gap)
+	return gap
+}
+
+// After an empty block the timers sum to 3.82 s, and to 4.42 s with one increment.
+func TestDisputeInBareQuorumDoesNotRaiseTimeouts(t *testing.T) {
+	require.Less(t, measureEmptyBlockGap(t, true), 4420*time.Millisecond)
+}
+
+func TestFirstTimeoutIncrementReplacesAllowance(t *testing.T) {
+	require.Less(t, measureEmptyBlockGap(t, false), maxBlockGap)
 }
 
 func TestRepairedValidatorVotesAfterForgingVoteOfFarHeight(t *testing.T) {
