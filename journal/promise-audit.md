@@ -1,4 +1,4 @@
-# The first audit of the promises
+# Audits of the promises
 
 ## Problem
 
@@ -44,3 +44,38 @@ In one run, 35,000 transactions or so waited through a 22 s outage. Three height
 ## Not covered
 
 Killing a process drops no unsynced write. A file size limit stands in for a full volume. Overload ran for 8 s against reduced blocks, not for minutes against real capacity. Faulty builds are all of the latest release.
+
+## The second audit
+
+Another model that had written none of the code wrote 45 traces and scenarios from the file formats alone, with 1.3 million lines in all. They had 1 to 20 validators, uneven power, downgrades, wipes and restores, partitions of a third and of half, overlapping events, invalid amounts, new accounts and resubmissions. A separate script replayed each history on its own ledger and compared it with the report. It found no wrong result or lost receipt that the checker had missed. All runs were on loopback, at load averages of up to 115 on 8 cores, so no latency from them counts.
+
+| Defect | Found by | Fix |
+|---|---|---|
+| Wiped validators completed each other's handshakes at height 0. With more than two thirds wiped they were fenced only to height 2, and could have built a second chain without an override. | Reading; the low fence was reproduced, the fork was not | A wiped node answers only after its own handshake. |
+| A new key that loaded a snapshot or a backup was marked stale, so it was fenced when it joined. Adding a third of the power that way would have halted the network. | Reading | Heights before the key joined do not count. |
+| `expired` was one node's claim if no other was healthy at that instant. | Reading | It needs two nodes, or the outcome is unknown. |
+| `config.toml` was rewritten in place without fsync. | Reading | An atomic write. |
+| A power loss erased the runner's observations since its last event, and with them any crash or stall. External partitions turned the liveness check off. | Reading | It saves at each change and during a stall; `merge` takes the partitions. |
+| A heal after 25 s took 5.1 s to the next block. The proxy had kept every abandoned dial, and delivered them together. | A scenario | It drops them, as a network does. The same heal then took 2.1 s; one run each, under different load. |
+| False `feature_gate` violation: a line waited at a paused node until its feature activated. | Reading; reproduced | The history records a withheld refusal. |
+
+### Options
+
+- For the handshake, a flag in the reply would have changed the wire format. Silence from every stale node gains no guarantee, because a restored node answers before it learns that it is stale. Silence from wiped nodes costs no liveness: the quorum that must answer is the one that must commit the fenced heights.
+- The SDK could prove `expired` from the blocks of the validity window, as payment batches do. That is up to 900,000 transactions at 3,000 tx/s, too many for one call.
+- The SDK could return `feature_not_active` without waiting for a silent node. The copy there could then execute after the client had paid another way, so the checker was corrected instead.
+
+### Review of changed tests
+
+| Change | Verdict |
+|---|---|
+| The simulator excuses a formerly Byzantine host at a height with a forged vote. | Justified, but one host's vote excused all such hosts. It is now recorded per host; 400 new schedules passed. |
+| The overload test's build replaces the uncongested admission limit. | Weaker: it would pass if congestion were never detected. A unit test now covers that. |
+| That build also holds its block limit, and the test asserts it. | Stricter. |
+
+### Left open
+
+- An outline's transaction count is unverified. Verifying it gains nothing: a proposer can shrink the next blocks just as well by letting a real block of 500 transactions fail.
+- With 1 MB/s of ingress the simulator's overload scenario no longer failed on a block gap, but a transaction waited over 20 s. The block limit oscillated: 1,116 committed, 6,762 failed, then an empty block. Limiting its growth to a half per block passed that one run; its cost at real capacity was not measured here.
+- A restored validator with more than two thirds of the power counts itself as a quorum. In one run it stopped as `duplicate_key`; it could as well have forked.
+- An invalid transaction whose first node died has no answer until it expires: 45 of 216,000 lines in the 16 random scenarios.
