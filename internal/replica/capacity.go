@@ -14,6 +14,9 @@ const (
 	minBlockLimit     = 500
 	// commitBudget is the time from cutoff to decision that a full block should take.
 	commitBudget = 900 * time.Millisecond
+	// bareQuorumBudget is added while nearly every live validator is needed. Voting
+	// then waits for the farthest one, a delay that smaller blocks would not shorten.
+	bareQuorumBudget = 400 * time.Millisecond
 	// estimateWindow is the number of blocks whose median sets the block limit,
 	// so that one slow proposer does not shrink the next block.
 	estimateWindow = 3
@@ -52,6 +55,9 @@ func (r *Replica) updateCapacity(executed *chain.Executed, decisionDuration time
 	}
 	const minCost = 5 * time.Microsecond
 	budget := commitBudget + time.Duration(c.slowHeightCount)*timeoutIncrement/2
+	if h := r.current; 4*h.sumPower(r.hasVotedAtParent) < 3*h.validators.TotalPower() {
+		budget += bareQuorumBudget
+	}
 	if decisionDuration > budget {
 		c.addEstimate(int(time.Duration(count) * budget / decisionDuration))
 	} else {
@@ -63,7 +69,7 @@ func (r *Replica) updateCapacity(executed *chain.Executed, decisionDuration time
 func (c *capacity) addEstimate(count int) {
 	c.estimates = append(c.estimates[max(0, len(c.estimates)+1-estimateWindow):], count)
 	median := slices.Sorted(slices.Values(c.estimates))[(len(c.estimates)-1)/2]
-	c.blockLimit = min(max(median, minBlockLimit), protocol.MaxBlockTransactions*4/5)
+	c.blockLimit = min(max(median, minBlockLimit), c.blockLimit*3/2, protocol.MaxBlockTransactions*4/5)
 }
 
 // getMaxBlockCount returns the block limit plus the shares reserved for each sender.
@@ -105,8 +111,19 @@ func (h *height) hasRejection() bool {
 // computeShareCount returns how many transactions of a full block this node can
 // expect to supply: its recent share, and at least an equal one.
 func (r *Replica) computeShareCount() int {
-	c := &r.capacity
-	return max(c.blockLimit*c.ownCount/(c.totalCount+1), c.blockLimit/len(r.current.peers)+1)
+	c, voterCount := &r.capacity, 0
+	for index := range r.current.peers {
+		if r.hasVotedAtParent(index) {
+			voterCount++
+		}
+	}
+	voterCount = max(voterCount, len(r.current.peers)*2/3, 1)
+	return max(c.blockLimit*c.ownCount/(c.totalCount+1), c.blockLimit/voterCount+1)
+}
+
+// hasVotedAtParent reports whether the validator voted at the parent of the current height or later.
+func (r *Replica) hasVotedAtParent(validatorIndex int) bool {
+	return r.current.peers[validatorIndex].votedHeight+1 >= r.current.number
 }
 
 // computeForwardLimit bounds what this node sends to one proposer. Under a

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,7 @@ func TestAdmissionLimitFallsUnderCongestionAndRecovers(t *testing.T) {
 	const validatorCount, shareCount = 4, initialBlockLimit / 4
 	pool := mempool.New()
 	r := &Replica{
-		config: Config{Pool: pool}, capacity: capacity{blockLimit: initialBlockLimit}, current: &height{peers: make([]*peer, validatorCount)},
+		config: Config{Pool: pool}, capacity: capacity{blockLimit: initialBlockLimit}, current: &height{peers: slices.Repeat([]*peer{{}}, validatorCount)},
 		head: &chain.Head{CertifiedHeader: &protocol.CertifiedHeader{Header: protocol.Header{TransactionCount: initialBlockLimit}}},
 	}
 	commitFullBlocks := func(leftBehindCount int) (admissionLimit int) {

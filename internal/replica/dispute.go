@@ -48,8 +48,7 @@ func (h *height) hasDisputes(blockHash protocol.Hash) bool {
 // hasSupport reports whether more than one third of power prevoted a proposal of the block.
 func (h *height) hasSupport(blockHash protocol.Hash) bool {
 	return slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
-		prevoters := h.machine.ListPrevoters(proposed.Vote.Round, blockHash)
-		return h.validators.ExceedsOneThird(h.sumPower(func(index int) bool { return slices.Contains(prevoters, index) }))
+		return h.validators.ExceedsOneThird(h.sumPrevotePower(proposed.Vote.Round, blockHash))
 	})
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/consensus"
@@ -157,6 +158,22 @@ func (r *Replica) ranksWithin(liveCount int, h *height, round uint32, proposerIn
 		h.getRanking(round).IsWithinFirst(liveCount, int(proposerIndex), r.getLivenessTest(h, round))
 }
 
+// isNearQuorum reports whether a proposal lacks the prevotes of at most 2% of
+// power, and no validator is known to reject it.
+func (h *height) isNearQuorum() bool {
+	return !h.hasRejection() && slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
+		return h.validators.IsQuorum(h.sumPrevotePower(proposed.Vote.Round, proposed.Vote.BlockHash) + h.validators.TotalPower()/50)
+	})
+}
+
+func (h *height) sumPrevotePower(round uint32, blockHash protocol.Hash) uint64 {
+	var power uint64
+	for _, index := range h.machine.ListPrevoters(round, blockHash) {
+		power += h.validators.At(index).Power
+	}
+	return power
+}
+
 // computeScale returns 1 for up to referenceValidatorCount validators, and one more
 // for each further multiple. A larger set needs longer for each voting phase, and
 // its resends would saturate the validators that are late because they are busy.
@@ -172,6 +189,9 @@ func (r *Replica) advanceRoundTimers() {
 		timeout = proposalTimeout
 	} else if h.machine.Round() == 0 && incrementCount == 0 {
 		timeout += firstRoundAllowance
+		if r.environment.Now() >= h.round.proposeAt+timeout && h.isNearQuorum() {
+			timeout += nearQuorumAllowance
+		}
 	}
 	extension := timeoutIncrement * time.Duration(min(maxTimeoutIncrements, incrementCount+h.computeScale()-1))
 	if h.machine.IsVoting() && h.machine.Step() < protocol.VoteTimeout && r.isDue(h.round.proposeAt+timeout+extension) {

@@ -14,6 +14,9 @@ const (
 	// slowest validator decides, and a later round would need it just the same.
 	// The first timeoutIncrement replaces it: with both, the height after an empty block could exceed 5 s.
 	firstRoundAllowance = 400 * time.Millisecond
+	// nearQuorumAllowance extends it further while only the last few votes are
+	// missing. That leaves time for one more round within 5 s, not for two.
+	nearQuorumAllowance = 800 * time.Millisecond
 	// timeoutIncrement is added to both for each leaderless round that failed,
 	// and for each recent height whose proposals were too slow.
 	timeoutIncrement     = 500 * time.Millisecond
