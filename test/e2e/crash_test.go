@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,6 +40,7 @@ func TestValidatorsKilledInALateRoundResume(t *testing.T) {
 	run := startBackgroundLoad(t, newByzantineScenario(4, 3, map[int]string{3: faultWithheldVotes}))
 	// A quorum of timeouts remains, but none of prevotes.
 	run.applyAction(scenario.Kill, 2)
+	signedBeforeKill := readSigningRecord(t, run.getHome(2)).Ballots
 	stalled := run.waitForStatus(0, func(status *nerovav1.GetStatusResponse) bool { return status.GetRound() >= lateRound })
 	run.applyAction(scenario.Kill, 0, 1)
 	run.applyAction(scenario.Start, 0, 1, 2)
@@ -47,7 +49,9 @@ func TestValidatorsKilledInALateRoundResume(t *testing.T) {
 	result := run.requirePromisesAfterOutage()
 
 	requireVoting(t, result.Report, 3, 3, 3, 3)
-	require.GreaterOrEqual(t, result.Blocks[stalled.GetHeight()].Round, uint32(lateRound))
+	// A precommit that was stored but not yet sent at the kill completes its own round after the restart.
+	committed := run.readHeaders(0)[stalled.GetHeight()].Certificate.Ballot
+	require.True(t, committed.Round >= lateRound || slices.Contains(signedBeforeKill, committed), "%+v", committed)
 }
 
 func TestKillsAtRandomTimesLoseNothing(t *testing.T) {
