@@ -54,6 +54,8 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Verification
 
 - [simulator](simulator.md): deterministic fault schedules, and the bugs that they found.
+- [fuzzing](fuzzing.md): finding decoders without a fuzz target, and one run of all targets.
+- [test-scheduling](test-scheduling.md): which tests run alone, and the causes of intermittent failures.
 - [model-checking](model-checking.md): Spin models of the departures from Tendermint.
 - [history-checker](history-checker.md): checking histories that are too large to collect.
 - [test-network-runner](test-network-runner.md): one runner for a machine and a fleet.
