@@ -29,3 +29,20 @@ Four validators and the client in one process, pinned to 4 cores of a shared mac
 | tree, 10 s steps | 329 | 1.36 | 8282 | 3432 | 2.21 |
 
 An earlier measurement of a tuned CometBFT on 4 shared cores had p99 1.15 s at 3,000 tx/s and was unstable at 10,000, which agrees. At 10,000 the process got only a part of its 4 cores, so those columns neither show CometBFT's limit nor rank the two kinds of gossip.
+
+## On the reference fleet
+
+150 validators of 2 cores in five regions, the default settings above, one run each, in the same hour and on the same machines as the ledger's runs.
+
+| Offered tx/s | Duration | Committed/s | p50 (ms) | p99 (ms) | Cores, median |
+|---|---|---|---|---|---|
+| 500 | 10 s | 451 | 660 | 921 | 0.50 |
+| 1,500 | 10 s | 1,437 | 683 | 958 | 0.58 |
+| 3,000 | 10 s | 2,900 | 701 | 996 | 0.66 |
+| 5,000 | 10 s | 4,915 | 786 | 1,110 | 0.78 |
+| 8,000 | 10 s | 7,162 | 1,038 | 2,454 | 0.91 |
+| 6,500 | 120 s | 6,467 | 956 | 2,422 | 0.87 |
+
+We expected vote gossip to saturate these machines near 2,000 tx/s, and a ratio of ten. That was wrong. With eight peers chosen by region and a tree for transactions, CometBFT commits 2.4 blocks a second, and at 3,000 tx/s its latency is lower than ours because it does not wait for a 1 s interval. Its limit at a p99 of 2 s lies between 5,000 and 6,500 tx/s. It does less work per transfer: its application is in memory, and it has no state commitment, receipt proof or client verification.
+
+A second variant (6 peers, 5 ms sleeps, no commit timeout) made 3.2 empty blocks a second, but no transaction was answered. We did not find out why, and did not repeat it; it might raise CometBFT's limit.
