@@ -22,6 +22,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [baseline](baseline.md): the first complete version on the reference fleet.
 - [block-pipeline](block-pipeline.md): removing work between the cutoff and the receipt.
 - [overload-control](overload-control.md): block, forwarding and admission limits that end a backlog.
+- [bare-quorum](bare-quorum.md): settling when every live validator is needed.
 - [block-execution](block-execution.md): parallel hashing around a serial core.
 - [signature-verification](signature-verification.md): ZIP-215 batches with merged and cached keys.
 - [memory-first-touch](memory-first-touch.md): populating the heap before a burst needs it.

@@ -57,3 +57,13 @@ Version 4 was written after the first pinning. The node, the API and the wire ne
 - All versions shared one scenario, which could grow but not change a result. A version can now replace a part by name from its own file.
 
 The checker's model and the simulator do not know version 4. The rollout under the checker therefore uses transfers whose results did not change, and a second cluster test checks the changed ones through receipts.
+
+## Pins that had defects
+
+| Releases 1 and 2 | Defect | What ran on them |
+|---|---|---|
+| 5b1d24a, 73a500f | Two wiped nodes could complete each other's restart handshake (fixed in a387988) | The first roll-out of version 4, whose source these commits do not contain |
+| 9f9014f, 477e5bf | A new key that loaded a snapshot was fenced on joining (eb59a1b); a lost status could block an upgrade (92c0bdb) | The 20-minute fleet audit |
+| eb59a1b, 3a8b981 | | The current pins |
+
+Each move brought the pins closer together: the current two differ by one change to the timeouts and one to the SDK, and both contain version 4's source, unlinked. The earlier pairs are the stronger evidence that different code agrees.
