@@ -66,4 +66,4 @@ The checker's model and the simulator do not know version 4. The rollout under t
 | 9f9014f, 477e5bf | A new key that loaded a snapshot was fenced on joining (eb59a1b); a lost status could block an upgrade (92c0bdb) | The 20-minute fleet audit |
 | eb59a1b, 3a8b981 | | The current pins |
 
-Each move brought the pins closer together: the current two differ by one change to the timeouts and one to the SDK, and both contain version 4's source, unlinked. The earlier pairs are the stronger evidence that different code agrees.
+Each move brought the pins closer together: the current two differ by a change to the timeouts and a small one to the SDK and checker, and both contain version 4's source, unlinked. The earlier pairs are the stronger evidence that different code agrees.
