@@ -82,6 +82,26 @@ only empty blocks, so that validator does not count for `settlement`. Letting it
 prevotes was rejected. From inside, two right clocks and one wrong look like two wrong and one
 right, and a block time that is hours ahead cannot be undone.
 
+## The soak at dc32ad4
+
+113,184 small schedules and 29 at 150 validators had no safety violation. The small ones had 14
+liveness violations; the longest gap at 150 validators was 3.09 s. No check was changed.
+
+| Cause | Seeds | State |
+|---|---|---|
+| `nearQuorumAllowance` extended round 0 to 2.5 s, and the round still failed | 21632058, 21650941, 21701723, 21740848, 21742166, 21751540, 21791163, 21890488, 21950900 | Fixed below 50 validators; a limit from 50 |
+| Two rounds failed with raised timeouts: rounds 6 and 7, or rounds 0 and 1 after a slow height | 21680670, 21980131 | Unfixed |
+| Two of four validators were defective and a third was wiped repeatedly. Five blocks in a row were empty, apparently because the remaining one cannot exclude a transaction alone | 21790292 | Unfixed |
+| `PlanRequests` stopped at the first height without a free source, so lost requests above it never expired and kept the best peer busy | 21810108 | Unfixed |
+| The simulator counted a defective validator as online although it had rejected the locked block, because one partitioned host had committed that block. No quorum was online | 21710260 | Unfixed, in the check |
+
+The first guess for the nine was that the allowance also applies once a prevote quorum exists.
+Excluding that case made four pass, but only by changing their schedules: in all nine the
+prevotes were just short of a quorum, in seven at exactly two thirds of power, such as 4 of 6.
+The allowance now needs 50 validators, where 2% of power is an average validator. Larger sets
+are unchanged, so 100 of 150 prevotes still get it. Subtracting it from round 1 would keep the
+bound for them too, but leave that round 500 ms; this was not tried.
+
 ## Injected bugs
 
 `make mutations` builds 23 bugs. In one run all were caught: 18 within 40 seeds, the slowest at

@@ -159,9 +159,12 @@ func (r *Replica) ranksWithin(liveCount int, h *height, round uint32, proposerIn
 }
 
 // isNearQuorum reports whether a proposal lacks the prevotes of at most 2% of
-// power, and no validator is known to reject it.
+// power in a large set, and no validator is known to reject it.
 func (h *height) isNearQuorum() bool {
-	return !h.hasRejection() && slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
+	if len(h.peers) < minNearQuorumValidatorCount || h.hasRejection() {
+		return false
+	}
+	return slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
 		return h.validators.IsQuorum(h.sumPrevotePower(proposed.Vote.Round, proposed.Vote.BlockHash) + h.validators.TotalPower()/50)
 	})
 }

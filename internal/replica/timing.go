@@ -17,6 +17,9 @@ const (
 	// nearQuorumAllowance extends it further while only the last few votes are
 	// missing. That leaves time for one more round within 5 s, not for two.
 	nearQuorumAllowance = 800 * time.Millisecond
+	// minNearQuorumValidatorCount is the smallest set with that allowance. In a smaller
+	// one an ordinary split vote, such as 4 of 6, is within 2% of a quorum.
+	minNearQuorumValidatorCount = 50
 	// timeoutIncrement is added to both for each leaderless round that failed,
 	// and for each recent height whose proposals were too slow.
 	timeoutIncrement     = 500 * time.Millisecond
