@@ -128,15 +128,18 @@ func (r *Replica) getLivenessTest(h *height, round uint32) func(validatorIndex i
 			return h.isAvailable(index) && h.machine.HasTimedOut(index, round-1)
 		}
 	}
-	isLive := func(index int) bool {
-		return h.isAvailable(index) && h.peers[index].status.ProposeFrom <= h.number && r.hasVotedRecently(h, index)
-	}
-	for index := range h.peers {
-		if isLive(index) {
-			return isLive
+	isOffering := func(index int) bool { return h.isAvailable(index) && h.peers[index].status.ProposeFrom <= h.number }
+	isLive := func(index int) bool { return isOffering(index) && r.hasVotedRecently(h, index) }
+	// A node that has just started has seen no votes. It must still defer to the offers of
+	// the others, who would accept its block although they forwarded nothing to it.
+	for _, test := range [...]func(int) bool{isLive, isOffering} {
+		for index := range h.peers {
+			if test(index) {
+				return test
+			}
 		}
 	}
-	// Nobody has voted yet at genesis or after a restart of the whole network.
+	// No offer has begun at genesis or after a restart of the whole network.
 	return h.isAvailable
 }
 
