@@ -92,7 +92,7 @@ liveness violations; the longest gap at 150 validators was 3.09 s. No check was 
 | `nearQuorumAllowance` extended round 0 to 2.5 s, and the round still failed | 21632058, 21650941, 21701723, 21740848, 21742166, 21751540, 21791163, 21890488, 21950900 | Fixed below 50 validators; a limit from 50 |
 | Two rounds failed with raised timeouts: rounds 6 and 7, or rounds 0 and 1 after a slow height | 21680670, 21980131 | Unfixed |
 | Two of four validators were defective and a third was wiped repeatedly. Five blocks in a row were empty, apparently because the remaining one cannot exclude a transaction alone | 21790292 | Unfixed |
-| `PlanRequests` stopped at the first height without a free source, so lost requests above it never expired and kept the best peer busy | 21810108 | Unfixed |
+| `PlanRequests` stopped at the first height without a free source, so lost requests above it never expired and kept the best peer busy | 21810108 | Fixed: all requests expire first |
 | The simulator counted a defective validator as online although it had rejected the locked block, because one partitioned host had committed that block. No quorum was online | 21710260 | Unfixed, in the check |
 
 The first guess for the nine was that the allowance also applies once a prevote quorum exists.

@@ -82,16 +82,13 @@ func (d *Downloader) SetPeerRange(key protocol.PublicKey, earliestHeight, height
 // PlanRequests returns the requests that fill the window from firstHeight and
 // repeat those that timed out.
 func (d *Downloader) PlanRequests(now time.Duration, firstHeight uint64) []Request {
+	d.expireRequests(now, firstHeight)
 	var requests []Request
 	windowBlocks := max(minWindowBlocks, min(maxWindowBlocks, d.deliveryCount, maxWindowSize/(d.lastBlockSize+1)))
 	for height := firstHeight; height < firstHeight+uint64(windowBlocks); height++ {
 		pending := d.downloads[height]
 		if pending == nil {
 			pending = &download{}
-		}
-		if pending.block == nil && pending.current != nil && (now >= pending.deadline || pending.current.height < height) {
-			pending.failRequest()
-			pending.deadline = now
 		}
 		if pending.current != nil || now < pending.deadline {
 			continue
@@ -110,6 +107,18 @@ func (d *Downloader) PlanRequests(now time.Duration, firstHeight uint64) []Reque
 		requests = append(requests, Request{Peer: peer.key, Height: height})
 	}
 	return requests
+}
+
+// expireRequests precedes planning, which stops at the first height without a
+// free source. Lost requests above that height would otherwise keep the source busy.
+func (d *Downloader) expireRequests(now time.Duration, firstHeight uint64) {
+	for height, pending := range d.downloads {
+		isInFlight := pending.block == nil && pending.current != nil
+		if height >= firstHeight && isInFlight && (now >= pending.deadline || pending.current.height < height) {
+			pending.failRequest()
+			pending.deadline = now
+		}
+	}
 }
 
 // selectSource returns the most reliable peer that should deliver height

@@ -51,3 +51,25 @@ func TestDisconnectionDoesNotWaitForTimeout(t *testing.T) {
 	downloader.SetPeerRange(faultyPeer, 0, 0, 0)
 	require.Equal(t, []catchup.Request{{Peer: correctPeer, Height: 1}}, downloader.PlanRequests(0, 1))
 }
+
+func TestLostRequestsExpireAboveAHeightWithoutAFreeSource(t *testing.T) {
+	downloader := catchup.NewDownloader()
+	downloader.SetPeerRange(correctPeer, 1, 100, 200*time.Millisecond)
+	// These deliveries open the window beyond MaxRequestsPerPeer.
+	const missingHeight = 2 * catchup.MaxRequestsPerPeer
+	for height := uint64(1); height < missingHeight; height++ {
+		downloader.SetPeerRange(correctPeer, 1, height, 0)
+		downloader.PlanRequests(0, height)
+		require.True(t, downloader.AddBlock(0, correctPeer, wire.Block{Block: &protocol.Block{Header: protocol.Header{Height: height}}}))
+		downloader.MarkCommitted(height)
+	}
+	downloader.SetPeerRange(correctPeer, 1, 100, 0)
+	downloader.SetPeerRange(faultyPeer, 1, missingHeight, 0)
+	requests := downloader.PlanRequests(0, missingHeight)
+	require.Equal(t, catchup.Request{Peer: faultyPeer, Height: missingHeight}, requests[0])
+	require.Len(t, requests, 1+catchup.MaxRequestsPerPeer)
+
+	requests = downloader.PlanRequests(time.Minute, missingHeight)
+	require.NotEmpty(t, requests)
+	require.EqualValues(t, missingHeight, requests[0].Height)
+}
