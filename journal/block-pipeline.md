@@ -42,6 +42,10 @@ The proposer used to verify forwarded transactions and then send them. What it h
 
 A receipt needs the results, the header and the certificate, but not this node's state root or log. Every signer of the certificate has fsynced the body and its lock, so the block survives a power loss on all validators whether or not this node has stored it. Releasing receipts at the certificate saves the log's fsync (10 ms at 3,000 tx/s, 40 ms at 20,000), and on the slowest machines up to 300 ms of hashing. Reads and admission on that node wait for the acknowledged height. We first forgot admission, and an audit found a wrong `unknown_sender` right after a credit.
 
+## A regression that only `make bench` showed
+
+Against the baseline on one machine, two of three runs had a p99 of 1.77 s instead of 1.12 s, with no failed round. One block was nearly empty. A validator that restarts on loopback completes its handshake in 10 ms, before it has seen any vote. It judged nobody live, fell back to the rule for genesis, and proposed if it ranked first; the others accept a better-ranked proposer, but had forwarded nothing to it. With 150 validators the chance is small, so the fleet runs missed it. The fallback now first prefers validators whose offer to propose has begun.
+
 ## Not built
 
 - **Decompression hints.** Recovering points from their encodings is 15% of CPU. The proposer could send the x coordinates for 64 more bytes per transaction, but the curve library has no public way to build a point from coordinates.

@@ -64,6 +64,7 @@ The checker's model and the simulator do not know version 4. The rollout under t
 |---|---|---|
 | 5b1d24a, 73a500f | Two wiped nodes could complete each other's restart handshake (fixed in a387988) | The first roll-out of version 4, whose source these commits do not contain |
 | 9f9014f, 477e5bf | A new key that loaded a snapshot was fenced on joining (eb59a1b); a lost status could block an upgrade (92c0bdb) | The 20-minute fleet audit |
-| eb59a1b, 3a8b981 | | The current pins |
+| eb59a1b, 3a8b981 | A validator that had just restarted could propose a nearly empty block, and lost block requests could stall catch-up (33cf023) | |
+| eb59a1b, 33cf023 | Release 1 keeps those two defects. They cost time only, and an upgrade restarts into later releases | The current pins |
 
-Each move brought the pins closer together: the current two differ by a change to the timeouts and a small one to the SDK and checker, and both contain version 4's source, unlinked. The earlier pairs are the stronger evidence that different code agrees.
+Each move brought the pins closer to the working tree. Releases 1 and 2 now differ in timeouts, block sizing, proposer choice and catch-up, but little has changed after release 2, and both contain version 4's source, unlinked. The earlier pairs are the stronger evidence that different code agrees.
