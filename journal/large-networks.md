@@ -28,3 +28,7 @@ At 500 validators a tick lasts 1 s instead of 250 ms. A node starts dials only u
 ## Cost
 
 At that size a silent peer stays connected for 32 s instead of 8 s; proposer selection does not wait for that, because it requires recent votes. A restarted validator is dialed within 2 s instead of 0.5 s. After a long partition, reconnecting to hundreds of peers takes an estimated 10-20 s, so the 5 s recovery bound is not expected to hold from 240 validators on.
+
+## Result
+
+With these timers, and the replica's resends and timeouts scaled too, 500 validators of 30 operators upgraded twice at 1,000 tx/s with 2 s blocks: no violation, no failed round, p99 2.52 s. That run used 49 machines of 8 cores in one region, not the 150 of 2 cores on which the first attempt never committed a block, so it does not show which change was needed.

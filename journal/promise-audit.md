@@ -79,3 +79,19 @@ Another model that had written none of the code wrote 45 traces and scenarios fr
 - With 1 MB/s of ingress the simulator's overload scenario no longer failed on a block gap, but a transaction waited over 20 s. The block limit oscillated: 1,116 committed, 6,762 failed, then an empty block. Limiting its growth to a half per block passed that one run; its cost at real capacity was not measured here.
 - A restored validator with more than two thirds of the power counts itself as a quorum. In one run it stopped as `duplicate_key`; it could as well have forked.
 - An invalid transaction whose first node died has no answer until it expires: 45 of 216,000 lines in the 16 random scenarios.
+
+## On the reference fleet
+
+150 validators on releases 9f9014f, 477e5bf and the code of dc32ad4 ran for 20 minutes at 3,000 tx/s with two bursts of 10,000 and a full rolling upgrade. The auditor's scenario added random kills, pauses, rollbacks, nine restores and four wipes. The machines supplied real partitions and power losses that dropped unsynced writes: eight on single validators, one on 50 and one on all 150.
+
+The checker compared 4,440,590 history lines, 21,456 reads and the state at height 1,184, and found no promise violated and no line unanswered. It still failed the run as incomplete: one machine was withdrawn by its host, so only 149 of 150 chains were compared.
+
+| Loss of the quorum | First block after it returned |
+|---|---|
+| Partition into halves for 16 s | 1.8 s after the heal |
+| 50 paused | 1.1 s after they resumed |
+| 50 killed | 3.9 s after their processes started |
+| Power loss on 50 | 9.0 s after their processes started; 0.3 s after a quorum had recovered |
+| Power loss on all | 5.9 s after the processes started; 1.7 s after a quorum had recovered |
+
+After a power loss a validator replays up to 32 blocks with a cold page cache before it is online, which takes longer than the 5 s of the promise. The p99 was 1.54 s in the first 270 s and 1.70 and 1.65 s in the bursts. Around the outages 18,978 lines were refused as `unavailable` or `overloaded`.
