@@ -21,6 +21,10 @@ So the baseline did not pass. The first burst exceeded its capacity and it never
 
 Its highest rate at a p99 of 2 s was not searched for. It is at least 3,000 tx/s (for 90 s), and below 7,000, the most that it committed per second under a backlog. Four validators offered 10,000 tx/s committed 4,934.
 
+## One machine
+
+`make bench`, seven runs on 32 cores: p99 from 1,117 to 1,150 ms, no failed round, about 0.27 core and 640 MiB per validator. Its 100,000 accounts fit in memory, so it shows none of the above.
+
 ## Where its time went
 
 Medians over validators at 3,000 tx/s: 491 ms from cutoff to commit, of which the proposal took 170, execution and hashing 79, prevotes 93, precommits 77 and the block log's fsync 75, behind Pebble's compactions. At 10,000 tx/s on four validators, leaf reads were 34% of CPU and table writes 17%.
