@@ -43,6 +43,22 @@ One run of four measured blocks a row, on 8 cores that were saturated and shared
 
 Whole blocks take 140-175 ms longer from cutoff to quorum than segments, since all verification follows the cutoff. Batches and segments are within the noise. Relays cut the median validator's messages to a third at 60 validators, and gain no time when all share one machine.
 
+## On the reference fleet
+
+One run with 150 validators and about 10 s per variant, so differences of a few tens of milliseconds may be noise.
+
+| Validators | Variant | Latency p50, p99 ms | Cutoff to quorum p50, p99 ms | Messages/s median, max | MB/s median, max | Cores median, max | Missing peers |
+|---|---|---|---|---|---|---|---|
+| 150 of 150 | whole/direct/zipf/3000 | 863, 1567 | 325, 723 | 345, 412 | 1.49, 5.64 | 0.35, 0.49 | 0 |
+| 150 of 150 | whole/direct/zipf/10000 | 953, 1680 | 409, 737 | 387, 472 | 4.08, 10.06 | 0.50, 0.66 | 0 |
+| 150 of 150 | streamed/direct/zipf/3000 | 775, 1471 | 235, 527 | 387, 515 | 1.89, 5.22 | 0.37, 0.54 | 0 |
+| 150 of 150 | streamed/direct/zipf/10000 | 781, 1463 | 238, 530 | 451, 620 | 5.28, 13.30 | 0.54, 0.76 | 0 |
+| 150 of 150 | batches/direct/zipf/3000 | 810, 1478 | 209, 506 | 894, 958 | 0.59, 3.98 | 0.58, 0.79 | 0 |
+| 150 of 150 | batches/direct/zipf/10000 | 811, 1456 | 220, 513 | 915, 979 | 1.68, 10.99 | 0.75, 0.97 | 0 |
+| 150 of 150 | streamed/relayed/zipf/3000 | 823, 1518 | 274, 597 | 101, 253 | 1.71, 6.82 | 0.34, 0.51 | 0 |
+
+At the median, streaming reaches the quorum 90 ms sooner than whole blocks at 3,000 tx/s and 171 ms sooner at 10,000. Batches reach it another 18 to 26 ms sooner and use about a third of the median bandwidth, but give clients no lower latency and cost 0.21 core more. Relayed votes add 39 ms and save 0.03 core. Not run on the fleet: 500 and 1,000 validators, and all load at one node.
+
 ## Under faults
 
 These follow from the designs and were not measured.
