@@ -87,7 +87,7 @@ func (a *application) verifyInBackground(ctx context.Context) {
 			batch[index] = <-a.unverified
 		}
 		a.mutex.Lock()
-		a.verifier.FindInvalid(batch)
+		a.verifier.FindInvalid(batch, nil)
 		a.mutex.Unlock()
 	}
 }
@@ -105,7 +105,7 @@ func (a *application) FinalizeBlock(_ context.Context, request *abci.FinalizeBlo
 			transfers, transferResults = append(transfers, transaction), append(transferResults, results[index])
 		}
 	}
-	invalidIndexes := a.verifier.FindInvalid(transfers)
+	invalidIndexes := a.verifier.FindInvalid(transfers, nil)
 	for index, transaction := range transfers {
 		code := codeInvalid
 		if _, isInvalid := slices.BinarySearch(invalidIndexes, index); !isInvalid {

@@ -160,7 +160,7 @@ func (t *trial) verifySegments(done <-chan struct{}) {
 		for _, s := range segments {
 			transactions = append(transactions, s.transactions...)
 		}
-		if t.verifier.FindInvalid(transactions) != nil {
+		if t.verifier.FindInvalid(transactions, nil) != nil {
 			panic("generateLoad produced an invalid signature")
 		}
 		t.markVerified(segments)

@@ -99,7 +99,7 @@ func listCandidates(smallCache, largeCache []cachedKey) []candidate {
 		{"keys/merge+sort", prototype{batchSize: 2048, mergesKeys: true, sortsKeys: true}.verifyAll},
 		{"keys/merge+sort+cache16k", prototype{2048, true, true, smallCache}.verifyAll},
 		{"keys/merge+sort+cache128k", prototype{2048, true, true, largeCache}.verifyAll},
-		{"sigverify", func(transactions protocol.Transactions) bool { return verifier.FindInvalid(transactions) == nil }},
+		{"sigverify", func(transactions protocol.Transactions) bool { return verifier.FindInvalid(transactions, nil) == nil }},
 	}
 }
 
@@ -138,7 +138,7 @@ func warmKeyCaches(senders *rand.Zipf, count int, caches ...[]cachedKey) {
 		if err != nil {
 			log.Fatal(err)
 		}
-		verifier.FindInvalid(protocol.Transactions{transaction})
+		verifier.FindInvalid(protocol.Transactions{transaction}, nil)
 		for _, cache := range caches {
 			prototype{keyCache: cache}.decodeKey(&decoded.point, key)
 		}

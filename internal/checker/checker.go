@@ -137,7 +137,7 @@ func (c *Checker) verifyContent(record *blocklog.Record, verifiesSignatures bool
 		violations.addf(KindInvalidBlock, "results of height %d do not match receipts root %s", header.Height, header.ReceiptsRoot)
 	}
 	if verifiesSignatures {
-		for _, index := range c.signatures.FindInvalid(record.Transactions) {
+		for _, index := range c.signatures.FindInvalid(record.Transactions, nil) {
 			violations.addf(KindInvalidTransaction, "%s has an invalid signature", describeTransaction(record, index))
 		}
 	}

@@ -84,7 +84,7 @@ func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head) []submissio
 // checkSignatures also covers resubmissions, so that a wrongly signed copy is never acknowledged.
 func (n *Node) checkSignatures(submissions []submission) {
 	entries, transactions := selectSubmissions(submissions, func(entry *submission) bool { return entry.Refusal == nil })
-	for _, position := range n.verifier.FindInvalid(transactions) {
+	for _, position := range n.verifier.FindInvalid(transactions, nil) {
 		entries[position].Receipt = nil
 		entries[position].Refusal = protocol.NewRefusal(protocol.RefusalInvalidSignature, "a signature does not match its signer and the body")
 	}

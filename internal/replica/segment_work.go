@@ -66,7 +66,7 @@ func (h *height) isExecuting() bool {
 func (r *Replica) findInvalid(transactions protocol.Transactions, done func(invalidIndexes []int)) {
 	var invalidIndexes []int
 	r.runAsync(func() error {
-		invalidIndexes = r.config.Verifier.FindInvalid(transactions)
+		invalidIndexes = r.config.Verifier.FindInvalid(transactions, nil)
 		return nil
 	}, func() { done(invalidIndexes) })
 }

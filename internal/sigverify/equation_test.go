@@ -62,13 +62,13 @@ func addToResponse(t *testing.T, transaction *protocol.Transaction, delta *big.I
 func requireValidOnEveryPath(t *testing.T, transactions protocol.Transactions) {
 	t.Helper()
 	require.Nil(t, findInvalidIndividually(transactions))
-	require.Nil(t, New().FindInvalid(transactions))
+	require.Nil(t, New().FindInvalid(transactions, nil))
 	for index := range transactions {
-		require.Nil(t, New().FindInvalid(transactions[index:index+1]))
+		require.Nil(t, New().FindInvalid(transactions[index:index+1], nil))
 	}
 	for index := 0; index < len(transactions); index += 13 {
 		invalid := flipSignatureBit(t, transactions[index], lowestResponseBit)
-		require.Equal(t, []int{0}, New().FindInvalid(append(protocol.Transactions{invalid}, transactions...)))
+		require.Equal(t, []int{0}, New().FindInvalid(append(protocol.Transactions{invalid}, transactions...), nil))
 	}
 }
 
@@ -113,7 +113,7 @@ func TestUnreducedResponseIsInvalid(t *testing.T) {
 	transactions := signSkewedTransactions(t, 8)
 	transactions[3] = addToResponse(t, transactions[3], groupOrder)
 	require.Equal(t, []int{3}, findInvalidIndividually(transactions))
-	require.Equal(t, []int{3}, New().FindInvalid(transactions))
+	require.Equal(t, []int{3}, New().FindInvalid(transactions, nil))
 }
 
 // The errors of s+1 and s-1 cancel unless each signature, not each key, has its own weight.
@@ -124,7 +124,7 @@ func TestOppositeErrorsOfOneKeyDoNotCancel(t *testing.T) {
 	}
 	transactions[2] = addToResponse(t, transactions[2], big.NewInt(1))
 	transactions[5] = addToResponse(t, transactions[5], big.NewInt(-1))
-	require.Equal(t, []int{2, 5}, New().FindInvalid(transactions))
+	require.Equal(t, []int{2, 5}, New().FindInvalid(transactions, nil))
 }
 
 func FuzzFindInvalid(f *testing.F) {
@@ -144,7 +144,7 @@ func FuzzFindInvalid(f *testing.F) {
 		transactions := append(protocol.Transactions{
 			attachSignature(t, 0, key, signature), attachSignature(t, 1, key, signature),
 		}, valid...)
-		require.Equal(t, findInvalidIndividually(transactions), New().FindInvalid(transactions))
-		require.Equal(t, findInvalidIndividually(transactions[:1]), New().FindInvalid(transactions[:1]))
+		require.Equal(t, findInvalidIndividually(transactions), New().FindInvalid(transactions, nil))
+		require.Equal(t, findInvalidIndividually(transactions[:1]), New().FindInvalid(transactions[:1], nil))
 	})
 }

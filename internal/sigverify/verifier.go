@@ -37,8 +37,9 @@ type signatureCheck struct {
 }
 
 // FindInvalid returns the ascending indexes of the transactions that have an
-// invalid signature, or nil if there are none.
-func (v *Verifier) FindInvalid(transactions protocol.Transactions) []int {
+// invalid signature, or nil if there are none. The hints are nil or parallel to
+// transactions, and an entry may be nil.
+func (v *Verifier) FindInvalid(transactions protocol.Transactions, _ []Hints) []int {
 	misses := v.successes.findMisses(transactions)
 	if len(misses) == 0 {
 		return nil

@@ -80,8 +80,8 @@ func TestFindInvalidMatchesIndividualVerification(t *testing.T) {
 			}
 		}
 		expected := findInvalidIndividually(transactions)
-		require.Equal(t, expected, verifier.FindInvalid(transactions))
-		require.Equal(t, expected, verifier.FindInvalid(transactions), "second call")
+		require.Equal(t, expected, verifier.FindInvalid(transactions, nil))
+		require.Equal(t, expected, verifier.FindInvalid(transactions, nil), "second call")
 	})
 }
 
@@ -94,7 +94,7 @@ func TestFindInvalidLocatesInvalidSignaturesInEveryGroup(t *testing.T) {
 			for _, index := range expected {
 				transactions[index] = flipSignatureBit(t, valid[index], lowestResponseBit)
 			}
-			require.Equal(t, expected, New().FindInvalid(transactions))
+			require.Equal(t, expected, New().FindInvalid(transactions, nil))
 		}
 	}
 }
@@ -109,7 +109,7 @@ func TestFindInvalidSupportsConcurrentCallsOfSeveralBatches(t *testing.T) {
 	results := make([][]int, 3)
 	var callers sync.WaitGroup
 	for index := range results {
-		callers.Go(func() { results[index] = verifier.FindInvalid(transactions) })
+		callers.Go(func() { results[index] = verifier.FindInvalid(transactions, nil) })
 	}
 	callers.Wait()
 	require.Equal(t, [][]int{expected, expected, expected}, results)
@@ -121,7 +121,7 @@ func TestCacheDistinguishesEverySignatureOfOneID(t *testing.T) {
 	for bit := 0; bit < 8*protocol.MaxSigners*protocol.SignatureSize; bit += 250 {
 		transactions := protocol.Transactions{flipSignatureBit(t, valid, bit), valid}
 		require.Equal(t, valid.ID(), transactions[0].ID())
-		require.Equal(t, []int{0}, verifier.FindInvalid(transactions))
+		require.Equal(t, []int{0}, verifier.FindInvalid(transactions, nil))
 		require.Empty(t, verifier.successes.findMisses(transactions[1:]))
 		require.Len(t, verifier.successes.findMisses(transactions[:1]), 1)
 	}
@@ -130,9 +130,9 @@ func TestCacheDistinguishesEverySignatureOfOneID(t *testing.T) {
 func TestCacheDistinguishesBodiesWithOneSignature(t *testing.T) {
 	verifier := New()
 	valid := signTransaction(t, 0, 1)
-	require.Nil(t, verifier.FindInvalid(protocol.Transactions{valid}))
+	require.Nil(t, verifier.FindInvalid(protocol.Transactions{valid}, nil))
 	forged := attachSignature(t, 1, valid.Signer(0), valid.Signature(0))
-	require.Equal(t, []int{0}, verifier.FindInvalid(protocol.Transactions{forged}))
+	require.Equal(t, []int{0}, verifier.FindInvalid(protocol.Transactions{forged}, nil))
 }
 
 func TestCacheHoldsBetweenOneAndTwoGenerations(t *testing.T) {
@@ -161,7 +161,7 @@ func BenchmarkFindInvalid(b *testing.B) {
 	for _, count := range []int{1, 20, 300, 5000, 20_000} {
 		b.Run(fmt.Sprintf("count=%d", count), func(b *testing.B) {
 			for b.Loop() {
-				require.Nil(b, New().FindInvalid(transactions[:count]))
+				require.Nil(b, New().FindInvalid(transactions[:count], nil))
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/signature")
 		})

@@ -98,7 +98,7 @@ func TestStoredTransactionsStayValidAndIndexed(t *testing.T) {
 		for height := uint64(1); height <= log.Height(); height++ {
 			record, err := log.ReadRecord(height)
 			require.NoError(t, err)
-			require.Empty(t, verifier.FindInvalid(record.Transactions))
+			require.Empty(t, verifier.FindInvalid(record.Transactions, nil))
 			for index, transaction := range record.Transactions {
 				location, _, err := log.FindTransaction(transaction.ID())
 				require.NoError(t, err)
