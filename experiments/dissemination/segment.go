@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/broadcast"
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -84,13 +85,18 @@ func (t *trial) sendSegments(transactions protocol.Transactions) (ids []segmentI
 
 func (t *trial) sendShards(id segmentID, transactions protocol.Transactions) {
 	header := broadcast.SegmentHeader{Height: uint64(id), ProposerIndex: uint16(t.index), Relays: []uint16{uint16(t.index)}, DataShardCount: 1}
-	size := transactions.ComputeSize()
+	// The variants are compared without hints, which are then sent as zeros.
+	hinted := make(sigverify.HintedList, len(transactions))
+	for index, transaction := range transactions {
+		hinted[index].Transaction = transaction
+	}
+	size := hinted.ComputeSize()
 	isCoded := t.design != designBatches || size > maxDirectBatchSize
 	if isCoded {
 		relays, dataShardCount := broadcast.SelectRelays(t.peerIndexes, rand.Uint64(), size)
 		header.Relays, header.DataShardCount = relays, uint16(dataShardCount)
 	}
-	_, shards, err := broadcast.EncodeSegment(genesis, t.key, header, transactions)
+	_, shards, err := broadcast.EncodeSegment(genesis, t.key, header, hinted)
 	for index, shard := range mustSucceed(shards, err) {
 		if isCoded {
 			t.send(kindShard, shard, header.Relays[index])
@@ -109,7 +115,8 @@ func (t *trial) handleShard(sender int, shard *broadcast.Shard) {
 		if !t.keys[header.ProposerIndex].Verify(header.ComputeID(genesis), header.Signature) {
 			panic("a correct validator produced an invalid segment signature")
 		}
-		t.queueVerification(s, mustSucceed(complete.Decode()))
+		transactions, _ := mustSucceed(complete.Decode()).Unzip()
+		t.queueVerification(s, transactions)
 	}
 }
 

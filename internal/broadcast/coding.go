@@ -8,6 +8,7 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -40,7 +41,7 @@ func getEncoder(header *SegmentHeader) (reedsolomon.Encoder, error) {
 // EncodeSegment returns the ID and the signed shards of a segment. It sets the
 // header's Size, Root, PayloadHash and Signature; the caller sets the rest.
 func EncodeSegment(
-	genesis protocol.Hash, key *protocol.PrivateKey, header SegmentHeader, transactions protocol.Transactions,
+	genesis protocol.Hash, key *protocol.PrivateKey, header SegmentHeader, transactions sigverify.HintedList,
 ) (id protocol.Hash, shards []*Shard, err error) {
 	header.Size = uint32(transactions.ComputeSize())
 	if err := header.checkLimits(); err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -19,27 +20,29 @@ var (
 )
 
 // createTransactions returns transactions with random payloads and no valid signature.
-func createTransactions(t require.TestingT, count, payloadSize int) protocol.Transactions {
+func createTransactions(t require.TestingT, count, payloadSize int) sigverify.HintedList {
 	random := rand.NewChaCha8([32]byte{})
-	transactions := make(protocol.Transactions, count)
+	transactions := make(sigverify.HintedList, count)
 	for index := range transactions {
 		body := protocol.Body{Signers: []protocol.PublicKey{{}}, Payload: make([]byte, payloadSize)}
 		_, _ = random.Read(body.Payload)
 		var err error
-		transactions[index], err = body.AttachSignatures(protocol.Signature{})
+		transactions[index].Hints = make(sigverify.Hints, sigverify.HintSize)
+		_, _ = random.Read(transactions[index].Hints)
+		transactions[index].Transaction, err = body.AttachSignatures(protocol.Signature{})
 		require.NoError(t, err)
 	}
 	return transactions
 }
 
-func encodeShards(t require.TestingT, dataShardCount, relayCount int, transactions protocol.Transactions) []*Shard {
+func encodeShards(t require.TestingT, dataShardCount, relayCount int, transactions sigverify.HintedList) []*Shard {
 	header := SegmentHeader{Height: 7, DataShardCount: uint16(dataShardCount), Relays: listIndexes(relayCount)}
 	_, shards, err := EncodeSegment(testGenesis, testKey, header, transactions)
 	require.NoError(t, err)
 	return shards
 }
 
-func decodeShards(shards ...*Shard) (protocol.Transactions, error) {
+func decodeShards(shards ...*Shard) (sigverify.HintedList, error) {
 	collector := NewCollector(shards[0].Header)
 	for _, shard := range shards {
 		collector.Add(shard)
@@ -179,7 +182,7 @@ func FuzzReadShard(f *testing.F) {
 		}
 		require.Equal(t, encoded, codec.Encode(shard))
 		if transactions, err := decodeShards(shard); err == nil {
-			require.Equal(t, shard.Header.PayloadHash, transactions.ComputeHash())
+			require.Equal(t, shard.Header.PayloadHash, protocol.ComputeHash(protocol.DomainPayload, codec.Encode(transactions)))
 		}
 	})
 }

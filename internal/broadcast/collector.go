@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -55,7 +56,7 @@ func (c *Collector) Snapshot() *Collector {
 // Decode returns the transactions of a complete collector. Every successful
 // call for one segment ID returns the same list. If the proposer is faulty,
 // some subsets of shards may succeed while others return ErrInconsistentShards.
-func (c *Collector) Decode() (protocol.Transactions, error) {
+func (c *Collector) Decode() (sigverify.HintedList, error) {
 	payload, err := reconstructPayload(&c.header, c.shards)
 	if err != nil {
 		return nil, err
@@ -63,7 +64,7 @@ func (c *Collector) Decode() (protocol.Transactions, error) {
 	if hash := protocol.ComputeHash(protocol.DomainPayload, payload); hash != c.header.PayloadHash {
 		return nil, fmt.Errorf("%w: payload hash is %s, expected %s", ErrInconsistentShards, hash, c.header.PayloadHash)
 	}
-	transactions, err := codec.Decode(payload, protocol.ReadTransactions)
+	transactions, err := codec.Decode(payload, sigverify.ReadHintedList)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInconsistentShards, err)
 	}

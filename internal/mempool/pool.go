@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/protocol"
 )
 
@@ -25,11 +26,11 @@ const (
 var ErrFull = errors.New("mempool is full")
 
 type entry struct {
-	transaction *protocol.Transaction
+	transaction sigverify.Hinted
 	// forwardedHeight is the height by which the transaction is expected to
 	// commit, or zero if it must be forwarded.
-	forwardedHeight uint64
-	isRemoved       bool
+	forwardedHeight     uint64
+	isSystem, isRemoved bool
 }
 
 // Pool is a bounded queue of verified transactions in admission order. It is
@@ -48,8 +49,8 @@ func New() *Pool {
 }
 
 // Add appends a transaction whose signatures are verified. Adding a pending ID
-// again succeeds and changes nothing.
-func (p *Pool) Add(transaction *protocol.Transaction) error {
+// again succeeds and changes nothing. hints may be nil.
+func (p *Pool) Add(transaction *protocol.Transaction, hints sigverify.Hints) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.entries[transaction.ID()] != nil {
@@ -57,13 +58,14 @@ func (p *Pool) Add(transaction *protocol.Transaction) error {
 	}
 	size := p.size + len(transaction.Bytes())
 	hasCapacity := len(p.entries) < p.admissionLimit && size <= MaxSize
-	if rules.IsSystemTransaction(transaction) {
+	isSystem := rules.IsSystemTransaction(transaction)
+	if isSystem {
 		hasCapacity = size <= MaxSize+systemReserveSize
 	}
 	if !hasCapacity {
 		return ErrFull
 	}
-	added := &entry{transaction: transaction}
+	added := &entry{transaction: sigverify.Hinted{Transaction: transaction, Hints: hints}, isSystem: isSystem}
 	p.entries[transaction.ID()] = added
 	p.queue = append(p.queue, added)
 	p.size = size
@@ -106,19 +108,22 @@ func (p *Pool) SetAdmissionLimit(limit int) {
 	p.admissionLimit = min(limit, MaxCount)
 }
 
-// TakeUnforwarded returns the oldest maxCount transactions that must be
-// forwarded, and any system transactions, and marks them as forwarded for height.
-func (p *Pool) TakeUnforwarded(height uint64, maxCount int) protocol.Transactions {
+// TakeUnforwarded returns the oldest maxCount transactions that must be forwarded, and any
+// system transactions, and marks them as forwarded for height. backlogCount counts the rest.
+func (p *Pool) TakeUnforwarded(height uint64, maxCount int) (transactions sigverify.HintedList, backlogCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	var transactions protocol.Transactions
 	for _, pending := range p.queue {
-		if pending.forwardedHeight == 0 && (len(transactions) < maxCount || rules.IsSystemTransaction(pending.transaction)) {
+		switch {
+		case pending.forwardedHeight != 0:
+		case len(transactions) < maxCount || pending.isSystem:
 			pending.forwardedHeight = height
 			transactions = append(transactions, pending.transaction)
+		default:
+			backlogCount++
 		}
 	}
-	return transactions
+	return transactions, backlogCount
 }
 
 // Requeue marks the transactions that were forwarded for a height from

@@ -19,30 +19,38 @@ func signOperation(t *testing.T, operation protocol.Operation, expiryMs uint64) 
 	return transaction
 }
 
+func requireTaken(t *testing.T, pool *mempool.Pool, height uint64, maxCount, expectedBacklogCount int, expected ...*protocol.Transaction) {
+	t.Helper()
+	taken, backlogCount := pool.TakeUnforwarded(height, maxCount)
+	actual, _ := taken.Unzip()
+	require.Equal(t, append(protocol.Transactions{}, expected...), actual)
+	require.Equal(t, expectedBacklogCount, backlogCount)
+}
+
 func TestTransactionsAreForwardedUntilCommittedOrExpired(t *testing.T) {
 	pool := mempool.New()
 	committed, expired, pending := signOperation(t, transfer, 900), signOperation(t, transfer, 500), signOperation(t, transfer, 501)
 	for _, transaction := range (protocol.Transactions{committed, expired, pending, committed}) {
-		require.NoError(t, pool.Add(transaction))
+		require.NoError(t, pool.Add(transaction, nil))
 	}
-	require.Equal(t, protocol.Transactions{committed, expired}, pool.TakeUnforwarded(4, 2))
-	require.Equal(t, protocol.Transactions{pending}, pool.TakeUnforwarded(5, 2))
+	requireTaken(t, pool, 4, 2, 1, committed, expired)
+	requireTaken(t, pool, 5, 2, 0, pending)
 
 	require.Equal(t, 1, pool.RemoveSettled([]protocol.Result{{ID: committed.ID()}}, 500))
 	require.Zero(t, pool.Requeue(0, 4))
-	require.Empty(t, pool.TakeUnforwarded(5, 2))
+	requireTaken(t, pool, 5, 2, 0)
 	require.Equal(t, 1, pool.Requeue(0, 5))
-	require.Equal(t, protocol.Transactions{pending}, pool.TakeUnforwarded(6, 2))
+	requireTaken(t, pool, 6, 2, 0, pending)
 }
 
 func TestFullPoolStillCarriesReadinessSignals(t *testing.T) {
 	pool := mempool.New()
 	pool.SetAdmissionLimit(1)
-	require.NoError(t, pool.Add(signOperation(t, transfer, 1)))
+	require.NoError(t, pool.Add(signOperation(t, transfer, 1), nil))
 	require.Zero(t, pool.CountFreeSlots())
-	require.ErrorIs(t, pool.Add(signOperation(t, transfer, 1)), mempool.ErrFull)
+	require.ErrorIs(t, pool.Add(signOperation(t, transfer, 1), nil), mempool.ErrFull)
 
 	signal := signOperation(t, protocol.Signal{Counter: 1}, 1)
-	require.NoError(t, pool.Add(signal))
-	require.Equal(t, protocol.Transactions{signal}, pool.TakeUnforwarded(1, 0))
+	require.NoError(t, pool.Add(signal, nil))
+	requireTaken(t, pool, 1, 0, 1, signal)
 }

@@ -8,6 +8,7 @@ import (
 	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/internal/node/nodeinfo"
 	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/protocol"
 )
 
@@ -17,6 +18,7 @@ type submission struct {
 	id protocol.TransactionID
 	// transaction is nil for a watched ID.
 	transaction *protocol.Transaction
+	hints       sigverify.Hints
 }
 
 func (s *submission) isUndecided() bool { return s.Receipt == nil && s.Refusal == nil }
@@ -84,7 +86,14 @@ func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head) []submissio
 // checkSignatures also covers resubmissions, so that a wrongly signed copy is never acknowledged.
 func (n *Node) checkSignatures(submissions []submission) {
 	entries, transactions := selectSubmissions(submissions, func(entry *submission) bool { return entry.Refusal == nil })
-	for _, position := range n.verifier.FindInvalid(transactions, nil) {
+	hints := make([]sigverify.Hints, len(entries))
+	for position, entry := range entries {
+		if entry.isUndecided() && !n.pool.Contains(entry.id) {
+			entry.hints = sigverify.ComputeHints(entry.transaction)
+		}
+		hints[position] = entry.hints
+	}
+	for _, position := range n.verifier.FindInvalid(transactions, hints) {
 		entries[position].Receipt = nil
 		entries[position].Refusal = protocol.NewRefusal(protocol.RefusalInvalidSignature, "a signature does not match its signer and the body")
 	}
@@ -106,7 +115,7 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 			entry.Refusal = convertToRefusal(err)
 		case refusals[position] != nil:
 			entry.Refusal = refusals[position]
-		case n.pool.Add(entry.transaction) != nil:
+		case n.pool.Add(entry.transaction, entry.hints) != nil:
 			entry.Refusal = newOverloadedRefusal(head)
 		}
 	}

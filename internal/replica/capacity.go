@@ -126,19 +126,19 @@ func (r *Replica) hasVotedAtParent(validatorIndex int) bool {
 	return r.current.peers[validatorIndex].votedHeight+1 >= r.current.number
 }
 
-// computeForwardLimit bounds what this node sends to one proposer. Under a
-// backlog every node could fill a block, and together they would saturate each
-// proposer in turn, so that the backlog never ends.
-func (r *Replica) computeForwardLimit() int {
-	if r.capacity.congestedCount == 0 && r.current.machine.Round() == 0 {
-		return r.capacity.blockLimit
+// computeForwardAllowance bounds what this node sends to one proposer without a
+// credit. Under a backlog every node could fill a block, and together they would
+// saturate each proposer in turn, so that the backlog never ends.
+func (r *Replica) computeForwardAllowance() int {
+	if r.capacity.congestedCount == 0 {
+		return min(r.capacity.blockLimit, 2*r.computeShareCount())
 	}
-	return min(r.capacity.blockLimit, r.computeShareCount()*3/2)
+	return r.computeShareCount()
 }
 
 // updateAdmissionLimit refuses excess load early instead of queueing it. While
-// full blocks leave this node's transactions behind, it holds eight, then four,
-// then two blocks' worth of its share. The first steps absorb the backlog of a
+// full blocks leave this node's transactions behind, it holds twelve, then six,
+// then three blocks' worth of its share. The first steps absorb the backlog of a
 // failed round without a refusal.
 func (r *Replica) updateAdmissionLimit(committedCount, leftBehindCount int) {
 	c, header := &r.capacity, r.head.Header
@@ -151,7 +151,7 @@ func (r *Replica) updateAdmissionLimit(committedCount, leftBehindCount int) {
 	}
 	limit := 3 * max(c.blockLimit, initialBlockLimit/2)
 	if c.congestedCount > 0 {
-		limit = min(limit, max(minAdmissionLimit, r.computeShareCount()*16>>c.congestedCount))
+		limit = min(limit, max(minAdmissionLimit, r.computeShareCount()*24>>c.congestedCount))
 	}
 	r.config.Pool.SetAdmissionLimit(limit)
 }

@@ -28,6 +28,6 @@ func TestAdmissionLimitFallsUnderCongestionAndRecovers(t *testing.T) {
 
 	uncongestedLimit := commitFullBlocks(0)
 	require.Equal(t, 3*initialBlockLimit, uncongestedLimit)
-	require.InEpsilon(t, 2*shareCount, commitFullBlocks(shareCount), 0.01)
+	require.InEpsilon(t, 3*shareCount, commitFullBlocks(shareCount), 0.01)
 	require.Equal(t, uncongestedLimit, commitFullBlocks(0))
 }

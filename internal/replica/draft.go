@@ -6,6 +6,7 @@ import (
 
 	"nerova.example/ledger/internal/broadcast"
 	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -14,9 +15,11 @@ const (
 	// minSegmentCount is the fewest transactions streamed ahead of the cutoff.
 	// Smaller segments cost more messages than they save time after it.
 	minSegmentCount = 400
+	// segmentDelay lets most of a wave of batches arrive before its segment leaves.
+	segmentDelay = 15 * time.Millisecond
 	// A proposer sends segments before it has verified them, so that it and the
 	// validators verify at the same time. maxUnverifiedCount bounds the work that a
-	// faulty sender can cause that way, and the wait after the cutoff.
+	// faulty sender can cause that way.
 	maxUnverifiedCount = 12_000
 	forwardBanDuration = time.Hour
 	// maxDraftSize reserves the length prefix of each segment.
@@ -30,18 +33,26 @@ const (
 // draft collects the transactions that were forwarded to this node for one height.
 type draft struct {
 	// count and size cover every accepted transaction.
-	count, size   int
+	count, size int
+	// creditCount is the total that senders were granted beyond their allowances.
+	creditCount   int
 	usageBySender map[*peer]draftUsage
 	// senders holds the first sender of each transaction, by digest.
 	senders map[protocol.Hash]*peer
-	// queued is not yet in one of segments.
-	queued    protocol.Transactions
+	// queued is not yet in one of segments. Its first dueCount transactions wait only for maxUnverifiedCount.
+	queued    sigverify.HintedList
 	segments  []*segment
+	dueCount  int
 	segmentAt time.Duration
+	// isClosed is set once later transactions miss the block.
+	isClosed bool
 }
 
 // draftUsage is what a draft has accepted from one sender.
-type draftUsage struct{ count, size, systemCount int }
+type draftUsage struct {
+	count, size, systemCount int
+	hasLastBatch             bool
+}
 
 func newDraft() draft {
 	return draft{usageBySender: map[*peer]draftUsage{}, senders: map[protocol.Hash]*peer{}}
@@ -57,16 +68,43 @@ func (r *Replica) handleForward(sender *peer, message wire.Forward) {
 	if h == nil || !h.isValidator() || r.environment.Now() < sender.bannedUntil {
 		return
 	}
-	h.draft.addTransactions(sender, message.Transactions, r.capacity.blockLimit, len(h.peers))
+	d, blockLimit := &h.draft, r.capacity.blockLimit
+	d.addBatch(sender, message, blockLimit, len(h.peers))
+	if message.IsLast && h.round.cutoffTimeMs != 0 && !h.round.isBuilding && d.isComplete() {
+		r.requestAdvance()
+	}
+	count := min(int(message.RequestedCount), blockLimit-max(d.count, d.creditCount))
+	if count <= 0 {
+		return
+	}
+	d.creditCount += count
+	if credit := (wire.Credit{Height: h.number, Count: uint32(count)}); sender == r.self {
+		r.handleCredit(r.self, credit)
+	} else {
+		r.environment.Send(credit, sender.key)
+	}
 }
 
-// addTransactions keeps a share of the count and of the size for each sender, so
+// isComplete reports whether the senders whose last batch is missing have supplied
+// at most 5% of the draft. Those batches then hold under 0.5% of a block.
+func (d *draft) isComplete() bool {
+	awaitedCount := 0
+	for _, usage := range d.usageBySender {
+		if !usage.hasLastBatch {
+			awaitedCount += usage.count
+		}
+	}
+	return 20*awaitedCount <= d.count
+}
+
+// addBatch keeps a share of the count and of the size for each sender, so
 // that none can starve the others.
-func (d *draft) addTransactions(sender *peer, transactions protocol.Transactions, blockLimit, validatorCount int) {
+func (d *draft) addBatch(sender *peer, batch wire.Forward, blockLimit, validatorCount int) {
 	shareCount, shareSize := max(1, blockLimit/(4*validatorCount)), reservedDraftSize/validatorCount
 	usage := d.usageBySender[sender]
-	for _, transaction := range transactions {
-		size, isPrioritized := 4+len(transaction.Bytes()), usage.systemCount < maxPrioritizedCount && rules.IsSystemTransaction(transaction)
+	usage.hasLastBatch = batch.IsLast
+	for _, transaction := range batch.Transactions {
+		size, isPrioritized := transaction.ComputeSize(), usage.systemCount < maxPrioritizedCount && rules.IsSystemTransaction(transaction.Transaction)
 		maxSize := maxDraftSize - reservedDraftSize
 		if usage.size+size <= shareSize || (isPrioritized && size <= shareSize) {
 			maxSize = maxDraftSize
@@ -81,7 +119,7 @@ func (d *draft) addTransactions(sender *peer, transactions protocol.Transactions
 		d.count, d.size, usage.count, usage.size = d.count+1, d.size+size, usage.count+1, usage.size+size
 		if isPrioritized {
 			usage.systemCount++
-			d.queued = slices.Insert(d.queued, 0, transaction)
+			d.queued, d.dueCount = slices.Insert(d.queued, 0, transaction), d.dueCount+min(d.dueCount, 1)
 		} else {
 			d.queued = append(d.queued, transaction)
 		}
@@ -97,6 +135,9 @@ func (r *Replica) banSenders(d *draft, verified *segment) {
 		if now := r.environment.Now(); sender.bannedUntil <= now {
 			sender.bannedUntil = now + forwardBanDuration
 			r.logger.Warn("ignoring transactions from a peer that forwarded an invalid signature", "peer", sender.key)
+			d.queued = slices.DeleteFunc(d.queued, func(entry sigverify.Hinted) bool { return d.senders[entry.ID().Digest()] == sender })
+			// What waits behind an invalid signature misses a closed block, so that faulty senders cannot take turns.
+			d.dueCount = 0
 		}
 	}
 }
@@ -116,12 +157,14 @@ func (d *draft) releaseCommitted(results []protocol.Result) {
 // half of the segments for the cutoff and for later rounds.
 func (r *Replica) streamDraft(h *height, round uint32, cutoffAt time.Duration) {
 	d := &h.draft
-	if !r.isDue(computeFlushTime(d.segmentAt, cutoffAt)) {
-		return
+	if r.isDue(computeFlushTime(d.segmentAt, cutoffAt+segmentDelay)) {
+		d.segmentAt = r.environment.Now()
+		r.requestAdvance()
+		if len(d.queued) >= minSegmentCount {
+			d.dueCount = len(d.queued)
+		}
 	}
-	d.segmentAt = r.environment.Now()
-	r.requestAdvance()
-	if d.countSendable() >= minSegmentCount && len(d.segments) < broadcast.MaxSegments/2 {
+	if len(d.segments) < broadcast.MaxSegments/2 {
 		r.flushDraft(h, round)
 	}
 }
@@ -136,28 +179,27 @@ func (d *draft) countUnverified() int {
 	return count
 }
 
-func (d *draft) countSendable() int {
-	return min(len(d.queued), maxUnverifiedCount-d.countUnverified())
-}
-
-// flushDraft sends the queued transactions in segments.
+// flushDraft sends the due transactions in segments.
 func (r *Replica) flushDraft(h *height, round uint32) {
 	d := &h.draft
-	count := d.countSendable()
+	count := min(d.dueCount, maxUnverifiedCount-d.countUnverified())
+	if count < min(d.dueCount, maxUnverifiedCount/4) {
+		return
+	}
 	for _, transactions := range splitBySize(d.queued[:count:count], broadcast.MaxSegmentSize) {
 		if h.hasSegmentCapacity(uint16(h.selfIndex), transactions.ComputeSize()) {
 			d.segments = append(d.segments, r.sendSegment(h, round, transactions))
 		}
 	}
-	d.queued = d.queued[count:]
+	d.queued, d.dueCount = d.queued[count:], d.dueCount-count
 }
 
 // splitBySize cuts transactions into runs whose encodings have at most maxSize bytes.
-func splitBySize(transactions protocol.Transactions, maxSize int) []protocol.Transactions {
-	var runs []protocol.Transactions
+func splitBySize(transactions sigverify.HintedList, maxSize int) []sigverify.HintedList {
+	var runs []sigverify.HintedList
 	start, size := 0, 4
 	for index, transaction := range transactions {
-		encodedSize := 4 + len(transaction.Bytes())
+		encodedSize := transaction.ComputeSize()
 		if size += encodedSize; size > maxSize {
 			runs = append(runs, transactions[start:index])
 			start, size = index, 4+encodedSize

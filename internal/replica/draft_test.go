@@ -7,21 +7,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/sigverify"
+	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 )
 
 func TestOneSenderCannotFillTheDraft(t *testing.T) {
 	const validatorCount = 150
 	key, nonce := protocol.GenerateKey(), uint64(0)
-	buildTransactions := func(operation protocol.Operation, paddingSize, count int) protocol.Transactions {
+	buildTransactions := func(operation protocol.Operation, paddingSize, count int) sigverify.HintedList {
 		body := protocol.NewBody(protocol.Hash{1}, 1, 0, operation, key.PublicKey())
 		body.Payload = append(body.Payload, make([]byte, paddingSize)...)
-		transactions := make(protocol.Transactions, min(count, 2*protocol.MaxPayloadSize/(paddingSize+1)))
+		transactions := make(sigverify.HintedList, min(count, 2*protocol.MaxPayloadSize/(paddingSize+1)))
 		for index := range transactions {
 			var err error
 			nonce++
 			body.Nonce = nonce
-			transactions[index], err = body.AttachSignatures(protocol.Signature{})
+			transactions[index].Transaction, err = body.AttachSignatures(protocol.Signature{})
 			require.NoError(t, err)
 		}
 		return transactions
@@ -29,17 +31,19 @@ func TestOneSenderCannotFillTheDraft(t *testing.T) {
 	for _, operation := range []protocol.Operation{protocol.Transfer{}, protocol.Signal{}} {
 		for _, paddingSize := range []int{0, protocol.MaxTransactionSize / 2} {
 			d, faulty := newDraft(), &peer{}
-			d.addTransactions(faulty, buildTransactions(operation, paddingSize, 200_000), initialBlockLimit, validatorCount)
-			d.addTransactions(faulty, buildTransactions(operation, 0, 1000), initialBlockLimit, validatorCount)
+			addTransactions := func(sender *peer, transactions sigverify.HintedList) {
+				d.addBatch(sender, wire.Forward{Transactions: transactions}, initialBlockLimit, validatorCount)
+			}
+			addTransactions(faulty, buildTransactions(operation, paddingSize, 200_000))
+			addTransactions(faulty, buildTransactions(operation, 0, 1000))
 			require.LessOrEqual(t, d.count, initialBlockLimit)
 
 			// Another sender gets its share, and its signal even beyond that.
 			const shareCount = initialBlockLimit / (4 * validatorCount)
 			expectedCount := d.count + shareCount + 1
-			d.addTransactions(&peer{}, slices.Concat(buildTransactions(protocol.Transfer{}, 0, 1000), buildTransactions(protocol.Signal{}, 0, 1)),
-				initialBlockLimit, validatorCount)
+			addTransactions(&peer{}, slices.Concat(buildTransactions(protocol.Transfer{}, 0, 1000), buildTransactions(protocol.Signal{}, 0, 1)))
 			require.GreaterOrEqual(t, d.count, expectedCount)
-			require.True(t, rules.IsSystemTransaction(d.queued[0]))
+			require.True(t, rules.IsSystemTransaction(d.queued[0].Transaction))
 			require.Equal(t, nonce, d.queued[0].Nonce())
 		}
 	}

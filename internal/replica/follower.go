@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/wire"
 )
 
 // A follower sends a batch every relayInterval, and sends a transaction to its
@@ -24,7 +25,10 @@ func (r *Replica) relayTransactions() {
 	r.isDue(r.forwarder.flushedAt + relayInterval)
 	if upstream := r.listUpstreamPeers(); len(upstream) > 0 {
 		recipient := upstream[r.current.number/(relayRetryHeights+1)%uint64(len(upstream))]
-		r.sendForward(recipient, relayHeight, r.config.Pool.TakeUnforwarded(r.current.number+relayRetryHeights, r.capacity.blockLimit))
+		transactions, _ := r.config.Pool.TakeUnforwarded(r.current.number+relayRetryHeights, r.capacity.blockLimit)
+		if len(transactions) > 0 {
+			r.sendForward(recipient, wire.Forward{Height: relayHeight, Transactions: transactions})
+		}
 	}
 }
 

@@ -6,18 +6,21 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/broadcast"
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 )
 
 const (
-	// forwardMargin is how long before the cutoff the last batch should arrive.
-	forwardMargin = 20 * time.Millisecond
+	// forwardMargin is how long before the cutoff the last batch should arrive, and
+	// maxForwardWait how long after it the proposer waits if too many have not.
+	forwardMargin  = 5 * time.Millisecond
+	maxForwardWait = 80 * time.Millisecond
 	// Batches leave every forwardInterval, counted back from finalForwardInterval
 	// before the last one. Only the last batch affects latency, and keeping it
 	// small shortens the work after the cutoff.
 	forwardInterval      = 180 * time.Millisecond
-	finalForwardInterval = 70 * time.Millisecond
+	finalForwardInterval = 90 * time.Millisecond
 
 	// relayHeight marks a follower's batch, which the recipient forwards on.
 	relayHeight = 0
@@ -32,8 +35,9 @@ type forwardTarget struct {
 // forwarder tracks the batches that this node sends to proposers.
 type forwarder struct {
 	target    forwardTarget
-	sentCount int
 	flushedAt time.Duration
+	// sentCount and creditCount are the transactions sent to target and granted by it.
+	sentCount, creditCount int
 }
 
 // advanceForwarding sends pending transactions to the proposer whose cutoff they
@@ -56,16 +60,36 @@ func (r *Replica) advanceForwarding() {
 			r.config.Pool.Requeue(target.height, math.MaxUint64)
 			f.flushedAt = 0
 		}
-		f.target, f.sentCount = target, 0
+		f.target, f.sentCount, f.creditCount = target, 0, 0
 	}
-	if !r.isDue(computeFlushTime(f.flushedAt, deadline)) {
-		return
+	if r.isDue(computeFlushTime(f.flushedAt, deadline)) {
+		r.flushBatch(deadline)
+		r.requestAdvance()
 	}
-	f.flushedAt = r.environment.Now()
-	transactions := r.config.Pool.TakeUnforwarded(target.height, r.computeForwardLimit()-f.sentCount)
-	f.sentCount += len(transactions)
-	r.sendForward(target.proposer, target.height, transactions)
-	r.requestAdvance()
+}
+
+// flushBatch forwards what the allowance and the credit permit. It asks for more
+// once half of that is needed, so that the credit arrives before the rest is used.
+func (r *Replica) flushBatch(deadline time.Duration) {
+	f := &r.forwarder
+	isAwaited := f.sentCount > 0 && f.flushedAt < deadline
+	maxCount := r.computeForwardAllowance() + f.creditCount
+	transactions, backlogCount := r.config.Pool.TakeUnforwarded(f.target.height, maxCount-f.sentCount)
+	f.flushedAt, f.sentCount = r.environment.Now(), f.sentCount+len(transactions)
+	r.findHeight(f.target.height).backlogCount = backlogCount
+	message := wire.Forward{Height: f.target.height, IsLast: f.flushedAt >= deadline, Transactions: transactions}
+	if !message.IsLast {
+		message.RequestedCount = uint32(max(0, 2*(f.sentCount+backlogCount)-maxCount))
+	}
+	if len(transactions) > 0 || (message.IsLast && isAwaited) {
+		r.sendForward(f.target.proposer, message)
+	}
+}
+
+func (r *Replica) handleCredit(sender *peer, credit wire.Credit) {
+	if f := &r.forwarder; sender == f.target.proposer && credit.Height == f.target.height {
+		f.creditCount = min(f.creditCount+int(credit.Count), protocol.MaxBlockTransactions)
+	}
 }
 
 // chooseForwardTarget returns the target and the last time at which a batch can leave for it.
@@ -77,7 +101,7 @@ func (r *Replica) chooseForwardTarget() (forwardTarget, time.Duration) {
 	target := forwardTarget{proposer: h.round.proposer, height: h.number, round: h.machine.Round()}
 	if target.proposer != nil && !h.round.isClosed && h.findLeadingCertificate() == nil {
 		deadline := computeDeadline(target.proposer, h.round.getCutoff())
-		if f.flushedAt < deadline && r.environment.Now() < deadline+forwardMargin {
+		if f.flushedAt < deadline && r.environment.Now() < deadline+maxForwardWait {
 			return target, deadline
 		}
 	}
@@ -100,28 +124,32 @@ func computeFlushTime(flushedAt, deadline time.Duration) time.Duration {
 	}
 }
 
-func (r *Replica) sendForward(recipient *peer, height uint64, transactions protocol.Transactions) {
-	for _, batch := range splitBySize(transactions, broadcast.MaxSegmentSize) {
-		if message := (wire.Forward{Height: height, Transactions: batch}); recipient == r.self {
-			r.handleForward(r.self, message)
-		} else {
-			r.environment.Send(message, recipient.key)
-		}
+// sendForward splits a large message, whose last part then holds the other fields.
+func (r *Replica) sendForward(recipient *peer, message wire.Forward) {
+	if recipient == r.self {
+		r.handleForward(r.self, message)
+		return
 	}
+	batches := splitBySize(message.Transactions, broadcast.MaxSegmentSize)
+	for ; len(batches) > 1; batches = batches[1:] {
+		r.environment.Send(wire.Forward{Height: message.Height, Transactions: batches[0]}, recipient.key)
+		message.Transactions = batches[1]
+	}
+	r.environment.Send(message, recipient.key)
 }
 
 // adoptTransactions takes over a follower's transactions as if clients had
 // submitted them here. What exceeds the pool or one block per sender is dropped.
-func (r *Replica) adoptTransactions(sender *peer, transactions protocol.Transactions) {
+func (r *Replica) adoptTransactions(sender *peer, relayed sigverify.HintedList) {
 	nowMs := max(r.environment.WallTimeMs(), r.head.Header.TimeMs+1)
-	transactions = slices.DeleteFunc(slices.Clone(transactions), func(transaction *protocol.Transaction) bool {
-		return !r.canInclude(r.head, transaction, nowMs)
-	})
+	transactions, hints := slices.DeleteFunc(slices.Clone(relayed), func(entry sigverify.Hinted) bool {
+		return !r.canInclude(r.head, entry.Transaction, nowMs)
+	}).Unzip()
 	if sender.adoptingCount > r.capacity.blockLimit {
 		return
 	}
 	sender.adoptingCount += len(transactions)
-	r.findInvalid(transactions, func(rejected []int) {
+	r.findInvalid(transactions, hints, func(rejected []int) {
 		sender.adoptingCount -= len(transactions)
 		committed, err := r.config.Chain.Log().FindExecuted(transactions, math.MaxUint64)
 		if err != nil {
@@ -130,7 +158,7 @@ func (r *Replica) adoptTransactions(sender *peer, transactions protocol.Transact
 		}
 		rejected = slices.Sorted(slices.Values(slices.Concat(rejected, committed)))
 		for index, transaction := range transactions {
-			if _, isRejected := slices.BinarySearch(rejected, index); !isRejected && r.config.Pool.Add(transaction) != nil {
+			if _, isRejected := slices.BinarySearch(rejected, index); !isRejected && r.config.Pool.Add(transaction, hints[index]) != nil {
 				return
 			}
 		}

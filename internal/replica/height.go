@@ -37,6 +37,8 @@ type height struct {
 	segmentUsage       map[uint16]segmentUsage
 	download           download
 	unverifiedSegments []*segment
+	// backlogCount is the number of transactions that this node withheld from the proposer.
+	backlogCount int
 
 	// The remaining fields are used once the height is current.
 	machine    *consensus.Machine
@@ -162,7 +164,7 @@ func (r *Replica) finishHeight(head *chain.Head, executed *chain.Executed) {
 	r.next.draft.releaseCommitted(executed.Results)
 	r.excludeDisputed()
 	r.clockSkew = r.measureClockSkew()
-	r.updateAdmissionLimit(committedCount, r.config.Pool.Requeue(0, h.number))
+	r.updateAdmissionLimit(committedCount, r.config.Pool.Requeue(0, h.number)+h.backlogCount)
 
 	cutoffAt, wasProposed := r.estimateCutoff(head)
 	if wasProposed {
@@ -193,9 +195,9 @@ func (r *Replica) addRecent(executed *chain.Executed) {
 }
 
 // estimateCutoff returns the monotonic time at which the proposer closed the
-// committed block, and whether its proposal was seen. Block time gives every
-// node the same estimate while clocks agree; the arrival of the proposal bounds
-// the error when they do not.
+// committed block, and whether its proposal was seen. Block time, less the
+// measured offset of the proposer's clock, gives every node the same estimate.
+// The arrival of the proposal bounds the error if either is wrong.
 func (r *Replica) estimateCutoff(head *chain.Head) (time.Duration, bool) {
 	now := r.environment.Now()
 	cutoffAt := now - r.computeBlockAge(head.Header.TimeMs)
@@ -205,7 +207,8 @@ func (r *Replica) estimateCutoff(head *chain.Head) (time.Duration, bool) {
 			if r.current.round.isClosed {
 				seenAt = min(seenAt, r.current.round.closedAt)
 			}
-			return min(max(cutoffAt, seenAt-maxProposalDelay), seenAt), true
+			proposer, _ := r.environment.GetPeerInfo(r.current.peers[proposed.Vote.ValidatorIndex].key)
+			return min(max(cutoffAt-proposer.ClockOffset, seenAt-maxProposalDelay), seenAt), true
 		}
 	}
 	return min(cutoffAt, now), false

@@ -42,16 +42,22 @@ func (r *Replica) proposeNewBlock(round uint32) {
 		r.buildBlock(segments, excluded, r.environment.WallTimeMs())
 		return
 	}
+	d, cutoffAt := &h.draft, h.round.getCutoff()
 	if h.round.cutoffTimeMs == 0 {
-		if !r.isDue(h.round.getCutoff()) {
-			r.streamDraft(h, round, h.round.getCutoff())
+		if !r.isDue(cutoffAt) {
+			r.streamDraft(h, round, cutoffAt)
 			return
 		}
-		h.round.cutoffTimeMs = r.environment.WallTimeMs()
-		r.flushDraft(h, round)
+		h.round.cutoffTimeMs, d.isClosed = r.environment.WallTimeMs(), false
 	}
-	if h.draft.countUnverified() == 0 {
-		r.buildBlock(slices.Clone(h.draft.segments), r.excludeRejected(h.draft.segments), h.round.cutoffTimeMs)
+	if !d.isClosed {
+		if !d.isComplete() && !r.isDue(cutoffAt+maxForwardWait) {
+			return
+		}
+		d.isClosed, d.dueCount = true, len(d.queued)
+	}
+	if r.flushDraft(h, round); d.countUnverified() == 0 {
+		r.buildBlock(slices.Clone(d.segments), r.excludeRejected(d.segments), h.round.cutoffTimeMs)
 	}
 }
 

@@ -194,6 +194,8 @@ func (r *Replica) handleWhileRunning(sender *peer, message wire.Message) {
 		r.handleDispute(sender, message)
 	case wire.Forward:
 		r.handleForward(sender, message)
+	case wire.Credit:
+		r.handleCredit(sender, message)
 	case wire.Shard:
 		r.handleShard(sender, message)
 	case wire.SegmentRequest:

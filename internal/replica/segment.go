@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"nerova.example/ledger/internal/broadcast"
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -17,6 +18,7 @@ type segment struct {
 	// Decoding sets transactions and err, then verification sets invalidIndexes.
 	decoding, verification taskState
 	transactions           protocol.Transactions
+	hints                  []sigverify.Hints
 	invalidIndexes         []int
 	err                    error
 }
@@ -41,7 +43,7 @@ func (h *height) addSegment(id protocol.Hash, header broadcast.SegmentHeader) *s
 }
 
 // sendSegment disseminates transactions as this node's next segment of h.
-func (r *Replica) sendSegment(h *height, round uint32, transactions protocol.Transactions) *segment {
+func (r *Replica) sendSegment(h *height, round uint32, transactions sigverify.HintedList) *segment {
 	header := broadcast.SegmentHeader{
 		Height: h.number, Round: round, ProposerIndex: uint16(h.selfIndex), Sequence: uint16(h.segmentUsage[uint16(h.selfIndex)].count),
 	}
@@ -52,7 +54,8 @@ func (r *Replica) sendSegment(h *height, round uint32, transactions protocol.Tra
 		panic(fmt.Sprintf("replica: own segment violates a limit: %v", err))
 	}
 	sent := h.addSegment(id, shards[0].Header)
-	sent.decoding, sent.transactions = taskDone, transactions
+	sent.decoding = taskDone
+	sent.transactions, sent.hints = transactions.Unzip()
 	h.unverifiedSegments = append(h.unverifiedSegments, sent)
 	for index, shard := range shards {
 		sent.collector.Add(shard)

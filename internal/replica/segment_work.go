@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/protocol"
 )
 
@@ -21,13 +22,14 @@ func (h *height) findSegments(ids []protocol.Hash, requiresVerification bool) []
 func (r *Replica) decodeSegment(h *height, held *segment) {
 	held.decoding = taskRunning
 	collector := held.collector.Snapshot()
-	var transactions protocol.Transactions
+	var transactions sigverify.HintedList
 	var err error
 	r.runAsync(func() error {
 		transactions, err = collector.Decode()
 		return nil
 	}, func() {
-		held.decoding, held.transactions, held.err = taskDone, transactions, err
+		held.decoding, held.err = taskDone, err
+		held.transactions, held.hints = transactions.Unzip()
 		h.unverifiedSegments = append(h.unverifiedSegments, held)
 	})
 }
@@ -49,7 +51,7 @@ func (r *Replica) advanceSegments() {
 	held, startedAt := h.unverifiedSegments[0], r.environment.Now()
 	h.unverifiedSegments, r.isVerifyingSegment = h.unverifiedSegments[1:], true
 	r.prefetch(held.transactions)
-	r.findInvalid(held.transactions, func(invalidIndexes []int) {
+	r.findInvalid(held.transactions, held.hints, func(invalidIndexes []int) {
 		held.verification, held.invalidIndexes, r.isVerifyingSegment = taskDone, invalidIndexes, false
 		if slices.Contains(h.draft.segments, held) {
 			r.banSenders(&h.draft, held)
@@ -63,10 +65,10 @@ func (h *height) isExecuting() bool {
 		slices.ContainsFunc(h.candidates, func(block *candidate) bool { return block.execution == taskRunning })
 }
 
-func (r *Replica) findInvalid(transactions protocol.Transactions, done func(invalidIndexes []int)) {
+func (r *Replica) findInvalid(transactions protocol.Transactions, hints []sigverify.Hints, done func(invalidIndexes []int)) {
 	var invalidIndexes []int
 	r.runAsync(func() error {
-		invalidIndexes = r.config.Verifier.FindInvalid(transactions, nil)
+		invalidIndexes = r.config.Verifier.FindInvalid(transactions, hints)
 		return nil
 	}, func() { done(invalidIndexes) })
 }

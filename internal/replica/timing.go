@@ -34,7 +34,7 @@ const (
 	voteGrace = 300 * time.Millisecond
 	// maxProposalDelay bounds how long before a proposal's arrival its cutoff is
 	// assumed to have been, whatever the wall clocks say.
-	maxProposalDelay = 300 * time.Millisecond
+	maxProposalDelay = 450 * time.Millisecond
 
 	// clockTolerance bounds the difference between block time and the local
 	// clock when prevoting. A node whose skew exceeds half of it does not propose.

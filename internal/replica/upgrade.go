@@ -36,7 +36,7 @@ func (r *Replica) advanceSignal() {
 	if err != nil {
 		panic(fmt.Sprintf("replica: own readiness signal is malformed: %v", err))
 	}
-	if r.config.Pool.Add(transaction) == nil {
+	if r.config.Pool.Add(transaction, nil) == nil {
 		r.signalID = transaction.ID()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -260,7 +261,7 @@ func signalFalsely(p *process, _ *host, message wire.Message) bool {
 	if s.random.drawBool(70) {
 		versions = append(versions, protocol.VersionDigest{Version: s.ledger.system.Version + 1, Digest: protocol.Hash{1}})
 	}
-	return p.pool.Add(s.signOperation(protocol.Signal{Counter: committed.Counter + 1, Versions: versions}, shortValidity, p.host.key)) == nil
+	return p.pool.Add(s.signOperation(protocol.Signal{Counter: committed.Counter + 1, Versions: versions}, shortValidity, p.host.key), nil) == nil
 }
 
 func forwardInvalidTransactions(p *process, _ *host, message wire.Message) bool {
@@ -271,6 +272,6 @@ func forwardInvalidTransactions(p *process, _ *host, message wire.Message) bool 
 	}
 	// Height 0 asks the recipient to adopt the transactions, as from a follower.
 	height := drawElement(s.random, 0, proposal.Header.Height+1)
-	s.sendMessage(p, wire.Forward{Height: height, Transactions: s.createInvalidPayload()}, s.listKeys())
+	s.sendMessage(p, wire.Forward{Height: height, Transactions: sigverify.AttachHints(s.createInvalidPayload()...)}, s.listKeys())
 	return true
 }

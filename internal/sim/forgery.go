@@ -6,6 +6,7 @@ import (
 
 	"nerova.example/ledger/internal/broadcast"
 	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -126,7 +127,7 @@ func (p *process) sendForgedSegment(block *protocol.Block, round uint32, recipie
 	id, shards, err := broadcast.EncodeSegment(s.ledger.system.Genesis, p.host.key, broadcast.SegmentHeader{
 		Height: block.Header.Height, Round: round, ProposerIndex: block.Header.ProposerIndex,
 		DataShardCount: 2, Relays: []uint16{0, 1, 2, 3, protocol.MaxValidators},
-	}, block.Transactions)
+	}, sigverify.AttachHints(block.Transactions...))
 	requireNoError(err)
 	if s.random.drawBool(25) {
 		s.incrementCounter("byzantine/inconsistent_shards")

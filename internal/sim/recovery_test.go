@@ -150,7 +150,7 @@ func TestValidatorThatDivergesWhileDrainingIsRepaired(t *testing.T) {
 	scheduleWhen(s, func() bool { return defective.process != nil && len(defective.process.rejectedBlocks) > 0 }, func() {
 		defective.stoppedUntil = s.plan.faultsEndAt + time.Second
 		// A pending transaction keeps the process running until the rejected block commits.
-		requireNoError(defective.process.pool.Add(s.createPayment(1, longValidity)))
+		requireNoError(defective.process.pool.Add(s.createPayment(1, longValidity), nil))
 		defective.process.drain()
 	})
 	counters := runScenario(t, s).Counters

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -158,7 +159,7 @@ func TestOneProposerWithWrongResultsExcludesNothing(t *testing.T) {
 			if running := defective.process; running != nil && running.build.isDefective {
 				// A forwarded transaction reaches only this proposer's own blocks.
 				running.postEvent(func() {
-					forward := wire.Forward{Height: running.height + 1, Transactions: protocol.Transactions{s.createDefectTrigger()}}
+					forward := wire.Forward{Height: running.height + 1, Transactions: sigverify.AttachHints(s.createDefectTrigger())}
 					running.receiveMessage(s.hosts[(defective.index+1)%len(s.hosts)], forward)
 				})
 			}

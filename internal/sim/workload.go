@@ -7,6 +7,7 @@ import (
 
 	"nerova.example/ledger/internal/conformance"
 	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
@@ -138,7 +139,7 @@ func (s *simulation) offerSubmission(pending *submission) {
 	if p == nil || p.host.isByzantine || p.isPaused() || p.availability.Mode == nodeinfo.ModeDraining || p.Now() >= p.availability.CurrentUntil {
 		return
 	}
-	if p.chain.Registry().Check(p.chain.Head().System, pending.transaction) == nil && p.pool.Add(pending.transaction) == nil {
+	if p.chain.Registry().Check(p.chain.Head().System, pending.transaction) == nil && p.pool.Add(pending.transaction, sigverify.ComputeHints(pending.transaction)) == nil {
 		pending.holder, pending.admittedAt = p, s.now
 	}
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"nerova.example/ledger/internal/broadcast"
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -9,8 +10,12 @@ import (
 // Forward carries admitted transactions to the expected proposer of Height, or
 // from a follower to a node that forwards them on.
 type Forward struct {
-	Height       uint64
-	Transactions protocol.Transactions
+	Height uint64
+	// IsLast means that the sender has nothing more for the cutoff of Height.
+	IsLast bool
+	// RequestedCount is the Credit that the sender asks for.
+	RequestedCount uint32
+	Transactions   sigverify.HintedList
 }
 
 // Kind implements Message.
@@ -19,12 +24,31 @@ func (Forward) Kind() Kind { return KindForward }
 // EncodeTo implements Message.
 func (m Forward) EncodeTo(w *codec.Writer) {
 	w.Uint64(m.Height)
+	w.Bool(m.IsLast)
+	w.Uint32(m.RequestedCount)
 	m.Transactions.EncodeTo(w)
 }
 
 func readForward(r *codec.Reader) Message {
-	return Forward{Height: r.Uint64(), Transactions: protocol.ReadTransactions(r)}
+	return Forward{Height: r.Uint64(), IsLast: r.Bool(), RequestedCount: r.Uint32(), Transactions: sigverify.ReadHintedList(r)}
 }
+
+// Credit lets its recipient forward Count more transactions to the proposer of Height.
+type Credit struct {
+	Height uint64
+	Count  uint32
+}
+
+// Kind implements Message.
+func (Credit) Kind() Kind { return KindCredit }
+
+// EncodeTo implements Message.
+func (m Credit) EncodeTo(w *codec.Writer) {
+	w.Uint64(m.Height)
+	w.Uint32(m.Count)
+}
+
+func readCredit(r *codec.Reader) Message { return Credit{Height: r.Uint64(), Count: r.Uint32()} }
 
 // Shard carries one erasure-coded part of a segment.
 type Shard struct{ *broadcast.Shard }

@@ -35,6 +35,7 @@ const (
 	KindBlock            Kind = 17
 	KindBlockUnavailable Kind = 18
 	KindOutline          Kind = 19
+	KindCredit           Kind = 20
 	KindAddressRequest   Kind = 24
 	KindAddresses        Kind = 25
 	KindSnapshotQuery    Kind = 32
@@ -69,6 +70,7 @@ var definitions = map[Kind]definition{
 	KindOutline:          {transport.LaneConsensus, readOutline},
 	KindDispute:          {transport.LaneConsensus, readDispute},
 	KindForward:          {transport.LaneBulk, readForward},
+	KindCredit:           {transport.LaneConsensus, readCredit},
 	KindShard:            {transport.LaneBulk, readShard},
 	KindSegmentRequest:   {transport.LaneConsensus, readSegmentRequest},
 	KindBodyRequest:      {transport.LaneConsensus, readBodyRequest},

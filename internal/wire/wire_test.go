@@ -7,6 +7,7 @@ import (
 
 	"nerova.example/ledger/internal/broadcast"
 	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -19,13 +20,14 @@ func buildSamples(tb testing.TB) []wire.Message {
 	transaction, err := protocol.NewBody(protocol.Hash{}, 1, 2, protocol.Transfer{Amount: protocol.NewAmount(3)}, key.PublicKey()).Sign(key)
 	require.NoError(tb, err)
 	transactions := protocol.Transactions{transaction}
+	hinted := sigverify.AttachHints(transaction)
 	header := protocol.Header{Version: 1, Height: 5, TransactionCount: 1, PayloadHash: transactions.ComputeHash()}
 	block := &protocol.Block{Header: header, Transactions: transactions}
 	prevote := protocol.Vote{Ballot: protocol.Ballot{Version: 1, Height: 5, Type: protocol.VotePrevote, BlockHash: header.ComputeHash()}}
 	proposal := prevote
 	proposal.Type = protocol.VoteProposal
 	certificate := protocol.Certificate{Ballot: prevote.Ballot, Signatures: []protocol.CertificateSignature{{ValidatorIndex: 2}}}
-	_, shards, err := broadcast.EncodeSegment(protocol.Hash{}, key, broadcast.SegmentHeader{DataShardCount: 1, Relays: []uint16{1, 2}}, transactions)
+	_, shards, err := broadcast.EncodeSegment(protocol.Hash{}, key, broadcast.SegmentHeader{DataShardCount: 1, Relays: []uint16{1, 2}}, hinted)
 	require.NoError(tb, err)
 	reference := wire.Reference{Height: 5, Hash: protocol.Hash{9}}
 	validators, err := protocol.NewValidatorSet([]protocol.Validator{{PublicKey: key.PublicKey(), Power: 1, Operator: "a"}})
@@ -41,7 +43,8 @@ func buildSamples(tb testing.TB) []wire.Message {
 		wire.Proposal{Vote: proposal, Header: header, Segments: []protocol.Hash{{1}}, Excluded: wire.Bitmap{5}},
 		wire.Dispute{Reference: reference, StateRoot: protocol.Hash{1}, Causes: wire.Bitmap{1}, Dependents: wire.Bitmap{2}},
 		wire.Outline{Height: 5, Round: 1, TimeMs: 2, NextVersion: 3, TransactionCount: 4, Segments: []protocol.Hash{{1}}, Excluded: wire.Bitmap{5}},
-		wire.Forward{Height: 5, Transactions: transactions},
+		wire.Forward{Height: 5, IsLast: true, RequestedCount: 3, Transactions: hinted},
+		wire.Credit{Height: 5, Count: 2},
 		wire.Shard{Shard: shards[1]},
 		wire.SegmentRequest{Reference: reference},
 		wire.BodyRequest{Reference: reference},

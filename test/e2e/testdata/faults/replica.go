@@ -6,6 +6,7 @@ import (
 	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/release"
 	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/reference"
@@ -85,7 +86,7 @@ func (r *Replica) proposeUnchecked(transactions protocol.Transactions) protocol.
 	header := empty.Header
 	header.TransactionCount, header.PayloadHash = uint32(len(transactions)), transactions.ComputeHash()
 	h.round.isBuilding = true
-	r.sendProposal(wire.Proposal{Header: header, Segments: []protocol.Hash{r.sendSegment(h, 0, transactions).id}})
+	r.sendProposal(wire.Proposal{Header: header, Segments: []protocol.Hash{r.sendSegment(h, 0, sigverify.AttachHints(transactions...)).id}})
 	r.logger.Info("injected a fault", "height", h.number)
 	return header.ComputeHash()
 }
