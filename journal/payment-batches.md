@@ -21,8 +21,30 @@ The alternatives were rejected by reasoning, not built.
 
 Receipts are stored in order of index, each without the part of its Merkle path that the previous one has.
 
+## Copies without the latest state
+
+The first version paid twice when a file was copied to another directory, or its state was replaced by an older copy. Only the ledger is common to all copies. The last option was built; the others were rejected by reasoning.
+
+| Option | Assessment |
+|---|---|
+| A registry in the user's home or beside the key | Misses another machine, and is restored from the same backup. |
+| Recognizable nonces, found in the sender's statement | The index is off by default, ends at pruning and does not prove completeness. Each run would read the sender's whole history. |
+| Recognizable nonces, found in blocks | 50 GB a day. |
+| An idempotency key in the rules | The cleanest, but a new protocol version, which does nothing for versions 1 to 3. |
+| Marker accounts | A balance exists from its first credit, also at zero, so a round trip of one unit writes a permanent bit with a proof of presence or absence. It costs two blocks, two statement entries and 49 to 65 bytes of state. |
+
+Three first ideas were wrong:
+
+- A marker created *before* the rows are recorded leaves a copy taken in between with a valid claim and no record of the rows. The claim now follows the record and precedes the signatures.
+- One marker per run misses a backup taken during the run. One per 4,096 rows would cap the rate near 2,000 rows a second. A claim covers 65,536.
+- Reading a marker's balance after the deposit does not exclude a simultaneous copy, which may already have taken its unit back. The run verifies the few blocks from its proof of absence to its deposit, and the earlier deposit wins.
+
+`--allow-duplicate` became `--label`. A payroll script would have passed the flag every month, and so paid its own copies twice. A label is itself paid only once.
+
 ## Evidence and limits
 
 `internal/batch` fails every disk operation of a run in turn, then simulates power loss, torn writes with a day's gap, or a kill followed by power loss, and compares the chain with the file. An end-to-end test kills and races real processes.
 
-Not detected: a copy paid from another directory, and a state directory replaced by an older copy.
+Another test resumes from every prefix of a journal on a second disk.
+
+Row markers are a sample of four, so a heavily edited copy in another directory can escape: with a fraction f of the paid rows changed, the probability is f to the fourth power. A marker for every row would triple the transactions.

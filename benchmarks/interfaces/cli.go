@@ -109,7 +109,7 @@ func (b *benchmark) measurePaymentFile() {
 	}
 	var lineCount lineCounter
 	measureCommand("verify %d receipts", &lineCount, func() error { return requireEqual("receipt count", b.rowCount, int(lineCount)) },
-		"receipt", "verify", batch.NewPaths(path, "").Receipts)
+		"receipt", "verify", batch.NewPaths(path, "", "").Receipts)
 	fmt.Printf("# peak KiB of these commands: %d\n", peakKiB)
 }
 

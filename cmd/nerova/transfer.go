@@ -24,7 +24,8 @@ func newTransferCommand() *cobra.Command {
 		Long: "Pay one recipient or a CSV file, and verify the receipts.\n\nWith --to:\n" + repetitionHelp + "\n\nWith --file:\n" +
 			"The columns are to, amount, and optionally asset and reference. Every row is\n" +
 			"validated before any is sent. Running the command again never pays a row twice,\n" +
-			"as long as the state directory beside the file is kept.",
+			"and a copy of a paid file is refused on any machine. To pay the same rows again\n" +
+			"on purpose, give each payment its own --label.",
 		Example: "  nerova transfer --key alice.key --to nrv5c1e... --amount 12.50 --asset EUR --receipt rent.receipts\n" +
 			"  nerova transfer --key alice.key --file payments.csv --dry-run\n" +
 			"  nerova transfer --key alice.key --file payments.csv",

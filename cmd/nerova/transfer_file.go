@@ -28,7 +28,10 @@ func addPaymentFileFlags(command *cobra.Command) *paymentFileFlags {
 	f.format = addCSVFlags(command)
 	flags.BoolVar(&f.options.IsDryRun, "dry-run", false, "validate the file and print its totals; send nothing")
 	flags.BoolVar(&f.options.RetriesFailed, "retry-failed", false, "send the rows again that have a failure receipt")
-	flags.BoolVar(&f.options.AllowsDuplicate, "allow-duplicate", false, "pay a new file although it resembles one that was paid")
+	flags.Func("label", "`name` of a recurring payment, such as 2027-01; rows are paid once for each label", func(text string) (err error) {
+		f.options.Label, err = batch.ParseLabel(text)
+		return err
+	})
 	flags.StringVar(&f.stateDirectory, "state-directory", "", "`directory` that records what was sent (default: the file's name plus .batch)")
 	return f
 }
@@ -36,7 +39,7 @@ func addPaymentFileFlags(command *cobra.Command) *paymentFileFlags {
 // selectTransferMode rejects the flags of the other mode. Ignoring --dry-run would pay.
 func selectTransferMode(command *cobra.Command, network *networkFlags) error {
 	hasFile := command.Flag("file").Changed
-	rejected, reason := []string{"decimal-separator", "dry-run", "retry-failed", "allow-duplicate", "state-directory"}, "requires --file"
+	rejected, reason := []string{"decimal-separator", "dry-run", "retry-failed", "label", "state-directory"}, "requires --file"
 	if hasFile {
 		rejected, reason = []string{"to", "amount", "reference", receiptFlag}, "cannot be combined with --file"
 	}
@@ -51,7 +54,7 @@ func selectTransferMode(command *cobra.Command, network *networkFlags) error {
 
 func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client, keyFile, defaultAsset string) (err error) {
 	options := f.options
-	options.FS, options.Ledger, options.Paths = vfs.OS, ledger, batch.NewPaths(f.path, f.stateDirectory)
+	options.FS, options.Ledger, options.Paths = vfs.OS, ledger, batch.NewPaths(f.path, options.Label, f.stateDirectory)
 	options.ReportProgress = func(message string) { printNotice(command, message) }
 	if options.Key, err = keyfile.Load(keyFile); err != nil {
 		return err

@@ -3,7 +3,8 @@
 //
 // A row's transaction is recorded durably before it is signed, and a later run
 // sends the same bytes. The row gets another transaction only after verified
-// blocks show that the previous one failed or can never execute.
+// blocks show that the previous one failed or can never execute. Markers on the
+// ledger stop a copy of the file whose record is missing or outdated.
 // journal/payment-batches.md gives the reasons.
 package batch
 
@@ -15,6 +16,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 
@@ -50,10 +52,23 @@ type Paths struct {
 	Receipts       string `json:"receipts_file"`
 }
 
-// NewPaths returns the paths beside a payment file. A stateDirectory other than
-// "" continues the batch of a file that had another name.
-func NewPaths(paymentFile, stateDirectory string) Paths {
+var labelPattern = regexp.MustCompile(`^[a-z0-9_-]{1,64}$`)
+
+// ParseLabel returns the form of text that Options.Label and NewPaths take.
+func ParseLabel(text string) (string, error) {
+	if label := strings.ToLower(text); labelPattern.MatchString(label) {
+		return label, nil
+	}
+	return "", fmt.Errorf("label is %q, expected 1 to 64 ASCII letters, digits, hyphens or underscores", text)
+}
+
+// NewPaths returns the paths beside a payment file, which differ for each label. A
+// stateDirectory other than "" continues the batch of a file that had another name.
+func NewPaths(paymentFile, label, stateDirectory string) Paths {
 	stem := strings.TrimSuffix(paymentFile, filepath.Ext(paymentFile))
+	if label != "" {
+		stem, paymentFile = stem+"."+label, paymentFile+"."+label
+	}
 	return Paths{
 		StateDirectory: filepath.Clean(cmp.Or(stateDirectory, paymentFile+stateSuffix)),
 		Results:        stem + ".results.csv", Receipts: stem + ".receipts",
@@ -70,8 +85,8 @@ type Options struct {
 	Assets []protocol.Asset
 	// RetriesFailed sends the rows again that failed in an earlier run.
 	RetriesFailed bool
-	// AllowsDuplicate starts a new batch even if it resembles an earlier one.
-	AllowsDuplicate bool
+	// Label, unless "", compares a new batch only with the batches of that label.
+	Label string
 	// IsDryRun makes the checks of a run, and sends and writes nothing.
 	IsDryRun bool
 	// ReportProgress receives a line of text about once a second.
@@ -88,6 +103,11 @@ type Batch struct {
 	unmatched        []*attempt
 	earlierPaidCount int
 	getSketch        func() []uint64
+	getSamples       func() []rowSample
+	// unmarkedSamples selects the row markers of this run's first claim.
+	unmarkedSamples []rowSample
+	// isSuperseded means that another batch or copy may have paid rows that the journal lists as unpaid.
+	isSuperseded bool
 }
 
 // Open locks and reads the state of the batch. It retains rows.
@@ -95,6 +115,7 @@ func Open(rows []Row, options Options) (*Batch, error) {
 	directory := options.Paths.StateDirectory
 	b := &Batch{options: options, rows: rows, journal: newJournal(options.FS, directory, options.Ledger.GetGenesisHash(), options.Key.PublicKey())}
 	b.getSketch = sync.OnceValue(b.computeSketch)
+	b.getSamples = sync.OnceValue(func() []rowSample { return b.sampleRows("", includeEveryRow) })
 	var err error
 	if !options.IsDryRun {
 		if err = options.FS.MkdirAll(directory); err != nil {
@@ -130,19 +151,35 @@ func (b *Batch) Close() error {
 func (b *Batch) Run(ctx context.Context) error {
 	if b.options.IsDryRun {
 		_, err := b.checkPayable(ctx, b.selectUnsentRows(b.options.RetriesFailed))
-		return cmp.Or(b.checkUnmatched(), b.checkDuplicate(), err)
+		return cmp.Or(b.checkEarlierRuns(ctx), err)
 	}
 	err := b.payRows(ctx)
+	b.isSuperseded = errors.Is(err, ErrDuplicate) || errors.Is(err, ErrOutdatedState)
 	return errors.Join(err, b.writeOutputs(ctx))
 }
 
-func (b *Batch) payRows(ctx context.Context) error {
-	if err := b.resolveFromBlocks(ctx, selectUnknown(b.unmatched)); err != nil {
-		return err
-	}
+// checkEarlierRuns requires that the journal accounts for every payment of the rows.
+func (b *Batch) checkEarlierRuns(ctx context.Context) error {
 	if err := cmp.Or(b.checkUnmatched(), b.checkDuplicate()); err != nil {
 		return err
 	}
+	_, _, err := b.checkMarkers(ctx, b.listConflictingMarkers())
+	return err
+}
+
+func (b *Batch) payRows(ctx context.Context) error {
+	if err := b.settleClaim(ctx); err != nil {
+		return err
+	}
+	if err := b.resolveFromBlocks(ctx, selectUnknown(b.unmatched)); err != nil {
+		return err
+	}
+	if err := b.checkEarlierRuns(ctx); err != nil {
+		return err
+	}
+	b.unmarkedSamples = b.sampleRows("", func(row *Row) bool {
+		return row.getStatus() != StatusPaid && (row.getStatus() != StatusFailed || b.options.RetriesFailed)
+	})
 	for pass := 0; ; pass++ {
 		if err := b.resubmitUnknown(ctx); err != nil {
 			return err

@@ -18,9 +18,12 @@ import (
 	"nerova.example/ledger/internal/vfs"
 	"nerova.example/ledger/internal/vfs/memfs"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/trie"
 )
+
+var recipient = protocol.Address{1}
 
 type fixture struct {
 	*apitest.Network
@@ -28,8 +31,9 @@ type fixture struct {
 	node    *apitest.Node
 	disk    *memfs.FS
 	options Options
-	// resultCode is the result of the transactions that payFile commits.
+	// resultCode is the result of the payments that payFile commits.
 	resultCode protocol.ResultCode
+	balances   map[protocol.Address]protocol.Amount
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -39,22 +43,50 @@ func newFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	t.Cleanup(ledger.Close)
 	f.options = Options{
-		FS: f.disk, Paths: NewPaths("/files/payments.csv", ""), Ledger: ledger, Key: protocol.GenerateKey(),
+		FS: f.disk, Paths: NewPaths("/files/payments.csv", "", ""), Ledger: ledger, Key: protocol.GenerateKey(),
 		Assets: []protocol.Asset{{Code: "EUR"}}, ReportProgress: func(string) {},
 	}
 	f.CommitBlock(apitest.BlockOptions{Writes: []trie.Entry{genesis.NewBalanceEntry(f.options.Key.PublicKey().Address(), 0, protocol.NewAmount(1000))}})
+	f.balances = map[protocol.Address]protocol.Amount{f.options.Key.PublicKey().Address(): protocol.NewAmount(1000)}
 	return f
 }
 
-// payFile runs a file with one row per amount, while blocks commit.
-func (f *fixture) payFile(amounts ...string) (Summary, error) {
+func (f *fixture) commitBlock() protocol.Checkpoint {
+	return f.CommitBlock(apitest.BlockOptions{Execute: f.executeTransfer})
+}
+
+func (f *fixture) executeTransfer(transaction *protocol.Transaction) (protocol.ResultCode, []trie.Entry) {
+	from, transfer := transaction.Signer(0).Address(), protocol.ReadTransfer(codec.NewReader(transaction.Payload()))
+	remainder, isCovered := f.balances[from].Sub(transfer.Amount)
+	if !isCovered || (transfer.To == recipient && f.resultCode != protocol.ResultSucceeded) {
+		return protocol.ResultInsufficientFunds, nil
+	}
+	f.balances[from] = remainder
+	f.balances[transfer.To], _ = f.balances[transfer.To].Add(transfer.Amount)
+	return protocol.ResultSucceeded, []trie.Entry{
+		genesis.NewBalanceEntry(from, 0, remainder), genesis.NewBalanceEntry(transfer.To, 0, f.balances[transfer.To]),
+	}
+}
+
+func (f *fixture) getLastReceived() *protocol.Transaction {
+	received := f.node.ListReceived()
+	return received[len(received)-1]
+}
+
+// openFile opens a file with one row per amount.
+func (f *fixture) openFile(amounts ...string) (*Batch, error) {
 	text := "to,amount\n"
 	for _, amount := range amounts {
-		text += fmt.Sprintf("%s,%s\n", protocol.Address{1}, amount)
+		text += fmt.Sprintf("%s,%s\n", recipient, amount)
 	}
 	rows, err := ReadRows(strings.NewReader(text), csvfile.Options{Assets: f.options.Assets}, protocol.Address{})
 	require.NoError(f.t, err)
-	b, err := Open(rows, f.options)
+	return Open(rows, f.options)
+}
+
+// payFile runs a file while blocks commit.
+func (f *fixture) payFile(amounts ...string) (Summary, error) {
+	b, err := f.openFile(amounts...)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -68,7 +100,7 @@ func (f *fixture) payFile(amounts ...string) (Summary, error) {
 		case err := <-done:
 			return b.Summarize(), err
 		case <-time.After(2 * time.Millisecond):
-			f.CommitBlock(apitest.BlockOptions{ResultCode: f.resultCode})
+			f.commitBlock()
 		}
 	}
 }
@@ -86,16 +118,24 @@ func (f *fixture) requirePaidOnce(amounts ...string) {
 	require.NoError(f.t, err)
 	require.Equal(f.t, len(amounts), summary.PaidCount)
 	require.ElementsMatch(f.t, amounts, f.listPaidAmounts())
+	f.requireRefundedDeposits()
+}
+
+func (f *fixture) requireRefundedDeposits() {
+	f.t.Helper()
+	for address, amount := range f.balances {
+		require.True(f.t, amount.IsZero() || address == recipient || address == f.options.Key.PublicKey().Address())
+	}
 }
 
 func (f *fixture) listPaidAmounts() (amounts []string) {
-	lastHeight := f.CommitBlock(apitest.BlockOptions{}).Header.Height
+	lastHeight := f.commitBlock().Header.Height
 	for block, err := range f.options.Ledger.StreamBlocks(f.t.Context(), client.BlockRange{To: lastHeight}) {
 		require.NoError(f.t, err)
 		for index, transaction := range block.Transactions {
 			decoded, err := payment.Decode(transaction.Body())
 			require.NoError(f.t, err)
-			if block.Results[index].Code == protocol.ResultSucceeded {
+			if block.Results[index].Code == protocol.ResultSucceeded && decoded.Legs[0].Credits(recipient) {
 				amounts = append(amounts, decoded.Legs[0].Amount.String())
 			}
 		}
@@ -109,8 +149,11 @@ func (f *fixture) advanceOneDay() {
 
 // leaveUnknown signs the rows, and no block receives them.
 func (f *fixture) leaveUnknown(amounts ...string) {
-	f.node.SetBehavior(apitest.Behavior{Refusal: &protocol.Refusal{Code: protocol.RefusalUnknownSender}})
+	f.options.ReportProgress = func(string) {
+		f.node.SetBehavior(apitest.Behavior{Refusal: &protocol.Refusal{Code: protocol.RefusalUnknownSender}})
+	}
 	f.requireError("unknown_sender", amounts...)
+	f.options.ReportProgress = func(string) {}
 	f.node.SetBehavior(apitest.Behavior{})
 }
 
@@ -153,7 +196,7 @@ func TestExpiredRowsAreSignedAgain(t *testing.T) {
 func TestFalseExpiryClaimCausesNoSecondPayment(t *testing.T) {
 	f := newFixture(t)
 	f.requirePaidOnce("1")
-	require.NoError(t, f.disk.Remove(f.options.Paths.StateDirectory+"/00000001.record"))
+	require.NoError(t, f.disk.Remove(f.options.Paths.StateDirectory+"/00000003.record"))
 	f.advanceOneDay()
 	f.node.SetBehavior(apitest.Behavior{EditOutcome: func(outcome *nodeinfo.Outcome) {
 		outcome.Receipt, outcome.Refusal = nil, &protocol.Refusal{Code: protocol.RefusalExpired}
@@ -184,7 +227,7 @@ func TestEditedUnknownRowWaitsForItsExpiry(t *testing.T) {
 func TestEditedUnknownRowThatCommitsLateStopsTheRun(t *testing.T) {
 	f := newFixture(t)
 	f.leaveUnknown("10")
-	f.options.ReportProgress = func(string) { f.node.Submit([][]byte{f.node.ListReceived()[0].Bytes()}, func([]nodeinfo.Outcome) {}) }
+	f.options.ReportProgress = func(string) { f.node.Submit([][]byte{f.getLastReceived().Bytes()}, func([]nodeinfo.Outcome) {}) }
 	f.requireError("no longer contains", "11")
 	f.requirePaidOnce("10")
 }
@@ -205,18 +248,15 @@ func TestCopyAndDeletedStateAreRecognized(t *testing.T) {
 	f := newFixture(t)
 	original := f.options.Paths
 	f.requirePaidOnce("1", "2", "3")
-	f.options.Paths = NewPaths("/files/payments (1).csv", "")
+	f.options.Paths = NewPaths("/files/payments (1).csv", "", "")
 	f.requireError("shares most rows", "2", "3", "4")
-	f.options.Paths = NewPaths("/files/payments (1).csv", original.StateDirectory)
+	f.options.Paths = NewPaths("/files/payments (1).csv", "", original.StateDirectory)
 	f.requirePaidOnce("1", "2", "3", "4")
 
 	f.options.Paths = original
 	require.NoError(t, f.disk.RemoveAll(original.StateDirectory))
 	f.requireError("has no record", "1")
-	f.options.AllowsDuplicate = true
-	_, err := f.payFile("1")
-	require.NoError(t, err)
-	require.Len(t, f.listPaidAmounts(), 5)
+	require.Len(t, f.listPaidAmounts(), 4)
 }
 
 func TestUnusableStateStopsTheRun(t *testing.T) {
@@ -240,13 +280,15 @@ func TestResultFileReportsAnOpenOutcome(t *testing.T) {
 	results, err := vfs.ReadFile(f.disk, f.options.Paths.Results)
 	require.NoError(t, err)
 	_, actual, _ := bytes.Cut(results, []byte("\n"))
-	require.Equal(t, fmt.Sprintf("2,%s,EUR,7,,unknown,unknown_sender: ,%s,,,\n", protocol.Address{1}, f.node.ListReceived()[0].ID()), string(actual))
+	require.Equal(t, fmt.Sprintf("2,%s,EUR,7,,unknown,unknown_sender: ,%s,,,\n", recipient, f.getLastReceived().ID()), string(actual))
 }
 
 func FuzzApplyRecord(f *testing.F) {
 	f.Add(append([]byte{recordSigned}, make([]byte, 92)...))
 	f.Add([]byte{recordExpired, 0, 0, 0, 1, 0, 0, 0, 0})
 	f.Add([]byte{recordReceipts})
+	f.Add(append([]byte{recordClaim}, codec.Encode(claim{created: []marker{{}}})...))
+	f.Add([]byte{recordClaimOutcome, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, record []byte) {
 		var j journal
 		if j.applyRecord(record) == nil {

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -26,9 +27,10 @@ const (
 var ErrDuplicate = errors.New("nothing was sent, because the file may already be paid")
 
 // checkDuplicate recognizes a file that was saved under another name, or whose
-// state was deleted. It compares the batches in the same directory.
+// state was deleted. It compares the batches in the same directory, by more rows
+// than the markers on the ledger cover.
 func (b *Batch) checkDuplicate() error {
-	if b.journal.recordCount > 0 || b.options.AllowsDuplicate {
+	if b.journal.recordCount > 0 {
 		return nil
 	}
 	fileSystem, paths := b.options.FS, b.options.Paths
@@ -54,7 +56,7 @@ func (b *Batch) checkDuplicate() error {
 	return nil
 }
 
-const duplicateAdvice = "continue the earlier batch with --state-directory, or pay every row with --allow-duplicate"
+const duplicateAdvice = "continue the earlier batch with --state-directory, or pay every row on purpose with a --label that you have not used for them, such as the month"
 
 // publishSketch makes the batch visible to others and checks again, so that of
 // two copies that start together at least one stops.
@@ -85,21 +87,40 @@ func readSketch(fileSystem vfs.FS, directory string) ([]uint64, error) {
 	return codec.Decode(encoded, func(r *codec.Reader) []uint64 { return codec.ReadList(r, sketchSize, 8, (*codec.Reader).Uint64) })
 }
 
-// computeSketch returns the smallest row hashes in order: a bottom-k MinHash.
-// It omits references, which a spreadsheet alters when it saves 007 as 7.
-func (b *Batch) computeSketch() []uint64 {
+// rowSample is a row with the hash by which copies of a file are recognized.
+type rowSample struct {
+	hash uint64
+	row  *Row
+}
+
+// sampleRows returns the included rows with the smallest distinct hashes, in order: a
+// bottom-k MinHash. The hash omits references, which a spreadsheet alters when it saves
+// 007 as 7. Markers on the ledger depend on it, so it is frozen.
+func (b *Batch) sampleRows(label string, isIncluded func(*Row) bool) (samples []rowSample) {
 	w := codec.Writer(slices.Concat(b.journal.genesis[:], b.journal.sender[:]))
+	w.ShortBytes([]byte(label))
 	prefixSize := len(w)
-	hashes := make([]uint64, len(b.rows))
 	for index := range b.rows {
-		w = w[:prefixSize]
-		b.rows[index].transfer.EncodeTo(&w)
-		digest := sha256.Sum256(w)
-		hashes[index] = binary.BigEndian.Uint64(digest[:])
+		if row := &b.rows[index]; isIncluded(row) {
+			w = w[:prefixSize]
+			row.transfer.EncodeTo(&w)
+			digest := sha256.Sum256(w)
+			samples = append(samples, rowSample{binary.BigEndian.Uint64(digest[:]), row})
+		}
 	}
-	slices.Sort(hashes)
-	hashes = slices.Compact(hashes)
-	return slices.Clone(hashes[:min(len(hashes), sketchSize)])
+	slices.SortFunc(samples, func(x, y rowSample) int { return cmp.Compare(x.hash, y.hash) })
+	samples = slices.CompactFunc(samples, func(x, y rowSample) bool { return x.hash == y.hash })
+	return slices.Clone(samples[:min(len(samples), sketchSize)])
+}
+
+func includeEveryRow(*Row) bool { return true }
+
+// computeSketch gives batches with different labels nothing in common.
+func (b *Batch) computeSketch() (hashes []uint64) {
+	for _, sample := range b.sampleRows(b.options.Label, includeEveryRow) {
+		hashes = append(hashes, sample.hash)
+	}
+	return hashes
 }
 
 // areSimilar estimates whether at least half of the smaller file's rows are in the other.

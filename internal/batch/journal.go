@@ -20,9 +20,11 @@ import (
 
 // The first byte of a record.
 const (
-	recordSigned   = 1
-	recordReceipts = 2
-	recordExpired  = 3
+	recordSigned       = 1
+	recordReceipts     = 2
+	recordExpired      = 3
+	recordClaim        = 4
+	recordClaimOutcome = 5
 )
 
 const recordSuffix = ".record"
@@ -56,6 +58,15 @@ type journal struct {
 	firstNonce  uint64
 	recordCount int
 	attempts    []*attempt
+
+	// unclaimedAsset is the asset of an attempt that no complete claim follows, or nil.
+	unclaimedAsset *protocol.AssetID
+	// pendingClaim has no recorded outcome.
+	pendingClaim      *claim
+	hasCompletedClaim bool
+	ownedMarkers      []marker
+	// sequenceNumber is the number of sequence markers in ownedMarkers.
+	sequenceNumber uint64
 }
 
 func newJournal(fs vfs.FS, directory string, genesis protocol.Hash, sender protocol.PublicKey) *journal {
@@ -124,6 +135,10 @@ func (j *journal) applyRecord(record []byte) error {
 			a := j.findAttempt(r, uint64(r.Uint32()))
 			a.status, a.cause = StatusNotSent, nil
 		}
+	case recordClaim:
+		j.pendingClaim = readClaim(r)
+	case recordClaimOutcome:
+		j.applyClaimOutcome(r)
 	default:
 		r.Failf("unknown record kind %d", kind)
 	}
@@ -138,10 +153,46 @@ func (j *journal) applySigned(r *codec.Reader) {
 		if int(index) == len(j.attempts) {
 			j.attempts = append(j.attempts, &attempt{})
 		}
-		*j.findAttempt(r, uint64(index)) = attempt{
-			instruction: readInstruction(r), index: index, expiryMs: expiryMs, signedHeight: signedHeight, status: StatusUnknown,
-		}
+		a := j.findAttempt(r, uint64(index))
+		*a = attempt{instruction: readInstruction(r), index: index, expiryMs: expiryMs, signedHeight: signedHeight, status: StatusUnknown}
+		j.unclaimedAsset = &a.transfer.Asset
 	}
+}
+
+func (j *journal) applyClaimOutcome(r *codec.Reader) {
+	owned := readMarkers(r)
+	if j.pendingClaim == nil {
+		r.Failf("record has the outcome of no claim")
+		return
+	}
+	if len(owned) == len(j.pendingClaim.created) {
+		j.unclaimedAsset, j.hasCompletedClaim = nil, true
+	}
+	if slices.ContainsFunc(owned, func(m marker) bool { return m.kind == markerSequence }) {
+		j.sequenceNumber++
+	}
+	j.pendingClaim, j.ownedMarkers = nil, append(j.ownedMarkers, owned...)
+}
+
+func (j *journal) getNextSequenceMarker() markerID {
+	return markerID{kind: markerSequence, value: j.firstNonce + j.sequenceNumber}
+}
+
+// mayOwnMarker is exact unless a claim is pending, which only a dry run leaves unsettled.
+func (j *journal) mayOwnMarker(m marker) bool {
+	return slices.Contains(j.ownedMarkers, m) || (j.pendingClaim != nil && slices.Contains(j.pendingClaim.created, m))
+}
+
+// recordClaim precedes the signing of the claim's deposits.
+func (j *journal) recordClaim(begun claim) error {
+	return j.appendRecord(append([]byte{recordClaim}, codec.Encode(begun)...))
+}
+
+// recordClaimOutcome completes the pending claim if owned holds all its markers.
+func (j *journal) recordClaimOutcome(owned []marker) error {
+	w := codec.Writer{recordClaimOutcome}
+	codec.WriteList(&w, owned)
+	return j.appendRecord(w)
 }
 
 func (j *journal) findAttempt(r *codec.Reader, index uint64) *attempt {

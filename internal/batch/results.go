@@ -63,7 +63,9 @@ func (b *Batch) Summarize() Summary {
 }
 
 // HasResults reports whether any run has signed a row, and the file accounts for every payment.
-func (b *Batch) HasResults() bool { return b.journal.recordCount > 0 && b.checkUnmatched() == nil }
+func (b *Batch) HasResults() bool {
+	return b.journal.recordCount > 0 && !b.isSuperseded && b.checkUnmatched() == nil
+}
 
 func (b *Batch) removeResults() error {
 	if err := b.options.FS.Remove(b.options.Paths.Results); err != nil {

@@ -17,10 +17,13 @@ import (
 )
 
 const (
-	// chunkSize is the number of transactions or receipts per journal record.
+	// chunkSize is the number of transactions signed at once, and of receipts per journal record.
 	chunkSize = 4096
 	// maxInFlight is below the capacity of a block, so other clients keep a share.
-	maxInFlight      = 8 * chunkSize
+	maxInFlight = 8 * chunkSize
+	// claimSize is the number of transactions per claim, which takes two blocks.
+	// They must be sent within validity, which takes 550 transactions a second.
+	claimSize        = 16 * chunkSize
 	validity         = 2 * time.Minute
 	progressInterval = time.Second
 )
@@ -104,18 +107,23 @@ type pipeline struct {
 	err error
 }
 
-func (b *Batch) submitChunks(ctx context.Context, count int, prepareChunk func(start, end int) ([]*attempt, error)) error {
+func (b *Batch) submitChunks(ctx context.Context, count int, prepareAttempts func(start, end int) ([]*attempt, error)) error {
 	// After a crash, an old result file would list paid rows as not sent.
 	if err := b.removeResults(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	p := pipeline{batch: b, outcomes: make(chan outcome, min(count, maxInFlight)), progressDue: time.Tick(progressInterval)}
-	for start := 0; start < count && p.err == nil; start += chunkSize {
-		attempts, err := prepareChunk(start, min(start+chunkSize, count))
-		if p.err = err; err == nil {
-			p.err = p.submitAttempts(ctx, attempts)
+	for start := 0; start < count && p.err == nil; start += claimSize {
+		var attempts []*attempt
+		if attempts, p.err = prepareAttempts(start, min(start+claimSize, count)); p.err == nil {
+			p.err = b.claimAttempts(ctx)
 		}
-		p.collectOutcomes(maxInFlight - chunkSize)
+		for chunk := range slices.Chunk(attempts, chunkSize) {
+			if p.err == nil {
+				p.err = p.submitAttempts(ctx, chunk)
+				p.collectOutcomes(maxInFlight - chunkSize)
+			}
+		}
 	}
 	p.collectOutcomes(0)
 	if p.recordReceipts(); p.err != nil {
@@ -175,7 +183,7 @@ func (p *pipeline) applyOutcome(received outcome) {
 		if p.unrecorded = append(p.unrecorded, received.CommittedTransaction); len(p.unrecorded) == chunkSize {
 			p.recordReceipts()
 		}
-	case isRefusal && refusal.Code == protocol.RefusalExpired, errors.Is(received.err, client.ErrExpiryUnconfirmed):
+	case isExpiryClaim(received.err):
 		p.expired = append(p.expired, received.attempt)
 	case isRefusal && refusal.Code == protocol.RefusalOverloaded: // The next pass resubmits it.
 	default:

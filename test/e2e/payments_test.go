@@ -79,18 +79,19 @@ func TestPaymentsManual(t *testing.T) {
 	output := p.requireExitCode(0, extractShellBlocks(t, "payments.md"))
 	t.Log(output)
 	require.Contains(t, output, "4 (3 recorded by earlier runs)")
+	require.Contains(t, output, "another batch that contains line")
 	require.Regexp(t, `settlement +succeeded +-1000\.00 USD`, output)
 	key, err := keyfile.Load(p.getPath("bank.key"))
 	require.NoError(t, err)
 	bank := key.PublicKey().Address()
-	require.Equal(t, "351300", p.getUnits(bank, 0))
-	require.Equal(t, "9950", p.getUnits(bank, 1))
+	require.Equal(t, "601350", p.getUnits(bank, 0))
+	require.Equal(t, "19900", p.getUnits(bank, 1))
 	p.requireExitCode(0, `ID=$(nerova receipt verify rent.receipts | awk '/^Transaction/ {print $2}')
 		nerova receipt wait "$ID" --receipt again.receipts && nerova receipt verify again.receipts "$ID"`)
 
 	listEntries := "nerova statement " + bank.String() + " | grep succeeded"
 	expected := p.requireExitCode(0, listEntries)
-	require.Equal(t, 9, strings.Count(expected, "\n"))
+	require.Equal(t, 13, strings.Count(expected, "\n"))
 	require.NoError(t, p.network.ApplyEvent(newEvent(0, scenario.Kill, 0, 1)))
 	require.Contains(t, p.requireExitCode(0, "nerova receipt verify payments.receipts"), "Verified receipts: 4")
 	require.NoError(t, p.network.ApplyEvent(newEvent(0, scenario.Start, 0, 1)))
@@ -105,7 +106,7 @@ func TestKilledAndConcurrentRunsPayEachRowOnce(t *testing.T) {
 		require.NoError(t, os.WriteFile(p.getPath("payments.csv"), []byte(header+strings.Repeat(fmt.Sprintf(rowFormat, recipient), rowCount)), 0o600))
 	}
 	writeFile("to,amount\n", "%s,0.01\n")
-	for _, recordIndex := range []int{1, 2} {
+	for _, recordIndex := range []int{1, 2, 3, 4} {
 		command := p.newShell(pay)
 		require.NoError(t, command.Start())
 		require.Eventually(t, func() bool {

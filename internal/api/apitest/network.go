@@ -115,6 +115,8 @@ type BlockOptions struct {
 	Writes        []trie.Entry
 	NextCommittee *Committee
 	NextVersion   protocol.Version
+	// Execute, if set, gives each transaction its result and its state writes.
+	Execute func(*protocol.Transaction) (protocol.ResultCode, []trie.Entry)
 }
 
 // CommitBlock commits the admitted, unexpired transactions and delivers the outcomes.
@@ -129,7 +131,7 @@ func (n *Network) CommitBlock(options BlockOptions) protocol.Checkpoint {
 		options.TimeMs = max(parent.Header.TimeMs+1, uint64(time.Now().UnixMilli()))
 	}
 	added := n.drainPool(options)
-	added.state, added.NextValidators = parent.state.ApplyWrites(options.Writes), n.committee.Set
+	added.state, added.NextValidators = added.state.ApplyWrites(options.Writes), n.committee.Set
 	added.CertifiedHeader = *signers.CertifyHeader(n.Genesis, protocol.Header{
 		Version: parent.Header.NextVersion, NextVersion: max(parent.Header.NextVersion, options.NextVersion),
 		Height: parent.Header.Height + 1, TimeMs: options.TimeMs, ParentHash: parent.Header.ComputeHash(),
@@ -147,13 +149,18 @@ func (n *Network) CommitBlock(options BlockOptions) protocol.Checkpoint {
 }
 
 func (n *Network) drainPool(options BlockOptions) *block {
-	added := &block{}
+	added := &block{state: n.blocks[len(n.blocks)-1].state}
 	for _, transaction := range n.pool {
 		id := transaction.ID()
 		if _, isCommitted := n.locations[id]; !isCommitted && id.ExpiryMs() >= options.TimeMs {
 			n.locations[id] = location{height: len(n.blocks), index: len(added.results)}
 			added.transactions = append(added.transactions, transaction)
-			added.results = append(added.results, protocol.Result{ID: id, Code: options.ResultCode})
+			result := protocol.Result{ID: id, Code: options.ResultCode}
+			if options.Execute != nil {
+				code, writes := options.Execute(transaction)
+				result.Code, added.state = code, added.state.ApplyWrites(writes)
+			}
+			added.results = append(added.results, result)
 		}
 	}
 	n.pool, added.tree = nil, protocol.NewReceiptsTree(added.results)
