@@ -27,10 +27,7 @@ require_failure() { local pattern=$1 output; shift; if output=$("$@" 2>&1); then
 var walkthroughSteps = []struct{ page, commands string }{
 	{"network-setup.md", `
 nerova-1 genesis assemble --network network.toml --balances balances.csv --output second {delta,bravo,alpha,charlie}/descriptor.toml
-diff -r genesis second
-PAYEE=$(nerova key create payee.key | awk '/^Address:/ {print $2}')
-{ echo to,asset,amount; seq -f "$PAYEE,EUR,%g.00" 1000; } > payments.csv
-nerova transfer --home alpha --key treasury.key --file payments.csv`},
+diff -r genesis second`},
 	{"followers.md", `
 wait_for_output '500500\.00' nerova balance --home reader "$PAYEE"
 until require_failure revoked nerova status --home reader --token-file bank.token; do sleep 0.5; done`},
@@ -44,17 +41,14 @@ require_output 'Status: +closed' nerova governance withdraw --home echo "$PROPOS
 	{"runbooks/upgrade.md#1.", ""},
 	{"runbooks/upgrade.md#2.", `wait_for_output 'alpha +1 of 1' nerova upgrade status --home alpha`},
 	{"runbooks/upgrade.md#3.", ""},
-	{"runbooks/rollback.md", `wait_for_output 'alpha +0 of 1' nerova upgrade status --home alpha
-nerova backup --home bravo backup`},
+	{"runbooks/rollback.md", `wait_for_output 'alpha +0 of 1' nerova upgrade status --home alpha`},
+	{"runbooks/restore.md#1.", ""},
 	{"runbooks/upgrade.md#4.", `
 wait_for_output 'Active version: +2' nerova upgrade status --home alpha
 require_failure 'requires protocol version 2' nerova-1 upgrade check --home alpha`},
-	{"runbooks/key-rotation.md", `
-stop_node bravo
-rm -r bravo/data
-nerova restore --home bravo backup
-start_node bravo nerova-2
-nerova status --home bravo --wait-for voting
+	{"runbooks/key-rotation.md", ""},
+	{"runbooks/restore.md#2.", "rm -r bravo/data"},
+	{"runbooks/restore.md#3.", `
 nerova transfer --home delta-new --key treasury.key --to "$PAYEE" --amount 0.01 --asset EUR --reference INV-1
 wait_for_output '500500\.01' nerova balance --home bravo "$PAYEE"`},
 }
