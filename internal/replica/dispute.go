@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -62,9 +63,11 @@ func (r *Replica) findUndisputedSubset() (segments []*segment, excluded wire.Bit
 			continue
 		}
 		// A subset of a block that the rules forbid may be forbidden too.
-		if block := h.findCandidate(proposed.Vote.BlockHash); block.executed == nil && block.mismatch == nil {
+		executed := h.findCandidate(proposed.Vote.BlockHash).getLocalExecution()
+		if executed == nil {
 			continue
 		}
+		r.addAffectedFailures(&named, executed)
 		excluded = slices.Clone(proposed.Excluded)
 		blockIndex := 0
 		for position := range selectTransactions(proposed.segments, nil) {
@@ -79,6 +82,33 @@ func (r *Replica) findUndisputedSubset() (segments []*segment, excluded wire.Bit
 		return proposed.segments, excluded, true
 	}
 	return nil, nil, false
+}
+
+// getLocalExecution returns the local result, whether or not it reproduced the header, or nil.
+func (block *candidate) getLocalExecution() *chain.Executed {
+	if block.mismatch != nil {
+		return block.mismatch.local
+	}
+	return block.executed
+}
+
+// addAffectedFailures adds to removed each failed transaction that follows a removed one on a chain of
+// shared keys. It may succeed in the subset, on a path whose results the two sides have not compared.
+func (r *Replica) addAffectedFailures(removed *wire.Bitmap, executed *chain.Executed) {
+	isAffected := map[protocol.Hash]bool{}
+	var keys []protocol.Hash
+	for index, transaction := range executed.Transactions {
+		keys = r.config.Chain.Registry().AppendKeys(keys[:0], r.head.System, transaction)
+		if !removed.Contains(index) && !slices.ContainsFunc(keys, func(key protocol.Hash) bool { return isAffected[key] }) {
+			continue
+		}
+		if executed.Results[index].Code != protocol.ResultSucceeded {
+			removed.Add(index)
+		}
+		for _, key := range keys {
+			isAffected[key] = true
+		}
+	}
 }
 
 func (h *height) collectNamedIndexes(blockHash protocol.Hash) wire.Bitmap {

@@ -97,12 +97,15 @@ func (s *simulation) updateOnlineStatus(target *host) {
 	}
 }
 
-// isDiverging reports whether the process has diverged, or has a defective build that rejected a block with
-// a prevote quorum. The other validators may be locked on that block, so it cannot help to commit this height.
+// isDiverging reports whether the process has diverged, or has a defective build that rejected a block with a
+// prevote quorum, unless another block has replaced that one. The others may be locked on it or have committed it.
 func (p *process) isDiverging() bool {
-	s := p.simulation
+	l := &p.simulation.ledger
 	return p.availability.Mode == nodeinfo.ModeDiverged || (p.build.isDefective && slices.ContainsFunc(p.rejectedBlocks,
-		func(hash protocol.Hash) bool { return s.votes.certifiedHeights[hash] > s.ledger.header.Height }))
+		func(hash protocol.Hash) bool {
+			height := p.simulation.votes.certifiedHeights[hash]
+			return height > l.header.Height || l.hashes[height] == hash
+		}))
 }
 
 // findSourceStart returns since when a host that is ahead of p has been connected.
