@@ -172,6 +172,14 @@ func (m *Machine) HasTimedOut(validatorIndex int, round uint32) bool {
 	return m.timeouts.hasTimedOut(validatorIndex, round)
 }
 
+// FindVote returns the block of the validator's prevote or precommit in round.
+func (m *Machine) FindVote(validatorIndex int, round uint32, voteType protocol.VoteType) (protocol.Hash, bool) {
+	if tally := m.tallies[tallyKey{round, voteType}]; tally != nil && tally.votes[validatorIndex] != nil {
+		return tally.votes[validatorIndex].Vote().BlockHash, true
+	}
+	return protocol.Hash{}, false
+}
+
 // ListPrevoters returns the indexes of the validators that prevoted the block in round.
 func (m *Machine) ListPrevoters(round uint32, blockHash protocol.Hash) []int {
 	var indexes []int

@@ -88,9 +88,12 @@ func (r *Replica) recordFailedRound() {
 
 // recordFailedProposals follows an empty block of a leaderless round. Without
 // it, a network too slow for its timeouts would commit only empty blocks. Longer
-// timeouts stretch the 5 s bound, so they come only once blocks cannot shrink much more.
+// timeouts delay the next round, so they come only once blocks cannot shrink much more.
 func (r *Replica) recordFailedProposals() {
-	if h, c := r.current, &r.capacity; h.attemptedRoundCount >= 2 && h.lastAttemptCount <= 4*minBlockLimit && !h.hasRejection() && h.hasAvailableQuorum() {
+	h, c := r.current, &r.capacity
+	// A long first round leaves no time for a second attempt.
+	wasTooSlow := h.attemptedRoundCount >= 2 || (h.attemptedRoundCount == 1 && h.decidedAt-h.beganAt > r.getBlockInterval()+proposerBudget)
+	if wasTooSlow && h.lastAttemptCount <= 4*minBlockLimit && !h.hasRejection() && h.hasAvailableQuorum() {
 		c.slowHeightCount = min(maxTimeoutIncrements, c.slowHeightCount+1)
 	}
 }

@@ -100,6 +100,7 @@ func (r *Replica) advanceHandshake() {
 	// The other validators may be starting too, so leave them time to connect.
 	r.progressAt = r.environment.Now()
 	r.current.round.proposeAt = max(r.current.round.proposeAt, r.progressAt+collectionDelay)
+	r.current.postponeLeaderlessRound(proposerBudget)
 	r.logger.Info("completed the restart handshake", "height", r.head.Header.Height, "fence_height", state.fenceHeight)
 }
 

@@ -52,6 +52,8 @@ type height struct {
 	attemptedRoundCount, lastAttemptCount int
 	executionDuration                     time.Duration
 	ownExecutionCount                     int
+	// leaderlessAt is when the round before the next leaderless round ends at the latest.
+	leaderlessAt time.Duration
 	// decidedAt is when the commit certificate became known.
 	decidedAt time.Duration
 	// disputes is indexed like validators.
@@ -177,6 +179,7 @@ func (r *Replica) finishHeight(head *chain.Head, executed *chain.Executed) {
 	} else {
 		r.beginHeight(cutoffAt + r.getBlockInterval())
 	}
+	r.scheduleLeaderlessRound(h.estimateFirstCommit())
 	r.notifyFollowers(h)
 	r.requestMissedStatuses(h)
 	r.replayDeferred()

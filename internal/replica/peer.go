@@ -20,6 +20,8 @@ const (
 type peer struct {
 	key         protocol.PublicKey
 	isConnected bool
+	// heardAt is when its last message arrived.
+	heardAt time.Duration
 	// status is the last one received; votes raise its Height. It is a claim.
 	status wire.Status
 	// leadHeight is the last height that the peer claimed before this node committed it.

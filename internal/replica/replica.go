@@ -109,6 +109,7 @@ func New(config Config, environment Environment, observer Observer) (*Replica, e
 	r.self.status = wire.Status{Release: uint16(config.Release), Versions: r.listSignaledVersions()}
 	r.next = r.newHeight(r.head.Header.Height+1, r.head.System.Validators)
 	r.beginHeight(environment.Now())
+	r.scheduleLeaderlessRound(environment.Now())
 	return r, errors.Join(r.loadDivergence(), r.loadEvidence())
 }
 
@@ -142,6 +143,7 @@ func (r *Replica) HandleMessage(from protocol.PublicKey, message wire.Message) {
 		return
 	}
 	sender := r.getPeer(from)
+	sender.heardAt = r.environment.Now()
 	if !r.handleInAnyMode(sender, message) && !r.isStopped() {
 		r.handleWhileRunning(sender, message)
 	}

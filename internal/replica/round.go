@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/consensus"
@@ -38,6 +37,8 @@ type round struct {
 	cutoffTimeMs uint64
 	// isBuilding is set once this node has begun its own or the empty block.
 	isBuilding bool
+	// isResumed means that an earlier process voted in this round. Its proposals and segments are lost.
+	isResumed bool
 }
 
 // getCutoff returns proposeAt, or a slightly later time if a replacement proposer
@@ -61,12 +62,18 @@ func (r *Replica) trackProposer() {
 
 func (r *Replica) enterRound(number uint32) {
 	now := r.environment.Now()
-	r.recordFailedRound()
+	// A round that was cut short says nothing about the size of its block.
+	if now >= r.current.round.proposeAt+proposalTimeout {
+		r.recordFailedRound()
+	}
 	// The local clock may have failed the round, which the peers must learn before the height ends.
 	r.clockSkew = r.measureClockSkew()
 	r.current.round = round{chooseAt: now + timeoutGrace, proposeAt: now + collectionDelay}
 	if consensus.IsLeaderless(number) {
 		r.current.round.proposeAt = now + timeoutGrace
+	} else if consensus.IsLeaderless(number - 1) {
+		// The failed leaderless round has used part of the 5 s, so the next two rounds share one timeout.
+		r.current.postponeLeaderlessRound(roundTimeout)
 	}
 	r.logger.Warn("entered a later round", "height", r.current.number, "round", number)
 	r.requestAdvance()
@@ -161,55 +168,10 @@ func (r *Replica) ranksWithin(liveCount int, h *height, round uint32, proposerIn
 		h.getRanking(round).IsWithinFirst(liveCount, int(proposerIndex), r.getLivenessTest(h, round))
 }
 
-// isNearQuorum reports whether a proposal lacks the prevotes of at most 2% of
-// power in a large set, and no validator is known to reject it.
-func (h *height) isNearQuorum() bool {
-	if len(h.peers) < minNearQuorumValidatorCount || h.hasRejection() {
-		return false
-	}
-	return slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
-		return h.validators.IsQuorum(h.sumPrevotePower(proposed.Vote.Round, proposed.Vote.BlockHash) + h.validators.TotalPower()/50)
-	})
-}
-
 func (h *height) sumPrevotePower(round uint32, blockHash protocol.Hash) uint64 {
 	var power uint64
 	for _, index := range h.machine.ListPrevoters(round, blockHash) {
 		power += h.validators.At(index).Power
 	}
 	return power
-}
-
-// computeScale returns 1 for up to referenceValidatorCount validators, and one more
-// for each further multiple. A larger set needs longer for each voting phase, and
-// its resends would saturate the validators that are late because they are busy.
-func (h *height) computeScale() int { return 1 + (len(h.peers)-1)/referenceValidatorCount }
-
-func (r *Replica) advanceRoundTimers() {
-	h := r.current
-	if h.machine.CommitCertificate() != nil {
-		return
-	}
-	timeout, incrementCount := roundTimeout, int(h.machine.Round()/3)+r.capacity.slowHeightCount
-	if !h.round.isClosed && h.machine.Step() == 0 && !consensus.IsLeaderless(h.machine.Round()) {
-		timeout = proposalTimeout
-	} else if h.machine.Round() == 0 && incrementCount == 0 {
-		timeout += firstRoundAllowance
-		if r.environment.Now() >= h.round.proposeAt+timeout && h.isNearQuorum() {
-			timeout += nearQuorumAllowance
-		}
-	}
-	extension := timeoutIncrement * time.Duration(min(maxTimeoutIncrements, incrementCount+h.computeScale()-1))
-	if h.machine.IsVoting() && h.machine.Step() < protocol.VoteTimeout && r.isDue(h.round.proposeAt+timeout+extension) {
-		r.logger.Warn("round timed out", "height", h.number, "round", h.machine.Round(),
-			"has_proposal", h.round.hasProposal, "transaction_count", h.round.transactionCount, "step", int(h.machine.Step()))
-		h.machine.TimeOut()
-		r.performEffects()
-	}
-	// Resends do not slow down with the timeouts: they end a long round as soon as the network recovers.
-	if r.isDue(max(h.round.proposeAt, h.round.resentAt, h.round.votedAt) + resendInterval*time.Duration(h.computeScale()*h.computeScale())) {
-		h.round.resentAt = r.environment.Now()
-		r.environment.Send(r.self.status, r.listConnectedKeys()...)
-		r.sendOwnVotes(h.otherKeys...)
-	}
 }

@@ -2,26 +2,21 @@ package replica
 
 import "time"
 
-// With 1 s blocks the longest path through two failed rounds and a leaderless
-// round is interval + 2 roundTimeout + firstRoundAllowance + collectionDelay +
-// timeoutGrace = 4.47 s, plus two message delays, which keeps the 5 s bound.
 const (
+	// proposerBudget, added to the block interval, is the time from a commit until the leaderless round
+	// of the next height at the latest. With 1 s blocks that leaves this round 1 s of the promised 5 s.
+	proposerBudget = 3 * time.Second
 	// proposalTimeout ends a round in which no proposal arrives, and
 	// roundTimeout any other. Both run from the time that the proposal is due.
 	proposalTimeout = 800 * time.Millisecond
 	roundTimeout    = 1300 * time.Millisecond
 	// firstRoundAllowance extends roundTimeout in round 0. With a bare quorum the
 	// slowest validator decides, and a later round would need it just the same.
-	// The first timeoutIncrement replaces it: with both, the height after an empty block could exceed 5 s.
 	firstRoundAllowance = 400 * time.Millisecond
-	// nearQuorumAllowance extends it further while only the last few votes are
-	// missing. That leaves time for one more round within 5 s, not for two.
+	// nearQuorumAllowance extends it further while only the last few votes are missing.
 	nearQuorumAllowance = 800 * time.Millisecond
-	// minNearQuorumValidatorCount is the smallest set with that allowance. In a smaller
-	// one an ordinary split vote, such as 4 of 6, is within 2% of a quorum.
-	minNearQuorumValidatorCount = 50
-	// timeoutIncrement is added to both for each leaderless round that failed,
-	// and for each recent height whose proposals were too slow.
+	// timeoutIncrement extends a round that can still commit, once for each leaderless
+	// round that failed and for each recent height whose proposals were too slow.
 	timeoutIncrement     = 500 * time.Millisecond
 	maxTimeoutIncrements = 40
 	// timeoutGrace is how long after a round opens the timeouts of the previous

@@ -47,6 +47,7 @@ func (r *Replica) advanceVoting() {
 	}
 	r.announceStatus()
 	r.performEffects()
+	h.round.isResumed = last != nil && last.Round == h.machine.Round()
 }
 
 // restoreLock verifies the recorded lock and loads the saved block bodies.
@@ -69,6 +70,10 @@ func (r *Replica) handleVote(sender *peer, message wire.Vote) {
 	if vote.Height > h.number {
 		r.deferMessage(sender, message)
 		return
+	}
+	if vote.Height < h.number && vote.Type == protocol.VoteTimeout {
+		// The sender missed a commit, and would otherwise learn of it only after its next resend.
+		r.environment.Send(r.self.status, sender.key)
 	}
 	if r.addVote(sender, vote, message.Certificate) {
 		r.performEffects()

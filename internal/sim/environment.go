@@ -87,7 +87,7 @@ func (p *process) Send(message wire.Message, recipients ...protocol.PublicKey) {
 func (p *process) GetPeerInfo(peer protocol.PublicKey) (transport.PeerInfo, bool) {
 	for _, remote := range p.simulation.hostsByKey[peer] {
 		if p.links[remote.index] != nil {
-			return transport.PeerInfo{RoundTrip: getRoundTrip(p.host, remote), ClockOffset: remote.getClockOffset() - p.host.getClockOffset()}, true
+			return transport.PeerInfo{RoundTrip: p.simulation.getRoundTrip(p.host, remote), ClockOffset: remote.getClockOffset() - p.host.getClockOffset()}, true
 		}
 	}
 	return transport.PeerInfo{}, false

@@ -23,8 +23,8 @@ var roundTripsMs = [5][5]int{
 	{160, 100, 200, 200, 1},
 }
 
-func getRoundTrip(first, second *host) time.Duration {
-	return time.Duration(roundTripsMs[first.region][second.region]) * time.Millisecond
+func (s *simulation) getRoundTrip(first, second *host) time.Duration {
+	return time.Duration(roundTripsMs[first.region][second.region])*time.Millisecond + 2*s.addedLatency
 }
 
 // link is one process's end of a session.
@@ -131,6 +131,6 @@ func (s *simulation) closeLinks(local *process) {
 }
 
 func (s *simulation) drawLatency(source, destination *host) time.Duration {
-	latency := getRoundTrip(source, destination) / 2
+	latency := s.getRoundTrip(source, destination) / 2
 	return s.random.drawDuration(latency, latency+latency/10+time.Millisecond)
 }

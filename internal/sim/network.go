@@ -48,6 +48,9 @@ func (p *process) countSend(kind wire.Kind) {
 
 func (s *simulation) transmitMessage(sender *process, established *link, message wire.Message, size int) {
 	source, destination := sender.host, established.remote.host
+	if s.dropsMessage != nil && s.dropsMessage(source, destination, message) {
+		return
+	}
 	isAffected := func(sourceUntil, destinationUntil time.Duration) bool {
 		return s.now < max(sourceUntil, destinationUntil) && s.random.drawBool(messageFaultPercent)
 	}

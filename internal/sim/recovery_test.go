@@ -121,7 +121,7 @@ func TestDisputeInBareQuorumDoesNotRaiseTimeouts(t *testing.T) {
 	require.Less(t, measureEmptyBlockGap(t, true), 4420*time.Millisecond)
 }
 
-func TestFirstTimeoutIncrementReplacesAllowance(t *testing.T) {
+func TestFirstTimeoutIncrementKeepsTheBound(t *testing.T) {
 	require.Less(t, measureEmptyBlockGap(t, false), maxBlockGap)
 }
 

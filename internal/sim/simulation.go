@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/sigverify"
+	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 )
 
@@ -82,6 +83,9 @@ type simulation struct {
 	// voteLossPercents is indexed by vote type.
 	voteLossPercents [protocol.VoteTimeout + 1]uint64
 	voteLossUntil    time.Duration
+	// Only scenarios set these. addedLatency delays every message, and dropsMessage selects lost ones.
+	addedLatency time.Duration
+	dropsMessage func(source, destination *host, message wire.Message) bool
 	// verifier memoizes a pure function, so all processes share it to save CPU time.
 	verifier *sigverify.Verifier
 

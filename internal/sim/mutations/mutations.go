@@ -20,7 +20,7 @@ var mutations = []mutation{
 		"StartVoting(last, lock)", "StartVoting(last, nil)"},
 	{"timeouts_of_a_third_not_joined", "internal/consensus/machine.go",
 		"m.validators.ExceedsOneThird", "m.validators.IsQuorum"},
-	{"votes_never_resent", "internal/replica/round.go",
+	{"votes_never_resent", "internal/replica/timeout.go",
 		"r.sendOwnVotes(h.otherKeys...)", ""},
 	{"vote_sent_before_fsync", "internal/signer/slot_file.go",
 		"err := vfs.WriteDurably(f.file, ", "_, err := f.file.WriteAt("},
@@ -48,7 +48,7 @@ var mutations = []mutation{
 	{"disputes_ignored", "internal/replica/dispute.go",
 		"dispute.Height != h.number", "true"},
 	{"subset_of_forbidden_block_proposed", "internal/replica/dispute.go",
-		"block.mismatch == nil", "false"},
+		"executed == nil {\n\t\t\tcontinue", "executed == nil {\n\t\t\texecuted = &chain.Executed{}"},
 	{"one_proposer_excludes_transactions", "internal/replica/dispute.go",
 		"!h.hasSupport(block.hash)", "false"},
 }

@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/consensus"
+	"nerova.example/ledger/protocol"
+)
+
+// advanceRoundTimers times out of the current round, and repeats the own votes while it is stalled.
+func (r *Replica) advanceRoundTimers() {
+	h := r.current
+	if h.machine.CommitCertificate() != nil {
+		return
+	}
+	if h.machine.IsVoting() && h.machine.Step() < protocol.VoteTimeout && r.isRoundOver() {
+		r.logger.Warn("round timed out", "height", h.number, "round", h.machine.Round(),
+			"has_proposal", h.round.hasProposal, "transaction_count", h.round.transactionCount, "step", int(h.machine.Step()))
+		h.machine.TimeOut()
+		r.performEffects()
+	}
+	// Resends do not slow down with the timeouts: they end a long round as soon as the network recovers.
+	if r.isDue(max(h.round.proposeAt, h.round.resentAt, h.round.votedAt) + h.computeResendInterval()) {
+		h.round.resentAt = r.environment.Now()
+		r.environment.Send(r.self.status, r.listConnectedKeys()...)
+		r.sendOwnVotes(h.otherKeys...)
+	}
+}
+
+// isRoundOver applies the two rules that keep the 5 s bound whatever the timeouts have grown to.
+// The round before a leaderless one ends at leaderlessAt, and a round outlasts
+// its base timeout only while it can still commit.
+func (r *Replica) isRoundOver() bool {
+	h := r.current
+	if consensus.IsLeaderless(h.machine.Round()+1) && r.isDue(h.leaderlessAt) {
+		return true
+	}
+	if !r.isDue(h.round.proposeAt + h.computeBaseTimeout()) {
+		return false
+	}
+	return r.isDue(h.round.proposeAt+h.computeBaseTimeout()+r.computeExtension()) || !r.canRoundCommit()
+}
+
+func (h *height) computeBaseTimeout() time.Duration {
+	timeout := roundTimeout
+	if !h.round.isClosed && h.machine.Step() == 0 && !consensus.IsLeaderless(h.machine.Round()) {
+		timeout = proposalTimeout
+	} else if h.machine.Round() == 0 {
+		timeout += firstRoundAllowance
+	}
+	return timeout + h.computeScaleAllowance()
+}
+
+// computeExtension returns by how much the current round may outlast its base timeout.
+func (r *Replica) computeExtension() time.Duration {
+	h := r.current
+	extension := timeoutIncrement * time.Duration(min(maxTimeoutIncrements, int(h.machine.Round()/3)+r.capacity.slowHeightCount))
+	if h.machine.Round() == 0 && h.isNearQuorum() {
+		return max(extension, nearQuorumAllowance)
+	}
+	return extension
+}
+
+// isNearQuorum reports whether a proposal lacks the prevotes of at most 2% of power.
+func (h *height) isNearQuorum() bool {
+	return slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
+		return h.validators.IsQuorum(h.sumPrevotePower(proposed.Vote.Round, proposed.Vote.BlockHash) + h.validators.TotalPower()/50)
+	})
+}
+
+// canRoundCommit reports whether slowness alone can explain that the round has not committed: a
+// quorum is still in the round, its prevotes are not split, and this node refuses nothing.
+func (r *Replica) canRoundCommit() bool {
+	h, round := r.current, r.current.machine.Round()
+	highest := h.machine.HighestCertificate()
+	// With a prevote certificate, the prevoters of other blocks precommit too.
+	isCertified := highest != nil && highest.Ballot().Round == round
+	var openPower, leadingPower uint64
+	prevotePower := map[protocol.Hash]uint64{}
+	for index := range h.peers {
+		if !r.isInRound(index) {
+			continue
+		}
+		if blockHash, hasPrevoted := h.machine.FindVote(index, round, protocol.VotePrevote); hasPrevoted && !isCertified {
+			prevotePower[blockHash] += h.validators.At(index).Power
+			leadingPower = max(leadingPower, prevotePower[blockHash])
+		} else {
+			openPower += h.validators.At(index).Power
+		}
+	}
+	return h.validators.IsQuorum(openPower+leadingPower) && r.expectsToPrecommit()
+}
+
+// isInRound reports whether the validator has precommitted in the current round, or still may.
+func (r *Replica) isInRound(validatorIndex int) bool {
+	h, round, validator := r.current, r.current.machine.Round(), r.current.peers[validatorIndex]
+	_, hasPrevoted := h.machine.FindVote(validatorIndex, round, protocol.VotePrevote)
+	_, hasPrecommitted := h.machine.FindVote(validatorIndex, round, protocol.VotePrecommit)
+	// A running validator repeats its status every resend interval from the cutoff on.
+	silentAt := max(validator.heardAt, h.round.proposeAt) + 2*h.computeResendInterval() + r.getRoundTrip(validator)
+	isResponsive := validator == r.self || (validator.isConnected && !r.isDue(silentAt))
+	return hasPrecommitted ||
+		(isResponsive && !h.machine.HasTimedOut(validatorIndex, round) && (hasPrevoted || h.isAvailable(validatorIndex)))
+}
+
+// expectsToPrecommit reports whether this node lacks only messages or local work that are under way.
+// Peers cannot tell its refusal from slowness, so it must time out for them to stop waiting.
+func (r *Replica) expectsToPrecommit() bool {
+	h, round := r.current, r.current.machine.Round()
+	if highest := h.machine.HighestCertificate(); highest != nil {
+		if certified := h.findCandidate(highest.Ballot().BlockHash); certified != nil && certified.err != nil {
+			return false
+		}
+	}
+	return !h.round.isResumed && (h.machine.Step() >= protocol.VotePrevote || consensus.IsLeaderless(round) || r.isAwaitingBlock())
+}
+
+// isAwaitingBlock reports whether the round's block may still be on its way or being checked.
+// It requires that this node has not prevoted.
+func (r *Replica) isAwaitingBlock() bool {
+	h, round := r.current, r.current.machine.Round()
+	proposerIndex := slices.Index(h.peers, h.round.proposer)
+	for _, proposed := range h.proposals {
+		vote := proposed.Vote
+		if vote.Round != round || !r.ranksWithin(plausibleProposerCount, h, round, vote.ValidatorIndex) {
+			continue
+		}
+		if h.isChecked(proposed) {
+			return false
+		}
+		if r.ranksWithin(1, h, round, vote.ValidatorIndex) {
+			proposerIndex = int(vote.ValidatorIndex)
+		}
+	}
+	if proposerIndex < 0 || h.machine.HasTimedOut(proposerIndex, round) || !r.isInRound(proposerIndex) {
+		return false
+	}
+	// A proposal precedes its proposer's prevote.
+	_, hasPrevoted := h.machine.FindVote(proposerIndex, round, protocol.VotePrevote)
+	return h.round.hasProposal || !hasPrevoted
+}
+
+// isChecked reports whether no work on the proposal remains.
+func (h *height) isChecked(proposed *proposal) bool {
+	if block := h.findCandidate(proposed.Vote.BlockHash); block != nil {
+		return block.execution == taskDone && block.saving == taskDone
+	}
+	return proposed.assembly == taskDone && proposed.Certificate == nil
+}
+
+// scheduleLeaderlessRound starts the current height's budget at parentCommittedAt. A
+// connected node learns of a commit within one resend, so an earlier time means an outage.
+func (r *Replica) scheduleLeaderlessRound(parentCommittedAt time.Duration) {
+	h := r.current
+	startedAt := max(parentCommittedAt, h.beganAt-resendInterval)
+	h.leaderlessAt = startedAt + max(r.getBlockInterval(), time.Second) + proposerBudget + 2*h.computeScaleAllowance()
+}
+
+// estimateFirstCommit returns how early another node may have committed the decided height.
+func (h *height) estimateFirstCommit() time.Duration {
+	switch {
+	case h.round.votedAt != 0 && h.machine.Step() < protocol.VoteTimeout:
+		return h.round.votedAt
+	case h.download.certificate != nil:
+		return 0
+	}
+	return h.decidedAt
+}
+
+// postponeLeaderlessRound leaves rounds with a proposer at least budget from the current cutoff.
+func (h *height) postponeLeaderlessRound(budget time.Duration) {
+	h.leaderlessAt = max(h.leaderlessAt, h.round.proposeAt+budget+2*h.computeScaleAllowance())
+}
+
+// computeScale returns 1 for up to referenceValidatorCount validators, and one more
+// for each further multiple. A larger set needs longer for each voting phase, and
+// its resends would saturate the validators that are late because they are busy.
+func (h *height) computeScale() int { return 1 + (len(h.peers)-1)/referenceValidatorCount }
+
+func (h *height) computeScaleAllowance() time.Duration {
+	return timeoutIncrement * time.Duration(h.computeScale()-1)
+}
+
+func (h *height) computeResendInterval() time.Duration {
+	return resendInterval * time.Duration(h.computeScale()*h.computeScale())
+}
