@@ -1,106 +1,89 @@
 package sigverify
 
 import (
-	"crypto/rand"
-	"slices"
+	"sync"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
+	"filippo.io/edwards25519"
 
 	"nerova.example/ledger/protocol"
 )
 
 const (
-	// minBatchSize is the number of equations from which their weighted sum is
-	// faster than individual verification.
-	minBatchSize = 3
-	// groupSize is the number of equations of a failed batch that are retested together.
-	groupSize = 16
+	// minBatchSize is the number of signatures from which the sum of their
+	// equations is faster than individual verification.
+	minBatchSize = 5
+	// Where more than one in denseInvalidPeriod signatures is invalid, bisection
+	// costs more than individual verification.
+	denseInvalidPeriod = 32
+	// minDenseInvalidCount invalid signatures are needed to estimate their density.
+	minDenseInvalidCount = 4
 )
 
+var (
+	identity = edwards25519.NewIdentityPoint()
+	// systemPool saves the allocation of 400 bytes for each signature and of the buckets.
+	systemPool = sync.Pool{New: func() any { return new(equationSystem) }}
+)
+
+// batch is the verification of some signatures of a call on one goroutine.
+type batch struct {
+	transactions protocol.Transactions
+	checks       []signatureCheck
+	system       *equationSystem
+	// invalidCount is the number of equations found unsatisfied so far.
+	invalidCount int
+}
+
 // verifyBatch sets isValid on each check whose signature is valid.
-func verifyBatch(transactions protocol.Transactions, checks []signatureCheck) {
-	equations := decodeEquations(transactions, checks)
-	if len(equations) < minBatchSize {
-		verifyIndividually(equations)
+func verifyBatch(transactions protocol.Transactions, hints []Hints, checks []signatureCheck) {
+	b := batch{transactions: transactions, checks: checks}
+	if len(checks) < minBatchSize {
+		for index := range checks {
+			b.verifyIndividually(&checks[index])
+		}
 		return
 	}
-	random := make([]byte, len(equations)*weightSize)
-	rand.Read(random)
-	for index := range equations {
-		equations[index].setWeight([weightSize]byte(random[index*weightSize:]))
+	b.system = systemPool.Get().(*equationSystem)
+	defer systemPool.Put(b.system)
+	b.system.load(transactions, hints, checks)
+	if count := len(b.system.equations); count > 0 {
+		b.resolveRange(0, count, b.system.computeResidual(0, count))
 	}
-	switch residual := computeResidual(equations); {
-	case residual.IsSmallOrder():
-		markValid(equations)
-	case len(equations) <= groupSize:
-		verifyIndividually(equations)
+}
+
+// resolveRange sets the results of the equations in [start, end), whose sum is
+// residual. It bisects a failed range, and obtains the residual of the second
+// half by a subtraction.
+func (b *batch) resolveRange(start, end int, residual *edwards25519.Point) {
+	equations := b.system.equations[start:end]
+	switch {
+	case residual.Equal(identity) == 1:
+		for index := range equations {
+			b.checks[equations[index].checkIndex].isValid = true
+		}
+	case len(equations) < 2*minBatchSize || b.areInvalidDense(end):
+		for index := range equations {
+			b.verifyIndividually(&b.checks[equations[index].checkIndex])
+		}
 	default:
-		verifyGroups(equations, residual)
+		middle := (start + end) / 2
+		firstResidual := b.system.computeResidual(start, middle)
+		residual.Subtract(residual, firstResidual)
+		b.resolveRange(start, middle, firstResidual)
+		b.resolveRange(middle, end, residual)
 	}
 }
 
-// decodeEquations omits the checks whose key or signature cannot be decoded, so
-// that they stay invalid without failing the batch.
-func decodeEquations(transactions protocol.Transactions, checks []signatureCheck) []equation {
-	equations := make([]equation, 0, len(checks))
-	keyPoints := make([]curve.EdwardsPoint, len(checks))
-	var (
-		key        protocol.PublicKey
-		keyPoint   *curve.EdwardsPoint
-		isKeyValid bool
-	)
-	for index, check := range checks {
-		transaction, signerIndex := transactions[check.transactionIndex], int(check.signerIndex)
-		if signer := transaction.Signer(signerIndex); index == 0 || signer != key {
-			key, keyPoint = signer, &keyPoints[index]
-			isKeyValid = decodeKey(keyPoint, key)
-		}
-		decoded := equation{key: keyPoint, check: &checks[index]}
-		if isKeyValid && decoded.decodeSignature(key, transaction.ID().Digest(), transaction.Signature(signerIndex)) {
-			equations = append(equations, decoded)
-		}
-	}
-	return equations
+// areInvalidDense counts the unresolved equations before end as valid, so a
+// sender who sorts a few invalid signatures first cannot disable the bisection.
+func (b *batch) areInvalidDense(end int) bool {
+	return b.invalidCount >= minDenseInvalidCount && b.invalidCount*denseInvalidPeriod > end
 }
 
-// verifyGroups finds the valid equations of a batch whose residual is not of
-// small order. It subtracts each failed group's residual from the batch's and
-// stops once the remainder has small order, which proves the later groups valid.
-func verifyGroups(equations []equation, residual *curve.EdwardsPoint) {
-	remaining, previousInvalidCount := equations, 0
-	for group := range slices.Chunk(equations, groupSize) {
-		remaining = remaining[len(group):]
-		if previousInvalidCount > 1 {
-			// Where invalid signatures are dense, a group's residual only adds cost.
-			previousInvalidCount = verifyIndividually(group)
-			continue
-		}
-		groupResidual := computeResidual(group)
-		if groupResidual.IsSmallOrder() {
-			markValid(group)
-			continue
-		}
-		previousInvalidCount = verifyIndividually(group)
-		if residual.Sub(residual, groupResidual).IsSmallOrder() {
-			markValid(remaining)
-			return
-		}
-	}
-}
-
-func verifyIndividually(equations []equation) (invalidCount int) {
-	for index := range equations {
-		equation := &equations[index]
-		equation.check.isValid = equation.isSatisfied()
-		if !equation.check.isValid {
-			invalidCount++
-		}
-	}
-	return invalidCount
-}
-
-func markValid(equations []equation) {
-	for index := range equations {
-		equations[index].check.isValid = true
+func (b *batch) verifyIndividually(check *signatureCheck) {
+	transaction, signerIndex := b.transactions[check.transactionIndex], int(check.signerIndex)
+	check.isValid = transaction.Signer(signerIndex).Verify(transaction.ID().Digest(), transaction.Signature(signerIndex))
+	if !check.isValid {
+		b.invalidCount++
 	}
 }

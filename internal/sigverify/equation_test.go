@@ -39,7 +39,8 @@ func listSmallOrderEncodings() (encodings [][32]byte) {
 		for range 2 {
 			candidate[31] ^= 0x80
 			var point curve.EdwardsPoint
-			if decodePoint(&point, candidate) && point.IsSmallOrder() && !slices.Contains(encodings, candidate) {
+			_, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&candidate))
+			if err == nil && point.IsSmallOrder() && !slices.Contains(encodings, candidate) {
 				encodings = append(encodings, candidate)
 			}
 		}

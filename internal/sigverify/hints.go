@@ -1,30 +1,40 @@
 package sigverify
 
 import (
-	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 
 	"nerova.example/ledger/protocol"
 )
 
 // HintSize is the length in bytes of the hint for one signature: the x
-// coordinates of R and of the public key.
-const HintSize = 64
+// coordinates of R and of the public key, each with either sign.
+const HintSize = 2 * coordinateSize
 
 // Hints has HintSize bytes for each signer of one transaction. Hints are
 // untrusted: they affect the cost of a verification and never its result.
 type Hints []byte
 
-// ComputeHints returns the hints of transaction. It does not verify signatures.
+// ComputeHints returns the hints of transaction, at the cost of two square roots
+// for each signer. It does not verify signatures.
 func ComputeHints(transaction *protocol.Transaction) Hints {
 	hints := make(Hints, 0, transaction.SignerCount()*HintSize)
 	for index := range transaction.SignerCount() {
 		signature, key := transaction.Signature(index), transaction.Signer(index)
-		for _, encoded := range [][]byte{signature[:32], key[:]} {
-			point := edwards25519.NewIdentityPoint()
-			_, _ = point.SetBytes(encoded) // No hint is correct for an encoding that is not a point.
-			x, _, _, _ := point.ExtendedCoordinates()
+		for _, encoded := range [][]byte{signature[:coordinateSize], key[:]} {
+			var x, y field.Element
+			decodeCoordinate(&y, encoded)
+			recoverX(&x, &y)
 			hints = append(hints, x.Bytes()...)
 		}
 	}
 	return hints
+}
+
+// getSignerHints returns nil slices if h is too short for signerIndex.
+func (h Hints) getSignerHints(signerIndex int) (commitmentHint, keyHint []byte) {
+	if len(h) < (signerIndex+1)*HintSize {
+		return nil, nil
+	}
+	hint := h[signerIndex*HintSize:]
+	return hint[:coordinateSize], hint[coordinateSize:HintSize]
 }

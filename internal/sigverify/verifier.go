@@ -39,7 +39,7 @@ type signatureCheck struct {
 // FindInvalid returns the ascending indexes of the transactions that have an
 // invalid signature, or nil if there are none. The hints are nil or parallel to
 // transactions, and an entry may be nil.
-func (v *Verifier) FindInvalid(transactions protocol.Transactions, _ []Hints) []int {
+func (v *Verifier) FindInvalid(transactions protocol.Transactions, hints []Hints) []int {
 	misses := v.successes.findMisses(transactions)
 	if len(misses) == 0 {
 		return nil
@@ -48,7 +48,7 @@ func (v *Verifier) FindInvalid(transactions protocol.Transactions, _ []Hints) []
 	batchCount := computeBatchCount(len(checks), parallel.WorkerCount())
 	_ = parallel.ForEachRange(batchCount, 1, func(start, end int) error {
 		for index := start; index < end; index++ {
-			verifyBatch(transactions, checks[index*len(checks)/batchCount:(index+1)*len(checks)/batchCount])
+			verifyBatch(transactions, hints, checks[index*len(checks)/batchCount:(index+1)*len(checks)/batchCount])
 		}
 		return nil
 	})

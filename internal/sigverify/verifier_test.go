@@ -85,8 +85,8 @@ func TestFindInvalidMatchesIndividualVerification(t *testing.T) {
 	})
 }
 
-func TestFindInvalidLocatesInvalidSignaturesInEveryGroup(t *testing.T) {
-	valid := signSkewedTransactions(t, 4*groupSize+1)
+func TestFindInvalidLocatesInvalidSignaturesAtEveryIndex(t *testing.T) {
+	valid := signSkewedTransactions(t, 65)
 	for first := range valid {
 		for _, expected := range [][]int{{first}, {first / 2, first}, {first / 3, first / 2, first}} {
 			expected = slices.Compact(expected)
@@ -156,14 +156,31 @@ func TestComputeBatchCountRespectsSizeLimits(t *testing.T) {
 	})
 }
 
+func computeAllHints(transactions protocol.Transactions) []Hints {
+	hints := make([]Hints, len(transactions))
+	for index, transaction := range transactions {
+		hints[index] = ComputeHints(transaction)
+	}
+	return hints
+}
+
 func BenchmarkFindInvalid(b *testing.B) {
-	transactions := signSkewedTransactions(b, 20_000)
-	for _, count := range []int{1, 20, 300, 5000, 20_000} {
-		b.Run(fmt.Sprintf("count=%d", count), func(b *testing.B) {
-			for b.Loop() {
-				require.Nil(b, New().FindInvalid(transactions[:count], nil))
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/signature")
-		})
+	transactions := signSkewedTransactions(b, 16_000)
+	verifier := New()
+	for _, hasHints := range []bool{true, false} {
+		hints := make([]Hints, len(transactions))
+		if hasHints {
+			hints = computeAllHints(transactions)
+		}
+		for _, count := range []int{1, 5, 20, 300, 1000, 4000, 16_000} {
+			b.Run(fmt.Sprintf("hints=%t/count=%d", hasHints, count), func(b *testing.B) {
+				for b.Loop() {
+					// A new salt makes every lookup miss.
+					binary.LittleEndian.PutUint64(verifier.successes.salt[:], rand.Uint64())
+					require.Nil(b, verifier.FindInvalid(transactions[:count], hints[:count]))
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/signature")
+			})
+		}
 	}
 }

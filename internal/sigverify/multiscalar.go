@@ -1,0 +1,106 @@
+package sigverify
+
+import (
+	"encoding/binary"
+	"math"
+
+	"filippo.io/edwards25519"
+)
+
+const (
+	scalarSize = 32
+	// scalarBitCount is the length of a reduced scalar.
+	scalarBitCount = 253
+	maxWindowWidth = 11
+)
+
+// term is one product of a multiscalar multiplication.
+type term struct {
+	point affinePoint
+	// paddedScalar is little-endian, with one zero byte before the scalar and three
+	// after it, so that getDigit reads any window with one load.
+	paddedScalar [1 + scalarSize + 3]byte
+}
+
+// setScalar takes a little-endian integer of at most scalarSize bytes.
+func (t *term) setScalar(encoded []byte) {
+	clear(t.paddedScalar[:])
+	copy(t.paddedScalar[1:], encoded)
+}
+
+// getDigit returns the signed digit of the window of width bits at bitOffset,
+// between -2^(width-1) and 2^(width-1). This is Booth's recoding: the highest bit
+// of a window counts negatively, and the next window adds 1 to compensate.
+func (t *term) getDigit(bitOffset, width uint) int {
+	previousBit := 8 + bitOffset - 1
+	word := binary.LittleEndian.Uint32(t.paddedScalar[previousBit/8:]) >> (previousBit % 8)
+	signExtended := int32(word<<(31-width)) >> (31 - width)
+	return int(signExtended+1) >> 1
+}
+
+// termGroup holds terms whose scalars have at most bitCount bits.
+type termGroup struct {
+	terms    []term
+	bitCount uint
+}
+
+// multiplier computes sums of terms with Pippenger's bucket method. Its time
+// depends on the scalars.
+type multiplier struct {
+	buckets [1 << (maxWindowWidth - 1)]pointSum
+}
+
+// sumTerms returns the sum of scalar times point over all terms of groups.
+func (m *multiplier) sumTerms(groups []termGroup, width uint) *edwards25519.Point {
+	total := edwards25519.NewIdentityPoint()
+	for window := int(scalarBitCount / width); window >= 0; window-- {
+		for range width {
+			total.Double(total)
+		}
+		windowSum := m.sumWindow(groups, uint(window)*width, width)
+		windowSum.addTo(total)
+	}
+	return total
+}
+
+// sumWindow returns the sum of digit times point for one window.
+func (m *multiplier) sumWindow(groups []termGroup, bitOffset, width uint) (windowSum pointSum) {
+	buckets := m.buckets[:1<<(width-1)]
+	for _, group := range groups {
+		// The window at bitCount still holds the compensation for the highest bit.
+		if bitOffset > group.bitCount {
+			continue
+		}
+		for index := range group.terms {
+			term := &group.terms[index]
+			if digit := term.getDigit(bitOffset, width); digit != 0 {
+				buckets[max(digit, -digit)-1].addAffine(&term.point, digit < 0)
+			}
+		}
+	}
+	// The bucket of digit n is part of n suffix sums.
+	var suffixSum pointSum
+	for index := len(buckets) - 1; index >= 0; index-- {
+		suffixSum.addSum(&buckets[index])
+		windowSum.addSum(&suffixSum)
+		buckets[index].hasValue = false
+	}
+	return windowSum
+}
+
+// chooseWindowWidth returns the width that needs the fewest field multiplications.
+// A bucket costs two additions of 9 and saves 6 on its first point.
+func chooseWindowWidth(groups []termGroup) (bestWidth uint) {
+	const termCost, bucketCost = 7, 12
+	bestCost := uint(math.MaxUint)
+	for width := uint(2); width <= maxWindowWidth; width++ {
+		cost := (scalarBitCount/width + 1) * bucketCost << (width - 1)
+		for _, group := range groups {
+			cost += (group.bitCount/width + 1) * termCost * uint(len(group.terms))
+		}
+		if cost < bestCost {
+			bestWidth, bestCost = width, cost
+		}
+	}
+	return bestWidth
+}
