@@ -130,15 +130,8 @@ func drawKey(senders *rand.Zipf) *protocol.PrivateKey {
 
 func warmKeyCaches(senders *rand.Zipf, count int, caches ...[]cachedKey) {
 	var decoded cachedKey
-	verifier := sigverify.New()
 	for range count {
 		key := drawKey(senders).PublicKey()
-		// sigverify decodes the key before it rejects the unreduced s.
-		transaction, err := protocol.Body{Signers: []protocol.PublicKey{key}}.AttachSignatures(protocol.Signature{63: 0xff})
-		if err != nil {
-			log.Fatal(err)
-		}
-		verifier.FindInvalid(protocol.Transactions{transaction}, nil)
 		for _, cache := range caches {
 			prototype{keyCache: cache}.decodeKey(&decoded.point, key)
 		}

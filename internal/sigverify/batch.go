@@ -3,8 +3,6 @@ package sigverify
 import (
 	"sync"
 
-	"filippo.io/edwards25519"
-
 	"nerova.example/ledger/protocol"
 )
 
@@ -19,11 +17,8 @@ const (
 	minDenseInvalidCount = 4
 )
 
-var (
-	identity = edwards25519.NewIdentityPoint()
-	// systemPool saves the allocation of 400 bytes for each signature and of the buckets.
-	systemPool = sync.Pool{New: func() any { return new(equationSystem) }}
-)
+// systemPool saves the allocation of 350 bytes for each signature and of the buckets.
+var systemPool = sync.Pool{New: func() any { return new(equationSystem) }}
 
 // batch is the verification of some signatures of a call on one goroutine.
 type batch struct {
@@ -54,10 +49,10 @@ func verifyBatch(transactions protocol.Transactions, hints []Hints, checks []sig
 // resolveRange sets the results of the equations in [start, end), whose sum is
 // residual. It bisects a failed range, and obtains the residual of the second
 // half by a subtraction.
-func (b *batch) resolveRange(start, end int, residual *edwards25519.Point) {
+func (b *batch) resolveRange(start, end int, residual pointSum) {
 	equations := b.system.equations[start:end]
 	switch {
-	case residual.Equal(identity) == 1:
+	case residual.isIdentity():
 		for index := range equations {
 			b.checks[equations[index].checkIndex].isValid = true
 		}
@@ -68,7 +63,7 @@ func (b *batch) resolveRange(start, end int, residual *edwards25519.Point) {
 	default:
 		middle := (start + end) / 2
 		firstResidual := b.system.computeResidual(start, middle)
-		residual.Subtract(residual, firstResidual)
+		residual.subtractSum(firstResidual)
 		b.resolveRange(start, middle, firstResidual)
 		b.resolveRange(middle, end, residual)
 	}

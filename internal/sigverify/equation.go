@@ -13,6 +13,9 @@ import (
 // weightSize is the number of random bytes in the weight of an equation.
 const weightSize = 16
 
+// The cofactor of the curve is 8.
+const cofactorExponent = 3
+
 var basePoint = func() (point affinePoint) {
 	point.decode(edwards25519.NewGeneratorPoint().Bytes(), nil)
 	return point
@@ -100,7 +103,7 @@ func (s *equationSystem) appendEquation(
 
 // computeResidual returns the sum of the left sides of the equations in the
 // non-empty range [start, end), which is the identity if all are satisfied.
-func (s *equationSystem) computeResidual(start, end int) *edwards25519.Point {
+func (s *equationSystem) computeResidual(start, end int) pointSum {
 	var baseScalar, keyScalar edwards25519.Scalar
 	for index := start; index < end; index++ {
 		equation := &s.equations[index]
@@ -119,5 +122,6 @@ func (s *equationSystem) computeResidual(start, end int) *edwards25519.Point {
 		{terms: []term{base}, bitCount: scalarBitCount},
 	}
 	residual := s.multiplier.sumTerms(groups, chooseWindowWidth(groups))
-	return residual.MultByCofactor(residual)
+	residual.multiplyByPowerOfTwo(cofactorExponent)
+	return residual
 }

@@ -59,17 +59,37 @@ func addToResponse(t *testing.T, transaction *protocol.Transaction, delta *big.I
 	return attachSignature(t, int(transaction.Nonce()), transaction.Signer(0), signature)
 }
 
+// requireZeroResiduals bypasses the individual verification, which would hide a wrong sum.
+func requireZeroResiduals(t *testing.T, transactions protocol.Transactions, hints []Hints) {
+	t.Helper()
+	checks := listChecks(transactions, newSuccessCache(1).findMisses(transactions))
+	system := new(equationSystem)
+	system.load(transactions, hints, checks)
+	require.Len(t, system.equations, len(checks))
+	for start, end := 0, len(checks); start < end; start, end = start+7, end-11 {
+		residual := system.computeResidual(start, end)
+		require.True(t, residual.isIdentity(), "equations %d to %d", start, end)
+	}
+}
+
+func TestEveryRangeOfValidSignaturesHasZeroResidual(t *testing.T) {
+	transactions := append(signSkewedTransactions(t, 200), signTransaction(t, 0, 1, 2, 1, 3))
+	requireZeroResiduals(t, transactions, computeAllHints(transactions))
+}
+
 // requireValidOnEveryPath covers individual verification, a successful batch and a failed batch.
 func requireValidOnEveryPath(t *testing.T, transactions protocol.Transactions) {
 	t.Helper()
 	require.Nil(t, findInvalidIndividually(transactions))
-	require.Nil(t, New().FindInvalid(transactions, nil))
+	requireZeroResiduals(t, transactions, nil)
+	requireZeroResiduals(t, transactions, computeAllHints(transactions))
+	require.Nil(t, newSmallVerifier().FindInvalid(transactions, nil))
 	for index := range transactions {
-		require.Nil(t, New().FindInvalid(transactions[index:index+1], nil))
+		require.Nil(t, newSmallVerifier().FindInvalid(transactions[index:index+1], nil))
 	}
 	for index := 0; index < len(transactions); index += 13 {
 		invalid := flipSignatureBit(t, transactions[index], lowestResponseBit)
-		require.Equal(t, []int{0}, New().FindInvalid(append(protocol.Transactions{invalid}, transactions...), nil))
+		require.Equal(t, []int{0}, newSmallVerifier().FindInvalid(append(protocol.Transactions{invalid}, transactions...), nil))
 	}
 }
 
@@ -111,33 +131,33 @@ func TestMixedOrderKeysWithNonCanonicalCommitmentsAreValid(t *testing.T) {
 
 func TestUnreducedResponseIsInvalid(t *testing.T) {
 	groupOrder, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
-	transactions := signSkewedTransactions(t, 8)
+	transactions := signSkewedTransactions(t, 2*minBatchSize)
 	transactions[3] = addToResponse(t, transactions[3], groupOrder)
 	require.Equal(t, []int{3}, findInvalidIndividually(transactions))
-	require.Equal(t, []int{3}, New().FindInvalid(transactions, nil))
+	require.Equal(t, []int{3}, newSmallVerifier().FindInvalid(transactions, nil))
 }
 
 // The errors of s+1 and s-1 cancel unless each signature, not each key, has its own weight.
 func TestOppositeErrorsOfOneKeyDoNotCancel(t *testing.T) {
-	transactions := make(protocol.Transactions, 8)
+	transactions := make(protocol.Transactions, 2*minBatchSize)
 	for index := range transactions {
 		transactions[index] = signTransaction(t, index, 1)
 	}
 	transactions[2] = addToResponse(t, transactions[2], big.NewInt(1))
 	transactions[5] = addToResponse(t, transactions[5], big.NewInt(-1))
-	require.Equal(t, []int{2, 5}, New().FindInvalid(transactions, nil))
+	require.Equal(t, []int{2, 5}, newSmallVerifier().FindInvalid(transactions, nil))
 }
 
 func FuzzFindInvalid(f *testing.F) {
 	valid := signSkewedTransactions(f, minBatchSize)
 	key, signature := valid[0].Signer(0), valid[0].Signature(0)
-	f.Add(key[:], signature[:])
-	f.Add([]byte{2}, signature[:]) // No point has the y coordinate 2.
-	f.Add(key[:], []byte{2})
+	f.Add(key[:], signature[:], []byte(ComputeHints(valid[0])))
+	f.Add([]byte{2}, signature[:], []byte{}) // No point has the y coordinate 2.
+	f.Add(key[:], []byte{2}, []byte{})
 	for _, encoding := range listSmallOrderEncodings() {
-		f.Add(encoding[:], encoding[:])
+		f.Add(encoding[:], encoding[:], make([]byte, HintSize))
 	}
-	f.Fuzz(func(t *testing.T, keyBytes, signatureBytes []byte) {
+	f.Fuzz(func(t *testing.T, keyBytes, signatureBytes, hint []byte) {
 		var key protocol.PublicKey
 		var signature protocol.Signature
 		copy(key[:], keyBytes)
@@ -145,7 +165,9 @@ func FuzzFindInvalid(f *testing.F) {
 		transactions := append(protocol.Transactions{
 			attachSignature(t, 0, key, signature), attachSignature(t, 1, key, signature),
 		}, valid...)
-		require.Equal(t, findInvalidIndividually(transactions), New().FindInvalid(transactions, nil))
-		require.Equal(t, findInvalidIndividually(transactions[:1]), New().FindInvalid(transactions[:1], nil))
+		hints := make([]Hints, len(transactions))
+		hints[0], hints[1] = hint, hint
+		require.Equal(t, findInvalidIndividually(transactions), newSmallVerifier().FindInvalid(transactions, hints))
+		require.Equal(t, findInvalidIndividually(transactions[:1]), newSmallVerifier().FindInvalid(transactions[:1], nil))
 	})
 }

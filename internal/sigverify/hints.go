@@ -1,7 +1,7 @@
 package sigverify
 
 import (
-	"filippo.io/edwards25519/field"
+	field "github.com/cloudflare/circl/math/fp25519"
 
 	"nerova.example/ledger/protocol"
 )
@@ -21,10 +21,10 @@ func ComputeHints(transaction *protocol.Transaction) Hints {
 	for index := range transaction.SignerCount() {
 		signature, key := transaction.Signature(index), transaction.Signer(index)
 		for _, encoded := range [][]byte{signature[:coordinateSize], key[:]} {
-			var x, y field.Element
-			decodeCoordinate(&y, encoded)
-			recoverX(&x, &y)
-			hints = append(hints, x.Bytes()...)
+			y, _ := splitEncoding(encoded)
+			x := recoverX(&y)
+			field.Modp(&x) // The unreduced value may differ between architectures.
+			hints = append(hints, x[:]...)
 		}
 	}
 	return hints

@@ -3,14 +3,13 @@ package sigverify
 import (
 	"encoding/binary"
 	"math"
-
-	"filippo.io/edwards25519"
 )
 
 const (
 	scalarSize = 32
 	// scalarBitCount is the length of a reduced scalar.
 	scalarBitCount = 253
+	minWindowWidth = 2
 	maxWindowWidth = 11
 )
 
@@ -51,14 +50,11 @@ type multiplier struct {
 }
 
 // sumTerms returns the sum of scalar times point over all terms of groups.
-func (m *multiplier) sumTerms(groups []termGroup, width uint) *edwards25519.Point {
-	total := edwards25519.NewIdentityPoint()
+func (m *multiplier) sumTerms(groups []termGroup, width uint) (total pointSum) {
 	for window := int(scalarBitCount / width); window >= 0; window-- {
-		for range width {
-			total.Double(total)
-		}
+		total.multiplyByPowerOfTwo(width)
 		windowSum := m.sumWindow(groups, uint(window)*width, width)
-		windowSum.addTo(total)
+		total.addSum(&windowSum)
 	}
 	return total
 }
@@ -93,7 +89,7 @@ func (m *multiplier) sumWindow(groups []termGroup, bitOffset, width uint) (windo
 func chooseWindowWidth(groups []termGroup) (bestWidth uint) {
 	const termCost, bucketCost = 7, 12
 	bestCost := uint(math.MaxUint)
-	for width := uint(2); width <= maxWindowWidth; width++ {
+	for width := uint(minWindowWidth); width <= maxWindowWidth; width++ {
 		cost := (scalarBitCount/width + 1) * bucketCost << (width - 1)
 		for _, group := range groups {
 			cost += (group.bitCount/width + 1) * termCost * uint(len(group.terms))

@@ -1,95 +1,105 @@
 package sigverify
 
 import (
-	"filippo.io/edwards25519"
-	"filippo.io/edwards25519/field"
+	"encoding/binary"
+
+	field "github.com/cloudflare/circl/math/fp25519"
 )
 
-// The curve is y² - x² = 1 + d·x²·y². The additions in this file use the
-// extended coordinates of Hisil, Wong, Carter and Dawson, as RFC 8032 does. They
-// are complete: the identity, equal points and points of small order need no
-// special case. The library has the same formulas, but exports no addition of an
-// affine point.
-
-var (
-	one           = new(field.Element).One()
-	half          = computeRatio(1, 2)
-	curveD        = new(field.Element).Negate(computeRatio(121665, 121666))
-	doubledCurveD = new(field.Element).Add(curveD, curveD)
-)
-
-func computeRatio(numerator, denominator uint32) *field.Element {
-	ratio := new(field.Element).Mult32(one, denominator)
-	return ratio.Mult32(ratio.Invert(ratio), numerator)
-}
+// The curve is y² - x² = 1 + d·x²·y². The additions in this file are those of
+// section 5.1.4 of RFC 8032. They are complete: the identity, equal points and
+// points of small order need no special case. Independent multiplications are
+// adjacent so that the processor overlaps them.
 
 // coordinateSize is the length in bytes of a coordinate and of an encoded point,
 // which is y with the sign of x in its highest bit.
-const coordinateSize = 32
+const coordinateSize = field.Size
 
-// decodeCoordinate ignores the highest bit and, as ZIP-215 requires, accepts an unreduced value.
-func decodeCoordinate(coordinate *field.Element, encoded []byte) {
-	_, _ = coordinate.SetBytes(encoded[:coordinateSize]) // Fails only for another length.
+var (
+	one           = field.Elt{1}
+	half          = computeRatio(1, 2)
+	curveD        = computeRatio(-121665, 121666)
+	doubledCurveD = computeRatio(-2*121665, 121666)
+)
+
+func computeRatio(numerator, denominator int) (ratio field.Elt) {
+	var dividend, divisor field.Elt
+	binary.LittleEndian.PutUint64(dividend[:], uint64(max(numerator, -numerator)))
+	binary.LittleEndian.PutUint64(divisor[:], uint64(denominator))
+	if numerator < 0 {
+		field.Neg(&dividend, &dividend)
+	}
+	field.Inv(&ratio, &divisor)
+	field.Mul(&ratio, &ratio, &dividend)
+	return ratio
 }
 
-// recoverX sets x to a solution of the curve equation for y, if there is one. The
-// square root costs about 260 multiplications.
-func recoverX(x, y *field.Element) {
-	var ySquared, numerator, denominator field.Element
-	ySquared.Square(y)
-	numerator.Subtract(&ySquared, one)
-	denominator.Add(denominator.Multiply(&ySquared, curveD), one)
-	x.SqrtRatio(&numerator, &denominator)
+// splitEncoding accepts an unreduced y, as ZIP-215 requires.
+func splitEncoding(encoded []byte) (y field.Elt, sign byte) {
+	y = field.Elt(encoded)
+	y[coordinateSize-1] &= 0x7f
+	return y, encoded[coordinateSize-1] >> 7
 }
+
+// recoverX returns a solution of the curve equation for y, or an arbitrary value
+// if there is none. The square root costs about 270 multiplications.
+func recoverX(y *field.Elt) (x field.Elt) {
+	var ySquared, numerator, denominator field.Elt
+	field.Sqr(&ySquared, y)
+	field.Sub(&numerator, &ySquared, &one)
+	field.Mul(&denominator, &ySquared, &curveD)
+	field.Add(&denominator, &denominator, &one)
+	field.InvSqrt(&x, &numerator, &denominator)
+	return x
+}
+
+// wordAligned aligns a struct of field elements, which are byte arrays that the library accesses as words.
+type wordAligned [0]uint64
 
 // affinePoint is a point (x, y) in the form that is cheapest to add.
 type affinePoint struct {
-	halfSum        field.Element // (y + x) / 2
-	halfDifference field.Element // (y - x) / 2
-	product        field.Element // d·x·y
+	_              wordAligned
+	halfSum        field.Elt // (y + x) / 2
+	halfDifference field.Elt // (y - x) / 2
+	product        field.Elt // d·x·y
 }
 
-// decode reports whether encoded is a point under the ZIP-215 rules. If hint
-// starts with the point's x or -x, no square root is computed. Any other hint,
-// including nil, gives the same result more slowly.
+// decode reports whether encoded is a point under the ZIP-215 rules. If hint is
+// the point's x or -x, no square root is computed. Any other hint, including
+// nil, gives the same result more slowly.
 func (p *affinePoint) decode(encoded, hint []byte) bool {
-	var x, y field.Element
-	decodeCoordinate(&y, encoded)
-	sign := int(encoded[coordinateSize-1] >> 7)
-	if hint != nil {
-		decodeCoordinate(&x, hint)
-		if p.setCoordinates(&x, &y, sign) {
-			return true
-		}
-	}
-	recoverX(&x, &y)
-	return p.setCoordinates(&x, &y, sign)
+	y, sign := splitEncoding(encoded)
+	return hint != nil && p.setCoordinates(field.Elt(hint), &y, sign) || p.setCoordinates(recoverX(&y), &y, sign)
 }
 
-// setCoordinates negates x if its sign differs from sign, sets p to (x, y) and
-// reports whether that is on the curve. The equation determines x up to its
+// setCoordinates negates x if its lowest bit differs from sign, sets p to (x, y)
+// and reports whether that is on the curve. The equation determines x up to its
 // sign, so y and sign determine the point. As ZIP-215 requires, an x of 0 is
 // accepted with either sign.
-func (p *affinePoint) setCoordinates(x, y *field.Element, sign int) bool {
-	if x.IsNegative() != sign {
-		x.Negate(x)
+func (p *affinePoint) setCoordinates(x field.Elt, y *field.Elt, sign byte) bool {
+	if field.Modp(&x); x[0]&1 != sign {
+		field.Neg(&x, &x)
 	}
-	var sum, difference, xy, left, right field.Element
-	sum.Add(y, x)
-	difference.Subtract(y, x)
-	xy.Multiply(x, y)
-	p.halfSum.Multiply(&sum, half)
-	left.Multiply(&sum, &difference)
-	p.product.Multiply(&xy, curveD)
-	p.halfDifference.Subtract(&p.halfSum, x)
-	right.Add(right.Multiply(&p.product, &xy), one)
-	return left.Equal(&right) == 1
+	var sum, difference, xy, left, right field.Elt
+	field.Add(&sum, y, &x)
+	field.Sub(&difference, y, &x)
+	field.Mul(&xy, &x, y)
+	field.Mul(&p.halfSum, &sum, &half)
+	field.Mul(&p.product, &xy, &curveD)
+	field.Sub(&p.halfDifference, &p.halfSum, &x)
+
+	field.Mul(&left, &sum, &difference)
+	field.Mul(&right, &p.product, &xy)
+	field.Sub(&left, &left, &right)
+	field.Modp(&left)
+	return left == one
 }
 
 // pointSum accumulates points in extended coordinates: the sum is (x/z, y/z),
 // and t = x·y/z. The zero value is the empty sum, to which an addition is a copy.
 type pointSum struct {
-	x, y, z, t field.Element
+	_          wordAligned
+	x, y, z, t field.Elt
 	hasValue   bool
 }
 
@@ -100,23 +110,22 @@ func (s *pointSum) addAffine(point *affinePoint, isNegated bool) {
 		halfSum, halfDifference = halfDifference, halfSum
 	}
 	if !s.hasValue {
-		s.x.Subtract(halfSum, halfDifference)
-		s.y.Add(halfSum, halfDifference)
-		s.z.One()
-		s.t.Multiply(&s.x, &s.y)
-		s.hasValue = true
+		field.Sub(&s.x, halfSum, halfDifference)
+		field.Add(&s.y, halfSum, halfDifference)
+		field.Mul(&s.t, &s.x, &s.y)
+		s.z, s.hasValue = one, true
 		return
 	}
-	var a, b, c field.Element
-	a.Subtract(&s.y, &s.x)
-	b.Add(&s.y, &s.x)
-	c.Multiply(&s.t, &point.product)
-	a.Multiply(&a, halfDifference)
-	b.Multiply(&b, halfSum)
+	var a, b, c field.Elt
+	field.Sub(&a, &s.y, &s.x)
+	field.Add(&b, &s.y, &s.x)
+	field.Mul(&c, &s.t, &point.product)
+	field.Mul(&a, &a, halfDifference)
+	field.Mul(&b, &b, halfSum)
 	s.finishAddition(&a, &b, &c, &s.z, isNegated)
 }
 
-// addSum adds other in nine multiplications.
+// addSum adds other, which may be s, in nine multiplications.
 func (s *pointSum) addSum(other *pointSum) {
 	if !other.hasValue {
 		return
@@ -125,44 +134,53 @@ func (s *pointSum) addSum(other *pointSum) {
 		*s = *other
 		return
 	}
-	var a, b, c, d, otherSum, otherDifference field.Element
-	a.Subtract(&s.y, &s.x)
-	b.Add(&s.y, &s.x)
-	otherDifference.Subtract(&other.y, &other.x)
-	otherSum.Add(&other.y, &other.x)
-	c.Multiply(&s.t, &other.t)
-	d.Multiply(&s.z, &other.z)
-	a.Multiply(&a, &otherDifference)
-	b.Multiply(&b, &otherSum)
-	c.Multiply(&c, doubledCurveD)
-	d.Add(&d, &d)
+	var a, b, c, d, otherSum, otherDifference field.Elt
+	field.Mul(&c, &s.t, &other.t)
+	field.Mul(&d, &s.z, &other.z)
+	field.Sub(&a, &s.y, &s.x)
+	field.Add(&b, &s.y, &s.x)
+	field.Sub(&otherDifference, &other.y, &other.x)
+	field.Add(&otherSum, &other.y, &other.x)
+	field.Mul(&c, &c, &doubledCurveD)
+	field.Mul(&a, &a, &otherDifference)
+	field.Mul(&b, &b, &otherSum)
+	field.Add(&d, &d, &d)
 	s.finishAddition(&a, &b, &c, &d, false)
 }
 
-// finishAddition sets s from the values that section 5.1.4 of RFC 8032 calls A,
-// B, C and D, which may share a factor. If isCNegated, it uses -c for C.
-func (s *pointSum) finishAddition(a, b, c, d *field.Element, isCNegated bool) {
-	var e, h, difference, sum field.Element
-	f, g := difference.Subtract(d, c), sum.Add(d, c)
+// finishAddition sets s from the values that RFC 8032 calls A, B, C and D, which
+// may share a factor. If isCNegated, it uses -c for C.
+func (s *pointSum) finishAddition(a, b, c, d *field.Elt, isCNegated bool) {
+	var e, h, difference, sum field.Elt
+	field.Sub(&difference, d, c)
+	field.Add(&sum, d, c)
+	field.Sub(&e, b, a)
+	field.Add(&h, b, a)
+	f, g := &difference, &sum
 	if isCNegated {
 		f, g = g, f
 	}
-	e.Subtract(b, a)
-	h.Add(b, a)
-	s.z.Multiply(f, g)
-	s.x.Multiply(&e, f)
-	s.y.Multiply(g, &h)
-	s.t.Multiply(&e, &h)
+	field.Mul(&s.z, f, g)
+	field.Mul(&s.x, &e, f)
+	field.Mul(&s.y, g, &h)
+	field.Mul(&s.t, &e, &h)
 }
 
-// addTo adds s to total.
-func (s *pointSum) addTo(total *edwards25519.Point) {
-	if !s.hasValue {
-		return
+func (s *pointSum) subtractSum(other pointSum) {
+	field.Neg(&other.x, &other.x)
+	field.Neg(&other.t, &other.t)
+	s.addSum(&other)
+}
+
+func (s *pointSum) multiplyByPowerOfTwo(exponent uint) {
+	for range exponent {
+		s.addSum(s)
 	}
-	var point edwards25519.Point
-	if _, err := point.SetExtendedCoordinates(&s.x, &s.y, &s.z, &s.t); err != nil {
-		panic("sigverify: a sum of curve points is not on the curve")
-	}
-	total.Add(total, &point)
+}
+
+// isIdentity reports whether the sum is (0, 1), the only point with that y.
+func (s *pointSum) isIdentity() bool {
+	var difference field.Elt
+	field.Sub(&difference, &s.y, &s.z)
+	return !s.hasValue || field.IsZero(&difference) && !field.IsZero(&s.z)
 }

@@ -18,7 +18,7 @@ import (
 // maxBatchSize the cost for each signature no longer falls.
 const (
 	minParallelBatchSize = 256
-	maxBatchSize         = 4096
+	maxBatchSize         = 8192
 )
 
 // Verifier verifies transaction signatures. It is safe for concurrent use and
@@ -26,7 +26,7 @@ const (
 type Verifier struct{ successes *successCache }
 
 // New returns a Verifier with an empty cache.
-func New() *Verifier { return &Verifier{successes: newSuccessCache(cacheGenerationSize)} }
+func New() *Verifier { return &Verifier{successes: newSuccessCache(cacheSetCount)} }
 
 // signatureCheck refers to one signature of one transaction and holds its result.
 type signatureCheck struct {

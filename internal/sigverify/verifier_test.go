@@ -15,6 +15,8 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+func newSmallVerifier() *Verifier { return &Verifier{successes: newSuccessCache(16)} }
+
 func deriveKey(account uint64) *protocol.PrivateKey {
 	var seed [protocol.SeedSize]byte
 	binary.BigEndian.PutUint64(seed[:], account)
@@ -67,20 +69,22 @@ func findInvalidIndividually(transactions protocol.Transactions) (invalidIndexes
 
 func TestFindInvalidMatchesIndividualVerification(t *testing.T) {
 	// One small cache serves every case, so that hits and evictions both occur.
-	verifier := &Verifier{successes: newSuccessCache(50)}
+	verifier := newSmallVerifier()
 	rapid.Check(t, func(t *rapid.T) {
 		transactions := make(protocol.Transactions, rapid.IntRange(0, 60).Draw(t, "count"))
+		hints := make([]Hints, len(transactions))
 		corruptionPeriod := rapid.SampledFrom([]int{1, 3, 40, 1000}).Draw(t, "corruptionPeriod")
 		for index := range transactions {
 			accounts := rapid.SliceOfN(rapid.Uint64Range(0, 9), 1, 3).Draw(t, "accounts")
 			transactions[index] = signTransaction(t, rapid.IntRange(0, 20).Draw(t, "nonce"), accounts...)
+			hints[index] = drawHints(t, transactions[index])
 			if rapid.IntRange(1, corruptionPeriod).Draw(t, "corruption") == corruptionPeriod {
 				bit := rapid.IntRange(0, 8*len(accounts)*protocol.SignatureSize-1).Draw(t, "bit")
 				transactions[index] = flipSignatureBit(t, transactions[index], bit)
 			}
 		}
 		expected := findInvalidIndividually(transactions)
-		require.Equal(t, expected, verifier.FindInvalid(transactions, nil))
+		require.Equal(t, expected, verifier.FindInvalid(transactions, hints))
 		require.Equal(t, expected, verifier.FindInvalid(transactions, nil), "second call")
 	})
 }
@@ -94,7 +98,7 @@ func TestFindInvalidLocatesInvalidSignaturesAtEveryIndex(t *testing.T) {
 			for _, index := range expected {
 				transactions[index] = flipSignatureBit(t, valid[index], lowestResponseBit)
 			}
-			require.Equal(t, expected, New().FindInvalid(transactions, nil))
+			require.Equal(t, expected, newSmallVerifier().FindInvalid(transactions, nil))
 		}
 	}
 }
@@ -105,7 +109,7 @@ func TestFindInvalidSupportsConcurrentCallsOfSeveralBatches(t *testing.T) {
 	for _, index := range expected {
 		transactions[index] = flipSignatureBit(t, transactions[index], lowestResponseBit)
 	}
-	verifier := &Verifier{successes: newSuccessCache(1000)}
+	verifier := New()
 	results := make([][]int, 3)
 	var callers sync.WaitGroup
 	for index := range results {
@@ -116,7 +120,7 @@ func TestFindInvalidSupportsConcurrentCallsOfSeveralBatches(t *testing.T) {
 }
 
 func TestCacheDistinguishesEverySignatureOfOneID(t *testing.T) {
-	verifier := New()
+	verifier := newSmallVerifier()
 	valid := signTransaction(t, 0, make([]uint64, protocol.MaxSigners)...)
 	for bit := 0; bit < 8*protocol.MaxSigners*protocol.SignatureSize; bit += 250 {
 		transactions := protocol.Transactions{flipSignatureBit(t, valid, bit), valid}
@@ -128,22 +132,21 @@ func TestCacheDistinguishesEverySignatureOfOneID(t *testing.T) {
 }
 
 func TestCacheDistinguishesBodiesWithOneSignature(t *testing.T) {
-	verifier := New()
+	verifier := newSmallVerifier()
 	valid := signTransaction(t, 0, 1)
 	require.Nil(t, verifier.FindInvalid(protocol.Transactions{valid}, nil))
 	forged := attachSignature(t, 1, valid.Signer(0), valid.Signature(0))
 	require.Equal(t, []int{0}, verifier.FindInvalid(protocol.Transactions{forged}, nil))
 }
 
-func TestCacheHoldsBetweenOneAndTwoGenerations(t *testing.T) {
-	const generationSize = 10
-	cache := newSuccessCache(generationSize)
-	transactions := signSkewedTransactions(t, 5*generationSize)
+func TestCacheEvictsOldestEntryOfFullSet(t *testing.T) {
+	cache := newSuccessCache(1)
+	transactions := signSkewedTransactions(t, 3*cacheSetSize)
 	for count := 1; count <= len(transactions); count++ {
 		cache.add(cache.findMisses(transactions[count-1 : count]))
-		require.Empty(t, cache.findMisses(transactions[max(0, count-generationSize):count]))
-		evicted := transactions[:max(0, count-2*generationSize)]
-		require.Len(t, cache.findMisses(evicted), len(evicted))
+		evictedCount := max(0, count-cacheSetSize)
+		require.Empty(t, cache.findMisses(transactions[evictedCount:count]))
+		require.Len(t, cache.findMisses(transactions[:evictedCount]), evictedCount)
 	}
 }
 
@@ -156,31 +159,32 @@ func TestComputeBatchCountRespectsSizeLimits(t *testing.T) {
 	})
 }
 
-func computeAllHints(transactions protocol.Transactions) []Hints {
-	hints := make([]Hints, len(transactions))
-	for index, transaction := range transactions {
-		hints[index] = ComputeHints(transaction)
-	}
-	return hints
+func measureFindInvalid(b *testing.B, name string, transactions protocol.Transactions, hints []Hints) {
+	b.Helper()
+	b.Run(name, func(b *testing.B) {
+		verifier := New()
+		clear(verifier.successes.sets) // Takes the page faults before the timer starts.
+		for b.Loop() {
+			// A new salt makes every lookup miss.
+			binary.LittleEndian.PutUint64(verifier.successes.salt[:], rand.Uint64())
+			verifier.FindInvalid(transactions, hints)
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(transactions)), "ns/signature")
+	})
 }
 
 func BenchmarkFindInvalid(b *testing.B) {
-	transactions := signSkewedTransactions(b, 16_000)
-	verifier := New()
-	for _, hasHints := range []bool{true, false} {
-		hints := make([]Hints, len(transactions))
-		if hasHints {
-			hints = computeAllHints(transactions)
+	valid := signSkewedTransactions(b, 16_000)
+	hints := computeAllHints(valid)
+	for _, count := range []int{1, minBatchSize, 20, 300, 1000, 4000, 16_000} {
+		measureFindInvalid(b, fmt.Sprintf("hinted/count=%d", count), valid[:count], hints[:count])
+		measureFindInvalid(b, fmt.Sprintf("plain/count=%d", count), valid[:count], nil)
+	}
+	for _, invalidCount := range []int{0, 1, 4, 20, 100, 200, 2000} {
+		transactions := slices.Clone(valid[:2000])
+		for index := range invalidCount {
+			transactions[index] = flipSignatureBit(b, valid[index], lowestResponseBit)
 		}
-		for _, count := range []int{1, 5, 20, 300, 1000, 4000, 16_000} {
-			b.Run(fmt.Sprintf("hints=%t/count=%d", hasHints, count), func(b *testing.B) {
-				for b.Loop() {
-					// A new salt makes every lookup miss.
-					binary.LittleEndian.PutUint64(verifier.successes.salt[:], rand.Uint64())
-					require.Nil(b, verifier.FindInvalid(transactions[:count], hints[:count]))
-				}
-				b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/signature")
-			})
-		}
+		measureFindInvalid(b, fmt.Sprintf("invalid=%d", invalidCount), transactions, hints[:len(transactions)])
 	}
 }

@@ -1,0 +1,54 @@
+package sigverify
+
+import (
+	"testing"
+
+	"filippo.io/edwards25519"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// drawTerm returns a term and its product, computed bit by bit because a reduced
+// scalar would give another multiple of a point of small order. The points
+// repeat, so a bucket meets equal and opposite ones.
+func drawTerm(t *rapid.T, bitCount uint, smallOrderEncodings [][32]byte) (drawn term, product *edwards25519.Point) {
+	encoded := rapid.SampledFrom(smallOrderEncodings).Draw(t, "torsion")
+	point, err := new(edwards25519.Point).SetBytes(encoded[:])
+	require.NoError(t, err)
+	for range rapid.IntRange(0, 3).Draw(t, "multiple") {
+		point.Add(point, edwards25519.NewGeneratorPoint())
+	}
+	require.True(t, drawn.point.decode(point.Bytes(), nil))
+
+	scalar := drawEdgeElement(t, "scalar")
+	scalar[bitCount/8] &= 1<<(bitCount%8) - 1
+	clear(scalar[bitCount/8+1:])
+	drawn.setScalar(scalar[:])
+	product = edwards25519.NewIdentityPoint()
+	for bit := int(bitCount) - 1; bit >= 0; bit-- {
+		if product.Double(product); scalar[bit/8]>>(bit%8)&1 == 1 {
+			product.Add(product, point)
+		}
+	}
+	return drawn, product
+}
+
+func TestSumTermsMatchesLibraryAtEveryWidth(t *testing.T) {
+	reused, smallOrderEncodings := new(multiplier), listSmallOrderEncodings()
+	rapid.Check(t, func(t *rapid.T) {
+		groups := []termGroup{{bitCount: 8 * weightSize}, {bitCount: scalarBitCount}}
+		expected := edwards25519.NewIdentityPoint()
+		for index := range groups {
+			for range rapid.IntRange(0, 12).Draw(t, "termCount") {
+				drawn, product := drawTerm(t, groups[index].bitCount, smallOrderEncodings)
+				groups[index].terms = append(groups[index].terms, drawn)
+				expected.Add(expected, product)
+			}
+		}
+		for width := uint(minWindowWidth); width <= maxWindowWidth; width++ {
+			actual := reused.sumTerms(groups, width)
+			require.Equal(t, expected.Bytes(), encodeSum(actual), "width %d", width)
+			require.Equal(t, expected.Equal(edwards25519.NewIdentityPoint()) == 1, actual.isIdentity())
+		}
+	})
+}
