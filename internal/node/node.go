@@ -46,6 +46,8 @@ type Node struct {
 	waiters  *waiters
 	receipts *receiptReader
 	metrics  *metrics
+	// deliveries carries outcomes from the event loop to the waiters.
+	deliveries chan func()
 
 	snapshots   *snapshot.Server
 	maintenance maintenance
@@ -78,6 +80,7 @@ func Open(options Options) (*Node, error) {
 		logger: options.Logger, storage: storage, chain: storage.chain,
 		pool: mempool.New(), verifier: sigverify.New(), waiters: newWaiters(),
 		receipts: newReceiptReader(storage.chain.Log()), metrics: newMetrics(), loop: newEventLoop(),
+		deliveries: make(chan func(), deliveryQueueLength),
 	}
 	n.maintenance.options = options
 	n.availability.Store(&replica.Availability{Mode: nodeinfo.ModeStarting})
@@ -110,8 +113,10 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	defer stopWatching()
 	n.startMaintenance()
+	stopDeliveries := n.startDeliveries()
 	err := n.loop.run(n.replica.Advance)
 	n.availability.Store(&replica.Availability{Mode: nodeinfo.ModeDraining, Reason: "the node has stopped"})
+	stopDeliveries()
 	n.waiters.refuseAll(n.checkAvailability())
 	if err != nil {
 		return fmt.Errorf("node stopped at height %d: %w", n.chain.Head().Header.Height, err)

@@ -15,27 +15,19 @@ type observer struct{ *Node }
 func (o observer) HandleDecision(certified *protocol.CertifiedHeader, results *chain.Results) {
 	startedAt := time.Now()
 	o.acknowledgedHeight.Store(certified.Header.Height)
-	o.waiters.resolveBlock(&blockReceipts{header: certified, results: results.List, tree: results.Tree})
-	o.ObserveStage(stageReceiptDelivery, time.Since(startedAt))
+	o.deliveries <- func() {
+		o.waiters.resolveBlock(&blockReceipts{header: certified, results: results.List, tree: results.Tree})
+		o.ObserveStage(stageReceiptDelivery, time.Since(startedAt))
+	}
 }
 
 func (o observer) HandleCommit(head *chain.Head, executed *chain.Executed) {
 	close(*o.nextCommit.Swap(new(make(chan struct{}))))
-	// A waiter may have registered since HandleDecision.
-	o.waiters.resolveBlock(&blockReceipts{header: head.CertifiedHeader, results: executed.Results, tree: executed.ReceiptsTree})
-	o.waiters.refuseIf(func(id protocol.TransactionID) *protocol.Refusal {
-		refusal := o.checkExpired(id, head)
-		if refusal == nil {
-			return nil
-		}
-		// An ID that was registered after its block committed gets its receipt from resolveCommitted.
-		if _, isCommitted, err := o.chain.Log().FindTransaction(id); err != nil {
-			return convertToRefusal(err)
-		} else if isCommitted {
-			return nil
-		}
-		return refusal
-	})
+	block := &blockReceipts{header: head.CertifiedHeader, results: executed.Results, tree: executed.ReceiptsTree}
+	o.deliveries <- func() {
+		o.waiters.resolveBlock(block) // A waiter may have registered since HandleDecision.
+		o.refuseExpired(head)
+	}
 	o.metrics.observeCommit(head.CertifiedHeader)
 	o.network.updatePeers(head.System)
 	o.logger.Debug("committed a block", "height", head.Header.Height, "round", head.Certificate.Round,
@@ -46,7 +38,9 @@ func (o observer) HandleCommit(head *chain.Head, executed *chain.Executed) {
 	}
 }
 
-func (o observer) HandleDisputed(ids []protocol.TransactionID) { o.waiters.reportDisputed(ids) }
+func (o observer) HandleDisputed(ids []protocol.TransactionID) {
+	o.deliveries <- func() { o.waiters.reportDisputed(ids) }
+}
 
 func (o observer) HandleAvailability(availability replica.Availability) {
 	previous := o.availability.Swap(&availability)
@@ -57,7 +51,8 @@ func (o observer) HandleAvailability(availability replica.Availability) {
 	case availability.IsDrained:
 		o.loop.stop(nil)
 	case mode == nodeinfo.ModeDiverged || mode == nodeinfo.ModeUnsupportedVersion || mode == nodeinfo.ModeDuplicateKey:
-		o.waiters.refuseAll(o.checkAvailability())
+		refusal := o.checkAvailability()
+		o.deliveries <- func() { o.waiters.refuseAll(refusal) }
 	}
 }
 

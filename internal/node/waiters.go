@@ -55,14 +55,20 @@ func (w *waiters) remove(canceled *batch) {
 	}
 }
 
+// resolveBlock delivers in parts. The first results have waited longest, and
+// their receipts are sent while the later ones are built.
 func (w *waiters) resolveBlock(block *blockReceipts) {
-	w.deliverAfter(func() {
-		for index := 0; index < len(block.results) && len(w.byID) > 0; index++ {
-			if id := block.results[index].ID; w.byID[id] != nil {
-				w.collectOutcome(id, nodeinfo.Outcome{Receipt: block.buildReceipt(index)})
+	const receiptsPerDelivery = 512
+	for index := 0; index < len(block.results); {
+		w.deliverAfter(func() {
+			for count := 0; index < len(block.results) && count < receiptsPerDelivery; index++ {
+				if id := block.results[index].ID; w.byID[id] != nil {
+					w.collectOutcome(id, nodeinfo.Outcome{Receipt: block.buildReceipt(index)})
+					count++
+				}
 			}
-		}
-	})
+		})
+	}
 }
 
 func (w *waiters) resolveReceipt(receipt *protocol.Receipt) {
