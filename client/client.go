@@ -52,13 +52,15 @@ func New(config Config) (*Client, error) {
 		}
 		sender := &httpClient{transport: c.transport, token: cmp.Or(config.EndpointTokens[address], config.Token)}
 		service := nerovav1connect.NewLedgerServiceClient(sender, baseURL, connect.WithReadMaxBytes(maxResponseSize))
-		c.endpoints = append(c.endpoints, &endpoint{address: address, service: service})
+		c.endpoints = append(c.endpoints, &endpoint{address: address, service: service, roundTrip: &sender.roundTrip})
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.verifier = newVerifier(c.ctx, &c.config, c.endpoints)
 	c.dispatcher = newDispatcher(c.ctx, &c.config, c.endpoints, c.verifier)
-	// Any balance comes with the latest header. The dispatcher repeats a failed call.
-	c.dispatcher.fetchLatestHeader = func() { _, _ = c.GetBalance(c.ctx, protocol.Address{}, 0) }
+	c.dispatcher.fetchState = func(key protocol.Hash) ([]byte, error) {
+		value, _, err := c.GetState(c.ctx, key)
+		return value, err
+	}
 	return c, nil
 }
 

@@ -16,13 +16,13 @@ import (
 type submission struct {
 	id protocol.TransactionID
 	// transaction is nil when only the receipt is awaited.
-	transaction     *protocol.Transaction
-	requiredVersion protocol.Version
-	options         requestOptions
-	done            func(*protocol.Receipt, error)
-	// stopWatching ends the subscription to the caller's context.
-	stopWatching func() bool
-	startedAt    time.Time
+	transaction *protocol.Transaction
+	options     requestOptions
+	done        func(*protocol.Receipt, error)
+	// group is nil once the submission is complete.
+	group      *contextGroup
+	groupIndex int
+	startedAt  time.Time
 	// minHeight is the client's verified height at the start.
 	minHeight uint64
 
@@ -38,6 +38,9 @@ type submission struct {
 	unansweredHeight uint64
 	// refusedTransaction holds transaction while only an unanswered copy is awaited.
 	refusedTransaction *protocol.Transaction
+	// missingKeys are the state keys whose absence would prove its refusal.
+	missingKeys    []protocol.Hash
+	isCheckingKeys bool
 	// excluded lists the nodes that would repeat their refusal.
 	excluded []*endpoint
 	// refusal is the latest one. If isRefusalFinal, a retry cannot change it.
@@ -79,20 +82,27 @@ type dispatcher struct {
 	verifier  *verifier
 	// busyStreamCount is the number of streams that have attempts.
 	busyStreamCount atomic.Int64
-	// fetchLatestHeader blocks while it verifies the latest header of any node.
-	fetchLatestHeader func()
-	isFetchingHeader  atomic.Bool
+	// fetchState returns a proven value at the verified height or later.
+	fetchState       func(key protocol.Hash) ([]byte, error)
+	isFetchingHeader atomic.Bool
 
-	mutex       sync.Mutex
-	submissions map[*submission]struct{}
+	mutex sync.Mutex
+	// groups holds every submission in progress, by the Done channel of its context.
+	groups          map[<-chan struct{}]*contextGroup
+	submissionCount int
+	// delayed holds the submissions that each tick examines: those that wait for an
+	// endpoint, have a withheld refusal or are overdue. Only a response advances the others.
+	delayed            map[*submission]struct{}
+	deadlinesCheckedAt time.Time
 	// callbacks run at the next unlock.
 	callbacks []func()
 	// cursor is the index of the endpoint that was last considered as a substitute.
 	cursor int
 	// exhaustedAt is when a search last found no healthy endpoint. It saves
 	// repeating the search for every waiting submission of one tick.
-	exhaustedAt time.Time
-	isTickArmed bool
+	exhaustedAt   time.Time
+	isTickArmed   bool
+	keyCheckCount int
 	// shutdownError is set once the dispatcher accepts no more submissions.
 	shutdownError error
 }
@@ -100,7 +110,7 @@ type dispatcher struct {
 func newDispatcher(ctx context.Context, config *Config, endpoints []*endpoint, v *verifier) *dispatcher {
 	return &dispatcher{
 		ctx: ctx, config: config, endpoints: endpoints, verifier: v,
-		submissions: make(map[*submission]struct{}), cursor: rand.N(len(endpoints)),
+		groups: make(map[<-chan struct{}]*contextGroup), delayed: make(map[*submission]struct{}), cursor: rand.N(len(endpoints)),
 	}
 }
 
@@ -119,26 +129,20 @@ func (d *dispatcher) startSubmission(ctx context.Context, s *submission, options
 		s.done(nil, err)
 		return
 	}
-	if s.transaction != nil {
-		s.requiredVersion = s.transaction.Format().Version
-	}
 	s.minHeight, _ = d.verifier.history.getProgress()
 	d.mutex.Lock()
 	defer d.unlock()
 	s.startedAt = time.Now()
-	d.submissions[s] = struct{}{}
-	s.stopWatching = context.AfterFunc(ctx, func() {
-		d.mutex.Lock()
-		defer d.unlock()
-		d.finishSubmission(s, nil, ctx.Err())
-	})
+	d.addToGroup(ctx, s)
 	switch {
 	case ctx.Err() != nil:
 		d.finishSubmission(s, nil, ctx.Err())
 	case d.shutdownError != nil:
 		d.finishSubmission(s, nil, d.shutdownError)
-	case len(d.submissions) > d.config.MaxInFlight:
-		d.finishSubmission(s, nil, protocol.NewRefusal(protocol.RefusalOverloaded, "Config.MaxInFlight of %d is reached", d.config.MaxInFlight))
+	case d.submissionCount > d.config.MaxInFlight:
+		refusal := protocol.NewRefusal(protocol.RefusalOverloaded, "Config.MaxInFlight of %d is reached", d.config.MaxInFlight)
+		refusal.RetryAfter = d.config.computeBackoff()
+		d.finishSubmission(s, nil, refusal)
 	default:
 		d.advanceSubmission(s, s.startedAt)
 		d.armTick()
@@ -147,17 +151,15 @@ func (d *dispatcher) startSubmission(ctx context.Context, s *submission, options
 
 // finishSubmission completes s unless it is already complete.
 func (d *dispatcher) finishSubmission(s *submission, receipt *protocol.Receipt, err error) {
-	if _, isActive := d.submissions[s]; !isActive {
+	if s.group == nil {
 		return
 	}
-	delete(d.submissions, s)
+	d.removeFromGroup(s)
+	delete(d.delayed, s)
 	for len(s.attempts) > 0 {
 		s.attempts[0].remove()
 	}
-	d.callbacks = append(d.callbacks, func() {
-		s.stopWatching()
-		s.done(receipt, err)
-	})
+	d.callbacks = append(d.callbacks, func() { s.done(receipt, err) })
 }
 
 // finishWithUnknownOutcome does not wrap a refusal, which callers would
@@ -217,7 +219,7 @@ func (d *dispatcher) shutDown(cause error) {
 	d.mutex.Lock()
 	defer d.unlock()
 	d.shutdownError = cause
-	for s := range d.submissions {
+	for s := range d.iterateSubmissions {
 		d.finishSubmission(s, nil, cause)
 	}
 }

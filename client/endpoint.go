@@ -10,8 +10,9 @@ import (
 
 // endpoint is one node and the client's view of its health.
 type endpoint struct {
-	address string
-	service nerovav1connect.LedgerServiceClient
+	address   string
+	service   nerovav1connect.LedgerServiceClient
+	roundTrip *roundTripMeter
 
 	// The dispatcher's mutex guards the remaining fields.
 	stream *settleStream
@@ -62,24 +63,37 @@ func (d *dispatcher) selectEndpoint(s *submission, now time.Time) *endpoint {
 	preferred := d.endpoints[s.options.endpointIndex]
 	switch {
 	case isUsable(preferred):
+		preferred.substitute = nil
 		return preferred
 	case s.options.isPinned || now.Equal(d.exhaustedAt):
 		return nil
 	case isUsable(preferred.substitute):
 		return preferred.substitute
 	}
-	// Round-robin spreads the traffic of several failed nodes over the others.
-	for range d.endpoints {
-		d.cursor = (d.cursor + 1) % len(d.endpoints)
-		if candidate := d.endpoints[d.cursor]; isUsable(candidate) {
-			preferred.substitute = candidate
-			return candidate
-		}
+	if substitute := d.selectSubstitute(isUsable); substitute != nil {
+		preferred.substitute = substitute
+		return substitute
 	}
 	if !slices.ContainsFunc(d.endpoints, func(e *endpoint) bool { return d.checkEndpoint(e, now) }) {
 		d.exhaustedAt = now
 	}
 	return nil
+}
+
+// selectSubstitute returns one of the nearest usable nodes, or nil. A node in another
+// region would add its round trip to every transaction. Round-robin spreads the
+// traffic of several failed nodes.
+func (d *dispatcher) selectSubstitute(isUsable func(*endpoint) bool) *endpoint {
+	const roundTripTolerance = 10 * time.Millisecond
+	var nearest *endpoint
+	for offset, firstIndex := 0, d.cursor+1; offset < len(d.endpoints); offset++ {
+		index := (firstIndex + offset) % len(d.endpoints)
+		e := d.endpoints[index]
+		if isUsable(e) && (nearest == nil || e.roundTrip.getMinimum()+roundTripTolerance < nearest.roundTrip.getMinimum()) {
+			nearest, d.cursor = e, index
+		}
+	}
+	return nearest
 }
 
 // listCandidates returns the nodes that a request may use.

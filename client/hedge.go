@@ -27,11 +27,13 @@ const (
 	maxBackoffDoublings = 4
 	// outcomeGracePeriod is how long after the expiry a submission waits for an answer.
 	outcomeGracePeriod = time.Minute
+	// deadlineCheckInterval is long because that check visits every submission.
+	deadlineCheckInterval = 10 * time.Second
 )
 
 // armTick schedules a tick, so that an idle client has no timer.
 func (d *dispatcher) armTick() {
-	if !d.isTickArmed && len(d.submissions) > 0 {
+	if !d.isTickArmed && d.submissionCount > 0 {
 		d.isTickArmed = true
 		time.AfterFunc(d.config.HedgeDelay/ticksPerHedgeDelay, d.handleTick)
 	}
@@ -42,26 +44,15 @@ func (d *dispatcher) handleTick() {
 	defer d.unlock()
 	now := time.Now()
 	for _, e := range d.endpoints {
-		if e.stream == nil {
-			continue
-		}
-		stall := d.diagnoseStall(e.stream, now)
-		if e.stream.isStalled = stall != nil; e.stream.isStalled {
-			if e.failure == nil {
-				e.markUnhealthy(e.wrapError(stall), now.Add(d.config.computeBackoff()<<min(e.stallCount, maxBackoffDoublings)))
-				e.stallCount++
-			}
-			e.stream.removeQueuedAttempts()
+		if e.stream != nil {
+			d.checkStream(e.stream, now)
 		}
 	}
+	d.checkDeadlines(now)
 	hedgeBudget := hedgesPerTick
-	for s := range d.submissions {
-		d.resumeAfterActivation(s)
-		switch {
-		case now.After(s.computeDeadline()):
-			d.finishWithUnknownOutcome(s)
-		case d.checkInactiveFeature(s):
-			d.finishSubmission(s, nil, s.refusal)
+	for s := range d.delayed {
+		switch d.advanceWithheldRefusal(s, now); {
+		case s.group == nil:
 		case len(s.attempts) == 0:
 			d.advanceSubmission(s, now)
 		default:
@@ -70,6 +61,54 @@ func (d *dispatcher) handleTick() {
 	}
 	d.isTickArmed = false
 	d.armTick()
+}
+
+// checkStream marks submissions as delayed: all those of a stalled stream, and
+// otherwise its oldest overdue one, since the budget allows no more hedges.
+func (d *dispatcher) checkStream(stream *settleStream, now time.Time) {
+	stall := d.diagnoseStall(stream, now)
+	if stream.isStalled = stall != nil; !stream.isStalled {
+		if a := stream.takeOverdueAttempt(now.Add(-d.config.HedgeDelay)); a != nil {
+			d.delayed[a.submission] = struct{}{}
+		}
+		return
+	}
+	if e := stream.endpoint; e.failure == nil {
+		e.markUnhealthy(e.wrapError(stall), now.Add(d.config.computeBackoff()<<min(e.stallCount, maxBackoffDoublings)))
+		e.stallCount++
+	}
+	for _, s := range stream.removeQueuedAttempts() {
+		d.delayed[s] = struct{}{}
+	}
+	for _, a := range stream.sent {
+		d.delayed[a.submission] = struct{}{}
+	}
+}
+
+// takeOverdueAttempt returns each sent attempt that was queued before cutoff once, oldest first.
+func (s *settleStream) takeOverdueAttempt(cutoff time.Time) *attempt {
+	for ; s.overdueIndex < s.nextEntryIndex; s.overdueIndex++ {
+		if a := s.sent[s.overdueIndex]; a != nil {
+			if a.queuedAt.After(cutoff) {
+				break
+			}
+			s.overdueIndex++
+			return a
+		}
+	}
+	return nil
+}
+
+func (d *dispatcher) checkDeadlines(now time.Time) {
+	if now.Sub(d.deadlinesCheckedAt) < deadlineCheckInterval {
+		return
+	}
+	d.deadlinesCheckedAt = now
+	for s := range d.iterateSubmissions {
+		if now.After(s.computeDeadline()) {
+			d.finishWithUnknownOutcome(s)
+		}
+	}
 }
 
 // diagnoseStall returns the evidence, if any, that the stream's node and not
@@ -107,9 +146,9 @@ func (d *dispatcher) hedgeIfSlow(s *submission, now time.Time, budget *int) {
 	}
 }
 
-// computeDeadline returns the time at which s ends even without an answer.
+// computeDeadline returns the time after which the next check ends s even without an answer.
 func (s *submission) computeDeadline() time.Time {
 	startMs := uint64(s.startedAt.UnixMilli())
 	validityMs := min(max(s.id.ExpiryMs(), startMs)-startMs, protocol.MaxValidityMs)
-	return s.startedAt.Add(time.Duration(validityMs)*time.Millisecond + outcomeGracePeriod)
+	return s.startedAt.Add(time.Duration(validityMs)*time.Millisecond + outcomeGracePeriod - deadlineCheckInterval)
 }

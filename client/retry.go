@@ -8,23 +8,51 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// backlogPerOverloadRetry submissions may wait for overloaded nodes for each of Config.MaxOverloadRetries.
+const backlogPerOverloadRetry = 4096
+
 // advanceSubmission decides what follows for a submission that has no attempt:
 // another copy, a delay, or its refusal as the result.
 func (d *dispatcher) advanceSubmission(s *submission, now time.Time) {
-	if len(s.attempts) > 0 {
+	if len(s.attempts) == 0 {
+		d.retryOrFinish(s, now)
+	}
+	if s.group == nil {
 		return
 	}
+	if len(s.attempts) == 0 || s.isRefusalFinal {
+		d.delayed[s] = struct{}{}
+	} else if s.attempts[0].queuedAt.Equal(now) {
+		delete(d.delayed, s)
+	}
+}
+
+func (d *dispatcher) retryOrFinish(s *submission, now time.Time) {
 	switch {
 	case s.expiryClaimCount > 0:
 		d.confirmExpiry(s, now)
 	case !s.hasUnansweredCopy && (s.isRefusalFinal || now.Sub(s.startedAt) >= d.config.RetryTimeout):
 		d.finishSubmission(s, nil, d.selectFinalError(s))
-	case now.Before(s.retryAt) || d.addAttempt(s, now) || d.canRecover(s):
+	case now.Before(s.retryAt) || d.addAttempt(s, now):
+	case d.exceedsOverloadBacklog(s, now):
+		d.finishSubmission(s, nil, d.endpoints[s.options.endpointIndex].overload)
+	case d.canRecover(s):
 	case s.hasUnansweredCopy:
 		d.finishWithUnknownOutcome(s)
 	default:
 		d.finishSubmission(s, nil, d.selectFinalError(s))
 	}
+}
+
+// exceedsOverloadBacklog reports whether s must not join the submissions that wait
+// for an overloaded node. They are all sent when its delay ends, so without a bound
+// the retries would multiply the load.
+func (d *dispatcher) exceedsOverloadBacklog(s *submission, now time.Time) bool {
+	if s.hasUnansweredCopy || len(d.delayed)/backlogPerOverloadRetry < d.config.MaxOverloadRetries {
+		return false
+	}
+	_, isWaiting := d.delayed[s]
+	return !isWaiting && now.Before(d.endpoints[s.options.endpointIndex].overloadedUntil)
 }
 
 // canRecover reports whether any endpoint may take s later.
@@ -60,6 +88,9 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 	case isRefusalDisproved(s, answer, d.config.Genesis):
 		s.excluded = append(s.excluded, e)
 		refusal = protocol.NewRefusal(protocol.RefusalUnavailable, "node %s sent a false refusal: %v", e.address, refusal)
+	case isRefusalProven(s, refusal):
+		d.finishSubmission(s, nil, refusal)
+		return
 	case refusal.Code == protocol.RefusalExpired:
 		d.handleExpiry(s, e, now)
 	case refusal.Code == protocol.RefusalUnknown || refusal.Code == protocol.RefusalPruned:
@@ -81,6 +112,9 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 		if s.hasUnansweredCopy || s.expiryClaimCount > 0 {
 			// Wait by ID for the receipt of that copy, or for its expiry.
 			s.transaction, s.refusedTransaction = nil, cmp.Or(s.transaction, s.refusedTransaction)
+			if s.refusedTransaction != nil {
+				s.missingKeys = listMissingKeys(s.refusedTransaction, refusal.Code)
+			}
 		}
 	}
 	if !s.isRefusalFinal || refusal.Code == protocol.RefusalExpired {

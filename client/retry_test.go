@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -131,7 +132,7 @@ func TestRefusalOfHedgeIsWithheldWhileTheFirstCopyIsPending(t *testing.T) {
 	apitest.WaitUntil(t, func() bool {
 		ledger.dispatcher.mutex.Lock()
 		defer ledger.dispatcher.unlock()
-		for s := range ledger.dispatcher.submissions {
+		for s := range ledger.dispatcher.iterateSubmissions {
 			return s.isRefusalFinal
 		}
 		return true
@@ -204,4 +205,37 @@ func TestInactiveFeatureIsReportedOnceLaterBlocksLackIt(t *testing.T) {
 		// The feature is active, so the lost copy may commit, and the client sends another.
 		c.requireReceipts(results, c.GenesisCommittee)
 	}
+}
+
+func TestOverloadBacklogIsBounded(t *testing.T) {
+	t.Parallel()
+	const excessCount = 10
+	c := newCluster(t, 1)
+	c.nodes[0].SetBehavior(apitest.Behavior{Refusal: &protocol.Refusal{Code: protocol.RefusalOverloaded, RetryAfter: time.Hour}})
+	ledger := c.newClient(Config{MaxOverloadRetries: 1, HedgeDelay: time.Hour, RetryTimeout: time.Hour})
+	results := submitAll(t.Context(), ledger, slices.Repeat(c.SignTransfers(1), backlogPerOverloadRetry+excessCount))
+	for range excessCount {
+		requireRefusal(t, protocol.RefusalOverloaded, (<-results).err)
+	}
+	ledger.dispatcher.handleTick()
+	require.Empty(t, results)
+}
+
+func TestSubstituteIsTheNearestNode(t *testing.T) {
+	t.Parallel()
+	const nearestIndex = 3
+	c := newCluster(t, 6)
+	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay})
+	for _, handshake := range ledger.dispatcher.openAllStreams() {
+		<-handshake
+	}
+	for index, e := range ledger.endpoints {
+		require.Less(t, e.roundTrip.getMinimum(), unknownRoundTrip)
+		if index != nearestIndex {
+			e.roundTrip.minimum = time.Minute
+		}
+	}
+	c.nodes[0].SetBehavior(newRefusingBehavior(protocol.RefusalUnavailable))
+	submitAll(t.Context(), ledger, c.SignTransfers(1))
+	c.waitForPending(nearestIndex, 1)
 }

@@ -7,15 +7,18 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
 
 const (
-	// batchInterval is the least time between two requests on a stream, unless
-	// the first was full. A request after an idle period is sent at once.
+	// batchInterval is the least mean time between a stream's requests that are not
+	// full. Up to requestBurst leave without a pause, so random arrivals at a lower
+	// rate are rarely delayed.
 	batchInterval = 15 * time.Millisecond
+	requestBurst  = 8
 	// maxRequestsPerSecond lengthens that interval once more than 37 streams are
 	// busy, because each packet costs far more CPU time than each transaction.
 	maxRequestsPerSecond = 2500
@@ -39,10 +42,14 @@ type settleStream struct {
 	block *protocol.CertifiedHeader
 
 	// The dispatcher's mutex guards the remaining fields.
-	queue             []*attempt
-	sent              map[uint64]*attempt
-	attemptCount      int
-	nextEntryIndex    uint64
+	queue          []*attempt
+	sent           map[uint64]*attempt
+	attemptCount   int
+	nextEntryIndex uint64
+	// overdueIndex is the first entry that has not been found complete or overdue.
+	overdueIndex uint64
+	// repeatCount is the sum of repeat_count over the refusals received.
+	repeatCount       uint64
 	isHeartbeatNeeded bool
 	receivedAt        time.Time
 	// progressAt is when the stream last became busy or delivered a receipt.
@@ -114,8 +121,9 @@ func (s *settleStream) enqueueAttempt(a *attempt) {
 		s.dispatcher.busyStreamCount.Add(1)
 	}
 	s.attemptCount++
-	s.queue = append(s.queue, a)
-	s.wakeSender()
+	if s.queue = append(s.queue, a); len(s.queue) == 1 {
+		s.wakeSender()
+	}
 }
 
 // removeQueuedAttempts returns the submissions whose copies were not sent yet.
@@ -149,6 +157,7 @@ func (s *settleStream) wakeSender() {
 }
 
 func (s *settleStream) sendRequests(ctx context.Context, call *settleCall) {
+	pacer := rate.NewLimiter(rate.Every(batchInterval), requestBurst)
 	for {
 		request, isFull := s.takeRequest()
 		if request == nil {
@@ -163,7 +172,8 @@ func (s *settleStream) sendRequests(ctx context.Context, call *settleCall) {
 			return // The receiving goroutine gets the cause.
 		}
 		if !isFull {
-			time.Sleep(max(batchInterval, time.Duration(s.dispatcher.busyStreamCount.Load())*time.Second/maxRequestsPerSecond))
+			pacer.SetLimit(min(rate.Every(batchInterval), maxRequestsPerSecond/rate.Limit(max(1, s.dispatcher.busyStreamCount.Load()))))
+			time.Sleep(pacer.Reserve().Delay())
 		}
 	}
 }

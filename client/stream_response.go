@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
@@ -16,7 +17,9 @@ const maxHeartbeatLag = 2
 // entryAnswer is the outcome of one entry: a verified receipt, a refusal, or,
 // if both are nil, a dispute.
 type entryAnswer struct {
-	entryIndex  uint64
+	entryIndex uint64
+	// repeatCount further entries have the same refusal.
+	repeatCount uint32
 	receipt     *protocol.Receipt
 	refusal     *protocol.Refusal
 	nodeHeight  uint64
@@ -56,6 +59,7 @@ func (s *settleStream) verifyOutcomes(ctx context.Context, outcomes *nerovav1.Ou
 		if err := s.updateBlock(ctx, group); err != nil {
 			return nil, err
 		}
+		answers = slices.Grow(answers, len(group.GetReceipts()))
 		for _, message := range group.GetReceipts() {
 			receipt, err := verifyReceipt(message, s.block)
 			if err != nil {
@@ -74,7 +78,7 @@ func (s *settleStream) verifyOutcomes(ctx context.Context, outcomes *nerovav1.Ou
 	}
 	for _, message := range outcomes.GetRefusals() {
 		answers = append(answers, entryAnswer{
-			entryIndex: message.GetEntryIndex(), refusal: decodeRefusal(message),
+			entryIndex: message.GetEntryIndex(), repeatCount: message.GetRepeatCount(), refusal: decodeRefusal(message),
 			nodeHeight: message.GetNodeHeight(), wasAdmitted: message.GetWasAdmitted(), provenTimeMs: provenTimeMs,
 		})
 	}
@@ -97,9 +101,11 @@ func (s *settleStream) applyAnswers(answers []entryAnswer, now time.Time) error 
 	for _, answer := range answers {
 		a := s.sent[answer.entryIndex]
 		switch {
-		case a == nil: // The submission is already complete.
 		case answer.refusal != nil:
-			d.handleRefusal(a, answer, now)
+			if err := s.applyRefusal(answer, now); err != nil {
+				return err
+			}
+		case a == nil: // The submission is already complete.
 		case answer.receipt == nil:
 			if handle := a.submission.options.handleDispute; handle != nil {
 				d.callbacks, a.submission.options.handleDispute = append(d.callbacks, handle), nil
@@ -115,6 +121,19 @@ func (s *settleStream) applyAnswers(answers []entryAnswer, now time.Time) error 
 	if hasProgress {
 		s.recordProgress(now)
 		s.endpoint.stallCount = 0
+	}
+	return nil
+}
+
+func (s *settleStream) applyRefusal(answer entryAnswer, now time.Time) error {
+	// This bounds the work that a faulty node can cause by the work of sending to it.
+	if s.repeatCount += uint64(answer.repeatCount); s.repeatCount > s.nextEntryIndex {
+		return fmt.Errorf("refusals are repeated for %d entries, but only %d were sent", s.repeatCount, s.nextEntryIndex)
+	}
+	for offset := range uint64(answer.repeatCount) + 1 {
+		if a := s.sent[answer.entryIndex+offset]; a != nil {
+			s.dispatcher.handleRefusal(a, answer, now)
+		}
 	}
 	return nil
 }

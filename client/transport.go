@@ -41,11 +41,12 @@ func newTransport(tlsConfig *tls.Config) *http.Transport {
 type httpClient struct {
 	transport http.RoundTripper
 	token     string
+	roundTrip roundTripMeter
 }
 
 // Do implements connect.HTTPClient.
 func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
-	request = request.Clone(request.Context())
+	request = request.Clone(c.roundTrip.traceRequest(request.Context()))
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}

@@ -66,9 +66,10 @@ func (e *outcomeEncoder) encodeReceipt(entryIndex uint64, receipt *protocol.Rece
 }
 
 func (e *outcomeEncoder) appendRefusal(message *nerovav1.Outcomes, outcome entryOutcome) {
-	refusalCounter.WithLabelValues(string(outcome.Refusal.Code)).Inc()
+	refusalCounter.WithLabelValues(string(outcome.Refusal.Code)).Add(float64(1 + outcome.repeatCount))
 	refusal := encodeRefusal(outcome.Refusal)
 	refusal.EntryIndex, refusal.NodeHeight, refusal.WasAdmitted = outcome.entryIndex, outcome.nodeHeight, outcome.WasAdmitted
+	refusal.RepeatCount = outcome.repeatCount
 	message.Refusals = append(message.Refusals, refusal)
 	if outcome.Refusal.Code == protocol.RefusalExpired && message.GetExpiryProof() == nil {
 		message.ExpiryProof = codec.Encode(e.backend.GetLastHeader())

@@ -11,9 +11,8 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
-// coalescingDelay lets the node finish delivering a block, which it does batch
-// by batch, so that the block's receipts share a response.
-const coalescingDelay = 2 * time.Millisecond
+// minHeartbeatInterval bounds the rate of requested heartbeats.
+const minHeartbeatInterval = 2 * time.Millisecond
 
 type settleCall = connect.BidiStream[nerovav1.SettleRequest, nerovav1.SettleResponse]
 
@@ -107,14 +106,13 @@ func (s *settleStream) sendResponses(ctx context.Context) error {
 		select {
 		case <-s.entries.changed:
 			if queuedCount, _ := s.entries.getState(); queuedCount > 0 {
-				time.Sleep(coalescingDelay)
 				heartbeatDue, err = nil, s.sendOutcomes()
 			}
 		case <-heartbeatDue:
 			heartbeatDue, err = nil, s.sendHeartbeat()
 		case <-s.heartbeatRequested:
 			err = s.sendHeartbeat()
-			time.Sleep(coalescingDelay) // This bounds the rate of requested heartbeats.
+			time.Sleep(minHeartbeatInterval)
 		case <-requestsDone:
 			requestsDone = nil
 		case <-ctx.Done():

@@ -62,12 +62,17 @@ func TestInFlightLimitSpansCallsAndIsReleased(t *testing.T) {
 	f := newFixture(t, func(_ *config.API, limits *api.Limits) { limits.MaxInFlight = 2 })
 	call := f.openStream(f.service)
 	for range 2 {
-		require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(3)}))
+		require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(5)}))
 		outcomes, err := receiveOutcomes(call)
 		require.NoError(t, err)
 		require.Len(t, outcomes.GetRefusals(), 1)
 		require.Equal(t, "overloaded", outcomes.GetRefusals()[0].GetCode())
 		require.Positive(t, outcomes.GetRefusals()[0].GetRetryAfterMs())
+		require.EqualValues(t, 2, outcomes.GetRefusals()[0].GetRepeatCount())
+		batch, err := f.service.SubmitBatch(t.Context(), &nerovav1.SubmitBatchRequest{Transactions: f.encodeTransfers(3)})
+		require.NoError(t, err)
+		require.Len(t, batch.GetOutcomes().GetRefusals(), 3)
+		require.Empty(t, batch.GetPendingEntryIndexes())
 		_, err = f.service.Submit(t.Context(), &nerovav1.SubmitRequest{Transaction: f.encodeTransfers(1)[0]})
 		requireRefusalDetail(t, protocol.RefusalOverloaded, err)
 
@@ -81,7 +86,7 @@ func TestInFlightLimitSpansCallsAndIsReleased(t *testing.T) {
 
 func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, func(_ *config.API, limits *api.Limits) { limits.MaxInFlight, limits.WriteTimeout = 10, time.Second })
+	f := newFixture(t, func(_ *config.API, limits *api.Limits) { limits.WriteTimeout = time.Second })
 	call := f.openStream(f.service)
 	require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(10)}))
 	f.waitForPending(10)
@@ -89,6 +94,7 @@ func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 	for range 10_000 {
 		request.Transactions = append(request.Transactions, make([]byte, 100))
 	}
+	// Each malformed entry has its own refusal.
 	// 65,536 queued outcomes and a receive window of 3 MiB are about 11 requests.
 	for sentCount := 0; call.Send(request) == nil; sentCount++ {
 		require.Less(t, sentCount, 15)

@@ -81,6 +81,15 @@ func (s *service) waitForOutcomes(ctx context.Context, transactions [][]byte, he
 }
 
 func (s *service) encodeBatch(outcomes []entryOutcome, entryCount int) (message *nerovav1.Outcomes, pendingIndexes []uint64) {
+	// A caller that overlooked repeat_count would miss outcomes, so only Settle uses it.
+	for position, outcome := range outcomes {
+		repeatCount := outcome.repeatCount
+		outcome.repeatCount, outcomes[position].repeatCount = 0, 0
+		for range repeatCount {
+			outcome.entryIndex++
+			outcomes = append(outcomes, outcome)
+		}
+	}
 	isFinal := make([]bool, entryCount)
 	for _, outcome := range outcomes {
 		isFinal[outcome.entryIndex] = !outcome.IsDisputed

@@ -14,6 +14,8 @@ import (
 type entryOutcome struct {
 	nodeinfo.Outcome
 	entryIndex uint64
+	// repeatCount further entries have the same refusal, so that excess load costs nothing for each entry.
+	repeatCount uint32
 	// nodeHeight was committed before the entry reached the backend.
 	nodeHeight uint64
 	// holdsQuota is true for the final outcome of an entry that counts as in flight.
@@ -108,9 +110,7 @@ func (t *tracker) refuseEntries(startIndex, endIndex uint64, limit int) {
 	outcome := nodeinfo.Outcome{Refusal: newOverloadRefusal(limit, "transactions in flight")}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for entryIndex := startIndex; entryIndex < endIndex; entryIndex++ {
-		t.queue = append(t.queue, entryOutcome{Outcome: outcome, entryIndex: entryIndex})
-	}
+	t.queue = append(t.queue, entryOutcome{Outcome: outcome, entryIndex: startIndex, repeatCount: uint32(endIndex - startIndex - 1)})
 	sendSignal(t.changed)
 }
 

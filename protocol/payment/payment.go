@@ -4,12 +4,16 @@
 package payment
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
+
+// ErrUnknownFormat means that a payload may be valid although Decode cannot read it.
+var ErrUnknownFormat = errors.New("this release cannot read operation")
 
 // Leg is one movement of an asset.
 type Leg struct {
@@ -79,7 +83,7 @@ func Decode(body protocol.Body) (Payment, error) {
 	}
 	read := readers[body.Format]
 	if read == nil {
-		return Payment{}, fmt.Errorf("this release cannot read operation kind %d of protocol version %d", body.Format.Kind, body.Format.Version)
+		return Payment{}, fmt.Errorf("%w kind %d of protocol version %d", ErrUnknownFormat, body.Format.Kind, body.Format.Version)
 	}
 	return codec.Decode(body.Payload, func(r *codec.Reader) Payment { return read(r, new(body.Signers[0].Address())) })
 }

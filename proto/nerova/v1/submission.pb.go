@@ -780,7 +780,10 @@ type Refusal struct {
 	NodeHeight uint64 `protobuf:"varint,6,opt,name=node_height,json=nodeHeight,proto3" json:"node_height,omitempty"`
 	// The node admitted the entry and then stopped waiting for it. Unless the code
 	// is "expired", a copy that it forwarded may still commit.
-	WasAdmitted   bool `protobuf:"varint,7,opt,name=was_admitted,json=wasAdmitted,proto3" json:"was_admitted,omitempty"`
+	WasAdmitted bool `protobuf:"varint,7,opt,name=was_admitted,json=wasAdmitted,proto3" json:"was_admitted,omitempty"`
+	// The number of entries after entry_index that have the same refusal. It is 0
+	// except on a Settle stream, and less than 10,000.
+	RepeatCount   uint32 `protobuf:"varint,8,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,6 +867,13 @@ func (x *Refusal) GetWasAdmitted() bool {
 	return false
 }
 
+func (x *Refusal) GetRepeatCount() uint32 {
+	if x != nil {
+		return x.RepeatCount
+	}
+	return 0
+}
+
 var File_nerova_v1_submission_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_submission_proto_rawDesc = "" +
@@ -921,7 +931,7 @@ const file_nerova_v1_submission_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\fR\x04path\x12%\n" +
 	"\x0etransaction_id\x18\x05 \x01(\tR\rtransactionId\x12\x1f\n" +
 	"\vresult_code\x18\x06 \x01(\tR\n" +
-	"resultCode\"\xe5\x01\n" +
+	"resultCode\"\x88\x02\n" +
 	"\aRefusal\x12\x1f\n" +
 	"\ventry_index\x18\x01 \x01(\x04R\n" +
 	"entryIndex\x12\x12\n" +
@@ -931,7 +941,8 @@ const file_nerova_v1_submission_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12\x1f\n" +
 	"\vnode_height\x18\x06 \x01(\x04R\n" +
 	"nodeHeight\x12!\n" +
-	"\fwas_admitted\x18\a \x01(\bR\vwasAdmittedB0Z.nerova.example/ledger/proto/nerova/v1;nerovav1b\x06proto3"
+	"\fwas_admitted\x18\a \x01(\bR\vwasAdmitted\x12!\n" +
+	"\frepeat_count\x18\b \x01(\rR\vrepeatCountB0Z.nerova.example/ledger/proto/nerova/v1;nerovav1b\x06proto3"
 
 var (
 	file_nerova_v1_submission_proto_rawDescOnce sync.Once

@@ -1,0 +1,41 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"net/http/httptrace"
+	"sync"
+	"time"
+)
+
+// unknownRoundTrip ranks a node that was never reached after every other.
+const unknownRoundTrip = time.Hour
+
+// roundTripMeter estimates the distance to a node as the shortest time that it has
+// taken to begin a response. It needs no traffic of its own.
+type roundTripMeter struct {
+	mutex   sync.Mutex
+	minimum time.Duration
+}
+
+func (m *roundTripMeter) traceRequest(ctx context.Context) context.Context {
+	var sentAt time.Time
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			sentAt = time.Now()
+		},
+		GotFirstResponseByte: func() {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			m.minimum = min(cmp.Or(m.minimum, unknownRoundTrip), time.Since(sentAt))
+		},
+	})
+}
+
+func (m *roundTripMeter) getMinimum() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return cmp.Or(m.minimum, unknownRoundTrip)
+}
