@@ -9,7 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/devnet"
+	"nerova.example/ledger/internal/loadgen"
 )
 
 type devnetRunFlags struct {
@@ -39,6 +41,9 @@ func newDevnetRunCommand() *cobra.Command {
 	addDevnetOptionFlags(flags, &f.options.Options)
 	flags.Uint64Var(&f.options.Seed, "seed", 0, "seed of the keys and of a generated trace or scenario (default: random)")
 	flags.Uint64Var(&f.options.FillerCount, "filler-balances", 0, "number of unused balances, of 49 bytes each, that enlarge the state")
+	flags.Uint32Var(&f.options.SignAheadCount, "sign-ahead", loadgen.DefaultSignAheadCount, "number of lines that each client machine signs before they are due")
+	flags.IntVar(&f.options.MaxOverloadRetries, "overload-retries", client.DefaultMaxOverloadRetries,
+		"retries of an overloaded line; -1 also ignores the retry delay, so that every line reaches a node")
 	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", devnet.DefaultDrainTimeout, "longest wait for answers after the last line")
 	flags.DurationVar(&f.options.ConvergenceTimeout, "convergence-timeout", devnet.DefaultConvergenceTimeout, "longest wait for validators to catch up at the end")
 	f.scenario.addEventFlags(flags)

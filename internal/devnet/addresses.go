@@ -78,6 +78,7 @@ func (n *Network) ListEndpoints() (endpoints []string) {
 func (n *Network) NewClient() (connection *client.Client, err error) {
 	checkpoint := n.Genesis.Checkpoint()
 	settings := client.Config{Endpoints: n.ListEndpoints(), Genesis: checkpoint.Header.ComputeHash(), Checkpoint: &checkpoint}
+	settings.MaxOverloadRetries = n.options.MaxOverloadRetries
 	if n.options.Fleet != nil {
 		certificatePath, _, _ := n.getCredentialPaths()
 		if settings.TLS, err = client.LoadTLSConfig(certificatePath); err != nil {

@@ -22,7 +22,9 @@ import (
 
 // Options holds the settings of one invocation of the runner.
 type Options struct {
-	Directory string
+	// MaxOverloadRetries configures the clients; see client.Config.
+	MaxOverloadRetries int
+	Directory          string
 	// ReleaseDirectory holds nerova-1, nerova-2 and nerova-3. For an existing
 	// network it defaults to the last one used.
 	ReleaseDirectory string

@@ -40,6 +40,8 @@ type RunOptions struct {
 	DrainTimeout time.Duration
 	// ConvergenceTimeout bounds the following wait for validators to catch up.
 	ConvergenceTimeout time.Duration
+	// SignAheadCount is described at loadgen.Config.
+	SignAheadCount uint32
 	// Control, if set, is called at the start time, and its return ends the trace.
 	// It serves tests whose faults depend on the state of the network.
 	Control func(*Network)
@@ -151,7 +153,7 @@ func (r *runner) startControl() <-chan struct{} {
 func (r *runner) sendLoad(ctx context.Context, config loadgen.Config) error {
 	config.Trace, config.StartTime, config.DrainTimeout = r.Trace, r.startTime, r.DrainTimeout
 	config.Client, config.NodeCount, config.Genesis = r.loadClient, r.Scenario.Validators, r.summary.GenesisHash
-	config.HistoryPath, config.Progress = r.getHistoryPath(), &r.progress
+	config.HistoryPath, config.Progress, config.SignAheadCount = r.getHistoryPath(), &r.progress, r.SignAheadCount
 	result, err := loadgen.Run(ctx, config)
 	if err != nil {
 		return fmt.Errorf("send the trace: %w", err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"nerova.example/ledger/internal/checker"
 	"nerova.example/ledger/internal/devnet/barrier"
 	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/internal/parallel"
 )
 
 // blockStreamTimeout bounds the time for a client machine's checker to reach the
@@ -120,6 +122,9 @@ func (r *runner) runClientMachine(ctx context.Context, phases *barrier.Barrier) 
 	if fileExists(r.getHistoryPath()) {
 		return errors.New("a client machine cannot resume: its unanswered transactions are unknown")
 	}
+	// The checker and the signers each occupy every core at times. With spare threads the
+	// kernel runs a due line or a receipt at once; Go's scheduler would take 10 ms or more.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * parallel.WorkerCount()))
 	clients := r.Fleet.listMachines(RoleClient)
 	config := checker.Config{
 		Genesis: r.network.Genesis, StartTime: r.startTime,

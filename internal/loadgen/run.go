@@ -14,6 +14,9 @@ import (
 
 const defaultDrainTimeout = 30 * time.Second
 
+// DefaultSignAheadCount is the default of Config.SignAheadCount.
+const DefaultSignAheadCount = 1 << 17
+
 // Client is the part of *client.Client that a run uses.
 type Client interface {
 	SubmitAsync(ctx context.Context, transaction *protocol.Transaction, done func(*protocol.Receipt, error), options ...client.Option)
@@ -42,6 +45,9 @@ type Config struct {
 	// DrainTimeout is how long lines may stay unanswered after both the trace and
 	// MinDuration have ended. Zero means 30 s.
 	DrainTimeout time.Duration
+	// SignAheadCount is the number of lines, of about 500 bytes each, that are signed
+	// before they are due. A burst above the machine's signing rate must fit in it.
+	SignAheadCount uint32
 	// Stop, once closed, ends the trace early and starts DrainTimeout. The
 	// history omits the lines that were not sent.
 	Stop <-chan struct{}

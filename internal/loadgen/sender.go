@@ -1,23 +1,22 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/parallel"
 	"nerova.example/ledger/protocol"
 )
 
 // A full queue blocks the stage before it.
 const (
 	batchSize = 256
-	// maxSignedBatches lets signing run 131,072 lines ahead of the schedule.
-	maxSignedBatches = 512
 	// maxUnwrittenBatches lets 8 million lines follow the oldest unanswered one,
 	// which is more than validityMs at 50,000 tx/s. Beyond that, lines are late.
 	maxUnwrittenBatches = 1 << 15
@@ -39,7 +38,7 @@ func (r *runner) sendTrace(ctx context.Context) (*Statistics, error) {
 	defer cancel()
 	go r.cancelAfterStop(submitContext, cancel)
 
-	signed, submitted := make(chan *batch, maxSignedBatches), make(chan *batch, maxUnwrittenBatches)
+	signed, submitted := make(chan *batch, cmp.Or(r.SignAheadCount, DefaultSignAheadCount)/batchSize), make(chan *batch, maxUnwrittenBatches)
 	statistics := newStatistics(r.Trace.Phases)
 	group.Go(func() error { return r.signBatches(ctx, signed) })
 	group.Go(func() error {
@@ -78,7 +77,7 @@ func (r *runner) signBatches(ctx context.Context, signed chan<- *batch) error {
 	defer close(signed)
 	signer := NewSigner(r.Genesis, r.StartTime)
 	// One core stays free, so that filling the queue does not delay due lines.
-	workerSlots := make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1))
+	workerSlots := make(chan struct{}, max(parallel.WorkerCount()-1, 1))
 	var submissions []submission
 	flushBatch := func() error {
 		next, input := &batch{}, submissions
