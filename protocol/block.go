@@ -51,15 +51,18 @@ func (list Transactions) ComputeHash() Hash {
 	return Hash(hasher.Sum(nil))
 }
 
-// ReadTransactions decodes a list. The transactions alias the input.
+// ReadTransactions decodes a list. The transactions alias the input and share one allocation.
 func ReadTransactions(r *codec.Reader) Transactions {
-	return codec.ReadList(r, MaxBlockTransactions, minTransactionSize, func(r *codec.Reader) *Transaction {
-		transaction, err := DecodeTransaction(r.Bytes(MaxTransactionSize))
-		if err != nil {
+	storage := make([]Transaction, r.Count(MaxBlockTransactions, minTransactionSize))
+	list := slices.Grow(Transactions(nil), len(storage))
+	for index := range storage {
+		if err := storage[index].decodeEnvelope(r.Bytes(MaxTransactionSize)); err != nil {
 			r.Failf("%v", err)
+			return nil
 		}
-		return transaction
-	})
+		list = append(list, &storage[index])
+	}
+	return list
 }
 
 // Block is a header with its payload.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"sync/atomic"
 
 	"nerova.example/ledger/protocol/codec"
 )
@@ -186,8 +187,9 @@ func (b Body) AttachSignatures(signatures ...Signature) (*Transaction, error) {
 // every protocol version; only the rules interpret the payload. Decoding does
 // not verify signatures.
 type Transaction struct {
-	encoded []byte
-	id      TransactionID
+	encoded    []byte
+	id         TransactionID
+	attachment atomic.Value
 }
 
 // PeekVersion returns the protocol version that encoded requires, so that a
@@ -196,8 +198,16 @@ func PeekVersion(encoded []byte) Version { return Version(codec.NewReader(encode
 
 // DecodeTransaction decodes an envelope and retains encoded. Its error is a *Refusal.
 func DecodeTransaction(encoded []byte) (*Transaction, error) {
+	transaction := new(Transaction)
+	if err := transaction.decodeEnvelope(encoded); err != nil {
+		return nil, err
+	}
+	return transaction, nil
+}
+
+func (t *Transaction) decodeEnvelope(encoded []byte) error {
 	if len(encoded) > MaxTransactionSize {
-		return nil, NewRefusal(RefusalOversized, "transaction has %d bytes, maximum is %d", len(encoded), MaxTransactionSize)
+		return NewRefusal(RefusalOversized, "transaction has %d bytes, maximum is %d", len(encoded), MaxTransactionSize)
 	}
 	r := codec.NewReader(encoded)
 	r.Fixed(genesisOffset + HashSize)
@@ -211,13 +221,18 @@ func DecodeTransaction(encoded []byte) (*Transaction, error) {
 	bodySize := len(encoded) - r.Len()
 	r.Fixed(signerCount * SignatureSize)
 	if err := r.Finish(); err != nil {
-		return nil, NewRefusal(RefusalMalformed, "transaction envelope: %v", err)
+		return NewRefusal(RefusalMalformed, "transaction envelope: %v", err)
 	}
-	return &Transaction{encoded: encoded, id: computeTransactionID(expiryMs, encoded[:bodySize])}, nil
+	t.encoded, t.id = encoded, computeTransactionID(expiryMs, encoded[:bodySize])
+	return nil
 }
 
 // Bytes returns the canonical encoding. The caller must not modify it.
 func (t *Transaction) Bytes() []byte { return t.encoded }
+
+// Attachment returns the slot in which a node's rules cache the decoded payload.
+// It is not part of the transaction's value, and clients have no use for it.
+func (t *Transaction) Attachment() *atomic.Value { return &t.attachment }
 
 // Body returns the signed part. The caller must not modify its payload.
 func (t *Transaction) Body() Body { return ReadBody(codec.NewReader(t.encoded)) }

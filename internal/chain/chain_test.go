@@ -62,12 +62,18 @@ func TestTransactionExecutesAtMostOnce(t *testing.T) {
 	f.commitBlock(succeeded, failed)
 	require.NoError(t, f.reopenAfterPowerLoss(release.NewRegistry()))
 
+	padding := make(protocol.Transactions, minConcurrentCount)
+	for index := range padding {
+		padding[index] = f.signTransfer(1)
+	}
 	for repeated, expected := range map[*protocol.Transaction]string{
 		succeeded: "is already committed", failed: "is already committed", uncommitted: "occurs twice",
 	} {
-		_, err := f.Execute(f.Head(), f.reference.NewInput(uncommitted, repeated))
-		require.ErrorIs(t, err, rules.ErrInvalidBlock)
-		require.ErrorContains(t, err, repeated.ID().String()+" "+expected)
+		for _, others := range []protocol.Transactions{nil, padding} {
+			_, err := f.Execute(f.Head(), f.reference.NewInput(append(protocol.Transactions{uncommitted, repeated}, others...)...))
+			require.ErrorIs(t, err, rules.ErrInvalidBlock)
+			require.ErrorContains(t, err, repeated.ID().String()+" "+expected)
+		}
 	}
 }
 

@@ -5,10 +5,15 @@ import (
 	"fmt"
 	"time"
 
+	"nerova.example/ledger/internal/hashset"
+	"nerova.example/ledger/internal/parallel"
 	"nerova.example/ledger/internal/rules"
 	"nerova.example/ledger/internal/state"
 	"nerova.example/ledger/protocol"
 )
+
+// minConcurrentCount is the number of transactions whose replay check outweighs starting a goroutine.
+const minConcurrentCount = 512
 
 var (
 	// ErrStaleParent means that another block was committed before the execution began.
@@ -42,11 +47,15 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (*Executed, error) {
 		return nil, ErrStaleParent
 	}
 	startedAt := time.Now()
-	if err := c.checkReplayProtection(input, parent.Header.Height+1); err != nil {
-		return nil, err
-	}
 	input.Parent = parent.Header
-	execution, err := c.applyRules(parent, view, input)
+	var execution *rules.Execution
+	// The replay check uses the core that the serial phases of the rules leave idle.
+	err := parallel.RunTasks(len(input.Transactions) >= minConcurrentCount, func() error {
+		return c.checkReplayProtection(input, parent.Header.Height+1)
+	}, func() (err error) {
+		execution, err = c.applyRules(parent, view, input)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -103,12 +112,12 @@ func buildInput(block *protocol.Block) rules.Input {
 // when a block is replayed after a crash. It checks expiry first, because only
 // unexpired IDs are indexed in memory.
 func (c *Chain) checkReplayProtection(input rules.Input, height uint64) error {
-	digests := make(map[protocol.Hash]struct{}, len(input.Transactions))
-	for index, transaction := range input.Transactions {
+	digests := hashset.New(len(input.Transactions))
+	for _, transaction := range input.Transactions {
 		if err := rules.CheckExpiry(transaction.ID(), input.TimeMs); err != nil {
 			return fmt.Errorf("%w: transaction %s: %w", rules.ErrInvalidBlock, transaction.ID(), err)
 		}
-		if digests[transaction.ID().Digest()] = struct{}{}; len(digests) == index {
+		if _, isAdded := digests.Insert(new(transaction.ID().Digest())); !isAdded {
 			return fmt.Errorf("%w: transaction %s occurs twice", rules.ErrInvalidBlock, transaction.ID())
 		}
 	}
@@ -119,17 +128,10 @@ func (c *Chain) checkReplayProtection(input rules.Input, height uint64) error {
 	return err
 }
 
-// Prefetch loads the state that transactions touch, so that a later execution
-// does not wait for the disk.
+// Prefetch decodes transactions and loads the state that they touch, so that a
+// later execution waits for neither.
 func (c *Chain) Prefetch(transactions protocol.Transactions) {
 	head, view := c.AcquireView()
 	defer view.Release()
-	if c.registry.CheckSupport(head.System) != nil {
-		return
-	}
-	keys := make([]protocol.Hash, 0, 2*len(transactions))
-	for _, transaction := range transactions {
-		keys = c.registry.AppendKeys(keys, head.System, transaction)
-	}
-	view.Prefetch(keys)
+	view.Prefetch(c.registry.Prepare(head.System, transactions))
 }

@@ -13,6 +13,7 @@ import (
 	"nerova.example/ledger/internal/state/entryfile"
 	"nerova.example/ledger/internal/vfs/memfs"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/trie"
 )
 
 const stateDirectory, blocksDirectory = "/state", "/blocks"
@@ -20,19 +21,22 @@ const stateDirectory, blocksDirectory = "/state", "/blocks"
 // fixture is a chain of one validator on an in-memory disk.
 type fixture struct {
 	*Chain
-	t  *testing.T
+	t  testing.TB
 	fs *memfs.FS
 	// reference builds the expected blocks without the state store or the block log.
 	reference  *conformance.Chain
 	checkpoint protocol.Checkpoint
 }
 
-func newFixture(t *testing.T) *fixture {
+// newFixture adds extraEntries to the genesis state, which then differs from the reference's.
+func newFixture(t testing.TB, extraEntries ...trie.Entry) *fixture {
 	reference, err := conformance.NewChain(release.NewRegistry(), 1, []uint64{1}, 2)
 	require.NoError(t, err)
 	f := &fixture{t: t, fs: memfs.New(), reference: reference}
 	f.checkpoint.Header, f.checkpoint.NextValidators = reference.Header, reference.System.Validators
-	_, err = state.Import(f.fs, stateDirectory, 0, entryfile.IterateSlice(reference.State))
+	entries := reference.State.ApplyWrites(extraEntries)
+	f.checkpoint.Header.StateRoot = entries.ComputeRoot()
+	_, err = state.Import(f.fs, stateDirectory, 0, entryfile.IterateSlice(entries))
 	require.NoError(t, err)
 	require.NoError(t, f.reopenAfterPowerLoss(release.NewRegistry()))
 	return f

@@ -53,3 +53,19 @@ func ForEachRange(count, minChunkSize int, work func(start, end int) error) erro
 	workers.Wait()
 	return cmp.Or(chunkErrors...)
 }
+
+// RunTasks calls tasks, concurrently if isConcurrent, with the error handling of ForEachRange.
+func RunTasks(isConcurrent bool, tasks ...func() error) error {
+	tasksPerRange := len(tasks)
+	if isConcurrent {
+		tasksPerRange = 1
+	}
+	return ForEachRange(len(tasks), tasksPerRange, func(start, end int) error {
+		for _, runTask := range tasks[start:end] {
+			if err := runTask(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

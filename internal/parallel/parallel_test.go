@@ -1,6 +1,7 @@
 package parallel
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -35,5 +36,15 @@ func TestErrorOfLowestRangeIsReturned(t *testing.T) {
 			return nil
 		})
 		require.EqualError(t, err, fmt.Sprintf("item %d", firstFailure))
+	}
+}
+
+func TestRunTasksReturnsErrorOfFirstFailedTask(t *testing.T) {
+	for _, isConcurrent := range []bool{false, true} {
+		hasRun := false
+		err := RunTasks(isConcurrent, func() error { hasRun = true; return nil },
+			func() error { return errors.New("second") }, func() error { return errors.New("third") })
+		require.True(t, hasRun)
+		require.EqualError(t, err, "second")
 	}
 }

@@ -51,7 +51,8 @@ type Operation struct {
 // signers. It reports errors through r.
 type Decoder func(r *codec.Reader, transaction *protocol.Transaction) Instruction
 
-// Instruction is a decoded, well-formed transaction.
+// Instruction is a decoded, well-formed transaction. It is immutable: several
+// executions may share it.
 type Instruction interface {
 	// AppendKeys appends the distinct balance and supply keys that the
 	// instruction accesses. Admit and Apply refer to them by index.

@@ -3,6 +3,7 @@ package rules
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"nerova.example/ledger/internal/parallel"
 	"nerova.example/ledger/protocol"
@@ -45,7 +46,7 @@ type Execution struct {
 func (e *Execution) GetEffects(index int) []Effect { return e.overlay.appendEffects(nil, index) }
 
 // Execute validates and executes a block. system and reader hold the state
-// after input.Parent, and are not modified. The caller has checked transaction
+// after input.Parent, and are not modified. The caller checks transaction
 // signatures, and that no ID occurs twice in this block or the chain.
 func (r *Registry) Execute(system *System, reader StateReader, input Input) (*Execution, error) {
 	definition, err := r.findDefinition(system)
@@ -82,9 +83,7 @@ func (d *Definition) executeBlock(system *System, reader StateReader, input Inpu
 		Results: results, System: context.system, overlay: context.overlay,
 		Writes: append(context.overlay.listWrites(), listSystemWrites(system, context.system)...),
 	}
-	leaves := execution.completeResults(input.Transactions)
-	execution.Header = d.buildHeader(system, input, results)
-	execution.completeHeader(input.Transactions, leaves)
+	d.completeExecution(execution, system, input)
 	return execution, nil
 }
 
@@ -96,17 +95,19 @@ func (d *Definition) decodeBlock(system *System, input Input) ([]step, error) {
 	steps := make([]step, len(input.Transactions))
 	return steps, parallel.ForEachRange(len(steps), minChunkSize, func(start, end int) error {
 		var reader codec.Reader
-		keys := make([]protocol.Hash, 0, typicalKeyCount*(end-start))
+		var keys []protocol.Hash
 		for index := start; index < end; index++ {
 			transaction := input.Transactions[index]
-			instruction, refusal := d.decodeInstruction(&reader, system, transaction)
-			if refusal != nil {
+			if prepared := d.findPreparation(system, transaction); prepared != nil {
+				steps[index] = prepared.step
+			} else if instruction, refusal := d.decodeInstruction(&reader, system, transaction); refusal == nil {
+				steps[index], keys = newStep(instruction, slices.Grow(keys, typicalKeyCount*(end-index)))
+			} else {
 				return fmt.Errorf("transaction %d: %w", index, refusal)
 			}
 			if err := CheckExpiry(transaction.ID(), input.TimeMs); err != nil {
 				return fmt.Errorf("transaction %d: %w", index, err)
 			}
-			steps[index], keys = newStep(instruction, keys)
 		}
 		return nil
 	})
@@ -151,24 +152,20 @@ func (e *Execution) completeResults(transactions protocol.Transactions) []protoc
 	return leaves
 }
 
-// completeHeader adds the payload hash and the receipts root. Each is serial
-// and they cost about the same, so a large block computes them concurrently.
-func (e *Execution) completeHeader(transactions protocol.Transactions, leaves []protocol.Hash) {
-	tasks := []func(){
-		func() { e.Header.PayloadHash = transactions.ComputeHash() },
-		func() { e.ReceiptsTree = protocol.NewMerkleTree(leaves) },
-	}
-	tasksPerWorker := 1
-	if len(transactions) < minChunkSize {
-		tasksPerWorker = len(tasks)
-	}
-	_ = parallel.ForEachRange(len(tasks), tasksPerWorker, func(start, end int) error {
-		for _, runTask := range tasks[start:end] {
-			runTask()
-		}
+// completeExecution adds the header and the receipts tree. The payload hash and
+// the tree are each serial and cost about the same, so a large block computes them concurrently.
+func (d *Definition) completeExecution(execution *Execution, system *System, input Input) {
+	leaves := execution.completeResults(input.Transactions)
+	var payloadHash protocol.Hash
+	_ = parallel.RunTasks(len(leaves) >= minChunkSize, func() error {
+		payloadHash = input.Transactions.ComputeHash()
+		return nil
+	}, func() error {
+		execution.ReceiptsTree = protocol.NewMerkleTree(leaves)
+		execution.Header = d.buildHeader(system, input, execution.Results)
 		return nil
 	})
-	e.Header.ReceiptsRoot = e.ReceiptsTree.Root()
+	execution.Header.PayloadHash, execution.Header.ReceiptsRoot = payloadHash, execution.ReceiptsTree.Root()
 }
 
 func (d *Definition) buildHeader(system *System, input Input, results []protocol.Result) protocol.Header {

@@ -109,6 +109,9 @@ func (r *Registry) decodeInstruction(system *System, transaction *protocol.Trans
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.RefusalUnavailable, "%v", err)
 	}
+	if prepared := definition.findPreparation(system, transaction); prepared != nil {
+		return prepared.instruction, nil
+	}
 	return definition.decodeInstruction(new(codec.Reader), system, transaction)
 }
 

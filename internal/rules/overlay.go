@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 
+	"nerova.example/ledger/internal/hashset"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/trie"
@@ -74,19 +75,14 @@ func loadOverlay(reader StateReader, steps []step) (*overlay, error) {
 func (o *overlay) assignSlots(steps []step) {
 	accessCount := o.accessOffsets[len(steps)]
 	o.accesses = make([]access, 0, accessCount)
-	o.keys = make([]protocol.Hash, 0, len(steps))
-	slots := make(map[protocol.Hash]uint32, len(steps))
+	slots := hashset.New(int(accessCount))
 	for _, step := range steps {
-		for _, key := range step.keys {
-			slot, exists := slots[key]
-			if !exists {
-				slot = uint32(len(o.keys))
-				slots[key] = slot
-				o.keys = append(o.keys, key)
-			}
+		for index := range step.keys {
+			slot, _ := slots.Insert(&step.keys[index])
 			o.accesses = append(o.accesses, access{slot: slot})
 		}
 	}
+	o.keys = slots.Hashes()
 }
 
 func (o *overlay) getValue(location span) []byte {

@@ -1,0 +1,47 @@
+// Package hashset numbers distinct hashes in order of first insertion. It stores
+// each hash once, in a slice that the caller can use, and probes a table of 4-byte
+// indexes that stays in the processor's cache where a Go map would not.
+// journal/block-execution.md compares the two.
+package hashset
+
+import (
+	"hash/maphash"
+	"math/bits"
+
+	"nerova.example/ledger/protocol"
+)
+
+// seed keeps clients from searching for hashes that collide in the table. No result depends on it.
+var seed = maphash.MakeSeed()
+
+// Set is an insertion-ordered set of a fixed capacity.
+type Set struct {
+	hashes []protocol.Hash
+	// table is at most half full. An entry is 1 plus an index into hashes, or 0 if empty.
+	table []uint32
+}
+
+// New returns an empty set. Inserting more than capacity distinct hashes panics.
+func New(capacity int) *Set {
+	return &Set{hashes: make([]protocol.Hash, 0, capacity), table: make([]uint32, 2<<bits.Len(uint(capacity)))}
+}
+
+// Insert returns the index of hash in Hashes, and whether this call added it.
+func (s *Set) Insert(hash *protocol.Hash) (index uint32, isAdded bool) {
+	mask := uint64(len(s.table) - 1)
+	for probe := maphash.Bytes(seed, hash[:]); ; probe++ {
+		entry := &s.table[probe&mask]
+		if *entry == 0 {
+			count := len(s.hashes)
+			s.hashes = s.hashes[:count+1]
+			s.hashes[count], *entry = *hash, uint32(count+1)
+			return uint32(count), true
+		}
+		if s.hashes[*entry-1] == *hash {
+			return *entry - 1, false
+		}
+	}
+}
+
+// Hashes returns the distinct hashes in order of first insertion.
+func (s *Set) Hashes() []protocol.Hash { return s.hashes }
