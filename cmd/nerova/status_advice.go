@@ -19,7 +19,7 @@ var adviceByMode = map[nodeinfo.Mode]string{
 	nodeinfo.ModeCatchingUp:         "wait; if the height does not rise, add a current node with 'nerova peer add'",
 	nodeinfo.ModeFenced:             "wait for the other validators to commit that height; if they have no quorum, see 'nerova fence --help'",
 	nodeinfo.ModeDuplicateKey:       "stop all processes with this key, then start exactly one",
-	nodeinfo.ModeDiverged:           "keep the divergence report, install a correct release, then run 'nerova repair'",
+	nodeinfo.ModeDiverged:           "keep the divergence report, install a correct release, then run 'nerova repair'; for conflicting certificates, contact the other operators",
 	nodeinfo.ModeUnsupportedVersion: "restart on a release that supports the active version; it continues from this disk",
 }
 

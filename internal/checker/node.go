@@ -58,6 +58,9 @@ func SummarizeNode(input NodeInput) *NodeSummary {
 			inspector.Violations.addf(KindUnreadableData, "%s: %v", inspector.name, err)
 		}
 	}
+	if path := config.ConflictPath(input.Home); !isMissing(path) {
+		inspector.Violations.addf(KindFork, "%s has seen conflicting certificates; see %s", inspector.name, path)
+	}
 	return inspector.NodeSummary
 }
 

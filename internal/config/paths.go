@@ -39,7 +39,7 @@ func SnapshotRequestPath(home string) string {
 	return filepath.Join(DataDirectory(home), "snapshot.json")
 }
 
-// ConflictPath returns the path of the conflicting certificates that stopped a snapshot.
+// ConflictPath returns the path of the conflicting certificates that stopped the node.
 func ConflictPath(home string) string { return filepath.Join(DataDirectory(home), "conflict.json") }
 
 // ResolvePath interprets a relative path as relative to home. An empty path,

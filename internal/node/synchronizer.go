@@ -2,13 +2,13 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"sync/atomic"
 
+	"nerova.example/ledger/internal/catchup"
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/datadir"
 	"nerova.example/ledger/internal/genesis"
@@ -90,14 +90,12 @@ func (s *Synchronizer) Run(ctx context.Context) error {
 	})
 	err := s.client.Run(ctx)
 	stopLogging()
-	switch conflict, isConflict := errors.AsType[*snapshot.ConflictError](err); {
+	switch conflict, isConflict := errors.AsType[*catchup.ConflictError](err); {
 	case err == nil:
 		logger.Info("loaded a snapshot", "height", s.storage.log.Height(), "earliest_height", s.storage.log.EarliestHeight())
 		return datadir.RemoveSnapshotRequest(s.options.Home)
 	case isConflict:
-		report, encodingErr := json.Marshal(conflict)
-		return errors.Join(err, encodingErr, vfs.WriteFileAtomically(vfs.OS, config.ConflictPath(s.options.Home), report),
-			newConflictAdvice(s.options.Home))
+		return errors.Join(err, conflict.Save(vfs.OS, config.ConflictPath(s.options.Home)), newConflictAdvice(s.options.Home))
 	case errors.Is(err, rules.ErrUnsupportedVersion):
 		logger.Error("cannot load a snapshot", "error", err)
 		s.unsupportedReason.Store(new(err.Error()))

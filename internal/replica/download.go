@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"nerova.example/ledger/internal/catchup"
 	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/internal/node/nodeinfo"
 	"nerova.example/ledger/internal/wire"
@@ -45,6 +46,9 @@ func (r *Replica) advanceDownloads() {
 		decided := h.findCandidate(certificate.Ballot().BlockHash).executed
 		r.verifyDownload(r.next, decided.System.Version, decided)
 	case hasDecidedBlock:
+	case h.download.certificate != nil && h.download.block.Header.ParentHash != r.head.Hash:
+		child := protocol.CertifiedHeader{Header: h.download.block.Header, Certificate: h.download.certificate.Certificate()}
+		r.stopOnConflict(&catchup.ConflictError{First: *r.head.CertifiedHeader, Second: child})
 	case h.download.certificate != nil:
 		r.addCandidate(h.download.block)
 		h.machine.AddCertificate(h.download.certificate)

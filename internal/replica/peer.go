@@ -41,6 +41,7 @@ type peer struct {
 	adoptingCount int
 	// logRequestCount is the number of its requests in the block server.
 	logRequestCount int
+	comparison      peerComparison
 	// bannedUntil is the time until which its forwarded transactions are ignored.
 	bannedUntil time.Duration
 	// servedUntil is the time at which the peer's pull allowance is whole again.

@@ -71,6 +71,7 @@ type Replica struct {
 	handshake          handshake
 	downloader         *catchup.Downloader
 	server             blockServer
+	comparison         comparison
 	forwarder          forwarder
 	capacity           capacity
 	isVerifyingSegment bool
@@ -101,6 +102,7 @@ func New(config Config, environment Environment, observer Observer) (*Replica, e
 		self:          &peer{key: config.Key.PublicKey(), isConnected: true},
 		peersByKey:    map[protocol.PublicKey]*peer{},
 		handshake:     newHandshake(config.Signer),
+		comparison:    comparison{trustedHeight: config.Chain.Head().Header.Height, replayedAt: environment.Now()},
 		downloader:    catchup.NewDownloader(),
 		capacity:      capacity{blockLimit: initialBlockLimit},
 		disputedUntil: map[protocol.TransactionID]time.Duration{},
@@ -110,7 +112,7 @@ func New(config Config, environment Environment, observer Observer) (*Replica, e
 	r.next = r.newHeight(r.head.Header.Height+1, r.head.System.Validators)
 	r.beginHeight(environment.Now())
 	r.scheduleLeaderlessRound(environment.Now())
-	return r, errors.Join(r.loadDivergence(), r.loadEvidence())
+	return r, errors.Join(r.loadConflict(), r.loadDivergence(), r.loadEvidence())
 }
 
 // Advance takes every action that the recorded state and the time call for.
@@ -124,7 +126,7 @@ func (r *Replica) Advance() {
 	for _, step := range [...]func(){
 		r.advanceHandshake, r.advanceVoting, r.trackProposer, r.advanceForwarding, r.advanceProposing,
 		r.advanceProposals, r.advanceOutline, r.advanceCandidates, r.advanceSegments,
-		r.advanceRoundTimers, r.advanceDownloads, r.advanceSignal,
+		r.advanceRoundTimers, r.advanceDownloads, r.advanceComparison, r.advanceSignal,
 	} {
 		if r.isStopped() {
 			break
@@ -160,6 +162,8 @@ func (r *Replica) handleInAnyMode(sender *peer, message wire.Message) bool {
 		r.handleStatus(sender, message)
 	case wire.BlockRequest:
 		r.handleBlockRequest(sender, message)
+	case wire.HeaderRequest:
+		r.handleHeaderRequest(sender, message)
 	case wire.BodyRequest:
 		r.handleBodyRequest(sender, message)
 	case wire.ResultsRequest:
@@ -206,6 +210,8 @@ func (r *Replica) handleWhileRunning(sender *peer, message wire.Message) {
 		r.handleBody(message)
 	case wire.Block:
 		r.handleBlock(sender, message)
+	case wire.Headers:
+		r.handleHeaders(sender, message.Headers)
 	case wire.BlockUnavailable:
 		r.downloader.MarkUnavailable(sender.key, message.Height)
 	}

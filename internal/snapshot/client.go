@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/internal/blocklog"
+	"nerova.example/ledger/internal/catchup"
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/signer"
 	"nerova.example/ledger/internal/state"
@@ -142,7 +143,7 @@ func (c *Client) loadTarget(ctx context.Context, target protocol.CertifiedHeader
 		return err
 	}
 	if !result.history.isEligible(target.Header) {
-		return &ConflictError{result.history.findGoverning(target.Header.Height).CertifiedHeader, target}
+		return &catchup.ConflictError{First: result.history.findGoverning(target.Header.Height).CertifiedHeader, Second: target}
 	}
 	return c.importer.Finish()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/catchup"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -112,7 +113,7 @@ func TestHistoryForgedByRetiredQuorumStopsUnlessCheckpointExcludesIt(t *testing.
 				return offerHistory([]protocol.Checkpoint{transitions[0], forged}, from.forgeHead(t, forged))
 			}
 			node := newReceiver(t, 0)
-			require.ErrorAs(t, node.synchronize(t, from, newForger(), newForger(), newForger(), delayReply), new(*ConflictError))
+			require.ErrorAs(t, node.synchronize(t, from, newForger(), newForger(), newForger(), delayReply), new(*catchup.ConflictError))
 
 			node.settings.CheckpointHeight, node.settings.CheckpointValidatorsHash = shortHistory, from.Head().Header.ValidatorsHash
 			require.NoError(t, node.synchronize(t, from, newForger(), newForger(), newForger(), delayReply))
@@ -127,6 +128,6 @@ func TestTwoCertifiedHeadsAtOneHeightStop(t *testing.T) {
 		header := from.Head().Header
 		header.StateRoot[0]++
 		forger := offerHistory(from.listTransitions(t), from.certifyHeader(t, header, from.Head().System.Validators))
-		require.ErrorAs(t, newReceiver(t, 0).synchronize(t, from, keepReply, forger), new(*ConflictError))
+		require.ErrorAs(t, newReceiver(t, 0).synchronize(t, from, keepReply, forger), new(*catchup.ConflictError))
 	})
 }

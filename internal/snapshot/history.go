@@ -5,20 +5,9 @@ import (
 	"slices"
 	"sort"
 
+	"nerova.example/ledger/internal/catchup"
 	"nerova.example/ledger/protocol"
 )
-
-// ConflictError holds two certified headers that cannot be in one chain. A quorum
-// of a current or a retired validator set has signed a false history.
-type ConflictError struct {
-	First  protocol.CertifiedHeader `json:"first"`
-	Second protocol.CertifiedHeader `json:"second"`
-}
-
-func (e *ConflictError) Error() string {
-	return fmt.Sprintf("conflicting certificates: block %s at height %d and block %s at height %d are not in one chain",
-		e.First.Header.ComputeHash(), e.First.Header.Height, e.Second.Header.ComputeHash(), e.Second.Header.Height)
-}
 
 // History is genesis and the verified transitions after it, in ascending order.
 // It is immutable.
@@ -85,7 +74,7 @@ func (h History) findTransition(height uint64) (protocol.Checkpoint, bool) {
 	return checkpoint, checkpoint.Header.Height == height
 }
 
-// mergeWith returns the union of two histories, or a *ConflictError. A peer can
+// mergeWith returns the union of two histories, or a *catchup.ConflictError. A peer can
 // omit the last transitions, or a sequence that returns to the same set, without
 // forging anything, so only the union shows which set was eligible at a height.
 func (h History) mergeWith(other History) (History, error) {
@@ -97,7 +86,7 @@ func (h History) mergeWith(other History) (History, error) {
 		case next.Header.Height > latest.Header.Height && merged.isEligible(next.Header):
 			merged.checkpoints = append(merged.checkpoints, next)
 		case !isSameBlock(latest.Header, next.Header):
-			return h, &ConflictError{latest.CertifiedHeader, next.CertifiedHeader}
+			return h, &catchup.ConflictError{First: latest.CertifiedHeader, Second: next.CertifiedHeader}
 		}
 	}
 	return merged, nil

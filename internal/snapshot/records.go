@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"nerova.example/ledger/internal/blocklog"
+	"nerova.example/ledger/internal/catchup"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -48,7 +49,7 @@ func (c *Client) downloadRecords(ctx context.Context, target protocol.CertifiedH
 func (c *Client) compareWithLog(target protocol.CertifiedHeader) error {
 	local, err := c.readLocalHeader(target.Header.Height)
 	if err == nil && !isSameBlock(local.Header, target.Header) {
-		return &ConflictError{local, target}
+		return &catchup.ConflictError{First: local, Second: target}
 	}
 	return err
 }
@@ -144,10 +145,10 @@ func (c *Client) checkRecord(record *blocklog.Record, parent *protocol.Certified
 		parent = &local
 	}
 	if parent != nil && header.ParentHash != parent.Header.ComputeHash() {
-		return &ConflictError{*parent, record.CertifiedHeader}
+		return &catchup.ConflictError{First: *parent, Second: record.CertifiedHeader}
 	}
 	if header.Height == target.Header.Height && !isSameBlock(header, target.Header) {
-		return &ConflictError{target, record.CertifiedHeader}
+		return &catchup.ConflictError{First: target, Second: record.CertifiedHeader}
 	}
 	return c.checkOwnVote(record.CertifiedHeader)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"nerova.example/ledger/internal/catchup"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -111,7 +112,7 @@ func (c *Client) matchesCheckpoint(a answer) bool {
 
 // combineAnswers ignores an offer that a retired set has signed, because a
 // certified transition proves the retirement. Two transitions that exclude each
-// other prove nothing about which is false, and are a *ConflictError.
+// other prove nothing about which is false, and are a *catchup.ConflictError.
 func combineAnswers(history History, answers []answer) (*survey, error) {
 	for _, a := range answers {
 		var err error
@@ -131,7 +132,7 @@ func combineAnswers(history History, answers []answer) (*survey, error) {
 		}
 		for _, certified := range headers {
 			if other, exists := headersByHeight[certified.Header.Height]; exists && !isSameBlock(other.Header, certified.Header) {
-				return nil, &ConflictError{other, certified}
+				return nil, &catchup.ConflictError{First: other, Second: certified}
 			}
 			headersByHeight[certified.Header.Height] = certified
 		}

@@ -64,3 +64,38 @@ func (BlockUnavailable) Kind() Kind { return KindBlockUnavailable }
 func (m BlockUnavailable) EncodeTo(w *codec.Writer) { w.Uint64(m.Height) }
 
 func readBlockUnavailable(r *codec.Reader) Message { return BlockUnavailable{Height: r.Uint64()} }
+
+// maxHeaderCount holds both sides of a conflict.
+const maxHeaderCount = 2
+
+// HeaderRequest asks for the first transition in the heights after AfterHeight up
+// to Height, or else the header at Height. The validator set of AfterHeight+1
+// signed either. A node that has pruned Height answers with its next transition.
+type HeaderRequest struct{ AfterHeight, Height uint64 }
+
+// Kind implements Message.
+func (HeaderRequest) Kind() Kind { return KindHeaderRequest }
+
+// EncodeTo implements Message.
+func (m HeaderRequest) EncodeTo(w *codec.Writer) {
+	w.Uint64(m.AfterHeight)
+	w.Uint64(m.Height)
+}
+
+func readHeaderRequest(r *codec.Reader) Message {
+	return HeaderRequest{AfterHeight: r.Uint64(), Height: r.Uint64()}
+}
+
+// Headers holds unverified headers for the recipient to compare with its own. It
+// answers HeaderRequest, and announces a conflict.
+type Headers struct{ Headers []protocol.CertifiedHeader }
+
+// Kind implements Message.
+func (Headers) Kind() Kind { return KindHeaders }
+
+// EncodeTo implements Message.
+func (m Headers) EncodeTo(w *codec.Writer) { codec.WriteList(w, m.Headers) }
+
+func readHeaders(r *codec.Reader) Message {
+	return Headers{Headers: codec.ReadList(r, maxHeaderCount, protocol.HashSize, protocol.ReadCertifiedHeader)}
+}

@@ -38,6 +38,8 @@ const (
 	KindCredit           Kind = 20
 	KindAddressRequest   Kind = 24
 	KindAddresses        Kind = 25
+	KindHeaderRequest    Kind = 28
+	KindHeaders          Kind = 29
 	KindSnapshotQuery    Kind = 32
 	KindSnapshotOffer    Kind = 33
 	KindChunkRequest     Kind = 34
@@ -82,6 +84,8 @@ var definitions = map[Kind]definition{
 	KindBlockRequest:     {transport.LaneSync, readBlockRequest},
 	KindBlock:            {transport.LaneSync, readBlock},
 	KindBlockUnavailable: {transport.LaneSync, readBlockUnavailable},
+	KindHeaderRequest:    {transport.LaneSync, readHeaderRequest},
+	KindHeaders:          {transport.LaneSync, readHeaders},
 	KindAddressRequest:   {transport.LaneBulk, readAddressRequest},
 	KindAddresses:        {transport.LaneBulk, readAddresses},
 	KindSnapshotQuery:    {transport.LaneBulk, readSnapshotQuery},

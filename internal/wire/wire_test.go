@@ -56,6 +56,8 @@ func buildSamples(tb testing.TB) []wire.Message {
 		wire.BlockRequest{Height: 5},
 		wire.Block{Block: block, Certificate: certificate},
 		wire.BlockUnavailable{Height: 5},
+		wire.HeaderRequest{AfterHeight: 4, Height: 5},
+		wire.Headers{Headers: []protocol.CertifiedHeader{transition}},
 		wire.SnapshotQuery{RequestID: 1, AfterHeight: 2, RetainHeight: new(uint64(3))},
 		wire.SnapshotOffer{
 			RequestID: 1, Transitions: []protocol.Checkpoint{{CertifiedHeader: transition, NextValidators: validators}},
