@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"nerova.example/ledger/internal/blocklog"
 	"nerova.example/ledger/internal/chain"
@@ -37,10 +38,11 @@ func openStorage(options Options, document *genesis.Document, key *protocol.Priv
 }
 
 func (s *storage) open(options Options, document *genesis.Document, key *protocol.PrivateKey) (err error) {
-	checkpoint := document.Checkpoint()
+	checkpoint, startedAt := document.Checkpoint(), time.Now()
 	if err := s.openSignerAndLog(options, checkpoint, key); err != nil {
 		return err
 	}
+	logDuration := time.Since(startedAt)
 	if request, err := datadir.LoadSnapshotRequest(options.Home); err != nil || request != nil {
 		return cmp.Or(err, errSnapshotNeeded)
 	}
@@ -48,11 +50,16 @@ func (s *storage) open(options Options, document *genesis.Document, key *protoco
 		return err
 	}
 	s.closers = append(s.closers, s.state)
+	stateHeight, replayStartedAt := s.state.GetStatistics().CheckpointHeight, time.Now()
 	s.chain, err = chain.Open(checkpoint, options.Registry, s.state, s.log)
 	if errors.Is(err, blocklog.ErrNotCommitted) || errors.Is(err, blocklog.ErrPruned) {
 		return fmt.Errorf("%w: the block log does not continue the state: %w", errSnapshotNeeded, err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	options.Logger.Info("opened the data directory", "block_log_seconds", logDuration.Seconds(),
+		"replayed_block_count", s.chain.Head().Header.Height-stateHeight, "replay_seconds", time.Since(replayStartedAt).Seconds())
+	return nil
 }
 
 func (s *storage) openSignerAndLog(options Options, genesis protocol.Checkpoint, key *protocol.PrivateKey) (err error) {
