@@ -1,5 +1,6 @@
 // Command rejoin measures how fast a validator returns to a network under load,
-// by replaying blocks or by loading a snapshot. docs/synchronization.md has the results.
+// by replaying blocks or by loading a snapshot, and passes the run through the
+// history checker. docs/synchronization.md has the results.
 package main
 
 import (
@@ -29,10 +30,12 @@ const runningValidatorCount = 4
 type settings struct {
 	devnet.Options
 	fixture.History
-	accountCount        uint64
-	rate                float64
-	usesSnapshot        bool
-	cpus, dataDirectory string
+	accountCount                uint64
+	rate                        float64
+	usesSnapshot, onlyGenerates bool
+	retainedBlockCount          uint64
+	baselineDuration, timeout   time.Duration
+	cpus, dataDirectory         string
 }
 
 func main() {
@@ -48,6 +51,10 @@ func main() {
 	flag.BoolVar(&s.usesSnapshot, "snapshot", false, "load a snapshot instead of replaying")
 	flag.StringVar(&s.cpus, "cpus", "0,1", "CPUs of the returning validator, as for taskset")
 	flag.StringVar(&s.dataDirectory, "data-directory", "", "parent of the returning validator's temporary data directory (default: -directory)")
+	flag.Uint64Var(&s.retainedBlockCount, "retained-blocks", 0, "blocks that the returning validator retains; 0 retains all")
+	flag.DurationVar(&s.baselineDuration, "baseline", 15*time.Second, "duration of the load before the validator returns")
+	flag.DurationVar(&s.timeout, "timeout", time.Hour, "longest wait for the returning validator's vote")
+	flag.BoolVar(&s.onlyGenerates, "generate-only", false, "create -directory for later runs, and exit")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runBenchmark(ctx, s)
@@ -61,28 +68,53 @@ func runBenchmark(ctx context.Context, s settings) (err error) {
 	if err != nil {
 		return err
 	}
+	if s.onlyGenerates {
+		return network.Close()
+	}
 	dataDirectory, err := prepareReturningHome(network, s)
 	defer func() { err = errors.Join(err, network.Close(), os.RemoveAll(dataDirectory)) }()
 	if err != nil {
 		return err
 	}
-	if err := network.Start(); err != nil {
-		return err
-	}
-	if _, err := network.WaitForConvergence(ctx, time.Now().Add(devnet.StartupTimeout)); err != nil {
-		return err
-	}
-	stopLoad, err := fixture.StartLoad(ctx, network, s.rate)
+	trace, err := loadgen.GenerateTrace(loadgen.Workload{
+		Seed: rand.Uint64(), Header: network.GetSpecification().Accounts, NodeCount: runningValidatorCount, AccountSkew: 1,
+		Phases: []loadgen.Phase{
+			{Name: "before the return", DurationMs: s.baselineDuration.Milliseconds(), Rate: s.rate},
+			{Name: "during the return", DurationMs: s.timeout.Milliseconds(), Rate: s.rate},
+		},
+	})
 	if err != nil {
 		return err
 	}
-	measurementErr := measureReturn(ctx, network, s)
-	load, err := stopLoad()
-	log.Printf("client latency meanwhile: %+v ms, outcomes %v", load.Latency, load.Outcomes)
+	var measurementErr error
+	report, err := network.RunTrace(ctx, devnet.RunOptions{
+		Trace: trace, DrainTimeout: devnet.DefaultDrainTimeout, ConvergenceTimeout: devnet.DefaultConvergenceTimeout,
+		Control: func(*devnet.Network) {
+			time.Sleep(s.baselineDuration)
+			ctx, cancel := context.WithTimeout(ctx, s.timeout)
+			defer cancel()
+			if measurementErr = measureReturn(ctx, network, s); measurementErr == nil {
+				measurementErr = confirmVote(ctx, network)
+			}
+		},
+	})
 	if err := errors.Join(measurementErr, err); err != nil {
 		return err
 	}
-	return confirmVote(ctx, network)
+	return reportVerdict(report)
+}
+
+// reportVerdict returns an error unless the run passed the history checker.
+func reportVerdict(report *devnet.Report) error {
+	for _, phase := range report.Phases {
+		log.Printf("result: client latency %s: %+v ms", phase.Name, phase.Latency)
+	}
+	log.Printf("result: outcomes %v %v", report.Outcomes, report.Codes)
+	if len(report.Violations) > 0 {
+		return fmt.Errorf("the history checker found violations: %+v", report.Violations)
+	}
+	log.Printf("result: the history checker passed: %+v", report.Checked)
+	return nil
 }
 
 func openNetwork(ctx context.Context, s settings) (*devnet.Network, error) {
@@ -108,6 +140,7 @@ func prepareReturningHome(network *devnet.Network, s settings) (string, error) {
 		return "", err
 	}
 	nodeSettings.Sync.AllowSnapshots, nodeSettings.Sync.MinSnapshotGap = s.usesSnapshot, protocol.MaxValidityMs/fixture.BlockIntervalMs
+	nodeSettings.History.RetainedBlocks = s.retainedBlockCount
 	if nodeSettings.GenesisBalances = peerSettings.GenesisBalances; s.usesSnapshot {
 		nodeSettings.GenesisBalances = ""
 	}

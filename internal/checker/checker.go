@@ -29,6 +29,9 @@ type Config struct {
 	BalancesPath string
 	// FillerBalances, if set, are further opening balances that no transaction uses.
 	FillerBalances iter.Seq2[trie.Entry, error]
+	// InitialHeight was committed before the run. No history lists the transactions
+	// up to it; every other check applies to them.
+	InitialHeight uint64
 	// This machine verifies the transaction signatures of the heights that equal
 	// ShardIndex modulo ShardCount. A ShardCount of 0 means 1.
 	ShardIndex, ShardCount int
@@ -118,6 +121,10 @@ func (c *Checker) AddBlock(record *blocklog.Record) {
 		if !isValidatorOperation(transaction) {
 			block.ClientCount++
 		}
+	}
+	// Like a line of a history, an initial block counts on exactly one machine.
+	if header.Height <= c.config.InitialHeight && block.HasVerifiedSignatures {
+		block.SentCount = block.ClientCount
 	}
 	if c.replay != nil {
 		c.replay.replayBlock(record)

@@ -35,6 +35,14 @@ func TestUnacknowledgedTransactionMayCommit(t *testing.T) {
 	require.Empty(t, f.judge().Violations)
 }
 
+func TestOnlyBlocksBeforeTheRunNeedNoHistory(t *testing.T) {
+	f := newFixture(t)
+	f.history, f.initialHeight = nil, lastHeight-1
+	violations := f.judge().Violations
+	require.Len(t, violations, 1)
+	require.Equal(t, KindUnsentTransaction, violations[0].Kind)
+}
+
 func refuseRecord(record *loadgen.HistoryRecord, code protocol.RefusalCode) {
 	record.Outcome, record.Code = loadgen.OutcomeRefused, string(code)
 }

@@ -35,11 +35,12 @@ const (
 // and the activations of versions 2 and 3. Tests corrupt its fields.
 type fixture struct {
 	testing.TB
-	genesis      *genesis.Document
-	genesisHash  protocol.Hash
-	balancesPath string
-	keys         []*protocol.PrivateKey
-	signer       *loadgen.Signer
+	genesis       *genesis.Document
+	genesisHash   protocol.Hash
+	initialHeight uint64
+	balancesPath  string
+	keys          []*protocol.PrivateKey
+	signer        *loadgen.Signer
 	// records is indexed by height.
 	records  []*blocklog.Record
 	state    rules.MemoryState
@@ -218,6 +219,7 @@ func (f *fixture) newChecker(machineIndex, machineCount int) (*Checker, loadgen.
 	if machineIndex == 0 {
 		config.BalancesPath, reads = f.balancesPath, f.reads
 	}
+	config.InitialHeight = f.initialHeight
 	checker, err := NewChecker(config)
 	require.NoError(f, err)
 	return checker, reads

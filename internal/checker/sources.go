@@ -2,12 +2,24 @@ package checker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/blocklog"
 )
+
+// ReadMaxHeight returns the highest height that any of the stopped nodes stores.
+func ReadMaxHeight(homes []string) (height uint64, err error) {
+	for _, home := range homes {
+		err = errors.Join(err, readLog(home, func(log *blocklog.Log) error {
+			height = max(height, log.Height())
+			return nil
+		}))
+	}
+	return height, err
+}
 
 // AddBlocksFromHomes adds every block after Height() that any of the stopped
 // nodes stores, each from the first log that has it. It reports an unreadable

@@ -173,8 +173,8 @@ func (n *Network) newStatusError(status ValidatorStatus) error {
 		status.Index, status.Status, status.Height, status.Reason, logPath, readFileTail(logPath))
 }
 
-// WaitUntilVoting waits until every validator of this machine votes and has
-// committed a block.
+// WaitUntilVoting waits until every validator of this machine that was not stopped
+// on purpose votes and has committed a block.
 func (n *Network) WaitUntilVoting(ctx context.Context, deadline time.Time) error {
 	hasCrash := false
 	statuses, err := n.waitForStatuses(ctx, deadline, func(s ValidatorStatus) bool {
@@ -182,7 +182,10 @@ func (n *Network) WaitUntilVoting(ctx context.Context, deadline time.Time) error
 		hasCrash = hasCrash || slices.ContainsFunc(n.validators, func(v *validator) bool { return v.getStatus().Status == StatusCrashed })
 		return hasCrash || s.isVoting() && s.Height > 0
 	})
-	if position := slices.IndexFunc(statuses, func(s ValidatorStatus) bool { return slices.Contains(finalStatuses, s.Status) }); position >= 0 {
+	hasFailed := func(s ValidatorStatus) bool {
+		return s.Status != StatusStopped && slices.Contains(finalStatuses, s.Status)
+	}
+	if position := slices.IndexFunc(statuses, hasFailed); position >= 0 {
 		return errors.Join(n.newStatusError(statuses[position]), err)
 	}
 	return err

@@ -63,6 +63,8 @@ type runner struct {
 	summary    Summary
 	// firstSummarizedHeight keeps the summaries of a fleet small.
 	firstSummarizedHeight uint64
+	// initialHeight is the highest height on any disk before the start.
+	initialHeight uint64
 }
 
 func newRunner(options RunOptions) *runner {
@@ -71,12 +73,21 @@ func newRunner(options RunOptions) *runner {
 
 // Run runs the trace and the scenario on a new network on this machine, and
 // writes history.jsonl and report.json. Violations are not an error.
-func Run(ctx context.Context, options RunOptions) (report *Report, err error) {
-	r := newRunner(options)
-	if r.network, err = CreateNetwork(ctx, options.buildSpecification(), options.Options); err != nil {
+func Run(ctx context.Context, options RunOptions) (*Report, error) {
+	network, err := CreateNetwork(ctx, options.buildSpecification(), options.Options)
+	if err != nil {
 		return nil, err
 	}
-	defer r.network.Close() // A completed run has already stopped the validators.
+	defer network.Close() // A completed run has already stopped the validators.
+	return network.RunTrace(ctx, options)
+}
+
+// RunTrace is Run on an existing network, which must not be started. Of
+// options it uses the trace, the timeouts and Control.
+func (n *Network) RunTrace(ctx context.Context, options RunOptions) (report *Report, err error) {
+	options.Scenario, options.Seed = n.manifest.Scenario, n.manifest.Seed
+	r := newRunner(options)
+	r.network = n
 	if err := r.startLocalNetwork(ctx); err != nil {
 		return nil, err
 	}
@@ -100,6 +111,9 @@ func Run(ctx context.Context, options RunOptions) (report *Report, err error) {
 }
 
 func (r *runner) startLocalNetwork(ctx context.Context) (err error) {
+	if r.initialHeight, err = checker.ReadMaxHeight(r.network.listHomes()); err != nil {
+		return err
+	}
 	if err := r.network.Start(); err != nil {
 		return err
 	}
@@ -223,19 +237,22 @@ func (r *runner) enableModel(config *checker.Config) {
 func (r *runner) checkStoppedNetwork(ctx context.Context) error {
 	var summarizer sync.WaitGroup
 	summarizer.Go(r.summarizeValidators) // It and NewChecker each read every balance.
-	config := checker.Config{Genesis: r.network.Genesis, StartTime: r.startTime}
+	config := checker.Config{Genesis: r.network.Genesis, StartTime: r.startTime, InitialHeight: r.initialHeight}
 	r.enableModel(&config)
 	history, err := checker.NewChecker(config)
 	summarizer.Wait()
 	if err != nil {
 		return fmt.Errorf("start the checker: %w", err)
 	}
-	var homes []string
-	for _, validator := range r.network.validators {
+	r.summary.addFailure(history.AddBlocksFromHomes(ctx, r.network.listHomes()))
+	return r.checkHistory(history)
+}
+
+func (n *Network) listHomes() (homes []string) {
+	for _, validator := range n.validators {
 		homes = append(homes, validator.home)
 	}
-	r.summary.addFailure(history.AddBlocksFromHomes(ctx, homes))
-	return r.checkHistory(history)
+	return homes
 }
 
 func (r *runner) checkHistory(history *checker.Checker) (err error) {
