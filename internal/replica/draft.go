@@ -64,6 +64,10 @@ func (r *Replica) handleForward(sender *peer, message wire.Forward) {
 		r.adoptTransactions(sender, message.Transactions)
 		return
 	}
+	if message.Height == r.next.number+1 {
+		r.deferMessage(sender, message)
+		return
+	}
 	h := r.findHeight(message.Height)
 	if h == nil || !h.isValidator() || r.environment.Now() < sender.bannedUntil {
 		return

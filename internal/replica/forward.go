@@ -34,7 +34,10 @@ type forwardTarget struct {
 
 // forwarder tracks the batches that this node sends to proposers.
 type forwarder struct {
-	target    forwardTarget
+	// completed is the latest target that has been sent its last batch.
+	target, completed forwardTarget
+	// afterNext only ranks the proposers of the height after the next.
+	afterNext *height
 	flushedAt time.Duration
 	// sentCount and creditCount are the transactions sent to target and granted by it.
 	sentCount, creditCount int
@@ -60,6 +63,9 @@ func (r *Replica) advanceForwarding() {
 			r.config.Pool.Requeue(target.height, math.MaxUint64)
 			f.flushedAt = 0
 		}
+		if target.height <= f.completed.height {
+			f.completed = forwardTarget{}
+		}
 		f.target, f.sentCount, f.creditCount = target, 0, 0
 	}
 	if r.isDue(computeFlushTime(f.flushedAt, deadline)) {
@@ -72,13 +78,17 @@ func (r *Replica) advanceForwarding() {
 // once half of that is needed, so that the credit arrives before the rest is used.
 func (r *Replica) flushBatch(deadline time.Duration) {
 	f := &r.forwarder
-	isAwaited := f.sentCount > 0 && f.flushedAt < deadline
+	isAwaited := f.sentCount > 0 && f.target != f.completed
 	maxCount := r.computeForwardAllowance() + f.creditCount
 	transactions, backlogCount := r.config.Pool.TakeUnforwarded(f.target.height, maxCount-f.sentCount)
 	f.flushedAt, f.sentCount = r.environment.Now(), f.sentCount+len(transactions)
-	r.findHeight(f.target.height).backlogCount = backlogCount
+	if h := r.findHeight(f.target.height); h != nil {
+		h.backlogCount = backlogCount
+	}
 	message := wire.Forward{Height: f.target.height, IsLast: f.flushedAt >= deadline, Transactions: transactions}
-	if !message.IsLast {
+	if message.IsLast {
+		f.completed = f.target
+	} else {
 		message.RequestedCount = uint32(max(0, 2*(f.sentCount+backlogCount)-maxCount))
 	}
 	if len(transactions) > 0 || (message.IsLast && isAwaited) {
@@ -92,24 +102,37 @@ func (r *Replica) handleCredit(sender *peer, credit wire.Credit) {
 	}
 }
 
-// chooseForwardTarget returns the target and the last time at which a batch can leave for it.
+// chooseForwardTarget returns the target and the last time at which a batch can leave
+// for it. It follows the cutoffs of the network, also while local execution lags behind.
 func (r *Replica) chooseForwardTarget() (forwardTarget, time.Duration) {
 	h, f := r.current, &r.forwarder
-	computeDeadline := func(proposer *peer, cutoffAt time.Duration) time.Duration {
-		return cutoffAt - r.getRoundTrip(proposer)/2 - forwardMargin
+	target, cutoffAt := forwardTarget{proposer: h.round.proposer, height: h.number, round: h.machine.Round()}, h.round.getCutoff()
+	if cutoffAt == h.round.proposeAt {
+		cutoffAt -= h.round.startDelay
 	}
-	target := forwardTarget{proposer: h.round.proposer, height: h.number, round: h.machine.Round()}
-	if target.proposer != nil && !h.round.isClosed && h.findLeadingCertificate() == nil {
-		deadline := computeDeadline(target.proposer, h.round.getCutoff())
-		if f.flushedAt < deadline && r.environment.Now() < deadline+maxForwardWait {
-			return target, deadline
+	computeDeadline := func() time.Duration {
+		if target.proposer == nil {
+			return 0
 		}
+		return cutoffAt - r.getRoundTrip(target.proposer)/2 - forwardMargin
 	}
-	target = forwardTarget{proposer: r.chooseProposer(r.next, 0), height: r.next.number}
-	if target.proposer == nil {
-		return target, 0
+	isReachable := func() bool {
+		return target.proposer != nil && target != f.completed && r.environment.Now() < computeDeadline()+maxForwardWait
 	}
-	return target, computeDeadline(target.proposer, h.round.getCutoff()+r.getBlockInterval())
+	if !h.round.isClosed && h.findLeadingCertificate() == nil && isReachable() {
+		return target, computeDeadline()
+	}
+	target, cutoffAt = forwardTarget{proposer: r.chooseProposer(r.next, 0), height: r.next.number}, cutoffAt+r.getBlockInterval()
+	if h.machine.CommitCertificate() == nil || target.proposer == nil || isReachable() {
+		return target, computeDeadline()
+	}
+	if f.afterNext == nil || f.afterNext.number != r.next.number+1 {
+		// If the decided block changes the validator set, the transactions are forwarded again.
+		f.afterNext = r.newHeight(r.next.number+1, r.next.validators)
+	}
+	target = forwardTarget{proposer: r.chooseProposer(f.afterNext, 0), height: f.afterNext.number}
+	cutoffAt = max(cutoffAt, h.decidedAt) + r.getBlockInterval()
+	return target, computeDeadline()
 }
 
 // computeFlushTime returns the first time of the schedule that follows flushedAt.

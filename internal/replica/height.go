@@ -178,6 +178,7 @@ func (r *Replica) finishHeight(head *chain.Head, executed *chain.Executed) {
 		r.beginHeight(r.progressAt + min(collectionDelay, r.getBlockInterval()))
 	} else {
 		r.beginHeight(cutoffAt + r.getBlockInterval())
+		r.current.round.startDelay = r.current.round.proposeAt - max(cutoffAt+r.getBlockInterval(), h.decidedAt)
 	}
 	r.scheduleLeaderlessRound(h.estimateFirstCommit())
 	r.notifyFollowers(h)

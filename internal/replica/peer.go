@@ -12,8 +12,8 @@ import (
 const (
 	// maxDeferredMessages bounds the early messages kept per peer. The oldest is dropped.
 	maxDeferredMessages = 24
-	// maxDeferredShardSize bounds the early shards of all peers in bytes.
-	maxDeferredShardSize = 64 << 20
+	// maxDeferredBulkSize bounds the early shards and batches of all peers in bytes.
+	maxDeferredBulkSize = 64 << 20
 )
 
 // peer is what this node knows about another node, or about itself.
@@ -125,20 +125,23 @@ func (r *Replica) recordLastVote(sender *peer, vote protocol.Vote) {
 }
 
 func (r *Replica) deferMessage(sender *peer, message wire.Message) {
-	if r.deferredShardSize+getShardSize(message) > maxDeferredShardSize {
+	if r.deferredBulkSize+computeBulkSize(message) > maxDeferredBulkSize {
 		return
 	}
 	if len(sender.deferred) == maxDeferredMessages {
-		r.deferredShardSize -= getShardSize(sender.deferred[0])
+		r.deferredBulkSize -= computeBulkSize(sender.deferred[0])
 		sender.deferred = slices.Delete(sender.deferred, 0, 1)
 	}
-	r.deferredShardSize += getShardSize(message)
+	r.deferredBulkSize += computeBulkSize(message)
 	sender.deferred = append(sender.deferred, message)
 }
 
-func getShardSize(message wire.Message) int {
-	if shard, isShard := message.(wire.Shard); isShard {
-		return len(shard.Data)
+func computeBulkSize(message wire.Message) int {
+	switch message := message.(type) {
+	case wire.Shard:
+		return len(message.Data)
+	case wire.Forward:
+		return message.Transactions.ComputeSize()
 	}
 	return 0
 }
@@ -149,7 +152,7 @@ func (r *Replica) replayDeferred() {
 		messages := sender.deferred
 		sender.deferred = nil
 		for _, message := range messages {
-			r.deferredShardSize -= getShardSize(message)
+			r.deferredBulkSize -= computeBulkSize(message)
 			if !r.isStopped() {
 				r.handleWhileRunning(sender, message)
 			}

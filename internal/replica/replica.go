@@ -63,10 +63,10 @@ type Replica struct {
 	self       *peer
 	peers      []*peer
 	peersByKey map[protocol.PublicKey]*peer
-	// deferredShardSize is the total size of the shards in all peer.deferred.
-	deferredShardSize int
-	networkHeight     uint64
-	clockSkew         time.Duration
+	// deferredBulkSize is the total size of the shards and batches in all peer.deferred.
+	deferredBulkSize int
+	networkHeight    uint64
+	clockSkew        time.Duration
 
 	handshake          handshake
 	downloader         *catchup.Downloader

@@ -18,6 +18,8 @@ type round struct {
 	chooseAt time.Duration
 	// proposeAt is the cutoff: the time at which the proposal is due.
 	proposeAt time.Duration
+	// startDelay is by how much local execution of the parent postponed proposeAt.
+	startDelay time.Duration
 	// replacedAt is when another validator took over from the expected proposer.
 	proposer   *peer
 	replacedAt time.Duration
@@ -117,7 +119,7 @@ func (r *Replica) hasVotedRecently(h *height, validatorIndex int) bool {
 	if !validator.isConnected || validator.votedHeight+2 < h.number {
 		return false
 	}
-	return validator.votedHeight+1 >= h.number || h == r.next || !r.isDue(h.beganAt+voteGrace)
+	return validator.votedHeight+1 >= h.number || h != r.current || !r.isDue(h.beganAt+voteGrace)
 }
 
 // isVotingSteadily reports whether the validator voted recently and is not draining.
