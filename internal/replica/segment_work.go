@@ -34,7 +34,7 @@ func (r *Replica) decodeSegment(h *height, held *segment) {
 	})
 }
 
-// advanceSegments verifies and prefetches one segment at a time. Segments of the
+// advanceSegments runs one verification and prefetch at a time. Segments of the
 // next height wait while the current block executes, which is on the latency
 // path, and those of a decided height are skipped, which lets a slow node keep up.
 func (r *Replica) advanceSegments() {
@@ -45,17 +45,36 @@ func (r *Replica) advanceSegments() {
 		}
 		h = r.next
 	}
-	if r.isVerifyingSegment || len(h.unverifiedSegments) == 0 {
-		return
+	if !r.isVerifyingSegment && len(h.unverifiedSegments) > 0 {
+		r.verifySegments(h)
 	}
-	held, startedAt := h.unverifiedSegments[0], r.environment.Now()
-	h.unverifiedSegments, r.isVerifyingSegment = h.unverifiedSegments[1:], true
-	r.prefetch(held.transactions)
-	r.findInvalid(held.transactions, held.hints, func(invalidIndexes []int) {
-		held.verification, held.invalidIndexes, r.isVerifyingSegment = taskDone, invalidIndexes, false
-		if slices.Contains(h.draft.segments, held) {
-			r.banSenders(&h.draft, held)
+}
+
+// verifySegments joins the waiting segments, because a signature costs less in a larger batch.
+func (r *Replica) verifySegments(h *height) {
+	const efficientBatchCount = 4096
+	var joined []*segment
+	var transactions protocol.Transactions
+	var hints []sigverify.Hints
+	for ; len(h.unverifiedSegments) > 0 && len(transactions) < efficientBatchCount; h.unverifiedSegments = h.unverifiedSegments[1:] {
+		held := h.unverifiedSegments[0]
+		joined, transactions, hints = append(joined, held), append(transactions, held.transactions...), append(hints, held.hints...)
+	}
+	startedAt := r.environment.Now()
+	r.isVerifyingSegment = true
+	r.prefetch(transactions)
+	r.findInvalid(transactions, hints, func(invalidIndexes []int) {
+		offset := 0
+		for _, held := range joined {
+			for ; len(invalidIndexes) > 0 && invalidIndexes[0] < offset+len(held.transactions); invalidIndexes = invalidIndexes[1:] {
+				held.invalidIndexes = append(held.invalidIndexes, invalidIndexes[0]-offset)
+			}
+			held.verification, offset = taskDone, offset+len(held.transactions)
+			if slices.Contains(h.draft.segments, held) {
+				r.banSenders(&h.draft, held)
+			}
 		}
+		r.isVerifyingSegment = false
 		r.observeSince(StageSignatures, startedAt)
 	})
 }
