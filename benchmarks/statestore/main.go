@@ -4,6 +4,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"nerova.example/ledger/internal/daemon"
 	"nerova.example/ledger/internal/state"
 	"nerova.example/ledger/internal/vfs"
 )
@@ -21,13 +23,13 @@ import (
 const progressInterval = 5 * time.Second
 
 type configuration struct {
-	directory, profilePath      string
-	accountCount, transferCount uint64
-	finalHeight, seed           uint64
-	blockInterval               time.Duration
-	cacheSizeMiB                int64
-	shouldCrash                 bool
-	drawTransfer                transferGenerator
+	directory, profilePath          string
+	accountCount, transferCount     uint64
+	finalHeight, warmUpHeight, seed uint64
+	blockInterval                   time.Duration
+	cacheSizeMiB                    int64
+	shouldCrash                     bool
+	drawTransfer                    transferGenerator
 }
 
 func main() {
@@ -47,6 +49,7 @@ func parseFlags() (c *configuration, err error) {
 	traffic := flag.String("traffic", "zipf", "uniform, zipf or create")
 	flag.Uint64Var(&c.transferCount, "transfers", 3000, "transfers per block")
 	flag.Uint64Var(&c.finalHeight, "height", 500, "last block to commit")
+	flag.Uint64Var(&c.warmUpHeight, "warm-up-height", 0, "last block to commit before the measurement")
 	flag.Uint64Var(&c.seed, "seed", 1, "seed of the traffic")
 	flag.DurationVar(&c.blockInterval, "interval", 0, "minimum time between blocks")
 	flag.Int64Var(&c.cacheSizeMiB, "cache", 0, "cache size in MiB; 0 selects the default")
@@ -61,6 +64,19 @@ func parseFlags() (c *configuration, err error) {
 }
 
 func runBenchmark(c *configuration) (err error) {
+	go daemon.TuneRuntime(context.Background(), c.directory)
+	store, err := openStore(c)
+	if errors.Is(err, state.ErrNotInitialized) {
+		if err = importState(c); err == nil {
+			store, err = openStore(c)
+		}
+	}
+	if err == nil {
+		err = commitBlocks(c, store, c.warmUpHeight, &measurement{})
+	}
+	if err != nil {
+		return err
+	}
 	if c.profilePath != "" {
 		profile, err := os.Create(c.profilePath)
 		if err != nil {
@@ -71,17 +87,8 @@ func runBenchmark(c *configuration) (err error) {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	store, err := openStore(c)
-	if errors.Is(err, state.ErrNotInitialized) {
-		if err = importState(c); err == nil {
-			store, err = openStore(c)
-		}
-	}
-	if err != nil {
-		return err
-	}
 	measured := measurement{start: readUsage()}
-	if err = commitBlocks(c, store, &measured); !c.shouldCrash {
+	if err = commitBlocks(c, store, c.finalHeight, &measured); !c.shouldCrash {
 		err = errors.Join(err, store.Close())
 	}
 	if err != nil || len(measured.blockTimes) == 0 {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/binary"
 	"fmt"
 	"log"
 	"os"
@@ -13,7 +12,6 @@ import (
 
 	"nerova.example/ledger/internal/state"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/trie"
 )
 
 // usage is the process's resource use up to an instant. Sizes are in bytes.
@@ -41,17 +39,17 @@ type measurement struct {
 	blockTimes, stageTimes, commitTimes []time.Duration
 }
 
-func commitBlocks(c *configuration, store *state.Store, m *measurement) error {
+func commitBlocks(c *configuration, store *state.Store, finalHeight uint64, m *measurement) error {
 	progress := rate.Sometimes{Interval: progressInterval}
 	for nextBlockTime := time.Now(); ; nextBlockTime = nextBlockTime.Add(c.blockInterval) {
 		time.Sleep(time.Until(nextBlockTime))
 		view := store.AcquireView()
-		if view.Height() >= c.finalHeight {
+		if view.Height() >= finalHeight {
 			fmt.Printf("root at height %d: %s\n", view.Height(), view.Root())
 			view.Release()
 			return nil
 		}
-		progress.Do(func() { log.Printf("committed height %d of %d", view.Height(), c.finalHeight) })
+		progress.Do(func() { log.Printf("committed height %d of %d", view.Height(), finalHeight) })
 		err := m.commitBlock(store, view, generateBlockKeys(c, view.Height()+1))
 		view.Release()
 		if err != nil {
@@ -68,13 +66,7 @@ func (m *measurement) commitBlock(store *state.Store, view *state.View, keys []p
 	if err != nil {
 		return err
 	}
-	writes, newValues := make([]trie.Entry, len(keys)), make([][valueSize]byte, len(keys))
-	for index, key := range keys {
-		value := newValues[index][:]
-		copy(value, values[index])
-		binary.BigEndian.PutUint64(value[8:], binary.BigEndian.Uint64(value[8:])+1)
-		writes[index] = trie.Entry{Key: key, Value: value}
-	}
+	writes := buildWrites(keys, values)
 	stageStart := time.Now()
 	update, err := view.Stage(writes)
 	if err != nil {

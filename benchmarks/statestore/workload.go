@@ -15,6 +15,7 @@ import (
 
 const (
 	valueSize = 16
+	maxAmount = 100_000_000
 	// groupSize accounts share one interval of the key space. Keys are random within
 	// it, so leaves vary as with hashed keys, yet sorting needs only one group.
 	groupSize = 5000
@@ -95,4 +96,19 @@ func generateBlockKeys(c *configuration, height uint64) (keys []protocol.Hash) {
 		}
 	}
 	return keys
+}
+
+// buildWrites changes balances as transfers do from protocol version 2: a value
+// grows to an amount and cumulative debits, and every other key is a sender's.
+func buildWrites(keys []protocol.Hash, values [][]byte) []trie.Entry {
+	writes, newValues := make([]trie.Entry, len(keys)), make([][2 * valueSize]byte, len(keys))
+	for index, key := range keys {
+		value, amount := newValues[index][:], 1+binary.BigEndian.Uint64(key[8:])%maxAmount
+		copy(value, values[index])
+		for end := valueSize; end <= valueSize*(1+index%2); end += valueSize {
+			binary.BigEndian.PutUint64(value[end-8:], binary.BigEndian.Uint64(value[end-8:])+amount)
+		}
+		writes[index] = trie.Entry{Key: key, Value: value}
+	}
+	return writes
 }
