@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"nerova.example/ledger/internal/offheap"
 	"nerova.example/ledger/internal/parallel"
 	"nerova.example/ledger/internal/state"
 	"nerova.example/ledger/internal/vfs"
@@ -15,13 +16,12 @@ import (
 
 // journal/memory-first-touch.md has the measurements behind these values.
 const (
-	// By default Go lets the heap double between collections. A node's heap is mostly
-	// the state store's caches, so doubling would waste 8 GB at 400 GB of state.
+	// A small heap may triple between collections, and a large one grows by a percentage.
 	minHeapGrowthSize    = 32 << 20
 	maxHeapGrowthSize    = 512 << 20
 	minHeapGrowthPercent = 15
-	// maxReservedSize is the heap of a node whose state cache is full.
-	maxReservedSize    = 1536 << 20
+	// maxReservedSize is the heap of a node in a burst. The state's caches are outside it.
+	maxReservedSize    = 896 << 20
 	reservationStep    = 32 << 20
 	heapSampleInterval = 100 * time.Millisecond
 	// extraThreadCount lets the kernel run the event loop and the sockets at once
@@ -61,7 +61,9 @@ func TuneRuntime(ctx context.Context, stateDirectory string) {
 			appliedLimit = limit
 		}
 		if totalSize < reservedSize*7/8 {
-			populatePages(make([]byte, reservationStep))
+			buffer := make([]byte, reservationStep)
+			offheap.AdviseHugePages(buffer)
+			offheap.PopulatePages(buffer)
 		}
 	}
 }

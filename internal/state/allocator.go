@@ -19,14 +19,14 @@ func (s *pageSet) growTo(wordCount int) {
 	}
 }
 
-func (s *pageSet) addPages(r *reference) {
+func (s *pageSet) addPages(r extent) {
 	for page := r.page; page < r.page+uint32(r.pageCount); page++ {
 		s.growTo(int(page/64) + 1)
 		(*s)[page/64] |= 1 << (page % 64)
 	}
 }
 
-func (s *pageSet) removePages(r *reference) {
+func (s *pageSet) removePages(r extent) {
 	for page := r.page; page < r.page+uint32(r.pageCount) && int(page/64) < len(*s); page++ {
 		(*s)[page/64] &^= 1 << (page % 64)
 	}
@@ -77,7 +77,7 @@ type allocator struct {
 }
 
 // allocatePages sets r.page to the first of r.pageCount consecutive free pages.
-func (a *allocator) allocatePages(r *reference) error {
+func (a *allocator) allocatePages(r *extent) error {
 	for freeCount := uint8(0); freeCount < r.pageCount; a.cursor++ {
 		if a.cursor >= a.targetPageCount && !a.hasWrapped {
 			a.cursor, a.hasWrapped, freeCount = 0, true, 0
@@ -90,6 +90,6 @@ func (a *allocator) allocatePages(r *reference) error {
 		}
 	}
 	r.page = a.cursor - uint32(r.pageCount)
-	a.reserved.addPages(r)
+	a.reserved.addPages(*r)
 	return nil
 }

@@ -1,146 +1,267 @@
 package state
 
 import (
-	"slices"
+	"encoding/binary"
+	"math/bits"
+	"math/rand/v2"
 	"sync"
+
+	"nerova.example/ledger/internal/offheap"
+	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/protocol"
 )
 
-const (
-	leafCacheShardCount = 128
-	// leafCacheWayCount is high enough that one block's leaves rarely overflow a set.
-	leafCacheWayCount = 16
-)
-
-// leafCache is a set-associative cache of verified leaves, which evicts the least
-// recently used leaf of a set. Sets are in key order, so a sorted batch reads the
-// table sequentially and its workers share no lock. Shards are allocated on first use.
-type leafCache struct {
-	setsPerShard uint64
-	shards       [leafCacheShardCount]leafShard
-}
-
-type leafShard struct {
-	mutex sync.Mutex
-	sets  []leafSet
-}
-
-// leafSet is ordered from the most to the least recently used.
-type leafSet [leafCacheWayCount]cachedLeaf
-
-type cachedLeaf struct {
-	key  cacheKey
-	leaf *node
-}
-
-// cacheKey identifies a stored node.
+// cacheKey identifies a node. A leaf's hash determines its contents, so its page
+// is zero. A branch's hash does not cover where its children are stored.
 type cacheKey struct {
-	// keyHead is the first 32 bits of the lowest key that the node covers.
-	keyHead uint32
-	page    uint32
+	hash protocol.Hash
+	page uint32
 }
 
-func (c *leafCache) setMaxSize(size int64) {
-	c.setsPerShard = uint64(size) / pageSize / leafCacheShardCount / leafCacheWayCount
+func (r *reference) getCacheKey() cacheKey {
+	if r.isLeaf() {
+		return cacheKey{hash: r.hash}
+	}
+	return cacheKey{r.hash, r.page}
 }
 
-// updateSet calls update on the locked set of key, unless the cache has no capacity.
-func (c *leafCache) updateSet(key cacheKey, update func(set *leafSet)) {
-	if c.setsPerShard == 0 {
+// pinnedNode is a node whose memory stays valid until it is unpinned.
+type pinnedNode struct {
+	node
+	key cacheKey
+	// frame is zero if the node is on the heap.
+	frame frameID
+	// shouldInsert is set once a new frame holds the verified node of key.
+	shouldInsert bool
+}
+
+// nodeCache holds verified nodes of one page in frames outside the Go heap, and
+// evicts by the CLOCK algorithm. Every cached node can be rebuilt from the disk and
+// its parent, so nothing depends on a hit. Methods take batches, which share one
+// lock acquisition and overlap their CPU cache misses.
+type nodeCache struct {
+	mutex sync.Mutex
+	frameTable
+	maxCount int
+	// buckets holds the heads of the hash chains. Its length is a power of two.
+	buckets []frameID
+	// multiplier is random, so that chosen hashes do not share a chain.
+	multiplier uint64
+	// usedCount counts the frames that were ever used, and pinnedCount those with a pin.
+	usedCount, pinnedCount, indexedCount int
+	firstFree, clockHand                 frameID
+	isPopulating, isClosed               bool
+	preloader
+}
+
+func newNodeCache(maxHashesSize int) *nodeCache {
+	return &nodeCache{frameTable: frameTable{maxHashesSize: maxHashesSize}, buckets: make([]frameID, 1), multiplier: rand.Uint64() | 1}
+}
+
+// setMaxCount limits the growth of the cache. It frees no frame.
+func (c *nodeCache) setMaxCount(maxCount int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.maxCount = int(maxCount)
+}
+
+func (c *nodeCache) getSize() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return int64(c.indexedCount) * int64(pageSize+c.maxHashesSize)
+}
+
+func (c *nodeCache) getBucket(key *cacheKey) *frameID {
+	index, _ := bits.Mul64(binary.LittleEndian.Uint64(key.hash[:])*c.multiplier, uint64(len(c.buckets)))
+	return &c.buckets[index]
+}
+
+// findLink returns the link to the frame of key, or the zero link that ends its chain.
+func (c *nodeCache) findLink(key *cacheKey) *frameID {
+	link := c.getBucket(key)
+	for *link != 0 && c.getHeader(*link).key != *key {
+		link = &c.getHeader(*link).next
+	}
+	return link
+}
+
+func (c *nodeCache) preloadChains(nodes []*pinnedNode) {
+	for _, pinned := range nodes {
+		c.preloadValue(byte(*c.getBucket(&pinned.key)))
+	}
+	for _, pinned := range nodes {
+		if id := *c.getBucket(&pinned.key); id != 0 {
+			c.preloadValue(c.getHeader(id).key.hash[0] + byte(c.getHeader(id).hashesSize))
+		}
+	}
+}
+
+// pinCached sets the frame and the contents of the nodes whose keys are cached.
+func (c *nodeCache) pinCached(nodes []*pinnedNode) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.preloadChains(nodes)
+	for _, pinned := range nodes {
+		if id := *c.findLink(&pinned.key); id != 0 {
+			header := c.pinFrame(id)
+			page, hashes := c.getBuffers(id)
+			pinned.frame, pinned.contents, pinned.hashes = id, page[pageHeaderSize:][:header.contentsSize], hashes[:header.hashesSize]
+		}
+	}
+}
+
+// pinEmpty sets the contents of each node to a whole page of arbitrary bytes, on
+// the heap if every frame is pinned. A node to insert must start at pageHeaderSize.
+func (c *nodeCache) pinEmpty(nodes []*pinnedNode) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, pinned := range nodes {
+		if pinned.frame = c.takeFrame(); pinned.frame == 0 {
+			pinned.contents, pinned.hashes = vfs.NewAlignedBuffer(pageSize), make([]byte, 0, c.maxHashesSize)
+			continue
+		}
+		c.pinFrame(pinned.frame)
+		pinned.contents, pinned.hashes = c.getBuffers(pinned.frame)
+	}
+}
+
+// fillPage copies source into the page that pinEmpty has provided.
+func (p *pinnedNode) fillPage(source *node) {
+	p.contents = append(p.contents[pageHeaderSize:pageHeaderSize], source.contents...)
+	p.hashes = append(p.hashes, source.hashes...)
+}
+
+func (c *nodeCache) pinFrame(id frameID) *frameHeader {
+	header := c.getHeader(id)
+	if header.pinCount++; header.pinCount == 1 {
+		c.pinnedCount++
+	}
+	header.isRecent = true
+	return header
+}
+
+// takeFrame returns a frame that is neither indexed nor pinned, or zero.
+func (c *nodeCache) takeFrame() frameID {
+	switch id := c.firstFree; {
+	case c.isClosed:
+		return 0
+	case id != 0:
+		c.firstFree = c.getHeader(id).next
+		return id
+	case c.usedCount < c.maxCount && (c.usedCount < c.capacity || c.addChunk(c.maxCount) != nil):
+		c.usedCount++
+		return frameID(c.usedCount)
+	case c.pinnedCount == c.usedCount:
+		return 0
+	}
+	for {
+		c.clockHand = c.clockHand%frameID(c.usedCount) + 1
+		header := c.getHeader(c.clockHand)
+		if header.pinCount == 0 && !header.isRecent {
+			return c.unlinkFrame(c.findLink(&header.key))
+		}
+		header.isRecent = false
+	}
+}
+
+// unpinNodes ends the use of nodes, and inserts those that are marked.
+func (c *nodeCache) unpinNodes(nodes []*pinnedNode) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.preloadChains(nodes)
+	for _, pinned := range nodes {
+		if pinned.shouldInsert && !c.isClosed {
+			c.insertNode(pinned)
+		}
+		if pinned.frame != 0 {
+			header := c.getHeader(pinned.frame)
+			if header.pinCount--; header.pinCount == 0 {
+				c.pinnedCount--
+				c.freeIfUnused(pinned.frame)
+			}
+		}
+		*pinned = pinnedNode{}
+	}
+	c.freeIfClosed()
+}
+
+// insertNode removes the previous node of the key even if the new one has no frame,
+// because a reused page may hold a branch with the same hash and other children.
+func (c *nodeCache) insertNode(pinned *pinnedNode) {
+	if c.removeKey(&pinned.key); pinned.frame == 0 {
 		return
 	}
-	scaled := uint64(key.keyHead) * leafCacheShardCount
-	shard := &c.shards[scaled>>32]
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	if shard.sets == nil {
-		shard.sets = make([]leafSet, c.setsPerShard)
-	}
-	update(&shard.sets[scaled%(1<<32)*c.setsPerShard>>32])
-}
-
-func (c *leafCache) findLeaf(key cacheKey) (leaf *node) {
-	c.updateSet(key, func(set *leafSet) {
-		if index := set.findWay(key); set[index].key == key && set[index].leaf != nil {
-			leaf = set[index].leaf
-			set.replaceWay(index, set[index])
+	if c.indexedCount++; 2*c.indexedCount > len(c.buckets) {
+		c.buckets = make([]frameID, 2*len(c.buckets))
+		for id := frameID(1); int(id) <= c.usedCount; id++ {
+			if c.getHeader(id).isIndexed {
+				c.linkFrame(id)
+			}
 		}
-	})
-	return leaf
-}
-
-// insertLeaf replaces any other version of the same leaf.
-func (c *leafCache) insertLeaf(key cacheKey, leaf *node) {
-	c.updateSet(key, func(set *leafSet) { set.replaceWay(set.findWay(key), cachedLeaf{key, leaf}) })
-}
-
-func (c *leafCache) removeLeaf(key cacheKey) {
-	c.updateSet(key, func(set *leafSet) {
-		if index := set.findWay(key); set[index].key == key {
-			_ = slices.Delete(set[:], index, index+1) // Shifts in place and clears the last way.
-		}
-	})
-}
-
-// findWay returns the index of the entry with key's keyHead, or else the last index.
-func (s *leafSet) findWay(key cacheKey) int {
-	index := 0
-	for index < len(s)-1 && s[index].key.keyHead != key.keyHead {
-		index++
 	}
-	return index
+	header := c.getHeader(pinned.frame)
+	header.key, header.contentsSize, header.hashesSize = pinned.key, uint16(len(pinned.contents)), uint16(len(pinned.hashes))
+	c.linkFrame(pinned.frame)
 }
 
-// replaceWay removes the entry at index and makes inserted the most recently used.
-func (s *leafSet) replaceWay(index int, inserted cachedLeaf) {
-	copy(s[1:], s[:index])
-	s[0] = inserted
+func (c *nodeCache) linkFrame(id frameID) {
+	header := c.getHeader(id)
+	bucket := c.getBucket(&header.key)
+	header.next, header.isIndexed, *bucket = *bucket, true, id
 }
 
-// branchCache holds verified branches by page. Above maxCount it evicts arbitrary ones.
-type branchCache struct {
-	maxCount int
-	mutex    sync.RWMutex
-	branches map[uint32]*node
-	size     int64
+func (c *nodeCache) unlinkFrame(link *frameID) frameID {
+	id, header := *link, c.getHeader(*link)
+	*link, header.isIndexed = header.next, false
+	c.indexedCount--
+	return id
 }
 
-func (c *branchCache) findBranch(page uint32) *node {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return c.branches[page]
-}
-
-func (c *branchCache) insertBranch(page uint32, branch *node) {
+func (c *nodeCache) removeKeys(keys []cacheKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.branches == nil {
-		c.branches = map[uint32]*node{}
+	for index := range keys {
+		c.removeKey(&keys[index])
 	}
-	if c.removeLocked(page); len(c.branches) >= c.maxCount {
-		for evictedPage := range c.branches {
-			c.removeLocked(evictedPage)
-			break
-		}
-	}
-	c.branches[page] = branch
-	c.size += branch.estimateBranchSize()
 }
 
-func (c *branchCache) removeBranch(page uint32) {
+func (c *nodeCache) removeKey(key *cacheKey) {
+	if link := c.findLink(key); *link != 0 {
+		c.freeIfUnused(c.unlinkFrame(link))
+	}
+}
+
+func (c *nodeCache) freeIfUnused(id frameID) {
+	if header := c.getHeader(id); header.pinCount == 0 && !header.isIndexed {
+		header.next, c.firstFree = c.firstFree, id
+	}
+}
+
+// populateFrames backs up to count frames with physical memory. Calls must not overlap.
+func (c *nodeCache) populateFrames(count int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.removeLocked(page)
-}
-
-func (c *branchCache) removeLocked(page uint32) {
-	if branch := c.branches[page]; branch != nil {
-		c.size -= branch.estimateBranchSize()
-		delete(c.branches, page)
+	c.isPopulating = true
+	for index := 0; int64(index+1)*chunkFrameCount <= count && !c.isClosed && (index < len(c.chunks) || c.addChunk(c.maxCount) != nil); index++ {
+		memory := c.chunks[index].memory
+		c.mutex.Unlock()
+		offheap.PopulatePages(memory)
+		c.mutex.Lock()
 	}
+	c.isPopulating = false
+	c.freeIfClosed()
 }
 
-func (c *branchCache) getSize() int64 {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return c.size
+// close empties the cache for good. Its memory is freed when the last pin ends.
+func (c *nodeCache) close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed, c.buckets, c.indexedCount = true, make([]frameID, 1), 0
+	c.freeIfClosed()
+}
+
+func (c *nodeCache) freeIfClosed() {
+	if c.isClosed && c.pinnedCount == 0 && !c.isPopulating {
+		c.freeChunks()
+	}
 }

@@ -30,17 +30,19 @@ func (s *Store) writeCheckpoint(view *View) error {
 	}
 	writer := checkpointWriter{pageWriter: pageWriter{pages: &s.pages, pacer: &s.pacer}, allocator: allocator}
 	next := &manifest{status: previous.status, height: view.height, livePages: slices.Clone(previous.livePages)}
-	if next.root, err = writer.writeSubtree(view.root.getFirstChild(), position{}); err != nil {
+	defer writer.unpinNodes()
+	root := view.root.getFirstChild()
+	if err := writer.writeSubtree(&root); err != nil {
 		return err
 	}
 	if err := writer.publishNodes(); err != nil {
 		return err
 	}
-	if err := writer.freeSubtree(child{reference: previous.root}, position{}, &next.livePages); err != nil {
+	if err := writer.freeSubtree(previous.root, 0, &next.livePages); err != nil {
 		return err
 	}
 	next.livePages.addSet(writer.newPages)
-	next.allocationCursor = allocator.cursor
+	next.root, next.allocationCursor = root.reference, allocator.cursor
 	if err := writeManifest(s.fs, s.directory, next); err != nil {
 		return err
 	}
@@ -53,6 +55,7 @@ func (s *Store) writeCheckpoint(view *View) error {
 func (s *Store) setDurable(durable *manifest) {
 	s.durable.Store(durable)
 	s.liveSize.Store(durable.livePages.countPages() * pageSize)
+	s.setCacheLimits()
 	// A small state stays in the page cache across a restart. For a large one, filling
 	// and reclaiming the page cache costs more than its few hits save.
 	if s.liveSize.Load() > s.options.maxBufferedSize {
@@ -82,6 +85,7 @@ func (s *Store) newAllocator(durable *manifest) (*allocator, error) {
 // checkpointWriter writes the dirty nodes of one view, in key order.
 type checkpointWriter struct {
 	pageWriter
+	preloader
 	allocator *allocator
 	newPages  pageSet
 	// sharedPages holds the roots of the subtrees that the previous checkpoint also has.
@@ -91,90 +95,120 @@ type checkpointWriter struct {
 }
 
 type writtenNode struct {
-	child
-	position position
-	contents *node
+	dirty *dirtyNode
+	page  uint32
+	// cache is nil unless cached is a copy of the node that is pinned there.
+	cache  *nodeCache
+	cached pinnedNode
 }
 
-func (w *checkpointWriter) writeSubtree(c child, at position) (_ reference, err error) {
-	contents := c.resolve()
-	if contents == nil || contents == emptyLeaf {
-		w.sharedPages.addPages(&c.reference)
-		return c.reference, nil
+// writeSubtree sets c.page, after writing the child and what is below it if it is dirty.
+func (w *checkpointWriter) writeSubtree(c *child) error {
+	unwritten := c.resolve()
+	if unwritten == nil || unwritten == emptyLeaf {
+		w.sharedPages.addPages(c.extent)
+		return nil
 	}
+	w.preloadBytes(unwritten.contents)
+	var childPages [maxChildCount]uint32
 	if !c.isLeaf() {
-		if contents, err = w.writeChildren(contents, at); err != nil {
-			return reference{}, err
+		if err := w.writeChildren(unwritten, childPages[:]); err != nil {
+			return err
 		}
 	}
-	if err := w.allocator.allocatePages(&c.reference); err != nil {
-		return reference{}, err
+	if err := w.allocator.allocatePages(&c.extent); err != nil {
+		return err
 	}
-	w.newPages.addPages(&c.reference)
-	if err := w.writeNode(&c.reference, contents); err != nil {
-		return reference{}, err
+	w.newPages.addPages(c.extent)
+	w.unpublished = append(w.unpublished, writtenNode{dirty: c.dirty, page: c.page})
+	if !c.isLeaf() || c.pageCount == 1 && len(c.delta) == 0 && !c.dirty.isReplaced.Load() {
+		unwritten = w.unpublished[len(w.unpublished)-1].pinCopy(w.pages.getCache(&c.reference), c.getCacheKey(), unwritten, childPages[:])
 	}
-	if w.unpublished = append(w.unpublished, writtenNode{c, at, contents}); w.isSyncDue() {
-		err = w.publishNodes()
+	if err := w.writeNode(&c.reference, unwritten); err != nil || !w.isSyncDue() {
+		return err
 	}
-	return c.reference, err
+	return w.publishNodes()
 }
 
-// writeChildren returns a copy of a dirty branch in which every child has a page.
-func (w *checkpointWriter) writeChildren(branch *node, at position) (_ *node, err error) {
-	written := *branch
-	written.references, written.dirty = slices.Clone(branch.references), nil
-	for index, dirty := range branch.dirty {
-		r := &written.references[index]
-		if dirty == nil {
-			w.sharedPages.addPages(r)
-		} else if *r, err = w.writeSubtree(child{*r, dirty}, newSubtree(branch, at).locateChild(index)); err != nil {
-			return nil, err
+// writeChildren sets childPages at the indexes of the branch's dirty children.
+func (w *checkpointWriter) writeChildren(branch *node, childPages []uint32) error {
+	for index := range branch.countChildren() {
+		if branch.getDirty(index) == nil {
+			w.sharedPages.addPages(branch.getReference(index).getExtent())
+			continue
+		}
+		c := branch.getChild(index)
+		if err := w.writeSubtree(&c); err != nil {
+			return err
+		}
+		childPages[index] = c.page
+	}
+	return nil
+}
+
+// pinCopy returns a copy of source in which every child has a page.
+func (n *writtenNode) pinCopy(cache *nodeCache, key cacheKey, source *node, childPages []uint32) *node {
+	cache.pinEmpty([]*pinnedNode{&n.cached})
+	n.cache, n.cached.key = cache, key
+	n.cached.fillPage(source)
+	for index, dirty := range source.dirty {
+		if dirty != nil {
+			n.cached.getReference(index).setPage(childPages[index])
 		}
 	}
-	return &written, nil
+	return &n.cached.node
 }
 
 // publishNodes syncs the written nodes and redirects their readers to the pages.
+// It caches them first, which removes what was cached for the pages' earlier contents.
 func (w *checkpointWriter) publishNodes() error {
 	if err := w.syncPages(); err != nil {
 		return err
 	}
+	for index := range w.unpublished {
+		w.unpublished[index].cached.shouldInsert = true
+	}
+	w.unpinNodes()
 	for _, written := range w.unpublished {
-		w.pages.cacheNode(&written.reference, written.position, written.contents)
 		written.dirty.page = written.page
-		written.dirty.contents.Store(nil)
+		written.dirty.node.Store(nil)
 	}
 	w.unpublished = w.unpublished[:0]
 	return nil
 }
 
+func (w *checkpointWriter) unpinNodes() {
+	for index := range w.unpublished {
+		if written := &w.unpublished[index]; written.cache != nil {
+			written.cache.unpinNodes([]*pinnedNode{&written.cached})
+		}
+	}
+}
+
 // freeSubtree removes from livePages the nodes of the previous checkpoint that
 // the new one does not share.
-func (w *checkpointWriter) freeSubtree(c child, at position, livePages *pageSet) error {
-	if c.pageCount == 0 || w.sharedPages.containsPage(c.page) {
+func (w *checkpointWriter) freeSubtree(r reference, depth int, livePages *pageSet) error {
+	if r.pageCount == 0 || w.sharedPages.containsPage(r.page) {
 		return nil
 	}
-	livePages.removePages(&c.reference)
-	if c.isLeaf() {
+	if livePages.removePages(r.extent); r.isLeaf() {
 		return nil
 	}
-	defer w.pages.branches.removeBranch(c.page)
-	branch, err := w.pages.loadNode(c, at)
+	defer w.pages.branches.removeKeys([]cacheKey{r.getCacheKey()})
+	reader := nodeReader{pages: w.pages, isScanning: true}
+	defer reader.releaseNodes()
+	branch, err := reader.loadNode(child{reference: r}, depth)
 	if errors.Is(err, ErrCorrupt) {
 		return nil // A repair has replaced this branch and recomputed livePages.
 	} else if err != nil {
 		return err
 	}
-	for index := range branch.references {
-		r := &branch.references[index]
-		if w.sharedPages.containsPage(r.page) {
-			continue
-		}
-		if r.isLeaf() {
-			livePages.removePages(r)
-		} else if err := w.freeSubtree(child{reference: *r}, newSubtree(branch, at).locateChild(index), livePages); err != nil {
-			return err
+	w.preloadBytes(branch.contents)
+	for index := range branch.countChildren() {
+		if encoded := branch.getReference(index); !w.sharedPages.containsPage(encoded.getExtent().page) {
+			if err := w.freeSubtree(encoded.decode(), newSubtree(branch, depth).getChildDepth(index), livePages); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -72,9 +72,9 @@ func (s *Store) Commit(update *Update) error {
 		return s.writeErr
 	}
 	s.publishView(s.latest.height+1, update.root)
-	for _, key := range update.replacedLeaves {
-		s.pages.leaves.removeLeaf(key)
-	}
+	// Readers may still use the previous view, so its leaves stay for one more height.
+	s.pages.leaves.removeKeys(s.replacedLeaves)
+	s.replacedLeaves = update.replacedLeaves
 	if s.checkpointResult == nil && backlogPercent >= s.startPercent && !s.options.HasManualCheckpoints {
 		view, result := s.beginCheckpoint(), make(chan error, 1)
 		s.checkpointResult = result

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"syscall"
 	"testing"
@@ -20,6 +21,7 @@ var faultOptions = Options{CacheSize: 1, HasManualCheckpoints: true, maxChildCou
 
 // history plays the block log: the writes and the certified root of each height.
 type history struct {
+	options Options
 	genesis *memfs.FS
 	blocks  [][]trie.Entry
 	roots   []protocol.Hash
@@ -27,11 +29,16 @@ type history struct {
 
 func newHistory(t *testing.T, seed uint64) *history {
 	t.Helper()
+	return buildHistory(t, seed, generator.drawWrites)
+}
+
+func buildHistory(t *testing.T, seed uint64, drawWrites func(generator, model, int) []trie.Entry) *history {
+	t.Helper()
 	random := newGenerator(seed)
 	contents, _ := newBalances(600, seed)
-	h := &history{genesis: importModel(t, contents), roots: []protocol.Hash{contents.computeRoot()}}
+	h := &history{options: faultOptions, genesis: importModel(t, contents), roots: []protocol.Hash{contents.computeRoot()}}
 	for range 12 {
-		writes := random.drawWrites(contents, 20)
+		writes := drawWrites(random, contents, 20)
 		contents.applyWrites(writes)
 		h.blocks, h.roots = append(h.blocks, writes), append(h.roots, contents.computeRoot())
 	}
@@ -41,7 +48,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 // replayBlocks commits the blocks that the store lacks until the first error. It
 // returns the height of the last successful checkpoint.
 func (h *history) replayBlocks(fs vfs.FS) (durableHeight uint64, err error) {
-	store, err := Open(fs, testDirectory, faultOptions)
+	store, err := Open(fs, testDirectory, h.options)
 	if err != nil {
 		return 0, err
 	}
@@ -83,16 +90,30 @@ func failAtEveryOperation(t *testing.T, initial *memfs.FS, run func(*memfs.FS) e
 func TestPowerLossAtEveryOperationKeepsLastCheckpoint(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
-		h := newHistory(t, seed)
-		var durableHeight uint64
-		failAtEveryOperation(t, h.genesis, func(fs *memfs.FS) (err error) {
-			durableHeight, err = h.replayBlocks(fs)
-			return err
-		}, func(fs *memfs.FS, index uint64) {
-			fs.Crash(seed * (index + 1))
-			h.requireRecovery(t, fs, durableHeight)
-		})
+		newHistory(t, seed).checkPowerLosses(t, seed)
 	}
+}
+
+func TestPowerLossWithDirectIOAndDeltasKeepsLastCheckpoint(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		for _, h := range []*history{newHistory(t, seed), buildHistory(t, seed, generator.drawBalanceWrites)} {
+			h.options.maxBufferedSize, h.options.CacheSize = 1, 4*pageSize
+			h.checkPowerLosses(t, seed)
+		}
+	}
+}
+
+func (h *history) checkPowerLosses(t *testing.T, seed uint64) {
+	t.Helper()
+	var durableHeight uint64
+	failAtEveryOperation(t, h.genesis, func(fs *memfs.FS) (err error) {
+		durableHeight, err = h.replayBlocks(fs)
+		return err
+	}, func(fs *memfs.FS, index uint64) {
+		fs.Crash(seed * (index + 1))
+		h.requireRecovery(t, fs, durableHeight)
+	})
 }
 
 // A killed process leaves unsynced changes that the next one sees and that a power
@@ -136,7 +157,7 @@ func TestImportIsAtomic(t *testing.T) {
 
 func TestFullDiskStopsCommitsAndLosesNoCheckpoint(t *testing.T) {
 	original, _ := newBalances(1000, 1)
-	changed, _ := newBalances(1000, 2)
+	changed, _ := newBalances(1000, math.MaxUint64) // Too different for deltas, so every leaf needs a page.
 	initial := importModel(t, original)
 	for freeSize := int64(0); freeSize < initial.UsedSize()-pageSize; freeSize += 7001 {
 		fs := initial.Clone()
@@ -216,6 +237,7 @@ func readAllValues(t *testing.T, fs vfs.FS, expected model) (firstErr error) {
 	}
 	_, err = store.latest.Stage(expected.listEntries())
 	require.Equal(t, firstErr != nil, errors.Is(err, ErrCorrupt))
+	requireNoPins(t, store)
 	require.NoError(t, store.Close())
 	return firstErr
 }
@@ -229,6 +251,23 @@ func TestCorruptionIsDetectedAndRepaired(t *testing.T) {
 	source := openTestStore(t, intact, faultOptions)
 	require.NoError(t, commitWrites(source, contents.listEntries()))
 	require.NoError(t, source.Checkpoint())
+	checkCorruptions(t, source, intact, contents, random)
+}
+
+func TestCorruptionBelowDeltasIsDetectedAndRepaired(t *testing.T) {
+	t.Parallel()
+	random := newGenerator(1)
+	contents, _ := newBalances(700, 1)
+	intact := importModel(t, contents)
+	source, writes := openTestStore(t, intact, Options{}), random.drawBalanceWrites(contents, 60)
+	require.NoError(t, commitWrites(source, writes))
+	require.NoError(t, source.Checkpoint())
+	contents.applyWrites(writes)
+	checkCorruptions(t, source, intact, contents, random)
+}
+
+func checkCorruptions(t *testing.T, source *Store, intact *memfs.FS, contents model, random generator) {
+	t.Helper()
 	detectedCount := 0
 	for range 200 {
 		fs := intact.Clone()
@@ -253,7 +292,8 @@ func FuzzDecodePages(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for level := range uint16(2) {
-			_, err := decodePages(checksum.Append(slices.Clone(data)), &reference{level: level}, 0)
+			decoded := node{contents: checksum.Append(slices.Clone(data)), hashes: make([]byte, topHashesSize)}
+			err := decoded.decodePages(&child{reference: reference{level: level}}, 0)
 			require.Error(t, err, "no node has the zero hash")
 		}
 	})

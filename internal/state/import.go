@@ -10,9 +10,6 @@ import (
 	"nerova.example/ledger/protocol/trie"
 )
 
-// importCacheSize bounds each cache during an import, which revisits few nodes.
-const importCacheSize = 32 << 20
-
 // ComputeRoot returns the root of entries, which must be sorted by key.
 func ComputeRoot(entries iter.Seq2[trie.Entry, error]) (protocol.Hash, error) {
 	return trie.ComputeRoot(entries)
@@ -44,7 +41,8 @@ func openForImport(fs vfs.FS, directory string, options Options, prepareManifest
 	if err := fs.MkdirAll(directory); err != nil {
 		return nil, err
 	}
-	store, err := openStore(fs, directory, options, func() (*manifest, error) {
+	options.isImporting = true
+	return openStore(fs, directory, options, func() (*manifest, error) {
 		prepared, err := prepareManifest()
 		if err != nil {
 			return nil, err
@@ -55,11 +53,6 @@ func openForImport(fs vfs.FS, directory string, options Options, prepareManifest
 		}
 		return prepared, errors.Join(file.Close(), writeManifest(fs, directory, prepared))
 	})
-	if err == nil {
-		store.pages.leaves.setMaxSize(importCacheSize)
-		store.pages.branches.maxCount = importCacheSize / pageSize
-	}
-	return store, err
 }
 
 func (s *Store) importEntries(entries iter.Seq2[trie.Entry, error]) error {

@@ -60,7 +60,7 @@ func (s *Store) discardCorruptSubtrees() error {
 	scanned := *s.durable.Load()
 	scanned.livePages = nil
 	err := s.pages.scanNodes(s.latest.root, trie.Prefix{}, func(prefix trie.Prefix, r reference, _ *node, err error) error {
-		scanned.livePages.addPages(&r)
+		scanned.livePages.addPages(r.extent)
 		if errors.Is(err, ErrCorrupt) && len(corrupt) < maxCorruptSubtreeCount {
 			corrupt = append(corrupt, replacement{prefix: prefix})
 			return nil
@@ -154,14 +154,16 @@ func (i *Importer) findDifferingSiblings(chunk *trie.Chunk, minDepth int) ([]tri
 // computePrefixHash returns the hash of a subtree of the entries under prefix,
 // also if they are only part of a leaf.
 func (v *View) computePrefixHash(prefix trie.Prefix) (protocol.Hash, error) {
-	found, err := v.findSubtree(prefix, nil)
+	reader := nodeReader{pages: &v.store.pages}
+	defer reader.releaseNodes()
+	found, err := reader.findSubtree(v.root, prefix, nil)
 	if err != nil {
 		return protocol.Hash{}, err
 	}
 	if !found.isLeaf() {
 		return found.computeHash(), nil
 	}
-	leaf, err := v.store.pages.loadOnlyChild(found)
+	leaf, err := reader.loadOnlyChild(found)
 	if err != nil {
 		return protocol.Hash{}, err
 	}

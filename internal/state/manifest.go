@@ -14,7 +14,7 @@ import (
 const (
 	manifestFileName = "manifest"
 	pageFileName     = "pages"
-	formatVersion    = 1
+	formatVersion    = 2
 )
 
 // contentStatus tells whether a checkpoint is the state of a height.
@@ -42,7 +42,9 @@ func (m *manifest) encode() []byte {
 	w.Uint32(formatVersion)
 	w.Uint8(uint8(m.status))
 	w.Uint64(m.height)
-	m.root.encodeTo(&w)
+	var root encodedReference
+	root.encode(&m.root)
+	w.Fixed(root[:])
 	w.Uint32(m.allocationCursor)
 	w.Uint32(uint32(len(m.livePages)))
 	for _, word := range m.livePages {
@@ -74,6 +76,12 @@ func decodeManifest(encoded []byte) (*manifest, error) {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return decoded, nil
+}
+
+func readReference(r *codec.Reader) reference {
+	var encoded encodedReference
+	r.Fill(encoded[:])
+	return encoded.decode()
 }
 
 // readManifest returns the last checkpoint. An interrupted Import counts as none.

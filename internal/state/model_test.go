@@ -114,6 +114,24 @@ func (g generator) drawWrites(contents model, maxCount int) []trie.Entry {
 	return entries
 }
 
+// drawBalanceWrites changes a few bytes of up to count values, and extends or adds some.
+func (g generator) drawBalanceWrites(contents model, count int) []trie.Entry {
+	existing, writes := contents.listEntries(), model{}
+	for range count {
+		entry := existing[g.IntN(len(existing))]
+		value := slices.Clone(entry.Value)
+		switch g.IntN(20) {
+		case 0:
+			entry.Key = g.drawKey()
+		case 1, 2, 3, 4, 5:
+			value = append(value, make([]byte, 16)...)
+		}
+		copy(value[g.IntN(len(value)):], g.drawBytes(g.IntN(5)))
+		writes[entry.Key] = value
+	}
+	return writes.listEntries()
+}
+
 // requireContents compares the root, the entries and the values and proofs of
 // the keys of probes with the model.
 func requireContents(t require.TestingT, expected model, view *View, probes []trie.Entry) {
@@ -148,6 +166,7 @@ func requireContents(t require.TestingT, expected model, view *View, probes []tr
 		require.NoError(t, err)
 		require.Equal(t, expected[key], value)
 	}
+	requireNoPins(t, view.store)
 }
 
 func commitWrites(store *Store, writes []trie.Entry) error {
@@ -158,4 +177,9 @@ func commitWrites(store *Store, writes []trie.Entry) error {
 		return err
 	}
 	return store.Commit(update)
+}
+
+func requireNoPins(t require.TestingT, store *Store) {
+	require.Zero(t, store.pages.leaves.pinnedCount)
+	require.Zero(t, store.pages.branches.pinnedCount)
 }

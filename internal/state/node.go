@@ -1,67 +1,91 @@
 package state
 
 import (
+	"encoding/binary"
 	"sync/atomic"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
 
-// topHashCount is the length of a branch's array of inner hashes, which holds
-// four levels in heap order from index 1. Lower levels are recomputed, which
-// costs about five more hashes per update and saves a third of the memory.
-const topHashCount = 16
+// Offsets in an encoded reference, which starts with the hash.
+const (
+	pageOffset      = protocol.HashSize
+	pageCountOffset = pageOffset + 4
+	levelOffset     = pageCountOffset + 1
+	referenceSize   = levelOffset + 2
+)
 
-// reference locates and authenticates a node. It has no pointers, so the garbage
-// collector does not scan the references of a branch.
-type reference struct {
-	hash protocol.Hash
-	// page is the first page of the node. It is unset while the node is dirty.
+// extent is the consecutive pages of one node.
+type extent struct {
+	// page is unset while the node is dirty.
 	page uint32
 	// pageCount is 0 for an empty leaf, and exceeds 1 only for one large entry.
 	pageCount uint8
-	// forkDepth is the depth of the inner node that separates this child from the
-	// previous one. The fork depths of a branch determine its shape.
-	forkDepth uint8
+}
+
+// reference locates and authenticates a node.
+type reference struct {
+	hash protocol.Hash
+	extent
 	// level is 0 for a leaf. For a branch it exceeds the level of every child.
 	level uint16
 }
 
 func (r *reference) isLeaf() bool { return r.level == 0 }
 
-// node is the verified, immutable contents of a leaf or a branch.
-type node struct {
-	hash protocol.Hash
-	// leaf holds a leaf's entries, followed within its capacity by their segment hashes.
-	leaf []byte
+type encodedReference [referenceSize]byte
 
-	// references are a branch's children in key order.
-	references []reference
-	// dirty parallels references. It is nil in a branch that is on disk.
-	dirty []*dirtyNode
-	*branchIndex
+func (e *encodedReference) getHash() *protocol.Hash { return (*protocol.Hash)(e[:]) }
+
+func (e *encodedReference) getExtent() extent {
+	return extent{binary.BigEndian.Uint32(e[pageOffset:]), e[pageCountOffset]}
 }
 
-// branchIndex is derived from a branch's references.
-type branchIndex struct {
-	// forkDepths repeats the references' fork depths, so that a lookup reads two
-	// CPU cache lines instead of forty.
-	forkDepths [maxChildCount]uint8
-	topHashes  [topHashCount]protocol.Hash
+func (e *encodedReference) getLevel() uint16 { return binary.BigEndian.Uint16(e[levelOffset:]) }
+
+func (e *encodedReference) decode() reference {
+	return reference{*e.getHash(), e.getExtent(), e.getLevel()}
+}
+
+func (e *encodedReference) setPage(page uint32) { binary.BigEndian.PutUint32(e[pageOffset:], page) }
+
+func (e *encodedReference) encode(r *reference) {
+	*e.getHash(), e[pageCountOffset] = r.hash, r.pageCount
+	e.setPage(r.page)
+	binary.BigEndian.PutUint16(e[levelOffset:], r.level)
+}
+
+// node is a verified, immutable leaf or branch, on the heap or in a cache frame.
+type node struct {
+	// contents is a leaf's entries or an encoded branch, as on disk.
+	contents []byte
+	// hashes is a leaf's segment hashes or a branch's top hashes.
+	hashes []byte
+	// dirty parallels a branch's children. It may be nil if none is dirty.
+	dirty []*dirtyNode
 }
 
 // dirtyNode holds a node from its staging until a checkpoint has written it.
 type dirtyNode struct {
-	// contents becomes nil after page is set, so old views retain no written node.
-	contents atomic.Pointer[node]
-	page     uint32
-	height   uint64
+	// node becomes nil after page is set, so old views retain no written node.
+	node atomic.Pointer[node]
+	page uint32
+	// isReplaced tells the checkpoint that a leaf is not worth caching.
+	isReplaced atomic.Bool
+	// height is where the node was staged, and checkpointHeight what was durable then.
+	height, checkpointHeight uint64
 }
 
-// child is a reference with the node that it names, if that was dirty when the
-// parent was staged.
+// child is everything that a branch holds about one child.
 type child struct {
 	reference
+	// forkDepth is the depth of the inner node that separates this child from the
+	// previous one. The fork depths of a branch determine its shape.
+	forkDepth uint8
+	// delta turns the leaf on the page, or in dirty, into the one with this hash.
+	delta leafDelta
+	// dirty is set if the node had no page when the parent was staged.
 	dirty *dirtyNode
 }
 
@@ -70,43 +94,37 @@ var (
 	emptyChild = child{reference: reference{hash: trie.ComputeLeafHash(nil)}}
 )
 
-// resolve returns the child's node if it has no page. Otherwise it sets c.page
-// and returns nil.
+// resolve returns the child's node, before its delta, if that has no page.
+// Otherwise it sets c.page and returns nil.
 func (c *child) resolve() *node {
 	if c.pageCount == 0 {
 		return emptyLeaf
 	}
 	if c.dirty != nil {
-		if contents := c.dirty.contents.Load(); contents != nil {
-			return contents
+		if unwritten := c.dirty.node.Load(); unwritten != nil {
+			return unwritten
 		}
 		c.page = c.dirty.page
 	}
 	return nil
 }
 
-// newLeaf copies entries and hashes the segments that differ from previous.
-func newLeaf(entries trie.List, previous *node) *node {
-	segmentCount := (len(entries) + trie.SegmentSize - 1) / trie.SegmentSize
-	buffer := make([]byte, len(entries)+segmentCount*protocol.HashSize)
-	copy(buffer, entries)
-	buffer = trie.AppendSegmentHashes(buffer[:len(entries)], entries, previous.getEntries(), previous.getSegmentHashes())
-	return &node{hash: trie.CombineSegmentHashes(buffer[len(entries):]), leaf: buffer[:len(entries)]}
+// allocateNode returns a copy of contents on the heap, with room for it to grow to
+// size bytes and for hashesSize bytes of hashes.
+func allocateNode(contents []byte, size, hashesSize int) *node {
+	buffer := make([]byte, size+hashesSize)
+	copy(buffer, contents)
+	return &node{contents: buffer[:len(contents):size], hashes: buffer[size:]}
 }
 
-func (n *node) getEntries() trie.List { return n.leaf[:len(n.leaf):len(n.leaf)] }
-
-func (n *node) getSegmentHashes() []byte { return n.leaf[len(n.leaf):cap(n.leaf)] }
-
-func (n *node) getChild(index int) child {
-	if n.dirty == nil {
-		return child{reference: n.references[index]}
-	}
-	return child{n.references[index], n.dirty[index]}
+func computeSegmentHashesSize(leafSize int) int {
+	return (leafSize + trie.SegmentSize - 1) / trie.SegmentSize * protocol.HashSize
 }
 
-// estimateBranchSize returns the bytes that caching a branch retains.
-func (n *node) estimateBranchSize() int64 {
-	const overheadSize = 256
-	return int64(overheadSize + topHashCount*protocol.HashSize + len(n.references)*referenceSize)
+// hashLeaf hashes the segments that differ from previous and returns the leaf's hash.
+func (n *node) hashLeaf(previous *node) protocol.Hash {
+	n.hashes = trie.AppendSegmentHashes(n.hashes[:0], n.contents, previous.contents, previous.hashes)
+	return trie.CombineSegmentHashes(n.hashes)
 }
+
+func (n *node) getEntries() trie.List { return n.contents[:len(n.contents):len(n.contents)] }

@@ -1,19 +1,24 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
+	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
 
 // packer groups trie nodes into branches from the leaves upward, as a B-tree
 // does, so that branches are well filled at whatever depth the leaves are.
 type packer struct {
-	height        uint64
-	maxChildCount int
+	reader                   nodeReader
+	height, checkpointHeight uint64
+	maxChildCount            int
 	// stack holds, in key order, the children that are not yet in a branch.
 	stack     []child
 	pageCount int
+	// packErr is the first failed read. The result is then invalid.
+	packErr error
 }
 
 // span is a trie subtree whose children are on the stack from start to the next
@@ -34,7 +39,7 @@ func (p *packer) pushSubtree(s subtree) span {
 	result := span{start: len(p.stack), depth: s.depth}
 	for index := s.start; index < s.end; index++ {
 		p.stack = append(p.stack, s.branch.getChild(index))
-		result.level = max(result.level, s.branch.references[index].level)
+		result.level = max(result.level, p.stack[len(p.stack)-1].level)
 	}
 	return result
 }
@@ -46,12 +51,15 @@ func (p *packer) pushEntries(entries trie.List, depth int, previousLeaf *node) s
 		left := p.pushEntries(leftEntries, depth+1, previousLeaf)
 		return p.joinSpans(left, p.pushEntries(rightEntries, depth+1, emptyLeaf), depth)
 	}
-	pushed := emptyChild
-	if len(entries) > 0 {
-		pushed = p.newDirtyChild(newLeaf(entries, previousLeaf), countLeafPages(entries), 0)
+	if len(entries) == 0 {
+		return p.pushChild(emptyChild, depth)
 	}
+	return p.pushChild(p.newDirtyLeaf(entries, previousLeaf), depth)
+}
+
+func (p *packer) pushChild(pushed child, depth int) span {
 	p.stack = append(p.stack, pushed)
-	return span{start: len(p.stack) - 1, depth: depth}
+	return span{start: len(p.stack) - 1, depth: depth, level: pushed.level}
 }
 
 // joinSpans combines the top two spans, the halves of the inner node at depth. A
@@ -84,17 +92,39 @@ func (p *packer) buildBranch(s span, end int) child {
 	if len(children) == 1 {
 		return children[0]
 	}
-	references, dirty := make([]reference, len(children)), make([]*dirtyNode, len(children))
-	for index := range children {
-		references[index], dirty[index] = children[index].reference, children[index].dirty
+	for computeBranchSize(children) > maxBranchSize {
+		p.flushLongestDelta(children)
 	}
-	references[0].forkDepth = 0 // The first child has no predecessor.
-	return p.newDirtyChild(newBranch(references, dirty, s.depth, s.previousBranch), 1, s.level+1)
+	branch := encodeBranch(children)
+	return p.newDirtyChild(branch, branch.hashBranch(s.depth, s.previousBranch), s.level+1)
 }
 
-func (p *packer) newDirtyChild(contents *node, pageCount uint8, level uint16) child {
-	dirty := &dirtyNode{height: p.height}
-	dirty.contents.Store(contents)
-	p.pageCount += int(pageCount)
-	return child{reference{hash: contents.hash, pageCount: pageCount, level: level}, dirty}
+// flushLongestDelta makes room in a branch that has gained children.
+func (p *packer) flushLongestDelta(children []child) {
+	longest := &children[0]
+	for index := range children {
+		if len(children[index].delta) > len(longest.delta) {
+			longest = &children[index]
+		}
+	}
+	leaf, err := p.reader.loadNode(*longest, 0) // A leaf's hash does not depend on its depth.
+	if longest.delta = nil; err != nil {
+		p.packErr = cmp.Or(p.packErr, err)
+		return
+	}
+	flushed := p.newDirtyLeaf(leaf.contents, leaf)
+	longest.reference, longest.dirty = flushed.reference, flushed.dirty
+}
+
+// newDirtyLeaf copies entries, and reuses the segment hashes of previous.
+func (p *packer) newDirtyLeaf(entries trie.List, previous *node) child {
+	leaf := allocateNode(entries, len(entries), computeSegmentHashesSize(len(entries)))
+	return p.newDirtyChild(leaf, leaf.hashLeaf(previous), 0)
+}
+
+func (p *packer) newDirtyChild(staged *node, hash protocol.Hash, level uint16) child {
+	dirty := &dirtyNode{height: p.height, checkpointHeight: p.checkpointHeight}
+	dirty.node.Store(staged)
+	p.pageCount += int(staged.countPages())
+	return child{reference: reference{hash, extent{pageCount: staged.countPages()}, level}, dirty: dirty}
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -12,71 +13,59 @@ import (
 
 const (
 	pageSize = 4096
-	// pageHeaderSize is the size of a leaf's byte count or a branch's child count.
+	// pageHeaderSize is the size of the byte count that precedes a node's contents.
 	pageHeaderSize = 4
-	referenceSize  = protocol.HashSize + 8
-	maxChildCount  = (pageSize - pageHeaderSize - checksum.Size) / referenceSize
 )
 
-func countLeafPages(entries trie.List) uint8 {
-	return uint8((pageHeaderSize + len(entries) + pageSize - 1) / pageSize)
-}
-
-func (r *reference) encodeTo(w *codec.Writer) {
-	w.Fixed(r.hash[:])
-	w.Uint32(r.page)
-	w.Uint8(r.pageCount)
-	w.Uint8(r.forkDepth)
-	w.Uint16(r.level)
-}
-
-func readReference(r *codec.Reader) reference {
-	return reference{hash: protocol.ReadHash(r), page: r.Uint32(), pageCount: r.Uint8(), forkDepth: r.Uint8(), level: r.Uint16()}
+func (n *node) countPages() uint8 {
+	return uint8((pageHeaderSize + len(n.contents) + pageSize - 1) / pageSize)
 }
 
 // appendPages appends the whole pages that store n. A branch ends in a checksum
-// because its hash does not cover the page numbers of its children.
-func appendPages(w codec.Writer, n *node) []byte {
-	if n.references == nil {
-		w.Bytes(n.leaf)
-		return append(w, make([]byte, -len(w)&(pageSize-1))...)
+// because its hash does not cover the page numbers and deltas of its children.
+func appendPages(w codec.Writer, n *node, isLeaf bool) []byte {
+	w.Bytes(n.contents)
+	if w = append(w, make([]byte, -len(w)&(pageSize-1))...); !isLeaf {
+		_ = checksum.Append(w[len(w)-pageSize : len(w)-checksum.Size]) // Overwrites the end of the padding.
 	}
-	start := len(w)
-	w.Uint32(uint32(len(n.references)))
-	for index := range n.references {
-		n.references[index].encodeTo(&w)
-	}
-	w = append(w, make([]byte, start+pageSize-checksum.Size-len(w))...)
-	w.Uint32(checksum.Compute(w[start:]))
 	return w
 }
 
-// decodePages decodes a node and checks it against expected. It does not retain pages.
-func decodePages(pages []byte, expected *reference, depth int) (decoded *node, err error) {
-	if expected.isLeaf() {
-		decoded, err = decodeLeaf(pages)
-	} else {
-		decoded, err = decodeBranch(pages, depth)
+// decodePages replaces n.contents, which holds whole pages, by the node in them,
+// and checks it against expected.
+func (n *node) decodePages(expected *child, depth int) error {
+	pages := n.contents
+	if !expected.isLeaf() {
+		var isValid bool
+		if pages, isValid = checksum.Strip(pages); !isValid {
+			return errors.New("checksum does not match")
+		}
 	}
-	if err == nil && decoded.hash != expected.hash {
-		return nil, fmt.Errorf("hash is %s, expected %s", decoded.hash, expected.hash)
-	}
-	return decoded, err
-}
-
-func decodeLeaf(pages []byte) (*node, error) {
 	r := codec.NewReader(pages)
-	return newLeaf(r.Bytes(trie.MaxEntrySize), emptyLeaf), r.Err()
+	size := len(r.Bytes(trie.MaxEntrySize))
+	if r.Err() != nil {
+		return r.Err()
+	}
+	n.contents = pages[pageHeaderSize:][:size]
+	if expected.isLeaf() {
+		return n.restoreLeaf(expected)
+	}
+	if err := n.validateBranch(); err != nil {
+		return err
+	}
+	n.hashes = n.hashes[:topHashesSize]
+	return expected.checkHash(n.hashBranch(depth, nil))
 }
 
-func decodeBranch(page []byte, depth int) (*node, error) {
-	contents, isValid := checksum.Strip(page)
-	if !isValid {
-		return nil, errors.New("checksum does not match")
+// restoreLeaf applies the delta of expected in place and checks the result.
+func (n *node) restoreLeaf(expected *child) (err error) {
+	n.contents, err = expected.delta.applyTo(n.contents)
+	return cmp.Or(err, expected.checkHash(n.hashLeaf(emptyLeaf)))
+}
+
+func (r *reference) checkHash(actual protocol.Hash) error {
+	if actual != r.hash {
+		return fmt.Errorf("hash is %s, expected %s", actual, r.hash)
 	}
-	references := codec.ReadList(codec.NewReader(contents), maxChildCount, referenceSize, readReference)
-	if len(references) < 2 {
-		return nil, fmt.Errorf("child count is not between 2 and %d", maxChildCount)
-	}
-	return newBranch(references, nil, depth, nil), nil
+	return nil
 }

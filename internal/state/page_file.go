@@ -4,138 +4,178 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
 	"nerova.example/ledger/internal/vfs"
 )
 
-// pageFile reads verified nodes through two caches, so that leaves never evict
-// branches. A checkpoint replaces the cached node of every page that it writes.
+// pageFile has two caches, so that leaves never evict branches.
 type pageFile struct {
-	file     vfs.File
-	path     string
-	leaves   leafCache
-	branches branchCache
+	file             vfs.File
+	path             string
+	leaves, branches *nodeCache
 
 	readPageCount    atomic.Uint64
 	writtenPageCount atomic.Uint64
 	writeCallCount   atomic.Uint64
 }
 
-// findNode returns the child's node if it is in memory. Otherwise it sets c.page
-// and returns nil.
-func (f *pageFile) findNode(c *child, at position) *node {
-	found := c.resolve()
-	switch {
-	case found != nil:
-		return found
-	case c.isLeaf():
-		found = f.leaves.findLeaf(cacheKey{at.keyHead, c.page})
-	default:
-		found = f.branches.findBranch(c.page)
-	}
-	// A reader of an old view may have cached the previous contents of the page.
-	if found == nil || found.hash != c.hash {
-		return nil
-	}
-	return found
-}
-
-func (f *pageFile) cacheNode(r *reference, at position, contents *node) {
+func (f *pageFile) getCache(r *reference) *nodeCache {
 	if r.isLeaf() {
-		f.leaves.insertLeaf(cacheKey{at.keyHead, r.page}, contents)
-	} else {
-		f.branches.insertBranch(r.page, contents)
+		return f.leaves
 	}
-}
-
-// loadNode returns the child's node, which it reads and caches if necessary.
-func (f *pageFile) loadNode(c child, at position) (*node, error) {
-	if found := f.findNode(&c, at); found != nil {
-		return found, nil
-	}
-	pending := pendingNode{child: c, position: at}
-	if f.readNodes([]*pendingNode{&pending}); pending.err == nil {
-		f.cacheNode(&c.reference, at, pending.contents)
-	}
-	return pending.contents, pending.err
-}
-
-// loadOnlyChild is loadNode for a subtree of one child.
-func (f *pageFile) loadOnlyChild(s subtree) (*node, error) {
-	return f.loadNode(s.getFirstChild(), s.position)
-}
-
-// loadHalves returns the two children of an inner node of the trie.
-func (f *pageFile) loadHalves(s subtree) ([2]subtree, error) {
-	if s.isSingleChild() {
-		branch, err := f.loadOnlyChild(s)
-		if err != nil {
-			return [2]subtree{}, err
-		}
-		s = newSubtree(branch, s.position)
-	}
-	return s.split(), nil
+	return f.branches
 }
 
 // pendingNode is a child whose node is being loaded.
 type pendingNode struct {
-	child    child
-	position position
-	// contents and err are both nil until the node is found in memory or read.
-	contents *node
-	err      error
+	child child
+	depth int
+	pinnedNode
+	// unwritten is the result of child.resolve.
+	unwritten *node
+	err       error
 }
 
-func (f *pageFile) findPendingNode(c child, at position) pendingNode {
-	pending := pendingNode{child: c, position: at}
-	pending.contents = f.findNode(&pending.child, at)
-	return pending
+// isOnHeap reports whether the node is used where Stage built it.
+func (p *pendingNode) isOnHeap() bool { return p.unwritten != nil && len(p.child.delta) == 0 }
+
+func (p *pendingNode) isMissing() bool { return p.frame == 0 && !p.isOnHeap() }
+
+// nodeReader loads verified nodes for one goroutine. They, and the deltas of their
+// children, are valid until releaseNodes.
+type nodeReader struct {
+	pages *pageFile
+	// isScanning keeps read nodes out of the caches.
+	isScanning bool
+	batches    [][]pendingNode
+
+	selected []*pinnedNode
+	missing  []*pendingNode
+	requests []vfs.Request
 }
 
-// readNodes reads nodes concurrently and verifies them, bypassing the caches.
-func (f *pageFile) readNodes(nodes []*pendingNode) {
-	requests := make([]vfs.Request, len(nodes))
-	for index, pending := range nodes {
-		requests[index] = vfs.Request{Buffer: acquireBuffer(pending.child.pageCount), Offset: int64(pending.child.page) * pageSize}
-		f.readPageCount.Add(uint64(pending.child.pageCount))
+// loadNodes reads concurrently the nodes that are not in memory. It sets the error
+// of each node and returns the first.
+func (r *nodeReader) loadNodes(nodes []pendingNode) error {
+	r.batches = append(r.batches, nodes)
+	for index := range nodes {
+		pending := &nodes[index]
+		if pending.unwritten = pending.child.resolve(); pending.isOnHeap() {
+			pending.node = *pending.unwritten
+		}
+		pending.key = pending.child.getCacheKey()
 	}
-	vfs.ReadBatch(f.file, requests)
-	for index, pending := range nodes {
-		pending.contents, pending.err = f.decodeRead(requests[index], &pending.child.reference, pending.position.depth)
-		releaseBuffer(requests[index].Buffer)
+	r.applyToCaches(nodes, (*pendingNode).isMissing, (*nodeCache).pinCached)
+	r.missing = r.missing[:0]
+	for index := range nodes {
+		if nodes[index].isMissing() {
+			r.missing = append(r.missing, &nodes[index])
+		}
+	}
+	if len(r.missing) == 0 {
+		return nil
+	}
+	r.applyToCaches(nodes, func(p *pendingNode) bool { return p.isMissing() && p.child.pageCount == 1 }, (*nodeCache).pinEmpty)
+	r.readMissing()
+	return r.verifyMissing()
+}
+
+// applyToCaches calls operation once for each cache with its selected nodes.
+func (r *nodeReader) applyToCaches(nodes []pendingNode, isSelected func(*pendingNode) bool, operation func(*nodeCache, []*pinnedNode)) {
+	for _, cache := range [...]*nodeCache{r.pages.leaves, r.pages.branches} {
+		r.selected = r.selected[:0]
+		for index := range nodes {
+			if pending := &nodes[index]; r.pages.getCache(&pending.child.reference) == cache && isSelected(pending) {
+				r.selected = append(r.selected, &pending.pinnedNode)
+			}
+		}
+		if len(r.selected) > 0 {
+			operation(cache, r.selected)
+		}
 	}
 }
 
-func (f *pageFile) decodeRead(read vfs.Request, r *reference, depth int) (*node, error) {
-	if err := read.Err; err != nil {
+func (r *nodeReader) readMissing() {
+	r.requests = r.requests[:0]
+	var pageCount uint64
+	for _, pending := range r.missing {
+		if pending.unwritten != nil {
+			continue
+		}
+		if pending.child.pageCount > 1 {
+			pending.contents = vfs.NewAlignedBuffer(int(pending.child.pageCount) * pageSize)
+		}
+		r.requests = append(r.requests, vfs.Request{Buffer: pending.contents, Offset: int64(pending.child.page) * pageSize})
+		pageCount += uint64(pending.child.pageCount)
+	}
+	r.pages.readPageCount.Add(pageCount)
+	vfs.ReadBatch(r.pages.file, r.requests)
+}
+
+func (r *nodeReader) verifyMissing() (firstErr error) {
+	requests := r.requests
+	for _, pending := range r.missing {
+		if pending.unwritten != nil {
+			pending.fillPage(pending.unwritten)
+			pending.err = pending.restoreLeaf(&pending.child)
+		} else {
+			pending.err, requests = r.pages.decodeRead(pending, requests[0].Err), requests[1:]
+		}
+		if pending.shouldInsert = pending.err == nil && !r.isScanning; firstErr == nil {
+			firstErr = pending.err
+		}
+	}
+	clear(r.requests)
+	return firstErr
+}
+
+func (f *pageFile) decodeRead(pending *pendingNode, err error) error {
+	if err != nil {
 		// A truncated file and an unreadable sector need the same repair as a wrong hash.
 		if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
-		return nil, fmt.Errorf("read page %d of %s: %w", r.page, f.path, err)
+		return fmt.Errorf("read page %d of %s: %w", pending.child.page, f.path, err)
 	}
-	decoded, err := decodePages(read.Buffer, r, depth)
-	if err != nil {
-		return nil, fmt.Errorf("%w: page %d of %s: %w", ErrCorrupt, r.page, f.path, err)
+	if err := pending.decodePages(&pending.child, pending.depth); err != nil {
+		return fmt.Errorf("%w: page %d of %s: %w", ErrCorrupt, pending.child.page, f.path, err)
 	}
-	return decoded, nil
+	return nil
 }
 
-var pageBuffers = sync.Pool{New: func() any { return (*[pageSize]byte)(vfs.NewAlignedBuffer(pageSize)) }}
-
-func acquireBuffer(pageCount uint8) []byte {
-	if pageCount > 1 {
-		return vfs.NewAlignedBuffer(int(pageCount) * pageSize)
+// releaseNodes invalidates every loaded node, and caches those that were read.
+func (r *nodeReader) releaseNodes() {
+	for _, nodes := range r.batches {
+		r.applyToCaches(nodes, func(p *pendingNode) bool { return p.frame != 0 }, (*nodeCache).unpinNodes)
+		clear(nodes)
 	}
-	buffer, _ := pageBuffers.Get().(*[pageSize]byte)
-	return buffer[:]
+	r.batches = r.batches[:0]
 }
 
-func releaseBuffer(buffer []byte) {
-	if len(buffer) == pageSize {
-		pageBuffers.Put((*[pageSize]byte)(buffer))
+func (r *nodeReader) loadNode(c child, depth int) (*node, error) {
+	nodes := []pendingNode{{child: c, depth: depth}}
+	if err := r.loadNodes(nodes); err != nil {
+		return nil, err
 	}
+	return &nodes[0].node, nil
+}
+
+// loadOnlyChild is loadNode for a subtree of one child.
+func (r *nodeReader) loadOnlyChild(s subtree) (*node, error) {
+	return r.loadNode(s.getFirstChild(), s.depth)
+}
+
+// loadHalves returns the two children of an inner node of the trie.
+func (r *nodeReader) loadHalves(s subtree) ([2]subtree, error) {
+	if s.isSingleChild() {
+		branch, err := r.loadOnlyChild(s)
+		if err != nil {
+			return [2]subtree{}, err
+		}
+		s = newSubtree(branch, s.depth)
+	}
+	left, right := s.split()
+	return [2]subtree{left, right}, nil
 }

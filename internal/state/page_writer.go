@@ -35,7 +35,7 @@ func (w *pageWriter) writeNode(r *reference, n *node) error {
 			w.buffer = vfs.NewAlignedBuffer(min(maxBatchSize, 16*max(size, cap(w.buffer))))[:0]
 		}
 	}
-	w.buffer = appendPages(w.buffer, n)
+	w.buffer = appendPages(w.buffer, n, r.isLeaf())
 	if last := len(w.batch) - 1; last >= 0 && w.batch[last].Offset+int64(len(w.batch[last].Buffer)) == offset {
 		offset, size, w.batch = w.batch[last].Offset, size+len(w.batch[last].Buffer), w.batch[:last]
 	}

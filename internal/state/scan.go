@@ -4,55 +4,54 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"nerova.example/ledger/protocol/trie"
 )
 
 var errScanStopped = errors.New("scan stopped")
 
-// scanFunc receives a node, or the error of reading it. If it returns nil after
-// an error, the scan skips that subtree.
+// scanFunc receives a node, which it must not retain, or the error of reading it.
+// If it returns nil after an error, the scan skips that subtree.
 type scanFunc func(prefix trie.Prefix, r reference, contents *node, err error) error
 
 // scanNodes visits the nodes of a subtree in preorder. It adds nothing to the
 // caches, so serving a snapshot does not evict the working set.
 func (f *pageFile) scanNodes(s subtree, prefix trie.Prefix, visit scanFunc) error {
-	children := make([]pendingNode, 0, s.end-s.start)
-	var missing []*pendingNode
-	for c, at := range s.iterateChildren {
-		if children = append(children, f.findPendingNode(c, at)); children[len(children)-1].contents == nil {
-			missing = append(missing, &children[len(children)-1])
-		}
+	children := make([]pendingNode, s.end-s.start)
+	for index := range children {
+		children[index].child, children[index].depth = s.branch.getChild(s.start+index), s.getChildDepth(s.start+index)
 	}
-	f.readNodes(missing)
+	reader := nodeReader{pages: f, isScanning: true}
+	defer reader.releaseNodes()
+	_ = reader.loadNodes(children) // visit receives the error of each node.
 	return f.scanChildren(s, children, prefix, visit)
 }
 
 func (f *pageFile) scanChildren(s subtree, children []pendingNode, prefix trie.Prefix, visit scanFunc) error {
 	if !s.isSingleChild() {
-		halves := s.split()
-		middle := halves[1].start - s.start
-		if err := f.scanChildren(halves[0], children[:middle], prefix.AppendBit(0), visit); err != nil {
+		left, right := s.split()
+		middle := right.start - s.start
+		if err := f.scanChildren(left, children[:middle], prefix.AppendBit(0), visit); err != nil {
 			return err
 		}
-		return f.scanChildren(halves[1], children[middle:], prefix.AppendBit(1), visit)
+		return f.scanChildren(right, children[middle:], prefix.AppendBit(1), visit)
 	}
 	loaded := &children[0]
-	if err := visit(prefix, loaded.child.reference, loaded.contents, loaded.err); err != nil || loaded.err != nil || loaded.child.isLeaf() {
+	if err := visit(prefix, loaded.child.reference, &loaded.node, loaded.err); err != nil || loaded.err != nil || loaded.child.isLeaf() {
 		return err
 	}
-	return f.scanNodes(newSubtree(loaded.contents, s.position), prefix, visit)
+	return f.scanNodes(newSubtree(&loaded.node, s.depth), prefix, visit)
 }
 
 // Entries iterates over every entry in key order. An error ends the iteration.
-// The caller must not modify the values.
 func (v *View) Entries() iter.Seq2[trie.Entry, error] {
 	return func(yield func(trie.Entry, error) bool) {
-		err := v.store.pages.scanNodes(v.root, trie.Prefix{}, func(_ trie.Prefix, _ reference, contents *node, err error) error {
-			if err != nil {
+		err := v.store.pages.scanNodes(v.root, trie.Prefix{}, func(_ trie.Prefix, r reference, contents *node, err error) error {
+			if err != nil || !r.isLeaf() {
 				return err
 			}
-			for entry := range contents.getEntries().All() {
+			for entry := range slices.Clone(contents.getEntries()).All() {
 				if !yield(entry, nil) {
 					return errScanStopped
 				}
@@ -70,7 +69,9 @@ func (v *View) Entries() iter.Seq2[trie.Entry, error] {
 // the hashes of the remaining subtrees, which it requests unless it has them.
 func (v *View) ReadChunk(prefix trie.Prefix) (*trie.Chunk, error) {
 	pages, chunk := &v.store.pages, &trie.Chunk{Prefix: prefix}
-	current, err := v.findSubtree(prefix, &chunk.Siblings)
+	reader := nodeReader{pages: pages}
+	defer reader.releaseNodes()
+	current, err := reader.findSubtree(v.root, prefix, &chunk.Siblings)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +79,7 @@ func (v *View) ReadChunk(prefix trie.Prefix) (*trie.Chunk, error) {
 		return nil, fmt.Errorf("state at height %d has no subtree at prefix %s", v.height, prefix)
 	}
 	for !current.isLeaf() {
-		pageCount, err := pages.countLeafPages(current, v.store.options.maxChunkPageCount)
+		pageCount, err := reader.countLeafPages(current, v.store.options.maxChunkPageCount)
 		if err != nil {
 			return nil, err
 		}
@@ -86,15 +87,15 @@ func (v *View) ReadChunk(prefix trie.Prefix) (*trie.Chunk, error) {
 			chunk.Entries = make(trie.List, 0, pageCount*pageSize)
 			break
 		}
-		halves, err := pages.loadHalves(current)
+		halves, err := reader.loadHalves(current)
 		if err != nil {
 			return nil, err
 		}
 		current, chunk.Prefix = halves[0], chunk.Prefix.AppendBit(0)
 		chunk.Siblings = append(chunk.Siblings, halves[1].computeHash())
 	}
-	if err := pages.scanNodes(current, chunk.Prefix, func(_ trie.Prefix, _ reference, contents *node, err error) error {
-		if err == nil {
+	if err := pages.scanNodes(current, chunk.Prefix, func(_ trie.Prefix, r reference, contents *node, err error) error {
+		if err == nil && r.isLeaf() {
 			chunk.Entries = append(chunk.Entries, contents.getEntries()...)
 		}
 		return err
@@ -105,21 +106,19 @@ func (v *View) ReadChunk(prefix trie.Prefix) (*trie.Chunk, error) {
 }
 
 // countLeafPages counts the pages of a subtree's leaves, and stops above maxCount.
-func (f *pageFile) countLeafPages(s subtree, maxCount int) (int, error) {
+func (r *nodeReader) countLeafPages(s subtree, maxCount int) (int, error) {
 	pageCount := 0
-	for c, at := range s.iterateChildren {
-		if pageCount > maxCount {
-			break
-		}
+	for index := s.start; index < s.end && pageCount <= maxCount; index++ {
+		c, depth := s.branch.getChild(index), s.getChildDepth(index)
 		if c.isLeaf() {
 			pageCount += int(c.pageCount)
 			continue
 		}
-		branch, err := f.loadNode(c, at)
+		branch, err := r.loadNode(c, depth)
 		if err != nil {
 			return 0, err
 		}
-		branchPageCount, err := f.countLeafPages(newSubtree(branch, at), maxCount-pageCount)
+		branchPageCount, err := r.countLeafPages(newSubtree(branch, depth), maxCount-pageCount)
 		if err != nil {
 			return 0, err
 		}

@@ -40,8 +40,8 @@ func sortIndexes(count int, getKey func(index int32) *protocol.Hash) []int32 {
 	return sorted
 }
 
-// splitByBit partitions sorted elements whose keys share depth bits by the next bit.
-func splitByBit[T any](elements []T, depth int, getKey func(*T) *protocol.Hash) (left, right []T) {
-	middle := sort.Search(len(elements), func(index int) bool { return trie.GetBit(getKey(&elements[index]), depth) == 1 })
-	return elements[:middle], elements[middle:]
+// countLeftEntries returns how many of the sorted entries, whose keys share depth
+// bits, continue with bit 0.
+func countLeftEntries(entries []trie.Entry, depth int) int {
+	return sort.Search(len(entries), func(index int) bool { return trie.GetBit(&entries[index].Key, depth) == 1 })
 }

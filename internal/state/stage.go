@@ -18,7 +18,7 @@ type Update struct {
 	root subtree
 	// pageCount and writeCount are what committing adds to the backlog.
 	pageCount, writeCount int
-	// replacedLeaves leave the cache at the commit.
+	// replacedLeaves leave the cache after the commit.
 	replacedLeaves []cacheKey
 }
 
@@ -41,7 +41,7 @@ func (v *View) Stage(writes []trie.Entry) (*Update, error) {
 		}
 		sorted = append(sorted, *write)
 	}
-	return v.stageEdit(edit{writes: sorted})
+	return v.stageEdit(edit{writes: sorted, patched: make([]*patchedChild, len(sorted))})
 }
 
 func (v *View) stageEdit(e edit) (*Update, error) {
@@ -49,11 +49,18 @@ func (v *View) stageEdit(e edit) (*Update, error) {
 		return &Update{base: v, root: v.root}, nil
 	}
 	s := newStager(v, parallel.WorkerCount())
+	defer s.reader.releaseNodes()
+	if err := s.patchGroups(e); err != nil {
+		return nil, err
+	}
 	result, err := s.stageSubtree(v.root, e)
 	if err != nil {
 		return nil, err
 	}
 	root := newRootSubtree(s.buildBranch(result, len(s.stack)))
+	if s.packErr != nil {
+		return nil, s.packErr
+	}
 	return &Update{base: v, root: root, pageCount: s.pageCount, writeCount: len(e.writes), replacedLeaves: s.replacedLeaves}, nil
 }
 
@@ -69,12 +76,48 @@ type stager struct {
 }
 
 func newStager(view *View, workerCount int) *stager {
+	store := view.store
 	return &stager{
-		packer:            packer{height: view.height + 1, maxChildCount: view.store.options.maxChildCount},
+		packer: packer{
+			reader: nodeReader{pages: &store.pages}, maxChildCount: store.options.maxChildCount,
+			height: view.height + 1, checkpointHeight: store.durable.Load().height,
+		},
 		view:              view,
-		backlogBaseHeight: view.store.backlogBaseHeight.Load(),
+		backlogBaseHeight: store.backlogBaseHeight.Load(),
 		workerCount:       workerCount,
 	}
+}
+
+// mergeWorker takes over the results and the pinned nodes of a finished stager.
+func (s *stager) mergeWorker(worker *stager) {
+	s.stack = append(s.stack, worker.stack...)
+	s.replacedLeaves = append(s.replacedLeaves, worker.replacedLeaves...)
+	s.reader.batches = append(s.reader.batches, worker.reader.batches...)
+	s.pageCount += worker.pageCount
+	s.packErr = cmp.Or(s.packErr, worker.packErr)
+}
+
+// patchGroups fills e.patched, unless it is nil.
+func (s *stager) patchGroups(e edit) error {
+	if e.patched == nil {
+		return nil
+	}
+	var mutex sync.Mutex
+	groups := e.appendGroups(nil, 0)
+	s.replacedLeaves = make([]cacheKey, 0, len(e.writes))
+	return parallel.ForEachRange(len(groups), 1, func(start, end int) error {
+		worker := newStager(s.view, 1)
+		for _, group := range groups[start:end] {
+			if err := s.view.walkPaths(group.writes, func(w *walker) { worker.patchWalk(w, group.depth, group.patched) }); err != nil {
+				return err
+			}
+			mutex.Lock()
+			s.mergeWorker(worker)
+			mutex.Unlock()
+			worker.pageCount, worker.replacedLeaves = 0, worker.replacedLeaves[:0]
+		}
+		return nil
+	})
 }
 
 func (s *stager) stageSubtree(previous subtree, e edit) (span, error) {
@@ -87,39 +130,51 @@ func (s *stager) stageSubtree(previous subtree, e edit) (span, error) {
 		return result, nil
 	case !previous.isSingleChild():
 		return s.stageHalves(previous, e.split(depth))
+	case e.patched != nil && e.patched[0] != nil && e.patched[0].depth == depth:
+		return s.pushChild(e.patched[0].child, depth), nil
 	}
-	contents, err := s.view.store.pages.loadOnlyChild(previous)
+	replaced := previous.getFirstChild()
+	loaded, err := s.reader.loadNode(replaced, previous.depth)
 	if err != nil {
 		return span{}, err
 	}
-	s.recordReplacedNode(previous.getFirstChild(), previous.position)
-	if previous.getFirstChild().level == 1 {
-		if result, isPatched := s.patchBranch(contents, previous.position, e); isPatched {
-			return result, nil
-		}
-	}
-	if !previous.isLeaf() {
-		result, err := s.stageSubtree(newSubtree(contents, previous.position), e)
-		result.previousBranch = contents
+	if s.recordReplacedNode(&replaced); !replaced.isLeaf() {
+		result, err := s.stageSubtree(newSubtree(loaded, previous.depth), e)
+		result.previousBranch = loaded
 		return result, err
 	}
-	s.scratch = e.appendResult(s.scratch[:0], contents.getEntries())
-	result := s.pushEntries(s.scratch, previous.depth, contents)
-	result.hasShrunk = len(s.scratch) < len(contents.leaf)
+	s.scratch = e.appendResult(s.scratch[:0], loaded.getEntries())
+	result := s.pushEntries(s.scratch, previous.depth, loaded)
+	result.hasShrunk = len(s.scratch) < len(loaded.contents)
 	return result, nil
 }
 
-func (s *stager) recordReplacedNode(replaced child, at position) {
-	if replaced.dirty != nil && replaced.dirty.height > s.backlogBaseHeight {
+// isInBacklog reports whether the child is dirty and no started checkpoint writes it.
+func (s *stager) isInBacklog(c *child) bool {
+	return c.dirty != nil && c.dirty.height > s.backlogBaseHeight
+}
+
+// recordReplacedNode accounts for a node whose page the update does not need.
+func (s *stager) recordReplacedNode(replaced *child) {
+	if s.isInBacklog(replaced) {
 		s.pageCount -= int(replaced.pageCount)
-	} else if replaced.isLeaf() && replaced.resolve() == nil {
-		s.replacedLeaves = append(s.replacedLeaves, cacheKey{at.keyHead, replaced.page})
+	} else if replaced.isLeaf() {
+		s.recordReplacedContents(replaced)
+	}
+}
+
+// recordReplacedContents keeps a leaf that the update changes from staying cached.
+func (s *stager) recordReplacedContents(leaf *child) {
+	s.replacedLeaves = append(s.replacedLeaves, leaf.getCacheKey())
+	if leaf.dirty != nil && leaf.dirty.node.Load() != nil {
+		leaf.dirty.isReplaced.Store(true)
 	}
 }
 
 func (s *stager) stageHalves(previous subtree, edits [2]edit) (_ span, err error) {
 	var left, right span
-	if halves := previous.split(); s.workerCount > 1 && min(len(edits[0].writes), len(edits[1].writes)) >= minKeysPerWorker {
+	var halves [2]subtree
+	if halves[0], halves[1] = previous.split(); s.workerCount > 1 && min(len(edits[0].writes), len(edits[1].writes)) >= minKeysPerWorker {
 		left, right, err = s.stageHalvesInParallel(halves, edits)
 	} else if left, err = s.stageSubtree(halves[0], edits[0]); err == nil {
 		right, err = s.stageSubtree(halves[1], edits[1])
@@ -127,7 +182,7 @@ func (s *stager) stageHalves(previous subtree, edits [2]edit) (_ span, err error
 	if err != nil {
 		return span{}, err
 	}
-	return s.mergeOrJoin(left, right, previous.position)
+	return s.mergeOrJoin(left, right, previous.depth)
 }
 
 // stageHalvesInParallel gives each half an equal share of the workers, which
@@ -144,31 +199,29 @@ func (s *stager) stageHalvesInParallel(halves [2]subtree, edits [2]edit) (left, 
 	left, err = s.stageSubtree(halves[0], edits[0])
 	worker.Wait()
 	right.start = len(s.stack)
-	s.stack = append(s.stack, rightStager.stack...)
-	s.replacedLeaves = append(s.replacedLeaves, rightStager.replacedLeaves...)
-	s.pageCount += rightStager.pageCount
+	s.mergeWorker(rightStager)
 	s.workerCount = workerCount
 	return left, right, cmp.Or(err, rightErr)
 }
 
 // mergeOrJoin combines the top two spans. Sibling leaves did not fit one leaf
 // before the edit, so they are read only if one of them has shrunk.
-func (s *stager) mergeOrJoin(left, right span, at position) (span, error) {
+func (s *stager) mergeOrJoin(left, right span, depth int) (span, error) {
 	children := s.stack[left.start:]
 	if hasShrunk := left.hasShrunk || right.hasShrunk; !hasShrunk || len(children) > 2 || max(left.level, right.level) > 0 {
-		return s.joinSpans(left, right, at.depth), nil
+		return s.joinSpans(left, right, depth), nil
 	}
-	leftLeaf, leftErr := s.view.store.pages.loadNode(children[0], at.appendBit(0))
-	rightLeaf, rightErr := s.view.store.pages.loadNode(children[1], at.appendBit(1))
+	leftLeaf, leftErr := s.reader.loadNode(children[0], depth+1)
+	rightLeaf, rightErr := s.reader.loadNode(children[1], depth+1)
 	if err := cmp.Or(leftErr, rightErr); err != nil {
 		return span{}, err
 	}
 	entries := slices.Concat(leftLeaf.getEntries(), rightLeaf.getEntries())
 	if !entries.FitsLeaf() {
-		return s.joinSpans(left, right, at.depth), nil
+		return s.joinSpans(left, right, depth), nil
 	}
 	s.stack = s.stack[:left.start]
-	merged := s.pushEntries(entries, at.depth, leftLeaf)
+	merged := s.pushEntries(entries, depth, leftLeaf)
 	merged.hasShrunk = true
 	return merged, nil
 }

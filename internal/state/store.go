@@ -27,22 +27,15 @@ var (
 	errClosed   = errors.New("state store is closed")
 )
 
-const (
-	// defaultCacheSize holds the leaves of about 10 million balances. With half of it,
-	// a checkpoint's leaves evicted those of a cold block before it was staged.
-	defaultCacheSize = 768 << 20
-	// largeStateSize is the live size above which the store uses direct I/O.
-	largeStateSize = 2 << 30
-	// maxCachedBranchCount holds every branch of about 900 GB of entries.
-	maxCachedBranchCount = 5_000_000
-)
+// largeStateSize is the live size above which the store uses direct I/O.
+const largeStateSize = 2 << 30
 
 // Options configures a Store. The zero value is the default.
 type Options struct {
 	// ReadOnly opens the store without writing to it; Commit then fails.
 	ReadOnly bool
 	// CacheSize bounds the bytes of cached leaves, each counted as one page. The
-	// default is 768 MiB.
+	// default depends on the size of the state.
 	CacheSize int64
 	// HasManualCheckpoints leaves checkpoints to Checkpoint and Close, so that the
 	// store writes only on the caller's goroutine and in a deterministic order. It
@@ -53,6 +46,9 @@ type Options struct {
 	maxChildCount, maxChunkPageCount int
 	// maxBufferedSize lets tests use direct I/O on a small state.
 	maxBufferedSize int64
+	// branchCacheSize lets tests evict branches.
+	branchCacheSize int64
+	isImporting     bool
 }
 
 // Store holds the latest committed state. It is safe for concurrent use.
@@ -72,6 +68,8 @@ type Store struct {
 
 	commitMutex sync.Mutex
 	backlog     backlog
+	// replacedLeaves are those of the latest commit.
+	replacedLeaves []cacheKey
 	// startPercent is the backlog at which the next checkpoint starts.
 	startPercent int
 	// backlogBaseHeight is the height of the last started checkpoint.
@@ -124,9 +122,8 @@ func openStore(fs vfs.FS, directory string, options Options, prepareManifest fun
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), lock.Close())
 	}
+	s.pages.leaves, s.pages.branches = newNodeCache(maxLeafHashesSize), newNodeCache(topHashesSize)
 	s.setDurable(durable)
-	s.pages.leaves.setMaxSize(cmp.Or(options.CacheSize, defaultCacheSize))
-	s.pages.branches.maxCount = maxCachedBranchCount
 	s.publishView(durable.height, newRootSubtree(child{reference: durable.root}))
 	return s, nil
 }
@@ -161,6 +158,8 @@ func (s *Store) Close() (err error) {
 		err = s.checkpointLatest()
 	}
 	s.writeErr = errClosed
+	s.pages.leaves.close()
+	s.pages.branches.close()
 	return errors.Join(err, s.pages.file.Close(), s.lock.Close())
 }
 

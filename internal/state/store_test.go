@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -124,7 +125,7 @@ func TestColdBalanceCostsOneReadAndNoneAfterPrefetch(t *testing.T) {
 	require.Zero(t, store.GetStatistics().ReadPageCount)
 	store.latest.Prefetch(keys[:5000])
 	before := store.GetStatistics()
-	require.Less(t, before.BranchCacheSize, summary.EntrySize/50)
+	require.Less(t, before.BranchCacheSize, summary.EntrySize/45)
 	for _, key := range keys[:100] {
 		_, err := store.latest.Get(key)
 		require.NoError(t, err)
@@ -159,18 +160,30 @@ func TestLongLivedViewBoundsFileGrowth(t *testing.T) {
 
 func TestReadersSeeOneHeightDuringBackgroundCheckpoints(t *testing.T) {
 	t.Parallel()
-	t.Run("buffered", func(t *testing.T) { checkConcurrentReaders(t, largeStateSize) })
-	t.Run("direct", func(t *testing.T) { checkConcurrentReaders(t, 1) })
+	const entryCount = 600
+	changeAll := func(height uint64) model {
+		contents, _ := newBalances(entryCount, height)
+		return contents
+	}
+	t.Run("buffered", func(t *testing.T) { checkConcurrentReaders(t, Options{CacheSize: 1, maxChildCount: 3}, changeAll) })
+	t.Run("direct", func(t *testing.T) {
+		checkConcurrentReaders(t, Options{CacheSize: 1, maxChildCount: 3, maxBufferedSize: 1}, changeAll)
+	})
+	t.Run("deltas and evictions", func(t *testing.T) {
+		options := Options{CacheSize: 12 * pageSize, branchCacheSize: 3 * pageSize, maxChildCount: 3, maxBufferedSize: 1}
+		checkConcurrentReaders(t, options, func(height uint64) model { return newBalancesAtHeight(entryCount, height) })
+	})
 }
 
-func checkConcurrentReaders(t *testing.T, maxBufferedSize int64) {
+func checkConcurrentReaders(t *testing.T, options Options, buildContents func(height uint64) model) {
 	t.Helper()
-	const entryCount, finalHeight = 600, 12 * checkpointBlockCount
-	contents, keys := newBalances(entryCount, 0)
+	const finalHeight = 12 * checkpointBlockCount
+	contents := buildContents(0)
+	keys := slices.Collect(maps.Keys(contents))
 	directory := t.TempDir()
 	_, err := Import(vfs.OS, directory, 0, contents.streamEntries())
 	require.NoError(t, err)
-	store, err := Open(vfs.OS, directory, Options{CacheSize: 1, maxChildCount: 3, maxBufferedSize: maxBufferedSize})
+	store, err := Open(vfs.OS, directory, options)
 	require.NoError(t, err)
 	var readers errgroup.Group
 	for range 2 {
@@ -183,8 +196,9 @@ func checkConcurrentReaders(t *testing.T, maxBufferedSize int64) {
 				if err != nil {
 					return err
 				}
-				for _, value := range values {
-					if binary.BigEndian.Uint64(value) != height {
+				expected := buildContents(height)
+				for index, value := range values {
+					if !slices.Equal(expected[keys[index]], value) {
 						return errors.New("value belongs to another height")
 					}
 				}
@@ -193,7 +207,7 @@ func checkConcurrentReaders(t *testing.T, maxBufferedSize int64) {
 		})
 	}
 	for height := range uint64(finalHeight) {
-		contents, _ = newBalances(entryCount, height+1)
+		contents = buildContents(height + 1)
 		require.NoError(t, commitWrites(store, contents.listEntries()))
 	}
 	require.NoError(t, readers.Wait())

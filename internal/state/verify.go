@@ -41,9 +41,12 @@ func Verify(fs vfs.FS, directory string) (Summary, error) {
 				return fmt.Errorf("%w: page %d of subtree %s is marked free or is used twice", ErrCorrupt, page, prefix)
 			}
 		}
-		unvisited.removePages(&r)
+		unvisited.removePages(r.extent)
 		summary.LiveSize += int64(r.pageCount) * pageSize
-		summary.EntrySize += int64(len(contents.leaf))
+		if !r.isLeaf() {
+			return nil
+		}
+		summary.EntrySize += int64(len(contents.getEntries()))
 		for range contents.getEntries().All() {
 			summary.EntryCount++
 		}

@@ -64,26 +64,30 @@ func (v *View) Root() protocol.Hash { return v.root.computeHash() }
 
 // Get returns the value of key, or nil if it is absent.
 func (v *View) Get(key protocol.Hash) ([]byte, error) {
-	entries, err := v.findLeaf(key, nil)
+	reader := nodeReader{pages: &v.store.pages}
+	defer reader.releaseNodes()
+	entries, err := reader.findLeaf(v.root, key, nil)
 	return bytes.Clone(entries.FindValue(&key)), err
 }
 
 // Prove returns the proof of key's value or absence.
 func (v *View) Prove(key protocol.Hash) (*trie.Proof, error) {
+	reader := nodeReader{pages: &v.store.pages}
+	defer reader.releaseNodes()
 	var siblings []protocol.Hash
-	entries, err := v.findLeaf(key, &siblings)
+	entries, err := reader.findLeaf(v.root, key, &siblings)
 	if err != nil {
 		return nil, err
 	}
 	return &trie.Proof{Siblings: siblings, Leaf: bytes.Clone(entries)}, nil
 }
 
-func (v *View) findLeaf(key protocol.Hash, siblings *[]protocol.Hash) (trie.List, error) {
-	found, err := v.findSubtree(trie.Prefix{Bits: key, Depth: trie.KeyBitCount}, siblings)
+func (r *nodeReader) findLeaf(root subtree, key protocol.Hash, siblings *[]protocol.Hash) (trie.List, error) {
+	found, err := r.findSubtree(root, trie.Prefix{Bits: key, Depth: trie.KeyBitCount}, siblings)
 	if err != nil {
 		return nil, err
 	}
-	leaf, err := v.store.pages.loadOnlyChild(found)
+	leaf, err := r.loadOnlyChild(found)
 	if err != nil {
 		return nil, err
 	}
@@ -92,10 +96,10 @@ func (v *View) findLeaf(key protocol.Hash, siblings *[]protocol.Hash) (trie.List
 
 // findSubtree returns the subtree at prefix, or the leaf above it. If siblings is
 // not nil, it appends the hashes beside the path.
-func (v *View) findSubtree(prefix trie.Prefix, siblings *[]protocol.Hash) (subtree, error) {
-	current := v.root
+func (r *nodeReader) findSubtree(root subtree, prefix trie.Prefix, siblings *[]protocol.Hash) (subtree, error) {
+	current := root
 	for depth := 0; depth < prefix.Depth && !current.isLeaf(); depth++ {
-		halves, err := v.store.pages.loadHalves(current)
+		halves, err := r.loadHalves(current)
 		if err != nil {
 			return subtree{}, err
 		}

@@ -13,20 +13,20 @@ type Request struct {
 	Err error
 }
 
-// directFile is implemented where the operating system has asynchronous direct I/O.
-type directFile interface {
-	enableDirectIO()
-	// transferAsynchronously reports whether it completed every request. None is
+// DirectFile is implemented where the operating system has asynchronous direct I/O.
+type DirectFile interface {
+	EnableDirectIO()
+	// TransferAsynchronously reports whether it completed every request. None is
 	// in flight when it returns.
-	transferAsynchronously(requests []Request, isWrite bool) bool
+	TransferAsynchronously(requests []Request, isWrite bool) bool
 }
 
 // EnableDirectIO makes file bypass the page cache, if its file system supports
 // that. All reads and writes must then follow DirectAlignment. Durability still
 // requires Sync.
 func EnableDirectIO(file File) {
-	if direct, isSupported := file.(directFile); isSupported {
-		direct.enableDirectIO()
+	if direct, isSupported := file.(DirectFile); isSupported {
+		direct.EnableDirectIO()
 	}
 }
 
@@ -39,7 +39,7 @@ func NewAlignedBuffer(size int) []byte {
 
 // ReadBatch has all requests in flight at once, without a thread for each.
 func ReadBatch(file File, requests []Request) {
-	if direct, isSupported := file.(directFile); isSupported && direct.transferAsynchronously(requests, false) {
+	if direct, isSupported := file.(DirectFile); isSupported && direct.TransferAsynchronously(requests, false) {
 		return
 	}
 	startReadAhead(file, requests)
@@ -64,7 +64,7 @@ func startReadAhead(file File, requests []Request) {
 
 // WriteBatch writes requests, which must not overlap, in any order.
 func WriteBatch(file File, requests []Request) error {
-	if direct, isSupported := file.(directFile); isSupported && direct.transferAsynchronously(requests, true) {
+	if direct, isSupported := file.(DirectFile); isSupported && direct.TransferAsynchronously(requests, true) {
 		return nil
 	}
 	for _, request := range requests {

@@ -51,16 +51,16 @@ var idleAIOQueues = func() chan *aioQueue {
 	return queues
 }()
 
-func (f *osFile) enableDirectIO() {
+func (f *osFile) EnableDirectIO() {
 	f.isDirect.Store(f.isDirect.Load() || nil == f.callWithDescriptor(func(descriptor int) error {
 		_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT)
 		return err
 	}))
 }
 
-// transferAsynchronously drops errors: the caller repeats the batch with
+// TransferAsynchronously drops errors: the caller repeats the batch with
 // synchronous calls, which either succeed or report the cause.
-func (f *osFile) transferAsynchronously(requests []Request, isWrite bool) (isComplete bool) {
+func (f *osFile) TransferAsynchronously(requests []Request, isWrite bool) (isComplete bool) {
 	if len(requests) < 2 || !f.isDirect.Load() {
 		return false
 	}

@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"nerova.example/ledger/internal/vfs"
@@ -54,6 +55,7 @@ type file struct {
 	generation int
 	isReadOnly bool
 	isClosed   bool
+	isDirect   atomic.Bool
 }
 
 func (f *file) runIfOpen(operation string, action func() error) error {
@@ -82,7 +84,7 @@ func (f *file) runMutation(operation string, offset int64, action func() error) 
 
 func (f *file) ReadAt(buffer []byte, offset int64) (readSize int, err error) {
 	err = f.runIfOpen("read", func() error {
-		if offset < 0 {
+		if offset < 0 || f.isMisaligned(buffer, offset) {
 			return syscall.EINVAL
 		}
 		readSize = copy(buffer, f.inode.data[min(int(offset), len(f.inode.data)):])
@@ -96,6 +98,9 @@ func (f *file) ReadAt(buffer []byte, offset int64) (readSize int, err error) {
 
 func (f *file) WriteAt(data []byte, offset int64) (writtenSize int, err error) {
 	err = f.runMutation("write", offset, func() error {
+		if f.isMisaligned(data, offset) {
+			return syscall.EINVAL
+		}
 		writtenSize = int(min(int64(len(data)), max(f.fs.computeMaxSize(f.inode)-offset, 0)))
 		f.inode.write(data[:writtenSize], int(offset))
 		if writtenSize < len(data) {

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package offheap
+
+func AdviseHugePages([]byte) {}
+
+func PopulatePages([]byte) {}

@@ -1,0 +1,41 @@
+package state
+
+import "cmp"
+
+const (
+	// maxLeafHashesSize holds the segment hashes of one page, in whole CPU cache lines.
+	maxLeafHashesSize = 5 * cacheLineSize
+
+	// smallStateCacheSize holds the leaves of about 10 million balances.
+	smallStateCacheSize = 1 << 30
+	// largeStateCacheSize holds the leaves of a few blocks, from their prefetch to
+	// their commit, and the popular ones. More would add few hits.
+	largeStateCacheSize = 512 << 20
+	// importCacheSize bounds each cache during an import, which revisits few nodes.
+	importCacheSize = 32 << 20
+
+	// The branch cache holds the branches of one checkpoint, and one more for every
+	// livePagesPerBranch pages. That keeps it near 2% of the size of the entries.
+	livePagesPerBranch = 80
+)
+
+func (s *Store) setCacheLimits() {
+	liveSize := s.liveSize.Load()
+	leafSize, branchSize := int64(smallStateCacheSize), checkpointPageCount*pageSize+liveSize/livePagesPerBranch
+	if s.options.isImporting {
+		leafSize, branchSize = importCacheSize, importCacheSize
+	} else if liveSize > largeStateSize {
+		leafSize = largeStateCacheSize
+	}
+	s.pages.leaves.setMaxCount(cmp.Or(s.options.CacheSize, leafSize) / pageSize)
+	s.pages.branches.setMaxCount(cmp.Or(s.options.branchCacheSize, branchSize) / pageSize)
+}
+
+// PopulateCaches backs the caches with physical memory ahead of their first use,
+// which on a virtual machine costs several times the work on a page. It takes
+// seconds of idle CPU time, ends early after Close, and must be called at most once.
+func (s *Store) PopulateCaches() {
+	pageCount := s.liveSize.Load() / pageSize
+	s.pages.leaves.populateFrames(pageCount)
+	s.pages.branches.populateFrames(min(2*pageCount/livePagesPerBranch, 2*checkpointPageCount))
+}

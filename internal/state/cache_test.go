@@ -1,0 +1,46 @@
+package state
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"nerova.example/ledger/protocol"
+)
+
+func TestPinnedFramesSurviveEvictionRemovalAndClose(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		cache, maxCount := newNodeCache(topHashesSize), rapid.SampledFrom([]int64{0, 1, 5, chunkFrameCount}).Draw(t, "maxCount")
+		cache.setMaxCount(maxCount)
+		random := newGenerator(rapid.Uint64().Draw(t, "seed"))
+		var pins []*pinnedNode
+		for step := range 200 {
+			switch key := (cacheKey{hash: protocol.Hash{byte(random.IntN(12))}}); {
+			case step == 180:
+				cache.close()
+			case random.IntN(8) == 0:
+				cache.removeKeys([]cacheKey{key})
+			case random.IntN(8) < len(pins):
+				index := random.IntN(len(pins))
+				cache.unpinNodes(pins[index : index+1])
+				pins = slices.Delete(pins, index, index+1)
+			default:
+				added := []*pinnedNode{{key: key}}
+				if cache.pinCached(added); added[0].frame == 0 {
+					cache.pinEmpty(added)
+					added[0].fillPage(&node{contents: key.hash[:], hashes: key.hash[:1]})
+					added[0].shouldInsert = true
+				}
+				pins = append(pins, added...)
+			}
+			for _, pinned := range pins {
+				require.Equal(t, node{contents: pinned.key.hash[:], hashes: pinned.key.hash[:1]}, pinned.node)
+			}
+			require.LessOrEqual(t, int64(cache.usedCount), maxCount)
+		}
+		cache.unpinNodes(pins)
+		require.Empty(t, cache.chunks)
+	})
+}
