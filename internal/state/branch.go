@@ -13,13 +13,14 @@ import (
 const (
 	maxBranchSize = pageSize - pageHeaderSize - checksum.Size
 	// childSize is the size of a child without a delta.
-	childSize     = 1 + 1 + referenceSize
-	maxChildCount = (maxBranchSize - 1) / childSize
+	childSize = 1 + 1 + referenceSize
+	// maxChildCount leaves over a quarter of every branch for deltas.
+	maxChildCount = 72
 
 	// topHashCount is the length of a branch's array of inner hashes, which holds
-	// four levels in heap order from index 1. Lower levels are recomputed, which
-	// costs about five more hashes per update and saves a third of the memory.
-	topHashCount  = 16
+	// five levels in heap order from index 1. Lower levels are recomputed, which
+	// costs about one more hash per update and saves a fifth of the memory.
+	topHashCount  = 32
 	topHashesSize = topHashCount * protocol.HashSize
 )
 
@@ -101,7 +102,10 @@ func encodeBranch(children []child) *node {
 
 // validateBranch returns an error unless the other methods may be called.
 func (n *node) validateBranch() error {
-	if size := len(n.contents); size == 0 || n.countChildren() < 2 || size <= n.countChildren()*childSize || size != n.locateDelta(n.countChildren()) {
+	if len(n.contents) == 0 || n.countChildren() < 2 || n.countChildren() > maxChildCount {
+		return fmt.Errorf("child count is not between 2 and %d", maxChildCount)
+	}
+	if size := len(n.contents); size <= n.countChildren()*childSize || size != n.locateDelta(n.countChildren()) {
 		return fmt.Errorf("branch of %d bytes does not match its child count and delta sizes", size)
 	}
 	return nil

@@ -71,6 +71,12 @@ func (c *nodeCache) getSize() int64 {
 	return int64(c.indexedCount) * int64(pageSize+c.maxHashesSize)
 }
 
+func (c *nodeCache) hasFilledFrames(count int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return int64(c.usedCount) >= count
+}
+
 func (c *nodeCache) getBucket(key *cacheKey) *frameID {
 	index, _ := bits.Mul64(binary.LittleEndian.Uint64(key.hash[:])*c.multiplier, uint64(len(c.buckets)))
 	return &c.buckets[index]

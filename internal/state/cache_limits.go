@@ -16,7 +16,7 @@ const (
 
 	// The branch cache holds the branches of one checkpoint, and one more for every
 	// livePagesPerBranch pages. That keeps it near 2% of the size of the entries.
-	livePagesPerBranch = 80
+	livePagesPerBranch = 96
 )
 
 func (s *Store) setCacheLimits() {

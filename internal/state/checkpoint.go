@@ -32,13 +32,15 @@ func (s *Store) writeCheckpoint(view *View) error {
 	next := &manifest{status: previous.status, height: view.height, livePages: slices.Clone(previous.livePages)}
 	defer writer.unpinNodes()
 	root := view.root.getFirstChild()
+	// Freeing comes first, so that new branches take the cache frames of those they replace.
+	writer.markSharedPages(root)
+	if err := writer.freeSubtree(previous.root, 0, &next.livePages); err != nil {
+		return err
+	}
 	if err := writer.writeSubtree(&root); err != nil {
 		return err
 	}
 	if err := writer.publishNodes(); err != nil {
-		return err
-	}
-	if err := writer.freeSubtree(previous.root, 0, &next.livePages); err != nil {
 		return err
 	}
 	next.livePages.addSet(writer.newPages)
@@ -106,7 +108,6 @@ type writtenNode struct {
 func (w *checkpointWriter) writeSubtree(c *child) error {
 	unwritten := c.resolve()
 	if unwritten == nil || unwritten == emptyLeaf {
-		w.sharedPages.addPages(c.extent)
 		return nil
 	}
 	w.preloadBytes(unwritten.contents)
@@ -134,7 +135,6 @@ func (w *checkpointWriter) writeSubtree(c *child) error {
 func (w *checkpointWriter) writeChildren(branch *node, childPages []uint32) error {
 	for index := range branch.countChildren() {
 		if branch.getDirty(index) == nil {
-			w.sharedPages.addPages(branch.getReference(index).getExtent())
 			continue
 		}
 		c := branch.getChild(index)
@@ -181,6 +181,24 @@ func (w *checkpointWriter) unpinNodes() {
 	for index := range w.unpublished {
 		if written := &w.unpublished[index]; written.cache != nil {
 			written.cache.unpinNodes([]*pinnedNode{&written.cached})
+		}
+	}
+}
+
+func (w *checkpointWriter) markSharedPages(c child) {
+	unwritten := c.resolve()
+	if unwritten == nil {
+		w.sharedPages.addPages(c.extent)
+	}
+	if unwritten == nil || c.isLeaf() {
+		return
+	}
+	w.preloadBytes(unwritten.getReferences(childRange{0, unwritten.countChildren()}))
+	for index := range unwritten.countChildren() {
+		if unwritten.getDirty(index) == nil {
+			w.sharedPages.addPages(unwritten.getReference(index).getExtent())
+		} else {
+			w.markSharedPages(unwritten.getChild(index))
 		}
 	}
 }

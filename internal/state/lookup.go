@@ -12,6 +12,8 @@ import (
 const (
 	// minKeysPerWorker is the batch size below which a goroutine costs more than it gains.
 	minKeysPerWorker = 64
+	// cachedPercent is the share of cached pages from which a prefetch costs more than it saves.
+	cachedPercent = 95
 	// typicalValueSize is the size of a balance.
 	typicalValueSize = 32
 	// searchMargin is about the standard deviation of a key's offset from its estimate.
@@ -31,7 +33,11 @@ func (v *View) GetMany(keys []protocol.Hash) ([][]byte, error) {
 
 // Prefetch caches the leaves of keys, so that GetMany and Stage find them in
 // memory. It ignores errors, which those calls report.
-func (v *View) Prefetch(keys []protocol.Hash) { _ = v.lookUpKeys(keys, func(*walker, []int32) {}) }
+func (v *View) Prefetch(keys []protocol.Hash) {
+	if !v.store.pages.leaves.hasFilledFrames(v.store.liveSize.Load() / pageSize * cachedPercent / 100) {
+		_ = v.lookUpKeys(keys, func(*walker, []int32) {})
+	}
+}
 
 // lookUpKeys calls use for each walk, with the index in keys of each of its entries.
 func (v *View) lookUpKeys(keys []protocol.Hash, use func(w *walker, indexes []int32)) error {

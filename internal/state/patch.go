@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
 
@@ -165,7 +166,23 @@ func (p *patcher) patchBranch(previous *pendingNode, growth int, patches []patch
 	}
 	branch.contents = append(branch.contents, previous.contents[copiedSize:]...)
 	p.recordReplacedNode(&previous.child)
-	return p.newDirtyChild(branch, branch.hashBranch(previous.depth, &previous.node), previous.child.level)
+	copy(branch.hashes, previous.hashes)
+	return p.newDirtyChild(branch, newSubtree(branch, previous.depth).rehashPaths(visits[:len(patches)]), previous.child.level)
+}
+
+// rehashPaths updates the top hashes above the visited children.
+func (s subtree) rehashPaths(visits []visit) protocol.Hash {
+	if len(visits) == 0 || s.isSingleChild() || s.heapIndex == topHashCount {
+		return s.computeHash()
+	}
+	left, right := s.split()
+	leftCount := 0
+	for leftCount < len(visits) && visits[leftCount].childIndex < left.end {
+		leftCount++
+	}
+	hash := s.branch.getTopHash(s.heapIndex)
+	*hash = trie.ComputeNodeHash(left.rehashPaths(visits[:leftCount]), right.rehashPaths(visits[leftCount:]))
+	return *hash
 }
 
 // inheritDirtyChildren copies previous.dirty. Once after each checkpoint it drops
