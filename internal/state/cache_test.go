@@ -44,3 +44,25 @@ func TestPinnedFramesSurviveEvictionRemovalAndClose(t *testing.T) {
 		require.Empty(t, cache.chunks)
 	})
 }
+
+func TestCachesLeaveOneGibibyteOfTheMemoryTarget(t *testing.T) {
+	store := openTestStore(t, importModel(t, model{}), Options{})
+	for entrySize, liveSize := range map[int64]int64{3e9: 4.4e9, 40e9: 68e9, 400e9: 580e9} {
+		store.liveSize.Store(liveSize)
+		store.setCacheLimits()
+		cacheSize := store.pages.leaves.maxCount*(pageSize+maxLeafHashesSize) + store.pages.branches.maxCount*(pageSize+topHashesSize)
+		require.Less(t, int64(cacheSize), 1<<30+entrySize/50)
+	}
+}
+
+func TestPopulatingCachesKeepsTheirContents(t *testing.T) {
+	contents, _ := newBalances(500, 1)
+	store := openTestStore(t, importModel(t, contents), Options{})
+	requireContents(t, contents, store.latest, contents.listEntries())
+	store.liveSize.Store(2 * chunkFrameCount * pageSize)
+	store.PopulateCaches()
+	require.Len(t, store.pages.leaves.chunks, 2)
+	requireContents(t, contents, store.latest, contents.listEntries())
+	require.NoError(t, store.Close())
+	require.Empty(t, store.pages.leaves.chunks)
+}
