@@ -26,7 +26,7 @@ check_model() {
 		echo "$name: expected a search within its limits whose output matches '$expected'" >&2
 		exit 1
 	fi
-	printf 'ok  %-68s %s %9d states %3d s\n' "$name" "$(grep -o 'errors: [0-9]*' output)" \
+	printf 'ok  %-74s %s %9d states %3d s\n' "$name" "$(grep -o 'errors: [0-9]*' output)" \
 		"$(awk '/states, stored/ { printf "%d", $1 }' output)" $((SECONDS - start_seconds))
 }
 
@@ -58,6 +58,12 @@ check_model "$no_error" fence
 check_model "$low_fence" fence -DFENCE_MARGIN=1
 check_model "$low_fence" fence -DFENCE_MARGIN=0
 check_model "$low_fence" fence -DSET_MARGIN=1
-check_model "$low_fence" fence -DOWN_REPLY_POWER=1
+check_model "$low_fence" fence -DCOUNT_OWN_POWER
 check_model "$low_fence" fence -DACCEPT_STALE_REPLIES
-check_model "$low_fence" fence -DWIPE_SECOND_VALIDATOR
+
+check_model "$no_error" fence -DPEER_FAULT=LOST_LOG
+check_model "$low_fence" fence -DPEER_FAULT=LOST_LOG -DREPLY_IGNORES_BALLOTS
+check_model "$no_error" fence -DPEER_FAULT=WIPED_DISK -DMAX_HEIGHT=4
+check_model "$low_fence" fence -DPEER_FAULT=WIPED_DISK -DMAX_HEIGHT=4 -DREPLY_BEFORE_OWN_HANDSHAKE
+check_model "$low_fence" fence -DPEER_FAULT=WIPED_DISK -DMAX_HEIGHT=4 -DREPLY_IGNORES_FENCE
+check_model "$low_fence" fence -DPEER_FAULT=RESTORED_DISK -DMAX_HEIGHT=4

@@ -1,95 +1,145 @@
 /*
- * The restart fence. One validator, the subject, loses its signing record at
- * any time. It must then sign nothing at a height at which it may have signed
- * before. Its peers are two correct validators and a Byzantine one, which
- * precommits every height and replies with any committed height. From any height
- * on, two other correct validators replace the first two.
+ * The restart handshake. At any time one validator, the subject, loses its disk
+ * or restores an old one. Once it knows that its signing record is stale, it must
+ * set a fence at or above every height at which it has signed and forgotten.
+ *
+ * Its peers are two correct validators and a Byzantine one, which precommits every
+ * height and replies with height 0. From any height on, two other correct
+ * validators replace the first two. PEER_FAULT selects a disk fault of peer 0.
  */
 
+#ifndef MAX_HEIGHT
 #define MAX_HEIGHT 5
-#define PEER_COUNT 4
+#endif
+#define CORRECT_COUNT 5
+#define SUBJECT 4
 #define QUORUM 3
 #ifndef FENCE_MARGIN
 #define FENCE_MARGIN 2
 #endif
-/* Replies are counted in the validator set of maxReplyHeight + SET_MARGIN. */
+/* Replies are counted in the validator set of head + SET_MARGIN. */
 #ifndef SET_MARGIN
 #define SET_MARGIN 2
 #endif
-#ifndef OWN_REPLY_POWER
-#define OWN_REPLY_POWER 0
+
+#define LOST_LOG 1
+#define WIPED_DISK 2
+#define RESTORED_DISK 3
+#ifndef PEER_FAULT
+#define PEER_FAULT 0
 #endif
 
-mtype = { voting, collecting, fenced };
-mtype phase = voting;
+typedef Validator {
+	byte head;
+	/* The signing record: the height of its ballots, its fence and its stale mark. */
+	byte ballotHeight;
+	byte fenceHeight;
+	bool isStale;
+	/* The handshake of the current process. */
+	bool isCollecting;
+	byte replyMask;
+	/* Unknown to the validator. Each has at most one fault. */
+	byte forgottenHeight;
+	bool hadFault
+}
 
+Validator validators[CORRECT_COUNT];
 /* The first height of the second validator set. Block h determines the set of h+2. */
 byte transitionHeight;
 /* The highest height that has a precommit certificate. */
 byte chainHeight;
-byte committedHeights[PEER_COUNT];
-/* Whether the peer has precommitted chainHeight + 1. */
-bool hasPrecommitted[PEER_COUNT];
-bool hasReplied[PEER_COUNT];
-byte maxReplyHeight;
-byte fenceHeight;
-/* The highest height that the subject ever signed, whether or not it is recorded. */
-byte signedHeight;
 
-#define FIRST_MEMBER(height) ((height) < transitionHeight -> 0 : 2)
-#define IS_MEMBER(peer, height) ((peer) / 2 * 2 == FIRST_MEMBER(height))
-/* The power of the correct members whose flag is set, plus that of the Byzantine validator. */
-#define PEER_POWER(flags, height) (flags[FIRST_MEMBER(height)] + flags[FIRST_MEMBER(height) + 1] + 1)
+#define self validators[index]
+#define MAX(left, right) ((left) > (right) -> (left) : (right))
+#define FIRST_PEER(height) ((height) < transitionHeight -> 0 : 2)
+#define IS_MEMBER(height) (index == SUBJECT || index / 2 * 2 == FIRST_PEER(height))
+/* The correct members that satisfy PREDICATE, and the Byzantine validator, are a quorum. */
+#define HAS_QUORUM(PREDICATE, height) \
+	(PREDICATE(FIRST_PEER(height)) + PREDICATE(FIRST_PEER(height) + 1) + PREDICATE(SUBJECT) + 1 >= QUORUM)
 
-#ifdef ACCEPT_STALE_REPLIES
-#define ACCEPTS_REPLY (phase != fenced)
+#define HAS_PRECOMMITTED(member) (MAX(validators[member].ballotHeight, validators[member].forgottenHeight) > chainHeight)
+#ifdef COUNT_OWN_POWER
+#define COUNTS_ITSELF true
 #else
-#define ACCEPTS_REPLY (phase == collecting)
+#define COUNTS_ITSELF (!self.isStale)
+#endif
+#define HAS_REPLIED(member) ((self.replyMask >> (member) & 1) || ((member) == index && COUNTS_ITSELF))
+
+#ifdef REPLY_BEFORE_OWN_HANDSHAKE
+#define CAN_REPLY true
+#else
+#define CAN_REPLY (!self.isStale || self.ballotHeight > 0)
+#endif
+/* A reply is at least the parent of every height at which its sender may have signed. */
+#if defined(REPLY_IGNORES_BALLOTS)
+#define REPLY_HEIGHT MAX(self.head, self.fenceHeight - 1)
+#elif defined(REPLY_IGNORES_FENCE)
+#define REPLY_HEIGHT MAX(self.head, self.ballotHeight - 1)
+#else
+#define REPLY_HEIGHT MAX(self.head, MAX(self.ballotHeight, self.fenceHeight) - 1)
+#endif
+#ifdef ACCEPT_STALE_REPLIES
+#define ACCEPTS_REPLY(recipient) (recipient == SUBJECT)
+#else
+#define ACCEPTS_REPLY(recipient) validators[recipient].isCollecting
 #endif
 
-proctype runPeer(byte peer) {
-end:
-	do
-	:: d_step { committedHeights[peer] < chainHeight -> committedHeights[peer]++ }
-	:: d_step {
-		/* The parent's certificate is durable before a vote leaves. */
-		committedHeights[peer] == chainHeight && IS_MEMBER(peer, chainHeight + 1) -> hasPrecommitted[peer] = true
+/*
+ * A reply counts once its recipient has caught up to it, so it raises the head, and the
+ * handshake waits until that height exists. Any reply may be lost, such as all but the lowest.
+ */
+#define REPLY_OPTION(recipient) \
+	:: d_step { \
+		index != recipient && ACCEPTS_REPLY(recipient) && CAN_REPLY -> \
+		validators[recipient].replyMask = validators[recipient].replyMask | 1 << index; \
+		validators[recipient].head = MAX(validators[recipient].head, REPLY_HEIGHT) \
 	}
-	:: d_step {
-		ACCEPTS_REPLY ->
-		hasReplied[peer] = true;
-		maxReplyHeight = (committedHeights[peer] > maxReplyHeight -> committedHeights[peer] : maxReplyHeight)
-	}
-#ifdef WIPE_SECOND_VALIDATOR
-	:: d_step { peer == 0 -> committedHeights[peer] = 0 }
-#endif
-	od
+
+#define CAN_HAVE_FAULT(fault) (!self.hadFault && ((index == SUBJECT && fault != LOST_LOG) || (index == 0 && PEER_FAULT == fault)))
+
+/* The disk returns to genesis. A later backup is the same as catching up before the first reply. */
+inline loseDisk(isDetected) {
+	self.hadFault = true;
+	self.forgottenHeight = self.ballotHeight;
+	self.head = 0;
+	self.ballotHeight = 0;
+	self.isStale = isDetected;
+	self.isCollecting = true
 }
 
-proctype runSubject() {
+inline setFence() {
+	self.fenceHeight = self.head + FENCE_MARGIN;
+	assert(self.forgottenHeight <= self.fenceHeight);
+	self.isStale = false;
+	self.isCollecting = false;
+	self.replyMask = 0
+}
+
+proctype runValidator(byte index) {
 end:
 	do
-	:: d_step { phase == voting -> signedHeight = chainHeight + 1 }
-	:: d_step { phase == voting -> phase = collecting }
+	/* A lower reply permits a lower fence, so outside its handshake a validator commits only in order to vote. */
+	:: d_step { self.isCollecting && self.head < chainHeight -> self.head++ }
 	:: d_step {
-		phase == collecting && PEER_POWER(hasReplied, maxReplyHeight + SET_MARGIN) + OWN_REPLY_POWER >= QUORUM ->
-		phase = fenced;
-		fenceHeight = maxReplyHeight + FENCE_MARGIN;
-		assert(signedHeight <= fenceHeight)
+		IS_MEMBER(chainHeight + 1) && !self.isStale && self.head <= chainHeight && self.fenceHeight <= chainHeight ->
+		self.head = chainHeight;
+		self.ballotHeight = chainHeight + 1
 	}
+	REPLY_OPTION(0) REPLY_OPTION(SUBJECT)
+	:: d_step { CAN_HAVE_FAULT(LOST_LOG) -> self.hadFault = true; self.head = 0 }
+	:: d_step { CAN_HAVE_FAULT(WIPED_DISK) -> loseDisk(true) }
+	/* An undetected old record is a Byzantine fault toward a peer's handshake, so it excludes a wiped peer. */
+	:: d_step { CAN_HAVE_FAULT(RESTORED_DISK) && PEER_FAULT != WIPED_DISK -> loseDisk(false) }
+	/* A forgotten vote returns at any time, also after voting resumed. The earlier replies still count. */
+	:: d_step { self.isCollecting && !self.isStale -> self.isStale = true }
+	:: d_step { self.isStale && self.head <= chainHeight && HAS_QUORUM(HAS_REPLIED, self.head + SET_MARGIN) -> setFence() }
 	od
 }
 
 proctype runByzantineValidator() {
 end:
 	do
-	:: d_step { ACCEPTS_REPLY && maxReplyHeight < chainHeight -> maxReplyHeight++ }
-	:: d_step {
-		chainHeight < MAX_HEIGHT && PEER_POWER(hasPrecommitted, chainHeight + 1) + (signedHeight > chainHeight) >= QUORUM ->
-		chainHeight++;
-		hasPrecommitted[FIRST_MEMBER(chainHeight)] = false;
-		hasPrecommitted[FIRST_MEMBER(chainHeight) + 1] = false
-	}
+	:: d_step { chainHeight < MAX_HEIGHT && HAS_QUORUM(HAS_PRECOMMITTED, chainHeight + 1) -> chainHeight++ }
 	od
 }
 
@@ -97,11 +147,11 @@ init {
 	atomic {
 		/* The highest value leaves the set unchanged. */
 		select (transitionHeight : 3 .. MAX_HEIGHT + 3);
-		run runPeer(0);
-		run runPeer(1);
-		run runPeer(2);
-		run runPeer(3);
-		run runSubject();
+		run runValidator(0);
+		run runValidator(1);
+		run runValidator(2);
+		run runValidator(3);
+		run runValidator(SUBJECT);
 		run runByzantineValidator()
 	}
 }

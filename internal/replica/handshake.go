@@ -32,16 +32,20 @@ func newHandshake(signer *signer.Signer) handshake {
 }
 
 func (r *Replica) handleHello(sender *peer, hello wire.Hello) {
-	ballots := r.config.Signer.Record().Ballots
+	record := r.config.Signer.Record()
 	// The height of a wiped node bounds nothing until its own handshake is complete. The sender asks again.
-	if r.handshake.isRecordStale && !r.handshake.isComplete && len(ballots) == 0 {
+	if r.handshake.isRecordStale && !r.handshake.isComplete && len(record.Ballots) == 0 {
 		return
 	}
 	// The log is ahead of the head if this release cannot replay its last blocks.
 	height := max(r.head.Header.Height, r.config.Chain.Log().Height())
 	// The log may have been truncated or replaced, but a ballot shows that its parent was committed here.
-	if len(ballots) > 0 {
-		height = max(height, ballots[0].Height-1)
+	if len(record.Ballots) > 0 {
+		height = max(height, record.Ballots[0].Height-1)
+	}
+	// A forgotten precommit at the fence can still complete a certificate.
+	if record.FenceHeight > 0 {
+		height = max(height, record.FenceHeight-1)
 	}
 	r.environment.Send(wire.HelloReply{Nonce: hello.Nonce, Height: height, LastVote: sender.lastVote}, sender.key)
 }

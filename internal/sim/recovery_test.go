@@ -157,3 +157,24 @@ func TestValidatorThatDivergesWhileDrainingIsRepaired(t *testing.T) {
 	require.Equal(t, 1, counters["log/stopped voting"])
 	require.Zero(t, counters["mode/diverged"])
 }
+
+// The model's case REPLY_IGNORES_FENCE shows how a lower reply lets a second wiped validator sign twice.
+func TestFencedValidatorRepliesWithTheParentOfItsFence(t *testing.T) {
+	s := newScenario(t, 4, nil)
+	wiped := s.hosts[0]
+	s.scheduleAt(scenarioStart, func() { wipeDisk(s, wiped, 0) })
+	var expected, actual uint64
+	scheduleWhen(s, func() bool { return wiped.process != nil && wiped.process.signer.Record().FenceHeight > 0 }, func() {
+		expected = wiped.process.signer.Record().FenceHeight - 1
+		injectMessage(s.hosts[1], wiped, wire.Hello{Nonce: 1})
+	})
+	s.dropsMessage = func(_, _ *host, message wire.Message) bool {
+		if reply, isReply := message.(wire.HelloReply); isReply && reply.Nonce == 1 {
+			actual = reply.Height
+		}
+		return false
+	}
+	runScenario(t, s)
+	require.Positive(t, actual)
+	require.Equal(t, expected, actual)
+}
