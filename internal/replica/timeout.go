@@ -97,11 +97,19 @@ func (r *Replica) isInRound(validatorIndex int) bool {
 	h, round, validator := r.current, r.current.machine.Round(), r.current.peers[validatorIndex]
 	_, hasPrevoted := h.machine.FindVote(validatorIndex, round, protocol.VotePrevote)
 	_, hasPrecommitted := h.machine.FindVote(validatorIndex, round, protocol.VotePrecommit)
-	// A running validator repeats its status every resend interval from the cutoff on.
-	silentAt := max(validator.heardAt, h.round.proposeAt) + 2*h.computeResendInterval() + r.getRoundTrip(validator)
-	isResponsive := validator == r.self || (validator.isConnected && !r.isDue(silentAt))
-	return hasPrecommitted ||
-		(isResponsive && !h.machine.HasTimedOut(validatorIndex, round) && (hasPrevoted || h.isAvailable(validatorIndex)))
+	// A prevote from before a restart counts only once the new process has begun to vote.
+	isVoting := h.isAvailable(validatorIndex) || (hasPrevoted && validator.status.ProposeFrom != 0)
+	return hasPrecommitted || (isVoting && !h.machine.HasTimedOut(validatorIndex, round) && r.isResponsive(validator))
+}
+
+// isResponsive reports whether the validator was recently heard at the current height.
+// In a stalled round it repeats its status every resend interval from the cutoff on.
+func (r *Replica) isResponsive(validator *peer) bool {
+	h, heardAt := r.current, r.current.round.proposeAt
+	if validator.status.Height+1 >= h.number {
+		heardAt = max(heardAt, validator.heardAt)
+	}
+	return validator == r.self || (validator.isConnected && !r.isDue(heardAt+2*h.computeResendInterval()+r.getRoundTrip(validator)))
 }
 
 // expectsToPrecommit reports whether this node lacks only messages or local work that are under way.
@@ -121,6 +129,10 @@ func (r *Replica) expectsToPrecommit() bool {
 func (r *Replica) isAwaitingBlock() bool {
 	h, round := r.current, r.current.machine.Round()
 	proposerIndex := slices.Index(h.peers, h.round.proposer)
+	// Others may be waiting for this node to propose. If each waits only for a better rank, none waits in a cycle.
+	if h.round.proposer != r.self && r.ranksWithin(1, h, round, uint16(h.selfIndex)) && !h.round.isClosed {
+		return false
+	}
 	for _, proposed := range h.proposals {
 		vote := proposed.Vote
 		if vote.Round != round || !r.ranksWithin(plausibleProposerCount, h, round, vote.ValidatorIndex) {
