@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
+	"nerova.example/ledger/protocol/valuedate"
 )
 
 // requireCanonical requires that read rejects data or yields a value whose only
@@ -94,6 +95,7 @@ func FuzzDecodeOperations(f *testing.F) {
 		requireCanonical(t, data, protocol.ReadProposal)
 		requireCanonical(t, data, reference.ReadTransfer)
 		requireCanonical(t, data, settlement.ReadSettlement)
+		requireCanonical(t, data, valuedate.ReadTransfer)
 	})
 }
 

@@ -23,14 +23,14 @@ import (
 // fixture is a Source, and a StatementReader that can modify pages.
 type fixture struct {
 	*apitest.Node
-	t            *testing.T
+	t            testing.TB
 	network      *apitest.Network
 	index        *Index
 	prunedHeight atomic.Uint64
 	editPage     func(*nodeinfo.StatementPage)
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t testing.TB) *fixture {
 	network := apitest.NewNetwork(t, 4)
 	return &fixture{Node: network.AddNode(), t: t, network: network}
 }

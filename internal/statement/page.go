@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -73,10 +74,17 @@ func (x *Index) waitForHeight(ctx context.Context, height uint64) error {
 }
 
 func (x *Index) readEntry(ctx context.Context, key []byte) (nodeinfo.StatementEntry, error) {
+	if len(key) != len(positionKey{}) {
+		return nodeinfo.StatementEntry{}, fmt.Errorf("the statement index has a key of %d bytes, expected %d", len(key), len(positionKey{}))
+	}
 	height, index := decodeKey(key)
 	block, err := x.blocks.loadBlock(ctx, height)
 	if err != nil {
 		return nodeinfo.StatementEntry{}, err
+	}
+	if int(index) >= len(block.transactions) {
+		return nodeinfo.StatementEntry{}, fmt.Errorf("the statement index names index %d of height %d, which has %d transactions",
+			index, height, len(block.transactions))
 	}
 	// Without the copy, a page would retain one whole block per entry.
 	transaction, err := protocol.DecodeTransaction(bytes.Clone(block.transactions[index].Bytes()))

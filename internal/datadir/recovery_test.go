@@ -1,0 +1,28 @@
+package datadir
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/config"
+)
+
+func FuzzLoadSnapshotRequest(f *testing.F) {
+	for _, seed := range []string{`{"reason":"damaged state","height":7}`, `{"height":-1}`, `null`, ``} {
+		f.Add([]byte(seed))
+	}
+	home := f.TempDir()
+	require.NoError(f, os.MkdirAll(config.DataDirectory(home), 0o700))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		require.NoError(t, os.WriteFile(config.SnapshotRequestPath(home), content, 0o600))
+		expected, err := LoadSnapshotRequest(home)
+		require.NoError(t, err)
+		require.NotNil(t, expected, "a damaged request must still keep the node from its incomplete state")
+		require.NoError(t, expected.Save(home))
+		actual, err := LoadSnapshotRequest(home)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	})
+}
