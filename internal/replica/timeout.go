@@ -128,29 +128,21 @@ func (r *Replica) expectsToPrecommit() bool {
 // It requires that this node has not prevoted.
 func (r *Replica) isAwaitingBlock() bool {
 	h, round := r.current, r.current.machine.Round()
-	proposerIndex := slices.Index(h.peers, h.round.proposer)
+	canSend := func(index int) bool { return !h.machine.HasTimedOut(index, round) && r.isInRound(index) }
+	if h.round.hasProposal {
+		return slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
+			index := proposed.Vote.ValidatorIndex
+			return proposed.Vote.Round == round && r.ranksWithin(1, h, round, index) && canSend(int(index)) && !h.isChecked(proposed)
+		})
+	}
 	// Others may be waiting for this node to propose. If each waits only for a better rank, none waits in a cycle.
-	if h.round.proposer != r.self && r.ranksWithin(1, h, round, uint16(h.selfIndex)) && !h.round.isClosed {
-		return false
-	}
-	for _, proposed := range h.proposals {
-		vote := proposed.Vote
-		if vote.Round != round || !r.ranksWithin(plausibleProposerCount, h, round, vote.ValidatorIndex) {
-			continue
-		}
-		if h.isChecked(proposed) {
-			return false
-		}
-		if r.ranksWithin(1, h, round, vote.ValidatorIndex) {
-			proposerIndex = int(vote.ValidatorIndex)
-		}
-	}
-	if proposerIndex < 0 || h.machine.HasTimedOut(proposerIndex, round) || !r.isInRound(proposerIndex) {
+	if h.round.proposer == nil || (h.round.proposer != r.self && r.ranksWithin(1, h, round, uint16(h.selfIndex))) {
 		return false
 	}
 	// A proposal precedes its proposer's prevote.
+	proposerIndex := slices.Index(h.peers, h.round.proposer)
 	_, hasPrevoted := h.machine.FindVote(proposerIndex, round, protocol.VotePrevote)
-	return h.round.hasProposal || !hasPrevoted
+	return canSend(proposerIndex) && !hasPrevoted
 }
 
 // isChecked reports whether no work on the proposal remains.
