@@ -90,10 +90,7 @@ func (r *Replica) recordFailedRound() {
 // it, a network too slow for its timeouts would commit only empty blocks. Longer
 // timeouts delay the next round, so they come only once blocks cannot shrink much more.
 func (r *Replica) recordFailedProposals() {
-	h, c := r.current, &r.capacity
-	// A long first round leaves no time for a second attempt.
-	wasTooSlow := h.attemptedRoundCount >= 2 || (h.attemptedRoundCount == 1 && h.decidedAt-h.beganAt > r.getBlockInterval()+proposerBudget)
-	if wasTooSlow && h.lastAttemptCount <= 4*minBlockLimit && !h.hasRejection() && h.hasAvailableQuorum() {
+	if h, c := r.current, &r.capacity; h.hasAttempt && h.lastAttemptCount <= 4*minBlockLimit && !h.hasRejection() && h.hasAvailableQuorum() {
 		c.slowHeightCount = min(maxTimeoutIncrements, c.slowHeightCount+1)
 	}
 }

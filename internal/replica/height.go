@@ -47,11 +47,11 @@ type height struct {
 	proposals  []*proposal
 	candidates []*candidate
 	bodyPull   pull
-	// attemptedRoundCount is the number of rounds in which a proposer closed a block,
-	// and lastAttemptCount the number of transactions in the last such block.
-	attemptedRoundCount, lastAttemptCount int
-	executionDuration                     time.Duration
-	ownExecutionCount                     int
+	// hasAttempt means that a proposer closed a block, the last one with lastAttemptCount transactions.
+	hasAttempt        bool
+	lastAttemptCount  int
+	executionDuration time.Duration
+	ownExecutionCount int
 	// leaderlessAt is when the round before the next leaderless round ends at the latest.
 	leaderlessAt time.Duration
 	// decidedAt is when the commit certificate became known.

@@ -37,7 +37,7 @@ func (r *Replica) handleOutline(sender *peer, message wire.Outline) {
 func (r *Replica) recordAttempt(seenAt time.Duration, transactionCount uint32) {
 	if h := r.current; !h.round.isClosed {
 		h.round.isClosed, h.round.closedAt, h.round.transactionCount = true, seenAt, int(transactionCount)
-		h.attemptedRoundCount, h.lastAttemptCount = h.attemptedRoundCount+1, h.round.transactionCount
+		h.hasAttempt, h.lastAttemptCount = true, h.round.transactionCount
 	}
 }
 

@@ -64,7 +64,7 @@ func (r *Replica) trackProposer() {
 
 func (r *Replica) enterRound(number uint32) {
 	now := r.environment.Now()
-	// A round that was cut short says nothing about the size of its block.
+	// A round that was skipped says nothing about the size of its block.
 	if now >= r.current.round.proposeAt+proposalTimeout {
 		r.recordFailedRound()
 	}

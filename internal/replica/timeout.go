@@ -33,7 +33,9 @@ func (r *Replica) advanceRoundTimers() {
 // its base timeout only while it can still commit.
 func (r *Replica) isRoundOver() bool {
 	h := r.current
-	if consensus.IsLeaderless(h.machine.Round()+1) && r.isDue(h.leaderlessAt) {
+	// A round that cannot finish is skipped: a certificate formed as it ends would split the leaderless round.
+	isTooShort := h.leaderlessAt < h.round.proposeAt+proposalTimeout
+	if consensus.IsLeaderless(h.machine.Round()+1) && (isTooShort || r.isDue(h.leaderlessAt)) {
 		return true
 	}
 	if !r.isDue(h.round.proposeAt + h.computeBaseTimeout()) {

@@ -46,6 +46,7 @@ func TestFailedNearQuorumLeavesTimeForTheLeaderlessRound(t *testing.T) {
 	s := newScenario(t, 6, nil)
 	// Every validator sees four of six prevotes.
 	dropVotesBetween(s, scenarioStart, s.plan.faultsEndAt, func(source, destination *host, vote protocol.Vote) bool {
+		require.False(t, vote.Type == protocol.VoteProposal && vote.Round == 1, "round 1 cannot finish, so it must be skipped")
 		return vote.Type == protocol.VotePrevote && !consensus.IsLeaderless(vote.Round) && (source.index-destination.index+6)%6 <= 2
 	})
 	require.Positive(t, runScenario(t, s).Counters["branch/empty_leaderless_block"])
