@@ -54,7 +54,8 @@ func (r *Replica) proposeNewBlock(round uint32) {
 		r.proposeNewBlockWithoutFault(round)
 	case !r.isDue(r.current.round.proposeAt):
 	case release.Fault == "inactive-format":
-		pending := slices.DeleteFunc(slices.Clone(r.current.draft.queued), func(transaction *protocol.Transaction) bool {
+		queued, _ := r.current.draft.queued.Unzip()
+		pending := slices.DeleteFunc(queued, func(transaction *protocol.Transaction) bool {
 			_, isCommitted, _ := r.config.Chain.Log().FindTransaction(transaction.ID())
 			return isCommitted
 		})
