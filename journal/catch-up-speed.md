@@ -23,14 +23,16 @@ With 10 million accounts, a 10 s profile:
 
 ## Options
 
-1. **Execute the next block during the fsync** (kept). The certificate check and the rules of block h+1 run on the uncommitted writes of h. Seconds for the generated blocks, in alternating runs:
+1. **Execute the next block during the fsync** (removed; commit 51ecf38 still has it). The certificate check and the rules of block h+1 ran on the uncommitted writes of h. Seconds for the generated blocks, in alternating runs:
 
    | Accounts | Before | After |
    |---|---|---|
    | 1 million, 594 blocks | 19.5, 18.5 | 22.0, 15.4 |
    | 10 million, 394 blocks | 44.2, 38.5, 33.2 | 42.2, 47.3, 37.3 |
 
-   **These runs show no gain.** Other jobs took any idle core, so they could not show one. We kept it because the append took 10 ms of wall time per block, which is otherwise serial and grows on a network disk. If a quiet machine shows no gain either, remove `chain/ahead.go`.
+   **These runs show no gain.** Other jobs took any idle core, so they could not show one. We kept it because the append took 10 ms of wall time per block, which is otherwise serial and grows on a network disk.
+
+   A dedicated two-core machine showed none either (`-accounts 1000000 -blocks 600 -rate 10`, with the serving peers on the same cores). In alternating runs the replay took 21.1, 20.3, 21.6 and 22.6 s with the early execution, and 21.6, 18.1, 21.5 and 21.5 s without. Only the early certificate check remains. A disk with a slow fsync was not tried.
 2. **Hash once for a batch of blocks** (not built). With Zipf traffic we estimate 40% fewer leaves per block for batches of 32. But the state roots inside a batch would never be checked, and a divergence could not be reported at its height.
 3. **Check only the last certificate of a run of linked headers** (not built). It saves 2% at most, and the restart fence needs each certificate.
 

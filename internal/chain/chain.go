@@ -28,7 +28,6 @@ type Chain struct {
 	registry *rules.Registry
 	store    *state.Store
 	log      *blocklog.Log
-	ahead    atomic.Pointer[executionAhead]
 
 	// mutex makes the head and the store's latest view change together.
 	mutex sync.RWMutex

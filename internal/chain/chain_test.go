@@ -114,28 +114,3 @@ func TestHeadAdvancesOnlyWithACommitCertificateAndADurableBlock(t *testing.T) {
 	require.ErrorContains(t, err, "append height 1")
 	require.Same(t, parent, f.Head())
 }
-
-func TestExecutionAheadReadsTheParentsWrites(t *testing.T) {
-	f := newFixture(t)
-	parent := f.validateBlock(f.buildBlock(f.signTransfer(conformance.OpeningBalance)))
-	child := f.buildBlock(f.signTransfer(1))
-	f.ExecuteAhead(parent, child)
-	ahead := f.ahead.Load().Execution
-	f.commitExecuted(parent)
-
-	executed := f.validateBlock(child)
-	require.Same(t, ahead, executed.Execution)
-	require.Equal(t, protocol.ResultInsufficientFunds, executed.Results[0].Code)
-}
-
-func TestExecutionAheadOfAnotherPayloadIsDiscarded(t *testing.T) {
-	f := newFixture(t)
-	parent := f.validateBlock(f.buildBlock())
-	otherPayload := protocol.Transactions{f.signTransfer(2)}
-	child := f.buildBlock(f.signTransfer(1))
-	f.ExecuteAhead(parent, &protocol.Block{Header: child.Header, Transactions: otherPayload})
-	require.NotNil(t, f.ahead.Load())
-	f.commitExecuted(parent)
-
-	require.Equal(t, child.Header, f.validateBlock(child).Header)
-}

@@ -53,7 +53,7 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (*Executed, error) {
 	err := parallel.RunTasks(len(input.Transactions) >= minConcurrentCount, func() error {
 		return c.checkReplayProtection(input, parent.Header.Height+1)
 	}, func() (err error) {
-		execution, err = c.applyRules(parent, view, input)
+		execution, err = c.registry.Execute(parent.System, view, input)
 		return err
 	})
 	if err != nil {
@@ -95,17 +95,14 @@ func (c *Chain) Validate(parent *Head, block *protocol.Block) (*Executed, error)
 		return nil, fmt.Errorf("%w: height %d, version %d and parent %s do not follow block %s at height %d",
 			rules.ErrInvalidBlock, header.Height, header.Version, header.ParentHash, parent.Hash, parent.Header.Height)
 	}
-	executed, err := c.Execute(parent, buildInput(block))
+	executed, err := c.Execute(parent, rules.Input{
+		TimeMs: header.TimeMs, ProposerIndex: header.ProposerIndex, NextVersion: header.NextVersion, Transactions: block.Transactions,
+	})
 	if err == nil && executed.Hash != header.ComputeHash() {
 		err = fmt.Errorf("%w: local state root %s and receipts root %s, header %s and %s", ErrResultMismatch,
 			executed.Header.StateRoot, executed.Header.ReceiptsRoot, header.StateRoot, header.ReceiptsRoot)
 	}
 	return executed, err
-}
-
-func buildInput(block *protocol.Block) rules.Input {
-	header := block.Header
-	return rules.Input{TimeMs: header.TimeMs, ProposerIndex: header.ProposerIndex, NextVersion: header.NextVersion, Transactions: block.Transactions}
 }
 
 // checkReplayProtection ignores index entries from height onward, which exist

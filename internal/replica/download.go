@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/catchup"
-	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/internal/node/nodeinfo"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
@@ -44,7 +43,7 @@ func (r *Replica) advanceDownloads() {
 	switch {
 	case h.isCommitting:
 		decided := h.findCandidate(certificate.Ballot().BlockHash).executed
-		r.verifyDownload(r.next, decided.System.Version, decided)
+		r.verifyDownload(r.next, decided.System.Version)
 	case hasDecidedBlock:
 	case h.download.certificate != nil && h.download.block.Header.ParentHash != r.head.Hash:
 		child := protocol.CertifiedHeader{Header: h.download.block.Header, Certificate: h.download.certificate.Certificate()}
@@ -54,14 +53,13 @@ func (r *Replica) advanceDownloads() {
 		h.machine.AddCertificate(h.download.certificate)
 		r.requestAdvance()
 	default:
-		r.verifyDownload(h, r.head.System.Version, nil)
+		r.verifyDownload(h, r.head.System.Version)
 	}
 }
 
 // verifyDownload takes the validator set and the version from verified history,
-// never from the peer. committingParent is set if h is the next height, whose
-// execution then overlaps with the parent's fsync.
-func (r *Replica) verifyDownload(h *height, version protocol.Version, committingParent *chain.Executed) {
+// never from the peer.
+func (r *Replica) verifyDownload(h *height, version protocol.Version) {
 	downloaded := r.downloader.PeekBlock(h.number)
 	if downloaded == nil || h.download.block != nil {
 		return
@@ -71,9 +69,6 @@ func (r *Replica) verifyDownload(h *height, version protocol.Version, committing
 	var err error
 	r.runAsync(func() error {
 		certificate, err = downloaded.CertifiedHeader().Verify(r.genesis, version, h.validators)
-		if err == nil && committingParent != nil {
-			r.config.Chain.ExecuteAhead(committingParent, downloaded.Block)
-		}
 		return nil
 	}, func() {
 		h.download.certificate = certificate
