@@ -45,4 +45,4 @@ An earlier measurement of a tuned CometBFT on 4 shared cores had p99 1.15 s at 3
 
 We expected vote gossip to saturate these machines near 2,000 tx/s, and a ratio of ten. That was wrong. With eight peers chosen by region and a tree for transactions, CometBFT commits 2.4 blocks a second, and at 3,000 tx/s its latency is lower than ours because it does not wait for a 1 s interval. Its limit at a p99 of 2 s lies between 5,000 and 6,500 tx/s. It does less work per transfer: its application is in memory, and it has no state commitment, receipt proof or client verification.
 
-A second variant (6 peers, 5 ms sleeps, no commit timeout) made 3.2 empty blocks a second, but no transaction was answered. We did not find out why, and did not repeat it; it might raise CometBFT's limit.
+A second variant (6 peers, 5 ms sleeps, no commit timeout) made 3.2 empty blocks a second, but no transaction was answered. We suspected the settings. The cause was in the benchmark. The summaries show that no validator executed or refused anything, although each proposes from its own mempool, so no transaction had arrived. That run was launched on each machine as soon as the previous one ended. A client ends at its last answer, and validators 8 s after the last step, so the new clients had connected to the old validators. Clients now connect 4 s before the start and log a lost connection.

@@ -23,6 +23,9 @@ const (
 	redialDelay = 250 * time.Millisecond
 	// signingLeadTime lets the load generator sign ahead of the schedule.
 	signingLeadTime = time.Second
+	// connectLeadTime is short because a client finishes before the validators. If the
+	// next run's client connected at once, it would reach those of the previous run.
+	connectLeadTime = 4 * time.Second
 )
 
 type outcomeHandler = func(*protocol.Receipt, error)
@@ -45,6 +48,7 @@ func (b *benchmark) runClient(ctx context.Context, home string) (*loadgen.Statis
 		return nil, err
 	}
 	c := &loadClient{writers: make([]*batchWriter, len(validators))}
+	time.Sleep(time.Until(b.fleet.StartTime.Add(-connectLeadTime)))
 	var dialers sync.WaitGroup
 	for index, validator := range validators {
 		dialers.Go(func() {
@@ -90,7 +94,11 @@ func (c *loadClient) connectNode(ctx context.Context, index int, address string,
 		connection, err := dialer.DialContext(ctx, "tcp", address)
 		if err == nil {
 			c.writers[index] = startBatchWriter(ctx, connection)
-			go c.readOutcomes(bufio.NewReader(connection))
+			go func() {
+				if err := c.readOutcomes(bufio.NewReader(connection)); ctx.Err() == nil {
+					slog.Error("connection ended; its transactions will be unanswered", "validator", index, "error", err)
+				}
+			}()
 			return nil
 		}
 		if ctx.Err() != nil || time.Until(deadline) < redialDelay {
@@ -100,13 +108,13 @@ func (c *loadClient) connectNode(ctx context.Context, index int, address string,
 	}
 }
 
-func (c *loadClient) readOutcomes(reader io.Reader) {
+func (c *loadClient) readOutcomes(reader io.Reader) error {
 	var message [outcomeBytes]byte
 	success := &protocol.Receipt{Block: &protocol.CertifiedHeader{}}
 	failure := &protocol.Receipt{Block: success.Block, Result: protocol.Result{Code: protocol.ResultInsufficientFunds}}
 	for {
 		if _, err := io.ReadFull(reader, message[:]); err != nil {
-			return
+			return err
 		}
 		switch line, code := binary.BigEndian.Uint64(message[:]), outcomeCode(message[8]); code {
 		case codeSucceeded:
