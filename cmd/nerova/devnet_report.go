@@ -90,6 +90,9 @@ func writeLatencyFigures(w io.Writer, summary loadgen.Summary) {
 	if count := summary.Resubmissions.Latency.Count; count > 0 {
 		fmt.Fprintf(w, "resubmissions\t%d\n", count)
 	}
+	if light := summary.LightClient; light.Count > 0 {
+		fmt.Fprintf(w, "light client\t%d lines, p50 %v, p99 %v\n", light.Count, light.P50, light.P99)
+	}
 	if len(summary.Phases) > 1 {
 		for _, phase := range summary.Phases {
 			fmt.Fprintf(w, "%s\t%.0f tx/s offered, p99 %v\n", phase.Name, phase.Rate, phase.Latency.P99)

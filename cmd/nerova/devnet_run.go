@@ -44,6 +44,8 @@ func newDevnetRunCommand() *cobra.Command {
 	flags.Uint32Var(&f.options.SignAheadCount, "sign-ahead", loadgen.DefaultSignAheadCount, "number of lines that each client machine signs before they are due")
 	flags.IntVar(&f.options.MaxOverloadRetries, "overload-retries", client.DefaultMaxOverloadRetries,
 		"retries of an overloaded line; -1 also ignores the retry delay, so that every line reaches a node")
+	flags.BoolVar(&f.options.HasLightClient, "light-client", false, "send 0.1% of the lines as a second client, and report its latency")
+	flags.Uint16Var(&f.options.StormPollerCount, "storm-pollers", 0, "add a client that keeps this many status calls open and sends the resubmissions")
 	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", devnet.DefaultDrainTimeout, "longest wait for answers after the last line")
 	flags.DurationVar(&f.options.ConvergenceTimeout, "convergence-timeout", devnet.DefaultConvergenceTimeout, "longest wait for validators to catch up at the end")
 	f.scenario.addEventFlags(flags)

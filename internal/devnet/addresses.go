@@ -75,7 +75,9 @@ func (n *Network) ListEndpoints() (endpoints []string) {
 }
 
 // NewClient returns a client whose endpoint i is validator i. Close closes it.
-func (n *Network) NewClient() (connection *client.Client, err error) {
+func (n *Network) NewClient() (*client.Client, error) { return n.createClient(mainClient) }
+
+func (n *Network) createClient(kind clientKind) (connection *client.Client, err error) {
 	checkpoint := n.Genesis.Checkpoint()
 	settings := client.Config{Endpoints: n.ListEndpoints(), Genesis: checkpoint.Header.ComputeHash(), Checkpoint: &checkpoint}
 	settings.MaxOverloadRetries = n.options.MaxOverloadRetries
@@ -84,7 +86,7 @@ func (n *Network) NewClient() (connection *client.Client, err error) {
 		if settings.TLS, err = client.LoadTLSConfig(certificatePath); err != nil {
 			return nil, err
 		}
-		settings.Token = n.deriveToken(n.options.Fleet.MachineIndex)
+		settings.Token = n.deriveToken(kind.formatName(n.options.Fleet.MachineIndex))
 	}
 	if connection, err = client.New(settings); err != nil {
 		return nil, err

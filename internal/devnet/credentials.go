@@ -20,9 +20,9 @@ func (n *Network) getCredentialPaths() (certificatePath, keyPath, tokensPath str
 	return filepath.Join(n.Directory, "api.crt"), filepath.Join(n.Directory, "api.key"), filepath.Join(n.Directory, "api.tokens")
 }
 
-// deriveToken gives each machine its own token, because limits apply per client.
-func (n *Network) deriveToken(machineIndex int) string {
-	return fmt.Sprintf("%x", deriveSecret(n.manifest.Seed, fmt.Sprintf("token %d", machineIndex)))
+// deriveToken gives each client its own token, because limits apply per client.
+func (n *Network) deriveToken(clientName string) string {
+	return fmt.Sprintf("%x", deriveSecret(n.manifest.Seed, "token "+clientName))
 }
 
 // writeCredentials writes the API's certificate and tokens, in a fleet. They are
@@ -47,15 +47,18 @@ func (n *Network) writeCredentials() error {
 	certificatePath, keyPath, tokensPath := n.getCredentialPaths()
 	for index, machine := range fleet.Machines {
 		if machine.Role == RoleClient || index == fleet.MachineIndex {
-			if err := credentials.RegisterToken(tokensPath, fmt.Sprintf("machine-%d", index), n.deriveToken(index)); err != nil {
-				return err
+			for _, kind := range []clientKind{mainClient, lightClient, stormClient} {
+				name := kind.formatName(index)
+				if err := credentials.RegisterToken(tokensPath, name, n.deriveToken(name)); err != nil {
+					return err
+				}
 			}
 		}
 	}
 	return cmp.Or(
 		vfs.WriteFileAtomically(vfs.OS, certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})),
 		vfs.WriteFileAtomically(vfs.OS, keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})),
-		vfs.WriteFileAtomically(vfs.OS, filepath.Join(n.Directory, "client.token"), []byte(n.deriveToken(fleet.MachineIndex)+"\n")),
+		vfs.WriteFileAtomically(vfs.OS, filepath.Join(n.Directory, "client.token"), []byte(n.deriveToken(mainClient.formatName(fleet.MachineIndex))+"\n")),
 	)
 }
 

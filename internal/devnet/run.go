@@ -42,6 +42,11 @@ type RunOptions struct {
 	ConvergenceTimeout time.Duration
 	// SignAheadCount is described at loadgen.Config.
 	SignAheadCount uint32
+	// HasLightClient sends a few lines as another client, to show whether the others starve it.
+	HasLightClient bool
+	// StormPollerCount, unless 0, adds a client that sends the resubmissions and
+	// keeps this many status calls open.
+	StormPollerCount uint16
 	// Control, if set, is called at the start time, and its return ends the trace.
 	// It serves tests whose faults depend on the state of the network.
 	Control func(*Network)
@@ -168,6 +173,11 @@ func (r *runner) sendLoad(ctx context.Context, config loadgen.Config) error {
 	config.Trace, config.StartTime, config.DrainTimeout = r.Trace, r.startTime, r.DrainTimeout
 	config.Client, config.NodeCount, config.Genesis = r.loadClient, r.Scenario.Validators, r.summary.GenesisHash
 	config.HistoryPath, config.Progress, config.SignAheadCount = r.getHistoryPath(), &r.progress, r.SignAheadCount
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := r.addCompetingClients(ctx, &config); err != nil {
+		return err
+	}
 	result, err := loadgen.Run(ctx, config)
 	if err != nil {
 		return fmt.Errorf("send the trace: %w", err)

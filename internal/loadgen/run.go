@@ -28,6 +28,9 @@ type Client interface {
 type Config struct {
 	Trace  *Trace
 	Client Client
+	// LightClient, if set, sends the lines of isLightLine, and
+	// ResubmissionClient, if set, sends the resubmissions.
+	LightClient, ResubmissionClient Client
 	// NodeCount is the number of Client's endpoints. Node n of the trace is
 	// endpoint n modulo NodeCount; lines without a node are spread evenly.
 	NodeCount int

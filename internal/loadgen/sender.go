@@ -165,7 +165,7 @@ func (r *runner) submitTransaction(ctx context.Context, transaction *protocol.Tr
 			wasInactive.CompareAndSwap(false, refusal.Code == protocol.RefusalFeatureNotActive)
 		}))
 	}
-	r.Client.SubmitAsync(ctx, transaction, func(receipt *protocol.Receipt, err error) {
+	r.selectClient(record).SubmitAsync(ctx, transaction, func(receipt *protocol.Receipt, err error) {
 		record.DoneMs, record.WasInactive = r.readClockMs(), wasInactive.Load()
 		record.setAnswer(receipt, err)
 		r.Progress.addOutcome(record.Outcome)
@@ -173,12 +173,28 @@ func (r *runner) submitTransaction(ctx context.Context, transaction *protocol.Tr
 	}, options...)
 }
 
+// isLightLine selects one line in 997, a prime, so that every client machine has some.
+func (r *runner) isLightLine(record *HistoryRecord) bool {
+	return r.LightClient != nil && record.Line%997 == 0 && record.Op != KindResubmit
+}
+
+func (r *runner) selectClient(record *HistoryRecord) Client {
+	switch {
+	case r.isLightLine(record):
+		return r.LightClient
+	case record.Op == KindResubmit && r.ResubmissionClient != nil:
+		return r.ResubmissionClient
+	default:
+		return r.Client
+	}
+}
+
 func (r *runner) writeHistory(submitted <-chan *batch, statistics *Statistics) error {
 	return writeLines(r.HistoryPath, func(encoder *json.Encoder) error {
 		for next := range submitted {
 			next.unanswered.Wait()
 			for index := range next.records {
-				statistics.addRecord(&next.records[index])
+				statistics.addRecord(&next.records[index], r.isLightLine(&next.records[index]))
 				if err := encoder.Encode(&next.records[index]); err != nil {
 					return err
 				}

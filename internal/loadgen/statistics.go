@@ -30,6 +30,8 @@ type Statistics struct {
 	// ExpectedRefusals are caused by the transaction's content, not by load or faults.
 	ExpectedRefusals Tally `json:"expected_refusals"`
 	Resubmissions    Tally `json:"resubmissions"`
+	// LightClient repeats the latencies of the lines that Config.LightClient sent.
+	LightClient Histogram `json:"light_client"`
 	// Lateness is the generator's own delay. It is part of every latency.
 	Lateness Histogram `json:"lateness"`
 	// Phases and Seconds divide Transactions by scheduled send time.
@@ -56,11 +58,14 @@ func isExpectedRefusal(record *HistoryRecord) bool {
 	}
 }
 
-func (s *Statistics) addRecord(record *HistoryRecord) {
+func (s *Statistics) addRecord(record *HistoryRecord, isLight bool) {
 	s.Lateness.addSample(record.LatenessMs, finePrecisionBits)
 	latencyMs := record.DoneMs - record.AtMs
 	if !record.HasReceipt() && !isExpectedRefusal(record) {
 		latencyMs = infiniteLatency
+	}
+	if isLight {
+		s.LightClient.addSample(latencyMs, finePrecisionBits)
 	}
 	switch {
 	case record.Op == KindResubmit:
@@ -106,6 +111,7 @@ func (s *Statistics) Merge(other *Statistics) {
 	s.Transactions.merge(other.Transactions)
 	s.ExpectedRefusals.merge(other.ExpectedRefusals)
 	s.Resubmissions.merge(other.Resubmissions)
+	s.LightClient.Merge(other.LightClient)
 	s.Lateness.Merge(other.Lateness)
 	for index, phase := range other.Phases {
 		if index == len(s.Phases) {
@@ -137,6 +143,7 @@ type Summary struct {
 	ExpectedRefusals TallySummary   `json:"expected_refusals"`
 	Resubmissions    TallySummary   `json:"resubmissions"`
 	Lateness         Percentiles    `json:"lateness_ms"`
+	LightClient      Percentiles    `json:"light_client_latency_ms,omitzero"`
 	Phases           []PhaseSummary `json:"phases,omitempty"`
 	Seconds          []Percentiles  `json:"seconds,omitempty"`
 }
@@ -150,6 +157,7 @@ func (s *Statistics) Summarize() Summary {
 	summary := Summary{
 		TallySummary: s.Transactions.summarize(), ExpectedRefusals: s.ExpectedRefusals.summarize(),
 		Resubmissions: s.Resubmissions.summarize(), Lateness: s.Lateness.ComputePercentiles(),
+		LightClient: s.LightClient.ComputePercentiles(),
 	}
 	for _, phase := range s.Phases {
 		summary.Phases = append(summary.Phases, PhaseSummary{phase.Phase, phase.Latency.ComputePercentiles()})
