@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/api"
@@ -161,9 +162,14 @@ func TestConcurrencyLimitsAreEnforcedAndReleased(t *testing.T) {
 func TestRequestRateIsLimited(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, func(_ *config.API, limits *api.Limits) { limits.RequestsPerSecond = 1 })
-	var err error
-	for index := 0; index < 100 && err == nil; index++ {
-		_, err = f.service.GetGenesis(t.Context(), &nerovav1.GetGenesisRequest{})
+	// Requests within 2 s of the rate are delayed, so only concurrent ones are refused.
+	var group errgroup.Group
+	for range 100 {
+		group.Go(func() error {
+			_, err := f.service.GetGenesis(t.Context(), &nerovav1.GetGenesisRequest{})
+			return err
+		})
 	}
+	err := group.Wait()
 	requireRefusalDetail(t, protocol.RefusalOverloaded, err)
 }

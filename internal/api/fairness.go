@@ -1,8 +1,9 @@
 package api
 
 import (
-	"context"
 	"math"
+
+	"nerova.example/ledger/internal/node/nodeinfo"
 )
 
 const (
@@ -12,39 +13,40 @@ const (
 	shareNumerator, shareDenominator = 7, 8
 	// minShare entries always reach the node, which may already have their receipts.
 	minShare = 64
+	// A client is light while it has at most 1/lightClientDivisor of the mempool's
+	// entries. It then does not wait behind the backlog of the others.
+	lightClientDivisor = 16
 	// minBulkEntryCount is the size from which a batch waits for an admission slot.
 	minBulkEntryCount = 64
 )
 
-// poolReporter is a Backend that has a mempool.
-type poolReporter interface {
+// poolBackend is a Backend that has a mempool.
+type poolBackend interface {
 	// GetPoolOccupancy returns the number of pending transactions and its current limit.
 	GetPoolOccupancy() (count, limit int)
+	// SubmitWithPriority is Submit, optionally ahead of the pending transactions.
+	SubmitWithPriority(encoded [][]byte, deliver func([]nodeinfo.Outcome), hasPriority bool) (cancel func())
 }
 
 // computeShare returns the number of entries that a client may have in flight now.
-func computeShare(backend Backend, inFlightCount int) int {
-	pool, hasPool := backend.(poolReporter)
+func (t *tracker) computeShare(inFlightCount int) int {
+	pool, hasPool := t.backend.(poolBackend)
 	if !hasPool {
 		return math.MaxInt
 	}
 	pendingCount, limit := pool.GetPoolOccupancy()
-	otherClientsCount := max(0, pendingCount-inFlightCount)
-	return max(minShare, (limit-otherClientsCount)*shareNumerator/shareDenominator)
+	otherClientsCount := max(0, pendingCount+int(t.quota.reservedCount.Load())-inFlightCount)
+	return max(minShare, min(pendingCount, limit)/lightClientDivisor, (limit-otherClientsCount)*shareNumerator/shareDenominator)
 }
 
-// waitForRate reports whether the client's request rate admits another request.
-// It delays an excess request and also its refusal, which costs the node as much
-// as an answer and would only be repeated at once.
-func (q *quota) waitForRate(ctx context.Context) bool {
-	if q.requestRate.Allow() {
-		return true
+// submitTransactions gives priority to a light client if the mempool has a backlog.
+func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+	defer t.quota.reservedCount.Add(-int64(len(encoded)))
+	pool, hasPool := t.backend.(poolBackend)
+	if !hasPool {
+		return t.backend.Submit(encoded, deliver)
 	}
-	ctx, cancel := context.WithTimeout(ctx, overloadRetryDelay)
-	defer cancel()
-	if q.requestRate.Wait(ctx) == nil {
-		return true
-	}
-	<-ctx.Done()
-	return false
+	pendingCount, limit := pool.GetPoolOccupancy()
+	isLight := t.quota.inFlight.getUsedCount() <= pendingCount/lightClientDivisor
+	return pool.SubmitWithPriority(encoded, deliver, isLight && pendingCount >= limit/4)
 }

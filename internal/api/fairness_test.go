@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/api"
 	"nerova.example/ledger/internal/api/apitest"
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/node/nodeinfo"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
@@ -74,15 +75,24 @@ func TestEachClientHasItsOwnConnectionLimit(t *testing.T) {
 	apitest.WaitUntil(t, func() bool { return getStatus("first") == nil })
 }
 
-type boundedNode struct{ *apitest.Node }
+type boundedNode struct {
+	*apitest.Node
+	priorities chan bool
+}
 
 func (n boundedNode) GetPoolOccupancy() (count, limit int) { return n.CountPending(), 640 }
+
+func (n boundedNode) SubmitWithPriority(encoded [][]byte, deliver func([]nodeinfo.Outcome), hasPriority bool) func() {
+	n.priorities <- hasPriority
+	return n.Submit(encoded, deliver)
+}
 
 func TestOneClientCannotFillTheMempool(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
 	settings := config.API{TokensFile: createCredentials(t).TokensFile}
-	f.baseURL = "http://" + apitest.StartConfiguredServer(t, boundedNode{f.node}, settings, api.NewDefaultLimits()).Address
+	node := boundedNode{f.node, make(chan bool, 1)}
+	f.baseURL = "http://" + apitest.StartConfiguredServer(t, node, settings, api.NewDefaultLimits()).Address
 	for index, token := range []string{"first", "second"} {
 		call := f.openStream(f.newService(token))
 		require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(640)}))
@@ -90,5 +100,11 @@ func TestOneClientCannotFillTheMempool(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, protocol.RefusalOverloaded, outcomes.GetRefusals()[0].GetCode())
 		f.waitForPending([]int{560, 560 + 70}[index])
+		require.False(t, <-node.priorities)
+		if index == 0 {
+			require.NoError(t, f.openStream(f.newService("second")).Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(10)}))
+			require.True(t, <-node.priorities)
+			f.waitForPending(570)
+		}
 	}
 }

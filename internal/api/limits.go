@@ -2,6 +2,7 @@ package api
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,6 +24,8 @@ const (
 	// maxQueuedOutcomes is the number of unsent outcomes at which a Settle
 	// stream stops reading requests.
 	maxQueuedOutcomes = 1 << 16
+	// It also stops while the client has maxQueuedSize bytes waiting for admission.
+	maxQueuedSize = 64 << 20
 
 	defaultWaitTimeout = 30 * time.Second
 	maxWaitTimeout     = protocol.MaxValidityMs*time.Millisecond + time.Minute
@@ -53,6 +56,9 @@ type Limits struct {
 	// MaxParallelism bounds the large batches, and separately the statement pages,
 	// that the node works on at once. Further ones wait.
 	MaxParallelism int
+	// GetHeadroom returns the fraction, above 0 and up to 1, of the rates of reads and
+	// of unproductive entries that the node can afford now.
+	GetHeadroom func() float64
 	// MaxConnections is below the node's limit, which one client thus cannot reach.
 	MaxConnections int
 	// MaxUnauthenticated and MaxUnauthenticatedPerAddress bound the connections
@@ -73,6 +79,7 @@ func NewDefaultLimits() Limits {
 		MaxRequests: 1 << 14, MaxBlockStreams: 16,
 		// These two keep one client below about half of the node's CPU time.
 		RequestsPerSecond: 1500 * parallel.WorkerCount(), MaxParallelism: max(1, parallel.WorkerCount()/2),
+		GetHeadroom:    newHeadroomMeter().getHeadroom,
 		MaxConnections: maxConnections * 3 / 4, MaxUnauthenticated: maxConnections / 8, MaxUnauthenticatedPerAddress: 512,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
 		// Above the block interval, so that a busy stream needs no heartbeat.
@@ -84,16 +91,26 @@ func NewDefaultLimits() Limits {
 type quota struct {
 	inFlight, requests, blockStreams, connections allowance
 	admissionSlots, statementSlots                *semaphore.Weighted
-	requestRate                                   *rate.Limiter
+	// unproductiveRate counts microseconds of CPU time.
+	requestRate, readRate, unproductiveRate *rate.Limiter
+	getHeadroom                             func() float64
+	// reservedCount is the number of transactions that are in flight but not admitted yet.
+	reservedCount atomic.Int64
+	// queuedSize bounds the bytes of those that Settle streams have queued.
+	queuedSize *semaphore.Weighted
 }
 
 func newQuota(limits Limits) *quota {
+	unproductiveMicroseconds := limits.MaxParallelism * int(time.Second/time.Microsecond)
 	return &quota{
 		inFlight: allowance{limit: limits.MaxInFlight}, requests: allowance{limit: limits.MaxRequests},
 		blockStreams: allowance{limit: limits.MaxBlockStreams}, connections: allowance{limit: limits.MaxConnections},
-		admissionSlots: semaphore.NewWeighted(int64(limits.MaxParallelism)),
-		statementSlots: semaphore.NewWeighted(int64(limits.MaxParallelism)),
-		requestRate:    rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond),
+		admissionSlots:   semaphore.NewWeighted(int64(limits.MaxParallelism)),
+		statementSlots:   semaphore.NewWeighted(int64(limits.MaxParallelism)),
+		requestRate:      rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond),
+		readRate:         rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond),
+		unproductiveRate: rate.NewLimiter(rate.Limit(unproductiveMicroseconds), unproductiveMicroseconds),
+		getHeadroom:      limits.GetHeadroom, queuedSize: semaphore.NewWeighted(maxQueuedSize),
 	}
 }
 
@@ -114,6 +131,12 @@ func (a *allowance) acquireWithin(count int, computeLimit func(used int) int) (g
 	grantedCount = max(0, min(count, min(a.limit, computeLimit(a.used))-a.used))
 	a.used += grantedCount
 	return grantedCount
+}
+
+func (a *allowance) getUsedCount() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.used
 }
 
 func (a *allowance) release(count int) {

@@ -9,13 +9,19 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-type quotaKey struct{}
+type callKey struct{}
+
+// callState is what serveRequest attaches to the context of a call.
+type callState struct {
+	quota *quota
+	abort context.CancelCauseFunc
+}
+
+// abortCall ends the call of ctx with cause.
+func abortCall(ctx context.Context, cause error) { ctx.Value(callKey{}).(callState).abort(cause) }
 
 // getQuota returns the quota of the client that made the request of ctx.
-func getQuota(ctx context.Context) *quota {
-	clientQuota, _ := ctx.Value(quotaKey{}).(*quota) // serveRequest always sets it.
-	return clientQuota
-}
+func getQuota(ctx context.Context) *quota { return ctx.Value(callKey{}).(callState).quota }
 
 // serveRequest applies authentication and limits before any of the body is read.
 func (s *Server) serveRequest(w http.ResponseWriter, request *http.Request) {
@@ -33,7 +39,7 @@ func (s *Server) serveRequest(w http.ResponseWriter, request *http.Request) {
 	}
 	defer caller.quota.requests.release(1)
 
-	ctx, cancel := context.WithCancelCause(context.WithValue(request.Context(), quotaKey{}, caller.quota))
+	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	defer context.AfterFunc(caller.validity, func() { cancel(context.Cause(caller.validity)) })()
 	if request.URL.Path == nerovav1connect.LedgerServiceSettleProcedure && request.ProtoMajor == 2 {
@@ -41,7 +47,7 @@ func (s *Server) serveRequest(w http.ResponseWriter, request *http.Request) {
 		_ = writer.controller.SetReadDeadline(time.Time{}) // HTTP/2 never fails this call.
 		defer context.AfterFunc(ctx, func() { _ = request.Body.Close() })()
 	}
-	s.mux.ServeHTTP(writer, request.WithContext(ctx))
+	s.mux.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, callKey{}, callState{caller.quota, cancel})))
 }
 
 func (s *Server) admitRequest(request *http.Request) (*credential, error) {
@@ -55,9 +61,9 @@ func (s *Server) admitRequest(request *http.Request) (*credential, error) {
 		return nil, newRefusalError(newOverloadRefusal(s.limits.MaxConnections, "connections"))
 	case caller.quota.requests.acquire(1) == 0:
 		return nil, newRefusalError(newOverloadRefusal(s.limits.MaxRequests, "concurrent requests"))
-	case !caller.quota.waitForRate(request.Context()):
+	case !caller.quota.waitForRate(request):
 		caller.quota.requests.release(1)
-		return nil, newRefusalError(newOverloadRefusal(s.limits.RequestsPerSecond, "requests per second"))
+		return nil, newRefusalError(newOverloadRefusal(s.limits.RequestsPerSecond, "requests per second, or the lower one for reads at a busy node"))
 	default:
 		return caller, nil
 	}

@@ -16,8 +16,9 @@ const minHeartbeatInterval = 2 * time.Millisecond
 
 type settleCall = connect.BidiStream[nerovav1.SettleRequest, nerovav1.SettleResponse]
 
-// settleStream is one Settle call. The handler's goroutine receives requests
-// and a second one sends responses, so admission never delays a receipt.
+// settleStream is one Settle call. The handler's goroutine receives requests, a
+// second one admits them and a third sends responses, so admission delays neither
+// a receipt nor the refusal of excess load.
 type settleStream struct {
 	service *service
 	call    *settleCall
@@ -36,7 +37,7 @@ type settleStream struct {
 // Settle implements nerovav1connect.LedgerServiceHandler.
 func (s *service) Settle(ctx context.Context, call *settleCall) error {
 	stream := &settleStream{
-		service: s, call: call, entries: newTracker(s.backend, getQuota(ctx)), encoder: outcomeEncoder{backend: s.backend},
+		service: s, call: call, entries: s.newTracker(ctx), encoder: outcomeEncoder{backend: s.backend},
 		heartbeatRequested: make(chan struct{}, 1), responseSent: make(chan struct{}, 1),
 		requestsDone: make(chan struct{}), responsesDone: make(chan struct{}),
 	}
@@ -59,21 +60,33 @@ func (s *service) Settle(ctx context.Context, call *settleCall) error {
 	return s.convertError(ctx, sendError)
 }
 
+// receiveRequests returns once every received request is admitted or abandoned.
 func (s *settleStream) receiveRequests(ctx context.Context) error {
+	queue := &admissionQueue{service: s.service, entries: s.entries}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer queue.worker.Wait()
 	for s.waitForQueueSpace() {
-		request, err := s.call.Receive()
-		if errors.Is(err, io.EOF) {
+		if err := s.receiveRequest(ctx, queue); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return err
-		}
-		if len(request.GetTransactions())+len(request.GetTransactionIds()) == 0 {
-			sendSignal(s.heartbeatRequested)
-		} else if err := s.entries.addEntries(ctx, request.GetTransactions(), request.GetTransactionIds()); err != nil {
+			cancel()
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *settleStream) receiveRequest(ctx context.Context, queue *admissionQueue) error {
+	request, err := s.call.Receive()
+	if err != nil {
+		return err
+	}
+	if len(request.GetTransactions())+len(request.GetTransactionIds()) == 0 {
+		sendSignal(s.heartbeatRequested)
+		return nil
+	}
+	return queue.addRequest(ctx, request)
 }
 
 // waitForQueueSpace applies backpressure to a client that does not read. It

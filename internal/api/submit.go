@@ -61,9 +61,13 @@ func (s *service) WaitForReceipts(ctx context.Context, request *nerovav1.WaitFor
 // waitForOutcomes returns the outcomes that arrive before the timeout or the end
 // of ctx. The latter is no refusal, because the entries are already admitted.
 func (s *service) waitForOutcomes(ctx context.Context, transactions [][]byte, hexIDs []string, timeoutMs uint32) ([]entryOutcome, error) {
-	entries := newTracker(s.backend, getQuota(ctx))
+	entries := s.newTracker(ctx)
 	defer entries.close()
-	if err := entries.addEntries(ctx, transactions, hexIDs); err != nil {
+	reserved, err := entries.reserveEntries(ctx, transactions, hexIDs)
+	if err == nil {
+		err = entries.admitEntries(ctx, reserved)
+	}
+	if err != nil {
 		return nil, s.convertError(ctx, err)
 	}
 	timeout := cmp.Or(time.Duration(timeoutMs)*time.Millisecond, defaultWaitTimeout)

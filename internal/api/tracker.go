@@ -3,11 +3,9 @@ package api
 import (
 	"context"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/protocol"
 )
 
 // entryOutcome is an outcome that waits to be sent.
@@ -27,18 +25,19 @@ type subscription struct {
 	firstEntryIndex uint64
 	nodeHeight      uint64
 	pendingCount    int
-	cancel          func()
+	// answerCost sums estimateAnswerCost over the outcomes so far.
+	answerCost time.Duration
+	cancel     func()
 }
 
 // tracker holds the entries of one call until their outcomes are sent. The node
 // only appends to its queue, so a slow client never delays the node. Each entry
 // holds quota until its outcome leaves the queue, which bounds the queue.
 //
-// Only the call's handler goroutine may use addEntries and close.
+// One goroutine at a time may reserve entries, and one may admit them. close follows both.
 type tracker struct {
-	backend        Backend
-	inFlight       *allowance
-	admissionSlots *semaphore.Weighted
+	backend Backend
+	quota   *quota
 	// changed signals new outcomes, and the first pending entry.
 	changed        chan struct{}
 	nextEntryIndex uint64
@@ -50,60 +49,11 @@ type tracker struct {
 	heldCount     int
 }
 
-func newTracker(backend Backend, clientQuota *quota) *tracker {
+func (s *service) newTracker(ctx context.Context) *tracker {
 	return &tracker{
-		backend: backend, inFlight: &clientQuota.inFlight, admissionSlots: clientQuota.admissionSlots,
+		backend: s.backend, quota: getQuota(ctx),
 		changed: make(chan struct{}, 1), subscriptions: make(map[*subscription]struct{}),
 	}
-}
-
-// addEntries submits transactions and watches hexIDs.
-func (t *tracker) addEntries(ctx context.Context, transactions [][]byte, hexIDs []string) error {
-	if count := len(transactions) + len(hexIDs); count > maxBatchEntries {
-		return protocol.NewRefusal(protocol.RefusalOversized, "request has %d entries, maximum is %d", count, maxBatchEntries)
-	}
-	ids := make([]protocol.TransactionID, len(hexIDs))
-	for index, text := range hexIDs {
-		if err := ids[index].UnmarshalText([]byte(text)); err != nil {
-			return protocol.NewRefusal(protocol.RefusalMalformed, "transaction_ids[%d]: %v", index, err)
-		}
-	}
-	if len(transactions)+len(ids) >= minBulkEntryCount {
-		if err := t.admissionSlots.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer t.admissionSlots.Release(1)
-	}
-	subscribeEntries(t, transactions, t.backend.Submit)
-	subscribeEntries(t, ids, t.backend.Watch)
-	return nil
-}
-
-// subscribeEntries passes the entries that fit the quota to the backend and refuses the rest.
-func subscribeEntries[T any](t *tracker, entries []T, subscribe func([]T, func([]nodeinfo.Outcome)) func()) {
-	firstEntryIndex := t.nextEntryIndex
-	t.nextEntryIndex += uint64(len(entries))
-	limit := t.inFlight.limit
-	grantedCount := t.inFlight.acquireWithin(len(entries), func(used int) int {
-		limit = min(limit, computeShare(t.backend, used))
-		return limit
-	})
-	if grantedCount < len(entries) {
-		t.refuseEntries(firstEntryIndex+uint64(grantedCount), t.nextEntryIndex, limit)
-	}
-	if grantedCount == 0 {
-		return
-	}
-	added := &subscription{
-		firstEntryIndex: firstEntryIndex, nodeHeight: t.backend.GetLastHeader().Header.Height, pendingCount: grantedCount,
-	}
-	t.mutex.Lock()
-	t.heldCount += grantedCount
-	if t.subscriptions[added] = struct{}{}; len(t.subscriptions) == 1 {
-		sendSignal(t.changed)
-	}
-	t.mutex.Unlock()
-	added.cancel = subscribe(entries[:grantedCount], func(outcomes []nodeinfo.Outcome) { t.deliverOutcomes(added, outcomes) })
 }
 
 func (t *tracker) refuseEntries(startIndex, endIndex uint64, limit int) {
@@ -127,6 +77,7 @@ func (t *tracker) deliverOutcomes(source *subscription, outcomes []nodeinfo.Outc
 		})
 		if !outcome.IsDisputed {
 			source.pendingCount--
+			source.answerCost += estimateAnswerCost(outcome)
 		}
 	}
 	if source.pendingCount == 0 {
@@ -150,7 +101,7 @@ func (t *tracker) takeOutcomes(maxCount int) []entryOutcome {
 		}
 	}
 	t.heldCount -= releasedCount
-	t.inFlight.release(releasedCount)
+	t.quota.inFlight.release(releasedCount)
 	return outcomes
 }
 
@@ -165,7 +116,7 @@ func (t *tracker) close() {
 	t.mutex.Lock()
 	subscriptions := t.subscriptions
 	t.subscriptions, t.queue = nil, nil
-	t.inFlight.release(t.heldCount)
+	t.quota.inFlight.release(t.heldCount)
 	t.mutex.Unlock()
 	for pending := range subscriptions {
 		if pending.cancel != nil { // It is nil if the backend panicked.

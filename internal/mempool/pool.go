@@ -20,6 +20,8 @@ const (
 	// systemReserveSize is extra capacity for readiness signals and governance, so
 	// that client load cannot block an upgrade.
 	systemReserveSize = 4 << 20
+	// The admission limit over priorityDivisor is the number of transactions that can have priority.
+	priorityDivisor = 8
 )
 
 // ErrFull means that the pool is at its admission limit.
@@ -29,8 +31,8 @@ type entry struct {
 	transaction sigverify.Hinted
 	// forwardedHeight is the height by which the transaction is expected to
 	// commit, or zero if it must be forwarded.
-	forwardedHeight     uint64
-	isSystem, isRemoved bool
+	forwardedHeight                  uint64
+	isSystem, hasPriority, isRemoved bool
 }
 
 // Pool is a bounded queue of verified transactions in admission order. It is
@@ -41,6 +43,7 @@ type Pool struct {
 	queue          []*entry
 	size           int
 	admissionLimit int
+	priorityCount  int
 }
 
 // New returns an empty Pool.
@@ -51,13 +54,20 @@ func New() *Pool {
 // Add appends a transaction whose signatures are verified. Adding a pending ID
 // again succeeds and changes nothing. hints may be nil.
 func (p *Pool) Add(transaction *protocol.Transaction, hints sigverify.Hints) error {
+	return p.AddWithPriority(transaction, hints, false)
+}
+
+// AddWithPriority is Add, but a transaction with priority may exceed the admission
+// limit and is forwarded first. Priority is ignored once too many have it.
+func (p *Pool) AddWithPriority(transaction *protocol.Transaction, hints sigverify.Hints, hasPriority bool) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.entries[transaction.ID()] != nil {
 		return nil
 	}
 	size := p.size + len(transaction.Bytes())
-	hasCapacity := len(p.entries) < p.admissionLimit && size <= MaxSize
+	hasPriority = hasPriority && p.priorityCount < p.admissionLimit/priorityDivisor
+	hasCapacity := (hasPriority || len(p.entries) < p.admissionLimit) && size <= MaxSize
 	isSystem := rules.IsSystemTransaction(transaction)
 	if isSystem {
 		hasCapacity = size <= MaxSize+systemReserveSize
@@ -65,7 +75,10 @@ func (p *Pool) Add(transaction *protocol.Transaction, hints sigverify.Hints) err
 	if !hasCapacity {
 		return ErrFull
 	}
-	added := &entry{transaction: sigverify.Hinted{Transaction: transaction, Hints: hints}, isSystem: isSystem}
+	added := &entry{transaction: sigverify.Hinted{Transaction: transaction, Hints: hints}, isSystem: isSystem, hasPriority: hasPriority}
+	if hasPriority {
+		p.priorityCount++
+	}
 	p.entries[transaction.ID()] = added
 	p.queue = append(p.queue, added)
 	p.size = size
@@ -88,9 +101,14 @@ func (p *Pool) Len() int {
 
 // CountFreeSlots returns how many more transactions the pool would admit, so
 // that excess load can be refused before its signatures are checked.
-func (p *Pool) CountFreeSlots() int {
-	count, limit := p.GetOccupancy()
-	return max(0, limit-count)
+func (p *Pool) CountFreeSlots(hasPriority bool) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	count := max(0, p.admissionLimit-len(p.entries))
+	if hasPriority {
+		return max(count, p.admissionLimit/priorityDivisor-p.priorityCount)
+	}
+	return count
 }
 
 // GetOccupancy returns the number of pending transactions and the admission limit.
@@ -113,16 +131,22 @@ func (p *Pool) SetAdmissionLimit(limit int) {
 func (p *Pool) TakeUnforwarded(height uint64, maxCount int) (transactions sigverify.HintedList, backlogCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, pending := range p.queue {
-		switch {
-		case pending.forwardedHeight != 0:
-		case len(transactions) < maxCount || pending.isSystem:
-			pending.forwardedHeight = height
-			transactions = append(transactions, pending.transaction)
-		default:
-			backlogCount++
+	takeEntries := func(hasPriority bool) {
+		for _, pending := range p.queue {
+			switch {
+			case pending.forwardedHeight != 0 || pending.hasPriority != hasPriority:
+			case len(transactions) < maxCount || pending.isSystem:
+				pending.forwardedHeight = height
+				transactions = append(transactions, pending.transaction)
+			default:
+				backlogCount++
+			}
 		}
 	}
+	if p.priorityCount > 0 {
+		takeEntries(true)
+	}
+	takeEntries(false)
 	return transactions, backlogCount
 }
 
@@ -167,6 +191,9 @@ func (p *Pool) removeEntries(shouldRemove func(*entry) bool) {
 			return false
 		}
 		delete(p.entries, pending.transaction.ID())
+		if pending.hasPriority {
+			p.priorityCount--
+		}
 		p.size -= len(pending.transaction.Bytes())
 		return true
 	})

@@ -47,10 +47,26 @@ func TestFullPoolStillCarriesReadinessSignals(t *testing.T) {
 	pool := mempool.New()
 	pool.SetAdmissionLimit(1)
 	require.NoError(t, pool.Add(signOperation(t, transfer, 1), nil))
-	require.Zero(t, pool.CountFreeSlots())
+	require.Zero(t, pool.CountFreeSlots(false))
 	require.ErrorIs(t, pool.Add(signOperation(t, transfer, 1), nil), mempool.ErrFull)
 
 	signal := signOperation(t, protocol.Signal{Counter: 1}, 1)
 	require.NoError(t, pool.Add(signal, nil))
 	requireTaken(t, pool, 1, 0, 1, signal)
+}
+
+func TestPriorityIsBoundedAndPrecedesTheBacklog(t *testing.T) {
+	pool := mempool.New()
+	pool.SetAdmissionLimit(8)
+	for range 8 {
+		require.NoError(t, pool.Add(signOperation(t, transfer, 1), nil))
+	}
+	for height := range uint64(2) {
+		expected := signOperation(t, transfer, 1)
+		require.Equal(t, 1, pool.CountFreeSlots(true))
+		require.NoError(t, pool.AddWithPriority(expected, nil, true))
+		require.ErrorIs(t, pool.AddWithPriority(signOperation(t, transfer, 1), nil, true), mempool.ErrFull)
+		requireTaken(t, pool, height+1, 1, 8, expected)
+		pool.RemoveSettled([]protocol.Result{{ID: expected.ID()}}, 0)
+	}
 }

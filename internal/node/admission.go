@@ -7,6 +7,7 @@ import (
 
 	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/parallel"
 	"nerova.example/ledger/internal/rules"
 	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/protocol"
@@ -27,12 +28,17 @@ func (s *submission) isUndecided() bool { return s.Receipt == nil && s.Refusal =
 // block, receives one final outcome for each index; those known at once arrive
 // before Submit returns. cancel ends the delivery but withdraws no transaction.
 func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+	return n.SubmitWithPriority(encoded, deliver, false)
+}
+
+// SubmitWithPriority is Submit with the priority of mempool.Pool.AddWithPriority.
+func (n *Node) SubmitWithPriority(encoded [][]byte, deliver func([]nodeinfo.Outcome), hasPriority bool) (cancel func()) {
 	startedAt := time.Now()
 	head, view := n.chain.AcquireView()
 	defer view.Release()
-	submissions := n.decodeSubmissions(encoded, head)
+	submissions := n.decodeSubmissions(encoded, head, n.pool.CountFreeSlots(hasPriority))
 	n.checkSignatures(submissions)
-	n.addToPool(submissions, head, view)
+	n.addToPool(submissions, head, view, hasPriority)
 	n.metrics.observeStage(stageAdmission, time.Since(startedAt))
 	return n.awaitOutcomes(submissions, head, func(outcomes []nodeinfo.Outcome) {
 		n.metrics.latency.recordReceipts(outcomes, head.Header.Height, time.Since(startedAt))
@@ -52,7 +58,7 @@ func (n *Node) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outco
 }
 
 // decodeSubmissions applies every check that is cheaper than a signature check.
-func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head) []submission {
+func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head, freeCount int) []submission {
 	decode := func(data []byte) (*protocol.Transaction, error) { return n.chain.Registry().Decode(head.System, data) }
 	unavailable := n.checkAvailability()
 	if err := n.chain.Registry().CheckSupport(head.System); err != nil {
@@ -62,7 +68,7 @@ func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head) []submissio
 		// The rules of an old head prove nothing, but its receipts are final.
 		decode = protocol.DecodeTransaction
 	}
-	overloaded, freeCount := newOverloadedRefusal(head), n.pool.CountFreeSlots()
+	overloaded := newOverloadedRefusal(head)
 	submissions := make([]submission, len(encoded))
 	for index, data := range encoded {
 		entry := &submissions[index]
@@ -83,9 +89,33 @@ func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head) []submissio
 	return submissions
 }
 
+// signatureSlots bounds the concurrent signature checks of all clients, so that
+// their number does not reduce the CPU time of blocks. Waiters are served in order,
+// and small batches never wait for large ones.
+type signatureSlots struct{ small, large chan struct{} }
+
+func newSignatureSlots() signatureSlots {
+	count := max(1, parallel.WorkerCount()/2)
+	return signatureSlots{small: make(chan struct{}, count), large: make(chan struct{}, count)}
+}
+
+func (s signatureSlots) acquireSlot(transactionCount int) (release func()) {
+	const maxSmallCount = 64
+	slots := s.small
+	if transactionCount > maxSmallCount {
+		slots = s.large
+	}
+	slots <- struct{}{}
+	return func() { <-slots }
+}
+
 // checkSignatures also covers resubmissions, so that a wrongly signed copy is never acknowledged.
 func (n *Node) checkSignatures(submissions []submission) {
 	entries, transactions := selectSubmissions(submissions, func(entry *submission) bool { return entry.Refusal == nil })
+	if len(entries) == 0 {
+		return
+	}
+	defer n.signatureSlots.acquireSlot(len(entries))()
 	hints := make([]sigverify.Hints, len(entries))
 	for position, entry := range entries {
 		if entry.isUndecided() && !n.pool.Contains(entry.id) {
@@ -99,7 +129,7 @@ func (n *Node) checkSignatures(submissions []submission) {
 	}
 }
 
-func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules.StateReader) {
+func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules.StateReader, hasPriority bool) {
 	entries, transactions := selectSubmissions(submissions, (*submission).isUndecided)
 	if len(entries) == 0 {
 		return
@@ -115,7 +145,7 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 			entry.Refusal = convertToRefusal(err)
 		case refusals[position] != nil:
 			entry.Refusal = refusals[position]
-		case n.pool.Add(entry.transaction, entry.hints) != nil:
+		case n.pool.AddWithPriority(entry.transaction, entry.hints, hasPriority) != nil:
 			entry.Refusal = newOverloadedRefusal(head)
 		}
 	}

@@ -47,7 +47,8 @@ type Node struct {
 	receipts *receiptReader
 	metrics  *metrics
 	// deliveries carries outcomes from the event loop to the waiters.
-	deliveries chan func()
+	deliveries     chan func()
+	signatureSlots signatureSlots
 
 	snapshots   *snapshot.Server
 	maintenance maintenance
@@ -80,7 +81,7 @@ func Open(options Options) (*Node, error) {
 		logger: options.Logger, storage: storage, chain: storage.chain,
 		pool: mempool.New(), verifier: sigverify.New(), waiters: newWaiters(),
 		receipts: newReceiptReader(storage.chain.Log()), metrics: newMetrics(), loop: newEventLoop(),
-		deliveries: make(chan func(), deliveryQueueLength),
+		deliveries: make(chan func(), deliveryQueueLength), signatureSlots: newSignatureSlots(),
 	}
 	n.maintenance.options = options
 	n.availability.Store(&replica.Availability{Mode: nodeinfo.ModeStarting})

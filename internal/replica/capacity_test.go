@@ -23,7 +23,7 @@ func TestAdmissionLimitFallsUnderCongestionAndRecovers(t *testing.T) {
 		for range 10 {
 			r.updateAdmissionLimit(shareCount, leftBehindCount)
 		}
-		return pool.CountFreeSlots()
+		return pool.CountFreeSlots(false)
 	}
 
 	uncongestedLimit := commitFullBlocks(0)
