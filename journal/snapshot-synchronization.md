@@ -22,7 +22,27 @@ Chunks from several peers fit together only under one root.
 2. Serve the latest state and heal afterwards. By arithmetic, not measured: 400 GB is about 200,000 chunks, and 6,000 uniform writes a second touch them in about half a minute, against 50 chunks a second of download. It never converges.
 3. The receiver leases a height two blocks ahead at up to 16 peers (chosen). It costs nothing when nobody synchronizes, and 1.9 s at the start with 1 s blocks. If the network has halted, it leases the head instead.
 
-The same arithmetic says that losing the root means starting again. Two mistakes in the first version would have lost it; we found both by reading. Lease renewals shared a connection with up to 64 MB of queued chunks, so below about 20 MB/s they would time out and every source would seem gone. They now use the bulk lane. And any moment without a source abandoned the root; it is now kept if its sources have delivered anything. The test for that then showed the first chunk being fetched twice, because setting the same target again reset the list of missing subtrees.
+The same arithmetic says that a newer root shares no whole chunk with a lost one. Two mistakes in the first version would have lost it; we found both by reading. Lease renewals shared a connection with up to 64 MB of queued chunks, so below about 20 MB/s they would time out and every source would seem gone. They now use the bulk lane. And any moment without a source abandoned the root; it is now kept if its sources have delivered anything. The test for that then showed the first chunk being fetched twice, because setting the same target again reset the list of missing subtrees.
+
+## After the root is lost
+
+Every source drops the root if all restart, or if the receiver is away for 5 minutes. The download then started again, although most leaves were unchanged: by arithmetic, an hour of 6,000 uniform writes a second changes 15% of the leaves of 400 GB.
+
+| Option | Assessment |
+|---|---|
+| Leases that survive a restart | Covers one cause, and pins pages for a receiver that may never return. Not built. |
+| Digests of key ranges, as in rsync | Saves bytes, but the receiver still hashes and writes every chunk, and its CPU is the limit. Not built. |
+| The request lists the local leaves' hashes (chosen) | The receiver has them in its branches. It neither reads, hashes nor writes an equal leaf. |
+
+Moving 2 million balances (98 MB) to a newer root, in memory, on a loaded machine, one run each. The bytes include the requests; the times are wall time and noisy.
+
+| Changed balances | Whole chunks | With leaf hashes | Receiver's time | Sender's time |
+|---|---|---|---|---|
+| 300 | 96 MB | 3.6 MB | 850 to 36 ms | 184 to 275 ms |
+| 5,000 | 98 MB | 17 MB | 3,238 to 195 ms | 138 to 307 ms |
+| 100,000 | 98 MB | 96 MB | 513 to 669 ms | 103 to 274 ms |
+
+The sender still reads the whole chunk, and now hashes it again, so its throttle counts the omitted leaves. A first download lists no leaves and is unchanged.
 
 ## Conflicting histories
 

@@ -81,26 +81,40 @@ func (d *chunkDownload) fetchMissing(ctx context.Context) error {
 }
 
 func (d *chunkDownload) fetchChunk(ctx context.Context, prefix trie.Prefix) error {
+	d.importerMutex.Lock()
+	known, err := d.importer.ListLeaves(prefix, wire.MaxKnownLeaves)
+	d.importerMutex.Unlock()
+	if err != nil {
+		return err
+	}
 	return fetch[wire.Chunk]{
 		isSource: func(key protocol.PublicKey) bool { return d.survey.Load().hasSnapshot(key, d.height) },
 		buildRequest: func(id wire.RequestID) wire.Message {
-			return wire.ChunkRequest{RequestID: id, Height: d.height, Prefix: prefix}
+			return wire.ChunkRequest{RequestID: id, Height: d.height, Prefix: prefix, Known: known}
 		},
-		accept: func(reply wire.Chunk) error { return d.addChunk(prefix, reply.Chunk) },
+		accept: func(reply wire.Chunk) error { return d.addChunk(prefix, known, reply) },
 	}.run(ctx, &d.peerSet)
 }
 
-func (d *chunkDownload) addChunk(requested trie.Prefix, chunk *trie.Chunk) error {
+func (d *chunkDownload) addChunk(requested trie.Prefix, known []trie.KnownLeaf, reply wire.Chunk) error {
+	chunk := reply.Chunk
 	// Any other valid chunk would be accepted without progress.
 	if chunk.Prefix.Bits != requested.Bits || chunk.Prefix.Depth < requested.Depth {
 		return fmt.Errorf("%w: chunk has prefix %s, expected the start of %s", errInvalidReply, chunk.Prefix, requested)
 	}
-	if err := chunk.Verify(d.root); err != nil {
+	var omitted []trie.KnownLeaf
+	for index, leaf := range known {
+		if reply.Omitted.Contains(index) {
+			omitted = append(omitted, leaf)
+		}
+	}
+	subtrees, err := chunk.VerifyPartial(d.root, omitted)
+	if err != nil {
 		return fmt.Errorf("%w: %w", errInvalidReply, err)
 	}
 	d.importerMutex.Lock()
 	defer d.importerMutex.Unlock()
-	if err := d.importer.AddVerifiedChunk(chunk); err != nil {
+	if err := d.importer.AddVerifiedChunk(chunk, subtrees); err != nil {
 		return err
 	}
 	d.receivedSize += len(chunk.Entries)

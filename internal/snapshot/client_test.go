@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"testing"
@@ -125,7 +126,7 @@ func TestSnapshotCompletesAfterPowerLossAtEveryOperation(t *testing.T) {
 func TestSnapshotMovesToNewerRootAfterLosingItsSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		from, node := newCompleteSource(t, shortHistory, manyBalances), newReceiver(t, 0)
-		chunkCount := 0
+		chunkCount, droppedRoot := 0, from.Head().Header.StateRoot
 		require.NoError(t, node.synchronize(t, from, func(reply wire.Message) wire.Message {
 			chunk, isChunk := reply.(wire.Chunk)
 			if !isChunk {
@@ -134,12 +135,33 @@ func TestSnapshotMovesToNewerRootAfterLosingItsSource(t *testing.T) {
 			if chunkCount++; chunkCount == 2 {
 				require.NoError(t, from.generator.ExtendTo(t.Context(), shortHistory+1))
 			}
-			if chunk.Chunk.Verify(from.Head().Header.StateRoot) != nil {
+			if chunkCount >= 2 && chunk.Chunk.Verify(droppedRoot) == nil {
 				return wire.SnapshotRefusal{RequestID: chunk.RequestID}
 			}
 			return reply
 		}))
 		require.EqualValues(t, shortHistory+1, node.requireEqualHead(t, from).Head().Header.Height)
+	})
+}
+
+func TestNewerRootTransfersOnlyChangedLeaves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		from, node := newCompleteSource(t, shortHistory, manyBalances), newReceiver(t, 0)
+		receivedSize := 0
+		measureReplies := modifyReplies(func(reply *wire.Chunk) { receivedSize += len(reply.Chunk.Entries) })
+		require.NoError(t, node.synchronize(t, from, measureReplies))
+		require.NoError(t, from.generator.ExtendTo(t.Context(), 2*shortHistory))
+
+		receivedSize = 0
+		omitEveryLeaf := modifyReplies(func(reply *wire.Chunk) {
+			reply.Chunk.Entries, reply.Omitted = nil, bytes.Repeat([]byte{0xff}, wire.MaxKnownLeaves/8)
+		})
+		dropEntries := modifyReplies(func(reply *wire.Chunk) { reply.Chunk.Entries = nil })
+		require.ErrorIs(t, node.synchronize(t, from, omitEveryLeaf, dropEntries), context.DeadlineExceeded)
+		require.NoError(t, node.synchronize(t, from, measureReplies))
+		node.requireEqualHead(t, from)
+		require.Positive(t, receivedSize)
+		require.Less(t, receivedSize, 2*activeAccountCount*trie.MaxLeafSize)
 	})
 }
 

@@ -130,7 +130,12 @@ func (s *Server) readChunk(request wire.ChunkRequest) (wire.Message, int, error)
 	if err != nil {
 		return nil, 0, err
 	}
-	return wire.Chunk{RequestID: request.RequestID, Chunk: chunk}, len(chunk.Entries), nil
+	// The throttle also counts the omitted leaves, which were read and hashed.
+	reply, size := wire.Chunk{RequestID: request.RequestID, Chunk: chunk}, len(chunk.Entries)
+	for _, index := range chunk.OmitLeaves(request.Known) {
+		reply.Omitted.Add(index)
+	}
+	return reply, size, nil
 }
 
 func (s *Server) readRecord(request wire.RecordRequest) (wire.Message, int, error) {

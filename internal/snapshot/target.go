@@ -61,8 +61,8 @@ func (c *Client) isResumable(height uint64) bool {
 	return c.resumeHeight != nil && *c.resumeHeight == height
 }
 
-// findBestSnapshot prefers the interrupted target, because under load a newer
-// root shares few whole chunks with it. Otherwise it takes the most holders.
+// findBestSnapshot prefers the interrupted target, because a newer root needs
+// every chunk compared again. Otherwise it takes the most holders.
 func (c *Client) findBestSnapshot(result *survey) (best protocol.CertifiedHeader, bestCount int) {
 	log := c.config.Log
 	// A state below the log is useful only if the network has no later one.

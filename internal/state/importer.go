@@ -91,6 +91,32 @@ func (i *Importer) ListMissing(maxCount int) []trie.Prefix {
 	return slices.Clone(i.missing[:min(maxCount, len(i.missing))])
 }
 
+// ListLeaves returns the first maxCount non-empty local leaves under prefix. It reads only branches.
+func (i *Importer) ListLeaves(prefix trie.Prefix, maxCount int) ([]trie.KnownLeaf, error) {
+	reader := nodeReader{pages: &i.store.pages}
+	defer reader.releaseNodes()
+	var siblings []protocol.Hash
+	found, err := reader.findSubtree(i.store.latest.root, prefix, &siblings)
+	if err != nil || len(siblings) < prefix.Depth {
+		return nil, err
+	}
+	return reader.appendLeaves(nil, found, prefix, maxCount)
+}
+
+func (r *nodeReader) appendLeaves(leaves []trie.KnownLeaf, s subtree, prefix trie.Prefix, maxCount int) ([]trie.KnownLeaf, error) {
+	if s.isLeaf() {
+		if hash := s.computeHash(); hash != emptyChild.hash {
+			leaves = append(leaves, trie.KnownLeaf{Prefix: prefix, Hash: hash})
+		}
+		return leaves, nil
+	}
+	halves, err := r.loadHalves(s)
+	for bit := 0; bit < len(halves) && err == nil && len(leaves) < maxCount; bit++ {
+		leaves, err = r.appendLeaves(leaves, halves[bit], prefix.AppendBit(bit), maxCount)
+	}
+	return leaves, err
+}
+
 // IsComplete reports whether the contents equal the target.
 func (i *Importer) IsComplete() bool { return i.hasTarget && len(i.missing) == 0 }
 
@@ -109,15 +135,17 @@ func (i *Importer) GetProgress() float64 {
 // AddChunk verifies and stores chunk. It ignores a valid chunk that is not missing.
 // After an error that matches trie.ErrInvalidProof, the importer is unchanged.
 func (i *Importer) AddChunk(chunk *trie.Chunk) error {
-	if err := chunk.Verify(i.root); err != nil {
+	subtrees, err := chunk.VerifyPartial(i.root, nil)
+	if err != nil {
 		return err
 	}
-	return i.AddVerifiedChunk(chunk)
+	return i.AddVerifiedChunk(chunk, subtrees)
 }
 
 // AddVerifiedChunk is AddChunk for a chunk that the caller has verified against the
-// target's root, which it can do on other goroutines.
-func (i *Importer) AddVerifiedChunk(chunk *trie.Chunk) error {
+// target's root, which it can do on other goroutines. subtrees is the result of
+// VerifyPartial, with omitted leaves from ListLeaves.
+func (i *Importer) AddVerifiedChunk(chunk *trie.Chunk, subtrees []trie.Subtree) error {
 	index := slices.IndexFunc(i.missing, func(prefix trie.Prefix) bool {
 		return prefix.Depth <= chunk.Prefix.Depth && prefix.Contains(&chunk.Prefix.Bits)
 	})
@@ -128,7 +156,11 @@ func (i *Importer) AddVerifiedChunk(chunk *trie.Chunk) error {
 	if err != nil {
 		return err
 	}
-	if err := i.store.commitEdit(edit{replacements: []replacement{{chunk.Prefix, chunk.Entries}}}); err != nil {
+	replacements := make([]replacement, len(subtrees))
+	for position, changed := range subtrees {
+		replacements[position] = replacement{changed.Prefix, changed.Entries}
+	}
+	if err := i.store.commitEdit(edit{replacements: replacements}); err != nil {
 		return err
 	}
 	i.missing = slices.Replace(i.missing, index, index+1, remaining...)

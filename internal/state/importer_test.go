@@ -17,16 +17,30 @@ import (
 func transferChunks(importer *Importer, source *View, maxCount int) (chunkCount int, err error) {
 	importer.SetTarget(source.Height(), source.Root())
 	for ; err == nil && chunkCount < maxCount && !importer.IsComplete(); chunkCount++ {
-		var chunk *trie.Chunk
 		missing := importer.ListMissing(3)
-		if chunk, err = source.ReadChunk(missing[chunkCount%len(missing)]); err == nil {
-			err = importer.AddChunk(chunk)
-		}
+		err = transferChunk(importer, source, missing[chunkCount%len(missing)])
 		if err == nil && chunkCount%3 == 2 {
 			err = importer.store.Checkpoint()
 		}
 	}
 	return chunkCount, err
+}
+
+func transferChunk(importer *Importer, source *View, prefix trie.Prefix) error {
+	known, listErr := importer.ListLeaves(prefix, 20)
+	chunk, readErr := source.ReadChunk(prefix)
+	if err := errors.Join(listErr, readErr); err != nil {
+		return err
+	}
+	var omitted []trie.KnownLeaf
+	for _, index := range chunk.OmitLeaves(known) {
+		omitted = append(omitted, known[index])
+	}
+	subtrees, err := chunk.VerifyPartial(source.Root(), omitted)
+	if err != nil {
+		return err
+	}
+	return importer.AddVerifiedChunk(chunk, subtrees)
 }
 
 func synchronize(fs vfs.FS, source *View, options Options) (chunkCount int, err error) {

@@ -9,7 +9,7 @@ import (
 // maxBitmapSize has a bit for every transaction that fits in the largest payload.
 const maxBitmapSize = 32 << 10
 
-// Bitmap is a set of transaction positions, least significant bit first.
+// Bitmap is a set of indexes, least significant bit first.
 type Bitmap []byte
 
 // Contains reports whether index is in the set.

@@ -88,11 +88,16 @@ func readSnapshotOffer(r *codec.Reader) Message {
 	}
 }
 
+// MaxKnownLeaves covers the pages of the largest chunk.
+const MaxKnownLeaves = trie.MaxChunkSize / 4096
+
 // ChunkRequest asks for the first chunk under Prefix of the retained state at Height.
 type ChunkRequest struct {
 	RequestID
 	Height uint64
 	Prefix trie.Prefix
+	// Known holds the sender's first leaves under Prefix, from another state.
+	Known []trie.KnownLeaf
 }
 
 // Kind implements Message.
@@ -103,16 +108,22 @@ func (m ChunkRequest) EncodeTo(w *codec.Writer) {
 	w.Uint64(uint64(m.RequestID))
 	w.Uint64(m.Height)
 	m.Prefix.EncodeTo(w)
+	codec.WriteList(w, m.Known)
 }
 
 func readChunkRequest(r *codec.Reader) Message {
-	return ChunkRequest{RequestID: RequestID(r.Uint64()), Height: r.Uint64(), Prefix: trie.ReadPrefix(r)}
+	return ChunkRequest{
+		RequestID: RequestID(r.Uint64()), Height: r.Uint64(), Prefix: trie.ReadPrefix(r),
+		Known: codec.ReadList(r, MaxKnownLeaves, protocol.HashSize, trie.ReadKnownLeaf),
+	}
 }
 
 // Chunk answers ChunkRequest.
 type Chunk struct {
 	RequestID
 	Chunk *trie.Chunk
+	// Omitted holds the indexes in ChunkRequest.Known of the leaves whose entries Chunk lacks.
+	Omitted Bitmap
 }
 
 // Kind implements Message.
@@ -122,10 +133,11 @@ func (Chunk) Kind() Kind { return KindChunk }
 func (m Chunk) EncodeTo(w *codec.Writer) {
 	w.Uint64(uint64(m.RequestID))
 	m.Chunk.EncodeTo(w)
+	w.Bytes(m.Omitted)
 }
 
 func readChunk(r *codec.Reader) Message {
-	return Chunk{RequestID: RequestID(r.Uint64()), Chunk: trie.ReadChunk(r)}
+	return Chunk{RequestID: RequestID(r.Uint64()), Chunk: trie.ReadChunk(r), Omitted: readBitmap(r)}
 }
 
 // RecordRequest asks for what the peer stores about a committed height.

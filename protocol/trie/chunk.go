@@ -34,6 +34,11 @@ func (c *Chunk) EncodeTo(w *codec.Writer) {
 // Verify checks that the state with the given root has exactly the chunk's
 // entries under the chunk's prefix.
 func (c *Chunk) Verify(root protocol.Hash) error {
+	_, err := c.VerifyPartial(root, nil)
+	return err
+}
+
+func (c *Chunk) validate() error {
 	if len(c.Siblings) != c.Prefix.Depth {
 		return fmt.Errorf("%w: chunk at depth %d has %d siblings", ErrInvalidProof, c.Prefix.Depth, len(c.Siblings))
 	}
@@ -43,5 +48,5 @@ func (c *Chunk) Verify(root protocol.Hash) error {
 	if _, inside, _ := c.Entries.Partition(c.Prefix); len(inside) != len(c.Entries) {
 		return fmt.Errorf("%w: chunk has a key outside its prefix %s", ErrInvalidProof, c.Prefix)
 	}
-	return verifyPath(root, &c.Prefix.Bits, ComputeSubtreeHash(c.Entries, c.Prefix.Depth), c.Siblings)
+	return nil
 }
