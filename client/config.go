@@ -81,6 +81,9 @@ func (c *Config) validate() error {
 // computeBackoff returns the delay before an endpoint that failed is tried again.
 func (c *Config) computeBackoff() time.Duration { return c.HedgeDelay / 4 }
 
+// computeProbeDelay returns how long a node may deliver nothing before the idle ones are probed.
+func (c *Config) computeProbeDelay() time.Duration { return c.HedgeDelay * 3 / 4 }
+
 // computeCallTimeout returns the time that one endpoint has to answer a call,
 // which may include connecting.
 func (c *Config) computeCallTimeout() time.Duration { return 2 * c.HedgeDelay }

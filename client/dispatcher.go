@@ -30,6 +30,9 @@ type submission struct {
 	// submission waits for retryAt and for a usable endpoint.
 	attempts []*attempt
 	retryAt  time.Time
+	// These hold the first attempt, so that nothing is allocated under the mutex.
+	firstAttempt  attempt
+	attemptsArray [1]*attempt
 	// hasUnansweredCopy means that a node may have admitted a copy whose outcome
 	// it will not report. That copy may commit until the expiry.
 	hasUnansweredCopy bool
@@ -72,6 +75,12 @@ type attempt struct {
 	isHedged bool
 }
 
+type completion struct {
+	done    func(*protocol.Receipt, error)
+	receipt *protocol.Receipt
+	err     error
+}
+
 // dispatcher routes submissions to streams. One mutex guards the dispatcher,
 // its submissions, endpoints and streams; I/O, verification and callbacks run
 // outside it.
@@ -94,8 +103,9 @@ type dispatcher struct {
 	// endpoint, have a withheld refusal or are overdue. Only a response advances the others.
 	delayed            map[*submission]struct{}
 	deadlinesCheckedAt time.Time
-	// callbacks run at the next unlock.
-	callbacks []func()
+	// callbacks and then completions run at the next unlock.
+	callbacks   []func()
+	completions []completion
 	// cursor is the index of the endpoint that was last considered as a substitute.
 	cursor int
 	// exhaustedAt is when a search last found no healthy endpoint. It saves
@@ -115,11 +125,14 @@ func newDispatcher(ctx context.Context, config *Config, endpoints []*endpoint, v
 }
 
 func (d *dispatcher) unlock() {
-	callbacks := d.callbacks
-	d.callbacks = nil
+	callbacks, completions := d.callbacks, d.completions
+	d.callbacks, d.completions = nil, nil
 	d.mutex.Unlock()
 	for _, callback := range callbacks {
 		callback()
+	}
+	for _, c := range completions {
+		c.done(c.receipt, c.err)
 	}
 }
 
@@ -159,7 +172,7 @@ func (d *dispatcher) finishSubmission(s *submission, receipt *protocol.Receipt, 
 	for len(s.attempts) > 0 {
 		s.attempts[0].remove()
 	}
-	d.callbacks = append(d.callbacks, func() { s.done(receipt, err) })
+	d.completions = append(d.completions, completion{s.done, receipt, err})
 }
 
 // finishWithUnknownOutcome does not wrap a refusal, which callers would
@@ -181,7 +194,13 @@ func (d *dispatcher) addAttempt(s *submission, now time.Time) bool {
 	if e.stream == nil {
 		d.openStream(e)
 	}
-	a := &attempt{submission: s, stream: e.stream, queuedAt: now}
+	a := &s.firstAttempt
+	if a.stream == nil {
+		s.attempts = s.attemptsArray[:0]
+	} else {
+		a = new(attempt)
+	}
+	*a = attempt{submission: s, stream: e.stream, queuedAt: now}
 	s.attempts = append(s.attempts, a)
 	e.stream.enqueueAttempt(a)
 	return true

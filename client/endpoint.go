@@ -45,12 +45,7 @@ func (d *dispatcher) checkEndpoint(e *endpoint, now time.Time) bool {
 		return !now.Before(e.overloadedUntil)
 	}
 	if !now.Before(e.recoverAt) && now.Sub(e.probedAt) >= d.config.computeBackoff() {
-		e.probedAt = now
-		if e.stream == nil {
-			d.openStream(e)
-		} else {
-			e.stream.requestHeartbeat()
-		}
+		d.probeEndpoint(e, now)
 	}
 	return false
 }
@@ -70,8 +65,11 @@ func (d *dispatcher) selectEndpoint(s *submission, now time.Time) *endpoint {
 	case isUsable(preferred.substitute):
 		return preferred.substitute
 	}
-	if substitute := d.selectSubstitute(isUsable); substitute != nil {
-		preferred.substitute = substitute
+	if substitute := d.selectSubstitute(isUsable, now); substitute != nil {
+		// A second copy of one transaction is no reason to move all the others.
+		if preferred.substitute == nil || !d.checkEndpoint(preferred.substitute, now) {
+			preferred.substitute = substitute
+		}
 		return substitute
 	}
 	if !slices.ContainsFunc(d.endpoints, func(e *endpoint) bool { return d.checkEndpoint(e, now) }) {
@@ -80,10 +78,23 @@ func (d *dispatcher) selectEndpoint(s *submission, now time.Time) *endpoint {
 	return nil
 }
 
-// selectSubstitute returns one of the nearest usable nodes, or nil. A node in another
-// region would add its round trip to every transaction. Round-robin spreads the
-// traffic of several failed nodes.
-func (d *dispatcher) selectSubstitute(isUsable func(*endpoint) bool) *endpoint {
+// selectSubstitute returns a usable node, or nil. Nodes often fail together, and an
+// idle one fails unnoticed, so those that have just answered at the current height come first.
+func (d *dispatcher) selectSubstitute(isUsable func(*endpoint) bool, now time.Time) *endpoint {
+	verifiedHeight, _ := d.verifier.history.getProgress()
+	confirmed := d.selectNearest(func(e *endpoint) bool {
+		return e.stream != nil && now.Sub(e.stream.receivedAt) < d.config.computeProbeDelay() &&
+			e.stream.nodeHeight+1 >= verifiedHeight && isUsable(e)
+	})
+	if confirmed != nil {
+		return confirmed
+	}
+	return d.selectNearest(isUsable)
+}
+
+// selectNearest avoids nodes in other regions, which would add their round trip to
+// every transaction. Round-robin spreads the traffic of several failed nodes.
+func (d *dispatcher) selectNearest(isUsable func(*endpoint) bool) *endpoint {
 	const roundTripTolerance = 10 * time.Millisecond
 	var nearest *endpoint
 	for offset, firstIndex := 0, d.cursor+1; offset < len(d.endpoints); offset++ {
@@ -94,6 +105,23 @@ func (d *dispatcher) selectSubstitute(isUsable func(*endpoint) bool) *endpoint {
 		}
 	}
 	return nearest
+}
+
+// probeIdleEndpoints requests heartbeats, so that a substitute is confirmed when one is needed.
+func (d *dispatcher) probeIdleEndpoints(now time.Time) {
+	for _, e := range d.endpoints {
+		if e.failure == nil && (e.stream == nil || e.stream.attemptCount == 0) && now.Sub(e.probedAt) >= d.config.HedgeDelay/2 {
+			d.probeEndpoint(e, now)
+		}
+	}
+}
+
+func (d *dispatcher) probeEndpoint(e *endpoint, now time.Time) {
+	if e.probedAt = now; e.stream == nil {
+		d.openStream(e)
+	} else {
+		e.stream.requestHeartbeat()
+	}
 }
 
 // listCandidates returns the nodes that a request may use.

@@ -19,6 +19,9 @@ const (
 	// node that delivered no receipt is stalled. The first may have been
 	// proposed before the transaction arrived.
 	maxMissedBlocks = 2
+	// An overloaded node holds several blocks of other clients' transactions, and
+	// second copies would add to the overload.
+	maxMissedBlocksInOverload = 12
 	// maxUnbudgetedCopies stops a transaction that no node can commit, such as
 	// a disputed one, from spreading to every node.
 	maxUnbudgetedCopies = 3
@@ -43,10 +46,16 @@ func (d *dispatcher) handleTick() {
 	d.mutex.Lock()
 	defer d.unlock()
 	now := time.Now()
+	mayNeedSubstitute := false
 	for _, e := range d.endpoints {
-		if e.stream != nil {
-			d.checkStream(e.stream, now)
+		if stream := e.stream; stream != nil {
+			isSlow := e.failure == nil && stream.attemptCount > 0 && now.Sub(stream.progressAt) >= d.config.computeProbeDelay()
+			mayNeedSubstitute = mayNeedSubstitute || isSlow
+			d.checkStream(stream, now)
 		}
+	}
+	if mayNeedSubstitute {
+		d.probeIdleEndpoints(now)
 	}
 	d.checkDeadlines(now)
 	hedgeBudget := hedgesPerTick
@@ -118,12 +127,16 @@ func (d *dispatcher) diagnoseStall(stream *settleStream, now time.Time) error {
 		return nil
 	}
 	_, advanceCount := d.verifier.history.getProgress()
+	missedBlockLimit := uint64(maxMissedBlocks)
+	if now.Sub(stream.overloadedAt) < d.config.RetryTimeout {
+		missedBlockLimit = maxMissedBlocksInOverload
+	}
 	switch {
 	case now.Sub(stream.receivedAt) >= d.config.HedgeDelay:
 		return fmt.Errorf("no response for %s", d.config.HedgeDelay)
 	case stream.unavailability != nil:
 		return stream.unavailability
-	case len(d.endpoints) > 1 && advanceCount-stream.advanceCountAtProgress >= maxMissedBlocks:
+	case len(d.endpoints) > 1 && advanceCount-stream.advanceCountAtProgress >= missedBlockLimit:
 		return fmt.Errorf("no receipt for %s while blocks committed", d.config.HedgeDelay)
 	default:
 		return nil

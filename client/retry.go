@@ -96,6 +96,7 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 	case refusal.Code == protocol.RefusalUnknown || refusal.Code == protocol.RefusalPruned:
 		s.excluded = append(s.excluded, e)
 	case refusal.Code == protocol.RefusalOverloaded:
+		a.stream.overloadedAt = now
 		d.handleOverload(s, e, refusal, now)
 	case refusal.Code == protocol.RefusalUnavailable:
 		e.markUnhealthy(e.wrapError(refusal), now.Add(d.config.computeBackoff()))

@@ -239,3 +239,19 @@ func TestSubstituteIsTheNearestNode(t *testing.T) {
 	submitAll(t.Context(), ledger, c.SignTransfers(1))
 	c.waitForPending(nearestIndex, 1)
 }
+
+func TestSubstituteIsNotAnIdleNodeThatAlsoFailed(t *testing.T) {
+	t.Parallel()
+	const nodeCount, healthyIndex = 8, 5
+	c := newCluster(t, nodeCount)
+	ledger := c.newClient(Config{HedgeDelay: 4 * time.Second})
+	require.NoError(t, ledger.Connect(t.Context()))
+	for index, server := range c.servers {
+		server.IsPaused.Store(index != healthyIndex)
+	}
+	submitAll(t.Context(), ledger, c.SignTransfers(1))
+	c.waitForPending(healthyIndex, 1)
+	ledger.dispatcher.mutex.Lock()
+	defer ledger.dispatcher.unlock()
+	require.Len(t, slices.Collect(ledger.dispatcher.iterateSubmissions)[0].attempts, 2)
+}

@@ -52,6 +52,9 @@ type settleStream struct {
 	repeatCount       uint64
 	isHeartbeatNeeded bool
 	receivedAt        time.Time
+	// nodeHeight is the height of the latest heartbeat or, if higher, receipt.
+	nodeHeight   uint64
+	overloadedAt time.Time
 	// progressAt is when the stream last became busy or delivered a receipt.
 	progressAt             time.Time
 	advanceCountAtProgress uint64

@@ -97,6 +97,9 @@ func (s *settleStream) updateBlock(ctx context.Context, group *nerovav1.BlockRec
 
 func (s *settleStream) applyAnswers(answers []entryAnswer, now time.Time) error {
 	d := s.dispatcher
+	if s.block != nil {
+		s.nodeHeight = max(s.nodeHeight, s.block.Header.Height)
+	}
 	hasProgress := false
 	for _, answer := range answers {
 		a := s.sent[answer.entryIndex]
@@ -143,6 +146,7 @@ func (s *settleStream) applyHeartbeat(heartbeat *nerovav1.Heartbeat, now time.Ti
 	if err := d.verifier.checkGenesis(heartbeat.GetGenesisHash()); err != nil {
 		return err
 	}
+	s.nodeHeight = heartbeat.GetHeight()
 	verifiedHeight, _ := d.verifier.history.getProgress()
 	switch {
 	case heartbeat.GetUnavailableReason() != "":
