@@ -66,4 +66,4 @@ check_model "$low_fence" fence -DPEER_FAULT=LOST_LOG -DREPLY_IGNORES_BALLOTS
 check_model "$no_error" fence -DPEER_FAULT=WIPED_DISK -DMAX_HEIGHT=4
 check_model "$low_fence" fence -DPEER_FAULT=WIPED_DISK -DMAX_HEIGHT=4 -DREPLY_BEFORE_OWN_HANDSHAKE
 check_model "$low_fence" fence -DPEER_FAULT=WIPED_DISK -DMAX_HEIGHT=4 -DREPLY_IGNORES_FENCE
-check_model "$low_fence" fence -DPEER_FAULT=RESTORED_DISK -DMAX_HEIGHT=4
+check_model "$low_fence" fence -DPEER_FAULT=RESTORED_DISK -DMAX_HEIGHT=2

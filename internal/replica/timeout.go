@@ -46,7 +46,7 @@ func (r *Replica) isRoundOver() bool {
 
 func (h *height) computeBaseTimeout() time.Duration {
 	timeout := roundTimeout
-	if !h.round.isClosed && h.machine.Step() == 0 && !consensus.IsLeaderless(h.machine.Round()) {
+	if !h.round.isClosed && h.machine.Step() < protocol.VotePrevote && !consensus.IsLeaderless(h.machine.Round()) {
 		timeout = proposalTimeout
 	} else if h.machine.Round() == 0 {
 		timeout += firstRoundAllowance

@@ -33,6 +33,7 @@ var faults = []fault{
 	newHostFault("wiped_disk", wipeDisk),
 	newHostFault("downgrade", downgradeRelease),
 	{"restored_disk", restoreDisks},
+	{"high_latency", delayMessages},
 	{"vote_loss", dropVotes},
 	{"quorum_exchange", exchangeQuorum},
 	{"partition", partitionBothWays},
@@ -102,6 +103,20 @@ func reorderMessages(s *simulation, target *host, duration time.Duration) bool {
 func duplicateMessages(s *simulation, target *host, duration time.Duration) bool {
 	target.duplicatingUntil = s.now + duration
 	return true
+}
+
+// delayMessages slows the whole network, which raises the timeouts that later faults meet.
+func delayMessages(s *simulation, _ []*host, duration time.Duration) {
+	s.incrementCounter("fault/high_latency")
+	s.addLatency(s.random.drawDuration(0, maxMessageDelay), duration)
+}
+
+func (s *simulation) addLatency(latency, duration time.Duration) {
+	s.addedLatency = latency
+	s.scheduleAfter(duration, func() { s.addedLatency = 0 })
+	for _, target := range s.hosts {
+		target.markImpaired(s.now + duration + latency*11/10)
+	}
 }
 
 func dropVotes(s *simulation, _ []*host, duration time.Duration) {

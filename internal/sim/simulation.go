@@ -83,8 +83,9 @@ type simulation struct {
 	// voteLossPercents is indexed by vote type.
 	voteLossPercents [protocol.VoteTimeout + 1]uint64
 	voteLossUntil    time.Duration
-	// Only scenarios set these. addedLatency delays every message, and dropsMessage selects lost ones.
+	// addedLatency delays every message.
 	addedLatency time.Duration
+	// dropsMessage lets a scenario observe messages and select the lost ones.
 	dropsMessage func(source, destination *host, message wire.Message) bool
 	// verifier memoizes a pure function, so all processes share it to save CPU time.
 	verifier *sigverify.Verifier

@@ -56,13 +56,7 @@ func TestFailedNearQuorumLeavesTimeForTheLeaderlessRound(t *testing.T) {
 func newSlowScenario(t *testing.T, latency, recoveryAt time.Duration) *simulation {
 	t.Helper()
 	s := newScenario(t, 4, func(p *plan) { p.faultsEndAt = recoveryAt + 3*maxBlockGap })
-	s.scheduleAt(scenarioStart, func() {
-		s.addedLatency = latency
-		for _, target := range s.hosts {
-			target.markImpaired(recoveryAt + latency)
-		}
-	})
-	s.scheduleAt(recoveryAt, func() { s.addedLatency = 0 })
+	s.scheduleAt(scenarioStart, func() { s.addLatency(latency, recoveryAt-scenarioStart) })
 	return s
 }
 
