@@ -51,9 +51,9 @@ const (
 	maxPageCount = math.MaxUint32 - math.MaxUint8
 
 	// Free pages are what makes writes consecutive, so the file grows before pages
-	// are reused: by slackFactor times the live size, by maxSlackSize, or by the
+	// are reused: by the live size over slackLiveDivisor, by maxSlackSize, or by the
 	// free disk space over slackDiskDivisor, whichever is least.
-	slackFactor      = 2
+	slackLiveDivisor = 2
 	maxSlackSize     = 16 << 30
 	slackDiskDivisor = 4
 )
@@ -62,7 +62,7 @@ const (
 // returns to the first page.
 func computeTargetPageCount(liveSize, fileSize, availableSize int64) uint32 {
 	freeSize := min(availableSize, maxSlackSize*slackDiskDivisor) + fileSize - liveSize
-	slackSize := min(slackFactor*liveSize, maxSlackSize, freeSize/slackDiskDivisor)
+	slackSize := min(liveSize/slackLiveDivisor, maxSlackSize, freeSize/slackDiskDivisor)
 	return uint32(min(max(fileSize, liveSize+slackSize)/pageSize, maxPageCount))
 }
 

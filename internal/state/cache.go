@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"nerova.example/ledger/internal/offheap"
@@ -37,8 +38,8 @@ type pinnedNode struct {
 
 // nodeCache holds verified nodes of one page in frames outside the Go heap, and
 // evicts by the CLOCK algorithm. Every cached node can be rebuilt from the disk and
-// its parent, so nothing depends on a hit. Methods take batches, which share one
-// lock acquisition and overlap their CPU cache misses.
+// its parent, so nothing depends on a hit. Methods take up to maxWalkKeyCount nodes,
+// which share one lock acquisition and overlap their CPU cache misses.
 type nodeCache struct {
 	mutex sync.Mutex
 	frameTable
@@ -49,7 +50,8 @@ type nodeCache struct {
 	multiplier uint64
 	// usedCount counts the frames that were ever used, and pinnedCount those with a pin.
 	usedCount, pinnedCount, indexedCount int
-	firstFree, clockHand                 frameID
+	freeFrames                           []frameID
+	clockHand                            frameID
 	isPopulating, isClosed               bool
 	preloader
 }
@@ -91,14 +93,17 @@ func (c *nodeCache) findLink(key *cacheKey) *frameID {
 	return link
 }
 
-func (c *nodeCache) preloadChains(nodes []*pinnedNode) {
-	for _, pinned := range nodes {
-		c.preloadValue(byte(*c.getBucket(&pinned.key)))
+func (c *nodeCache) preloadChains(count int, getKey func(index int) *cacheKey) {
+	if c.indexedCount == 0 {
+		return
 	}
-	for _, pinned := range nodes {
-		if id := *c.getBucket(&pinned.key); id != 0 {
-			c.preloadValue(c.getHeader(id).key.hash[0] + byte(c.getHeader(id).hashesSize))
-		}
+	var heads [maxWalkKeyCount]frameID
+	for index := range count {
+		heads[index] = *c.getBucket(getKey(index))
+	}
+	for _, id := range heads[:count] {
+		header := c.getHeader(max(id, 1)) // A mispredicted branch would cancel the later loads.
+		c.preloadValue(header.key.hash[0] + byte(header.hashesSize))
 	}
 }
 
@@ -106,7 +111,7 @@ func (c *nodeCache) preloadChains(nodes []*pinnedNode) {
 func (c *nodeCache) pinCached(nodes []*pinnedNode) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.preloadChains(nodes)
+	c.preloadChains(len(nodes), func(index int) *cacheKey { return &nodes[index].key })
 	for _, pinned := range nodes {
 		if id := *c.findLink(&pinned.key); id != 0 {
 			header := c.pinFrame(id)
@@ -148,11 +153,12 @@ func (c *nodeCache) pinFrame(id frameID) *frameHeader {
 
 // takeFrame returns a frame that is neither indexed nor pinned, or zero.
 func (c *nodeCache) takeFrame() frameID {
-	switch id := c.firstFree; {
+	switch last := len(c.freeFrames) - 1; {
 	case c.isClosed:
 		return 0
-	case id != 0:
-		c.firstFree = c.getHeader(id).next
+	case last >= 0:
+		id := c.freeFrames[last]
+		c.freeFrames = c.freeFrames[:last]
 		return id
 	case c.usedCount < c.maxCount && (c.usedCount < c.capacity || c.addChunk(c.maxCount) != nil):
 		c.usedCount++
@@ -174,7 +180,7 @@ func (c *nodeCache) takeFrame() frameID {
 func (c *nodeCache) unpinNodes(nodes []*pinnedNode) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.preloadChains(nodes)
+	c.preloadChains(len(nodes), func(index int) *cacheKey { return &nodes[index].key })
 	for _, pinned := range nodes {
 		if pinned.shouldInsert && !c.isClosed {
 			c.insertNode(pinned)
@@ -224,10 +230,13 @@ func (c *nodeCache) unlinkFrame(link *frameID) frameID {
 }
 
 func (c *nodeCache) removeKeys(keys []cacheKey) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for index := range keys {
-		c.removeKey(&keys[index])
+	for batch := range slices.Chunk(keys, maxWalkKeyCount) {
+		c.mutex.Lock()
+		c.preloadChains(len(batch), func(index int) *cacheKey { return &batch[index] })
+		for index := range batch {
+			c.removeKey(&batch[index])
+		}
+		c.mutex.Unlock()
 	}
 }
 
@@ -239,7 +248,7 @@ func (c *nodeCache) removeKey(key *cacheKey) {
 
 func (c *nodeCache) freeIfUnused(id frameID) {
 	if header := c.getHeader(id); header.pinCount == 0 && !header.isIndexed {
-		header.next, c.firstFree = c.firstFree, id
+		c.freeFrames = append(c.freeFrames, id)
 	}
 }
 

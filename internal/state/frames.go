@@ -16,7 +16,7 @@ type frameID uint32
 // frameHeader has no pointers, so the garbage collector does not scan it.
 type frameHeader struct {
 	key cacheKey
-	// next continues the frame's hash chain, or the free list.
+	// next continues the frame's hash chain.
 	next                     frameID
 	pinCount                 int32
 	contentsSize, hashesSize uint16

@@ -30,6 +30,9 @@ type patcher struct {
 	// spares are empty frames for new leaves, of which the first spareCount are unused.
 	spares     []*pinnedNode
 	spareCount int
+
+	leafBuffer   [trie.MaxLeafSize]byte
+	hashesBuffer [trie.SegmentHashesSize]byte
 }
 
 // patch is the progress of staging one visited node.
@@ -59,6 +62,9 @@ func (s *stager) patchWalk(w *walker, minDepth int, results []*patchedChild) {
 	p.stager, p.walker, p.deltas, p.spareCount = s, w, p.deltas[:0], len(w.entries)
 	w.pages.leaves.pinEmpty(p.spares[:p.spareCount])
 	defer w.pages.leaves.unpinNodes(p.spares[:p.spareCount])
+	for index := range w.entries {
+		w.preloadBytes(w.entries[index].Value)
+	}
 
 	// The last tier is empty, and the stager builds the root, which can have no delta.
 	for tierIndex := len(w.tiers) - 1; tierIndex > 0; tierIndex-- {
@@ -118,20 +124,23 @@ func (p *patcher) patchLeaf(result *child, previous *pendingNode, writes []trie.
 	if *result = previous.child; len(added) == 0 {
 		return true
 	}
-	if p.shouldKeepDelta(result, len(delta), freeSize-len(added)) {
-		p.recordReplacedContents(result)
-		p.deltas, p.spareCount = deltas, p.spareCount-1
-		leaf := p.spares[p.spareCount]
-		leaf.fillPage(&previous.node)
-		leaf.applyOwnDelta(added)
-		result.hash, result.delta = leaf.hashLeaf(&previous.node), delta
-		leaf.key, leaf.shouldInsert = result.getCacheKey(), true
+	// Stores to a cold frame complete slowly, and hashing it would wait for them.
+	leaf := node{contents: append(p.leafBuffer[:0], previous.contents...), hashes: p.hashesBuffer[:]}
+	leaf.applyOwnDelta(added)
+	hash := leaf.hashLeaf(&previous.node)
+	if !p.shouldKeepDelta(result, len(delta), freeSize-len(added)) {
+		p.recordReplacedNode(result)
+		dirty := allocateNode(leaf.contents, size, len(leaf.hashes))
+		copy(dirty.hashes, leaf.hashes)
+		p.deltas, *result = deltas[:len(p.deltas)], p.newDirtyChild(dirty, hash, 0)
 		return true
 	}
-	p.recordReplacedNode(result)
-	leaf := allocateNode(previous.contents, size, computeSegmentHashesSize(size))
-	leaf.applyOwnDelta(added)
-	p.deltas, *result = deltas[:len(p.deltas)], p.newDirtyChild(leaf, leaf.hashLeaf(&previous.node), 0)
+	p.recordReplacedContents(result)
+	p.deltas, p.spareCount = deltas, p.spareCount-1
+	result.hash, result.delta = hash, delta
+	cached := p.spares[p.spareCount]
+	cached.key, cached.shouldInsert = result.getCacheKey(), true
+	cached.fillPage(&leaf)
 	return true
 }
 
