@@ -39,7 +39,7 @@ The first sketch wrote every expired bucket at once. After an outage of five min
 
 ## Misses and mistakes
 
-- The aim was 100 ns per absent ID. It is met (94 ns) when a block's expiries are close together, and missed (480 ns) when they are uniform over five minutes, presumably because each probe then misses the cache and the TLB. That is 19 ms for a block of 40,000. Probing in batches, so that the misses overlap, has not been tried.
+- The aim was 100 ns per absent ID. It is met (94 ns) when a block's expiries are close together, and missed (480 ns) when they are uniform over five minutes, presumably because each probe then misses the cache and the TLB. That is 19 ms for a block of 40,000. Lookups now read 64 home slots before they compare any, so that the misses overlap. On a dedicated machine that took uniform expiries from 304 and 409 ns to 141 and 139 ns, and gained nothing for close ones (66 and 88 ns before, 86 and 91 ns after). Insertions are not batched.
 - Rebuilding 12 million IDs at start takes 2.0 s, which is most of a 3 s restart budget; the same rate gives 0.15 s at 3,000 tx/s. In a profile, table growth and reading the results are each about a quarter of it. Presized tables and a reused buffer have not been tried.
 - The index was expected to dominate `Append`. In a profile of blocks of 40,000 transactions, `Append` takes 22 ms: 10 in `pwrite`, 8 in encoding and checksums, 2 in validation and under 3 in the tables.
 - The test that flips a bit in every byte of the files found that the full verification skipped record prefixes in sealed segments, where reads use the footer. It now checks them.

@@ -48,10 +48,38 @@ func (p *pendingIndex) insertID(id *protocol.TransactionID, location Location) {
 	target.insertEntry(newEntry(hashID(p.seed, id), location), p.runSize)
 }
 
-func (p *pendingIndex) appendCandidates(candidates []candidate, id *protocol.TransactionID, queryIndex int) []candidate {
-	if source := p.buckets[computeBucketNumber(id.ExpiryMs())]; source != nil {
-		for _, match := range source.findEntries(hashID(p.seed, id)) {
-			candidates = append(candidates, candidate{match.getLocation(source.referenceHeight), *id, queryIndex})
+// probeBatchSize is the number of lookups whose cache misses can overlap.
+const probeBatchSize = 64
+
+// probe is a lookup that has found its table but not yet read a slot.
+type probe struct {
+	source         *bucket
+	home           *entry
+	hash, homeHash uint64
+	queryIndex     int
+}
+
+func (p *pendingIndex) appendProbe(probes []probe, id *protocol.TransactionID, queryIndex int) []probe {
+	source := p.buckets[computeBucketNumber(id.ExpiryMs())]
+	if source == nil {
+		return probes
+	}
+	hash := hashID(p.seed, id)
+	leaf := source.findLeaf(hash)
+	return append(probes, probe{source: source, home: &leaf.slots[leaf.computeHomeIndex(hash)], hash: hash, queryIndex: queryIndex})
+}
+
+// appendCandidates first reads every home slot in a loop without branches, so that the reads overlap.
+func appendCandidates(candidates []candidate, probes []probe, getID func(index int) protocol.TransactionID) []candidate {
+	for index := range probes {
+		probes[index].homeHash = probes[index].home.getHash()
+	}
+	for _, probe := range probes {
+		if probe.homeHash == 0 || probe.homeHash > probe.hash {
+			continue
+		}
+		for _, match := range probe.source.findEntries(probe.hash) {
+			candidates = append(candidates, candidate{match.getLocation(probe.source.referenceHeight), getID(probe.queryIndex), probe.queryIndex})
 		}
 	}
 	return candidates

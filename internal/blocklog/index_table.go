@@ -82,10 +82,14 @@ func (t *table) findLeaf(hash uint64) *table {
 	return t
 }
 
+func (t *table) computeHomeIndex(hash uint64) int {
+	homeIndex, _ := bits.Mul64(t.alignHash(hash), uint64(t.capacity))
+	return int(homeIndex)
+}
+
 // findSlot returns the index at which the entries with hash start or would be inserted.
 func (t *table) findSlot(hash uint64) int {
-	homeIndex, _ := bits.Mul64(t.alignHash(hash), uint64(t.capacity))
-	index := int(homeIndex)
+	index := t.computeHomeIndex(hash)
 	// The subtraction turns the hash of an empty slot into the maximum.
 	for index < len(t.slots) && t.slots[index].getHash()-1 < hash-1 {
 		index++

@@ -108,3 +108,13 @@ func TestNeverExecutedRequiresWholeValidityWindow(t *testing.T) {
 	requireNeverExecuted(true, chain.timeMs-1)
 	requireNeverExecuted(false, chain.timeMs)
 }
+
+func TestFindExecutedCoversEveryProbeBatch(t *testing.T) {
+	log, record := openLog(t, memfs.New(), Options{}), newTestChain(t, 0).addBlock(1, 3*probeBatchSize, 0)
+	require.NoError(t, log.Append(record))
+	for count := range len(record.Transactions) + 1 {
+		executed, err := log.FindExecuted(record.Transactions[:count], 2)
+		require.NoError(t, err)
+		require.Len(t, executed, count)
+	}
+}

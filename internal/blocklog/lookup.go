@@ -82,14 +82,18 @@ func (l *Log) searchPendingIndex(
 	defer l.indexMutex.RUnlock()
 	v = l.view.Load()
 	firstPendingBucket := v.active.getLastSummary().firstPendingBucket
+	probes := make([]probe, 0, probeBatchSize)
 	for queryIndex := range count {
 		if id := getID(queryIndex); computeBucketNumber(id.ExpiryMs()) >= firstPendingBucket {
-			candidates = l.index.appendCandidates(candidates, &id, queryIndex)
+			probes = l.index.appendProbe(probes, &id, queryIndex)
 		} else {
 			expiredIndexes = append(expiredIndexes, queryIndex)
 		}
+		if len(probes) == probeBatchSize {
+			candidates, probes = appendCandidates(candidates, probes, getID), probes[:0]
+		}
 	}
-	return v, candidates, expiredIndexes
+	return v, appendCandidates(candidates, probes, getID), expiredIndexes
 }
 
 // confirmCandidates keeps the candidates whose location stores their ID, in order of height.
