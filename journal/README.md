@@ -26,7 +26,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [bare-quorum](bare-quorum.md): settling when every live validator is needed.
 - [cold-state](cold-state.md): direct I/O and the cost of a transfer on state larger than memory.
 - [block-execution](block-execution.md): parallel hashing around a serial core.
-- [signature-verification](signature-verification.md): ZIP-215 batches with merged and cached keys.
+- [signature-verification](signature-verification.md): ZIP-215 batches with decompression hints.
 - [memory-first-touch](memory-first-touch.md): populating the heap before a burst needs it.
 
 ## Network

@@ -34,7 +34,24 @@ The last change cannot help on one core, so the noise is at least as large as ev
 
 The goroutine was then removed, because the rules may use concurrency only through `internal/parallel`. The payload hash now runs beside the receipts tree; each was 7.6% of the profile.
 
-## Next steps
+## Two cores
 
-- Assigning slots through a Go map is 10% of the profile, and serial.
-- Decoding and key hashing are 28%, and prefetching has already done the same work. Keeping its instructions would take that off the critical path.
+`go test ./internal/chain -bench Block` decodes and prefetches 30,000 Zipf transfers, evicts the processor's caches and executes them. The machine is a dedicated one of the reference type. The state holds only the block's accounts, so its lookups are cheaper than a validator's. Times are medians of 21 blocks, in three alternating runs, and each row adds to the one above.
+
+| Change | Replay check and rules, ms | Allocations per transfer |
+|---|---|---|
+| Before | 53.9, 52.2, 43.1 | 4.1 |
+| Run the replay check beside the rules, and the header extension beside the payload hash | 45.1, 48.9, 37.3 | 4.1 |
+| `internal/hashset` instead of Go maps, for slots and duplicates | 33.9, 33.7, 32.9 | 4.1 |
+| One allocation for a decoded list | 32.3, 33.5, 39.7 | 3.1 |
+| Reuse the instructions and keys of the prefetch | 27.4, 26.1, 28.5 | 1.1 |
+
+That is 0.9 µs per transfer. The single allocation shortens decoding, not execution, by about 1 ms in 11.
+
+The prefetch attaches its result to the transaction, with the rules and the genesis under which it is valid. Passing prepared segments as an argument would keep `protocol.Transaction` free of that slot, but every path that selects or excludes transactions would have to carry them. The attachment adds up to 2 ms to the prefetch, and keeps about 200 bytes per transfer for as long as the transaction is in memory.
+
+About half of what remains is SHA-256 of effects, results, tree nodes and the payload, on both cores.
+
+## Profile-guided optimization
+
+Rejected. Built with a profile of the benchmarks themselves, the rules took 36 to 48 ms instead of 25 to 34, and the prefetch 27 to 41 ms instead of 16 to 20, in four alternating runs. Signatures went from 6.2 to 5.9 µs, which recovers a third of that loss. A whole node was not measured.

@@ -3,6 +3,7 @@ package sigverify
 import (
 	"sync"
 
+	"nerova.example/ledger/internal/parallel"
 	"nerova.example/ledger/protocol"
 )
 
@@ -10,6 +11,8 @@ const (
 	// minBatchSize is the number of signatures from which the sum of their
 	// equations is faster than individual verification.
 	minBatchSize = 5
+	// minIndividualRangeSize individual verifications outweigh starting a goroutine.
+	minIndividualRangeSize = 16
 	// Where more than one in denseInvalidPeriod signatures is invalid, bisection
 	// costs more than individual verification.
 	denseInvalidPeriod = 32
@@ -17,39 +20,44 @@ const (
 	minDenseInvalidCount = 4
 )
 
-// systemPool saves the allocation of 350 bytes for each signature and of the buckets.
+// systemPool saves the allocation of 350 bytes for each signature.
 var systemPool = sync.Pool{New: func() any { return new(equationSystem) }}
-
-// batch is the verification of some signatures of a call on one goroutine.
-type batch struct {
-	transactions protocol.Transactions
-	checks       []signatureCheck
-	system       *equationSystem
-	// invalidCount is the number of equations found unsatisfied so far.
-	invalidCount int
-}
 
 // verifyBatch sets isValid on each check whose signature is valid.
 func verifyBatch(transactions protocol.Transactions, hints []Hints, checks []signatureCheck) {
-	b := batch{transactions: transactions, checks: checks}
 	if len(checks) < minBatchSize {
 		for index := range checks {
-			b.verifyIndividually(&checks[index])
+			checks[index].verifyIndividually(transactions)
 		}
 		return
 	}
-	b.system = systemPool.Get().(*equationSystem)
-	defer systemPool.Put(b.system)
-	b.system.load(transactions, hints, checks)
-	if count := len(b.system.equations); count > 0 {
-		b.resolveRange(0, count, b.system.computeResidual(0, count))
+	system := systemPool.Get().(*equationSystem)
+	defer systemPool.Put(system)
+	system.loadChecks(transactions, hints, checks)
+	if count := len(system.equations); count > 0 {
+		search := bisection{transactions: transactions, checks: checks, system: system}
+		search.resolveRange(0, count, system.computeResidual(0, count))
 	}
 }
 
+func (c *signatureCheck) verifyIndividually(transactions protocol.Transactions) {
+	transaction, signerIndex := transactions[c.transactionIndex], int(c.signerIndex)
+	c.isValid = transaction.Signer(signerIndex).Verify(transaction.ID().Digest(), transaction.Signature(signerIndex))
+}
+
+// bisection is the search for the unsatisfied equations of a system, from first to last.
+type bisection struct {
+	transactions protocol.Transactions
+	checks       []signatureCheck
+	system       *equationSystem
+	// invalidCount is the number found so far.
+	invalidCount int
+}
+
 // resolveRange sets the results of the equations in [start, end), whose sum is
-// residual. It bisects a failed range, and obtains the residual of the second
+// residual. It halves a failed range, and obtains the residual of the second
 // half by a subtraction.
-func (b *batch) resolveRange(start, end int, residual pointSum) {
+func (b *bisection) resolveRange(start, end int, residual pointSum) {
 	equations := b.system.equations[start:end]
 	switch {
 	case residual.isIdentity():
@@ -57,9 +65,7 @@ func (b *batch) resolveRange(start, end int, residual pointSum) {
 			b.checks[equations[index].checkIndex].isValid = true
 		}
 	case len(equations) < 2*minBatchSize || b.areInvalidDense(end):
-		for index := range equations {
-			b.verifyIndividually(&b.checks[equations[index].checkIndex])
-		}
+		b.resolveIndividually(equations)
 	default:
 		middle := (start + end) / 2
 		firstResidual := b.system.computeResidual(start, middle)
@@ -71,14 +77,20 @@ func (b *batch) resolveRange(start, end int, residual pointSum) {
 
 // areInvalidDense counts the unresolved equations before end as valid, so a
 // sender who sorts a few invalid signatures first cannot disable the bisection.
-func (b *batch) areInvalidDense(end int) bool {
+func (b *bisection) areInvalidDense(end int) bool {
 	return b.invalidCount >= minDenseInvalidCount && b.invalidCount*denseInvalidPeriod > end
 }
 
-func (b *batch) verifyIndividually(check *signatureCheck) {
-	transaction, signerIndex := b.transactions[check.transactionIndex], int(check.signerIndex)
-	check.isValid = transaction.Signer(signerIndex).Verify(transaction.ID().Digest(), transaction.Signature(signerIndex))
-	if !check.isValid {
-		b.invalidCount++
+func (b *bisection) resolveIndividually(equations []equation) {
+	_ = parallel.ForEachRange(len(equations), minIndividualRangeSize, func(start, end int) error {
+		for index := start; index < end; index++ {
+			b.checks[equations[index].checkIndex].verifyIndividually(b.transactions)
+		}
+		return nil
+	})
+	for index := range equations {
+		if !b.checks[equations[index].checkIndex].isValid {
+			b.invalidCount++
+		}
 	}
 }

@@ -7,14 +7,18 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"nerova.example/ledger/internal/parallel"
 	"nerova.example/ledger/protocol"
 )
 
-// weightSize is the number of random bytes in the weight of an equation.
-const weightSize = 16
-
-// The cofactor of the curve is 8.
-const cofactorExponent = 3
+const (
+	// weightSize is the number of random bytes in the weight of an equation.
+	weightSize = 16
+	// The cofactor of the curve is 8.
+	cofactorExponent = 3
+	// Decoding minDecodingRangeSize signatures outweighs starting a goroutine.
+	minDecodingRangeSize = 256
+)
 
 var basePoint = func() (point affinePoint) {
 	point.decode(edwards25519.NewGeneratorPoint().Bytes(), nil)
@@ -32,6 +36,9 @@ type equation struct {
 	weightedResponse  edwards25519.Scalar // z·s
 	keyIndex          int32
 	checkIndex        int32
+	// startsKeyRun is set unless the equation shares the previous one's term of A.
+	startsKeyRun bool
+	isDecoded    bool
 }
 
 // equationSystem holds the equations of one batch. Its buffers are reused.
@@ -39,66 +46,81 @@ type equationSystem struct {
 	equations []equation
 	// commitments has [z]R for each equation.
 	commitments []term
-	// keys has one term for each run of adjacent equations with the same A.
-	keys       []term
-	weights    []byte
-	multiplier multiplier
+	// keys has one term for each run of adjacent equations with the same A. It
+	// costs twice as much as a commitment, because its scalar is twice as long.
+	keys []term
 }
 
-// load replaces the equations by those of checks. It omits a check whose key or
+// loadChecks replaces the equations by those of checks. It omits a check whose key or
 // signature cannot be decoded, which stays invalid without failing the batch.
-func (s *equationSystem) load(transactions protocol.Transactions, hints []Hints, checks []signatureCheck) {
-	s.equations = slices.Grow(s.equations[:0], len(checks))
-	s.commitments = slices.Grow(s.commitments[:0], len(checks))
-	s.keys = slices.Grow(s.keys[:0], len(checks))
-	s.weights = slices.Grow(s.weights[:0], len(checks)*weightSize)[:len(checks)*weightSize]
-	rand.Read(s.weights)
+func (s *equationSystem) loadChecks(transactions protocol.Transactions, hints []Hints, checks []signatureCheck) {
+	count := len(checks)
+	s.equations = slices.Grow(s.equations[:0], count)[:count]
+	s.commitments = slices.Grow(s.commitments[:0], count)[:count]
+	s.keys = slices.Grow(s.keys[:0], count)[:count]
+	_ = parallel.ForEachRange(count, minDecodingRangeSize, func(start, end int) error {
+		s.decodeRange(transactions, hints, checks, start, end)
+		return nil
+	})
 
-	var lastKey protocol.PublicKey
-	for index, check := range checks {
+	equationCount, keyCount := 0, 0
+	for index, equation := range s.equations {
+		if !equation.isDecoded {
+			continue
+		}
+		if equation.startsKeyRun {
+			s.keys[keyCount] = s.keys[index]
+			keyCount++
+		}
+		equation.keyIndex, equation.checkIndex = int32(keyCount-1), int32(index)
+		s.equations[equationCount], s.commitments[equationCount] = equation, s.commitments[index]
+		equationCount++
+	}
+	s.equations, s.commitments, s.keys = s.equations[:equationCount], s.commitments[:equationCount], s.keys[:keyCount]
+}
+
+// decodeRange stores the equation and the terms of each check in [start, end) at the check's index.
+func (s *equationSystem) decodeRange(transactions protocol.Transactions, hints []Hints, checks []signatureCheck, start, end int) {
+	weights := make([]byte, (end-start)*weightSize)
+	rand.Read(weights)
+	var previousKey protocol.PublicKey
+	hasPrevious := false
+	for index := start; index < end; index++ {
+		check, equation, commitment := checks[index], &s.equations[index], &s.commitments[index]
 		transaction, signerIndex := transactions[check.transactionIndex], int(check.signerIndex)
 		var commitmentHint, keyHint []byte
 		if hints != nil {
 			commitmentHint, keyHint = hints[check.transactionIndex].getSignerHints(signerIndex)
 		}
-		if key := transaction.Signer(signerIndex); len(s.keys) == 0 || key != lastKey {
-			var keyTerm term
-			if !keyTerm.point.decode(key[:], keyHint) {
-				continue
-			}
-			s.keys, lastKey = append(s.keys, keyTerm), key
+		key, signature := transaction.Signer(signerIndex), transaction.Signature(signerIndex)
+		var weight [scalarSize]byte
+		copy(weight[:weightSize], weights[(index-start)*weightSize:])
+		commitment.setScalar(weight)
+
+		equation.startsKeyRun = !hasPrevious || key != previousKey
+		equation.isDecoded = equation.setScalars(key, transaction.ID().Digest(), signature, weight) &&
+			commitment.point.decode(signature[:coordinateSize], commitmentHint) &&
+			(!equation.startsKeyRun || s.keys[index].point.decode(key[:], keyHint))
+		if equation.isDecoded {
+			previousKey, hasPrevious = key, true
 		}
-		s.appendEquation(index, lastKey, transaction.ID().Digest(), transaction.Signature(signerIndex), commitmentHint)
 	}
 }
 
-// appendEquation adds an equation for the last of s.keys, unless R is not a point or s is not reduced.
-func (s *equationSystem) appendEquation(
-	checkIndex int, key protocol.PublicKey, digest protocol.Hash, signature protocol.Signature, commitmentHint []byte,
-) {
-	var commitment term
+// setScalars reports whether s is reduced.
+func (e *equation) setScalars(key protocol.PublicKey, digest protocol.Hash, signature protocol.Signature, encodedWeight [scalarSize]byte) bool {
 	var response, challenge, weight edwards25519.Scalar
-	if _, err := response.SetCanonicalBytes(signature[coordinateSize:]); err != nil ||
-		!commitment.point.decode(signature[:coordinateSize], commitmentHint) {
-		return
+	if _, err := response.SetCanonicalBytes(signature[coordinateSize:]); err != nil {
+		return false
 	}
 	// The hash covers the received encodings of R and A, not the canonical ones.
 	input := make([]byte, 0, coordinateSize+protocol.PublicKeySize+protocol.HashSize)
 	hash := sha512.Sum512(append(append(append(input, signature[:coordinateSize]...), key[:]...), digest[:]...))
-	_, _ = challenge.SetUniformBytes(hash[:]) // Fails only for another length.
-
-	var encodedWeight [scalarSize]byte
-	copy(encodedWeight[:weightSize], s.weights[checkIndex*weightSize:])
+	_, _ = challenge.SetUniformBytes(hash[:])         // Fails only for another length.
 	_, _ = weight.SetCanonicalBytes(encodedWeight[:]) // Every weight is below the group order.
-	commitment.setScalar(encodedWeight[:])
-
-	s.commitments = append(s.commitments, commitment)
-	s.equations = append(s.equations, equation{
-		weightedChallenge: *challenge.Multiply(&challenge, &weight),
-		weightedResponse:  *response.Multiply(&response, &weight),
-		keyIndex:          int32(len(s.keys) - 1),
-		checkIndex:        int32(checkIndex),
-	})
+	e.weightedChallenge.Multiply(&challenge, &weight)
+	e.weightedResponse.Multiply(&response, &weight)
+	return true
 }
 
 // computeResidual returns the sum of the left sides of the equations in the
@@ -109,19 +131,19 @@ func (s *equationSystem) computeResidual(start, end int) pointSum {
 		equation := &s.equations[index]
 		baseScalar.Subtract(&baseScalar, &equation.weightedResponse)
 		keyScalar.Add(&keyScalar, &equation.weightedChallenge)
-		if index == end-1 || s.equations[index+1].keyIndex != equation.keyIndex {
-			s.keys[equation.keyIndex].setScalar(keyScalar.Bytes())
+		if index == end-1 || s.equations[index+1].startsKeyRun {
+			s.keys[equation.keyIndex].setScalar([scalarSize]byte(keyScalar.Bytes()))
 			keyScalar = edwards25519.Scalar{}
 		}
 	}
 	base := term{point: basePoint}
-	base.setScalar(baseScalar.Bytes())
+	base.setScalar([scalarSize]byte(baseScalar.Bytes()))
 	groups := []termGroup{
 		{terms: s.commitments[start:end], bitCount: 8 * weightSize},
 		{terms: s.keys[s.equations[start].keyIndex : s.equations[end-1].keyIndex+1], bitCount: scalarBitCount},
 		{terms: []term{base}, bitCount: scalarBitCount},
 	}
-	residual := s.multiplier.sumTerms(groups, chooseWindowWidth(groups))
+	residual := sumTerms(groups, chooseWindowWidth(groups))
 	residual.multiplyByPowerOfTwo(cofactorExponent)
 	return residual
 }

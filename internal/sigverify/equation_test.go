@@ -64,7 +64,7 @@ func requireZeroResiduals(t *testing.T, transactions protocol.Transactions, hint
 	t.Helper()
 	checks := listChecks(transactions, newSuccessCache(1).findMisses(transactions))
 	system := new(equationSystem)
-	system.load(transactions, hints, checks)
+	system.loadChecks(transactions, hints, checks)
 	require.Len(t, system.equations, len(checks))
 	for start, end := 0, len(checks); start < end; start, end = start+7, end-11 {
 		residual := system.computeResidual(start, end)

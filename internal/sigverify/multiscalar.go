@@ -3,6 +3,9 @@ package sigverify
 import (
 	"encoding/binary"
 	"math"
+	"sync"
+
+	"nerova.example/ledger/internal/parallel"
 )
 
 const (
@@ -10,7 +13,9 @@ const (
 	// scalarBitCount is the length of a reduced scalar.
 	scalarBitCount = 253
 	minWindowWidth = 2
-	maxWindowWidth = 11
+	maxWindowWidth = 12
+	// minParallelWidth is chosen from about 300 signatures on, which take 3 ms.
+	minParallelWidth = 8
 )
 
 // term is one product of a multiscalar multiplication.
@@ -21,11 +26,7 @@ type term struct {
 	paddedScalar [1 + scalarSize + 3]byte
 }
 
-// setScalar takes a little-endian integer of at most scalarSize bytes.
-func (t *term) setScalar(encoded []byte) {
-	clear(t.paddedScalar[:])
-	copy(t.paddedScalar[1:], encoded)
-}
+func (t *term) setScalar(littleEndian [scalarSize]byte) { copy(t.paddedScalar[1:], littleEndian[:]) }
 
 // getDigit returns the signed digit of the window of width bits at bitOffset,
 // between -2^(width-1) and 2^(width-1). This is Booth's recoding: the highest bit
@@ -43,25 +44,37 @@ type termGroup struct {
 	bitCount uint
 }
 
-// multiplier computes sums of terms with Pippenger's bucket method. Its time
-// depends on the scalars.
-type multiplier struct {
-	buckets [1 << (maxWindowWidth - 1)]pointSum
-}
+// bucketTable has a sum for each positive digit. A pooled table is empty.
+type bucketTable [1 << (maxWindowWidth - 1)]pointSum
 
-// sumTerms returns the sum of scalar times point over all terms of groups.
-func (m *multiplier) sumTerms(groups []termGroup, width uint) (total pointSum) {
-	for window := int(scalarBitCount / width); window >= 0; window-- {
+var bucketPool = sync.Pool{New: func() any { return new(bucketTable) }}
+
+// sumTerms returns the sum of scalar times point over all terms of groups, by
+// Pippenger's bucket method. Its time depends on the scalars. Workers divide the
+// windows, not the terms, so they do not repeat the summation of the buckets.
+func sumTerms(groups []termGroup, width uint) (total pointSum) {
+	windowSums := make([]pointSum, scalarBitCount/width+1)
+	minRangeSize := len(windowSums)
+	if width >= minParallelWidth {
+		minRangeSize = 1
+	}
+	_ = parallel.ForEachRange(len(windowSums), minRangeSize, func(start, end int) error {
+		buckets := bucketPool.Get().(*bucketTable)
+		for window := start; window < end; window++ {
+			windowSums[window] = sumWindow(groups, buckets[:1<<(width-1)], uint(window)*width, width)
+		}
+		bucketPool.Put(buckets)
+		return nil
+	})
+	for window := len(windowSums) - 1; window >= 0; window-- {
 		total.multiplyByPowerOfTwo(width)
-		windowSum := m.sumWindow(groups, uint(window)*width, width)
-		total.addSum(&windowSum)
+		total.addSum(&windowSums[window])
 	}
 	return total
 }
 
-// sumWindow returns the sum of digit times point for one window.
-func (m *multiplier) sumWindow(groups []termGroup, bitOffset, width uint) (windowSum pointSum) {
-	buckets := m.buckets[:1<<(width-1)]
+// sumWindow returns the sum of digit times point for one window. It takes and leaves buckets empty.
+func sumWindow(groups []termGroup, buckets []pointSum, bitOffset, width uint) (windowSum pointSum) {
 	for _, group := range groups {
 		// The window at bitCount still holds the compensation for the highest bit.
 		if bitOffset > group.bitCount {
@@ -90,9 +103,9 @@ func chooseWindowWidth(groups []termGroup) (bestWidth uint) {
 	const termCost, bucketCost = 7, 12
 	bestCost := uint(math.MaxUint)
 	for width := uint(minWindowWidth); width <= maxWindowWidth; width++ {
-		cost := (scalarBitCount/width + 1) * bucketCost << (width - 1)
+		cost := (scalarBitCount + width - 1) / width * bucketCost << (width - 1)
 		for _, group := range groups {
-			cost += (group.bitCount/width + 1) * termCost * uint(len(group.terms))
+			cost += (group.bitCount + width - 1) / width * termCost * uint(len(group.terms))
 		}
 		if cost < bestCost {
 			bestWidth, bestCost = width, cost

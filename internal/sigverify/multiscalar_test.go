@@ -23,7 +23,7 @@ func drawTerm(t *rapid.T, bitCount uint, smallOrderEncodings [][32]byte) (drawn 
 	scalar := drawEdgeElement(t, "scalar")
 	scalar[bitCount/8] &= 1<<(bitCount%8) - 1
 	clear(scalar[bitCount/8+1:])
-	drawn.setScalar(scalar[:])
+	drawn.setScalar(scalar)
 	product = edwards25519.NewIdentityPoint()
 	for bit := int(bitCount) - 1; bit >= 0; bit-- {
 		if product.Double(product); scalar[bit/8]>>(bit%8)&1 == 1 {
@@ -34,7 +34,7 @@ func drawTerm(t *rapid.T, bitCount uint, smallOrderEncodings [][32]byte) (drawn 
 }
 
 func TestSumTermsMatchesLibraryAtEveryWidth(t *testing.T) {
-	reused, smallOrderEncodings := new(multiplier), listSmallOrderEncodings()
+	smallOrderEncodings := listSmallOrderEncodings()
 	rapid.Check(t, func(t *rapid.T) {
 		groups := []termGroup{{bitCount: 8 * weightSize}, {bitCount: scalarBitCount}}
 		expected := edwards25519.NewIdentityPoint()
@@ -46,7 +46,7 @@ func TestSumTermsMatchesLibraryAtEveryWidth(t *testing.T) {
 			}
 		}
 		for width := uint(minWindowWidth); width <= maxWindowWidth; width++ {
-			actual := reused.sumTerms(groups, width)
+			actual := sumTerms(groups, width)
 			require.Equal(t, expected.Bytes(), encodeSum(actual), "width %d", width)
 			require.Equal(t, expected.Equal(edwards25519.NewIdentityPoint()) == 1, actual.isIdentity())
 		}

@@ -9,17 +9,11 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"nerova.example/ledger/internal/parallel"
 	"nerova.example/ledger/protocol"
 )
 
-// A batch equation has a fixed cost of about 120 signatures, so a call is split
-// among workers only into batches of at least minParallelBatchSize. Above
-// maxBatchSize the cost for each signature no longer falls.
-const (
-	minParallelBatchSize = 256
-	maxBatchSize         = 8192
-)
+// maxBatchSize bounds the buffers of one call at 6 MB.
+const maxBatchSize = 1 << 14
 
 // Verifier verifies transaction signatures. It is safe for concurrent use and
 // starts no background goroutine.
@@ -45,13 +39,9 @@ func (v *Verifier) FindInvalid(transactions protocol.Transactions, hints []Hints
 		return nil
 	}
 	checks := listChecks(transactions, misses)
-	batchCount := computeBatchCount(len(checks), parallel.WorkerCount())
-	_ = parallel.ForEachRange(batchCount, 1, func(start, end int) error {
-		for index := start; index < end; index++ {
-			verifyBatch(transactions, hints, checks[index*len(checks)/batchCount:(index+1)*len(checks)/batchCount])
-		}
-		return nil
-	})
+	for batch := range slices.Chunk(checks, maxBatchSize) {
+		verifyBatch(transactions, hints, batch)
+	}
 
 	var invalidIndexes []int
 	for _, check := range checks {
@@ -84,11 +74,4 @@ func listChecks(transactions protocol.Transactions, misses []cacheMiss) []signat
 	}
 	slices.SortFunc(checks, func(a, b signatureCheck) int { return cmp.Compare(a.keyPrefix, b.keyPrefix) })
 	return checks
-}
-
-// computeBatchCount returns the fewest batches that load every worker equally.
-func computeBatchCount(signatureCount, workerCount int) int {
-	workerCount = max(1, min(workerCount, signatureCount/minParallelBatchSize))
-	signaturesPerPass := workerCount * maxBatchSize
-	return (signatureCount + signaturesPerPass - 1) / signaturesPerPass * workerCount
 }

@@ -104,7 +104,7 @@ func TestFindInvalidLocatesInvalidSignaturesAtEveryIndex(t *testing.T) {
 }
 
 func TestFindInvalidSupportsConcurrentCallsOfSeveralBatches(t *testing.T) {
-	transactions := signSkewedTransactions(t, maxBatchSize+100)
+	transactions := slices.Repeat(signSkewedTransactions(t, 1000), maxBatchSize/1000+1)
 	expected := []int{0, 700, 701, len(transactions) - 1}
 	for _, index := range expected {
 		transactions[index] = flipSignatureBit(t, transactions[index], lowestResponseBit)
@@ -150,13 +150,16 @@ func TestCacheEvictsOldestEntryOfFullSet(t *testing.T) {
 	}
 }
 
-func TestComputeBatchCountRespectsSizeLimits(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		signatureCount := rapid.IntRange(1, 100_000).Draw(t, "signatureCount")
-		batchCount := computeBatchCount(signatureCount, rapid.IntRange(1, 64).Draw(t, "workerCount"))
-		require.LessOrEqual(t, signatureCount, batchCount*maxBatchSize)
-		require.GreaterOrEqual(t, signatureCount/batchCount, min(signatureCount, minParallelBatchSize))
-	})
+// The undecodable signatures start, interrupt and end the runs of a key.
+func TestFindInvalidResolvesDenseAndUndecodableSignatures(t *testing.T) {
+	const highestResponseBit = 511
+	transactions := signSkewedTransactions(t, 3*minDecodingRangeSize)
+	for index := range transactions {
+		if bits := []int{0, lowestResponseBit, highestResponseBit}; index%7 < len(bits) {
+			transactions[index] = flipSignatureBit(t, transactions[index], bits[index%7])
+		}
+	}
+	require.Equal(t, findInvalidIndividually(transactions), newSmallVerifier().FindInvalid(transactions, computeAllHints(transactions)))
 }
 
 func measureFindInvalid(b *testing.B, name string, transactions protocol.Transactions, hints []Hints) {
@@ -176,7 +179,7 @@ func measureFindInvalid(b *testing.B, name string, transactions protocol.Transac
 func BenchmarkFindInvalid(b *testing.B) {
 	valid := signSkewedTransactions(b, 16_000)
 	hints := computeAllHints(valid)
-	for _, count := range []int{1, minBatchSize, 20, 300, 1000, 4000, 16_000} {
+	for _, count := range []int{1, minBatchSize, 20, 300, 1000, 2000, 4000, 8000, 16_000} {
 		measureFindInvalid(b, fmt.Sprintf("hinted/count=%d", count), valid[:count], hints[:count])
 		measureFindInvalid(b, fmt.Sprintf("plain/count=%d", count), valid[:count], nil)
 	}
