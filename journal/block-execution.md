@@ -54,4 +54,4 @@ About half of what remains is SHA-256 of effects, results, tree nodes and the pa
 
 ## Profile-guided optimization
 
-Rejected. Built with a profile of the benchmarks themselves, the rules took 36 to 48 ms instead of 25 to 34, and the prefetch 27 to 41 ms instead of 16 to 20, in four alternating runs. Signatures went from 6.2 to 5.9 µs, which recovers a third of that loss. A whole node was not measured.
+Rejected. Built with a profile of the benchmarks themselves, the rules took 36 to 48 ms instead of 25 to 34, and the prefetch 27 to 41 ms instead of 16 to 20, in four alternating runs: that build allocates 25 times per transfer instead of once. Signatures went from 6.2 to 5.9 µs, which recovers a third of that loss. A whole node was not measured.
