@@ -50,7 +50,7 @@ func (s *storage) open(options Options, document *genesis.Document, key *protoco
 		return err
 	}
 	s.closers = append(s.closers, s.state)
-	go s.state.PopulateCaches()
+	go s.state.WarmUpCaches()
 	stateHeight, replayStartedAt := s.state.GetStatistics().CheckpointHeight, time.Now()
 	s.chain, err = chain.Open(checkpoint, options.Registry, s.state, s.log)
 	if errors.Is(err, blocklog.ErrNotCommitted) || errors.Is(err, blocklog.ErrPruned) {

@@ -67,6 +67,12 @@ func (c *nodeCache) setMaxCount(maxCount int64) {
 	c.maxCount = int(maxCount)
 }
 
+func (c *nodeCache) getMaxCount() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return int64(c.maxCount)
+}
+
 func (c *nodeCache) getSize() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

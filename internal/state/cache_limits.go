@@ -30,12 +30,3 @@ func (s *Store) setCacheLimits() {
 	s.pages.leaves.setMaxCount(cmp.Or(s.options.CacheSize, leafSize) / pageSize)
 	s.pages.branches.setMaxCount(cmp.Or(s.options.branchCacheSize, branchSize) / pageSize)
 }
-
-// PopulateCaches backs the caches with physical memory ahead of their first use,
-// which on a virtual machine costs several times the work on a page. It takes
-// seconds of idle CPU time, ends early after Close, and must be called at most once.
-func (s *Store) PopulateCaches() {
-	pageCount := s.liveSize.Load() / pageSize
-	s.pages.leaves.populateFrames(pageCount)
-	s.pages.branches.populateFrames(min(2*pageCount/livePagesPerBranch, 2*checkpointPageCount))
-}

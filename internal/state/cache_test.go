@@ -60,9 +60,24 @@ func TestPopulatingCachesKeepsTheirContents(t *testing.T) {
 	store := openTestStore(t, importModel(t, contents), Options{})
 	requireContents(t, contents, store.latest, contents.listEntries())
 	store.liveSize.Store(2 * chunkFrameCount * pageSize)
-	store.PopulateCaches()
-	require.Len(t, store.pages.leaves.chunks, 2)
+	store.WarmUpCaches()
+	require.Len(t, store.pages.leaves.chunks, 3)
 	requireContents(t, contents, store.latest, contents.listEntries())
 	require.NoError(t, store.Close())
 	require.Empty(t, store.pages.leaves.chunks)
+}
+
+func TestWarmUpReadsLeavesOnlyIfAllFit(t *testing.T) {
+	contents, keys := newBalances(30_000, 1)
+	fs := importModel(t, contents)
+	for cacheSize, expectedReadCount := range map[int64]uint64{0: 0, 8 * pageSize: 1} {
+		store := openTestStore(t, fs, Options{CacheSize: cacheSize})
+		store.WarmUpCaches()
+		before := store.GetStatistics()
+		require.Equal(t, cacheSize == 0, int64(before.ReadPageCount)*pageSize == before.LiveSize)
+		_, err := store.latest.Get(keys[0])
+		require.NoError(t, err)
+		require.Equal(t, expectedReadCount, store.GetStatistics().ReadPageCount-before.ReadPageCount)
+		require.NoError(t, store.Close())
+	}
 }
