@@ -48,3 +48,13 @@ func TestOneSenderCannotFillTheDraft(t *testing.T) {
 		}
 	}
 }
+
+func TestDraftAwaitsOnlyTheLastBatchesThatMatter(t *testing.T) {
+	large, small := &peer{}, &peer{}
+	d := draft{count: 1000, usageBySender: map[*peer]draftUsage{large: {count: 950}, small: {count: 50}}}
+	require.False(t, d.isComplete())
+	d.addBatch(large, wire.Forward{IsLast: true}, initialBlockLimit, 4)
+	require.True(t, d.isComplete())
+	d.usageBySender[small] = draftUsage{count: 51}
+	require.False(t, d.isComplete())
+}

@@ -211,8 +211,12 @@ func (r *Replica) estimateCutoff(head *chain.Head) (time.Duration, bool) {
 			if r.current.round.isClosed {
 				seenAt = min(seenAt, r.current.round.closedAt)
 			}
-			proposer, _ := r.environment.GetPeerInfo(r.current.peers[proposed.Vote.ValidatorIndex].key)
-			return min(max(cutoffAt-proposer.ClockOffset, seenAt-maxProposalDelay), seenAt), true
+			proposer := r.current.peers[proposed.Vote.ValidatorIndex]
+			if proposer.earlyOutlineHeight == r.current.number {
+				seenAt = proposer.earlyOutlineAt
+			}
+			path, _ := r.environment.GetPeerInfo(proposer.key)
+			return min(max(cutoffAt-path.ClockOffset, seenAt-maxProposalDelay), seenAt), true
 		}
 	}
 	return min(cutoffAt, now), false

@@ -21,6 +21,9 @@ type outline struct {
 func (r *Replica) handleOutline(sender *peer, message wire.Outline) {
 	h := r.current
 	if message.Height > h.number || (message.Height == h.number && message.Round > h.machine.Round()) {
+		if message.Height == r.next.number {
+			sender.earlyOutlineHeight, sender.earlyOutlineAt = message.Height, r.environment.Now()
+		}
 		r.deferMessage(sender, message)
 		return
 	}

@@ -37,6 +37,9 @@ type peer struct {
 	reportsDuplicate bool
 	// deferred holds messages for a height or round that has not begun here.
 	deferred []wire.Message
+	// earlyOutlineAt is when its outline of earlyOutlineHeight arrived and was deferred.
+	earlyOutlineHeight uint64
+	earlyOutlineAt     time.Duration
 	// adoptingCount is the number of its relayed transactions being verified.
 	adoptingCount int
 	// logRequestCount is the number of its requests in the block server.

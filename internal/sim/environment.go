@@ -48,6 +48,8 @@ func (p *process) RunAsync(work, done func()) {
 
 func (p *process) drawWorkDelay() time.Duration {
 	switch s := p.simulation; {
+	case s.now < p.host.workStalledUntil:
+		return p.host.workStalledUntil - s.now
 	case s.now < p.host.slowUntil:
 		return s.random.drawDuration(0, min(400*time.Millisecond, p.host.slowUntil-s.now))
 	case s.random.drawBool(3):

@@ -43,8 +43,8 @@ type host struct {
 	crashesInRecovery bool
 
 	// Each fault lasts until the given time.
-	stoppedUntil, pausedUntil, slowUntil, diskFullUntil time.Duration
-	lossyUntil, reorderingUntil, duplicatingUntil       time.Duration
+	stoppedUntil, pausedUntil, slowUntil, workStalledUntil, diskFullUntil time.Duration
+	lossyUntil, reorderingUntil, duplicatingUntil                         time.Duration
 	// impairedUntil is the end of every fault that makes the host count as offline.
 	impairedUntil time.Duration
 	// wrongClockAt is the last time at which the clock was more than maxPrevotingClockOffset off.
