@@ -98,7 +98,7 @@ lint: vet $(GOLANGCI_LINT) ## Run go vet and golangci-lint, and check that go.mo
 	go mod tidy -diff
 
 .PHONY: compatibility
-compatibility: check-api test-arm64 test-version4 ## Run the compatibility checks that "test" omits
+compatibility: check-api test-arm64 test-cpu-fallbacks test-version4 ## Run the compatibility checks that "test" omits
 
 .PHONY: check-api
 check-api: ## Check that proto/ does not break clients of the pinned releases
@@ -107,6 +107,11 @@ check-api: ## Check that proto/ does not break clients of the pinned releases
 .PHONY: test-arm64
 test-arm64: ## Check the vectors and signature verification on arm64 (needs qemu-aarch64)
 	CGO_ENABLED=0 GOARCH=arm64 go test -exec qemu-aarch64 -vet=off -short ./protocol ./protocol/trie ./internal/conformance ./internal/sigverify
+
+.PHONY: test-cpu-fallbacks
+test-cpu-fallbacks: ## Check signature verification without ADX, BMI2 and AVX2, and without assembly
+	GODEBUG=cpu.adx=off,cpu.bmi2=off,cpu.avx2=off go test -count=1 -vet=off -short ./internal/sigverify
+	go test -tags purego -vet=off -short ./internal/sigverify
 
 .PHONY: test-version4
 test-version4: ## Check the vectors of the test-only protocol version 4
