@@ -106,6 +106,7 @@ func (d *draft) isComplete() bool {
 func (d *draft) addBatch(sender *peer, batch wire.Forward, blockLimit, validatorCount int) {
 	shareCount, shareSize := max(1, blockLimit/(4*validatorCount)), reservedDraftSize/validatorCount
 	usage := d.usageBySender[sender]
+	previous := usage
 	usage.hasLastBatch = batch.IsLast
 	for _, transaction := range batch.Transactions {
 		size, isPrioritized := transaction.ComputeSize(), usage.systemCount < maxPrioritizedCount && rules.IsSystemTransaction(transaction.Transaction)
@@ -129,6 +130,13 @@ func (d *draft) addBatch(sender *peer, batch wire.Forward, blockLimit, validator
 		}
 	}
 	d.usageBySender[sender] = usage
+	// A transaction retains its whole message, which size would not bound.
+	if 2*(usage.size-previous.size) < batch.Transactions.ComputeSize() {
+		insertedCount := usage.systemCount - previous.systemCount
+		appendedCount := usage.count - previous.count - insertedCount
+		d.queued[:insertedCount].ReplaceWithCopies()
+		d.queued[len(d.queued)-appendedCount:].ReplaceWithCopies()
+	}
 }
 
 // banSenders ignores, for a while, the senders of a segment's invalid

@@ -10,6 +10,7 @@ import (
 	"nerova.example/ledger/internal/sigverify"
 	"nerova.example/ledger/internal/wire"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 )
 
 func TestOneSenderCannotFillTheDraft(t *testing.T) {
@@ -57,4 +58,15 @@ func TestDraftAwaitsOnlyTheLastBatchesThatMatter(t *testing.T) {
 	require.True(t, d.isComplete())
 	d.usageBySender[small] = draftUsage{count: 51}
 	require.False(t, d.isComplete())
+}
+
+func TestDraftDoesNotRetainAMessageForOneOfItsTransactions(t *testing.T) {
+	duplicates := slices.Repeat(buildUnsignedTransactions(t, 1, 1000), 1000)
+	encoded := codec.Encode(duplicates)
+	d := newDraft()
+	d.addBatch(&peer{}, wire.Forward{Transactions: sigverify.ReadHintedList(codec.NewReader(encoded))}, initialBlockLimit, 4)
+	for index := range encoded {
+		encoded[index]++
+	}
+	require.Equal(t, codec.Encode(duplicates[:1]), codec.Encode(d.queued))
 }

@@ -165,12 +165,13 @@ func (r *Replica) sendForward(recipient *peer, message wire.Forward) {
 // submitted them here. What exceeds the pool or one block per sender is dropped.
 func (r *Replica) adoptTransactions(sender *peer, relayed sigverify.HintedList) {
 	nowMs := max(r.environment.WallTimeMs(), r.head.Header.TimeMs+1)
-	transactions, hints := slices.DeleteFunc(slices.Clone(relayed), func(entry sigverify.Hinted) bool {
-		return !r.canInclude(r.head, entry.Transaction, nowMs)
-	}).Unzip()
 	if sender.adoptingCount > r.capacity.blockLimit {
 		return
 	}
+	relayed = slices.DeleteFunc(slices.Clone(relayed), func(entry sigverify.Hinted) bool {
+		return !r.canInclude(r.head, entry.Transaction, nowMs)
+	})
+	transactions, hints := relayed.Unzip()
 	sender.adoptingCount += len(transactions)
 	r.findInvalid(transactions, hints, func(rejected []int) {
 		sender.adoptingCount -= len(transactions)
@@ -180,8 +181,12 @@ func (r *Replica) adoptTransactions(sender *peer, relayed sigverify.HintedList) 
 			return
 		}
 		rejected = slices.Sorted(slices.Values(slices.Concat(rejected, committed)))
-		for index, transaction := range transactions {
-			if _, isRejected := slices.BinarySearch(rejected, index); !isRejected && r.config.Pool.Add(transaction, hints[index]) != nil {
+		for index := range relayed {
+			if _, isRejected := slices.BinarySearch(rejected, index); isRejected {
+				continue
+			}
+			relayed[index : index+1].ReplaceWithCopies() // The pool counts only the transaction's own bytes.
+			if r.config.Pool.Add(relayed[index].Transaction, relayed[index].Hints) != nil {
 				return
 			}
 		}

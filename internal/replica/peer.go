@@ -36,7 +36,8 @@ type peer struct {
 	helloHeight      *uint64
 	reportsDuplicate bool
 	// deferred holds messages for a height or round that has not begun here.
-	deferred []wire.Message
+	deferred         []wire.Message
+	deferredBulkSize int
 	// earlyOutlineAt is when its outline of earlyOutlineHeight arrived and was deferred.
 	earlyOutlineHeight uint64
 	earlyOutlineAt     time.Duration
@@ -127,17 +128,30 @@ func (r *Replica) recordLastVote(sender *peer, vote protocol.Vote) {
 	}
 }
 
+// deferMessage takes any excess from the peer that holds the most, so that none can displace the others' messages.
 func (r *Replica) deferMessage(sender *peer, message wire.Message) {
-	if r.deferredBulkSize+computeBulkSize(message) > maxDeferredBulkSize {
-		return
-	}
 	if len(sender.deferred) == maxDeferredMessages {
-		r.deferredBulkSize -= computeBulkSize(sender.deferred[0])
-		sender.deferred = slices.Delete(sender.deferred, 0, 1)
+		r.dropOldestDeferred(sender)
 	}
-	r.deferredBulkSize += computeBulkSize(message)
 	sender.deferred = append(sender.deferred, message)
+	r.addDeferredSize(sender, computeBulkSize(message))
+	for r.deferredBulkSize > maxDeferredBulkSize {
+		r.dropOldestDeferred(slices.MaxFunc(r.listSenders(), func(a, b *peer) int { return cmp.Compare(a.deferredBulkSize, b.deferredBulkSize) }))
+	}
 }
+
+func (r *Replica) dropOldestDeferred(sender *peer) {
+	r.addDeferredSize(sender, -computeBulkSize(sender.deferred[0]))
+	sender.deferred = slices.Delete(sender.deferred, 0, 1)
+}
+
+func (r *Replica) addDeferredSize(sender *peer, size int) {
+	sender.deferredBulkSize += size
+	r.deferredBulkSize += size
+}
+
+// listSenders includes this node, which forwards to itself.
+func (r *Replica) listSenders() []*peer { return append(slices.Clip(r.peers), r.self) }
 
 func computeBulkSize(message wire.Message) int {
 	switch message := message.(type) {
@@ -151,11 +165,11 @@ func computeBulkSize(message wire.Message) int {
 
 // replayDeferred handles the early messages again. Those still early are deferred again.
 func (r *Replica) replayDeferred() {
-	for _, sender := range r.peers {
+	for _, sender := range r.listSenders() {
 		messages := sender.deferred
 		sender.deferred = nil
+		r.addDeferredSize(sender, -sender.deferredBulkSize)
 		for _, message := range messages {
-			r.deferredBulkSize -= computeBulkSize(message)
 			if !r.isStopped() {
 				r.handleWhileRunning(sender, message)
 			}

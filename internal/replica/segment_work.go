@@ -39,26 +39,41 @@ func (r *Replica) decodeSegment(h *height, held *segment) {
 // path, and those of a decided height are skipped, which lets a slow node keep up.
 func (r *Replica) advanceSegments() {
 	h := r.current
-	if len(h.unverifiedSegments) == 0 || h.machine.CommitCertificate() != nil {
-		if h.isExecuting() {
-			return
-		}
-		h = r.next
+	if !r.isVerifyingSegment && h.machine.CommitCertificate() == nil {
+		r.verifySegments(h, h.machine.Round())
 	}
-	if !r.isVerifyingSegment && len(h.unverifiedSegments) > 0 {
-		r.verifySegments(h)
+	if !r.isVerifyingSegment && !h.isExecuting() {
+		r.verifySegments(r.next, 0)
 	}
 }
 
-// verifySegments joins the waiting segments, because a signature costs less in a larger batch.
-func (r *Replica) verifySegments(h *height) {
+// isSegmentNeeded reports whether held may be part of a block that this node proposes or prevotes
+// in round. Any other segment waits, because a faulty validator's invalid signatures take seconds.
+func (r *Replica) isSegmentNeeded(h *height, round uint32, held *segment) bool {
+	if index := held.collector.Header().ProposerIndex; int(index) == h.selfIndex || r.ranksWithin(1, h, round, index) {
+		return true
+	}
+	// An undisputed subset names the segments of an earlier proposer.
+	return slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
+		return proposed.Vote.Round == round && slices.Contains(proposed.Segments, held.id) && r.ranksWithin(1, h, round, proposed.Vote.ValidatorIndex)
+	})
+}
+
+// verifySegments joins the needed segments, because a signature costs less in a larger batch.
+func (r *Replica) verifySegments(h *height, round uint32) {
 	const efficientBatchCount = 4096
 	var joined []*segment
 	var transactions protocol.Transactions
 	var hints []sigverify.Hints
-	for ; len(h.unverifiedSegments) > 0 && len(transactions) < efficientBatchCount; h.unverifiedSegments = h.unverifiedSegments[1:] {
-		held := h.unverifiedSegments[0]
-		joined, transactions, hints = append(joined, held), append(transactions, held.transactions...), append(hints, held.hints...)
+	h.unverifiedSegments = slices.DeleteFunc(h.unverifiedSegments, func(held *segment) bool {
+		isJoined := len(transactions) < efficientBatchCount && r.isSegmentNeeded(h, round, held)
+		if isJoined {
+			joined, transactions, hints = append(joined, held), append(transactions, held.transactions...), append(hints, held.hints...)
+		}
+		return isJoined
+	})
+	if len(joined) == 0 {
+		return
 	}
 	startedAt := r.environment.Now()
 	r.isVerifyingSegment = true

@@ -39,6 +39,14 @@ func (list HintedList) Unzip() (protocol.Transactions, []Hints) {
 	return transactions, hints
 }
 
+// ReplaceWithCopies makes the entries independent of the input from which they were decoded.
+func (list HintedList) ReplaceWithCopies() {
+	for index, entry := range list {
+		transaction, _ := protocol.DecodeTransaction(slices.Clone(entry.Bytes())) // The same bytes were decoded before.
+		list[index] = Hinted{Transaction: transaction, Hints: slices.Clone(entry.Hints)}
+	}
+}
+
 // ComputeSize returns the length of the encoding.
 func (list HintedList) ComputeSize() int {
 	size := 4
