@@ -39,14 +39,14 @@ func (t *tracker) computeShare(inFlightCount int) int {
 	return max(minShare, min(pendingCount, limit)/lightClientDivisor, (limit-otherClientsCount)*shareNumerator/shareDenominator)
 }
 
-// submitTransactions gives priority to a light client if the mempool has a backlog.
+// submitTransactions gives priority to a light client.
 func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.Outcome)) (cancel func()) {
 	defer t.quota.reservedCount.Add(-int64(len(encoded)))
 	pool, hasPool := t.backend.(poolBackend)
 	if !hasPool {
 		return t.backend.Submit(encoded, deliver)
 	}
-	pendingCount, limit := pool.GetPoolOccupancy()
+	pendingCount, _ := pool.GetPoolOccupancy()
 	isLight := t.quota.inFlight.getUsedCount() <= pendingCount/lightClientDivisor
-	return pool.SubmitWithPriority(encoded, deliver, isLight && pendingCount >= limit/4)
+	return pool.SubmitWithPriority(encoded, deliver, isLight)
 }

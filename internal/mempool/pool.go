@@ -131,10 +131,11 @@ func (p *Pool) SetAdmissionLimit(limit int) {
 func (p *Pool) TakeUnforwarded(height uint64, maxCount int) (transactions sigverify.HintedList, backlogCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	takeEntries := func(hasPriority bool) {
+	takeEntries := func(needsPriority bool) {
+		backlogCount = 0
 		for _, pending := range p.queue {
 			switch {
-			case pending.forwardedHeight != 0 || pending.hasPriority != hasPriority:
+			case pending.forwardedHeight != 0 || (needsPriority && !pending.hasPriority):
 			case len(transactions) < maxCount || pending.isSystem:
 				pending.forwardedHeight = height
 				transactions = append(transactions, pending.transaction)
@@ -143,11 +144,21 @@ func (p *Pool) TakeUnforwarded(height uint64, maxCount int) (transactions sigver
 			}
 		}
 	}
-	if p.priorityCount > 0 {
+	// Without a backlog, priority would only disturb the order of admission.
+	if p.priorityCount > 0 && p.countUnforwarded() > maxCount {
 		takeEntries(true)
 	}
 	takeEntries(false)
 	return transactions, backlogCount
+}
+
+func (p *Pool) countUnforwarded() (count int) {
+	for _, pending := range p.queue {
+		if pending.forwardedHeight == 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // Requeue marks the transactions that were forwarded for a height from
