@@ -58,12 +58,23 @@ func (r *Replica) updateCapacity(executed *chain.Executed, decisionDuration time
 	if h := r.current; 4*h.sumPower(r.hasVotedAtParent) < 3*h.validators.TotalPower() {
 		budget += bareQuorumBudget
 	}
+	// A full block exceeds the limit by the senders' reserved shares, and so will the next.
+	isFull := count >= c.blockLimit*9/10
+	if isFull {
+		count = max(min(count, c.blockLimit), count*4/5)
+	}
 	if decisionDuration > budget {
 		c.addEstimate(int(time.Duration(count) * budget / decisionDuration))
-	} else {
-		cost := 2 * max(minCost, r.current.executionDuration/time.Duration(count))
-		c.addEstimate(count + int((budget-decisionDuration)/cost))
+		return
 	}
+	// The duration rises steeply once the cores saturate, and no smaller block shows
+	// where that is. So under a backlog the limit approaches it in small steps.
+	spare, maxCount := budget-decisionDuration, max(initialBlockLimit, 2*count)
+	if isFull {
+		maxCount = max(min(2*count, initialBlockLimit), count+int(time.Duration(count)*spare/budget/4))
+	}
+	cost := 2 * max(minCost, r.current.executionDuration/time.Duration(count))
+	c.addEstimate(min(count+int(spare/cost), maxCount))
 }
 
 func (c *capacity) addEstimate(count int) {
