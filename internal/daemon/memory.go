@@ -21,8 +21,10 @@ const (
 	maxHeapGrowthSize    = 512 << 20
 	minHeapGrowthPercent = 15
 	// maxReservedSize is the heap of a node in a burst. The state's caches are outside it.
-	maxReservedSize    = 896 << 20
-	reservationStep    = 32 << 20
+	maxReservedSize = 896 << 20
+	reservationStep = 32 << 20
+	// limitDecaySize per sample keeps the memory that the next checkpoint cycle needs again.
+	limitDecaySize     = 100 << 10
 	heapSampleInterval = 100 * time.Millisecond
 	// extraThreadCount lets the kernel run the event loop and the sockets at once
 	// while workers occupy every core; Go's scheduler would make them wait 10 ms.
@@ -49,13 +51,13 @@ func TuneRuntime(ctx context.Context, stateDirectory string) {
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
 	getSize := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
-	for ticks, appliedLimit := time.Tick(heapSampleInterval), int64(0); ctx.Err() == nil; <-ticks {
+	for ticks, limit, appliedLimit := time.Tick(heapSampleInterval), int64(0), int64(0); ctx.Err() == nil; <-ticks {
 		metrics.Read(samples)
 		liveSize, totalSize := getSize(0), getSize(1)
 		overheadSize := totalSize - getSize(2) - getSize(3) - getSize(4)
 		reservedSize := min(3*state.GetFileSize(vfs.OS, stateDirectory), maxReservedSize)
 		// Unlike a fixed limit, this one follows the live heap and cannot cause continuous collection.
-		limit := max(reservedSize, computeHeapGoal(liveSize)+overheadSize)
+		limit = max(reservedSize, computeHeapGoal(liveSize)+overheadSize, limit-limitDecaySize)
 		if max(limit, appliedLimit)-min(limit, appliedLimit) > minHeapGrowthSize/4 {
 			debug.SetMemoryLimit(limit)
 			appliedLimit = limit

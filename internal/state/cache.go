@@ -166,7 +166,7 @@ func (c *nodeCache) takeFrame() frameID {
 		id := c.freeFrames[last]
 		c.freeFrames = c.freeFrames[:last]
 		return id
-	case c.usedCount < c.maxCount && (c.usedCount < c.capacity || c.addChunk(c.maxCount) != nil):
+	case c.usedCount < c.maxCount && (c.usedCount < c.capacity || c.addChunk(c.maxCount)):
 		c.usedCount++
 		return frameID(c.usedCount)
 	case c.pinnedCount == c.usedCount:
@@ -258,12 +258,12 @@ func (c *nodeCache) freeIfUnused(id frameID) {
 	}
 }
 
-// populateFrames backs up to count frames with physical memory. Calls must not overlap.
+// populateFrames backs about count frames with physical memory. Calls must not overlap.
 func (c *nodeCache) populateFrames(count int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isPopulating = true
-	for index := 0; int64(index+1)*chunkFrameCount <= count && !c.isClosed && (index < len(c.chunks) || c.addChunk(c.maxCount) != nil); index++ {
+	for index := 0; int64(index+1)*chunkSize <= count*pageSize && !c.isClosed && (index < len(c.chunks) || c.addChunk(c.maxCount)); index++ {
 		memory := c.chunks[index].memory
 		c.mutex.Unlock()
 		offheap.PopulatePages(memory)

@@ -12,7 +12,7 @@ import (
 
 func TestPinnedFramesSurviveEvictionRemovalAndClose(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		cache, maxCount := newNodeCache(topHashesSize), rapid.SampledFrom([]int64{0, 1, 5, chunkFrameCount}).Draw(t, "maxCount")
+		cache, maxCount := newNodeCache(topHashesSize), rapid.SampledFrom([]int64{0, 1, 5, 1000}).Draw(t, "maxCount")
 		cache.setMaxCount(maxCount)
 		random := newGenerator(rapid.Uint64().Draw(t, "seed"))
 		var pins []*pinnedNode
@@ -59,7 +59,7 @@ func TestPopulatingCachesKeepsTheirContents(t *testing.T) {
 	contents, _ := newBalances(500, 1)
 	store := openTestStore(t, importModel(t, contents), Options{})
 	requireContents(t, contents, store.latest, contents.listEntries())
-	store.liveSize.Store(2 * chunkFrameCount * pageSize)
+	store.liveSize.Store(2 * chunkSize)
 	store.WarmUpCaches()
 	require.Len(t, store.pages.leaves.chunks, 3)
 	requireContents(t, contents, store.latest, contents.listEntries())

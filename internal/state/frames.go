@@ -2,18 +2,22 @@ package state
 
 import (
 	"runtime"
+	"unsafe"
 
 	"nerova.example/ledger/internal/offheap"
 	"nerova.example/ledger/internal/vfs"
 )
 
-// chunkFrameCount frames are mapped at once: 32 MiB of pages and their hashes.
-const chunkFrameCount = 8192
+const (
+	// chunkSize bytes are mapped at once. Linux aligns them for huge pages.
+	chunkSize       = 16 * offheap.HugePageSize
+	frameHeaderSize = int(unsafe.Sizeof(frameHeader{}))
+)
 
 // frameID is a frame's index plus one, so that zero is no frame.
 type frameID uint32
 
-// frameHeader has no pointers, so the garbage collector does not scan it.
+// frameHeader must have no pointers, because the garbage collector does not scan it.
 type frameHeader struct {
 	key cacheKey
 	// next continues the frame's hash chain.
@@ -24,7 +28,7 @@ type frameHeader struct {
 }
 
 // frameChunk is the memory of consecutive frames: all pages, which are aligned for
-// direct I/O, and then all hashes.
+// direct I/O, then all hashes, then all headers.
 type frameChunk struct {
 	headers []frameHeader
 	memory  []byte
@@ -35,42 +39,44 @@ type frameChunk struct {
 
 // frameTable holds the memory of a cache.
 type frameTable struct {
-	maxHashesSize int
-	chunks        []frameChunk
-	capacity      int
+	maxHashesSize  int
+	chunks         []frameChunk
+	framesPerChunk frameID
+	capacity       int
 }
 
 func (t *frameTable) getHeader(id frameID) *frameHeader {
-	return &t.chunks[(id-1)/chunkFrameCount].headers[(id-1)%chunkFrameCount]
+	return &t.chunks[(id-1)/t.framesPerChunk].headers[(id-1)%t.framesPerChunk]
 }
 
 func (t *frameTable) getBuffers(id frameID) (page, hashes []byte) {
-	chunk, index := &t.chunks[(id-1)/chunkFrameCount], int(id-1)%chunkFrameCount
+	chunk, index := &t.chunks[(id-1)/t.framesPerChunk], int((id-1)%t.framesPerChunk)
 	return chunk.memory[index*pageSize:][:pageSize:pageSize],
 		chunk.memory[len(chunk.headers)*pageSize+index*t.maxHashesSize:][:0:t.maxHashesSize]
 }
 
-// addChunk adds frames toward maxCount and returns their memory, or nil if it adds none.
-func (t *frameTable) addChunk(maxCount int) []byte {
-	if t.capacity >= maxCount || t.capacity%chunkFrameCount != 0 {
-		return nil
+// addChunk adds frames toward maxCount. If it cannot, the cache evicts earlier.
+func (t *frameTable) addChunk(maxCount int) (isAdded bool) {
+	buffersSize := pageSize + t.maxHashesSize
+	frameCount := min(maxCount, chunkSize/(buffersSize+frameHeaderSize))
+	if t.capacity >= maxCount || t.capacity > 0 && frameCount != int(t.framesPerChunk) {
+		return false
 	}
 	var chunk frameChunk
-	if frameSize := pageSize + t.maxHashesSize; maxCount*frameSize <= offheap.HugePageSize {
-		// The small caches of tests stay where the race detector observes them.
-		chunk = frameChunk{headers: make([]frameHeader, maxCount), memory: vfs.NewAlignedBuffer(maxCount * frameSize)}
-	} else if memory, err := offheap.Map(chunkFrameCount * frameSize); err == nil {
-		chunk = frameChunk{headers: make([]frameHeader, chunkFrameCount), memory: memory}
-		chunk.cleanup = new(runtime.AddCleanup(&chunk.headers[0], offheap.Unmap, memory))
+	if size := frameCount * (buffersSize + frameHeaderSize); size <= offheap.HugePageSize {
+		chunk.memory = vfs.NewAlignedBuffer(size) // The race detector observes the small caches of tests.
+	} else if memory, err := offheap.Map(chunkSize); err == nil {
+		chunk.memory, chunk.cleanup = memory, new(runtime.AddCleanup(t, offheap.Unmap, memory))
 		if t.capacity == 0 { // A state of a few pages does not occupy huge ones.
-			memory = memory[offheap.HugePageSize : chunkFrameCount*pageSize]
+			memory = memory[offheap.HugePageSize : chunkSize*3/4]
 		}
 		offheap.AdviseHugePages(memory)
 	} else {
-		return nil // The cache evicts earlier.
+		return false
 	}
-	t.chunks, t.capacity = append(t.chunks, chunk), t.capacity+len(chunk.headers)
-	return chunk.memory
+	chunk.headers = unsafe.Slice((*frameHeader)(unsafe.Pointer(&chunk.memory[frameCount*buffersSize])), frameCount)
+	t.chunks, t.framesPerChunk, t.capacity = append(t.chunks, chunk), frameID(frameCount), t.capacity+frameCount
+	return true
 }
 
 func (t *frameTable) freeChunks() {
