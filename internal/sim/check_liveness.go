@@ -90,6 +90,10 @@ func (s *simulation) updateOnlineStatus(target *host) {
 	if target.onlineSince == 0 && !target.hasLostDisk && p.height+1 >= s.ledger.header.Height {
 		target.onlineSince = s.now
 	}
+	// It cannot vote, but stays connected so that catch_up bounds its time to stop as diverged.
+	if p.hasRejectedCommittedBlock() {
+		target.onlineSince = 0
+	}
 	if p.height+1 >= s.ledger.header.Height {
 		p.caughtUpAt = s.now
 	} else if delay := s.now - max(target.connectedSince, p.caughtUpAt, s.findSourceStart(p)); delay > maxCatchUpDelay {
@@ -97,15 +101,18 @@ func (s *simulation) updateOnlineStatus(target *host) {
 	}
 }
 
-// isDiverging reports whether the process has diverged, or has a defective build that rejected a block with a
-// prevote quorum, unless another block has replaced that one. The others may be locked on it or have committed it.
+// isDiverging reports whether the process has diverged, or has a defective build that rejected a block with
+// a prevote quorum. The other validators may be locked on that block, so it cannot help to commit this height.
 func (p *process) isDiverging() bool {
-	l := &p.simulation.ledger
+	s := p.simulation
 	return p.availability.Mode == nodeinfo.ModeDiverged || (p.build.isDefective && slices.ContainsFunc(p.rejectedBlocks,
-		func(hash protocol.Hash) bool {
-			height := p.simulation.votes.certifiedHeights[hash]
-			return height > l.header.Height || l.hashes[height] == hash
-		}))
+		func(hash protocol.Hash) bool { return s.votes.certifiedHeights[hash] > s.ledger.header.Height }))
+}
+
+func (p *process) hasRejectedCommittedBlock() bool {
+	s := p.simulation
+	return p.build.isDefective && slices.ContainsFunc(p.rejectedBlocks,
+		func(hash protocol.Hash) bool { return s.ledger.hashes[s.votes.certifiedHeights[hash]] == hash })
 }
 
 // findSourceStart returns since when a host that is ahead of p has been connected.

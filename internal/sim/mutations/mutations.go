@@ -49,6 +49,8 @@ var mutations = []mutation{
 		"dispute.Height != h.number", "true"},
 	{"subset_of_forbidden_block_proposed", "internal/replica/dispute.go",
 		"executed == nil {\n\t\t\tcontinue", "executed == nil {\n\t\t\texecuted = &chain.Executed{}"},
+	{"divergence_never_reported", "internal/replica/candidate.go",
+		"r.stopDiverged(block)", ""},
 	{"one_proposer_excludes_transactions", "internal/replica/dispute.go",
 		"!h.hasSupport(block.hash)", "false"},
 }
