@@ -35,6 +35,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [peer-transport](peer-transport.md): sessions of three TCP connections, and recovery from outages.
 - [large-networks](large-networks.md): transport timers that scale with the number of peers.
 - [relay-sampling](relay-sampling.md): the number of relays and shards for a segment.
+- [peer-resource-limits](peer-resource-limits.md): the verification time and memory that one faulty validator can occupy.
 - [peer-addresses](peer-addresses.md): signed address records, pulled for disconnected peers.
 - [followers](followers.md): downloading on notification and relaying toward the validators.
 
