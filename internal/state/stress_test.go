@@ -52,33 +52,36 @@ func checkOldView(view *View, expected model, random generator) error {
 	return nil
 }
 
-func FuzzOldViewsDuringSplitsMergesAndCheckpoints(f *testing.F) {
-	for seed := range uint64(3) {
-		f.Add(seed)
+func TestOldViewsDuringSplitsMergesAndCheckpoints(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { checkConcurrentOldViews(t, seed) })
 	}
-	f.Fuzz(func(t *testing.T, seed uint64) {
-		random := newGenerator(seed)
-		contents, _ := newBalances(1+random.IntN(2000), 1)
-		fs := importModel(t, contents)
-		cacheSizes := []int64{1, 6 * pageSize, 300 * pageSize, 0}
-		store := openTestStore(t, fs, Options{
-			CacheSize: cacheSizes[random.IntN(4)], branchCacheSize: cacheSizes[random.IntN(4)], maxChildCount: []int{2, 7, 0, 0}[random.IntN(4)],
-		})
-		var readers errgroup.Group
-		readers.SetLimit(6)
-		for range 40 {
-			view, expected, readerRandom := store.AcquireView(), maps.Clone(contents), newGenerator(random.Uint64())
-			readers.Go(func() error { return checkOldView(view, expected, readerRandom) })
-			if random.IntN(3) == 0 {
-				store.startPercent = 0 // Starts a background checkpoint.
-			}
-			writes := random.drawMixedWrites(contents)
-			require.NoError(t, commitWrites(store, writes))
-			contents.applyWrites(writes)
-		}
-		require.NoError(t, readers.Wait())
-		require.NoError(t, store.Close())
-		requireNoPins(t, store)
-		require.Equal(t, contents.computeRoot(), requireIntact(t, fs).Root)
+}
+
+func checkConcurrentOldViews(t *testing.T, seed uint64) {
+	t.Helper()
+	random := newGenerator(seed)
+	contents, _ := newBalances(1+random.IntN(2000), 1)
+	fs := importModel(t, contents)
+	cacheSizes := []int64{1, 6 * pageSize, 300 * pageSize, 0}
+	store := openTestStore(t, fs, Options{
+		CacheSize: cacheSizes[random.IntN(4)], branchCacheSize: cacheSizes[random.IntN(4)], maxChildCount: []int{2, 7, 0, 0}[random.IntN(4)],
 	})
+	var readers errgroup.Group
+	readers.SetLimit(6)
+	for range 40 {
+		view, expected, readerRandom := store.AcquireView(), maps.Clone(contents), newGenerator(random.Uint64())
+		readers.Go(func() error { return checkOldView(view, expected, readerRandom) })
+		if random.IntN(3) == 0 {
+			store.startPercent = 0 // Starts a background checkpoint.
+		}
+		writes := random.drawMixedWrites(contents)
+		require.NoError(t, commitWrites(store, writes))
+		contents.applyWrites(writes)
+	}
+	require.NoError(t, readers.Wait())
+	require.NoError(t, store.Close())
+	requireNoPins(t, store)
+	require.Equal(t, contents.computeRoot(), requireIntact(t, fs).Root)
 }
