@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/internal/api"
 	"nerova.example/ledger/internal/api/apitest"
@@ -107,4 +109,54 @@ func TestOneClientCannotFillTheMempool(t *testing.T) {
 			f.waitForPending(570)
 		}
 	}
+}
+
+func TestBusyNodeLimitsReadsButNotSubmissions(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(_ *config.API, limits *api.Limits) { limits.GetHeadroom = func() float64 { return 1e-9 } })
+	var group errgroup.Group
+	for range 100 {
+		group.Go(func() error {
+			_, err := f.service.GetStatus(t.Context(), &nerovav1.GetStatusRequest{})
+			return err
+		})
+		require.NoError(t, f.openStream(f.service).Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(1)}))
+	}
+	requireRefusalDetail(t, protocol.RefusalOverloaded, group.Wait())
+	f.waitForPending(100)
+}
+
+// blockedNode admits nothing until resume is closed, and panics if it receives a value.
+type blockedNode struct {
+	*apitest.Node
+	resume chan bool
+}
+
+func (n blockedNode) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome)) func() {
+	if <-n.resume {
+		panic("test")
+	}
+	return n.Node.Submit(encoded, deliver)
+}
+
+func TestExcessIsRefusedWhileAdmissionIsBusy(t *testing.T) {
+	t.Parallel()
+	f, limits := newFixture(t, nil), api.NewDefaultLimits()
+	node := blockedNode{f.node, make(chan bool)}
+	limits.MaxInFlight = 4
+	f.baseURL = "http://" + apitest.StartConfiguredServer(t, node, config.API{}, limits).Address
+	defer close(node.resume)
+	call := f.openStream(f.newService(""))
+	for range 3 {
+		require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(2)}))
+	}
+	outcomes, err := receiveOutcomes(call)
+	require.NoError(t, err)
+	require.EqualValues(t, 4, outcomes.GetRefusals()[0].GetEntryIndex())
+	node.resume <- false
+	f.waitForPending(2)
+
+	node.resume <- true
+	_, err = receiveOutcomes(call)
+	require.Equal(t, connect.CodeInternal, connect.CodeOf(err), "a panic in admission must end only the call")
 }
