@@ -8,6 +8,14 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+const (
+	// roundTripTolerance is the difference up to which two nodes count as equally near.
+	roundTripTolerance = 10 * time.Millisecond
+	// warmUpHedgeDelays is how long after its recovery a node is a second choice. It has
+	// usually restarted, so its caches are cold and some peers are not connected yet.
+	warmUpHedgeDelays = 4
+)
+
 // endpoint is one node and the client's view of its health.
 type endpoint struct {
 	address   string
@@ -22,6 +30,8 @@ type endpoint struct {
 	// recoverAt is the earliest time at which a heartbeat clears failure.
 	recoverAt time.Time
 	probedAt  time.Time
+	// warmAt ends the warm-up that follows a recovery.
+	warmAt time.Time
 	// stallCount is the number of stalls since the node last delivered a receipt.
 	stallCount int
 	// overload is the last "overloaded" refusal, which applies until overloadedUntil.
@@ -36,6 +46,10 @@ func (e *endpoint) markUnhealthy(failure error, recoverAt time.Time) {
 	if recoverAt.After(e.recoverAt) {
 		e.recoverAt = recoverAt
 	}
+}
+
+func (e *endpoint) defersToSubstitute(now time.Time) bool {
+	return e.substitute != nil && now.Before(e.warmAt) && e.substitute.roundTrip.getMinimum() <= e.roundTrip.getMinimum()+roundTripTolerance
 }
 
 // checkEndpoint reports whether e can take a transaction. If e is unhealthy, it
@@ -57,6 +71,8 @@ func (d *dispatcher) selectEndpoint(s *submission, now time.Time) *endpoint {
 	}
 	preferred := d.endpoints[s.options.endpointIndex]
 	switch {
+	case !s.options.isPinned && preferred.defersToSubstitute(now) && isUsable(preferred.substitute):
+		return preferred.substitute
 	case isUsable(preferred):
 		preferred.substitute = nil
 		return preferred
@@ -84,7 +100,7 @@ func (d *dispatcher) selectSubstitute(isUsable func(*endpoint) bool, now time.Ti
 	verifiedHeight, _ := d.verifier.history.getProgress()
 	confirmed := d.selectNearest(func(e *endpoint) bool {
 		return e.stream != nil && now.Sub(e.stream.receivedAt) < d.config.computeProbeDelay() &&
-			e.stream.nodeHeight+1 >= verifiedHeight && isUsable(e)
+			e.stream.nodeHeight+1 >= verifiedHeight && !now.Before(e.warmAt) && isUsable(e)
 	})
 	if confirmed != nil {
 		return confirmed
@@ -95,7 +111,6 @@ func (d *dispatcher) selectSubstitute(isUsable func(*endpoint) bool, now time.Ti
 // selectNearest avoids nodes in other regions, which would add their round trip to
 // every transaction. Round-robin spreads the traffic of several failed nodes.
 func (d *dispatcher) selectNearest(isUsable func(*endpoint) bool) *endpoint {
-	const roundTripTolerance = 10 * time.Millisecond
 	var nearest *endpoint
 	for offset, firstIndex := 0, d.cursor+1; offset < len(d.endpoints); offset++ {
 		index := (firstIndex + offset) % len(d.endpoints)

@@ -154,8 +154,8 @@ func (s *settleStream) applyHeartbeat(heartbeat *nerovav1.Heartbeat, now time.Ti
 	case verifiedHeight > maxHeartbeatLag && heartbeat.GetHeight() < verifiedHeight-maxHeartbeatLag:
 		s.unavailability = newBehindRefusal(heartbeat.GetHeight(), verifiedHeight)
 	default:
-		if s.unavailability = nil; !now.Before(e.recoverAt) {
-			e.failure = nil
+		if s.unavailability = nil; e.failure != nil && !now.Before(e.recoverAt) {
+			e.failure, e.warmAt = nil, now.Add(warmUpHedgeDelays*d.config.HedgeDelay)
 		}
 		return nil
 	}
