@@ -68,10 +68,11 @@ func (r *Replica) updateCapacity(executed *chain.Executed, decisionDuration time
 		return
 	}
 	// The duration rises steeply once the cores saturate, and no smaller block shows
-	// where that is. So under a backlog the limit approaches it in small steps.
+	// where that is. So under a backlog the limit approaches it in shrinking steps.
 	spare, maxCount := budget-decisionDuration, max(initialBlockLimit, 2*count)
 	if isFull {
-		maxCount = max(min(2*count, initialBlockLimit), count+int(time.Duration(count)*spare/budget/4))
+		sparePercent := int(100 * spare / budget)
+		maxCount = max(min(2*count, initialBlockLimit), count+count*sparePercent*sparePercent/10_000)
 	}
 	cost := 2 * max(minCost, r.current.executionDuration/time.Duration(count))
 	c.addEstimate(min(count+int(spare/cost), maxCount))
