@@ -255,3 +255,12 @@ func TestSubstituteIsNotAnIdleNodeThatAlsoFailed(t *testing.T) {
 	defer ledger.dispatcher.unlock()
 	require.Len(t, slices.Collect(ledger.dispatcher.iterateSubmissions)[0].attempts, 2)
 }
+
+func TestRecoveredNodeGetsTrafficAfterItsWarmUp(t *testing.T) {
+	t.Parallel()
+	d, now := newCluster(t, 2).newClient(Config{}).dispatcher, time.Now()
+	recovered, substitute := d.endpoints[0], d.endpoints[1]
+	recovered.substitute, recovered.warmAt = substitute, now.Add(time.Second)
+	require.Same(t, substitute, d.selectEndpoint(&submission{}, now))
+	require.Same(t, recovered, d.selectEndpoint(&submission{}, recovered.warmAt))
+}

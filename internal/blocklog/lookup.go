@@ -35,6 +35,19 @@ func (l *Log) FindTransaction(id protocol.TransactionID) (location Location, isF
 	return matches[0].Location, true, nil
 }
 
+// FindCachedTransaction is FindTransaction without a disk read if isCached confirms
+// that a location from the in-memory index holds id.
+func (l *Log) FindCachedTransaction(id protocol.TransactionID, isCached func(Location) bool) (location Location, isFound bool, err error) {
+	_, candidates, expiredIndexes := l.searchPendingIndex(1, func(int) protocol.TransactionID { return id })
+	if len(candidates)+len(expiredIndexes) == 0 {
+		return Location{}, false, nil
+	}
+	if len(candidates) > 0 && isCached(candidates[0].Location) {
+		return candidates[0].Location, true, nil
+	}
+	return l.FindTransaction(id)
+}
+
 // FindExecuted returns the ascending indexes of the transactions committed below belowHeight. An
 // absent ID that had not expired at the last block costs no disk read. Each expired ID costs
 // several, so check the expiry of untrusted transactions first.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/genesis"
@@ -204,4 +205,23 @@ func TestCommitBetweenLookUpAndRegistrationStillDeliversTheReceipt(t *testing.T)
 	require.Equal(t, height, n.requireSuccess(n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() {
 		return n.awaitOutcomes([]submission{{id: mint.ID()}}, earlierHead, deliver)
 	})))
+}
+
+func TestLoadingOldBlocksIsLimitedButCachedReceiptsAreNot(t *testing.T) {
+	t.Parallel()
+	n := startTestNode(t)
+	mint := n.signMint(time.Minute)
+	height := n.requireSuccess(n.submitBytes(mint.Bytes()))
+	require.NoError(t, n.WaitForHeight(t.Context(), height+exemptBlockCount))
+	reader := newReceiptReader(n.chain.Log())
+	reader.loadRate.SetBurst(0)
+	_, err := reader.findReceipt(mint.ID())
+	require.Equal(t, protocol.RefusalOverloaded, convertToRefusal(err).Code)
+
+	for _, limit := range []rate.Limit{rate.Inf, 0} {
+		reader.loadRate = rate.NewLimiter(limit, 0)
+		receipt, err := reader.findReceipt(mint.ID())
+		require.NoError(t, err)
+		require.Equal(t, height, n.requireSuccess(nodeinfo.Outcome{Receipt: receipt}))
+	}
 }

@@ -2,14 +2,24 @@ package node
 
 import (
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/blocklog"
 	"nerova.example/ledger/protocol"
 )
 
-// maxCachedResults bounds the results of old blocks in memory, about 60 MB. An
-// arbitrary block is evicted beyond it.
-const maxCachedResults = 500_000
+const (
+	// maxCachedResults bounds the results of old blocks in memory, about 60 MB. An
+	// arbitrary block is evicted beyond it.
+	maxCachedResults = 500_000
+	// One receipt can need the tree of a whole block. These bound the results that are
+	// loaded to a tenth of a core; beyond them a request is refused as overloaded.
+	loadedResultsPerSecond, loadedResultsBurst = 200_000, 4_000_000
+	// The latest exemptBlockCount blocks are always loaded, because failover needs them.
+	exemptBlockCount = 16
+)
 
 // blockReceipts builds the receipts of one committed block.
 type blockReceipts struct {
@@ -29,15 +39,21 @@ type receiptReader struct {
 	mutex       sync.Mutex
 	blocks      map[uint64]*blockReceipts
 	resultCount int
+	loadRate    *rate.Limiter
 }
 
 func newReceiptReader(log *blocklog.Log) *receiptReader {
-	return &receiptReader{log: log, blocks: map[uint64]*blockReceipts{}}
+	return &receiptReader{log: log, blocks: map[uint64]*blockReceipts{}, loadRate: rate.NewLimiter(loadedResultsPerSecond, loadedResultsBurst)}
 }
 
 // findReceipt returns nil if no retained block holds the transaction.
 func (r *receiptReader) findReceipt(id protocol.TransactionID) (*protocol.Receipt, error) {
-	location, found, err := r.log.FindTransaction(id)
+	location, found, err := r.log.FindCachedTransaction(id, func(candidate blocklog.Location) bool {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		block := r.blocks[candidate.Height]
+		return block != nil && int(candidate.Index) < len(block.results) && block.results[candidate.Index].ID == id
+	})
 	if err != nil || !found {
 		return nil, err
 	}
@@ -57,6 +73,9 @@ func (r *receiptReader) loadBlock(height uint64) (*blockReceipts, error) {
 	header, err := r.log.ReadHeader(height)
 	if err != nil {
 		return nil, err
+	}
+	if height+exemptBlockCount <= r.log.Height() && !r.loadRate.AllowN(time.Now(), int(header.Header.TransactionCount)) {
+		return nil, &protocol.Refusal{Code: protocol.RefusalOverloaded, Message: "this node is reading too many old blocks", RetryAfter: time.Second}
 	}
 	results, err := r.log.ReadResults(height)
 	if err != nil {
