@@ -36,9 +36,8 @@ type submission struct {
 	// hasUnansweredCopy means that a node may have admitted a copy whose outcome
 	// it will not report. That copy may commit until the expiry.
 	hasUnansweredCopy bool
-	// unansweredAt and unansweredHeight date the last such copy.
-	unansweredAt     time.Time
-	unansweredHeight uint64
+	// admissibleUntilMs is the last block time at which such a copy can be admitted.
+	admissibleUntilMs uint64
 	// refusedTransaction holds transaction while only an unanswered copy is awaited.
 	refusedTransaction *protocol.Transaction
 	// missingKeys are the state keys whose absence would prove its refusal.
@@ -69,6 +68,7 @@ type attempt struct {
 	isSent     bool
 	// hasTransaction means that the bytes were sent, not only the ID.
 	hasTransaction bool
+	maxBlockTimeMs uint64
 	// entryIndex identifies a sent attempt in the stream's responses.
 	entryIndex uint64
 	// isHedged means that another copy was sent because this one was slow.

@@ -78,7 +78,7 @@ func (d *dispatcher) selectFinalError(s *submission) error {
 func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time) {
 	s, e, refusal := a.submission, a.stream.endpoint, answer.refusal
 	if answer.wasAdmitted {
-		d.recordUnansweredCopy(a, now)
+		a.recordUnansweredCopy()
 	}
 	a.remove()
 	if handle := s.options.handleRefusal; handle != nil {
@@ -107,9 +107,6 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 	default:
 		s.isRefusalFinal, s.refusal = true, refusal
 		s.retryAt = now.Add(d.config.computeBackoff())
-		if a.hasTransaction {
-			s.unansweredHeight = max(s.unansweredHeight, answer.nodeHeight)
-		}
 		if s.hasUnansweredCopy || s.expiryClaimCount > 0 {
 			// Wait by ID for the receipt of that copy, or for its expiry.
 			s.transaction, s.refusedTransaction = nil, cmp.Or(s.transaction, s.refusedTransaction)

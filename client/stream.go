@@ -22,6 +22,8 @@ const (
 	// maxRequestsPerSecond lengthens that interval once more than 37 streams are
 	// busy, because each packet costs far more CPU time than each transaction.
 	maxRequestsPerSecond = 2500
+	// admissionWindowMs is how long after it is sent a request can be admitted, in block time.
+	admissionWindowMs = 6_000
 	// A full request is well below the limits of the server.
 	maxBatchEntries = 2048
 	maxBatchSize    = 1 << 20
@@ -55,6 +57,9 @@ type settleStream struct {
 	// nodeHeight is the height of the latest heartbeat or, if higher, receipt.
 	nodeHeight   uint64
 	overloadedAt time.Time
+	// heartbeatTimeMs was the node's time at heartbeatAt.
+	heartbeatAt     time.Time
+	heartbeatTimeMs uint64
 	// progressAt is when the stream last became busy or delivered a receipt.
 	progressAt             time.Time
 	advanceCountAtProgress uint64
@@ -109,7 +114,7 @@ func (s *settleStream) handleFailure(cause error) {
 	s.endpoint.markUnhealthy(s.endpoint.wrapError(cause), now.Add(d.config.computeBackoff()))
 	affected := s.removeQueuedAttempts()
 	for _, a := range s.sent {
-		d.recordUnansweredCopy(a, now)
+		a.recordUnansweredCopy()
 		affected = append(affected, a.submission)
 		a.remove()
 	}
@@ -181,11 +186,16 @@ func (s *settleStream) sendRequests(ctx context.Context, call *settleCall) {
 	}
 }
 
+// estimateNodeTimeMs does not use the local wall clock, which may be wrong by minutes.
+func (s *settleStream) estimateNodeTimeMs() uint64 {
+	return max(s.heartbeatTimeMs+uint64(time.Since(s.heartbeatAt).Milliseconds()), s.dispatcher.verifier.history.getLatest().TimeMs)
+}
+
 // takeRequest moves queued attempts into a request. It returns nil if there is nothing to send.
 func (s *settleStream) takeRequest() (request *nerovav1.SettleRequest, isFull bool) {
 	s.dispatcher.mutex.Lock()
 	defer s.dispatcher.unlock()
-	request = &nerovav1.SettleRequest{}
+	request = &nerovav1.SettleRequest{MaxBlockTimeMs: s.estimateNodeTimeMs() + admissionWindowMs}
 	entryCount, size := 0, 0
 	for ; len(s.queue) > 0 && entryCount < maxBatchEntries && size < maxBatchSize; s.queue = s.queue[1:] {
 		a := s.queue[0]
@@ -198,7 +208,7 @@ func (s *settleStream) takeRequest() (request *nerovav1.SettleRequest, isFull bo
 			return request, true // A request's transactions are indexed before its IDs.
 		default:
 			request.Transactions = append(request.Transactions, a.submission.transaction.Bytes())
-			a.hasTransaction = true
+			a.hasTransaction, a.maxBlockTimeMs = true, request.GetMaxBlockTimeMs()
 			size += len(a.submission.transaction.Bytes())
 		}
 		a.isSent, a.entryIndex = true, s.nextEntryIndex

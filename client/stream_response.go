@@ -146,7 +146,7 @@ func (s *settleStream) applyHeartbeat(heartbeat *nerovav1.Heartbeat, now time.Ti
 	if err := d.verifier.checkGenesis(heartbeat.GetGenesisHash()); err != nil {
 		return err
 	}
-	s.nodeHeight = heartbeat.GetHeight()
+	s.nodeHeight, s.heartbeatAt, s.heartbeatTimeMs = heartbeat.GetHeight(), now, heartbeat.GetTimeMs()
 	verifiedHeight, _ := d.verifier.history.getProgress()
 	switch {
 	case heartbeat.GetUnavailableReason() != "":

@@ -20,7 +20,7 @@ func TestSubmissionsAreBatchedAndResubmissionReturnsTheSameReceipt(t *testing.T)
 	startedAt := time.Now()
 	results := submitAll(t.Context(), ledger, transactions)
 	c.waitForPending(0, len(transactions))
-	require.LessOrEqual(t, c.nodes[0].CountBatches(), 2+int(time.Since(startedAt)/batchInterval))
+	require.LessOrEqual(t, c.nodes[0].CountBatches(), 2+int(time.Since(startedAt)/batchInterval)+requestBurst)
 	c.CommitBlock(apitest.BlockOptions{ResultCode: protocol.ResultInsufficientFunds})
 	receipts := map[protocol.TransactionID]*protocol.Receipt{}
 	for _, receipt := range c.requireReceipts(results, c.GenesisCommittee) {

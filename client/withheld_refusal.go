@@ -13,13 +13,9 @@ import (
 const maxKeyChecks = 16
 
 // recordUnansweredCopy notes that the node of a will not report its outcome.
-func (d *dispatcher) recordUnansweredCopy(a *attempt, now time.Time) {
+func (a *attempt) recordUnansweredCopy() {
 	s := a.submission
-	s.hasUnansweredCopy = true
-	if a.hasTransaction {
-		verifiedHeight, _ := d.verifier.history.getProgress()
-		s.unansweredAt, s.unansweredHeight = now, max(s.unansweredHeight, verifiedHeight)
-	}
+	s.hasUnansweredCopy, s.admissibleUntilMs = true, max(s.admissibleUntilMs, a.maxBlockTimeMs)
 }
 
 // isRefusalProven reports whether the bytes of s are invalid in every state, so
@@ -33,10 +29,9 @@ func isRefusalProven(s *submission, refusal *protocol.Refusal) bool {
 }
 
 // advanceWithheldRefusal ends the wait for an unanswered copy before its expiry.
-// Versions, assets and balance entries are never removed. If a block that is later
-// than the copy still lacks the one that the refusal names, no node admitted the
-// copy. If a block has it, the refusal is obsolete. The block must be later by both
-// height and time, because a node's height can lag and the local clock can be wrong.
+// Versions, assets and balance entries are never removed. If a block at or after
+// admissibleUntilMs still lacks the one that the refusal names, no correct node has
+// admitted the copy or will. If a block has it, the refusal is obsolete.
 func (d *dispatcher) advanceWithheldRefusal(s *submission, now time.Time) {
 	if s.refusedTransaction == nil || s.expiryClaimCount > 0 || s.isCheckingKeys {
 		return
@@ -47,8 +42,7 @@ func (d *dispatcher) advanceWithheldRefusal(s *submission, now time.Time) {
 		s.discardRefusal(latest.Height)
 	case !isInactive && len(s.missingKeys) == 0:
 	case slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.hasTransaction }):
-	case latest.Height <= maxHeartbeatLag || latest.Height-maxHeartbeatLag <= s.unansweredHeight ||
-		latest.TimeMs <= uint64(s.unansweredAt.UnixMilli()):
+	case latest.TimeMs < s.admissibleUntilMs:
 		d.startHeaderFetch()
 	case isInactive:
 		d.finishSubmission(s, nil, s.refusal)

@@ -14,6 +14,7 @@ type reservation struct {
 	transactions                        [][]byte
 	ids                                 []protocol.TransactionID
 	firstTransactionIndex, firstIDIndex uint64
+	maxBlockTimeMs                      uint64
 }
 
 func (r reservation) countEntries() int { return len(r.transactions) + len(r.ids) }
@@ -66,7 +67,9 @@ func (t *tracker) admitEntries(ctx context.Context, reserved reservation) error 
 		t.quota.reservedCount.Add(-int64(len(reserved.transactions)))
 		return err
 	}
-	cost := subscribeEntries(t, reserved.firstTransactionIndex, reserved.transactions, t.submitTransactions)
+	cost := subscribeEntries(t, reserved.firstTransactionIndex, reserved.transactions, func(encoded [][]byte, deliver func([]nodeinfo.Outcome)) func() {
+		return t.submitTransactions(encoded, deliver, reserved.maxBlockTimeMs)
+	})
 	cost += subscribeEntries(t, reserved.firstIDIndex, reserved.ids, t.backend.Watch)
 	t.quota.waitAfterUnproductiveWork(ctx, cost)
 	return nil

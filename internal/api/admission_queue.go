@@ -38,6 +38,7 @@ func (q *admissionQueue) addRequest(ctx context.Context, request *nerovav1.Settl
 		queuedSize.Release(size)
 		return err
 	}
+	reserved.maxBlockTimeMs = request.GetMaxBlockTimeMs()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.requests = append(q.requests, queuedRequest{reserved, size}); len(q.requests) == 1 {

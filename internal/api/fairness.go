@@ -24,8 +24,7 @@ const (
 type poolBackend interface {
 	// GetPoolOccupancy returns the number of pending transactions and its current limit.
 	GetPoolOccupancy() (count, limit int)
-	// SubmitWithPriority is Submit, optionally ahead of the pending transactions.
-	SubmitWithPriority(encoded [][]byte, deliver func([]nodeinfo.Outcome), hasPriority bool) (cancel func())
+	SubmitWithOptions(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) (cancel func())
 }
 
 // computeShare returns the number of entries that a client may have in flight now.
@@ -40,7 +39,7 @@ func (t *tracker) computeShare(inFlightCount int) int {
 }
 
 // submitTransactions gives priority to a light client.
-func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.Outcome), maxBlockTimeMs uint64) (cancel func()) {
 	defer t.quota.reservedCount.Add(-int64(len(encoded)))
 	pool, hasPool := t.backend.(poolBackend)
 	if !hasPool {
@@ -48,5 +47,5 @@ func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.O
 	}
 	pendingCount, _ := pool.GetPoolOccupancy()
 	isLight := t.quota.inFlight.getUsedCount() <= pendingCount/lightClientDivisor
-	return pool.SubmitWithPriority(encoded, deliver, isLight)
+	return pool.SubmitWithOptions(encoded, deliver, nodeinfo.SubmitOptions{HasPriority: isLight, MaxBlockTimeMs: maxBlockTimeMs})
 }

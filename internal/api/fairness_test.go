@@ -79,13 +79,13 @@ func TestEachClientHasItsOwnConnectionLimit(t *testing.T) {
 
 type boundedNode struct {
 	*apitest.Node
-	priorities chan bool
+	options chan nodeinfo.SubmitOptions
 }
 
 func (n boundedNode) GetPoolOccupancy() (count, limit int) { return n.CountPending(), 640 }
 
-func (n boundedNode) SubmitWithPriority(encoded [][]byte, deliver func([]nodeinfo.Outcome), hasPriority bool) func() {
-	n.priorities <- hasPriority
+func (n boundedNode) SubmitWithOptions(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
+	n.options <- options
 	return n.Submit(encoded, deliver)
 }
 
@@ -93,7 +93,7 @@ func TestOneClientCannotFillTheMempool(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
 	settings := config.API{TokensFile: createCredentials(t).TokensFile}
-	node := boundedNode{f.node, make(chan bool, 1)}
+	node := boundedNode{f.node, make(chan nodeinfo.SubmitOptions, 1)}
 	f.baseURL = "http://" + apitest.StartConfiguredServer(t, node, settings, api.NewDefaultLimits()).Address
 	for index, token := range []string{"first", "second"} {
 		call := f.openStream(f.newService(token))
@@ -102,10 +102,10 @@ func TestOneClientCannotFillTheMempool(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, protocol.RefusalOverloaded, outcomes.GetRefusals()[0].GetCode())
 		f.waitForPending([]int{560, 560 + 70}[index])
-		require.False(t, <-node.priorities)
+		require.Zero(t, <-node.options)
 		if index == 0 {
-			require.NoError(t, f.openStream(f.newService("second")).Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(10)}))
-			require.True(t, <-node.priorities)
+			require.NoError(t, f.openStream(f.newService("second")).Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(10), MaxBlockTimeMs: 7}))
+			require.Equal(t, nodeinfo.SubmitOptions{HasPriority: true, MaxBlockTimeMs: 7}, <-node.options)
 			f.waitForPending(570)
 		}
 	}

@@ -71,6 +71,7 @@ func convertToMilliseconds(duration time.Duration) float64 {
 func (s *service) buildHeartbeat() *nerovav1.Heartbeat {
 	status := s.backend.GetStatus()
 	heartbeat := &nerovav1.Heartbeat{GenesisHash: s.genesisHash, Height: status.Header.Height}
+	heartbeat.TimeMs = max(status.Header.TimeMs, uint64(time.Now().UnixMilli()))
 	switch status.Mode {
 	case nodeinfo.ModeVoting, nodeinfo.ModeFollowing, nodeinfo.ModeFenced, nodeinfo.ModeDuplicateKey:
 		if !status.IsCurrent {

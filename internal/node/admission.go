@@ -28,17 +28,17 @@ func (s *submission) isUndecided() bool { return s.Receipt == nil && s.Refusal =
 // block, receives one final outcome for each index; those known at once arrive
 // before Submit returns. cancel ends the delivery but withdraws no transaction.
 func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome)) (cancel func()) {
-	return n.SubmitWithPriority(encoded, deliver, false)
+	return n.SubmitWithOptions(encoded, deliver, nodeinfo.SubmitOptions{})
 }
 
-// SubmitWithPriority is Submit with the priority of mempool.Pool.AddWithPriority.
-func (n *Node) SubmitWithPriority(encoded [][]byte, deliver func([]nodeinfo.Outcome), hasPriority bool) (cancel func()) {
+// SubmitWithOptions is Submit with options.
+func (n *Node) SubmitWithOptions(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) (cancel func()) {
 	startedAt := time.Now()
 	head, view := n.chain.AcquireView()
 	defer view.Release()
-	submissions := n.decodeSubmissions(encoded, head, n.pool.CountFreeSlots(hasPriority))
+	submissions := n.decodeSubmissions(encoded, head, options)
 	n.checkSignatures(submissions)
-	n.addToPool(submissions, head, view, hasPriority)
+	n.addToPool(submissions, head, view, options)
 	n.metrics.observeStage(stageAdmission, time.Since(startedAt))
 	return n.awaitOutcomes(submissions, head, func(outcomes []nodeinfo.Outcome) {
 		n.metrics.latency.recordReceipts(outcomes, head.Header.Height, time.Since(startedAt))
@@ -58,9 +58,9 @@ func (n *Node) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outco
 }
 
 // decodeSubmissions applies every check that is cheaper than a signature check.
-func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head, freeCount int) []submission {
+func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head, options nodeinfo.SubmitOptions) []submission {
 	decode := func(data []byte) (*protocol.Transaction, error) { return n.chain.Registry().Decode(head.System, data) }
-	unavailable := n.checkAvailability()
+	unavailable := cmp.Or(n.checkAvailability(), checkBlockTime(head, options))
 	if err := n.chain.Registry().CheckSupport(head.System); err != nil {
 		unavailable = convertToRefusal(err)
 	}
@@ -68,7 +68,7 @@ func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head, freeCount i
 		// The rules of an old head prove nothing, but its receipts are final.
 		decode = protocol.DecodeTransaction
 	}
-	overloaded := newOverloadedRefusal(head)
+	overloaded, freeCount := newOverloadedRefusal(head), n.pool.CountFreeSlots(options.HasPriority)
 	submissions := make([]submission, len(encoded))
 	for index, data := range encoded {
 		entry := &submissions[index]
@@ -129,14 +129,14 @@ func (n *Node) checkSignatures(submissions []submission) {
 	}
 }
 
-func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules.StateReader, hasPriority bool) {
+func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules.StateReader, options nodeinfo.SubmitOptions) {
 	entries, transactions := selectSubmissions(submissions, (*submission).isUndecided)
 	if len(entries) == 0 {
 		return
 	}
 	refusals, err := n.chain.Registry().Admit(head.System, state, transactions)
 	if height := n.acknowledgedHeight.Load(); height > head.Header.Height && cmp.Or(refusals...) != nil {
-		refusals, err = n.admitAtHeight(height, transactions)
+		refusals, err = n.admitAtHeight(height, transactions, options)
 	}
 	n.stopIfCorrupt(err)
 	for position, entry := range entries {
@@ -145,7 +145,7 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 			entry.Refusal = convertToRefusal(err)
 		case refusals[position] != nil:
 			entry.Refusal = refusals[position]
-		case n.pool.AddWithPriority(entry.transaction, entry.hints, hasPriority) != nil:
+		case n.pool.AddWithPriority(entry.transaction, entry.hints, options.HasPriority) != nil:
 			entry.Refusal = newOverloadedRefusal(head)
 		}
 	}
@@ -153,13 +153,23 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 
 // admitAtHeight repeats the admission policy once height is committed. Receipts
 // leave before that, and a refusal must not contradict one.
-func (n *Node) admitAtHeight(height uint64, transactions protocol.Transactions) ([]*protocol.Refusal, error) {
+func (n *Node) admitAtHeight(height uint64, transactions protocol.Transactions, options nodeinfo.SubmitOptions) ([]*protocol.Refusal, error) {
 	if err := n.WaitForHeight(n.loop.lifetime, height); err != nil {
 		return nil, err
 	}
 	head, view := n.chain.AcquireView()
 	defer view.Release()
+	if refusal := checkBlockTime(head, options); refusal != nil {
+		return nil, refusal
+	}
 	return n.chain.Registry().Admit(head.System, view, transactions)
+}
+
+func checkBlockTime(head *chain.Head, options nodeinfo.SubmitOptions) *protocol.Refusal {
+	if options.MaxBlockTimeMs == 0 || head.Header.TimeMs <= options.MaxBlockTimeMs {
+		return nil
+	}
+	return protocol.NewRefusal(protocol.RefusalUnavailable, "block time %d is after max_block_time_ms %d", head.Header.TimeMs, options.MaxBlockTimeMs)
 }
 
 // awaitOutcomes delivers the decided entries and registers the others.

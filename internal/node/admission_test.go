@@ -225,3 +225,19 @@ func TestLoadingOldBlocksIsLimitedButCachedReceiptsAreNot(t *testing.T) {
 		require.Equal(t, height, n.requireSuccess(nodeinfo.Outcome{Receipt: receipt}))
 	}
 }
+
+func TestLateRequestIsNotAdmitted(t *testing.T) {
+	t.Parallel()
+	n := startTestNode(t)
+	mint := n.signMint(time.Minute)
+	submitUntil := func(maxBlockTimeMs uint64) nodeinfo.Outcome {
+		return n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() {
+			return n.SubmitWithOptions([][]byte{mint.Bytes()}, deliver, nodeinfo.SubmitOptions{MaxBlockTimeMs: maxBlockTimeMs})
+		})
+	}
+	pastTimeMs := n.GetLastHeader().Header.TimeMs - 1
+	n.requireRefusal(protocol.RefusalUnavailable, submitUntil(pastTimeMs))
+	require.False(t, n.pool.Contains(mint.ID()))
+	require.NoError(t, n.WaitForHeight(t.Context(), n.requireSuccess(submitUntil(mint.ID().ExpiryMs()))))
+	n.requireSuccess(submitUntil(pastTimeMs))
+}

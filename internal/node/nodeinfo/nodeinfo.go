@@ -7,6 +7,14 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// SubmitOptions modifies the admission of a batch.
+type SubmitOptions struct {
+	// HasPriority is described at mempool.Pool.AddWithPriority.
+	HasPriority bool
+	// MaxBlockTimeMs, unless 0, is the time of the last block whose state may admit the batch.
+	MaxBlockTimeMs uint64
+}
+
 // Outcome is the answer for one transaction of a submitted or watched batch.
 // Exactly one of Receipt, Refusal and IsDisputed is set.
 type Outcome struct {

@@ -377,6 +377,10 @@ type SettleRequest struct {
 	Transactions [][]byte `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// Hexadecimal IDs of transactions to wait for.
 	TransactionIds []string `protobuf:"bytes,2,rep,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
+	// Unless 0, transactions are admitted only in a state whose block time is at most
+	// this, and are otherwise refused as "unavailable". It bounds how late a request
+	// on a failed connection can take effect.
+	MaxBlockTimeMs uint64 `protobuf:"varint,3,opt,name=max_block_time_ms,json=maxBlockTimeMs,proto3" json:"max_block_time_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -423,6 +427,13 @@ func (x *SettleRequest) GetTransactionIds() []string {
 		return x.TransactionIds
 	}
 	return nil
+}
+
+func (x *SettleRequest) GetMaxBlockTimeMs() uint64 {
+	if x != nil {
+		return x.MaxBlockTimeMs
+	}
+	return 0
 }
 
 type SettleResponse struct {
@@ -486,8 +497,10 @@ type Heartbeat struct {
 	Height      uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	// Why the node admits no transactions. Empty if it admits them.
 	UnavailableReason string `protobuf:"bytes,3,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The later of the node's clock and its last block time, in Unix milliseconds.
+	TimeMs        uint64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -539,6 +552,13 @@ func (x *Heartbeat) GetUnavailableReason() string {
 		return x.UnavailableReason
 	}
 	return ""
+}
+
+func (x *Heartbeat) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 // Outcomes answers entries. Each entry gets one receipt or one refusal.
@@ -903,17 +923,19 @@ const file_nerova_v1_submission_proto_rawDesc = "" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"~\n" +
 	"\x17WaitForReceiptsResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x01(\v2\x13.nerova.v1.OutcomesR\boutcomes\x122\n" +
-	"\x15pending_entry_indexes\x18\x02 \x03(\x04R\x13pendingEntryIndexes\"\\\n" +
+	"\x15pending_entry_indexes\x18\x02 \x03(\x04R\x13pendingEntryIndexes\"\x87\x01\n" +
 	"\rSettleRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12'\n" +
-	"\x0ftransaction_ids\x18\x02 \x03(\tR\x0etransactionIds\"u\n" +
+	"\x0ftransaction_ids\x18\x02 \x03(\tR\x0etransactionIds\x12)\n" +
+	"\x11max_block_time_ms\x18\x03 \x01(\x04R\x0emaxBlockTimeMs\"u\n" +
 	"\x0eSettleResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x01(\v2\x13.nerova.v1.OutcomesR\boutcomes\x122\n" +
-	"\theartbeat\x18\x02 \x01(\v2\x14.nerova.v1.HeartbeatR\theartbeat\"u\n" +
+	"\theartbeat\x18\x02 \x01(\v2\x14.nerova.v1.HeartbeatR\theartbeat\"\x8e\x01\n" +
 	"\tHeartbeat\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\tR\vgenesisHash\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12-\n" +
-	"\x12unavailable_reason\x18\x03 \x01(\tR\x11unavailableReason\"\xc5\x01\n" +
+	"\x12unavailable_reason\x18\x03 \x01(\tR\x11unavailableReason\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\xc5\x01\n" +
 	"\bOutcomes\x120\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x18.nerova.v1.BlockReceiptsR\x06blocks\x12.\n" +
 	"\brefusals\x18\x02 \x03(\v2\x12.nerova.v1.RefusalR\brefusals\x124\n" +
