@@ -44,9 +44,9 @@ func Open(genesis protocol.Checkpoint, registry *rules.Registry, store *state.St
 	if err := chain.loadHead(); err != nil {
 		return nil, err
 	}
-	for height := chain.head.Header.Height + 1; height <= log.Height() && chain.CheckSupport() == nil; height++ {
-		if err := chain.replayBlock(height); err != nil {
-			return nil, fmt.Errorf("replay height %d: %w", height, err)
+	for chain.canReplayAfter(chain.head) {
+		if err := chain.replayBlocks(); err != nil {
+			return nil, err
 		}
 	}
 	return chain, nil
@@ -71,19 +71,6 @@ func (c *Chain) loadHead() error {
 	}
 	c.head = &Head{CertifiedHeader: &certified, Hash: certified.Header.ComputeHash(), System: system}
 	return nil
-}
-
-func (c *Chain) replayBlock(height uint64) error {
-	record, err := c.log.ReadRecord(height)
-	if err != nil {
-		return err
-	}
-	executed, err := c.Validate(c.head, &protocol.Block{Header: record.Header, Transactions: record.Transactions})
-	if err != nil {
-		return err
-	}
-	_, err = c.advanceHead(executed, record.CertifiedHeader)
-	return err
 }
 
 // Commit makes executed, a child of the head, durable and then the head.

@@ -24,6 +24,20 @@ func TestOpenReplaysTheBlocksAfterTheCheckpoint(t *testing.T) {
 	defer view.Release()
 	require.Equal(t, f.reference.Header.ComputeHash(), head.Hash)
 	require.Equal(t, f.reference.State.ComputeRoot(), view.Root())
+	require.Equal(t, head.Header.Height, view.Height())
+}
+
+func TestOpenChecksTheStateRootAfterTheReplay(t *testing.T) {
+	f := newFixture(t)
+	f.commitBlock(f.signTransfer(1))
+	executed := f.validateBlock(f.buildBlock(f.signTransfer(2)))
+	executed.Header.StateRoot[0]++
+	executed.Hash = executed.Header.ComputeHash()
+	f.commitExecuted(executed)
+
+	err := f.reopenAfterPowerLoss(release.NewRegistry())
+	require.ErrorIs(t, err, ErrResultMismatch)
+	require.ErrorContains(t, err, "replay heights 1 to 2")
 }
 
 func TestOpenRefusesAReleaseThatReplaysDifferently(t *testing.T) {

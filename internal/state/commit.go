@@ -49,7 +49,10 @@ func drawStartPercent() int { return minStartPercent + rand.IntN(100-minStartPer
 // Commit makes update, which must be staged on the latest view, the state of the
 // next height. It waits for the disk only if checkpoints cannot keep up. After a
 // failed checkpoint every Commit fails, and views stay readable.
-func (s *Store) Commit(update *Update) error {
+func (s *Store) Commit(update *Update) error { return s.CommitBlocks(update, 1) }
+
+// CommitBlocks is Commit for an update that holds the writes of blockCount heights.
+func (s *Store) CommitBlocks(update *Update, blockCount int) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	if update.base != s.latest {
@@ -57,7 +60,7 @@ func (s *Store) Commit(update *Update) error {
 	}
 	s.backlog.pageCount += update.pageCount
 	s.backlog.writeCount += update.writeCount
-	s.backlog.blockCount++
+	s.backlog.blockCount += blockCount
 	backlogPercent := s.backlog.computePercent(s.liveSize.Load())
 	if backlogPercent >= urgentPercent {
 		s.pacer.isCheckpointUrgent.Store(true)
@@ -71,7 +74,7 @@ func (s *Store) Commit(update *Update) error {
 	if s.writeErr != nil {
 		return s.writeErr
 	}
-	s.publishView(s.latest.height+1, update.root)
+	s.publishView(s.latest.height+uint64(blockCount), update.root)
 	// Readers may still use the previous view, so its leaves stay for one more height.
 	s.pages.leaves.removeKeys(s.replacedLeaves)
 	s.replacedLeaves = update.replacedLeaves
