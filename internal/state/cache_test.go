@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -80,4 +81,21 @@ func TestWarmUpReadsLeavesOnlyIfAllFit(t *testing.T) {
 		require.Equal(t, expectedReadCount, store.GetStatistics().ReadPageCount-before.ReadPageCount)
 		require.NoError(t, store.Close())
 	}
+}
+
+func TestBranchesWithEqualHashesKeepTheirOwnPages(t *testing.T) {
+	original, _ := newBalances(1000, 0)
+	changed, _ := newBalances(1000, math.MaxUint64)
+	store := openTestStore(t, importModel(t, original), Options{CacheSize: 1})
+	oldView, oldSize := store.AcquireView(), store.GetStatistics().LiveSize
+	for _, contents := range []model{changed, original} {
+		require.NoError(t, commitWrites(store, contents.listEntries()))
+		require.NoError(t, store.Checkpoint())
+	}
+	store.pages.branches.removeKeys([]cacheKey{store.durable.Load().root.getCacheKey()})
+	requireContents(t, original, oldView, original.listEntries())
+	oldView.Release()
+	_, err := store.pages.file.WriteAt(make([]byte, oldSize), 0) // As a later checkpoint may.
+	require.NoError(t, err)
+	requireContents(t, original, store.latest, original.listEntries())
 }
