@@ -72,6 +72,9 @@ func runBenchmark(c *configuration) (err error) {
 		}
 	}
 	if err == nil {
+		if c.warmUpHeight > 0 {
+			store.WarmUpCaches()
+		}
 		err = commitBlocks(c, store, c.warmUpHeight, &measurement{})
 	}
 	if err != nil {
@@ -87,14 +90,14 @@ func runBenchmark(c *configuration) (err error) {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	measured := measurement{start: readUsage()}
+	measured := measurement{start: readUsage(), startStatistics: store.GetStatistics()}
 	if err = commitBlocks(c, store, c.finalHeight, &measured); !c.shouldCrash {
 		err = errors.Join(err, store.Close())
 	}
 	if err != nil || len(measured.blockTimes) == 0 {
 		return err
 	}
-	return measured.printReport(c)
+	return measured.printReport(c, store.GetStatistics())
 }
 
 func openStore(c *configuration) (*state.Store, error) {

@@ -36,6 +36,7 @@ func readUsage() usage {
 
 type measurement struct {
 	start                               usage
+	startStatistics                     state.Statistics
 	blockTimes, stageTimes, commitTimes []time.Duration
 }
 
@@ -80,16 +81,17 @@ func (m *measurement) commitBlock(store *state.Store, view *state.View, keys []p
 	return err
 }
 
-func (m *measurement) printReport(c *configuration) error {
+func (m *measurement) printReport(c *configuration, statistics state.Statistics) error {
 	end := readUsage()
 	seconds, transferCount := end.time.Sub(m.start.time).Seconds(), float64(len(m.blockTimes))*float64(c.transferCount)
 	fmt.Printf("throughput: %d blocks in %.1f s, %.0f transfers/s\n", len(m.blockTimes), seconds, transferCount/seconds)
 	fmt.Printf("p50/p99 ms: block %s, stage %s, commit %s\n",
 		formatPercentiles(m.blockTimes), formatPercentiles(m.stageTimes), formatPercentiles(m.commitTimes))
-	fmt.Printf("per transfer: %.1f µs of CPU, %.1f KiB read from disk, %.1f KiB written\n",
+	fmt.Printf("per transfer: %.1f µs of CPU, %.1f KiB read from disk, %.1f KiB written in %.2f requests\n",
 		float64((end.cpuTime-m.start.cpuTime).Microseconds())/transferCount,
 		float64(end.diskReadSize-m.start.diskReadSize)/1024/transferCount,
-		float64(end.diskWriteSize-m.start.diskWriteSize)/1024/transferCount)
+		float64(end.diskWriteSize-m.start.diskWriteSize)/1024/transferCount,
+		float64(statistics.WriteCallCount-m.startStatistics.WriteCallCount)/transferCount)
 	files, err := os.ReadDir(c.directory)
 	var directorySize int64
 	for _, file := range files {
