@@ -66,30 +66,54 @@ func computeTargetPageCount(liveSize, fileSize, availableSize int64) uint32 {
 	return uint32(min(max(fileSize, liveSize+slackSize)/pageSize, maxPageCount))
 }
 
-// allocator sweeps the file circularly, so that it reaches each region when the
-// most pages there have been freed. If one sweep is not enough, the file grows.
-type allocator struct {
-	// reserved holds the pages that are readable or already allocated.
-	reserved        pageSet
-	cursor          uint32
-	targetPageCount uint32
-	hasWrapped      bool
+// sweep visits the pages from start to end circularly, so that it reaches each
+// when the most pages around it have been freed.
+type sweep struct {
+	start, end, cursor uint32
+	hasWrapped         bool
 }
 
-// allocatePages sets r.page to the first of r.pageCount consecutive free pages.
-func (a *allocator) allocatePages(r *extent) error {
-	for freeCount := uint8(0); freeCount < r.pageCount; a.cursor++ {
-		if a.cursor >= a.targetPageCount && !a.hasWrapped {
-			a.cursor, a.hasWrapped, freeCount = 0, true, 0
+// findFreePages sets r.page to the first of r.pageCount consecutive pages outside
+// reserved. It fails when it reaches the end for the second time.
+func (s *sweep) findFreePages(r *extent, reserved *pageSet) (isFound bool) {
+	for freeCount := uint8(0); freeCount < r.pageCount; s.cursor++ {
+		if (s.cursor < s.start || s.cursor >= s.end) && !s.hasWrapped {
+			s.cursor, s.hasWrapped, freeCount = s.start, true, 0
 		}
-		if a.cursor == maxPageCount {
-			return fmt.Errorf("page file has reached its maximum of %d pages", a.cursor)
+		if s.cursor >= s.end {
+			return false
 		}
-		if freeCount++; a.reserved.containsPage(a.cursor) {
+		if freeCount++; reserved.containsPage(s.cursor) {
 			freeCount = 0
 		}
 	}
-	r.page = a.cursor - uint32(r.pageCount)
-	a.reserved.addPages(*r)
+	r.page = s.cursor - uint32(r.pageCount)
+	return true
+}
+
+// allocator assigns the pages of one checkpoint. If one sweep is not enough, the file grows.
+type allocator struct {
+	// reserved holds the pages that are readable or already allocated.
+	reserved pageSet
+	// branches may be empty. What does not fit there goes to the general sweep.
+	general, branches sweep
+}
+
+// separateBranches gives branches the end of the file. They are replaced far sooner
+// than leaves, so without leaves between them their free pages are consecutive.
+func (a *allocator) separateBranches(livePageCount, cursor uint32) {
+	branchCount, end := livePageCount/(maxChildCount/2), a.general.end
+	a.general.end -= min(2*branchCount, (branchCount+end-livePageCount)/2)
+	a.branches = sweep{start: a.general.end, end: end, cursor: cursor}
+}
+
+func (a *allocator) allocatePages(r *reference) error {
+	isFound := !r.isLeaf() && a.branches.findFreePages(&r.extent, &a.reserved) || a.general.findFreePages(&r.extent, &a.reserved)
+	if !isFound {
+		if a.general.end = maxPageCount; !a.general.findFreePages(&r.extent, &a.reserved) {
+			return fmt.Errorf("page file has reached its maximum of %d pages", a.general.end)
+		}
+	}
+	a.reserved.addPages(r.extent)
 	return nil
 }

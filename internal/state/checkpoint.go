@@ -44,7 +44,7 @@ func (s *Store) writeCheckpoint(view *View) error {
 		return err
 	}
 	next.livePages.addSet(writer.newPages)
-	next.root, next.allocationCursor = root.reference, allocator.cursor
+	next.root, next.allocationCursor, s.branchCursor = root.reference, allocator.general.cursor, allocator.branches.cursor
 	if err := writeManifest(s.fs, s.directory, next); err != nil {
 		return err
 	}
@@ -77,11 +77,13 @@ func (s *Store) newAllocator(durable *manifest) (*allocator, error) {
 	for _, retained := range s.retained {
 		reserved.addSet(retained.pages)
 	}
-	return &allocator{
-		reserved:        reserved,
-		cursor:          durable.allocationCursor,
-		targetPageCount: computeTargetPageCount(s.liveSize.Load(), fileSize, vfs.GetAvailableSize(s.pages.file)),
-	}, nil
+	liveSize := s.liveSize.Load()
+	targetPageCount := computeTargetPageCount(liveSize, fileSize, vfs.GetAvailableSize(s.pages.file))
+	result := &allocator{reserved: reserved, general: sweep{end: targetPageCount, cursor: durable.allocationCursor}}
+	if liveSize > s.options.maxBufferedSize && !s.options.isImporting {
+		result.separateBranches(uint32(liveSize/pageSize), s.branchCursor)
+	}
+	return result, nil
 }
 
 // checkpointWriter writes the dirty nodes of one view, in key order.
@@ -117,7 +119,7 @@ func (w *checkpointWriter) writeSubtree(c *child) error {
 			return err
 		}
 	}
-	if err := w.allocator.allocatePages(&c.extent); err != nil {
+	if err := w.allocator.allocatePages(&c.reference); err != nil {
 		return err
 	}
 	w.newPages.addPages(c.extent)

@@ -86,6 +86,7 @@ type Store struct {
 	// durableMinHeight is the lowest height whose view may read the pages of durable.
 	durableMinHeight uint64
 	retained         []retainedPages
+	branchCursor     uint32
 }
 
 // Open locks the directory and opens the store at its last durable checkpoint.
