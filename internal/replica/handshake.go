@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/node/nodeinfo"
@@ -146,7 +147,8 @@ func (r *Replica) checkOwnBallot(ballot protocol.Ballot) {
 func (r *Replica) endForgottenRound() {
 	forgotten := r.handshake.forgottenBallot
 	timeout := protocol.Ballot{Version: r.head.System.Version, Height: forgotten.Height, Round: forgotten.Round, Type: protocol.VoteTimeout}
-	if timeout.Height == r.current.number && !r.config.Signer.Covers(timeout) {
+	hasEnded := slices.ContainsFunc(r.config.Signer.Record().Ballots, func(signed protocol.Ballot) bool { return signed.CompareStep(timeout) >= 0 })
+	if timeout.Height == r.current.number && !hasEnded {
 		r.signBallot(timeout, nil)
 	}
 }

@@ -54,6 +54,14 @@ func (r Record) conflictsWith(ballot protocol.Ballot) bool {
 	})
 }
 
+// mayHaveHeld reports whether the record holds ballot or one that replaces it. A later step of
+// another type does not suffice: a restored validator may sign that before a peer returns ballot.
+func (r Record) mayHaveHeld(ballot protocol.Ballot) bool {
+	return slices.ContainsFunc(r.Ballots, func(signed protocol.Ballot) bool {
+		return signed.Height > ballot.Height || (signed.Type == ballot.Type && signed.CompareStep(ballot) >= 0)
+	})
+}
+
 // withBallot returns the record after signing ballot and leaves the receiver's slices unchanged.
 func (r storedRecord) withBallot(ballot protocol.Ballot, lock *protocol.Certificate) (storedRecord, error) {
 	last := r.getLastBallot()

@@ -176,8 +176,7 @@ func (s *Signer) recordBallot(ballot protocol.Ballot, lock *protocol.Certificate
 // If not, the disk is outdated or a second process holds the key.
 func (s *Signer) Covers(ballot protocol.Ballot) bool {
 	record := s.Record()
-	return !record.conflictsWith(ballot) &&
-		(ballot.Height <= record.FenceHeight || ballot.CompareStep(record.getLastBallot()) <= 0)
+	return !record.conflictsWith(ballot) && (ballot.Height <= record.FenceHeight || record.mayHaveHeld(ballot))
 }
 
 // MarkStale durably forbids signing until SetFence or OverrideFence. The proof that the record

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"nerova.example/ledger/internal/blocklog"
 	"nerova.example/ledger/internal/config"
@@ -26,8 +27,9 @@ type signedDigest struct {
 
 type sentBallot struct {
 	protocol.Ballot
-	// isBeforeRestore means that the voter's disk was later restored from a backup.
-	isBeforeRestore bool
+	sentAt time.Duration
+	// isForgotten means that the voter's disk was restored from a backup older than sentAt.
+	isForgotten bool
 }
 
 // voteHistory holds every vote that a correct validator has sent. The checks
@@ -67,15 +69,33 @@ func (v *voteHistory) verifySignature(key protocol.PublicKey, digest protocol.Ha
 	return v.isVerified[entry]
 }
 
+func (v *voteHistory) findSent(voter *host, ballot protocol.Ballot) *sentBallot {
+	ballots := v.ballots[voterHeight{voter, ballot.Height}]
+	if index := slices.IndexFunc(ballots, func(sent sentBallot) bool { return sent.Ballot == ballot }); index >= 0 {
+		return &ballots[index]
+	}
+	return nil
+}
+
 func (v *voteHistory) hasSent(voter *host, ballot protocol.Ballot) bool {
-	return slices.ContainsFunc(v.ballots[voterHeight{voter, ballot.Height}], func(sent sentBallot) bool { return sent.Ballot == ballot })
+	return v.findSent(voter, ballot) != nil
+}
+
+// recordReportedVote ignores a vote that the process's disk holds, because that reveals no restore.
+func (p *process) recordReportedVote(vote *protocol.Vote) {
+	if vote == nil || vote.CompareStep(p.reportedBallot) <= 0 {
+		return
+	}
+	if sent := p.simulation.votes.findSent(p.host, vote.Ballot); sent != nil && sent.isForgotten {
+		p.reportedBallot = vote.Ballot
+	}
 }
 
 func (v *voteHistory) markRestored(voter *host) {
 	for height := range voter.lostHeight + 2 {
 		ballots := v.ballots[voterHeight{voter, height}]
 		for index := range ballots {
-			ballots[index].isBeforeRestore = true
+			ballots[index].isForgotten = ballots[index].isForgotten || ballots[index].sentAt >= voter.backedUpAt
 		}
 	}
 }
@@ -86,19 +106,25 @@ func (s *simulation) checkVote(p *process, vote protocol.Vote) {
 		p.votedHeight = vote.Height
 	}
 	key := voterHeight{p.host, vote.Height}
-	if p.host.isByzantine || s.votes.hasSent(p.host, vote.Ballot) {
+	if p.host.isByzantine {
+		return
+	}
+	if sent := s.votes.findSent(p.host, vote.Ballot); sent != nil {
+		if sent.isForgotten {
+			sent.sentAt, sent.isForgotten = s.now, false
+		}
 		return
 	}
 	s.votes.power[vote.Ballot] += s.ledger.getValidators(vote.Height).At(int(vote.ValidatorIndex)).Power
 	for _, earlier := range s.votes.ballots[key] {
 		// The documented limit: a forgotten vote that no peer reports counts toward the faulty third.
-		if earlier.isBeforeRestore && p.hadRecord && earlier.CompareStep(p.reportedBallot) > 0 {
+		if earlier.isForgotten && p.hadRecord && earlier.CompareStep(p.reportedBallot) > 0 {
 			s.incrementCounter("branch/forgotten_vote_unreported")
 			continue
 		}
 		s.checkVotePair(p, earlier.Ballot, vote.Ballot)
 	}
-	s.votes.ballots[key] = append(s.votes.ballots[key], sentBallot{Ballot: vote.Ballot})
+	s.votes.ballots[key] = append(s.votes.ballots[key], sentBallot{Ballot: vote.Ballot, sentAt: s.now})
 	switch vote.Type {
 	case protocol.VotePrevote:
 		s.checkReadiness(p, vote.Ballot)

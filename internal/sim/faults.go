@@ -270,7 +270,7 @@ func fillDisk(s *simulation, target *host, duration time.Duration) bool {
 func restoreDisks(s *simulation, targets []*host, duration time.Duration) {
 	for _, target := range targets {
 		if target.backup == nil || s.random.drawBool(70) {
-			target.backup = target.disk.Clone()
+			target.backup, target.backedUpAt = target.disk.Clone(), s.now
 		}
 		s.scheduleAfter(duration, func() {
 			if s.isFaultPhase() && s.canBecomeFaulty(target) {

@@ -25,6 +25,7 @@ type host struct {
 	key             *protocol.PrivateKey
 	region          int
 	disk, backup    *memfs.FS
+	backedUpAt      time.Duration
 	// build is the installed binary, which the next process runs.
 	build   build
 	process *process

@@ -99,9 +99,8 @@ func (s *simulation) dropsVote(destination *host, message wire.Message) bool {
 }
 
 func (p *process) receiveMessage(source *host, message wire.Message) {
-	if reply, isReply := message.(wire.HelloReply); isReply && !source.isByzantine &&
-		reply.LastVote != nil && reply.LastVote.CompareStep(p.reportedBallot) > 0 {
-		p.reportedBallot = reply.LastVote.Ballot
+	if reply, isReply := message.(wire.HelloReply); isReply && !source.isByzantine {
+		p.recordReportedVote(reply.LastVote)
 	}
 	if p.isMisbehaving() && !source.isByzantine {
 		p.simulation.reactAsByzantine(p, source, message)

@@ -53,7 +53,7 @@ type process struct {
 	caughtUpAt          time.Duration
 	hadRecord           bool
 	rejectedBlocks      []protocol.Hash
-	// reportedBallot is the latest own vote in any handshake reply.
+	// reportedBallot is the latest forgotten vote in any handshake reply.
 	reportedBallot protocol.Ballot
 }
 

@@ -178,3 +178,29 @@ func TestFencedValidatorRepliesWithTheParentOfItsFence(t *testing.T) {
 	require.Positive(t, actual)
 	require.Equal(t, expected, actual)
 }
+
+func TestLateReplyWithForgottenPrecommitStopsVoting(t *testing.T) {
+	s := newScenario(t, 4, nil)
+	restored := s.hosts[0]
+	var forgotten *protocol.Vote
+	var isStale bool
+	s.scheduleAt(scenarioStart, func() { restored.backup, restored.backedUpAt = restored.disk.Clone(), s.now })
+	// No peer sees the validator's votes and no precommit arrives, so it times out before the late reply.
+	dropVotesBetween(s, scenarioStart, scenarioStart+3*time.Second, func(source, _ *host, vote protocol.Vote) bool {
+		source.markImpaired(scenarioStart + 3*time.Second)
+		if source == restored && vote.Type == protocol.VotePrecommit && forgotten == nil {
+			forgotten = &vote
+			s.scheduleAfter(0, func() { s.restoreBackup(restored) })
+		}
+		return source == restored || vote.Type == protocol.VotePrecommit || (forgotten != nil && vote.Type != protocol.VoteTimeout)
+	})
+	scheduleWhen(s, func() bool {
+		return forgotten != nil &&
+			s.votes.findSent(restored, protocol.Ballot{Version: forgotten.Version, Height: forgotten.Height, Type: protocol.VoteTimeout}) != nil
+	}, func() {
+		injectMessage(s.hosts[1], restored, wire.HelloReply{Nonce: restored.process.nonce, Height: forgotten.Height - 1, LastVote: forgotten})
+		isStale = restored.process.signer.Record().IsStale
+	})
+	runScenario(t, s)
+	require.True(t, isStale)
+}
