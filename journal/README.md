@@ -8,6 +8,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [round-changes](round-changes.md): timeout votes instead of nil votes and timeout certificates.
 - [restart-fence](restart-fence.md): bounding the votes that an old or empty disk has forgotten.
 - [catch-up-speed](catch-up-speed.md): replay on the consensus path, and what limits it.
+- [crash-recovery-time](crash-recovery-time.md): where a restart after a power loss spends its time.
 - [history-comparison](history-comparison.md): detecting a fork, and who may stop a node with one.
 - [snapshot-synchronization](snapshot-synchronization.md): leased views, loaded by a separate phase of the process.
 

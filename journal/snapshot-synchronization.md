@@ -68,6 +68,18 @@ With 10 million accounts (499 MB), three servers and two shared cores at load av
 
 The clients' p99 was 2.5 to 5 s in the four runs that recorded it. The receiver shared a disk and cores with the validators, so this does not show what serving costs on separate machines.
 
+### The clients' p99 on one machine
+
+Two later runs with 30 million accounts had a p99 of 4.6 s and infinite. Both began right after generating the directory, and a third on a reused one had 1.12 s. We suspected the serving. But the benchmark started the servers, the load and the snapshot together, so it now runs 15 s of load first:
+
+| Directory | p99 in those 15 s | p99 during the snapshot | Download |
+|---|---|---|---|
+| Just generated | 1.56 s | 1.09 s | 117 MB/s |
+| Just generated | 1.41 s | 1.09 s | 127 MB/s |
+| Reused | 1.05 s | 1.07 s | 147 MB/s |
+
+Serving costs the clients almost nothing. The slow seconds are the first five after the servers' first start, before any snapshot. The old figures did not recur with these builds. Their probable cause is the heap population that then stalled a starting node for 6 s ([crash-recovery-time.md](crash-recovery-time.md)); we did not rerun the old build to confirm it.
+
 ## Known limit
 
 A peer that sends valid but tiny chunks, or leases every slot, slows a snapshot down but cannot corrupt it.

@@ -64,7 +64,9 @@ func parseFlags() (c *configuration, err error) {
 }
 
 func runBenchmark(c *configuration) (err error) {
-	go daemon.TuneRuntime(context.Background(), c.directory)
+	opened := make(chan struct{})
+	close(opened)
+	go daemon.TuneRuntime(context.Background(), c.directory, opened)
 	store, err := openStore(c)
 	if errors.Is(err, state.ErrNotInitialized) {
 		if err = importState(c); err == nil {

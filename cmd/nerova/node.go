@@ -26,7 +26,6 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			go daemon.TuneRuntime(command.Context(), config.StateDirectory(*home))
 			return daemon.Run(command.Context(), node.Options{
 				Home: *home, Config: settings, Registry: release.NewRegistry(), Release: release.Number,
 				Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.Log.Level})),

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/internal/api"
+	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/node"
 )
 
@@ -32,7 +33,13 @@ type service interface {
 // When the node needs a snapshot, it closes the node, loads one and opens the
 // node again, so no component has to survive the replacement of its state.
 func Run(ctx context.Context, options node.Options) error {
-	for cause := serve(ctx, options, node.Open); cause != nil; {
+	opened := make(chan struct{})
+	go TuneRuntime(ctx, config.StateDirectory(options.Home), opened)
+	openFirst := func(options node.Options) (*node.Node, error) {
+		defer close(opened)
+		return node.Open(options)
+	}
+	for cause := serve(ctx, options, openFirst); cause != nil; {
 		if isRecoverable, err := node.PrepareRecovery(options.Home, cause); err != nil || !isRecoverable {
 			return errors.Join(cause, err)
 		}

@@ -26,6 +26,9 @@ const (
 	// limitDecaySize per sample keeps the memory that the next checkpoint cycle needs again.
 	limitDecaySize     = 100 << 10
 	heapSampleInterval = 100 * time.Millisecond
+	// recoveryGCPercent applies until the node is open. Reusing a small heap shortens
+	// the replay after a crash by a quarter; see journal/crash-recovery-time.md.
+	recoveryGCPercent = 200
 	// extraThreadCount lets the kernel run the event loop and the sockets at once
 	// while workers occupy every core; Go's scheduler would make them wait 10 ms.
 	extraThreadCount = 2
@@ -36,16 +39,22 @@ const (
 //
 // On a virtual machine the first write to a page can cost 20 µs, several times
 // the work done on it. So the heap is touched ahead of the first burst, and is
-// kept instead of being returned to the system between bursts.
-func TuneRuntime(ctx context.Context, stateDirectory string) {
+// kept instead of being returned to the system between bursts. That begins once
+// opened is closed.
+func TuneRuntime(ctx context.Context, stateDirectory string, opened <-chan struct{}) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(parallel.WorkerCount() + extraThreadCount)
 	}
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	debug.SetGCPercent(-1)
+	debug.SetGCPercent(recoveryGCPercent)
 	defer debug.SetGCPercent(100)
+	select {
+	case <-opened:
+	case <-ctx.Done():
+	}
+	debug.SetGCPercent(-1)
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
