@@ -9,16 +9,28 @@ import (
 // relays when a third of the validators fail at once.
 const maxPullProbability = 0.005
 
-// SelectRelays samples distinct relays from live for a segment of size bytes,
-// and returns them with the number of shards that recover the segment. live
-// excludes the proposer and must not be empty. Equal arguments give equal results.
+// nearDivisor selects the nearest third of the validators. Faulty ones can claim to be
+// near, and if they fill that third, all others are correct.
+const nearDivisor = 3
+
+// SelectRelays samples distinct relays from live for a segment of size bytes, and returns them with the
+// number of shards that recover the segment. live is sorted by round trip from the proposer, which it
+// excludes, and must not be empty. Equal arguments give equal results.
 func SelectRelays(live []uint16, seed uint64, size int) (relays []uint16, dataShardCount int) {
-	candidates := slices.Clone(live)
-	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(candidates), func(i, j int) {
-		candidates[i], candidates[j] = candidates[j], candidates[i]
-	})
-	relayCount := min(len(live), selectRelayCount(size))
-	return slices.Clone(candidates[:relayCount]), computeDataShardCount(len(live), relayCount)
+	random := rand.New(rand.NewPCG(seed, 0))
+	drawSample := func(candidates []uint16, count int) []uint16 {
+		candidates = slices.Clone(candidates)
+		random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+		return candidates[:count]
+	}
+	relayCount, nearCount := min(len(live), selectRelayCount(size)), (len(live)+1)/nearDivisor
+	dataShardCount = computeDataShardCount(len(live), relayCount)
+	half := relayCount / 2
+	if dataShardCount > half || nearCount < half {
+		return drawSample(live, relayCount), dataShardCount
+	}
+	// Either half recovers the segment. The near one makes two hops almost as short as one.
+	return slices.Concat(drawSample(live[:nearCount], half), drawSample(live[nearCount:], relayCount-half)), dataShardCount
 }
 
 // selectRelayCount balances two costs: every relay adds a message for each

@@ -70,8 +70,8 @@ func (r *Replica) sendSegment(h *height, round uint32, transactions sigverify.Hi
 // the connected ones. A lone validator names itself.
 func (r *Replica) selectRelays(h *height, seed uint64, size int) (relays []uint16, dataShardCount uint16) {
 	var voting, connected []uint16
-	for index, validator := range h.peers {
-		if validator != r.self && validator.isConnected {
+	for _, key := range slices.Backward(h.otherKeys) {
+		if index, _ := h.validators.FindIndex(key); h.peers[index].isConnected {
 			connected = append(connected, uint16(index))
 			if r.isVotingSteadily(h, index) {
 				voting = append(voting, uint16(index))
