@@ -12,6 +12,8 @@ const (
 	// initialBlockLimit and minBlockLimit are transaction counts.
 	initialBlockLimit = 24_000
 	minBlockLimit     = 500
+	// maxExtrapolatedLimit is the highest limit that a much smaller block can justify.
+	maxExtrapolatedLimit = 38_000
 	// commitBudget is the time from cutoff to decision that a full block should take.
 	commitBudget = 900 * time.Millisecond
 	// bareQuorumBudget is added while nearly every live validator is needed. Voting
@@ -55,7 +57,7 @@ func (r *Replica) updateCapacity(executed *chain.Executed, decisionDuration time
 	}
 	const minCost = 5 * time.Microsecond
 	budget := commitBudget + time.Duration(c.slowHeightCount)*timeoutIncrement/2
-	if h := r.current; 4*h.sumPower(r.hasVotedAtParent) < 3*h.validators.TotalPower() {
+	if r.hasBareQuorum() {
 		budget += bareQuorumBudget
 	}
 	// A full block exceeds the limit by the senders' reserved shares, and so will the next.
@@ -69,10 +71,10 @@ func (r *Replica) updateCapacity(executed *chain.Executed, decisionDuration time
 	}
 	// The duration rises steeply once the cores saturate, and no smaller block shows
 	// where that is. So under a backlog the limit approaches it in shrinking steps.
-	spare, maxCount := budget-decisionDuration, max(initialBlockLimit, 2*count)
+	spare, maxCount := budget-decisionDuration, max(maxExtrapolatedLimit, 2*count)
 	if isFull {
 		sparePercent := int(100 * spare / budget)
-		maxCount = max(min(2*count, initialBlockLimit), count+count*sparePercent*sparePercent/10_000)
+		maxCount = max(min(2*count, maxExtrapolatedLimit), count+count*sparePercent*sparePercent/10_000)
 	}
 	cost := 2 * max(minCost, r.current.executionDuration/time.Duration(count))
 	c.addEstimate(min(count+int(spare/cost), maxCount))
@@ -131,6 +133,11 @@ func (r *Replica) computeShareCount() int {
 	}
 	voterCount = max(voterCount, len(r.current.peers)*2/3, 1)
 	return max(c.blockLimit*c.ownCount/(c.totalCount+1), c.blockLimit/voterCount+1)
+}
+
+// hasBareQuorum reports whether nearly every live validator is needed for a quorum.
+func (r *Replica) hasBareQuorum() bool {
+	return 4*r.current.sumPower(r.hasVotedAtParent) < 3*r.current.validators.TotalPower()
 }
 
 // hasVotedAtParent reports whether the validator voted at the parent of the current height or later.

@@ -20,7 +20,7 @@ const (
 	// A proposer sends segments before it has verified them, so that it and the
 	// validators verify at the same time. maxUnverifiedCount bounds the work that a
 	// faulty sender can cause that way.
-	maxUnverifiedCount = 12_000
+	maxUnverifiedCount = 24_000
 	forwardBanDuration = time.Hour
 	// maxDraftSize reserves the length prefix of each segment.
 	maxDraftSize = protocol.MaxPayloadSize - 4*broadcast.MaxSegments

@@ -18,7 +18,7 @@ func (r *Replica) advanceProposing() {
 		return
 	}
 	round, highest := h.machine.Round(), h.machine.HighestCertificate()
-	if h.round.isClosed && r.chooseProposer(r.next, 0) == r.self {
+	if h.round.isClosed && r.chooseProposer(r.next, 0) == r.self && r.isExecutionOver() {
 		r.streamDraft(r.next, 0, h.round.getCutoff()+r.getBlockInterval())
 	}
 	switch {
@@ -34,6 +34,12 @@ func (r *Replica) advanceProposing() {
 	default:
 		r.proposeNewBlock(round)
 	}
+}
+
+// isExecutionOver estimates whether the validators that a quorum needs have executed the current
+// block. Until then, relaying and decoding the next block's segments would delay their votes.
+func (r *Replica) isExecutionOver() bool {
+	return r.current.findLeadingCertificate() != nil || (r.current.machine.Step() >= protocol.VotePrevote && !r.hasBareQuorum())
 }
 
 func (r *Replica) proposeNewBlock(round uint32) {

@@ -177,3 +177,11 @@ func (h *height) sumPrevotePower(round uint32, blockHash protocol.Hash) uint64 {
 	}
 	return power
 }
+
+// computeLeadingPrevotePower returns the most power that has prevoted one proposal in the current round.
+func (h *height) computeLeadingPrevotePower() (power uint64) {
+	for _, proposed := range h.proposals {
+		power = max(power, h.sumPrevotePower(h.machine.Round(), proposed.Vote.BlockHash))
+	}
+	return power
+}

@@ -66,17 +66,24 @@ func (r *Replica) sendSegment(h *height, round uint32, transactions sigverify.Hi
 	return sent
 }
 
-// selectRelays samples from the validators that voted recently, or else from
-// the connected ones. A lone validator names itself.
+// selectRelays samples from the validators that voted recently, without the lagging ones if enough
+// remain, or else from the connected ones. A lone validator names itself.
 func (r *Replica) selectRelays(h *height, seed uint64, size int) (relays []uint16, dataShardCount uint16) {
-	var voting, connected []uint16
+	const minOfferingCount = 16
+	var offering, voting, connected []uint16
 	for _, key := range slices.Backward(h.otherKeys) {
 		if index, _ := h.validators.FindIndex(key); h.peers[index].isConnected {
 			connected = append(connected, uint16(index))
 			if r.isVotingSteadily(h, index) {
 				voting = append(voting, uint16(index))
+				if h.peers[index].status.ProposeFrom <= h.number {
+					offering = append(offering, uint16(index))
+				}
 			}
 		}
+	}
+	if len(offering) >= max(minOfferingCount, len(h.peers)/2) {
+		voting = offering
 	}
 	for _, eligible := range [][]uint16{voting, connected} {
 		if len(eligible) > 0 {

@@ -16,8 +16,9 @@ const (
 	// proposeLeadHeights is how many heights ahead a starting validator announces
 	// that it will propose, so that every peer has connected and heard of it.
 	proposeLeadHeights = 2
-	// A validator that lags by maxExecutionLag would propose late, so it skips
-	// its turns for laggingPauseHeights.
+	// A validator that lags by maxExecutionLag would propose and relay late, so it
+	// does neither for laggingPauseHeights. maxAwaitedExecution applies where no decision can precede its vote.
+	maxAwaitedExecution = 400 * time.Millisecond
 	maxExecutionLag     = 30 * time.Millisecond
 	laggingPauseHeights = 30
 	// staleDelay is how long after a block is due the node still counts as current.
@@ -68,13 +69,19 @@ func (r *Replica) announceStatus() {
 	r.environment.Send(*status, r.listConnectedKeys()...)
 }
 
-// isLagging reports whether this node is still executing a block that a quorum
-// decided a while ago. The next proposer keeps its turn: it lags because it is
-// collecting its block, which a replacement would have to start from nothing.
+// isLagging reports whether this node is still executing a block that a quorum decided a while
+// ago, or for which a bare quorum waits. The next proposer keeps its turn: it lags
+// because it is collecting its block, which a replacement would have to start from nothing.
 func (r *Replica) isLagging() bool {
 	h := r.current
-	return h.machine.CommitCertificate() != nil && h.machine.IsVoting() && !h.isCommitting && h.bodyPull.nextAt == 0 &&
-		r.isDue(h.decidedAt+maxExecutionLag) && r.chooseProposer(r.next, 0) != r.self
+	if !h.machine.IsVoting() || h.isCommitting || h.bodyPull.nextAt != 0 || r.chooseProposer(r.next, 0) == r.self {
+		return false
+	}
+	if h.machine.CommitCertificate() != nil {
+		return r.isDue(h.decidedAt + maxExecutionLag)
+	}
+	return h.round.isClosed && h.isExecuting() && r.hasBareQuorum() && r.isDue(h.round.closedAt+maxAwaitedExecution) &&
+		5*h.computeLeadingPrevotePower() > 3*h.validators.TotalPower()
 }
 
 func (r *Replica) listConnectedKeys() []protocol.PublicKey {

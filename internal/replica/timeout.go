@@ -58,17 +58,15 @@ func (h *height) computeBaseTimeout() time.Duration {
 func (r *Replica) computeExtension() time.Duration {
 	h := r.current
 	extension := timeoutIncrement * time.Duration(min(maxTimeoutIncrements, int(h.machine.Round()/3)+r.capacity.slowHeightCount))
-	if h.machine.Round() == 0 && h.isNearQuorum() {
+	if h.isNearQuorum() {
 		return max(extension, nearQuorumAllowance)
 	}
 	return extension
 }
 
-// isNearQuorum reports whether a proposal lacks the prevotes of at most 2% of power.
+// isNearQuorum reports whether a proposal of this round lacks the prevotes of at most 2% of power.
 func (h *height) isNearQuorum() bool {
-	return slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
-		return h.validators.IsQuorum(h.sumPrevotePower(proposed.Vote.Round, proposed.Vote.BlockHash) + h.validators.TotalPower()/50)
-	})
+	return h.validators.IsQuorum(h.computeLeadingPrevotePower() + h.validators.TotalPower()/50)
 }
 
 // canRoundCommit reports whether slowness alone can explain that the round has not committed: a

@@ -13,7 +13,7 @@ const (
 	// firstRoundAllowance extends roundTimeout in round 0. With a bare quorum the
 	// slowest validator decides, and a later round would need it just the same.
 	firstRoundAllowance = 400 * time.Millisecond
-	// nearQuorumAllowance extends it further while only the last few votes are missing.
+	// nearQuorumAllowance extends a round while only the last few votes are missing.
 	nearQuorumAllowance = 800 * time.Millisecond
 	// timeoutIncrement extends a round that can still commit, once for each leaderless
 	// round that failed and for each recent height whose proposals were too slow.
