@@ -89,6 +89,15 @@ func (c *capacity) addEstimate(count int) {
 // getMaxBlockCount returns the block limit plus the shares reserved for each sender.
 func (c *capacity) getMaxBlockCount() int { return c.blockLimit * 5 / 4 }
 
+// getRoundDivisor returns the fraction of the block limit that applies at heightNumber. A later
+// round has no time to stream its block, so all of the work follows its cutoff.
+func (r *Replica) getRoundDivisor(heightNumber uint64) int {
+	if heightNumber == r.current.number && r.current.machine.Round() > 0 {
+		return 5
+	}
+	return 1
+}
+
 // recordFailedRound shrinks the next block below one that did not commit in
 // time. The backlog of a failed round would otherwise make it larger. The round may
 // have failed for another reason, so one failure leaves at least a quarter of the limit.

@@ -72,7 +72,7 @@ func (r *Replica) handleForward(sender *peer, message wire.Forward) {
 	if h == nil || !h.isValidator() || r.environment.Now() < sender.bannedUntil {
 		return
 	}
-	d, blockLimit := &h.draft, r.capacity.blockLimit
+	d, blockLimit := &h.draft, r.capacity.blockLimit/r.getRoundDivisor(h.number)
 	d.addBatch(sender, message, blockLimit, len(h.peers))
 	if message.IsLast && h.round.cutoffTimeMs != 0 && !h.round.isBuilding && d.isComplete() {
 		r.requestAdvance()

@@ -79,7 +79,7 @@ func (r *Replica) advanceForwarding() {
 func (r *Replica) flushBatch(deadline time.Duration) {
 	f := &r.forwarder
 	isAwaited := f.sentCount > 0 && f.target != f.completed
-	maxCount := r.computeForwardAllowance() + f.creditCount
+	maxCount := max(1, r.computeForwardAllowance()/r.getRoundDivisor(f.target.height)) + f.creditCount
 	transactions, backlogCount := r.config.Pool.TakeUnforwarded(f.target.height, maxCount-f.sentCount)
 	f.flushedAt, f.sentCount = r.environment.Now(), f.sentCount+len(transactions)
 	if h := r.findHeight(f.target.height); h != nil {
