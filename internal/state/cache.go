@@ -120,9 +120,8 @@ func (c *nodeCache) pinCached(nodes []*pinnedNode) {
 	c.preloadChains(len(nodes), func(index int) *cacheKey { return &nodes[index].key })
 	for _, pinned := range nodes {
 		if id := *c.findLink(&pinned.key); id != 0 {
-			header := c.pinFrame(id)
-			page, hashes := c.getBuffers(id)
-			pinned.frame, pinned.contents, pinned.hashes = id, page[pageHeaderSize:][:header.contentsSize], hashes[:header.hashesSize]
+			c.pinFrame(id)
+			pinned.frame, pinned.node = id, c.getNode(id)
 		}
 	}
 }
@@ -148,13 +147,19 @@ func (p *pinnedNode) fillPage(source *node) {
 	p.hashes = append(p.hashes, source.hashes...)
 }
 
-func (c *nodeCache) pinFrame(id frameID) *frameHeader {
+func (c *nodeCache) insertCopy(key cacheKey, source *node) {
+	copies := []*pinnedNode{{key: key, shouldInsert: true}}
+	c.pinEmpty(copies)
+	copies[0].fillPage(source)
+	c.unpinNodes(copies)
+}
+
+func (c *nodeCache) pinFrame(id frameID) {
 	header := c.getHeader(id)
 	if header.pinCount++; header.pinCount == 1 {
 		c.pinnedCount++
 	}
 	header.isRecent = true
-	return header
 }
 
 // takeFrame returns a frame that is neither indexed nor pinned, or zero.

@@ -62,7 +62,7 @@ func TestPopulatingCachesKeepsTheirContents(t *testing.T) {
 	requireContents(t, contents, store.latest, contents.listEntries())
 	store.liveSize.Store(2 * chunkSize)
 	store.WarmUpCaches()
-	require.Len(t, store.pages.leaves.chunks, 3)
+	require.Len(t, store.pages.leaves.chunks, 2)
 	requireContents(t, contents, store.latest, contents.listEntries())
 	require.NoError(t, store.Close())
 	require.Empty(t, store.pages.leaves.chunks)
@@ -98,4 +98,22 @@ func TestBranchesWithEqualHashesKeepTheirOwnPages(t *testing.T) {
 	_, err := store.pages.file.WriteAt(make([]byte, oldSize), 0) // As a later checkpoint may.
 	require.NoError(t, err)
 	requireContents(t, original, store.latest, original.listEntries())
+}
+
+func TestCommitChangesCachedLeavesButNotPinnedOnes(t *testing.T) {
+	contents := newBalancesAtHeight(1000, 0)
+	store := openTestStore(t, importModel(t, contents), Options{})
+	store.WarmUpCaches()
+	reader := nodeReader{pages: &store.pages}
+	pinned, err := reader.findLeaf(store.latest.root, protocol.Hash{}, nil)
+	require.NoError(t, err)
+	expected, before := slices.Clone(pinned), store.GetStatistics()
+
+	contents = newBalancesAtHeight(1000, 1)
+	require.NoError(t, commitWrites(store, contents.listEntries()))
+	store.latest.cacheUpdate.Wait()
+	require.Equal(t, expected, pinned)
+	reader.releaseNodes()
+	requireContents(t, contents, store.latest, contents.listEntries())
+	require.Equal(t, before.ReadPageCount, store.GetStatistics().ReadPageCount)
 }

@@ -74,10 +74,7 @@ func (s *Store) CommitBlocks(update *Update, blockCount int) error {
 	if s.writeErr != nil {
 		return s.writeErr
 	}
-	s.publishView(s.latest.height+uint64(blockCount), update.root)
-	// Readers may still use the previous view, so its leaves stay for one more height.
-	s.pages.leaves.removeKeys(s.replacedLeaves)
-	s.replacedLeaves = update.replacedLeaves
+	s.publishUpdate(s.latest.height+uint64(blockCount), update)
 	if s.checkpointResult == nil && backlogPercent >= s.startPercent && !s.options.HasManualCheckpoints {
 		view, result := s.beginCheckpoint(), make(chan error, 1)
 		s.checkpointResult = result
@@ -85,6 +82,17 @@ func (s *Store) CommitBlocks(update *Update, blockCount int) error {
 		go func() { result <- s.writeCheckpoint(view) }()
 	}
 	return nil
+}
+
+// publishUpdate changes the leaf cache in the background, unless that is brief.
+func (s *Store) publishUpdate(height uint64, update *Update) {
+	view := &View{store: s, height: height, root: update.root}
+	if len(update.changedLeaves) > 1 {
+		view.cacheUpdate.Go(func() { s.updateLeafCache(update) })
+	} else {
+		s.updateLeafCache(update)
+	}
+	s.publishView(view)
 }
 
 // Checkpoint makes the latest committed state durable, on the caller's goroutine.

@@ -55,6 +55,13 @@ func (t *frameTable) getBuffers(id frameID) (page, hashes []byte) {
 		chunk.memory[len(chunk.headers)*pageSize+index*t.maxHashesSize:][:0:t.maxHashesSize]
 }
 
+// getNode returns the node in a frame that has been indexed.
+func (t *frameTable) getNode(id frameID) node {
+	header := t.getHeader(id)
+	page, hashes := t.getBuffers(id)
+	return node{contents: page[pageHeaderSize:][:header.contentsSize], hashes: hashes[:header.hashesSize]}
+}
+
 // addChunk adds frames toward maxCount. If it cannot, the cache evicts earlier.
 func (t *frameTable) addChunk(maxCount int) (isAdded bool) {
 	buffersSize := pageSize + t.maxHashesSize

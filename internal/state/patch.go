@@ -26,10 +26,8 @@ type patcher struct {
 	// childPatches the one below.
 	parentPatches, patches, childPatches []patch
 	// deltas holds the deltas of all patches.
-	deltas leafDelta
-	// spares are empty frames for new leaves, of which the first spareCount are unused.
-	spares     []*pinnedNode
-	spareCount int
+	deltas  leafDelta
+	changes leafChanges
 
 	leafBuffer   [trie.MaxLeafSize]byte
 	hashesBuffer [trie.SegmentHashesSize]byte
@@ -46,22 +44,14 @@ type patch struct {
 	growth int
 }
 
-var idlePatchers = sync.Pool{New: func() any {
-	p, spares := new(patcher), make([]pinnedNode, maxWalkKeyCount)
-	for index := range spares {
-		p.spares = append(p.spares, &spares[index])
-	}
-	return p
-}}
+var idlePatchers = sync.Pool{New: func() any { return new(patcher) }}
 
 // patchWalk patches the walked nodes from minDepth downward. It stores the highest
 // patched nodes in results, each at the index of its first entry.
 func (s *stager) patchWalk(w *walker, minDepth int, results []*patchedChild) {
 	p, _ := idlePatchers.Get().(*patcher)
 	defer idlePatchers.Put(p)
-	p.stager, p.walker, p.deltas, p.spareCount = s, w, p.deltas[:0], len(w.entries)
-	w.pages.leaves.pinEmpty(p.spares[:p.spareCount])
-	defer w.pages.leaves.unpinNodes(p.spares[:p.spareCount])
+	p.stager, p.walker, p.deltas = s, w, p.deltas[:0]
 	for index := range w.entries {
 		w.preloadBytes(w.entries[index].Value)
 	}
@@ -79,6 +69,7 @@ func (s *stager) patchWalk(w *walker, minDepth int, results []*patchedChild) {
 			}
 		}
 	}
+	s.changedLeaves = append(s.changedLeaves, p.changes.takeChanges())
 }
 
 func (p *patcher) patchTier(tierIndex, minDepth int) {
@@ -124,7 +115,6 @@ func (p *patcher) patchLeaf(result *child, previous *pendingNode, writes []trie.
 	if *result = previous.child; len(added) == 0 {
 		return true
 	}
-	// Stores to a cold frame complete slowly, and hashing it would wait for them.
 	leaf := node{contents: append(p.leafBuffer[:0], previous.contents...), hashes: p.hashesBuffer[:]}
 	leaf.applyOwnDelta(added)
 	hash := leaf.hashLeaf(&previous.node)
@@ -135,12 +125,13 @@ func (p *patcher) patchLeaf(result *child, previous *pendingNode, writes []trie.
 		p.deltas, *result = deltas[:len(p.deltas)], p.newDirtyChild(dirty, hash, 0)
 		return true
 	}
-	p.recordReplacedContents(result)
-	p.deltas, p.spareCount = deltas, p.spareCount-1
-	result.hash, result.delta = hash, delta
-	cached := p.spares[p.spareCount]
-	cached.key, cached.shouldInsert = result.getCacheKey(), true
-	cached.fillPage(&leaf)
+	p.deltas, result.hash, result.delta = deltas, hash, delta
+	if previous.frame != 0 {
+		p.changes.addChange(&previous.pinnedNode, result.getCacheKey(), added, leaf.hashes)
+	} else {
+		p.recordReplacedContents(&previous.child)
+		p.pages.leaves.insertCopy(result.getCacheKey(), &leaf)
+	}
 	return true
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"nerova.example/ledger/internal/parallel"
 	"nerova.example/ledger/protocol"
@@ -18,8 +19,9 @@ type Update struct {
 	root subtree
 	// pageCount and writeCount are what committing adds to the backlog.
 	pageCount, writeCount int
-	// replacedLeaves leave the cache after the commit.
+	// After the commit, replacedLeaves leave the cache and changedLeaves change in it.
 	replacedLeaves []cacheKey
+	changedLeaves  []leafChanges
 }
 
 // Root returns the state root after the update.
@@ -61,7 +63,10 @@ func (v *View) stageEdit(e edit) (*Update, error) {
 	if s.packErr != nil {
 		return nil, s.packErr
 	}
-	return &Update{base: v, root: root, pageCount: s.pageCount, writeCount: len(e.writes), replacedLeaves: s.replacedLeaves}, nil
+	return &Update{
+		base: v, root: root, pageCount: s.pageCount, writeCount: len(e.writes),
+		replacedLeaves: s.replacedLeaves, changedLeaves: s.changedLeaves,
+	}, nil
 }
 
 // stager applies an edit to the trie, copying the paths that change.
@@ -73,6 +78,7 @@ type stager struct {
 	workerCount    int
 	scratch        trie.List
 	replacedLeaves []cacheKey
+	changedLeaves  []leafChanges
 }
 
 func newStager(view *View, workerCount int) *stager {
@@ -92,6 +98,7 @@ func newStager(view *View, workerCount int) *stager {
 func (s *stager) mergeWorker(worker *stager) {
 	s.stack = append(s.stack, worker.stack...)
 	s.replacedLeaves = append(s.replacedLeaves, worker.replacedLeaves...)
+	s.changedLeaves = append(s.changedLeaves, worker.changedLeaves...)
 	s.reader.batches = append(s.reader.batches, worker.reader.batches...)
 	s.pageCount += worker.pageCount
 	s.packErr = cmp.Or(s.packErr, worker.packErr)
@@ -104,19 +111,18 @@ func (s *stager) patchGroups(e edit) error {
 	}
 	var mutex sync.Mutex
 	groups := e.appendGroups(nil, 0)
-	s.replacedLeaves = make([]cacheKey, 0, len(e.writes))
-	return parallel.ForEachRange(len(groups), 1, func(start, end int) error {
+	// Workers take one group at a time, so that they finish together.
+	var startedCount atomic.Int64
+	return parallel.ForEachRange(min(len(groups), s.workerCount), 1, func(int, int) (err error) {
 		worker := newStager(s.view, 1)
-		for _, group := range groups[start:end] {
-			if err := s.view.walkPaths(group.writes, func(w *walker) { worker.patchWalk(w, group.depth, group.patched) }); err != nil {
-				return err
-			}
-			mutex.Lock()
-			s.mergeWorker(worker)
-			mutex.Unlock()
-			worker.pageCount, worker.replacedLeaves = 0, worker.replacedLeaves[:0]
+		for number := startedCount.Add(1); number <= int64(len(groups)) && err == nil; number = startedCount.Add(1) {
+			group := &groups[number-1]
+			err = s.view.walkPaths(group.writes, func(w *walker) { worker.patchWalk(w, group.depth, group.patched) })
 		}
-		return nil
+		mutex.Lock()
+		defer mutex.Unlock()
+		s.mergeWorker(worker)
+		return err
 	})
 }
 

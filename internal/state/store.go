@@ -68,8 +68,6 @@ type Store struct {
 
 	commitMutex sync.Mutex
 	backlog     backlog
-	// replacedLeaves are those of the latest commit.
-	replacedLeaves []cacheKey
 	// startPercent is the backlog at which the next checkpoint starts.
 	startPercent int
 	// backlogBaseHeight is the height of the last started checkpoint.
@@ -125,7 +123,7 @@ func openStore(fs vfs.FS, directory string, options Options, prepareManifest fun
 	}
 	s.pages.leaves, s.pages.branches = newNodeCache(maxLeafHashesSize), newNodeCache(topHashesSize)
 	s.setDurable(durable)
-	s.publishView(durable.height, newRootSubtree(child{reference: durable.root}))
+	s.publishView(&View{store: s, height: durable.height, root: newRootSubtree(child{reference: durable.root})})
 	return s, nil
 }
 

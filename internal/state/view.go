@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
@@ -14,6 +15,8 @@ type View struct {
 	store  *Store
 	height uint64
 	root   subtree
+	// cacheUpdate ends when the leaf cache reflects the view. Earlier reads would miss.
+	cacheUpdate sync.WaitGroup
 	// referenceCount is guarded by store.viewMutex.
 	referenceCount int
 }
@@ -38,10 +41,10 @@ func (v *View) Release() {
 	s.removeUnusedViews()
 }
 
-func (s *Store) publishView(height uint64, root subtree) {
+func (s *Store) publishView(view *View) {
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
-	s.latest = &View{store: s, height: height, root: root}
+	s.latest = view
 	s.views = append(s.views, s.latest)
 	s.removeUnusedViews()
 }

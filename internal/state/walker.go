@@ -43,6 +43,7 @@ var idleWalkers = sync.Pool{New: func() any { return new(walker) }}
 // walkPaths loads every node on the paths to the keys of entries, which are sorted,
 // and calls use while the nodes are valid.
 func (v *View) walkPaths(entries []trie.Entry, use func(*walker)) error {
+	v.cacheUpdate.Wait()
 	w, _ := idleWalkers.Get().(*walker)
 	defer idleWalkers.Put(w)
 	defer w.releaseNodes()

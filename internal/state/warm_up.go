@@ -14,7 +14,7 @@ const warmUpPrefixDepth = 8
 // early after Close or a failed read. It must be called at most once.
 func (s *Store) WarmUpCaches() {
 	pageCount := s.liveSize.Load() / pageSize
-	s.pages.leaves.populateFrames(pageCount * 3 / 2) // Recent heights have versions of their own.
+	s.pages.leaves.populateFrames(pageCount * 5 / 4) // Leaves split as the state grows.
 	s.pages.branches.populateFrames(pageCount / maxChildCount)
 	shouldLoadLeaves := pageCount <= s.pages.leaves.getMaxCount()
 	for step := range 1 << warmUpPrefixDepth {
