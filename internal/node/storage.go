@@ -50,7 +50,6 @@ func (s *storage) open(options Options, document *genesis.Document, key *protoco
 		return err
 	}
 	s.closers = append(s.closers, s.state)
-	go s.state.WarmUpCaches()
 	stateHeight, replayStartedAt := s.state.GetStatistics().CheckpointHeight, time.Now()
 	s.chain, err = chain.Open(checkpoint, options.Registry, s.state, s.log)
 	if errors.Is(err, blocklog.ErrNotCommitted) || errors.Is(err, blocklog.ErrPruned) {
@@ -58,6 +57,7 @@ func (s *storage) open(options Options, document *genesis.Document, key *protoco
 	} else if err != nil {
 		return err
 	}
+	go s.state.WarmUpCaches()
 	options.Logger.Info("opened the data directory", "block_log_seconds", logDuration.Seconds(),
 		"replayed_block_count", s.chain.Head().Header.Height-stateHeight, "replay_seconds", time.Since(replayStartedAt).Seconds())
 	return nil

@@ -191,7 +191,9 @@ func (c *nodeCache) takeFrame() frameID {
 func (c *nodeCache) unpinNodes(nodes []*pinnedNode) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.preloadChains(len(nodes), func(index int) *cacheKey { return &nodes[index].key })
+	if slices.ContainsFunc(nodes, func(pinned *pinnedNode) bool { return pinned.shouldInsert }) {
+		c.preloadChains(len(nodes), func(index int) *cacheKey { return &nodes[index].key })
+	}
 	for _, pinned := range nodes {
 		if pinned.shouldInsert && !c.isClosed {
 			c.insertNode(pinned)

@@ -32,13 +32,21 @@ func computeCheckpointPageCount(liveSize int64) int {
 	return checkpointPageCount
 }
 
+// computeCheckpointWriteCount is lower where replaying a write reads the disk.
+func computeCheckpointWriteCount(liveSize int64) int {
+	if liveSize > largeStateSize {
+		return checkpointWriteCount / 2
+	}
+	return checkpointWriteCount
+}
+
 // backlog measures the commits since the start of the last checkpoint.
 type backlog struct{ pageCount, writeCount, blockCount int }
 
 // computePercent returns the highest of the counts, as a percentage of its limit.
 func (b backlog) computePercent(liveSize int64) int {
 	return max(100*b.pageCount/computeCheckpointPageCount(liveSize),
-		100*b.writeCount/checkpointWriteCount,
+		100*b.writeCount/computeCheckpointWriteCount(liveSize),
 		min(100, 100*b.blockCount/checkpointBlockCount)) // Empty blocks never wait.
 }
 
