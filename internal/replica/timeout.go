@@ -161,9 +161,11 @@ func (r *Replica) scheduleLeaderlessRound(parentCommittedAt time.Duration) {
 	h.leaderlessAt = startedAt + max(r.getBlockInterval(), time.Second) + proposerBudget + 2*h.computeScaleAllowance()
 }
 
-// estimateFirstCommit returns how early another node may have committed the decided height.
+// estimateFirstCommit returns how early another node may have committed the decided height, or zero if that is unknown.
 func (h *height) estimateFirstCommit() time.Duration {
 	switch {
+	case h.machine.CommitCertificate().Ballot().Round != h.machine.Round():
+		return 0
 	case h.round.votedAt != 0 && h.machine.Step() < protocol.VoteTimeout:
 		return h.round.votedAt
 	case h.download.certificate != nil:

@@ -132,3 +132,38 @@ func TestTimeoutOfCommittedHeightIsAnsweredAtOnce(t *testing.T) {
 	runScenario(t, s)
 	require.Equal(t, 1, statusCount)
 }
+
+func TestBudgetCoversACommitThatWasLearnedInALaterRound(t *testing.T) {
+	s := newScenario(t, 4, nil)
+	const silence = 1100 * time.Millisecond
+	var height uint64
+	var committedAt time.Duration
+	scheduleWhen(s, func() bool { return s.ledger.committedAt > scenarioStart }, func() {
+		height = s.ledger.header.Height + 1
+		scheduleWhen(s, func() bool { return s.ledger.header.Height == height }, func() {
+			committedAt = s.now
+			for _, other := range s.hosts[1:] {
+				s.scheduleAfter(silence, func() { injectMessage(other, s.hosts[0], wire.Hello{}) })
+			}
+		})
+	})
+	// Host 0 alone receives the precommits of round 0, late, and is silent while the others vote in a further round.
+	var withheld []func()
+	s.dropsMessage = func(source, destination *host, message wire.Message) bool {
+		switch vote, _ := extractVote(message); {
+		case height == 0:
+		case vote.Height == height && vote.Type == protocol.VotePrecommit:
+			if vote.Round == 0 && destination.index == 0 {
+				withheld = append(withheld, func() { injectMessage(source, destination, message) })
+			}
+			for ; vote.Round > 0 && len(withheld) > 0; withheld = withheld[1:] {
+				s.scheduleAfter(700*time.Millisecond, withheld[0])
+			}
+			return true
+		case vote.Height == height+1:
+			return source.index == 0 || (vote.Type == protocol.VotePrevote && !consensus.IsLeaderless(vote.Round))
+		}
+		return source.index == 0 && s.now < committedAt+silence && committedAt > 0
+	}
+	require.Positive(t, runScenario(t, s).Counters["branch/empty_leaderless_block"])
+}
