@@ -48,6 +48,6 @@ Against the baseline on one machine, two of three runs had a p99 of 1.77 s inste
 
 ## Not built
 
-- **Decompression hints.** Recovering points from their encodings is 15% of CPU. The proposer could send the x coordinates for 64 more bytes per transaction, but the curve library has no public way to build a point from coordinates.
+- **Decompression hints** were [built later](signature-verification.md), on another library. Recovering points from their encodings is 15% of CPU. The proposer could send the x coordinates for 64 more bytes per transaction, but the curve library has no public way to build a point from coordinates.
 - **AVX-512 signature verification.** Signatures are 37% of CPU, and eight-way field arithmetic might cut that to a third. No maintained Go library has it.
 - **Executing segments before the cutoff.** It would hide about 200 ms at 20,000 tx/s, but rehashes hot leaves and upper levels once per segment, and CPU is the limit at that load.

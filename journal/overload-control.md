@@ -30,3 +30,5 @@ Under a backlog, or after a failed round, a node forwards at most 1.5 times its 
 Its pool then holds eight, four and finally two blocks' worth of that share. A refusal counts as infinite latency, so the first steps must absorb the 3 s backlog of a failed round; the last keeps the queue at about 2 s under lasting overload.
 
 A proposer reserves a quarter of the count and of the bytes in equal shares, so that one sender cannot crowd out the rest.
+
+[Credit](forwarding.md#credit) later replaced the whole-block allowance, and the pool steps became twelve, six and three shares, to absorb a 4 s gap.

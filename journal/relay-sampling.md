@@ -76,3 +76,15 @@ from the fewest data shards possible:
 
 The library's inversion cache is off: it keeps a matrix for every subset of shards
 that it has seen, and there are 10^18 subsets of 35 among 64.
+
+## Near relays
+
+The last segment reached the median validator about 40 ms later than a direct message would. A relay next to the proposer adds almost nothing to the direct path.
+
+| Relays | Median time to the last segment at 10,000 tx/s | Faults |
+|---|---|---|
+| Sampled from all | 81 to 86 ms | As above |
+| All from the nearest third | 65 ms | A peer reports its own response delay, so a faulty third can claim to be nearest and hold every shard. Rejected |
+| Half from the nearest third, half from the rest (chosen) | 67 to 71 ms | Either half recovers the segment. If faulty validators fill the nearest third, the other half is correct |
+
+The first and last rows include one run on 150 validators that alternated between them every five heights. The decision came only 2 to 12 ms sooner, far less than the 35 ms that two separate runs had suggested: the signed proposal then becomes the later input. Segments above 1 MiB need 35 of 64 shards and are sampled from all.

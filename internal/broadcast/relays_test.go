@@ -52,6 +52,14 @@ func TestSelectRelaysToleratesFailureOfOneThird(t *testing.T) {
 	}
 }
 
+func TestNearRelaysAloneRecoverSmallSegments(t *testing.T) {
+	for _, size := range sizeClasses[:3] {
+		relays, dataShardCount := SelectRelays(listIndexes(149), 1, size)
+		near := slices.DeleteFunc(relays, func(relay uint16) bool { return relay >= 50 })
+		require.GreaterOrEqual(t, len(near), dataShardCount)
+	}
+}
+
 func TestComputeDataShardCountAddsNoExcessRedundancy(t *testing.T) {
 	require.Equal(t, 2, computeDataShardCount(3, 3))
 	for relayCount, expected := range map[int]int{5: 1, 12: 4, 24: 10, 64: 35} {
