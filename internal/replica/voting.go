@@ -40,7 +40,7 @@ func (r *Replica) advanceVoting() {
 	h.machine.StartVoting(last, lock)
 	if last != nil {
 		for _, ballot := range record.Ballots {
-			if ballot.Type != protocol.VoteProposal {
+			if ballot.Type != protocol.VoteProposal && (lock != nil || !r.confirmsUnsupportedVersion(ballot)) {
 				r.castVote(consensus.CastVote{Ballot: ballot, Lock: lock})
 			}
 		}
@@ -48,6 +48,13 @@ func (r *Replica) advanceVoting() {
 	r.announceStatus()
 	r.performEffects()
 	h.round.isResumed = last != nil && last.Round == h.machine.Round()
+}
+
+// confirmsUnsupportedVersion reports whether a release that has since been rolled back recorded
+// ballot. It may never have been sent, and must not help to activate that version now.
+func (r *Replica) confirmsUnsupportedVersion(ballot protocol.Ballot) bool {
+	voted := r.current.findCandidate(ballot.BlockHash)
+	return voted != nil && voted.block.Header.NextVersion != ballot.Version && !r.isReadyForDueUpgrade(r.self)
 }
 
 // restoreLock verifies the recorded lock and loads the saved block bodies.

@@ -36,7 +36,7 @@ func TestDefectiveValidatorIsOfflineWhileAnIsolatedHostHoldsTheCommit(t *testing
 	isRejected := func(hash protocol.Hash) bool {
 		return defective.process != nil && slices.Contains(defective.process.rejectedBlocks, hash)
 	}
-	dropVotesBetween(s, scenarioStart, s.plan.faultsEndAt, func(source, _ *host, vote protocol.Vote) bool {
+	dropVotesUntil(s, s.plan.faultsEndAt, func(source, _ *host, vote protocol.Vote) bool {
 		return source == isolated && vote.Type == protocol.VotePrecommit && isRejected(vote.BlockHash)
 	})
 	var onlineCount int

@@ -186,7 +186,7 @@ func TestLateReplyWithForgottenPrecommitStopsVoting(t *testing.T) {
 	var isStale bool
 	s.scheduleAt(scenarioStart, func() { restored.backup, restored.backedUpAt = restored.disk.Clone(), s.now })
 	// No peer sees the validator's votes and no precommit arrives, so it times out before the late reply.
-	dropVotesBetween(s, scenarioStart, scenarioStart+3*time.Second, func(source, _ *host, vote protocol.Vote) bool {
+	dropVotesUntil(s, scenarioStart+3*time.Second, func(source, _ *host, vote protocol.Vote) bool {
 		source.markImpaired(scenarioStart + 3*time.Second)
 		if source == restored && vote.Type == protocol.VotePrecommit && forgotten == nil {
 			forgotten = &vote
@@ -203,4 +203,31 @@ func TestLateReplyWithForgottenPrecommitStopsVoting(t *testing.T) {
 	})
 	runScenario(t, s)
 	require.True(t, isStale)
+}
+
+func TestRolledBackValidatorWithholdsItsUnsentConfirmation(t *testing.T) {
+	s := newScenario(t, 4, nil)
+	var rolledBack *host
+	s.dropsMessage = func(source, destination *host, message wire.Message) bool {
+		if proposal, _ := message.(wire.Proposal); proposal.Header.NextVersion != proposal.Header.Version && rolledBack == nil {
+			rolledBack = destination
+			prevote := proposal.Vote.Ballot
+			prevote.Type = protocol.VotePrevote
+			// The validator stops between recording its prevote and sending it.
+			s.scheduleAfter(400*time.Millisecond, func() {
+				blocks, err := source.process.signer.LoadBlocks(prevote.Height)
+				require.NoError(t, err)
+				require.NoError(t, rolledBack.process.signer.SaveBlock(blocks[0]))
+				_, err = rolledBack.process.signer.Sign(prevote, nil)
+				require.NoError(t, err)
+				s.killHost(rolledBack, 0)
+				s.installBuild(rolledBack, build{release: s.plan.genesisVersion})
+			})
+		}
+		vote, _ := extractVote(message)
+		header := s.votes.headers[vote.BlockHash]
+		return s.isFaultPhase() && header.NextVersion != header.Version
+	}
+	runScenario(t, s)
+	require.NotNil(t, rolledBack)
 }

@@ -14,12 +14,12 @@ import (
 // scenarioStart is a time at which a scenario's upgrade has finished.
 const scenarioStart = 35 * time.Second
 
-// dropVotesBetween loses the selected votes from startAt to endAt. Their senders
+// dropVotesUntil loses the selected votes from scenarioStart to endAt. Their senders
 // still count as online, so the 5 s bound applies throughout.
-func dropVotesBetween(s *simulation, startAt, endAt time.Duration, isLost func(source, destination *host, vote protocol.Vote) bool) {
+func dropVotesUntil(s *simulation, endAt time.Duration, isLost func(source, destination *host, vote protocol.Vote) bool) {
 	s.dropsMessage = func(source, destination *host, message wire.Message) bool {
 		vote, isVote := extractVote(message)
-		return isVote && s.now >= startAt && s.now < endAt && isLost(source, destination, vote)
+		return isVote && s.now >= scenarioStart && s.now < endAt && isLost(source, destination, vote)
 	}
 }
 
@@ -29,7 +29,7 @@ func TestNearQuorumWaitsForTheLastPrevote(t *testing.T) {
 	s.scheduleAt(scenarioStart-4*time.Second, func() { s.hosts[5].stoppedUntil = s.plan.faultsEndAt })
 	// Only the second resend arrives, after the base timeout of 1.7 s.
 	firstSentAt := map[protocol.Vote]time.Duration{}
-	dropVotesBetween(s, scenarioStart, s.plan.faultsEndAt, func(source, _ *host, vote protocol.Vote) bool {
+	dropVotesUntil(s, s.plan.faultsEndAt, func(source, _ *host, vote protocol.Vote) bool {
 		if firstSentAt[vote] == 0 {
 			firstSentAt[vote] = s.now
 		}
@@ -45,7 +45,7 @@ func TestNearQuorumWaitsForTheLastPrevote(t *testing.T) {
 func TestFailedNearQuorumLeavesTimeForTheLeaderlessRound(t *testing.T) {
 	s := newScenario(t, 6, nil)
 	// Every validator sees four of six prevotes.
-	dropVotesBetween(s, scenarioStart, s.plan.faultsEndAt, func(source, destination *host, vote protocol.Vote) bool {
+	dropVotesUntil(s, s.plan.faultsEndAt, func(source, destination *host, vote protocol.Vote) bool {
 		require.False(t, vote.Type == protocol.VoteProposal && vote.Round == 1, "round 1 cannot finish, so it must be skipped")
 		return vote.Type == protocol.VotePrevote && !consensus.IsLeaderless(vote.Round) && (source.index-destination.index+6)%6 <= 2
 	})
