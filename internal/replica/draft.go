@@ -50,8 +50,8 @@ type draft struct {
 
 // draftUsage is what a draft has accepted from one sender.
 type draftUsage struct {
-	count, size, systemCount int
-	hasLastBatch             bool
+	count, size, systemCount, creditCount int
+	hasLastBatch                          bool
 }
 
 func newDraft() draft {
@@ -77,16 +77,25 @@ func (r *Replica) handleForward(sender *peer, message wire.Forward) {
 	if message.IsLast && h.round.cutoffTimeMs != 0 && !h.round.isBuilding && d.isComplete() {
 		r.requestAdvance()
 	}
-	count := min(int(message.RequestedCount), blockLimit-max(d.count, d.creditCount))
-	if count <= 0 {
+	count := d.grantCredit(sender, int(message.RequestedCount), blockLimit)
+	if count == 0 {
 		return
 	}
-	d.creditCount += count
 	if credit := (wire.Credit{Height: h.number, Count: uint32(count)}); sender == r.self {
 		r.handleCredit(r.self, credit)
 	} else {
 		r.environment.Send(credit, sender.key)
 	}
+}
+
+// grantCredit grants one block in all. A sender never holds more unused credit than remains for the others.
+func (d *draft) grantCredit(sender *peer, requestedCount, blockLimit int) int {
+	usage := d.usageBySender[sender]
+	unusedCount := max(0, usage.creditCount-usage.count)
+	count := max(0, min(requestedCount, (blockLimit-max(d.count, d.creditCount)-unusedCount)/2))
+	d.creditCount, usage.creditCount = d.creditCount+count, usage.creditCount+count
+	d.usageBySender[sender] = usage
+	return count
 }
 
 // isComplete reports whether the senders whose last batch is missing have supplied

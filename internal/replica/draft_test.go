@@ -70,3 +70,10 @@ func TestDraftDoesNotRetainAMessageForOneOfItsTransactions(t *testing.T) {
 	}
 	require.Equal(t, codec.Encode(duplicates[:1]), codec.Encode(d.queued))
 }
+
+func TestOneSenderCannotTakeAllCredit(t *testing.T) {
+	d, faulty := newDraft(), &peer{}
+	require.Equal(t, 500, d.grantCredit(faulty, 5000, 1000))
+	require.Zero(t, d.grantCredit(faulty, 5000, 1000))
+	require.Equal(t, 200, d.grantCredit(&peer{}, 200, 1000))
+}
