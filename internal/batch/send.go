@@ -21,7 +21,7 @@ const (
 	chunkSize = 4096
 	// maxInFlight is below the capacity of a block, so other clients keep a share.
 	maxInFlight = 8 * chunkSize
-	// claimSize is the number of transactions per claim, which takes two blocks.
+	// claimSize is the least number of transactions per claim, which takes two blocks.
 	// They must be sent within validity, which takes 550 transactions a second.
 	claimSize        = 16 * chunkSize
 	validity         = 2 * time.Minute
@@ -113,9 +113,10 @@ func (b *Batch) submitChunks(ctx context.Context, count int, prepareAttempts fun
 		return err
 	}
 	p := pipeline{batch: b, outcomes: make(chan outcome, min(count, maxInFlight)), progressDue: time.Tick(progressInterval)}
-	for start := 0; start < count && p.err == nil; start += claimSize {
+	for start, size := 0, claimSize; start < count && p.err == nil; {
+		startedAt := time.Now()
 		var attempts []*attempt
-		if attempts, p.err = prepareAttempts(start, min(start+claimSize, count)); p.err == nil {
+		if attempts, p.err = prepareAttempts(start, min(start+size, count)); p.err == nil {
 			p.err = b.claimAttempts(ctx)
 		}
 		for chunk := range slices.Chunk(attempts, chunkSize) {
@@ -124,12 +125,19 @@ func (b *Batch) submitChunks(ctx context.Context, count int, prepareAttempts fun
 				p.collectOutcomes(maxInFlight - chunkSize)
 			}
 		}
+		start, size = start+size, computeClaimSize(size, time.Since(startedAt))
 	}
 	p.collectOutcomes(0)
 	if p.recordReceipts(); p.err != nil {
 		return p.err
 	}
 	return b.resolveFromBlocks(ctx, p.expired)
+}
+
+// computeClaimSize lets a fast network pause for fewer claims. At the rate of the
+// previous claim, the next one takes at most a quarter of validity.
+func computeClaimSize(previousSize int, elapsed time.Duration) int {
+	return min(max(previousSize*int(validity/4/max(elapsed, time.Second)), claimSize), 4*claimSize)
 }
 
 func (p *pipeline) submitAttempts(ctx context.Context, attempts []*attempt) error {
