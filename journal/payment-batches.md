@@ -36,7 +36,7 @@ The first version paid twice when a file was copied to another directory, or its
 Three first ideas were wrong:
 
 - A marker created *before* the rows are recorded leaves a copy taken in between with a valid claim and no record of the rows. The claim now follows the record and precedes the signatures.
-- One marker per run misses a backup taken during the run. One per 4,096 rows would cap the rate near 2,000 rows a second. A claim covers 65,536.
+- One marker per run misses a backup taken during the run. One per 4,096 rows would cap the rate near 2,000 rows a second. A claim covers 65,536, and up to four times that while the network is fast.
 - Reading a marker's balance after the deposit does not exclude a simultaneous copy, which may already have taken its unit back. The run verifies the few blocks from its proof of absence to its deposit, and the earlier deposit wins.
 
 `--allow-duplicate` became `--label`. A payroll script would have passed the flag every month, and so paid its own copies twice. A label is itself paid only once.

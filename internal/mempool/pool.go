@@ -33,6 +33,15 @@ type entry struct {
 	// commit, or zero if it must be forwarded.
 	forwardedHeight                  uint64
 	isSystem, hasPriority, isRemoved bool
+	missCount                        uint8
+}
+
+// maxMissCount is the number of missed blocks after which a transaction goes to each proposer at
+// once. A miss is known only when the next block is already full, so it would recur under a backlog.
+const maxMissCount = 2
+
+func (e *entry) needsForwarding(height uint64) bool {
+	return e.forwardedHeight == 0 || (e.missCount == maxMissCount && e.forwardedHeight < height)
 }
 
 // Pool is a bounded queue of verified transactions in admission order. It is
@@ -135,7 +144,7 @@ func (p *Pool) TakeUnforwarded(height uint64, maxCount int) (transactions sigver
 		backlogCount = 0
 		for _, pending := range p.queue {
 			switch {
-			case pending.forwardedHeight != 0 || (needsPriority && !pending.hasPriority):
+			case !pending.needsForwarding(height) || (needsPriority && !pending.hasPriority):
 			case len(transactions) < maxCount || pending.isSystem:
 				pending.forwardedHeight = height
 				transactions = append(transactions, pending.transaction)
@@ -145,16 +154,16 @@ func (p *Pool) TakeUnforwarded(height uint64, maxCount int) (transactions sigver
 		}
 	}
 	// Without a backlog, priority would only disturb the order of admission.
-	if p.priorityCount > 0 && p.countUnforwarded() > maxCount {
+	if p.priorityCount > 0 && p.countUnforwarded(height) > maxCount {
 		takeEntries(true)
 	}
 	takeEntries(false)
 	return transactions, backlogCount
 }
 
-func (p *Pool) countUnforwarded() (count int) {
+func (p *Pool) countUnforwarded(height uint64) (count int) {
 	for _, pending := range p.queue {
-		if pending.forwardedHeight == 0 {
+		if pending.needsForwarding(height) {
 			count++
 		}
 	}
@@ -169,7 +178,7 @@ func (p *Pool) Requeue(minHeight, maxHeight uint64) int {
 	count := 0
 	for _, pending := range p.queue {
 		if pending.forwardedHeight >= max(1, minHeight) && pending.forwardedHeight <= maxHeight {
-			pending.forwardedHeight = 0
+			pending.forwardedHeight, pending.missCount = 0, min(pending.missCount+1, maxMissCount)
 			count++
 		}
 	}

@@ -70,3 +70,16 @@ func TestPriorityIsBoundedAndPrecedesTheBacklog(t *testing.T) {
 		pool.RemoveSettled([]protocol.Result{{ID: expected.ID()}}, 0)
 	}
 }
+
+func TestTransactionThatMissedTwoBlocksDoesNotAwaitAThird(t *testing.T) {
+	pool, expected := mempool.New(), signOperation(t, transfer, 1)
+	require.NoError(t, pool.Add(expected, nil))
+	for height := uint64(1); height <= 2; height++ {
+		requireTaken(t, pool, height, 1, 0, expected)
+		requireTaken(t, pool, height+1, 1, 0)
+		pool.Requeue(0, height)
+	}
+	requireTaken(t, pool, 3, 1, 0, expected)
+	requireTaken(t, pool, 4, 1, 0, expected)
+	requireTaken(t, pool, 4, 1, 0)
+}

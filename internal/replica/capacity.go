@@ -74,7 +74,8 @@ func (r *Replica) updateCapacity(executed *chain.Executed, decisionDuration time
 	spare, maxCount := budget-decisionDuration, max(maxExtrapolatedLimit, 2*count)
 	if isFull {
 		sparePercent := int(100 * spare / budget)
-		maxCount = max(min(2*count, maxExtrapolatedLimit), count+count*sparePercent*sparePercent/10_000)
+		growthPercent := max(sparePercent/4, sparePercent*sparePercent*sparePercent/10_000)
+		maxCount = max(min(2*count, maxExtrapolatedLimit), count+count*growthPercent/100)
 	}
 	cost := 2 * max(minCost, r.current.executionDuration/time.Duration(count))
 	c.addEstimate(min(count+int(spare/cost), maxCount))

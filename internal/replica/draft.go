@@ -17,6 +17,9 @@ const (
 	minSegmentCount = 400
 	// segmentDelay lets most of a wave of batches arrive before its segment leaves.
 	segmentDelay = 15 * time.Millisecond
+	// After maxFlushDuration from the cutoff, a busy proposer leaves the rest of its
+	// queue out of the block instead of missing the round.
+	maxFlushDuration = 300 * time.Millisecond
 	// A proposer sends segments before it has verified them, so that it and the
 	// validators verify at the same time. maxUnverifiedCount bounds the work that a
 	// faulty sender can cause that way.

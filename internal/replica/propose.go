@@ -64,6 +64,8 @@ func (r *Replica) proposeNewBlock(round uint32) {
 	}
 	if r.flushDraft(h, round); d.countUnverified() == 0 {
 		r.buildBlock(slices.Clone(d.segments), r.excludeRejected(d.segments), h.round.cutoffTimeMs)
+	} else if r.isDue(cutoffAt + maxFlushDuration) {
+		d.dueCount = 0
 	}
 }
 
