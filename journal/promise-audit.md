@@ -78,7 +78,7 @@ Another model that had written none of the code wrote 45 traces and scenarios fr
 - An outline's transaction count is unverified. Verifying it gains nothing: a proposer can shrink the next blocks just as well by letting a real block of 500 transactions fail.
 - With 1 MB/s of ingress the simulator's overload scenario no longer failed on a block gap, but a transaction waited over 20 s. The block limit oscillated: 1,116 committed, 6,762 failed, then an empty block. Limiting its growth to a half per block passed that one run; its cost at real capacity was not measured here.
 - A restored validator with more than two thirds of the power counts itself as a quorum. In one run it stopped as `duplicate_key`; it could as well have forked.
-- An invalid transaction whose first node died has no answer until it expires: 45 of 216,000 lines in the 16 random scenarios.
+- An invalid transaction whose first node died had no answer until it expired: 45 of 216,000 lines in the 16 random scenarios. That is [fixed](client-streams-and-failover.md#when-a-refusal-is-the-result) for the refusals that the client can prove.
 
 ## On the reference fleet
 
