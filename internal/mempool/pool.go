@@ -36,7 +36,7 @@ type entry struct {
 	missCount                        uint8
 }
 
-// maxMissCount is the number of missed blocks after which a transaction goes to each proposer at
+// maxMissCount is the number of missed full blocks after which a transaction goes to each proposer at
 // once. A miss is known only when the next block is already full, so it would recur under a backlog.
 const maxMissCount = 2
 
@@ -170,6 +170,17 @@ func (p *Pool) countUnforwarded(height uint64) (count int) {
 	return count
 }
 
+// RecordFullBlock counts a miss for each transaction that did not fit in the block at height.
+func (p *Pool) RecordFullBlock(height uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, pending := range p.queue {
+		if pending.forwardedHeight == height {
+			pending.missCount = min(pending.missCount+1, maxMissCount)
+		}
+	}
+}
+
 // Requeue marks the transactions that were forwarded for a height from
 // minHeight to maxHeight as unforwarded, and returns their number.
 func (p *Pool) Requeue(minHeight, maxHeight uint64) int {
@@ -178,7 +189,7 @@ func (p *Pool) Requeue(minHeight, maxHeight uint64) int {
 	count := 0
 	for _, pending := range p.queue {
 		if pending.forwardedHeight >= max(1, minHeight) && pending.forwardedHeight <= maxHeight {
-			pending.forwardedHeight, pending.missCount = 0, min(pending.missCount+1, maxMissCount)
+			pending.forwardedHeight = 0
 			count++
 		}
 	}

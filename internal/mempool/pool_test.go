@@ -77,6 +77,7 @@ func TestTransactionThatMissedTwoBlocksDoesNotAwaitAThird(t *testing.T) {
 	for height := uint64(1); height <= 2; height++ {
 		requireTaken(t, pool, height, 1, 0, expected)
 		requireTaken(t, pool, height+1, 1, 0)
+		pool.RecordFullBlock(height)
 		pool.Requeue(0, height)
 	}
 	requireTaken(t, pool, 3, 1, 0, expected)

@@ -166,6 +166,9 @@ func (r *Replica) finishHeight(head *chain.Head, executed *chain.Executed) {
 	r.next.draft.releaseCommitted(executed.Results)
 	r.excludeDisputed()
 	r.clockSkew = r.measureClockSkew()
+	if len(executed.Results) >= r.capacity.blockLimit/2 {
+		r.config.Pool.RecordFullBlock(h.number)
+	}
 	r.updateAdmissionLimit(committedCount, r.config.Pool.Requeue(0, h.number)+h.backlogCount)
 
 	cutoffAt, wasProposed := r.estimateCutoff(head)
