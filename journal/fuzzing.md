@@ -8,7 +8,7 @@
 
 The seeds of all targets ran with `-run '^Fuzz' -coverpkg`. The functions named `Decode*`, `Parse*`, `Read*`, `Load*` or `Unmarshal*` with no coverage were listed, with those of packages that no target links. Most only open a file or a socket for a decoder that is covered. Six were gaps and now have a target: node descriptors, network definitions, payment payloads, supplies, validator sets in JSON and batch sketches.
 
-Still without a target: the statement index's fixed-size keys, which Pebble checksums, the client's conversion of a protobuf refusal, and files that are one `json.Unmarshal` call (`snapshot.json`, the runner's summaries).
+A second pass added the statement index's keys, the client's conversion of a protobuf refusal, `snapshot.json`, the runner's summaries and the test-only version 4 transfer. Writing the first showed that a key of the wrong length, or an index beyond its block, would panic; both are now errors.
 
 ## Run
 
@@ -29,3 +29,8 @@ Commit 2846c23, 50 targets, on a busy 8-core machine at low priority with one wo
 One pass of `FuzzDecodeConsensusValues` ended with `context deadline exceeded` at its time limit. That error came from the fuzzing engine, which wrote no failing input.
 
 This is a short campaign. It finds shallow panics and non-canonical encodings, and says little about paths behind a signature or a checksum. `make fuzz FUZZ_TIME=10m` runs a longer one.
+
+## Second run
+
+Commit b9fc138, the 54 targets under `client`, `internal` and `protocol`, 180 s each with one worker on 8-core virtual machines: 63 million executions, a median of 1.05 million per target and at least 121,000. No input failed. `FuzzParseServerName` ended with the same engine error at its time limit.
+At 8f589e6 it ran for 120 s more without an error, as did the targets of `wire` and `state` and a new one of `sigverify`.

@@ -51,3 +51,20 @@ Four rounds of locking were not attempted.
 - A resent timeout was expected to need the sender's newest certificate. The model passes
   even if timeouts from before stabilization carry none, because the timeouts that open
   the decisive leaderless round are new.
+
+## The handshake, second model
+
+The first fence model had one wiped validator and peers that always knew their height. The code
+had since gained rules for peers that lost their log or their disk. Every validator now has a
+record, a fence and a handshake, and one peer may have a disk fault too.
+
+Written directly, the search passed 34 million states at 4 heights without finishing. A lower
+reply only permits a lower fence, so a validator now commits only in order to vote, and a reply
+raises its recipient's head directly: 0.4 million states.
+
+**It found a hole.** Validator P precommits H+2 and is wiped. Its peers all reply H, so it is
+rightly fenced at H+2, and from then on replies H itself. Its forgotten precommit later completes
+the certificate of H+2, on which S signs H+3 and is wiped. P, a lagging peer and the Byzantine one
+reply H, and S sets its fence at H+2. "A wiped peer replies only after its own handshake" was not
+enough; a reply is now at least the parent of its sender's fence. The simulator cannot reach this,
+because it keeps wiped and Byzantine validators together below a third.

@@ -102,9 +102,41 @@ The allowance now needs 50 validators, where 2% of power is an average validator
 are unchanged, so 100 of 150 prevotes still get it. Subtracting it from round 1 would keep the
 bound for them too, but leave that round 500 ms; this was not tried.
 
+## Closing those cases
+
+| Seeds at dc32ad4 | Cause | Fix |
+|---|---|---|
+| The nine, 21680670, 21980131 | The bound was a sum of constants | A deadline for round 1, and extensions only while a round can commit: [round-changes.md](round-changes.md) |
+| 21790292 | The guess above was wrong: without an exclusion, the undisputed subset should still commit. But it held a transfer that both sides had failed for lack of funds. Without the disputed transfers it succeeded, and was disputed in turn | A subset omits failed transactions that follow a removed one on shared keys. Omitting all that share a key would starve a busy account |
+| 21710260 | The check | A defective node that rejected a committed block is not online |
+
+The first version of that last change also exempted the node from `catch_up`, so a replica that never
+stopped as diverged went unnoticed. A review found it; `divergence_never_reported` now guards it.
+
+Further soaks, now with a `high_latency` fault, found three more cases. Each has a scenario that fails without its fix.
+
+9. **A commit learned in a later round started the budget too late** (36700506, 5.01 s).
+10. **A rolled-back validator confirmed a version that it no longer ran** (38502450). It had stopped
+    between recording and sending the prevote, and the older release sent it. It is now withheld.
+11. **A returned precommit did not reveal a restore** once the validator had signed a later step.
+    This was found while reading a `locking` report (32502126, on the build with fixed increments).
+    In that schedule no peer ever returned the forgotten precommit, which is the documented limit;
+    the check had taken a returned vote that the backup held for a report. It now tracks which votes
+    each backup lacks, and so also enforces the votes that a backup holds, which it had excused.
+
+The earlier changes to the checks were reviewed again. Each follows the fault model, but two hid
+limits of the product that were not documented: a bare quorum with a wrong clock settles nothing,
+and one with a defective member cannot commit a block that this member rejects.
+
+| Code | Schedules | Violations | Longest gap |
+|---|---|---|---|
+| Six builds during this work | 61,729 small | Cases 9 and 10 | 5.01 s |
+| 8758747 | 68 at 150 validators; those still running at the end were discarded | 0 | 4.24 s |
+| ec638b0 | 15,807 small | 0 | 4.70 s |
+
 ## Injected bugs
 
-`make mutations` builds 23 bugs. In one run all were caught: 18 within 40 seeds, the slowest at
+In the first full run of `make mutations` all 23 bugs were caught: 18 within 40 seeds, the slowest at
 seed 708. At first three survived 250 seeds:
 
 | Survivor | Likely cause | Change |
