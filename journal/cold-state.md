@@ -26,7 +26,7 @@ A thread with a low priority was rejected without a run: it can be descheduled w
 
 ## Result
 
-`docs/sizing.md` has the runs. One validator on an idle machine holds 10,000 tx/s with 1.44 cores. **Four validators on the reference machines do not:** they hold 5,000, and commit 5,172 when offered 10,000. A run at 6,500 was void, because one machine finished its import late.
+This entry ends before the redesign in [leaf-deltas.md](leaf-deltas.md), which met the aim. One validator on an idle machine held 10,000 tx/s with 1.44 cores. **Four validators on the reference machines did not:** they held 5,000, and committed 5,172 when offered 10,000. A run at 6,500 was void, because one machine finished its import late.
 
 The disk was expected to be their limit, at 26,000-37,000 operations a second. It served 29,000 and was 45% busy. The limit is CPU, 193 µs per transfer at 5,000 tx/s:
 
@@ -41,7 +41,7 @@ The disk was expected to be their limit, at 26,000-37,000 operations a second. I
 
 Near that limit rounds time out, and each failed round wastes more than a block interval.
 
-## Not built
+## Options considered next
 
 | Option | Estimated gain | Cost |
 |---|---|---|

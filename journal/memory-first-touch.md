@@ -42,3 +42,7 @@ The blocks of the first run were also larger, about 14,000 transactions against 
 ## Cost
 
 A validator with 10 million accounts holds 1.5 GiB from its first seconds instead of growing to 1.3 GiB, and spends about 7 s of otherwise idle CPU at each start.
+
+## After the caches left the heap
+
+[leaf-deltas.md](leaf-deltas.md) moved the state caches to mapped memory, which the store populates itself, so the floor fell to 896 MiB. The live heap now rises and falls with each checkpoint. The limit followed it down, and `madvise` took 1% of the CPU to return memory that was needed again seconds later. The limit therefore falls by at most 1 MB/s. That change was not measured alone.

@@ -64,7 +64,9 @@ The five variants below ran at the same time on the same three cores, 150 blocks
 
 Each CPU step is near the noise; the memory step is not. Two changes gained nothing and were dropped: following each pointer of a lookup in a loop of its own (34.1 against 35.1 µs), and huge pages for the heap (9% less user time, but twice the system time in a 15 s run).
 
-## What remains
+## What remained
+
+[cold-state.md](cold-state.md) and [leaf-deltas.md](leaf-deltas.md) continue from here.
 
 - The 8 µs aim is missed: 9.8 µs at 40,000 transfers a block and 22 µs at 3,000. A small block touches most of the 2,000 or so branches, and copies and rehashes each for about two updates.
 - `Stage` copies a whole leaf to change 16 bytes. Keeping a patch until the checkpoint was estimated to take a third off `Stage` and 8% off the total. It was not built.

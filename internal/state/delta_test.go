@@ -41,7 +41,7 @@ func TestDeltasReproduceMergedLeaf(t *testing.T) {
 // Small changes fill the branches with deltas, so that later splits overflow them.
 func TestBalanceChangesMatchModel(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(9) {
+	for seed := range countSeeds(9) {
 		random := newGenerator(seed)
 		options := Options{
 			CacheSize: []int64{1, 64 << 10, 0}[seed%3], branchCacheSize: []int64{0, 1, 16 << 10}[seed%3],

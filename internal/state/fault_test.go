@@ -96,7 +96,7 @@ func TestPowerLossAtEveryOperationKeepsLastCheckpoint(t *testing.T) {
 
 func TestPowerLossWithDirectIOAndDeltasKeepsLastCheckpoint(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
+	for seed := range countSeeds(3) {
 		for _, h := range []*history{newHistory(t, seed), buildHistory(t, seed, generator.drawBalanceWrites)} {
 			h.options.maxBufferedSize, h.options.CacheSize = 1, 4*pageSize
 			h.checkPowerLosses(t, seed)

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 
@@ -182,4 +183,12 @@ func commitWrites(store *Store, writes []trie.Entry) error {
 func requireNoPins(t require.TestingT, store *Store) {
 	require.Zero(t, store.pages.leaves.pinnedCount)
 	require.Zero(t, store.pages.branches.pinnedCount)
+}
+
+// countSeeds keeps a third of count under -short, which runs with the race detector.
+func countSeeds(count uint64) uint64 {
+	if testing.Short() {
+		return count / 3
+	}
+	return count
 }
