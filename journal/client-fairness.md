@@ -23,3 +23,39 @@ Status polling was expected to hurt settlement badly. It saturated the node but 
 The mempool share (7/8 of what other clients leave) was expected to decide the flood of new transfers. It refused nothing: admission delivered about 44,000 a second, and blocks kept up. Only a unit test exercises it. The flood still adds about 460 ms to p99. That was not profiled; larger blocks and the mempool's arrival order are the likely causes.
 
 Connections without a token are evicted oldest first. Refusing the newest would let idle sockets lock out a valid client at the same address.
+
+## Ten times capacity
+
+Four validators of 2 cores and two client machines of 8; the [command](../docs/performance.md#overload) is in the manual. Each row is one run. The hosts withheld up to a quarter of a core, and signatures and the state store became faster between rows, so compare failures rather than rates. Clients ignore retry delays unless stated.
+
+| Step | Offered tx/s | Committed | Failed rounds | Finding |
+|---|---|---|---|---|
+| Start, default SDK | 300,000 | | 1 | The generator was 37 s late: it could not sign that fast, and the SDK's tick held its mutex |
+| Sign ahead; a cheaper SDK; one refusal per range of entries | 350,000 | | 2 | Blocks were still full 35 s after the burst. A node read a stream only as fast as it admitted, so its pool never filled and the excess queued in the clients |
+| Read and refuse apart from admission; signature checks in a few slots | 380,000 | 32,600 | 5 | Every line was answered. Blocks grew from 42,000 to 75,000 in three steps |
+| A full block grows by s/4, where s is the unused fraction of the budget | 380,000 | 29,200 | 0 | A step to 36,000 tx/s needed seven blocks to reach that size |
+| Growth of s² | 400,000 | 31,300 | 3 | Too fast near saturation. Twice the proposer sent no block in time |
+| The larger of s/4 and s³; a proposer drops what it has not sent 200 ms after the cutoff | 400,000 | 33,800 | 0 | |
+| 300 ms, with 24,000 unverified transactions instead of 12,000 and a first block of 38,000 instead of 24,000 | 420,000 | 35,700 | 1 | With the default SDK, 40,000 and none |
+
+The block limit follows the time to the certificate. That time omits the verification before the cutoff, so it stays low until the cores saturate and then rises steeply. A limit derived from CPU use might avoid the remaining overshoot; it was not tried.
+
+Reading and refusing took 3% of the node's CPU for about seven of every eight entries, and admitting the eighth took 12%. The machine, however, spent about half a core outside the node, presumably on receiving 20 MB/s through its tunnel. Reading more slowly would save that, but the excess would again wait instead of being refused. We kept the refusals, and miss 90% of the peak when clients ignore the retry delay.
+
+## A light client under overload
+
+The share rule admits a light client but queues it behind several blocks, and refuses it whenever the pool's limit falls. A client with at most 1/16 of the pool now has priority. Its latency was 5.9 / 12.9 s while rounds failed and 2.7 / 9.3 s once they did not. There was no run without priority.
+
+The tail had another cause, which showed at 42,000 tx/s: a backlog of one block gave a p99 of 9 s. A node learns that a proposer dropped a transaction only at the commit, when the next block is full too, so the oldest transactions missed every block. After two misses a transaction now goes to each proposer at once. The light client then had 2.5 / 7.0 s. We first counted every miss. The simulator showed that disputed transactions then always came first and kept the overdrafts behind them out of each undisputed subset, so only full blocks count.
+
+## Storms on a busy node
+
+The limits above give a storm half the cores, which a busy node does not have. An integral controller on the process's CPU time now scales them. A threshold would alternate between a slow block and a fast one, and a low fixed limit would slow the rerun of a payment file on an idle node; neither was built.
+
+| 20,000 tx/s, with 1,024 status calls open and 100,000 resubmissions a second | p99 | p99 without the storm |
+|---|---|---|
+| The controller | 3.26 s | 1.27 s |
+| An index hit is confirmed in the receipt cache. Opening and reading a segment file for each had cost 0.14 core | 2.16 s | |
+| The final build, with the other changes of this page and a faster block pipeline | 1.36 s | 1.15 s |
+
+A storm over more blocks than that cache holds would rebuild a tree for each entry, so loading old blocks has its own rate. That came from reading; only a unit test exercises it.
