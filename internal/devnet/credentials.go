@@ -3,13 +3,10 @@ package devnet
 import (
 	"cmp"
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/pem"
 	"fmt"
 	"math/big"
-	"net"
 	"path/filepath"
 
 	"nerova.example/ledger/internal/api/credentials"
@@ -33,16 +30,9 @@ func (n *Network) writeCredentials() error {
 		return nil
 	}
 	secret := deriveSecret(n.manifest.Seed, "tls")
-	key := ed25519.NewKeyFromSeed(secret[:])
-	template := newCertificateTemplate(fleet)
-	// Ed25519 signatures are deterministic, so every machine gets the same bytes.
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	certificatePEM, keyPEM, err := encodeFleetCertificate(fleet, ed25519.NewKeyFromSeed(secret[:]))
 	if err != nil {
-		return fmt.Errorf("create the API certificate: %w", err)
-	}
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return fmt.Errorf("encode the API key: %w", err)
+		return err
 	}
 	certificatePath, keyPath, tokensPath := n.getCredentialPaths()
 	for index, machine := range fleet.Machines {
@@ -56,27 +46,22 @@ func (n *Network) writeCredentials() error {
 		}
 	}
 	return cmp.Or(
-		vfs.WriteFileAtomically(vfs.OS, certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})),
-		vfs.WriteFileAtomically(vfs.OS, keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})),
+		vfs.WriteFileAtomically(vfs.OS, certificatePath, certificatePEM),
+		vfs.WriteFileAtomically(vfs.OS, keyPath, keyPEM),
 		vfs.WriteFileAtomically(vfs.OS, filepath.Join(n.Directory, "client.token"), []byte(n.deriveToken(mainClient.formatName(fleet.MachineIndex))+"\n")),
 	)
 }
 
-func newCertificateTemplate(fleet *Fleet) *x509.Certificate {
-	template := &x509.Certificate{
+// encodeFleetCertificate returns the same bytes on every machine, because Ed25519 signatures are deterministic.
+func encodeFleetCertificate(fleet *Fleet, key ed25519.PrivateKey) (certificatePEM, keyPEM []byte, err error) {
+	var hosts []string
+	for _, machine := range fleet.Machines {
+		hosts = append(hosts, machine.Host)
+	}
+	return credentials.EncodeSelfSigned(x509.Certificate{
 		SerialNumber: big.NewInt(1),
 		Subject:      pkix.Name{CommonName: "nerova devnet"},
 		NotBefore:    fleet.StartTime.UTC().AddDate(-1, 0, 0),
 		NotAfter:     fleet.StartTime.UTC().AddDate(1, 0, 0),
-		KeyUsage:     x509.KeyUsageDigitalSignature,
-		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
-	}
-	for _, machine := range fleet.Machines {
-		if address := net.ParseIP(machine.Host); address != nil {
-			template.IPAddresses = append(template.IPAddresses, address)
-		} else {
-			template.DNSNames = append(template.DNSNames, machine.Host)
-		}
-	}
-	return template
+	}, hosts, key)
 }

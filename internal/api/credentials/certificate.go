@@ -3,6 +3,7 @@
 package credentials
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -34,32 +35,26 @@ func CreateCertificate(certificatePath, keyPath string, hosts []string) error {
 	if err != nil {
 		return fmt.Errorf("generate TLS key: %w", err)
 	}
-	template := newCertificateTemplate(hosts)
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return fmt.Errorf("create certificate: %w", err)
-	}
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return fmt.Errorf("encode TLS key: %w", err)
-	}
-	if err := writeFile(keyPath, os.O_EXCL, 0o600, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})); err != nil {
-		return err
-	}
-	return writeFile(certificatePath, os.O_TRUNC, 0o644, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}))
-}
-
-func newCertificateTemplate(hosts []string) *x509.Certificate {
-	template := &x509.Certificate{
+	certificatePEM, keyPEM, err := EncodeSelfSigned(x509.Certificate{
 		// A verifier selects trusted certificates by subject, so each needs its own.
-		Subject:     pkix.Name{CommonName: "nerova API", SerialNumber: rand.Text()},
-		NotBefore:   time.Now().Add(-certificateBackdating),
-		NotAfter:    time.Now().Add(certificateLifetime),
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+		Subject:   pkix.Name{CommonName: "nerova API", SerialNumber: rand.Text()},
+		NotBefore: time.Now().Add(-certificateBackdating),
+		NotAfter:  time.Now().Add(certificateLifetime),
 		// The certificate is not a CA, so trusting it trusts no other.
 		BasicConstraintsValid: true,
+	}, hosts, key)
+	if err != nil {
+		return err
 	}
+	if err := writeFile(keyPath, os.O_EXCL, 0o600, keyPEM); err != nil {
+		return err
+	}
+	return writeFile(certificatePath, os.O_TRUNC, 0o644, certificatePEM)
+}
+
+// EncodeSelfSigned completes template as a server certificate for hosts and signs it with key.
+func EncodeSelfSigned(template x509.Certificate, hosts []string, key crypto.Signer) (certificatePEM, keyPEM []byte, err error) {
+	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
 	for _, host := range hosts {
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
@@ -67,7 +62,16 @@ func newCertificateTemplate(hosts []string) *x509.Certificate {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return template
+	certificate, err := x509.CreateCertificate(rand.Reader, &template, &template, key.Public(), key)
+	if err != nil {
+		return nil, nil, fmt.Errorf("create certificate: %w", err)
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, nil, fmt.Errorf("encode TLS key: %w", err)
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), nil
 }
 
 func writeFile(path string, flag int, mode os.FileMode, data []byte) error {
