@@ -3,14 +3,11 @@ package api
 import (
 	"context"
 	"net/http"
-	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/internal/parallel"
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
 )
@@ -19,11 +16,6 @@ import (
 // mempool, get only the CPU time that settlement leaves.
 // journal/client-fairness.md has the measurements behind these values.
 const (
-	// targetUtilization is well below 1 because a block's work comes in bursts.
-	targetUtilization = 0.5
-	minHeadroom       = 1.0 / 32
-	// headroomInterval spans a block, so that a sample includes its burst.
-	headroomInterval = time.Second
 	// maxRateDelay is below the SDK's timeout of a call.
 	maxRateDelay = 2 * time.Second
 
@@ -33,40 +25,6 @@ const (
 	resubmissionCost     = 10 * time.Microsecond
 	signatureRefusalCost = 60 * time.Microsecond
 )
-
-// headroomMeter is an integral controller that holds the process at targetUtilization.
-type headroomMeter struct {
-	mutex     sync.Mutex
-	sampledAt time.Time
-	cpuTime   time.Duration
-	headroom  float64
-}
-
-func newHeadroomMeter() *headroomMeter {
-	return &headroomMeter{sampledAt: time.Now(), cpuTime: readCPUTime(), headroom: 1}
-}
-
-func readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-func (m *headroomMeter) getHeadroom() float64 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if elapsed := time.Since(m.sampledAt); elapsed >= headroomInterval {
-		cpuTime := readCPUTime()
-		m.headroom = computeHeadroom(m.headroom, (cpuTime-m.cpuTime).Seconds()/elapsed.Seconds()/float64(parallel.WorkerCount()))
-		m.sampledAt, m.cpuTime = m.sampledAt.Add(elapsed), cpuTime
-	}
-	return m.headroom
-}
-
-// computeHeadroom has a gain of 2, because one client at full rates uses about half the cores.
-func computeHeadroom(previous, utilization float64) float64 {
-	return min(max(previous+2*(targetUtilization-utilization), minHeadroom), 2*previous, 1)
-}
 
 func estimateAnswerCost(outcome nodeinfo.Outcome) time.Duration {
 	if outcome.Refusal == nil {
