@@ -32,6 +32,7 @@ func TestUnacknowledgedTransactionMayCommit(t *testing.T) {
 	f := newFixture(t)
 	f.history[0].Outcome = loadgen.OutcomeUnanswered
 	refuseRecord(&f.history[3], protocol.RefusalOverloaded)
+	f.history[3].IsResubmitted = true
 	require.Empty(t, f.judge().Violations)
 }
 
@@ -105,7 +106,7 @@ var corruptions = map[string]struct {
 	"inactive feature unanswered": {[]Kind{KindFeatureGate}, func(f *fixture) { f.history[1].Outcome, f.history[1].Code = loadgen.OutcomeUnanswered, "" }},
 	"inactive feature deferred":   {[]Kind{KindFeatureGate}, func(f *fixture) { f.history[len(f.history)-2].AtMs = 0 }},
 	"inactive feature malformed":  {[]Kind{KindFeatureGate, KindWrongRefusal}, func(f *fixture) { refuseRecord(&f.history[1], protocol.RefusalMalformed) }},
-	"active feature refused": {[]Kind{KindFeatureGate}, func(f *fixture) {
+	"active feature refused": {[]Kind{KindFeatureGate, KindWrongRefusal}, func(f *fixture) {
 		refuseRecord(&f.history[len(f.history)-2], protocol.RefusalFeatureNotActive)
 	}},
 	"activation without enough signals": {[]Kind{KindEarlyActivation}, func(f *fixture) {
@@ -134,6 +135,8 @@ var corruptions = map[string]struct {
 	}},
 	"failure reported as success":  {[]Kind{KindWrongResult}, func(f *fixture) { f.findRecord(loadgen.OutcomeFailed).Outcome = loadgen.OutcomeSucceeded }},
 	"executed reported as expired": {[]Kind{KindWrongRefusal}, func(f *fixture) { refuseRecord(&f.history[len(f.history)-1], protocol.RefusalExpired) }},
+	"only submission refused":      {[]Kind{KindWrongRefusal}, func(f *fixture) { refuseRecord(&f.history[3], protocol.RefusalOverloaded) }},
+	"stale balance read":           {[]Kind{KindStaleRead}, func(f *fixture) { f.reads.Balances[9].MinHeight = f.reads.Balances[9].Height + 1 }},
 	"funded sender refused":        {[]Kind{KindWrongRefusal}, func(f *fixture) { refuseRecord(&f.history[0], protocol.RefusalUnknownSender) }},
 	"wrong balance read":           {[]Kind{KindWrongBalance}, func(f *fixture) { f.reads.Balances[9].Amount = protocol.MaxAmount() }},
 	"wrong balance stored":         {[]Kind{KindWrongBalance}, func(f *fixture) { f.flipStateBit(computeAccountKey(2), 15) }},

@@ -60,11 +60,12 @@ func (c *Checker) checkReceipt(record *loadgen.HistoryRecord, executed *executio
 	}
 }
 
-// checkRefusal allows a refused transaction to commit, since a copy may have
-// reached another node, unless the refusal ruled that out.
+// checkRefusal allows a refused transaction to commit only through another line
+// with the same bytes: the SDK returns no refusal while its own copy may commit.
 func (c *Checker) checkRefusal(record *loadgen.HistoryRecord, executed *execution) {
 	code := protocol.RefusalCode(record.Code)
-	if executed != nil && !code.IsRetryable() {
+	hasOtherSubmission := record.IsResubmitted || record.Op == loadgen.KindResubmit
+	if executed != nil && (!code.IsRetryable() || !hasOtherSubmission) {
 		c.summary.Violations.addf(KindWrongRefusal, "line %d was refused with %s, but executed at height %d", record.Line, code, executed.height)
 	} else if isContentRefusal(code) && record.PermittedRefusal == "" {
 		c.summary.Violations.addf(KindWrongRefusal, "line %d is valid, but was refused with %s", record.Line, code)
@@ -98,6 +99,10 @@ func (c *Checker) checkReads(reads loadgen.Reads) {
 	}
 	for _, read := range reads.Balances {
 		c.summary.ReadCount++
+		if read.Height < read.MinHeight {
+			c.summary.Violations.addf(KindStaleRead, "account %d was read at height %d after the client had returned height %d",
+				read.Account, read.Height, read.MinHeight)
+		}
 		if c.replay == nil {
 			c.summary.Violations.addf(KindIncompleteCheck, "account %d was read on a machine without the ledger model", read.Account)
 		} else if c.observeBlock(read.BlockRead) {

@@ -14,6 +14,7 @@ const (
 	KindLostTransaction    Kind = "lost_transaction"
 	KindLostBlock          Kind = "lost_block"
 	KindReadGap            Kind = "read_gap"
+	KindStaleRead          Kind = "stale_read"
 	KindLiveness           Kind = "liveness"
 	KindFeatureGate        Kind = "feature_gate"
 	KindEarlyActivation    Kind = "early_activation"

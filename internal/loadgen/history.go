@@ -41,6 +41,8 @@ type HistoryRecord struct {
 	ID   protocol.TransactionID `json:"id"`
 	// OriginalLine is the line that first sent the bytes of a resubmission.
 	OriginalLine uint64 `json:"original_line,omitempty"`
+	// IsResubmitted means that a later line, on any machine, sends the same bytes.
+	IsResubmitted bool `json:"is_resubmitted,omitempty"`
 	// Version is the protocol version that the transaction requires.
 	Version protocol.Version `json:"version"`
 	// PermittedRefusal is set if the transaction's content can justify a refusal.

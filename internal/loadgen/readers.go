@@ -34,6 +34,8 @@ type BalanceRead struct {
 	BlockRead
 	Account uint64          `json:"account"`
 	Amount  protocol.Amount `json:"amount"`
+	// MinHeight is the highest height that the client had returned before the read began.
+	MinHeight uint64 `json:"min_height"`
 }
 
 // Reads records what the background readers received.
@@ -95,12 +97,12 @@ func (r *runner) followBlocks(ctx context.Context) (reads []BlockRead, conflict 
 func (r *runner) readBalances(ctx context.Context) (reads []BalanceRead) {
 	accounts := ListProbedAccounts()
 	for ctx.Err() == nil {
-		account := accounts[len(reads)%len(accounts)]
+		account, minHeight := accounts[len(reads)%len(accounts)], r.returnedHeight.Load()
 		readContext, cancel := context.WithTimeout(ctx, balanceReadTimeout)
 		balance, err := r.Client.GetBalance(readContext, DeriveKey(account).PublicKey().Address(), 0, client.WithEndpoint(rand.IntN(r.NodeCount)))
 		cancel()
 		if err == nil {
-			reads = append(reads, BalanceRead{BlockRead: r.recordBlock(balance.Block.Header), Account: account, Amount: balance.Amount})
+			reads = append(reads, BalanceRead{BlockRead: r.recordBlock(balance.Block.Header), Account: account, Amount: balance.Amount, MinHeight: minHeight})
 		}
 		r.waitUntil(ctx, r.readClockMs()+readIntervalMs)
 	}
@@ -108,5 +110,6 @@ func (r *runner) readBalances(ctx context.Context) (reads []BalanceRead) {
 }
 
 func (r *runner) recordBlock(header protocol.Header) BlockRead {
+	r.raiseReturnedHeight(header.Height)
 	return BlockRead{AtMs: r.readClockMs(), Height: header.Height, Hash: header.ComputeHash()}
 }

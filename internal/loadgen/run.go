@@ -108,6 +108,14 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 type runner struct {
 	Config
 	origin time.Time
+	// returnedHeight is the highest height of a receipt, block or balance from Client.
+	returnedHeight atomic.Uint64
+}
+
+func (r *runner) raiseReturnedHeight(height uint64) {
+	for current := r.returnedHeight.Load(); current < height; current = r.returnedHeight.Load() {
+		r.returnedHeight.CompareAndSwap(current, height)
+	}
 }
 
 func (r *runner) readClockMs() int64 { return time.Since(r.origin).Milliseconds() }

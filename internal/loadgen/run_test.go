@@ -93,6 +93,8 @@ func TestOpenLoopRecordsEveryOutcomeInLineOrder(t *testing.T) {
 	}, actual)
 	require.NotEqual(t, fake.sent[0], fake.sent[1])
 	require.Equal(t, [][]byte{fake.sent[1], fake.sent[1]}, fake.sent[4:])
+	require.False(t, history[0].IsResubmitted)
+	require.True(t, history[1].IsResubmitted)
 
 	summary := result.Statistics.Summarize()
 	require.Equal(t, Histogram{Buckets: map[int64]uint64{1000: 1}, Count: 3}, result.Statistics.Transactions.Latency)
@@ -164,6 +166,7 @@ func TestReadersContinueAcrossNodes(t *testing.T) {
 		require.EqualValues(t, index+1, read.Height)
 	}
 	require.Equal(t, protocol.NewAmount(5), result.Reads.Balances[20].Amount)
+	require.Greater(t, result.Reads.Balances[20].MinHeight, result.Reads.Balances[20].Height, "the fake client's balances are stale")
 }
 
 func TestRunStopsOnErrors(t *testing.T) {

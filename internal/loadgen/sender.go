@@ -121,6 +121,7 @@ func (r *runner) fillBatch(b *batch, submissions []submission, signer *Signer) {
 			Line: entry.scheduled.Line, AtMs: entry.scheduled.AtMs, Op: entry.scheduled.Kind, Node: entry.scheduled.Node,
 			PermittedRefusal: entry.original.findPermittedRefusal(r.Trace.Header),
 		}
+		_, record.IsResubmitted = r.Trace.lastResubmissions[record.Line]
 		if record.Op == KindResubmit {
 			record.OriginalLine = entry.original.Line
 		}
@@ -168,6 +169,9 @@ func (r *runner) submitTransaction(ctx context.Context, transaction *protocol.Tr
 	r.selectClient(record).SubmitAsync(ctx, transaction, func(receipt *protocol.Receipt, err error) {
 		record.DoneMs, record.WasInactive = r.readClockMs(), wasInactive.Load()
 		record.setAnswer(receipt, err)
+		if r.selectClient(record) == r.Client {
+			r.raiseReturnedHeight(record.Height)
+		}
 		r.Progress.addOutcome(record.Outcome)
 		unanswered.Done()
 	}, options...)
