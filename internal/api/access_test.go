@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -164,12 +165,18 @@ func TestRequestRateIsLimited(t *testing.T) {
 	f := newFixture(t, func(_ *config.API, limits *api.Limits) { limits.RequestsPerSecond = 1 })
 	// Requests within 2 s of the rate are delayed, so only concurrent ones are refused.
 	var group errgroup.Group
+	var servedCount atomic.Int64
+	startedAt := time.Now()
 	for range 100 {
 		group.Go(func() error {
 			_, err := f.service.GetGenesis(t.Context(), &nerovav1.GetGenesisRequest{})
+			if err == nil {
+				servedCount.Add(1)
+			}
 			return err
 		})
 	}
-	err := group.Wait()
-	requireRefusalDetail(t, protocol.RefusalOverloaded, err)
+	requireRefusalDetail(t, protocol.RefusalOverloaded, group.Wait())
+	require.Positive(t, servedCount.Load())
+	require.LessOrEqual(t, servedCount.Load(), 1+int64(time.Since(startedAt)/time.Second))
 }

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -86,12 +87,15 @@ func TestInFlightLimitSpansCallsAndIsReleased(t *testing.T) {
 
 func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, func(_ *config.API, limits *api.Limits) { limits.WriteTimeout = time.Second })
+	const requestEntryCount, maxInFlight = 10_000, 170_000
+	f := newFixture(t, func(_ *config.API, limits *api.Limits) {
+		limits.MaxInFlight, limits.WriteTimeout = maxInFlight, time.Second
+	})
 	call := f.openStream(f.service)
 	require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(10)}))
 	f.waitForPending(10)
 	request := &nerovav1.SettleRequest{}
-	for range 10_000 {
+	for range requestEntryCount {
 		request.Transactions = append(request.Transactions, make([]byte, 100))
 	}
 	// Each malformed entry has its own refusal.
@@ -100,8 +104,14 @@ func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 		require.Less(t, sentCount, 15)
 	}
 	f.waitForPending(0)
-	require.NoError(t, f.openStream(f.service).Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(10)}))
-	f.waitForPending(10)
+
+	// The whole quota is free again, including that of the unsent outcomes.
+	call = f.openStream(f.service)
+	ids := slices.Repeat([]string{f.SignTransfers(1)[0].ID().String()}, requestEntryCount)
+	for range maxInFlight / requestEntryCount {
+		require.NoError(t, call.Send(&nerovav1.SettleRequest{TransactionIds: ids}))
+	}
+	f.waitForPending(maxInFlight)
 }
 
 func TestShutdownFlushesDeliveredReceipts(t *testing.T) {

@@ -109,7 +109,7 @@ func TestFindInvalidSupportsConcurrentCallsOfSeveralBatches(t *testing.T) {
 	for _, index := range expected {
 		transactions[index] = flipSignatureBit(t, transactions[index], lowestResponseBit)
 	}
-	verifier := New()
+	verifier := newSmallVerifier() // Its evictions run concurrently too.
 	results := make([][]int, 3)
 	var callers sync.WaitGroup
 	for index := range results {

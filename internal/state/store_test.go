@@ -126,6 +126,7 @@ func TestColdBalanceCostsOneReadAndNoneAfterPrefetch(t *testing.T) {
 	store.latest.Prefetch(keys[:5000])
 	before := store.GetStatistics()
 	require.Less(t, before.BranchCacheSize/(pageSize+topHashesSize), summary.LiveSize/pageSize/(maxChildCount/2), "branches are over half full")
+	require.Less(t, before.BranchCacheSize, summary.EntrySize/25)
 	for _, key := range keys[:100] {
 		_, err := store.latest.Get(key)
 		require.NoError(t, err)
