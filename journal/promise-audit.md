@@ -72,6 +72,12 @@ Another model that had written none of the code wrote 45 traces and scenarios fr
 | The simulator excuses a formerly Byzantine host at a height with a forged vote. | Justified, but one host's vote excused all such hosts. It is now recorded per host; 400 new schedules passed. |
 | The overload test's build replaces the uncongested admission limit. | Weaker: it would pass if congestion were never detected. A unit test now covers that. |
 | That build also holds its block limit, and the test asserts it. | Stricter. |
+| The test of a client that does not read dropped its in-flight limit of 10. | Weaker: leaked quota went unnoticed. It now refills the whole quota, and fails with a leak of one entry. |
+| The rate test sends its 100 requests concurrently. | As strict, but either form needed only one refusal. It now bounds the requests served. |
+| The batching test allows 8 more requests for 2,148 transactions, and the admission test expects three shares instead of two. | Each is the exact bound of the new design. |
+| The simulator excuses only votes that a backup lacks, and only such a vote in a reply ends the excuse. | The first is stricter. The second is weaker but justified: a returned vote that the disk holds reveals no restore. |
+| The concurrent verifier test used a cache of the full size. | Weaker: nothing was evicted. It has a small cache again. |
+| Branch memory had to be under 2% of the entries; then branches only had to be half full. | Weaker, because the design changed: frames take 3.8%, and the cache limit now enforces 2%. The test bounds them at 4%. |
 
 ### Left open
 
