@@ -38,6 +38,24 @@ With 10 million accounts, a 10 s profile:
 
 What remains is the state store's cost per changed leaf, which live blocks pay too.
 
+## With the present state store, through the checker
+
+The benchmark now uses the test network's runner, so each run is judged by the history checker. One run of 1,000 generated blocks with 10 million accounts replayed at 19.0 blocks/s and passed. The machine had a load average of 11 on 8 cores, and the node got 1.2 of its 2 cores. A run of 20,000 blocks on a machine of its own was lost with that machine before it ended.
+
+| Work, in a 15 s profile | Share of CPU time |
+|---|---|
+| Patching and hashing branches | 20% |
+| Patching and hashing leaves | 14% |
+| Other work of the trie walks, mostly waiting for memory | 27% |
+| Checkpoints | 5% |
+| Certificates of 150 validators | 4% |
+| Rules, without their lookups | 4% |
+| Appending to the block log | 3% |
+
+The goal of 30 blocks/s allows 33 ms a block. Hashing took 26 ms of wall time, execution 14 and the fsync 8, one after another. The process used 73 ms of CPU a block, its start included, so even two full cores would give about 27 blocks/s: overlapping the stages is not enough.
+
+Three fifths of the time is in the trie. The next step is option 2, which cut the user CPU time of [crash recovery](crash-recovery-time.md) by a third. There the node had already checked each root; here it has not.
+
 ## Two gaps found while writing the benchmark
 
 A returning validator judged the network's height by the power of its peers in its own, outdated set. With 3 of 150 former members reachable it would have reported `starting` throughout, with no progress and no switch to a snapshot. Until its handshake completes, it now counts peers instead.
