@@ -77,3 +77,5 @@ The two failures began about when the allocation sweep first wrapped into scatte
 The earlier tests still pass, with two changes: the full-disk test changes eight bytes per balance, because a one-byte change no longer needs a page, and the bound on branch memory became one on the cache's limit. New tests cover deltas, pins, and power loss at every operation of the direct I/O path, for which the in-memory file system enforces alignment and reorders batches. Another kills a process that writes through the kernel's direct I/O.
 
 Of eight deliberate defects, six failed a test. Caching branches by hash alone survived, and now has a test. The other removed a condition that no current caller reaches.
+
+Two of four validators lost power together at 5,000 tx/s, with 4.4 GB of pages under direct I/O. They replayed 3 and 4 blocks and voted within 3.1 s of their restart. The checker found no violation in 500,210 transfers or in their whole states. That fault drops only unsynced page cache and keeps direct writes, so lost and torn direct writes are covered by the in-memory test alone.
