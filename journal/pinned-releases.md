@@ -65,6 +65,9 @@ The checker's model and the simulator do not know version 4. The rollout under t
 | 5b1d24a, 73a500f | Two wiped nodes could complete each other's restart handshake (fixed in a387988) | The first roll-out of version 4, whose source these commits do not contain |
 | 9f9014f, 477e5bf | A new key that loaded a snapshot was fenced on joining (eb59a1b); a lost status could block an upgrade (92c0bdb) | The 20-minute fleet audit |
 | eb59a1b, 3a8b981 | A validator that had just restarted could propose a nearly empty block, and lost block requests could stall catch-up (33cf023) | |
-| eb59a1b, 33cf023 | Release 1 keeps those two defects. They cost time only, and an upgrade restarts into later releases | The current pins |
+| eb59a1b, 33cf023 | Release 1 keeps those two defects. They cost time only, and an upgrade restarts into later releases | The first measurements of the main job with pinned releases |
+| ec638b0, f6bfa20 | In release 1, one sender can take all of a proposer's credit, and a transaction can wait many blocks under overload. Both cost time only | The current pins |
 
-Each move brought the pins closer to the working tree. Releases 1 and 2 now differ in timeouts, block sizing, proposer choice and catch-up, but little has changed after release 2, and both contain version 4's source, unlinked. The earlier pairs are the stronger evidence that different code agrees.
+The first four pairs were pinned too early. The throughput and cold-state targets then needed a new segment format and a new page format, and the simulator found three safety defects in the restart handshake and in confirmations after a rollback. Nothing had been published, so we moved both pins and wrote the stored data again instead of carrying two formats. Data directories of those earlier commits do not open.
+
+Each move brought the pins closer to the working tree. Releases 1 and 2 differ in credit, forwarding under a backlog and block growth. After release 2, the node's code was only rearranged. Both contain version 4's source, unlinked. The earlier pairs are therefore the stronger evidence that different code agrees on the wire.
