@@ -43,8 +43,9 @@ Four validators with 12.3 GB of state in 3.06 GB of memory, 130 s, one run each.
 | Warm hashing buffer, less file growth | 15,000 | 6.75 s | 1.2-1.5 | The same start; after 55 s the slowest machine fell behind |
 | Branches read at start | 15,000 | 3.92 s | 1.30 | The first seconds fell from over 4.7 s to 1.7 s; after 50 s as before |
 | Region, leaves changed in place | 15,000 | 1.52 s | 1.21 | |
+| The same store on other machines | 15,000 | 2.62 s | 1.14 | The slowest machine was 93% busy, the fastest 34% |
 
-The two failures began about when the allocation sweep first wrapped into scattered free pages, which the region prevents. A machine that is behind cannot prefetch ahead of execution, so it stayed behind. That cause is inferred from the timing; the machines were also less contended in the last run.
+The first two failures at 15,000 began about when the allocation sweep first wrapped into scattered free pages, which the region prevents. A machine that is behind cannot prefetch ahead of execution, so it stayed behind. That cause is inferred from the timing; the machines were also less contended in the run that passed. **The goal is therefore met only on the faster machines.** On a slow one the store took 64 µs per transfer: 21 in `Stage`, 15 submitting reads, 11 verifying them, 11 locating nodes and 8 in checkpoints.
 
 ## Cached state
 
