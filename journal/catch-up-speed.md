@@ -40,19 +40,19 @@ What remains is the state store's cost per changed leaf, which live blocks pay t
 
 ## With the present state store, through the checker
 
-The benchmark now uses the test network's runner, so each run is judged by the history checker. One run of 1,000 generated blocks with 10 million accounts replayed at 19.0 blocks/s and passed. The machine had a load average of 11 on 8 cores, and the node got 1.2 of its 2 cores. A run of 20,000 blocks on a machine of its own was lost with that machine before it ended.
+The benchmark now uses the test network's runner, so each run is judged by the history checker. At b011387, one run replayed 20,703 blocks at 30.1 blocks/s, up from 12.1, and passed: 62 million transactions against the model, and the returning validator's whole state. The state store and the rules both changed in between, and we did not measure their shares apart. The rate ranged at least from 14 to 43 blocks/s within the run, so the goal of 30 has no margin. A run of 1,000 blocks on a machine with a load average of 11 gave 19.0.
 
 | Work, in a 15 s profile | Share of CPU time |
 |---|---|
-| Patching and hashing branches | 20% |
-| Patching and hashing leaves | 14% |
-| Other work of the trie walks, mostly waiting for memory | 27% |
-| Checkpoints | 5% |
+| Patching and hashing branches | 23% |
+| Patching and hashing leaves | 15% |
+| Other work of the trie walks: finding and loading nodes | 24% |
+| Checkpoints | 6% |
 | Certificates of 150 validators | 4% |
 | Rules, without their lookups | 4% |
-| Appending to the block log | 3% |
+| Receiving and decoding | 4% |
 
-The goal of 30 blocks/s allows 33 ms a block. Hashing took 26 ms of wall time, execution 14 and the fsync 8, one after another. The process used 73 ms of CPU a block, its start included, so even two full cores would give about 27 blocks/s: overlapping the stages is not enough.
+Over the first 11,615 blocks, hashing took 17 ms of wall time a block, execution 10 and the fsync 7, one after another. The process used 54 ms of CPU a block, or 1.6 cores, so overlapping the stages could give 37 blocks/s at most.
 
 Three fifths of the time is in the trie. The next step is option 2, which cut the user CPU time of [crash recovery](crash-recovery-time.md) by a third. There the node had already checked each root; here it has not.
 
