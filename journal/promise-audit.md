@@ -101,3 +101,67 @@ The checker compared 4,440,590 history lines, 21,456 reads and the state at heig
 | Power loss on all | 5.9 s after the processes started; 1.7 s after a quorum had recovered |
 
 After a power loss a validator replays up to 32 blocks with a cold page cache before it is online, which takes longer than the 5 s of the promise. The p99 was 1.54 s in the first 270 s and 1.70 and 1.65 s in the bursts. Around the outages 18,978 lines were refused as `unavailable` or `overloaded`.
+
+## The fleet audit after the last fixes
+
+The run was repeated on releases ec638b0, f6bfa20 and b011387 with the same load, a new scenario and trace seed 1799392605. It had 308 changes of release, 94 kills, 178 pauses, nine restores, four wipes, two partitions, and power losses: three on single validators, one on 50 and one on all 150. The checker compared 4,440,436 history lines, 21,241 reads and all 150 chains. It found no violation, and every line was answered.
+
+A model that had written none of the code then judged the run from the summaries, the node logs and the regenerated trace, and agreed. The histories stayed on the client machines, so the comparison of single receipts and reads is the checker's alone.
+
+| Promise | Evidence besides the checker's verdict |
+|---|---|
+| 1 | Each of the 1,165 heights has one hash. All 8,651 certificates in the summaries have at least 101 signers and their height's version. |
+| 2 | All 150 restarted from the power loss at height 1,015, the last that a client had seen. The final balances of two validators, one wiped and one that lost power twice, equal the model's. |
+| 3 | The blocks of all five clients equal the validators'. |
+| 4 | With a quorum, the longest gap was 3.07 s. That needs none of the checker's allowances. |
+| 5 | Versions 2 and 3 activated at heights 280 and 547, 24 s after the 125th validator had upgraded. Clients got `feature_not_active` for 32,951 lines; the trace has about 32,946 before the confirming blocks. No node reported a divergence. |
+
+### Gaps and failed rounds
+
+Five gaps exceeded 5 s, each without a quorum.
+
+| Loss of the quorum | Trace seconds | First block after it returned | First transfers |
+|---|---|---|---|
+| Partition into 60 and 90 | 370.7 to 386.9 | 0.8 s after the heal was recorded | 1.5 s later |
+| Power loss on 50 | 602.1 to 633.3 | 2.9 s after the 101st process started; 0.3 s after a quorum reported `voting` | 0.8 s later |
+| 50 paused | 750.0 to 763.1 | 1.1 s after they resumed | 0.9 s later |
+| 50 killed | 789.8 to 804.1 | 2.1 s after their processes started | 1.1 s later |
+| Power loss on all | 1,042.3 to 1,052.8 | 3.7 s after the 101st process started; 0.2 s after a quorum reported `voting` | In that block |
+
+The launcher takes about 2.5 s to start its node after a power loss. Counted from the first launcher's start, those two recoveries took 5.3 and 6.8 s.
+
+The first four gaps account for eight of the 11 failed rounds: round 0 lacked a quorum, round 1 was past its deadline when the quorum returned, and the leaderless round committed an empty block. At heights 322, 890 and 903 the first-ranked proposer was paused within a second of the parent's commit. Round 1 committed each, after 2.3, 2.3 and 3.1 s.
+
+### Warnings in the logs
+
+- **20 `stopped voting`.** All were `unsupported_version`: 11 validators were still on release 1 at the first activation, and nine on release 2 at the second. Each voted within 5.3 s of starting its next release.
+- **13 fences.** There was one for each restore and wipe, and none after a kill or a power loss. Each was 5 to 10 heights above the validator's last signature in any collected certificate, and its next signature was above the fence. Wiped validators replayed from genesis and voted 11 to 48 s after starting; the last replayed 867 blocks across both activations.
+- **189 refused peer connections.** All were handshake timeouts during a pause, or during or just after a partition.
+
+### Refusals
+
+46,416 valid lines, or 1.06%, were refused, so the p99 of the whole run is infinite. The p50 was 0.89 s, the slowest receipt took 38 s, and the bursts had a p99 of 2.85 and 4.74 s with their paused proposers.
+
+| Code | Lines | Sent at second | Circumstance |
+|---|---|---|---|
+| `unavailable` | 44,579 | 602 to 618 | The SDK's `RetryTimeout` of 15 s ended before the 31 s outage did. |
+| `unavailable` | 1 | 140 | Its client was cut off with 30 validators for 20 s. |
+| `overloaded` | 1,575 | 755 to 764 | The outage of the 50 paused validators, and its first blocks. |
+| `overloaded` | 261 | 790 to 791 | The start of the outage of the 50 killed. |
+
+The summaries count refusals by second and by code, but not by both; this assignment matches the totals of each client. The `overloaded` refusals break no promise, but the offered load was only 3,000 tx/s. The likely cause is that the reduced blocks after an outage count as congestion and lower the admission limit. The record cannot confirm that, and it is left open.
+
+299 resubmissions were answered `expired`, which would invite a second payment if the original had executed. The checker found none of them in a block. The trace explains the count: 191 resubmissions repeat a line that was sent before its activation, after both that activation and the line's expiry, and an estimated 108 repeat an expired line that an outage had refused. The first prediction, 336, was wrong: a node checks the format before the expiry, so 37 got `feature_not_active` again.
+
+The chain has 58 more client transactions than the original lines have receipts. They are refused lines that a resubmission settled in time.
+
+### Not exercised
+
+- Three releases at once: all validators ran release 2 before the first took release 3. The commits of releases 1 and 3 differ by only about 1,000 lines of Go.
+- Byzantine validators, a divergence, uneven power, changes of the validator set, clock errors and full disks.
+- Snapshot synchronization, a gap of 20,000 blocks, and a state larger than memory.
+- A fence that delays a validator or needs an override: each had reached its fence by the end of its catch-up. Nor did a restored quorum fork.
+- A power loss on all between a receipt and the fsync of its block. A power loss here kills the processes and drops unsynced writes; it reboots no machine.
+- Sustained overload, API limits, payment files, statements, receipt files, mint and burn.
+
+The record does not show whether `expired` came from two nodes, how long a refusal was withheld, or which answers the SDK rejected.
