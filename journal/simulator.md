@@ -133,6 +133,8 @@ and one with a defective member cannot commit a block that this member rejects.
 | Six builds during this work | 61,729 small | Cases 9 and 10 | 5.01 s |
 | 8758747 | 68 at 150 validators; those still running at the end were discarded | 0 | 4.24 s |
 | ec638b0 | 15,807 small | 0 | 4.70 s |
+| b011387 | 104,000 small | 0 | 4.70 s |
+| b011387 | 102 at 150 validators | 0 | 3.70 s |
 
 ## Injected bugs
 
