@@ -87,7 +87,14 @@ func (osFS) LockDirectory(directory string) (io.Closer, error) {
 		}
 		return nil, errors.Join(&os.PathError{Op: "lock", Path: directory, Err: err}, file.Close())
 	}
-	return file, nil
+	return directoryLock{file}, nil
+}
+
+type directoryLock struct{ file *os.File }
+
+// Close unlocks explicitly, because a child process shares the lock between fork and exec.
+func (l directoryLock) Close() error {
+	return errors.Join(syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN), l.file.Close())
 }
 
 type osFile struct {
