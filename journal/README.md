@@ -26,6 +26,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [forwarding](forwarding.md): why transactions missed their cutoff; credit, and nodes that lag.
 - [impairments](impairments.md): the slowest requests under packet loss, slow links and slow disks.
 - [overload-control](overload-control.md): block, forwarding and admission limits that end a backlog.
+- [remaining-headroom](remaining-headroom.md): what separates the results from the goals.
 - [bare-quorum](bare-quorum.md): settling when every live validator is needed.
 - [cold-state](cold-state.md): direct I/O and the cost of a transfer on state larger than memory.
 - [block-execution](block-execution.md): parallel hashing around a serial core.

@@ -28,3 +28,17 @@ Two of our own policies made it worse:
 Round 0 waits 800 ms longer while at most 2% of power is missing. The budget grows by 400 ms while less than three quarters of power votes. A node's share of a block is computed over the voting validators, and the limit grows by at most half per block. [docs/performance.md](../docs/performance.md) has the figures afterwards.
 
 We rejected longer timeouts for every round, because two failed rounds and a leaderless one would no longer fit in 5 s.
+
+## Later rounds and slow relays
+
+With faster execution and a deadline for each height, two fleet runs still had gaps of 5.1 and 5.2 s. In both, round 1 held the whole backlog (15,030 and 22,444 transactions) and timed out one or two prevotes short. A later round streams nothing ahead, and the slowest machines needed five times the median to execute.
+
+- Every round now gets `nearQuorumAllowance`, within the deadline.
+- A later round has a fifth of the block limit.
+- A validator for which a bare quorum waits stops proposing and relaying, and the next block's segments wait for the prevote certificate.
+
+With the first and third change, a cut-off by proxies had a gap of 3.7 s but an infinite p99: one machine took up to 2 s to commit a block. With all three, on other machines and with a real partition, the gaps were 1.1 to 2.5 s and the p99 1.62 to 1.71 s; round 1 committed 7,924 transactions. The gains were not separated from each other or from the change of machines. A bare quorum still runs at the speed of its slowest member.
+
+## Missing links
+
+In one further run, the fleet's tunnels were reported down between two survivors and 46 or 47 other machines. With 49 validators paused, exactly those two lacked the next proposal, and no block committed for 13.4 s. The checker did not know of the links and reported the gap. Votes are not forwarded, so a bare quorum needs every link between its members. The eight failed rounds also left the block limit near 500, and it needed ten blocks to pass 10,000. Forwarding votes in a stalled round, and keeping the limit after an outage, are not built.
