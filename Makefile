@@ -15,7 +15,7 @@ HAS_GIT := $(if $(wildcard .git),true,false)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath -buildvcs=$(HAS_GIT)
 
 # A tag excludes the later protocol versions. The latest release has no tag.
-RELEASE_TAGS := release1 release2
+RELEASE_TAGS := release1 release2 release3
 
 .PHONY: build
 build: ## Build bin/nerova, the latest release
@@ -23,7 +23,7 @@ build: ## Build bin/nerova, the latest release
 	$(GO_BUILD) -o bin/nerova ./cmd/nerova
 
 .PHONY: releases
-releases: build ## Build bin/nerova, bin/nerova-1 and -2 from releases.toml, and bin/nerova-3
+releases: build ## Build bin/nerova, bin/nerova-1 to -3 from releases.toml, and bin/nerova-4
 	scripts/build_releases.sh bin
 
 .PHONY: install
@@ -42,12 +42,13 @@ demo: releases ## Upgrade a local network twice under load, and check the histor
 		--reference-share 0.01 --settlement-share 0.01 --overdraft-share 0.001 --resubmit-share 0.001
 
 # Commits are compared by this benchmark, so its flags must not change. Each is
-# explicit, so that a new default does not change it either.
+# explicit, so that a new default does not change it either. The initial release
+# is two below the latest, so every validator is upgraded twice.
 .PHONY: bench
 bench: releases ## Measure the latency of a rolling upgrade under skewed load with bursts
 	rm -rf .devnet/bench
 	bin/nerova devnet run --directory .devnet/bench --validators 7 --operators 7 --power equal \
-		--rolling-upgrade --initial-release 1 --activation-delay 10 --block-interval-ms 1000 \
+		--rolling-upgrade --initial-release 2 --activation-delay 10 --block-interval-ms 1000 \
 		--duration 80s --rate 3000 --bursts 2 --burst-duration 10s --burst-rate 10000 \
 		--accounts 100000 --assets 1 --initial-balance 1000000000 --account-skew 1 --node-skew 0.5
 
@@ -98,7 +99,7 @@ lint: vet $(GOLANGCI_LINT) ## Run go vet and golangci-lint, and check that go.mo
 	go mod tidy -diff
 
 .PHONY: compatibility
-compatibility: check-api test-arm64 test-cpu-fallbacks test-version4 ## Run the compatibility checks that "test" omits
+compatibility: check-api test-arm64 test-cpu-fallbacks ## Run the compatibility checks that "test" omits
 
 .PHONY: check-api
 check-api: ## Check that proto/ does not break clients of the pinned releases
@@ -113,9 +114,11 @@ test-cpu-fallbacks: ## Check signature verification without ADX, BMI2 and AVX2, 
 	GODEBUG=cpu.adx=off,cpu.bmi2=off,cpu.avx2=off go test -count=1 -vet=off -short ./internal/sigverify
 	go test -tags purego -vet=off -short ./internal/sigverify
 
-.PHONY: test-version4
-test-version4: ## Check the vectors of the test-only protocol version 4
-	go test -tags version4 ./internal/conformance
+.PHONY: record-vectors
+record-vectors: ## Record the vectors of the unreleased protocol version again
+	: >internal/rules/v4/vectors.json
+	-go test ./internal/conformance -run TestScenarioMatchesVectors >/dev/null
+	go test ./internal/conformance
 
 .PHONY: check-guards
 check-guards: ## Check that each compatibility guard fails on an incompatible change to HEAD

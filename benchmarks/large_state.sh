@@ -19,18 +19,18 @@ trap 'rmdir "$cgroup"' EXIT
 echo "$memory_size" >"$cgroup/$limit_file"
 
 # The import's page cache is charged to the runner, so the wrapper evicts it.
-cat >"$directory/release/nerova-3" <<WRAPPER
+cat >"$directory/release/nerova-4" <<WRAPPER
 #!/bin/sh -e
 if [ "\$1" = node ]; then
 	echo \$\$ >"$cgroup/cgroup.procs"
 	dd if="\$3/data/state/pages" iflag=nocache count=0 status=none
 fi
-exec taskset -c "${CPUS:-0,1}" "$PWD/bin/nerova-3" "\$@"
+exec taskset -c "${CPUS:-0,1}" "$PWD/bin/nerova-4" "\$@"
 WRAPPER
-chmod +x "$directory/release/nerova-3"
+chmod +x "$directory/release/nerova-4"
 
 cat >"$directory/scenario.json" <<SCENARIO
-{"validators": 1, "initial_release": 3, "events": [
+{"validators": 1, "initial_release": 4, "events": [
   {"at_ms": 143000, "action": "kill", "target": {"validators": [0]}},
   {"at_ms": 143001, "action": "start", "target": {"validators": [0]}},
   {"at_ms": 158000, "action": "upgrade", "release": 3, "target": {"validators": [0]}},

@@ -9,10 +9,10 @@ import (
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
-	"nerova.example/ledger/protocol/valuedate"
 )
 
 // requireCanonical requires that read rejects data or yields a value whose only
@@ -95,7 +95,11 @@ func FuzzDecodeOperations(f *testing.F) {
 		requireCanonical(t, data, protocol.ReadProposal)
 		requireCanonical(t, data, reference.ReadTransfer)
 		requireCanonical(t, data, settlement.ReadSettlement)
-		requireCanonical(t, data, valuedate.ReadTransfer)
+		requireCanonical(t, data, keyed.ReadTransfer)
+		requireCanonical(t, data, keyed.ReadMint)
+		requireCanonical(t, data, keyed.ReadBurn)
+		requireCanonical(t, data, keyed.ReadSettlement)
+		requireCanonical(t, data, keyed.ReadCancel)
 	})
 }
 

@@ -29,6 +29,10 @@ const (
 	ResultInvalidAsset ResultCode = 9
 	// ResultInvalidParameters means that new parameters fail Parameters.Validate.
 	ResultInvalidParameters ResultCode = 10
+	// ResultKeyConsumed means that an earlier payment with the same idempotency key succeeded.
+	ResultKeyConsumed ResultCode = 11
+	// ResultKeyCanceled means that the idempotency key was canceled before any payment consumed it.
+	ResultKeyCanceled ResultCode = 12
 )
 
 var resultNames = [...]string{
@@ -43,6 +47,8 @@ var resultNames = [...]string{
 	ResultInvalidValidatorSet: "invalid_validator_set",
 	ResultInvalidAsset:        "invalid_asset",
 	ResultInvalidParameters:   "invalid_parameters",
+	ResultKeyConsumed:         "key_consumed",
+	ResultKeyCanceled:         "key_canceled",
 }
 
 func (c ResultCode) String() string {

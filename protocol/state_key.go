@@ -10,8 +10,8 @@ import (
 // KeyKind is the first byte of the preimage of a state key.
 type KeyKind uint8
 
-// The kinds of state keys. Values are frozen. From KeyRules on, each kind has
-// a single entry, at ComputeSystemKey.
+// The kinds of state keys. Values are frozen. From KeyRules to KeyProposalIDs,
+// each kind has a single entry, at ComputeSystemKey.
 const (
 	KeyBalance        KeyKind = 1
 	KeySupply         KeyKind = 2
@@ -25,6 +25,8 @@ const (
 	KeyNextValidators KeyKind = 10
 	KeyAssetCount     KeyKind = 11
 	KeyProposalIDs    KeyKind = 12
+	// KeyIdempotencyRange exists from protocol version 4.
+	KeyIdempotencyRange KeyKind = 13
 )
 
 func computeStateKey(kind KeyKind, identifier []byte) Hash {

@@ -4,7 +4,7 @@
 # from their commits in releases.toml. Concurrent runs may share the cache.
 set -euo pipefail
 
-LATEST_RELEASE=3
+LATEST_RELEASE=4
 
 mkdir -p "${1:?usage: build_releases.sh OUTPUT_DIRECTORY}"
 output_directory=$(cd "$1" && pwd)

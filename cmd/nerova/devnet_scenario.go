@@ -1,4 +1,4 @@
-//go:build !release1 && !release2
+//go:build !release1 && !release2 && !release3
 
 package main
 
@@ -28,7 +28,7 @@ func (f *scenarioFlags) addNetworkFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&f.values.Validators, "validators", 4, "number of validators")
 	flags.IntVar(&f.values.Operators, "operators", 0, "number of operators (default: one for each validator)")
 	flags.StringVar(&f.power, "power", "equal", "voting power: equal, zipf or comma-separated integers")
-	flags.IntVar(&f.values.InitialRelease, "initial-release", 0, "release and protocol version at genesis (default: the latest, or 1 before a rolling upgrade)")
+	flags.IntVar(&f.values.InitialRelease, "initial-release", 0, "release and protocol version at genesis (default: the latest, or two below it before a rolling upgrade)")
 	flags.Uint64Var(&f.values.ActivationDelay, "activation-delay", scenario.DefaultActivationDelay, "blocks from readiness to activation")
 	flags.Uint64Var(&f.values.BlockIntervalMs, "block-interval-ms", scenario.DefaultBlockIntervalMs, "block interval in milliseconds")
 }
@@ -50,7 +50,7 @@ func (f *scenarioFlags) buildScenario(duration time.Duration, seed uint64) (*sce
 	}
 	err := plan.Power.UnmarshalJSON([]byte(encodedPower))
 	if f.isRollingUpgrade {
-		plan.InitialRelease = cmp.Or(plan.InitialRelease, 1)
+		plan.InitialRelease = cmp.Or(plan.InitialRelease, scenario.LatestRelease-2)
 		err = cmp.Or(err, plan.AddRollingUpgrade(duration, seed))
 	} else {
 		plan.InitialRelease = cmp.Or(plan.InitialRelease, scenario.LatestRelease)

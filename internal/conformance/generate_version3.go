@@ -12,8 +12,11 @@ import (
 func init() { transactionGenerators[3] = generateSettlement }
 
 func generateSettlement(g *generator) *protocol.Transaction {
-	var operation settlement.Settlement
-	var keys []*protocol.PrivateKey
+	operation, keys := g.drawSettlement()
+	return g.SignOperation(operation, keys...)
+}
+
+func (g *generator) drawSettlement() (operation settlement.Settlement, keys []*protocol.PrivateKey) {
 	for range settlement.MinLegs + g.drawIndex(settlement.MaxLegs-settlement.MinLegs+1) {
 		key, transfer := DeriveAccountKey(g.drawAccountIndex()), g.drawTransfer()
 		leg := settlement.Leg{From: key.PublicKey().Address(), To: transfer.To, Asset: transfer.Asset, Amount: transfer.Amount}
@@ -22,5 +25,5 @@ func generateSettlement(g *generator) *protocol.Transaction {
 		}
 		operation.Legs = append(operation.Legs, leg)
 	}
-	return g.SignOperation(operation, keys...)
+	return operation, keys
 }

@@ -1,16 +1,30 @@
-//go:build version4
+//go:build !release1 && !release2 && !release3
 
 package conformance
 
 import (
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/valuedate"
+	"nerova.example/ledger/protocol/keyed"
 )
 
-func init() { transactionGenerators[4] = generateDatedTransfer }
+func init() { transactionGenerators[4] = generateKeyedPayment }
 
-// generateDatedTransfer draws a value date within 1 ms of the next block's time.
-func generateDatedTransfer(g *generator) *protocol.Transaction {
-	transfer := valuedate.Transfer{Transfer: g.drawTransfer(), NotBeforeMs: g.NewInput().TimeMs - 1 + uint64(g.drawIndex(3))}
-	return g.SignOperation(transfer, DeriveAccountKey(g.drawAccountIndex()))
+// generateKeyedPayment draws from few keys around the end of a range, so that keys repeat.
+func generateKeyedPayment(g *generator) *protocol.Transaction {
+	key := protocol.IdempotencyKey{Series: protocol.Series{byte(1 + g.drawIndex(2))}, Index: uint64(keyed.RangeSize - 3 + g.drawIndex(6))}
+	details, transfer := keyed.Details{Key: key, Reference: "INV-1"[:g.drawIndex(6)]}, g.drawTransfer()
+	switch g.drawIndex(10) {
+	case 0:
+		return g.SignOperation(keyed.Mint{Mint: protocol.Mint(transfer), Details: details}, DeriveAccountKey(g.drawIndex(AssetCount)))
+	case 1:
+		burn := protocol.Burn{Asset: transfer.Asset, Amount: transfer.Amount}
+		return g.SignOperation(keyed.Burn{Burn: burn, Details: details}, DeriveAccountKey(g.drawIndex(AssetCount)))
+	case 2:
+		settlement, keys := g.drawSettlement()
+		return g.SignOperation(keyed.Settlement{Settlement: settlement, Details: details}, keys...)
+	case 3, 4:
+		return g.SignOperation(keyed.Cancel{Key: key, Asset: transfer.Asset}, DeriveAccountKey(g.drawAccountIndex()))
+	default:
+		return g.SignOperation(keyed.Transfer{Transfer: transfer, Details: details}, DeriveAccountKey(g.drawAccountIndex()))
+	}
 }

@@ -1,5 +1,5 @@
 // Package release selects the protocol versions that a binary contains. The
-// build tag release1 or release2 excludes the registration files of later
+// build tag releaseN excludes the registration files of later
 // versions, and with them the only imports of those versions' packages.
 package release
 

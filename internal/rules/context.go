@@ -49,12 +49,21 @@ func (c *Context) ChargeQuota(validator protocol.PublicKey, cost int) int {
 
 // GetAmount returns a balance or a supply, which is 0 if absent.
 func (c *Context) GetAmount(keyIndex int) protocol.Amount {
+	return DecodeValue(c, keyIndex, protocol.DecodeBalance)
+}
+
+// CountKeys returns the number of the instruction's keys.
+func (c *Context) CountKeys() int { return len(c.accesses) }
+
+// DecodeValue decodes the value that a key had before the instruction, which is
+// nil if absent. An error of decode fails the execution of the block.
+func DecodeValue[T any](c *Context, keyIndex int, decode func([]byte) (T, error)) T {
 	access := &c.accesses[keyIndex]
-	amount, err := protocol.DecodeBalance(c.overlay.getValue(access.before))
+	value, err := decode(c.overlay.getValue(access.before))
 	if err != nil {
 		c.err = fmt.Errorf("decode state value at key %s: %w", c.overlay.keys[access.slot], err)
 	}
-	return amount
+	return value
 }
 
 // SetBalance writes a balance in the state format of the active version.

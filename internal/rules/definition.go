@@ -54,7 +54,7 @@ type Decoder func(r *codec.Reader, transaction *protocol.Transaction) Instructio
 // Instruction is a decoded, well-formed transaction. It is immutable: several
 // executions may share it.
 type Instruction interface {
-	// AppendKeys appends the distinct balance and supply keys that the
+	// AppendKeys appends the distinct keys outside the system state that the
 	// instruction accesses. Admit and Apply refer to them by index.
 	AppendKeys(keys []protocol.Hash) []protocol.Hash
 	// DescribeKey names the key at keyIndex, for divergence reports.

@@ -8,7 +8,7 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
-// Effect is one transaction's write to a balance or a supply. Before is nil if
+// Effect is one transaction's write outside the system state. Before is nil if
 // the key was absent. Signals and governance have no effects.
 type Effect struct {
 	Key           protocol.Hash

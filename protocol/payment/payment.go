@@ -36,6 +36,8 @@ type Payment struct {
 	Kind      string
 	Legs      []Leg
 	Reference string
+	// Key is the idempotency key of a payment or a cancel, or zero.
+	Key protocol.IdempotencyKey
 }
 
 // Involves reports whether any leg debits or credits the account.
@@ -62,8 +64,7 @@ var readers = map[protocol.Format]readFunc{
 		return newCredit("mint", nil, protocol.Transfer(protocol.ReadMint(r)))
 	},
 	protocol.Burn{}.Format(): func(r *codec.Reader, signer *protocol.Address) Payment {
-		burn := protocol.ReadBurn(r)
-		return Payment{Kind: "burn", Legs: []Leg{{From: signer, Asset: burn.Asset, Amount: burn.Amount}}}
+		return newBurn(signer, protocol.ReadBurn(r))
 	},
 }
 
@@ -74,6 +75,10 @@ var systemKinds = map[protocol.Format]string{
 
 func newCredit(kind string, from *protocol.Address, transfer protocol.Transfer) Payment {
 	return Payment{Kind: kind, Legs: []Leg{{From: from, To: &transfer.To, Asset: transfer.Asset, Amount: transfer.Amount}}}
+}
+
+func newBurn(from *protocol.Address, burn protocol.Burn) Payment {
+	return Payment{Kind: "burn", Legs: []Leg{{From: from, Asset: burn.Asset, Amount: burn.Amount}}}
 }
 
 // Decode interprets the payload of body, which must have a signer.

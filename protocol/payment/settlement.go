@@ -10,10 +10,14 @@ import (
 
 func init() {
 	readers[settlement.Settlement{}.Format()] = func(r *codec.Reader, _ *protocol.Address) Payment {
-		decoded := Payment{Kind: "settlement"}
-		for _, leg := range settlement.ReadSettlement(r).Legs {
-			decoded.Legs = append(decoded.Legs, Leg{From: &leg.From, To: &leg.To, Asset: leg.Asset, Amount: leg.Amount})
-		}
-		return decoded
+		return newSettlement(settlement.ReadSettlement(r))
 	}
+}
+
+func newSettlement(operation settlement.Settlement) Payment {
+	decoded := Payment{Kind: "settlement"}
+	for _, leg := range operation.Legs {
+		decoded.Legs = append(decoded.Legs, Leg{From: &leg.From, To: &leg.To, Asset: leg.Asset, Amount: leg.Amount})
+	}
+	return decoded
 }

@@ -46,9 +46,14 @@ func (t Transfer) EncodeTo(w *codec.Writer) {
 
 // ReadTransfer decodes a Transfer.
 func ReadTransfer(r *codec.Reader) Transfer {
-	transfer := Transfer{Transfer: protocol.ReadTransfer(r), Reference: string(r.Bytes(protocol.MaxTransactionSize))}
-	if err := Validate(transfer.Reference); err != nil {
+	return Transfer{Transfer: protocol.ReadTransfer(r), Reference: Read(r)}
+}
+
+// Read decodes a reference that passes Validate.
+func Read(r *codec.Reader) string {
+	reference := string(r.Bytes(protocol.MaxTransactionSize))
+	if err := Validate(reference); err != nil {
 		r.Failf("%v", err)
 	}
-	return transfer
+	return reference
 }

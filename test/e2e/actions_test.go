@@ -21,7 +21,7 @@ func TestEveryActionUnderLoad(t *testing.T) {
 		newEvent(12_000, scenario.RestoreDisk, 0),
 		newEvent(15_000, scenario.Kill, 1), newEvent(15_000, scenario.RestoreDisk, 1), newEvent(15_000, scenario.Start, 1),
 		newEvent(18_000, scenario.WipeDisk, 6),
-		newUpgrade(21_000, 3, 2), newUpgrade(22_000, 2, 2),
+		newUpgrade(21_000, latestRelease, 2), newUpgrade(22_000, 2, 2),
 	)
 	// Validators that lose their disks hold under a third of the power, so the
 	// test does not depend on how fast each of them recovers.
@@ -40,7 +40,7 @@ func TestEveryActionUnderLoad(t *testing.T) {
 // A fault that had no effect would let every fault test pass.
 func TestFaultsTakeEffect(t *testing.T) {
 	const target = 3
-	network, _ := startNetwork(t, newFastScenario(4, 3, newEvent(0, scenario.Partition, target)))
+	network, _ := startNetwork(t, newFastScenario(4, latestRelease, newEvent(0, scenario.Partition, target)))
 	home := devnet.GetHomeDirectory(network.Directory, target)
 	applyActions := func(actions ...scenario.Action) {
 		for _, action := range actions {
@@ -73,11 +73,11 @@ func TestFaultsTakeEffect(t *testing.T) {
 }
 
 func TestCrashOfANamedBinaryFailsTheRun(t *testing.T) {
-	upgrade := newUpgrade(0, 3, 1)
+	upgrade := newUpgrade(0, latestRelease, 1)
 	upgrade.Binary = writeLines(t, "#!/bin/sh", `echo "$MARKER"; exit 7`)
 	require.NoError(t, os.Chmod(upgrade.Binary, 0o700))
 
-	result := executeScenario(t, newFastScenario(4, 3, upgrade), writeTrace(t, newWorkload(4, 2000, 50)), "--node-env", "MARKER=index {index}")
+	result := executeScenario(t, newFastScenario(4, latestRelease, upgrade), writeTrace(t, newWorkload(4, 2000, 50)), "--node-env", "MARKER=index {index}")
 
 	require.ErrorContains(t, result.exitErr, "exit status 1")
 	require.Len(t, result.Violations, 1)

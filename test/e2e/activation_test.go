@@ -100,9 +100,9 @@ func TestRollbackJustBeforeTheConfirmingBlockKeepsTheOldRules(t *testing.T) {
 
 func TestThreeReleasesStayConnectedAndAllPropose(t *testing.T) {
 	t.Parallel()
-	run := startBackgroundLoad(t, newFastScenario(4, 1))
-	run.switchRelease(3, 2, 3)
-	run.switchRelease(2, 2)
+	run := startBackgroundLoad(t, newFastScenario(4, 2))
+	run.switchRelease(4, 2, 3)
+	run.switchRelease(3, 2)
 	requireConvergence(t, run.Network)
 	countDisconnections := func() (count int) {
 		for index := range 4 {
@@ -118,12 +118,12 @@ func TestThreeReleasesStayConnectedAndAllPropose(t *testing.T) {
 	proposalCounts := map[uint16]int{}
 	for block, err := range run.client.StreamBlocks(ctx, client.BlockRange{From: run.getStatus(0).GetHeight() + 1, HeadersOnly: true}) {
 		require.NoError(t, err)
-		// Validator i runs release i.
+		// Validator i runs release i + 1.
 		if proposalCounts[block.Header.ProposerIndex]++; min(proposalCounts[1], proposalCounts[2], proposalCounts[3]) >= 2 {
 			break
 		}
 	}
 
 	require.Equal(t, expectedCount, countDisconnections())
-	requireVoting(t, run.requirePromises().Report, 1, 1, 2, 3)
+	requireVoting(t, run.requirePromises().Report, 2, 2, 3, 4)
 }

@@ -84,13 +84,13 @@ func submitForRefusal(t *testing.T, endpoint string, encoded []byte) protocol.Re
 }
 
 func TestEveryReleaseRefusesBadInputWithItsCode(t *testing.T) {
-	network, connection := startNetwork(t, newFastScenario(4, 1))
-	for release := 2; release <= 3; release++ {
+	network, connection := startNetwork(t, newFastScenario(latestRelease+2, 1))
+	for release := 2; release <= latestRelease; release++ {
 		require.NoError(t, network.ApplyEvent(newUpgrade(0, release, release)))
 		requireConvergence(t, network)
 	}
 	// Validator i now runs release i.
-	for release := 1; release <= 3; release++ {
+	for release := 1; release <= latestRelease; release++ {
 		status, err := connection.GetStatus(t.Context(), release)
 		require.NoError(t, err)
 		require.EqualValues(t, release, status.GetRelease())

@@ -25,7 +25,7 @@ func newByzantineScenario(validatorCount, initialRelease int, faultByIndex map[i
 // the fence and the version check.
 func TestVotesForAnotherBlockNeverEnterACertificate(t *testing.T) {
 	t.Parallel()
-	plan := newByzantineScenario(5, 3, map[int]string{3: faultOtherBlock, 4: faultStaleVersion})
+	plan := newByzantineScenario(5, latestRelease, map[int]string{3: faultOtherBlock, 4: faultStaleVersion})
 	plan.Power.List = []uint64{2, 2, 2, 1, 1}
 	run := startBackgroundLoad(t, plan)
 	for _, index := range plan.Byzantine {
@@ -67,14 +67,14 @@ func TestProposalWithInactiveFormatIsRejectedByEveryRelease(t *testing.T) {
 // The proposer of the next round reuses the payload of a disputed proposal.
 func TestInvalidDisputedProposalDoesNotStopTheNextProposer(t *testing.T) {
 	t.Parallel()
-	run := startBackgroundLoad(t, newByzantineScenario(4, 3, map[int]string{3: faultDisputedDuplicate}))
+	run := startBackgroundLoad(t, newByzantineScenario(4, latestRelease, map[int]string{3: faultDisputedDuplicate}))
 	run.waitForLogEntries(3, injectionMessage, 2)
-	requireVoting(t, run.requirePromises().Report, 3, 3, 3, 3)
+	requireVoting(t, run.requirePromises().Report, 4, 4, 4, 4)
 }
 
 func TestConflictingVotesAreKeptAndShown(t *testing.T) {
 	t.Parallel()
-	run := startBackgroundLoad(t, newByzantineScenario(4, 3, map[int]string{3: faultConflictingVotes}))
+	run := startBackgroundLoad(t, newByzantineScenario(4, latestRelease, map[int]string{3: faultConflictingVotes}))
 	expectedCount := run.waitForStatus(0, func(status *nerovav1.GetStatusResponse) bool { return status.GetEvidenceCount() > 1 }).GetEvidenceCount()
 	run.applyAction(scenario.Kill, 0, 3)
 	run.applyAction(scenario.Start, 0)
@@ -89,7 +89,7 @@ func TestConflictingVotesAreKeptAndShown(t *testing.T) {
 
 func TestClockErrorOfHoursOnAMinorityChangesNoResult(t *testing.T) {
 	t.Parallel()
-	plan := newFastScenario(5, 3)
+	plan := newFastScenario(5, latestRelease)
 	plan.InitialBinaries, plan.Power.List = map[int]string{3: faultClockAhead, 4: faultClockBehind}, []uint64{2, 2, 2, 1, 1}
 	run := startBackgroundLoad(t, plan)
 	run.waitForBlocks(12)
@@ -100,9 +100,9 @@ func TestClockErrorOfHoursOnAMinorityChangesNoResult(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, protocol.RefusalExpired, submitForRefusal(t, run.ListEndpoints()[index], expired.Bytes()))
 	}
-	run.switchRelease(3, 3, 4)
+	run.switchRelease(latestRelease, 3, 4)
 
-	requireVoting(t, run.requirePromises().Report, 3, 3, 3, 3, 3)
+	requireVoting(t, run.requirePromises().Report, 4, 4, 4, 4, 4)
 	headers := run.readHeaders(0)
 	require.WithinDuration(t, time.Now(), time.UnixMilli(int64(headers[len(headers)-1].Header.TimeMs)), waitTimeout)
 }

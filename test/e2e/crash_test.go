@@ -18,7 +18,7 @@ import (
 func TestLostQuorumCommitsNothingAndResumesWithoutAnOperator(t *testing.T) {
 	t.Parallel()
 	// Exactly one third is cut off.
-	run := startBackgroundLoad(t, newFastScenario(3, 3, newEvent(0, scenario.Partition, 2)))
+	run := startBackgroundLoad(t, newFastScenario(3, latestRelease, newEvent(0, scenario.Partition, 2)))
 	stalled := run.waitForStatus(0, func(status *nerovav1.GetStatusResponse) bool { return !status.GetIsCurrent() })
 	// The outage outlasts the sessions.
 	run.waitForLogEntries(0, "peer disconnected", 1)
@@ -31,13 +31,13 @@ func TestLostQuorumCommitsNothingAndResumesWithoutAnOperator(t *testing.T) {
 	run.applyAction(scenario.Heal)
 	run.waitForBlocks(3)
 
-	requireVoting(t, run.requirePromisesAfterOutage().Report, 3, 3, 3)
+	requireVoting(t, run.requirePromisesAfterOutage().Report, 4, 4, 4)
 }
 
 func TestValidatorsKilledInALateRoundResume(t *testing.T) {
 	t.Parallel()
 	const lateRound = 3
-	run := startBackgroundLoad(t, newByzantineScenario(4, 3, map[int]string{3: faultWithheldVotes}))
+	run := startBackgroundLoad(t, newByzantineScenario(4, latestRelease, map[int]string{3: faultWithheldVotes}))
 	// A quorum of timeouts remains, but none of prevotes.
 	run.applyAction(scenario.Kill, 2)
 	signedBeforeKill := readSigningRecord(t, run.getHome(2)).Ballots
@@ -48,7 +48,7 @@ func TestValidatorsKilledInALateRoundResume(t *testing.T) {
 
 	result := run.requirePromisesAfterOutage()
 
-	requireVoting(t, result.Report, 3, 3, 3, 3)
+	requireVoting(t, result.Report, 4, 4, 4, 4)
 	// A precommit that was stored but not yet sent at the kill completes its own round after the restart.
 	committed := run.readHeaders(0)[stalled.GetHeight()].Certificate.Ballot
 	require.True(t, committed.Round >= lateRound || slices.Contains(signedBeforeKill, committed), "%+v", committed)
@@ -57,7 +57,7 @@ func TestValidatorsKilledInALateRoundResume(t *testing.T) {
 func TestKillsAtRandomTimesLoseNothing(t *testing.T) {
 	t.Parallel()
 	const validatorCount = 4
-	run := startBackgroundLoad(t, newFastScenario(validatorCount, 3))
+	run := startBackgroundLoad(t, newFastScenario(validatorCount, latestRelease))
 	random := rand.New(rand.NewPCG(1, 0))
 	for iteration := range 16 {
 		// One, two, three and then all validators, at any stage of a block or of their recovery.
@@ -69,13 +69,13 @@ func TestKillsAtRandomTimesLoseNothing(t *testing.T) {
 			run.waitForBlocks(2)
 		}
 	}
-	requireVoting(t, run.requirePromisesAfterOutage().Report, 3, 3, 3, 3)
+	requireVoting(t, run.requirePromisesAfterOutage().Report, 4, 4, 4, 4)
 }
 
 func TestReturningValidatorCatchesUpBeforeItAnswers(t *testing.T) {
 	t.Parallel()
 	const target = 3
-	run := startBackgroundLoad(t, newFastScenario(4, 3, newEvent(0, scenario.Partition, target), newEvent(0, scenario.Heal)))
+	run := startBackgroundLoad(t, newFastScenario(4, latestRelease, newEvent(0, scenario.Partition, target), newEvent(0, scenario.Heal)))
 	run.waitForBlocks(2)
 	run.applyAction(scenario.SaveDisk, target)
 	for _, outage := range []struct {
@@ -112,7 +112,7 @@ func TestReturningValidatorCatchesUpBeforeItAnswers(t *testing.T) {
 func TestOverloadIsRefusedWhileBlocksCommit(t *testing.T) {
 	t.Parallel()
 	const maxPendingCount, maxBlockTransactionCount = 200, 50
-	plan := newFastScenario(4, 3)
+	plan := newFastScenario(4, latestRelease)
 	plan.Binaries = map[int]string{3: faultSmallBlocks}
 	run := startCheckedRun(t, plan, writeTrace(t, newWorkload(4, 10_000, 1000)))
 	for range 8 {

@@ -53,14 +53,14 @@ func decodeReportedBalance(t *testing.T, value string) protocol.Amount {
 func TestDivergedValidatorStopsReportsAndServesNoBalance(t *testing.T) {
 	t.Parallel()
 	const target, period = 3, 150
-	plan := scenario.New(4, 3)
+	plan := scenario.New(4, latestRelease)
 	plan.InitialBinaries = map[int]string{target: faultWrongResult}
 	run := startCheckedRun(t, plan, writeDefectiveTrace(t, period))
 
 	report := run.waitForDivergence(target, hasBothValues)
 	// The stop and its report outlast a crash, also with a correct binary.
 	run.applyAction(scenario.Kill, target)
-	require.NoError(t, run.ApplyEvent(newUpgrade(0, 3, target)))
+	require.NoError(t, run.ApplyEvent(newUpgrade(0, latestRelease, target)))
 	run.waitForMode(nodeinfo.ModeDiverged, target)
 	require.Equal(t, report, run.waitForDivergence(target, func(nodeinfo.Divergence) bool { return true }))
 	run.waitForBlocks(2)
@@ -85,12 +85,12 @@ func TestDivergedValidatorStopsReportsAndServesNoBalance(t *testing.T) {
 // A defective release first executes the blocks that committed during its installation.
 func TestDivergenceDuringCatchUpNamesBothValues(t *testing.T) {
 	t.Parallel()
-	run := startCheckedRun(t, newFastScenario(4, 3), writeDefectiveTrace(t, 5))
+	run := startCheckedRun(t, newFastScenario(4, latestRelease), writeDefectiveTrace(t, 5))
 	run.applyAction(scenario.Kill, 3)
 	// Without the wipe, crash replay might execute the first defective transfer.
 	run.applyAction(scenario.WipeDisk, 3)
 	run.waitForBlocks(10)
-	upgrade := newUpgrade(0, 3, 3)
+	upgrade := newUpgrade(0, latestRelease, 3)
 	upgrade.Binary = faultWrongResult
 	require.NoError(t, run.ApplyEvent(upgrade))
 
@@ -104,7 +104,7 @@ func TestDivergenceDuringCatchUpNamesBothValues(t *testing.T) {
 func TestClientLearnsOfADisputeAndThenGetsItsReceipt(t *testing.T) {
 	t.Parallel()
 	prepareFaultyBuild(t)
-	plan := newFastScenario(3, 3)
+	plan := newFastScenario(3, latestRelease)
 	plan.InitialBinaries, plan.Power.List = map[int]string{2: faultWrongResult}, []uint64{3, 3, 4}
 	network, connection := startNetwork(t, plan)
 	transaction, err := connection.Sign(protocol.Transfer{To: receiver, Amount: protocol.NewAmount(defectiveAmount)}, senderKey)
@@ -112,7 +112,7 @@ func TestClientLearnsOfADisputeAndThenGetsItsReceipt(t *testing.T) {
 	rollbackErr := make(chan error, 1)
 
 	receipt, err := connection.Submit(t.Context(), transaction, client.WithDisputeHandler(func() {
-		go func() { rollbackErr <- network.ApplyEvent(newUpgrade(0, 3, 2)) }()
+		go func() { rollbackErr <- network.ApplyEvent(newUpgrade(0, latestRelease, 2)) }()
 	}))
 
 	require.NoError(t, err)
@@ -126,18 +126,18 @@ func TestClientLearnsOfADisputeAndThenGetsItsReceipt(t *testing.T) {
 func TestDefectOnFortyPercentDelaysOnlyDisputedTransactions(t *testing.T) {
 	t.Parallel()
 	const period, blockCount = 11, 20
-	plan := newFastScenario(5, 3)
+	plan := newFastScenario(5, latestRelease)
 	plan.InitialBinaries = map[int]string{3: faultWrongResult, 4: faultWrongResult}
 	run := startCheckedRun(t, plan, writeDefectiveTrace(t, period))
 	run.waitForLogEntries(0, "excluding disputed transactions", blockCount)
 	lastDisputedHeight := run.getStatus(0).GetHeight()
 	// Both stop at once, or the second would become a diverged minority.
 	run.applyAction(scenario.Kill, 3, 4)
-	run.switchRelease(3, 3, 4)
+	run.switchRelease(latestRelease, 3, 4)
 
 	result := run.requirePromises()
 
-	requireVoting(t, result.Report, 3, 3, 3, 3, 3)
+	requireVoting(t, result.Report, 4, 4, 4, 4, 4)
 	// The last blocks leave time for a transaction that missed a proposer.
 	settledUntilMs := result.Blocks[lastDisputedHeight-blockCount/3].AtMs
 	for position, record := range result.history {
@@ -155,7 +155,7 @@ func TestUnexplainedDefectIsReportedAndRollbackRestoresSettlement(t *testing.T) 
 	plan.InitialBinaries = map[int]string{3: faultWrongRoot, 4: faultWrongRoot}
 	run := startBackgroundLoad(t, plan)
 
-	for index, localRelease := range map[int]int{0: 2, 3: 3} {
+	for index, localRelease := range map[int]int{0: 2, 3: latestRelease} {
 		report := run.waitForDivergence(index, func(report nodeinfo.Divergence) bool {
 			return len(report.Sides) == 2 && report.Sides[0].Power+report.Sides[1].Power == 5
 		})
@@ -163,7 +163,7 @@ func TestUnexplainedDefectIsReportedAndRollbackRestoresSettlement(t *testing.T) 
 		require.Nil(t, report.Transaction)
 		require.NotEqual(t, report.Sides[0].StateRoot, report.Sides[1].StateRoot)
 		for _, side := range report.Sides {
-			expectedRelease := map[uint64]int{3: 2, 2: 3}[side.Power]
+			expectedRelease := map[uint64]int{3: 2, 2: latestRelease}[side.Power]
 			require.Equal(t, []int{expectedRelease}, side.Releases)
 			require.Equal(t, expectedRelease == localRelease, side.IsLocal)
 		}
@@ -184,7 +184,7 @@ func TestQueriesDuringCommitsChangeNoResult(t *testing.T) {
 	t.Parallel()
 	// Account 0 is emptied and refilled about every other block.
 	const period = 60
-	run := startCheckedRun(t, newFastScenario(4, 3), writeTransfers(t, func(index uint64) (from, to, amount uint64) {
+	run := startCheckedRun(t, newFastScenario(4, latestRelease), writeTransfers(t, func(index uint64) (from, to, amount uint64) {
 		switch index % period {
 		case 0:
 			return 0, 1, 1_000_000
@@ -204,5 +204,5 @@ func TestQueriesDuringCommitsChangeNoResult(t *testing.T) {
 		}
 	}
 
-	requireVoting(t, run.requirePromises().Report, 3, 3, 3, 3)
+	requireVoting(t, run.requirePromises().Report, 4, 4, 4, 4)
 }

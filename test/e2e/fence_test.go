@@ -44,7 +44,7 @@ func (r *checkedRun) loseVotesAtStalledHeight() (stalledHeight uint64) {
 
 func TestFencedThirdWaitsForTheOverride(t *testing.T) {
 	t.Parallel()
-	plan := newFastScenario(4, 3)
+	plan := newFastScenario(4, latestRelease)
 	// Validators 2 and 3 hold exactly one third.
 	plan.Power.List = []uint64{2, 2, 1, 1}
 	run := startBackgroundLoad(t, plan)
@@ -76,13 +76,13 @@ func TestFencedThirdWaitsForTheOverride(t *testing.T) {
 	run.applyAction(scenario.Start, 2)
 	run.waitForMode(nodeinfo.ModeVoting, 3)
 
-	requireVoting(t, run.requirePromisesAfterOutage().Report, 3, 3, 3, 3)
+	requireVoting(t, run.requirePromisesAfterOutage().Report, 4, 4, 4, 4)
 }
 
 // The others cannot supply a quorum of replies, so this validator cannot even compute a fence.
 func TestWipedValidatorWithAThirdOfPowerNeedsTheOverride(t *testing.T) {
 	t.Parallel()
-	run := startBackgroundLoad(t, newFastScenario(3, 3))
+	run := startBackgroundLoad(t, newFastScenario(3, latestRelease))
 	run.waitForBlocks(3)
 	run.applyAction(scenario.Kill, 2)
 	run.applyAction(scenario.WipeDisk, 2)
@@ -99,14 +99,14 @@ func TestWipedValidatorWithAThirdOfPowerNeedsTheOverride(t *testing.T) {
 	run.applyAction(scenario.Start, 2)
 	run.waitForBlocks(3)
 
-	requireVoting(t, run.requirePromisesAfterOutage().Report, 3, 3, 3)
+	requireVoting(t, run.requirePromisesAfterOutage().Report, 4, 4, 4)
 }
 
 // Their answers of height 0 would give each other a fence at height 2, and once
 // they had two blocks they could commit a second chain without the last validator.
 func TestWipedValidatorsDoNotCompleteEachOthersHandshakes(t *testing.T) {
 	t.Parallel()
-	plan, wiped := newFastScenario(5, 3), []int{1, 2, 3, 4}
+	plan, wiped := newFastScenario(5, latestRelease), []int{1, 2, 3, 4}
 	plan.Power.List = []uint64{1, 10, 10, 10, 10}
 	run := startBackgroundLoad(t, plan)
 	run.waitForBlocks(5)
@@ -135,7 +135,7 @@ func TestWipedValidatorsDoNotCompleteEachOthersHandshakes(t *testing.T) {
 	}
 	run.applyAction(scenario.Start, wiped...)
 	run.waitForBlocks(3)
-	requireVoting(t, run.requirePromisesAfterOutage().Report, 3, 3, 3, 3, 3)
+	requireVoting(t, run.requirePromisesAfterOutage().Report, 4, 4, 4, 4, 4)
 }
 
 // offerConflictingProposal answers the handshake with a prevote that the node has
@@ -183,7 +183,7 @@ func readSigningRecord(t *testing.T, home string) signer.Record {
 func TestSecondProcessWithTheSameKeySignsNothing(t *testing.T) {
 	t.Parallel()
 	const target = 3
-	run := startBackgroundLoad(t, newFastScenario(4, 3))
+	run := startBackgroundLoad(t, newFastScenario(4, latestRelease))
 	key, err := keyfile.Load(config.KeyPath(run.getHome(target)))
 	require.NoError(t, err)
 	settings, err := config.Load(run.getHome(target))

@@ -13,7 +13,7 @@ import (
 )
 
 func TestRunWithFillerComparesWholeStateAndTimesRestarts(t *testing.T) {
-	plan, target := newFastScenario(4, 3), scenario.Target{Validators: []int{0}}
+	plan, target := newFastScenario(4, latestRelease), scenario.Target{Validators: []int{0}}
 	plan.Events = []scenario.Event{
 		{AtMs: 1000, Action: scenario.Kill, Target: target},
 		{AtMs: 1500, Action: scenario.Start, Target: target},

@@ -29,8 +29,8 @@ func TestFleetResumesAMachineAndMergesOneReport(t *testing.T) {
 	for index, description := range []string{"validator east", "validator west", "validator west", "client east", "client west"} {
 		hosts = append(hosts, fmt.Sprintf("%s.%d %s", subnet, index+1, description))
 	}
-	plan := newFastScenario(7, 1,
-		newUpgrade(0, 2, 2), newEvent(2000, scenario.Partition, 0), newEvent(4000, scenario.Heal, 0), newUpgrade(10_000, 3, 5))
+	plan := newFastScenario(7, 2,
+		newUpgrade(0, 3, 2), newEvent(2000, scenario.Partition, 0), newEvent(4000, scenario.Heal, 0), newUpgrade(10_000, 4, 5))
 	tracePath := writeTrace(t, newWorkload(7, 12_000, 200))
 	startTime := time.Now().Add(fleetSetUpTime).Truncate(time.Second)
 	sharedFlags := []string{
@@ -60,7 +60,7 @@ func TestFleetResumesAMachineAndMergesOneReport(t *testing.T) {
 
 	require.NoError(t, newCommand(t, "devnet", "merge", directory).Run())
 	report := readReport(t, directory)
-	requireVoting(t, report, 1, 1, 2, 1, 1, 3, 1)
+	requireVoting(t, report, 2, 2, 3, 2, 2, 4, 2)
 	trace, err := loadgen.OpenTrace(tracePath)
 	require.NoError(t, err)
 	require.Equal(t, map[loadgen.Outcome]uint64{loadgen.OutcomeSucceeded: trace.OperationCount}, report.Outcomes)

@@ -18,7 +18,7 @@ import (
 // restoreQuorum returns a stopped network in which validators 0 to 2 have old
 // disks, and only validator 3 has committed latestHeight.
 func restoreQuorum(t *testing.T) (n *testNetwork, latestHeight uint64) {
-	network, err := devnet.CreateNetwork(t.Context(), devnet.Specification{Scenario: newFastScenario(4, 3), Accounts: testAccounts},
+	network, err := devnet.CreateNetwork(t.Context(), devnet.Specification{Scenario: newFastScenario(4, latestRelease), Accounts: testAccounts},
 		devnet.Options{Directory: prepareDirectory(t), ReleaseDirectory: releaseDirectory})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, network.Close()) })
@@ -45,7 +45,7 @@ func TestBothSidesOfAForkStopWhenTheyMeet(t *testing.T) {
 		require.Contains(t, n.waitForMode(nodeinfo.ModeDiverged, index).GetReason(), "conflicting certificates")
 	}
 	n.applyAction(scenario.Kill, 1, 2, 3)
-	require.NoError(t, n.ApplyEvent(newUpgrade(0, 3, 0)))
+	require.NoError(t, n.ApplyEvent(newUpgrade(0, latestRelease, 0)))
 	require.False(t, n.waitForMode(nodeinfo.ModeDiverged, 0).GetIsCurrent())
 	require.NoError(t, n.Close())
 	violations := checker.SummarizeNode(checker.NodeInput{Home: n.getHome(0), Genesis: n.Genesis}).Violations

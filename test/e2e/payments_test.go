@@ -75,7 +75,7 @@ func (p *payer) getUnits(address protocol.Address, asset protocol.AssetID) strin
 }
 
 func TestPaymentsManual(t *testing.T) {
-	p := startPayer(t, 3)
+	p := startPayer(t, latestRelease)
 	output := p.requireExitCode(0, extractShellBlocks(t, "payments.md"))
 	t.Log(output)
 	require.Contains(t, output, "4 (3 recorded by earlier runs)")

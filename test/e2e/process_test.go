@@ -12,7 +12,7 @@ import (
 	"nerova.example/ledger/internal/devnet/process"
 )
 
-const latestRelease = 3
+const latestRelease = 4
 
 const (
 	exitCodeRefused           = 3

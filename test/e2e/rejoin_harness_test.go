@@ -33,7 +33,7 @@ type agedNetwork struct {
 func createAgedNetwork(t *testing.T, accounts loadgen.TraceHeader, events ...scenario.Event) *agedNetwork {
 	t.Helper()
 	plan := newFastScenario(4, 1, events...)
-	plan.Binaries = map[int]string{1: "nerova-3"}
+	plan.Binaries = map[int]string{1: "nerova-4"}
 	network, err := fixture.CreateNetwork(t.Context(), devnet.Specification{Scenario: plan, Accounts: accounts},
 		devnet.Options{Directory: prepareDirectory(t), ReleaseDirectory: releaseDirectory},
 		fixture.History{BlockCount: generatedBlockCount, TransactionsPerBlock: 10, AccountSkew: 1, TemporaryValidatorCount: 1}, 100<<10)

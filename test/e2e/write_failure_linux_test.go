@@ -16,7 +16,7 @@ import (
 func TestFailedWriteStopsTheValidatorUntilItIsRestarted(t *testing.T) {
 	t.Parallel()
 	const target, maxFileSize = 3, 64 << 10
-	run := startBackgroundLoad(t, newFastScenario(4, 3))
+	run := startBackgroundLoad(t, newFastScenario(4, latestRelease))
 	processID := run.PollStatuses(t.Context())[target].ProcessID
 	require.NotZero(t, processID)
 	require.NoError(t, unix.Prlimit(processID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: maxFileSize, Max: maxFileSize}, nil))
@@ -26,6 +26,6 @@ func TestFailedWriteStopsTheValidatorUntilItIsRestarted(t *testing.T) {
 	run.waitForBlocks(3)
 	run.applyAction(scenario.Start, target)
 
-	requireVoting(t, run.requirePromises(`^crash: validator 3 `).Report, 3, 3, 3, 3)
+	requireVoting(t, run.requirePromises(`^crash: validator 3 `).Report, 4, 4, 4, 4)
 	require.Empty(t, run.findLogEntries(target, "signing record"), "the record covers every vote that was sent")
 }

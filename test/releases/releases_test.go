@@ -19,7 +19,7 @@ var versionPackages = map[int][]string{
 	1: {"internal/rules/v1"},
 	2: {"internal/rules/v2", "protocol/reference"},
 	3: {"internal/rules/v3", "protocol/settlement"},
-	4: {"internal/rules/v4", "protocol/valuedate"},
+	4: {"internal/rules/v4"},
 }
 
 func TestReleaseLinksOnlyItsOwnAndEarlierVersions(t *testing.T) {

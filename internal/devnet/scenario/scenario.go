@@ -19,7 +19,7 @@ const (
 )
 
 // LatestRelease is the highest release that a scenario can name.
-const LatestRelease = 3
+const LatestRelease = 4
 
 // Action is the effect of an Event.
 type Action string

@@ -30,7 +30,7 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		`{"validators": 4} {}`:                    "after the JSON object",
 		`{"validators": 4, "operator": 2}`:        `unknown field "operator"`,
 		`{"validators": 4, "operators": 5}`:       "operators is 5, expected 1 to 4",
-		`{"validators": 4, "initial_release": 4}`: "initial_release is 4",
+		`{"validators": 4, "initial_release": 5}`: "initial_release is 5",
 		`{"validators": 2, "power": "even"}`:      `expected "equal", "zipf" or a list`,
 		`{"validators": 2, "power": [1]}`:         "power has 1 elements",
 		`{"validators": 2, "power": [1, 0]}`:      "power[1] is 0",

@@ -20,8 +20,8 @@ func Define() rules.Definition {
 		Vectors: vectors,
 		Operations: []rules.Operation{
 			{Format: protocol.Transfer{}.Format(), Decode: NewDecoder(protocol.ReadTransfer, NewTransfer)},
-			{Format: protocol.Mint{}.Format(), Decode: NewDecoder(protocol.ReadMint, newMint)},
-			{Format: protocol.Burn{}.Format(), Decode: NewDecoder(protocol.ReadBurn, newBurn)},
+			{Format: protocol.Mint{}.Format(), Decode: NewDecoder(protocol.ReadMint, NewMint)},
+			{Format: protocol.Burn{}.Format(), Decode: NewDecoder(protocol.ReadBurn, NewBurn)},
 			{Format: protocol.Signal{}.Format(), Decode: newSystemDecoder(protocol.ReadSignal, applySignal)},
 			{Format: protocol.Propose{}.Format(), Decode: newSystemDecoder(protocol.ReadPropose, applyPropose)},
 			{Format: protocol.Approve{}.Format(), Decode: newSystemDecoder(protocol.ReadApprove, applyApprove)},

@@ -23,12 +23,14 @@ type issuance struct {
 	applyAmount func(*rules.Context, protocol.Amount) protocol.ResultCode
 }
 
-func newMint(transaction *protocol.Transaction, operation protocol.Mint) rules.Instruction {
+// NewMint returns the instruction of a mint by the transaction's signer.
+func NewMint(transaction *protocol.Transaction, operation protocol.Mint) rules.Instruction {
 	holder := rules.Account{Address: operation.To, Asset: operation.Asset}
 	return &issuance{signer: transaction.Signer(0).Address(), holder: holder, amount: operation.Amount, applyAmount: mintAmount}
 }
 
-func newBurn(transaction *protocol.Transaction, operation protocol.Burn) rules.Instruction {
+// NewBurn returns the instruction of a burn by the transaction's signer.
+func NewBurn(transaction *protocol.Transaction, operation protocol.Burn) rules.Instruction {
 	holder := rules.Account{Address: transaction.Signer(0).Address(), Asset: operation.Asset}
 	return &issuance{signer: holder.Address, holder: holder, amount: operation.Amount, applyAmount: burnAmount}
 }

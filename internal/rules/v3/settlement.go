@@ -40,7 +40,11 @@ func (p *position) addDebit(amount protocol.Amount) {
 type netting struct{ positions []position }
 
 func decodeSettlement(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
-	operation := settlement.ReadSettlement(r)
+	return NewSettlement(r, transaction, settlement.ReadSettlement(r))
+}
+
+// NewSettlement returns the instruction of operation. It reports a wrong list of signers through r.
+func NewSettlement(r *codec.Reader, transaction *protocol.Transaction, operation settlement.Settlement) rules.Instruction {
 	checkSigners(r, transaction, operation.ListSigners())
 	n := &netting{positions: make([]position, 0, 2*len(operation.Legs))}
 	for _, leg := range operation.Legs {
