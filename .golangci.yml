@@ -62,77 +62,49 @@ linters:
           allow: [nerova.example/ledger/protocol]
           deny:
             - {pkg: nerova.example/ledger, desc: protocol is the lowest layer}
-        # Each rule denies one layer's packages to every package that is not in
-        # that layer or above it. An internal package that no rule names is in layer 2.
-        layer-3:
+        # Each directory of internal/ is denied to the directories of lower layers.
+        layer-config:
           list-mode: lax
-          files:
-            - "${base-path}/internal/**"
-            - "!${base-path}/internal/{consensus,state,blocklog,signer,transport,chain,mempool,broadcast,catchup,snapshot,datadir,wire,replica,node,api,monitoring,dashboard,daemon,setup,devnet,loadgen,checker,sim}/**"
-            - "!$test"
-          deny:
-            - {pkg: nerova.example/ledger/internal/consensus, desc: it is in a higher layer}
-        layer-4:
+          files: ["${base-path}/internal/platform/**", "!$test"]
+          deny: [{pkg: nerova.example/ledger/internal/config, desc: it is in a higher layer}]
+        layer-nodeinfo:
           list-mode: lax
-          files:
-            - "${base-path}/internal/**"
-            - "!${base-path}/internal/{state,blocklog,signer,transport,chain,mempool,broadcast,catchup,snapshot,datadir,wire,replica,node,api,monitoring,dashboard,daemon,setup,devnet,loadgen,checker,sim}/**"
-            - "!$test"
-          deny:
-            - {pkg: nerova.example/ledger/internal/state, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/blocklog, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/signer, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/transport, desc: it is in a higher layer}
-        layer-5:
+          files: ["${base-path}/internal/{platform,config}/**", "!$test"]
+          deny: [{pkg: nerova.example/ledger/internal/nodeinfo, desc: it is in a higher layer}]
+        layer-ledger:
           list-mode: lax
-          files:
-            - "${base-path}/internal/**"
-            - "!${base-path}/internal/{chain,mempool,broadcast,catchup,snapshot,datadir,wire,replica,node,api,monitoring,dashboard,daemon,setup,devnet,loadgen,checker,sim}/**"
-            - "!$test"
-          deny:
-            - {pkg: nerova.example/ledger/internal/chain, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/mempool, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/broadcast, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/catchup, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/snapshot, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/datadir, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/wire, desc: it is in a higher layer}
-        layer-6:
+          files: ["${base-path}/internal/{platform,config,nodeinfo}/**", "!$test"]
+          deny: [{pkg: nerova.example/ledger/internal/ledger, desc: it is in a higher layer}]
+        layer-storage:
           list-mode: lax
-          files:
-            - "${base-path}/internal/**"
-            - "!${base-path}/internal/{replica,node,api,monitoring,dashboard,daemon,setup,devnet,loadgen,checker,sim}/**"
-            - "!$test"
-          deny:
-            - {pkg: nerova.example/ledger/internal/replica, desc: it is in a higher layer}
-        layer-7:
+          files: ["${base-path}/internal/{platform,config,nodeinfo,ledger}/**", "!$test"]
+          deny: [{pkg: nerova.example/ledger/internal/storage, desc: it is in a higher layer}]
+        layer-network:
           list-mode: lax
-          files:
-            - "${base-path}/internal/**"
-            - "!${base-path}/internal/{node,api,monitoring,dashboard,daemon,setup,devnet,loadgen,checker,sim}/**"
-            - "!$test"
-          allow: [nerova.example/ledger/internal/node/nodeinfo] # value types only
-          deny:
-            - {pkg: nerova.example/ledger/internal/node, desc: it is in a higher layer}
-        layer-8:
+          files: ["${base-path}/internal/{platform,config,nodeinfo,ledger,storage}/**", "!$test"]
+          deny: [{pkg: nerova.example/ledger/internal/network, desc: it is in a higher layer}]
+        layer-synchronization:
           list-mode: lax
-          files:
-            - "${base-path}/internal/**"
-            - "!${base-path}/internal/{api,monitoring,dashboard,daemon,setup,devnet,loadgen,checker,sim}/**"
-            - "!$test"
-          deny:
-            - {pkg: nerova.example/ledger/internal/api, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/monitoring, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/dashboard, desc: it is in a higher layer}
-        layer-9:
+          files: ["${base-path}/internal/{platform,config,nodeinfo,ledger,storage,network}/**", "!$test"]
+          deny: [{pkg: nerova.example/ledger/internal/synchronization, desc: it is in a higher layer}]
+        layer-consensus:
           list-mode: lax
-          files:
-            - "${base-path}/internal/**"
-            - "!${base-path}/internal/{daemon,setup,devnet,loadgen,checker,sim}/**"
-            - "!$test"
-          deny:
-            - {pkg: nerova.example/ledger/internal/daemon, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/devnet, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/loadgen, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/checker, desc: it is in a higher layer}
-            - {pkg: nerova.example/ledger/internal/sim, desc: it is in a higher layer}
+          files: ["${base-path}/internal/{platform,config,nodeinfo,ledger,storage,network,synchronization}/**", "!$test"]
+          deny: [{pkg: nerova.example/ledger/internal/consensus, desc: it is in a higher layer}]
+        layer-payments:
+          list-mode: lax
+          files: ["${base-path}/internal/{platform,config,nodeinfo,ledger,storage,network,synchronization,consensus}/**", "!$test"]
+          deny: [{pkg: nerova.example/ledger/internal/payments, desc: it is in a higher layer}]
+        layer-operations:
+          list-mode: lax
+          files: ["${base-path}/internal/{platform,config,nodeinfo,ledger,storage,network,synchronization,consensus,payments}/**", "!$test"]
+          deny: [{pkg: nerova.example/ledger/internal/operations, desc: it is in a higher layer}]
+        layer-node:
+          list-mode: lax
+          files: ["${base-path}/internal/{platform,config,nodeinfo,ledger,storage,network,synchronization,consensus,payments,operations}/**", "!$test"]
+          allow: [nerova.example/ledger/internal/nodeinfo]
+          deny: [{pkg: nerova.example/ledger/internal/node, desc: it is in a higher layer}]
+        layer-testnet:
+          list-mode: lax
+          files: ["${base-path}/internal/{platform,config,nodeinfo,ledger,storage,network,synchronization,consensus,payments,operations,node}/**", "!$test"]
+          deny: [{pkg: nerova.example/ledger/internal/testnet, desc: it is in a higher layer}]

@@ -107,18 +107,18 @@ check-api: ## Check that proto/ does not break clients of the pinned releases
 
 .PHONY: test-arm64
 test-arm64: ## Check the vectors and signature verification on arm64 (needs qemu-aarch64)
-	CGO_ENABLED=0 GOARCH=arm64 go test -exec qemu-aarch64 -vet=off -short ./protocol ./protocol/trie ./internal/conformance ./internal/sigverify
+	CGO_ENABLED=0 GOARCH=arm64 go test -exec qemu-aarch64 -vet=off -short ./protocol ./protocol/trie ./internal/ledger/conformance ./internal/ledger/sigverify
 
 .PHONY: test-cpu-fallbacks
 test-cpu-fallbacks: ## Check signature verification without ADX, BMI2 and AVX2, and without assembly
-	GODEBUG=cpu.adx=off,cpu.bmi2=off,cpu.avx2=off go test -count=1 -vet=off -short ./internal/sigverify
-	go test -tags purego -vet=off -short ./internal/sigverify
+	GODEBUG=cpu.adx=off,cpu.bmi2=off,cpu.avx2=off go test -count=1 -vet=off -short ./internal/ledger/sigverify
+	go test -tags purego -vet=off -short ./internal/ledger/sigverify
 
 .PHONY: record-vectors
 record-vectors: ## Record the vectors of the unreleased protocol version again
-	: >internal/rules/v4/vectors.json
-	-go test ./internal/conformance -run TestScenarioMatchesVectors >/dev/null
-	go test ./internal/conformance
+	: >internal/ledger/rules/v4/vectors.json
+	-go test ./internal/ledger/conformance -run TestScenarioMatchesVectors >/dev/null
+	go test ./internal/ledger/conformance
 
 .PHONY: check-guards
 check-guards: ## Check that each compatibility guard fails on an incompatible change to HEAD
@@ -147,12 +147,12 @@ fuzz: ## Run each fuzz target in PACKAGES for FUZZ_TIME
 
 .PHONY: soak
 soak: ## Build bin/soak and simulate new seeds; SOAK_FLAGS passes options
-	$(GO_BUILD) -o bin/soak ./internal/sim/soak
+	$(GO_BUILD) -o bin/soak ./internal/testnet/sim/soak
 	bin/soak $(SOAK_FLAGS)
 
 .PHONY: mutations
 mutations: ## Check that the simulator catches each injected protocol bug
-	go run ./internal/sim/mutations
+	go run ./internal/testnet/sim/mutations
 
 .PHONY: model
 model: ## Check the Spin models of consensus and the restart fence (needs spin and gcc)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/api"
-	"nerova.example/ledger/internal/api/apitest"
+	"nerova.example/ledger/internal/node/api"
+	"nerova.example/ledger/internal/node/api/apitest"
 	"nerova.example/ledger/protocol"
 )
 

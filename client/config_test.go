@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/api"
-	"nerova.example/ledger/internal/api/apitest"
-	"nerova.example/ledger/internal/api/credentials"
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/node/api"
+	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/internal/operations/credentials"
 )
 
 func TestOnlyLoopbackEndpointsUsePlainHTTP(t *testing.T) {

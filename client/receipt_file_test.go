@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/api/apitest"
+	"nerova.example/ledger/internal/node/api/apitest"
 	"nerova.example/ledger/protocol"
 )
 

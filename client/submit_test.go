@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/api/apitest"
-	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 )
 

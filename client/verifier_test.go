@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/api"
-	"nerova.example/ledger/internal/api/apitest"
-	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/node/api"
+	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )

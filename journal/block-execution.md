@@ -13,7 +13,7 @@ A transfer needs six SHA-256 calls (address, two keys, effects, result, tree nod
 
 ## Measurements
 
-`go test ./internal/rules -bench .` on an 8-core AMD EPYC with SHA extensions, shared with other jobs (load average 9 to 70). The state reader returns a constant, so storage is excluded.
+`go test ./internal/ledger/rules -bench .` on an 8-core AMD EPYC with SHA extensions, shared with other jobs (load average 9 to 70). The state reader returns a constant, so storage is excluded.
 
 | Block, first version, load average 9 | Time |
 |---|---|
@@ -32,17 +32,17 @@ Each row below adds one change to the row above. Times are the best and the medi
 
 The last change cannot help on one core, so the noise is at least as large as every gain in the table. CPU time was no steadier: 2.0 to 3.2 µs. **The aim of 1.5 µs is not shown to be met**, and the speedup on two idle cores is not measured.
 
-The goroutine was then removed, because the rules may use concurrency only through `internal/parallel`. The payload hash now runs beside the receipts tree; each was 7.6% of the profile.
+The goroutine was then removed, because the rules may use concurrency only through `internal/platform/parallel`. The payload hash now runs beside the receipts tree; each was 7.6% of the profile.
 
 ## Two cores
 
-`go test ./internal/chain -bench Block` decodes and prefetches 30,000 Zipf transfers, evicts the processor's caches and executes them. The machine is a dedicated one of the reference type. The state holds only the block's accounts, so its lookups are cheaper than a validator's. Times are medians of 21 blocks, in three alternating runs, and each row adds to the one above.
+`go test ./internal/storage/chain -bench Block` decodes and prefetches 30,000 Zipf transfers, evicts the processor's caches and executes them. The machine is a dedicated one of the reference type. The state holds only the block's accounts, so its lookups are cheaper than a validator's. Times are medians of 21 blocks, in three alternating runs, and each row adds to the one above.
 
 | Change | Replay check and rules, ms | Allocations per transfer |
 |---|---|---|
 | Before | 53.9, 52.2, 43.1 | 4.1 |
 | Run the replay check beside the rules, and the header extension beside the payload hash | 45.1, 48.9, 37.3 | 4.1 |
-| `internal/hashset` instead of Go maps, for slots and duplicates | 33.9, 33.7, 32.9 | 4.1 |
+| `internal/platform/hashset` instead of Go maps, for slots and duplicates | 33.9, 33.7, 32.9 | 4.1 |
 | One allocation for a decoded list | 32.3, 33.5, 39.7 | 3.1 |
 | Reuse the instructions and keys of the prefetch | 27.4, 26.1, 28.5 | 1.1 |
 

@@ -24,7 +24,7 @@ The library has no weighted observation, so the node has a small histogram of it
 |---|---|
 | The client API | A browser would have to decode canonical headers, and local latency is not part of that API. |
 | A server-sent event stream | `EventSource` cannot send a token, and a stream needs resumption after each restart. |
-| One JSON poll a second (chosen) | Stateless. 30 kB and 0.4 ms per viewer at 150 validators (`go test ./internal/dashboard -bench Poll`), off the event loop. |
+| One JSON poll a second (chosen) | Stateless. 30 kB and 0.4 ms per viewer at 150 validators (`go test ./internal/node/dashboard -bench Poll`), off the event loop. |
 
 Only the last was built. Recent blocks come from the block log, so the throughput plot is complete after a restart. Latency is in memory; an open page keeps what it has seen, and a new one starts at the restart.
 

@@ -13,7 +13,7 @@ A pure consensus machine is easy to simulate, but few public incidents were in t
 | Everything as `Step(event) []Effect` | Purest | Each disk write and execution needs an effect type, a completion event and a switch arm in two drivers |
 | One event loop over an `Environment` interface (time, one timer, `RunAsync`, `Send`) | The node and the simulator implement six methods and share the rest | Anything slow on the loop delays votes, so heavy work must be moved off it deliberately |
 
-We chose the last. The voting rules stay effects-as-data in `internal/consensus`; `internal/replica` holds the policy. This was decided by reasoning; the other three were not built.
+We chose the last. The voting rules stay effects-as-data in `internal/consensus`; `internal/consensus/replica` holds the policy. This was decided by reasoning; the other three were not built.
 
 ## Level-triggered, not edge-triggered
 

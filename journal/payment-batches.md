@@ -43,7 +43,7 @@ Three first ideas were wrong:
 
 ## Evidence and limits
 
-`internal/batch` fails every disk operation of a run in turn, then simulates power loss, torn writes with a day's gap, or a kill followed by power loss, and compares the chain with the file. An end-to-end test kills and races real processes.
+`internal/payments/batch` fails every disk operation of a run in turn, then simulates power loss, torn writes with a day's gap, or a kill followed by power loss, and compares the chain with the file. An end-to-end test kills and races real processes.
 
 Another test resumes from every prefix of a journal on a second disk.
 

@@ -13,7 +13,7 @@ Addresses came only from genesis. A validator could not move, and two validators
 | Flood each new record | None, but a million messages for each change (computed) | Offline nodes still need a second mechanism. |
 | Send the own record on connection, and pull the others (chosen) | 246 kB in both directions together; 77 ms with an empty book and 7 ms with a saved one | An idle tick takes 53 µs, four times a second. |
 
-The measured figures are from one run of `go test ./internal/node/discovery -bench .` on a shared EPYC machine.
+The measured figures are from one run of `go test ./internal/network/discovery -bench .` on a shared EPYC machine.
 
 Pulling suffices because both sides dial: a pair needs a third party only if neither knows the other's address. A node asks one random peer every 250 ms, and only about peers that it is not connected to. We planned a backoff and dropped it, since four small messages a second do not matter beside 2,000 votes.
 

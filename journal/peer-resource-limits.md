@@ -2,7 +2,7 @@
 
 ## Problem
 
-Reading the dissemination code showed three resources with a limit on the total but none on one peer's effect. Unit tests in `internal/replica` reproduced each. The simulator had missed them, because its verification takes no time and it does not count memory. The sizes below follow from the limits; none was measured on a network.
+Reading the dissemination code showed three resources with a limit on the total but none on one peer's effect. Unit tests in `internal/consensus/replica` reproduced each. The simulator had missed them, because its verification takes no time and it does not count memory. The sizes below follow from the limits; none was measured on a network.
 
 | Resource | What one validator could do | Change | Rejected by reasoning |
 |---|---|---|---|

@@ -37,7 +37,7 @@ Both additions were made with the answer known, so I tried six more changes:
 | The largest activation delay is 2^40 instead of 2^32 | missed | missed, then detected |
 | The largest block interval is 9,999 ms instead of 10,000 | missed | missed |
 
-The sweep had used one proposal, and so one kind of action. It now uses each successful payload size, which detects two more. The last change is still missed: nothing steers a mutation to an arbitrary constant. Three of six is the only unbiased figure, so these guards do not replace a review of changes under `protocol/` and `internal/rules/`.
+The sweep had used one proposal, and so one kind of action. It now uses each successful payload size, which detects two more. The last change is still missed: nothing steers a mutation to an arbitrary constant. Three of six is the only unbiased figure, so these guards do not replace a review of changes under `protocol/` and `internal/ledger/rules/`.
 
 The real releases never disagreed, including in a 60 s run of 284 seeds (426,000 blocks).
 

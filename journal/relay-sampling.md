@@ -64,7 +64,7 @@ The weaker guarantee suffices. A proposer can already withhold a segment from so
 validators, and those pull the body once the block has a certificate. Encoding again
 would add most of the first column below to the second and so nearly double it.
 
-`go test ./internal/broadcast -bench . -cpu 1` on a shared AMD EPYC, one run, decoding
+`go test ./internal/network/broadcast -bench . -cpu 1` on a shared AMD EPYC, one run, decoding
 from the fewest data shards possible:
 
 | Transactions | Code | Encode, hash and sign | Decode, hash and parse |

@@ -31,7 +31,7 @@ one run of 9,000 to 200,000 signatures.
 
 voi has AVX2 point arithmetic and Pippenger's algorithm. Its batch verifier cannot
 merge keys, and after a failure it checks every signature singly, so
-`internal/sigverify` built the equation on its public curve and scalar types.
+`internal/ledger/sigverify` built the equation on its public curve and scalar types.
 
 ### Changes, one at a time
 
@@ -120,13 +120,13 @@ The curve equation fixes x up to its sign, and the verifier takes the sign from 
 encoding. A hint that fails the equation is replaced by the square root. So a hint cannot
 change a result, and x = 0 or an unreduced y needs no special case.
 
-voi cannot build a point from coordinates, so it cannot use hints. `internal/sigverify`
+voi cannot build a point from coordinates, so it cannot use hints. `internal/ledger/sigverify`
 has two point additions and Pippenger's method on a library's field arithmetic. Single
 checks call `protocol.PublicKey.Verify`.
 
 ### Changes, one at a time
 
-`GOMAXPROCS=1 go test ./internal/sigverify -bench FindInvalid`, on a dedicated two-core
+`GOMAXPROCS=1 go test ./internal/ledger/sigverify -bench FindInvalid`, on a dedicated two-core
 machine of the reference type whose speed still varies by about 15%. Figures are µs for
 each signature in calls of 4,000, and each row adds to the one above.
 

@@ -10,7 +10,7 @@ The end-to-end tests hold real validators to the 5 s bound on block gaps, and th
 |---|---|
 | `go test ./...` | 8 minutes. The first clusters start during the highest CPU load. |
 | `go test -p 1 ./...` | Not tried: it also serializes 50 packages that need no isolation. |
-| All other packages together, then `internal/transport`, then `test/e2e` | Chosen. The lost overlap is one to two minutes. |
+| All other packages together, then `internal/network/transport`, then `test/e2e` | Chosen. The lost overlap is one to two minutes. |
 | Longer timeouts in tests | Rejected: the timeouts are what these tests check. |
 
 ## Intermittent failures

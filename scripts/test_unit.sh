@@ -13,7 +13,7 @@ for package in $packages; do
 	case $package in
 	*/test/e2e) ;;
 	# Hundreds of TLS handshakes must complete within the transport's real timeouts.
-	*/internal/transport) isolated_packages+=" $package" ;;
+	*/internal/network/transport) isolated_packages+=" $package" ;;
 	*) concurrent_packages+=" $package" ;;
 	esac
 done

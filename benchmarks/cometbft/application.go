@@ -10,7 +10,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
-	"nerova.example/ledger/internal/sigverify"
+	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/protocol"
 )
 

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"nerova.example/ledger/internal/devnet"
+	"nerova.example/ledger/internal/testnet/devnet"
 )
 
 const loopbackHost = "127.0.0.1"

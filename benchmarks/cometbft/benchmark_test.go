@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 )
 

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/devnet"
+	"nerova.example/ledger/internal/testnet/devnet"
 )
 
 // localStartDelay covers CometBFT's random dial delay of up to 3 s and its switch to consensus.

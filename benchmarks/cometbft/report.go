@@ -13,7 +13,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/internal/testnet/loadgen"
 )
 
 const summaryPrefix = "cometbft-summary-"

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"nerova.example/ledger/internal/devnet"
+	"nerova.example/ledger/internal/testnet/devnet"
 )
 
 const (

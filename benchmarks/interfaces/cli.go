@@ -16,9 +16,9 @@ import (
 	"syscall"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/batch"
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/offline"
+	"nerova.example/ledger/internal/payments/batch"
+	"nerova.example/ledger/internal/payments/offline"
+	"nerova.example/ledger/internal/testnet/devnet"
 	"nerova.example/ledger/protocol"
 )
 

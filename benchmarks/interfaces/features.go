@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"nerova.example/ledger/internal/parallel"
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/settlement"
 )

@@ -10,11 +10,11 @@ import (
 
 	"nerova.example/ledger/benchmarks/rejoin/fixture"
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/devnet/process"
-	"nerova.example/ledger/internal/devnet/scenario"
-	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/internal/snapshot"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/synchronization/snapshot"
+	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/devnet/process"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 

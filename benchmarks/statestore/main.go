@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"nerova.example/ledger/internal/daemon"
-	"nerova.example/ledger/internal/state"
-	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/internal/node/daemon"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/state"
 )
 
 const progressInterval = 5 * time.Second

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"nerova.example/ledger/internal/state"
+	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/protocol"
 )
 

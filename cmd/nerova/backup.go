@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/daemon"
+	"nerova.example/ledger/internal/node/daemon"
 )
 
 func init() { registerCommand(newBackupCommand) }

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"nerova.example/ledger/internal/devnet"
+	"nerova.example/ledger/internal/testnet/devnet"
 )
 
 func init() { registerCommand(newDevnetCommand) }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/loadgen"
 )
 
 const maxPrintedViolations = 10

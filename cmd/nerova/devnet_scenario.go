@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"nerova.example/ledger/internal/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
 // scenarioFlags selects a scenario file or describes a generated scenario.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"nerova.example/ledger/internal/devnet/scenario"
-	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 )
 

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/nodeinfo"
 )
 
 func init() { registerCommand(newEvidenceCommand) }

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/governance"
-	"nerova.example/ledger/internal/release"
-	"nerova.example/ledger/internal/setup"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/operations/governance"
+	"nerova.example/ledger/internal/operations/setup"
 	"nerova.example/ledger/protocol"
 )
 

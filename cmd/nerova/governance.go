@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/governance"
+	"nerova.example/ledger/internal/operations/governance"
 	"nerova.example/ledger/protocol"
 )
 

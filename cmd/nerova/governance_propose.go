@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/governance"
-	"nerova.example/ledger/internal/setup"
+	"nerova.example/ledger/internal/operations/governance"
+	"nerova.example/ledger/internal/operations/setup"
 	"nerova.example/ledger/protocol"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/governance"
-	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/internal/operations/governance"
+	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/setup"
+	"nerova.example/ledger/internal/operations/setup"
 	"nerova.example/ledger/protocol"
 )
 

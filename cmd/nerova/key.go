@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/protocol"
 )
 

@@ -15,8 +15,8 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/setup"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/operations/setup"
 	"nerova.example/ledger/protocol"
 )
 

@@ -6,9 +6,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/daemon"
+	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/node"
-	"nerova.example/ledger/internal/release"
+	"nerova.example/ledger/internal/node/daemon"
 )
 
 func init() { registerCommand(newNodeCommand) }

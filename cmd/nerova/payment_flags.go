@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/csvfile"
-	"nerova.example/ledger/internal/release"
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/payment"
 )

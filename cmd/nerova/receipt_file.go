@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/payment"
 )

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/datadir"
+	"nerova.example/ledger/internal/operations/datadir"
 )
 
 func init() { registerCommand(newRestoreCommand) }

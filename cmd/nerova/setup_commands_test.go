@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/api/credentials"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/governance"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/operations/credentials"
+	"nerova.example/ledger/internal/operations/governance"
 	"nerova.example/ledger/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"io"
 	"math"
 
-	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/internal/upgrade"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/operations/upgrade"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 

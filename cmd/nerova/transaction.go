@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/keyfile"
-	"nerova.example/ledger/internal/offline"
+	"nerova.example/ledger/internal/payments/offline"
+	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/offline"
+	"nerova.example/ledger/internal/payments/offline"
 	"nerova.example/ledger/protocol"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/csvfile"
+	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/settlement"
 )

@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/protocol"
 )
 

@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/batch"
-	"nerova.example/ledger/internal/csvfile"
-	"nerova.example/ledger/internal/keyfile"
-	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/internal/payments/batch"
+	"nerova.example/ledger/internal/platform/csvfile"
+	"nerova.example/ledger/internal/platform/keyfile"
+	"nerova.example/ledger/internal/platform/vfs"
 )
 
 type paymentFileFlags struct {

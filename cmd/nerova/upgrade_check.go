@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/daemon"
-	"nerova.example/ledger/internal/datadir"
-	"nerova.example/ledger/internal/release"
-	"nerova.example/ledger/internal/upgrade"
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/node/daemon"
+	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/operations/upgrade"
 )
 
 func newUpgradeCheckCommand() *cobra.Command {

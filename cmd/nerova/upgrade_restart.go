@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/upgrade"
+	"nerova.example/ledger/internal/operations/upgrade"
 )
 
 func newCanRestartCommand() *cobra.Command {

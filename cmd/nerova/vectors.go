@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/conformance"
-	"nerova.example/ledger/internal/release"
-	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/ledger/conformance"
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/ledger/rules"
 )
 
 func init() { registerCommand(newVectorsCommand) }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/datadir"
+	"nerova.example/ledger/internal/operations/datadir"
 )
 
 func init() { registerCommand(newVerifyDataCommand) }

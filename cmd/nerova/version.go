@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/release"
+	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/protocol"
 )
 

@@ -21,8 +21,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/parallel"
+	"nerova.example/ledger/internal/platform/parallel"
+	"nerova.example/ledger/internal/testnet/devnet"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
-// These values equal those of internal/replica.
+// These values equal those of internal/consensus/replica.
 const (
 	forwardMargin      = 20 * time.Millisecond
 	minSegmentInterval = 120 * time.Millisecond

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"nerova.example/ledger/internal/broadcast"
-	"nerova.example/ledger/internal/sigverify"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"nerova.example/ledger/internal/broadcast"
-	"nerova.example/ledger/internal/transport"
+	"nerova.example/ledger/internal/network/broadcast"
+	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )

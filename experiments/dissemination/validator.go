@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"nerova.example/ledger/internal/sigverify"
-	"nerova.example/ledger/internal/transport"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/protocol"
 )
 

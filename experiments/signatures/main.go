@@ -18,7 +18,7 @@ import (
 	"github.com/hdevalence/ed25519consensus"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-	"nerova.example/ledger/internal/sigverify"
+	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/protocol"
 )
 

@@ -14,7 +14,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"regexp"
 	"slices"
 
-	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 )
 

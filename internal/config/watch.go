@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"nerova.example/ledger/internal/periodic"
+	"nerova.example/ledger/internal/platform/periodic"
 )
 
 const watchInterval = 500 * time.Millisecond

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"nerova.example/ledger/internal/chain"
-	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/internal/rules"
-	"nerova.example/ledger/internal/sigverify"
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
 

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"nerova.example/ledger/internal/parallel"
-	"nerova.example/ledger/internal/sigverify"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
 )
 

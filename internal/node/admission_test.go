@@ -13,12 +13,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/keyfile"
-	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/internal/release"
-	"nerova.example/ledger/internal/signer"
-	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/platform/keyfile"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/reference"
 )

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"nerova.example/ledger/internal/chain"
+	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/nodeinfo"
 )
 
 // latencyBounds are in seconds. They are dense up to 2 s, where a healthy network's quantiles lie.

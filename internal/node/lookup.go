@@ -3,8 +3,8 @@ package node
 import (
 	"cmp"
 
-	"nerova.example/ledger/internal/chain"
-	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
 

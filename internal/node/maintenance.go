@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"nerova.example/ledger/internal/catchup"
-	"nerova.example/ledger/internal/datadir"
-	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/internal/periodic"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/platform/periodic"
+	"nerova.example/ledger/internal/synchronization/catchup"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"nerova.example/ledger/internal/replica"
-	"nerova.example/ledger/internal/transport"
+	"nerova.example/ledger/internal/consensus/replica"
+	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/protocol"
 )
 

@@ -7,12 +7,12 @@ import (
 	"slices"
 
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/node/discovery"
-	"nerova.example/ledger/internal/rules"
-	"nerova.example/ledger/internal/transport"
-	"nerova.example/ledger/internal/vfs"
-	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/network/discovery"
+	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )

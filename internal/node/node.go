@@ -11,16 +11,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/datadir"
-	"nerova.example/ledger/internal/mempool"
-	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/internal/replica"
-	"nerova.example/ledger/internal/rules"
-	"nerova.example/ledger/internal/sigverify"
-	"nerova.example/ledger/internal/snapshot"
-	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/internal/consensus/mempool"
+	"nerova.example/ledger/internal/consensus/replica"
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/internal/synchronization/snapshot"
 )
 
 // drainTimeout bounds how long a stopping node waits for its pending

@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
-	"nerova.example/ledger/internal/chain"
-	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/internal/replica"
+	"nerova.example/ledger/internal/consensus/replica"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
 

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"nerova.example/ledger/internal/periodic"
-	"nerova.example/ledger/internal/state"
-	"nerova.example/ledger/internal/upgrade"
+	"nerova.example/ledger/internal/operations/upgrade"
+	"nerova.example/ledger/internal/platform/periodic"
+	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )

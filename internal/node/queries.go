@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"nerova.example/ledger/internal/blocklog"
-	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"nerova.example/ledger/internal/blocklog"
+	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/protocol"
 )
 

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"slices"
 
-	"nerova.example/ledger/internal/blocklog"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/datadir"
-	"nerova.example/ledger/internal/state"
+	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/storage/state"
 )
 
 var (

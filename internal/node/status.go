@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/internal/replica"
+	"nerova.example/ledger/internal/consensus/replica"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 )
 

@@ -8,14 +8,14 @@ import (
 	"os"
 	"sync/atomic"
 
-	"nerova.example/ledger/internal/catchup"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/datadir"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/periodic"
-	"nerova.example/ledger/internal/rules"
-	"nerova.example/ledger/internal/snapshot"
-	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/platform/periodic"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/synchronization/catchup"
+	"nerova.example/ledger/internal/synchronization/snapshot"
 	"nerova.example/ledger/protocol"
 )
 

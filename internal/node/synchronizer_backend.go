@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/internal/rules"
-	"nerova.example/ledger/internal/snapshot"
-	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/synchronization/snapshot"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 )
 

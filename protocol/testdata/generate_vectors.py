@@ -197,7 +197,7 @@ def main():
         if not path.exists():
             path.write_text(text)
         assert path.read_text() == text, f"{path} differs from the generated vectors"
-    for path in sorted(DIRECTORY.parents[1].glob("internal/rules/v*/vectors.json")):
+    for path in sorted(DIRECTORY.parents[1].glob("internal/ledger/rules/v*/vectors.json")):
         check_chain_vectors(path)
         print(f"verified {path}")
 

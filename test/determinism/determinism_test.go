@@ -27,7 +27,7 @@ type check func(info *types.Info, node, parent ast.Node) string
 var ruleChecks = []check{checkEnvironment, checkConcurrency, checkMapIteration, checkFloatingPoint}
 
 func TestRulesAreDeterministic(t *testing.T) {
-	require.Empty(t, findViolations(t, ruleChecks, internalPath+"rules/..."))
+	require.Empty(t, findViolations(t, ruleChecks, internalPath+"ledger/rules/..."))
 }
 
 // The rules decode, hash and compute with these packages.
@@ -39,7 +39,7 @@ func TestProtocolIsDeterministic(t *testing.T) {
 
 func TestConsensusAndReplicaUseOnlyInjectedEnvironment(t *testing.T) {
 	checks := []check{checkEnvironment, checkConcurrency}
-	require.Empty(t, findViolations(t, checks, internalPath+"consensus/...", internalPath+"replica/..."))
+	require.Empty(t, findViolations(t, checks, internalPath+"consensus/..."))
 }
 
 func TestChecksReportExactlyTheMarkedLines(t *testing.T) {

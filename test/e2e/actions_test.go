@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
 func TestEveryActionUnderLoad(t *testing.T) {

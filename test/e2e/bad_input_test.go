@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/internal/testnet/loadgen"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/release"
-	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/network/wire"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )

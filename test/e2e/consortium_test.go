@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/csvfile"
-	"nerova.example/ledger/internal/devnet/process"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/loadgen"
-	"nerova.example/ledger/internal/release"
-	"nerova.example/ledger/internal/setup"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/operations/setup"
+	"nerova.example/ledger/internal/platform/csvfile"
+	"nerova.example/ledger/internal/testnet/devnet/process"
+	"nerova.example/ledger/internal/testnet/loadgen"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/dashboard/browsertest"
-	"nerova.example/ledger/internal/devnet/scenario"
-	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/internal/node/dashboard/browsertest"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/reference"
 )

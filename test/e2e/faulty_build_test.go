@@ -60,8 +60,8 @@ func prepareFaultyBuild(t *testing.T) {
 	require.NoError(t, buildFaultyRelease())
 }
 
-// buildFaultyRelease builds the latest release with testdata/faults/P.go added
-// to each package internal/P, and links it under the name of every fault.
+// buildFaultyRelease builds the latest release with testdata/faults/G.P.go added
+// to each package internal/G/P, and links it under the name of every fault.
 var buildFaultyRelease = sync.OnceValue(func() error {
 	overlay := sourceOverlay{}
 	additions, err := filepath.Glob("testdata/faults/*.go")
@@ -94,7 +94,7 @@ func (o sourceOverlay) addFile(path string) error {
 	if err != nil {
 		return err
 	}
-	directory, err := filepath.Abs(filepath.Join("../../internal", strings.TrimSuffix(filepath.Base(path), ".go")))
+	directory, err := filepath.Abs(filepath.Join("../../internal", strings.ReplaceAll(strings.TrimSuffix(filepath.Base(path), ".go"), ".", "/")))
 	if err != nil {
 		return err
 	}

@@ -6,10 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/devnet/scenario"
-	"nerova.example/ledger/internal/state"
-	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
 func TestRunWithFillerComparesWholeStateAndTimesRestarts(t *testing.T) {

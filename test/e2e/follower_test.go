@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/testnet/loadgen"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )

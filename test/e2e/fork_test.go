@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/checker"
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/devnet/scenario"
-	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/internal/release"
-	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/testnet/checker"
+	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/internal/testnet/loadgen"
 )
 
 // runInstallScript runs script in directory, with arguments as $1 and so on, and returns its output.

@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/api/apitest"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/release"
-	"nerova.example/ledger/internal/rules"
-	"nerova.example/ledger/internal/transport"
-	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/node/api/apitest"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )

@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/blocklog"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/testnet/devnet"
 	"nerova.example/ledger/protocol"
 )
 

@@ -14,10 +14,10 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/devnet/scenario"
-	"nerova.example/ledger/internal/keyfile"
-	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/internal/platform/keyfile"
+	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/devnet/ports"
-	"nerova.example/ledger/internal/devnet/process"
+	"nerova.example/ledger/internal/testnet/devnet/ports"
+	"nerova.example/ledger/internal/testnet/devnet/process"
 )
 
 const latestRelease = 4

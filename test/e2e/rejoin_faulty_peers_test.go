@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/devnet/scenario"
-	"nerova.example/ledger/internal/transport"
-	"nerova.example/ledger/internal/wire"
+	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )

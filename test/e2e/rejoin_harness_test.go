@@ -8,12 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/benchmarks/rejoin/fixture"
-	"nerova.example/ledger/internal/checker"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/datadir"
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/devnet/scenario"
-	"nerova.example/ledger/internal/loadgen"
+	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/testnet/checker"
+	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/loadgen"
 )
 
 const (

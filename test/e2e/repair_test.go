@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/datadir"
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/devnet/scenario"
+	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
 // invertBytes damages one byte in every stride bytes of a file, in place.

@@ -9,10 +9,10 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/devnet/process"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/keyfile"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/platform/keyfile"
+	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/devnet/process"
 	"nerova.example/ledger/protocol"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/devnet"
+	"nerova.example/ledger/internal/testnet/devnet"
 )
 
 // runningDevnet is a `nerova devnet up` process with its JSON output.

@@ -11,12 +11,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/checker"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/loadgen"
-	"nerova.example/ledger/internal/node/nodeinfo"
-	"nerova.example/ledger/internal/setup"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/operations/setup"
+	"nerova.example/ledger/internal/testnet/checker"
+	"nerova.example/ledger/internal/testnet/loadgen"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )

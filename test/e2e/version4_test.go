@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/devnet/scenario"
-	"nerova.example/ledger/internal/node/nodeinfo"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
 // Under newVersion4Scenario, the other validators can activate versions without these two.

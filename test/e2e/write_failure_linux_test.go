@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/devnet"
-	"nerova.example/ledger/internal/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
 // A file size limit simulates a full volume, which only root could create.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/release"
-	"nerova.example/ledger/internal/rules"
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )

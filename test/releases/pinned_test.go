@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/release"
+	"nerova.example/ledger/internal/ledger/release"
 )
 
 var commitPattern = regexp.MustCompile(`[0-9a-f]{40}`)
@@ -59,13 +59,19 @@ func TestEarlierReleasesAreBuiltFromTheirOwnCommits(t *testing.T) {
 
 // One change could edit both a file and its hash in frozen.sha256, but not a pinned commit.
 func TestReleasedVectorsEqualThoseOfThePinnedCommits(t *testing.T) {
-	frozenPaths := []string{"protocol/testdata/vectors"}
 	for index, commit := range listPinnedCommits(t) {
-		frozenPaths = append(frozenPaths, fmt.Sprintf("internal/rules/v%d/vectors.json", index+1))
-		for _, path := range frozenPaths {
-			runInRepository(t, "git", "cat-file", "-e", commit+":"+path)
-			changes := runInRepository(t, "git", "diff", "--numstat", "--no-renames", "--diff-filter=a", commit, "--", path)
-			require.Empty(t, changes, "vectors of release %d were edited or deleted", index+1)
+		pinnedPaths := runInRepository(t, "git", "ls-tree", "-r", "--name-only", commit)
+		for version := 1; version <= index+1; version++ {
+			// A pinned commit may keep the rules in another directory.
+			suffix := fmt.Sprintf("/rules/v%d/vectors.json", version)
+			pinnedPath := regexp.MustCompile(`(?m)^.*` + suffix + `$`).FindString(pinnedPaths)
+			require.NotEmpty(t, pinnedPath)
+			require.Equal(t, runInRepository(t, "git", "rev-parse", commit+":"+pinnedPath),
+				runInRepository(t, "git", "hash-object", "internal/ledger"+suffix), "vectors of release %d were edited or deleted", index+1)
 		}
+		const path = "protocol/testdata/vectors"
+		runInRepository(t, "git", "cat-file", "-e", commit+":"+path)
+		changes := runInRepository(t, "git", "diff", "--numstat", "--no-renames", "--diff-filter=a", commit, "--", path)
+		require.Empty(t, changes, "vectors of release %d were edited or deleted", index+1)
 	}
 }

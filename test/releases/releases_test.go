@@ -10,16 +10,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/release"
+	"nerova.example/ledger/internal/ledger/release"
 )
 
 const modulePath = "nerova.example/ledger/"
 
 var versionPackages = map[int][]string{
-	1: {"internal/rules/v1"},
-	2: {"internal/rules/v2", "protocol/reference"},
-	3: {"internal/rules/v3", "protocol/settlement"},
-	4: {"internal/rules/v4"},
+	1: {"internal/ledger/rules/v1"},
+	2: {"internal/ledger/rules/v2", "protocol/reference"},
+	3: {"internal/ledger/rules/v3", "protocol/settlement"},
+	4: {"internal/ledger/rules/v4"},
 }
 
 func TestReleaseLinksOnlyItsOwnAndEarlierVersions(t *testing.T) {
@@ -31,8 +31,8 @@ func TestReleaseLinksOnlyItsOwnAndEarlierVersions(t *testing.T) {
 				require.Equal(t, version <= releaseNumber, slices.Contains(linked, modulePath+name), "%s in release %d", name, releaseNumber)
 			}
 		}
-		require.NotContains(t, linked, modulePath+"internal/rules/rulestest")
-		require.NotContains(t, linked, modulePath+"internal/sim")
+		require.NotContains(t, linked, modulePath+"internal/ledger/rules/rulestest")
+		require.NotContains(t, linked, modulePath+"internal/testnet/sim")
 	}
 }
 
@@ -43,7 +43,7 @@ func TestReleasesPrintIdenticalHashesRootsAndSignatures(t *testing.T) {
 			t.Parallel()
 			compareGeneratedChain(t, version)
 			for releaseNumber := version; releaseNumber <= release.Number; releaseNumber++ {
-				_, err := runVectors(t, releaseNumber, fmt.Sprintf("--input=../../internal/rules/v%d/vectors.json", version))
+				_, err := runVectors(t, releaseNumber, fmt.Sprintf("--input=../../internal/ledger/rules/v%d/vectors.json", version))
 				require.NoError(t, err)
 			}
 		})

@@ -10,18 +10,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/blocklog"
-	"nerova.example/ledger/internal/chain"
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/datadir"
-	"nerova.example/ledger/internal/genesis"
-	"nerova.example/ledger/internal/keyfile"
-	"nerova.example/ledger/internal/release"
-	"nerova.example/ledger/internal/signer"
-	"nerova.example/ledger/internal/sigverify"
-	"nerova.example/ledger/internal/state"
-	"nerova.example/ledger/internal/state/entryfile"
-	"nerova.example/ledger/internal/vfs"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/platform/keyfile"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/internal/storage/signer"
+	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/internal/storage/state/entryfile"
 )
 
 // storedHome is a copy of a home directory that ./writefixture stored.

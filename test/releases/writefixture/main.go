@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/devnet"
+	"nerova.example/ledger/internal/testnet/devnet"
 )
 
 const timeout = 2 * time.Minute

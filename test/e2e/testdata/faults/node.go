@@ -3,8 +3,8 @@ package node
 import (
 	"time"
 
-	"nerova.example/ledger/internal/release"
-	"nerova.example/ledger/internal/transport"
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/protocol"
 )
 

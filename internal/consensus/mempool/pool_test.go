@@ -1,0 +1,86 @@
+package mempool_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/consensus/mempool"
+	"nerova.example/ledger/protocol"
+)
+
+var transfer = protocol.Transfer{Amount: protocol.NewAmount(1)}
+
+func signOperation(t *testing.T, operation protocol.Operation, expiryMs uint64) *protocol.Transaction {
+	t.Helper()
+	key := protocol.GenerateKey()
+	transaction, err := protocol.NewBody(protocol.Hash{}, expiryMs, 0, operation, key.PublicKey()).Sign(key)
+	require.NoError(t, err)
+	return transaction
+}
+
+func requireTaken(t *testing.T, pool *mempool.Pool, height uint64, maxCount, expectedBacklogCount int, expected ...*protocol.Transaction) {
+	t.Helper()
+	taken, backlogCount := pool.TakeUnforwarded(height, maxCount)
+	actual, _ := taken.Unzip()
+	require.Equal(t, append(protocol.Transactions{}, expected...), actual)
+	require.Equal(t, expectedBacklogCount, backlogCount)
+}
+
+func TestTransactionsAreForwardedUntilCommittedOrExpired(t *testing.T) {
+	pool := mempool.New()
+	committed, expired, pending := signOperation(t, transfer, 900), signOperation(t, transfer, 500), signOperation(t, transfer, 501)
+	for _, transaction := range (protocol.Transactions{committed, expired, pending, committed}) {
+		require.NoError(t, pool.Add(transaction, nil))
+	}
+	requireTaken(t, pool, 4, 2, 1, committed, expired)
+	requireTaken(t, pool, 5, 2, 0, pending)
+
+	require.Equal(t, 1, pool.RemoveSettled([]protocol.Result{{ID: committed.ID()}}, 500))
+	require.Zero(t, pool.Requeue(0, 4))
+	requireTaken(t, pool, 5, 2, 0)
+	require.Equal(t, 1, pool.Requeue(0, 5))
+	requireTaken(t, pool, 6, 2, 0, pending)
+}
+
+func TestFullPoolStillCarriesReadinessSignals(t *testing.T) {
+	pool := mempool.New()
+	pool.SetAdmissionLimit(1)
+	require.NoError(t, pool.Add(signOperation(t, transfer, 1), nil))
+	require.Zero(t, pool.CountFreeSlots(false))
+	require.ErrorIs(t, pool.Add(signOperation(t, transfer, 1), nil), mempool.ErrFull)
+
+	signal := signOperation(t, protocol.Signal{Counter: 1}, 1)
+	require.NoError(t, pool.Add(signal, nil))
+	requireTaken(t, pool, 1, 0, 1, signal)
+}
+
+func TestPriorityIsBoundedAndPrecedesTheBacklog(t *testing.T) {
+	pool := mempool.New()
+	pool.SetAdmissionLimit(8)
+	for range 8 {
+		require.NoError(t, pool.Add(signOperation(t, transfer, 1), nil))
+	}
+	for height := range uint64(2) {
+		expected := signOperation(t, transfer, 1)
+		require.Equal(t, 1, pool.CountFreeSlots(true))
+		require.NoError(t, pool.AddWithPriority(expected, nil, true))
+		require.ErrorIs(t, pool.AddWithPriority(signOperation(t, transfer, 1), nil, true), mempool.ErrFull)
+		requireTaken(t, pool, height+1, 1, 8, expected)
+		pool.RemoveSettled([]protocol.Result{{ID: expected.ID()}}, 0)
+	}
+}
+
+func TestTransactionThatMissedTwoBlocksDoesNotAwaitAThird(t *testing.T) {
+	pool, expected := mempool.New(), signOperation(t, transfer, 1)
+	require.NoError(t, pool.Add(expected, nil))
+	for height := uint64(1); height <= 2; height++ {
+		requireTaken(t, pool, height, 1, 0, expected)
+		requireTaken(t, pool, height+1, 1, 0)
+		pool.RecordFullBlock(height)
+		pool.Requeue(0, height)
+	}
+	requireTaken(t, pool, 3, 1, 0, expected)
+	requireTaken(t, pool, 4, 1, 0, expected)
+	requireTaken(t, pool, 4, 1, 0)
+}

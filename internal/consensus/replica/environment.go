@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/protocol"
+)
+
+// Environment supplies time, concurrency and the network. The node implements
+// it with the operating system, and the simulator with a seeded event queue.
+// Callbacks run on the event loop, never inside the call that registered them.
+type Environment interface {
+	// Now returns monotonic time since an arbitrary origin.
+	Now() time.Duration
+	// WallTimeMs returns Unix time in milliseconds. It may be wrong and may step.
+	WallTimeMs() uint64
+	// SetTimer calls Replica.Advance at the monotonic time deadline, and
+	// replaces the previous timer.
+	SetTimer(deadline time.Duration)
+	// RunAsync runs work off the event loop, then done on it.
+	RunAsync(work, done func())
+	// Send never blocks and may lose the message.
+	Send(message wire.Message, recipients ...protocol.PublicKey)
+	// GetPeerInfo returns the measurements of a connected peer.
+	GetPeerInfo(peer protocol.PublicKey) (transport.PeerInfo, bool)
+}
+
+// Observer receives a replica's results on the event loop. It must not block.
+type Observer interface {
+	// HandleDecision reports the final results of a block that is not yet durable
+	// here: its certificate shows that a quorum has made it durable. HandleCommit
+	// may come without it.
+	HandleDecision(certified *protocol.CertifiedHeader, results *chain.Results)
+	// HandleCommit reports a durable block, which is now the head.
+	HandleCommit(head *chain.Head, executed *chain.Executed)
+	// HandleDisputed reports transactions that proposers exclude for now.
+	HandleDisputed(ids []protocol.TransactionID)
+	// HandleAvailability reports each change of Availability.
+	HandleAvailability(availability Availability)
+	// HandleFailure reports a storage error. The replica has stopped permanently.
+	HandleFailure(err error)
+	// ObserveStage records the duration of one stage of a block.
+	ObserveStage(stage Stage, duration time.Duration)
+}
+
+// Stage names a step between a transaction's admission and its receipt.
+type Stage string
+
+// The stages that a replica measures.
+const (
+	// StagePropose runs from the cutoff until the proposer sends its proposal.
+	StagePropose Stage = "propose"
+	// StageProposalDelivery runs from the cutoff until the proposal arrives.
+	StageProposalDelivery Stage = "proposal_delivery"
+	// StageDissemination runs from the proposal until its payload is decoded and verified.
+	StageDissemination Stage = "dissemination"
+	// StageSignatures and StagePrefetch are measured per segment.
+	StageSignatures Stage = "signatures"
+	StagePrefetch   Stage = "prefetch"
+	StageExecution  Stage = "execution"
+	StageHashing    Stage = "hashing"
+	// StageVoteSync is the fsync of the signing record.
+	StageVoteSync Stage = "vote_fsync"
+	// StagePrevote and StagePrecommit run from the own vote until its certificate.
+	StagePrevote   Stage = "prevote"
+	StagePrecommit Stage = "precommit"
+	// StageBlockSync is the append to the block log.
+	StageBlockSync Stage = "block_fsync"
+	// StageCommit is the total from the cutoff until the block is durable.
+	StageCommit Stage = "cutoff_to_commit"
+)

@@ -1,0 +1,130 @@
+package v1
+
+import (
+	"fmt"
+	"slices"
+
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/protocol"
+)
+
+// draft is what governance can change, while actions are applied to it.
+type draft struct {
+	validators []protocol.Validator
+	assets     []protocol.Asset
+	parameters protocol.Parameters
+}
+
+// evaluateActions applies actions to a copy of system's values. Only the final
+// validator count must be in range, so one proposal can replace a member of a
+// full set, or the whole set, with its actions in any order.
+func evaluateActions(system *rules.System, actions []protocol.Action) (*draft, protocol.ResultCode) {
+	d := &draft{validators: system.NextValidators.Validators(), assets: slices.Clip(system.Assets), parameters: system.Parameters}
+	for _, action := range actions {
+		if code := d.applyAction(action); code != protocol.ResultSucceeded {
+			return nil, code
+		}
+	}
+	if len(d.validators) == 0 || len(d.validators) > protocol.MaxValidators {
+		return nil, protocol.ResultInvalidValidatorSet
+	}
+	return d, protocol.ResultSucceeded
+}
+
+func (d *draft) applyAction(action protocol.Action) protocol.ResultCode {
+	isValid, failure := false, protocol.ResultInvalidValidatorSet
+	switch action := action.(type) {
+	case protocol.AddValidator:
+		isValid = d.addValidator(action.Validator)
+	case protocol.RemoveValidator:
+		isValid = d.removeValidator(action.PublicKey)
+	case protocol.SetPower:
+		isValid = d.updateValidator(action.PublicKey, func(validator *protocol.Validator) { validator.Power = action.Power })
+	case protocol.RotateKey:
+		isValid = d.findValidatorIndex(action.NewKey) < 0 &&
+			d.updateValidator(action.OldKey, func(validator *protocol.Validator) { validator.PublicKey = action.NewKey })
+	case protocol.AddAsset:
+		isValid, failure = d.addAsset(action.Asset), protocol.ResultInvalidAsset
+	case protocol.SetParameters:
+		d.parameters = action.Parameters
+		isValid, failure = d.parameters.Validate() == nil, protocol.ResultInvalidParameters
+	}
+	if !isValid {
+		return failure
+	}
+	return protocol.ResultSucceeded
+}
+
+func (d *draft) findValidatorIndex(key protocol.PublicKey) int {
+	return slices.IndexFunc(d.validators, func(validator protocol.Validator) bool { return validator.PublicKey == key })
+}
+
+func (d *draft) addValidator(validator protocol.Validator) (isValid bool) {
+	isValid = d.findValidatorIndex(validator.PublicKey) < 0 && validator.Validate() == nil
+	d.validators = append(d.validators, validator)
+	return isValid
+}
+
+func (d *draft) removeValidator(key protocol.PublicKey) (isValid bool) {
+	index := d.findValidatorIndex(key)
+	if index < 0 {
+		return false
+	}
+	d.validators = slices.Delete(d.validators, index, index+1)
+	return true
+}
+
+func (d *draft) updateValidator(key protocol.PublicKey, update func(*protocol.Validator)) (isValid bool) {
+	index := d.findValidatorIndex(key)
+	if index < 0 {
+		return false
+	}
+	update(&d.validators[index])
+	return d.validators[index].Validate() == nil
+}
+
+func (d *draft) addAsset(asset protocol.Asset) (isValid bool) {
+	isDuplicate := slices.ContainsFunc(d.assets, func(existing protocol.Asset) bool { return existing.Code == asset.Code })
+	d.assets = append(d.assets, asset)
+	return !isDuplicate && len(d.assets) <= protocol.MaxAssets && asset.Validate() == nil
+}
+
+// enactActions applies all actions to the system state, or none.
+func enactActions(context *rules.Context, actions []protocol.Action) protocol.ResultCode {
+	d, code := evaluateActions(context.GetSystem(), actions)
+	if code != protocol.ResultSucceeded {
+		return code
+	}
+	system := context.EditSystem()
+	system.Assets, system.Parameters = d.assets, d.parameters
+	if !slices.Equal(d.validators, system.NextValidators.Validators()) {
+		validators, err := protocol.NewValidatorSet(d.validators)
+		if err != nil {
+			panic(fmt.Sprintf("v1: evaluateActions accepted an invalid validator set: %v", err))
+		}
+		replaceValidators(system, validators)
+	}
+	return protocol.ResultSucceeded
+}
+
+// replaceValidators installs the latest set, discards the signals, proposals
+// and approvals of departed keys, and recounts the remaining approvals.
+func replaceValidators(system *rules.System, validators *protocol.ValidatorSet) {
+	previous := system.NextValidators
+	system.NextValidators = validators
+	hasDeparted := func(key protocol.PublicKey) bool { return getPower(system, key) == 0 }
+	for _, validator := range previous.Validators() {
+		if hasDeparted(validator.PublicKey) {
+			delete(system.Signals, validator.PublicKey)
+		}
+	}
+	system.Proposals = slices.DeleteFunc(system.Proposals, func(proposal *protocol.Proposal) bool { return hasDeparted(proposal.Proposer) })
+	for index, proposal := range system.Proposals {
+		updated := *proposal
+		updated.Approvals, updated.ApprovedPower = slices.DeleteFunc(slices.Clone(proposal.Approvals), hasDeparted), 0
+		for _, key := range updated.Approvals {
+			updated.ApprovedPower += getPower(system, key)
+		}
+		system.Proposals[index] = &updated
+	}
+}

@@ -1,0 +1,42 @@
+// Package v1 defines protocol version 1: transfers, minting and burning,
+// readiness signals and governance. Its behavior is frozen.
+package v1
+
+import (
+	_ "embed"
+
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+//go:embed vectors.json
+var vectors []byte
+
+// Define returns the rules of version 1.
+func Define() rules.Definition {
+	return rules.Definition{
+		Version: 1,
+		Vectors: vectors,
+		Operations: []rules.Operation{
+			{Format: protocol.Transfer{}.Format(), Decode: NewDecoder(protocol.ReadTransfer, NewTransfer)},
+			{Format: protocol.Mint{}.Format(), Decode: NewDecoder(protocol.ReadMint, NewMint)},
+			{Format: protocol.Burn{}.Format(), Decode: NewDecoder(protocol.ReadBurn, NewBurn)},
+			{Format: protocol.Signal{}.Format(), Decode: newSystemDecoder(protocol.ReadSignal, applySignal)},
+			{Format: protocol.Propose{}.Format(), Decode: newSystemDecoder(protocol.ReadPropose, applyPropose)},
+			{Format: protocol.Approve{}.Format(), Decode: newSystemDecoder(protocol.ReadApprove, applyApprove)},
+			{Format: protocol.Withdraw{}.Format(), Decode: newSystemDecoder(protocol.ReadWithdraw, applyWithdraw)},
+		},
+		WriteBalance: func(w *codec.Writer, update rules.BalanceUpdate) { update.Amount.EncodeTo(w) },
+	}
+}
+
+// NewDecoder returns the decoder of an operation that has exactly one signer.
+func NewDecoder[T any](read func(*codec.Reader) T, newInstruction func(*protocol.Transaction, T) rules.Instruction) rules.Decoder {
+	return func(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+		if transaction.SignerCount() != 1 {
+			r.Failf("signer count is %d, expected 1", transaction.SignerCount())
+		}
+		return newInstruction(transaction, read(r))
+	}
+}

@@ -1,0 +1,91 @@
+package v1
+
+import (
+	"fmt"
+
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// Key indexes of an issuance.
+const (
+	holderKey = iota
+	supplyKey
+)
+
+// issuance is a mint or a burn: the issuer changes a balance and the supply by
+// the same amount.
+type issuance struct {
+	signer      protocol.Address
+	holder      rules.Account
+	amount      protocol.Amount
+	applyAmount func(*rules.Context, protocol.Amount) protocol.ResultCode
+}
+
+// NewMint returns the instruction of a mint by the transaction's signer.
+func NewMint(transaction *protocol.Transaction, operation protocol.Mint) rules.Instruction {
+	holder := rules.Account{Address: operation.To, Asset: operation.Asset}
+	return &issuance{signer: transaction.Signer(0).Address(), holder: holder, amount: operation.Amount, applyAmount: mintAmount}
+}
+
+// NewBurn returns the instruction of a burn by the transaction's signer.
+func NewBurn(transaction *protocol.Transaction, operation protocol.Burn) rules.Instruction {
+	holder := rules.Account{Address: transaction.Signer(0).Address(), Asset: operation.Asset}
+	return &issuance{signer: holder.Address, holder: holder, amount: operation.Amount, applyAmount: burnAmount}
+}
+
+func (i *issuance) AppendKeys(keys []protocol.Hash) []protocol.Hash {
+	return append(keys, i.holder.ComputeKey(), protocol.ComputeSupplyKey(i.holder.Asset))
+}
+
+func (i *issuance) DescribeKey(keyIndex int) string {
+	if keyIndex == holderKey {
+		return i.holder.String()
+	}
+	return fmt.Sprintf("supply of asset %d", i.holder.Asset)
+}
+
+func (i *issuance) Admit(system *rules.System, _ [][]byte) *protocol.Refusal {
+	if i.checkIssuer(system) == protocol.ResultUnauthorized {
+		return protocol.NewRefusal(protocol.RefusalUnknownSender, "%s is not the issuer of asset %d", i.signer, i.holder.Asset)
+	}
+	return AdmitAsset(system, i.holder.Asset)
+}
+
+func (i *issuance) Apply(context *rules.Context) protocol.ResultCode {
+	if code := i.checkIssuer(context.GetSystem()); code != protocol.ResultSucceeded {
+		return code
+	}
+	return i.applyAmount(context, i.amount)
+}
+
+func (i *issuance) checkIssuer(system *rules.System) protocol.ResultCode {
+	if !system.HasAsset(i.holder.Asset) {
+		return protocol.ResultUnknownAsset
+	}
+	if system.Assets[i.holder.Asset].Issuer != i.signer {
+		return protocol.ResultUnauthorized
+	}
+	return protocol.ResultSucceeded
+}
+
+func mintAmount(context *rules.Context, amount protocol.Amount) protocol.ResultCode {
+	supply, ok := context.GetAmount(supplyKey).Add(amount)
+	if !ok {
+		return protocol.ResultOverflow
+	}
+	context.SetValue(supplyKey, codec.Encode(supply))
+	return creditBalance(context, holderKey, amount)
+}
+
+func burnAmount(context *rules.Context, amount protocol.Amount) protocol.ResultCode {
+	balance, hasBalance := context.GetAmount(holderKey).Sub(amount)
+	supply, hasSupply := context.GetAmount(supplyKey).Sub(amount)
+	if !hasBalance || !hasSupply {
+		return protocol.ResultInsufficientFunds
+	}
+	context.SetBalance(holderKey, balance, amount)
+	context.SetValue(supplyKey, codec.Encode(supply))
+	return protocol.ResultSucceeded
+}

@@ -1,0 +1,59 @@
+package v1
+
+import (
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// systemHandler executes an operation whose signer is known to be a validator.
+type systemHandler[T any] func(*rules.Context, *protocol.Transaction, T) protocol.ResultCode
+
+// systemInstruction is a signal or a governance transaction. Only a member of
+// the latest validator set may sign it, and it accesses only the system state.
+type systemInstruction[T any] struct {
+	transaction *protocol.Transaction
+	operation   T
+	handler     systemHandler[T]
+}
+
+func newSystemDecoder[T any](read func(*codec.Reader) T, handler systemHandler[T]) rules.Decoder {
+	return NewDecoder(read, func(transaction *protocol.Transaction, operation T) rules.Instruction {
+		return &systemInstruction[T]{transaction: transaction, operation: operation, handler: handler}
+	})
+}
+
+func (s *systemInstruction[T]) AppendKeys(keys []protocol.Hash) []protocol.Hash { return keys }
+
+func (s *systemInstruction[T]) DescribeKey(int) string { return "" }
+
+func (s *systemInstruction[T]) Admit(system *rules.System, _ [][]byte) *protocol.Refusal {
+	if signer := s.transaction.Signer(0); getPower(system, signer) == 0 {
+		return protocol.NewRefusal(protocol.RefusalUnknownSender, "public key %s is not a validator", signer)
+	}
+	return nil
+}
+
+func (s *systemInstruction[T]) Apply(context *rules.Context) protocol.ResultCode {
+	if getPower(context.GetSystem(), s.transaction.Signer(0)) == 0 {
+		return protocol.ResultUnauthorized
+	}
+	return s.handler(context, s.transaction, s.operation)
+}
+
+// getPower returns the power of key in the latest validator set, or 0.
+func getPower(system *rules.System, key protocol.PublicKey) uint64 {
+	if index, isMember := system.NextValidators.FindIndex(key); isMember {
+		return system.NextValidators.At(index).Power
+	}
+	return 0
+}
+
+func applySignal(context *rules.Context, transaction *protocol.Transaction, signal protocol.Signal) protocol.ResultCode {
+	validator := transaction.Signer(0)
+	if stored, exists := context.GetSystem().FindSignal(validator); exists && signal.Counter <= stored.Counter {
+		return protocol.ResultStaleSignal
+	}
+	context.EditSystem().Signals[validator] = &signal
+	return protocol.ResultSucceeded
+}

@@ -1,0 +1,36 @@
+// Package v3 defines protocol version 3: atomic settlements with netting, and
+// a header field that counts them. Its behavior is frozen.
+package v3
+
+import (
+	_ "embed"
+
+	"nerova.example/ledger/internal/ledger/rules"
+	v2 "nerova.example/ledger/internal/ledger/rules/v2"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/settlement"
+)
+
+//go:embed vectors.json
+var vectors []byte
+
+// Define returns the rules of version 3.
+func Define() rules.Definition {
+	definition := v2.Define()
+	definition.Version = 3
+	definition.Vectors = vectors
+	definition.SetOperation(settlement.Settlement{}.Format(), decodeSettlement)
+	definition.BuildHeaderExtension = buildHeaderExtension
+	return definition
+}
+
+func buildHeaderExtension(input rules.Input, results []protocol.Result) []byte {
+	var extension settlement.HeaderExtension
+	for index, transaction := range input.Transactions {
+		if transaction.Format().Kind == settlement.Kind && results[index].Code == protocol.ResultSucceeded {
+			extension.SettlementCount++
+		}
+	}
+	return codec.Encode(extension)
+}

@@ -1,0 +1,21 @@
+// Package v4 defines protocol version 4. It is frozen when release 4 is cut.
+package v4
+
+import (
+	_ "embed"
+
+	"nerova.example/ledger/internal/ledger/rules"
+	v3 "nerova.example/ledger/internal/ledger/rules/v3"
+)
+
+//go:embed vectors.json
+var vectors []byte
+
+// Define returns the rules of version 4.
+func Define() rules.Definition {
+	definition := v3.Define()
+	definition.Version = 4
+	definition.Vectors = vectors
+	addPaymentFormats(&definition)
+	return definition
+}

@@ -1,0 +1,107 @@
+package wire
+
+import (
+	"nerova.example/ledger/internal/network/broadcast"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// Vote carries the sender's own prevote, precommit or timeout.
+type Vote struct {
+	Vote protocol.Vote
+	// Certificate accompanies a timeout: the sender's highest prevote certificate.
+	Certificate *protocol.Certificate
+}
+
+// Kind implements Message.
+func (Vote) Kind() Kind { return KindVote }
+
+// EncodeTo implements Message.
+func (m Vote) EncodeTo(w *codec.Writer) {
+	m.Vote.EncodeTo(w)
+	writeOptional(w, m.Certificate)
+}
+
+func readVote(r *codec.Reader) Message {
+	message := Vote{Vote: protocol.ReadVote(r), Certificate: readOptional(r, protocol.ReadCertificate)}
+	if message.Vote.Type == protocol.VoteProposal {
+		r.Failf("vote message has type %s", message.Vote.Type)
+	}
+	return message
+}
+
+// Proposal is the sender's own proposal. The payload of a new block is the
+// concatenation of Segments without the Excluded positions. A block that is
+// proposed again has a Certificate instead.
+type Proposal struct {
+	Vote        protocol.Vote
+	Header      protocol.Header
+	Segments    []protocol.Hash
+	Excluded    Bitmap
+	Certificate *protocol.Certificate
+}
+
+// Kind implements Message.
+func (Proposal) Kind() Kind { return KindProposal }
+
+// EncodeTo implements Message.
+func (m Proposal) EncodeTo(w *codec.Writer) {
+	m.Vote.EncodeTo(w)
+	m.Header.EncodeTo(w)
+	codec.WriteList(w, m.Segments)
+	w.Bytes(m.Excluded)
+	writeOptional(w, m.Certificate)
+}
+
+func readProposal(r *codec.Reader) Message {
+	message := Proposal{
+		Vote: protocol.ReadVote(r), Header: protocol.ReadHeader(r),
+		Segments: readSegmentIDs(r),
+		Excluded: readBitmap(r), Certificate: readOptional(r, protocol.ReadCertificate),
+	}
+	expected := protocol.Ballot{
+		Version: message.Header.Version, Height: message.Header.Height, Round: message.Vote.Round,
+		Type: protocol.VoteProposal, BlockHash: message.Header.ComputeHash(),
+	}
+	if message.Vote.Ballot != expected {
+		r.Failf("proposal signs %+v, expected %+v", message.Vote.Ballot, expected)
+	}
+	return message
+}
+
+// Outline announces the input of the sender's Proposal before the sender has
+// executed it. It is a hint, and unsigned.
+type Outline struct {
+	Height           uint64
+	Round            uint32
+	TimeMs           uint64
+	NextVersion      protocol.Version
+	TransactionCount uint32
+	Segments         []protocol.Hash
+	Excluded         Bitmap
+}
+
+// Kind implements Message.
+func (Outline) Kind() Kind { return KindOutline }
+
+// EncodeTo implements Message.
+func (m Outline) EncodeTo(w *codec.Writer) {
+	w.Uint64(m.Height)
+	w.Uint32(m.Round)
+	w.Uint64(m.TimeMs)
+	w.Uint16(uint16(m.NextVersion))
+	w.Uint32(m.TransactionCount)
+	codec.WriteList(w, m.Segments)
+	w.Bytes(m.Excluded)
+}
+
+func readOutline(r *codec.Reader) Message {
+	return Outline{
+		Height: r.Uint64(), Round: r.Uint32(), TimeMs: r.Uint64(), NextVersion: protocol.Version(r.Uint16()),
+		TransactionCount: r.Uint32(), Segments: readSegmentIDs(r), Excluded: readBitmap(r),
+	}
+}
+
+func readSegmentIDs(r *codec.Reader) []protocol.Hash {
+	return codec.ReadList(r, broadcast.MaxSegments, protocol.HashSize, protocol.ReadHash)
+}

@@ -1,0 +1,125 @@
+// Package wire defines the messages that nodes exchange. The layout of a kind
+// never changes: a release extends the peer protocol by adding kinds, which
+// older releases ignore.
+package wire
+
+import (
+	"errors"
+	"fmt"
+
+	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// Kind is the envelope type of a Message.
+type Kind uint8
+
+// The message kinds. Values are frozen.
+const (
+	KindHello            Kind = 1
+	KindHelloReply       Kind = 2
+	KindStatus           Kind = 3
+	KindVote             Kind = 4
+	KindProposal         Kind = 5
+	KindDispute          Kind = 6
+	KindForward          Kind = 7
+	KindShard            Kind = 8
+	KindSegmentRequest   Kind = 9
+	KindBodyRequest      Kind = 10
+	KindBody             Kind = 11
+	KindResultsRequest   Kind = 12
+	KindResults          Kind = 13
+	KindEffectsRequest   Kind = 14
+	KindEffects          Kind = 15
+	KindBlockRequest     Kind = 16
+	KindBlock            Kind = 17
+	KindBlockUnavailable Kind = 18
+	KindOutline          Kind = 19
+	KindCredit           Kind = 20
+	KindAddressRequest   Kind = 24
+	KindAddresses        Kind = 25
+	KindHeaderRequest    Kind = 28
+	KindHeaders          Kind = 29
+	KindSnapshotQuery    Kind = 32
+	KindSnapshotOffer    Kind = 33
+	KindChunkRequest     Kind = 34
+	KindChunk            Kind = 35
+	KindRecordRequest    Kind = 36
+	KindRecord           Kind = 37
+	KindSnapshotRefusal  Kind = 38
+)
+
+// ErrUnknownKind marks a message from a newer release. It is no reason to disconnect.
+var ErrUnknownKind = errors.New("unknown message kind")
+
+// Message is a value that one node sends to another. It is immutable once sent.
+type Message interface {
+	codec.Encoder
+	Kind() Kind
+}
+
+type definition struct {
+	lane transport.Lane
+	read func(*codec.Reader) Message
+}
+
+var definitions = map[Kind]definition{
+	KindHello:            {transport.LaneConsensus, readHello},
+	KindHelloReply:       {transport.LaneConsensus, readHelloReply},
+	KindStatus:           {transport.LaneConsensus, readStatus},
+	KindVote:             {transport.LaneConsensus, readVote},
+	KindProposal:         {transport.LaneConsensus, readProposal},
+	KindOutline:          {transport.LaneConsensus, readOutline},
+	KindDispute:          {transport.LaneConsensus, readDispute},
+	KindForward:          {transport.LaneBulk, readForward},
+	KindCredit:           {transport.LaneConsensus, readCredit},
+	KindShard:            {transport.LaneBulk, readShard},
+	KindSegmentRequest:   {transport.LaneConsensus, readSegmentRequest},
+	KindBodyRequest:      {transport.LaneConsensus, readBodyRequest},
+	KindBody:             {transport.LaneSync, readBody},
+	KindResultsRequest:   {transport.LaneConsensus, readResultsRequest},
+	KindResults:          {transport.LaneBulk, readResults},
+	KindEffectsRequest:   {transport.LaneSync, readEffectsRequest},
+	KindEffects:          {transport.LaneSync, readEffects},
+	KindBlockRequest:     {transport.LaneSync, readBlockRequest},
+	KindBlock:            {transport.LaneSync, readBlock},
+	KindBlockUnavailable: {transport.LaneSync, readBlockUnavailable},
+	KindHeaderRequest:    {transport.LaneSync, readHeaderRequest},
+	KindHeaders:          {transport.LaneSync, readHeaders},
+	KindAddressRequest:   {transport.LaneBulk, readAddressRequest},
+	KindAddresses:        {transport.LaneBulk, readAddresses},
+	KindSnapshotQuery:    {transport.LaneBulk, readSnapshotQuery},
+	KindSnapshotOffer:    {transport.LaneBulk, readSnapshotOffer},
+	KindChunkRequest:     {transport.LaneSync, readChunkRequest},
+	KindChunk:            {transport.LaneSync, readChunk},
+	KindRecordRequest:    {transport.LaneSync, readRecordRequest},
+	KindRecord:           {transport.LaneSync, readRecord},
+	KindSnapshotRefusal:  {transport.LaneSync, readSnapshotRefusal},
+}
+
+// Lane returns the connection on which messages of the kind are sent.
+func (k Kind) Lane() transport.Lane { return definitions[k].lane }
+
+// Decode decodes a message, which may alias payload. It checks limits and
+// hashes but no signature.
+func Decode(kind Kind, payload []byte) (Message, error) {
+	definition, isKnown := definitions[kind]
+	if !isKnown {
+		return nil, fmt.Errorf("%w %d", ErrUnknownKind, kind)
+	}
+	return codec.Decode(payload, definition.read)
+}
+
+func writeOptional[T codec.Encoder](w *codec.Writer, value *T) {
+	w.Bool(value != nil)
+	if value != nil {
+		(*value).EncodeTo(w)
+	}
+}
+
+func readOptional[T any](r *codec.Reader, read func(*codec.Reader) T) *T {
+	if !r.Bool() {
+		return nil
+	}
+	return new(read(r))
+}

@@ -1,0 +1,98 @@
+package wire_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/broadcast"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/trie"
+)
+
+func buildSamples(tb testing.TB) []wire.Message {
+	tb.Helper()
+	key := protocol.NewKeyFromSeed([32]byte{1})
+	transaction, err := protocol.NewBody(protocol.Hash{}, 1, 2, protocol.Transfer{Amount: protocol.NewAmount(3)}, key.PublicKey()).Sign(key)
+	require.NoError(tb, err)
+	transactions := protocol.Transactions{transaction}
+	hinted := sigverify.AttachHints(transaction)
+	header := protocol.Header{Version: 1, Height: 5, TransactionCount: 1, PayloadHash: transactions.ComputeHash()}
+	block := &protocol.Block{Header: header, Transactions: transactions}
+	prevote := protocol.Vote{Ballot: protocol.Ballot{Version: 1, Height: 5, Type: protocol.VotePrevote, BlockHash: header.ComputeHash()}}
+	proposal := prevote
+	proposal.Type = protocol.VoteProposal
+	certificate := protocol.Certificate{Ballot: prevote.Ballot, Signatures: []protocol.CertificateSignature{{ValidatorIndex: 2}}}
+	_, shards, err := broadcast.EncodeSegment(protocol.Hash{}, key, broadcast.SegmentHeader{DataShardCount: 1, Relays: []uint16{1, 2}}, hinted)
+	require.NoError(tb, err)
+	reference := wire.Reference{Height: 5, Hash: protocol.Hash{9}}
+	validators, err := protocol.NewValidatorSet([]protocol.Validator{{PublicKey: key.PublicKey(), Power: 1, Operator: "a"}})
+	require.NoError(tb, err)
+	transition := protocol.CertifiedHeader{Header: protocol.Header{Height: 5, NextValidatorsHash: validators.Hash()}, Certificate: certificate}
+	return []wire.Message{
+		wire.AddressRequest{Known: []wire.AddressVersion{{PublicKey: key.PublicKey(), Sequence: 7}}},
+		wire.Addresses{Records: []wire.AddressRecord{{Address: "localhost:7400", Signature: protocol.Signature{1}}}},
+		wire.Hello{Nonce: 1},
+		wire.HelloReply{Nonce: 1, Height: 2, LastVote: &prevote},
+		wire.Status{Height: 1, EarliestHeight: 2, ProposeFrom: 3, ProposeUntil: 4, Release: 5, Versions: []protocol.VersionDigest{{Version: 1}}},
+		wire.Vote{Vote: prevote, Certificate: &certificate},
+		wire.Proposal{Vote: proposal, Header: header, Segments: []protocol.Hash{{1}}, Excluded: wire.Bitmap{5}},
+		wire.Dispute{Reference: reference, StateRoot: protocol.Hash{1}, Causes: wire.Bitmap{1}, Dependents: wire.Bitmap{2}},
+		wire.Outline{Height: 5, Round: 1, TimeMs: 2, NextVersion: 3, TransactionCount: 4, Segments: []protocol.Hash{{1}}, Excluded: wire.Bitmap{5}},
+		wire.Forward{Height: 5, IsLast: true, RequestedCount: 3, Transactions: hinted},
+		wire.Credit{Height: 5, Count: 2},
+		wire.Shard{Shard: shards[1]},
+		wire.SegmentRequest{Reference: reference},
+		wire.BodyRequest{Reference: reference},
+		wire.Body{Block: block},
+		wire.ResultsRequest{Reference: reference},
+		wire.Results{Reference: reference, Results: []protocol.Result{{ID: transaction.ID(), Code: 1}}},
+		wire.EffectsRequest{Reference: reference, Index: 3},
+		wire.Effects{Reference: reference, Effects: []rules.Effect{{Key: protocol.Hash{1}, After: []byte{2}}}},
+		wire.BlockRequest{Height: 5},
+		wire.Block{Block: block, Certificate: certificate},
+		wire.BlockUnavailable{Height: 5},
+		wire.HeaderRequest{AfterHeight: 4, Height: 5},
+		wire.Headers{Headers: []protocol.CertifiedHeader{transition}},
+		wire.SnapshotQuery{RequestID: 1, AfterHeight: 2, RetainHeight: new(uint64(3))},
+		wire.SnapshotOffer{
+			RequestID: 1, Transitions: []protocol.Checkpoint{{CertifiedHeader: transition, NextValidators: validators}},
+			Head: transition, EarliestHeight: 2, Snapshots: []protocol.CertifiedHeader{transition},
+		},
+		wire.ChunkRequest{RequestID: 1, Height: 2, Prefix: trie.Prefix{Depth: 3}, Known: []trie.KnownLeaf{{Hash: protocol.Hash{1}}}},
+		wire.Chunk{RequestID: 1, Omitted: wire.Bitmap{1}, Chunk: &trie.Chunk{Prefix: trie.Prefix{Depth: 1}, Siblings: []protocol.Hash{{1}}, Entries: trie.List{2}}},
+		wire.RecordRequest{RequestID: 1, Height: 2, IncludesTransactions: true},
+		wire.Record{RequestID: 1, Block: transition, Transactions: transactions, Results: []protocol.Result{{Code: 1}}, NextValidators: validators},
+		wire.SnapshotRefusal{RequestID: 1},
+	}
+}
+
+func TestMessagesRoundTripAndRejectTrailingBytes(t *testing.T) {
+	for _, expected := range buildSamples(t) {
+		actual, err := wire.Decode(expected.Kind(), codec.Encode(expected))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		_, err = wire.Decode(expected.Kind(), append(codec.Encode(expected), 0))
+		require.ErrorIs(t, err, codec.ErrMalformed)
+	}
+}
+
+func TestUnknownKindIsDistinctFromMalformed(t *testing.T) {
+	_, err := wire.Decode(200, nil)
+	require.ErrorIs(t, err, wire.ErrUnknownKind)
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, message := range buildSamples(f) {
+		f.Add(uint8(message.Kind()), codec.Encode(message))
+	}
+	f.Fuzz(func(t *testing.T, kind uint8, payload []byte) {
+		if message, err := wire.Decode(wire.Kind(kind), payload); err == nil {
+			require.Equal(t, payload, codec.Encode(message))
+		}
+	})
+}

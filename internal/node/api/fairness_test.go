@@ -1,0 +1,162 @@
+package api_test
+
+import (
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/node/api"
+	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/internal/nodeinfo"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+func (f *fixture) openConnection() net.Conn {
+	connection, err := net.Dial("tcp", f.server.Address)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = connection.Close() })
+	require.NoError(f.t, connection.SetDeadline(time.Now().Add(time.Minute)))
+	return connection
+}
+
+func TestIdleUnauthenticatedConnectionsAreEvictedOldestFirst(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(settings *config.API, limits *api.Limits) {
+		settings.TokensFile, limits.MaxUnauthenticatedPerAddress, limits.ReadTimeout = createCredentials(t).TokensFile, 2, time.Hour
+	})
+	established := f.openStream(f.newService("first"))
+	evicted := []net.Conn{f.openConnection(), f.openConnection()}
+	f.openConnection()
+	f.openStream(f.newService("second"))
+	for _, connection := range evicted {
+		_, err := connection.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF)
+	}
+	require.NoError(t, established.Send(&nerovav1.SettleRequest{}))
+	_, err := established.Receive()
+	require.NoError(t, err)
+}
+
+func TestRefusedRequestDoesNotKeepItsConnectionOpen(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(settings *config.API, limits *api.Limits) {
+		settings.TokensFile, limits.ReadTimeout = createCredentials(t).TokensFile, time.Second
+	})
+	connection := f.openConnection()
+	_, err := io.WriteString(connection, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	require.NoError(t, err)
+	_, err = io.ReadAll(connection)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+func TestEachClientHasItsOwnConnectionLimit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(settings *config.API, limits *api.Limits) {
+		settings.TokensFile, limits.MaxConnections = createCredentials(t).TokensFile, 1
+	})
+	getStatus := func(token string) error {
+		_, err := f.newService(token).GetStatus(t.Context(), &nerovav1.GetStatusRequest{})
+		return err
+	}
+	connection := f.openConnection()
+	_, err := io.WriteString(connection, "GET /missing HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer first\r\n\r\n")
+	require.NoError(t, err)
+	_, err = connection.Read(make([]byte, 1))
+	require.NoError(t, err)
+	requireRefusalDetail(t, protocol.RefusalOverloaded, getStatus("first"))
+	require.NoError(t, getStatus("second"))
+	require.NoError(t, connection.Close())
+	apitest.WaitUntil(t, func() bool { return getStatus("first") == nil })
+}
+
+type boundedNode struct {
+	*apitest.Node
+	options chan nodeinfo.SubmitOptions
+}
+
+func (n boundedNode) GetPoolOccupancy() (count, limit int) { return n.CountPending(), 640 }
+
+func (n boundedNode) SubmitWithOptions(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
+	n.options <- options
+	return n.Submit(encoded, deliver)
+}
+
+func TestOneClientCannotFillTheMempool(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	settings := config.API{TokensFile: createCredentials(t).TokensFile}
+	node := boundedNode{f.node, make(chan nodeinfo.SubmitOptions, 1)}
+	f.baseURL = "http://" + apitest.StartConfiguredServer(t, node, settings, api.NewDefaultLimits()).Address
+	for index, token := range []string{"first", "second"} {
+		call := f.openStream(f.newService(token))
+		require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(640)}))
+		outcomes, err := receiveOutcomes(call)
+		require.NoError(t, err)
+		require.EqualValues(t, protocol.RefusalOverloaded, outcomes.GetRefusals()[0].GetCode())
+		f.waitForPending([]int{560, 560 + 70}[index])
+		require.Zero(t, <-node.options)
+		if index == 0 {
+			require.NoError(t, f.openStream(f.newService("second")).Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(10), MaxBlockTimeMs: 7}))
+			require.Equal(t, nodeinfo.SubmitOptions{HasPriority: true, MaxBlockTimeMs: 7}, <-node.options)
+			f.waitForPending(570)
+		}
+	}
+}
+
+func TestBusyNodeLimitsReadsButNotSubmissions(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(_ *config.API, limits *api.Limits) { limits.GetHeadroom = func() float64 { return 1e-9 } })
+	var group errgroup.Group
+	for range 100 {
+		group.Go(func() error {
+			_, err := f.service.GetStatus(t.Context(), &nerovav1.GetStatusRequest{})
+			return err
+		})
+		require.NoError(t, f.openStream(f.service).Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(1)}))
+	}
+	requireRefusalDetail(t, protocol.RefusalOverloaded, group.Wait())
+	f.waitForPending(100)
+}
+
+// blockedNode admits nothing until resume is closed, and panics if it receives a value.
+type blockedNode struct {
+	*apitest.Node
+	resume chan bool
+}
+
+func (n blockedNode) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome)) func() {
+	if <-n.resume {
+		panic("test")
+	}
+	return n.Node.Submit(encoded, deliver)
+}
+
+func TestExcessIsRefusedWhileAdmissionIsBusy(t *testing.T) {
+	t.Parallel()
+	f, limits := newFixture(t, nil), api.NewDefaultLimits()
+	node := blockedNode{f.node, make(chan bool)}
+	limits.MaxInFlight = 4
+	f.baseURL = "http://" + apitest.StartConfiguredServer(t, node, config.API{}, limits).Address
+	defer close(node.resume)
+	call := f.openStream(f.newService(""))
+	for range 3 {
+		require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(2)}))
+	}
+	outcomes, err := receiveOutcomes(call)
+	require.NoError(t, err)
+	require.EqualValues(t, 4, outcomes.GetRefusals()[0].GetEntryIndex())
+	node.resume <- false
+	f.waitForPending(2)
+
+	node.resume <- true
+	_, err = receiveOutcomes(call)
+	require.Equal(t, connect.CodeInternal, connect.CodeOf(err), "a panic in admission must end only the call")
+}

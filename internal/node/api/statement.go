@@ -1,0 +1,107 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"nerova.example/ledger/internal/nodeinfo"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/payment"
+)
+
+const (
+	defaultStatementPageSize = 100
+	maxStatementPageSize     = 1000
+)
+
+// StatementReader is an index of transactions by account.
+type StatementReader interface {
+	ReadPage(ctx context.Context, query nodeinfo.StatementQuery) (*nodeinfo.StatementPage, error)
+}
+
+// EnableStatements serves GetStatement from index. It must precede Serve.
+func (s *Server) EnableStatements(index StatementReader) { s.service.statements = index }
+
+// GetStatement implements nerovav1connect.LedgerServiceHandler.
+func (s *service) GetStatement(ctx context.Context, request *nerovav1.GetStatementRequest) (*nerovav1.GetStatementResponse, error) {
+	query, err := decodeStatementQuery(request)
+	if err != nil {
+		return nil, s.convertError(ctx, err)
+	}
+	// A node that is behind would present an old statement as complete.
+	if reason := s.buildHeartbeat().GetUnavailableReason(); reason != "" {
+		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalUnavailable, "%s", reason))
+	} else if s.statements == nil {
+		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalNotIndexed, "node keeps no statement index: see statements.enabled in its config.toml"))
+	}
+	slots := getQuota(ctx).statementSlots
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return nil, s.convertError(ctx, err)
+	}
+	defer slots.Release(1)
+	ctx, cancel := context.WithTimeoutCause(ctx, minHeightTimeout,
+		protocol.NewRefusal(protocol.RefusalUnavailable, "statement index did not serve height %d within %s", query.MinHeight, minHeightTimeout))
+	defer cancel()
+	page, err := s.statements.ReadPage(ctx, query)
+	if err != nil {
+		return nil, s.convertError(ctx, err)
+	}
+	response, err := encodeStatement(page)
+	return response, s.convertError(ctx, err)
+}
+
+func decodeStatementQuery(request *nerovav1.GetStatementRequest) (nodeinfo.StatementQuery, error) {
+	address, err := protocol.ParseAddress(request.GetAddress())
+	query := nodeinfo.StatementQuery{
+		Address: address, FromHeight: request.GetFromHeight(), FromIndex: request.GetFromIndex(),
+		ToHeight:      cmp.Or(request.GetToHeight(), math.MaxUint64),
+		MaxEntryCount: int(min(cmp.Or(request.GetPageSize(), defaultStatementPageSize), maxStatementPageSize)),
+	}
+	query.MinHeight = min(request.GetMinHeight(), query.ToHeight)
+	switch {
+	case err != nil:
+		return query, protocol.NewRefusal(protocol.RefusalMalformed, "%v", err)
+	case query.ToHeight < query.FromHeight:
+		return query, protocol.NewRefusal(protocol.RefusalMalformed, "to_height %d is below from_height %d", query.ToHeight, query.FromHeight)
+	case query.FromHeight == 0 && query.FromIndex != 0:
+		return query, protocol.NewRefusal(protocol.RefusalMalformed, "from_index %d requires from_height", query.FromIndex)
+	default:
+		return query, nil
+	}
+}
+
+func encodeStatement(page *nodeinfo.StatementPage) (*nerovav1.GetStatementResponse, error) {
+	response := &nerovav1.GetStatementResponse{HasMore: page.HasMore, EarliestHeight: page.EarliestHeight, LatestHeight: page.LatestHeight}
+	encoder := outcomeEncoder{hasReadableFields: true}
+	var group *nerovav1.StatementBlock
+	for _, entry := range page.Entries {
+		if block := entry.Receipt.Block; group.GetHeight() != block.Header.Height {
+			group = &nerovav1.StatementBlock{Height: block.Header.Height, TimeMs: block.Header.TimeMs, CertifiedHeader: codec.Encode(block)}
+			response.Blocks = append(response.Blocks, group)
+		}
+		decoded, err := payment.Decode(entry.Transaction.Body())
+		if err != nil {
+			return nil, err
+		}
+		message := &nerovav1.StatementEntry{
+			Transaction: entry.Transaction.Bytes(), Receipt: encoder.encodeReceipt(0, entry.Receipt), Kind: decoded.Kind, Reference: decoded.Reference,
+		}
+		for _, leg := range decoded.Legs {
+			message.Legs = append(message.Legs, &nerovav1.Leg{
+				From: formatAddress(leg.From), To: formatAddress(leg.To), AssetId: uint32(leg.Asset), Amount: leg.Amount.String(),
+			})
+		}
+		group.Entries = append(group.Entries, message)
+	}
+	return response, nil
+}
+
+func formatAddress(address *protocol.Address) string {
+	if address == nil {
+		return ""
+	}
+	return address.String()
+}

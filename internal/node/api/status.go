@@ -1,0 +1,84 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"nerova.example/ledger/internal/nodeinfo"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+// GetStatus implements nerovav1connect.LedgerServiceHandler.
+func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (*nerovav1.GetStatusResponse, error) {
+	status, system := s.backend.GetStatus(), s.backend.GetSystem()
+	response := &nerovav1.GetStatusResponse{
+		GenesisHash: s.genesisHash, NetworkName: system.Parameters.NetworkName,
+		PublicKey: status.PublicKey.String(), ValidatorIndex: int32(status.ValidatorIndex), Release: uint32(status.Release),
+		Mode: string(status.Mode), Reason: status.Reason, IsCurrent: status.IsCurrent,
+		Height: status.Header.Height, BlockHash: status.Header.ComputeHash().String(), BlockTimeMs: status.Header.TimeMs,
+		ProtocolVersion: uint32(status.Header.NextVersion), Round: status.Round, NetworkHeight: status.NetworkHeight,
+		PendingCount: uint32(status.PendingCount), EvidenceCount: uint32(status.EvidenceCount),
+		ClockSkewMs: convertToMilliseconds(status.ClockSkew),
+	}
+	response.TotalPower = system.Validators.TotalPower()
+	response.Operator, response.Power = findOperatorAndPower(system.Validators, status.PublicKey)
+	for _, version := range status.Supported {
+		response.SupportedVersions = append(response.SupportedVersions, uint32(version))
+	}
+	for _, peer := range status.Peers {
+		response.Peers = append(response.Peers, encodePeer(peer, system.Validators))
+	}
+	if progress := status.Progress; progress != nil {
+		response.Reason += "; " + progress.String()
+		response.SyncProgress = &nerovav1.SyncProgress{
+			Stage: progress.Stage, Fraction: progress.Fraction, RemainingMs: uint64(progress.Remaining.Milliseconds()),
+			BlocksPerSecond: progress.BlocksPerSecond, BytesPerSecond: progress.BytesPerSecond,
+		}
+	}
+	if status.Divergence != nil {
+		report, err := json.Marshal(status.Divergence)
+		if err != nil {
+			return nil, s.convertError(ctx, err)
+		}
+		response.DivergenceReport = string(report)
+	}
+	return response, nil
+}
+
+func encodePeer(peer nodeinfo.Peer, validators *protocol.ValidatorSet) *nerovav1.Peer {
+	message := &nerovav1.Peer{
+		PublicKey: peer.PublicKey.String(), IsConnected: peer.IsConnected, IsLive: peer.IsLive,
+		Release: uint32(peer.Release), Height: peer.Height, RoundTripMs: convertToMilliseconds(peer.RoundTrip),
+	}
+	message.Operator, message.Power = findOperatorAndPower(validators, peer.PublicKey)
+	return message
+}
+
+func findOperatorAndPower(validators *protocol.ValidatorSet, key protocol.PublicKey) (operator string, power uint64) {
+	if index, isValidator := validators.FindIndex(key); isValidator {
+		return validators.At(index).Operator, validators.At(index).Power
+	}
+	return "", 0
+}
+
+func convertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1000
+}
+
+func (s *service) buildHeartbeat() *nerovav1.Heartbeat {
+	status := s.backend.GetStatus()
+	heartbeat := &nerovav1.Heartbeat{GenesisHash: s.genesisHash, Height: status.Header.Height}
+	heartbeat.TimeMs = max(status.Header.TimeMs, uint64(time.Now().UnixMilli()))
+	switch status.Mode {
+	case nodeinfo.ModeVoting, nodeinfo.ModeFollowing, nodeinfo.ModeFenced, nodeinfo.ModeDuplicateKey:
+		if !status.IsCurrent {
+			heartbeat.UnavailableReason = "node is behind or disconnected from a quorum"
+		}
+	default:
+		heartbeat.UnavailableReason = fmt.Sprintf("node mode is %s", status.Mode)
+	}
+	return heartbeat
+}

@@ -1,0 +1,85 @@
+// Package daemon runs a node together with its client API and its
+// administrative socket, as one process.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/node"
+	"nerova.example/ledger/internal/node/api"
+)
+
+// shutdownTimeout bounds the delivery of the last receipts to slow clients.
+const shutdownTimeout = 500 * time.Millisecond
+
+// recoveryDelay keeps a failure that recurs at once from occupying a core.
+const recoveryDelay = 200 * time.Millisecond
+
+// service is a node, or the synchronizer that replaces it while a snapshot is loaded.
+type service interface {
+	api.Backend
+	Run(ctx context.Context) error
+	Close() error
+}
+
+// Run serves until the node fails, or until ctx ends and the node has drained.
+// When the node needs a snapshot, it closes the node, loads one and opens the
+// node again, so no component has to survive the replacement of its state.
+func Run(ctx context.Context, options node.Options) error {
+	opened := make(chan struct{})
+	go TuneRuntime(ctx, config.StateDirectory(options.Home), opened)
+	openFirst := func(options node.Options) (*node.Node, error) {
+		defer close(opened)
+		return node.Open(options)
+	}
+	for cause := serve(ctx, options, openFirst); cause != nil; {
+		if isRecoverable, err := node.PrepareRecovery(options.Home, cause); err != nil || !isRecoverable {
+			return errors.Join(cause, err)
+		}
+		if time.Sleep(recoveryDelay); ctx.Err() != nil {
+			return nil
+		}
+		if cause = serve(ctx, options, node.OpenSynchronizer); cause == nil && ctx.Err() == nil {
+			cause = serve(ctx, options, node.Open)
+		}
+	}
+	return nil
+}
+
+func serve[Service service](ctx context.Context, options node.Options, open func(node.Options) (Service, error)) (err error) {
+	running, err := open(options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, running.Close()) }()
+	server, err := api.NewServer(running, options.Config.API, options.Logger)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", options.Config.API.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen for clients: %w", err)
+	}
+	defer serveAdministration(options, running, registerMonitoring(options, running, server))()
+	defer serveStatements(options, running, server)()
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error {
+		err := running.Run(ctx)
+		shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+		defer cancel()
+		if err := server.Shutdown(shutdownContext); err != nil {
+			options.Logger.Debug("closed client connections that were still active", "error", err)
+		}
+		return err
+	})
+	return group.Wait()
+}

@@ -1,0 +1,83 @@
+package dashboard
+
+import (
+	"cmp"
+	"net/http"
+	"strconv"
+
+	"nerova.example/ledger/internal/node/monitoring"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/protocol"
+)
+
+type overview struct {
+	Genesis         protocol.Hash          `json:"genesis"`
+	Parameters      protocol.Parameters    `json:"parameters"`
+	ProtocolVersion protocol.Version       `json:"protocol_version"`
+	Height          uint64                 `json:"height"`
+	NetworkHeight   uint64                 `json:"network_height"`
+	Node            nodeSummary            `json:"node"`
+	Upgrade         upgradeSummary         `json:"upgrade"`
+	Validators      []monitoring.Validator `json:"validators"`
+	Divergence      *nodeinfo.Divergence   `json:"divergence"`
+	EvidenceCount   int                    `json:"evidence_count"`
+	// Blocks holds the recent blocks above the requested height, oldest first.
+	Blocks      []blockSummary `json:"blocks"`
+	BlocksError string         `json:"blocks_error,omitempty"`
+}
+
+type nodeSummary struct {
+	Release      int           `json:"release"`
+	Mode         nodeinfo.Mode `json:"mode"`
+	Reason       string        `json:"reason"`
+	Progress     string        `json:"progress,omitempty"`
+	IsReady      bool          `json:"is_ready"`
+	HasLiveness  bool          `json:"has_liveness"`
+	Round        uint32        `json:"round"`
+	PeerCount    int           `json:"peer_count"`
+	PendingCount int           `json:"pending_count"`
+	ClockSkewMs  int64         `json:"clock_skew_ms"`
+}
+
+type upgradeSummary struct {
+	Version         protocol.Version `json:"version"`
+	ReadyPower      uint64           `json:"ready_power"`
+	RequiredPower   uint64           `json:"required_power"`
+	TotalPower      uint64           `json:"total_power"`
+	ScheduledHeight uint64           `json:"scheduled_height"`
+}
+
+func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (any, error) {
+	afterHeight, err := strconv.ParseUint(cmp.Or(request.FormValue("after"), "0"), 10, 64)
+	if err != nil {
+		return nil, newInputError("after is %.40q, expected a height", request.FormValue("after"))
+	}
+	system, readiness := sample.System, sample.Readiness
+	response := overview{
+		Genesis: system.Genesis, Parameters: system.Parameters, ProtocolVersion: system.Version,
+		Height: sample.Header.Height, NetworkHeight: sample.NetworkHeight,
+		Node: nodeSummary{
+			Release: sample.Release, Mode: sample.Mode, Reason: sample.Reason, IsReady: sample.IsReady(), HasLiveness: sample.HasLiveness,
+			Round: sample.Round, PeerCount: sample.ConnectedPeerCount, PendingCount: sample.PendingCount, ClockSkewMs: sample.ClockSkew.Milliseconds(),
+		},
+		Upgrade: upgradeSummary{
+			Version: readiness.Version, ReadyPower: readiness.Power, RequiredPower: readiness.RequiredPower,
+			TotalPower: readiness.TotalPower, ScheduledHeight: system.Schedule.Height,
+		},
+		Validators: sample.Validators, Divergence: sample.Divergence, EvidenceCount: sample.EvidenceCount,
+	}
+	if sample.Progress != nil {
+		response.Node.Progress = sample.Progress.String()
+	}
+	// An operator needs the status most when the block log is damaged.
+	if s.Ledger != nil {
+		if response.Blocks, err = s.blocks.listBlocks(s.Ledger, sample, afterHeight); err != nil {
+			response.BlocksError = err.Error()
+		}
+	}
+	return response, nil
+}
+
+func (s *server) getEvidence(request *http.Request, sample *monitoring.Sample) (any, error) {
+	return s.runExclusively(request.Context(), func() (any, error) { return nodeinfo.LoadEvidence(s.EvidencePath, sample.System.Genesis) })
+}

@@ -1,0 +1,191 @@
+package dashboard
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/node/monitoring"
+	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
+)
+
+// A search result lists no more than these, and says so.
+const (
+	maxListedTransactions = 25
+	maxListedAssets       = 256
+)
+
+// searchResult has exactly one field set.
+type searchResult struct {
+	Block       *blockDetail       `json:"block,omitempty"`
+	Transaction *transactionDetail `json:"transaction,omitempty"`
+	Account     *accountDetail     `json:"account,omitempty"`
+}
+
+type blockDetail struct {
+	blockSummary
+	StateRoot    protocol.Hash        `json:"state_root"`
+	Transactions []*transactionDetail `json:"transactions"`
+}
+
+type transactionDetail struct {
+	ID protocol.TransactionID `json:"id"`
+	// Status is a result code, a refusal code, "pending" or "not_found".
+	Status  string `json:"status"`
+	Message string `json:"message,omitempty"`
+	// The remaining fields are set for a committed transaction.
+	Height    uint64      `json:"height,omitzero"`
+	Index     int         `json:"index"`
+	TimeMs    uint64      `json:"time_ms,omitzero"`
+	Kind      string      `json:"kind,omitempty"`
+	Reference string      `json:"reference,omitempty"`
+	Legs      []legDetail `json:"legs,omitempty"`
+}
+
+// assetAmount holds decimal text, because a JavaScript number has only 53 bits.
+type assetAmount struct {
+	Asset  string `json:"asset"`
+	Amount string `json:"amount"`
+}
+
+type legDetail struct {
+	From *protocol.Address `json:"from"`
+	To   *protocol.Address `json:"to"`
+	assetAmount
+}
+
+type accountDetail struct {
+	Address    protocol.Address `json:"address"`
+	Balances   []balanceDetail  `json:"balances"`
+	AssetCount int              `json:"asset_count"`
+}
+
+type balanceDetail struct {
+	assetAmount
+	Height uint64 `json:"height"`
+}
+
+// runExclusively keeps the expensive requests of all viewers on one core.
+func (s *server) runExclusively(ctx context.Context, work func() (any, error)) (any, error) {
+	select {
+	case s.workSlot <- struct{}{}:
+		defer func() { <-s.workSlot }()
+		return work()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (s *server) searchLedger(request *http.Request, sample *monitoring.Sample) (any, error) {
+	if s.Ledger == nil {
+		return nil, errors.New("the node is loading a snapshot")
+	}
+	query := strings.ToLower(strings.TrimSpace(request.FormValue("query")))
+	return s.runExclusively(request.Context(), func() (any, error) { return s.runQuery(request.Context(), query, sample) })
+}
+
+func (s *server) runQuery(ctx context.Context, query string, sample *monitoring.Sample) (result searchResult, err error) {
+	var id protocol.TransactionID
+	// The page prints heights with commas.
+	switch height, heightErr := strconv.ParseUint(strings.ReplaceAll(query, ",", ""), 10, 64); {
+	case id.UnmarshalText([]byte(query)) == nil:
+		result.Transaction, err = s.findTransaction(id, sample.System)
+	case heightErr == nil:
+		result.Block, err = s.findBlock(height, sample.System)
+	case strings.HasPrefix(query, "nrv"):
+		result.Account, err = s.findAccount(ctx, query, sample.System.Assets)
+	default:
+		err = newInputError("%.100q is not a height, an address or a transaction ID of %d hexadecimal digits", query, 2*len(id))
+	}
+	return result, err
+}
+
+func (s *server) findBlock(height uint64, system *rules.System) (*blockDetail, error) {
+	if height == 0 {
+		return nil, newInputError("height 0 is the genesis, %s, and has no block", system.Genesis)
+	}
+	record, err := s.Ledger.ReadRecord(height)
+	if errors.Is(err, blocklog.ErrNotCommitted) {
+		return nil, newInputError("this node has not committed height %d", height)
+	} else if err != nil {
+		return nil, err
+	}
+	block := &blockDetail{blockSummary: summarizeBlock(record.CertifiedHeader, system.Validators), StateRoot: record.Header.StateRoot}
+	for index := range min(len(record.Transactions), maxListedTransactions) {
+		transaction, err := describeTransaction(record, index, system)
+		if err != nil {
+			return nil, err
+		}
+		block.Transactions = append(block.Transactions, transaction)
+	}
+	return block, nil
+}
+
+func (s *server) findTransaction(id protocol.TransactionID, system *rules.System) (*transactionDetail, error) {
+	state := s.Ledger.FindTransaction(id)
+	switch {
+	case state.Refusal != nil:
+		return &transactionDetail{ID: id, Status: string(state.Refusal.Code), Message: state.Refusal.Message}, nil
+	case state.IsPending:
+		return &transactionDetail{ID: id, Status: "pending", Message: "this node has admitted the transaction, and no block holds it yet"}, nil
+	case state.Receipt == nil:
+		return &transactionDetail{ID: id, Status: "not_found", Message: "no block holds the transaction; it may be pending at another node until it expires"}, nil
+	}
+	record, err := s.Ledger.ReadRecord(state.Receipt.Block.Header.Height)
+	if err != nil {
+		return nil, err
+	}
+	return describeTransaction(record, int(state.Receipt.Index), system)
+}
+
+func describeTransaction(record *blocklog.Record, index int, system *rules.System) (*transactionDetail, error) {
+	decoded, err := payment.Decode(record.Transactions[index].Body())
+	if err != nil {
+		return nil, err
+	}
+	result := record.Results[index]
+	transaction := &transactionDetail{
+		ID: result.ID, Status: result.Code.String(), Height: record.Header.Height, Index: index, TimeMs: record.Header.TimeMs,
+		Kind: decoded.Kind, Reference: decoded.Reference,
+	}
+	for _, leg := range decoded.Legs {
+		// A failed transaction can name an asset that does not exist.
+		asset := protocol.Asset{Code: "base units of asset " + strconv.Itoa(int(leg.Asset))}
+		if system.HasAsset(leg.Asset) {
+			asset = system.Assets[leg.Asset]
+		}
+		transaction.Legs = append(transaction.Legs, legDetail{From: leg.From, To: leg.To, assetAmount: formatAmount(leg.Amount, asset)})
+	}
+	return transaction, nil
+}
+
+func (s *server) findAccount(ctx context.Context, text string, assets []protocol.Asset) (*accountDetail, error) {
+	address, err := protocol.ParseAddress(text)
+	if err != nil {
+		return nil, newInputError("%v", err)
+	}
+	account := &accountDetail{Address: address, AssetCount: len(assets)}
+	for assetID, asset := range assets[:min(len(assets), maxListedAssets)] {
+		key := protocol.ComputeBalanceKey(address, protocol.AssetID(assetID))
+		proof, block, err := s.Ledger.ProveKey(ctx, key, 0)
+		if err != nil {
+			return nil, err
+		}
+		value, proofErr := proof.Verify(block.Header.StateRoot, key)
+		amount, decodeErr := protocol.DecodeBalance(value)
+		if err := errors.Join(proofErr, decodeErr); err != nil {
+			return nil, err
+		}
+		account.Balances = append(account.Balances, balanceDetail{formatAmount(amount, asset), block.Header.Height})
+	}
+	return account, nil
+}
+
+func formatAmount(amount protocol.Amount, asset protocol.Asset) assetAmount {
+	return assetAmount{Asset: asset.Code, Amount: amount.FormatDecimal(asset.Scale)}
+}

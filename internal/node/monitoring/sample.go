@@ -1,0 +1,82 @@
+package monitoring
+
+import (
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/protocol"
+)
+
+// Liveness is this node's judgment of a validator.
+type Liveness string
+
+// The values of Liveness.
+const (
+	LivenessVoting Liveness = "voting"
+	// LivenessConnected means connected, but draining or not seen voting recently.
+	LivenessConnected Liveness = "connected"
+	LivenessOffline   Liveness = "offline"
+	// LivenessUnknown is reported by a node that takes no part in voting.
+	LivenessUnknown Liveness = "unknown"
+)
+
+// Validator joins a member of the validator set with this node's view of it.
+type Validator struct {
+	protocol.Validator
+	Index    int               `json:"index"`
+	IsSelf   bool              `json:"is_self"`
+	Liveness Liveness          `json:"liveness"`
+	Signal   rules.SignalState `json:"signal"`
+	// Release is what the validator last claimed to run, or 0 if unknown.
+	Release int `json:"release"`
+}
+
+// Sample is a node's status with the values that derive from it.
+type Sample struct {
+	nodeinfo.Status
+	System     *rules.System
+	Readiness  rules.Readiness
+	Validators []Validator
+	// HasLiveness is false if the node receives or processes no votes, so that LivePower means nothing.
+	HasLiveness        bool
+	LivePower          uint64
+	ConnectedPeerCount int
+}
+
+func newSample(status nodeinfo.Status, system *rules.System) *Sample {
+	s := &Sample{Status: status, System: system, Readiness: system.SummarizeReadiness()}
+	s.HasLiveness = status.Mode == nodeinfo.ModeVoting || status.Mode == nodeinfo.ModeFenced
+	peers := map[protocol.PublicKey]nodeinfo.Peer{}
+	for _, peer := range status.Peers {
+		if peers[peer.PublicKey] = peer; peer.IsConnected {
+			s.ConnectedPeerCount++
+		}
+	}
+	peers[status.PublicKey] = nodeinfo.Peer{IsConnected: true, IsLive: status.Mode == nodeinfo.ModeVoting, Release: status.Release}
+	for index, member := range system.Validators.Validators() {
+		peer := peers[member.PublicKey]
+		validator := Validator{
+			Validator: member, Index: index, IsSelf: member.PublicKey == status.PublicKey,
+			Liveness: s.classifyLiveness(peer), Signal: system.ClassifySignal(member.PublicKey, s.Readiness.VersionDigest), Release: peer.Release,
+		}
+		if s.Validators = append(s.Validators, validator); validator.Liveness == LivenessVoting {
+			s.LivePower += member.Power
+		}
+	}
+	return s
+}
+
+func (s *Sample) classifyLiveness(peer nodeinfo.Peer) Liveness {
+	switch {
+	case !peer.IsConnected && s.ValidatorIndex >= 0: // A follower connects to only a few validators.
+		return LivenessOffline
+	case !s.HasLiveness:
+		return LivenessUnknown
+	case peer.IsLive:
+		return LivenessVoting
+	default:
+		return LivenessConnected
+	}
+}
+
+// IsReady reports whether the node admits transactions and serves current state.
+func (s *Sample) IsReady() bool { return s.IsCurrent && s.Mode != nodeinfo.ModeDraining }

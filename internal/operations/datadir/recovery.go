@@ -1,0 +1,104 @@
+// Package datadir operates on a node's data directory as a whole: it prepares
+// a repair, overrides a fence, and verifies, backs up and restores the state and
+// the block log.
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/platform/vfs"
+)
+
+// SnapshotRequest is the content of snapshot.json. While that file exists, a
+// node loads a snapshot instead of opening its state.
+type SnapshotRequest struct {
+	Reason string `json:"reason"`
+	// Height is that of the state being downloaded, once it is selected.
+	Height *uint64 `json:"height,omitempty"`
+}
+
+// Save durably writes the request.
+func (r SnapshotRequest) Save(home string) error {
+	data, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomically(vfs.OS, config.SnapshotRequestPath(home), data)
+}
+
+// LoadSnapshotRequest returns nil if there is no request.
+func LoadSnapshotRequest(home string) (*SnapshotRequest, error) {
+	data, err := os.ReadFile(config.SnapshotRequestPath(home))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var request SnapshotRequest
+	if err := json.Unmarshal(data, &request); err != nil {
+		// The content only speeds up a resumption.
+		request = SnapshotRequest{Reason: "an earlier snapshot is incomplete"}
+	}
+	return &request, nil
+}
+
+// RemoveSnapshotRequest durably deletes the request.
+func RemoveSnapshotRequest(home string) error {
+	if err := os.RemoveAll(config.SnapshotRequestPath(home)); err != nil {
+		return err
+	}
+	return vfs.OS.SyncDirectory(config.DataDirectory(home))
+}
+
+// RequestSnapshot makes the next start load a snapshot. It then renames each of
+// obsoletePaths that exists; nothing is deleted. The node must be stopped.
+func RequestSnapshot(home, reason string, obsoletePaths ...string) error {
+	lock, err := lockHome(home)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if !pathExists(config.SnapshotRequestPath(home)) {
+		if err := (SnapshotRequest{Reason: reason}).Save(home); err != nil {
+			return err
+		}
+	}
+	return renameWithTimestamp(obsoletePaths...)
+}
+
+// RequestRepair is RequestSnapshot that also ends the stop after a divergence.
+func RequestRepair(home string) error {
+	return RequestSnapshot(home, "the operator requested a repair", config.DivergencePath(home))
+}
+
+// renameWithTimestamp durably appends the current time to the name of each path that exists.
+func renameWithTimestamp(paths ...string) error {
+	suffix := time.Now().UTC().Format(".20060102T150405.000000Z")
+	for _, path := range paths {
+		if !pathExists(path) {
+			continue
+		}
+		if err := renameDurably(path, path+suffix); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func renameDurably(oldPath, newPath string) error {
+	if err := os.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return vfs.OS.SyncDirectory(filepath.Dir(newPath))
+}
+
+func pathExists(path string) bool {
+	_, err := os.Lstat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}

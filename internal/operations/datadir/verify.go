@@ -1,0 +1,135 @@
+package datadir
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/platform/parallel"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/internal/synchronization/snapshot"
+	"nerova.example/ledger/protocol"
+)
+
+const minHeightsPerWorker = 64
+
+// Summary describes a verified data directory.
+type Summary struct {
+	Height    uint64        `json:"height"`
+	BlockHash protocol.Hash `json:"block_hash"`
+	// ValidatorsHash names the set of Height. The two make a checkpoint for another node.
+	ValidatorsHash protocol.Hash `json:"validators_hash"`
+	// EarliestHeight is the height from which every block is held with its transactions.
+	EarliestHeight uint64 `json:"earliest_height"`
+	// RecordCount includes the heights for which only the results are held.
+	RecordCount uint64 `json:"record_count"`
+	// StateHeight may be below Height; the node replays the difference at start.
+	StateHeight uint64 `json:"state_height"`
+	EntryCount  int64  `json:"entry_count"`
+}
+
+// Verify reads all blocks and state pages of a stopped node or of a backup, and
+// checks them against the certificates from genesis on. It executes no
+// transaction and writes nothing.
+func Verify(ctx context.Context, home string) (Summary, error) {
+	return new(logVerifier).verifyHome(ctx, home)
+}
+
+func (v *logVerifier) verifyHome(ctx context.Context, home string) (Summary, error) {
+	document, err := genesis.Load(config.GenesisPath(home))
+	if err != nil {
+		return Summary{}, err
+	}
+	stored, err := state.Verify(vfs.OS, config.StateDirectory(home))
+	if err != nil {
+		return Summary{}, explainLock(err)
+	}
+	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(home), blocklog.Options{ReadOnly: true})
+	if err != nil {
+		return Summary{}, err
+	}
+	defer log.Close()
+	v.log, v.genesis = log, document.Checkpoint()
+	if err := errors.Join(v.verifyLog(ctx), v.verifyStateRoot(stored)); err != nil {
+		return Summary{}, err
+	}
+	last, err := v.readHeader(log.Height())
+	return Summary{
+		Height: last.Height, BlockHash: last.ComputeHash(), ValidatorsHash: last.ValidatorsHash, EarliestHeight: log.EarliestHeight(),
+		RecordCount: v.recordCount.Load(), StateHeight: stored.Height, EntryCount: stored.EntryCount,
+	}, err
+}
+
+type logVerifier struct {
+	log         *blocklog.Log
+	genesis     protocol.Checkpoint
+	history     snapshot.History
+	recordCount atomic.Uint64
+}
+
+func (v *logVerifier) readHeader(height uint64) (protocol.Header, error) {
+	if height == 0 {
+		return v.genesis.Header, nil
+	}
+	certified, err := v.log.ReadHeader(height)
+	return certified.Header, err
+}
+
+func (v *logVerifier) verifyStateRoot(stored state.Summary) error {
+	switch header, err := v.readHeader(stored.Height); {
+	case err != nil:
+		return fmt.Errorf("read the header of the state at height %d: %w", stored.Height, err)
+	case header.StateRoot != stored.Root:
+		return fmt.Errorf("%w: root at height %d is %s, expected %s", state.ErrCorrupt, stored.Height, stored.Root, header.StateRoot)
+	case stored.Height+1 < v.log.EarliestHeight():
+		return fmt.Errorf("the state is at height %d, but the blocks start at height %d", stored.Height, v.log.EarliestHeight())
+	}
+	return nil
+}
+
+func (v *logVerifier) verifyLog(ctx context.Context) error {
+	transitions, err := v.log.ReadTransitions(0, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	if v.history, err = snapshot.NewHistory(v.genesis).AppendTransitions(transitions); err != nil {
+		return fmt.Errorf("verify the transitions from genesis: %w", err)
+	}
+	if err := parallel.ForEachRange(int(v.log.Height()), minHeightsPerWorker, func(start, end int) error {
+		for height := uint64(start) + 1; height <= uint64(end) && ctx.Err() == nil; height++ {
+			if err := v.verifyHeight(height); err != nil && !errors.Is(err, blocklog.ErrPruned) {
+				return fmt.Errorf("verify height %d: %w", height, err)
+			}
+		}
+		return ctx.Err()
+	}); err != nil {
+		return err
+	}
+	return v.log.VerifyChecksums()
+}
+
+func (v *logVerifier) verifyHeight(height uint64) error {
+	record, err := v.log.ReadRecord(height)
+	hasTransactions := !errors.Is(err, blocklog.ErrPruned)
+	if !hasTransactions {
+		record, err = v.log.ReadRecordWithoutTransactions(height)
+	}
+	if err != nil {
+		return err
+	}
+	if err := v.history.VerifyRecord(record, hasTransactions); err != nil {
+		return err
+	}
+	v.recordCount.Add(1)
+	parent, err := v.readHeader(height - 1)
+	if err == nil && parent.ComputeHash() != record.Header.ParentHash {
+		return fmt.Errorf("parent is %s, expected %s", record.Header.ParentHash, parent.ComputeHash())
+	}
+	return err
+}

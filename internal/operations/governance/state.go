@@ -1,0 +1,127 @@
+// Package governance turns an operator's words into proposal actions, and
+// explains what a proposal would change.
+package governance
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/ledger/rules"
+	v1 "nerova.example/ledger/internal/ledger/rules/v1"
+	"nerova.example/ledger/protocol"
+)
+
+// minKeyPrefixLength keeps a short operator name from matching a key by chance.
+const minKeyPrefixLength = 16
+
+// State is what proposals can change.
+type State struct {
+	Validators *protocol.ValidatorSet `json:"validators"`
+	Parameters protocol.Parameters    `json:"parameters"`
+	Assets     []protocol.Asset       `json:"assets"`
+}
+
+// FetchState returns the proven state.
+func FetchState(ctx context.Context, ledger *client.Client) (state State, err error) {
+	if state.Validators, err = ledger.GetValidators(ctx); err != nil {
+		return State{}, err
+	}
+	if state.Parameters, err = ledger.GetParameters(ctx); err != nil {
+		return State{}, err
+	}
+	state.Assets, err = ledger.GetAssets(ctx)
+	return state, err
+}
+
+// ApplyActions returns the state after actions, or an error that names the result code.
+func (s State) ApplyActions(actions []protocol.Action) (State, error) {
+	system := &rules.System{NextValidators: s.Validators, Parameters: s.Parameters, Assets: s.Assets}
+	members, assets, parameters, code := v1.PreviewActions(system, actions)
+	if code != protocol.ResultSucceeded {
+		return State{}, fmt.Errorf("%s: %s", code, ExplainResultCode(code))
+	}
+	validators, err := protocol.NewValidatorSet(members)
+	return State{Validators: validators, Parameters: parameters, Assets: assets}, err
+}
+
+// Equal reports whether both states have the same contents.
+func (s State) Equal(other State) bool {
+	return s.Validators.Hash() == other.Validators.Hash() && s.Parameters == other.Parameters && slices.Equal(s.Assets, other.Assets)
+}
+
+// ExplainResultCode lists the causes of a governance transaction's failure.
+func ExplainResultCode(code protocol.ResultCode) string {
+	return map[protocol.ResultCode]string{
+		protocol.ResultInvalidValidatorSet: fmt.Sprintf("a new key is already a validator, a changed key is not one, "+
+			"a power is outside 1 to 2^40, or the set would not have 1 to %d members", protocol.MaxValidators),
+		protocol.ResultInvalidAsset:      "an asset code exists already or is invalid, or the asset list is full",
+		protocol.ResultInvalidParameters: "a parameter is out of range",
+		protocol.ResultUnknownProposal:   "the proposal was enacted, failed, was withdrawn or expired",
+		protocol.ResultUnauthorized:      "the signing key is no longer a validator",
+		protocol.ResultTooManyProposals:  fmt.Sprintf("a validator may have %d open proposals", v1.MaxOpenProposals),
+	}[code]
+}
+
+// MatchesSelector reports whether selector is the name of operator, or a prefix
+// of at least 16 digits of hexadecimalKey.
+func MatchesSelector(selector, operator, hexadecimalKey string) bool {
+	selector = strings.ToLower(selector)
+	return selector == operator || (len(selector) >= minKeyPrefixLength && strings.HasPrefix(hexadecimalKey, selector))
+}
+
+// ResolveKey returns the key of the one validator that selector matches. A whole
+// key stands for itself, whether or not it is a validator.
+func (s State) ResolveKey(selector string) (key protocol.PublicKey, err error) {
+	if key.UnmarshalText([]byte(selector)) == nil {
+		return key, nil
+	}
+	matches := slices.DeleteFunc(s.Validators.Validators(), func(validator protocol.Validator) bool {
+		return !MatchesSelector(selector, validator.Operator, validator.PublicKey.String())
+	})
+	if len(matches) != 1 {
+		return key, fmt.Errorf("%q matches %d validators, expected one: give a public key, at least %d of its first digits, "+
+			"or the name of an operator with one validator", selector, len(matches), minKeyPrefixLength)
+	}
+	return matches[0].PublicKey, nil
+}
+
+// OperatorPower is the total of one operator's validators.
+type OperatorPower struct {
+	Name           string `json:"operator"`
+	ValidatorCount int    `json:"validator_count"`
+	Power          uint64 `json:"power"`
+}
+
+// SumOperatorPower returns the total of each operator, sorted by name.
+func SumOperatorPower(validators []protocol.Validator) []OperatorPower {
+	operators := []OperatorPower{}
+	compareOperators := func(a, b protocol.Validator) int { return cmp.Compare(a.Operator, b.Operator) }
+	for _, validator := range slices.SortedFunc(slices.Values(validators), compareOperators) {
+		if len(operators) == 0 || operators[len(operators)-1].Name != validator.Operator {
+			operators = append(operators, OperatorPower{Name: validator.Operator})
+		}
+		last := &operators[len(operators)-1]
+		last.ValidatorCount++
+		last.Power += validator.Power
+	}
+	return operators
+}
+
+// ListPowerWarnings names the operators without which validators have no quorum.
+func ListPowerWarnings(validators *protocol.ValidatorSet) []string {
+	warnings := []string{}
+	for _, operator := range SumOperatorPower(validators.Validators()) {
+		if !validators.IsQuorum(validators.TotalPower() - operator.Power) {
+			warnings = append(warnings, fmt.Sprintf("with power %d of %d, operator %s alone can halt the network",
+				operator.Power, validators.TotalPower(), operator.Name))
+		}
+	}
+	return warnings
+}
+
+// ComputeQuorumPower returns the least power that exceeds two thirds of totalPower.
+func ComputeQuorumPower(totalPower uint64) uint64 { return 2*totalPower/3 + 1 }

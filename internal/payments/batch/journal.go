@@ -1,0 +1,300 @@
+package batch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/platform/vfs/checksum"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/payment"
+)
+
+// The first byte of a record.
+const (
+	recordSigned       = 1
+	recordReceipts     = 2
+	recordExpired      = 3
+	recordClaim        = 4
+	recordClaimOutcome = 5
+)
+
+const recordSuffix = ".record"
+
+// attempt is one signed transaction.
+type attempt struct {
+	instruction
+	// index is the attempt's position in the journal, and determines its nonce.
+	// A retry keeps the index and has a later expiry.
+	index    uint32
+	expiryMs uint64
+	// signedHeight was committed before the transaction existed.
+	signedHeight uint64
+	status       Status
+	// cause explains StatusUnknown. It is not stored.
+	cause error
+	// The remaining fields are set by the receipt.
+	code        protocol.ResultCode
+	position    client.Position
+	blockTimeMs uint64
+}
+
+// journal is the durable state of a batch. Each record is a file of its own,
+// written atomically, so there is no torn tail to discard: any damage is
+// corruption and stops the batch. Memory changes only by applying a record.
+type journal struct {
+	fs          vfs.FS
+	directory   string
+	genesis     protocol.Hash
+	sender      protocol.PublicKey
+	firstNonce  uint64
+	recordCount int
+	attempts    []*attempt
+
+	// unclaimedAsset is the asset of an attempt that no complete claim follows, or nil.
+	unclaimedAsset *protocol.AssetID
+	// pendingClaim has no recorded outcome.
+	pendingClaim      *claim
+	hasCompletedClaim bool
+	ownedMarkers      []marker
+	// sequenceNumber is the number of sequence markers in ownedMarkers.
+	sequenceNumber uint64
+}
+
+func newJournal(fs vfs.FS, directory string, genesis protocol.Hash, sender protocol.PublicKey) *journal {
+	return &journal{fs: fs, directory: directory, genesis: genesis, sender: sender, firstNonce: rand.Uint64()}
+}
+
+// loadRecords requires the lock on the directory.
+func (j *journal) loadRecords() error {
+	// A killed run may have renamed a record without syncing the directory.
+	if err := j.fs.SyncDirectory(j.directory); err != nil {
+		return err
+	}
+	names, err := j.fs.List(j.directory)
+	if err != nil {
+		return err
+	}
+	j.recordCount = len(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, recordSuffix) }))
+	for index := range j.recordCount {
+		record, err := j.readRecord(index)
+		if err == nil {
+			err = j.applyRecord(record)
+		}
+		if err != nil {
+			return fmt.Errorf("read the batch state in %s: %w", j.directory, err)
+		}
+	}
+	return nil
+}
+
+func (j *journal) getRecordPath(index int) string {
+	return filepath.Join(j.directory, fmt.Sprintf("%08d%s", index, recordSuffix))
+}
+
+func (j *journal) readRecord(index int) ([]byte, error) {
+	encoded, err := vfs.ReadFile(j.fs, j.getRecordPath(index))
+	record, isValid := checksum.Strip(encoded)
+	if err == nil && !isValid {
+		err = fmt.Errorf("%s has an invalid checksum", j.getRecordPath(index))
+	}
+	return record, err
+}
+
+func (j *journal) appendRecord(record []byte) error {
+	if err := vfs.WriteFileAtomically(j.fs, j.getRecordPath(j.recordCount), checksum.Append(record)); err != nil {
+		return err
+	}
+	j.recordCount++
+	return j.applyRecord(record)
+}
+
+func (j *journal) applyRecord(record []byte) error {
+	r := codec.NewReader(record)
+	switch kind := r.Uint8(); kind {
+	case recordSigned:
+		if genesis, sender := protocol.ReadHash(r), protocol.ReadPublicKey(r); genesis != j.genesis || sender != j.sender {
+			return fmt.Errorf("it belongs to account %s on network %s", sender.Address(), genesis)
+		}
+		j.applySigned(r)
+	case recordReceipts:
+		group := client.ReadReceiptGroup(r)
+		for index := 0; index < len(group) && r.Err() == nil; index++ {
+			j.findAttempt(r, group[index].Body.Nonce-j.firstNonce).applyReceipt(group[index].Receipt)
+		}
+	case recordExpired:
+		for range r.Count(MaxRowCount, 4) {
+			a := j.findAttempt(r, uint64(r.Uint32()))
+			a.status, a.cause = StatusNotSent, nil
+		}
+	case recordClaim:
+		j.pendingClaim = readClaim(r)
+	case recordClaimOutcome:
+		j.applyClaimOutcome(r)
+	default:
+		r.Failf("unknown record kind %d", kind)
+	}
+	return r.Finish()
+}
+
+func (j *journal) applySigned(r *codec.Reader) {
+	j.firstNonce = r.Uint64()
+	expiryMs, signedHeight := r.Uint64(), r.Uint64()
+	for range r.Count(MaxRowCount, protocol.HashSize) {
+		index := r.Uint32()
+		if int(index) == len(j.attempts) {
+			j.attempts = append(j.attempts, &attempt{})
+		}
+		a := j.findAttempt(r, uint64(index))
+		*a = attempt{instruction: readInstruction(r), index: index, expiryMs: expiryMs, signedHeight: signedHeight, status: StatusUnknown}
+		j.unclaimedAsset = &a.transfer.Asset
+	}
+}
+
+func (j *journal) applyClaimOutcome(r *codec.Reader) {
+	owned := readMarkers(r)
+	if j.pendingClaim == nil {
+		r.Failf("record has the outcome of no claim")
+		return
+	}
+	if len(owned) == len(j.pendingClaim.created) {
+		j.unclaimedAsset, j.hasCompletedClaim = nil, true
+	}
+	if slices.ContainsFunc(owned, func(m marker) bool { return m.kind == markerSequence }) {
+		j.sequenceNumber++
+	}
+	j.pendingClaim, j.ownedMarkers = nil, append(j.ownedMarkers, owned...)
+}
+
+func (j *journal) getNextSequenceMarker() markerID {
+	return markerID{kind: markerSequence, value: j.firstNonce + j.sequenceNumber}
+}
+
+// mayOwnMarker is exact unless a claim is pending, which only a dry run leaves unsettled.
+func (j *journal) mayOwnMarker(m marker) bool {
+	return slices.Contains(j.ownedMarkers, m) || (j.pendingClaim != nil && slices.Contains(j.pendingClaim.created, m))
+}
+
+// recordClaim precedes the signing of the claim's deposits.
+func (j *journal) recordClaim(begun claim) error {
+	return j.appendRecord(append([]byte{recordClaim}, codec.Encode(begun)...))
+}
+
+// recordClaimOutcome completes the pending claim if owned holds all its markers.
+func (j *journal) recordClaimOutcome(owned []marker) error {
+	w := codec.Writer{recordClaimOutcome}
+	codec.WriteList(&w, owned)
+	return j.appendRecord(w)
+}
+
+func (j *journal) findAttempt(r *codec.Reader, index uint64) *attempt {
+	if index >= uint64(len(j.attempts)) {
+		r.Failf("record names transaction %d of %d", index, len(j.attempts))
+		return &attempt{}
+	}
+	return j.attempts[index]
+}
+
+func (a *attempt) applyReceipt(receipt *protocol.Receipt) {
+	a.status, a.cause, a.code = StatusFailed, nil, receipt.Result.Code
+	if a.code == protocol.ResultSucceeded {
+		a.status = StatusPaid
+	}
+	a.position, a.blockTimeMs = client.Position{Height: receipt.Block.Header.Height, Index: receipt.Index}, receipt.Block.Header.TimeMs
+}
+
+// recordAttempts durably gives each row a new transaction, before it is signed.
+func (j *journal) recordAttempts(rows []*Row, expiryMs, signedHeight uint64) ([]*attempt, error) {
+	indexes, nextIndex := make([]uint32, len(rows)), uint32(len(j.attempts))
+	for position, row := range rows {
+		if row.attempt != nil {
+			indexes[position], expiryMs = row.attempt.index, max(expiryMs, row.attempt.expiryMs+1)
+		} else {
+			indexes[position] = nextIndex
+			nextIndex++
+		}
+	}
+	w := codec.Writer{recordSigned}
+	j.genesis.EncodeTo(&w)
+	j.sender.EncodeTo(&w)
+	w.Uint64(j.firstNonce)
+	w.Uint64(expiryMs)
+	w.Uint64(signedHeight)
+	w.Uint32(uint32(len(rows)))
+	for position, row := range rows {
+		w.Uint32(indexes[position])
+		row.EncodeTo(&w)
+	}
+	if err := j.appendRecord(w); err != nil {
+		return nil, err
+	}
+	attempts := make([]*attempt, len(rows))
+	for position, row := range rows {
+		row.attempt = j.attempts[indexes[position]]
+		attempts[position] = row.attempt
+	}
+	return attempts, nil
+}
+
+// recordReceipts writes one record per block. It reorders entries.
+func (j *journal) recordReceipts(entries []client.CommittedTransaction) error {
+	slices.SortFunc(entries, func(a, b client.CommittedTransaction) int {
+		return cmp.Or(cmp.Compare(a.Receipt.Block.Header.Height, b.Receipt.Block.Header.Height), cmp.Compare(a.Receipt.Index, b.Receipt.Index))
+	})
+	for len(entries) > 0 {
+		count := 1
+		for count < len(entries) && entries[count].Receipt.Block.Header.Height == entries[0].Receipt.Block.Header.Height {
+			count++
+		}
+		w := codec.Writer{recordReceipts}
+		client.ReceiptGroup(entries[:count]).EncodeTo(&w)
+		if err := j.appendRecord(w); err != nil {
+			return err
+		}
+		entries = entries[count:]
+	}
+	return nil
+}
+
+// recordExpiry records that the attempts are proven never to have executed.
+func (j *journal) recordExpiry(attempts []*attempt) error {
+	w := codec.Writer{recordExpired}
+	w.Uint32(uint32(len(attempts)))
+	for _, a := range attempts {
+		w.Uint32(a.index)
+	}
+	return j.appendRecord(w)
+}
+
+// readReceipts yields every recorded receipt.
+func (j *journal) readReceipts() iter.Seq2[client.ReceiptGroup, error] {
+	return func(yield func(client.ReceiptGroup, error) bool) {
+		for index := range j.recordCount {
+			record, err := j.readRecord(index)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if record[0] == recordReceipts && !yield(codec.Decode(record[1:], client.ReadReceiptGroup)) {
+				return
+			}
+		}
+	}
+}
+
+// buildBody returns the same bytes in every run.
+func (j *journal) buildBody(a *attempt) (protocol.Body, error) {
+	operation, err := payment.NewTransfer(a.transfer, a.reference)
+	if err != nil {
+		return protocol.Body{}, errors.Join(errors.New("the batch was started by another release"), err)
+	}
+	return protocol.NewBody(j.genesis, a.expiryMs, j.firstNonce+uint64(a.index), operation, j.sender), nil
+}

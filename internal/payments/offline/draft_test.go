@@ -1,0 +1,77 @@
+package offline
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+var testKey = protocol.NewKeyFromSeed([protocol.SeedSize]byte{})
+
+func newTestDraft(t testing.TB) *Draft {
+	network := apitest.NewNetwork(t, 1)
+	ledger, err := client.New(client.Config{Endpoints: []string{apitest.StartServer(t, network.AddNode()).Address}, Genesis: network.Genesis})
+	require.NoError(t, err)
+	defer ledger.Close()
+	proof, err := ledger.GetChainProof(t.Context(), []protocol.AssetID{0})
+	require.NoError(t, err)
+	draft, err := NewDraft(protocol.NewBody(network.Genesis, 1, 1, protocol.Transfer{Amount: protocol.NewAmount(1)}, testKey.PublicKey()), proof)
+	require.NoError(t, err)
+	return draft
+}
+
+func reloadDraft(t *testing.T, draft *Draft) (*Draft, error) {
+	contents, err := draft.Encode()
+	require.NoError(t, err)
+	return ReadDraft(bytes.NewReader(contents))
+}
+
+func TestSignatureOfAnotherEd25519ImplementationCompletesTheDraft(t *testing.T) {
+	draft := newTestDraft(t)
+	_, err := draft.BuildTransaction()
+	require.ErrorContains(t, err, "has not signed")
+	require.ErrorContains(t, draft.Sign(protocol.GenerateKey()), "is not a signer")
+	require.Error(t, draft.AddSignature(protocol.Signature{}))
+	require.ErrorContains(t, draft.MergeSignatures(newTestDraft(t)), "expected "+draft.Body.ComputeID().String())
+
+	digest := draft.Body.ComputeID().Digest()
+	require.NoError(t, draft.AddSignature(protocol.Signature(ed25519.Sign(ed25519.NewKeyFromSeed(make([]byte, protocol.SeedSize)), digest[:]))))
+	draft, err = reloadDraft(t, draft)
+	require.NoError(t, err)
+	transaction, err := draft.BuildTransaction()
+	require.NoError(t, err)
+	require.True(t, transaction.VerifySignatures())
+}
+
+func TestModifiedBodyIsRejected(t *testing.T) {
+	draft := newTestDraft(t)
+	require.NoError(t, draft.Sign(testKey))
+	for expected, transfer := range map[string]protocol.Transfer{
+		"does not match the transaction": {Amount: protocol.NewAmount(2)},
+		"lacks asset 1":                  {Amount: protocol.NewAmount(1), Asset: 1},
+	} {
+		draft.Body.Payload = codec.Encode(transfer)
+		_, err := reloadDraft(t, draft)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func FuzzReadDraft(f *testing.F) {
+	contents, err := newTestDraft(f).Encode()
+	require.NoError(f, err)
+	f.Add(contents)
+	f.Fuzz(func(t *testing.T, contents []byte) {
+		if expected, err := ReadDraft(bytes.NewReader(contents)); err == nil {
+			actual, err := reloadDraft(t, expected)
+			require.NoError(t, err)
+			require.Equal(t, expected.Body, actual.Body)
+		}
+	})
+}

@@ -1,0 +1,145 @@
+package blocklog
+
+import (
+	"errors"
+	"fmt"
+
+	"nerova.example/ledger/internal/platform/vfs"
+)
+
+// Append durably stores the record of height Height()+1. An invalid record changes nothing. After
+// an I/O error the file's contents are uncertain, so every later Append returns the same error
+// until the log is reopened; reads and Prune continue to work.
+func (l *Log) Append(record *Record) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if l.writeErr != nil {
+		return l.writeErr
+	}
+	active := l.view.Load().active
+	if err := errors.Join(record.validate(active.getLastSummary()), record.validateBody()); err != nil {
+		return err
+	}
+	if err := l.writeRecord(active, record); err != nil {
+		l.writeErr = fmt.Errorf("append block %d: %w", record.Header.Height, err)
+	}
+	return l.writeErr
+}
+
+func (l *Log) writeRecord(active *segment, record *Record) error {
+	header := &record.Header
+	if err := l.writeTransitionOf(record); err != nil {
+		return err
+	}
+	flush := l.index.selectFlush(header.TimeMs, len(record.Results))
+	write := l.extendSegment
+	if count := len(active.summaries); count == 0 || count >= maxSegmentRecords || active.computeEndOffset() >= l.options.SegmentSize {
+		write = l.startSegment
+	}
+	updated, err := write(active, record, flush)
+	if err != nil {
+		return err
+	}
+	l.updateView(func(v *view) {
+		if v.active = updated; updated.path != active.path {
+			v.names = append(v.names, nameNextSegment(active, header.Height))
+		}
+		if header.IsTransition() {
+			v.transitionHeights = append(v.transitionHeights, header.Height)
+		}
+		l.index.removeBucketsBelow(flush.firstPendingBucket)
+		for index := range record.Results {
+			l.index.insertID(&record.Results[index].ID, Location{header.Height, uint32(index)})
+		}
+	})
+	return nil
+}
+
+func (l *Log) extendSegment(active *segment, record *Record, flush indexFlush) (*segment, error) {
+	var added summary
+	l.buffer, added = encodeRecord(l.buffer, active, record, flush)
+	// Old blocks are rarely read. Dropping them lets this write reuse their page cache instead of growing it.
+	const cachedSize = 32 << 20
+	if added.offset > cachedSize {
+		l.activeFile.Advise(0, added.offset-cachedSize, vfs.AdviseDontNeed)
+	}
+	return active.withSummary(added), vfs.WriteDurably(l.activeFile, l.buffer, added.offset)
+}
+
+func (l *Log) startSegment(active *segment, record *Record, flush indexFlush) (*segment, error) {
+	next := l.newSegment(active)
+	if err := l.writeTemporarySegment(next, func(file vfs.File) error {
+		return l.writeUnsyncedRecord(file, next, record, flush)
+	}); err != nil {
+		return nil, err
+	}
+	return next, l.activateSegment(active, next)
+}
+
+func nameNextSegment(active *segment, firstHeight uint64) segmentName {
+	return segmentName{firstHeight, active.getLastSummary().firstPendingBucket}
+}
+
+// newSegment returns the successor of active, with a temporary path until activateSegment.
+func (l *Log) newSegment(active *segment) *segment {
+	next := &segment{segmentHeader: active.segmentHeader, path: l.getSegmentPath(segmentName{}) + vfs.TemporarySuffix}
+	next.previousHeight = active.getLastSummary().height
+	next.marker = mixWords(l.options.Seed, next.previousHeight, 0)
+	return next
+}
+
+// writeUnsyncedRecord adds record to a segment that is not yet published.
+func (l *Log) writeUnsyncedRecord(file vfs.File, target *segment, record *Record, flush indexFlush) error {
+	var added summary
+	l.buffer, added = encodeRecord(l.buffer, target, record, flush)
+	target.summaries = append(target.summaries, added)
+	_, err := file.WriteAt(l.buffer, added.offset)
+	return err
+}
+
+// writeTemporarySegment writes the header after writeRecords, which may still change it. A failure
+// leaves the log unchanged.
+func (l *Log) writeTemporarySegment(next *segment, writeRecords func(vfs.File) error) error {
+	file, err := l.fs.Open(next.path, vfs.CreateOrTruncate)
+	if err != nil {
+		return err
+	}
+	if err = writeRecords(file); err == nil {
+		err = vfs.WriteDurably(file, next.encodeHeader(), 0)
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, l.fs.Remove(next.path))
+	}
+	return nil
+}
+
+// activateSegment seals active and renames the temporary file of next. The rename is the commit
+// point: after an earlier crash, Open discards the footer as a torn tail.
+func (l *Log) activateSegment(active, next *segment) error {
+	if len(active.summaries) > 0 {
+		if err := vfs.WriteDurably(l.activeFile, active.encodeFooter(), active.computeEndOffset()); err != nil {
+			return err
+		}
+	}
+	temporaryPath := next.path
+	next.path = l.getSegmentPath(nameNextSegment(active, next.summaries[0].height))
+	if err := l.fs.Rename(temporaryPath, next.path); err != nil {
+		return err
+	}
+	if err := l.fs.SyncDirectory(l.directory); err != nil {
+		return err
+	}
+	return l.openActiveFile(next.path)
+}
+
+func (l *Log) openActiveFile(path string) error {
+	file, err := l.fs.Open(path, vfs.ReadWrite)
+	if err != nil {
+		return err
+	}
+	if l.activeFile != nil {
+		err = l.activeFile.Close()
+	}
+	l.activeFile = file
+	return err
+}

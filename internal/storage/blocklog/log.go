@@ -1,0 +1,130 @@
+// Package blocklog stores committed blocks, their results and an index of transaction IDs in
+// append-only segment files. It is also the write-ahead log of the state.
+//
+// The index has no files of its own. IDs that can still be replayed are in memory, grouped by
+// expiry, and an expired group is written inside the next record, under that record's one fsync.
+// The package starts no goroutine and reads no clock. docs/disk-formats.md describes its files.
+package blocklog
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"nerova.example/ledger/internal/platform/vfs"
+)
+
+const (
+	defaultSegmentSize = 1 << 30
+	defaultRunSize     = 1 << 16
+	// maxSegmentRecords bounds the scan at Open and the footer when blocks are small.
+	maxSegmentRecords = 4096
+	// maxCachedSegments bounds the footers in memory. The one loaded first is evicted.
+	maxCachedSegments = 16
+)
+
+// Options configures a Log. The zero value is right for a node.
+type Options struct {
+	// ReadOnly takes no lock and modifies nothing, so it works beside a running node. The log
+	// holds the blocks that were complete at Open.
+	ReadOnly bool
+	// SegmentSize is the size in bytes at which a segment is sealed. Default: 1 GiB.
+	SegmentSize int64
+	// RunSize is the slot count at which an index table splits instead of growing. It bounds the
+	// pause of one rehash and the size of one index run. Default: 65,536.
+	RunSize int
+	// Seed keys the index hash and the record marker. Default: random. Only a test that needs
+	// reproducible file contents sets it: whoever knows it can choose IDs that slow the index.
+	Seed uint64
+}
+
+func (o Options) withDefaults() Options {
+	o.SegmentSize = cmp.Or(o.SegmentSize, defaultSegmentSize)
+	o.RunSize = cmp.Or(o.RunSize, defaultRunSize)
+	if o.Seed == 0 {
+		var seed [8]byte
+		_, _ = rand.Read(seed[:]) // It never returns an error.
+		o.Seed = binary.BigEndian.Uint64(seed[:])
+	}
+	return o
+}
+
+// Log holds the blocks from height 1; genesis is not stored. It is safe for concurrent use.
+type Log struct {
+	fs                vfs.FS
+	directory         string
+	options           Options
+	discardedTailSize int64
+
+	// The lock order is pruneMutex, writeMutex, indexMutex.
+	pruneMutex sync.Mutex
+	// directoryLock is nil if the log is read-only or closed.
+	directoryLock io.Closer
+
+	writeMutex sync.Mutex
+	activeFile vfs.File
+	buffer     []byte
+	// writeErr is the permanent reason for which the log accepts no more records.
+	writeErr error
+
+	// indexMutex guards index and its consistency with view. It is never held during I/O.
+	indexMutex sync.RWMutex
+	index      *pendingIndex
+	view       atomic.Pointer[view]
+
+	segmentCache     [maxCachedSegments]atomic.Pointer[segment]
+	segmentLoadCount atomic.Uint64
+}
+
+// Open opens or creates the log and locks directory until Close. It discards a torn final record.
+// Other damage is reported as ErrCorrupt: by Open if recovery reads it, otherwise by the first read.
+func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
+	l := &Log{fs: fs, directory: directory, options: options.withDefaults()}
+	l.view.Store(&view{})
+	var err error
+	if options.ReadOnly {
+		l.writeErr = ErrReadOnly
+	} else if err = fs.MkdirAll(directory); err == nil {
+		l.directoryLock, err = fs.LockDirectory(directory)
+	}
+	if err == nil {
+		l.discardedTailSize, err = l.loadDirectory()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open block log: %w", err), l.Close())
+	}
+	return l, nil
+}
+
+// Height returns the height of the last record, or 0 if the log is empty.
+func (l *Log) Height() uint64 { return l.view.Load().getHeight() }
+
+// EarliestHeight returns the height from which every block through Height is held with its
+// transactions. It is Height()+1 in an empty log and directly after InstallSnapshot.
+func (l *Log) EarliestHeight() uint64 { return l.view.Load().getEarliestHeight() }
+
+// DiscardedTailSize returns the number of bytes that Open removed after the last complete record.
+func (l *Log) DiscardedTailSize() int64 { return l.discardedTailSize }
+
+// Close waits for modifications in progress and releases the directory. It writes nothing.
+func (l *Log) Close() error {
+	l.pruneMutex.Lock()
+	defer l.pruneMutex.Unlock()
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	var err error
+	for _, resource := range [...]io.Closer{l.activeFile, l.directoryLock} {
+		if resource != nil {
+			err = errors.Join(err, resource.Close())
+		}
+	}
+	l.activeFile, l.directoryLock = nil, nil
+	l.writeErr = fmt.Errorf("block log %s: %w", l.directory, os.ErrClosed)
+	return err
+}

@@ -1,0 +1,85 @@
+package blocklog
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/platform/vfs/memfs"
+)
+
+// separateMounts treats every directory as a file system of its own.
+type separateMounts struct{ vfs.FS }
+
+func (fs separateMounts) Rename(oldPath, newPath string) error {
+	if filepath.Dir(oldPath) != filepath.Dir(newPath) {
+		return &os.LinkError{Op: "rename", Old: oldPath, New: newPath, Err: syscall.EXDEV}
+	}
+	return fs.FS.Rename(oldPath, newPath)
+}
+
+func TestPruneFreesSpaceAndKeepsReplayProtection(t *testing.T) {
+	fs, chain := memfs.New(), newTestChain(t, 40)
+	log := chain.createLog(fs, smallSegments, 40)
+	usedSize := fs.UsedSize()
+	require.NoError(t, log.Prune(math.MaxUint64, ""))
+	require.Less(t, fs.UsedSize(), usedSize/3)
+	require.Greater(t, log.EarliestHeight(), uint64(30))
+	chain.requireMatches(log)
+	fs.Crash(0)
+	require.Equal(t, log.EarliestHeight(), openLog(t, fs, smallSegments).EarliestHeight())
+}
+
+func TestCrashWhileArchivingLosesNoBlock(t *testing.T) {
+	for name, mount := range map[string]func(vfs.FS) vfs.FS{
+		"rename": func(fs vfs.FS) vfs.FS { return fs },
+		"copy":   func(fs vfs.FS) vfs.FS { return separateMounts{fs} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			initial, chain := memfs.New(), newTestChain(t, 13)
+			chain.createLog(initial, smallSegments, 13)
+			crashAtEveryOperation(t, initial, func(fs *memfs.FS) error {
+				log, err := Open(mount(fs), logDirectory, smallSegments)
+				if err != nil {
+					return err
+				}
+				return log.Prune(13, archiveDirectory)
+			}, func(fs *memfs.FS) {
+				log := openLog(t, mount(fs), smallSegments)
+				chain.requireMatches(log)
+				require.NoError(t, log.Prune(13, archiveDirectory))
+				archive, err := Open(fs, archiveDirectory, Options{ReadOnly: true})
+				require.NoError(t, err)
+				require.EqualValues(t, 1, archive.EarliestHeight())
+				require.Greater(t, archive.Height(), uint64(4))
+				require.Equal(t, log.EarliestHeight()-1, archive.Height())
+				require.NoError(t, archive.VerifyChecksums())
+			})
+		})
+	}
+}
+
+func TestFailedArchivingKeepsBlocksReadable(t *testing.T) {
+	fs, chain := memfs.New(), newTestChain(t, 13)
+	log := chain.createLog(separateMounts{fs}, smallSegments, 13)
+	require.ErrorIs(t, log.Prune(13, logDirectory+"/."), vfs.ErrLocked)
+
+	fs.SetCapacity(fs.UsedSize() + 100)
+	require.ErrorIs(t, log.Prune(13, archiveDirectory), syscall.ENOSPC)
+	fs.SetCapacity(memfs.Unlimited)
+
+	other, err := Open(fs, "/other", Options{SegmentSize: 1, Seed: 2})
+	require.NoError(t, err)
+	require.NoError(t, chain.appendThrough(other, 13))
+	require.NoError(t, other.Prune(13, archiveDirectory))
+	require.ErrorIs(t, log.Prune(13, archiveDirectory), os.ErrExist)
+
+	require.EqualValues(t, 1, log.EarliestHeight())
+	chain.requireMatches(log)
+}

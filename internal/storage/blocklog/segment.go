@@ -1,0 +1,215 @@
+package blocklog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/platform/vfs/checksum"
+	"nerova.example/ledger/protocol/codec"
+)
+
+const (
+	formatVersion     = 1
+	segmentMagic      = "NRVBLOCK"
+	segmentExtension  = ".blocks"
+	segmentHeaderSize = int64(len(segmentMagic) + 2 + 4*8 + checksum.Size)
+	footerTrailerSize = 4 + checksum.Size
+)
+
+// segmentName holds both search keys of a segment, so a directory listing is enough to find the
+// file of any height or expiry bucket.
+type segmentName struct {
+	firstHeight uint64
+	// firstPendingBucket is that of the record before this segment.
+	firstPendingBucket uint64
+}
+
+func (n segmentName) String() string {
+	return fmt.Sprintf("%020d-%d%s", n.firstHeight, n.firstPendingBucket, segmentExtension)
+}
+
+func parseSegmentName(fileName string) (name segmentName, isValid bool) {
+	height, bucket, _ := strings.Cut(strings.TrimSuffix(fileName, segmentExtension), "-")
+	// The comparison below detects a parsing failure.
+	name.firstHeight, _ = strconv.ParseUint(height, 10, 64)
+	name.firstPendingBucket, _ = strconv.ParseUint(bucket, 10, 64)
+	return name, name.String() == fileName
+}
+
+type segmentHeader struct {
+	// marker starts every record of the segment. It is secret, so the bytes of a transaction
+	// cannot be mistaken for a record during recovery.
+	marker uint64
+	// previousHeight is the last height of the previous segment. It reveals a missing file.
+	previousHeight uint64
+	// firstContiguousHeight is the first height after the most recent gap.
+	firstContiguousHeight uint64
+	// firstBodyHeight is the first height after the most recent snapshot.
+	firstBodyHeight uint64
+}
+
+func (h segmentHeader) encodeHeader() []byte {
+	w := codec.Writer(segmentMagic)
+	w.Uint16(formatVersion)
+	for _, field := range [...]uint64{h.marker, h.previousHeight, h.firstContiguousHeight, h.firstBodyHeight} {
+		w.Uint64(field)
+	}
+	return checksum.Append(w)
+}
+
+func readFormatVersion(r *codec.Reader) {
+	if version := r.Uint16(); version != formatVersion {
+		r.Failf("format version is %d, this release supports %d", version, formatVersion)
+	}
+}
+
+// segment is the immutable metadata of one file. Every stored segment has at least one record.
+type segment struct {
+	segmentHeader
+	path      string
+	summaries []summary
+}
+
+// getLastSummary returns the zero summary if the segment has no record.
+func (s *segment) getLastSummary() summary {
+	if len(s.summaries) == 0 {
+		return summary{}
+	}
+	return s.summaries[len(s.summaries)-1]
+}
+
+func (s *segment) computeEndOffset() int64 {
+	if len(s.summaries) == 0 {
+		return segmentHeaderSize
+	}
+	return s.summaries[len(s.summaries)-1].computeEndOffset()
+}
+
+// withSummary shares the receiver's array, whose readers never look beyond their own length.
+func (s *segment) withSummary(added summary) *segment {
+	return &segment{s.segmentHeader, s.path, append(s.summaries, added)}
+}
+
+func (s *segment) encodeFooter() []byte {
+	w := make(codec.Writer, 0, len(s.summaries)*summarySize+footerTrailerSize)
+	for index := range s.summaries {
+		s.summaries[index].EncodeTo(&w)
+	}
+	w.Uint32(uint32(len(s.summaries)))
+	return checksum.Append(w)
+}
+
+// segmentFile is a segment file that is open for reading.
+type segmentFile struct {
+	vfs.File
+	path string
+}
+
+// readSegmentFile opens path for one call of read. Opening costs microseconds, and in exchange no
+// descriptor outlives a read: none needs reference counting, and pruning frees space at once.
+func readSegmentFile[T any](fs vfs.FS, path string, read func(segmentFile) (T, error)) (value T, err error) {
+	file, err := fs.Open(path, vfs.ReadOnly)
+	if err != nil {
+		return value, err
+	}
+	value, err = read(segmentFile{file, path})
+	return value, errors.Join(err, file.Close())
+}
+
+func (f segmentFile) readRange(offset, size int64) ([]byte, error) {
+	data, err := vfs.ReadRange(f, offset, size)
+	if errors.Is(err, io.EOF) {
+		return nil, newCorruptionError(f.path, "file ends before offset %d", offset+size)
+	}
+	return data, err
+}
+
+// readSections returns the verified bytes of the sections first through last.
+func (f segmentFile) readSections(record *summary, first, last section) ([]byte, error) {
+	offset := record.computeSectionOffset(first)
+	data, err := f.readRange(offset, record.computeSectionOffset(last+1)-offset)
+	if err != nil {
+		return nil, err
+	}
+	r := codec.NewReader(data)
+	for index := first; index <= last; index++ {
+		if extent := record.sections[index]; checksum.Compute(r.Fixed(int(extent.size))) != extent.checksum {
+			return nil, newCorruptionError(f.path, "checksum mismatch in the %s of block %d", sectionNames[index], record.height)
+		}
+	}
+	return data, nil
+}
+
+// readHeader returns a segment without summaries.
+func (f segmentFile) readHeader() (*segment, error) {
+	encoded, err := f.readRange(0, segmentHeaderSize)
+	if err != nil {
+		return nil, err
+	}
+	fields, isValid := checksum.Strip(encoded)
+	r := codec.NewReader(fields)
+	if !isValid || string(r.Fixed(len(segmentMagic))) != segmentMagic {
+		return nil, newCorruptionError(f.path, "invalid segment header")
+	}
+	if readFormatVersion(r); r.Err() != nil {
+		return nil, fmt.Errorf("%s: %w", f.path, r.Err())
+	}
+	return &segment{segmentHeader: segmentHeader{r.Uint64(), r.Uint64(), r.Uint64(), r.Uint64()}, path: f.path}, nil
+}
+
+// readSealedSegment loads the summaries from the footer.
+func (f segmentFile) readSealedSegment(firstHeight uint64) (*segment, error) {
+	sealed, err := f.readHeader()
+	if err != nil {
+		return nil, err
+	}
+	footer, footerOffset, err := f.readFooter()
+	if err != nil {
+		return nil, err
+	}
+	sealed.summaries = make([]summary, 0, len(footer)/summarySize)
+	for r := codec.NewReader(footer); r.Len() >= summarySize; {
+		if err := sealed.addSummary(readSummary(r, sealed.computeEndOffset()), firstHeight); err != nil {
+			return nil, err
+		}
+	}
+	if len(sealed.summaries) == 0 || sealed.computeEndOffset() != footerOffset {
+		return nil, newCorruptionError(f.path, "footer at offset %d does not describe the preceding records", footerOffset)
+	}
+	return sealed, nil
+}
+
+func (f segmentFile) readFooter() (footer []byte, offset int64, err error) {
+	fileSize, err := f.Size()
+	if err != nil {
+		return nil, 0, err
+	}
+	trailer, err := f.readRange(fileSize-footerTrailerSize, footerTrailerSize)
+	if err != nil {
+		return nil, 0, err
+	}
+	size := min(int64(binary.BigEndian.Uint32(trailer))*int64(summarySize)+footerTrailerSize, fileSize, maxRecordSize)
+	encoded, err := f.readRange(fileSize-size, size)
+	if err != nil {
+		return nil, 0, err
+	}
+	footer, isValid := checksum.Strip(encoded)
+	if !isValid {
+		return nil, 0, newCorruptionError(f.path, "checksum mismatch in the footer")
+	}
+	return footer, fileSize - size, nil
+}
+
+// addSummary extends a segment that is being loaded.
+func (s *segment) addSummary(added summary, firstHeight uint64) error {
+	if expected := firstHeight + uint64(len(s.summaries)); added.height != expected {
+		return newCorruptionError(s.path, "record at offset %d has height %d, expected %d", added.offset, added.height, expected)
+	}
+	s.summaries = append(s.summaries, added)
+	return nil
+}

@@ -1,0 +1,132 @@
+// Package chain applies blocks to the state store and the block log. Proposal,
+// validation, catch-up and crash replay all execute through it.
+package chain
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/protocol"
+)
+
+// Head is the last committed block and the system state after it. It is immutable.
+type Head struct {
+	*protocol.CertifiedHeader
+	Hash protocol.Hash
+	// System governs the next height.
+	System *rules.System
+}
+
+// Chain is the committed history of one node. Commit has one caller at a time;
+// every other method is safe for concurrent use.
+type Chain struct {
+	genesis  protocol.Checkpoint
+	registry *rules.Registry
+	store    *state.Store
+	log      *blocklog.Log
+
+	// mutex makes the head and the store's latest view change together.
+	mutex sync.RWMutex
+	head  *Head
+
+	latestResults atomic.Pointer[Results]
+}
+
+// Open resumes from the store's checkpoint and replays the later blocks of log,
+// which is the store's write-ahead log. If this release lacks the rules of such
+// a block, the head stays below the log's height and CheckSupport says why.
+func Open(genesis protocol.Checkpoint, registry *rules.Registry, store *state.Store, log *blocklog.Log) (*Chain, error) {
+	chain := &Chain{genesis: genesis, registry: registry, store: store, log: log}
+	if err := chain.loadHead(); err != nil {
+		return nil, err
+	}
+	for chain.canReplayAfter(chain.head) {
+		if err := chain.replayBlocks(); err != nil {
+			return nil, err
+		}
+	}
+	return chain, nil
+}
+
+func (c *Chain) loadHead() error {
+	view := c.store.AcquireView()
+	defer view.Release()
+	certified := c.genesis.CertifiedHeader
+	if view.Height() > 0 {
+		var err error
+		if certified, err = c.log.ReadHeader(view.Height()); err != nil {
+			return fmt.Errorf("read the header of the state checkpoint at height %d: %w", view.Height(), err)
+		}
+	}
+	if view.Root() != certified.Header.StateRoot {
+		return fmt.Errorf("%w: root at height %d is %s, expected %s", state.ErrCorrupt, view.Height(), view.Root(), certified.Header.StateRoot)
+	}
+	system, err := rules.LoadSystem(c.genesis.Header.ComputeHash(), view)
+	if err != nil {
+		return fmt.Errorf("load the system state at height %d: %w", view.Height(), err)
+	}
+	c.head = &Head{CertifiedHeader: &certified, Hash: certified.Header.ComputeHash(), System: system}
+	return nil
+}
+
+// Commit makes executed, a child of the head, durable and then the head.
+func (c *Chain) Commit(executed *Executed, certificate *protocol.VerifiedCertificate) (*Head, error) {
+	parent := c.Head()
+	if ballot := certificate.Ballot(); ballot.Type != protocol.VotePrecommit || ballot.BlockHash != executed.Hash ||
+		executed.Header.ParentHash != parent.Hash {
+		panic(fmt.Sprintf("chain: %+v does not commit block %s on parent %s", ballot, executed.Hash, parent.Hash))
+	}
+	record := &blocklog.Record{
+		CertifiedHeader: protocol.CertifiedHeader{Header: executed.Header, Certificate: certificate.Certificate()},
+		Transactions:    executed.Transactions,
+		Results:         executed.Results,
+	}
+	if executed.Header.IsTransition() {
+		record.NextValidators = executed.System.Validators
+	}
+	if err := c.log.Append(record); err != nil {
+		return nil, fmt.Errorf("append height %d to the block log: %w", executed.Header.Height, err)
+	}
+	return c.advanceHead(executed, record.CertifiedHeader)
+}
+
+func (c *Chain) advanceHead(executed *Executed, certified protocol.CertifiedHeader) (*Head, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.store.Commit(executed.update); err != nil {
+		return nil, fmt.Errorf("apply height %d to the state: %w", executed.Header.Height, err)
+	}
+	executed.update = nil
+	c.head = &Head{CertifiedHeader: &certified, Hash: executed.Hash, System: executed.System}
+	return c.head, nil
+}
+
+// Head returns the last committed block.
+func (c *Chain) Head() *Head {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.head
+}
+
+// AcquireView returns the head with the state after it. The caller releases the view.
+func (c *Chain) AcquireView() (*Head, *state.View) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.head, c.store.AcquireView()
+}
+
+// CheckSupport returns why this release cannot execute the next height, or nil.
+func (c *Chain) CheckSupport() error { return c.registry.CheckSupport(c.Head().System) }
+
+// Genesis returns the checkpoint at height 0.
+func (c *Chain) Genesis() protocol.Checkpoint { return c.genesis }
+
+// Registry returns the rules of this release.
+func (c *Chain) Registry() *rules.Registry { return c.registry }
+
+// Log returns the block log, for reading.
+func (c *Chain) Log() *blocklog.Log { return c.log }

@@ -1,0 +1,239 @@
+// Package signer is the only user of a validator's key for ballots. It makes each ballot durable
+// before it releases the signature, so no crash can lead to two signatures for one step. It also
+// keeps the bodies of the blocks voted on until their height commits.
+//
+// The package starts no goroutine and reads no clock. docs/disk-formats.md describes its files.
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+const recordFileName = "record"
+
+// The reasons for which Sign refuses a ballot.
+var (
+	ErrFenced      = errors.New("signing is fenced")
+	ErrConflict    = errors.New("ballot conflicts with a signed ballot")
+	ErrRegression  = errors.New("ballot precedes the last signed ballot")
+	ErrMissingLock = errors.New("precommit lacks the prevote certificate of its block and round")
+)
+
+// ErrCorrupt is wrapped by the result of Signer.Corruption.
+var ErrCorrupt = errors.New("signing record is corrupt")
+
+// Signer signs ballots in strictly increasing order. It is safe for concurrent use, and its
+// read-only methods never wait for the disk.
+type Signer struct {
+	key           *protocol.PrivateKey
+	genesis       protocol.Hash
+	directoryLock io.Closer
+	corruption    error
+	bodies        bodyStore
+	// record is the immutable durable record, or nil if there is none.
+	record atomic.Pointer[storedRecord]
+
+	writeMutex sync.Mutex
+	recordFile slotFile
+	isClosed   bool
+}
+
+// CreateRecord stores the record of a key that has never signed. Call it only when the key is
+// generated: for any other key an empty record is false. It never replaces an existing record.
+func CreateRecord(fs vfs.FS, directory string, key protocol.PublicKey) error {
+	if err := fs.MkdirAll(directory); err != nil {
+		return err
+	}
+	names, err := fs.List(directory)
+	if err != nil {
+		return err
+	}
+	file := slotFile{fs: fs, path: filepath.Join(directory, recordFileName)}
+	if slices.Contains(names, recordFileName) {
+		return fmt.Errorf("create signing record %s: %w", file.path, os.ErrExist)
+	}
+	return errors.Join(file.write(codec.Encode(storedRecord{publicKey: key})), file.close())
+}
+
+// Open locks directory until Close and loads its record. A missing or corrupt record is not an
+// error: HasRecord is false, and nothing is signed until SetFence or OverrideFence.
+func Open(fs vfs.FS, directory string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
+	if err := fs.MkdirAll(directory); err != nil {
+		return nil, err
+	}
+	directoryLock, err := fs.LockDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	s := &Signer{
+		key: key, genesis: genesis, directoryLock: directoryLock,
+		bodies:     bodyStore{fs: fs, directory: directory},
+		recordFile: slotFile{fs: fs, path: filepath.Join(directory, recordFileName)},
+	}
+	if err := errors.Join(s.loadRecord(), s.bodies.recoverFiles()); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func (s *Signer) loadRecord() error {
+	path := s.recordFile.path
+	contents, err := vfs.ReadFile(s.recordFile.fs, path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	value, err := decodeSlotFile(contents)
+	if err != nil {
+		s.corruption = fmt.Errorf("%s: %w", path, err)
+		return nil
+	}
+	record, err := codec.Decode(value, readStoredRecord)
+	switch {
+	case err != nil:
+		return fmt.Errorf("signing record %s: %w", path, err)
+	case record.publicKey != s.key.PublicKey():
+		return fmt.Errorf("signing record %s belongs to key %s, but the node key is %s", path, record.publicKey, s.key.PublicKey())
+	case record.genesis != s.genesis && (len(record.Ballots) > 0 || record.FenceHeight > 0):
+		return fmt.Errorf("signing record %s belongs to network %s, but the genesis hash is %s", path, record.genesis, s.genesis)
+	}
+	// A process killed between write and fsync leaves a record that is visible but not durable.
+	return s.storeRecord(record)
+}
+
+// storeRecord publishes record once it is durable. The caller holds writeMutex.
+func (s *Signer) storeRecord(record storedRecord) error {
+	if s.isClosed {
+		return fmt.Errorf("store signing record %s: %w", s.recordFile.path, os.ErrClosed)
+	}
+	record.publicKey, record.genesis = s.key.PublicKey(), s.genesis
+	if err := s.recordFile.write(codec.Encode(record)); err != nil {
+		return fmt.Errorf("store signing record: %w", err)
+	}
+	s.record.Store(&record)
+	return nil
+}
+
+func (s *Signer) getRecordOrZero() storedRecord {
+	if record := s.record.Load(); record != nil {
+		return *record
+	}
+	return storedRecord{}
+}
+
+// HasRecord reports whether a usable record exists.
+func (s *Signer) HasRecord() bool { return s.record.Load() != nil }
+
+// Corruption returns the reason for which Open discarded the record, or nil.
+func (s *Signer) Corruption() error { return s.corruption }
+
+// Record returns the durable record. The caller must not modify its ballots or lock.
+func (s *Signer) Record() Record { return s.getRecordOrZero().Record }
+
+// Sign makes ballot durable and returns its signature. Its height, round and type must exceed
+// those of the last signed ballot, or ballot must be in Record.Ballots. A new precommit requires
+// lock, its prevote certificate, which is stored in the same write; other types ignore lock.
+// After an I/O error the ballot counts as not signed, and Sign may be called again.
+func (s *Signer) Sign(ballot protocol.Ballot, lock *protocol.Certificate) (protocol.Signature, error) {
+	if err := s.recordBallot(ballot, lock); err != nil {
+		return protocol.Signature{}, err
+	}
+	return s.key.Sign(ballot.ComputeDigest(s.genesis)), nil
+}
+
+func (s *Signer) recordBallot(ballot protocol.Ballot, lock *protocol.Certificate) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	record := s.record.Load()
+	switch {
+	case record == nil || record.IsStale:
+		return fmt.Errorf("%w: signing record %s is missing, corrupt or stale", ErrFenced, s.recordFile.path)
+	case ballot.Height <= record.FenceHeight:
+		return fmt.Errorf("%w through height %d: %s", ErrFenced, record.FenceHeight, describeBallot(ballot))
+	case slices.Contains(record.Ballots, ballot):
+		return nil
+	}
+	updated, err := record.withBallot(ballot, lock)
+	if err != nil {
+		return err
+	}
+	return s.storeRecord(updated)
+}
+
+// Covers reports whether the record or the fence accounts for a signature of this key on ballot.
+// If not, the disk is outdated or a second process holds the key.
+func (s *Signer) Covers(ballot protocol.Ballot) bool {
+	record := s.Record()
+	return !record.conflictsWith(ballot) && (ballot.Height <= record.FenceHeight || record.mayHaveHeld(ballot))
+}
+
+// MarkStale durably forbids signing until SetFence or OverrideFence. The proof that the record
+// lacks a vote may not be available again after a crash.
+func (s *Signer) MarkStale() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	record := s.getRecordOrZero()
+	record.IsStale = true
+	return s.storeRecord(record)
+}
+
+// SetFence durably forbids signing at or below height. It creates a missing record, ends an
+// override and never lowers the fence.
+func (s *Signer) SetFence(height uint64) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	record := s.getRecordOrZero()
+	record.FenceHeight, record.IsOverridden, record.IsStale = max(record.FenceHeight, height), false, false
+	return s.storeRecord(record)
+}
+
+// OverrideFence durably clears the fence and creates a missing record. Recorded ballots still
+// bind; the operator accepts the risk of contradicting forgotten ones.
+func (s *Signer) OverrideFence() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	record := s.getRecordOrZero()
+	record.clearedFenceHeight = max(record.clearedFenceHeight, record.FenceHeight)
+	record.FenceHeight, record.IsOverridden, record.IsStale = 0, true, false
+	return s.storeRecord(record)
+}
+
+// SaveBlock makes block durable before it is voted on. It never delays Sign. It discards the
+// bodies of lower heights, so the parent must already be durable in the block log. Saving a block
+// again, or one below the highest saved height, does nothing.
+func (s *Signer) SaveBlock(block *protocol.Block) error {
+	if err := s.bodies.saveBlock(block); err != nil {
+		return fmt.Errorf("save block body of height %d: %w", block.Header.Height, err)
+	}
+	return nil
+}
+
+// LoadBlocks returns the saved blocks of height. It omits a torn or corrupt body, which the
+// caller must obtain from a peer.
+func (s *Signer) LoadBlocks(height uint64) ([]*protocol.Block, error) {
+	return s.bodies.loadBlocks(height)
+}
+
+// Close waits for writes in progress and releases the directory.
+func (s *Signer) Close() error {
+	s.bodies.close()
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.isClosed {
+		return nil
+	}
+	s.isClosed = true
+	return errors.Join(s.recordFile.close(), s.directoryLock.Close())
+}

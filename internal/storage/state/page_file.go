@@ -1,0 +1,181 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"syscall"
+
+	"nerova.example/ledger/internal/platform/vfs"
+)
+
+// pageFile has two caches, so that leaves never evict branches.
+type pageFile struct {
+	file             vfs.File
+	path             string
+	leaves, branches *nodeCache
+
+	readPageCount    atomic.Uint64
+	writtenPageCount atomic.Uint64
+	writeCallCount   atomic.Uint64
+}
+
+func (f *pageFile) getCache(r *reference) *nodeCache {
+	if r.isLeaf() {
+		return f.leaves
+	}
+	return f.branches
+}
+
+// pendingNode is a child whose node is being loaded.
+type pendingNode struct {
+	child child
+	depth int
+	pinnedNode
+	// unwritten is the result of child.resolve.
+	unwritten *node
+	err       error
+}
+
+// isOnHeap reports whether the node is used where Stage built it.
+func (p *pendingNode) isOnHeap() bool { return p.unwritten != nil && len(p.child.delta) == 0 }
+
+func (p *pendingNode) isMissing() bool { return p.frame == 0 && !p.isOnHeap() }
+
+// nodeReader loads verified nodes for one goroutine. They, and the deltas of their
+// children, are valid until releaseNodes.
+type nodeReader struct {
+	pages *pageFile
+	// isScanning keeps read nodes out of the caches.
+	isScanning bool
+	batches    [][]pendingNode
+
+	selected []*pinnedNode
+	missing  []*pendingNode
+	requests []vfs.Request
+}
+
+// loadNodes reads concurrently the nodes that are not in memory. It sets the error
+// of each node and returns the first.
+func (r *nodeReader) loadNodes(nodes []pendingNode) error {
+	r.batches = append(r.batches, nodes)
+	for index := range nodes {
+		pending := &nodes[index]
+		if pending.unwritten = pending.child.resolve(); pending.isOnHeap() {
+			pending.node = *pending.unwritten
+		}
+		pending.key = pending.child.getCacheKey()
+	}
+	r.applyToCaches(nodes, (*pendingNode).isMissing, (*nodeCache).pinCached)
+	r.missing = r.missing[:0]
+	for index := range nodes {
+		if nodes[index].isMissing() {
+			r.missing = append(r.missing, &nodes[index])
+		}
+	}
+	if len(r.missing) == 0 {
+		return nil
+	}
+	r.applyToCaches(nodes, func(p *pendingNode) bool { return p.isMissing() && p.child.pageCount == 1 }, (*nodeCache).pinEmpty)
+	r.readMissing()
+	return r.verifyMissing()
+}
+
+// applyToCaches calls operation once for each cache with its selected nodes.
+func (r *nodeReader) applyToCaches(nodes []pendingNode, isSelected func(*pendingNode) bool, operation func(*nodeCache, []*pinnedNode)) {
+	for _, cache := range [...]*nodeCache{r.pages.leaves, r.pages.branches} {
+		r.selected = r.selected[:0]
+		for index := range nodes {
+			if pending := &nodes[index]; r.pages.getCache(&pending.child.reference) == cache && isSelected(pending) {
+				r.selected = append(r.selected, &pending.pinnedNode)
+			}
+		}
+		if len(r.selected) > 0 {
+			operation(cache, r.selected)
+		}
+	}
+}
+
+func (r *nodeReader) readMissing() {
+	r.requests = r.requests[:0]
+	var pageCount uint64
+	for _, pending := range r.missing {
+		if pending.unwritten != nil {
+			continue
+		}
+		if pending.child.pageCount > 1 {
+			pending.contents = vfs.NewAlignedBuffer(int(pending.child.pageCount) * pageSize)
+		}
+		r.requests = append(r.requests, vfs.Request{Buffer: pending.contents, Offset: int64(pending.child.page) * pageSize})
+		pageCount += uint64(pending.child.pageCount)
+	}
+	r.pages.readPageCount.Add(pageCount)
+	vfs.ReadBatch(r.pages.file, r.requests)
+}
+
+func (r *nodeReader) verifyMissing() (firstErr error) {
+	requests := r.requests
+	for _, pending := range r.missing {
+		if pending.unwritten != nil {
+			pending.fillPage(pending.unwritten)
+			pending.err = pending.restoreLeaf(&pending.child)
+		} else {
+			pending.err, requests = r.pages.decodeRead(pending, requests[0].Err), requests[1:]
+		}
+		if pending.shouldInsert = pending.err == nil && !r.isScanning; firstErr == nil {
+			firstErr = pending.err
+		}
+	}
+	clear(r.requests)
+	return firstErr
+}
+
+func (f *pageFile) decodeRead(pending *pendingNode, err error) error {
+	if err != nil {
+		// A truncated file and an unreadable sector need the same repair as a wrong hash.
+		if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		return fmt.Errorf("read page %d of %s: %w", pending.child.page, f.path, err)
+	}
+	if err := pending.decodePages(&pending.child, pending.depth); err != nil {
+		return fmt.Errorf("%w: page %d of %s: %w", ErrCorrupt, pending.child.page, f.path, err)
+	}
+	return nil
+}
+
+// releaseNodes invalidates every loaded node, and caches those that were read.
+func (r *nodeReader) releaseNodes() {
+	for _, nodes := range r.batches {
+		r.applyToCaches(nodes, func(p *pendingNode) bool { return p.frame != 0 }, (*nodeCache).unpinNodes)
+		clear(nodes)
+	}
+	r.batches = r.batches[:0]
+}
+
+func (r *nodeReader) loadNode(c child, depth int) (*node, error) {
+	nodes := []pendingNode{{child: c, depth: depth}}
+	if err := r.loadNodes(nodes); err != nil {
+		return nil, err
+	}
+	return &nodes[0].node, nil
+}
+
+// loadOnlyChild is loadNode for a subtree of one child.
+func (r *nodeReader) loadOnlyChild(s subtree) (*node, error) {
+	return r.loadNode(s.getFirstChild(), s.depth)
+}
+
+// loadHalves returns the two children of an inner node of the trie.
+func (r *nodeReader) loadHalves(s subtree) ([2]subtree, error) {
+	if s.isSingleChild() {
+		branch, err := r.loadOnlyChild(s)
+		if err != nil {
+			return [2]subtree{}, err
+		}
+		s = newSubtree(branch, s.depth)
+	}
+	left, right := s.split()
+	return [2]subtree{left, right}, nil
+}

@@ -1,0 +1,57 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/trie"
+)
+
+// Summary describes a verified store.
+type Summary struct {
+	Height     uint64
+	Root       protocol.Hash
+	EntryCount int64
+	// EntrySize is the size in bytes of the encoded entries.
+	EntrySize int64
+	// LiveSize is the size in bytes of the pages that are reachable from the root.
+	LiveSize int64
+	// LeakedSize is the size in bytes of the pages that are neither reachable nor free.
+	LeakedSize int64
+}
+
+// Verify reads every page of a closed store and checks it against the root and the
+// manifest. The caller must compare Summary.Root with a certified header.
+func Verify(fs vfs.FS, directory string) (Summary, error) {
+	store, err := Open(fs, directory, Options{ReadOnly: true})
+	if err != nil {
+		return Summary{}, err
+	}
+	durable := store.durable.Load()
+	summary := Summary{Height: durable.height, Root: durable.root.hash}
+	unvisited := durable.livePages
+	err = store.pages.scanNodes(store.latest.root, trie.Prefix{}, func(prefix trie.Prefix, r reference, contents *node, err error) error {
+		if err != nil {
+			return fmt.Errorf("subtree %s: %w", prefix, err)
+		}
+		for page := r.page; page < r.page+uint32(r.pageCount); page++ {
+			if !unvisited.containsPage(page) {
+				return fmt.Errorf("%w: page %d of subtree %s is marked free or is used twice", ErrCorrupt, page, prefix)
+			}
+		}
+		unvisited.removePages(r.extent)
+		summary.LiveSize += int64(r.pageCount) * pageSize
+		if !r.isLeaf() {
+			return nil
+		}
+		summary.EntrySize += int64(len(contents.getEntries()))
+		for range contents.getEntries().All() {
+			summary.EntryCount++
+		}
+		return nil
+	})
+	summary.LeakedSize = unvisited.countPages() * pageSize
+	return summary, errors.Join(err, store.Close())
+}

@@ -1,0 +1,75 @@
+package catchup_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/synchronization/catchup"
+	"nerova.example/ledger/protocol"
+)
+
+var (
+	faultyPeer, correctPeer = protocol.PublicKey{1}, protocol.PublicKey{2}
+	firstBlock              = wire.Block{Block: &protocol.Block{Header: protocol.Header{Height: 1}}}
+)
+
+// newDownloader returns a downloader that has asked the faulty, nearer peer for height 1.
+func newDownloader(t *testing.T) *catchup.Downloader {
+	t.Helper()
+	downloader := catchup.NewDownloader()
+	downloader.SetPeerRange(faultyPeer, 1, math.MaxUint64, time.Millisecond)
+	downloader.SetPeerRange(correctPeer, 1, 1, 200*time.Millisecond)
+	require.Contains(t, downloader.PlanRequests(0, 1), catchup.Request{Peer: faultyPeer, Height: 1})
+	require.Empty(t, downloader.PlanRequests(0, 1))
+	return downloader
+}
+
+func TestStalledRequestMovesToAnotherPeer(t *testing.T) {
+	downloader := newDownloader(t)
+	require.False(t, downloader.AddBlock(0, correctPeer, firstBlock), "the block was not requested from this peer")
+	require.Contains(t, downloader.PlanRequests(time.Second, 1), catchup.Request{Peer: correctPeer, Height: 1})
+	require.True(t, downloader.AddBlock(time.Second, correctPeer, firstBlock))
+	require.NotNil(t, downloader.PeekBlock(1))
+	downloader.MarkCommitted(1)
+	require.Nil(t, downloader.PeekBlock(1))
+}
+
+func TestInvalidBlockIsRequestedFromAnotherPeer(t *testing.T) {
+	downloader := newDownloader(t)
+	require.True(t, downloader.AddBlock(0, faultyPeer, firstBlock))
+	require.Equal(t, faultyPeer, downloader.RejectBlock(1))
+	require.Nil(t, downloader.PeekBlock(1))
+	require.Contains(t, downloader.PlanRequests(0, 1), catchup.Request{Peer: correctPeer, Height: 1})
+}
+
+func TestDisconnectionDoesNotWaitForTimeout(t *testing.T) {
+	downloader := newDownloader(t)
+	downloader.SetPeerRange(faultyPeer, 0, 0, 0)
+	require.Equal(t, []catchup.Request{{Peer: correctPeer, Height: 1}}, downloader.PlanRequests(0, 1))
+}
+
+func TestLostRequestsExpireAboveAHeightWithoutAFreeSource(t *testing.T) {
+	downloader := catchup.NewDownloader()
+	downloader.SetPeerRange(correctPeer, 1, 100, 200*time.Millisecond)
+	// These deliveries open the window beyond MaxRequestsPerPeer.
+	const missingHeight = 2 * catchup.MaxRequestsPerPeer
+	for height := uint64(1); height < missingHeight; height++ {
+		downloader.SetPeerRange(correctPeer, 1, height, 0)
+		downloader.PlanRequests(0, height)
+		require.True(t, downloader.AddBlock(0, correctPeer, wire.Block{Block: &protocol.Block{Header: protocol.Header{Height: height}}}))
+		downloader.MarkCommitted(height)
+	}
+	downloader.SetPeerRange(correctPeer, 1, 100, 0)
+	downloader.SetPeerRange(faultyPeer, 1, missingHeight, 0)
+	requests := downloader.PlanRequests(0, missingHeight)
+	require.Equal(t, catchup.Request{Peer: faultyPeer, Height: missingHeight}, requests[0])
+	require.Len(t, requests, 1+catchup.MaxRequestsPerPeer)
+
+	requests = downloader.PlanRequests(time.Minute, missingHeight)
+	require.NotEmpty(t, requests)
+	require.EqualValues(t, missingHeight, requests[0].Height)
+}

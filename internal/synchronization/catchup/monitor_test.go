@@ -1,0 +1,49 @@
+package catchup_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/synchronization/catchup"
+)
+
+// observeReplay samples 10 s of a replay from height 0.
+func observeReplay(gap, replayRate, networkRate uint64) *catchup.Monitor {
+	var monitor catchup.Monitor
+	for second := range uint64(11) {
+		monitor.AddSample(catchup.Sample{Time: time.Duration(second) * time.Second, Height: second * replayRate, NetworkHeight: gap + second*networkRate})
+	}
+	return &monitor
+}
+
+func TestRemainingTimeIncludesGrowthOfChain(t *testing.T) {
+	require.Equal(t, "replaying_blocks, 10.9% at 11.0 blocks/s, 1m30s remaining", observeReplay(1000, 11, 1).GetProgress().String())
+}
+
+func TestSnapshotIsChosenOnlyIfNeededOrClearlyFaster(t *testing.T) {
+	complete := nodeinfo.Peer{IsConnected: true, Height: 1_000_000, EarliestHeight: 1}
+	pruned := nodeinfo.Peer{IsConnected: true, Height: 1_000_000, EarliestHeight: 900}
+	for name, testCase := range map[string]struct {
+		monitor    *catchup.Monitor
+		peers      []nodeinfo.Peer
+		stateSize  int64
+		isExpected bool
+	}{
+		"short gap":                  {observeReplay(20_000, 30, 1), nil, 0, false},
+		"long gap":                   {observeReplay(100_000, 30, 1), nil, 1e9, true},
+		"long gap and large state":   {observeReplay(100_000, 30, 1), nil, 400e9, false},
+		"replay never finishes":      {observeReplay(100_000, 1, 1), nil, 400e9, true},
+		"network waits for the node": {observeReplay(100_000, 30, 0), nil, 0, false},
+		"most peers have pruned":     {observeReplay(1000, 0, 1), []nodeinfo.Peer{pruned, pruned, complete}, 0, true},
+		"an archive peer delivers":   {observeReplay(1000, 30, 1), []nodeinfo.Peer{pruned, pruned, complete}, 0, false},
+		"one peer has pruned":        {observeReplay(1000, 0, 1), []nodeinfo.Peer{pruned, complete, complete}, 0, false},
+	} {
+		reason := testCase.monitor.FindSnapshotReason(config.Default().Sync, testCase.peers, testCase.stateSize)
+		require.Equal(t, testCase.isExpected, reason != "", name)
+		require.Empty(t, testCase.monitor.FindSnapshotReason(config.Sync{AllowSnapshots: false}, testCase.peers, testCase.stateSize), name)
+	}
+}

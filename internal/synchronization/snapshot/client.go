@@ -1,0 +1,149 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/storage/signer"
+	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/internal/synchronization/catchup"
+	"nerova.example/ledger/protocol"
+)
+
+// Config holds the components and settings of a Client.
+type Config struct {
+	Genesis  protocol.Checkpoint
+	Settings config.Sync
+	// MaxVersion is the latest protocol version of this release.
+	MaxVersion protocol.Version
+
+	// FS and StateDirectory locate the state store, which must be closed.
+	FS             vfs.FS
+	StateDirectory string
+	Log            *blocklog.Log
+	// Signer holds the signing record of PublicKey.
+	Signer    *signer.Signer
+	PublicKey protocol.PublicKey
+
+	// ResumeHeight is the last argument of SaveTarget in an earlier process, or nil.
+	ResumeHeight *uint64
+	// SaveTarget durably records the height of the state that is being downloaded.
+	SaveTarget func(height uint64) error
+	// HandleTransition is called when GetHistory has a later validator set to connect to.
+	HandleTransition func()
+	Sender           Sender
+	Logger           *slog.Logger
+}
+
+// Client replaces the local state with a recent one from peers, and extends the
+// block log to its height. Its methods are safe for concurrent use with Run.
+type Client struct {
+	peerSet
+	config   Config
+	survey   atomic.Pointer[survey]
+	progress progressTracker
+
+	localHistory History
+	// peerHistories holds the verified transitions from each peer.
+	peerHistories map[protocol.PublicKey]History
+	resumeHeight  *uint64
+	// minRetryHeight is above each target whose sources have failed.
+	minRetryHeight uint64
+	// importer is opened only once there is a target, because that invalidates the local state.
+	importer *state.Importer
+	// targetHash names the block whose state the importer loads.
+	targetHash protocol.Hash
+}
+
+// NewClient returns a Client without peers.
+func NewClient(config Config) (*Client, error) {
+	transitions, err := config.Log.ReadTransitions(0, maxTransitionCount)
+	if err != nil {
+		return nil, err
+	}
+	history, err := NewHistory(config.Genesis).AppendTransitions(transitions)
+	if err != nil {
+		return nil, fmt.Errorf("%w: its transitions do not follow from genesis: %w", blocklog.ErrCorrupt, err)
+	}
+	c := &Client{
+		peerSet: peerSet{sender: config.Sender, logger: config.Logger, peers: map[protocol.PublicKey]*peer{}},
+		config:  config, localHistory: history, peerHistories: map[protocol.PublicKey]History{},
+	}
+	if height := config.ResumeHeight; height != nil && *height >= config.Settings.CheckpointHeight {
+		c.resumeHeight = height
+	}
+	c.survey.Store(&survey{history: history})
+	c.progress.beginStage(StageHistory)
+	return c, nil
+}
+
+// GetHistory returns the transitions verified so far, and the highest verified height of a peer.
+func (c *Client) GetHistory() (history History, networkHeight uint64) {
+	result := c.survey.Load()
+	return result.history, result.networkHeight
+}
+
+// Run returns nil once the state and the block log are durable at a common
+// height. It waits for peers indefinitely. After any error or a crash, another
+// Client continues with the data so far.
+func (c *Client) Run(ctx context.Context) (err error) {
+	defer func() {
+		if c.importer != nil {
+			err = errors.Join(err, c.importer.Close())
+		}
+	}()
+	for {
+		target, err := c.selectTarget(ctx)
+		if err != nil {
+			return err
+		}
+		if err := c.loadTarget(ctx, target); !errors.Is(err, errNoSource) {
+			return err
+		}
+		progress := c.GetProgress()
+		c.logger.Warn("lost every source of the snapshot", "height", target.Header.Height, "progress", progress.String())
+		// Sources that have delivered may return after a short outage.
+		if c.resumeHeight = &target.Header.Height; progress.Fraction == 0 {
+			c.resumeHeight, c.minRetryHeight = nil, target.Header.Height+1
+		}
+	}
+}
+
+var errDownloadComplete = errors.New("download is complete")
+
+// loadTarget publishes the state last, so the log is never behind a usable state.
+func (c *Client) loadTarget(ctx context.Context, target protocol.CertifiedHeader) error {
+	if err := c.config.SaveTarget(target.Header.Height); err != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.renewLeases(groupContext, target.Header.Height) })
+	group.Go(func() error {
+		if err := c.downloadState(groupContext, target.Header); err != nil {
+			return err
+		}
+		if err := c.downloadRecords(groupContext, target); err != nil {
+			return err
+		}
+		return errDownloadComplete
+	})
+	if err := group.Wait(); !errors.Is(err, errDownloadComplete) {
+		return err
+	}
+	result, err := c.surveyPeers(ctx, nil)
+	if err != nil {
+		return err
+	}
+	if !result.history.isEligible(target.Header) {
+		return &catchup.ConflictError{First: result.history.findGoverning(target.Header.Height).CertifiedHeader, Second: target}
+	}
+	return c.importer.Finish()
+}

@@ -1,0 +1,56 @@
+package snapshot
+
+import (
+	"math"
+
+	"nerova.example/ledger/internal/storage/signer"
+	"nerova.example/ledger/protocol"
+)
+
+// checkOwnVote does for a downloaded certificate what replay does: a signature of
+// this key that the record lacks proves that the disk is outdated. The mark is
+// durable before the certificate is stored, because no later start reads it again.
+func (c *Client) checkOwnVote(certified protocol.CertifiedHeader) error {
+	validators := c.survey.Load().history.findGoverning(certified.Header.Height).NextValidators
+	index, isValidator := validators.FindIndex(c.config.PublicKey)
+	if !isValidator {
+		return nil
+	}
+	if vote, hasSigned := certified.Certificate.FindVote(index); hasSigned && !c.config.Signer.Covers(vote.Ballot) {
+		return markRecordStale(c.config.Signer)
+	}
+	return nil
+}
+
+// RecordSkippedCertificates must precede storing a chain whose certificates from
+// firstHeight to lastHeight this node will never check. It assumes that they hold
+// such a signature, unless the signing record accounts for all those heights or
+// key joined later. Fencing new keys would halt a network that adds a third of its power.
+func (h History) RecordSkippedCertificates(keySigner *signer.Signer, key protocol.PublicKey, firstHeight, lastHeight uint64) error {
+	record := keySigner.Record()
+	firstHeight = max(firstHeight, record.FenceHeight+1, h.findJoinHeight(key))
+	if len(record.Ballots) > 0 {
+		firstHeight = max(firstHeight, record.Ballots[0].Height)
+	}
+	if firstHeight > lastHeight {
+		return nil
+	}
+	return markRecordStale(keySigner)
+}
+
+// findJoinHeight returns the first height whose set holds key, or math.MaxUint64.
+func (h History) findJoinHeight(key protocol.PublicKey) uint64 {
+	for _, checkpoint := range h.checkpoints {
+		if _, isValidator := checkpoint.NextValidators.FindIndex(key); isValidator {
+			return checkpoint.Header.Height + 1
+		}
+	}
+	return math.MaxUint64
+}
+
+func markRecordStale(keySigner *signer.Signer) error {
+	if record := keySigner.Record(); record.IsStale || record.IsOverridden {
+		return nil
+	}
+	return keySigner.MarkStale()
+}

@@ -1,0 +1,143 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/synchronization/catchup"
+	"nerova.example/ledger/protocol"
+)
+
+// maxTransitionCount bounds what a retired quorum can make a Client store. It
+// allows one transition a day for 40 years.
+const maxTransitionCount = 1 << 14
+
+// survey is the verified answer of the connected peers to one query. It is immutable.
+type survey struct {
+	// history is the union of this survey's transitions and all earlier ones.
+	history History
+	// offers omits the peers that did not answer or whose headers are not in history.
+	offers map[protocol.PublicKey]wire.SnapshotOffer
+	// networkHeight is the highest head in offers.
+	networkHeight uint64
+}
+
+func (s *survey) hasSnapshot(key protocol.PublicKey, height uint64) bool {
+	return slices.ContainsFunc(s.offers[key].Snapshots, func(certified protocol.CertifiedHeader) bool { return certified.Header.Height == height })
+}
+
+// answer is one peer's offer, verified against the transitions from that peer alone.
+type answer struct {
+	peer    *peer
+	offer   wire.SnapshotOffer
+	history History
+	err     error
+}
+
+// surveyPeers queries every connected peer, asks each in leases to retain that
+// height, and publishes the result. One goroutine at a time calls it.
+func (c *Client) surveyPeers(ctx context.Context, leases map[protocol.PublicKey]*uint64) (*survey, error) {
+	peers, previous := c.listPeers(), c.survey.Load()
+	answers := make([]answer, len(peers))
+	var group sync.WaitGroup
+	for index, queried := range peers {
+		group.Go(func() { answers[index] = c.queryPeer(ctx, queried, leases[queried.key]) })
+	}
+	group.Wait()
+	answers = slices.DeleteFunc(answers, func(a answer) bool {
+		c.peerHistories[a.peer.key] = a.history
+		if errors.Is(a.err, errInvalidReply) {
+			c.excludePeer(a.peer, a.err)
+		}
+		return a.err != nil || !c.matchesCheckpoint(a)
+	})
+	result, err := combineAnswers(previous.history, answers)
+	if err != nil || ctx.Err() != nil {
+		return nil, errors.Join(err, context.Cause(ctx))
+	}
+	c.survey.Store(result)
+	if result.history.GetLatest().Header.Height != previous.history.GetLatest().Header.Height {
+		c.config.HandleTransition()
+	}
+	return result, nil
+}
+
+// queryPeer continues from the transitions that the peer has sent before.
+func (c *Client) queryPeer(ctx context.Context, queried *peer, retainHeight *uint64) answer {
+	result := answer{peer: queried, history: c.localHistory}
+	if history, isKnown := c.peerHistories[queried.key]; isKnown {
+		result.history = history
+	}
+	for hasMore := true; hasMore; hasMore = len(result.offer.Transitions) == wire.MaxOfferTransitions {
+		opened := c.openCall(func() *peer { return queried })
+		// A stalled peer delays the whole survey, so its timeout does not grow.
+		opened.timeout = minRequestTimeout
+		query := wire.SnapshotQuery{RequestID: opened.id, AfterHeight: result.history.GetLatest().Header.Height, RetainHeight: retainHeight}
+		if result.offer, result.err = completeCall[wire.SnapshotOffer](ctx, &c.peerSet, opened, query); result.err != nil {
+			return result
+		}
+		history, err := result.history.appendUnlessVerified(result.offer.Transitions, c.survey.Load().history)
+		if err == nil && len(history.checkpoints) > maxTransitionCount {
+			err = fmt.Errorf("history has more than %d transitions", maxTransitionCount)
+		}
+		if err != nil {
+			result.err = fmt.Errorf("%w: %w", errInvalidReply, err)
+			return result
+		}
+		result.history = history
+	}
+	for _, certified := range listHeaders(result.offer) {
+		if err := result.history.VerifyHeader(certified); err != nil {
+			result.err = fmt.Errorf("%w: %w", errInvalidReply, err)
+			break
+		}
+	}
+	return result
+}
+
+func listHeaders(offer wire.SnapshotOffer) []protocol.CertifiedHeader {
+	return append(slices.Clip(offer.Snapshots), offer.Head)
+}
+
+// matchesCheckpoint is also false for a correct peer that has not reached the checkpoint.
+func (c *Client) matchesCheckpoint(a answer) bool {
+	settings := c.config.Settings
+	return settings.CheckpointHeight == 0 || (a.offer.Head.Header.Height >= settings.CheckpointHeight &&
+		a.history.findGoverning(settings.CheckpointHeight).Header.NextValidatorsHash == settings.CheckpointValidatorsHash)
+}
+
+// combineAnswers ignores an offer that a retired set has signed, because a
+// certified transition proves the retirement. Two transitions that exclude each
+// other prove nothing about which is false, and are a *catchup.ConflictError.
+func combineAnswers(history History, answers []answer) (*survey, error) {
+	for _, a := range answers {
+		var err error
+		if history, err = history.mergeWith(a.history); err != nil {
+			return nil, err
+		}
+	}
+	result := &survey{history: history, offers: map[protocol.PublicKey]wire.SnapshotOffer{}}
+	headersByHeight := map[uint64]protocol.CertifiedHeader{}
+	for _, checkpoint := range history.checkpoints {
+		headersByHeight[checkpoint.Header.Height] = checkpoint.CertifiedHeader
+	}
+	for _, a := range answers {
+		headers := listHeaders(a.offer)
+		if slices.ContainsFunc(headers, func(certified protocol.CertifiedHeader) bool { return !history.isEligible(certified.Header) }) {
+			continue
+		}
+		for _, certified := range headers {
+			if other, exists := headersByHeight[certified.Header.Height]; exists && !isSameBlock(other.Header, certified.Header) {
+				return nil, &catchup.ConflictError{First: other, Second: certified}
+			}
+			headersByHeight[certified.Header.Height] = certified
+		}
+		result.offers[a.peer.key] = a.offer
+		result.networkHeight = max(result.networkHeight, a.offer.Head.Header.Height)
+	}
+	return result, nil
+}

@@ -1,0 +1,273 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/platform/parallel"
+	"nerova.example/ledger/internal/storage/state/entryfile"
+	"nerova.example/ledger/internal/testnet/checker"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/loadgen"
+)
+
+// Default limits of the waits at the end of a run.
+const (
+	DefaultDrainTimeout       = 30 * time.Second
+	DefaultConvergenceTimeout = 30 * time.Second
+)
+
+const (
+	// StartupTimeout bounds the wait for a new network's first block.
+	StartupTimeout = 3 * time.Minute
+	// signingLeadTime lets the load generator sign ahead of the first line.
+	signingLeadTime = time.Second
+)
+
+// RunOptions describes a run.
+type RunOptions struct {
+	Options
+	Scenario *scenario.Scenario
+	Trace    *loadgen.Trace
+	Seed     uint64
+	// FillerCount is described at Specification.
+	FillerCount uint64
+	// DrainTimeout bounds the wait for answers after the last line of the trace.
+	DrainTimeout time.Duration
+	// ConvergenceTimeout bounds the following wait for validators to catch up.
+	ConvergenceTimeout time.Duration
+	// SignAheadCount is described at loadgen.Config.
+	SignAheadCount uint32
+	// HasLightClient sends a few lines as another client, to show whether the others starve it.
+	HasLightClient bool
+	// StormPollerCount, unless 0, adds a client that sends the resubmissions and
+	// keeps this many status calls open.
+	StormPollerCount uint16
+	// Control, if set, is called at the start time, and its return ends the trace.
+	// It serves tests whose faults depend on the state of the network.
+	Control func(*Network)
+}
+
+func (o RunOptions) buildSpecification() Specification {
+	return Specification{Scenario: o.Scenario, Accounts: o.Trace.Header, Seed: o.Seed, FillerCount: o.FillerCount}
+}
+
+// runner holds the steps of a run that one machine and a fleet have in common.
+// A step that fails adds to summary.Failures, and the later steps still run.
+type runner struct {
+	RunOptions
+	network    *Network
+	loadClient *client.Client
+	startTime  time.Time
+	progress   loadgen.Progress
+	reads      loadgen.Reads
+	summary    Summary
+	// firstSummarizedHeight keeps the summaries of a fleet small.
+	firstSummarizedHeight uint64
+	// initialHeight is the highest height on any disk before the start.
+	initialHeight uint64
+}
+
+func newRunner(options RunOptions) *runner {
+	return &runner{RunOptions: options, summary: Summary{MachineCount: 1, Seed: options.Seed, DurationMs: options.Trace.DurationMs}}
+}
+
+// Run runs the trace and the scenario on a new network on this machine, and
+// writes history.jsonl and report.json. Violations are not an error.
+func Run(ctx context.Context, options RunOptions) (*Report, error) {
+	network, err := CreateNetwork(ctx, options.buildSpecification(), options.Options)
+	if err != nil {
+		return nil, err
+	}
+	defer network.Close() // A completed run has already stopped the validators.
+	return network.RunTrace(ctx, options)
+}
+
+// RunTrace is Run on an existing network, which must not be started. Of
+// options it uses the trace, the timeouts and Control.
+func (n *Network) RunTrace(ctx context.Context, options RunOptions) (report *Report, err error) {
+	options.Scenario, options.Seed = n.manifest.Scenario, n.manifest.Seed
+	r := newRunner(options)
+	r.network = n
+	if err := r.startLocalNetwork(ctx); err != nil {
+		return nil, err
+	}
+	r.startTime = time.Now().Add(signingLeadTime)
+	r.runWorkload(ctx, loadgen.Config{ReadsBalances: true})
+	r.recordStatuses(ctx)
+	r.stopValidators()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	r.network.logf("checking the history and every validator's chain")
+	r.summary.addFailure(r.checkStoppedNetwork(ctx))
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	r.summary.Genesis = r.network.Genesis
+	if report, err = MergeSummaries([]*Summary{&r.summary}, MergeOptions{}); err != nil {
+		return nil, err
+	}
+	return report, report.Save(filepath.Join(r.network.Directory, ReportFileName))
+}
+
+func (r *runner) startLocalNetwork(ctx context.Context) (err error) {
+	if r.initialHeight, err = checker.ReadMaxHeight(r.network.listHomes()); err != nil {
+		return err
+	}
+	if err := r.network.Start(); err != nil {
+		return err
+	}
+	if err := r.network.WaitUntilVoting(ctx, time.Now().Add(StartupTimeout)); err != nil {
+		return fmt.Errorf("start the network: %w", err)
+	}
+	r.network.logf("dashboard: %s", r.network.ListEndpoints()[0])
+	if r.loadClient, err = r.network.NewClient(); err != nil {
+		return err
+	}
+	return r.loadClient.Connect(ctx)
+}
+
+func (r *runner) getHistoryPath() string { return filepath.Join(r.network.Directory, HistoryFileName) }
+
+// runWorkload returns when the scenario and, on a client machine, the trace have
+// ended. share holds the fields of loadgen.Config that differ between machines.
+func (r *runner) runWorkload(ctx context.Context, share loadgen.Config) {
+	r.summary.StartTime, r.summary.GenesisHash = r.startTime, r.network.Genesis.Hash()
+	var machineUsage usageMeter
+	stopSampling := startBackgroundTask(ctx, func(ctx context.Context) { repeatUntilDone(ctx, monitorInterval, machineUsage.addMachineSample) })
+	defer startBackgroundTask(ctx, r.reportProgress)()
+	eventsErr := make(chan error)
+	go func() { eventsErr <- r.network.runEvents(ctx, r.startTime) }()
+
+	endTime := addMilliseconds(r.startTime, max(r.Trace.DurationMs, r.Scenario.GetEndMs()))
+	if r.Control != nil {
+		endTime, share.Stop = r.startTime, r.startControl()
+		defer func() { <-share.Stop }()
+	}
+	if r.loadClient != nil {
+		share.MinDuration = endTime.Sub(r.startTime)
+		r.summary.addFailure(r.sendLoad(ctx, share))
+	}
+	r.summary.addFailure(<-eventsErr)
+	r.summary.addFailure(sleepUntil(ctx, endTime))
+	stopSampling()
+	r.summary.Usage = machineUsage.computeUsage(r.startTime, r.Trace)
+}
+
+// startControl returns a channel that is closed when Control has returned.
+func (r *runner) startControl() <-chan struct{} {
+	done := make(chan struct{})
+	time.AfterFunc(time.Until(r.startTime), func() {
+		defer close(done)
+		r.Control(r.network)
+	})
+	return done
+}
+
+func (r *runner) sendLoad(ctx context.Context, config loadgen.Config) error {
+	config.Trace, config.StartTime, config.DrainTimeout = r.Trace, r.startTime, r.DrainTimeout
+	config.Client, config.NodeCount, config.Genesis = r.loadClient, r.Scenario.Validators, r.summary.GenesisHash
+	config.HistoryPath, config.Progress, config.SignAheadCount = r.getHistoryPath(), &r.progress, r.SignAheadCount
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := r.addCompetingClients(ctx, &config); err != nil {
+		return err
+	}
+	result, err := loadgen.Run(ctx, config)
+	if err != nil {
+		return fmt.Errorf("send the trace: %w", err)
+	}
+	r.summary.Statistics, r.reads = result.Statistics, result.Reads
+	return nil
+}
+
+// recordStatuses leaves it to the checker whether a validator that has not
+// converged violates a promise.
+func (r *runner) recordStatuses(ctx context.Context) {
+	statuses, err := r.network.WaitForConvergence(ctx, time.Now().Add(r.ConvergenceTimeout))
+	if err != nil && ctx.Err() == nil {
+		r.network.logf("no convergence within %v: %v", r.ConvergenceTimeout, err)
+	}
+	for _, status := range statuses {
+		r.summary.Validators = append(r.summary.Validators, ValidatorReport{ValidatorStatus: status})
+	}
+}
+
+func (r *runner) stopValidators() {
+	r.summary.EndMs = time.Since(r.startTime).Milliseconds()
+	r.summary.addFailure(r.network.stopValidators())
+}
+
+// summarizeValidators reads the disks of the stopped validators.
+func (r *runner) summarizeValidators() {
+	reports := r.summary.Validators
+	r.summary.Nodes = make([]*checker.NodeSummary, len(reports))
+	_ = parallel.ForEachRange(len(reports), 1, func(start, end int) error {
+		for position := start; position < end; position++ {
+			v := r.network.validators[position]
+			r.summary.Nodes[position] = checker.SummarizeNode(r.buildNodeInput(v))
+		}
+		return nil
+	})
+	for position, v := range r.network.validators {
+		reports[position].Height = r.summary.Nodes[position].Height
+		v.mutex.Lock()
+		reports[position].Usage = v.usage.computeUsage(r.startTime, r.Trace)
+		reports[position].Restarts = v.restarts.listRestarts(r.startTime)
+		r.summary.Failures = append(r.summary.Failures, v.record.Failures...)
+		for _, observation := range v.record.Observations {
+			observation.AtMs -= r.startTime.UnixMilli()
+			r.summary.Observations = append(r.summary.Observations, observation)
+		}
+		v.mutex.Unlock()
+	}
+}
+
+// buildNodeInput has two validators report their whole chain and state. For the
+// others, the hashes of the last headers cover both.
+func (r *runner) buildNodeInput(v *validator) checker.NodeInput {
+	input := checker.NodeInput{Index: v.index, Home: v.home, Genesis: r.network.Genesis, FromHeight: r.firstSummarizedHeight}
+	if v.index == 0 || v.index == r.Scenario.Validators-1 {
+		input.ScanState, input.FromHeight = true, 0
+	}
+	return input
+}
+
+// enableModel gives the checker the opening balances.
+func (r *runner) enableModel(config *checker.Config) {
+	config.BalancesPath = r.network.manifest.BalancesPath
+	config.FillerBalances = mergeFiller(r.network.manifest.FillerCount, entryfile.IterateSlice(nil))
+}
+
+func (r *runner) checkStoppedNetwork(ctx context.Context) error {
+	var summarizer sync.WaitGroup
+	summarizer.Go(r.summarizeValidators) // It and NewChecker each read every balance.
+	config := checker.Config{Genesis: r.network.Genesis, StartTime: r.startTime, InitialHeight: r.initialHeight}
+	r.enableModel(&config)
+	history, err := checker.NewChecker(config)
+	summarizer.Wait()
+	if err != nil {
+		return fmt.Errorf("start the checker: %w", err)
+	}
+	r.summary.addFailure(history.AddBlocksFromHomes(ctx, r.network.listHomes()))
+	return r.checkHistory(history)
+}
+
+func (n *Network) listHomes() (homes []string) {
+	for _, validator := range n.validators {
+		homes = append(homes, validator.home)
+	}
+	return homes
+}
+
+func (r *runner) checkHistory(history *checker.Checker) (err error) {
+	if r.summary.History, err = history.CheckHistory(r.getHistoryPath(), r.reads); err != nil {
+		return fmt.Errorf("check the history: %w", err)
+	}
+	return nil
+}

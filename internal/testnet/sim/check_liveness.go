@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// MinHeight is the least number of blocks in a schedule.
+	MinHeight = 50
+	// maxBlockGap is the promised bound. Against Byzantine validators the promise is
+	// only probabilistic, and maxByzantineBlockGap applies.
+	maxBlockGap          = 5 * time.Second
+	maxByzantineBlockGap = 20 * time.Second
+	// maxSettlementDelay bounds the time from admission to commit while a quorum is online.
+	maxSettlementDelay = 20 * time.Second
+	// maxPrevotingClockOffset is the replica's clock tolerance minus the greatest error of a proposer's clock.
+	maxPrevotingClockOffset = 8 * time.Second
+	// maxCatchUpDelay bounds the time that a connected node takes to reach the network's height.
+	maxCatchUpDelay = 20 * time.Second
+	// maxRecoveryDelay bounds the time from the end of the fault phase to the end of
+	// the schedule. It allows for two activations that were each postponed.
+	maxRecoveryDelay = 120 * time.Second
+)
+
+func (s *simulation) checkLiveness() {
+	for _, target := range s.hosts {
+		s.updateOnlineStatus(target)
+	}
+	quorumSince, hasQuorum := s.findQuorumStart(func(member *host) time.Duration { return member.onlineSince })
+	if !hasQuorum {
+		return
+	}
+	gap, bound := s.now-max(quorumSince, s.ledger.committedAt), maxByzantineBlockGap
+	if len(s.plan.behaviors) == 0 || s.ledger.committedAt > s.plan.faultsEndAt {
+		s.result.MaxBlockGap, bound = max(s.result.MaxBlockGap, gap), maxBlockGap
+	}
+	if gap > bound {
+		s.reportViolation("block_gap", "height %d is not committed after %s with a quorum online", s.ledger.header.Height+1, gap)
+	}
+	// A validator with a wrong clock prevotes only the empty block, so it counts for block_gap alone.
+	quorumSince, _ = s.findQuorumStart(func(member *host) time.Duration { return max(member.onlineSince, member.wrongClockAt) })
+	if len(s.plan.behaviors) > 0 {
+		quorumSince = max(quorumSince, s.plan.faultsEndAt)
+	}
+	s.checkSettlement(quorumSince)
+}
+
+func (s *simulation) checkSettlement(quorumSince time.Duration) {
+	for _, pending := range s.workload.pending {
+		holder := pending.holder
+		if holder == nil || holder.host.onlineSince == 0 || pending.isDisputed || pending.transaction.ID().ExpiryMs() < s.getTrueTimeMs() {
+			continue
+		}
+		if delay := s.now - max(quorumSince, pending.admittedAt, holder.host.onlineSince); delay > maxSettlementDelay {
+			s.reportViolation("settlement", "transaction %s, admitted by %s at %s, is not committed after %s with a quorum online",
+				pending.transaction.ID(), holder.host, pending.admittedAt, delay)
+		}
+	}
+}
+
+// updateOnlineStatus judges a host by the injected faults, not by what it says of
+// itself. It is connected if it is correct, runs the active version without a
+// fault and has a session with every other connected host. It is online once it
+// has also caught up, unless it may be fenced.
+func (s *simulation) updateOnlineStatus(target *host) {
+	p := target.process
+	if target.getClockOffset().Abs() > maxPrevotingClockOffset {
+		target.wrongClockAt = s.now
+	}
+	isByzantine := target.isByzantine && (s.isFaultPhase() || s.votes.hasForgedVote[hostHeight{target, s.ledger.header.Height + 1}])
+	if p == nil || isByzantine || s.now < target.impairedUntil || !p.supportsActiveVersion() || p.isDiverging() {
+		target.markImpaired(s.now)
+		return
+	}
+	if target.connectedSince == 0 {
+		if slices.ContainsFunc(s.hosts, func(other *host) bool { return other.connectedSince != 0 && !areConnected(p, other.process) }) {
+			return
+		}
+		target.connectedSince = s.now
+	}
+	if target.hasLostDisk && p.isPastFence() {
+		target.hasLostDisk = false
+	}
+	if target.onlineSince == 0 && !target.hasLostDisk && p.height+1 >= s.ledger.header.Height {
+		target.onlineSince = s.now
+	}
+	// It cannot vote, but stays connected so that catch_up bounds its time to stop as diverged.
+	if p.hasRejectedCommittedBlock() {
+		target.onlineSince = 0
+	}
+	if p.height+1 >= s.ledger.header.Height {
+		p.caughtUpAt = s.now
+	} else if delay := s.now - max(target.connectedSince, p.caughtUpAt, s.findSourceStart(p)); delay > maxCatchUpDelay {
+		s.reportViolation("catch_up", "%s is at height %d of %d after %s", target, p.height, s.ledger.header.Height, delay)
+	}
+}
+
+// isDiverging reports whether the process has diverged, or has a defective build that rejected a block with
+// a prevote quorum. The other validators may be locked on that block, so it cannot help to commit this height.
+func (p *process) isDiverging() bool {
+	s := p.simulation
+	return p.availability.Mode == nodeinfo.ModeDiverged || (p.build.isDefective && slices.ContainsFunc(p.rejectedBlocks,
+		func(hash protocol.Hash) bool { return s.votes.certifiedHeights[hash] > s.ledger.header.Height }))
+}
+
+func (p *process) hasRejectedCommittedBlock() bool {
+	s := p.simulation
+	return p.build.isDefective && slices.ContainsFunc(p.rejectedBlocks,
+		func(hash protocol.Hash) bool { return s.ledger.hashes[s.votes.certifiedHeights[hash]] == hash })
+}
+
+// findSourceStart returns since when a host that is ahead of p has been connected.
+func (s *simulation) findSourceStart(p *process) time.Duration {
+	since := s.now
+	for _, other := range s.hosts {
+		if other.connectedSince != 0 && other.process.height == s.ledger.header.Height && other.process != p {
+			since = min(since, max(other.connectedSince, other.onlineSince))
+		}
+	}
+	return since
+}
+
+// isPastFence reports whether the process is above every height at which its key
+// may have voted from a lost disk, and above its fence.
+func (p *process) isPastFence() bool {
+	record, mode := p.signer.Record(), p.availability.Mode
+	return mode == nodeinfo.ModeVoting && p.votedHeight > p.host.lostHeight+2 && !record.IsStale && p.height >= record.FenceHeight
+}
+
+// findQuorumStart returns since when one group with more than two thirds of power has been online.
+func (s *simulation) findQuorumStart(getStart func(*host) time.Duration) (time.Duration, bool) {
+	online := slices.DeleteFunc(slices.Clone(s.hosts), func(target *host) bool { return target.onlineSince == 0 })
+	slices.SortFunc(online, func(a, b *host) int { return cmp.Compare(getStart(a), getStart(b)) })
+	validators := s.ledger.system.Validators
+	var power uint64
+	for _, member := range online {
+		if power += getPower(validators, member); 3*power > 2*validators.TotalPower() {
+			return getStart(member), true
+		}
+	}
+	return 0, false
+}
+
+// isFinished reports whether the network has fully recovered from the fault phase.
+func (s *simulation) isFinished() bool {
+	if s.isFaultPhase() {
+		return false
+	}
+	unmet := s.findUnmetGoal()
+	if unmet != "" && s.now > s.plan.faultsEndAt+maxRecoveryDelay {
+		s.reportViolation("recovery", "%s, %s after the fault phase", unmet, maxRecoveryDelay)
+	}
+	return unmet == ""
+}
+
+func (s *simulation) findUnmetGoal() string {
+	height, system := s.ledger.header.Height, s.ledger.system
+	for index, power := range s.plan.changedPowers {
+		switch target := s.hosts[index]; {
+		case target.process == nil || target.process.build != target.build || target.process.height+1 < height:
+			return fmt.Sprintf("%s has not reached height %d on its installed release", target, height)
+		case getPower(system.Validators, target) != power:
+			return "the validator set change is not active"
+		case power > 0 && target.process.votedHeight+2 < height:
+			return fmt.Sprintf("%s last prevoted at height %d of %d", target, target.process.votedHeight, height)
+		}
+	}
+	switch {
+	case height < MinHeight || s.ledger.committedAt < s.plan.faultsEndAt:
+		return fmt.Sprintf("the height is only %d", height)
+	case int(system.Version) != s.plan.targetVersion:
+		return fmt.Sprintf("version %d is active, expected %d", system.Version, s.plan.targetVersion)
+	case len(s.workload.pending) > 0:
+		return fmt.Sprintf("transaction %s is not settled", s.workload.pending[0].transaction.ID())
+	}
+	return ""
+}

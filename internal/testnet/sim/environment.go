@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// Now implements replica.Environment. As in the node, each process has its own origin.
+func (p *process) Now() time.Duration { return p.simulation.now - p.startedAt }
+
+// WallTimeMs implements replica.Environment.
+func (p *process) WallTimeMs() uint64 {
+	return uint64(int64(p.simulation.getTrueTimeMs()) + p.host.getClockOffset().Milliseconds())
+}
+
+func (h *host) getClockOffset() time.Duration { return h.clockError + h.clockStep }
+
+// SetTimer implements replica.Environment.
+func (p *process) SetTimer(deadline time.Duration) { p.requestedDeadline = deadline }
+
+// updateTimer schedules only the last deadline that an event requested.
+func (p *process) updateTimer() {
+	deadline := p.requestedDeadline
+	if deadline == p.timerDeadline {
+		return
+	}
+	p.timerDeadline = deadline
+	lateness := p.simulation.random.drawDuration(10*time.Microsecond, time.Millisecond)
+	p.scheduleEvent(max(0, deadline-p.Now())+lateness, func() {
+		if p.timerDeadline == deadline {
+			p.timerDeadline = never
+			p.replica.Advance()
+		}
+	})
+}
+
+// RunAsync implements replica.Environment. Other events run both before work and
+// between work and done, as they do around a goroutine.
+func (p *process) RunAsync(work, done func()) {
+	p.scheduleEvent(p.drawWorkDelay(), func() {
+		work()
+		p.scheduleEvent(p.drawWorkDelay()+time.Duration(p.blockSize)*p.simulation.plan.workTimePerTransaction, done)
+	})
+}
+
+func (p *process) drawWorkDelay() time.Duration {
+	switch s := p.simulation; {
+	case s.now < p.host.workStalledUntil:
+		return p.host.workStalledUntil - s.now
+	case s.now < p.host.slowUntil:
+		return s.random.drawDuration(0, min(400*time.Millisecond, p.host.slowUntil-s.now))
+	case s.random.drawBool(3):
+		return s.random.drawDuration(0, 30*time.Millisecond)
+	default:
+		return s.random.drawDuration(0, 2*time.Millisecond)
+	}
+}
+
+// updateBlockSize infers from the messages which block the workers process, because their tasks are opaque.
+func (p *process) updateBlockSize(message wire.Message) {
+	if outline, isOutline := message.(wire.Outline); isOutline {
+		p.blockSize = outline.TransactionCount
+	} else if vote, _ := extractVote(message); vote.Type >= protocol.VotePrecommit {
+		p.blockSize = 0
+	}
+}
+
+// Send implements replica.Environment.
+func (p *process) Send(message wire.Message, recipients ...protocol.PublicKey) {
+	s := p.simulation
+	if p.hasLostPower() {
+		return
+	}
+	if vote, isVote := extractVote(message); isVote {
+		s.checkVote(p, vote)
+	}
+	p.updateBlockSize(message)
+	if p.isMisbehaving() {
+		s.sendAsByzantine(p, message, recipients)
+	} else {
+		s.sendMessage(p, message, recipients)
+	}
+}
+
+// GetPeerInfo implements replica.Environment.
+func (p *process) GetPeerInfo(peer protocol.PublicKey) (transport.PeerInfo, bool) {
+	for _, remote := range p.simulation.hostsByKey[peer] {
+		if p.links[remote.index] != nil {
+			return transport.PeerInfo{RoundTrip: p.simulation.getRoundTrip(p.host, remote), ClockOffset: remote.getClockOffset() - p.host.getClockOffset()}, true
+		}
+	}
+	return transport.PeerInfo{}, false
+}

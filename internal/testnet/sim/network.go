@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+const (
+	// messageFaultPercent is the share of messages that an active loss, reordering or duplication affects.
+	messageFaultPercent = 30
+	maxMessageDelay     = 2 * time.Second
+)
+
+// sendMessage passes message through the wire format once, and shares the
+// decoded value among the recipients.
+func (s *simulation) sendMessage(sender *process, message wire.Message, recipients []protocol.PublicKey) {
+	payload := codec.Encode(message)
+	s.result.Fingerprint = crc32.Update(s.result.Fingerprint^uint32(s.now), crc32.IEEETable, payload)
+	decoded, err := wire.Decode(message.Kind(), payload)
+	if err != nil {
+		s.reportViolation("well_formed_messages", "%s sent a %T that does not decode: %v", sender.host, message, err)
+		return
+	}
+	s.recordMessage(sender, decoded, recipients)
+	for _, key := range recipients {
+		for _, destination := range s.hostsByKey[key] {
+			if established := sender.links[destination.index]; established != nil && !sender.hasLostPower() {
+				s.transmitMessage(sender, established, decoded, len(payload))
+				sender.countSend(decoded.Kind())
+			}
+		}
+	}
+}
+
+func (p *process) countSend(kind wire.Kind) {
+	if p.crash != nil && p.crash.kind == kind {
+		if p.crash.sendCount--; p.crash.sendCount == 0 {
+			p.crashAtDiskOperation(0, p.crash.downtime)
+		}
+	}
+}
+
+func (s *simulation) transmitMessage(sender *process, established *link, message wire.Message, size int) {
+	source, destination := sender.host, established.remote.host
+	if s.dropsMessage != nil && s.dropsMessage(source, destination, message) {
+		return
+	}
+	isAffected := func(sourceUntil, destinationUntil time.Duration) bool {
+		return s.now < max(sourceUntil, destinationUntil) && s.random.drawBool(messageFaultPercent)
+	}
+	deliverMessage := func() {
+		if recipient := established.remote; recipient.links[source.index] == established.reverse {
+			recipient.postEvent(func() { recipient.receiveMessage(source, message) })
+		}
+	}
+	arrival := s.now + s.drawLatency(source, destination)
+	blocking := s.findPartition(source, destination)
+	if (blocking != nil && !blocking.retransmits) || isAffected(source.lossyUntil, destination.lossyUntil) || s.dropsVote(destination, message) {
+		return
+	}
+	if blocking != nil {
+		arrival += blocking.endsAt - s.now
+	}
+	if recipient := established.remote; s.plan.ingressTimePerByte > 0 && message.Kind().Lane() == transport.LaneBulk {
+		recipient.ingressFreeAt = max(recipient.ingressFreeAt, s.now) + time.Duration(size)*s.plan.ingressTimePerByte
+		arrival += recipient.ingressFreeAt - s.now
+	}
+	if isAffected(source.duplicatingUntil, destination.duplicatingUntil) {
+		s.scheduleAt(arrival+s.random.drawDuration(0, maxMessageDelay), deliverMessage)
+	}
+	if isAffected(source.reorderingUntil, destination.reorderingUntil) {
+		s.scheduleAt(arrival+s.random.drawDuration(0, maxMessageDelay), deliverMessage)
+		return
+	}
+	lastArrival := &established.lastArrivals[message.Kind().Lane()]
+	*lastArrival = max(*lastArrival, arrival)
+	s.scheduleAt(*lastArrival, deliverMessage)
+}
+
+// dropsVote hides whole voting steps from destination. Unlike independent loss,
+// this often leaves a certificate, and so a lock, with only some validators. In
+// half of the rounds it also hides the timeouts that would reveal the certificate.
+func (s *simulation) dropsVote(destination *host, message wire.Message) bool {
+	if s.now >= s.voteLossUntil {
+		return false
+	}
+	vote, isVote := extractVote(message)
+	stepHash := hashValues(s.options.Seed, vote.Height, uint64(vote.Round), uint64(vote.Type))
+	if timeout, _ := message.(wire.Vote); timeout.Certificate != nil && stepHash%2 == 0 {
+		return true
+	}
+	return isVote && hashValues(stepHash, uint64(destination.index))%100 < s.voteLossPercents[vote.Type]
+}
+
+func (p *process) receiveMessage(source *host, message wire.Message) {
+	if reply, isReply := message.(wire.HelloReply); isReply && !source.isByzantine {
+		p.recordReportedVote(reply.LastVote)
+	}
+	if p.isMisbehaving() && !source.isByzantine {
+		p.simulation.reactAsByzantine(p, source, message)
+	}
+	p.updateBlockSize(message)
+	p.replica.HandleMessage(source.key.PublicKey(), p.removeForgedFutureVote(message))
+}
+
+// removeForgedFutureVote stands in for the key rotation that repairs a Byzantine validator. Its peers
+// would otherwise return a vote forged for a far height forever, and rightly stop it as a duplicate key.
+func (p *process) removeForgedFutureVote(message wire.Message) wire.Message {
+	s := p.simulation
+	reply, isReply := message.(wire.HelloReply)
+	if !isReply || !p.host.isByzantine || s.isFaultPhase() || reply.LastVote == nil || reply.LastVote.Height <= s.ledger.header.Height+1 {
+		return message
+	}
+	reply.LastVote = nil
+	return reply
+}
+
+func extractVote(message wire.Message) (protocol.Vote, bool) {
+	switch message := message.(type) {
+	case wire.Vote:
+		return message.Vote, true
+	case wire.Proposal:
+		return message.Vote, true
+	}
+	return protocol.Vote{}, false
+}
+
+// recordMessage counts the messages of correct hosts. Most kinds occur only on a recovery path.
+func (s *simulation) recordMessage(sender *process, message wire.Message, recipients []protocol.PublicKey) {
+	if proposal, isProposal := message.(wire.Proposal); isProposal {
+		s.votes.headers[proposal.Vote.BlockHash] = proposal.Header
+		if proposal.Certificate != nil {
+			s.incrementCounter("branch/certified_block_proposed_again")
+		}
+	}
+	if !sender.host.isByzantine {
+		s.incrementCounter(fmt.Sprintf("message/%T", message))
+	}
+	if s.options.TracesMessages {
+		var indexes []int
+		for _, key := range recipients {
+			indexes = append(indexes, s.hostsByKey[key][0].index)
+		}
+		s.writeTrace("%s sends to %v: %s", sender.host, indexes, describeMessage(message))
+	}
+}
+
+func describeMessage(message wire.Message) string {
+	if vote, isVote := extractVote(message); isVote {
+		return describeBallot(vote.Ballot)
+	}
+	switch message := message.(type) {
+	case wire.Shard:
+		return fmt.Sprintf("shard %d of height %d, proposer %d", message.Index, message.Header.Height, message.Header.ProposerIndex)
+	case wire.Block:
+		return fmt.Sprintf("block of height %d", message.Block.Header.Height)
+	case wire.Forward:
+		return fmt.Sprintf("%d transactions for height %d", len(message.Transactions), message.Height)
+	}
+	return fmt.Sprintf("%.120s", fmt.Sprintf("%T%+v", message, message))
+}
+
+func describeBallot(ballot protocol.Ballot) string {
+	return fmt.Sprintf("%s of height %d, round %d, block %.8s", ballot.Type, ballot.Height, ballot.Round, ballot.BlockHash)
+}

@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"errors"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/consensus/mempool"
+	"nerova.example/ledger/internal/consensus/replica"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/internal/storage/signer"
+	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/internal/storage/state/entryfile"
+	"nerova.example/ledger/protocol"
+)
+
+// process is one run of a node on a host. It implements replica.Environment and replica.Observer.
+type process struct {
+	simulation *simulation
+	host       *host
+	build      build
+	startedAt  time.Duration
+	// startHeight is the network's height at startedAt.
+	startHeight uint64
+	nonce       uint64
+
+	signer  *signer.Signer
+	store   *state.Store
+	chain   *chain.Chain
+	pool    *mempool.Pool
+	replica *replica.Replica
+	// links is indexed by host.
+	links []*link
+
+	// requestedDeadline is the last argument of SetTimer, and timerDeadline that of the scheduled event.
+	requestedDeadline, timerDeadline time.Duration
+	// backlog holds the events that arrived during a pause.
+	backlog      []func()
+	availability replica.Availability
+	crash        *pendingCrash
+	// exit, once set, ends the process after the current event.
+	exit func()
+
+	// ingressFreeAt and blockSize, a transaction count, are the state of the plan's cost model.
+	ingressFreeAt time.Duration
+	blockSize     uint32
+
+	height, votedHeight uint64
+	caughtUpAt          time.Duration
+	hadRecord           bool
+	rejectedBlocks      []protocol.Hash
+	// reportedBallot is the latest forgotten vote in any handshake reply.
+	reportedBallot protocol.Ballot
+}
+
+// pendingCrash is a power loss in the middle of a future event.
+type pendingCrash struct {
+	downtime time.Duration
+	// operationCount is the disk's operation count at which the power fails, or zero.
+	operationCount int
+	// The power also fails after sendCount more messages of kind.
+	kind      wire.Kind
+	sendCount int
+}
+
+// logOptions makes segments and index runs so small that a short schedule seals several.
+var logOptions = blocklog.Options{Seed: 1, SegmentSize: 32 << 10, RunSize: 256}
+
+func (s *simulation) startProcess(target *host) {
+	p := &process{
+		simulation: s, host: target, build: target.build, startedAt: s.now, startHeight: s.ledger.header.Height,
+		timerDeadline: never, pool: mempool.New(), links: make([]*link, len(s.hosts)),
+	}
+	target.process = p
+	if target.crashesInRecovery {
+		target.crashesInRecovery = false
+		p.crashAtDiskOperation(1+s.random.IntN(12), 0)
+	}
+	p.runEvent(func() {
+		if err := p.openReplica(); err != nil {
+			p.HandleFailure(err)
+			return
+		}
+		p.height = p.chain.Head().Header.Height
+		s.writeTrace("%s starts %+v at height %d", target, p.build, p.height)
+		s.checkRecovery(p)
+		p.replica.Advance()
+	})
+}
+
+func (p *process) openReplica() (err error) {
+	s, disk := p.simulation, p.host.disk
+	if p.signer, err = signer.Open(disk, config.SignerDirectory(homeDirectory), p.host.key, s.ledger.system.Genesis); err != nil {
+		return err
+	}
+	p.hadRecord = p.signer.HasRecord()
+	if p.host.isByzantine {
+		if err := p.signer.OverrideFence(); err != nil {
+			return err
+		}
+	}
+	if err := p.openChain(); err != nil {
+		return err
+	}
+	p.nonce = s.random.Uint64()
+	p.replica, err = replica.New(replica.Config{
+		Key: p.host.key, Chain: p.chain, Signer: p.signer, Pool: p.pool, Verifier: s.verifier,
+		FS: disk, Home: homeDirectory, Release: p.build.release, Nonce: p.nonce, Logger: slog.New(logHandler{p}),
+	}, p, p)
+	return err
+}
+
+func (p *process) openChain() error {
+	s, disk := p.simulation, p.host.disk
+	log, err := blocklog.Open(disk, config.BlocksDirectory(homeDirectory), logOptions)
+	if err != nil {
+		return err
+	}
+	directory, options := config.StateDirectory(homeDirectory), state.Options{HasManualCheckpoints: true, CacheSize: 1 << 20}
+	p.store, err = state.Open(disk, directory, options)
+	if errors.Is(err, state.ErrNotInitialized) {
+		if _, err = state.Import(disk, directory, 0, entryfile.IterateSlice(s.ledger.genesisState)); err == nil {
+			p.store, err = state.Open(disk, directory, options)
+		}
+	}
+	if err == nil {
+		p.chain, err = chain.Open(s.genesis, p.build.getRegistry(), p.store, log)
+	}
+	return err
+}
+
+func (p *process) isRunning() bool { return p.host.process == p }
+
+func (p *process) isPaused() bool { return p.simulation.now < p.host.pausedUntil }
+
+// postEvent runs action on the event loop now, or after the current pause.
+func (p *process) postEvent(action func()) {
+	if p.isPaused() || len(p.backlog) > 0 {
+		p.backlog = append(p.backlog, action)
+	} else {
+		p.runEvent(action)
+	}
+}
+
+func (p *process) runBacklog() {
+	for len(p.backlog) > 0 && !p.isPaused() {
+		action := p.backlog[0]
+		p.backlog = p.backlog[1:]
+		p.runEvent(action)
+	}
+}
+
+func (p *process) scheduleEvent(delay time.Duration, action func()) {
+	p.simulation.scheduleAfter(delay, func() { p.postEvent(action) })
+}
+
+func (p *process) runEvent(action func()) {
+	if !p.isRunning() {
+		return
+	}
+	action()
+	switch {
+	case p.hasLostPower():
+		p.simulation.incrementCounter("branch/power_lost_inside_event")
+		p.simulation.cutPower(p.host, p.crash.downtime)
+	case p.exit != nil:
+		p.exit()
+	default:
+		p.updateTimer()
+	}
+}
+
+// hasLostPower reports whether the rest of the current event must have no effect.
+func (p *process) hasLostPower() bool {
+	return p.crash != nil && p.crash.operationCount != 0 && p.host.disk.OperationCount() >= p.crash.operationCount
+}
+
+func (p *process) crashAtDiskOperation(operationCount int, downtime time.Duration) {
+	p.crash = &pendingCrash{downtime: downtime, operationCount: p.host.disk.OperationCount() + operationCount}
+	p.host.disk.FailAfter(operationCount)
+}
+
+// drain stops the process as SIGTERM does.
+func (p *process) drain() {
+	p.postEvent(p.replica.Drain)
+	p.scheduleEvent(drainTimeout, func() { p.exit = p.closeStorage })
+}
+
+func (p *process) closeStorage() {
+	if err := errors.Join(p.store.Close(), p.chain.Log().Close(), p.signer.Close()); err != nil {
+		p.HandleFailure(err)
+	}
+	p.simulation.killHost(p.host, p.simulation.random.drawDuration(0, time.Second))
+}
+
+// HandleFailure implements replica.Observer. Only an injected disk fault may stop a node.
+func (p *process) HandleFailure(err error) {
+	s := p.simulation
+	s.writeTrace("%s fails: %v", p.host, err)
+	switch {
+	case errors.Is(err, syscall.ENOSPC):
+		s.incrementCounter("branch/stopped_by_full_disk")
+	case !p.hasLostPower() && !p.host.isByzantine:
+		s.reportViolation("no_failure", "%s stopped without a disk fault: %v", p.host, err)
+	}
+	p.exit = func() { s.killHost(p.host, time.Second) }
+}

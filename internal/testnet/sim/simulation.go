@@ -1,0 +1,169 @@
+// Package sim runs a network of production replicas, with their rules, signers,
+// block logs and state stores, on a simulated clock, network and disks. One seed
+// determines the network, the load, the faults and the order of all events.
+// docs/simulator.md lists the faults and the checked properties.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// MinValidatorCount is the size of the smallest network that tolerates a fault.
+	MinValidatorCount = 4
+	// tickInterval separates restarts, connection attempts and liveness checks.
+	tickInterval = 50 * time.Millisecond
+	// genesisTimeMs is the true Unix time at the start of every schedule.
+	genesisTimeMs = 1_800_000_000_000
+)
+
+// Options selects a schedule.
+type Options struct {
+	Seed uint64
+	// ValidatorCount is the size of the genesis set. Zero lets the seed choose 4 to 31.
+	ValidatorCount int
+	// Trace, if not nil, receives faults, commits and node logs. It does not affect the schedule.
+	Trace io.Writer
+	// TracesMessages adds every sent message to Trace.
+	TracesMessages bool
+}
+
+// FormatReplayCommand returns the shell command that runs the schedule again.
+func (o Options) FormatReplayCommand() string {
+	return fmt.Sprintf("go run ./internal/testnet/sim/soak --first-seed %d --count 1 --validators %d --trace", o.Seed, o.ValidatorCount)
+}
+
+// Violation is the first property that a schedule broke.
+type Violation struct {
+	Seed     uint64 `json:"seed"`
+	Property string `json:"property"`
+	Detail   string `json:"detail"`
+	Replay   string `json:"replay"`
+}
+
+func (v *Violation) String() string {
+	return fmt.Sprintf("%s: %s\nreplay: %s", v.Property, v.Detail, v.Replay)
+}
+
+// Result describes one finished schedule.
+type Result struct {
+	// Violation is nil if every property held.
+	Violation      *Violation
+	ValidatorCount int
+	Height         uint64
+	Duration       time.Duration
+	// MaxBlockGap is the longest time without a commit while the 5 s bound applied.
+	MaxBlockGap time.Duration
+	// Counters holds how often each fault, log message and rare branch occurred.
+	Counters map[string]int
+	// Fingerprint is a checksum of all sent messages.
+	Fingerprint uint32
+}
+
+// simulation is the state of one schedule. It runs on one goroutine.
+type simulation struct {
+	eventQueue
+	options Options
+	random  random
+	plan    plan
+	result  Result
+
+	genesis    protocol.Checkpoint
+	hosts      []*host
+	hostsByKey map[protocol.PublicKey][]*host
+	partitions []*partition
+	// voteLossPercents is indexed by vote type.
+	voteLossPercents [protocol.VoteTimeout + 1]uint64
+	voteLossUntil    time.Duration
+	// addedLatency delays every message.
+	addedLatency time.Duration
+	// dropsMessage lets a scenario observe messages and select the lost ones.
+	dropsMessage func(source, destination *host, message wire.Message) bool
+	// verifier memoizes a pure function, so all processes share it to save CPU time.
+	verifier *sigverify.Verifier
+
+	ledger   ledger
+	votes    voteHistory
+	workload workload
+}
+
+// Run executes one schedule. It returns an error only if ctx ends first.
+func Run(ctx context.Context, options Options) (Result, error) {
+	random := newRandom(options.Seed)
+	s := newSimulation(options, random, drawPlan(random, options.ValidatorCount))
+	return s.run(ctx)
+}
+
+func newSimulation(options Options, random random, plan plan) *simulation {
+	s := &simulation{
+		options: options, random: random, plan: plan,
+		result:     Result{ValidatorCount: plan.validatorCount, Counters: map[string]int{}},
+		hostsByKey: map[protocol.PublicKey][]*host{},
+		verifier:   sigverify.New(),
+		votes:      newVoteHistory(),
+	}
+	s.createHosts()
+	s.createGenesis()
+	s.assignRoles()
+	s.scheduleUpgrades()
+	s.scheduleWorkload()
+	s.scheduleFaults()
+	s.scheduleAt(plan.faultsEndAt, s.repairHosts)
+	return s
+}
+
+func (s *simulation) run(ctx context.Context) (result Result, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.reportViolation("no_panic", "%v\n%s", cause, debug.Stack())
+		}
+		s.result.Height, s.result.Duration = s.ledger.header.Height, s.now
+		result = s.result
+	}()
+	for s.result.Violation == nil && !s.isFinished() {
+		if err := ctx.Err(); err != nil {
+			return result, err
+		}
+		s.startStoppedHosts()
+		s.maintainLinks()
+		s.resubmitTransactions()
+		s.checkLiveness()
+		s.runUntil(s.now + tickInterval)
+	}
+	return result, nil
+}
+
+func (s *simulation) isFaultPhase() bool { return s.now < s.plan.faultsEndAt }
+
+func (s *simulation) getTrueTimeMs() uint64 { return genesisTimeMs + uint64(s.now.Milliseconds()) }
+
+func (s *simulation) reportViolation(property, format string, arguments ...any) {
+	if s.result.Violation == nil {
+		detail := fmt.Sprintf("at %.3f s: ", s.now.Seconds()) + fmt.Sprintf(format, arguments...)
+		s.writeTrace("VIOLATION of %s %s", property, detail)
+		s.result.Violation = &Violation{Seed: s.options.Seed, Property: property, Detail: detail, Replay: s.options.FormatReplayCommand()}
+	}
+}
+
+func (s *simulation) incrementCounter(name string) { s.result.Counters[name]++ }
+
+func (s *simulation) writeTrace(format string, arguments ...any) {
+	if s.options.Trace != nil && s.result.Violation == nil {
+		_, _ = fmt.Fprintf(s.options.Trace, "%8.3f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// requireNoError is for the simulator's own operations, which no fault affects.
+func requireNoError(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("sim: %v", err))
+	}
+}

@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"nerova.example/ledger/internal/ledger/conformance"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/reference"
+	"nerova.example/ledger/protocol/settlement"
+)
+
+const (
+	// accountCount balances fill several leaves of the trie.
+	accountCount   = 100
+	openingBalance = 2000
+	// maxPaymentVersion is the newest protocol version that has a payment format.
+	maxPaymentVersion protocol.Version = 3
+	// burstCount transactions make a proposer stream a segment before its cutoff.
+	burstCount = 600
+
+	meanSubmissionGap = 300 * time.Millisecond
+	// longValidity outlasts a schedule.
+	longValidity  = 280 * time.Second
+	shortValidity = 3 * time.Second
+)
+
+var getAccountKeys = sync.OnceValue(func() (keys [accountCount]*protocol.PrivateKey) {
+	for index := range keys {
+		keys[index] = conformance.DeriveAccountKey(index)
+	}
+	return keys
+})
+
+func getAddress(accountIndex int) protocol.Address {
+	return getAccountKeys()[accountIndex].PublicKey().Address()
+}
+
+// submission is a client's transaction that is neither committed nor expired.
+type submission struct {
+	transaction *protocol.Transaction
+	// isDisputed means that the transaction cannot commit while the defect is installed.
+	isDisputed bool
+	// holder admitted the transaction. The client fails over only if holder stops
+	// or halts, so a transaction that a node forgets never settles.
+	holder     *process
+	admittedAt time.Duration
+}
+
+type workload struct {
+	pending []*submission
+	nonce   uint64
+}
+
+func (s *simulation) scheduleWorkload() {
+	for submitAt := time.Duration(0); submitAt < s.plan.faultsEndAt; submitAt += s.random.drawDuration(0, 2*meanSubmissionGap) {
+		s.scheduleAt(submitAt, s.submitPayment)
+	}
+	if s.plan.hasBurst {
+		s.scheduleAt(s.random.drawDuration(0, s.plan.faultsEndAt), func() {
+			for range burstCount {
+				s.submitTransaction(s.createPayment(1, longValidity))
+			}
+		})
+	}
+	if !slices.Equal(s.plan.powers, s.plan.changedPowers) {
+		s.scheduleAt(s.random.drawDuration(0, s.plan.faultsEndAt*3/4), s.proposeSetChange)
+	}
+}
+
+func (s *simulation) submitPayment() {
+	if s.plan.defect != defectNowhere && s.now > s.plan.faultsEndAt/5 && s.random.drawBool(35) {
+		s.submitTransaction(s.createDefectTrigger()).isDisputed = true
+		return
+	}
+	validity := longValidity
+	if s.random.drawBool(10) {
+		validity = s.random.drawDuration(0, shortValidity)
+	}
+	s.submitTransaction(s.createPayment(protocol.Version(1+s.random.IntN(s.plan.targetVersion)), validity))
+}
+
+func (s *simulation) createDefectTrigger() *protocol.Transaction {
+	transfer := protocol.Transfer{To: getAddress(s.random.IntN(accountCount)), Amount: protocol.NewAmount(defectTriggerAmount)}
+	return s.signOperation(transfer, longValidity, getAccountKeys()[s.random.IntN(accountCount)])
+}
+
+// createPayment returns a payment in the format that version introduced. Some are overdrafts.
+func (s *simulation) createPayment(version protocol.Version, validity time.Duration) *protocol.Transaction {
+	senderIndex := s.random.IntN(accountCount)
+	amount := protocol.NewAmount(1 + s.random.Uint64N(defectTriggerAmount-1))
+	if s.random.drawBool(10) {
+		amount = protocol.NewAmount(openingBalance)
+	}
+	transfer := protocol.Transfer{To: getAddress(s.random.IntN(accountCount)), Amount: amount}
+	leg := settlement.Leg{From: getAddress(senderIndex), To: transfer.To, Amount: amount}
+	operations := [maxPaymentVersion]protocol.Operation{
+		transfer, reference.Transfer{Transfer: transfer, Reference: "INV-1"}, settlement.Settlement{Legs: []settlement.Leg{leg, leg}},
+	}
+	return s.signOperation(operations[min(version, maxPaymentVersion)-1], validity, getAccountKeys()[senderIndex])
+}
+
+func (s *simulation) signOperation(operation protocol.Operation, validity time.Duration, key *protocol.PrivateKey) *protocol.Transaction {
+	s.workload.nonce++
+	expiryMs := uint64(int64(s.getTrueTimeMs()) + validity.Milliseconds())
+	transaction, err := protocol.NewBody(s.ledger.system.Genesis, expiryMs, s.workload.nonce, operation, key.PublicKey()).Sign(key)
+	requireNoError(err)
+	return transaction
+}
+
+func (s *simulation) submitTransaction(transaction *protocol.Transaction) *submission {
+	added := &submission{transaction: transaction}
+	s.workload.pending = append(s.workload.pending, added)
+	s.offerSubmission(added)
+	return added
+}
+
+// resubmitTransactions forgets the settled submissions and fails over those without a holder.
+func (s *simulation) resubmitTransactions() {
+	s.workload.pending = slices.DeleteFunc(s.workload.pending, func(pending *submission) bool {
+		id := pending.transaction.ID()
+		return s.ledger.isExecuted[id] || id.ExpiryMs() <= s.ledger.header.TimeMs
+	})
+	haltedModes := []nodeinfo.Mode{nodeinfo.ModeDiverged, nodeinfo.ModeUnsupportedVersion}
+	for _, pending := range s.workload.pending {
+		if holder := pending.holder; holder == nil || !holder.isRunning() || slices.Contains(haltedModes, holder.availability.Mode) {
+			s.offerSubmission(pending)
+		}
+	}
+}
+
+// offerSubmission tries one correct host, which applies the node's availability check and the version gate.
+func (s *simulation) offerSubmission(pending *submission) {
+	pending.holder = nil
+	p := drawElement(s.random, s.hosts...).process
+	if p == nil || p.host.isByzantine || p.isPaused() || p.availability.Mode == nodeinfo.ModeDraining || p.Now() >= p.availability.CurrentUntil {
+		return
+	}
+	if p.chain.Registry().Check(p.chain.Head().System, pending.transaction) == nil && p.pool.Add(pending.transaction, sigverify.ComputeHints(pending.transaction)) == nil {
+		pending.holder, pending.admittedAt = p, s.now
+	}
+}
+
+// proposeSetChange submits the planned change, and every validator's approval once it is open.
+func (s *simulation) proposeSetChange() {
+	var actions []protocol.Action
+	for index, power := range slices.Backward(s.plan.changedPowers) {
+		switch key, oldPower := s.hosts[index].key.PublicKey(), s.plan.powers[index]; {
+		case power == oldPower:
+		case oldPower == 0:
+			actions = append(actions, protocol.AddValidator{Validator: protocol.Validator{PublicKey: key, Power: power, Operator: "newcomer"}})
+		case power == 0:
+			actions = append(actions, protocol.RemoveValidator{PublicKey: key})
+		default:
+			actions = append(actions, protocol.SetPower{PublicKey: key, Power: power})
+		}
+	}
+	proposal := s.signOperation(protocol.Propose{Actions: actions}, longValidity, s.hosts[0].key)
+	s.submitTransaction(proposal)
+	s.approveWhenOpen(proposal.ID())
+}
+
+func (s *simulation) approveWhenOpen(id protocol.TransactionID) {
+	if !s.ledger.isExecuted[id] {
+		s.scheduleAfter(s.plan.blockInterval, func() { s.approveWhenOpen(id) })
+		return
+	}
+	for _, validator := range s.hosts[1:s.plan.validatorCount] {
+		s.submitTransaction(s.signOperation(protocol.Approve{ProposalID: protocol.ComputeProposalID(id)}, longValidity, validator.key))
+	}
+}
