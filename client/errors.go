@@ -58,9 +58,12 @@ func isPermanent(err error) bool {
 		return refusal.Code != protocol.RefusalUnavailable && refusal.Code != protocol.RefusalOverloaded
 	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return isUntrusted || connect.CodeOf(err) == connect.CodeUnauthenticated ||
+	return isUntrusted || connect.CodeOf(err) == connect.CodeUnauthenticated || isUnimplemented(err) ||
 		errors.Is(err, ErrWrongNetwork) || errors.Is(err, ErrConflictingCertificates)
 }
+
+// isUnimplemented reports whether the node's release lacks the call.
+func isUnimplemented(err error) bool { return connect.CodeOf(err) == connect.CodeUnimplemented }
 
 // newUnavailableError reports that no endpoint served a request. cause is the last failure.
 func newUnavailableError(cause error) error {

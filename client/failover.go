@@ -92,7 +92,9 @@ func (c *Client) callEachEndpoint(ctx context.Context, options requestOptions, c
 
 // recordReadFailure marks e as unhealthy unless it refused only this request.
 func (c *Client) recordReadFailure(e *endpoint, err error) error {
-	err = e.wrapError(err)
+	if err = e.wrapError(err); isUnimplemented(err) {
+		return err
+	}
 	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); !isRefusal || refusal.Code == protocol.RefusalUnavailable {
 		c.dispatcher.reportFailure(e, err)
 	}

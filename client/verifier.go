@@ -113,19 +113,29 @@ func (v *verifier) verifyCertificate(block *protocol.CertifiedHeader, validators
 func (v *verifier) verifyState(
 	ctx context.Context, source *endpoint, message *nerovav1.StateProof, key protocol.Hash, minHeight uint64,
 ) ([]byte, *protocol.CertifiedHeader, error) {
-	block, err := v.verifyHeader(ctx, source, message.GetCertifiedHeader())
+	block, err := v.verifyStateHeader(ctx, source, message.GetCertifiedHeader(), minHeight)
 	if err != nil {
 		return nil, nil, err
 	}
-	if block.Header.Height < minHeight {
-		return nil, nil, fmt.Errorf("state proof has height %d, expected at least %d", block.Header.Height, minHeight)
-	}
-	proof, err := codec.Decode(message.GetProof(), trie.ReadProof)
-	if err != nil {
-		return nil, nil, fmt.Errorf("decode state proof: %w", err)
-	}
-	value, err := proof.Verify(block.Header.StateRoot, key)
+	value, err := verifyStateProof(message.GetProof(), block, key)
 	return value, block, err
+}
+
+func (v *verifier) verifyStateHeader(ctx context.Context, source *endpoint, encoded []byte, minHeight uint64) (*protocol.CertifiedHeader, error) {
+	block, err := v.verifyHeader(ctx, source, encoded)
+	if err == nil && block.Header.Height < minHeight {
+		return nil, fmt.Errorf("state proof has height %d, expected at least %d", block.Header.Height, minHeight)
+	}
+	return block, err
+}
+
+// verifyStateProof returns the value of key after block, which the caller has verified.
+func verifyStateProof(encoded []byte, block *protocol.CertifiedHeader, key protocol.Hash) ([]byte, error) {
+	proof, err := codec.Decode(encoded, trie.ReadProof)
+	if err != nil {
+		return nil, fmt.Errorf("decode state proof: %w", err)
+	}
+	return proof.Verify(block.Header.StateRoot, key)
 }
 
 // verifyReceipt decodes a receipt of block, which the caller has verified.

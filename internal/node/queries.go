@@ -26,6 +26,15 @@ func (n *Node) GetGenesis() protocol.Checkpoint { return n.chain.Genesis() }
 // ProveKey returns a proof of key in the latest state, once that is at least at
 // minHeight. It refuses rather than present an old state as current.
 func (n *Node) ProveKey(ctx context.Context, key protocol.Hash, minHeight uint64) (*trie.Proof, *protocol.CertifiedHeader, error) {
+	proofs, block, err := n.ProveKeys(ctx, []protocol.Hash{key}, minHeight)
+	if err != nil {
+		return nil, nil, err
+	}
+	return proofs[0], block, nil
+}
+
+// ProveKeys is ProveKey for several keys in one state.
+func (n *Node) ProveKeys(ctx context.Context, keys []protocol.Hash, minHeight uint64) ([]*trie.Proof, *protocol.CertifiedHeader, error) {
 	if refusal := n.checkAvailability(); refusal != nil {
 		return nil, nil, refusal
 	}
@@ -34,9 +43,15 @@ func (n *Node) ProveKey(ctx context.Context, key protocol.Hash, minHeight uint64
 	}
 	head, view := n.chain.AcquireView()
 	defer view.Release()
-	proof, err := view.Prove(key)
-	n.stopIfCorrupt(err)
-	return proof, head.CertifiedHeader, err
+	proofs := make([]*trie.Proof, len(keys))
+	for index, key := range keys {
+		var err error
+		if proofs[index], err = view.Prove(key); err != nil {
+			n.stopIfCorrupt(err)
+			return nil, nil, err
+		}
+	}
+	return proofs, head.CertifiedHeader, nil
 }
 
 // WaitForHeight returns once height is committed. It refuses if the node stops

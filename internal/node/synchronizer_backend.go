@@ -87,6 +87,11 @@ func (*Synchronizer) ProveKey(context.Context, protocol.Hash, uint64) (*trie.Pro
 	return nil, nil, newSynchronizingRefusal()
 }
 
+// ProveKeys refuses.
+func (*Synchronizer) ProveKeys(context.Context, []protocol.Hash, uint64) ([]*trie.Proof, *protocol.CertifiedHeader, error) {
+	return nil, nil, newSynchronizingRefusal()
+}
+
 // WaitForHeight refuses.
 func (*Synchronizer) WaitForHeight(context.Context, uint64) error { return newSynchronizingRefusal() }
 

@@ -33,6 +33,8 @@ type Backend interface {
 
 	// ProveKey waits for minHeight and proves key in the latest state.
 	ProveKey(ctx context.Context, key protocol.Hash, minHeight uint64) (*trie.Proof, *protocol.CertifiedHeader, error)
+	// ProveKeys is ProveKey for several keys in one state.
+	ProveKeys(ctx context.Context, keys []protocol.Hash, minHeight uint64) ([]*trie.Proof, *protocol.CertifiedHeader, error)
 
 	WaitForHeight(ctx context.Context, height uint64) error
 	ReadHeader(height uint64) (protocol.CertifiedHeader, error)

@@ -15,11 +15,15 @@ type provenValue struct {
 	proof  *nerovav1.StateProof
 }
 
+func limitHeightWait(ctx context.Context, minHeight uint64) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, minHeightTimeout,
+		protocol.NewRefusal(protocol.RefusalUnavailable, "node did not reach min_height %d within %s", minHeight, minHeightTimeout))
+}
+
 // proveKey takes the value from the verified proof, so a node with corrupt
 // state returns an error even to a client that does not verify.
 func (s *service) proveKey(ctx context.Context, key protocol.Hash, minHeight uint64) (provenValue, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, minHeightTimeout,
-		protocol.NewRefusal(protocol.RefusalUnavailable, "node did not reach min_height %d within %s", minHeight, minHeightTimeout))
+	ctx, cancel := limitHeightWait(ctx, minHeight)
 	defer cancel()
 	proof, block, err := s.backend.ProveKey(ctx, key, minHeight)
 	if err != nil {

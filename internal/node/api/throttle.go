@@ -61,7 +61,8 @@ func (q *quota) waitForRate(request *http.Request) bool {
 	switch request.URL.Path {
 	case nerovav1connect.LedgerServiceGetStatusProcedure, nerovav1connect.LedgerServiceGetUpgradeStatusProcedure,
 		nerovav1connect.LedgerServiceGetBalanceProcedure, nerovav1connect.LedgerServiceGetStateProcedure,
-		nerovav1connect.LedgerServiceGetAssetsProcedure, nerovav1connect.LedgerServiceGetStatementProcedure:
+		nerovav1connect.LedgerServiceGetAssetsProcedure, nerovav1connect.LedgerServiceGetStatementProcedure,
+		nerovav1connect.LedgerServiceGetKeyStatusesProcedure:
 		if !waitForTokens(request.Context(), q.readRate, q.countTokens(q.readRate, 1)) {
 			return false
 		}

@@ -224,6 +224,17 @@ func (n *Node) ProveKey(ctx context.Context, key protocol.Hash, minHeight uint64
 	return n.network.blocks[n.getHeight()].proveKey(key), n.getHeader(n.getHeight()), nil
 }
 
+func (n *Node) ProveKeys(ctx context.Context, keys []protocol.Hash, minHeight uint64) (proofs []*trie.Proof, _ *protocol.CertifiedHeader, _ error) {
+	if err := n.WaitForHeight(ctx, minHeight); err != nil {
+		return nil, nil, err
+	}
+	defer n.lock()()
+	for _, key := range keys {
+		proofs = append(proofs, n.network.blocks[n.getHeight()].proveKey(key))
+	}
+	return proofs, n.getHeader(n.getHeight()), nil
+}
+
 func (n *Node) WaitForHeight(ctx context.Context, height uint64) error {
 	for {
 		unlock := n.lock()

@@ -50,6 +50,9 @@ const (
 	LedgerServiceGetAssetsProcedure = "/nerova.v1.LedgerService/GetAssets"
 	// LedgerServiceGetStateProcedure is the fully-qualified name of the LedgerService's GetState RPC.
 	LedgerServiceGetStateProcedure = "/nerova.v1.LedgerService/GetState"
+	// LedgerServiceGetKeyStatusesProcedure is the fully-qualified name of the LedgerService's
+	// GetKeyStatuses RPC.
+	LedgerServiceGetKeyStatusesProcedure = "/nerova.v1.LedgerService/GetKeyStatuses"
 	// LedgerServiceStreamBlocksProcedure is the fully-qualified name of the LedgerService's
 	// StreamBlocks RPC.
 	LedgerServiceStreamBlocksProcedure = "/nerova.v1.LedgerService/StreamBlocks"
@@ -85,6 +88,8 @@ type LedgerServiceClient interface {
 	GetAssets(context.Context, *v1.GetAssetsRequest) (*v1.GetAssetsResponse, error)
 	// GetState returns any state value, such as the validator set or a proposal, with its proof.
 	GetState(context.Context, *v1.GetStateRequest) (*v1.GetStateResponse, error)
+	// GetKeyStatuses returns the statuses of an account's idempotency keys with their proofs.
+	GetKeyStatuses(context.Context, *v1.GetKeyStatusesRequest) (*v1.GetKeyStatusesResponse, error)
 	// StreamBlocks returns consecutive committed blocks.
 	StreamBlocks(context.Context, *v1.StreamBlocksRequest) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error)
 	// GetStatement returns a page of an account's transactions with their receipts.
@@ -158,6 +163,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getKeyStatuses: connect.NewClient[v1.GetKeyStatusesRequest, v1.GetKeyStatusesResponse](
+			httpClient,
+			baseURL+LedgerServiceGetKeyStatusesProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetKeyStatuses")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		streamBlocks: connect.NewClient[v1.StreamBlocksRequest, v1.StreamBlocksResponse](
 			httpClient,
 			baseURL+LedgerServiceStreamBlocksProcedure,
@@ -211,6 +223,7 @@ type ledgerServiceClient struct {
 	getBalance       *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
 	getAssets        *connect.Client[v1.GetAssetsRequest, v1.GetAssetsResponse]
 	getState         *connect.Client[v1.GetStateRequest, v1.GetStateResponse]
+	getKeyStatuses   *connect.Client[v1.GetKeyStatusesRequest, v1.GetKeyStatusesResponse]
 	streamBlocks     *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
 	getStatement     *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
 	getGenesis       *connect.Client[v1.GetGenesisRequest, v1.GetGenesisResponse]
@@ -272,6 +285,15 @@ func (c *ledgerServiceClient) GetAssets(ctx context.Context, req *v1.GetAssetsRe
 // GetState calls nerova.v1.LedgerService.GetState.
 func (c *ledgerServiceClient) GetState(ctx context.Context, req *v1.GetStateRequest) (*v1.GetStateResponse, error) {
 	response, err := c.getState.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetKeyStatuses calls nerova.v1.LedgerService.GetKeyStatuses.
+func (c *ledgerServiceClient) GetKeyStatuses(ctx context.Context, req *v1.GetKeyStatusesRequest) (*v1.GetKeyStatusesResponse, error) {
+	response, err := c.getKeyStatuses.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -344,6 +366,8 @@ type LedgerServiceHandler interface {
 	GetAssets(context.Context, *v1.GetAssetsRequest) (*v1.GetAssetsResponse, error)
 	// GetState returns any state value, such as the validator set or a proposal, with its proof.
 	GetState(context.Context, *v1.GetStateRequest) (*v1.GetStateResponse, error)
+	// GetKeyStatuses returns the statuses of an account's idempotency keys with their proofs.
+	GetKeyStatuses(context.Context, *v1.GetKeyStatusesRequest) (*v1.GetKeyStatusesResponse, error)
 	// StreamBlocks returns consecutive committed blocks.
 	StreamBlocks(context.Context, *v1.StreamBlocksRequest, *connect.ServerStream[v1.StreamBlocksResponse]) error
 	// GetStatement returns a page of an account's transactions with their receipts.
@@ -413,6 +437,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetKeyStatusesHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetKeyStatusesProcedure,
+		svc.GetKeyStatuses,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetKeyStatuses")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceStreamBlocksHandler := connect.NewServerStreamHandlerSimple(
 		LedgerServiceStreamBlocksProcedure,
 		svc.StreamBlocks,
@@ -470,6 +501,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetAssetsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStateProcedure:
 			ledgerServiceGetStateHandler.ServeHTTP(w, r)
+		case LedgerServiceGetKeyStatusesProcedure:
+			ledgerServiceGetKeyStatusesHandler.ServeHTTP(w, r)
 		case LedgerServiceStreamBlocksProcedure:
 			ledgerServiceStreamBlocksHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStatementProcedure:
@@ -517,6 +550,10 @@ func (UnimplementedLedgerServiceHandler) GetAssets(context.Context, *v1.GetAsset
 
 func (UnimplementedLedgerServiceHandler) GetState(context.Context, *v1.GetStateRequest) (*v1.GetStateResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.GetState is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetKeyStatuses(context.Context, *v1.GetKeyStatusesRequest) (*v1.GetKeyStatusesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.GetKeyStatuses is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) StreamBlocks(context.Context, *v1.StreamBlocksRequest, *connect.ServerStream[v1.StreamBlocksResponse]) error {
