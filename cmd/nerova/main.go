@@ -56,6 +56,7 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(newCommand())
 	}
 	for _, command := range root.Commands() {
+		assignHomeOwner(command)
 		assignExitCodes(command)
 		assignCompletions(command)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/operations/setup"
+	"nerova.example/ledger/internal/platform/privilege"
 )
 
 func init() { registerCommand(newPeerCommand) }
@@ -57,7 +58,7 @@ func parsePeerNode(text string) (node config.PeerNode, err error) {
 		}
 		return node, err
 	}
-	descriptor, err := setup.LoadDescriptor(text)
+	descriptor, err := privilege.LoadAsCaller(setup.LoadDescriptor, text)
 	if err != nil {
 		return node, fmt.Errorf("expected a public key, KEY@host:port or a descriptor file: %w", err)
 	}

@@ -4,6 +4,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -114,8 +115,10 @@ func (c *Config) Save(home string) error {
 		return fmt.Errorf("resolve home directory: %w", err)
 	}
 	stored := *c
-	for _, path := range stored.listPaths() {
-		*path = strings.TrimPrefix(*path, home+string(filepath.Separator))
+	for key, path := range stored.listPaths() {
+		if relativePath := strings.TrimPrefix(*path, home+string(filepath.Separator)); ValidatePath(key, relativePath) == nil {
+			*path = relativePath
+		}
 	}
 	contents, err := toml.Marshal(stored)
 	if err != nil {
@@ -124,14 +127,26 @@ func (c *Config) Save(home string) error {
 	return vfs.WriteFileAtomically(vfs.OS, FilePath(home), contents)
 }
 
-func (c *Config) listPaths() []*string {
-	return []*string{&c.GenesisBalances, &c.API.TLSCertificate, &c.API.TLSKey, &c.API.TokensFile, &c.History.ArchiveDirectory}
+// listPaths returns the settings that are paths, by their keys.
+func (c *Config) listPaths() map[string]*string {
+	return map[string]*string{
+		"genesis_balances":          &c.GenesisBalances,
+		"api.tls_certificate":       &c.API.TLSCertificate,
+		"api.tls_key":               &c.API.TLSKey,
+		"api.tokens_file":           &c.API.TokensFile,
+		"history.archive_directory": &c.History.ArchiveDirectory,
+	}
 }
 
 func decodeConfig(contents []byte) (*Config, error) {
 	c := Default()
-	if err := DecodeTOML(contents, c); err != nil {
+	var keys map[string]any
+	if err := cmp.Or(DecodeTOML(contents, c), DecodeTOML(contents, &keys)); err != nil {
 		return nil, err
+	}
+	// A failed write leaves an empty file. The defaults would drop the node's peers and its tokens file.
+	if len(keys) == 0 {
+		return nil, errors.New("the file has no setting; restore its contents, or set at least peer.listen_address")
 	}
 	return c, c.Validate()
 }

@@ -46,6 +46,11 @@ func TestErrorsNameTheCause(t *testing.T) {
 	for _, test := range []struct{ contents, expected string }{
 		{"[peer]\nlisten = ':1'", `line 2: unknown key "peer.listen"`},
 		{"\n[peer", "line 2"},
+		{"", "has no setting"},
+		{"# comment\n", "has no setting"},
+		{"[history]\nretained_blocks = 1\narchive_directory = '~/archive'", `history.archive_directory is "~/archive", but "~" is not expanded`},
+		{"genesis_balances = '$HOME/balances'", `"$" is not expanded`},
+		{"genesis_balances = ' /balances'", "white space"},
 		{"[peer]\nlisten_address = '7400'", `peer.listen_address is "7400", expected host:port`},
 		{"[api]\nlisten_address = 'localhost:70000'", `api.listen_address has port "70000"`},
 		{"[api]\nlisten_address = ':7401'", "not a loopback address"},

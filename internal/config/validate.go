@@ -3,9 +3,11 @@ package config
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -29,7 +31,15 @@ func ValidateAdvertisedAddress(name, address string) error {
 
 // Validate reports invalid settings by their keys.
 func (c *Config) Validate() error {
-	return errors.Join(c.Peer.validate(), c.API.validate(), c.Sync.validate(), c.History.validate())
+	return errors.Join(c.validatePaths(), c.Peer.validate(), c.API.validate(), c.Sync.validate(), c.History.validate())
+}
+
+func (c *Config) validatePaths() (err error) {
+	paths := c.listPaths()
+	for _, key := range slices.Sorted(maps.Keys(paths)) {
+		err = errors.Join(err, ValidatePath(key, *paths[key]))
+	}
+	return err
 }
 
 func (p Peer) validate() error {

@@ -104,10 +104,10 @@ func importGenesisState(directory string, document *genesis.Document, balancesPa
 	case root == document.StateRoot:
 		return nil
 	case balancesPath == "":
-		return errors.Join(fmt.Errorf("%w: genesis_balances is not set", errSnapshotNeeded), vfs.OS.RemoveAll(directory))
+		return errors.Join(fmt.Errorf("%w: genesis_balances is not set", errSnapshotNeeded), vfs.RemoveContents(vfs.OS, directory))
 	default:
 		return errors.Join(fmt.Errorf("genesis_balances %q gives state root %s, but genesis.json names %s",
-			balancesPath, root, document.StateRoot), vfs.OS.RemoveAll(directory))
+			balancesPath, root, document.StateRoot), vfs.RemoveContents(vfs.OS, directory))
 	}
 }
 

@@ -33,6 +33,9 @@ type service interface {
 // When the node needs a snapshot, it closes the node, loads one and opens the
 // node again, so no component has to survive the replacement of its state.
 func Run(ctx context.Context, options node.Options) error {
+	if err := options.Config.CheckDirectories(options.Home); err != nil {
+		return err
+	}
 	opened := make(chan struct{})
 	go TuneRuntime(ctx, config.StateDirectory(options.Home), opened)
 	openFirst := func(options node.Options) (*node.Node, error) {

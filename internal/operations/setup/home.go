@@ -43,7 +43,7 @@ type HomeOptions struct {
 }
 
 // CreateHome fills home, which must be absent or empty, and returns the
-// descriptor of its new key.
+// descriptor of its new key. After an error, home holds no new file.
 func CreateHome(home string, options HomeOptions) (Descriptor, error) {
 	key, settings := protocol.GenerateKey(), options.buildConfig()
 	descriptor, err := SignDescriptor(key, options.Operator, options.AdvertisedAddress)
@@ -65,7 +65,7 @@ func CreateHome(home string, options HomeOptions) (Descriptor, error) {
 		err = cmp.Or(settings.Save(home), descriptor.Save(filepath.Join(home, DescriptorFileName)))
 	}
 	if err != nil {
-		return Descriptor{}, fmt.Errorf("%s is incomplete; delete it and try again: %w", home, err)
+		return Descriptor{}, errors.Join(fmt.Errorf("create the home directory: %w", err), removeFiles(home))
 	}
 	return descriptor, nil
 }
@@ -114,18 +114,38 @@ func createCredentials(home string, api config.API, hosts []string) error {
 	return credentials.CreateTokenFile(filepath.Join(home, api.TokensFile), "operator", filepath.Join(home, OperatorTokenFileName))
 }
 
-// createEmptyDirectory accepts the root of a new volume, which holds lost+found.
-func createEmptyDirectory(path string) error {
-	entries, err := os.ReadDir(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return vfs.OS.MkdirAll(path)
+func createEmptyDirectory(directory string) error {
+	paths, err := listFiles(directory)
+	if len(paths) > 0 {
+		return fmt.Errorf("directory %s is not empty: it holds %s", directory, filepath.Base(paths[0]))
 	}
-	for _, entry := range entries {
-		if entry.Name() != "lost+found" {
-			return fmt.Errorf("directory %s is not empty: it holds %s", path, entry.Name())
-		}
+	return cmp.Or(err, vfs.OS.MkdirAll(directory))
+}
+
+func removeFiles(home string) error {
+	paths, err := listFiles(home)
+	for _, path := range paths {
+		err = errors.Join(err, os.Remove(path))
 	}
 	return err
+}
+
+// listFiles returns the contents of home apart from what prepared volumes add to it:
+// the data directory, its subdirectories and lost+found.
+func listFiles(home string) (paths []string, err error) {
+	directories := append([]string{home, config.DataDirectory(home)}, config.ListStoreDirectories(home)...)
+	for _, directory := range directories {
+		names, err := vfs.OS.List(directory)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, name := range names {
+			if path := filepath.Join(directory, name); name != vfs.LostAndFoundName && !slices.Contains(directories, path) {
+				paths = append(paths, path)
+			}
+		}
+	}
+	return paths, nil
 }
 
 // RenewDescriptor signs and saves the descriptor of home with its current advertised address.

@@ -10,6 +10,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/platform/privilege"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 )
@@ -30,7 +31,7 @@ func (i Installation) Run(ctx context.Context) (*genesis.Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	document, err := genesis.Load(config.GenesisPath(i.SourceDirectory))
+	document, err := privilege.LoadAsCaller(genesis.Load, config.GenesisPath(i.SourceDirectory))
 	if err != nil {
 		return nil, err
 	}
@@ -52,14 +53,16 @@ func (i Installation) Run(ctx context.Context) (*genesis.Document, error) {
 
 func (i Installation) installBalances(ctx context.Context, document *genesis.Document, destinationPath string) error {
 	sourcePath := filepath.Join(i.SourceDirectory, BalancesFileName)
-	root, err := computeStateRoot(ctx, document.SystemEntries(), sourcePath, i.ReportProgress)
+	root, err := privilege.LoadAsCaller(func(path string) (protocol.Hash, error) {
+		return computeStateRoot(ctx, document.SystemEntries(), path, i.ReportProgress)
+	}, sourcePath)
 	if err != nil {
 		return err
 	}
 	if root != document.StateRoot {
 		return fmt.Errorf("%s and genesis.json give state root %s, expected %s", sourcePath, root, document.StateRoot)
 	}
-	source, err := os.Open(sourcePath)
+	source, err := privilege.LoadAsCaller(os.Open, sourcePath)
 	if err != nil {
 		return err
 	}

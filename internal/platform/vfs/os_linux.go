@@ -50,3 +50,5 @@ func (f *osFile) callWithDescriptor(systemCall func(descriptor int) error) error
 	}
 	return callErr
 }
+
+func getBlockSize(volume *unix.Statfs_t) int64 { return volume.Frsize }

@@ -1,17 +1,10 @@
 package vfs
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"math"
-	"path/filepath"
 )
-
-// TemporarySuffix ends the name of a file that an atomic write has not yet renamed. A crash can
-// leave one behind; the next write of the same path replaces it.
-const TemporarySuffix = ".tmp"
 
 // GetAvailableSize returns the bytes by which file could grow before its file system is full, or
 // math.MaxInt64 if that is unknown.
@@ -53,29 +46,4 @@ func WriteDurably(file File, data []byte, offset int64) error {
 		return err
 	}
 	return file.Sync()
-}
-
-// WriteFileAtomically durably replaces the file at path. After a crash the file has either its old
-// contents or data.
-func WriteFileAtomically(fs FS, path string, data []byte) error {
-	return WriteStreamAtomically(fs, path, bytes.NewReader(data))
-}
-
-// WriteStreamAtomically is WriteFileAtomically for contents too large to hold in memory.
-func WriteStreamAtomically(fs FS, path string, contents io.Reader) error {
-	temporaryPath := path + TemporarySuffix
-	file, err := fs.Open(temporaryPath, CreateOrTruncate)
-	if err != nil {
-		return err
-	}
-	if _, err = io.Copy(io.NewOffsetWriter(file, 0), contents); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, fs.Remove(temporaryPath))
-	}
-	if err := fs.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return fs.SyncDirectory(filepath.Dir(path))
 }
