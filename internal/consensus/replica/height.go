@@ -60,6 +60,7 @@ type height struct {
 	disputes [][]wire.Dispute
 	// ownVotes holds the latest message of each vote type, for resending.
 	ownVotes           [protocol.VoteTimeout + 1]wire.Message
+	hasVoteGraceEnded  bool
 	isDecisionReported bool
 	isCommitting       bool
 }

@@ -122,6 +122,7 @@ func (r *Replica) Advance() {
 	}
 	r.timerDeadline = r.environment.Now() + maxTimerDelay
 	r.environment.SetTimer(r.timerDeadline)
+	r.current.hasVoteGraceEnded = r.isDue(r.current.beganAt + voteGrace)
 	r.networkHeight = max(r.computeNetworkHeight(), r.config.CheckpointHeight)
 	for _, step := range [...]func(){
 		r.advanceHandshake, r.advanceVoting, r.trackProposer, r.advanceForwarding, r.advanceProposing,

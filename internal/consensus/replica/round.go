@@ -119,7 +119,7 @@ func (r *Replica) hasVotedRecently(h *height, validatorIndex int) bool {
 	if !validator.isConnected || validator.votedHeight+2 < h.number {
 		return false
 	}
-	return validator.votedHeight+1 >= h.number || h != r.current || !r.isDue(h.beganAt+voteGrace)
+	return validator.votedHeight+1 >= h.number || !h.hasVoteGraceEnded
 }
 
 // isVotingSteadily reports whether the validator voted recently and is not draining.
