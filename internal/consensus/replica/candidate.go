@@ -171,7 +171,7 @@ func (r *Replica) pullCertifiedBody() {
 	if h.bodyPull.nextAt == 0 {
 		h.bodyPull.nextAt = r.environment.Now() + pullInterval/2
 	}
-	r.advancePull(&h.bodyPull, hash, wire.BodyRequest{Reference: wire.Reference{Height: h.number, Hash: hash}})
+	r.advancePull(&h.bodyPull, hash, wire.BodyRequest{Reference: wire.Reference{Height: h.Height(), Hash: hash}})
 }
 
 func (r *Replica) handleBody(message wire.Body) {
@@ -188,9 +188,9 @@ func (r *Replica) handleBodyRequest(sender *peer, request wire.BodyRequest) {
 		block = executed.Block()
 	}
 	if block == nil {
-		r.environment.Send(r.self.status, sender.key)
+		r.environment.Send(r.self.Status(), sender.Key())
 	} else if r.chargePullAllowance(sender, block.Transactions.ComputeSize()) {
-		r.environment.Send(wire.Body{Block: block}, sender.key)
+		r.environment.Send(wire.Body{Block: block}, sender.Key())
 	}
 }
 

@@ -57,7 +57,7 @@ func (r *Replica) updateCapacity(executed *chain.Executed, decisionDuration time
 	}
 	const minCost = 5 * time.Microsecond
 	budget := commitBudget + time.Duration(c.slowHeightCount)*timeoutIncrement/2
-	if r.hasBareQuorum() {
+	if r.current.HasBareQuorum() {
 		budget += bareQuorumBudget
 	}
 	// A full block exceeds the limit by the senders' reserved shares, and so will the next.
@@ -93,7 +93,7 @@ func (c *capacity) getMaxBlockCount() int { return c.blockLimit * 5 / 4 }
 // getRoundDivisor returns the fraction of the block limit that applies at heightNumber. A later
 // round has no time to stream its block, so all of the work follows its cutoff.
 func (r *Replica) getRoundDivisor(heightNumber uint64) int {
-	if heightNumber == r.current.number && r.current.machine.Round() > 0 {
+	if heightNumber == r.current.Height() && r.current.machine.Round() > 0 {
 		return 5
 	}
 	return 1
@@ -122,8 +122,8 @@ func (r *Replica) recordFailedProposals() {
 // hasAvailableQuorum reports whether a quorum took part in the first round, disputed nothing and offers
 // to propose. A validator with a wrong clock withdraws that offer. No timeout makes it or a disputer prevote.
 func (h *height) hasAvailableQuorum() bool {
-	return h.validators.IsQuorum(h.sumPower(func(index int) bool {
-		return h.isAvailable(index) && h.machine.HasTimedOut(index, 0) && len(h.disputes[index]) == 0
+	return h.Validators().IsQuorum(h.SumPower(func(index int) bool {
+		return h.IsAvailable(index) && h.machine.HasTimedOut(index, 0) && len(h.disputes[index]) == 0
 	}))
 }
 
@@ -137,22 +137,12 @@ func (h *height) hasRejection() bool {
 func (r *Replica) computeShareCount() int {
 	c, voterCount := &r.capacity, 0
 	for index := range r.current.peers {
-		if r.hasVotedAtParent(index) {
+		if r.current.HasVotedAtParent(index) {
 			voterCount++
 		}
 	}
 	voterCount = max(voterCount, len(r.current.peers)*2/3, 1)
 	return max(c.blockLimit*c.ownCount/(c.totalCount+1), c.blockLimit/voterCount+1)
-}
-
-// hasBareQuorum reports whether nearly every live validator is needed for a quorum.
-func (r *Replica) hasBareQuorum() bool {
-	return 4*r.current.sumPower(r.hasVotedAtParent) < 3*r.current.validators.TotalPower()
-}
-
-// hasVotedAtParent reports whether the validator voted at the parent of the current height or later.
-func (r *Replica) hasVotedAtParent(validatorIndex int) bool {
-	return r.current.peers[validatorIndex].votedHeight+1 >= r.current.number
 }
 
 // computeForwardAllowance bounds what this node sends to one proposer without a

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,12 +12,11 @@ import (
 
 // The end-to-end overload test replaces the uncongested limit, so it passes even if congestion is never detected.
 func TestAdmissionLimitFallsUnderCongestionAndRecovers(t *testing.T) {
-	const validatorCount, shareCount = 4, initialBlockLimit / 4
+	const shareCount = initialBlockLimit / 4
 	pool := mempool.New()
-	r := &Replica{
-		config: Config{Pool: pool}, capacity: capacity{blockLimit: initialBlockLimit}, current: &height{peers: slices.Repeat([]*peer{{}}, validatorCount)},
-		head: &chain.Head{CertifiedHeader: &protocol.CertifiedHeader{Header: protocol.Header{TransactionCount: initialBlockLimit}}},
-	}
+	r, _ := newStubReplica(t)
+	r.config.Pool = pool
+	r.head = &chain.Head{CertifiedHeader: &protocol.CertifiedHeader{Header: protocol.Header{TransactionCount: initialBlockLimit}}}
 	commitFullBlocks := func(leftBehindCount int) (admissionLimit int) {
 		for range 10 {
 			r.updateAdmissionLimit(shareCount, leftBehindCount)

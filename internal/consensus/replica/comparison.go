@@ -56,7 +56,7 @@ func (r *Replica) advanceComparison() {
 	state.requestedAt = now
 	for range r.peers {
 		state.turnCount++
-		if other := r.peers[(r.config.Nonce+uint64(state.turnCount))%uint64(len(r.peers))]; other.status.Height > 0 {
+		if other := r.peers[(r.config.Nonce+uint64(state.turnCount))%uint64(len(r.peers))]; other.Status().Height > 0 {
 			r.requestHeader(other)
 			return
 		}
@@ -65,7 +65,7 @@ func (r *Replica) advanceComparison() {
 
 func (r *Replica) getLocalHistory() catchup.LocalHistory {
 	return catchup.LocalHistory{
-		Genesis: r.config.Chain.Genesis(), Log: r.config.Chain.Log(), Validators: r.current.validators,
+		Genesis: r.config.Chain.Genesis(), Log: r.config.Chain.Log(), Validators: r.current.Validators(),
 		TrustedHeight: max(r.comparison.trustedHeight, r.config.CheckpointHeight),
 	}
 }
@@ -73,7 +73,7 @@ func (r *Replica) getLocalHistory() catchup.LocalHistory {
 // requestHeader compares replayed blocks one validator set at a time, because
 // only the first difference has a certificate that this node can verify.
 func (r *Replica) requestHeader(other *peer) {
-	height := min(r.head.Header.Height, other.status.Height)
+	height := min(r.head.Header.Height, other.Status().Height)
 	if height == 0 {
 		return
 	}
@@ -84,7 +84,7 @@ func (r *Replica) requestHeader(other *peer) {
 			request.Height = min(height, transitions[0].Header.Height)
 		}
 		return nil
-	}, func() { r.environment.Send(request, other.key) })
+	}, func() { r.environment.Send(request, other.Key()) })
 }
 
 func (r *Replica) handleHeaderRequest(sender *peer, request wire.HeaderRequest) {
@@ -115,7 +115,7 @@ func (r *Replica) handleHeaders(sender *peer, headers []protocol.CertifiedHeader
 			r.stopOnConflict(conflict)
 		case err != nil:
 			state.ignoredUntil = r.environment.Now() + unprovenDifferenceDelay
-			r.logger.Warn("rejected a peer's header", "height", header.Height, "peer", sender.key, "error", err)
+			r.logger.Warn("rejected a peer's header", "height", header.Height, "peer", sender.Key(), "error", err)
 		case isEqual && header.Height > state.commonHeight:
 			if state.commonHeight = header.Height; header.IsTransition() {
 				r.requestHeader(sender)
@@ -131,7 +131,7 @@ func (r *Replica) stopOnConflict(conflict *catchup.ConflictError) {
 		return
 	}
 	r.haltOnConflict(conflict)
-	r.environment.Send(wire.Headers{Headers: []protocol.CertifiedHeader{conflict.First, conflict.Second}}, r.listConnectedKeys()...)
+	r.environment.Send(wire.Headers{Headers: []protocol.CertifiedHeader{conflict.First, conflict.Second}}, r.table.ListConnectedKeys()...)
 	if err := conflict.Save(r.config.FS, config.ConflictPath(r.config.Home)); err != nil {
 		r.fail(err)
 	}

@@ -13,8 +13,8 @@ import (
 // requireEarlyBatchReachesDraft forwards a batch for the height after the next, and begins one height.
 func requireEarlyBatchReachesDraft(t *testing.T, r *Replica, sender *peer) {
 	t.Helper()
-	r.handleForward(sender, wire.Forward{Height: r.next.number + 1, Transactions: buildUnsignedTransactions(t, 3, 0)})
-	r.current, r.next = r.next, r.newHeight(r.next.number+1, r.next.validators)
+	r.handleForward(sender, wire.Forward{Height: r.next.Height() + 1, Transactions: buildUnsignedTransactions(t, 3, 0)})
+	r.current, r.next = r.next, r.newHeight(r.next.Height()+1, r.next.Validators())
 	r.replayDeferred()
 	require.Len(t, r.next.draft.queued, 3)
 }

@@ -20,12 +20,12 @@ const (
 
 func (r *Replica) handleDispute(sender *peer, dispute wire.Dispute) {
 	h := r.current
-	if dispute.Height > h.number {
+	if dispute.Height > h.Height() {
 		r.deferMessage(sender, dispute)
 		return
 	}
-	index, isValidator := h.validators.FindIndex(sender.key)
-	if dispute.Height != h.number || !isValidator || h.findDispute(index, dispute.Hash) != nil {
+	index, isValidator := h.Validators().FindIndex(sender.Key())
+	if dispute.Height != h.Height() || !isValidator || h.findDispute(index, dispute.Hash) != nil {
 		return
 	}
 	kept := h.disputes[index]
@@ -43,13 +43,13 @@ func (h *height) findDispute(validatorIndex int, blockHash protocol.Hash) *wire.
 
 // hasDisputes reports whether more than one third of power disputes the block.
 func (h *height) hasDisputes(blockHash protocol.Hash) bool {
-	return h.validators.ExceedsOneThird(h.sumPower(func(index int) bool { return h.findDispute(index, blockHash) != nil }))
+	return h.Validators().ExceedsOneThird(h.SumPower(func(index int) bool { return h.findDispute(index, blockHash) != nil }))
 }
 
 // hasSupport reports whether more than one third of power prevoted a proposal of the block.
 func (h *height) hasSupport(blockHash protocol.Hash) bool {
 	return slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
-		return h.validators.ExceedsOneThird(h.sumPrevotePower(proposed.Vote.Round, blockHash))
+		return h.Validators().ExceedsOneThird(h.sumPrevotePower(proposed.Vote.Round, blockHash))
 	})
 }
 
@@ -144,13 +144,13 @@ func (r *Replica) excludeDisputed() {
 		var ids []protocol.TransactionID
 		for index, power := range h.sumDisputePower(block) {
 			id := block.block.Transactions[index].ID()
-			if _, isKnown := r.disputedUntil[id]; !isKnown && h.validators.ExceedsOneThird(power) {
+			if _, isKnown := r.disputedUntil[id]; !isKnown && h.Validators().ExceedsOneThird(power) {
 				r.disputedUntil[id] = now + disputeRetryDelay
 				ids = append(ids, id)
 			}
 		}
 		if len(ids) > 0 {
-			r.logger.Warn("excluding disputed transactions", "height", h.number, "count", len(ids), "first", ids[0])
+			r.logger.Warn("excluding disputed transactions", "height", h.Height(), "count", len(ids), "first", ids[0])
 			r.observer.HandleDisputed(ids)
 		}
 	}
@@ -163,7 +163,7 @@ func (h *height) sumDisputePower(block *candidate) []uint64 {
 		if dispute := h.findDispute(validatorIndex, block.hash); dispute != nil {
 			for index := range dispute.Causes.All {
 				if index < len(power) {
-					power[index] += h.validators.At(validatorIndex).Power
+					power[index] += h.Validators().At(validatorIndex).Power
 				}
 			}
 		}

@@ -37,7 +37,7 @@ func (r *Replica) loadDivergence() error {
 // stopDiverged handles a commit certificate for a block that this node rejected.
 // Nothing of that block is written.
 func (r *Replica) stopDiverged(block *candidate) {
-	r.halt(nodeinfo.ModeDiverged, fmt.Sprintf("committed block %s at height %d: %v", block.hash, r.current.number, block.err))
+	r.halt(nodeinfo.ModeDiverged, fmt.Sprintf("committed block %s at height %d: %v", block.hash, r.current.Height(), block.err))
 	r.reportDivergence(block)
 }
 
@@ -50,7 +50,7 @@ func (r *Replica) reportDivergence(block *candidate) {
 		return
 	}
 	r.divergence = &nodeinfo.Divergence{
-		Height: r.current.number, BlockHash: block.hash, IsCommitted: isCommitted,
+		Height: r.current.Height(), BlockHash: block.hash, IsCommitted: isCommitted,
 		Transaction: r.describeFirstDifference(block.mismatch), Sides: r.listSides(block),
 	}
 	if block.err != nil {
@@ -115,10 +115,10 @@ func (r *Replica) listSides(block *candidate) []nodeinfo.DivergenceSide {
 		}
 		side := &sides[position]
 		side.IsLocal = side.IsLocal || member == r.self
-		if index, isValidator := h.validators.FindIndex(member.key); isValidator {
-			side.Power += h.validators.At(index).Power
+		if index, isValidator := h.Validators().FindIndex(member.Key()); isValidator {
+			side.Power += h.Validators().At(index).Power
 		}
-		if release := int(member.status.Release); !slices.Contains(side.Releases, release) {
+		if release := int(member.Status().Release); !slices.Contains(side.Releases, release) {
 			side.Releases = append(side.Releases, release)
 		}
 	}

@@ -21,7 +21,7 @@ type download struct {
 }
 
 func (r *Replica) handleBlock(sender *peer, message wire.Block) {
-	if r.downloader.AddBlock(r.environment.Now(), sender.key, message) {
+	if r.downloader.AddBlock(r.environment.Now(), sender.Key(), message) {
 		r.requestAdvance()
 	}
 }
@@ -33,8 +33,8 @@ func (r *Replica) advanceDownloads() {
 	h := r.current
 	certificate := h.machine.CommitCertificate()
 	hasDecidedBlock := certificate != nil && h.findCandidate(certificate.Ballot().BlockHash) != nil
-	firstHeight := h.number
-	if hasDecidedBlock || (len(h.proposals) > 0 && r.networkHeight < h.number && !r.isDue(h.proposals[0].receivedAt+downloadDelay)) {
+	firstHeight := h.Height()
+	if hasDecidedBlock || (len(h.proposals) > 0 && r.table.NetworkHeight() < h.Height() && !r.isDue(h.proposals[0].receivedAt+downloadDelay)) {
 		firstHeight++
 	}
 	for _, request := range r.downloader.PlanRequests(r.environment.Now(), firstHeight) {
@@ -60,7 +60,7 @@ func (r *Replica) advanceDownloads() {
 // verifyDownload takes the validator set and the version from verified history,
 // never from the peer.
 func (r *Replica) verifyDownload(h *height, version protocol.Version) {
-	downloaded := r.downloader.PeekBlock(h.number)
+	downloaded := r.downloader.PeekBlock(h.Height())
 	if downloaded == nil || h.download.block != nil {
 		return
 	}
@@ -68,26 +68,26 @@ func (r *Replica) verifyDownload(h *height, version protocol.Version) {
 	var certificate *protocol.VerifiedCertificate
 	var err error
 	r.runAsync(func() error {
-		certificate, err = downloaded.CertifiedHeader().Verify(r.genesis, version, h.validators)
+		certificate, err = downloaded.CertifiedHeader().Verify(r.genesis, version, h.Validators())
 		return nil
 	}, func() {
 		h.download.certificate = certificate
-		if err != nil && r.downloader.PeekBlock(h.number) == downloaded {
-			r.logger.Warn("rejected a downloaded block", "height", h.number, "peer", r.downloader.RejectBlock(h.number), "error", err)
+		if err != nil && r.downloader.PeekBlock(h.Height()) == downloaded {
+			r.logger.Warn("rejected a downloaded block", "height", h.Height(), "peer", r.downloader.RejectBlock(h.Height()), "error", err)
 		}
 		if err != nil {
 			h.download.block = nil
 		}
 	})
-	if following := r.downloader.PeekBlock(h.number + 1); following != nil {
+	if following := r.downloader.PeekBlock(h.Height() + 1); following != nil {
 		r.prefetch(following.Block.Transactions)
 	}
 }
 
 // compareWithCheckpoint stops a node that has replayed a history which a retired quorum forged.
 func (r *Replica) compareWithCheckpoint() {
-	if h, expected := r.current, r.config.CheckpointValidatorsHash; h.number == r.config.CheckpointHeight && h.validators.Hash() != expected {
+	if h, expected := r.current, r.config.CheckpointValidatorsHash; h.Height() == r.config.CheckpointHeight && h.Validators().Hash() != expected {
 		r.halt(nodeinfo.ModeDiverged, fmt.Sprintf("height %d has validator set %s, but sync.checkpoint_validators_hash is %s",
-			h.number, h.validators.Hash(), expected))
+			h.Height(), h.Validators().Hash(), expected))
 	}
 }

@@ -55,15 +55,15 @@ func (r *Replica) handleForward(sender *peer, message wire.Forward) {
 		r.adoptTransactions(sender, message.Transactions)
 		return
 	}
-	if message.Height == r.next.number+1 {
+	if message.Height == r.next.Height()+1 {
 		r.deferMessage(sender, message)
 		return
 	}
 	h := r.findHeight(message.Height)
-	if h == nil || !h.isValidator() || r.environment.Now() < sender.bannedUntil {
+	if h == nil || !h.IsValidator() || r.environment.Now() < sender.bannedUntil {
 		return
 	}
-	d, blockLimit := &h.draft, r.capacity.blockLimit/r.getRoundDivisor(h.number)
+	d, blockLimit := &h.draft, r.capacity.blockLimit/r.getRoundDivisor(h.Height())
 	d.addBatch(sender, message, blockLimit, len(h.peers))
 	if message.IsLast && h.round.cutoffTimeMs != 0 && !h.round.isBuilding && d.isComplete() {
 		r.requestAdvance()
@@ -72,10 +72,10 @@ func (r *Replica) handleForward(sender *peer, message wire.Forward) {
 	if count == 0 {
 		return
 	}
-	if credit := (wire.Credit{Height: h.number, Count: uint32(count)}); sender == r.self {
+	if credit := (wire.Credit{Height: h.Height(), Count: uint32(count)}); sender == r.self {
 		r.handleCredit(r.self, credit)
 	} else {
-		r.environment.Send(credit, sender.key)
+		r.environment.Send(credit, sender.Key())
 	}
 }
 
@@ -146,7 +146,7 @@ func (r *Replica) banSenders(d *draft, verified *segment) {
 		sender := d.senders[verified.transactions[index].ID().Digest()]
 		if now := r.environment.Now(); sender.bannedUntil <= now {
 			sender.bannedUntil = now + forwardBanDuration
-			r.logger.Warn("ignoring transactions from a peer that forwarded an invalid signature", "peer", sender.key)
+			r.logger.Warn("ignoring transactions from a peer that forwarded an invalid signature", "peer", sender.Key())
 			d.queued = slices.DeleteFunc(d.queued, func(entry sigverify.Hinted) bool { return d.senders[entry.ID().Digest()] == sender })
 			// What waits behind an invalid signature misses a closed block, so that faulty senders cannot take turns.
 			d.dueCount = 0

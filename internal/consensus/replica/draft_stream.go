@@ -57,7 +57,7 @@ func (r *Replica) flushDraft(h *height, round uint32) {
 		return
 	}
 	for _, transactions := range splitBySize(d.queued[:count:count], broadcast.MaxSegmentSize) {
-		if h.hasSegmentCapacity(uint16(h.selfIndex), transactions.ComputeSize()) {
+		if h.hasSegmentCapacity(uint16(h.SelfIndex()), transactions.ComputeSize()) {
 			d.segments = append(d.segments, r.sendSegment(h, round, transactions))
 		}
 	}

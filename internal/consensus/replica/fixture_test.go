@@ -7,8 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/consensus"
+	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
 
@@ -42,15 +44,18 @@ func newStubReplica(t *testing.T) (*Replica, *stubEnvironment) {
 	}
 	validators, err := protocol.NewValidatorSet(members)
 	require.NoError(t, err)
-	environment, self := new(stubEnvironment), &peer{key: members[0].PublicKey}
+	environment := new(stubEnvironment)
+	table := peers.NewTable(members[0].PublicKey, 1, nil, environment)
+	self := &peer{Peer: table.Self()}
 	r := &Replica{
 		environment: environment, observer: environment, capacity: capacity{blockLimit: initialBlockLimit},
-		self: self, peersByKey: map[protocol.PublicKey]*peer{self.key: self},
+		table: table, self: self, peersByKey: map[protocol.PublicKey]*peer{self.Key(): self},
 	}
 	r.current, r.next = r.newHeight(1, validators), r.newHeight(2, validators)
 	r.current.machine = consensus.NewMachine(1, 1, validators)
 	for _, other := range r.peers {
-		other.isConnected, other.status.ProposeUntil = true, noProposeLimit
+		table.HandleSession(other.Key(), true)
+		table.HandleStatus(0, other.Peer, wire.Status{ProposeFrom: 1, ProposeUntil: peers.NoProposeLimit})
 	}
 	return r, environment
 }

@@ -46,7 +46,7 @@ type forwarder struct {
 // advanceForwarding sends pending transactions to the proposer whose cutoff they
 // can still meet, and sends them again when that proposer changes.
 func (r *Replica) advanceForwarding() {
-	if !r.current.isValidator() {
+	if !r.current.IsValidator() {
 		r.relayTransactions()
 		return
 	}
@@ -106,7 +106,7 @@ func (r *Replica) handleCredit(sender *peer, credit wire.Credit) {
 // for it. It follows the cutoffs of the network, also while local execution lags behind.
 func (r *Replica) chooseForwardTarget() (forwardTarget, time.Duration) {
 	h, f := r.current, &r.forwarder
-	target, cutoffAt := forwardTarget{proposer: h.round.proposer, height: h.number, round: h.machine.Round()}, h.round.getCutoff()
+	target, cutoffAt := forwardTarget{proposer: h.round.proposer, height: h.Height(), round: h.machine.Round()}, h.round.getCutoff()
 	if cutoffAt == h.round.proposeAt {
 		cutoffAt -= h.round.startDelay
 	}
@@ -114,7 +114,7 @@ func (r *Replica) chooseForwardTarget() (forwardTarget, time.Duration) {
 		if target.proposer == nil {
 			return 0
 		}
-		return cutoffAt - r.getRoundTrip(target.proposer)/2 - forwardMargin
+		return cutoffAt - target.proposer.RoundTrip()/2 - forwardMargin
 	}
 	isReachable := func() bool {
 		return target.proposer != nil && target != f.completed && r.environment.Now() < computeDeadline()+maxForwardWait
@@ -122,15 +122,15 @@ func (r *Replica) chooseForwardTarget() (forwardTarget, time.Duration) {
 	if !h.round.isClosed && h.findLeadingCertificate() == nil && isReachable() {
 		return target, computeDeadline()
 	}
-	target, cutoffAt = forwardTarget{proposer: r.chooseProposer(r.next, 0), height: r.next.number}, cutoffAt+r.getBlockInterval()
+	target, cutoffAt = forwardTarget{proposer: r.chooseProposer(r.next, 0), height: r.next.Height()}, cutoffAt+r.getBlockInterval()
 	if h.machine.CommitCertificate() == nil || target.proposer == nil || isReachable() {
 		return target, computeDeadline()
 	}
-	if f.afterNext == nil || f.afterNext.number != r.next.number+1 {
+	if f.afterNext == nil || f.afterNext.Height() != r.next.Height()+1 {
 		// If the decided block changes the validator set, the transactions are forwarded again.
-		f.afterNext = r.newHeight(r.next.number+1, r.next.validators)
+		f.afterNext = r.newHeight(r.next.Height()+1, r.next.Validators())
 	}
-	target = forwardTarget{proposer: r.chooseProposer(f.afterNext, 0), height: f.afterNext.number}
+	target = forwardTarget{proposer: r.chooseProposer(f.afterNext, 0), height: f.afterNext.Height()}
 	cutoffAt = max(cutoffAt, h.decidedAt) + r.getBlockInterval()
 	return target, computeDeadline()
 }
@@ -155,10 +155,10 @@ func (r *Replica) sendForward(recipient *peer, message wire.Forward) {
 	}
 	batches := splitBySize(message.Transactions, broadcast.MaxSegmentSize)
 	for ; len(batches) > 1; batches = batches[1:] {
-		r.environment.Send(wire.Forward{Height: message.Height, Transactions: batches[0]}, recipient.key)
+		r.environment.Send(wire.Forward{Height: message.Height, Transactions: batches[0]}, recipient.Key())
 		message.Transactions = batches[1]
 	}
-	r.environment.Send(message, recipient.key)
+	r.environment.Send(message, recipient.Key())
 }
 
 // adoptTransactions takes over a follower's transactions as if clients had

@@ -1,11 +1,11 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/consensus"
+	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/storage/chain"
@@ -23,14 +23,10 @@ const (
 
 // height holds everything that is discarded when its block commits.
 type height struct {
-	number     uint64
-	validators *protocol.ValidatorSet
-	// selfIndex is this node's index in validators, or -1.
-	selfIndex int
+	*peers.View
 	// peers is indexed like validators.
-	peers     []*peer
-	otherKeys []protocol.PublicKey
-	rankings  map[uint32]*consensus.Ranking
+	peers    []*peer
+	rankings map[uint32]*consensus.Ranking
 
 	draft              draft
 	segments           map[protocol.Hash]*segment
@@ -60,14 +56,13 @@ type height struct {
 	disputes [][]wire.Dispute
 	// ownVotes holds the latest message of each vote type, for resending.
 	ownVotes           [protocol.VoteTimeout + 1]wire.Message
-	hasVoteGraceEnded  bool
 	isDecisionReported bool
 	isCommitting       bool
 }
 
 func (r *Replica) newHeight(number uint64, validators *protocol.ValidatorSet) *height {
 	h := &height{
-		number: number, validators: validators, selfIndex: -1,
+		View:         r.table.NewView(number, validators),
 		rankings:     map[uint32]*consensus.Ranking{},
 		segments:     map[protocol.Hash]*segment{},
 		segmentUsage: map[uint16]segmentUsage{},
@@ -75,46 +70,22 @@ func (r *Replica) newHeight(number uint64, validators *protocol.ValidatorSet) *h
 		disputes:     make([][]wire.Dispute, validators.Len()),
 	}
 	for index := range validators.Len() {
-		member := r.getPeer(validators.At(index).PublicKey)
-		h.peers = append(h.peers, member)
-		if member == r.self {
-			h.selfIndex = index
-		} else {
-			h.otherKeys = append(h.otherKeys, member.key)
-		}
+		h.peers = append(h.peers, r.getPeer(validators.At(index).PublicKey))
 	}
-	// Sending to 150 peers takes about 15 ms, so the farthest go first.
-	roundTrips := make(map[protocol.PublicKey]time.Duration, len(h.peers))
-	for _, member := range h.peers {
-		roundTrips[member.key] = r.getRoundTrip(member)
-	}
-	slices.SortStableFunc(h.otherKeys, func(a, b protocol.PublicKey) int { return cmp.Compare(roundTrips[b], roundTrips[a]) })
 	return h
 }
-
-func (h *height) isValidator() bool { return h.selfIndex >= 0 }
 
 // isSender reports whether sender is the validator at validatorIndex.
 func (h *height) isSender(sender *peer, validatorIndex uint16) bool {
 	return int(validatorIndex) < len(h.peers) && h.peers[validatorIndex] == sender
 }
 
-func (h *height) sumPower(isIncluded func(validatorIndex int) bool) uint64 {
-	var power uint64
-	for index := range h.peers {
-		if isIncluded(index) {
-			power += h.validators.At(index).Power
-		}
-	}
-	return power
-}
-
 // findHeight returns the current or the next height, or nil.
 func (r *Replica) findHeight(number uint64) *height {
 	switch number {
-	case r.current.number:
+	case r.current.Height():
 		return r.current
-	case r.next.number:
+	case r.next.Height():
 		return r.next
 	}
 	return nil
@@ -123,14 +94,15 @@ func (r *Replica) findHeight(number uint64) *height {
 // beginHeight makes the child of the head the current height, with its proposal due at cutoffAt.
 func (r *Replica) beginHeight(cutoffAt time.Duration) {
 	h := r.next
-	r.current, r.next = h, r.newHeight(h.number+1, r.head.System.NextValidators)
-	h.machine = consensus.NewMachine(h.number, r.head.System.Version, h.validators)
+	r.current, r.next = h, r.newHeight(h.Height()+1, r.head.System.NextValidators)
+	h.machine = consensus.NewMachine(h.Height(), r.head.System.Version, h.Validators())
 	h.beganAt = r.environment.Now()
 	h.round = round{proposeAt: max(cutoffAt, h.beganAt)}
-	if target := r.forwarder.target; target.height == h.number {
+	if target := r.forwarder.target; target.height == h.Height() {
 		h.round.proposer = target.proposer
 	}
-	r.self.status.Height, r.self.status.EarliestHeight = r.head.Header.Height, r.config.Chain.Log().EarliestHeight()
+	r.table.BeginHeight(h.beganAt, h.View)
+	r.table.SetEarliestHeight(r.config.Chain.Log().EarliestHeight())
 	if err := r.config.Chain.CheckSupport(); err != nil {
 		r.halt(nodeinfo.ModeUnsupportedVersion, err.Error())
 	}
@@ -141,8 +113,8 @@ func (r *Replica) beginHeight(cutoffAt time.Duration) {
 func (r *Replica) commitCandidate(decided *candidate, certificate *protocol.VerifiedCertificate) {
 	r.current.isCommitting = true
 	// A later start does not look at this certificate again, so the check precedes the write.
-	if vote, found := certificate.Certificate().FindVote(r.current.selfIndex); found {
-		if r.checkOwnBallot(vote.Ballot); r.isStopped() {
+	if vote, found := certificate.Certificate().FindVote(r.current.SelfIndex()); found {
+		if r.perform(r.guard.HandleOwnBallot(vote.Ballot)); r.isStopped() {
 			return
 		}
 	}
@@ -159,34 +131,38 @@ func (r *Replica) commitCandidate(decided *candidate, certificate *protocol.Veri
 
 func (r *Replica) finishHeight(head *chain.Head, executed *chain.Executed) {
 	h := r.current
-	r.head, r.progressAt = head, r.environment.Now()
+	now := r.now()
+	r.head = head
+	r.table.RecordProgress(now)
 	committedCount := r.config.Pool.RemoveSettled(executed.Results, head.Header.TimeMs)
 	r.observer.HandleCommit(head, executed)
 	r.addRecent(executed)
-	r.downloader.MarkCommitted(h.number)
+	r.downloader.MarkCommitted(h.Height())
 	r.next.draft.releaseCommitted(executed.Results)
 	r.excludeDisputed()
-	r.clockSkew = r.measureClockSkew()
+	r.table.MeasureClockSkew()
 	if len(executed.Results) >= r.capacity.blockLimit/2 {
-		r.config.Pool.RecordFullBlock(h.number)
+		r.config.Pool.RecordFullBlock(h.Height())
 	}
-	r.updateAdmissionLimit(committedCount, r.config.Pool.Requeue(0, h.number)+h.backlogCount)
+	r.updateAdmissionLimit(committedCount, r.config.Pool.Requeue(0, h.Height())+h.backlogCount)
 
 	cutoffAt, wasProposed := r.estimateCutoff(head)
 	if wasProposed {
-		r.observer.ObserveStage(StageCommit, r.progressAt-cutoffAt)
+		r.observer.ObserveStage(StageCommit, now-cutoffAt)
 		r.updateCapacity(executed, h.decidedAt-cutoffAt)
 	}
 	if head.Header.ProposerIndex == protocol.NoProposer {
 		r.recordFailedProposals()
-		r.beginHeight(r.progressAt + min(collectionDelay, r.getBlockInterval()))
+		r.beginHeight(now + min(collectionDelay, r.getBlockInterval()))
 	} else {
 		r.beginHeight(cutoffAt + r.getBlockInterval())
 		r.current.round.startDelay = r.current.round.proposeAt - max(cutoffAt+r.getBlockInterval(), h.decidedAt)
 	}
 	r.scheduleLeaderlessRound(h.estimateFirstCommit())
-	r.notifyFollowers(h)
-	r.requestMissedStatuses(h)
+	r.perform(r.table.NotifyFollowers(h.View))
+	for _, key := range r.table.ListMissedStatuses(h.View) {
+		r.perform(r.guard.SendHello(key))
+	}
 	r.replayDeferred()
 }
 
@@ -216,21 +192,12 @@ func (r *Replica) estimateCutoff(head *chain.Head) (time.Duration, bool) {
 				seenAt = min(seenAt, r.current.round.closedAt)
 			}
 			proposer := r.current.peers[proposed.Vote.ValidatorIndex]
-			if proposer.earlyOutlineHeight == r.current.number {
+			if proposer.earlyOutlineHeight == r.current.Height() {
 				seenAt = proposer.earlyOutlineAt
 			}
-			path, _ := r.environment.GetPeerInfo(proposer.key)
+			path, _ := r.environment.GetPeerInfo(proposer.Key())
 			return min(max(cutoffAt-path.ClockOffset, seenAt-maxProposalDelay), seenAt), true
 		}
 	}
 	return min(cutoffAt, now), false
-}
-
-// notifyFollowers announces a commit to the peers that saw no votes for it.
-func (r *Replica) notifyFollowers(committed *height) {
-	for _, other := range r.peers {
-		if _, isValidator := committed.validators.FindIndex(other.key); other.isConnected && !isValidator {
-			r.environment.Send(r.self.status, other.key)
-		}
-	}
 }

@@ -33,7 +33,7 @@ type mismatch struct {
 func (r *Replica) advanceMismatches() {
 	for _, block := range r.current.candidates {
 		m := block.mismatch
-		reference := wire.Reference{Height: r.current.number, Hash: block.hash}
+		reference := wire.Reference{Height: r.current.Height(), Hash: block.hash}
 		switch {
 		case m == nil:
 		case !m.isCompared && m.local.Header.ReceiptsRoot == block.block.Header.ReceiptsRoot:
@@ -87,7 +87,7 @@ func (r *Replica) compareResults(block *candidate, remote []protocol.Result) {
 	dispute := buildDispute(m.local, remote, func(transaction *protocol.Transaction) []protocol.Hash {
 		return r.config.Chain.Registry().AppendKeys(nil, r.head.System, transaction)
 	})
-	dispute.Reference = wire.Reference{Height: h.number, Hash: block.hash}
+	dispute.Reference = wire.Reference{Height: h.Height(), Hash: block.hash}
 	m.isCompared = true
 	if causes := slices.Collect(dispute.Causes.All); len(causes) > 0 {
 		m.firstIndex, m.remoteResult = causes[0], &remote[causes[0]]
@@ -96,7 +96,7 @@ func (r *Replica) compareResults(block *candidate, remote []protocol.Result) {
 	if !r.canSign() {
 		return
 	}
-	r.environment.Send(dispute, h.otherKeys...)
+	r.environment.Send(dispute, h.OtherKeys()...)
 	r.handleDispute(r.self, dispute)
 	if slices.ContainsFunc(h.proposals, func(proposed *proposal) bool {
 		vote := proposed.Vote

@@ -20,15 +20,15 @@ type outline struct {
 
 func (r *Replica) handleOutline(sender *peer, message wire.Outline) {
 	h := r.current
-	if message.Height > h.number || (message.Height == h.number && message.Round > h.machine.Round()) {
-		if message.Height == r.next.number {
+	if message.Height > h.Height() || (message.Height == h.Height() && message.Round > h.machine.Round()) {
+		if message.Height == r.next.Height() {
 			sender.earlyOutlineHeight, sender.earlyOutlineAt = message.Height, r.environment.Now()
 		}
 		r.deferMessage(sender, message)
 		return
 	}
-	index, isValidator := h.validators.FindIndex(sender.key)
-	if isValidator && message.Height == h.number && message.Round == h.machine.Round() && h.round.outline == nil &&
+	index, isValidator := h.Validators().FindIndex(sender.Key())
+	if isValidator && message.Height == h.Height() && message.Round == h.machine.Round() && h.round.outline == nil &&
 		r.ranksWithin(1, h, message.Round, uint16(index)) {
 		h.round.outline = &outline{Outline: message, proposerIndex: uint16(index)}
 		r.recordAttempt(r.environment.Now(), message.TransactionCount)

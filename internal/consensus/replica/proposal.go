@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -26,7 +27,7 @@ type proposal struct {
 
 func (r *Replica) handleProposal(sender *peer, message wire.Proposal) {
 	h, vote := r.current, message.Vote
-	if vote.Height > h.number || (vote.Height == h.number && vote.Round > h.machine.Round()) {
+	if vote.Height > h.Height() || (vote.Height == h.Height() && vote.Round > h.machine.Round()) {
 		r.deferMessage(sender, message)
 		return
 	}
@@ -82,7 +83,7 @@ func (r *Replica) advanceProposals() {
 func (r *Replica) passesLocalChecks(proposed *proposal) bool {
 	header := proposed.Header
 	return header.ProposerIndex == proposed.Vote.ValidatorIndex &&
-		r.computeBlockAge(header.TimeMs).Abs() <= clockTolerance &&
+		r.computeBlockAge(header.TimeMs).Abs() <= peers.ClockTolerance &&
 		(header.NextVersion == header.Version || r.isReadyForDueUpgrade(r.self))
 }
 
@@ -106,7 +107,7 @@ func (r *Replica) assembleProposal(proposed *proposal) {
 	var requests []wire.Message
 	for _, id := range proposed.Segments {
 		if held := h.segments[id]; held == nil || held.decoding == taskPending {
-			requests = append(requests, wire.SegmentRequest{Reference: wire.Reference{Height: h.number, Hash: id}})
+			requests = append(requests, wire.SegmentRequest{Reference: wire.Reference{Height: h.Height(), Hash: id}})
 		}
 	}
 	if proposed.hasAllShards = len(requests) == 0; !proposed.hasAllShards {
@@ -127,7 +128,7 @@ func (r *Replica) assembleProposal(proposed *proposal) {
 	}, func() {
 		proposed.assembly = taskDone
 		if err != nil {
-			r.logger.Warn("rejected a proposal", "height", h.number, "proposer", proposed.Vote.ValidatorIndex, "error", err)
+			r.logger.Warn("rejected a proposal", "height", h.Height(), "proposer", proposed.Vote.ValidatorIndex, "error", err)
 		} else if h == r.current {
 			r.observeSince(StageDissemination, proposed.receivedAt)
 			proposed.segments = segments

@@ -39,7 +39,7 @@ func (r *Replica) advanceProposing() {
 // isExecutionOver estimates whether the validators that a quorum needs have executed the current
 // block. Until then, relaying and decoding the next block's segments would delay their votes.
 func (r *Replica) isExecutionOver() bool {
-	return r.current.findLeadingCertificate() != nil || (r.current.machine.Step() >= protocol.VotePrevote && !r.hasBareQuorum())
+	return r.current.findLeadingCertificate() != nil || (r.current.machine.Step() >= protocol.VotePrevote && !r.current.HasBareQuorum())
 }
 
 func (r *Replica) proposeNewBlock(round uint32) {
@@ -89,13 +89,13 @@ func (r *Replica) buildBlock(segments []*segment, excluded wire.Bitmap, timeMs u
 	h, parent, startedAt, maxCount := r.current, r.head, r.environment.Now(), r.capacity.getMaxBlockCount()
 	h.round.isBuilding = true
 	planned := wire.Outline{
-		Height: h.number, Round: h.machine.Round(), Excluded: excluded,
+		Height: h.Height(), Round: h.machine.Round(), Excluded: excluded,
 		TimeMs: max(parent.Header.TimeMs+1, timeMs), NextVersion: r.chooseNextVersion(),
 	}
 	for _, part := range segments {
 		planned.Segments = append(planned.Segments, part.id)
 	}
-	input := rules.Input{TimeMs: planned.TimeMs, ProposerIndex: uint16(h.selfIndex), NextVersion: planned.NextVersion}
+	input := rules.Input{TimeMs: planned.TimeMs, ProposerIndex: uint16(h.SelfIndex()), NextVersion: planned.NextVersion}
 	r.runAsync(func() error {
 		err := r.excludeInvalid(&planned, selectTransactions(segments, nil), parent, maxCount)
 		input.Transactions = selectTransactions(segments, planned.Excluded)
@@ -104,7 +104,7 @@ func (r *Replica) buildBlock(segments []*segment, excluded wire.Bitmap, timeMs u
 		if !r.hasSignedNothing(h, planned.Round) {
 			return
 		}
-		r.environment.Send(planned, h.otherKeys...)
+		r.environment.Send(planned, h.OtherKeys()...)
 		r.recordAttempt(startedAt, planned.TransactionCount)
 		r.buildOwnCandidate(input, func(executed *chain.Executed) {
 			r.sendProposal(wire.Proposal{Header: executed.Header, Segments: planned.Segments, Excluded: planned.Excluded})

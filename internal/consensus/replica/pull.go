@@ -28,9 +28,9 @@ func (r *Replica) advancePull(state *pull, blockHash protocol.Hash, requests ...
 		return
 	}
 	// Starting at the own index spreads the requests of all validators.
-	holder := holders[(r.current.selfIndex+1+state.attemptCount)%len(holders)]
+	holder := holders[(r.current.SelfIndex()+1+state.attemptCount)%len(holders)]
 	for _, request := range requests {
-		r.environment.Send(request, r.current.peers[holder].key)
+		r.environment.Send(request, r.current.peers[holder].Key())
 	}
 	state.attemptCount++
 	state.nextAt = r.environment.Now() + pullInterval
@@ -53,7 +53,7 @@ func (r *Replica) listHolders(blockHash protocol.Hash) []int {
 		}
 	}
 	slices.Sort(holders)
-	return slices.DeleteFunc(slices.Compact(holders), func(index int) bool { return index == h.selfIndex || !h.peers[index].isConnected })
+	return slices.DeleteFunc(slices.Compact(holders), func(index int) bool { return index == h.SelfIndex() || !h.peers[index].IsConnected() })
 }
 
 // chargePullAllowance reports whether a reply of size bytes may be sent to requester.

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/consensus/mempool"
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/consensus/restart"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
@@ -65,10 +67,9 @@ type Replica struct {
 	peersByKey map[protocol.PublicKey]*peer
 	// deferredBulkSize is the total size of the shards and batches in all peer.deferred.
 	deferredBulkSize int
-	networkHeight    uint64
-	clockSkew        time.Duration
 
-	handshake          handshake
+	table              *peers.Table
+	guard              *restart.Guard
 	downloader         *catchup.Downloader
 	server             blockServer
 	comparison         comparison
@@ -86,9 +87,7 @@ type Replica struct {
 	haltMode     nodeinfo.Mode
 	haltReason   string
 	hasFailed    bool
-	drainHeight  uint64
 	availability Availability
-	progressAt   time.Duration
 
 	timerDeadline time.Duration
 }
@@ -99,16 +98,16 @@ func New(config Config, environment Environment, observer Observer) (*Replica, e
 		config: config, environment: environment, observer: observer, logger: config.Logger,
 		genesis:       config.Chain.Head().System.Genesis,
 		head:          config.Chain.Head(),
-		self:          &peer{key: config.Key.PublicKey(), isConnected: true},
 		peersByKey:    map[protocol.PublicKey]*peer{},
-		handshake:     newHandshake(config.Signer),
 		comparison:    comparison{trustedHeight: config.Chain.Head().Header.Height, replayedAt: environment.Now()},
 		downloader:    catchup.NewDownloader(),
 		capacity:      capacity{blockLimit: initialBlockLimit},
 		disputedUntil: map[protocol.TransactionID]time.Duration{},
 	}
-	r.peersByKey[r.self.key] = r.self
-	r.self.status = wire.Status{Release: uint16(config.Release), Versions: r.listSignaledVersions()}
+	r.table = peers.NewTable(config.Key.PublicKey(), config.Release, r.listSignaledVersions(), environment)
+	r.guard = restart.NewGuard(restart.Config{Key: config.Key.PublicKey(), Genesis: r.genesis, Nonce: config.Nonce, Signer: config.Signer})
+	r.self = &peer{Peer: r.table.Self()}
+	r.peersByKey[r.self.Key()] = r.self
 	r.next = r.newHeight(r.head.Header.Height+1, r.head.System.Validators)
 	r.beginHeight(environment.Now())
 	r.scheduleLeaderlessRound(environment.Now())
@@ -122,8 +121,7 @@ func (r *Replica) Advance() {
 	}
 	r.timerDeadline = r.environment.Now() + maxTimerDelay
 	r.environment.SetTimer(r.timerDeadline)
-	r.current.hasVoteGraceEnded = r.isDue(r.current.beganAt + voteGrace)
-	r.networkHeight = max(r.computeNetworkHeight(), r.config.CheckpointHeight)
+	r.perform(r.table.Advance(r.now(), r.guard.IsComplete(), r.config.CheckpointHeight))
 	for _, step := range [...]func(){
 		r.advanceHandshake, r.advanceVoting, r.trackProposer, r.advanceForwarding, r.advanceProposing,
 		r.advanceProposals, r.advanceOutline, r.advanceCandidates, r.advanceSegments,
@@ -136,17 +134,17 @@ func (r *Replica) Advance() {
 	}
 	r.advanceMismatches()
 	r.advanceServer()
-	r.announceStatus()
+	r.announceOffer()
 	r.publishAvailability()
 }
 
 // HandleMessage processes a message from an authenticated peer.
 func (r *Replica) HandleMessage(from protocol.PublicKey, message wire.Message) {
-	if r.hasFailed || from == r.self.key {
+	if r.hasFailed || from == r.self.Key() {
 		return
 	}
 	sender := r.getPeer(from)
-	sender.heardAt = r.environment.Now()
+	r.table.RecordMessage(r.now(), from)
 	if !r.handleInAnyMode(sender, message) && !r.isStopped() {
 		r.handleWhileRunning(sender, message)
 	}
@@ -157,10 +155,9 @@ func (r *Replica) HandleMessage(from protocol.PublicKey, message wire.Message) {
 func (r *Replica) handleInAnyMode(sender *peer, message wire.Message) bool {
 	switch message := message.(type) {
 	case wire.Hello:
-		r.handleHello(sender, message)
-		r.environment.Send(r.self.status, sender.key)
+		r.handleHello(sender.Key(), message)
 	case wire.Status:
-		r.handleStatus(sender, message)
+		r.perform(r.table.HandleStatus(r.now(), sender.Peer, message))
 	case wire.BlockRequest:
 		r.handleBlockRequest(sender, message)
 	case wire.HeaderRequest:
@@ -190,7 +187,7 @@ func (r *Replica) handleInAnyMode(sender *peer, message wire.Message) bool {
 func (r *Replica) handleWhileRunning(sender *peer, message wire.Message) {
 	switch message := message.(type) {
 	case wire.HelloReply:
-		r.handleHelloReply(sender, message)
+		r.perform(r.guard.HandleHelloReply(r.now(), sender.Key(), message))
 	case wire.Vote:
 		r.handleVote(sender, message)
 	case wire.Proposal:
@@ -214,7 +211,7 @@ func (r *Replica) handleWhileRunning(sender *peer, message wire.Message) {
 	case wire.Headers:
 		r.handleHeaders(sender, message.Headers)
 	case wire.BlockUnavailable:
-		r.downloader.MarkUnavailable(sender.key, message.Height)
+		r.downloader.MarkUnavailable(sender.Key(), message.Height)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/consensus"
+	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/protocol"
 )
 
@@ -69,7 +70,7 @@ func (r *Replica) enterRound(number uint32) {
 		r.recordFailedRound()
 	}
 	// The local clock may have failed the round, which the peers must learn before the height ends.
-	r.clockSkew = r.measureClockSkew()
+	r.table.MeasureClockSkew()
 	r.current.round = round{chooseAt: now + timeoutGrace, proposeAt: now + collectionDelay}
 	if consensus.IsLeaderless(number) {
 		r.current.round.proposeAt = now + timeoutGrace
@@ -77,7 +78,7 @@ func (r *Replica) enterRound(number uint32) {
 		// The failed leaderless round has used part of the 5 s, so the next two rounds share one timeout.
 		r.current.postponeLeaderlessRound(roundTimeout)
 	}
-	r.logger.Warn("entered a later round", "height", r.current.number, "round", number)
+	r.logger.Warn("entered a later round", "height", r.current.Height(), "round", number)
 	r.requestAdvance()
 	r.replayDeferred()
 }
@@ -102,29 +103,9 @@ func (r *Replica) isProposerChosen() bool {
 
 func (h *height) getRanking(round uint32) *consensus.Ranking {
 	if h.rankings[round] == nil {
-		h.rankings[round] = consensus.NewRanking(h.validators, h.number, round)
+		h.rankings[round] = consensus.NewRanking(h.Validators(), h.Height(), round)
 	}
 	return h.rankings[round]
-}
-
-// isAvailable reports whether the validator is connected and offers to propose.
-func (h *height) isAvailable(validatorIndex int) bool {
-	return h.peers[validatorIndex].isConnected && h.peers[validatorIndex].status.ProposeUntil >= h.number
-}
-
-// hasVotedRecently reports whether the validator is connected and voted at the
-// parent of h or, while those votes may still be in flight, at the height before.
-func (r *Replica) hasVotedRecently(h *height, validatorIndex int) bool {
-	validator := h.peers[validatorIndex]
-	if !validator.isConnected || validator.votedHeight+2 < h.number {
-		return false
-	}
-	return validator.votedHeight+1 >= h.number || !h.hasVoteGraceEnded
-}
-
-// isVotingSteadily reports whether the validator voted recently and is not draining.
-func (r *Replica) isVotingSteadily(h *height, validatorIndex int) bool {
-	return h.peers[validatorIndex].status.ProposeUntil == noProposeLimit && r.hasVotedRecently(h, validatorIndex)
 }
 
 // getLivenessTest returns this node's judgment of who can propose in a round.
@@ -132,13 +113,13 @@ func (r *Replica) getLivenessTest(h *height, round uint32) func(validatorIndex i
 	if round > 0 {
 		return func(index int) bool {
 			if round == h.machine.Round() && h.round.isEligible != nil {
-				return h.isAvailable(index) && h.round.isEligible[index]
+				return h.IsAvailable(index) && h.round.isEligible[index]
 			}
-			return h.isAvailable(index) && h.machine.HasTimedOut(index, round-1)
+			return h.IsAvailable(index) && h.machine.HasTimedOut(index, round-1)
 		}
 	}
-	isOffering := func(index int) bool { return h.isAvailable(index) && h.peers[index].status.ProposeFrom <= h.number }
-	isLive := func(index int) bool { return isOffering(index) && r.hasVotedRecently(h, index) }
+	isOffering := func(index int) bool { return h.IsAvailable(index) && h.peers[index].Status().ProposeFrom <= h.Height() }
+	isLive := func(index int) bool { return isOffering(index) && h.HasVotedRecently(index) }
 	// A node that has just started has seen no votes. It must still defer to the offers of
 	// the others, who would accept its block although they forwarded nothing to it.
 	for _, test := range [...]func(int) bool{isLive, isOffering} {
@@ -149,7 +130,7 @@ func (r *Replica) getLivenessTest(h *height, round uint32) func(validatorIndex i
 		}
 	}
 	// No offer has begun at genesis or after a restart of the whole network.
-	return h.isAvailable
+	return h.IsAvailable
 }
 
 // chooseProposer returns the best-ranked live validator, or nil.
@@ -173,7 +154,7 @@ func (r *Replica) ranksWithin(liveCount int, h *height, round uint32, proposerIn
 func (h *height) sumPrevotePower(round uint32, blockHash protocol.Hash) uint64 {
 	var power uint64
 	for _, index := range h.machine.ListPrevoters(round, blockHash) {
-		power += h.validators.At(index).Power
+		power += h.Validators().At(index).Power
 	}
 	return power
 }
@@ -184,4 +165,35 @@ func (h *height) computeLeadingPrevotePower() (power uint64) {
 		power = max(power, h.sumPrevotePower(h.machine.Round(), proposed.Vote.BlockHash))
 	}
 	return power
+}
+
+// postponeFirstCutoff leaves the other validators, which may be starting too, time to connect.
+func (r *Replica) postponeFirstCutoff() {
+	r.current.round.proposeAt = max(r.current.round.proposeAt, r.now()+collectionDelay)
+	r.current.postponeLeaderlessRound(proposerBudget)
+}
+
+func (r *Replica) expectsToPropose() bool {
+	return r.chooseProposer(r.current, r.current.machine.Round()) == r.self || r.chooseProposer(r.next, 0) == r.self
+}
+
+// measureLag reports whether this node is still executing a block that a quorum decided a while
+// ago, or for which a bare quorum waits. The next proposer keeps its turn.
+func (r *Replica) measureLag() peers.Lag {
+	const maxAwaitedExecution, maxExecutionLag = 400 * time.Millisecond, 30 * time.Millisecond
+	h := r.current
+	if !h.machine.IsVoting() || h.isCommitting || h.bodyPull.nextAt != 0 || r.chooseProposer(r.next, 0) == r.self {
+		return peers.Lag{}
+	}
+	deadline, isDecided := h.decidedAt+maxExecutionLag, h.machine.CommitCertificate() != nil
+	if !isDecided {
+		if !h.round.isClosed || !h.isExecuting() || !h.HasBareQuorum() {
+			return peers.Lag{}
+		}
+		deadline = h.round.closedAt + maxAwaitedExecution
+	}
+	if r.now() < deadline {
+		return peers.Lag{RecheckAt: deadline}
+	}
+	return peers.Lag{IsLagging: isDecided || 5*h.computeLeadingPrevotePower() > 3*h.Validators().TotalPower()}
 }

@@ -5,23 +5,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/network/wire"
 )
 
 func TestRestartedValidatorDefersToRunningOnesBeforeItHasSeenVotes(t *testing.T) {
 	const number = 50
-	newPeer := func(proposeFrom uint64) *peer {
-		return &peer{isConnected: true, status: wire.Status{ProposeFrom: proposeFrom, ProposeUntil: noProposeLimit}}
-	}
-	restarted, running := newPeer(number+proposeLeadHeights), newPeer(3)
-	h := &height{number: number, peers: []*peer{restarted, running}}
-	r := &Replica{current: h, self: restarted}
+	r, _ := newStubReplica(t)
+	h := r.newHeight(number, r.current.Validators())
+	restarted := wire.Status{ProposeFrom: number + 2, ProposeUntil: peers.NoProposeLimit}
+	r.table.HandleStatus(0, h.At(0), restarted)
 
 	isLive := r.getLivenessTest(h, 0)
 	require.False(t, isLive(0))
 	require.True(t, isLive(1))
 
 	// After a restart of the whole network, no validator has an earlier offer.
-	running.status = restarted.status
+	for _, other := range h.peers {
+		r.table.HandleStatus(0, other.Peer, restarted)
+	}
 	require.True(t, r.getLivenessTest(h, 0)(0))
 }

@@ -45,9 +45,9 @@ func (h *height) addSegment(id protocol.Hash, header broadcast.SegmentHeader) *s
 // sendSegment disseminates transactions as this node's next segment of h.
 func (r *Replica) sendSegment(h *height, round uint32, transactions sigverify.HintedList) *segment {
 	header := broadcast.SegmentHeader{
-		Height: h.number, Round: round, ProposerIndex: uint16(h.selfIndex), Sequence: uint16(h.segmentUsage[uint16(h.selfIndex)].count),
+		Height: h.Height(), Round: round, ProposerIndex: uint16(h.SelfIndex()), Sequence: uint16(h.segmentUsage[uint16(h.SelfIndex())].count),
 	}
-	seed := h.number*broadcast.MaxSegments + uint64(header.Sequence)
+	seed := h.Height()*broadcast.MaxSegments + uint64(header.Sequence)
 	header.Relays, header.DataShardCount = r.selectRelays(h, seed, transactions.ComputeSize())
 	id, shards, err := broadcast.EncodeSegment(r.genesis, r.config.Key, header, transactions)
 	if err != nil {
@@ -60,7 +60,7 @@ func (r *Replica) sendSegment(h *height, round uint32, transactions sigverify.Hi
 	for index, shard := range shards {
 		sent.collector.Add(shard)
 		if relay := h.peers[header.Relays[index]]; relay != r.self {
-			r.environment.Send(wire.Shard{Shard: shard}, relay.key)
+			r.environment.Send(wire.Shard{Shard: shard}, relay.Key())
 		}
 	}
 	return sent
@@ -71,12 +71,12 @@ func (r *Replica) sendSegment(h *height, round uint32, transactions sigverify.Hi
 func (r *Replica) selectRelays(h *height, seed uint64, size int) (relays []uint16, dataShardCount uint16) {
 	const minOfferingCount = 16
 	var offering, voting, connected []uint16
-	for _, key := range slices.Backward(h.otherKeys) {
-		if index, _ := h.validators.FindIndex(key); h.peers[index].isConnected {
+	for _, key := range slices.Backward(h.OtherKeys()) {
+		if index, _ := h.Validators().FindIndex(key); h.peers[index].IsConnected() {
 			connected = append(connected, uint16(index))
-			if r.isVotingSteadily(h, index) {
+			if h.IsVotingSteadily(index) {
 				voting = append(voting, uint16(index))
-				if h.peers[index].status.ProposeFrom <= h.number {
+				if h.peers[index].Status().ProposeFrom <= h.Height() {
 					offering = append(offering, uint16(index))
 				}
 			}
@@ -91,13 +91,13 @@ func (r *Replica) selectRelays(h *height, seed uint64, size int) (relays []uint1
 			return relays, uint16(count)
 		}
 	}
-	return []uint16{uint16(h.selfIndex)}, 1
+	return []uint16{uint16(h.SelfIndex())}, 1
 }
 
 func (r *Replica) handleShard(sender *peer, message wire.Shard) {
 	header := &message.Header
 	h := r.findHeight(header.Height)
-	if header.Height > r.next.number || (h != nil && header.Round > 0 && (h == r.next || header.Round > h.machine.Round())) {
+	if header.Height > r.next.Height() || (h != nil && header.Round > 0 && (h == r.next || header.Round > h.machine.Round())) {
 		r.deferMessage(sender, message)
 		return
 	}
@@ -115,9 +115,9 @@ func (r *Replica) handleShard(sender *peer, message wire.Shard) {
 	if !held.collector.Add(message.Shard) {
 		return
 	}
-	if int(header.Relays[message.Index]) == h.selfIndex {
-		proposerKey := h.peers[header.ProposerIndex].key
-		r.environment.Send(message, slices.DeleteFunc(slices.Clone(h.otherKeys), func(key protocol.PublicKey) bool { return key == proposerKey })...)
+	if int(header.Relays[message.Index]) == h.SelfIndex() {
+		proposerKey := h.peers[header.ProposerIndex].Key()
+		r.environment.Send(message, slices.DeleteFunc(slices.Clone(h.OtherKeys()), func(key protocol.PublicKey) bool { return key == proposerKey })...)
 	}
 	if held.decoding == taskPending && held.collector.IsComplete() {
 		r.decodeSegment(h, held)
@@ -134,7 +134,7 @@ func (r *Replica) acceptsSegment(h *height, id protocol.Hash, header *broadcast.
 		return proposed.segmentPull.attemptCount > 0 && slices.Contains(proposed.Segments, id)
 	})
 	return (isPulled || r.ranksWithin(plausibleProposerCount, h, header.Round, header.ProposerIndex)) &&
-		h.peers[header.ProposerIndex].key.Verify(id, header.Signature)
+		h.peers[header.ProposerIndex].Key().Verify(id, header.Signature)
 }
 
 func (r *Replica) handleSegmentRequest(sender *peer, request wire.SegmentRequest) {
@@ -143,6 +143,6 @@ func (r *Replica) handleSegmentRequest(sender *peer, request wire.SegmentRequest
 		return
 	}
 	for _, shard := range held.collector.Shards()[:held.collector.Header().DataShardCount] {
-		r.environment.Send(wire.Shard{Shard: shard}, sender.key)
+		r.environment.Send(wire.Shard{Shard: shard}, sender.Key())
 	}
 }

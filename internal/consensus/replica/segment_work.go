@@ -50,7 +50,7 @@ func (r *Replica) advanceSegments() {
 // isSegmentNeeded reports whether held may be part of a block that this node proposes or prevotes
 // in round. Any other segment waits, because a faulty validator's invalid signatures take seconds.
 func (r *Replica) isSegmentNeeded(h *height, round uint32, held *segment) bool {
-	if index := held.collector.Header().ProposerIndex; int(index) == h.selfIndex || r.ranksWithin(1, h, round, index) {
+	if index := held.collector.Header().ProposerIndex; int(index) == h.SelfIndex() || r.ranksWithin(1, h, round, index) {
 		return true
 	}
 	// An undisputed subset names the segments of an earlier proposer.

@@ -22,7 +22,7 @@ func TestSegmentsOfAnotherProposerWaitUntilTheBlockNamesThem(t *testing.T) {
 		return added
 	}
 	firstIndex := slices.Index(h.peers, r.chooseProposer(h, 0))
-	secondIndex, _ := h.getRanking(0).FindFirst(func(index int) bool { return index != firstIndex && index != h.selfIndex })
+	secondIndex, _ := h.getRanking(0).FindFirst(func(index int) bool { return index != firstIndex && index != h.SelfIndex() })
 	unrelated, expected := addDecodedSegment(secondIndex), addDecodedSegment(firstIndex)
 	for range 2 {
 		r.advanceSegments()

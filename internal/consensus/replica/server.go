@@ -28,10 +28,10 @@ type blockServer struct {
 func (r *Replica) handleBlockRequest(sender *peer, request wire.BlockRequest) {
 	log := r.config.Chain.Log()
 	if request.Height < max(1, log.EarliestHeight()) || request.Height > log.Height() {
-		r.environment.Send(wire.BlockUnavailable(request), sender.key)
+		r.environment.Send(wire.BlockUnavailable(request), sender.Key())
 		// Pruning is not announced, so the peer may have an outdated range.
-		r.self.status.EarliestHeight = log.EarliestHeight()
-		r.environment.Send(r.self.status, sender.key)
+		r.table.SetEarliestHeight(log.EarliestHeight())
+		r.environment.Send(r.self.Status(), sender.Key())
 		return
 	}
 	r.enqueueLogRequest(sender, func() (wire.Message, int, error) {
@@ -43,9 +43,9 @@ func (r *Replica) handleBlockRequest(sender *peer, request wire.BlockRequest) {
 func (r *Replica) handleResultsRequest(sender *peer, request wire.ResultsRequest) {
 	if executed := r.findExecuted(request.Hash); executed != nil {
 		if r.chargePullAllowance(sender, len(executed.Results)*protocol.ResultSize) {
-			r.environment.Send(wire.Results{Reference: request.Reference, Results: executed.Results}, sender.key)
+			r.environment.Send(wire.Results{Reference: request.Reference, Results: executed.Results}, sender.Key())
 		}
-	} else if request.Height >= max(1, r.self.status.EarliestHeight) && request.Height <= r.head.Header.Height {
+	} else if request.Height >= max(1, r.self.Status().EarliestHeight) && request.Height <= r.head.Header.Height {
 		r.enqueueLogRequest(sender, func() (wire.Message, int, error) {
 			results, err := r.config.Chain.Log().ReadResults(request.Height)
 			return wire.Results{Reference: request.Reference, Results: results}, len(results) * protocol.ResultSize, err
@@ -56,7 +56,7 @@ func (r *Replica) handleResultsRequest(sender *peer, request wire.ResultsRequest
 func (r *Replica) handleEffectsRequest(sender *peer, request wire.EffectsRequest) {
 	executed := r.findExecuted(request.Hash)
 	if executed != nil && int(request.Index) < len(executed.Results) && r.chargePullAllowance(sender, protocol.MaxTransactionSize) {
-		r.environment.Send(wire.Effects{Reference: request.Reference, Effects: executed.GetEffects(int(request.Index))}, sender.key)
+		r.environment.Send(wire.Effects{Reference: request.Reference, Effects: executed.GetEffects(int(request.Index))}, sender.Key())
 	}
 }
 
@@ -90,6 +90,6 @@ func (r *Replica) advanceServer() {
 			r.logger.Error("cannot read the block log for a peer", "error", err)
 			return
 		}
-		r.environment.Send(reply, request.requester.key)
+		r.environment.Send(reply, request.requester.Key())
 	})
 }

@@ -15,7 +15,7 @@ func (r *Replica) advanceRoundTimers() {
 		return
 	}
 	if h.machine.IsVoting() && h.machine.Step() < protocol.VoteTimeout && r.isRoundOver() {
-		r.logger.Warn("round timed out", "height", h.number, "round", h.machine.Round(),
+		r.logger.Warn("round timed out", "height", h.Height(), "round", h.machine.Round(),
 			"has_proposal", h.round.hasProposal, "transaction_count", h.round.transactionCount, "step", int(h.machine.Step()))
 		h.machine.TimeOut()
 		r.performEffects()
@@ -23,8 +23,8 @@ func (r *Replica) advanceRoundTimers() {
 	// Resends do not slow down with the timeouts: they end a long round as soon as the network recovers.
 	if r.isDue(max(h.round.proposeAt, h.round.resentAt, h.round.votedAt) + h.computeResendInterval()) {
 		h.round.resentAt = r.environment.Now()
-		r.environment.Send(r.self.status, r.listConnectedKeys()...)
-		r.sendOwnVotes(h.otherKeys...)
+		r.environment.Send(r.self.Status(), r.table.ListConnectedKeys()...)
+		r.sendOwnVotes(h.OtherKeys()...)
 	}
 }
 
@@ -66,7 +66,7 @@ func (r *Replica) computeExtension() time.Duration {
 
 // isNearQuorum reports whether a proposal of this round lacks the prevotes of at most 2% of power.
 func (h *height) isNearQuorum() bool {
-	return h.validators.IsQuorum(h.computeLeadingPrevotePower() + h.validators.TotalPower()/50)
+	return h.Validators().IsQuorum(h.computeLeadingPrevotePower() + h.Validators().TotalPower()/50)
 }
 
 // canRoundCommit reports whether slowness alone can explain that the round has not committed: a
@@ -83,13 +83,13 @@ func (r *Replica) canRoundCommit() bool {
 			continue
 		}
 		if blockHash, hasPrevoted := h.machine.FindVote(index, round, protocol.VotePrevote); hasPrevoted && !isCertified {
-			prevotePower[blockHash] += h.validators.At(index).Power
+			prevotePower[blockHash] += h.Validators().At(index).Power
 			leadingPower = max(leadingPower, prevotePower[blockHash])
 		} else {
-			openPower += h.validators.At(index).Power
+			openPower += h.Validators().At(index).Power
 		}
 	}
-	return h.validators.IsQuorum(openPower+leadingPower) && r.expectsToPrecommit()
+	return h.Validators().IsQuorum(openPower+leadingPower) && r.expectsToPrecommit()
 }
 
 // isInRound reports whether the validator has precommitted in the current round, or still may.
@@ -98,7 +98,7 @@ func (r *Replica) isInRound(validatorIndex int) bool {
 	_, hasPrevoted := h.machine.FindVote(validatorIndex, round, protocol.VotePrevote)
 	_, hasPrecommitted := h.machine.FindVote(validatorIndex, round, protocol.VotePrecommit)
 	// A prevote from before a restart counts only once the new process has begun to vote.
-	isVoting := h.isAvailable(validatorIndex) || (hasPrevoted && validator.status.ProposeFrom != 0)
+	isVoting := h.IsAvailable(validatorIndex) || (hasPrevoted && validator.Status().ProposeFrom != 0)
 	return hasPrecommitted || (isVoting && !h.machine.HasTimedOut(validatorIndex, round) && r.isResponsive(validator))
 }
 
@@ -106,10 +106,10 @@ func (r *Replica) isInRound(validatorIndex int) bool {
 // In a stalled round it repeats its status every resend interval from the cutoff on.
 func (r *Replica) isResponsive(validator *peer) bool {
 	h, heardAt := r.current, r.current.round.proposeAt
-	if validator.status.Height+1 >= h.number {
-		heardAt = max(heardAt, validator.heardAt)
+	if validator.Status().Height+1 >= h.Height() {
+		heardAt = max(heardAt, validator.HeardAt())
 	}
-	return validator == r.self || (validator.isConnected && !r.isDue(heardAt+2*h.computeResendInterval()+r.getRoundTrip(validator)))
+	return validator == r.self || (validator.IsConnected() && !r.isDue(heardAt+2*h.computeResendInterval()+validator.RoundTrip()))
 }
 
 // expectsToPrecommit reports whether this node lacks only messages or local work that are under way.
@@ -136,7 +136,7 @@ func (r *Replica) isAwaitingBlock() bool {
 		})
 	}
 	// Others may be waiting for this node to propose. If each waits only for a better rank, none waits in a cycle.
-	if h.round.proposer == nil || (h.round.proposer != r.self && r.ranksWithin(1, h, round, uint16(h.selfIndex))) {
+	if h.round.proposer == nil || (h.round.proposer != r.self && r.ranksWithin(1, h, round, uint16(h.SelfIndex()))) {
 		return false
 	}
 	// A proposal precedes its proposer's prevote.
@@ -179,15 +179,10 @@ func (h *height) postponeLeaderlessRound(budget time.Duration) {
 	h.leaderlessAt = max(h.leaderlessAt, h.round.proposeAt+budget+2*h.computeScaleAllowance())
 }
 
-// computeScale returns 1 for up to referenceValidatorCount validators, and one more
-// for each further multiple. A larger set needs longer for each voting phase, and
-// its resends would saturate the validators that are late because they are busy.
-func (h *height) computeScale() int { return 1 + (len(h.peers)-1)/referenceValidatorCount }
-
 func (h *height) computeScaleAllowance() time.Duration {
-	return timeoutIncrement * time.Duration(h.computeScale()-1)
+	return timeoutIncrement * time.Duration(h.Scale()-1)
 }
 
 func (h *height) computeResendInterval() time.Duration {
-	return resendInterval * time.Duration(h.computeScale()*h.computeScale())
+	return resendInterval * time.Duration(h.Scale()*h.Scale())
 }

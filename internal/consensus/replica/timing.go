@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"nerova.example/ledger/internal/consensus/peers"
+)
 
 const (
 	// proposerBudget, added to the block interval, is the time from a commit until the leaderless round
@@ -24,23 +28,14 @@ const (
 	timeoutGrace = 120 * time.Millisecond
 	// collectionDelay lets the proposer of a later round receive transactions.
 	collectionDelay = timeoutGrace + 230*time.Millisecond
-	// voteGrace is how long after a commit the late votes of that height are
-	// awaited before their senders stop counting as live.
-	voteGrace = 300 * time.Millisecond
 	// maxProposalDelay bounds how long before a proposal's arrival its cutoff is
 	// assumed to have been, whatever the wall clocks say.
 	maxProposalDelay = 450 * time.Millisecond
-
-	// clockTolerance bounds the difference between block time and the local
-	// clock when prevoting. A node whose skew exceeds half of it does not propose.
-	clockTolerance = 10 * time.Second
 
 	// pullInterval separates the requests for a missing segment, body or result.
 	pullInterval = 250 * time.Millisecond
 	// resendInterval separates repetitions of own votes while a round is stalled.
 	resendInterval = time.Second
-	// referenceValidatorCount is the largest set to which these durations apply unscaled.
-	referenceValidatorCount = 200
 	// maxTimerDelay is the longest time between two calls of Advance.
 	maxTimerDelay = 200 * time.Millisecond
 )
@@ -58,29 +53,27 @@ func (r *Replica) isDue(deadline time.Duration) bool {
 	return false
 }
 
-// requestAdvance arranges a call of Advance after the current event.
-func (r *Replica) requestAdvance() {
-	if now := r.environment.Now(); now < r.timerDeadline {
-		r.timerDeadline = now
-		r.environment.SetTimer(now)
-	}
-}
-
 func (r *Replica) getBlockInterval() time.Duration {
 	return time.Duration(r.head.System.Parameters.BlockIntervalMs) * time.Millisecond
 }
 
-// computeBlockAge returns the local wall time minus blockTimeMs, saturated at
-// one day either way.
-func (r *Replica) computeBlockAge(blockTimeMs uint64) time.Duration {
-	const dayMs = 24 * 60 * 60 * 1000
-	nowMs := r.environment.WallTimeMs()
-	if nowMs >= blockTimeMs {
-		return time.Duration(min(nowMs-blockTimeMs, dayMs)) * time.Millisecond
-	}
-	return -time.Duration(min(blockTimeMs-nowMs, dayMs)) * time.Millisecond
-}
-
 func (r *Replica) observeSince(stage Stage, startedAt time.Duration) {
 	r.observer.ObserveStage(stage, r.environment.Now()-startedAt)
+}
+
+func (r *Replica) now() time.Duration { return r.environment.Now() }
+
+// wakeAt arranges a call of Advance at deadline or earlier.
+func (r *Replica) wakeAt(deadline time.Duration) {
+	if deadline < r.timerDeadline {
+		r.timerDeadline = deadline
+		r.environment.SetTimer(deadline)
+	}
+}
+
+// requestAdvance arranges a call of Advance after the current event.
+func (r *Replica) requestAdvance() { r.wakeAt(r.now()) }
+
+func (r *Replica) computeBlockAge(blockTimeMs uint64) time.Duration {
+	return peers.ComputeBlockAge(r.environment.WallTimeMs(), blockTimeMs)
 }

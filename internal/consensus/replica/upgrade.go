@@ -20,11 +20,11 @@ func (r *Replica) listSignaledVersions() []protocol.VersionDigest {
 // advanceSignal keeps this validator's committed readiness equal to what the
 // running process supports, so a downgrade withdraws the signal.
 func (r *Replica) advanceSignal() {
-	if !r.current.machine.IsVoting() || r.current.isCommitting || r.drainHeight != 0 {
+	if !r.current.machine.IsVoting() || r.current.isCommitting || r.table.IsDraining() {
 		return
 	}
-	versions := r.self.status.Versions
-	committed, exists := r.head.System.FindSignal(r.self.key)
+	versions := r.self.Status().Versions
+	committed, exists := r.head.System.FindSignal(r.self.Key())
 	hasNothingToSignal := !exists && versions[len(versions)-1].Version <= r.head.System.Version
 	if hasNothingToSignal || slices.Equal(committed.Versions, versions) || r.config.Pool.Contains(r.signalID) {
 		return
@@ -32,7 +32,7 @@ func (r *Replica) advanceSignal() {
 	// The local clock is not used: an expiry far ahead would keep the signal pending, and so prevent the next one.
 	expiryMs := r.head.Header.TimeMs + signalValidityMs
 	signal := protocol.Signal{Counter: committed.Counter + 1, Versions: versions}
-	transaction, err := protocol.NewBody(r.genesis, expiryMs, r.config.Nonce, signal, r.self.key).Sign(r.config.Key)
+	transaction, err := protocol.NewBody(r.genesis, expiryMs, r.config.Nonce, signal, r.self.Key()).Sign(r.config.Key)
 	if err != nil {
 		panic(fmt.Sprintf("replica: own readiness signal is malformed: %v", err))
 	}
@@ -44,8 +44,8 @@ func (r *Replica) advanceSignal() {
 // isReadyForDueUpgrade reports whether the validator's running process supports
 // the exact rules that the current height may confirm.
 func (r *Replica) isReadyForDueUpgrade(validator *peer) bool {
-	due, isDue := r.head.System.FindDueUpgrade(r.current.number)
-	return isDue && slices.Contains(validator.status.Versions, due)
+	due, isDue := r.head.System.FindDueUpgrade(r.current.Height())
+	return isDue && slices.Contains(validator.Status().Versions, due)
 }
 
 // chooseNextVersion confirms a due upgrade only while the threshold of power is
@@ -56,12 +56,12 @@ func (r *Replica) chooseNextVersion() protocol.Version {
 	if h.machine.Round() > 0 || !r.isReadyForDueUpgrade(r.self) {
 		return system.Version
 	}
-	readyPower := h.sumPower(func(index int) bool {
-		return r.isVotingSteadily(h, index) && r.isReadyForDueUpgrade(h.peers[index])
+	readyPower := h.SumPower(func(index int) bool {
+		return h.IsVotingSteadily(index) && r.isReadyForDueUpgrade(h.peers[index])
 	})
 	if !system.MeetsReadinessThreshold(readyPower) {
 		return system.Version
 	}
-	due, _ := system.FindDueUpgrade(h.number)
+	due, _ := system.FindDueUpgrade(h.Height())
 	return due.Version
 }

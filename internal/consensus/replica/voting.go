@@ -8,32 +8,29 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// canSign reports whether signing at the current height is safe.
-func (r *Replica) canSign() bool {
-	return r.isHandshakeSufficient() && r.current.isValidator() && r.current.number > r.handshake.fenceHeight && !r.isStopped()
-}
-
 // advanceVoting starts voting at the current height, from the signing record if
 // an earlier process already voted there.
 func (r *Replica) advanceVoting() {
 	h := r.current
-	if h.machine.IsVoting() || !r.canSign() || r.networkHeight >= h.number {
+	if h.machine.IsVoting() || !r.canSign() || r.table.NetworkHeight() >= h.Height() {
 		return
 	}
-	r.endForgottenRound()
+	if timeout, isRequired := r.guard.FindRequiredTimeout(h.Height(), r.head.System.Version); isRequired {
+		r.signBallot(timeout, nil)
+	}
 	record := r.config.Signer.Record()
 	var last *protocol.Ballot
-	if len(record.Ballots) > 0 && record.Ballots[0].Height >= h.number {
+	if len(record.Ballots) > 0 && record.Ballots[0].Height >= h.Height() {
 		last = &record.Ballots[len(record.Ballots)-1]
 	}
 	var lock *protocol.VerifiedCertificate
 	if last != nil {
-		if last.Height > h.number {
+		if last.Height > h.Height() {
 			return
 		}
 		var err error
 		if lock, err = r.restoreLock(record.Lock); err != nil {
-			r.fail(fmt.Errorf("resume height %d from the signing record: %w", h.number, err))
+			r.fail(fmt.Errorf("resume height %d from the signing record: %w", h.Height(), err))
 			return
 		}
 	}
@@ -45,7 +42,7 @@ func (r *Replica) advanceVoting() {
 			}
 		}
 	}
-	r.announceStatus()
+	r.announceOffer()
 	r.performEffects()
 	h.round.isResumed = last != nil && last.Round == h.machine.Round()
 }
@@ -59,7 +56,7 @@ func (r *Replica) confirmsUnsupportedVersion(ballot protocol.Ballot) bool {
 
 // restoreLock verifies the recorded lock and loads the saved block bodies.
 func (r *Replica) restoreLock(lock *protocol.Certificate) (*protocol.VerifiedCertificate, error) {
-	blocks, err := r.config.Signer.LoadBlocks(r.current.number)
+	blocks, err := r.config.Signer.LoadBlocks(r.current.Height())
 	if err != nil {
 		return nil, err
 	}
@@ -69,18 +66,18 @@ func (r *Replica) restoreLock(lock *protocol.Certificate) (*protocol.VerifiedCer
 	if lock == nil {
 		return nil, nil
 	}
-	return lock.Verify(r.genesis, r.current.validators)
+	return lock.Verify(r.genesis, r.current.Validators())
 }
 
 func (r *Replica) handleVote(sender *peer, message wire.Vote) {
 	h, vote := r.current, message.Vote
-	if vote.Height > h.number {
+	if vote.Height > h.Height() {
 		r.deferMessage(sender, message)
 		return
 	}
-	if vote.Height < h.number && vote.Type == protocol.VoteTimeout {
+	if vote.Height < h.Height() && vote.Type == protocol.VoteTimeout {
 		// The sender missed a commit, and would otherwise learn of it only after its next resend.
-		r.environment.Send(r.self.status, sender.key)
+		r.environment.Send(r.self.Status(), sender.Key())
 	}
 	if r.addVote(sender, vote, message.Certificate) {
 		r.performEffects()
@@ -91,7 +88,7 @@ func (r *Replica) handleVote(sender *peer, message wire.Vote) {
 // certificate that accompanies it, and passes them to the machine.
 func (r *Replica) addVote(sender *peer, vote protocol.Vote, certificate *protocol.Certificate) bool {
 	h := r.current
-	if vote.Height != h.number || vote.Version != r.head.System.Version || !h.isSender(sender, vote.ValidatorIndex) {
+	if vote.Height != h.Height() || vote.Version != r.head.System.Version || !h.isSender(sender, vote.ValidatorIndex) {
 		return false
 	}
 	verified, err := r.verifyVote(sender, vote)
@@ -99,7 +96,7 @@ func (r *Replica) addVote(sender *peer, vote protocol.Vote, certificate *protoco
 		err = r.addPrevoteCertificate(certificate)
 	}
 	if err != nil {
-		r.logger.Debug("rejected a vote", "peer", sender.key, "error", err)
+		r.logger.Debug("rejected a vote", "peer", sender.Key(), "error", err)
 		return false
 	}
 	h.machine.AddVote(verified)
@@ -109,7 +106,7 @@ func (r *Replica) addVote(sender *peer, vote protocol.Vote, certificate *protoco
 // verifyVote checks a signature once, however often a stalled round repeats the vote.
 func (r *Replica) verifyVote(sender *peer, vote protocol.Vote) (verified protocol.VerifiedVote, err error) {
 	if verified = sender.verifiedVotes[vote.Type]; verified.Vote() != vote {
-		verified, err = vote.Verify(r.genesis, r.current.validators)
+		verified, err = vote.Verify(r.genesis, r.current.Validators())
 		sender.verifiedVotes[vote.Type] = verified
 	}
 	return verified, err
@@ -117,13 +114,13 @@ func (r *Replica) verifyVote(sender *peer, vote protocol.Vote) (verified protoco
 
 func (r *Replica) addPrevoteCertificate(certificate *protocol.Certificate) error {
 	h := r.current
-	if certificate.Type != protocol.VotePrevote || certificate.Height != h.number {
-		return fmt.Errorf("certificate is for a %s at height %d, expected a prevote at %d", certificate.Type, certificate.Height, h.number)
+	if certificate.Type != protocol.VotePrevote || certificate.Height != h.Height() {
+		return fmt.Errorf("certificate is for a %s at height %d, expected a prevote at %d", certificate.Type, certificate.Height, h.Height())
 	}
 	if round, isKnown := h.machine.FindCertifiedRound(certificate.BlockHash); isKnown && round >= certificate.Round {
 		return nil
 	}
-	verified, err := certificate.Verify(r.genesis, h.validators)
+	verified, err := certificate.Verify(r.genesis, h.Validators())
 	if err == nil {
 		h.machine.AddCertificate(verified)
 		r.requestAdvance()
@@ -186,12 +183,12 @@ func (r *Replica) signBallot(ballot protocol.Ballot, lock *protocol.Certificate)
 		return protocol.Vote{}, false
 	}
 	r.observeSince(StageVoteSync, startedAt)
-	return protocol.Vote{Ballot: ballot, ValidatorIndex: uint16(r.current.selfIndex), Signature: signature}, true
+	return protocol.Vote{Ballot: ballot, ValidatorIndex: uint16(r.current.SelfIndex()), Signature: signature}, true
 }
 
 func (r *Replica) broadcastOwnVote(vote protocol.Vote, message wire.Message) {
 	r.current.ownVotes[vote.Type] = message
-	r.environment.Send(message, r.current.otherKeys...)
+	r.environment.Send(message, r.current.OtherKeys()...)
 	r.recordLastVote(r.self, vote)
 }
 

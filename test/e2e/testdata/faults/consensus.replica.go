@@ -20,7 +20,7 @@ func (r *Replica) broadcastOwnVote(vote protocol.Vote, message wire.Message) {
 		case "stale-version":
 			message = r.signOtherBlock(vote, vote.Version-1)
 		case "conflicting-votes":
-			r.environment.Send(r.signOtherBlock(vote, vote.Version), r.current.otherKeys...)
+			r.environment.Send(r.signOtherBlock(vote, vote.Version), r.current.OtherKeys()...)
 		}
 	}
 	r.broadcastOwnVoteWithoutFault(vote, message)
@@ -40,12 +40,6 @@ func (r *Replica) signOtherBlock(vote protocol.Vote, version protocol.Version) w
 	return wire.Vote{Vote: vote}
 }
 
-// checkOwnBallot would stop a build whose signatures bypass the signing record.
-func (r *Replica) checkOwnBallot(ballot protocol.Ballot) {
-	if !slices.Contains([]string{"other-block", "stale-version", "conflicting-votes"}, release.Fault) {
-		r.checkOwnBallotWithoutFault(ballot)
-	}
-}
 
 func (r *Replica) proposeNewBlock(round uint32) {
 	transfer := protocol.Transfer{Amount: protocol.NewAmount(1)}
@@ -63,12 +57,12 @@ func (r *Replica) proposeNewBlock(round uint32) {
 	default:
 		// Two copies remain in the subset without the disputed first one.
 		hash := r.proposeUnchecked(slices.Repeat(protocol.Transactions{r.signOperation(transfer)}, 3))
-		r.environment.Send(wire.Dispute{Reference: wire.Reference{Height: r.current.number, Hash: hash}, Causes: wire.Bitmap{1}}, r.current.otherKeys...)
+		r.environment.Send(wire.Dispute{Reference: wire.Reference{Height: r.current.Height(), Hash: hash}, Causes: wire.Bitmap{1}}, r.current.OtherKeys()...)
 	}
 }
 
 func (r *Replica) signOperation(operation protocol.Operation) *protocol.Transaction {
-	transaction, err := protocol.NewBody(r.genesis, r.environment.WallTimeMs()+60_000, 0, operation, r.self.key).Sign(r.config.Key)
+	transaction, err := protocol.NewBody(r.genesis, r.environment.WallTimeMs()+60_000, 0, operation, r.self.Key()).Sign(r.config.Key)
 	if err != nil {
 		panic(err)
 	}
@@ -79,7 +73,7 @@ func (r *Replica) signOperation(operation protocol.Operation) *protocol.Transact
 func (r *Replica) proposeUnchecked(transactions protocol.Transactions) protocol.Hash {
 	h := r.current
 	empty, err := r.config.Chain.Execute(r.head, rules.Input{
-		TimeMs: max(r.head.Header.TimeMs+1, r.environment.WallTimeMs()), ProposerIndex: uint16(h.selfIndex), NextVersion: r.head.System.Version,
+		TimeMs: max(r.head.Header.TimeMs+1, r.environment.WallTimeMs()), ProposerIndex: uint16(h.SelfIndex()), NextVersion: r.head.System.Version,
 	})
 	if err != nil {
 		panic(err)
@@ -88,7 +82,7 @@ func (r *Replica) proposeUnchecked(transactions protocol.Transactions) protocol.
 	header.TransactionCount, header.PayloadHash = uint32(len(transactions)), transactions.ComputeHash()
 	h.round.isBuilding = true
 	r.sendProposal(wire.Proposal{Header: header, Segments: []protocol.Hash{r.sendSegment(h, 0, sigverify.AttachHints(transactions...)).id}})
-	r.logger.Info("injected a fault", "height", h.number)
+	r.logger.Info("injected a fault", "height", h.Height())
 	return header.ComputeHash()
 }
 

@@ -1,0 +1,34 @@
+package peers
+
+import (
+	"slices"
+	"time"
+)
+
+// ClockTolerance bounds the difference between block time and the local clock
+// when prevoting. A node whose skew exceeds half of it does not propose.
+const ClockTolerance = 10 * time.Second
+
+// MeasureClockSkew updates ClockSkew from the sessions with the current validators.
+func (t *Table) MeasureClockSkew() {
+	offsets := []time.Duration{0}
+	for _, other := range t.current.members {
+		if info, isConnected := t.network.GetPeerInfo(other.key); isConnected {
+			offsets = append(offsets, info.ClockOffset)
+		}
+	}
+	slices.Sort(offsets)
+	t.clockSkew = -offsets[len(offsets)/2]
+}
+
+// ClockSkew returns the local clock minus the median clock of this node and the validators.
+func (t *Table) ClockSkew() time.Duration { return t.clockSkew }
+
+// ComputeBlockAge returns wallTimeMs minus blockTimeMs, saturated at one day either way.
+func ComputeBlockAge(wallTimeMs, blockTimeMs uint64) time.Duration {
+	const dayMs = 24 * 60 * 60 * 1000
+	if wallTimeMs >= blockTimeMs {
+		return time.Duration(min(wallTimeMs-blockTimeMs, dayMs)) * time.Millisecond
+	}
+	return -time.Duration(min(blockTimeMs-wallTimeMs, dayMs)) * time.Millisecond
+}

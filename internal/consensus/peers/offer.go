@@ -1,0 +1,87 @@
+package peers
+
+import (
+	"math"
+	"time"
+
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// NoProposeLimit is the Status.ProposeUntil of a validator that is not draining.
+	NoProposeLimit = math.MaxUint64
+	// proposeLeadHeights is how many heights ahead a starting validator announces
+	// that it will propose, so that every peer has connected and heard of it.
+	proposeLeadHeights = 2
+	// A validator whose execution lags would propose and relay late, so it does neither for laggingPauseHeights.
+	laggingPauseHeights = 30
+)
+
+// Lag says whether local execution is behind that of the quorum.
+type Lag struct {
+	IsLagging bool
+	// RecheckAt, unless it is zero, is when IsLagging may become true without another event.
+	RecheckAt time.Duration
+}
+
+// OfferConditions is the local state on which this node's offer to propose depends.
+type OfferConditions struct {
+	CanSign, IsVoting bool
+	Lag               Lag
+}
+
+// UpdateOffer tells the peers whenever the heights at which this node offers to propose have changed.
+func (t *Table) UpdateOffer(conditions OfferConditions) (effects effect.List) {
+	status, height := &t.self.status, t.current.height
+	until := status.ProposeUntil
+	switch {
+	case !conditions.CanSign || t.clockSkew.Abs() > ClockTolerance/2:
+		until = 0
+	case t.IsDraining():
+		until = min(until, t.drainHeight)
+	case conditions.IsVoting:
+		until = NoProposeLimit
+	}
+	canPause := until != 0 && status.ProposeUntil != 0 && status.ProposeFrom <= height+proposeLeadHeights
+	if canPause && conditions.Lag.RecheckAt != 0 {
+		effects.Add(effect.Wake{At: conditions.Lag.RecheckAt})
+	}
+	switch {
+	case until != 0 && status.ProposeUntil == 0:
+		status.ProposeFrom = height + proposeLeadHeights
+	case canPause && conditions.Lag.IsLagging:
+		status.ProposeFrom = height + laggingPauseHeights*uint64(t.current.Scale())
+	case until == status.ProposeUntil:
+		return effects
+	}
+	status.ProposeUntil = until
+	return append(effects, t.SendStatus(t.ListConnectedKeys()...)...)
+}
+
+// Drain ends this node's offer after the next height. Further calls do nothing.
+func (t *Table) Drain(now time.Duration) effect.List {
+	if t.IsDraining() {
+		return nil
+	}
+	t.drainHeight = t.current.height + 1
+	return effect.WakeAt(now)
+}
+
+// IsDraining reports whether Drain was called.
+func (t *Table) IsDraining() bool { return t.drainHeight != 0 }
+
+// SendStatus sends this node's status.
+func (t *Table) SendStatus(recipients ...protocol.PublicKey) effect.List {
+	return effect.SendTo(t.self.status, recipients...)
+}
+
+// NotifyFollowers announces a commit to the peers that saw no votes for it.
+func (t *Table) NotifyFollowers(committed *View) (effects effect.List) {
+	for _, other := range t.others {
+		if _, isValidator := committed.FindIndex(other); other.isConnected && !isValidator {
+			effects.Send(t.self.status, other.key)
+		}
+	}
+	return effects
+}

@@ -1,0 +1,178 @@
+// Package peers records what a node knows about the other nodes: their status,
+// reachability, liveness and clocks. From that it derives the status that the
+// node announces, and whether the node is current.
+//
+// Only a Table changes this state. Other components read it through Peer and
+// View, which have no mutating method.
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// voteGrace is how long after a commit the late votes of that height are
+// awaited before their senders stop counting as live.
+const voteGrace = 300 * time.Millisecond
+
+// RangeChanged reports that the heights which Peer claims to hold may have changed.
+type RangeChanged struct{ Peer *Peer }
+
+// Arrived reports that Peer has reached the current height, and may lack this node's votes.
+type Arrived struct{ Peer *Peer }
+
+// Network measures the paths to connected peers.
+type Network interface {
+	GetPeerInfo(peer protocol.PublicKey) (transport.PeerInfo, bool)
+}
+
+// Table holds a Peer for this node and for every other node that it knows.
+type Table struct {
+	network Network
+	self    *Peer
+	// others is in order of registration.
+	others []*Peer
+	byKey  map[protocol.PublicKey]*Peer
+
+	current *View
+	// The late votes of the head are awaited until voteGraceEndsAt.
+	voteGraceEndsAt   time.Duration
+	hasVoteGraceEnded bool
+	networkHeight     uint64
+	clockSkew         time.Duration
+	// drainHeight is the last height at which a draining node proposes, or zero.
+	drainHeight uint64
+	// progressAt is the time of the last commit or of the end of the handshake.
+	progressAt time.Duration
+}
+
+// NewTable returns the Table of the node with selfKey. BeginHeight must precede any event.
+func NewTable(selfKey protocol.PublicKey, release int, versions []protocol.VersionDigest, network Network) *Table {
+	self := &Peer{network: network, key: selfKey, isConnected: true, status: wire.Status{Release: uint16(release), Versions: versions}}
+	return &Table{network: network, self: self, byKey: map[protocol.PublicKey]*Peer{selfKey: self}}
+}
+
+// RegisterPeer returns the Peer of key, which it adds if it is new.
+func (t *Table) RegisterPeer(key protocol.PublicKey) *Peer {
+	peer := t.byKey[key]
+	if peer == nil {
+		peer = &Peer{network: t.network, key: key}
+		t.byKey[key], t.others = peer, append(t.others, peer)
+	}
+	return peer
+}
+
+// BeginHeight records that the parent of current is the head.
+func (t *Table) BeginHeight(now time.Duration, current *View) {
+	t.current, t.self.status.Height = current, current.height-1
+	t.voteGraceEndsAt, t.hasVoteGraceEnded = now+voteGrace, false
+}
+
+// SetEarliestHeight records the first block that this node can serve.
+func (t *Table) SetEarliestHeight(height uint64) { t.self.status.EarliestHeight = height }
+
+// Advance ends the grace period for late votes, and updates the network height,
+// which is at least minNetworkHeight.
+func (t *Table) Advance(now time.Duration, isHandshakeComplete bool, minNetworkHeight uint64) effect.List {
+	t.networkHeight = max(t.computeNetworkHeight(!t.current.IsValidator() || !isHandshakeComplete), minNetworkHeight)
+	if t.hasVoteGraceEnded = now >= t.voteGraceEndsAt; !t.hasVoteGraceEnded {
+		return effect.WakeAt(t.voteGraceEndsAt)
+	}
+	return nil
+}
+
+// RecordMessage notes that a message from key has arrived, and returns its sender.
+func (t *Table) RecordMessage(now time.Duration, key protocol.PublicKey) *Peer {
+	sender := t.RegisterPeer(key)
+	sender.heardAt = now
+	return sender
+}
+
+// HandleSession records the start or the end of a session, which voids the peer's status.
+func (t *Table) HandleSession(key protocol.PublicKey, isConnected bool) effect.List {
+	changed := t.RegisterPeer(key)
+	changed.isConnected, changed.reportsDuplicate = isConnected, false
+	return t.setStatus(changed, wire.Status{Release: changed.status.Release})
+}
+
+// RecordDuplicateKey notes that reportedBy has a session with another process that holds this node's key.
+func (t *Table) RecordDuplicateKey(reportedBy protocol.PublicKey) {
+	t.RegisterPeer(reportedBy).reportsDuplicate = true
+}
+
+// HandleStatus records the status of sender, and answers a sender that is behind.
+func (t *Table) HandleStatus(now time.Duration, sender *Peer, status wire.Status) effect.List {
+	hasArrived := status.Height == t.getHeadHeight() && (sender.status.Height < status.Height || sender.status.Versions == nil)
+	status.Height = max(status.Height, sender.status.Height)
+	// ProposeFrom is zero only before a process's first offer, so a late copy of such a status withdraws nothing.
+	if status.ProposeFrom == 0 {
+		status.ProposeFrom, status.ProposeUntil = sender.status.ProposeFrom, sender.status.ProposeUntil
+	}
+	effects := t.setStatus(sender, status)
+	if status.Height < t.getHeadHeight() {
+		effects.Send(t.self.status, sender.key)
+	} else if hasArrived {
+		effects.Add(Arrived{Peer: sender})
+	}
+	return append(effects, effect.Wake{At: now})
+}
+
+// RecordVote raises the heights of sender to those that its unverified ballot claims.
+func (t *Table) RecordVote(sender *Peer, ballot protocol.Ballot) effect.List {
+	if ballot.Type == protocol.VotePrevote || ballot.Type == protocol.VotePrecommit {
+		sender.votedHeight = max(sender.votedHeight, ballot.Height)
+	}
+	if status := sender.status; ballot.Height > 0 && ballot.Height-1 > status.Height {
+		status.Height = ballot.Height - 1
+		return t.setStatus(sender, status)
+	}
+	return nil
+}
+
+func (t *Table) setStatus(peer *Peer, status wire.Status) effect.List {
+	peer.status = status
+	if status.Height > t.getHeadHeight() {
+		peer.leadHeight = status.Height
+	}
+	return effect.List{RangeChanged{Peer: peer}}
+}
+
+func (t *Table) getHeadHeight() uint64 { return t.self.status.Height }
+
+// NetworkHeight returns the height that the peers claimed at the last Advance. It
+// only delays voting and answering; it never decides what is committed.
+func (t *Table) NetworkHeight() uint64 { return t.networkHeight }
+
+// computeNetworkHeight returns the highest height that more than one third of power
+// claims to have committed. With countsPeers, the claim of most connected peers also
+// suffices: a follower has few peers, and a starting validator's set may be outdated.
+func (t *Table) computeNetworkHeight(countsPeers bool) uint64 {
+	var ahead []*Peer
+	connectedCount := 0
+	for _, other := range t.others {
+		if other.isConnected {
+			connectedCount++
+			if other.status.Height > t.getHeadHeight() {
+				ahead = append(ahead, other)
+			}
+		}
+	}
+	slices.SortFunc(ahead, func(a, b *Peer) int { return cmp.Compare(b.status.Height, a.status.Height) })
+	validators := t.current.validators
+	var power uint64
+	for position, other := range ahead {
+		if index, found := validators.FindIndex(other.key); found {
+			power += validators.At(index).Power
+		}
+		if validators.ExceedsOneThird(power) || (countsPeers && 2*(position+1) > connectedCount) {
+			return other.status.Height
+		}
+	}
+	return t.getHeadHeight()
+}

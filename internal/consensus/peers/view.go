@@ -1,0 +1,133 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/protocol"
+)
+
+// referenceValidatorCount is the largest set to which timeouts and intervals apply unscaled.
+const referenceValidatorCount = 200
+
+// View is read-only access to the validators of one height, by validator index.
+// Its membership is fixed, and its answers follow the Table.
+type View struct {
+	table      *Table
+	height     uint64
+	validators *protocol.ValidatorSet
+	selfIndex  int
+	members    []*Peer
+	otherKeys  []protocol.PublicKey
+}
+
+// NewView registers validators, the set of height, and returns their View.
+func (t *Table) NewView(height uint64, validators *protocol.ValidatorSet) *View {
+	v := &View{table: t, height: height, validators: validators, selfIndex: -1}
+	roundTrips := make(map[protocol.PublicKey]time.Duration, validators.Len())
+	for index := range validators.Len() {
+		member := t.RegisterPeer(validators.At(index).PublicKey)
+		v.members = append(v.members, member)
+		if member == t.self {
+			v.selfIndex = index
+		} else {
+			v.otherKeys, roundTrips[member.key] = append(v.otherKeys, member.key), member.RoundTrip()
+		}
+	}
+	slices.SortStableFunc(v.otherKeys, func(a, b protocol.PublicKey) int { return cmp.Compare(roundTrips[b], roundTrips[a]) })
+	return v
+}
+
+// PredictNext returns the View of the following height if the validator set does not change.
+func (v *View) PredictNext() *View {
+	next := *v
+	next.height++
+	return &next
+}
+
+// Height returns the height that these validators decide.
+func (v *View) Height() uint64 { return v.height }
+
+// Validators returns the validator set.
+func (v *View) Validators() *protocol.ValidatorSet { return v.validators }
+
+// Len returns the number of validators.
+func (v *View) Len() int { return len(v.members) }
+
+// At returns the validator at validatorIndex.
+func (v *View) At(validatorIndex int) *Peer { return v.members[validatorIndex] }
+
+// FindIndex returns the validator index of peer.
+func (v *View) FindIndex(peer *Peer) (int, bool) { return v.validators.FindIndex(peer.key) }
+
+// Self returns this node, which need not be a validator.
+func (v *View) Self() *Peer { return v.table.self }
+
+// SelfIndex returns this node's validator index, or -1.
+func (v *View) SelfIndex() int { return v.selfIndex }
+
+// IsValidator reports whether this node is in the set.
+func (v *View) IsValidator() bool { return v.selfIndex >= 0 }
+
+// OtherKeys returns the other validators, the farthest first, because sending to 150
+// peers takes about 15 ms. The caller must not modify the slice.
+func (v *View) OtherKeys() []protocol.PublicKey { return v.otherKeys }
+
+// Scale returns 1 for up to referenceValidatorCount validators, and one more for each further multiple.
+func (v *View) Scale() int { return 1 + (len(v.members)-1)/referenceValidatorCount }
+
+// SumPower returns the power of the included validators.
+func (v *View) SumPower(isIncluded func(validatorIndex int) bool) uint64 {
+	var power uint64
+	for index := range v.members {
+		if isIncluded(index) {
+			power += v.validators.At(index).Power
+		}
+	}
+	return power
+}
+
+// IsQuorum reports whether the included validators have more than two thirds of power.
+func (v *View) IsQuorum(isIncluded func(validatorIndex int) bool) bool {
+	return v.validators.IsQuorum(v.SumPower(isIncluded))
+}
+
+// ExceedsOneThird reports whether the included validators have more than one third of power.
+func (v *View) ExceedsOneThird(isIncluded func(validatorIndex int) bool) bool {
+	return v.validators.ExceedsOneThird(v.SumPower(isIncluded))
+}
+
+// IsAvailable reports whether the validator is connected and has an offer to propose that has not ended.
+func (v *View) IsAvailable(validatorIndex int) bool {
+	return v.members[validatorIndex].isConnected && v.members[validatorIndex].status.ProposeUntil >= v.height
+}
+
+// IsOffering reports whether the validator is available and its offer has begun.
+func (v *View) IsOffering(validatorIndex int) bool {
+	return v.IsAvailable(validatorIndex) && v.members[validatorIndex].status.ProposeFrom <= v.height
+}
+
+// HasVotedAtParent reports whether the validator voted at the parent height or later.
+func (v *View) HasVotedAtParent(validatorIndex int) bool {
+	return v.members[validatorIndex].votedHeight+1 >= v.height
+}
+
+// HasVotedRecently reports whether the validator is connected and voted at the parent
+// height or, while those votes may still be in flight, at the height before.
+func (v *View) HasVotedRecently(validatorIndex int) bool {
+	if validator := v.members[validatorIndex]; !validator.isConnected || validator.votedHeight+2 < v.height {
+		return false
+	}
+	return v.HasVotedAtParent(validatorIndex) || v != v.table.current || !v.table.hasVoteGraceEnded
+}
+
+// IsVotingSteadily reports whether the validator voted recently and is not draining.
+func (v *View) IsVotingSteadily(validatorIndex int) bool {
+	return v.members[validatorIndex].status.ProposeUntil == NoProposeLimit && v.HasVotedRecently(validatorIndex)
+}
+
+// HasBareQuorum reports whether nearly every live validator is needed for a quorum.
+func (v *View) HasBareQuorum() bool {
+	return 4*v.SumPower(v.HasVotedAtParent) < 3*v.validators.TotalPower()
+}

@@ -1,0 +1,210 @@
+// Package restart decides when a starting validator may sign. Its disk may be old
+// or empty, so it first learns from a quorum what an earlier process could have signed.
+package restart
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/storage/signer"
+	"nerova.example/ledger/protocol"
+)
+
+// helloInterval separates the repetitions of an unanswered Hello.
+const helloInterval = time.Second
+
+// MarkStale asks the caller to record durably that the signing record lacks a vote.
+type MarkStale struct{}
+
+// SetFence asks the caller to record durably that nothing is signed up to Height.
+type SetFence struct{ Height uint64 }
+
+// Completed reports the end of the handshake.
+type Completed struct{ FenceHeight uint64 }
+
+// SigningRecord is the read-only part of *signer.Signer.
+type SigningRecord interface {
+	HasRecord() bool
+	Record() signer.Record
+	Covers(ballot protocol.Ballot) bool
+}
+
+// Config identifies the process that a Guard protects.
+type Config struct {
+	Key     protocol.PublicKey
+	Genesis protocol.Hash
+	// Nonce must be random for each process.
+	Nonce  uint64
+	Signer SigningRecord
+}
+
+// Guard runs both sides of the restart handshake, and holds the fence.
+type Guard struct {
+	config     Config
+	isComplete bool
+	// isRecordStale means that the signing record is missing or lacks a known vote.
+	isRecordStale bool
+	// isOverridden means that the operator accepts the risk of forgotten votes.
+	isOverridden bool
+	// forgottenBallot is, under an override, the latest own ballot that the record lacks.
+	forgottenBallot protocol.Ballot
+	// maxForgottenHeight bounds the votes of earlier processes, once isComplete.
+	maxForgottenHeight uint64
+	fenceHeight        uint64
+	helloAt            time.Duration
+	// replyHeights holds the lowest height in each peer's replies.
+	replyHeights map[protocol.PublicKey]uint64
+	// lastVotes are unverified. Each is only returned to its sender, which verifies it.
+	lastVotes map[protocol.PublicKey]*protocol.Vote
+}
+
+// NewGuard returns a Guard whose handshake has not begun.
+func NewGuard(config Config) *Guard {
+	record := config.Signer.Record()
+	return &Guard{
+		config:        config,
+		isRecordStale: !config.Signer.HasRecord() || record.IsStale, isOverridden: record.IsOverridden, fenceHeight: record.FenceHeight,
+		replyHeights: map[protocol.PublicKey]uint64{}, lastVotes: map[protocol.PublicKey]*protocol.Vote{},
+	}
+}
+
+// SendHello asks recipient for a handshake reply and its status.
+func (g *Guard) SendHello(recipient protocol.PublicKey) effect.List {
+	return effect.SendTo(wire.Hello{Nonce: g.config.Nonce}, recipient)
+}
+
+// RecordVote keeps the latest vote of sender for its next handshake.
+func (g *Guard) RecordVote(sender protocol.PublicKey, vote protocol.Vote) {
+	if last := g.lastVotes[sender]; last == nil || vote.CompareStep(last.Ballot) > 0 {
+		g.lastVotes[sender] = &vote
+	}
+}
+
+// HandleHello answers the handshake of sender. committedHeight is the highest block that this node holds.
+func (g *Guard) HandleHello(sender protocol.PublicKey, hello wire.Hello, committedHeight uint64) effect.List {
+	record, height := g.config.Signer.Record(), committedHeight
+	// The height of a wiped node bounds nothing until its own handshake is complete. The sender asks again.
+	if g.isRecordStale && !g.isComplete && len(record.Ballots) == 0 {
+		return nil
+	}
+	// The log may have been truncated or replaced, but a ballot shows that its parent was committed here.
+	if len(record.Ballots) > 0 {
+		height = max(height, record.Ballots[0].Height-1)
+	}
+	// A forgotten precommit at the fence can still complete a certificate.
+	if record.FenceHeight > 0 {
+		height = max(height, record.FenceHeight-1)
+	}
+	return effect.SendTo(wire.HelloReply{Nonce: hello.Nonce, Height: height, LastVote: g.lastVotes[sender]}, sender)
+}
+
+// HandleHelloReply records an answer to this process's Hello, and ignores any other.
+func (g *Guard) HandleHelloReply(now time.Duration, sender protocol.PublicKey, reply wire.HelloReply) (effects effect.List) {
+	if reply.Nonce != g.config.Nonce {
+		return nil
+	}
+	// Every reply follows this process's start, so the lowest suffices. A false height
+	// must not keep its sender from counting once that is repaired.
+	if height, hasReplied := g.replyHeights[sender]; !hasReplied || reply.Height < height {
+		g.replyHeights[sender] = reply.Height
+	}
+	if vote := reply.LastVote; vote != nil && g.config.Key.Verify(vote.ComputeDigest(g.config.Genesis), vote.Signature) {
+		effects = g.HandleOwnBallot(vote.Ballot)
+	}
+	return append(effects, effect.Wake{At: now})
+}
+
+// HandleOwnBallot compares a ballot that this node's key verifiably signed with the signing record.
+func (g *Guard) HandleOwnBallot(ballot protocol.Ballot) effect.List {
+	switch {
+	case g.config.Signer.Covers(ballot):
+	case g.isComplete && ballot.Height > g.maxForgottenHeight:
+		return effect.List{effect.Halt{Mode: nodeinfo.ModeDuplicateKey, Reason: fmt.Sprintf(
+			"another process signed a %s at height %d, round %d with this node's key", ballot.Type, ballot.Height, ballot.Round)}}
+	case g.isOverridden && ballot.CompareStep(g.forgottenBallot) > 0:
+		g.forgottenBallot = ballot
+	case !g.isOverridden && !g.isRecordStale:
+		// A completed handshake counted this node's own power, so its bound no longer holds.
+		g.isComplete, g.isRecordStale = false, true
+		return effect.List{MarkStale{}}
+	}
+	return nil
+}
+
+// Advance completes the handshake once a quorum of next, the set of head+2, has answered
+// with heights up to the head. Height head+2 then had no certificate, whose signers
+// would have committed head+1, so no earlier process signed above head+2.
+func (g *Guard) Advance(now time.Duration, next *peers.View, listConnectedKeys func() []protocol.PublicKey) (effects effect.List) {
+	if g.isComplete {
+		return nil
+	}
+	if !g.hasQuorumOfReplies(next, next.Height()-2) {
+		return g.repeatHello(now, listConnectedKeys())
+	}
+	g.isComplete, g.maxForgottenHeight = true, next.Height()
+	if g.isRecordStale {
+		g.fenceHeight = max(g.fenceHeight, g.maxForgottenHeight)
+		effects.Add(SetFence{Height: g.fenceHeight})
+	}
+	return append(effects, Completed{FenceHeight: g.fenceHeight})
+}
+
+func (g *Guard) repeatHello(now time.Duration, connected []protocol.PublicKey) (effects effect.List) {
+	if deadline := g.helloAt + helloInterval; now < deadline {
+		return effect.WakeAt(deadline)
+	}
+	g.helloAt = now
+	for _, key := range connected {
+		if _, hasReplied := g.replyHeights[key]; !hasReplied {
+			effects.Add(g.SendHello(key)...)
+		}
+	}
+	return effects
+}
+
+// hasQuorumOfReplies counts a reply once this node has itself verified the height in it,
+// so a false height never counts. It counts this node too, unless its record is stale.
+func (g *Guard) hasQuorumOfReplies(view *peers.View, headHeight uint64) bool {
+	return view.IsQuorum(func(index int) bool {
+		height, hasReplied := g.replyHeights[view.At(index).Key()]
+		return (hasReplied && height <= headHeight) || (index == view.SelfIndex() && !g.isRecordStale)
+	})
+}
+
+// IsComplete reports whether the handshake has ended.
+func (g *Guard) IsComplete() bool { return g.isComplete }
+
+// CanSign reports whether signing at current, the child of the head, is safe. An intact
+// record needs no fence, and so no bound on later heights: the last height of a
+// validator set does not wait for a quorum of the next set.
+func (g *Guard) CanSign(current *peers.View) bool {
+	return current.IsValidator() && current.Height() > g.fenceHeight &&
+		(g.isComplete || (!g.isRecordStale && g.hasQuorumOfReplies(current, current.Height()-1)))
+}
+
+// GetMode returns the mode of a validator at currentHeight, and the reason unless that is ModeVoting.
+func (g *Guard) GetMode(currentHeight uint64) (mode nodeinfo.Mode, reason string) {
+	switch {
+	case !g.isComplete && g.isRecordStale:
+		return nodeinfo.ModeStarting, "the signing record is missing or outdated, so other validators with more than two thirds of power must answer the handshake"
+	case !g.isComplete:
+		return nodeinfo.ModeStarting, "waiting for handshake replies from more than two thirds of power"
+	case currentHeight <= g.fenceHeight:
+		return nodeinfo.ModeFenced, fmt.Sprintf("the signing record may lack votes, so nothing is signed until height %d is committed", g.fenceHeight)
+	}
+	return nodeinfo.ModeVoting, ""
+}
+
+// FindRequiredTimeout returns the timeout that must be in the signing record before voting
+// at height: that of the round of the latest forgotten ballot. A timeout conflicts with nothing, and
+// the signer then refuses every ballot up to that round, so no vote that a peer returned is contradicted.
+func (g *Guard) FindRequiredTimeout(height uint64, version protocol.Version) (protocol.Ballot, bool) {
+	timeout := protocol.Ballot{Version: version, Height: g.forgottenBallot.Height, Round: g.forgottenBallot.Round, Type: protocol.VoteTimeout}
+	hasEnded := slices.ContainsFunc(g.config.Signer.Record().Ballots, func(signed protocol.Ballot) bool { return signed.CompareStep(timeout) >= 0 })
+	return timeout, timeout.Height == height && !hasEnded
+}
