@@ -95,10 +95,3 @@ func findAsset(assets []protocol.Asset, name string) (protocol.AssetID, error) {
 	}
 	return id, nil
 }
-
-// addCSVFlags returns options that lack only the assets.
-func addCSVFlags(command *cobra.Command) *csvfile.Options {
-	options := &csvfile.Options{ReportIgnoredColumn: func(name string) { printNotice(command, fmt.Sprintf("Ignoring column %q", name)) }}
-	command.Flags().StringVar(&options.DecimalSeparator, "decimal-separator", "", "`character` before the decimals in the file, . or , (needed for amounts such as 1,234)")
-	return options
-}

@@ -39,7 +39,7 @@ func addPaymentFileFlags(command *cobra.Command) *paymentFileFlags {
 // selectTransferMode rejects the flags of the other mode. Ignoring --dry-run would pay.
 func selectTransferMode(command *cobra.Command, network *networkFlags) error {
 	hasFile := command.Flag("file").Changed
-	rejected, reason := []string{"decimal-separator", "dry-run", "retry-failed", "label", "state-directory"}, "requires --file"
+	rejected, reason := append([]string{"dry-run", "retry-failed", "label", "state-directory"}, csvFlagNames...), "requires --file"
 	if hasFile {
 		rejected, reason = []string{"to", "amount", "reference", receiptFlag}, "cannot be combined with --file"
 	}

@@ -3,10 +3,10 @@ package csvfile
 import (
 	"bufio"
 	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,16 +19,11 @@ import (
 const (
 	// maxPreambleSize bounds the header together with the title rows above it.
 	maxPreambleSize = 64 << 10
-	// maxRowSize keeps an unclosed quote from buffering the rest of the file.
-	maxRowSize = 1 << 20
-	separators = ",;\t|"
+	separators      = ",;\t|"
 )
 
-var (
-	errRowTooLong = fmt.Errorf("row exceeds %d bytes; check for an unclosed quote", maxRowSize)
-	errNoHeader   = errors.New(`no header row: expected CSV text with the columns "to" (or "address") and "amount", ` +
-		"separated by commas, semicolons, tabs or vertical bars")
-)
+var errNoHeader = errors.New(`no header row: expected CSV text with the columns "to" (or "address") and "amount", ` +
+	"separated by commas, semicolons, tabs or vertical bars")
 
 type column int
 
@@ -44,32 +39,65 @@ var columnsByName = map[string]column{
 	"to": columnAddress, "address": columnAddress, "account": columnAddress, "recipient": columnAddress,
 	"toaddress": columnAddress, "recipientaddress": columnAddress,
 	"amount": columnAmount, "balance": columnAmount,
-	"asset": columnAsset, "assetcode": columnAsset, "currency": columnAsset, "ccy": columnAsset,
+	"asset": columnAsset, "assetcode": columnAsset, "currency": columnAsset, "currencycode": columnAsset, "ccy": columnAsset,
 	"from": columnFrom, "fromaddress": columnFrom, "sender": columnFrom,
 	"reference": columnReference, "ref": columnReference, "paymentreference": columnReference,
 }
 
-var wordSeparatorRemover = strings.NewReplacer(" ", "", "\u00a0", "", "_", "", "-", "")
+var (
+	wordSeparatorRemover = strings.NewReplacer(" ", "", "\u00a0", "", "\n", "", "_", "", "-", "")
+	// Each pattern captures the unit in the name of an amount column.
+	bracketedUnitPattern = regexp.MustCompile(`(?i)^(?:amount|balance)[\s\x{a0}_-]*[(\[] *(?:in )?(.+?) *[)\]]$`)
+	bareUnitPattern      = regexp.MustCompile(`(?i)^(?:(?:amount|balance)[\s\x{a0}_-]*(?:in[ _-])?(.+)|(.+?)[ _-]*(?:amount|balance))$`)
+)
+
+func normalizeName(name string) string { return wordSeparatorRemover.Replace(strings.ToLower(name)) }
+
+// parseColumnName also returns the unit of a name such as "Amount (EUR)". Without
+// brackets only a currency is a unit, so "Tax amount" is an unknown column.
+func parseColumnName(name string, assets assetIndex) (kind column, unit string, isKnown bool) {
+	if match := bracketedUnitPattern.FindStringSubmatch(name); match != nil {
+		return columnAmount, match[1], true
+	}
+	if match := bareUnitPattern.FindStringSubmatch(name); match != nil && assets.isCurrency(match[1]+match[2]) {
+		return columnAmount, match[1] + match[2], true
+	}
+	kind, isKnown = columnsByName[normalizeName(name)]
+	return kind, "", isKnown
+}
 
 type header struct {
-	names        []string
-	indexes      map[column]int
-	ignoredNames []string
+	names   []string
+	indexes map[column]int
+	// unknownIndexes excludes the columns of Options.IgnoredColumns.
+	unknownIndexes []int
+	// amountUnit is the unit in the name of the amount column, or "".
+	amountUnit string
+	// titleCells are the cells above the header.
+	titleCells []string
 	// conflict reports two columns with the same meaning.
 	conflict error
 }
 
-func parseHeader(cells []string) header {
+// headerParser finds the header of a file.
+type headerParser struct {
+	assets       assetIndex
+	ignoredNames []string
+}
+
+func (p headerParser) parseHeader(cells []string) header {
 	h := header{names: slices.Clone(cells), indexes: map[column]int{}}
 	for index, name := range cells {
-		kind, isKnown := columnsByName[wordSeparatorRemover.Replace(strings.ToLower(name))]
+		kind, unit, isKnown := parseColumnName(name, p.assets)
 		switch {
-		case isKnown && h.hasColumn(kind):
-			h.conflict = fmt.Errorf("columns %q and %q have the same meaning: rename or remove one", cells[h.indexes[kind]], name)
-		case isKnown:
+		case slices.ContainsFunc(p.ignoredNames, func(ignored string) bool { return normalizeName(ignored) == normalizeName(name) }):
+		case !isKnown:
+			h.unknownIndexes = append(h.unknownIndexes, index)
+		case h.hasColumn(kind):
+			h.conflict = fmt.Errorf("columns %q and %q have the same meaning: remove one, or name it in --ignore-column", h.getName(kind), name)
+		default:
 			h.indexes[kind] = index
-		case name != "":
-			h.ignoredNames = append(h.ignoredNames, name)
+			h.amountUnit += unit
 		}
 	}
 	return h
@@ -80,6 +108,8 @@ func (h header) hasColumn(kind column) bool {
 	return isPresent
 }
 
+func (h header) getName(kind column) string { return h.getCell(h.names, kind) }
+
 // getCell returns "" if the file lacks the column or the row ends before it.
 func (h header) getCell(cells []string, kind column) string {
 	if index, isPresent := h.indexes[kind]; isPresent && index < len(cells) {
@@ -88,94 +118,55 @@ func (h header) getCell(cells []string, kind column) string {
 	return ""
 }
 
-// openTable selects the separator with which a row names the required columns.
-func openTable(input io.Reader, options Options) (*table, error) {
-	if !slices.Contains([]string{"", ".", ","}, options.DecimalSeparator) {
-		return nil, fmt.Errorf(`decimal separator is %q, expected "." or ","`, options.DecimalSeparator)
-	}
+// openRecords selects the separator with which a row names the required columns,
+// and returns the records below that row.
+func (p headerParser) openRecords(input io.Reader) (recordReader, header, error) {
 	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxPreambleSize)
 	preamble, err := text.Peek(maxPreambleSize)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+		return recordReader{}, header{}, err
 	}
 	if bytes.ContainsRune(preamble, '\r') && !bytes.ContainsRune(preamble, '\n') {
-		return nil, errors.New(`lines end with a carriage return alone: save the file as "CSV UTF-8", not "CSV (Macintosh)"`)
+		return recordReader{}, header{}, errors.New(`lines end with a carriage return alone: save the file as "CSV UTF-8", not "CSV (Macintosh)"`)
 	}
 	for _, separator := range separators {
-		if _, err := readHeader(newRecordReader(bytes.NewReader(preamble), separator)); errors.Is(err, errNoHeader) {
-			continue
-		}
-		t := &table{options: options, input: &rowLimiter{text, maxRowSize}, assetIDs: map[string]protocol.AssetID{}}
-		t.records = newRecordReader(t.input, separator)
-		if t.header, err = readHeader(t.records); err != nil {
-			return nil, err
-		}
-		return t, t.checkColumns()
-	}
-	return nil, errNoHeader
-}
-
-func (t *table) checkColumns() error {
-	if report := t.options.ReportIgnoredColumn; report != nil {
-		for _, name := range t.header.ignoredNames {
-			report(name)
+		if _, err := p.readHeader(newRecordReader(bytes.NewReader(preamble), separator)); !errors.Is(err, errNoHeader) {
+			records := newRecordReader(text, separator)
+			h, err := p.readHeader(records)
+			return records, h, err
 		}
 	}
-	if !t.header.hasColumn(columnAsset) {
-		if _, err := t.resolveAsset(""); err != nil {
-			return fmt.Errorf(`file has no column "asset", and the default %w`, err)
-		}
-	}
-	return t.header.conflict
-}
-
-func newRecordReader(input io.Reader, separator rune) *csv.Reader {
-	records := csv.NewReader(input)
-	records.Comma, records.FieldsPerRecord, records.ReuseRecord = separator, -1, true
-	// The option also trims a separator that is white space, which would drop empty cells.
-	records.TrimLeadingSpace = separator != '\t'
-	return records
+	return recordReader{}, header{}, errNoHeader
 }
 
 // readHeader skips title rows, but never one that may be a payment.
-func readHeader(records *csv.Reader) (header, error) {
+func (p headerParser) readHeader(records recordReader) (header, error) {
 	// In a data row, a lazy quote could merge the following payments into one cell.
-	records.LazyQuotes = true
-	defer func() { records.LazyQuotes = false }()
+	records.parser.LazyQuotes = true
+	defer func() { records.parser.LazyQuotes = false }()
 	var misplacedRow error
+	var titleCells []string
 	for {
-		cells, err := records.Read()
+		current, err := records.readRecord()
 		if err != nil {
 			return header{}, errNoHeader
 		}
-		trimCells(cells)
-		if h := parseHeader(cells); h.hasColumn(columnAddress) && h.hasColumn(columnAmount) {
-			return h, misplacedRow
+		if h := p.parseHeader(current.cells); h.hasColumn(columnAddress) && h.hasColumn(columnAmount) {
+			h.titleCells = titleCells
+			return h, errors.Join(misplacedRow, h.conflict)
 		}
-		if slices.ContainsFunc(cells, isAddress) && slices.ContainsFunc(cells, isNumber) {
-			line, _ := records.FieldPos(0)
-			misplacedRow = fmt.Errorf("line %d has an address and an amount but is above the header row", line)
+		if slices.ContainsFunc(current.cells, isAddress) && slices.ContainsFunc(current.cells, p.assets.isAmount) {
+			misplacedRow = fmt.Errorf("line %d has an address and an amount but is above the header row", current.line)
 		}
+		titleCells = append(titleCells, current.cells...)
 	}
 }
 
 func isAddress(cell string) bool {
+	// The length check spares most cells the cost of formatting an error.
+	if len(cell) < 2*protocol.HashSize {
+		return false
+	}
 	_, err := protocol.ParseAddress(cell)
 	return err == nil
-}
-
-// rowLimiter differs from io.LimitedReader in that the limit is not io.EOF,
-// which would truncate the file silently.
-type rowLimiter struct {
-	source        io.Reader
-	remainingSize int
-}
-
-func (l *rowLimiter) Read(destination []byte) (int, error) {
-	if l.remainingSize <= 0 {
-		return 0, errRowTooLong
-	}
-	size, err := l.source.Read(destination)
-	l.remainingSize -= size
-	return size, err
 }

@@ -62,7 +62,8 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 		header + "$A,EUR,12,a,b\n":           "row has 5 cells",
 		header + "$A,EUR,0\n\n$A,USD,1\n":    "line 2: amount is 0, expected a positive amount\nline 4: asset is \"USD\"",
 		header + "$A,,1\n":                   "asset is empty",
-		header + "Total,EUR,1\n":             `address "Total"`,
+		header + "Total,EUR,1\n":             "total is 1, but the rows below it sum to 0",
+		header + "Smith,EUR,1\n":             `address "Smith"`,
 		header + "$A,EUR,1,\"a\n$B,EUR,1,\n": "line 2",
 		header + "$A,EUR,1," + strings.Repeat("a", 2*maxRowSize): "row exceeds",
 	} {

@@ -3,7 +3,6 @@ package csvfile
 import (
 	"fmt"
 	"regexp"
-	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -18,16 +17,23 @@ const (
 )
 
 var (
-	plainNumberPattern = regexp.MustCompile(`^[0-9]+(\.[0-9]+)?$`)
-	exponentPattern    = regexp.MustCompile(`^[0-9.,]+[eE][+-]?[0-9]+$`)
+	exponentPattern = regexp.MustCompile(`^[0-9.,]+[eE][+-]?[0-9]+$`)
 	// groupedIntegerPattern matches 1_234_567 and the Indian 12_34_567.
 	groupedIntegerPattern = regexp.MustCompile(`^[1-9]([0-9]{0,2}(_[0-9]{3})*|[0-9]?(_[0-9]{2})+)_[0-9]{3}$`)
 )
 
-// parseAmount reads text with each decimal separator that is allowed, and
+func parseAmount(text string, scale uint8, decimalSeparator string) (protocol.Amount, error) {
+	number, err := parseNumber(text, decimalSeparator)
+	if err != nil {
+		return protocol.Amount{}, err
+	}
+	return protocol.ParseDecimal(number, scale)
+}
+
+// parseNumber reads text with each decimal separator that is allowed, and
 // requires that the valid readings agree. Neither the scale nor other rows
 // decide: 1.234 in a currency of two decimals may be an unrounded formula result.
-func parseAmount(text string, scale uint8, decimalSeparator string) (protocol.Amount, error) {
+func parseNumber(text, decimalSeparator string) (normalized string, err error) {
 	pointText, isPointValid := normalizeNumber(text, ".", ",")
 	commaText, isCommaValid := normalizeNumber(text, ",", ".")
 	isPointValid, isCommaValid = isPointValid && decimalSeparator != ",", isCommaValid && decimalSeparator != "."
@@ -36,17 +42,17 @@ func parseAmount(text string, scale uint8, decimalSeparator string) (protocol.Am
 	case isPointValid && isCommaValid && pointText != commaText:
 		cause = fmt.Sprintf("is %s with a decimal point and %s with a decimal comma: set --decimal-separator", pointText, commaText)
 	case isPointValid:
-		return protocol.ParseDecimal(pointText, scale)
+		return pointText, nil
 	case isCommaValid:
-		return protocol.ParseDecimal(commaText, scale)
+		return commaText, nil
 	case exponentPattern.MatchString(text):
 		cause = "has an exponent and may be rounded: save the column with all its digits"
 	case decimalSeparator != "":
 		cause = fmt.Sprintf("is not an unsigned number with the decimal separator %q", decimalSeparator)
 	default:
-		cause = "is not a number without sign or currency symbol, such as 1234.50"
+		cause = "is not an unsigned number such as 1234.50"
 	}
-	return protocol.Amount{}, fmt.Errorf("amount %.80q %s", text, cause)
+	return "", fmt.Errorf("amount %.80q %s", text, cause)
 }
 
 // normalizeNumber returns text with a decimal point, and without group
@@ -75,25 +81,6 @@ func isNumber(text string) bool {
 	_, isPointValid := normalizeNumber(text, ".", ",")
 	_, isCommaValid := normalizeNumber(text, ",", ".")
 	return isPointValid || isCommaValid
-}
-
-// FindAsset resolves a code in any letter case, an ID, or "" if there is a single asset.
-func FindAsset(assets []protocol.Asset, name string) (protocol.AssetID, error) {
-	const maxListedCodes = 20
-	var matches []protocol.AssetID
-	var codes []string
-	for index, asset := range assets {
-		if index < maxListedCodes {
-			codes = append(codes, asset.Code)
-		}
-		if name == "" || strings.EqualFold(name, asset.Code) || name == strconv.Itoa(index) {
-			matches = append(matches, protocol.AssetID(index))
-		}
-	}
-	if len(matches) != 1 {
-		return 0, fmt.Errorf("asset is %.40q, expected exactly one of: %s", name, strings.Join(codes, ", "))
-	}
-	return matches[0], nil
 }
 
 // convertedWordPattern matches text that starts with a letter and that a

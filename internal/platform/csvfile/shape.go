@@ -1,0 +1,73 @@
+package csvfile
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// checkCellCount detects cells that an unquoted separator has shifted past the header.
+func (t *table) checkCellCount(cells []string) error {
+	names, nextIndex, separator := t.header.names, t.header.indexes[columnAmount]+1, t.records.parser.Comma
+	if separator == ',' && nextIndex < len(cells) && (len(cells) > len(names) || names[nextIndex] == "") && isNumber(cells[nextIndex]) {
+		return fmt.Errorf("amount %.40q is followed by %.40q and the row has more cells than the header: quote a value that contains a comma",
+			cells[nextIndex-1], cells[nextIndex])
+	}
+	if len(cells) > len(names) && slices.ContainsFunc(cells[len(names):], isFilled) {
+		return fmt.Errorf("row has %d cells, the header has %d: quote a value that contains %q", len(cells), len(names), separator)
+	}
+	return nil
+}
+
+// checkSplitAmount detects an amount that an unquoted comma may have split, as in
+// 17,25 or 3,400.00, where the second part fills an optional column.
+func (t *table) checkSplitAmount(current record, scale uint8) error {
+	// maxPartCount covers 1,23,456, whose first two parts are no grouped number.
+	const maxPartCount = 6
+	amountIndex := t.header.indexes[columnAmount]
+	// A valid address or asset to the right of the amount shows that no cell was shifted.
+	if t.records.parser.Comma != ',' || max(t.header.indexes[columnAddress], t.header.indexes[columnFrom], t.header.indexes[columnAsset]) > amountIndex {
+		return nil
+	}
+	parts := current.cells[amountIndex:]
+	for count := 2; count <= min(len(parts), maxPartCount) && parts[count-1] != "" && isDigits(parts[count-1][:1]); count++ {
+		joined := strings.Join(parts[:count], ",")
+		number, _ := t.codes.cutUnit(joined)
+		_, isGrouped := normalizeNumber(number, ".", ",")
+		_, hasDecimalComma := normalizeNumber(number, ",", ".")
+		// Spreadsheets print two decimals also for an asset that has none.
+		hasDecimalComma = hasDecimalComma && countDecimals(number) <= max(int(scale), 2)
+		isAmount := (isGrouped && t.options.DecimalSeparator != ",") || (hasDecimalComma && t.options.DecimalSeparator != ".")
+		if isAmount && bytes.Contains(current.text, []byte(joined)) {
+			return fmt.Errorf("%s is either one amount, or the amount %s followed by %s in column %.80q: "+
+				"put the amount in quotes, or write it with a decimal point and no comma", joined, parts[0], parts[1], t.header.names[amountIndex+1])
+		}
+	}
+	return nil
+}
+
+// truncationDetector recognizes a file that was cut off inside its last amount. Many
+// complete files lack the final line break, so that row must also be the only one
+// that ends in an amount without all its decimals.
+type truncationDetector struct {
+	hasEarlierRow, hasShortAmount bool
+}
+
+func (d *truncationDetector) checkRecord(current record, amountIndex int, scale uint8) error {
+	isShort := amountIndex == len(current.cells)-1 && countDecimals(current.cells[amountIndex]) < max(int(scale), 1)
+	if isShort && d.hasEarlierRow && !d.hasShortAmount && !bytes.ContainsAny(current.text[len(current.text)-1:], "\r\n\"") {
+		return fmt.Errorf("the file may be truncated: it ends in the amount %q, without all decimals or a line break; "+
+			"if the amount is complete, add the line break", current.cells[amountIndex])
+	}
+	d.hasEarlierRow, d.hasShortAmount = true, d.hasShortAmount || isShort
+	return nil
+}
+
+// countDecimals returns the number of bytes after the last point or comma.
+func countDecimals(number string) int {
+	if index := strings.LastIndexAny(number, ".,"); index >= 0 {
+		return len(number) - index - 1
+	}
+	return 0
+}

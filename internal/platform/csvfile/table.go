@@ -1,0 +1,169 @@
+package csvfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"nerova.example/ledger/protocol"
+)
+
+// roundedNumberPattern matches what a spreadsheet makes of a long number, such as 1.23457E+15.
+var roundedNumberPattern = regexp.MustCompile(`^[0-9]([.,][0-9]+[eE]\+?|[eE]\+)[0-9]+$`)
+
+// table is a file whose header has been read.
+type table struct {
+	options       Options
+	holdsPayments bool
+	records       recordReader
+	header        header
+	codes         assetIndex
+	assets        assetResolver
+
+	unknownColumns []unknownColumn
+	truncation     truncationDetector
+	totals         controlTotals
+	// hasInvalidRow means that the sums are incomplete, so no total can match.
+	hasInvalidRow bool
+}
+
+func openTable(input io.Reader, options Options, holdsPayments bool) (t *table, err error) {
+	if !slices.Contains([]string{"", ".", ","}, options.DecimalSeparator) {
+		return nil, fmt.Errorf(`decimal separator is %q, expected "." or ","`, options.DecimalSeparator)
+	}
+	t = &table{options: options, holdsPayments: holdsPayments, codes: newAssetIndex(options.Assets), totals: newControlTotals(options.Assets)}
+	if t.records, t.header, err = (headerParser{t.codes, options.IgnoredColumns}).openRecords(input); err != nil {
+		return nil, err
+	}
+	// In a payment file, a balance is the amount only if no other column can be.
+	isAmountUncertain := holdsPayments && strings.Contains(normalizeName(t.header.getName(columnAmount)), "balance")
+	for _, index := range t.header.unknownIndexes {
+		name := t.header.names[index]
+		t.unknownColumns = append(t.unknownColumns, newUnknownColumn(index, name, isAmountUncertain))
+		if name != "" && options.ReportIgnoredColumn != nil {
+			options.ReportIgnoredColumn(name)
+		}
+	}
+	t.assets = assetResolver{assets: options.Assets, header: t.header, defaultName: options.DefaultAsset, cache: map[string]protocol.AssetID{}}
+	return t, t.assets.checkDefault(t.codes)
+}
+
+// readRow returns io.EOF only if the file as a whole is valid.
+func (t *table) readRow() (Row, error) {
+	for {
+		current, err := t.records.readRecord()
+		if errors.Is(err, io.EOF) {
+			return Row{}, cmp.Or(t.checkFile(), err)
+		} else if err != nil {
+			return Row{}, err
+		}
+		if !slices.ContainsFunc(current.cells, isFilled) || slices.EqualFunc(current.cells, t.header.names, strings.EqualFold) {
+			continue
+		}
+		var row Row
+		label := findTotalLabel(current.cells, t.header.getCell(current.cells, columnAddress))
+		if err = t.checkCellCount(current.cells); err == nil && label != nil {
+			err = t.addTotalRow(current, label)
+		} else if err == nil {
+			row, err = t.addRow(current)
+		}
+		if err != nil {
+			t.hasInvalidRow = true
+			return Row{}, &RowError{Line: current.line, Cause: err}
+		} else if label == nil {
+			return row, nil
+		}
+	}
+}
+
+func (t *table) checkFile() (err error) {
+	for index := range t.unknownColumns {
+		err = errors.Join(err, t.unknownColumns[index].checkReadings())
+	}
+	if t.hasInvalidRow {
+		return err
+	}
+	return errors.Join(err, t.totals.checkTotalRows(), t.totals.checkExpectations(t.options.ExpectedRowCount, t.options.ExpectedTotals))
+}
+
+func (t *table) addRow(current record) (Row, error) {
+	row, err := t.parseRow(current)
+	if err != nil {
+		return row, err
+	}
+	asset := t.options.Assets[row.Asset]
+	err = cmp.Or(t.checkSplitAmount(current, asset.Scale), t.truncation.checkRecord(current, t.header.indexes[columnAmount], asset.Scale))
+	if err == nil && t.holdsPayments {
+		err = validatePayment(row)
+	}
+	if err != nil {
+		return row, err
+	}
+	for index := 0; index < len(t.unknownColumns) && t.unknownColumns[index].index < len(current.cells); index++ {
+		t.unknownColumns[index].addRow(current.cells, row, asset, t.codes, t.options.DecimalSeparator)
+	}
+	return row, t.totals.addRow(row)
+}
+
+func validatePayment(row Row) error {
+	if row.Amount.IsZero() {
+		return errors.New("amount is 0, expected a positive amount")
+	}
+	if roundedNumberPattern.MatchString(row.Reference) {
+		return fmt.Errorf("reference %.40q is a number that a spreadsheet has rounded: format the column as text and enter it again", row.Reference)
+	}
+	return nil
+}
+
+func (t *table) parseRow(current record) (row Row, err error) {
+	cells := current.cells
+	// Without the copy, the reference would retain the text of the whole row.
+	row = Row{Line: current.line, Reference: strings.Clone(t.header.getCell(cells, columnReference))}
+	if row.Address, err = protocol.ParseAddress(t.header.getCell(cells, columnAddress)); err != nil {
+		return row, err
+	}
+	if t.header.hasColumn(columnFrom) {
+		from, err := protocol.ParseAddress(t.header.getCell(cells, columnFrom))
+		if err != nil {
+			return row, fmt.Errorf("from: %w", err)
+		}
+		row.From = &from
+	}
+	if row.Asset, err = t.assets.resolveCell(t.header.getCell(cells, columnAsset)); err != nil {
+		return row, err
+	}
+	asset := t.options.Assets[row.Asset]
+	number, unit := t.codes.cutUnit(t.header.getCell(cells, columnAmount))
+	if unit != "" && !isUnitOf(asset, unit) {
+		return row, fmt.Errorf("asset is %s, but the amount has the unit %q", asset.Code, unit)
+	}
+	row.Amount, err = parseAmount(number, asset.Scale, t.options.DecimalSeparator)
+	return row, err
+}
+
+// addTotalRow takes the result of findTotalLabel.
+func (t *table) addTotalRow(current record, label []string) (err error) {
+	total := totalRow{line: current.line, isSubtotal: label[1] != ""}
+	number, _ := t.codes.cutUnit(t.header.getCell(current.cells, columnAmount))
+	if total.sum, err = parseNumber(number, t.options.DecimalSeparator); err != nil || t.hasInvalidRow {
+		return err
+	}
+	name := t.header.getCell(current.cells, columnAsset)
+	if name == "" || name == label[0] {
+		name = label[2]
+	}
+	if name != "" {
+		id, err := t.assets.resolveCell(name)
+		if err != nil {
+			return err
+		}
+		total.asset = &id
+	}
+	return t.totals.addTotalRow(total)
+}
+
+func isFilled(cell string) bool { return cell != "" }
