@@ -56,7 +56,7 @@ func TestAssembleNamesTheCauseAndLeavesNoFile(t *testing.T) {
 	for _, test := range []struct{ path, oldText, newText, expected string }{
 		{"balances.csv", "2.25", "2.26", "sum to 3.51, but its supply is 3.50"},
 		{"balances.csv", "2.25", "2.2501", "line 3"},
-		{"balances.csv", "2.25", protocol.MaxAmount().FormatDecimal(2), "line 3: opening balances of EUR exceed 128 bits"},
+		{"balances.csv", "2.25", protocol.MaxAmount().FormatDecimal(2), "line 3: the sum of the amounts in EUR exceeds 128 bits"},
 		{"balances.csv", protocol.Address{2}.String(), protocol.Address{1}.String(), "lines 2 and 3 both give"},
 		{"network.toml", "00Z", "00", "with a UTC offset"},
 		{"network.toml", `"3.50"`, "3.50", "quoted decimal"},

@@ -47,7 +47,8 @@ func ReadBalancesFile(path string, document *genesis.Document, options csvfile.O
 type Assembly struct {
 	// Document holds the control total of each asset as its Supply.
 	Document *genesis.Document
-	// Balances yields only assets of Document. It is iterated a second time to locate a duplicate.
+	// Balances yields only assets of Document, with sums within 128 bits.
+	// It is iterated a second time to locate a duplicate.
 	Balances        iter.Seq2[csvfile.Row, error]
 	OutputDirectory string
 	// ReportProgress receives "reading", "sorting" or "hashing" with a count of balances.
@@ -87,10 +88,7 @@ func (a Assembly) sortBalances(ctx context.Context, path string) error {
 			}
 			continue
 		}
-		var ok bool
-		if sums[balance.Asset], ok = sums[balance.Asset].Add(balance.Amount); !ok {
-			return fmt.Errorf("line %d: opening balances of %s exceed 128 bits", balance.Line, a.Document.Assets[balance.Asset].Code)
-		}
+		sums[balance.Asset], _ = sums[balance.Asset].Add(balance.Amount)
 		if err := sorter.Add(genesis.NewBalanceEntry(balance.Address, balance.Asset, balance.Amount)); err != nil {
 			return err
 		}
