@@ -7,12 +7,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/protocol"
 )
 
 func init() { registerCommand(newFenceCommand) }
 
 const (
 	acceptRiskFlag = "accept-double-signing-risk"
+	abandonFlag    = "abandon-blocks-after"
 	fenceWarning   = `WARNING: this validator may have signed votes that its disk no longer records.
 After an override it can contradict them, so it counts as faulty. If faulty
 validators hold a third of the power, two blocks can commit at one height.
@@ -31,11 +33,17 @@ func newFenceCommand() *cobra.Command {
 	}
 	home := addHomeFlag(override)
 	isRiskAccepted := override.Flags().Bool(acceptRiskFlag, false, "confirm the override; without it nothing changes")
+	lastHeight := override.Flags().Uint64(abandonFlag, 0,
+		"also sign the heights after this `height` again, whose committed blocks no node or backup holds; their payments are lost")
 	override.RunE = func(command *cobra.Command, _ []string) error {
 		if !*isRiskAccepted {
 			return newUsageError("nothing was changed, because --%s is not set.\n\n%s", acceptRiskFlag, fenceWarning)
 		}
-		key, err := datadir.OverrideFence(*home)
+		overrideFence := datadir.OverrideFence
+		if command.Flags().Changed(abandonFlag) {
+			overrideFence = func(home string) (protocol.PublicKey, error) { return datadir.AbandonBlocks(home, *lastHeight) }
+		}
+		key, err := overrideFence(*home)
 		if err != nil {
 			return err
 		}

@@ -24,6 +24,7 @@ const byteOrderMark = "\uFEFF"
 // Config holds a node's local settings. None affects the validity of a block.
 type Config struct {
 	GenesisBalances string     `toml:"genesis_balances" comment:"File of opening balances, imported when the data directory is empty. Empty: load a snapshot from peers.\nRelative paths in this file are relative to its directory."`
+	SigningMark     string     `toml:"signing_mark,omitempty" comment:"File that holds the high-water mark of the signing record, best on another volume. Empty: signing.mark."`
 	Peer            Peer       `toml:"peer"`
 	API             API        `toml:"api"`
 	Upgrade         Upgrade    `toml:"upgrade"`
@@ -131,6 +132,7 @@ func (c *Config) Save(home string) error {
 func (c *Config) listPaths() map[string]*string {
 	return map[string]*string{
 		"genesis_balances":          &c.GenesisBalances,
+		"signing_mark":              &c.SigningMark,
 		"api.tls_certificate":       &c.API.TLSCertificate,
 		"api.tls_key":               &c.API.TLSKey,
 		"api.tokens_file":           &c.API.TokensFile,

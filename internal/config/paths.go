@@ -1,6 +1,9 @@
 package config
 
-import "path/filepath"
+import (
+	"cmp"
+	"path/filepath"
+)
 
 // FilePath returns the path of the configuration file in a node's home directory.
 func FilePath(home string) string { return filepath.Join(home, "config.toml") }
@@ -11,7 +14,7 @@ func GenesisPath(home string) string { return filepath.Join(home, "genesis.json"
 // KeyPath returns the path of the node's private key.
 func KeyPath(home string) string { return filepath.Join(home, "node.key") }
 
-// DataDirectory returns the directory that holds everything a node writes.
+// DataDirectory returns the directory that holds everything a node writes, except its high-water mark.
 func DataDirectory(home string) string { return filepath.Join(home, "data") }
 
 // StateDirectory returns the directory of the state store.
@@ -22,6 +25,11 @@ func BlocksDirectory(home string) string { return filepath.Join(DataDirectory(ho
 
 // SignerDirectory returns the directory of the signing record.
 func SignerDirectory(home string) string { return filepath.Join(DataDirectory(home), "signer") }
+
+// SigningMarkPath returns the path of the signing record's high-water mark.
+func (c *Config) SigningMarkPath(home string) string {
+	return ResolvePath(home, cmp.Or(c.SigningMark, "signing.mark"))
+}
 
 // EvidencePath returns the path of the log of conflicting votes.
 func EvidencePath(home string) string { return filepath.Join(DataDirectory(home), "evidence.jsonl") }

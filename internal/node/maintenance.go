@@ -19,6 +19,7 @@ import (
 const (
 	catchUpSampleInterval = 500 * time.Millisecond
 	pruneInterval         = 5 * time.Second
+	markSyncInterval      = time.Second
 	progressLogInterval   = 10 * time.Second
 )
 
@@ -38,6 +39,11 @@ func (n *Node) startMaintenance() {
 	progressLog := rate.Sometimes{Interval: progressLogInterval}
 	n.loop.workers.Go(func() { n.snapshots.Run(n.loop.lifetime) })
 	n.loop.workers.Go(n.expirePinnedState)
+	n.repeatUntilStopped(markSyncInterval, func() {
+		if err := n.storage.signer.SyncMark(); err != nil {
+			n.logger.Error("cannot sync the high-water mark of the signing record", "error", err)
+		}
+	})
 	n.repeatUntilStopped(catchUpSampleInterval, func() { n.superviseCatchUp(&monitor, &progressLog) })
 	if n.maintenance.options.Config.History.RetainedBlocks > 0 {
 		n.repeatUntilStopped(pruneInterval, func() {

@@ -64,12 +64,13 @@ func (s *storage) open(options Options, document *genesis.Document, key *protoco
 }
 
 func (s *storage) openSignerAndLog(options Options, genesis protocol.Checkpoint, key *protocol.PrivateKey) (err error) {
-	if s.signer, err = signer.Open(vfs.OS, config.SignerDirectory(options.Home), key, genesis.Header.ComputeHash()); err != nil {
+	markPath := options.Config.SigningMarkPath(options.Home)
+	if s.signer, err = signer.Open(vfs.OS, config.SignerDirectory(options.Home), markPath, key, genesis.Header.ComputeHash()); err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.signer)
-	if corruption := s.signer.Corruption(); corruption != nil {
-		options.Logger.Error("treating the signing record as missing", "error", corruption)
+	if defect := s.signer.Defect(); defect != nil {
+		options.Logger.Error("the signing record may lack votes, so a validator signs nothing before a fence", "error", defect)
 	}
 	if s.log, err = blocklog.Open(vfs.OS, config.BlocksDirectory(options.Home), blocklog.Options{}); err == nil {
 		s.closers = append(s.closers, s.log)

@@ -21,6 +21,20 @@ import (
 
 const overrideFlag = "--accept-double-signing-risk"
 
+func (n *testNetwork) runCommand(index int, arguments ...string) string {
+	n.t.Helper()
+	output, err := captureCommand(n.t, append(arguments, "--home", n.getHome(index))...)
+	require.NoError(n.t, err, output)
+	return output
+}
+
+func (n *testNetwork) overrideFences(indexes ...int) {
+	n.t.Helper()
+	for _, index := range indexes {
+		n.runCommand(index, "fence", "override", overrideFlag)
+	}
+}
+
 // waitForTimeout returns the current height of a validator once it has timed out there.
 func (r *checkedRun) waitForTimeout(index int) (height uint64) {
 	r.t.Helper()
@@ -174,7 +188,7 @@ func readSigningRecord(t *testing.T, home string) signer.Record {
 	require.NoError(t, err)
 	document, err := genesis.Load(config.GenesisPath(home))
 	require.NoError(t, err)
-	opened, err := signer.Open(vfs.OS, config.SignerDirectory(home), key, document.Hash())
+	opened, err := signer.Open(vfs.OS, config.SignerDirectory(home), config.Default().SigningMarkPath(home), key, document.Hash())
 	require.NoError(t, err)
 	defer opened.Close()
 	return opened.Record()

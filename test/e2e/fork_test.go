@@ -38,6 +38,7 @@ func restoreQuorum(t *testing.T) (n *testNetwork, latestHeight uint64) {
 func TestBothSidesOfAForkStopWhenTheyMeet(t *testing.T) {
 	t.Parallel()
 	n, _ := restoreQuorum(t)
+	n.overrideFences(0, 1, 2)
 	n.applyAction(scenario.Start, 0, 1, 2)
 	n.waitForBlocks(5)
 	n.applyAction(scenario.Start, 3)

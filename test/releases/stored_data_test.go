@@ -115,10 +115,10 @@ func TestStoredSigningRecordHoldsTheLastVote(t *testing.T) {
 	forEachStoredHome(t, func(t *testing.T, _ int, home storedHome) {
 		key, err := keyfile.Load(config.KeyPath(home.directory))
 		require.NoError(t, err)
-		opened, err := signer.Open(vfs.OS, config.SignerDirectory(home.directory), key, home.genesis.Hash())
+		opened, err := signer.Open(vfs.OS, config.SignerDirectory(home.directory), config.Default().SigningMarkPath(home.directory), key, home.genesis.Hash())
 		require.NoError(t, err)
 		defer opened.Close()
-		require.NoError(t, opened.Corruption())
+		require.NoError(t, opened.Defect())
 		ballots := opened.Record().Ballots
 		require.NotEmpty(t, ballots)
 		ballot := ballots[len(ballots)-1]

@@ -15,27 +15,60 @@ import (
 // signing record may lack votes. It refuses a validator that is not fenced,
 // because the override would disable the check at its next start.
 func OverrideFence(home string) (protocol.PublicKey, error) {
+	return editSigningRecord(home, func(opened *signer.Signer) error {
+		if record := opened.Record(); opened.HasRecord() && !record.IsStale {
+			if height, err := readLogHeight(home); err != nil {
+				return err
+			} else if height >= record.FenceHeight {
+				return fmt.Errorf("the validator in %s is not fenced; after a restore, start the node once and read its status", home)
+			}
+		}
+		return opened.OverrideFence()
+	})
+}
+
+// AbandonBlocks lets the stopped validator of home sign the heights after lastHeight again. It
+// requires that the block log ends at lastHeight, and that the signing record shows a later block.
+func AbandonBlocks(home string, lastHeight uint64) (protocol.PublicKey, error) {
+	return editSigningRecord(home, func(opened *signer.Signer) error {
+		switch height, err := readLogHeight(home); {
+		case err != nil:
+			return err
+		case height != lastHeight:
+			return fmt.Errorf("the blocks in %s end at height %d, not %d", home, height, lastHeight)
+		case opened.Record().GetParentHeight() <= lastHeight:
+			return fmt.Errorf("the signing record in %s shows no committed block after height %d", home, lastHeight)
+		}
+		return opened.DiscardVotes()
+	})
+}
+
+// BeginMove retires the signing record of the stopped node in home, and returns the code for FinishMove.
+func BeginMove(home string) (code string, err error) {
+	_, err = editSigningRecord(home, func(opened *signer.Signer) (err error) {
+		code, err = opened.BeginMove()
+		return err
+	})
+	return code, err
+}
+
+// FinishMove lets a copy of the home for which BeginMove returned code sign without a fence.
+func FinishMove(home, code string) (protocol.PublicKey, error) {
+	return editSigningRecord(home, func(opened *signer.Signer) error { return opened.FinishMove(code) })
+}
+
+func editSigningRecord(home string, edit func(*signer.Signer) error) (protocol.PublicKey, error) {
 	opened, publicKey, err := openSigner(home)
 	if err != nil {
 		return publicKey, err
 	}
-	if err = requireFence(home, opened); err == nil {
-		err = opened.OverrideFence()
-	}
-	return publicKey, errors.Join(err, opened.Close())
+	return publicKey, errors.Join(edit(opened), opened.Close())
 }
 
-func requireFence(home string, opened *signer.Signer) error {
-	record := opened.Record()
-	if !opened.HasRecord() || record.IsStale {
-		return nil
-	}
+func readLogHeight(home string) (uint64, error) {
 	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(home), blocklog.Options{})
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if log.Height() >= record.FenceHeight {
-		err = fmt.Errorf("the validator in %s is not fenced; after a restore, start the node once and read its status", home)
-	}
-	return errors.Join(err, log.Close())
+	return log.Height(), log.Close()
 }

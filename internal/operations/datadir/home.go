@@ -30,7 +30,11 @@ func openSigner(home string) (*signer.Signer, protocol.PublicKey, error) {
 	if err != nil {
 		return nil, protocol.PublicKey{}, err
 	}
-	opened, err := signer.Open(vfs.OS, config.SignerDirectory(home), key, document.Hash())
+	settings, err := config.Load(home)
+	if err != nil {
+		return nil, protocol.PublicKey{}, err
+	}
+	opened, err := signer.Open(vfs.OS, config.SignerDirectory(home), settings.SigningMarkPath(home), key, document.Hash())
 	return opened, key.PublicKey(), explainLock(err)
 }
 

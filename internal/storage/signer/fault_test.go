@@ -83,16 +83,16 @@ func TestRandomFaultsNeverLoseReleasedBallot(t *testing.T) {
 
 func TestWriteTornAtEveryByteIsNotCorruption(t *testing.T) {
 	// The values have the largest size that the slot accepts.
-	const valueSize = (minSlotSize/sectorSize-1)*sectorPayloadSize - 4
+	const valueSize = (minSlotSize/sectorSize-1)*sectorPayloadSize - 4 - identitySize
 	require.Equal(t, minSlotSize, computeSlotSize(valueSize))
 	require.Greater(t, computeSlotSize(valueSize+1), minSlotSize)
 	var values, slots [3][]byte
 	for sequence := range values {
 		values[sequence] = bytes.Repeat([]byte{byte(sequence)}, valueSize)
-		slots[sequence] = encodeSlot(values[sequence], uint64(sequence), minSlotSize)
+		slots[sequence] = encodeSlot(values[sequence], vfs.FileIdentity{Inode: 1}, uint64(sequence), minSlotSize)
 	}
 	for writtenSize := range minSlotSize {
-		actual, err := decodeSlotFile(slices.Concat(slots[2][:writtenSize], slots[0][writtenSize:], slots[1]))
+		actual, _, err := decodeSlotFile(slices.Concat(slots[2][:writtenSize], slots[0][writtenSize:], slots[1]))
 		require.NoError(t, err)
 		require.Contains(t, values[1:], actual)
 	}
@@ -105,14 +105,16 @@ func TestCorruptionNeverRevertsRecordSilently(t *testing.T) {
 	contents, err := vfs.ReadFile(initial, recordPath)
 	require.NoError(t, err)
 	requireCurrentOrFenced := func(damaged []byte) {
-		fs := initial.Clone()
-		require.NoError(t, vfs.WriteFileAtomically(fs, recordPath, damaged))
+		fs := initial.CloneImage()
+		file, err := fs.Open(recordPath, vfs.CreateOrTruncate)
+		require.NoError(t, err)
+		require.NoError(t, vfs.WriteDurably(file, damaged, 0))
 		recovered := openSigner(t, fs)
 		if recovered.HasRecord() {
 			require.Equal(t, signer.Record(), recovered.Record())
 			return
 		}
-		require.ErrorIs(t, recovered.Corruption(), ErrCorrupt)
+		require.ErrorIs(t, recovered.Defect(), ErrCorrupt)
 		require.ErrorIs(t, signBallot(recovered, newBallot(1, 0, protocol.VotePrecommit, 2)), ErrFenced)
 		require.NoError(t, errors.Join(recovered.SetFence(3), signBallot(recovered, newBallot(4, 0, protocol.VotePrevote, 1))))
 	}
@@ -151,12 +153,12 @@ func FuzzSlotFile(f *testing.F) {
 	f.Add(uint16(0), []byte{1})
 	f.Add(uint16(minSlotSize), make([]byte, sectorSize))
 	f.Fuzz(func(t *testing.T, offset uint16, damage []byte) {
-		contents := slices.Concat(encodeSlot([]byte("old"), 4, minSlotSize), encodeSlot([]byte("new"), 5, minSlotSize))
+		contents := slices.Concat(encodeSlot([]byte("old"), vfs.FileIdentity{}, 4, minSlotSize), encodeSlot([]byte("new"), vfs.FileIdentity{}, 5, minSlotSize))
 		copy(contents[int(offset)%len(contents):], damage)
-		if value, err := decodeSlotFile(contents); string(value) != "new" {
+		if value, _, err := decodeSlotFile(contents); string(value) != "new" {
 			require.ErrorIs(t, err, ErrCorrupt)
 		}
-		if value, err := decodeSlotFile(damage); value == nil {
+		if value, _, err := decodeSlotFile(damage); value == nil {
 			require.ErrorIs(t, err, ErrCorrupt)
 		}
 	})

@@ -48,6 +48,11 @@ func (r Record) getLastBallot() protocol.Ballot {
 	return r.Ballots[len(r.Ballots)-1]
 }
 
+// GetParentHeight returns the parent of the highest height at which the key may have signed. A
+// ballot shows that its parent was committed, and a forgotten precommit at the fence can still
+// complete a certificate.
+func (r Record) GetParentHeight() uint64 { return max(r.getHighestStep().Height, 1) - 1 }
+
 func (r Record) conflictsWith(ballot protocol.Ballot) bool {
 	return slices.ContainsFunc(r.Ballots, func(signed protocol.Ballot) bool {
 		return signed.CompareStep(ballot) == 0 && signed != ballot

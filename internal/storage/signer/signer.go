@@ -30,7 +30,7 @@ var (
 	ErrMissingLock = errors.New("precommit lacks the prevote certificate of its block and round")
 )
 
-// ErrCorrupt is wrapped by the result of Signer.Corruption.
+// ErrCorrupt is wrapped by the result of Signer.Defect.
 var ErrCorrupt = errors.New("signing record is corrupt")
 
 // Signer signs ballots in strictly increasing order. It is safe for concurrent use, and its
@@ -39,13 +39,14 @@ type Signer struct {
 	key           *protocol.PrivateKey
 	genesis       protocol.Hash
 	directoryLock io.Closer
-	corruption    error
+	defect        error
 	bodies        bodyStore
 	// record is the immutable durable record, or nil if there is none.
 	record atomic.Pointer[storedRecord]
 
 	writeMutex sync.Mutex
 	recordFile slotFile
+	markFile   markFile
 	isClosed   bool
 }
 
@@ -67,8 +68,9 @@ func CreateRecord(fs vfs.FS, directory string, key protocol.PublicKey) error {
 }
 
 // Open locks directory until Close and loads its record. A missing or corrupt record is not an
-// error: HasRecord is false, and nothing is signed until SetFence or OverrideFence.
-func Open(fs vfs.FS, directory string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
+// error: HasRecord is false, and nothing is signed until SetFence or OverrideFence. A record that
+// was copied, or is behind the high-water mark in the file at markPath, is marked as stale.
+func Open(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
 	if err := fs.MkdirAll(directory); err != nil {
 		return nil, err
 	}
@@ -80,37 +82,61 @@ func Open(fs vfs.FS, directory string, key *protocol.PrivateKey, genesis protoco
 		key: key, genesis: genesis, directoryLock: directoryLock,
 		bodies:     bodyStore{fs: fs, directory: directory},
 		recordFile: slotFile{fs: fs, path: filepath.Join(directory, recordFileName)},
+		markFile:   markFile{fs: fs, path: markPath},
 	}
-	if err := errors.Join(s.loadRecord(), s.bodies.recoverFiles()); err != nil {
+	if err := errors.Join(s.recoverRecord(), s.bodies.recoverFiles()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
 
-func (s *Signer) loadRecord() error {
-	path := s.recordFile.path
-	contents, err := vfs.ReadFile(s.recordFile.fs, path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
+func (s *Signer) recoverRecord() error {
+	record, err := s.loadRecord()
+	if errors.Is(err, ErrCorrupt) {
+		s.defect = err
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	value, err := decodeSlotFile(contents)
+	highWater, err := s.markFile.load(s.key.PublicKey())
 	if err != nil {
-		s.corruption = fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("read high-water mark (signing_mark): %w", err)
+	}
+	if record != nil {
+		s.defect = record.detectRestore(highWater, s.markFile.path)
+	}
+	// The stale flag must be durable before a missing mark, which may be its only cause, is created.
+	if errors.Is(s.defect, ErrRestored) {
+		record.IsStale, record.IsOverridden = true, false
+		if err := s.storeRecord(record.storedRecord); err != nil {
+			return err
+		}
+	}
+	if err := s.markFile.open(); err != nil {
+		return fmt.Errorf("open high-water mark (signing_mark): %w", err)
+	}
+	if record == nil || s.HasRecord() {
 		return nil
+	}
+	// A process killed between write and fsync leaves a record that is visible but not durable.
+	return s.storeRecord(record.storedRecord)
+}
+
+func (s *Signer) loadRecord() (*loadedRecord, error) {
+	path := s.recordFile.path
+	value, writtenTo, readFrom, err := s.recordFile.read()
+	if err != nil {
+		return nil, err
 	}
 	record, err := codec.Decode(value, readStoredRecord)
 	switch {
 	case err != nil:
-		return fmt.Errorf("signing record %s: %w", path, err)
+		return nil, fmt.Errorf("signing record %s: %w", path, err)
 	case record.publicKey != s.key.PublicKey():
-		return fmt.Errorf("signing record %s belongs to key %s, but the node key is %s", path, record.publicKey, s.key.PublicKey())
+		return nil, fmt.Errorf("signing record %s belongs to key %s, but the node key is %s", path, record.publicKey, s.key.PublicKey())
 	case record.genesis != s.genesis && (len(record.Ballots) > 0 || record.FenceHeight > 0):
-		return fmt.Errorf("signing record %s belongs to network %s, but the genesis hash is %s", path, record.genesis, s.genesis)
+		return nil, fmt.Errorf("signing record %s belongs to network %s, but the genesis hash is %s", path, record.genesis, s.genesis)
 	}
-	// A process killed between write and fsync leaves a record that is visible but not durable.
-	return s.storeRecord(record)
+	return &loadedRecord{storedRecord: record, writtenTo: writtenTo, readFrom: readFrom}, nil
 }
 
 // storeRecord publishes record once it is durable. The caller holds writeMutex.
@@ -121,6 +147,12 @@ func (s *Signer) storeRecord(record storedRecord) error {
 	record.publicKey, record.genesis = s.key.PublicKey(), s.genesis
 	if err := s.recordFile.write(codec.Encode(record)); err != nil {
 		return fmt.Errorf("store signing record: %w", err)
+	}
+	// The mark stays ahead of a stale record, and so detects a second restore of it.
+	if !record.IsStale {
+		if err := s.markFile.write(mark{record.publicKey, record.getHighestStep()}); err != nil {
+			return fmt.Errorf("store high-water mark: %w", err)
+		}
 	}
 	s.record.Store(&record)
 	return nil
@@ -136,8 +168,8 @@ func (s *Signer) getRecordOrZero() storedRecord {
 // HasRecord reports whether a usable record exists.
 func (s *Signer) HasRecord() bool { return s.record.Load() != nil }
 
-// Corruption returns the reason for which Open discarded the record, or nil.
-func (s *Signer) Corruption() error { return s.corruption }
+// Defect returns the reason for which Open discarded the record or marked it as stale, or nil.
+func (s *Signer) Defect() error { return s.defect }
 
 // Record returns the durable record. The caller must not modify its ballots or lock.
 func (s *Signer) Record() Record { return s.getRecordOrZero().Record }
@@ -210,6 +242,14 @@ func (s *Signer) OverrideFence() error {
 	return s.storeRecord(record)
 }
 
+// DiscardVotes is OverrideFence that also forgets the recorded ballots and the lock, so that the
+// key can sign their heights again. The operator abandons the blocks that they belong to.
+func (s *Signer) DiscardVotes() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.storeRecord(storedRecord{Record: Record{IsOverridden: true}, clearedFenceHeight: s.Record().getHighestStep().Height})
+}
+
 // SaveBlock makes block durable before it is voted on. It never delays Sign. It discards the
 // bodies of lower heights, so the parent must already be durable in the block log. Saving a block
 // again, or one below the highest saved height, does nothing.
@@ -235,5 +275,5 @@ func (s *Signer) Close() error {
 		return nil
 	}
 	s.isClosed = true
-	return errors.Join(s.recordFile.close(), s.directoryLock.Close())
+	return errors.Join(s.recordFile.close(), s.markFile.close(), s.directoryLock.Close())
 }

@@ -15,6 +15,7 @@ import (
 
 const (
 	signerDirectory = "/data/signer"
+	markPath        = "/signing.mark"
 	recordPath      = signerDirectory + "/" + recordFileName
 )
 
@@ -30,7 +31,7 @@ func createSigner(t require.TestingT) (*memfs.FS, *Signer) {
 }
 
 func openSigner(t require.TestingT, fs vfs.FS) *Signer {
-	signer, err := Open(fs, signerDirectory, testKey, testGenesis)
+	signer, err := Open(fs, signerDirectory, markPath, testKey, testGenesis)
 	require.NoError(t, err)
 	return signer
 }
@@ -82,11 +83,11 @@ func TestPrecommitRequiresItsLock(t *testing.T) {
 	}
 }
 
-func TestSignIsOneWriteAndOneSync(t *testing.T) {
+func TestSignIsTwoWritesAndOneSync(t *testing.T) {
 	fs, signer := createSigner(t)
 	operationCount := fs.OperationCount()
 	require.NoError(t, signBallot(signer, newBallot(1, 0, protocol.VotePrecommit, 1)))
-	require.Equal(t, 2, fs.OperationCount()-operationCount)
+	require.Equal(t, 3, fs.OperationCount()-operationCount)
 }
 
 func TestRestartInLateRoundResumesWithLock(t *testing.T) {
@@ -127,7 +128,7 @@ func TestFenceAndOverrideAreDurable(t *testing.T) {
 	fs := memfs.New()
 	signer := openSigner(t, fs)
 	require.False(t, signer.HasRecord())
-	require.NoError(t, signer.Corruption())
+	require.NoError(t, signer.Defect())
 	require.ErrorIs(t, signBallot(signer, newBallot(9, 0, protocol.VotePrevote, 1)), ErrFenced)
 	require.NoError(t, signer.SetFence(7))
 	require.NoError(t, signer.SetFence(3))
@@ -149,15 +150,15 @@ func TestFenceAndOverrideAreDurable(t *testing.T) {
 func TestRecordBelongsToOneProcessKeyAndNetwork(t *testing.T) {
 	fs, signer := createSigner(t)
 	require.NoError(t, signBallot(signer, newBallot(1, 0, protocol.VotePrevote, 1)))
-	_, err := Open(fs, signerDirectory, testKey, testGenesis)
+	_, err := Open(fs, signerDirectory, markPath, testKey, testGenesis)
 	require.ErrorIs(t, err, vfs.ErrLocked)
 	require.NoError(t, signer.Close())
 	require.ErrorIs(t, signBallot(signer, newBallot(2, 0, protocol.VotePrevote, 1)), os.ErrClosed)
 
 	require.ErrorIs(t, CreateRecord(fs, signerDirectory, testKey.PublicKey()), os.ErrExist)
-	_, err = Open(fs, signerDirectory, protocol.GenerateKey(), testGenesis)
+	_, err = Open(fs, signerDirectory, markPath, protocol.GenerateKey(), testGenesis)
 	require.ErrorContains(t, err, "belongs to key "+testKey.PublicKey().String())
-	_, err = Open(fs, signerDirectory, testKey, protocol.Hash{3})
+	_, err = Open(fs, signerDirectory, markPath, testKey, protocol.Hash{3})
 	require.ErrorContains(t, err, "belongs to network "+testGenesis.String())
 }
 
@@ -179,7 +180,7 @@ func BenchmarkRecordWrite(b *testing.B) {
 }
 
 func BenchmarkSign(b *testing.B) {
-	signer, err := Open(vfs.OS, b.TempDir(), testKey, testGenesis)
+	signer, err := Open(vfs.OS, b.TempDir(), filepath.Join(b.TempDir(), markPath), testKey, testGenesis)
 	require.NoError(b, err)
 	require.NoError(b, signer.SetFence(0))
 	for height := uint64(1); b.Loop(); height++ {

@@ -1,6 +1,8 @@
 package signer
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -14,47 +16,73 @@ const (
 	sectorSize        = 512
 	sectorPayloadSize = sectorSize - 8 - checksum.Size
 	// minSlotSize keeps the two slots in separate file system blocks.
-	minSlotSize = 4096
+	minSlotSize  = 4096
+	identitySize = 16
 )
 
 // slotFile stores one value in two slots that are overwritten alternately. Every sector of a slot
 // has the write's sequence number and its own checksum. That separates the two causes of an
 // unreadable slot: an interrupted write leaves an intact sector of an earlier write, and
 // corruption of a completed write does not. See journal/signing-record.md.
+//
+// The identity of the file follows the value. Releases 1 to 3 ignore it and do not write it.
 type slotFile struct {
 	fs   vfs.FS
 	path string
 	// file is nil before the first write and after a failed one. The slots' contents are then
 	// uncertain, so the next write replaces the whole file.
 	file     vfs.File
+	identity vfs.FileIdentity
 	slotSize int
 	sequence uint64
+}
+
+// read returns the value, the identity that was stored with it, and the identity of the file.
+func (f *slotFile) read() (value []byte, stored, actual vfs.FileIdentity, err error) {
+	file, err := f.fs.Open(f.path, vfs.ReadOnly)
+	if err != nil {
+		return nil, stored, actual, err
+	}
+	actual, identityErr := file.GetIdentity()
+	contents, readErr := vfs.ReadFile(f.fs, f.path)
+	if err := errors.Join(identityErr, readErr, file.Close()); err != nil {
+		return nil, stored, actual, err
+	}
+	if value, stored, err = decodeSlotFile(contents); err != nil {
+		err = fmt.Errorf("%s: %w", f.path, err)
+	}
+	return value, stored, actual, err
 }
 
 // write durably replaces the value.
 func (f *slotFile) write(value []byte) error {
 	slotSize := computeSlotSize(len(value))
 	if f.file == nil || slotSize > f.slotSize {
-		return f.replaceFile(value, slotSize)
+		if err := f.replaceFile(value, slotSize); err != nil {
+			return errors.Join(err, f.close())
+		}
 	}
 	f.sequence++
-	err := vfs.WriteDurably(f.file, encodeSlot(value, f.sequence, f.slotSize), int64(f.sequence%2)*int64(f.slotSize))
+	err := vfs.WriteDurably(f.file, encodeSlot(value, f.identity, f.sequence, f.slotSize), int64(f.sequence%2)*int64(f.slotSize))
 	if err != nil {
 		_ = f.close() // The write error is the cause to report.
 	}
 	return err
 }
 
+// replaceFile stores value in a new file, whose identity is known only afterwards.
 func (f *slotFile) replaceFile(value []byte, slotSize int) (err error) {
 	if err := f.close(); err != nil {
 		return err
 	}
 	f.slotSize, f.sequence = slotSize, 1
-	contents := slices.Concat(encodeSlot(value, 0, slotSize), encodeSlot(value, 1, slotSize))
+	contents := slices.Concat(encodeSlot(value, vfs.FileIdentity{}, 0, slotSize), encodeSlot(value, vfs.FileIdentity{}, 1, slotSize))
 	if err := vfs.WriteFileAtomically(f.fs, f.path, contents); err != nil {
 		return err
 	}
-	f.file, err = f.fs.Open(f.path, vfs.ReadWrite)
+	if f.file, err = f.fs.Open(f.path, vfs.ReadWrite); err == nil {
+		f.identity, err = f.file.GetIdentity()
+	}
 	return err
 }
 
@@ -71,15 +99,17 @@ func (f *slotFile) close() error {
 // either has stored the whole value or has left a later sector intact.
 func computeSlotSize(valueSize int) int {
 	slotSize := minSlotSize
-	for (slotSize/sectorSize-1)*sectorPayloadSize < 4+valueSize {
+	for (slotSize/sectorSize-1)*sectorPayloadSize < 4+valueSize+identitySize {
 		slotSize *= 2
 	}
 	return slotSize
 }
 
-func encodeSlot(value []byte, sequence uint64, slotSize int) []byte {
+func encodeSlot(value []byte, identity vfs.FileIdentity, sequence uint64, slotSize int) []byte {
 	payload := make(codec.Writer, 0, slotSize/sectorSize*sectorPayloadSize)
 	payload.Bytes(value)
+	payload.Uint64(identity.Inode)
+	payload.Uint64(identity.BirthTimeNs)
 	w := make(codec.Writer, 0, slotSize)
 	for chunk := range slices.Chunk(payload[:cap(payload)], sectorPayloadSize) {
 		start := len(w)
@@ -94,6 +124,8 @@ type decodedSlot struct {
 	// value is nil unless all its sectors are intact and belong to the write numbered sequence.
 	value    []byte
 	sequence uint64
+	// identity is zero if it is absent or unreadable.
+	identity vfs.FileIdentity
 	// minSequence is the lowest sequence number of any intact sector.
 	minSequence uint64
 }
@@ -120,23 +152,27 @@ func decodeSlot(encoded []byte) decodedSlot {
 	if value := r.Bytes(len(payload)); r.Err() == nil {
 		slot.value = value
 	}
+	if identity := (vfs.FileIdentity{Inode: r.Uint64(), BirthTimeNs: r.Uint64()}); r.Err() == nil {
+		slot.identity = identity
+	}
 	return slot
 }
 
-// decodeSlotFile returns a value at least as new as the last completed write, or ErrCorrupt.
-func decodeSlotFile(contents []byte) ([]byte, error) {
+// decodeSlotFile returns a value at least as new as the last completed write and the identity of
+// the file that it was written to, or ErrCorrupt.
+func decodeSlotFile(contents []byte) ([]byte, vfs.FileIdentity, error) {
 	if len(contents) == 0 || len(contents)%(2*minSlotSize) != 0 {
-		return nil, fmt.Errorf("%w: size is %d bytes, expected a positive multiple of %d", ErrCorrupt, len(contents), 2*minSlotSize)
+		return nil, vfs.FileIdentity{}, fmt.Errorf("%w: size is %d bytes, expected a positive multiple of %d", ErrCorrupt, len(contents), 2*minSlotSize)
 	}
 	newest, other := decodeSlot(contents[:len(contents)/2]), decodeSlot(contents[len(contents)/2:])
 	if newest.value == nil || (other.value != nil && other.sequence > newest.sequence) {
 		newest, other = other, newest
 	}
 	if newest.value == nil {
-		return nil, fmt.Errorf("%w: neither slot is readable", ErrCorrupt)
+		return nil, vfs.FileIdentity{}, fmt.Errorf("%w: neither slot is readable", ErrCorrupt)
 	}
 	if other.minSequence >= newest.sequence {
-		return nil, fmt.Errorf("%w: write %d may have completed and is unreadable", ErrCorrupt, newest.sequence+1)
+		return nil, vfs.FileIdentity{}, fmt.Errorf("%w: write %d may have completed and is unreadable", ErrCorrupt, newest.sequence+1)
 	}
-	return newest.value, nil
+	return newest.value, cmp.Or(newest.identity, other.identity), nil
 }

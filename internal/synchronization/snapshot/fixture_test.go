@@ -163,7 +163,7 @@ func (r *receiver) synchronize(t *testing.T, from source, faults ...fault) error
 		return err
 	}
 	defer log.Close()
-	record, err := signer.Open(r.fs, "/signer", r.key, from.Head().System.Genesis)
+	record, err := signer.Open(r.fs, "/signer", "/signing.mark", r.key, from.Head().System.Genesis)
 	if err != nil {
 		return err
 	}
@@ -208,7 +208,7 @@ func (r *receiver) requireEqualHead(t *testing.T, from source) *chain.Chain {
 
 func (r *receiver) openSigner(t *testing.T, from source) *signer.Signer {
 	t.Helper()
-	opened, err := signer.Open(r.fs, "/signer", r.key, from.Head().System.Genesis)
+	opened, err := signer.Open(r.fs, "/signer", "/signing.mark", r.key, from.Head().System.Genesis)
 	require.NoError(t, err)
 	return opened
 }

@@ -213,7 +213,7 @@ func getPower(validators *protocol.ValidatorSet, member *host) uint64 {
 func (s *simulation) checkDurability(p *process, ballot protocol.Ballot) {
 	s.incrementCounter("check/durable_vote")
 	disk := p.host.disk.CloneDurable()
-	recovered, err := signer.Open(disk, config.SignerDirectory(homeDirectory), p.host.key, s.ledger.system.Genesis)
+	recovered, err := signer.Open(disk, config.SignerDirectory(homeDirectory), config.Default().SigningMarkPath(homeDirectory), p.host.key, s.ledger.system.Genesis)
 	requireNoError(err)
 	bodies, err := recovered.LoadBlocks(ballot.Height)
 	requireNoError(err)

@@ -173,7 +173,7 @@ func fillDisk(s *simulation, target *host, duration time.Duration) bool {
 func restoreDisks(s *simulation, targets []*host, duration time.Duration) {
 	for _, target := range targets {
 		if target.backup == nil || s.random.drawBool(70) {
-			target.backup, target.backedUpAt = target.disk.Clone(), s.now
+			target.backup, target.backedUpAt = target.disk.CloneImage(), s.now
 		}
 		s.scheduleAfter(duration, func() {
 			if s.isFaultPhase() && s.canBecomeFaulty(target) {
@@ -187,7 +187,7 @@ func (s *simulation) restoreBackup(target *host) {
 	s.incrementCounter("fault/restored_disk")
 	s.writeTrace("%s is restored from its backup", target)
 	s.killHost(target, 0)
-	s.replaceDisk(target, target.backup.Clone())
+	s.replaceDisk(target, target.backup.CloneImage())
 	s.votes.markRestored(target)
 }
 

@@ -94,7 +94,7 @@ func (s *simulation) startProcess(target *host) {
 
 func (p *process) openReplica() (err error) {
 	s, disk := p.simulation, p.host.disk
-	if p.signer, err = signer.Open(disk, config.SignerDirectory(homeDirectory), p.host.key, s.ledger.system.Genesis); err != nil {
+	if p.signer, err = signer.Open(disk, config.SignerDirectory(homeDirectory), config.Default().SigningMarkPath(homeDirectory), p.host.key, s.ledger.system.Genesis); err != nil {
 		return err
 	}
 	p.hadRecord = p.signer.HasRecord()

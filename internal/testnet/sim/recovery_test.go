@@ -184,7 +184,7 @@ func TestLateReplyWithForgottenPrecommitStopsVoting(t *testing.T) {
 	restored := s.hosts[0]
 	var forgotten *protocol.Vote
 	var isStale bool
-	s.scheduleAt(scenarioStart, func() { restored.backup, restored.backedUpAt = restored.disk.Clone(), s.now })
+	s.scheduleAt(scenarioStart, func() { restored.backup, restored.backedUpAt = restored.disk.CloneImage(), s.now })
 	// No peer sees the validator's votes and no precommit arrives, so it times out before the late reply.
 	dropVotesUntil(s, scenarioStart+3*time.Second, func(source, _ *host, vote protocol.Vote) bool {
 		source.markImpaired(scenarioStart + 3*time.Second)

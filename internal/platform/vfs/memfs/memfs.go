@@ -36,6 +36,8 @@ type inode struct {
 	entries, durableEntries map[string]*inode
 	data                    []byte
 	unsyncedWrites          []unsyncedWrite
+	// number is zero until GetIdentity assigns it.
+	number uint64
 }
 
 // link binds name in directory to target. A nil target means that the name is absent.

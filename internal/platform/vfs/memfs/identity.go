@@ -1,0 +1,38 @@
+package memfs
+
+import (
+	"sync/atomic"
+
+	"nerova.example/ledger/internal/platform/vfs"
+)
+
+// lastInodeNumber is shared by all file systems, so that no copy gets the number of its original.
+var lastInodeNumber atomic.Uint64
+
+func (f *file) GetIdentity() (identity vfs.FileIdentity, err error) {
+	err = f.runIfOpen("stat", func() error {
+		if f.inode.number == 0 {
+			f.inode.number = lastInodeNumber.Add(1)
+		}
+		identity.Inode = f.inode.number
+		return nil
+	})
+	return identity, err
+}
+
+// CloneImage is Clone that preserves the identity of each file, like a block-level image.
+func (fs *FS) CloneImage() *FS {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	image := New()
+	image.root = fs.root.clone()
+	image.root.copyNumbers(fs.root)
+	return image
+}
+
+func (n *inode) copyNumbers(original *inode) {
+	n.number = original.number
+	for name, child := range n.entries {
+		child.copyNumbers(original.entries[name])
+	}
+}

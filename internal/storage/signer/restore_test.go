@@ -1,0 +1,161 @@
+package signer
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/platform/vfs/memfs"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+func newPrevote(height uint64) protocol.Ballot { return newBallot(height, 0, protocol.VotePrevote, 1) }
+
+func copyMark(t *testing.T, destination, source vfs.FS) {
+	t.Helper()
+	contents, err := vfs.ReadFile(source, markPath)
+	require.NoError(t, err)
+	require.NoError(t, vfs.WriteFileAtomically(destination, markPath, contents))
+}
+
+// signAsRelease3 replaces the record with one that has no identity, and leaves the mark unchanged.
+func signAsRelease3(t *testing.T, fs vfs.FS, ballot protocol.Ballot) {
+	t.Helper()
+	value := codec.Encode(storedRecord{Record: Record{Ballots: []protocol.Ballot{ballot}}, publicKey: testKey.PublicKey(), genesis: testGenesis})
+	contents := slices.Concat(encodeSlot(value, vfs.FileIdentity{}, 0, minSlotSize), encodeSlot(value, vfs.FileIdentity{}, 1, minSlotSize))
+	require.NoError(t, vfs.WriteFileAtomically(fs, recordPath, contents))
+}
+
+// requireDetected also requires that a crash at any operation of Open does not hide the restore.
+func requireDetected(t *testing.T, restored *memfs.FS, cause string) {
+	t.Helper()
+	defect := openSigner(t, restored.CloneImage()).Defect()
+	require.ErrorIs(t, defect, ErrRestored)
+	require.ErrorContains(t, defect, cause)
+	forEachCrashInOpen(t, restored, func(signer *Signer) {
+		require.False(t, signer.Record().IsOverridden)
+		require.ErrorIs(t, signBallot(signer, newPrevote(100)), ErrFenced)
+	})
+}
+
+func forEachCrashInOpen(t *testing.T, initial *memfs.FS, check func(*Signer)) {
+	t.Helper()
+	for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
+		for seed := range uint64(10) {
+			fs := initial.CloneImage()
+			fs.FailAfter(operationCount)
+			_, err := Open(fs, signerDirectory, markPath, testKey, testGenesis)
+			isComplete = err == nil
+			fs.Crash(seed)
+			check(openSigner(t, fs))
+		}
+	}
+}
+
+func TestRestoreIsDetected(t *testing.T) {
+	fs, signer := createSigner(t)
+	require.NoError(t, signBallot(signer, newPrevote(5)))
+	require.NoError(t, signer.OverrideFence())
+	fileCopy, image := fs.Clone(), fs.CloneImage()
+	require.NoError(t, signBallot(signer, newBallot(5, 0, protocol.VotePrecommit, 1)))
+
+	t.Run("file copy with its mark", func(t *testing.T) { requireDetected(t, fileCopy, "is now in file") })
+	t.Run("image without a mark", func(t *testing.T) {
+		require.NoError(t, image.Remove(markPath))
+		requireDetected(t, image, "is missing")
+	})
+	t.Run("image that lacks one vote, twice", func(t *testing.T) {
+		for range 2 {
+			restored := image.CloneImage()
+			copyMark(t, restored, fs)
+			requireDetected(t, restored, "before the last vote")
+			openSigner(t, restored)
+			copyMark(t, fs, restored)
+		}
+	})
+	t.Run("record of release 3", func(t *testing.T) {
+		signAsRelease3(t, fs, newPrevote(4))
+		requireDetected(t, fs, "before the last vote")
+	})
+}
+
+func TestIntactRecordIsNeverStale(t *testing.T) {
+	fs := memfs.New()
+	requireIntact := func(signer *Signer) {
+		require.NoError(t, signer.Defect())
+		require.NoError(t, signBallot(signer, newPrevote(100)))
+	}
+	require.NoError(t, CreateRecord(fs, signerDirectory, testKey.PublicKey()))
+	forEachCrashInOpen(t, fs, requireIntact)
+	// An upgrade, then a rollback and a second upgrade.
+	for _, height := range []uint64{3, 6} {
+		signAsRelease3(t, fs, newPrevote(height))
+		forEachCrashInOpen(t, fs, requireIntact)
+		require.NoError(t, signBallot(openSigner(t, fs), newPrevote(height+1)))
+		fs.Kill()
+		forEachCrashInOpen(t, fs, requireIntact)
+	}
+}
+
+func TestRenameKeepsRecordIntactAndCopyDoesNot(t *testing.T) {
+	root := t.TempDir()
+	original, renamed, copied := filepath.Join(root, "original"), filepath.Join(root, "renamed"), filepath.Join(root, "copied")
+	findDefect := func(home string) error {
+		signer, err := Open(vfs.OS, home+signerDirectory, home+markPath, testKey, testGenesis)
+		require.NoError(t, err)
+		require.NoError(t, signer.Close())
+		return signer.Defect()
+	}
+	require.NoError(t, CreateRecord(vfs.OS, original+signerDirectory, testKey.PublicKey()))
+	require.NoError(t, findDefect(original))
+	require.NoError(t, os.Rename(original, renamed))
+	require.NoError(t, os.Chmod(renamed+recordPath, 0o640))
+	require.NoError(t, findDefect(renamed))
+	require.NoError(t, os.CopyFS(copied, os.DirFS(renamed)))
+	require.ErrorIs(t, findDefect(copied), ErrRestored)
+}
+
+func TestUnusableMarkIsAnErrorAndChangesNothing(t *testing.T) {
+	fs, signer := createSigner(t)
+	require.NoError(t, signer.Close())
+	_, err := Open(fs, signerDirectory, "/unmounted"+markPath, testKey, testGenesis)
+	require.ErrorContains(t, err, "/unmounted")
+	_, err = Open(fs, "/other", markPath, protocol.GenerateKey(), testGenesis)
+	require.ErrorContains(t, err, "belongs to key "+testKey.PublicKey().String())
+	require.False(t, openSigner(t, fs).Record().IsStale)
+}
+
+func TestMoveCodeAcceptsOnlyTheLatestRecord(t *testing.T) {
+	fs, source := createSigner(t)
+	outdated := fs.Clone()
+	require.NoError(t, signBallot(source, newPrevote(5)))
+	code, err := source.BeginMove()
+	require.NoError(t, err)
+	require.ErrorIs(t, signBallot(source, newPrevote(6)), ErrFenced)
+	_, err = source.BeginMove()
+	require.ErrorContains(t, err, "already moved")
+	require.ErrorContains(t, openSigner(t, outdated).FinishMove(code), "does not match")
+
+	moved := fs.Clone()
+	require.NoError(t, openSigner(t, moved).FinishMove(code))
+	moved.Crash(0)
+	require.NoError(t, signBallot(openSigner(t, moved), newPrevote(6)))
+
+	movedAgain := fs.Clone()
+	copyMark(t, movedAgain, moved)
+	require.ErrorIs(t, openSigner(t, movedAgain).FinishMove(code), ErrRestored)
+}
+
+func TestDiscardedVotesFreeTheirHeights(t *testing.T) {
+	fs, signer := createSigner(t)
+	require.NoError(t, signBallot(signer, newPrevote(9)))
+	require.NoError(t, signer.DiscardVotes())
+	require.NoError(t, signer.Close())
+	fs.Crash(0)
+	require.NoError(t, signBallot(openSigner(t, fs), newPrevote(4)))
+}
