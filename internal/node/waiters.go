@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"sync"
 
 	"nerova.example/ledger/internal/nodeinfo"
@@ -11,48 +10,70 @@ import (
 // batch is one call of Submit or Watch. The mutex of waiters guards its fields.
 type batch struct {
 	deliver func([]nodeinfo.Outcome)
-	ids     []protocol.TransactionID
 	// ready collects the outcomes of one delivery.
 	ready []nodeinfo.Outcome
 }
 
+// waiter is an element of the circular list of the entries that await one ID.
+// A client can repeat an ID, so removing a waiter must not search that list.
 type waiter struct {
 	batch *batch
 	index int
+	// previous and next are nil after the final outcome or the cancellation.
+	previous, next *waiter
 }
 
 // waiters routes each final outcome, exactly once, to every batch that awaits it.
-// The API bounds their number by its limits on transactions in flight.
+// The API's memory budget bounds their number.
 type waiters struct {
 	mutex sync.Mutex
-	byID  map[protocol.TransactionID][]waiter
+	// byID holds the oldest waiter of each ID.
+	byID map[protocol.TransactionID]*waiter
 	// touched lists the batches with ready outcomes.
 	touched []*batch
 }
 
-func newWaiters() *waiters { return &waiters{byID: map[protocol.TransactionID][]waiter{}} }
+func newWaiters() *waiters { return &waiters{byID: map[protocol.TransactionID]*waiter{}} }
 
 // add awaits ids[i] as index indexes[i] of a new batch.
 func (w *waiters) add(ids []protocol.TransactionID, indexes []int, deliver func([]nodeinfo.Outcome)) (cancel func()) {
-	added := &batch{deliver: deliver, ids: ids}
+	added, entries := &batch{deliver: deliver}, make([]waiter, len(ids))
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for position, id := range ids {
-		w.byID[id] = append(w.byID[id], waiter{batch: added, index: indexes[position]})
+		entries[position] = waiter{batch: added, index: indexes[position]}
+		w.linkWaiter(id, &entries[position])
 	}
-	return func() { w.remove(added) }
-}
-
-func (w *waiters) remove(canceled *batch) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for _, id := range canceled.ids {
-		if remaining := slices.DeleteFunc(w.byID[id], func(entry waiter) bool { return entry.batch == canceled }); len(remaining) > 0 {
-			w.byID[id] = remaining
-		} else {
-			delete(w.byID, id)
+	return func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		for position, id := range ids {
+			w.unlinkWaiter(id, &entries[position])
 		}
 	}
+}
+
+func (w *waiters) linkWaiter(id protocol.TransactionID, entry *waiter) {
+	first := w.byID[id]
+	if first == nil {
+		w.byID[id], entry.previous, entry.next = entry, entry, entry
+		return
+	}
+	entry.previous, entry.next = first.previous, first
+	entry.previous.next, first.previous = entry, entry
+}
+
+func (w *waiters) unlinkWaiter(id protocol.TransactionID, entry *waiter) {
+	switch {
+	case entry.next == nil:
+		return
+	case entry.next == entry:
+		delete(w.byID, id)
+	case w.byID[id] == entry:
+		w.byID[id] = entry.next
+	}
+	entry.previous.next, entry.next.previous = entry.next, entry.previous
+	entry.previous, entry.next = nil, nil
 }
 
 // resolveBlock delivers in parts. The first results have waited longest, and
@@ -98,12 +119,18 @@ func (w *waiters) refuseAll(refusal *protocol.Refusal) {
 }
 
 func (w *waiters) collectOutcome(id protocol.TransactionID, outcome nodeinfo.Outcome) {
-	for _, entry := range w.byID[id] {
+	first := w.byID[id]
+	for entry, hasEntry := first, first != nil; hasEntry; hasEntry = entry != first {
 		if len(entry.batch.ready) == 0 {
 			w.touched = append(w.touched, entry.batch)
 		}
 		outcome.Index = entry.index
 		entry.batch.ready = append(entry.batch.ready, outcome)
+		next := entry.next
+		if !outcome.IsDisputed {
+			entry.previous, entry.next = nil, nil
+		}
+		entry = next
 	}
 	if !outcome.IsDisputed {
 		delete(w.byID, id)

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,4 +45,23 @@ func TestDeliveryCanCancelItsOwnBatchWithoutAffectingAnother(t *testing.T) {
 	}
 	require.Equal(t, 1, canceledCount)
 	require.Equal(t, 2, otherCount)
+}
+
+// Cancellation that searches the waiters of the ID would take 2.5e11 steps here.
+func TestCancellationOfRepeatedIDsTakesLinearTime(t *testing.T) {
+	const entryCount = 500_000
+	w, ids, indexes := newWaiters(), slices.Repeat([]protocol.TransactionID{{1}}, entryCount), make([]int, entryCount)
+	deliveredCounts, cancels := make([]int, 3), make([]func(), 3)
+	for index := range cancels {
+		cancels[index] = w.add(ids, indexes, func(outcomes []nodeinfo.Outcome) { deliveredCounts[index] += len(outcomes) })
+	}
+	require.Eventually(t, func() bool {
+		cancels[0]()
+		cancels[2]()
+		return true
+	}, testTimeout, time.Millisecond)
+	w.resolveReceipt(&protocol.Receipt{Result: protocol.Result{ID: ids[0]}})
+	cancels[1]()
+	require.Equal(t, []int{0, entryCount, 0}, deliveredCounts)
+	require.Empty(t, w.byID)
 }
