@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/ledger/rules"
@@ -93,18 +94,20 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 	if len(entries) == 0 {
 		return
 	}
-	refusals, err := n.chain.Registry().Admit(head.System, state, transactions)
-	if height := n.acknowledgedHeight.Load(); height > head.Header.Height && cmp.Or(refusals...) != nil {
-		refusals, err = n.admitAtHeight(height, transactions, options)
+	admissions, err := n.chain.Registry().Admit(head.System, state, transactions)
+	isRefused := func(admission rules.Admission) bool { return admission.Refusal != nil }
+	if height := n.acknowledgedHeight.Load(); height > head.Header.Height && slices.ContainsFunc(admissions, isRefused) {
+		admissions, err = n.admitAtHeight(height, transactions, options)
 	}
 	n.stopIfCorrupt(err)
+	growth := growthCharger{charge: options.ChargeGrowth, isPending: n.pool.Contains}
 	for position, entry := range entries {
-		switch {
-		case err != nil:
+		if err != nil {
 			entry.Refusal = convertToRefusal(err)
-		case refusals[position] != nil:
-			entry.Refusal = refusals[position]
-		case n.pool.AddWithPriority(entry.transaction, entry.hints, options.HasPriority) != nil:
+		} else if entry.Refusal = admissions[position].Refusal; entry.Refusal == nil {
+			entry.Refusal = growth.chargeTransaction(entry.id, admissions[position].Growth)
+		}
+		if entry.Refusal == nil && n.pool.AddWithPriority(entry.transaction, entry.hints, options.HasPriority) != nil {
 			entry.Refusal = newOverloadedRefusal(head)
 		}
 	}
@@ -112,7 +115,7 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 
 // admitAtHeight repeats the admission policy once height is committed. Receipts
 // leave before that, and a refusal must not contradict one.
-func (n *Node) admitAtHeight(height uint64, transactions protocol.Transactions, options nodeinfo.SubmitOptions) ([]*protocol.Refusal, error) {
+func (n *Node) admitAtHeight(height uint64, transactions protocol.Transactions, options nodeinfo.SubmitOptions) ([]rules.Admission, error) {
 	if err := n.WaitForHeight(n.loop.lifetime, height); err != nil {
 		return nil, err
 	}

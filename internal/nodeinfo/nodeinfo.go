@@ -13,6 +13,9 @@ type SubmitOptions struct {
 	HasPriority bool
 	// MaxBlockTimeMs, unless 0, is the time of the last block whose state may admit the batch.
 	MaxBlockTimeMs uint64
+	// ChargeGrowth, unless nil, may refuse a transaction for the state entries that
+	// it would create. rules.Growth defines the counts.
+	ChargeGrowth func(fundedCount, unfundedCount int) *protocol.Refusal
 }
 
 // Outcome is the answer for one transaction of a submitted or watched batch.

@@ -62,6 +62,9 @@ type Instruction interface {
 	// Admit applies the admission policy to the values of those keys. It is not
 	// a validity rule: Apply must handle an instruction that Admit refuses.
 	Admit(system *System, values [][]byte) *protocol.Refusal
+	// PredictEntry tells the admission policy what a success would create at
+	// keyIndex, whose element of values is nil.
+	PredictEntry(keyIndex int, values [][]byte) NewEntry
 	// Apply executes the instruction.
 	Apply(context *Context) protocol.ResultCode
 }

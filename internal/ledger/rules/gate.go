@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"fmt"
-
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -39,32 +37,6 @@ func (r *Registry) AppendKeys(keys []protocol.Hash, system *System, transaction 
 		return keys
 	}
 	return instruction.AppendKeys(keys)
-}
-
-// Admit applies Check and the admission policy, and returns a refusal or nil
-// for each transaction. Without fees, the policy is what keeps keys that hold
-// nothing from filling blocks with failure receipts.
-func (r *Registry) Admit(system *System, reader StateReader, transactions []*protocol.Transaction) ([]*protocol.Refusal, error) {
-	refusals := make([]*protocol.Refusal, len(transactions))
-	steps := make([]step, len(transactions))
-	keys := make([]protocol.Hash, 0, typicalKeyCount*len(transactions))
-	for index, transaction := range transactions {
-		var instruction Instruction
-		if instruction, refusals[index] = r.decodeInstruction(system, transaction); refusals[index] == nil {
-			steps[index], keys = newStep(instruction, keys)
-		}
-	}
-	values, err := reader.GetMany(keys)
-	if err != nil {
-		return nil, fmt.Errorf("read state for admission: %w", err)
-	}
-	for index, step := range steps {
-		if refusals[index] == nil {
-			refusals[index] = step.instruction.Admit(system, values[:len(step.keys)])
-			values = values[len(step.keys):]
-		}
-	}
-	return refusals, nil
 }
 
 // CheckExpiry returns a *protocol.Refusal unless a block with time blockTimeMs

@@ -80,13 +80,13 @@ func TestAdmit(t *testing.T) {
 	for _, testCase := range testCases {
 		transactions = append(transactions, testCase.transaction)
 	}
-	refusals, err := chain.Registry.Admit(chain.System, chain.State, transactions)
+	admissions, err := chain.Registry.Admit(chain.System, chain.State, transactions)
 	require.NoError(t, err)
 	for index, testCase := range testCases {
 		if testCase.expected == "" {
-			require.Nil(t, refusals[index], "transaction %d", index)
+			require.Nil(t, admissions[index].Refusal, "transaction %d", index)
 		} else {
-			require.ErrorContains(t, refusals[index], string(testCase.expected), "transaction %d", index)
+			require.ErrorContains(t, admissions[index].Refusal, string(testCase.expected), "transaction %d", index)
 		}
 		require.Equal(t, testCase.transaction.Format().Kind == protocol.KindSignal, rules.IsSystemTransaction(testCase.transaction))
 	}

@@ -98,7 +98,7 @@ func (n *netting) Admit(system *rules.System, values [][]byte) *protocol.Refusal
 	if !hasKnownSigner {
 		return protocol.NewRefusal(protocol.RefusalUnknownSender, "no signer has ever held an asset that the settlement debits from it")
 	}
-	return nil
+	return n.admitNewBalances(values)
 }
 
 func (n *netting) Apply(context *rules.Context) protocol.ResultCode {

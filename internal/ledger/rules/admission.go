@@ -1,0 +1,88 @@
+package rules
+
+import (
+	"fmt"
+
+	"nerova.example/ledger/protocol"
+)
+
+// NewEntry classifies what a successful instruction writes at an absent key.
+type NewEntry uint8
+
+const (
+	// NoEntry means that the key is only read.
+	NoEntry NewEntry = iota
+	// FundedEntry is an entry that only a holder or an issuer of funds can create.
+	FundedEntry
+	// UnfundedEntry is an entry that takes no funds to create, such as a balance of 0.
+	UnfundedEntry
+)
+
+// Growth counts the permanent state entries that a transaction would create.
+type Growth struct {
+	FundedCount, UnfundedCount int
+	// SharedCount funded entries are in the FundedCount of an earlier transaction of the batch.
+	SharedCount int
+}
+
+// Admission is the result of the admission policy for one transaction.
+type Admission struct {
+	Refusal *protocol.Refusal
+	Growth  Growth
+}
+
+// Admit applies Check and the admission policy to each transaction. Without
+// fees, the policy is what keeps keys that hold nothing from filling blocks with
+// failure receipts, and the state with entries.
+func (r *Registry) Admit(system *System, reader StateReader, transactions []*protocol.Transaction) ([]Admission, error) {
+	admissions := make([]Admission, len(transactions))
+	steps := make([]step, len(transactions))
+	keys := make([]protocol.Hash, 0, typicalKeyCount*len(transactions))
+	for index, transaction := range transactions {
+		var instruction Instruction
+		if instruction, admissions[index].Refusal = r.decodeInstruction(system, transaction); admissions[index].Refusal == nil {
+			steps[index], keys = newStep(instruction, keys)
+		}
+	}
+	values, err := reader.GetMany(keys)
+	if err != nil {
+		return nil, fmt.Errorf("read state for admission: %w", err)
+	}
+	countedKeys := make(map[protocol.Hash]bool)
+	for index, step := range steps {
+		admission, stepValues := &admissions[index], values[:len(step.keys)]
+		if values = values[len(step.keys):]; admission.Refusal != nil {
+			continue
+		}
+		if admission.Refusal = step.instruction.Admit(system, stepValues); admission.Refusal == nil {
+			admission.Growth = predictGrowth(step, stepValues, countedKeys)
+		}
+	}
+	return admissions, nil
+}
+
+// predictGrowth counts each funded entry of a batch once, because 256
+// consecutive idempotency keys share one entry.
+func predictGrowth(step step, values [][]byte, countedKeys map[protocol.Hash]bool) (growth Growth) {
+	for keyIndex, key := range step.keys {
+		if values[keyIndex] != nil {
+			continue
+		}
+		switch entry := step.instruction.PredictEntry(keyIndex, values); {
+		case entry == FundedEntry && countedKeys[key]:
+			growth.SharedCount++
+		case entry == FundedEntry:
+			growth.FundedCount++
+			countedKeys[key] = true
+		case entry == UnfundedEntry:
+			growth.UnfundedCount++
+		}
+	}
+	return growth
+}
+
+// HasFunds reports whether the state value of a balance, which may be nil, holds more than 0.
+func HasFunds(value []byte) bool {
+	amount, err := protocol.DecodeBalance(value)
+	return err == nil && !amount.IsZero()
+}
