@@ -49,7 +49,7 @@ func TestEverySettingIsDocumented(t *testing.T) {
 	page, err := os.ReadFile("../../docs/configuration.md")
 	require.NoError(t, err)
 	for section := range reflect.TypeFor[Config]().Fields() {
-		keys := []string{section.Tag.Get("toml")}
+		keys := []string{strings.TrimSuffix(section.Tag.Get("toml"), ",omitempty")}
 		if section.Type.Kind() == reflect.Struct {
 			keys = nil
 			for field := range section.Type.Fields() {

@@ -2,6 +2,7 @@ package config
 
 import (
 	"errors"
+	"fmt"
 
 	"nerova.example/ledger/protocol"
 )
@@ -13,8 +14,11 @@ const defaultMinSnapshotGap = 50_000
 type Sync struct {
 	AllowSnapshots           bool          `toml:"allow_snapshots" comment:"false: never skip a block, as an archive node requires. A repair still loads the state from peers."`
 	MinSnapshotGap           uint64        `toml:"min_snapshot_gap" comment:"A gap of fewer blocks is never skipped while a peer holds them."`
-	CheckpointHeight         uint64        `toml:"checkpoint_height" comment:"A recent height and the hash of its validator set, from 'nerova verify' on a trusted node or backup.\nA history that lacks them is rejected. 0: trust only genesis."`
+	CheckpointHeight         uint64        `toml:"checkpoint_height" comment:"A recent height and the hash of its validator set, from 'nerova verify' on a trusted node or backup.\nAdd its block hash as checkpoint_block_hash. A history that lacks them is rejected. 0: trust only genesis."`
 	CheckpointValidatorsHash protocol.Hash `toml:"checkpoint_validators_hash"`
+	// Release 3 rejects the next two keys, so they are written only if they are set.
+	CheckpointBlockHash    *protocol.Hash `toml:"checkpoint_block_hash,omitempty"`
+	CheckpointCommonHeight uint64         `toml:"checkpoint_common_height,omitempty" comment:"The last height before a fork. Receipts up to it verify without a node."`
 }
 
 // History configures pruning.
@@ -23,9 +27,23 @@ type History struct {
 	ArchiveDirectory string `toml:"archive_directory" comment:"Directory to which the removed files are moved. Empty: delete them."`
 }
 
+// CompareWithCheckpoint returns an error if header has the height of the checkpoint and is another block.
+func (s Sync) CompareWithCheckpoint(header protocol.Header) error {
+	if s.CheckpointBlockHash == nil || header.Height != s.CheckpointHeight || header.ComputeHash() == *s.CheckpointBlockHash {
+		return nil
+	}
+	return fmt.Errorf("height %d has block %s, but sync.checkpoint_block_hash is %s", header.Height, header.ComputeHash(), s.CheckpointBlockHash)
+}
+
 func (s Sync) validate() error {
 	if (s.CheckpointHeight == 0) != (s.CheckpointValidatorsHash == protocol.Hash{}) {
 		return errors.New("sync.checkpoint_height and sync.checkpoint_validators_hash must be set together")
+	}
+	if s.CheckpointBlockHash == nil && s.CheckpointCommonHeight > 0 {
+		return errors.New("sync.checkpoint_common_height requires sync.checkpoint_block_hash")
+	}
+	if s.CheckpointBlockHash != nil && s.CheckpointCommonHeight >= s.CheckpointHeight {
+		return errors.New("sync.checkpoint_block_hash requires a sync.checkpoint_height above sync.checkpoint_common_height")
 	}
 	return nil
 }
