@@ -33,6 +33,9 @@ type Config struct {
 	// Checkpoint is trusted as a part of that network's history. Validator sets
 	// that were replaced before it cannot certify anything after it.
 	Checkpoint *protocol.Checkpoint
+	// TrustedBlock names the chain that the operators kept after a fork. Blocks of
+	// the other chain are then rejected, although their certificates are valid.
+	TrustedBlock *TrustedBlock
 	// Token is the bearer token for every endpoint that EndpointTokens omits.
 	Token string
 	// EndpointTokens maps elements of Endpoints to their tokens, so that one
@@ -69,6 +72,8 @@ func (c *Config) validate() error {
 		return errors.New("Config.Genesis is not set")
 	case c.HedgeDelay < 0 || c.RetryTimeout < 0 || c.MaxInFlight < 0:
 		return errors.New("Config.HedgeDelay, RetryTimeout and MaxInFlight must not be negative")
+	case c.TrustedBlock != nil && c.TrustedBlock.CommonHeight >= c.TrustedBlock.Height:
+		return errors.New("Config.TrustedBlock.Height must exceed its CommonHeight")
 	case c.Checkpoint == nil:
 		return nil
 	case c.Checkpoint.Header.Height == 0 && c.Checkpoint.Header.ComputeHash() != c.Genesis:

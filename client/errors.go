@@ -59,6 +59,7 @@ func isPermanent(err error) bool {
 	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	return isUntrusted || connect.CodeOf(err) == connect.CodeUnauthenticated || isUnimplemented(err) ||
+		errors.Is(err, ErrAbandonedBlock) || errors.Is(err, ErrAncestryUnknown) ||
 		errors.Is(err, ErrWrongNetwork) || errors.Is(err, ErrConflictingCertificates)
 }
 

@@ -23,6 +23,7 @@ type verifier struct {
 	config    *Config
 	endpoints []*endpoint
 	history   history
+	ancestors ancestors
 
 	// fetchSlot is held while missing transitions are fetched.
 	fetchSlot chan struct{}
@@ -67,6 +68,10 @@ func (v *verifier) verifyHeader(ctx context.Context, source *endpoint, encoded [
 		validators, err = v.fetchValidators(ctx, source, block.Header)
 	}
 	if err != nil {
+		return nil, err
+	}
+	// This precedes the cache, where an abandoned block would count as a conflict.
+	if err := v.checkAncestry(ctx, source, block.Header); err != nil {
 		return nil, err
 	}
 	verified, err := v.verifyCertificate(&block, validators)

@@ -27,6 +27,7 @@ const commandRetryTimeout = 5 * time.Second
 type networkFlags struct {
 	nodes                            []string
 	genesis, tokenFile, caFile, home string
+	checkpoint                       string
 	timeout                          time.Duration
 	// isLongRunning selects the settings of a long, unattended run: no default timeout,
 	// and retries for as long as the SDK allows.
@@ -37,11 +38,9 @@ type networkFlags struct {
 // a client and with --timeout applied to the command's context.
 func setClientAction(command *cobra.Command, run func(ledger *client.Client, arguments []string) error) *networkFlags {
 	network, flags := &networkFlags{}, command.Flags()
-	flags.StringSliceVar(&network.nodes, "node", nil, "API `address` of a node, as host:port or URL; repeat it for failover ($NEROVA_NODE)")
 	flags.StringVar(&network.genesis, "genesis", "", "trusted genesis `file or hash` ($NEROVA_GENESIS)")
-	flags.StringVar(&network.tokenFile, "token-file", "", "`file` that holds the client token ($NEROVA_TOKEN_FILE)")
-	flags.StringVar(&network.caFile, "ca-file", "", "PEM `file` of the trusted TLS certificates ($NEROVA_CA_FILE)")
-	flags.StringVar(&network.home, "home", "", "node home `directory` that supplies --node, --genesis, --ca-file and --token-file ($NEROVA_HOME)")
+	network.addNodeFlags(command)
+	flags.StringVar(&network.home, "home", "", "node home `directory` that supplies --node, --genesis, --checkpoint, --ca-file and --token-file ($NEROVA_HOME)")
 	flags.DurationVar(&network.timeout, "timeout", 3*time.Minute, "longest wait for a verified answer")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ledger, err := network.openClient()
@@ -58,6 +57,14 @@ func setClientAction(command *cobra.Command, run func(ledger *client.Client, arg
 		return run(ledger, arguments)
 	}
 	return network
+}
+
+func (f *networkFlags) addNodeFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringSliceVar(&f.nodes, "node", nil, "API `address` of a node, as host:port or URL; repeat it for failover ($NEROVA_NODE)")
+	flags.StringVar(&f.tokenFile, "token-file", "", "`file` that holds the client token ($NEROVA_TOKEN_FILE)")
+	flags.StringVar(&f.caFile, "ca-file", "", "PEM `file` of the trusted TLS certificates ($NEROVA_CA_FILE)")
+	flags.StringVar(&f.checkpoint, "checkpoint", "", "trusted `block` after a fork, as HEIGHT:HASH:COMMON_HEIGHT ($NEROVA_CHECKPOINT)")
 }
 
 func (f *networkFlags) openClient() (*client.Client, error) {
@@ -78,6 +85,11 @@ func (f *networkFlags) openClient() (*client.Client, error) {
 	if err := f.loadCredentials(&settings); err != nil {
 		return nil, err
 	}
+	trusted, err := f.loadTrustedBlock()
+	if err != nil {
+		return nil, err
+	}
+	settings.TrustedBlock = trusted
 	ledger, err := client.New(settings)
 	if err != nil {
 		return nil, newUsageError("%w", err)

@@ -21,11 +21,14 @@ func newReceiptVerifyCommand() *cobra.Command {
 		Short: "Verify a receipt file offline and show what was paid",
 		Long: "Verify a receipt file and show what was paid. It needs no node and trusts only\n" +
 			"--genesis. With --json it prints one line per receipt. The exit code is 0 only if\n" +
-			"the whole file verifies and every transaction shown succeeded.",
+			"the whole file verifies and every transaction shown succeeded. After a fork,\n" +
+			"--checkpoint rejects the abandoned chain; a receipt of the disputed heights then needs\n" +
+			"--node or --home for the headers that link it to the checkpoint.",
 		Example: "  nerova receipt verify --genesis genesis.json rent.receipts",
 		Args:    cobra.RangeArgs(1, 2),
 	}
 	network := addGenesisFlags(command)
+	network.addNodeFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var selectedID protocol.TransactionID
 		if len(arguments) > 1 {
@@ -37,6 +40,11 @@ func newReceiptVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		ancestry, err := network.newAncestryChecker()
+		if err != nil {
+			return err
+		}
+		defer ancestry.close()
 		input, err := os.Open(arguments[0])
 		if err != nil {
 			return err
@@ -45,7 +53,7 @@ func newReceiptVerifyCommand() *cobra.Command {
 		file, err := client.OpenReceiptFile(input, genesisHash)
 		if err == nil {
 			output := bufio.NewWriter(command.OutOrStdout())
-			err = errors.Join(printReceipts(command, output, file, selectedID), output.Flush())
+			err = errors.Join(printReceipts(command, output, file, selectedID, ancestry), output.Flush())
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
@@ -56,9 +64,12 @@ func newReceiptVerifyCommand() *cobra.Command {
 }
 
 // printReceipts verifies every receipt, and prints all unless selectedID is set.
-func printReceipts(command *cobra.Command, output io.Writer, file *client.ReceiptFile, selectedID protocol.TransactionID) error {
+func printReceipts(command *cobra.Command, output io.Writer, file *client.ReceiptFile, selectedID protocol.TransactionID, ancestry *ancestryChecker) error {
 	receiptCount, failedCount := 0, 0
 	for committed, err := range file.VerifyReceipts() {
+		if err == nil {
+			err = ancestry.checkHeader(command.Context(), committed.Receipt.Block.Header)
+		}
 		if err := errors.Join(err, command.Context().Err()); err != nil {
 			return err
 		} else if selectedID != (protocol.TransactionID{}) && committed.Receipt.Result.ID != selectedID {

@@ -1,8 +1,10 @@
 // The JSON form of the API in docs/api.md. The types describe an honest node's
 // responses; the client verifies them and treats any exception as that node's failure.
+import { Reader } from "./encoding.js";
 import { ApiError, requireValid } from "./errors.js";
 
 const MAX_RESPONSE_BYTES = 64 << 20;
+const END_OF_STREAM_FLAG = 2;
 
 export interface BlockReceipts {
   certified_header?: string;
@@ -45,24 +47,50 @@ export class NodeConnection {
     method: Method,
     request: object,
   ): Promise<Responses[Method]> {
+    const response = await this.#post(method, "application/json", JSON.stringify(request));
+    return JSON.parse(response.toString());
+  }
+
+  /** Returns the encoded certified headers of a closed range of heights. */
+  async fetchHeaders(fromHeight: bigint, toHeight: bigint): Promise<Uint8Array[]> {
+    const request = Buffer.from(
+      JSON.stringify({ from_height: `${fromHeight}`, to_height: `${toHeight}`, headers_only: true }),
+    );
+    // Each message of a Connect stream follows a byte of flags and its 32-bit length.
+    const envelope = Buffer.concat([Buffer.alloc(5), request]);
+    envelope.writeUInt32BE(request.length, 1);
+    const reader = new Reader(await this.#post("StreamBlocks", "application/connect+json", envelope));
+    for (const headers: Uint8Array[] = []; ;) {
+      const isEnd = reader.readNumber(8) === END_OF_STREAM_FLAG;
+      const message = JSON.parse(Buffer.from(reader.readFixed(reader.readNumber(32))).toString());
+      if (!isEnd) headers.push(decodeBase64(message.certified_header));
+      else if (message.error) throw this.#createError("StreamBlocks", message.error);
+      else return headers;
+    }
+  }
+
+  async #post(method: string, contentType: string, body: RequestInit["body"]): Promise<Buffer> {
     const response = await fetch(`${this.endpoint}/nerova.v1.LedgerService/${method}`, {
       method: "POST",
       headers: {
-        "Content-Type": "application/json",
+        "Content-Type": contentType,
         ...(this.token && { Authorization: `Bearer ${this.token}` }),
       },
-      body: JSON.stringify(request),
+      body,
       redirect: "error",
       signal: this.signal,
     });
-    const body = JSON.parse(await readBody(response));
-    if (!response.ok)
-      throw new ApiError(body.code, `${method} at ${this.endpoint}: ${JSON.stringify(body.message)}`);
-    return body;
+    const responseBody = await readBody(response);
+    if (!response.ok) throw this.#createError(method, JSON.parse(responseBody.toString()));
+    return responseBody;
+  }
+
+  #createError(method: string, error: { code: string; message?: string }): ApiError {
+    return new ApiError(error.code, `${method} at ${this.endpoint}: ${JSON.stringify(error.message)}`);
   }
 }
 
-async function readBody(response: Response): Promise<string> {
+async function readBody(response: Response): Promise<Buffer> {
   const chunks: Uint8Array[] = [];
   let byteCount = 0;
   for await (const chunk of response.body ?? []) {
@@ -70,5 +98,5 @@ async function readBody(response: Response): Promise<string> {
     requireValid(byteCount <= MAX_RESPONSE_BYTES, `response exceeds ${MAX_RESPONSE_BYTES} bytes`);
     chunks.push(chunk);
   }
-  return Buffer.concat(chunks).toString();
+  return Buffer.concat(chunks);
 }

@@ -1,5 +1,6 @@
 // Submission and verified reads, with failover between nodes.
 import { setTimeout as sleep } from "node:timers/promises";
+import { validateTrustedBlock, type TrustedBlock } from "./ancestry.js";
 import { decodeBase64, NodeConnection, type BlockReceipts, type Outcomes } from "./api.js";
 import { readCertifiedHeader, type CertifiedHeader, type Header } from "./blocks.js";
 import {
@@ -25,6 +26,8 @@ const RETRY_DELAY_MS = 250;
 export interface ClientOptions {
   /** In hexadecimal, from a source that you trust. Everything else is verified against it. */
   genesisHash: string;
+  /** Names the chain that the operators kept after a fork. */
+  trustedBlock?: TrustedBlock;
   /** A token is sent only to its own URL, since nodes belong to different operators. */
   endpoints: readonly { url: string; token?: string }[];
   /** The limit of one call, failover included. 180 s by default, which outlasts the default expiry. */
@@ -44,7 +47,8 @@ export interface Balance {
 }
 
 export class Client {
-  readonly #options: Required<ClientOptions>;
+  readonly #options: Required<Omit<ClientOptions, "trustedBlock">>;
+  readonly #trustedBlock?: TrustedBlock;
   // Each endpoint has its own chain, so one that omits transitions cannot invalidate another's headers.
   readonly #chains = new Map<string, TrustChain>();
   #preferredIndex = 0;
@@ -67,6 +71,7 @@ export class Client {
       expiryConfirmations = Math.min(2, distinctCount),
     } = options;
     requireInRange("expiryConfirmations", expiryConfirmations, 1, distinctCount);
+    this.#trustedBlock = options.trustedBlock && validateTrustedBlock(options.trustedBlock);
     this.#options = {
       genesisHash,
       endpoints,
@@ -211,7 +216,7 @@ export class Client {
     let chain = this.#chains.get(node.endpoint);
     if (!chain) {
       const { checkpoint } = await node.callMethod("GetGenesis", {});
-      chain = new TrustChain(this.#options.genesisHash, decodeBase64(checkpoint));
+      chain = new TrustChain(this.#options.genesisHash, decodeBase64(checkpoint), this.#trustedBlock);
       this.#chains.set(node.endpoint, chain);
     }
     return chain;
@@ -232,6 +237,7 @@ export class Client {
         `no transition leads to the version and validator set of height ${header.height}`,
       );
     }
+    await chain.ancestry?.fetchHeaders(node, header.height);
     chain.verifyHeader(certified);
     if (header.height > this.#verifiedHeight) this.#verifiedHeight = header.height;
     return header;

@@ -1,3 +1,4 @@
+export type { TrustedBlock } from "./ancestry.js";
 export { Client, type Balance, type ClientOptions } from "./client.js";
 export { ApiError, OutcomeUnknownError, RefusalError, VerificationError } from "./errors.js";
 export { createSigner, deriveAddress, parseAddress, parseKeyFile, type Signer } from "./keys.js";

@@ -1,4 +1,5 @@
 // Follows the validator set and protocol version through transitions.
+import { Ancestry, type TrustedBlock } from "./ancestry.js";
 import {
   matchesContext,
   readCertifiedHeader,
@@ -26,9 +27,12 @@ function readCheckpoint(reader: Reader) {
 export class TrustChain {
   readonly #genesis: Checkpoint;
   readonly #transitions: Checkpoint[] = [];
+  /** Undefined without a trusted block. */
+  readonly ancestry?: Ancestry;
 
-  /** Only genesisHash must come from a trusted source. */
-  constructor(genesisHash: string, genesisCheckpoint: Uint8Array) {
+  /** Only genesisHash and trustedBlock must come from a trusted source. */
+  constructor(genesisHash: string, genesisCheckpoint: Uint8Array, trustedBlock?: TrustedBlock) {
+    this.ancestry = trustedBlock && new Ancestry(trustedBlock);
     this.#genesis = decodeExactly(genesisCheckpoint, readCheckpoint);
     const actualHash = bytesToHex(this.#genesis.header.hash);
     requireValid(
@@ -50,7 +54,7 @@ export class TrustChain {
       header.version !== header.nextVersion || !equalBytes(header.validatorsHash, header.nextValidatorsHash),
       `checkpoint at height ${header.height} is not a transition`,
     );
-    this.verifyHeader(checkpoint);
+    verifyCertifiedHeader(checkpoint, this.#getContext(header.height));
     this.#transitions.push(checkpoint);
   }
 
@@ -60,6 +64,7 @@ export class TrustChain {
 
   verifyHeader(certified: CertifiedHeader): void {
     verifyCertifiedHeader(certified, this.#getContext(certified.header.height));
+    this.ancestry?.checkHeader(certified.header);
   }
 
   #getContext(height: bigint): TrustContext {

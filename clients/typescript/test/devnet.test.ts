@@ -11,6 +11,11 @@ import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { inspect } from "node:util";
+import { Ancestry } from "../src/ancestry.js";
+import { NodeConnection } from "../src/api.js";
+import { readCertifiedHeader } from "../src/blocks.js";
+import { bytesToHex, decodeExactly } from "../src/encoding.js";
 import {
   Client,
   computeProposalId,
@@ -135,6 +140,36 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     ];
     await settleOperation({ type: "settlement", legs }, payee, issuer);
     assert.equal(await getPayeeBalance(), OPENING_BALANCE + 18n);
+  });
+
+  await context.test("a trusted block admits only its ancestors", async () => {
+    const transaction = await signTransaction({ ...transfer, to: issuerAddress }, [issuer], { genesisHash });
+    const receipt = await client.submitTransaction(transaction);
+    const node = new NodeConnection(urls[0], undefined, AbortSignal.timeout(60_000));
+    const [first, , last] = (await node.fetchHeaders(receipt.height, receipt.height + 2n)).map(
+      (encoded) => decodeExactly(encoded, readCertifiedHeader).header,
+    );
+    assert(first && last);
+    const trustedBlock = { height: last.height, hash: bytesToHex(last.hash), commonHeight: 0n };
+    assert.equal(
+      (await createClient(urls, { trustedBlock }).submitTransaction(transaction)).height,
+      receipt.height,
+    );
+    const otherBlock = { ...trustedBlock, height: receipt.height };
+    await assert.rejects(
+      createClient(urls, { trustedBlock: otherBlock, timeoutMs: 2_000 }).submitTransaction(transaction),
+      (error) => inspect(error, { depth: null }).includes("abandoned chain"),
+    );
+
+    const ancestry = new Ancestry(trustedBlock);
+    assert.throws(() => ancestry.checkHeader(first), /are missing/);
+    await ancestry.fetchHeaders(node, first.height);
+    ancestry.checkHeader(first);
+    assert.throws(() => ancestry.checkHeader({ ...first, hash: last.hash }), /abandoned chain/);
+    await assert.rejects(
+      new Ancestry(otherBlock).fetchHeaders(node, 1n),
+      /does not lead to the trusted block/,
+    );
   });
 
   await context.test("a batch returns receipts, failures and refusals in order", async () => {

@@ -198,7 +198,8 @@ test("state proofs", () => {
 
 test("block hashes and transaction IDs of the chains", () => {
   for (const version of [1, 2, 3]) {
-    for (const { transactions, expected } of readJson(`internal/ledger/rules/v${version}/vectors.json`).blocks) {
+    for (const { transactions, expected } of readJson(`internal/ledger/rules/v${version}/vectors.json`)
+      .blocks) {
       if (expected.rejection) continue;
       const header = decodeExactly(hexToBytes(expected.header), readHeader);
       assert.equal(bytesToHex(header.hash), expected.block_hash);

@@ -122,6 +122,30 @@ func TestHistoryForgedByRetiredQuorumStopsUnlessCheckpointExcludesIt(t *testing.
 	})
 }
 
+func TestCheckpointBlockExcludesForkWithTheSameValidators(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		from := newCompleteSource(t, shortHistory, 0)
+		header := from.Head().Header
+		header.StateRoot[0]++
+		abandoned := from.certifyHeader(t, header, from.Head().System.Validators)
+		offerFork := offerHistory(from.listTransitions(t), abandoned)
+		serveFork := func(reply wire.Message) wire.Message {
+			if record, isRecord := reply.(wire.Record); isRecord {
+				record.Block = abandoned
+				return record
+			}
+			return offerFork(reply)
+		}
+		node := newReceiver(t, 0)
+		node.settings.CheckpointHeight, node.settings.CheckpointValidatorsHash = shortHistory, header.ValidatorsHash
+		require.ErrorAs(t, node.synchronize(t, from, serveFork, delayReply), new(*catchup.ConflictError))
+
+		node.settings.CheckpointBlockHash = &from.Head().Hash
+		require.NoError(t, node.synchronize(t, from, serveFork, delayReply))
+		node.requireEqualHead(t, from)
+	})
+}
+
 func TestTwoCertifiedHeadsAtOneHeightStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		from := newCompleteSource(t, shortHistory, 0)

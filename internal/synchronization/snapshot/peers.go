@@ -33,6 +33,9 @@ var (
 )
 
 type peer struct {
+	// hasCheckpointBlock is used only by the running survey.
+	hasCheckpointBlock bool
+
 	key protocol.PublicKey
 	// session ends when the peer disconnects.
 	session    context.Context

@@ -93,10 +93,31 @@ func (c *Client) queryPeer(ctx context.Context, queried *peer, retainHeight *uin
 	for _, certified := range listHeaders(result.offer) {
 		if err := result.history.VerifyHeader(certified); err != nil {
 			result.err = fmt.Errorf("%w: %w", errInvalidReply, err)
-			break
+			return result
 		}
 	}
+	result.err = c.checkCheckpointBlock(ctx, queried, result.offer)
 	return result
+}
+
+// checkCheckpointBlock compares the peer's block at the height of the checkpoint, unless the
+// peer has pruned it. Only the validator set of that height can then be compared.
+func (c *Client) checkCheckpointBlock(ctx context.Context, queried *peer, offer wire.SnapshotOffer) error {
+	settings := c.config.Settings
+	if settings.CheckpointBlockHash == nil || queried.hasCheckpointBlock ||
+		settings.CheckpointHeight < offer.EarliestHeight || settings.CheckpointHeight > offer.Head.Header.Height {
+		return nil
+	}
+	opened := c.openCall(func() *peer { return queried })
+	reply, err := completeCall[wire.Record](ctx, &c.peerSet, opened, wire.RecordRequest{RequestID: opened.id, Height: settings.CheckpointHeight})
+	if err != nil {
+		return err
+	}
+	if actual := reply.Block.Header.ComputeHash(); actual != *settings.CheckpointBlockHash {
+		return fmt.Errorf("%w: block %s is not sync.checkpoint_block_hash", errInvalidReply, actual)
+	}
+	queried.hasCheckpointBlock = true
+	return nil
 }
 
 func listHeaders(offer wire.SnapshotOffer) []protocol.CertifiedHeader {

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/protocol"
+)
+
+func TestTrustedBlockRejectsCertifiedBlocksOfAnotherChain(t *testing.T) {
+	t.Parallel()
+	const commonHeight, trustedHeight = 2, headersPerCall + 10
+	c := newCluster(t, 1)
+	kept := map[uint64]protocol.CertifiedHeader{}
+	for height := uint64(1); height <= trustedHeight+1; height++ {
+		kept[height] = c.CommitBlock(apitest.BlockOptions{}).CertifiedHeader
+	}
+	trusted := &TrustedBlock{Height: trustedHeight, Hash: kept[trustedHeight].Certificate.BlockHash, CommonHeight: commonHeight}
+	for _, height := range []uint64{trustedHeight, trustedHeight - 1, commonHeight + 1} {
+		ledger, abandoned := c.newClient(Config{TrustedBlock: trusted, HedgeDelay: inactiveHedgeDelay}), kept[height].Header
+		abandoned.StateRoot[0]++
+		require.NoError(t, checkHeader(t, c.newClient(Config{}), 0, c.forgeHeader(abandoned, c.GenesisCommittee)))
+		require.ErrorIs(t, checkHeader(t, ledger, 0, c.forgeHeader(abandoned, c.GenesisCommittee)), ErrAbandonedBlock)
+		require.ErrorIs(t, ledger.CheckAncestry(t.Context(), abandoned), ErrAbandonedBlock)
+		require.NoError(t, checkHeader(t, ledger, 0, new(kept[height])))
+	}
+	for _, height := range []uint64{commonHeight, trustedHeight, trustedHeight + 1} {
+		require.NoError(t, trusted.CheckHeader(kept[height].Header))
+	}
+	require.ErrorIs(t, trusted.CheckHeader(kept[commonHeight+1].Header), ErrAncestryUnknown)
+
+	ofOtherChain := c.newClient(Config{TrustedBlock: &TrustedBlock{Height: 9, Hash: protocol.Hash{1}}, HedgeDelay: inactiveHedgeDelay})
+	require.ErrorContains(t, checkHeader(t, ofOtherChain, 0, new(kept[5])), "the node has block")
+	distant := c.newClient(Config{TrustedBlock: &TrustedBlock{Height: 2 * maxAncestorCount}})
+	require.ErrorIs(t, distant.CheckAncestry(t.Context(), kept[5].Header), ErrAncestryUnknown)
+}
+
+func TestParseTrustedBlock(t *testing.T) {
+	expected := TrustedBlock{Height: 9, Hash: protocol.Hash{0xab}, CommonHeight: 4}
+	actual, err := ParseTrustedBlock(expected.String() + "\n")
+	require.NoError(t, err)
+	require.Equal(t, expected, *actual)
+	hash := expected.Hash.String()
+	actual, err = ParseTrustedBlock("9:" + hash)
+	require.NoError(t, err)
+	require.Zero(t, actual.CommonHeight)
+	for _, text := range []string{"", "9", hash, "9:ab", "0:" + hash, "9:" + hash + ":9", "9:" + hash + ":", "9:" + hash + ":1:2"} {
+		_, err := ParseTrustedBlock(text)
+		require.ErrorContains(t, err, "expected HEIGHT:HASH", text)
+	}
+}
