@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strings"
+	"sync"
 
 	"nerova.example/ledger/protocol/codec"
 )
@@ -15,11 +17,36 @@ const addressPrefix = "nrv"
 // text form is "nrv", then the address and its CRC-32 in hexadecimal.
 type Address [HashSize]byte
 
-// Address returns the account that the key controls.
+// Address returns the account that the key controls. For a key from outside the
+// program, use DeriveAddress.
 func (p PublicKey) Address() Address {
 	input := [1 + PublicKeySize]byte{KeyTypeEd25519}
 	copy(input[1:], p[:])
 	return Address(ComputeHash(DomainAddress, input[:]))
+}
+
+// DeriveAddress returns the account of key, or an error if anyone or nobody can sign for key.
+func DeriveAddress(key PublicKey) (Address, error) {
+	if err := key.Validate(); err != nil {
+		return Address{}, err
+	}
+	return key.Address(), nil
+}
+
+var listUnprotectedAddresses = sync.OnceValue(func() (addresses []Address) {
+	for _, key := range listSmallOrderKeys() {
+		addresses = append(addresses, key.Address())
+	}
+	return addresses
+})
+
+// Validate rejects the address of a public key of small order, such as all zeros,
+// because anyone can spend from it. The rules accept such an address; clients do not pay it.
+func (a Address) Validate() error {
+	if slices.Contains(listUnprotectedAddresses(), a) {
+		return fmt.Errorf("anyone can spend from address %s, because its public key is all zeros or has small order", a)
+	}
+	return nil
 }
 
 // ParseAddress parses the text form, ignoring letter case and surrounding whitespace.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
@@ -65,7 +66,7 @@ func (p PublicKey) Verify(digest Hash, signature Signature) bool {
 	return ed25519.VerifyWithOptions(p[:], digest[:], signature[:], zip215)
 }
 
-// Validate rejects a key that cannot identify a validator: a non-canonical
+// Validate rejects a key that cannot identify a signer: a non-canonical
 // encoding, or a point outside the prime-order subgroup, for which anyone or
 // the holder of another key could sign.
 func (p PublicKey) Validate() error {
@@ -76,6 +77,25 @@ func (p PublicKey) Validate() error {
 		return fmt.Errorf("public key %s is not a canonical point of prime order", p)
 	}
 	return nil
+}
+
+// listSmallOrderKeys returns every encoding of a point of small order that Verify
+// accepts, some of them twice.
+func listSmallOrderKeys() (keys []PublicKey) {
+	for _, point := range curve.EIGHT_TORSION {
+		keys = append(keys, PublicKey(*new(curve.CompressedEdwardsY).SetEdwardsPoint(point)))
+	}
+	// The coordinates y = 0 and y = 1 are also accepted as y + 2^255 - 19.
+	for y := range byte(2) {
+		key := PublicKey(bytes.Repeat([]byte{0xff}, PublicKeySize))
+		key[0] = 0xed + y
+		keys = append(keys, key)
+	}
+	for _, key := range keys {
+		key[PublicKeySize-1] ^= 0x80 // The sign of x.
+		keys = append(keys, key)
+	}
+	return keys
 }
 
 // ReadPublicKey decodes a PublicKey.
