@@ -23,18 +23,21 @@ func (n *Node) FindTransaction(id protocol.TransactionID) nodeinfo.TransactionSt
 // lookUpOutcome decides an entry by its ID alone, if possible. head must have
 // been read before the call, so that the index includes every block up to it.
 func (n *Node) lookUpOutcome(entry *submission, head *chain.Head, unavailable *protocol.Refusal) {
+	// A transaction leaves the pool after it enters the log, so this order cannot miss it.
+	isHeld := unavailable != nil && n.pool.Contains(entry.id)
 	receipt, err := n.receipts.findReceipt(entry.id)
 	maxExpiryMs := max(head.Header.TimeMs, n.loop.WallTimeMs()) + protocol.MaxValidityMs + expiryToleranceMs
 	switch {
 	case err != nil:
-		entry.Refusal = convertToRefusal(err)
+		// A block may hold the transaction, although its receipt cannot be loaded now.
+		entry.Refusal, entry.WasAdmitted = convertToRefusal(err), true
 	case receipt != nil:
 		entry.Receipt = receipt
 	case unavailable == nil && entry.id.ExpiryMs() > maxExpiryMs:
 		entry.Refusal = protocol.NewRefusal(protocol.RefusalExpiryTooFar,
 			"expiry %d is more than %d ms ahead of the current time", entry.id.ExpiryMs(), protocol.MaxValidityMs)
 	default:
-		entry.Refusal = cmp.Or(n.checkExpired(entry.id, head), unavailable)
+		entry.Refusal, entry.WasAdmitted = cmp.Or(n.checkExpired(entry.id, head), unavailable), isHeld
 	}
 }
 

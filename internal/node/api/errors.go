@@ -35,6 +35,7 @@ func encodeRefusal(refusal *protocol.Refusal) *nerovav1.Refusal {
 		// Protobuf cannot encode invalid UTF-8, and a message may quote input.
 		Code: string(refusal.Code), Message: strings.ToValidUTF8(refusal.Message, "?"),
 		IsRetryable: refusal.Code.IsRetryable(), RetryAfterMs: uint32(refusal.RetryAfter.Milliseconds()),
+		IsOutcomeOpen: refusal.Code.LeavesOutcomeOpen(),
 	}
 }
 

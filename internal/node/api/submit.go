@@ -16,7 +16,7 @@ import (
 
 // Submit implements nerovav1connect.LedgerServiceHandler.
 func (s *service) Submit(ctx context.Context, request *nerovav1.SubmitRequest) (*nerovav1.SubmitResponse, error) {
-	outcomes, err := s.waitForOutcomes(ctx, [][]byte{request.GetTransaction()}, nil, request.GetTimeoutMs())
+	outcomes, err := s.waitForOutcomes(ctx, [][]byte{request.GetTransaction()}, nil, request.GetTimeoutMs(), 0)
 	if err != nil {
 		return nil, err
 	}
@@ -27,6 +27,7 @@ func (s *service) Submit(ctx context.Context, request *nerovav1.SubmitRequest) (
 			return &nerovav1.SubmitResponse{
 				Receipt: codec.Encode(receipt), TransactionId: receipt.Result.ID.String(),
 				ResultCode: receipt.Result.Code.String(), Height: receipt.Block.Header.Height, Index: receipt.Index,
+				IdempotencyKey: formatIdempotencyKey(request.GetTransaction()),
 			}, nil
 		case outcome.IsDisputed:
 			state = "disputed"
@@ -40,7 +41,7 @@ func (s *service) Submit(ctx context.Context, request *nerovav1.SubmitRequest) (
 
 // SubmitBatch implements nerovav1connect.LedgerServiceHandler.
 func (s *service) SubmitBatch(ctx context.Context, request *nerovav1.SubmitBatchRequest) (*nerovav1.SubmitBatchResponse, error) {
-	outcomes, err := s.waitForOutcomes(ctx, request.GetTransactions(), nil, request.GetTimeoutMs())
+	outcomes, err := s.waitForOutcomes(ctx, request.GetTransactions(), nil, request.GetTimeoutMs(), request.GetMaxBlockTimeMs())
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +51,7 @@ func (s *service) SubmitBatch(ctx context.Context, request *nerovav1.SubmitBatch
 
 // WaitForReceipts implements nerovav1connect.LedgerServiceHandler.
 func (s *service) WaitForReceipts(ctx context.Context, request *nerovav1.WaitForReceiptsRequest) (*nerovav1.WaitForReceiptsResponse, error) {
-	outcomes, err := s.waitForOutcomes(ctx, nil, request.GetTransactionIds(), request.GetTimeoutMs())
+	outcomes, err := s.waitForOutcomes(ctx, nil, request.GetTransactionIds(), request.GetTimeoutMs(), 0)
 	if err != nil {
 		return nil, err
 	}
@@ -60,11 +61,12 @@ func (s *service) WaitForReceipts(ctx context.Context, request *nerovav1.WaitFor
 
 // waitForOutcomes returns the outcomes that arrive before the timeout or the end
 // of ctx. The latter is no refusal, because the entries are already admitted.
-func (s *service) waitForOutcomes(ctx context.Context, transactions [][]byte, hexIDs []string, timeoutMs uint32) ([]entryOutcome, error) {
+func (s *service) waitForOutcomes(ctx context.Context, transactions [][]byte, hexIDs []string, timeoutMs uint32, maxBlockTimeMs uint64) ([]entryOutcome, error) {
 	entries := s.newTracker(ctx)
 	defer entries.close()
 	reserved, err := entries.reserveEntries(ctx, transactions, hexIDs)
 	if err == nil {
+		reserved.maxBlockTimeMs = maxBlockTimeMs
 		err = entries.admitEntries(ctx, reserved)
 	}
 	if err != nil {

@@ -81,12 +81,15 @@ type SubmitResponse struct {
 	Receipt       []byte `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	TransactionId string `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// "succeeded", or a failure such as "insufficient_funds". Both are final.
+	// "key_consumed" means that another transaction with the same idempotency key succeeded.
 	ResultCode string `protobuf:"bytes,3,opt,name=result_code,json=resultCode,proto3" json:"result_code,omitempty"`
 	Height     uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	// The index of the transaction in its block.
-	Index         uint32 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Index uint32 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	// The transaction's idempotency key, as in GetKeyStatusesRequest, or empty.
+	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubmitResponse) Reset() {
@@ -154,14 +157,23 @@ func (x *SubmitResponse) GetIndex() uint32 {
 	return 0
 }
 
+func (x *SubmitResponse) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
 type SubmitBatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Signed Transactions.
 	Transactions [][]byte `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// As in SubmitRequest.
-	TimeoutMs     uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// As in SettleRequest. Releases before 4 lack this field.
+	MaxBlockTimeMs uint64 `protobuf:"varint,3,opt,name=max_block_time_ms,json=maxBlockTimeMs,proto3" json:"max_block_time_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubmitBatchRequest) Reset() {
@@ -204,6 +216,13 @@ func (x *SubmitBatchRequest) GetTransactions() [][]byte {
 func (x *SubmitBatchRequest) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *SubmitBatchRequest) GetMaxBlockTimeMs() uint64 {
+	if x != nil {
+		return x.MaxBlockTimeMs
 	}
 	return 0
 }
@@ -798,12 +817,15 @@ type Refusal struct {
 	RetryAfterMs uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// For an entry: the node had committed at least this height when it refused.
 	NodeHeight uint64 `protobuf:"varint,6,opt,name=node_height,json=nodeHeight,proto3" json:"node_height,omitempty"`
-	// The node admitted the entry and then stopped waiting for it. Unless the code
-	// is "expired", a copy that it forwarded may still commit.
+	// The node admitted the transaction, in this call or an earlier one. Unless the
+	// code is "expired", it may have committed or may still commit.
 	WasAdmitted bool `protobuf:"varint,7,opt,name=was_admitted,json=wasAdmitted,proto3" json:"was_admitted,omitempty"`
 	// The number of entries after entry_index that have the same refusal. It is 0
 	// except on a Settle stream, and less than 10,000.
-	RepeatCount   uint32 `protobuf:"varint,8,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
+	RepeatCount uint32 `protobuf:"varint,8,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
+	// For a transaction: the refusal describes only this node, so an earlier submission
+	// may have executed or may still execute. Submit the same bytes again.
+	IsOutcomeOpen bool `protobuf:"varint,9,opt,name=is_outcome_open,json=isOutcomeOpen,proto3" json:"is_outcome_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +916,13 @@ func (x *Refusal) GetRepeatCount() uint32 {
 	return 0
 }
 
+func (x *Refusal) GetIsOutcomeOpen() bool {
+	if x != nil {
+		return x.IsOutcomeOpen
+	}
+	return false
+}
+
 var File_nerova_v1_submission_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_submission_proto_rawDesc = "" +
@@ -902,18 +931,20 @@ const file_nerova_v1_submission_proto_rawDesc = "" +
 	"\rSubmitRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\fR\vtransaction\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"\xa0\x01\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"\xc9\x01\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x1f\n" +
 	"\vresult_code\x18\x03 \x01(\tR\n" +
 	"resultCode\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\rR\x05index\"W\n" +
+	"\x05index\x18\x05 \x01(\rR\x05index\x12'\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\"\x82\x01\n" +
 	"\x12SubmitBatchRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"z\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12)\n" +
+	"\x11max_block_time_ms\x18\x03 \x01(\x04R\x0emaxBlockTimeMs\"z\n" +
 	"\x13SubmitBatchResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x01(\v2\x13.nerova.v1.OutcomesR\boutcomes\x122\n" +
 	"\x15pending_entry_indexes\x18\x02 \x03(\x04R\x13pendingEntryIndexes\"`\n" +
@@ -953,7 +984,7 @@ const file_nerova_v1_submission_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\fR\x04path\x12%\n" +
 	"\x0etransaction_id\x18\x05 \x01(\tR\rtransactionId\x12\x1f\n" +
 	"\vresult_code\x18\x06 \x01(\tR\n" +
-	"resultCode\"\x88\x02\n" +
+	"resultCode\"\xb0\x02\n" +
 	"\aRefusal\x12\x1f\n" +
 	"\ventry_index\x18\x01 \x01(\x04R\n" +
 	"entryIndex\x12\x12\n" +
@@ -964,7 +995,8 @@ const file_nerova_v1_submission_proto_rawDesc = "" +
 	"\vnode_height\x18\x06 \x01(\x04R\n" +
 	"nodeHeight\x12!\n" +
 	"\fwas_admitted\x18\a \x01(\bR\vwasAdmitted\x12!\n" +
-	"\frepeat_count\x18\b \x01(\rR\vrepeatCountB0Z.nerova.example/ledger/proto/nerova/v1;nerovav1b\x06proto3"
+	"\frepeat_count\x18\b \x01(\rR\vrepeatCount\x12&\n" +
+	"\x0fis_outcome_open\x18\t \x01(\bR\risOutcomeOpenB0Z.nerova.example/ledger/proto/nerova/v1;nerovav1b\x06proto3"
 
 var (
 	file_nerova_v1_submission_proto_rawDescOnce sync.Once
