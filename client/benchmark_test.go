@@ -52,8 +52,8 @@ func BenchmarkSettle(b *testing.B) {
 			}
 			ledger, transactions := c.newClient(Config{MaxOverloadRetries: -1}), c.SignTransfers(b.N*load.rate)
 			var writeCount, readCount atomic.Int64
-			dial := ledger.transport.DialContext
-			ledger.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			dial := ledger.transports.cleartext.DialContext
+			ledger.transports.cleartext.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 				connection, err := dial(ctx, network, address)
 				return countingConnection{connection, &writeCount, &readCount}, err
 			}

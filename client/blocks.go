@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"time"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
@@ -16,6 +17,9 @@ import (
 // maxBlockTimeout bounds the wait for a block from one node. The wait doubles
 // after each timeout, because the block may be large or the network idle.
 const maxBlockTimeout = 30 * time.Second
+
+// maxBoundedBlockCount is the size of a bounded request; see blockStream.isBounded.
+const maxBoundedBlockCount = 16
 
 var errNoBlock = errors.New("no block within the timeout")
 
@@ -68,6 +72,9 @@ type blockStream struct {
 	timeout   time.Duration
 	previous  *protocol.CertifiedHeader
 	isStopped bool
+	// isBounded follows a timeout. Each request then ends after a few committed blocks
+	// or the next new one, because a proxy may withhold a response until it is complete.
+	isBounded bool
 }
 
 func (s *blockStream) isComplete() bool {
@@ -85,6 +92,8 @@ func (s *blockStream) followEndpoint(ctx context.Context, e *endpoint) error {
 	err := s.receiveBlocks(callContext, e, timer)
 	if err != nil && errors.Is(context.Cause(callContext), errNoBlock) {
 		err, s.timeout = errNoBlock, min(2*s.timeout, maxBlockTimeout)
+		s.isBounded = true
+		s.client.dispatcher.startHeaderFetch()
 	}
 	if s.remaining.From == firstHeight {
 		return err
@@ -96,14 +105,18 @@ func (s *blockStream) followEndpoint(ctx context.Context, e *endpoint) error {
 }
 
 func (s *blockStream) receiveBlocks(ctx context.Context, e *endpoint, timer *time.Timer) error {
+	toHeight := s.remaining.To
+	if from := s.remaining.From; s.isBounded {
+		toHeight = min(max(from, s.client.GetVerifiedHeight()), from+maxBoundedBlockCount-1, cmp.Or(toHeight, math.MaxUint64))
+	}
 	call, err := e.service.StreamBlocks(ctx, &nerovav1.StreamBlocksRequest{
-		FromHeight: s.remaining.From, ToHeight: s.remaining.To, HeadersOnly: s.remaining.HeadersOnly,
+		FromHeight: s.remaining.From, ToHeight: toHeight, HeadersOnly: s.remaining.HeadersOnly,
 	})
 	if err != nil {
 		return err
 	}
 	defer call.Close()
-	for !s.isComplete() {
+	for !s.isStopped && (toHeight == 0 || s.remaining.From <= toHeight) {
 		if !call.Receive() {
 			return cmp.Or(call.Err(), fmt.Errorf("block stream ended before height %d", s.remaining.From))
 		}

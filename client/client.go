@@ -9,20 +9,20 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
 )
 
 const (
 	// maxResponseSize holds the largest block with its results.
 	maxResponseSize = 48 << 20
-	// transactionValidity is about half of protocol.MaxValidityMs, which
-	// tolerates a local clock error of minutes in either direction.
+	// transactionValidity is about half of protocol.MaxValidityMs, which tolerates
+	// an error of minutes in either direction when no node supplies the block time.
 	transactionValidity = 2 * time.Minute
 )
 
@@ -32,7 +32,8 @@ type Client struct {
 	config     Config
 	ctx        context.Context // ends at Close
 	cancel     context.CancelCauseFunc
-	transport  *http.Transport
+	transports transports
+	clock      blockClock
 	endpoints  []*endpoint
 	verifier   *verifier
 	dispatcher *dispatcher
@@ -44,28 +45,26 @@ func New(config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	c := &Client{config: config, transport: newTransport(config.TLS)}
+	c := &Client{config: config, transports: newTransports(config.TLS)}
 	for _, address := range config.Endpoints {
 		baseURL, err := config.resolveURL(address)
 		if err != nil {
 			return nil, err
 		}
-		sender := &httpClient{transport: c.transport, token: cmp.Or(config.EndpointTokens[address], config.Token)}
+		sender := &httpClient{transports: c.transports, token: cmp.Or(config.EndpointTokens[address], config.Token)}
 		service := nerovav1connect.NewLedgerServiceClient(sender, baseURL, connect.WithReadMaxBytes(maxResponseSize))
 		c.endpoints = append(c.endpoints, &endpoint{address: address, service: service, roundTrip: &sender.roundTrip})
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.verifier = newVerifier(c.ctx, &c.config, c.endpoints)
-	c.dispatcher = newDispatcher(c.ctx, &c.config, c.endpoints, c.verifier)
-	c.dispatcher.fetchState = func(key protocol.Hash) ([]byte, error) {
-		value, _, err := c.GetState(c.ctx, key)
-		return value, err
-	}
+	c.dispatcher = newDispatcher(c.ctx, &c.config, c.endpoints, c.verifier, &c.clock)
+	// Any proof has the latest header. The dispatcher repeats a failed call.
+	c.dispatcher.fetchHeader = func() { _, _, _ = c.GetState(c.ctx, protocol.Hash{}) }
 	return c, nil
 }
 
-// Connect opens a stream to every endpoint and fetches the validator set, so
-// that the first submissions do not wait for either. It is optional, and fails
+// Connect opens a stream to every endpoint and fetches the validator set and the
+// block time, so that the first submissions do not wait. It is optional, and fails
 // only if no endpoint supplies the validator set.
 func (c *Client) Connect(ctx context.Context) error {
 	handshakes := c.dispatcher.openAllStreams()
@@ -78,6 +77,7 @@ func (c *Client) Connect(ctx context.Context) error {
 		case <-waitContext.Done():
 		}
 	}
+	c.EstimateBlockTime(waitContext)
 	return err
 }
 
@@ -85,7 +85,7 @@ func (c *Client) Connect(ctx context.Context) error {
 func (c *Client) Close() {
 	c.dispatcher.shutDown(ErrClosed)
 	c.cancel(ErrClosed)
-	c.transport.CloseIdleConnections()
+	c.transports.closeIdleConnections()
 }
 
 // GetGenesisHash returns Config.Genesis.
@@ -98,23 +98,32 @@ func (c *Client) GetVerifiedHeight() uint64 {
 	return height
 }
 
-// Sign returns a new transaction with a random nonce that expires in two
-// minutes. Each call creates a distinct payment: store the transaction before
-// submitting it, and repeat a submission with the same bytes.
+// Sign returns a new transaction with a random nonce that expires two minutes after
+// EstimateBlockTime. Unless operation has an idempotency key, each call creates a
+// distinct payment: store the transaction before submitting it, and repeat a
+// submission with the same bytes.
 func (c *Client) Sign(operation protocol.Operation, keys ...*protocol.PrivateKey) (*protocol.Transaction, error) {
 	signers := make([]protocol.PublicKey, len(keys))
 	for index, key := range keys {
 		signers[index] = key.PublicKey()
 	}
-	expiryMs := uint64(time.Now().Add(transactionValidity).UnixMilli())
-	return protocol.NewBody(c.config.Genesis, expiryMs, rand.Uint64(), operation, signers...).Sign(keys...)
+	expiryMs := uint64(c.EstimateBlockTime(c.ctx).Add(transactionValidity).UnixMilli())
+	transaction, err := protocol.NewBody(c.config.Genesis, expiryMs, rand.Uint64(), operation, signers...).Sign(keys...)
+	if err != nil {
+		return nil, err
+	}
+	decoded, _ := payment.Decode(transaction.Body()) // Nodes refuse a payload that does not decode.
+	if err := decoded.ValidateRecipients(); err != nil {
+		return nil, err
+	}
+	return transaction, nil
 }
 
 // Submit returns the verified, final receipt of transaction, whose result may
 // be a failure such as insufficient funds.
 //
-// A *protocol.Refusal means that no node holds a copy sent by this call. After
-// any other error the transaction may still commit: submit the same bytes again.
+// A *protocol.Refusal means that the transaction has not executed and that no node
+// holds it. Every other error wraps ErrOutcomeUnknown: submit the same bytes again.
 func (c *Client) Submit(ctx context.Context, transaction *protocol.Transaction, options ...Option) (*protocol.Receipt, error) {
 	return c.runSubmission(ctx, &submission{id: transaction.ID(), transaction: transaction}, options)
 }
@@ -127,7 +136,7 @@ func (c *Client) SubmitAsync(ctx context.Context, transaction *protocol.Transact
 }
 
 // WaitForReceipt returns the receipt of a transaction that was submitted to any
-// node, or the refusal "expired" once it can no longer commit.
+// node, or the refusal "expired" once it can no longer commit. Its errors are those of Submit.
 func (c *Client) WaitForReceipt(ctx context.Context, id protocol.TransactionID, options ...Option) (*protocol.Receipt, error) {
 	return c.runSubmission(ctx, &submission{id: id}, options)
 }

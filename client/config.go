@@ -134,10 +134,11 @@ func LoadTLSConfig(caFile string) (*tls.Config, error) {
 type Option func(*requestOptions)
 
 type requestOptions struct {
-	endpointIndex int
-	isPinned      bool
-	handleDispute func()
-	handleRefusal func(*protocol.Refusal)
+	endpointIndex     int
+	isPinned          bool
+	isFirstSubmission bool
+	handleDispute     func()
+	handleRefusal     func(*protocol.Refusal)
 }
 
 // WithEndpoint tries Config.Endpoints[index] first, unless it is known to be unhealthy.
@@ -148,6 +149,13 @@ func WithEndpoint(index int) Option {
 // WithOnlyEndpoint uses Config.Endpoints[index] without failover.
 func WithOnlyEndpoint(index int) Option {
 	return func(options *requestOptions) { options.endpointIndex, options.isPinned = index, true }
+}
+
+// WithFirstSubmission states that nobody has submitted the transaction before. If no
+// node admits it, the error is then a refusal such as "unavailable" or "overloaded"
+// instead of ErrOutcomeUnknown. Never use it for stored bytes.
+func WithFirstSubmission() Option {
+	return func(options *requestOptions) { options.isFirstSubmission = true }
 }
 
 // WithDisputeHandler calls handle if a node reports that validators disagree on

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -23,8 +24,10 @@ type submission struct {
 	group      *contextGroup
 	groupIndex int
 	startedAt  time.Time
-	// minHeight is the client's verified height at the start.
+	// minHeight is the client's verified height at the start. A node below it cannot refuse.
 	minHeight uint64
+	// minTimeMs is the block time of minHeight, once a withheld refusal has raised that.
+	minTimeMs uint64
 
 	// attempts are the copies that await an answer. If there is none, the
 	// submission waits for retryAt and for a usable endpoint.
@@ -38,13 +41,11 @@ type submission struct {
 	hasUnansweredCopy bool
 	// admissibleUntilMs is the last block time at which such a copy can be admitted.
 	admissibleUntilMs uint64
-	// refusedTransaction holds transaction while only an unanswered copy is awaited.
-	refusedTransaction *protocol.Transaction
-	// missingKeys are the state keys whose absence would prove its refusal.
-	missingKeys    []protocol.Hash
-	isCheckingKeys bool
+	withheld          *withheldRefusal
 	// excluded lists the nodes that would repeat their refusal.
 	excluded []*endpoint
+	// consulted lists the nodes that answered "unavailable", and so have no receipt.
+	consulted []*endpoint
 	// refusal is the latest one. If isRefusalFinal, a retry cannot change it.
 	refusal        *protocol.Refusal
 	isRefusalFinal bool
@@ -91,8 +92,9 @@ type dispatcher struct {
 	verifier  *verifier
 	// busyStreamCount is the number of streams that have attempts.
 	busyStreamCount atomic.Int64
-	// fetchState returns a proven value at the verified height or later.
-	fetchState       func(key protocol.Hash) ([]byte, error)
+	clock           *blockClock
+	// fetchHeader advances the verified height to that of a current node, if one answers.
+	fetchHeader      func()
 	isFetchingHeader atomic.Bool
 
 	mutex sync.Mutex
@@ -110,16 +112,15 @@ type dispatcher struct {
 	cursor int
 	// exhaustedAt is when a search last found no healthy endpoint. It saves
 	// repeating the search for every waiting submission of one tick.
-	exhaustedAt   time.Time
-	isTickArmed   bool
-	keyCheckCount int
+	exhaustedAt time.Time
+	isTickArmed bool
 	// shutdownError is set once the dispatcher accepts no more submissions.
 	shutdownError error
 }
 
-func newDispatcher(ctx context.Context, config *Config, endpoints []*endpoint, v *verifier) *dispatcher {
+func newDispatcher(ctx context.Context, config *Config, endpoints []*endpoint, v *verifier, clock *blockClock) *dispatcher {
 	return &dispatcher{
-		ctx: ctx, config: config, endpoints: endpoints, verifier: v,
+		ctx: ctx, config: config, endpoints: endpoints, verifier: v, clock: clock,
 		groups: make(map[<-chan struct{}]*contextGroup), delayed: make(map[*submission]struct{}), cursor: rand.N(len(endpoints)),
 	}
 }
@@ -139,7 +140,7 @@ func (d *dispatcher) unlock() {
 func (d *dispatcher) startSubmission(ctx context.Context, s *submission, options []Option) {
 	var err error
 	if s.options, err = d.config.resolveOptions(options); err != nil {
-		s.done(nil, err)
+		s.done(nil, s.classifyError(err))
 		return
 	}
 	s.minHeight, _ = d.verifier.history.getProgress()
@@ -172,11 +173,26 @@ func (d *dispatcher) finishSubmission(s *submission, receipt *protocol.Receipt, 
 	for len(s.attempts) > 0 {
 		s.attempts[0].remove()
 	}
-	d.completions = append(d.completions, completion{s.done, receipt, err})
+	d.completions = append(d.completions, completion{s.done, receipt, s.classifyError(err)})
 }
 
-// finishWithUnknownOutcome does not wrap a refusal, which callers would
-// interpret as proof that no copy is pending.
+// classifyError makes err either a refusal that shows that the transaction has not
+// executed, or an ErrOutcomeUnknown that wraps no refusal.
+func (s *submission) classifyError(err error) error {
+	if err == nil || errors.Is(err, ErrOutcomeUnknown) {
+		return err
+	}
+	switch refusal, isRefusal := errors.AsType[*protocol.Refusal](err); {
+	case !isRefusal:
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	case refusal.Code.LeavesOutcomeOpen() && !s.options.isFirstSubmission:
+		return fmt.Errorf("%w: %s", ErrOutcomeUnknown, err.Error())
+	default:
+		return err
+	}
+}
+
+// finishWithUnknownOutcome ends a submission of which a copy may be pending.
 func (d *dispatcher) finishWithUnknownOutcome(s *submission) {
 	reason := "no node answered"
 	if s.refusal != nil {
@@ -188,6 +204,9 @@ func (d *dispatcher) finishWithUnknownOutcome(s *submission) {
 // addAttempt queues a copy of s on a usable endpoint, if there is one.
 func (d *dispatcher) addAttempt(s *submission, now time.Time) bool {
 	e := d.selectEndpoint(s, now)
+	if e == nil {
+		e = d.selectReceiptSource(s, now)
+	}
 	if e == nil {
 		return false
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
@@ -21,6 +22,8 @@ type endpoint struct {
 	address   string
 	service   nerovav1connect.LedgerServiceClient
 	roundTrip *roundTripMeter
+	// interruptsStreams makes the next settleCall a pollingCall.
+	interruptsStreams atomic.Bool
 
 	// The dispatcher's mutex guards the remaining fields.
 	stream *settleStream
@@ -90,6 +93,21 @@ func (d *dispatcher) selectEndpoint(s *submission, now time.Time) *endpoint {
 	}
 	if !slices.ContainsFunc(d.endpoints, func(e *endpoint) bool { return d.checkEndpoint(e, now) }) {
 		d.exhaustedAt = now
+	}
+	return nil
+}
+
+// selectReceiptSource returns a node that answers but is unavailable, or nil. It admits
+// nothing, but it returns the receipts that it has stored, also without a quorum.
+func (d *dispatcher) selectReceiptSource(s *submission, now time.Time) *endpoint {
+	if s.options.isFirstSubmission || slices.ContainsFunc(s.attempts, func(a *attempt) bool { return !a.stream.isStalled }) {
+		return nil
+	}
+	for _, e := range d.listCandidates(s.options) {
+		if e.stream != nil && e.stream.unavailability != nil && now.Sub(e.stream.receivedAt) < d.config.HedgeDelay &&
+			!slices.Contains(s.consulted, e) && !slices.Contains(s.excluded, e) && !s.hasAttemptAt(e) {
+			return e
+		}
 	}
 	return nil
 }

@@ -39,15 +39,23 @@ func decodeRefusal(message *nerovav1.Refusal) *protocol.Refusal {
 	}
 }
 
-// wrapError names the endpoint, and converts an error detail to a *protocol.Refusal.
-func (e *endpoint) wrapError(err error) error {
+// findRefusal returns the refusal among the details of a call's error, or nil.
+func findRefusal(err error) *protocol.Refusal {
 	if callError, found := errors.AsType[*connect.Error](err); found {
 		for _, detail := range callError.Details() {
 			value, _ := detail.Value() // An undecodable detail is nil.
 			if message, isRefusal := value.(*nerovav1.Refusal); isRefusal {
-				err = decodeRefusal(message)
+				return decodeRefusal(message)
 			}
 		}
+	}
+	return nil
+}
+
+// wrapError names the endpoint, and converts an error detail to a *protocol.Refusal.
+func (e *endpoint) wrapError(err error) error {
+	if refusal := findRefusal(err); refusal != nil {
+		err = refusal
 	}
 	return fmt.Errorf("node %s: %w", e.address, err)
 }
@@ -58,7 +66,8 @@ func isPermanent(err error) bool {
 		return refusal.Code != protocol.RefusalUnavailable && refusal.Code != protocol.RefusalOverloaded
 	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return isUntrusted || connect.CodeOf(err) == connect.CodeUnauthenticated || isUnimplemented(err) ||
+	code := connect.CodeOf(err)
+	return isUntrusted || code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied || isUnimplemented(err) ||
 		errors.Is(err, ErrAbandonedBlock) || errors.Is(err, ErrAncestryUnknown) ||
 		errors.Is(err, ErrWrongNetwork) || errors.Is(err, ErrConflictingCertificates)
 }

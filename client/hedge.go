@@ -113,8 +113,9 @@ func (d *dispatcher) checkDeadlines(now time.Time) {
 		return
 	}
 	d.deadlinesCheckedAt = now
+	blockTime, _ := d.clock.estimateTime(now)
 	for s := range d.iterateSubmissions {
-		if now.After(s.computeDeadline()) {
+		if now.After(s.computeDeadline(blockTime.Sub(now))) {
 			d.finishWithUnknownOutcome(s)
 		}
 	}
@@ -160,8 +161,9 @@ func (d *dispatcher) hedgeIfSlow(s *submission, now time.Time, budget *int) {
 }
 
 // computeDeadline returns the time after which the next check ends s even without an answer.
-func (s *submission) computeDeadline() time.Time {
-	startMs := uint64(s.startedAt.UnixMilli())
+// clockOffset is block time minus local time.
+func (s *submission) computeDeadline(clockOffset time.Duration) time.Time {
+	startMs := uint64(s.startedAt.Add(clockOffset).UnixMilli())
 	validityMs := min(max(s.id.ExpiryMs(), startMs)-startMs, protocol.MaxValidityMs)
 	return s.startedAt.Add(time.Duration(validityMs)*time.Millisecond + outcomeGracePeriod - deadlineCheckInterval)
 }

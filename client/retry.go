@@ -2,6 +2,8 @@ package client
 
 import (
 	"cmp"
+	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -14,7 +16,7 @@ const backlogPerOverloadRetry = 4096
 // advanceSubmission decides what follows for a submission that has no attempt:
 // another copy, a delay, or its refusal as the result.
 func (d *dispatcher) advanceSubmission(s *submission, now time.Time) {
-	if len(s.attempts) == 0 {
+	if s.group != nil && len(s.attempts) == 0 {
 		d.retryOrFinish(s, now)
 	}
 	if s.group == nil {
@@ -68,6 +70,10 @@ func (d *dispatcher) selectFinalError(s *submission) error {
 	case s.refusal != nil:
 		return s.refusal
 	case preferred.failure != nil:
+		if refusal, isRefusal := errors.AsType[*protocol.Refusal](preferred.failure); isRefusal && !refusal.Code.LeavesOutcomeOpen() {
+			// The node refused the call, which says nothing about this transaction.
+			return protocol.NewRefusal(protocol.RefusalUnavailable, "%v", preferred.failure)
+		}
 		return newUnavailableError(preferred.failure)
 	default:
 		return cmp.Or(preferred.overload, protocol.NewRefusal(protocol.RefusalUnavailable, "no node admits transactions"))
@@ -78,6 +84,9 @@ func (d *dispatcher) selectFinalError(s *submission) error {
 func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time) {
 	s, e, refusal := a.submission, a.stream.endpoint, answer.refusal
 	if answer.wasAdmitted {
+		if a.hasTransaction {
+			a.maxBlockTimeMs = math.MaxUint64 // No later refusal applies to an admitted copy.
+		}
 		a.recordUnansweredCopy()
 	}
 	a.remove()
@@ -99,26 +108,25 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 		a.stream.overloadedAt = now
 		d.handleOverload(s, e, refusal, now)
 	case refusal.Code == protocol.RefusalUnavailable:
-		e.markUnhealthy(e.wrapError(refusal), now.Add(d.config.computeBackoff()))
+		d.handleUnavailability(s, e, refusal, now)
 	case answer.nodeHeight < s.minHeight:
 		// The node may lack the block that funded the sender or activated the feature.
 		refusal = newBehindRefusal(answer.nodeHeight, s.minHeight)
-		e.markUnhealthy(e.wrapError(refusal), now.Add(d.config.computeBackoff()))
+		d.handleUnavailability(s, e, refusal, now)
 	default:
-		s.isRefusalFinal, s.refusal = true, refusal
-		s.retryAt = now.Add(d.config.computeBackoff())
-		if s.hasUnansweredCopy || s.expiryClaimCount > 0 {
-			// Wait by ID for the receipt of that copy, or for its expiry.
-			s.transaction, s.refusedTransaction = nil, cmp.Or(s.transaction, s.refusedTransaction)
-			if s.refusedTransaction != nil {
-				s.missingKeys = listMissingKeys(s.refusedTransaction, refusal.Code)
-			}
-		}
+		d.handleFinalRefusal(s, refusal, now)
 	}
 	if !s.isRefusalFinal || refusal.Code == protocol.RefusalExpired {
 		s.refusal = refusal
 	}
 	d.advanceSubmission(s, now)
+}
+
+func (d *dispatcher) handleUnavailability(s *submission, e *endpoint, refusal *protocol.Refusal, now time.Time) {
+	if !slices.Contains(s.consulted, e) {
+		s.consulted = append(s.consulted, e)
+	}
+	e.markUnhealthy(e.wrapError(refusal), now.Add(d.config.computeBackoff()))
 }
 
 func newBehindRefusal(nodeHeight, verifiedHeight uint64) *protocol.Refusal {
@@ -157,7 +165,7 @@ func (d *dispatcher) handleExpiry(s *submission, e *endpoint, now time.Time) {
 func (d *dispatcher) confirmExpiry(s *submission, now time.Time) {
 	switch {
 	case s.expiryClaimCount >= min(2, len(d.listCandidates(s.options))):
-		d.finishSubmission(s, nil, s.refusal)
+		d.finishSubmission(s, nil, s.explainExpiry())
 	case now.Sub(s.expiredAt) >= d.config.RetryTimeout || !d.canRecover(s):
 		d.finishSubmission(s, nil, ErrExpiryUnconfirmed)
 	case !now.Before(s.retryAt):

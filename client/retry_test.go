@@ -54,7 +54,7 @@ func TestOverloadRetriesAreBounded(t *testing.T) {
 	for maxRetries, expectedCopies := range map[int]int{-1: 1, 0: 1 + DefaultMaxOverloadRetries, 1: 2} {
 		c := newCluster(t, 1)
 		c.nodes[0].SetBehavior(newRefusingBehavior(protocol.RefusalOverloaded))
-		_, err := c.newClient(Config{MaxOverloadRetries: maxRetries}).Submit(t.Context(), c.SignTransfers(1)[0])
+		_, err := c.newClient(Config{MaxOverloadRetries: maxRetries}).Submit(t.Context(), c.SignTransfers(1)[0], WithFirstSubmission())
 		requireRefusal(t, protocol.RefusalOverloaded, err)
 		require.Len(t, c.nodes[0].ListReceived(), expectedCopies)
 	}
@@ -67,7 +67,7 @@ func TestUnreachableNodesAreUnavailableAfterRetryTimeout(t *testing.T) {
 		server.IsPaused.Store(true)
 	}
 	ledger := c.newClient(Config{HedgeDelay: 50 * time.Millisecond, RetryTimeout: 200 * time.Millisecond})
-	_, err := ledger.Submit(t.Context(), c.SignTransfers(1)[0])
+	_, err := ledger.Submit(t.Context(), c.SignTransfers(1)[0], WithFirstSubmission())
 	requireRefusal(t, protocol.RefusalUnavailable, err)
 	_, err = ledger.GetAssets(t.Context())
 	requireRefusal(t, protocol.RefusalUnavailable, err)
@@ -77,7 +77,7 @@ func TestPinnedSubmissionDoesNotFailOver(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
 	c.nodes[1].SetBehavior(newRefusingBehavior(protocol.RefusalUnavailable))
-	_, err := c.newClient(Config{RetryTimeout: 200 * time.Millisecond}).Submit(t.Context(), c.SignTransfers(1)[0], WithOnlyEndpoint(1))
+	_, err := c.newClient(Config{RetryTimeout: 200 * time.Millisecond}).Submit(t.Context(), c.SignTransfers(1)[0], WithOnlyEndpoint(1), WithFirstSubmission())
 	requireRefusal(t, protocol.RefusalUnavailable, err)
 	require.Empty(t, c.nodes[0].ListReceived())
 }
@@ -196,7 +196,9 @@ func TestInactiveFeatureIsReportedOnceLaterBlocksLackIt(t *testing.T) {
 		c.servers[0].Stop()
 		c.waitForPending(1, 1)
 		require.Empty(t, results)
-		c.nodes[1].SetBehavior(apitest.Behavior{})
+		if nextVersion == 2 {
+			c.nodes[1].SetBehavior(apitest.Behavior{})
+		}
 		c.StartCommitting(testBlockInterval, apitest.BlockOptions{NextVersion: nextVersion})
 		if nextVersion == 1 {
 			requireRefusal(t, protocol.RefusalFeatureNotActive, (<-results).err)
@@ -213,7 +215,7 @@ func TestOverloadBacklogIsBounded(t *testing.T) {
 	c := newCluster(t, 1)
 	c.nodes[0].SetBehavior(apitest.Behavior{Refusal: &protocol.Refusal{Code: protocol.RefusalOverloaded, RetryAfter: time.Hour}})
 	ledger := c.newClient(Config{MaxOverloadRetries: 1, HedgeDelay: time.Hour, RetryTimeout: time.Hour})
-	results := submitAll(t.Context(), ledger, slices.Repeat(c.SignTransfers(1), backlogPerOverloadRetry+excessCount))
+	results := submitAll(t.Context(), ledger, slices.Repeat(c.SignTransfers(1), backlogPerOverloadRetry+excessCount), WithFirstSubmission())
 	for range excessCount {
 		requireRefusal(t, protocol.RefusalOverloaded, (<-results).err)
 	}

@@ -3,10 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
@@ -24,12 +24,10 @@ const (
 	maxRequestsPerSecond = 2500
 	// admissionWindowMs is how long after it is sent a request can be admitted, in block time.
 	admissionWindowMs = 6_000
-	// A full request is well below the limits of the server.
+	// A full request stays below 1 MiB, the default limit of nginx.
 	maxBatchEntries = 2048
-	maxBatchSize    = 1 << 20
+	maxBatchSize    = 640 << 10
 )
-
-type settleCall = connect.BidiStreamForClientSimple[nerovav1.SettleRequest, nerovav1.SettleResponse]
 
 // settleStream is the Settle stream to one node. One goroutine sends its
 // requests and another verifies its responses.
@@ -80,25 +78,24 @@ func (d *dispatcher) openStream(e *endpoint) {
 func (s *settleStream) run(ctx context.Context) {
 	endHandshake := sync.OnceFunc(func() { close(s.handshakeDone) })
 	defer endHandshake()
-	ctx, cancel := context.WithCancel(ctx)
+	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	call, err := s.endpoint.service.Settle(ctx)
-	if err != nil {
-		s.handleFailure(err)
-		return
-	}
+	call, err := s.openCall(callContext)
 	// Nothing is sent before the first response, so a failure to connect leaves
 	// no doubt about whether the node has a transaction.
-	if err = s.receiveResponse(ctx, call); err == nil {
+	if err == nil {
+		err = s.receiveResponse(callContext, call)
+	}
+	if err == nil {
 		endHandshake()
-		go s.sendRequests(ctx, call)
+		go s.sendRequests(callContext, call)
 	}
 	for err == nil {
-		err = s.receiveResponse(ctx, call)
+		err = s.receiveResponse(callContext, call)
 	}
 	cancel()
 	s.handleFailure(err)
-	_, _ = call.CloseRequest(), call.CloseResponse() // The stream has already failed.
+	s.detectInterruption(ctx, call)
 }
 
 // handleFailure ends the stream and moves its attempts to other nodes.
@@ -164,10 +161,11 @@ func (s *settleStream) wakeSender() {
 	}
 }
 
-func (s *settleStream) sendRequests(ctx context.Context, call *settleCall) {
+func (s *settleStream) sendRequests(ctx context.Context, call settleCall) {
+	_, enforcesBlockTime := call.(*duplexCall)
 	pacer := rate.NewLimiter(rate.Every(batchInterval), requestBurst)
 	for {
-		request, isFull := s.takeRequest()
+		request, isFull := s.takeRequest(enforcesBlockTime)
 		if request == nil {
 			select {
 			case <-s.wakeup:
@@ -192,7 +190,7 @@ func (s *settleStream) estimateNodeTimeMs() uint64 {
 }
 
 // takeRequest moves queued attempts into a request. It returns nil if there is nothing to send.
-func (s *settleStream) takeRequest() (request *nerovav1.SettleRequest, isFull bool) {
+func (s *settleStream) takeRequest(enforcesBlockTime bool) (request *nerovav1.SettleRequest, isFull bool) {
 	s.dispatcher.mutex.Lock()
 	defer s.dispatcher.unlock()
 	request = &nerovav1.SettleRequest{MaxBlockTimeMs: s.estimateNodeTimeMs() + admissionWindowMs}
@@ -208,7 +206,9 @@ func (s *settleStream) takeRequest() (request *nerovav1.SettleRequest, isFull bo
 			return request, true // A request's transactions are indexed before its IDs.
 		default:
 			request.Transactions = append(request.Transactions, a.submission.transaction.Bytes())
-			a.hasTransaction, a.maxBlockTimeMs = true, request.GetMaxBlockTimeMs()
+			if a.hasTransaction, a.maxBlockTimeMs = true, math.MaxUint64; enforcesBlockTime {
+				a.maxBlockTimeMs = request.GetMaxBlockTimeMs()
+			}
 			size += len(a.submission.transaction.Bytes())
 		}
 		a.isSent, a.entryIndex = true, s.nextEntryIndex
@@ -223,4 +223,23 @@ func (s *settleStream) takeRequest() (request *nerovav1.SettleRequest, isFull bo
 		s.isHeartbeatNeeded = false
 	}
 	return request, len(s.queue) > 0
+}
+
+// awaitedEntry describes a sent attempt that has no outcome yet.
+type awaitedEntry struct {
+	index          uint64
+	id             protocol.TransactionID
+	hasTransaction bool
+}
+
+// listAwaitedEntries omits the entries whose submissions no longer wait for this node.
+func (s *settleStream) listAwaitedEntries(entryIndexes []uint64) (entries []awaitedEntry) {
+	s.dispatcher.mutex.Lock()
+	defer s.dispatcher.unlock()
+	for _, index := range entryIndexes {
+		if a := s.sent[index]; a != nil {
+			entries = append(entries, awaitedEntry{index: index, id: a.submission.id, hasTransaction: a.hasTransaction})
+		}
+	}
+	return entries
 }

@@ -29,7 +29,7 @@ type entryAnswer struct {
 }
 
 // receiveResponse applies one response. An error ends the stream.
-func (s *settleStream) receiveResponse(ctx context.Context, call *settleCall) error {
+func (s *settleStream) receiveResponse(ctx context.Context, call settleCall) error {
 	response, err := call.Receive()
 	if err != nil {
 		return err

@@ -156,7 +156,7 @@ func TestCancellationCloseAndInFlightLimit(t *testing.T) {
 	ledger := c.newClient(Config{MaxInFlight: 2})
 	ctx, cancel := context.WithCancel(t.Context())
 	canceled, closed := submitAll(ctx, ledger, c.SignTransfers(1)), submitAll(t.Context(), ledger, c.SignTransfers(1))
-	requireRefusal(t, protocol.RefusalOverloaded, (<-submitAll(ctx, ledger, c.SignTransfers(1))).err)
+	requireRefusal(t, protocol.RefusalOverloaded, (<-submitAll(ctx, ledger, c.SignTransfers(1), WithFirstSubmission())).err)
 	require.ErrorContains(t, (<-submitAll(ctx, ledger, c.SignTransfers(1), WithEndpoint(1))).err, "endpoint index is 1")
 	cancel()
 	require.ErrorIs(t, (<-canceled).err, context.Canceled)

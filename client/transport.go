@@ -4,11 +4,16 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/net/http/httpproxy"
 
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 )
@@ -22,12 +27,37 @@ const (
 	idleTimeout  = 30 * time.Second
 )
 
+// maxIdleConnections per node covers the concurrent calls of a pollingCall over HTTP/1.1.
+const maxIdleConnections = 128
+
+// transports holds the connections of a client.
+type transports struct {
+	// standard uses HTTP/2 if TLS negotiates it, and otherwise HTTP/1.1.
+	standard *http.Transport
+	// cleartext uses HTTP/2 without TLS, which nothing negotiates.
+	cleartext *http.Transport
+}
+
+func newTransports(tlsConfig *tls.Config) transports {
+	t := transports{standard: newTransport(tlsConfig), cleartext: newTransport(nil)}
+	t.standard.Protocols.SetHTTP1(true)
+	t.standard.Protocols.SetHTTP2(true)
+	t.cleartext.Protocols.SetUnencryptedHTTP2(true)
+	// http.ProxyFromEnvironment would read the variables only once in a process.
+	findProxy := httpproxy.FromEnvironment().ProxyFunc()
+	t.standard.Proxy = func(request *http.Request) (*url.URL, error) { return findProxy(request.URL) }
+	return t
+}
+
+func (t transports) closeIdleConnections() {
+	t.standard.CloseIdleConnections()
+	t.cleartext.CloseIdleConnections()
+}
+
 func newTransport(tlsConfig *tls.Config) *http.Transport {
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
 	return &http.Transport{
-		Protocols:           &protocols,
+		Protocols:           new(http.Protocols),
+		MaxIdleConnsPerHost: maxIdleConnections,
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:     tlsConfig.Clone(),
 		TLSHandshakeTimeout: dialTimeout,
@@ -39,9 +69,11 @@ func newTransport(tlsConfig *tls.Config) *http.Transport {
 
 // httpClient sends the requests of one endpoint. It follows no redirect.
 type httpClient struct {
-	transport http.RoundTripper
-	token     string
-	roundTrip roundTripMeter
+	transports transports
+	// cleartextTransport is the one that has carried a unary call without TLS, or nil.
+	cleartextTransport atomic.Pointer[http.Transport]
+	token              string
+	roundTrip          roundTripMeter
 }
 
 // Do implements connect.HTTPClient.
@@ -50,10 +82,40 @@ func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
-	if strings.HasSuffix(request.URL.Path, nerovav1connect.LedgerServiceSettleProcedure) {
+	isStream := strings.HasSuffix(request.URL.Path, nerovav1connect.LedgerServiceSettleProcedure)
+	if isStream {
 		request.Body = &envelopeReader{ReadCloser: request.Body}
 	}
-	return c.transport.RoundTrip(request)
+	switch {
+	case request.URL.Scheme == "https":
+		return c.transports.standard.RoundTrip(request)
+	case isStream:
+		return c.transports.cleartext.RoundTrip(request)
+	default:
+		return c.sendCleartext(request)
+	}
+}
+
+// sendCleartext tries HTTP/2 and then HTTP/1.1, until either has worked once. It never
+// repeats a submission, because a pollingCall first pings the node.
+func (c *httpClient) sendCleartext(request *http.Request) (*http.Response, error) {
+	if transport := c.cleartextTransport.Load(); transport != nil {
+		return transport.RoundTrip(request)
+	}
+	body, err := io.ReadAll(request.Body)
+	if err := errors.Join(err, request.Body.Close()); err != nil {
+		return nil, err
+	}
+	var response *http.Response
+	for _, transport := range []*http.Transport{c.transports.cleartext, c.transports.standard} {
+		attempt := request.Clone(request.Context())
+		attempt.Body = io.NopCloser(bytes.NewReader(body))
+		if response, err = transport.RoundTrip(attempt); err == nil {
+			c.cleartextTransport.Store(transport)
+			break
+		}
+	}
+	return response, err
 }
 
 // envelopeReader returns each message of a stream together with its prefix.

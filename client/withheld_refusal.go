@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -9,13 +10,38 @@ import (
 	"nerova.example/ledger/protocol/payment"
 )
 
-// maxKeyChecks bounds the concurrent calls of checkMissingKeys. Others wait for a later tick.
-const maxKeyChecks = 16
+// A refusal is withheld while another node may have admitted a copy. Meanwhile the
+// submission waits by ID. Once a block shows that no such copy can be admitted any
+// more, the client sends the transaction again. Versions, assets and balance
+// entries are never removed, so if that state still refuses it, the earlier ones did.
+
+// resubmissionInterval applies if that block is far away, since the refusal may become obsolete.
+const resubmissionInterval = 10 * time.Second
+
+// withheldRefusal holds the transaction of a submission that waits by ID.
+type withheldRefusal struct {
+	transaction *protocol.Transaction
+	refusal     *protocol.Refusal
+	refusedAt   time.Time
+}
 
 // recordUnansweredCopy notes that the node of a will not report its outcome.
 func (a *attempt) recordUnansweredCopy() {
 	s := a.submission
 	s.hasUnansweredCopy, s.admissibleUntilMs = true, max(s.admissibleUntilMs, a.maxBlockTimeMs)
+}
+
+// computeUncertainUntilMs returns the block time after which a refusal applies to every
+// other copy of s, or 0 if there is none. A responsive node has admitted its copy.
+func (s *submission) computeUncertainUntilMs() uint64 {
+	untilMs := s.admissibleUntilMs
+	for _, a := range s.attempts {
+		if a.hasTransaction && !a.stream.isStalled {
+			return math.MaxUint64
+		}
+		untilMs = max(untilMs, a.maxBlockTimeMs)
+	}
+	return untilMs
 }
 
 // isRefusalProven reports whether the bytes of s are invalid in every state, so
@@ -28,80 +54,62 @@ func isRefusalProven(s *submission, refusal *protocol.Refusal) bool {
 	return refusal.Code == protocol.RefusalInvalidSignature || refusal.Code == protocol.RefusalWrongNetwork
 }
 
-// advanceWithheldRefusal ends the wait for an unanswered copy before its expiry.
-// Versions, assets and balance entries are never removed. If a block at or after
-// admissibleUntilMs still lacks the one that the refusal names, no correct node has
-// admitted the copy or will. If a block has it, the refusal is obsolete.
-func (d *dispatcher) advanceWithheldRefusal(s *submission, now time.Time) {
-	if s.refusedTransaction == nil || s.expiryClaimCount > 0 || s.isCheckingKeys {
+// handleFinalRefusal returns or withholds the refusal of a node at s.minHeight or later.
+func (d *dispatcher) handleFinalRefusal(s *submission, refusal *protocol.Refusal, now time.Time) {
+	untilMs := s.computeUncertainUntilMs()
+	// "expiry_too_far" depends on the node's clock, so another node may have decided differently.
+	appliesToEveryCopy := untilMs == 0 || (untilMs < s.minTimeMs && refusal.Code != protocol.RefusalExpiryTooFar)
+	if appliesToEveryCopy && s.expiryClaimCount == 0 {
+		d.finishSubmission(s, nil, refusal)
 		return
 	}
-	latest, isInactive := d.verifier.history.getLatest(), s.refusal.Code == protocol.RefusalFeatureNotActive
+	s.isRefusalFinal, s.retryAt = true, now.Add(d.config.computeBackoff())
+	if s.expiryClaimCount == 0 {
+		s.refusal = refusal
+	}
+	if s.transaction != nil {
+		s.transaction, s.withheld = nil, &withheldRefusal{transaction: s.transaction, refusal: refusal, refusedAt: now}
+	}
+}
+
+// advanceWithheldRefusal sends the transaction again once the answer can differ or be returned.
+func (d *dispatcher) advanceWithheldRefusal(s *submission, now time.Time) {
+	if s.withheld == nil || s.expiryClaimCount > 0 {
+		return
+	}
+	latest, untilMs := d.verifier.history.getLatest(), s.computeUncertainUntilMs()
+	isActivated := s.withheld.refusal.Code == protocol.RefusalFeatureNotActive &&
+		latest.NextVersion >= s.withheld.transaction.Format().Version && latest.Height > s.minHeight
 	switch {
-	case isInactive && latest.NextVersion >= s.refusedTransaction.Format().Version:
-		s.discardRefusal(latest.Height)
-	case !isInactive && len(s.missingKeys) == 0:
-	case slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.hasTransaction }):
-	case latest.TimeMs < s.admissibleUntilMs:
+	case latest.TimeMs > s.id.ExpiryMs(): // Only the wait by ID gets "expired" for an inactive format.
+	case isActivated, s.minTimeMs <= untilMs && untilMs < latest.TimeMs, now.Sub(s.withheld.refusedAt) >= resubmissionInterval:
+		s.discardRefusal(latest)
+	case latest.TimeMs <= untilMs && untilMs < s.id.ExpiryMs():
 		d.startHeaderFetch()
-	case isInactive:
-		d.finishSubmission(s, nil, s.refusal)
-	case !now.Before(s.retryAt) && d.keyCheckCount < maxKeyChecks:
-		s.isCheckingKeys = true
-		d.keyCheckCount++
-		go d.checkMissingKeys(s, s.missingKeys)
 	}
 }
 
-// checkMissingKeys returns or discards the refusal of s according to proofs of keys.
-// Meanwhile s only awaits its ID, so no later copy can exist.
-func (d *dispatcher) checkMissingKeys(s *submission, keys []protocol.Hash) {
-	var value []byte
-	var err error
-	for index := 0; index < len(keys) && value == nil && err == nil; index++ {
-		value, err = d.fetchState(keys[index])
-	}
-	d.mutex.Lock()
-	defer d.unlock()
-	d.keyCheckCount--
-	s.isCheckingKeys, s.retryAt = false, time.Now().Add(d.config.computeBackoff())
-	switch {
-	case err != nil || s.refusedTransaction == nil || s.expiryClaimCount > 0:
-	case value == nil:
-		d.finishSubmission(s, nil, s.refusal)
-	default:
-		s.discardRefusal(d.verifier.history.getLatest().Height)
-	}
-}
-
-// listMissingKeys returns state keys whose joint absence makes every node refuse
-// the transaction with code, or nil if there are none.
-func listMissingKeys(transaction *protocol.Transaction, code protocol.RefusalCode) (keys []protocol.Hash) {
-	decoded, err := payment.Decode(transaction.Body())
-	if err != nil || len(decoded.Legs) == 0 {
-		return nil
-	}
-	if code == protocol.RefusalUnknownAsset {
-		return []protocol.Hash{protocol.ComputeAssetKey(slices.Max(decoded.ListAssets()))}
-	}
-	for _, leg := range decoded.Legs {
-		// The issuer, who signs a mint or a burn, needs no balance.
-		if code == protocol.RefusalUnknownSender && leg.From != nil && leg.To != nil {
-			keys = append(keys, protocol.ComputeBalanceKey(*leg.From, leg.Asset))
-		}
-	}
-	return keys
-}
-
-// discardRefusal resumes a submission whose refusal is obsolete at height. Without
-// a new copy it would wait for its expiry.
-func (s *submission) discardRefusal(height uint64) {
-	s.transaction, s.refusedTransaction, s.isRefusalFinal, s.minHeight = s.refusedTransaction, nil, false, height
+// discardRefusal prepares a new copy, which only a node at latest or later can refuse.
+func (s *submission) discardRefusal(latest protocol.Header) {
+	s.transaction, s.withheld, s.isRefusalFinal = s.withheld.transaction, nil, false
+	s.minHeight, s.minTimeMs = latest.Height, latest.TimeMs
 	for _, a := range slices.Clone(s.attempts) {
-		if !a.hasTransaction {
+		switch {
+		case !a.hasTransaction:
+			a.remove()
+		case a.stream.isStalled:
+			a.recordUnansweredCopy()
 			a.remove()
 		}
 	}
+}
+
+// explainExpiry returns the confirmed "expired" refusal with the refusal that preceded it.
+func (s *submission) explainExpiry() *protocol.Refusal {
+	if s.withheld != nil {
+		return protocol.NewRefusal(protocol.RefusalExpired, "%s; it was refused as %v", s.refusal.Message, s.withheld.refusal)
+	}
+	return s.refusal
 }
 
 // startHeaderFetch advances the verified height of a client that gets no receipts.
@@ -109,7 +117,7 @@ func (d *dispatcher) startHeaderFetch() {
 	if d.isFetchingHeader.CompareAndSwap(false, true) {
 		time.AfterFunc(d.config.computeBackoff(), func() {
 			defer d.isFetchingHeader.Store(false)
-			_, _ = d.fetchState(protocol.Hash{}) // Any proof has the latest header. A later tick repeats a failed call.
+			d.fetchHeader()
 		})
 	}
 }

@@ -36,7 +36,7 @@ func TestMalformedAfterLostCopyIsReturnedOnlyIfTheClientConfirmsIt(t *testing.T)
 	c.requireReceipts(results, c.GenesisCommittee)
 }
 
-func TestStateProofDecidesRefusalAfterLostCopy(t *testing.T) {
+func TestLaterStateDecidesRefusalAfterLostCopy(t *testing.T) {
 	t.Parallel()
 	key, transfer := protocol.GenerateKey(), protocol.Transfer{Asset: 1, Amount: protocol.NewAmount(1)}
 	for code, entry := range map[protocol.RefusalCode]trie.Entry{

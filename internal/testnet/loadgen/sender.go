@@ -160,7 +160,8 @@ func (r *runner) submitTransaction(ctx context.Context, transaction *protocol.Tr
 	record.LatenessMs = r.readClockMs() - record.AtMs
 	unanswered.Add(1)
 	var wasInactive atomic.Bool
-	options := []client.Option{client.WithEndpoint(record.Node)}
+	// A line records the outcome of its own copies. The checker relates the lines of one transaction.
+	options := []client.Option{client.WithEndpoint(record.Node), client.WithFirstSubmission()}
 	if record.Version > 1 {
 		options = append(options, client.WithRefusalHandler(func(refusal *protocol.Refusal) {
 			wasInactive.CompareAndSwap(false, refusal.Code == protocol.RefusalFeatureNotActive)

@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// clockEndpointCount nodes are asked at once, so that neither a paused nor a faulty one matters.
+	clockEndpointCount = 4
+	// clockSampleLifetime bounds the effect of the local clock's drift.
+	clockSampleLifetime = 10 * time.Minute
+	// maxClockStep is the difference between wall and monotonic time that invalidates
+	// a sample. Monotonic time omits the periods in which the machine was suspended.
+	maxClockStep = 5 * time.Second
+)
+
+// blockClock estimates block time as that of a verified header plus the monotonic
+// time since its arrival. A node can make the estimate too early, but not too late.
+type blockClock struct {
+	mutex     sync.Mutex
+	blockTime time.Time
+	sampledAt time.Time
+	// synchronizedAt is when the last synchronization began. Its end closes synchronized.
+	synchronizedAt time.Time
+	synchronized   chan struct{}
+}
+
+// estimateTime returns the block time at the local time now, or now itself without a valid sample.
+func (b *blockClock) estimateTime(now time.Time) (estimate time.Time, hasSample bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.extrapolateSample(now)
+}
+
+func (b *blockClock) extrapolateSample(now time.Time) (estimate time.Time, hasSample bool) {
+	age := now.Sub(b.sampledAt)
+	if b.sampledAt.IsZero() || (now.Round(0).Sub(b.sampledAt)-age).Abs() > maxClockStep {
+		return now, false
+	}
+	return b.blockTime.Add(age), true
+}
+
+func (b *blockClock) addSample(blockTime, now time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	// A slightly earlier sample corrects drift. A much earlier one is an old header.
+	if estimate, hasSample := b.extrapolateSample(now); !hasSample || blockTime.After(estimate.Add(-now.Sub(b.sampledAt)/100)) {
+		b.blockTime, b.sampledAt = blockTime, now
+	}
+}
+
+// startSynchronization runs synchronize unless one began within minInterval.
+// It returns a channel that closes when the latest one ends.
+func (b *blockClock) startSynchronization(minInterval time.Duration, synchronize func()) <-chan struct{} {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if time.Since(b.synchronizedAt) >= minInterval || time.Since(b.synchronizedAt.Round(0)).Abs() >= minInterval {
+		synchronized := make(chan struct{})
+		b.synchronizedAt, b.synchronized = time.Now(), synchronized
+		go func() {
+			defer close(synchronized)
+			synchronize()
+		}()
+	}
+	return b.synchronized
+}
+
+// EstimateBlockTime returns the network's current time, against which expiries are
+// checked. The first call reads a header, unless Connect has. While no node
+// supplies one, it returns the local time.
+func (c *Client) EstimateBlockTime(ctx context.Context) time.Time {
+	estimate, hasSample := c.clock.estimateTime(time.Now())
+	if hasSample {
+		c.clock.startSynchronization(clockSampleLifetime, c.sampleBlockTime)
+		return estimate
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*c.config.computeCallTimeout())
+	defer cancel()
+	select {
+	case <-c.clock.startSynchronization(c.config.computeCallTimeout(), c.sampleBlockTime):
+	case <-ctx.Done():
+	}
+	estimate, _ = c.clock.estimateTime(time.Now())
+	return estimate
+}
+
+// sampleBlockTime returns after the first sample. Slower nodes of the same group still add theirs.
+func (c *Client) sampleBlockTime() {
+	for group := range slices.Chunk(c.dispatcher.orderCandidates(requestOptions{}), clockEndpointCount) {
+		results := make(chan bool, len(group))
+		for _, e := range group {
+			go func() { results <- c.sampleEndpoint(e) }()
+		}
+		for range group {
+			if <-results {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) sampleEndpoint(e *endpoint) (hasSample bool) {
+	// Any state proof has the latest header, and only a current node returns one.
+	request := &nerovav1.GetStateRequest{Key: protocol.Hash{}.String(), MinHeight: c.GetVerifiedHeight()}
+	response, err := callWithTimeout(c.ctx, &c.config, e.service.GetState, request)
+	if err != nil {
+		return false
+	}
+	receivedAt := time.Now()
+	// The time of genesis is arbitrary.
+	block, err := c.verifier.verifyStateHeader(c.ctx, e, response.GetProof().GetCertifiedHeader(), max(1, request.GetMinHeight()))
+	if err == nil {
+		c.clock.addSample(time.UnixMilli(int64(block.Header.TimeMs)), receivedAt)
+	}
+	return err == nil
+}
