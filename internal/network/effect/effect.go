@@ -36,6 +36,19 @@ type Run struct {
 	Done func(now time.Duration) List
 }
 
+// TaskState is the progress of work that a Run performs.
+type TaskState uint8
+
+// The states of a task, in order.
+const (
+	TaskPending TaskState = iota
+	TaskRunning
+	TaskDone
+)
+
+// Prefetch loads the state that Transactions read into the cache.
+type Prefetch struct{ Transactions protocol.Transactions }
+
 // Halt stops voting and following. The node still answers handshakes and serves committed blocks.
 type Halt struct {
 	Mode   nodeinfo.Mode
