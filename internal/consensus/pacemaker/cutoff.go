@@ -1,0 +1,122 @@
+package pacemaker
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/protocol"
+)
+
+// Slot is one proposer's turn.
+type Slot struct {
+	// Proposer is nil if no validator is live.
+	Proposer *peers.Peer
+	Height   uint64
+	Round    uint32
+}
+
+// Cutoff is the time at which the proposer of a Slot stops collecting transactions.
+type Cutoff struct {
+	Slot
+	At time.Duration
+}
+
+// Commit describes how the block of the current height reached this node.
+type Commit struct {
+	// BlockAge is the local wall time minus the block time.
+	BlockAge time.Duration
+	// Proposer, unless it is nil, sent the block's proposal, which arrived at ProposalReceivedAt.
+	Proposer                   *peers.Peer
+	ProposalReceivedAt         time.Duration
+	IsLeaderless, IsDownloaded bool
+}
+
+// parentTiming is what the schedule of a height needs of its parent.
+type parentTiming struct {
+	cutoffAt, decidedAt time.Duration
+	// firstCommitAt is how early another node may have committed the block, or zero if that is unknown.
+	firstCommitAt time.Duration
+	isLeaderless  bool
+}
+
+// earlyOutline is an outline that arrived before its height began here.
+type earlyOutline struct {
+	height     uint64
+	receivedAt time.Duration
+}
+
+// GetCutoff returns when the current proposal is due, which is slightly later if a replacement
+// proposer has yet to receive the transactions. The round's timeouts do not move.
+func (p *Pacemaker) GetCutoff() time.Duration {
+	return min(max(p.round.proposeAt, p.round.replacedAt+collectionDelay-timeoutGrace), p.round.proposeAt+collectionDelay)
+}
+
+// ListCutoffs returns the slots that may still take transactions, at least one and in
+// order. It follows the cutoffs of the network, also while local execution lags behind.
+func (p *Pacemaker) ListCutoffs() []Cutoff {
+	cutoffs, cutoffAt := make([]Cutoff, 0, 2), p.GetCutoff()
+	if cutoffAt == p.round.proposeAt {
+		cutoffAt -= p.round.startDelay
+	}
+	if !p.HasAttempt() && p.state.LeadingCertificate() == nil && p.round.proposer != nil {
+		cutoffs = append(cutoffs, Cutoff{Slot{p.round.proposer, p.current.Height(), p.state.Round()}, cutoffAt})
+	}
+	next := p.planFirstRound(p.next, cutoffAt)
+	cutoffs = append(cutoffs, next)
+	if p.state.CommitCertificate() != nil && next.Proposer != nil {
+		// If the decided block changes the validator set, the transactions are forwarded again.
+		cutoffs = append(cutoffs, p.planFirstRound(p.next.PredictNext(), max(next.At, p.decidedAt)))
+	}
+	return cutoffs
+}
+
+func (p *Pacemaker) planFirstRound(view *peers.View, parentCutoffAt time.Duration) Cutoff {
+	return Cutoff{Slot{Proposer: p.ChooseProposer(view, 0), Height: view.Height()}, parentCutoffAt + p.blockInterval}
+}
+
+// RecordEarlyOutline notes the arrival of an outline of the next height.
+func (p *Pacemaker) RecordEarlyOutline(now time.Duration, sender *peers.Peer) {
+	p.earlyOutlines[sender] = earlyOutline{height: p.next.Height(), receivedAt: now}
+}
+
+// FinishHeight records the commit of the current height, and returns when its block was
+// closed and decided. Block time, less the measured offset of the proposer's clock, gives every
+// node the same cutoffAt. The arrival of the proposal bounds the error if either is wrong.
+func (p *Pacemaker) FinishHeight(now time.Duration, commit Commit) (cutoffAt, decidedAt time.Duration) {
+	cutoffAt = min(now-commit.BlockAge, now)
+	if commit.Proposer != nil {
+		seenAt := commit.ProposalReceivedAt
+		if early := p.earlyOutlines[commit.Proposer]; early.height == p.current.Height() {
+			seenAt = early.receivedAt
+		} else if p.HasAttempt() {
+			seenAt = min(seenAt, p.round.attempt.seenAt)
+		}
+		cutoffAt = min(max(now-commit.BlockAge-commit.Proposer.ClockOffset(), seenAt-maxProposalDelay), seenAt)
+		if p.slowHeightCount > 0 && p.decidedAt-cutoffAt < proposalTimeout+p.GetSlowHeightExtension()-timeoutIncrement {
+			p.slowHeightCount--
+		}
+	}
+	p.parent = &parentTiming{
+		cutoffAt: cutoffAt, decidedAt: p.decidedAt, firstCommitAt: p.estimateFirstCommit(commit), isLeaderless: commit.IsLeaderless,
+	}
+	return cutoffAt, p.decidedAt
+}
+
+func (p *Pacemaker) estimateFirstCommit(commit Commit) time.Duration {
+	switch {
+	case p.state.CommitCertificate().Ballot().Round != p.state.Round():
+		return 0
+	case p.round.votedAt != 0 && p.state.Step() < protocol.VoteTimeout:
+		return p.round.votedAt
+	case commit.IsDownloaded:
+		return 0
+	}
+	return p.decidedAt
+}
+
+// CanStreamNextBlock reports whether this node proposes next, and the validators that a quorum needs have
+// probably executed the current block. Until then, relaying and decoding segments would delay their votes.
+func (p *Pacemaker) CanStreamNextBlock() bool {
+	return p.HasAttempt() && p.IsNextProposer() &&
+		(p.state.LeadingCertificate() != nil || (p.state.Step() >= protocol.VotePrevote && !p.current.HasBareQuorum()))
+}

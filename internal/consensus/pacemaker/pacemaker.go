@@ -1,0 +1,189 @@
+// Package pacemaker decides who proposes in each round, when the proposal is due
+// and when the round ends. These are local judgments, on which safety never depends.
+package pacemaker
+
+import (
+	"log/slog"
+	"maps"
+	"time"
+
+	"nerova.example/ledger/internal/consensus"
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/protocol"
+)
+
+// Height describes the height that is being decided.
+type Height struct {
+	Current, Next *peers.View
+	State         consensus.State
+	BlockInterval time.Duration
+	// ExpectedProposer is the validator to which transactions for Current were already forwarded, or nil.
+	ExpectedProposer *peers.Peer
+}
+
+// Pacemaker holds the deadlines and the proposer choice of one node.
+type Pacemaker struct {
+	logger *slog.Logger
+	heightState
+	rankings map[rankingKey]*consensus.Ranking
+	// parent is nil until this process has committed a block.
+	parent *parentTiming
+	// slowHeightCount rises when proposals arrive but do not commit in time.
+	slowHeightCount int
+	earlyOutlines   map[*peers.Peer]earlyOutline
+}
+
+// heightState is discarded when its block commits.
+type heightState struct {
+	current, next *peers.View
+	state         consensus.State
+	blockInterval time.Duration
+	round         roundState
+	// leaderlessAt is when the round before the next leaderless round ends at the latest.
+	leaderlessAt time.Duration
+	// decidedAt is when the commit certificate became known.
+	decidedAt time.Duration
+	// lastAttempt is the latest attempt of any round, or nil.
+	lastAttempt *attempt
+}
+
+// roundState holds the deadlines and choices of the current round.
+type roundState struct {
+	// chooseAt is when the proposer of a later round is chosen.
+	chooseAt time.Duration
+	// proposeAt is the cutoff: the time at which the proposal is due.
+	proposeAt time.Duration
+	// startDelay is by how much local execution of the parent postponed proposeAt.
+	startDelay time.Duration
+	proposer   *peers.Peer
+	// replacedAt is when proposer took over from the expected one.
+	replacedAt        time.Duration
+	resentAt, votedAt time.Duration
+	// isEligible records, from chooseAt on, whose timeout opened the round.
+	isEligible []bool
+	attempt    *attempt
+	// hasProposal is set once a proposal from an accepted proposer has arrived.
+	hasProposal bool
+	// isResumed means that an earlier process voted in this round. Its proposals and segments are lost.
+	isResumed bool
+}
+
+// attempt is a block that an accepted proposer has closed, as its outline or proposal shows.
+type attempt struct {
+	seenAt           time.Duration
+	transactionCount int
+}
+
+// New returns a Pacemaker. BeginHeight must precede any other event.
+func New(logger *slog.Logger) *Pacemaker {
+	return &Pacemaker{logger: logger, rankings: map[rankingKey]*consensus.Ranking{}, earlyOutlines: map[*peers.Peer]earlyOutline{}}
+}
+
+// BeginHeight schedules round 0 of height from the last FinishHeight, or else at now.
+func (p *Pacemaker) BeginHeight(now time.Duration, height Height) {
+	p.heightState = heightState{
+		current: height.Current, next: height.Next, state: height.State, blockInterval: height.BlockInterval,
+		round: roundState{proposeAt: now, proposer: height.ExpectedProposer},
+	}
+	maps.DeleteFunc(p.rankings, func(key rankingKey, _ *consensus.Ranking) bool { return key.height < p.current.Height() })
+	budgetStartsAt := now
+	if parent := p.parent; parent != nil {
+		// A connected node learns of a commit within one resend, so an earlier time means an outage.
+		budgetStartsAt = max(parent.firstCommitAt, now-resendInterval)
+		if parent.isLeaderless {
+			p.round.proposeAt += min(collectionDelay, p.blockInterval)
+		} else {
+			p.round.proposeAt = max(parent.cutoffAt+p.blockInterval, now)
+			p.round.startDelay = p.round.proposeAt - max(parent.cutoffAt+p.blockInterval, parent.decidedAt)
+		}
+	}
+	p.leaderlessAt = budgetStartsAt + max(p.blockInterval, referenceBlockInterval) + proposerBudget + 2*p.computeScaleExtension()
+}
+
+// EnterRound schedules a later round of the current height.
+func (p *Pacemaker) EnterRound(now time.Duration, round uint32) effect.List {
+	p.round = roundState{chooseAt: now + timeoutGrace, proposeAt: now + collectionDelay}
+	if p.IsLeaderless(round) {
+		p.round.proposeAt = now + timeoutGrace
+	} else if p.IsLeaderless(round - 1) {
+		// The failed leaderless round has used part of maxBlockGap, so the next two rounds share one timeout.
+		p.postponeLeaderlessRound(roundTimeout)
+	}
+	p.logger.Warn("entered a later round", "height", p.current.Height(), "round", round)
+	return effect.WakeAt(now)
+}
+
+// RecordHandshake postpones the cutoff at the end of the restart handshake. The
+// other validators may be starting too, and need time to connect.
+func (p *Pacemaker) RecordHandshake(now time.Duration) {
+	p.round.proposeAt = max(p.round.proposeAt, now+collectionDelay)
+	p.postponeLeaderlessRound(proposerBudget)
+}
+
+// postponeLeaderlessRound leaves rounds with a proposer at least budget from the current cutoff.
+func (p *Pacemaker) postponeLeaderlessRound(budget time.Duration) {
+	p.leaderlessAt = max(p.leaderlessAt, p.round.proposeAt+budget+2*p.computeScaleExtension())
+}
+
+// RecordResumedRound notes that an earlier process voted in the current round.
+func (p *Pacemaker) RecordResumedRound() { p.round.isResumed = true }
+
+// RecordAttempt notes that an accepted proposer has closed a block in this round. Only the first counts.
+func (p *Pacemaker) RecordAttempt(seenAt time.Duration, transactionCount uint32) {
+	if p.round.attempt == nil {
+		p.round.attempt = &attempt{seenAt: seenAt, transactionCount: int(transactionCount)}
+		p.lastAttempt = p.round.attempt
+	}
+}
+
+// HasAttempt reports whether an accepted proposer has closed a block in this round.
+func (p *Pacemaker) HasAttempt() bool { return p.round.attempt != nil }
+
+// FindFailedAttempt returns the size of the block of the current round, which ends at now
+// without a commit. A round that was skipped has none: it says nothing about that size.
+func (p *Pacemaker) FindFailedAttempt(now time.Duration) (transactionCount int, found bool) {
+	if !p.HasAttempt() || now < p.round.proposeAt+proposalTimeout {
+		return 0, false
+	}
+	return p.round.attempt.transactionCount, true
+}
+
+// FindLastAttempt returns the size of the last block that a proposer closed at this height.
+func (p *Pacemaker) FindLastAttempt() (transactionCount int, found bool) {
+	if p.lastAttempt == nil {
+		return 0, false
+	}
+	return p.lastAttempt.transactionCount, true
+}
+
+// HandleProposal notes a proposal of the current round from an accepted proposer.
+func (p *Pacemaker) HandleProposal(receivedAt time.Duration, transactionCount uint32) effect.List {
+	if p.round.hasProposal {
+		return nil
+	}
+	p.round.hasProposal = true
+	p.RecordAttempt(receivedAt, transactionCount)
+	return effect.List{effect.Observe{Stage: effect.StageProposalDelivery, Duration: max(0, receivedAt-p.round.proposeAt)}}
+}
+
+// HasProposal reports whether HandleProposal was called in this round.
+func (p *Pacemaker) HasProposal() bool { return p.round.hasProposal }
+
+// HandleOwnVote notes a vote of this node. It became due at dueAt, and was signed at now.
+func (p *Pacemaker) HandleOwnVote(now, dueAt time.Duration, voteType protocol.VoteType) (effects effect.List) {
+	if voteType == protocol.VotePrecommit {
+		effects.Add(effect.Observe{Stage: effect.StagePrevote, Duration: dueAt - p.round.votedAt})
+	}
+	p.round.votedAt = now
+	return effects
+}
+
+// HandleDecision notes that the commit certificate has become known.
+func (p *Pacemaker) HandleDecision(now time.Duration) (effects effect.List) {
+	p.decidedAt = now
+	if p.state.Step() == protocol.VotePrecommit {
+		effects.Add(effect.Observe{Stage: effect.StagePrecommit, Duration: now - p.round.votedAt})
+	}
+	return append(effects, effect.Wake{At: now})
+}

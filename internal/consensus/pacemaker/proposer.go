@@ -1,0 +1,119 @@
+package pacemaker
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/consensus"
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/protocol"
+)
+
+// plausibleProposerCount is how many of the best-ranked live validators may
+// make this node verify and execute their blocks. It exceeds one because nodes
+// can briefly disagree on who is live.
+const plausibleProposerCount = 3
+
+// ProposerChosen reports that the grace period of a later round has ended.
+type ProposerChosen struct{}
+
+type rankingKey struct {
+	validators *protocol.ValidatorSet
+	height     uint64
+	round      uint32
+}
+
+// AdvanceProposer fixes the eligible validators of a later round when its grace
+// period ends, and notes a change of the current round's proposer.
+func (p *Pacemaker) AdvanceProposer(now time.Duration) (effects effect.List) {
+	if !p.IsProposerChosen() {
+		if now < p.round.chooseAt {
+			return effect.WakeAt(p.round.chooseAt)
+		}
+		p.round.isEligible = make([]bool, p.current.Len())
+		for index := range p.round.isEligible {
+			p.round.isEligible[index] = p.state.HasTimedOut(index, p.state.Round()-1)
+		}
+		effects.Add(ProposerChosen{})
+	}
+	proposer := p.ChooseProposer(p.current, p.state.Round())
+	if p.round.proposer != proposer && p.round.proposer != nil {
+		p.round.replacedAt = now
+	}
+	p.round.proposer = proposer
+	return effects
+}
+
+// IsProposerChosen reports whether the grace period of the current round is over.
+func (p *Pacemaker) IsProposerChosen() bool { return p.state.Round() == 0 || p.round.isEligible != nil }
+
+// IsLeaderless reports whether round has no proposer.
+func (*Pacemaker) IsLeaderless(round uint32) bool { return consensus.IsLeaderless(round) }
+
+// ChooseProposer returns the best-ranked live validator, or nil. Unless view is the current height, round must be 0.
+func (p *Pacemaker) ChooseProposer(view *peers.View, round uint32) *peers.Peer {
+	if p.IsLeaderless(round) {
+		return nil
+	}
+	index, found := p.getRanking(view, round).FindFirst(p.getLivenessTest(view, round))
+	if !found {
+		return nil
+	}
+	return view.At(index)
+}
+
+// IsProposer reports whether this node is the proposer of the current round.
+func (p *Pacemaker) IsProposer() bool {
+	return p.ChooseProposer(p.current, p.state.Round()) == p.current.Self()
+}
+
+// IsNextProposer reports whether this node is the first proposer of the next height.
+func (p *Pacemaker) IsNextProposer() bool { return p.ChooseProposer(p.next, 0) == p.next.Self() }
+
+// IsAccepted reports whether this node would prevote a block of the proposer: no live validator outranks it.
+func (p *Pacemaker) IsAccepted(view *peers.View, round uint32, proposerIndex uint16) bool {
+	return p.ranksWithin(1, view, round, proposerIndex)
+}
+
+// IsPlausible reports whether other correct validators may accept the proposer.
+func (p *Pacemaker) IsPlausible(view *peers.View, round uint32, proposerIndex uint16) bool {
+	return p.ranksWithin(plausibleProposerCount, view, round, proposerIndex)
+}
+
+// ranksWithin reports whether fewer than liveCount live validators outrank a proposer.
+func (p *Pacemaker) ranksWithin(liveCount int, view *peers.View, round uint32, proposerIndex uint16) bool {
+	return !p.IsLeaderless(round) && p.getRanking(view, round).IsWithinFirst(liveCount, int(proposerIndex), p.getLivenessTest(view, round))
+}
+
+// getRanking memoizes a pure function.
+func (p *Pacemaker) getRanking(view *peers.View, round uint32) *consensus.Ranking {
+	key := rankingKey{validators: view.Validators(), height: view.Height(), round: round}
+	if p.rankings[key] == nil {
+		p.rankings[key] = consensus.NewRanking(key.validators, key.height, round)
+	}
+	return p.rankings[key]
+}
+
+// getLivenessTest returns this node's judgment of who can propose in a round.
+func (p *Pacemaker) getLivenessTest(view *peers.View, round uint32) func(validatorIndex int) bool {
+	if round > 0 {
+		return func(index int) bool {
+			if round == p.state.Round() && p.round.isEligible != nil {
+				return view.IsAvailable(index) && p.round.isEligible[index]
+			}
+			return view.IsAvailable(index) && p.state.HasTimedOut(index, round-1)
+		}
+	}
+	isLive := func(index int) bool { return view.IsOffering(index) && view.HasVotedRecently(index) }
+	// A node that has just started has seen no votes. It must still defer to the offers of
+	// the others, who would accept its block although they forwarded nothing to it.
+	for _, test := range [...]func(int) bool{isLive, view.IsOffering} {
+		for index := range view.Len() {
+			if test(index) {
+				return test
+			}
+		}
+	}
+	// No offer has begun at genesis or after a restart of the whole network.
+	return view.IsAvailable
+}

@@ -1,0 +1,67 @@
+package pacemaker
+
+import "time"
+
+const (
+	// maxBlockGap is the promised bound on the time between two commits, for block intervals up to referenceBlockInterval.
+	maxBlockGap            = 5 * time.Second
+	referenceBlockInterval = time.Second
+	// leaderlessBudget is the part of maxBlockGap that is left for the leaderless round.
+	leaderlessBudget = time.Second
+	// proposerBudget, added to the block interval, is the time from a commit until
+	// the leaderless round of the next height at the latest.
+	proposerBudget = 3 * time.Second
+	// proposalTimeout ends a round in which no proposal arrives, and
+	// roundTimeout any other. Both run from the time that the proposal is due.
+	proposalTimeout = 800 * time.Millisecond
+	roundTimeout    = 1300 * time.Millisecond
+	// firstRoundExtension is added to roundTimeout in round 0. With a bare quorum the
+	// slowest validator decides, and a later round would need it just the same.
+	firstRoundExtension = 400 * time.Millisecond
+	// nearQuorumExtension applies while only the last few votes are missing.
+	nearQuorumExtension = 800 * time.Millisecond
+	// timeoutIncrement extends a round that can still commit, once for each leaderless
+	// round that failed and for each recent height whose proposals were too slow.
+	timeoutIncrement     = 500 * time.Millisecond
+	maxTimeoutIncrements = 40
+	// timeoutGrace is how long after a round opens the timeouts of the previous
+	// round still make their senders eligible to propose.
+	timeoutGrace = 120 * time.Millisecond
+	// collectionDelay lets the proposer of a later round receive transactions.
+	collectionDelay = timeoutGrace + 230*time.Millisecond
+	// maxProposalDelay bounds how long before a proposal's arrival its cutoff is
+	// assumed to have been, whatever the wall clocks say.
+	maxProposalDelay = 450 * time.Millisecond
+	// resendInterval separates repetitions of own votes while a round is stalled.
+	resendInterval = time.Second
+	// Local execution lags once it runs maxExecutionLag past the decision or, where
+	// no decision can precede this node's vote, maxAwaitedExecution past the outline.
+	maxExecutionLag     = 30 * time.Millisecond
+	maxAwaitedExecution = 400 * time.Millisecond
+)
+
+// These relations give the maxBlockGap bound. A negative difference does not compile.
+const (
+	// The rounds with a proposer leave the leaderless round its budget.
+	_ = uint64(maxBlockGap - (referenceBlockInterval + proposerBudget + leaderlessBudget))
+	// Round 0 ends within the budget with both of its fixed extensions.
+	_ = uint64(proposerBudget - (roundTimeout + firstRoundExtension + nearQuorumExtension))
+	// After a silent proposer, round 1 has its whole timeout.
+	_ = uint64(proposerBudget - (proposalTimeout + collectionDelay + roundTimeout))
+	// After a proposal that did not commit, round 1 is long enough not to be skipped.
+	_ = uint64(proposerBudget - (roundTimeout + firstRoundExtension + collectionDelay + proposalTimeout))
+	// A replacement proposer's later cutoff precedes the timeout of its round.
+	_ = uint64(proposalTimeout - collectionDelay)
+	// The arrival of a proposal never shortens its round.
+	_ = uint64(roundTimeout - proposalTimeout)
+)
+
+// computeScaleExtension returns the additional time that the voting phases of a large set need.
+func (p *Pacemaker) computeScaleExtension() time.Duration {
+	return timeoutIncrement * time.Duration(p.current.Scale()-1)
+}
+
+// computeResendInterval is longer in a large set, whose resends would saturate the validators that are late because they are busy.
+func (p *Pacemaker) computeResendInterval() time.Duration {
+	return resendInterval * time.Duration(p.current.Scale()*p.current.Scale())
+}
