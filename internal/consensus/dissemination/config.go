@@ -1,0 +1,38 @@
+// Package dissemination moves transactions from the node that admitted them into a
+// block at every validator. A Forwarder sends them to the next proposer. That
+// node's Builder collects them and streams them as erasure-coded segments. Each
+// validator's Assembler verifies the segments and joins them into the proposed block.
+package dissemination
+
+import (
+	"log/slog"
+
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/protocol"
+)
+
+// Limits is the read-only part of *flowcontrol.Controller. Its results are transaction counts.
+type Limits interface {
+	GetBlockLimit(round uint32) int
+	GetReservedCount(round uint32, senderCount int) int
+	GetMaxBlockCount() int
+	GetForwardLimit(round uint32) int
+}
+
+// Config holds the dependencies of the components of this package.
+type Config struct {
+	Key     *protocol.PrivateKey
+	Genesis protocol.Hash
+	// Chain is only read: for its rules, and for the transactions that it has executed.
+	Chain    *chain.Chain
+	Verifier *sigverify.Verifier
+	Limits   Limits
+	Logger   *slog.Logger
+}
+
+// canInclude reports whether the rules allow transaction in a child of parent with time timeMs.
+func (c *Config) canInclude(parent *chain.Head, transaction *protocol.Transaction, timeMs uint64) bool {
+	return c.Chain.Registry().Check(parent.System, transaction) == nil && rules.CheckExpiry(transaction.ID(), timeMs) == nil
+}

@@ -1,0 +1,188 @@
+package dissemination
+
+import (
+	"math"
+	"time"
+
+	"nerova.example/ledger/internal/consensus/mempool"
+	"nerova.example/ledger/internal/consensus/pacemaker"
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/broadcast"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// forwardMargin is how long before the cutoff the last batch should arrive, and
+	// maxForwardWait how long after it the proposer waits if too many have not.
+	forwardMargin  = 5 * time.Millisecond
+	maxForwardWait = 80 * time.Millisecond
+	// Batches leave every forwardInterval, counted back from finalForwardInterval
+	// before the last one. Only the last batch affects latency, and keeping it
+	// small shortens the work after the cutoff.
+	forwardInterval      = 180 * time.Millisecond
+	finalForwardInterval = 90 * time.Millisecond
+)
+
+// Forwarder sends this node's pending transactions to proposers, within its limit and their credit.
+type Forwarder struct {
+	config Config
+	self   *peers.Peer
+	pool   *mempool.Pool
+	height uint64
+	// completed is the latest target that has been sent its last batch.
+	target, completed pacemaker.Slot
+	flushedAt         time.Duration
+	// sentCount and creditCount are the transactions sent to target and granted by it.
+	sentCount, creditCount int
+	// The backlogs are the transactions withheld from the proposers of height and of the next height.
+	backlogCount, nextBacklogCount int
+	// adoptingCounts holds the number of each follower's transactions that are being verified.
+	adoptingCounts map[*peers.Peer]int
+}
+
+// NewForwarder returns the Forwarder of the transactions in pool.
+func NewForwarder(config Config, self *peers.Peer, pool *mempool.Pool) *Forwarder {
+	return &Forwarder{config: config, self: self, pool: pool, adoptingCounts: map[*peers.Peer]int{}}
+}
+
+// BeginHeight records that height is being decided.
+func (f *Forwarder) BeginHeight(height uint64) {
+	f.height, f.backlogCount, f.nextBacklogCount = height, f.nextBacklogCount, 0
+}
+
+// FinishHeight queues again the pending transactions that were forwarded for the committed
+// height. It returns how many the block left behind, including the withheld ones.
+func (f *Forwarder) FinishHeight(isFullBlock bool) (leftBehindCount int) {
+	if isFullBlock {
+		f.pool.RecordFullBlock(f.height)
+	}
+	return f.pool.Requeue(0, f.height) + f.backlogCount
+}
+
+// FindTarget returns the proposer to which transactions for height are being forwarded, or nil.
+func (f *Forwarder) FindTarget(height uint64) *peers.Peer {
+	if f.target.Height != height {
+		return nil
+	}
+	return f.target.Proposer
+}
+
+// Advance sends pending transactions to the proposer of the first of cutoffs that
+// they can still meet, and sends them again when that proposer changes.
+func (f *Forwarder) Advance(now time.Duration, cutoffs []pacemaker.Cutoff) effect.List {
+	cutoff := f.chooseCutoff(now, cutoffs)
+	if cutoff.Proposer == nil {
+		return nil
+	}
+	if cutoff.Slot != f.target {
+		f.setTarget(cutoff.Slot)
+	}
+	deadline := computeSendDeadline(cutoff)
+	if flushAt := computeFlushTime(f.flushedAt, deadline); now < flushAt {
+		return effect.WakeAt(flushAt)
+	}
+	return append(f.flushBatch(now, deadline), effect.Wake{At: now})
+}
+
+// chooseCutoff returns the first cutoff that a batch can meet, or else the last. Only that may lack a proposer.
+func (f *Forwarder) chooseCutoff(now time.Duration, cutoffs []pacemaker.Cutoff) pacemaker.Cutoff {
+	lastIndex := len(cutoffs) - 1
+	for _, cutoff := range cutoffs[:lastIndex] {
+		if cutoff.Slot != f.completed && now < computeSendDeadline(cutoff)+maxForwardWait {
+			return cutoff
+		}
+	}
+	return cutoffs[lastIndex]
+}
+
+// computeSendDeadline returns when the last batch for cutoff should leave.
+func computeSendDeadline(cutoff pacemaker.Cutoff) time.Duration {
+	return cutoff.At - cutoff.Proposer.RoundTrip()/2 - forwardMargin
+}
+
+func (f *Forwarder) setTarget(target pacemaker.Slot) {
+	if target.Height <= f.target.Height {
+		f.pool.Requeue(target.Height, math.MaxUint64)
+		f.flushedAt = 0
+	}
+	if target.Height <= f.completed.Height {
+		f.completed = pacemaker.Slot{}
+	}
+	f.target, f.sentCount, f.creditCount = target, 0, 0
+}
+
+// flushBatch forwards what the limit and the credit permit. It asks for more
+// once half of that is needed, so that the credit arrives before the rest is used.
+func (f *Forwarder) flushBatch(now, deadline time.Duration) effect.List {
+	isAwaited := f.sentCount > 0 && f.target != f.completed
+	maxCount := f.config.Limits.GetForwardLimit(f.target.Round) + f.creditCount
+	transactions, backlogCount := f.pool.TakeUnforwarded(f.target.Height, maxCount-f.sentCount)
+	f.flushedAt, f.sentCount = now, f.sentCount+len(transactions)
+	switch f.target.Height {
+	case f.height:
+		f.backlogCount = backlogCount
+	case f.height + 1:
+		f.nextBacklogCount = backlogCount
+	}
+	message := wire.Forward{Height: f.target.Height, IsLast: now >= deadline, Transactions: transactions}
+	if message.IsLast {
+		f.completed = f.target
+	} else {
+		message.RequestedCount = uint32(max(0, 2*(f.sentCount+backlogCount)-maxCount))
+	}
+	if len(transactions) > 0 || (message.IsLast && isAwaited) {
+		return f.sendBatch(f.target.Proposer, message)
+	}
+	return nil
+}
+
+// HandleCredit raises what this node may send to its current target, and ignores any other sender.
+func (f *Forwarder) HandleCredit(sender *peers.Peer, credit wire.Credit) {
+	if sender == f.target.Proposer && credit.Height == f.target.Height {
+		f.creditCount = min(f.creditCount+int(credit.Count), protocol.MaxBlockTransactions)
+	}
+}
+
+// sendBatch splits a message that is too large for the network. Its last part then holds the other fields.
+func (f *Forwarder) sendBatch(recipient *peers.Peer, message wire.Forward) (effects effect.List) {
+	if recipient != f.self {
+		for parts := splitBySize(message.Transactions, broadcast.MaxSegmentSize); len(parts) > 1; parts = parts[1:] {
+			effects.Send(wire.Forward{Height: message.Height, Transactions: parts[0]}, recipient.Key())
+			message.Transactions = parts[1]
+		}
+	}
+	effects.Send(message, recipient.Key())
+	return effects
+}
+
+// computeFlushTime returns the first time of the schedule that follows flushedAt.
+func computeFlushTime(flushedAt, deadline time.Duration) time.Duration {
+	switch remaining := deadline - finalForwardInterval - flushedAt; {
+	case flushedAt >= deadline:
+		return flushedAt + finalForwardInterval
+	case remaining <= 0:
+		return deadline
+	default:
+		return flushedAt + (remaining-1)%forwardInterval + 1
+	}
+}
+
+// splitBySize cuts transactions into runs whose encodings have at most maxSize bytes.
+func splitBySize(transactions sigverify.HintedList, maxSize int) []sigverify.HintedList {
+	var runs []sigverify.HintedList
+	start, size := 0, 4
+	for index, transaction := range transactions {
+		encodedSize := transaction.ComputeSize()
+		if size += encodedSize; size > maxSize {
+			runs = append(runs, transactions[start:index])
+			start, size = index, 4+encodedSize
+		}
+	}
+	if start < len(transactions) {
+		runs = append(runs, transactions[start:])
+	}
+	return runs
+}

@@ -1,0 +1,118 @@
+package dissemination
+
+import (
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/protocol"
+)
+
+// Planned reports the outline of this node's block, which the caller executes and proposes.
+type Planned struct {
+	Outline wire.Outline
+	Input   rules.Input
+	// ClosedAt is when PlanBlock was called.
+	ClosedAt time.Duration
+}
+
+// OutlineAccepted reports the first outline of the current round from an accepted proposer.
+type OutlineAccepted struct{ TransactionCount uint32 }
+
+// OutlineReady reports that the segments of the accepted outline are verified.
+type OutlineReady struct {
+	// Input lacks its transactions, which Payload holds.
+	Input   rules.Input
+	Payload Payload
+}
+
+// receivedOutline is the input of a block whose proposer is still executing it.
+type receivedOutline struct {
+	wire.Outline
+	proposerIndex uint16
+	isReported    bool
+}
+
+// PlanBlock makes payload this node's block of the current round, as a child of parent. It then
+// sends the outline, unless this node has voted or the round has ended in the meantime.
+func (b *Builder) PlanBlock(now time.Duration, parent *chain.Head, payload Payload, timeMs uint64, nextVersion protocol.Version) effect.List {
+	view, maxCount := b.current.view, b.config.Limits.GetMaxBlockCount()
+	b.hasBlock = true
+	planned := wire.Outline{
+		Height: view.Height(), Round: b.state.Round(), Excluded: slices.Clone(payload.excluded),
+		TimeMs: max(parent.Header.TimeMs+1, timeMs), NextVersion: nextVersion,
+	}
+	for _, part := range payload.segments {
+		planned.Segments = append(planned.Segments, part.id)
+	}
+	input := rules.Input{TimeMs: planned.TimeMs, ProposerIndex: uint16(view.SelfIndex()), NextVersion: nextVersion}
+	return effect.List{effect.Run{Name: "plan block", Work: func() error {
+		err := b.config.excludeInvalid(&planned, selectTransactions(payload.segments, nil), parent, maxCount)
+		input.Transactions = selectTransactions(payload.segments, planned.Excluded)
+		return err
+	}, Done: func(time.Duration) effect.List {
+		if view != b.current.view || b.state.Round() != planned.Round || b.state.Step() != 0 {
+			return nil
+		}
+		return append(effect.SendTo(planned, view.OtherKeys()...), Planned{Outline: planned, Input: input, ClosedAt: now})
+	}}}
+}
+
+// excludeInvalid excludes the transactions that the child of parent must not
+// hold, and those beyond maxCount. Segments are sent before their parent
+// commits, so they can contain both.
+func (c *Config) excludeInvalid(planned *wire.Outline, transactions protocol.Transactions, parent *chain.Head, maxCount int) error {
+	valid, positions := make(protocol.Transactions, 0, len(transactions)), make([]int, 0, len(transactions))
+	for position, transaction := range transactions {
+		if !planned.Excluded.Contains(position) && c.canInclude(parent, transaction, planned.TimeMs) {
+			valid, positions = append(valid, transaction), append(positions, position)
+		} else {
+			planned.Excluded.Add(position)
+		}
+	}
+	committed, err := c.Chain.Log().FindExecuted(valid, parent.Header.Height+1)
+	for _, index := range committed {
+		planned.Excluded.Add(positions[index])
+	}
+	for index, position := range positions {
+		if !planned.Excluded.Contains(position) {
+			if planned.TransactionCount < protocol.MaxBlockTransactions && (int(planned.TransactionCount) < maxCount || rules.IsSystemTransaction(valid[index])) {
+				planned.TransactionCount++
+			} else {
+				planned.Excluded.Add(position)
+			}
+		}
+	}
+	return err
+}
+
+// HandleOutline keeps the first outline of the current round from an accepted proposer.
+func (a *Assembler) HandleOutline(now time.Duration, sender *peers.Peer, message wire.Outline) effect.List {
+	view := a.store.current.view
+	index, isValidator := view.FindIndex(sender)
+	if !isValidator || message.Height != view.Height() || message.Round != a.state.Round() || a.outline != nil ||
+		!a.proposers.IsAccepted(view, message.Round, uint16(index)) {
+		return nil
+	}
+	a.outline = &receivedOutline{Outline: message, proposerIndex: uint16(index)}
+	return effect.List{OutlineAccepted{TransactionCount: message.TransactionCount}, effect.Wake{At: now}}
+}
+
+// AdvanceOutline reports, once, that the accepted outline can be executed.
+func (a *Assembler) AdvanceOutline() effect.List {
+	received := a.outline
+	if received == nil || received.isReported {
+		return nil
+	}
+	payload, isComplete := a.store.current.findPayload(received.Segments, received.Excluded, true)
+	if !isComplete {
+		return nil
+	}
+	received.isReported = true
+	input := rules.Input{TimeMs: received.TimeMs, ProposerIndex: received.proposerIndex, NextVersion: received.NextVersion}
+	return effect.List{OutlineReady{Input: input, Payload: payload}}
+}

@@ -1,0 +1,112 @@
+package dissemination
+
+import (
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/broadcast"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// pullInterval separates the requests for a missing segment, body or result.
+const pullInterval = 250 * time.Millisecond
+
+// Pull is the retry state of a request for missing data of a block. The zero value is due at once.
+type Pull struct {
+	nextAt       time.Duration
+	attemptCount int
+}
+
+// AttemptCount returns how often the request was sent.
+func (p *Pull) AttemptCount() int { return p.attemptCount }
+
+// Advance sends requests, when due, to the next of holders, which are validator indexes in view.
+func (p *Pull) Advance(now time.Duration, view *peers.View, holders []int, requests ...wire.Message) (effects effect.List) {
+	if now < p.nextAt {
+		return effect.WakeAt(p.nextAt)
+	}
+	if len(holders) == 0 {
+		return nil
+	}
+	// Starting at the own index spreads the requests of all validators.
+	holder := view.At(holders[(view.SelfIndex()+1+p.attemptCount)%len(holders)])
+	for _, request := range requests {
+		effects.Send(request, holder.Key())
+	}
+	p.attemptCount++
+	p.nextAt = now + pullInterval
+	return effects
+}
+
+// ListHolders returns the indexes of the other connected validators that voted for or proposed the block.
+func (a *Assembler) ListHolders(blockHash protocol.Hash) []int {
+	var holders []int
+	if certificate := a.state.LeadingCertificate(); certificate != nil && certificate.Ballot().BlockHash == blockHash {
+		for _, entry := range certificate.Certificate().Signatures {
+			holders = append(holders, int(entry.ValidatorIndex))
+		}
+	}
+	for _, proposed := range a.proposals {
+		if proposed.Vote.BlockHash == blockHash {
+			holders = append(holders, int(proposed.Vote.ValidatorIndex))
+			holders = append(holders, a.state.ListPrevoters(proposed.Vote.Round, blockHash)...)
+		}
+	}
+	slices.Sort(holders)
+	view := a.store.current.view
+	return slices.DeleteFunc(slices.Compact(holders), func(index int) bool { return index == view.SelfIndex() || !view.At(index).IsConnected() })
+}
+
+func (a *Assembler) pullSegments(now time.Duration, proposed *Proposal) effect.List {
+	set := a.store.current
+	var requests []wire.Message
+	for _, id := range proposed.Segments {
+		if held := set.byID[id]; held == nil || held.decoding == effect.TaskPending {
+			requests = append(requests, wire.SegmentRequest{Reference: wire.Reference{Height: set.view.Height(), Hash: id}})
+		}
+	}
+	if proposed.hasAllShards = len(requests) == 0; proposed.hasAllShards {
+		return nil
+	}
+	return proposed.segmentPull.Advance(now, set.view, a.ListHolders(proposed.Vote.BlockHash), requests...)
+}
+
+// FindCompleteSegment returns the shards of a segment of the current height, or nil if too few have arrived.
+func (a *Assembler) FindCompleteSegment(id protocol.Hash) *broadcast.Collector {
+	if held := a.store.current.byID[id]; held != nil && held.collector.IsComplete() {
+		return held.collector
+	}
+	return nil
+}
+
+// PullCertifiedBody requests the block of the leading certificate, which the caller lacks, unless its segments are here.
+func (a *Assembler) PullCertifiedBody(now time.Duration) effect.List {
+	certificate := a.state.LeadingCertificate()
+	if certificate == nil {
+		return nil
+	}
+	view, hash := a.store.current.view, certificate.Ballot().BlockHash
+	if slices.ContainsFunc(a.proposals, func(proposed *Proposal) bool {
+		return proposed.Vote.BlockHash == hash && (proposed.hasAllShards || proposed.assembly == effect.TaskRunning)
+	}) {
+		return nil
+	}
+	if !a.WasBodyMissing() {
+		a.bodyPull.nextAt = now + pullInterval/2
+	}
+	return a.bodyPull.Advance(now, view, a.ListHolders(hash), wire.BodyRequest{Reference: wire.Reference{Height: view.Height(), Hash: hash}})
+}
+
+// WasBodyMissing reports whether dissemination failed to deliver a certified block of the current height.
+func (a *Assembler) WasBodyMissing() bool { return a.bodyPull.nextAt != 0 }
+
+// HandleBody accepts the block of the leading certificate.
+func (a *Assembler) HandleBody(message wire.Body) effect.List {
+	if certificate := a.state.LeadingCertificate(); certificate != nil && certificate.Ballot().BlockHash == message.Header.ComputeHash() {
+		return effect.List{Assembled{Block: message.Block}}
+	}
+	return nil
+}

@@ -1,0 +1,232 @@
+package dissemination
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/broadcast"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// segment is a run of transactions that a proposer disseminates ahead of its
+// proposal, so that signature checks and disk reads precede the cutoff.
+type segment struct {
+	id        protocol.Hash
+	collector *broadcast.Collector
+	// Decoding sets transactions and err, then verification sets invalidIndexes.
+	decoding       effect.TaskState
+	isVerified     bool
+	transactions   protocol.Transactions
+	hints          []sigverify.Hints
+	invalidIndexes []int
+	err            error
+	// onVerified is set for this node's own segments.
+	onVerified func(now time.Duration)
+}
+
+// segmentUsage is what one proposer has sent at one height.
+type segmentUsage struct{ count, size int }
+
+func (u segmentUsage) add(size int) segmentUsage {
+	return segmentUsage{count: u.count + 1, size: u.size + size}
+}
+
+// segmentSet holds the segments of the height of view.
+type segmentSet struct {
+	view            *peers.View
+	byID            map[protocol.Hash]*segment
+	usageByProposer map[uint16]segmentUsage
+	// unverified holds the decoded segments whose verification has not begun.
+	unverified []*segment
+}
+
+func newSegmentSet(view *peers.View) *segmentSet {
+	return &segmentSet{view: view, byID: map[protocol.Hash]*segment{}, usageByProposer: map[uint16]segmentUsage{}}
+}
+
+// hasCapacity reports whether a proposer may send another segment of size bytes.
+func (s *segmentSet) hasCapacity(proposerIndex uint16, size int) bool {
+	used := s.usageByProposer[proposerIndex].add(size)
+	return used.count <= broadcast.MaxSegments && used.size <= protocol.MaxPayloadSize
+}
+
+func (s *segmentSet) addSegment(id protocol.Hash, header broadcast.SegmentHeader) *segment {
+	s.usageByProposer[header.ProposerIndex] = s.usageByProposer[header.ProposerIndex].add(int(header.Size))
+	s.byID[id] = &segment{id: id, collector: broadcast.NewCollector(header)}
+	return s.byID[id]
+}
+
+// findPayload succeeds once all segments with ids are decoded and, if required,
+// verified. The payload holds copies, because the originals may still change.
+func (s *segmentSet) findPayload(ids []protocol.Hash, excluded wire.Bitmap, requiresVerification bool) (Payload, bool) {
+	payload := Payload{excluded: excluded}
+	for _, id := range ids {
+		held := s.byID[id]
+		if held == nil || held.decoding != effect.TaskDone || (requiresVerification && !held.isVerified) {
+			return Payload{}, false
+		}
+		payload.segments = append(payload.segments, new(*held))
+	}
+	return payload, true
+}
+
+// segmentStore holds the received and the own segments of the current and the next height.
+type segmentStore struct {
+	config        Config
+	current, next *segmentSet
+	isVerifying   bool
+}
+
+func (s *segmentStore) beginHeight(current, next *peers.View) {
+	if s.next == nil {
+		s.next = newSegmentSet(current)
+	}
+	s.current, s.next = s.next, newSegmentSet(next)
+}
+
+// findSet returns the segments of the current or the next height, or nil.
+func (s *segmentStore) findSet(height uint64) *segmentSet {
+	switch height {
+	case s.current.view.Height():
+		return s.current
+	case s.next.view.Height():
+		return s.next
+	}
+	return nil
+}
+
+// publishSegment disseminates transactions as this node's next segment of height. It returns nil if they do not fit.
+func (s *segmentStore) publishSegment(height uint64, round uint32, transactions sigverify.HintedList) (sent *segment, effects effect.List) {
+	set, size := s.findSet(height), transactions.ComputeSize()
+	selfIndex := uint16(set.view.SelfIndex())
+	if !set.hasCapacity(selfIndex, size) {
+		return nil, nil
+	}
+	header := broadcast.SegmentHeader{Height: height, Round: round, ProposerIndex: selfIndex, Sequence: uint16(set.usageByProposer[selfIndex].count)}
+	header.Relays, header.DataShardCount = selectRelays(set.view, height*broadcast.MaxSegments+uint64(header.Sequence), size)
+	id, shards, err := broadcast.EncodeSegment(s.config.Genesis, s.config.Key, header, transactions)
+	if err != nil {
+		panic(fmt.Sprintf("dissemination: own segment violates a limit: %v", err))
+	}
+	sent = set.addSegment(id, shards[0].Header)
+	sent.decoding = effect.TaskDone
+	sent.transactions, sent.hints = transactions.Unzip()
+	set.unverified = append(set.unverified, sent)
+	for index, shard := range shards {
+		sent.collector.Add(shard)
+		if relayIndex := header.Relays[index]; relayIndex != selfIndex {
+			effects.Send(wire.Shard{Shard: shard}, set.view.At(int(relayIndex)).Key())
+		}
+	}
+	return sent, effects
+}
+
+// selectRelays samples from the validators that voted recently, without the lagging ones if enough
+// remain, or else from the connected ones. A lone validator names itself.
+func selectRelays(view *peers.View, seed uint64, size int) (relays []uint16, dataShardCount uint16) {
+	const minOfferingCount = 16
+	var offering, steady, connected []uint16
+	for _, key := range slices.Backward(view.OtherKeys()) {
+		if index, _ := view.Validators().FindIndex(key); view.At(index).IsConnected() {
+			connected = append(connected, uint16(index))
+			if view.IsVotingSteadily(index) {
+				steady = append(steady, uint16(index))
+				if view.IsOffering(index) {
+					offering = append(offering, uint16(index))
+				}
+			}
+		}
+	}
+	if len(offering) >= max(minOfferingCount, view.Len()/2) {
+		steady = offering
+	}
+	for _, eligible := range [][]uint16{steady, connected} {
+		if len(eligible) > 0 {
+			relays, count := broadcast.SelectRelays(eligible, seed, size)
+			return relays, uint16(count)
+		}
+	}
+	return []uint16{uint16(view.SelfIndex())}, 1
+}
+
+// addShard passes on a new shard whose relay is this node, and decodes held once it is complete.
+func (s *segmentSet) addShard(held *segment, message wire.Shard) (effects effect.List) {
+	if !held.collector.Add(message.Shard) {
+		return nil
+	}
+	if int(message.Header.Relays[message.Index]) == s.view.SelfIndex() {
+		proposerKey := s.view.At(int(message.Header.ProposerIndex)).Key()
+		effects.Send(message, slices.DeleteFunc(slices.Clone(s.view.OtherKeys()), func(key protocol.PublicKey) bool { return key == proposerKey })...)
+	}
+	if held.decoding == effect.TaskPending && held.collector.IsComplete() {
+		effects.Add(s.decodeSegment(held))
+	}
+	return effects
+}
+
+func (s *segmentSet) decodeSegment(held *segment) effect.Run {
+	held.decoding = effect.TaskRunning
+	collector := held.collector.Snapshot()
+	var transactions sigverify.HintedList
+	var err error
+	return effect.Run{Name: "decode segment", Work: func() error {
+		transactions, err = collector.Decode()
+		return nil
+	}, Done: func(time.Duration) effect.List {
+		held.decoding, held.err = effect.TaskDone, err
+		held.transactions, held.hints = transactions.Unzip()
+		s.unverified = append(s.unverified, held)
+		return nil
+	}}
+}
+
+// verifySegments joins the needed segments of set, because a signature costs less in a
+// larger batch. It does nothing while another verification is running.
+func (s *segmentStore) verifySegments(startedAt time.Duration, set *segmentSet, isNeeded func(*segment) bool) effect.List {
+	const efficientBatchCount = 4096
+	if s.isVerifying {
+		return nil
+	}
+	var joined []*segment
+	var transactions protocol.Transactions
+	var hints []sigverify.Hints
+	set.unverified = slices.DeleteFunc(set.unverified, func(held *segment) bool {
+		isJoined := len(transactions) < efficientBatchCount && isNeeded(held)
+		if isJoined {
+			joined, transactions, hints = append(joined, held), append(transactions, held.transactions...), append(hints, held.hints...)
+		}
+		return isJoined
+	})
+	if len(joined) == 0 {
+		return nil
+	}
+	s.isVerifying = true
+	var invalidIndexes []int
+	return effect.List{effect.Prefetch{Transactions: transactions}, effect.Run{Name: "verify segments", Work: func() error {
+		invalidIndexes = s.config.Verifier.FindInvalid(transactions, hints)
+		return nil
+	}, Done: func(now time.Duration) effect.List {
+		s.isVerifying = false
+		markVerified(now, joined, invalidIndexes)
+		return effect.List{effect.Observe{Stage: effect.StageSignatures, Duration: now - startedAt}}
+	}}}
+}
+
+// markVerified assigns invalidIndexes, which ascend in the concatenation of joined, to their segments.
+func markVerified(now time.Duration, joined []*segment, invalidIndexes []int) {
+	offset := 0
+	for _, held := range joined {
+		for ; len(invalidIndexes) > 0 && invalidIndexes[0] < offset+len(held.transactions); invalidIndexes = invalidIndexes[1:] {
+			held.invalidIndexes = append(held.invalidIndexes, invalidIndexes[0]-offset)
+		}
+		held.isVerified, offset = true, offset+len(held.transactions)
+		if held.onVerified != nil {
+			held.onVerified(now)
+		}
+	}
+}
