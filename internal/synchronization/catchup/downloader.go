@@ -1,6 +1,6 @@
-// Package catchup plans the download of committed blocks from many peers. It
-// trusts no peer: a claimed height only makes a peer a source to try, and the
-// caller verifies every block against the history before it.
+// Package catchup serves, downloads and compares committed blocks. It trusts no
+// peer: a claimed height only makes a peer a source to try, and every block is
+// verified against the history before it.
 package catchup
 
 import (

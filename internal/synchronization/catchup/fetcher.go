@@ -1,0 +1,142 @@
+package catchup
+
+import (
+	"log/slog"
+	"time"
+
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/protocol"
+)
+
+// downloadDelay is how long voting may take on a proposal in hand before the
+// block is downloaded from a peer that has committed it.
+const downloadDelay = time.Second
+
+// Fetched reports the child of the head with its verified commit certificate.
+// The caller executes and commits it through the same code as a proposed block.
+type Fetched struct {
+	Block       *protocol.Block
+	Certificate *protocol.VerifiedCertificate
+}
+
+// Position is how far the node is with the child of Head. It comes from verified history, never from a peer.
+type Position struct {
+	Head *chain.Head
+	// Validators decide the child of Head, and NextValidators the height after it.
+	Validators, NextValidators *protocol.ValidatorSet
+	// IsVotingLive means that the network is still deciding a proposal that arrived at ProposalReceivedAt.
+	IsVotingLive       bool
+	ProposalReceivedAt time.Duration
+	// HasDecidedBlock means that the node holds the block and its commit certificate.
+	HasDecidedBlock bool
+	// Committing is the decided block while it is being made durable, or nil.
+	Committing *chain.Executed
+}
+
+// Fetcher downloads the committed blocks that peers claim to have, and verifies their certificates.
+type Fetcher struct {
+	downloader *Downloader
+	logger     *slog.Logger
+	// checked holds, by height, the block that is being verified. Its Certificate is set once it is.
+	checked map[uint64]*Fetched
+}
+
+// NewFetcher returns a Fetcher without peers.
+func NewFetcher(logger *slog.Logger) *Fetcher {
+	return &Fetcher{downloader: NewDownloader(), logger: logger, checked: map[uint64]*Fetched{}}
+}
+
+// HandleStatus records the heights that a peer claims to hold.
+func (f *Fetcher) HandleStatus(peer protocol.PublicKey, status wire.Status, roundTrip time.Duration) {
+	f.downloader.SetPeerRange(peer, status.EarliestHeight, status.Height, roundTrip)
+}
+
+// HandleBlock buffers a block if it was requested from sender.
+func (f *Fetcher) HandleBlock(now time.Duration, sender protocol.PublicKey, block wire.Block) effect.List {
+	if !f.downloader.AddBlock(now, sender, block) {
+		return nil
+	}
+	return effect.WakeAt(now)
+}
+
+// HandleUnavailable records that sender does not hold a height that it claimed.
+func (f *Fetcher) HandleUnavailable(sender protocol.PublicKey, height uint64) {
+	f.downloader.MarkUnavailable(sender, height)
+}
+
+// FinishHeight closes the download of a committed height, and reports whether it had delivered the block.
+func (f *Fetcher) FinishHeight(height uint64) (wasFetched bool) {
+	wasFetched = f.isVerified(height)
+	delete(f.checked, height)
+	f.downloader.MarkCommitted(height)
+	return wasFetched
+}
+
+func (f *Fetcher) isVerified(height uint64) bool {
+	return f.checked[height] != nil && f.checked[height].Certificate != nil
+}
+
+// Advance fills the download window and verifies the next block.
+func (f *Fetcher) Advance(now time.Duration, position Position) effect.List {
+	head, height := position.Head, position.Head.Header.Height+1
+	effects := f.requestBlocks(now, position)
+	switch child := f.checked[height]; {
+	case position.Committing != nil:
+		effects.Add(f.verifyBlock(head.System.Genesis, height+1, position.Committing.System.Version, position.NextValidators)...)
+	case position.HasDecidedBlock:
+	case !f.isVerified(height):
+		effects.Add(f.verifyBlock(head.System.Genesis, height, head.System.Version, position.Validators)...)
+	case child.Block.Header.ParentHash != head.Hash:
+		second := protocol.CertifiedHeader{Header: child.Block.Header, Certificate: child.Certificate.Certificate()}
+		effects.Add(ConflictFound{Conflict: &ConflictError{First: *head.CertifiedHeader, Second: second}})
+	default:
+		effects.Add(*child, effect.Wake{At: now})
+	}
+	return effects
+}
+
+func (f *Fetcher) requestBlocks(now time.Duration, position Position) (effects effect.List) {
+	firstHeight := position.Head.Header.Height + 1
+	if position.HasDecidedBlock {
+		firstHeight++
+	} else if deadline := position.ProposalReceivedAt + downloadDelay; position.IsVotingLive && now < deadline {
+		firstHeight++
+		effects.Add(effect.Wake{At: deadline})
+	}
+	for _, request := range f.downloader.PlanRequests(now, firstHeight) {
+		effects.Send(wire.BlockRequest{Height: request.Height}, request.Peer)
+	}
+	return effects
+}
+
+func (f *Fetcher) verifyBlock(genesisHash protocol.Hash, height uint64, version protocol.Version, validators *protocol.ValidatorSet) effect.List {
+	downloaded := f.downloader.PeekBlock(height)
+	if downloaded == nil || f.checked[height] != nil {
+		return nil
+	}
+	fetched := &Fetched{Block: downloaded.Block}
+	f.checked[height] = fetched
+	var certificate *protocol.VerifiedCertificate
+	var err error
+	effects := effect.List{effect.Run{Name: "verify certificate", Work: func() error {
+		certificate, err = downloaded.CertifiedHeader().Verify(genesisHash, version, validators)
+		return nil
+	}, Done: func(time.Duration) effect.List {
+		if err == nil {
+			fetched.Certificate = certificate
+			return nil
+		}
+		delete(f.checked, height)
+		if f.downloader.PeekBlock(height) == downloaded {
+			sender := f.downloader.RejectBlock(height)
+			f.logger.Warn("rejected a downloaded block", "height", height, "peer", sender, "error", err)
+		}
+		return nil
+	}}}
+	if following := f.downloader.PeekBlock(height + 1); following != nil {
+		effects.Add(effect.Prefetch{Transactions: following.Block.Transactions})
+	}
+	return effects
+}

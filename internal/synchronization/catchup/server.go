@@ -1,0 +1,171 @@
+package catchup
+
+import (
+	"log/slog"
+	"time"
+
+	"nerova.example/ledger/internal/network/broadcast"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+const (
+	// logBytesPerSecond throttles reads from the block log for all peers together,
+	// so that catch-up traffic stays below consensus.
+	logBytesPerSecond = 48 << 20
+	// pullBytesPerSecond bounds what one peer can pull from memory. Further
+	// requests are ignored, and the peer asks another validator.
+	pullBytesPerSecond = 16 << 20
+)
+
+// RangeMissed reports that Requester asked for a block outside the log. Pruning
+// is not announced, so it may have an outdated range.
+type RangeMissed struct{ Requester protocol.PublicKey }
+
+// BlockLog is the part of *blocklog.Log that a Server reads.
+type BlockLog interface {
+	EarliestHeight() uint64
+	Height() uint64
+	ReadEncodedBlock(height uint64) ([]byte, error)
+	ReadResults(height uint64) ([]protocol.Result, error)
+}
+
+// logRequest reads one reply from the block log, off the event loop.
+type logRequest struct {
+	requester protocol.PublicKey
+	read      func() (reply wire.Message, size int, err error)
+}
+
+// Server answers the requests of peers that lag or diverge. It reads the log for one
+// request at a time, in order, and limits the rate of each peer's replies from memory.
+type Server struct {
+	log       BlockLog
+	logger    *slog.Logger
+	queue     []logRequest
+	isReading bool
+	readyAt   time.Duration
+	// requestCounts holds the number of each peer's unanswered log requests.
+	requestCounts map[protocol.PublicKey]int
+	// servedUntil holds the time at which each peer's replies from memory end at pullBytesPerSecond.
+	servedUntil map[protocol.PublicKey]time.Duration
+}
+
+// NewServer returns a Server without requests.
+func NewServer(log BlockLog, logger *slog.Logger) *Server {
+	return &Server{log: log, logger: logger, requestCounts: map[protocol.PublicKey]int{}, servedUntil: map[protocol.PublicKey]time.Duration{}}
+}
+
+// ServeBlock answers with a committed block and its certificate.
+func (s *Server) ServeBlock(now time.Duration, requester protocol.PublicKey, request wire.BlockRequest) effect.List {
+	if request.Height < max(1, s.log.EarliestHeight()) || request.Height > s.log.Height() {
+		return append(effect.SendTo(wire.BlockUnavailable(request), requester), RangeMissed{Requester: requester})
+	}
+	return s.enqueueRequest(now, requester, func() (wire.Message, int, error) {
+		encoded, err := s.log.ReadEncodedBlock(request.Height)
+		return wire.EncodedBlock(encoded), len(encoded), err
+	})
+}
+
+// ServeHeaders answers a Comparer from history.
+func (s *Server) ServeHeaders(now time.Duration, requester protocol.PublicKey, request wire.HeaderRequest, history LocalHistory) effect.List {
+	return s.enqueueRequest(now, requester, func() (wire.Message, int, error) {
+		reply, err := history.AnswerRequest(request)
+		return reply, len(codec.Encode(reply)), err
+	})
+}
+
+// ServeResults answers from executed or, if that is nil, from the part of the log that ownStatus announces.
+func (s *Server) ServeResults(
+	now time.Duration, requester protocol.PublicKey, request wire.ResultsRequest, executed *chain.Executed, ownStatus wire.Status,
+) effect.List {
+	if executed != nil {
+		if !s.chargeReply(now, requester, len(executed.Results)*protocol.ResultSize) {
+			return nil
+		}
+		return effect.SendTo(wire.Results{Reference: request.Reference, Results: executed.Results}, requester)
+	}
+	if request.Height < max(1, ownStatus.EarliestHeight) || request.Height > ownStatus.Height {
+		return nil
+	}
+	return s.enqueueRequest(now, requester, func() (wire.Message, int, error) {
+		results, err := s.log.ReadResults(request.Height)
+		return wire.Results{Reference: request.Reference, Results: results}, len(results) * protocol.ResultSize, err
+	})
+}
+
+// ServeEffects answers with one transaction's effects from executed, unless that is nil.
+func (s *Server) ServeEffects(now time.Duration, requester protocol.PublicKey, request wire.EffectsRequest, executed *chain.Executed) effect.List {
+	if executed == nil || int(request.Index) >= len(executed.Results) || !s.chargeReply(now, requester, protocol.MaxTransactionSize) {
+		return nil
+	}
+	return effect.SendTo(wire.Effects{Reference: request.Reference, Effects: executed.GetEffects(int(request.Index))}, requester)
+}
+
+// ServeBody answers with block.
+func (s *Server) ServeBody(now time.Duration, requester protocol.PublicKey, block *protocol.Block) effect.List {
+	if !s.chargeReply(now, requester, block.Transactions.ComputeSize()) {
+		return nil
+	}
+	return effect.SendTo(wire.Body{Block: block}, requester)
+}
+
+// ServeSegment answers with enough shards to decode a complete segment, unless that is nil.
+func (s *Server) ServeSegment(now time.Duration, requester protocol.PublicKey, segment *broadcast.Collector) (effects effect.List) {
+	if segment == nil || !s.chargeReply(now, requester, int(segment.Header().Size)) {
+		return nil
+	}
+	for _, shard := range segment.Shards()[:segment.Header().DataShardCount] {
+		effects.Send(wire.Shard{Shard: shard}, requester)
+	}
+	return effects
+}
+
+// chargeReply counts a reply of size bytes against the rate limit of requester, unless that is exceeded.
+func (s *Server) chargeReply(now time.Duration, requester protocol.PublicKey, size int) (isAllowed bool) {
+	if s.servedUntil[requester] > now+time.Second {
+		return false
+	}
+	s.servedUntil[requester] = max(s.servedUntil[requester], now) + time.Duration(size)*time.Second/pullBytesPerSecond
+	return true
+}
+
+// enqueueRequest ignores the requests of a peer beyond twice its download window.
+func (s *Server) enqueueRequest(now time.Duration, requester protocol.PublicKey, read func() (wire.Message, int, error)) effect.List {
+	if s.requestCounts[requester] >= 2*MaxRequestsPerPeer {
+		return nil
+	}
+	s.requestCounts[requester]++
+	s.queue = append(s.queue, logRequest{requester: requester, read: read})
+	return s.Advance(now)
+}
+
+// Advance starts the next read from the log.
+func (s *Server) Advance(now time.Duration) effect.List {
+	if s.isReading || len(s.queue) == 0 {
+		return nil
+	}
+	if now < s.readyAt {
+		return effect.WakeAt(s.readyAt)
+	}
+	request := s.queue[0]
+	s.queue, s.isReading = s.queue[1:], true
+	var reply wire.Message
+	var size int
+	var err error
+	return effect.List{effect.Run{Name: "read log", Work: func() error {
+		reply, size, err = request.read()
+		return nil
+	}, Done: func(time.Duration) effect.List {
+		s.requestCounts[request.requester]--
+		s.isReading, s.readyAt = false, now+time.Duration(size)*time.Second/logBytesPerSecond
+		if err != nil {
+			// A damaged old block does not affect voting, and the peer asks another node.
+			s.logger.Error("cannot read the block log for a peer", "error", err)
+			return nil
+		}
+		return effect.SendTo(reply, request.requester)
+	}}}
+}
