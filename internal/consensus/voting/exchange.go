@@ -1,0 +1,98 @@
+// Package voting carries the votes of the current height between validators: it
+// decides which received votes count, and to whom this node's own are sent.
+package voting
+
+import (
+	"fmt"
+	"log/slog"
+
+	"nerova.example/ledger/internal/consensus"
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// Verified is a vote that may enter the consensus.Machine.
+type Verified struct {
+	Vote protocol.VerifiedVote
+	// Certificate is the prevote certificate that accompanied Vote, or nil if there is none or it is known.
+	Certificate *protocol.VerifiedCertificate
+}
+
+type voteKey struct {
+	validatorIndex uint16
+	voteType       protocol.VoteType
+}
+
+// Exchange holds the votes of one height that need no second signature check, and this node's own.
+type Exchange struct {
+	genesis protocol.Hash
+	version protocol.Version
+	view    *peers.View
+	state   consensus.State
+	logger  *slog.Logger
+	// lastVerified spares a signature check when a stalled round repeats a vote.
+	lastVerified map[voteKey]protocol.VerifiedVote
+	// ownVotes holds the latest message of each vote type.
+	ownVotes [protocol.VoteTimeout + 1]wire.Message
+}
+
+// NewExchange returns the Exchange of the height of view, whose rules have version.
+func NewExchange(genesis protocol.Hash, version protocol.Version, view *peers.View, state consensus.State, logger *slog.Logger) *Exchange {
+	return &Exchange{
+		genesis: genesis, version: version, view: view, state: state, logger: logger,
+		lastVerified: make(map[voteKey]protocol.VerifiedVote, 2*view.Len()),
+	}
+}
+
+// VerifyVote accepts the sender's own vote of this height, with the certificate that accompanies it, if any.
+func (e *Exchange) VerifyVote(sender *peers.Peer, vote protocol.Vote, certificate *protocol.Certificate) (Verified, bool) {
+	isSigner := int(vote.ValidatorIndex) < e.view.Len() && e.view.At(int(vote.ValidatorIndex)) == sender
+	if vote.Height != e.view.Height() || vote.Version != e.version || !isSigner {
+		return Verified{}, false
+	}
+	key := voteKey{vote.ValidatorIndex, vote.Type}
+	verified := Verified{Vote: e.lastVerified[key]}
+	var err error
+	if verified.Vote.Vote() != vote {
+		verified.Vote, err = vote.Verify(e.genesis, e.view.Validators())
+		e.lastVerified[key] = verified.Vote
+	}
+	if err == nil && certificate != nil {
+		verified.Certificate, err = e.verifyNewCertificate(certificate)
+	}
+	if err != nil {
+		e.logger.Debug("rejected a vote", "peer", sender.Key(), "error", err)
+		return Verified{}, false
+	}
+	return verified, true
+}
+
+// verifyNewCertificate returns nil if the block has a known certificate of the same or a later round.
+func (e *Exchange) verifyNewCertificate(certificate *protocol.Certificate) (*protocol.VerifiedCertificate, error) {
+	if certificate.Type != protocol.VotePrevote || certificate.Height != e.view.Height() {
+		return nil, fmt.Errorf("certificate is for a %s at height %d, expected a prevote at %d", certificate.Type, certificate.Height, e.view.Height())
+	}
+	if round, isKnown := e.state.FindCertifiedRound(certificate.BlockHash); isKnown && round >= certificate.Round {
+		return nil, nil
+	}
+	return certificate.Verify(e.genesis, e.view.Validators())
+}
+
+// BroadcastVote sends message, which holds this node's vote of voteType, to the other validators.
+func (e *Exchange) BroadcastVote(voteType protocol.VoteType, message wire.Message) effect.List {
+	e.ownVotes[voteType] = message
+	return effect.SendTo(message, e.view.OtherKeys()...)
+}
+
+// ResendVotes repeats the latest vote of each type. The timeout goes first,
+// because it may open the round of the others.
+func (e *Exchange) ResendVotes(recipients ...protocol.PublicKey) (effects effect.List) {
+	for _, voteType := range [...]protocol.VoteType{protocol.VoteTimeout, protocol.VoteProposal, protocol.VotePrevote, protocol.VotePrecommit} {
+		if message := e.ownVotes[voteType]; message != nil {
+			effects.Send(message, recipients...)
+		}
+	}
+	return effects
+}
