@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/network/wire"
 )
 
@@ -14,30 +15,64 @@ const (
 	maxDeferredBulkSize = 64 << 20
 )
 
-// deferMessage takes any excess from the peer that holds the most, so that none can displace the others' messages.
-func (r *Replica) deferMessage(sender *peer, message wire.Message) {
-	if len(sender.deferred) == maxDeferredMessages {
-		r.dropOldestDeferred(sender)
+// isEarly reports whether message must wait for a later height or round than the current ones.
+func isEarly(message wire.Message, height uint64, round uint32) bool {
+	isAhead := func(messageHeight uint64, messageRound uint32) bool {
+		return messageHeight > height || (messageHeight == height && messageRound > round)
 	}
-	sender.deferred = append(sender.deferred, message)
-	r.addDeferredSize(sender, computeBulkSize(message))
-	for r.deferredBulkSize > maxDeferredBulkSize {
-		r.dropOldestDeferred(slices.MaxFunc(r.listSenders(), func(a, b *peer) int { return cmp.Compare(a.deferredBulkSize, b.deferredBulkSize) }))
+	switch message := message.(type) {
+	case wire.Vote:
+		return message.Vote.Height > height
+	case wire.Dispute:
+		return message.Height > height
+	case wire.Proposal:
+		return isAhead(message.Vote.Height, message.Vote.Round)
+	case wire.Outline:
+		return isAhead(message.Height, message.Round)
+	case wire.Shard:
+		isForNextBlock := message.Header.Height == height+1 && message.Header.Round == 0
+		return isAhead(message.Header.Height, message.Header.Round) && !isForNextBlock
+	case wire.Forward:
+		// A correct sender is at most two heights ahead of a proposer that it expects.
+		return message.Height == height+2
+	}
+	return false
+}
+
+// deferredMessages holds the early messages of each sender.
+type deferredMessages struct {
+	// listSenders returns every possible sender, in a stable order.
+	listSenders   func() []*peers.Peer
+	messages      map[*peers.Peer][]wire.Message
+	bulkSizes     map[*peers.Peer]int
+	totalBulkSize int
+}
+
+func newDeferredMessages(listSenders func() []*peers.Peer) *deferredMessages {
+	return &deferredMessages{listSenders: listSenders, messages: map[*peers.Peer][]wire.Message{}, bulkSizes: map[*peers.Peer]int{}}
+}
+
+// addMessage takes any excess from the peer that holds the most, so that none can displace the others' messages.
+func (d *deferredMessages) addMessage(sender *peers.Peer, message wire.Message) {
+	if len(d.messages[sender]) == maxDeferredMessages {
+		d.dropOldest(sender)
+	}
+	d.messages[sender] = append(d.messages[sender], message)
+	d.addBulkSize(sender, computeBulkSize(message))
+	for d.totalBulkSize > maxDeferredBulkSize {
+		d.dropOldest(slices.MaxFunc(d.listSenders(), func(a, b *peers.Peer) int { return cmp.Compare(d.bulkSizes[a], d.bulkSizes[b]) }))
 	}
 }
 
-func (r *Replica) dropOldestDeferred(sender *peer) {
-	r.addDeferredSize(sender, -computeBulkSize(sender.deferred[0]))
-	sender.deferred = slices.Delete(sender.deferred, 0, 1)
+func (d *deferredMessages) dropOldest(sender *peers.Peer) {
+	d.addBulkSize(sender, -computeBulkSize(d.messages[sender][0]))
+	d.messages[sender] = slices.Delete(d.messages[sender], 0, 1)
 }
 
-func (r *Replica) addDeferredSize(sender *peer, size int) {
-	sender.deferredBulkSize += size
-	r.deferredBulkSize += size
+func (d *deferredMessages) addBulkSize(sender *peers.Peer, size int) {
+	d.bulkSizes[sender] += size
+	d.totalBulkSize += size
 }
-
-// listSenders includes this node, which forwards to itself.
-func (r *Replica) listSenders() []*peer { return append(slices.Clip(r.peers), r.self) }
 
 func computeBulkSize(message wire.Message) int {
 	switch message := message.(type) {
@@ -49,16 +84,15 @@ func computeBulkSize(message wire.Message) int {
 	return 0
 }
 
-// replayDeferred handles the early messages again. Those still early are deferred again.
-func (r *Replica) replayDeferred() {
-	for _, sender := range r.listSenders() {
-		messages := sender.deferred
-		sender.deferred = nil
-		r.addDeferredSize(sender, -sender.deferredBulkSize)
+// replayMessages removes each message and passes it to handle, which may add it again.
+func (d *deferredMessages) replayMessages(handle func(*peers.Peer, wire.Message)) {
+	for _, sender := range d.listSenders() {
+		messages := d.messages[sender]
+		d.totalBulkSize -= d.bulkSizes[sender]
+		delete(d.messages, sender)
+		delete(d.bulkSizes, sender)
 		for _, message := range messages {
-			if !r.isStopped() {
-				r.handleWhileRunning(sender, message)
-			}
+			handle(sender, message)
 		}
 	}
 }

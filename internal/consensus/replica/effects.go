@@ -2,10 +2,17 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
+	"nerova.example/ledger/internal/consensus/dissemination"
+	"nerova.example/ledger/internal/consensus/divergence"
+	"nerova.example/ledger/internal/consensus/execution"
+	"nerova.example/ledger/internal/consensus/flowcontrol"
+	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/consensus/restart"
 	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/synchronization/catchup"
 )
 
 // perform carries out the effects of a component in order.
@@ -13,25 +20,113 @@ func (r *Replica) perform(effects effect.List) {
 	for _, requested := range effects {
 		switch e := requested.(type) {
 		case effect.Send:
-			r.environment.Send(e.Message, e.Recipients...)
+			r.sendMessage(e.Message, e.Recipients...)
 		case effect.Wake:
 			r.wakeAt(e.At)
+		case effect.Run:
+			r.runTask(e)
+		case effect.Prefetch:
+			r.perform(r.pipeline.Prefetch(r.now(), e.Transactions))
+		case effect.Observe:
+			r.observer.ObserveStage(e.Stage, e.Duration)
+		case effect.Fail:
+			r.fail(e.Err)
 		case effect.Halt:
 			r.halt(e.Mode, e.Reason)
+
 		case peers.RangeChanged:
-			r.downloader.SetPeerRange(e.Peer.Key(), e.Peer.Status().EarliestHeight, e.Peer.Status().Height, e.Peer.RoundTrip())
+			r.fetcher.HandleStatus(e.Peer.Key(), e.Peer.Status(), e.Peer.RoundTrip())
 		case peers.Arrived:
 			if !r.isStopped() {
-				r.sendOwnVotes(e.Peer.Key())
+				r.perform(r.exchange.ResendVotes(e.Peer.Key()))
 			}
+
 		case restart.MarkStale:
 			r.markRecordStale()
 		case restart.SetFence:
 			r.setFence(e.Height)
 		case restart.Completed:
 			r.finishHandshake(e)
+
+		case pacemaker.ProposerChosen:
+			r.perform(r.tracker.UpdateExclusions(r.now()))
+		case pacemaker.TimeOut:
+			r.timeOut()
+		case pacemaker.Resend:
+			r.perform(r.table.SendStatus(r.table.ListConnectedKeys()...))
+			r.perform(r.exchange.ResendVotes(r.current.OtherKeys()...))
+
+		case flowcontrol.SetAdmissionLimit:
+			r.config.Pool.SetAdmissionLimit(e.Count)
+
+		case dissemination.Closed:
+			r.planBlock(r.tracker.ApplyExclusions(e.Payload), e.TimeMs)
+		case dissemination.Planned:
+			r.executePlanned(e)
+		case dissemination.OutlineAccepted:
+			r.pacemaker.RecordAttempt(r.now(), e.TransactionCount)
+		case dissemination.OutlineReady:
+			r.perform(r.pipeline.ExecuteOutline(r.now(), e.Input, e.Payload.AssembleTransactions))
+		case dissemination.Assembled:
+			r.perform(r.pipeline.AddBlock(r.now(), e.Block))
+
+		case execution.Built:
+			r.handleBuilt(e)
+		case execution.Validated:
+			r.machine.MarkValid(e.BlockHash)
+		case execution.Diverged:
+			r.stopDiverged(e.Candidate)
+		case execution.ResultsFinal:
+			r.observer.HandleDecision(e.Certified, e.Results)
+		case execution.ReadyToCommit:
+			r.commitDecided()
+		case execution.Committed:
+			r.finishHeight(e)
+
+		case divergence.Disputed:
+			r.sendDispute(e.Dispute)
+		case divergence.Excluded:
+			r.observer.HandleDisputed(e.IDs)
+		case divergence.SaveReport:
+			r.saveReport(e.Data)
+		case divergence.SaveEvidence:
+			r.saveEvidence(e.Data)
+
+		case catchup.RangeMissed:
+			r.table.SetEarliestHeight(r.config.Chain.Log().EarliestHeight())
+			r.perform(r.table.SendStatus(e.Requester))
+		case catchup.Fetched:
+			r.perform(r.pipeline.AddBlock(r.now(), e.Block))
+			r.machine.AddCertificate(e.Certificate)
+		case catchup.ConflictFound:
+			r.stopOnConflict(e.Conflict)
+
 		default:
 			panic(fmt.Sprintf("replica: unknown effect %T", e))
 		}
 	}
 }
+
+func (r *Replica) runTask(task effect.Run) {
+	var err error
+	r.environment.RunAsync(func() { err = task.Work() }, func() {
+		if err != nil {
+			r.fail(err)
+		}
+		if !r.hasFailed {
+			r.perform(task.Done(r.now()))
+			r.requestAdvance()
+		}
+	})
+}
+
+// wakeAt arranges a call of Advance at deadline or earlier.
+func (r *Replica) wakeAt(deadline time.Duration) {
+	if deadline < r.timerDeadline {
+		r.timerDeadline = deadline
+		r.environment.SetTimer(deadline)
+	}
+}
+
+// requestAdvance arranges a call of Advance after the current event.
+func (r *Replica) requestAdvance() { r.wakeAt(r.now()) }

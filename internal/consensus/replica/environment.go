@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/storage/chain"
@@ -47,28 +48,7 @@ type Observer interface {
 }
 
 // Stage names a step between a transaction's admission and its receipt.
-type Stage string
+type Stage = effect.Stage
 
-// The stages that a replica measures.
-const (
-	// StagePropose runs from the cutoff until the proposer sends its proposal.
-	StagePropose Stage = "propose"
-	// StageProposalDelivery runs from the cutoff until the proposal arrives.
-	StageProposalDelivery Stage = "proposal_delivery"
-	// StageDissemination runs from the proposal until its payload is decoded and verified.
-	StageDissemination Stage = "dissemination"
-	// StageSignatures and StagePrefetch are measured per segment.
-	StageSignatures Stage = "signatures"
-	StagePrefetch   Stage = "prefetch"
-	StageExecution  Stage = "execution"
-	StageHashing    Stage = "hashing"
-	// StageVoteSync is the fsync of the signing record.
-	StageVoteSync Stage = "vote_fsync"
-	// StagePrevote and StagePrecommit run from the own vote until its certificate.
-	StagePrevote   Stage = "prevote"
-	StagePrecommit Stage = "precommit"
-	// StageBlockSync is the append to the block log.
-	StageBlockSync Stage = "block_fsync"
-	// StageCommit is the total from the cutoff until the block is durable.
-	StageCommit Stage = "cutoff_to_commit"
-)
+// StageCommit is the total of the stages from the cutoff until the block is durable.
+const StageCommit = effect.StageCommit

@@ -1,6 +1,6 @@
-// Package replica is the deterministic core of a node. It drives consensus,
-// disseminates and executes blocks, forwards transactions, catches up and
-// guards restarts, all on one event loop over an injected Environment.
+// Package replica is the deterministic core of a node. It routes messages, timers
+// and effects between the components that hold the node's policy, all on one event
+// loop over an injected Environment. docs/architecture.md lists the components.
 //
 // Handlers only record what happened. Advance then derives the next actions
 // from the recorded state and the time, so a lost, repeated or reordered event
@@ -12,11 +12,18 @@ import (
 	"log/slog"
 	"time"
 
+	"nerova.example/ledger/internal/consensus"
+	"nerova.example/ledger/internal/consensus/dissemination"
+	"nerova.example/ledger/internal/consensus/divergence"
+	"nerova.example/ledger/internal/consensus/execution"
+	"nerova.example/ledger/internal/consensus/flowcontrol"
 	"nerova.example/ledger/internal/consensus/mempool"
+	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/consensus/readiness"
 	"nerova.example/ledger/internal/consensus/restart"
+	"nerova.example/ledger/internal/consensus/voting"
 	"nerova.example/ledger/internal/ledger/sigverify"
-	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/chain"
@@ -24,6 +31,9 @@ import (
 	"nerova.example/ledger/internal/synchronization/catchup"
 	"nerova.example/ledger/protocol"
 )
+
+// maxTimerDelay is the longest time between two calls of Advance.
+const maxTimerDelay = 200 * time.Millisecond
 
 // Config holds the components and settings of a Replica.
 type Config struct {
@@ -55,63 +65,62 @@ type Replica struct {
 	logger      *slog.Logger
 	genesis     protocol.Hash
 
-	head *chain.Head
-	// current is the height being decided. The height after it, next, already
-	// receives transactions and segments.
-	current, next *height
-	// recent holds the last committed blocks, to answer peers that lag or diverge.
-	recent []*chain.Executed
+	// These fields are replaced at each commit. current is the height being decided.
+	// The height after it, next, already receives transactions and segments.
+	head          *chain.Head
+	current, next *peers.View
+	machine       *consensus.Machine
+	exchange      *voting.Exchange
 
-	self       *peer
-	peers      []*peer
-	peersByKey map[protocol.PublicKey]*peer
-	// deferredBulkSize is the total size of the shards and batches in all peer.deferred.
-	deferredBulkSize int
-
-	table              *peers.Table
-	guard              *restart.Guard
-	downloader         *catchup.Downloader
-	server             blockServer
-	comparison         comparison
-	forwarder          forwarder
-	capacity           capacity
-	isVerifyingSegment bool
-	signalID           protocol.TransactionID
-	// disputedUntil holds the transactions that proposers exclude, with the time of their retry.
-	disputedUntil map[protocol.TransactionID]time.Duration
-	divergence    *nodeinfo.Divergence
-	// evidence is the content of the evidence file.
-	evidence []byte
+	table     *peers.Table
+	guard     *restart.Guard
+	pacemaker *pacemaker.Pacemaker
+	flow      *flowcontrol.Controller
+	forwarder *dissemination.Forwarder
+	builder   *dissemination.Builder
+	assembler *dissemination.Assembler
+	pipeline  *execution.Pipeline
+	tracker   *divergence.Tracker
+	signaler  *readiness.Signaler
+	server    *catchup.Server
+	fetcher   *catchup.Fetcher
+	comparer  *catchup.Comparer
+	deferred  *deferredMessages
 
 	// haltMode is set once the replica neither votes nor follows the chain.
-	haltMode     nodeinfo.Mode
-	haltReason   string
-	hasFailed    bool
-	availability Availability
-
+	haltMode      nodeinfo.Mode
+	haltReason    string
+	hasFailed     bool
+	availability  Availability
 	timerDeadline time.Duration
 }
 
 // New returns a Replica at the head of config.Chain.
 func New(config Config, environment Environment, observer Observer) (*Replica, error) {
-	r := &Replica{
-		config: config, environment: environment, observer: observer, logger: config.Logger,
-		genesis:       config.Chain.Head().System.Genesis,
-		head:          config.Chain.Head(),
-		peersByKey:    map[protocol.PublicKey]*peer{},
-		comparison:    comparison{trustedHeight: config.Chain.Head().Header.Height, replayedAt: environment.Now()},
-		downloader:    catchup.NewDownloader(),
-		capacity:      capacity{blockLimit: initialBlockLimit},
-		disputedUntil: map[protocol.TransactionID]time.Duration{},
-	}
-	r.table = peers.NewTable(config.Key.PublicKey(), config.Release, r.listSignaledVersions(), environment)
+	head, logger := config.Chain.Head(), config.Logger
+	r := &Replica{config: config, environment: environment, observer: observer, logger: logger, genesis: head.System.Genesis, head: head}
+	versions := readiness.ListVersions(config.Chain.Registry().Supported(), config.MaxSignalVersion, head.System.Version)
+	r.table = peers.NewTable(config.Key.PublicKey(), config.Release, versions, environment)
 	r.guard = restart.NewGuard(restart.Config{Key: config.Key.PublicKey(), Genesis: r.genesis, Nonce: config.Nonce, Signer: config.Signer})
-	r.self = &peer{Peer: r.table.Self()}
-	r.peersByKey[r.self.Key()] = r.self
-	r.next = r.newHeight(r.head.Header.Height+1, r.head.System.Validators)
-	r.beginHeight(environment.Now())
-	r.scheduleLeaderlessRound(environment.Now())
-	return r, errors.Join(r.loadConflict(), r.loadDivergence(), r.loadEvidence())
+	r.pacemaker = pacemaker.New(logger)
+	r.flow = flowcontrol.NewController()
+	shared := dissemination.Config{Key: config.Key, Genesis: r.genesis, Chain: config.Chain, Verifier: config.Verifier, Limits: r.flow, Logger: logger}
+	r.forwarder = dissemination.NewForwarder(shared, r.table.Self(), config.Pool)
+	r.assembler = dissemination.NewAssembler(shared, r.pacemaker)
+	r.builder = dissemination.NewBuilder(shared, r.assembler)
+	r.pipeline = execution.NewPipeline(config.Chain, config.Signer, logger)
+	r.tracker = divergence.NewTracker(divergence.Config{Registry: config.Chain.Registry(), Blocks: r.pipeline, Proposals: r.assembler, Logger: logger})
+	r.signaler = readiness.NewSignaler(config.Key, config.Nonce, versions, config.Pool)
+	r.server = catchup.NewServer(config.Chain.Log(), logger)
+	r.fetcher = catchup.NewFetcher(logger)
+	r.comparer = catchup.NewComparer(r.now(), catchup.ComparerConfig{
+		Genesis: config.Chain.Genesis(), Log: config.Chain.Log(), Peers: r.table, Nonce: config.Nonce, Logger: logger,
+		CheckpointHeight: config.CheckpointHeight, CheckpointValidatorsHash: config.CheckpointValidatorsHash,
+	}, head.Header.Height)
+	r.deferred = newDeferredMessages(r.table.ListPeers)
+	r.next = r.table.NewView(head.Header.Height+1, head.System.Validators)
+	r.beginHeight()
+	return r, errors.Join(r.loadConflict(), r.loadDivergence())
 }
 
 // Advance takes every action that the recorded state and the time call for.
@@ -119,11 +128,11 @@ func (r *Replica) Advance() {
 	if r.hasFailed {
 		return
 	}
-	r.timerDeadline = r.environment.Now() + maxTimerDelay
+	r.timerDeadline = r.now() + maxTimerDelay
 	r.environment.SetTimer(r.timerDeadline)
 	r.perform(r.table.Advance(r.now(), r.guard.IsComplete(), r.config.CheckpointHeight))
 	for _, step := range [...]func(){
-		r.advanceHandshake, r.advanceVoting, r.trackProposer, r.advanceForwarding, r.advanceProposing,
+		r.advanceHandshake, r.advanceVoting, r.advanceProposerChoice, r.advanceForwarding, r.advanceProposing,
 		r.advanceProposals, r.advanceOutline, r.advanceCandidates, r.advanceSegments,
 		r.advanceRoundTimers, r.advanceDownloads, r.advanceComparison, r.advanceSignal,
 	} {
@@ -132,114 +141,28 @@ func (r *Replica) Advance() {
 		}
 		step()
 	}
-	r.advanceMismatches()
-	r.advanceServer()
+	r.perform(r.tracker.Advance(r.now()))
+	r.perform(r.server.Advance(r.now()))
 	r.announceOffer()
 	r.publishAvailability()
 }
 
-// HandleMessage processes a message from an authenticated peer.
-func (r *Replica) HandleMessage(from protocol.PublicKey, message wire.Message) {
-	if r.hasFailed || from == r.self.Key() {
-		return
-	}
-	sender := r.getPeer(from)
-	r.table.RecordMessage(r.now(), from)
-	if !r.handleInAnyMode(sender, message) && !r.isStopped() {
-		r.handleWhileRunning(sender, message)
-	}
-}
-
-// handleInAnyMode handles the messages that a halted replica still needs, and
-// reports whether it consumed message.
-func (r *Replica) handleInAnyMode(sender *peer, message wire.Message) bool {
-	switch message := message.(type) {
-	case wire.Hello:
-		r.handleHello(sender.Key(), message)
-	case wire.Status:
-		r.perform(r.table.HandleStatus(r.now(), sender.Peer, message))
-	case wire.BlockRequest:
-		r.handleBlockRequest(sender, message)
-	case wire.HeaderRequest:
-		r.handleHeaderRequest(sender, message)
-	case wire.BodyRequest:
-		r.handleBodyRequest(sender, message)
-	case wire.ResultsRequest:
-		r.handleResultsRequest(sender, message)
-	case wire.EffectsRequest:
-		r.handleEffectsRequest(sender, message)
-	case wire.Results:
-		r.handleResults(message)
-	case wire.Effects:
-		r.handleEffects(message)
-	case wire.Vote:
-		r.recordLastVote(sender, message.Vote)
-		return false
-	case wire.Proposal:
-		r.recordLastVote(sender, message.Vote)
-		return false
-	default:
-		return false
-	}
-	return true
-}
-
-func (r *Replica) handleWhileRunning(sender *peer, message wire.Message) {
-	switch message := message.(type) {
-	case wire.HelloReply:
-		r.perform(r.guard.HandleHelloReply(r.now(), sender.Key(), message))
-	case wire.Vote:
-		r.handleVote(sender, message)
-	case wire.Proposal:
-		r.handleProposal(sender, message)
-	case wire.Outline:
-		r.handleOutline(sender, message)
-	case wire.Dispute:
-		r.handleDispute(sender, message)
-	case wire.Forward:
-		r.handleForward(sender, message)
-	case wire.Credit:
-		r.handleCredit(sender, message)
-	case wire.Shard:
-		r.handleShard(sender, message)
-	case wire.SegmentRequest:
-		r.handleSegmentRequest(sender, message)
-	case wire.Body:
-		r.handleBody(message)
-	case wire.Block:
-		r.handleBlock(sender, message)
-	case wire.Headers:
-		r.handleHeaders(sender, message.Headers)
-	case wire.BlockUnavailable:
-		r.downloader.MarkUnavailable(sender.Key(), message.Height)
-	}
-}
-
-// runAsync runs work off the event loop. Afterwards it calls done, unless work
-// returned an error, which stops the replica.
-func (r *Replica) runAsync(work func() error, done func()) {
-	var err error
-	r.environment.RunAsync(func() { err = work() }, func() {
-		if err != nil {
-			r.fail(err)
-		}
-		if !r.hasFailed {
-			done()
-			r.requestAdvance()
-		}
-	})
-}
+func (r *Replica) now() time.Duration { return r.environment.Now() }
 
 func (r *Replica) isStopped() bool { return r.haltMode != "" || r.hasFailed }
 
 // halt stops voting and following. The replica still answers handshakes and
 // serves committed blocks.
 func (r *Replica) halt(mode nodeinfo.Mode, reason string) {
-	if r.haltMode == "" {
-		r.haltMode, r.haltReason = mode, reason
-		r.logger.Error("stopped voting", "mode", mode, "reason", reason)
-		r.publishAvailability()
+	if r.haltMode != "" {
+		return
 	}
+	r.haltMode, r.haltReason = mode, reason
+	if mode == nodeinfo.ModeDiverged {
+		r.tracker.RecordHalt()
+	}
+	r.logger.Error("stopped voting", "mode", mode, "reason", reason)
+	r.publishAvailability()
 }
 
 func (r *Replica) fail(err error) {

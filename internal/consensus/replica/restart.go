@@ -9,10 +9,10 @@ import (
 )
 
 // canSign reports whether signing at the current height is safe.
-func (r *Replica) canSign() bool { return r.guard.CanSign(r.current.View) && !r.isStopped() }
+func (r *Replica) canSign() bool { return r.guard.CanSign(r.current) && !r.isStopped() }
 
 func (r *Replica) advanceHandshake() {
-	r.perform(r.guard.Advance(r.now(), r.next.View, r.table.ListConnectedKeys))
+	r.perform(r.guard.Advance(r.now(), r.next, r.table.ListConnectedKeys))
 }
 
 func (r *Replica) handleHello(sender protocol.PublicKey, hello wire.Hello) {
@@ -37,6 +37,6 @@ func (r *Replica) setFence(height uint64) {
 
 func (r *Replica) finishHandshake(completed restart.Completed) {
 	r.table.RecordProgress(r.now())
-	r.postponeFirstCutoff()
+	r.pacemaker.RecordHandshake(r.now())
 	r.logger.Info("completed the restart handshake", "height", r.head.Header.Height, "fence_height", completed.FenceHeight)
 }

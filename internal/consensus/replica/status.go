@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"bytes"
-
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/nodeinfo"
@@ -15,14 +13,15 @@ type Availability = peers.Availability
 func (r *Replica) Drain() { r.perform(r.table.Drain(r.now())) }
 
 func (r *Replica) announceOffer() {
-	r.perform(r.table.UpdateOffer(peers.OfferConditions{CanSign: r.canSign(), IsVoting: r.current.machine.IsVoting(), Lag: r.measureLag()}))
+	lag := r.pacemaker.MeasureLag(r.now(), r.getBlockProgress())
+	r.perform(r.table.UpdateOffer(peers.OfferConditions{CanSign: r.canSign(), IsVoting: r.machine.IsVoting(), Lag: lag}))
 }
 
 func (r *Replica) publishAvailability() {
 	availability, effects := r.computeAvailability()
 	r.perform(effects)
 	if r.table.IsDraining() {
-		availability.IsDrained = availability.CurrentUntil == 0 || (r.config.Pool.Len() == 0 && !r.expectsToPropose())
+		availability.IsDrained = availability.CurrentUntil == 0 || (r.config.Pool.Len() == 0 && !r.pacemaker.IsProposer() && !r.pacemaker.IsNextProposer())
 		availability.Mode, availability.Reason = nodeinfo.ModeDraining, "the node is shutting down"
 	}
 	if availability != r.availability {
@@ -38,7 +37,7 @@ func (r *Replica) computeAvailability() (Availability, effect.List) {
 	mode, reason := r.guard.GetMode(r.current.Height())
 	return r.table.ComputeAvailability(r.now(), peers.AvailabilityConditions{
 		SigningMode: mode, SigningReason: reason,
-		BlockInterval: r.getBlockInterval(), HeadAge: r.computeBlockAge(r.head.Header.TimeMs), HasCommitted: len(r.recent) > 0,
+		BlockInterval: r.getBlockInterval(), HeadAge: r.computeBlockAge(r.head.Header.TimeMs), HasCommitted: r.pipeline.HasCommitted(),
 	})
 }
 
@@ -47,9 +46,9 @@ func (r *Replica) GetStatus() nodeinfo.Status {
 	status := nodeinfo.Status{
 		PublicKey: r.table.Self().Key(), ValidatorIndex: r.current.SelfIndex(), Release: r.config.Release,
 		Mode: r.availability.Mode, Reason: r.availability.Reason, IsCurrent: r.now() < r.availability.CurrentUntil,
-		Header: r.head.Header, Round: r.current.machine.Round(), NetworkHeight: max(r.table.NetworkHeight(), r.head.Header.Height),
+		Header: r.head.Header, Round: r.machine.Round(), NetworkHeight: max(r.table.NetworkHeight(), r.head.Header.Height),
 		PendingCount: r.config.Pool.Len(), ClockSkew: r.table.ClockSkew(), Peers: r.table.DescribePeers(),
-		EvidenceCount: bytes.Count(r.evidence, []byte{'\n'}), Divergence: r.divergence,
+		EvidenceCount: r.tracker.CountEvidence(), Divergence: r.tracker.GetReport(),
 	}
 	for _, entry := range r.config.Chain.Registry().Supported() {
 		status.Supported = append(status.Supported, entry.Version)

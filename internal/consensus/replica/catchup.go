@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"fmt"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/synchronization/catchup"
+	"nerova.example/ledger/protocol"
+)
+
+func (r *Replica) advanceDownloads() {
+	decided, hasDecidedBlock := r.pipeline.FindCertified(r.machine.CommitCertificate())
+	position := catchup.Position{Head: r.head, Validators: r.current.Validators(), NextValidators: r.next.Validators(), HasDecidedBlock: hasDecidedBlock}
+	if r.pipeline.IsCommitting() {
+		position.Committing = decided.Executed
+	}
+	for first := range r.assembler.Proposals {
+		position.IsVotingLive, position.ProposalReceivedAt = r.table.NetworkHeight() < r.current.Height(), first.ReceivedAt
+		break
+	}
+	r.perform(r.fetcher.Advance(r.now(), position))
+}
+
+func (r *Replica) advanceComparison() {
+	r.perform(r.comparer.Advance(r.now(), r.computeBlockAge(r.head.Header.TimeMs)))
+}
+
+// handleBodyRequest answers with the status if the block is not in memory, so that a requester that is behind downloads it.
+func (r *Replica) handleBodyRequest(requester protocol.PublicKey, request wire.BodyRequest) {
+	if block := r.pipeline.FindBlock(request.Hash); block != nil {
+		r.perform(r.server.ServeBody(r.now(), requester, block))
+	} else {
+		r.perform(r.table.SendStatus(requester))
+	}
+}
+
+// stopOnConflict sends both certificates to every peer, so that both sides of a fork stop at once.
+func (r *Replica) stopOnConflict(conflict *catchup.ConflictError) {
+	if r.isStopped() {
+		return
+	}
+	r.haltOnConflict(conflict)
+	r.sendMessage(wire.Headers{Headers: []protocol.CertifiedHeader{conflict.First, conflict.Second}}, r.table.ListConnectedKeys()...)
+	if err := conflict.Save(r.config.FS, config.ConflictPath(r.config.Home)); err != nil {
+		r.fail(err)
+	}
+}
+
+func (r *Replica) haltOnConflict(conflict *catchup.ConflictError) {
+	r.halt(nodeinfo.ModeDiverged, fmt.Sprintf("%v; see %s", conflict, config.ConflictPath(r.config.Home)))
+}
+
+// loadConflict keeps the node stopped across restarts.
+func (r *Replica) loadConflict() error {
+	conflict, err := readOptionalJSON[catchup.ConflictError](r.config.FS, config.ConflictPath(r.config.Home))
+	if conflict != nil {
+		r.haltOnConflict(conflict)
+	}
+	return err
+}

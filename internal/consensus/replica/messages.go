@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// HandlePeerChange processes the start or the end of a session with a peer.
+func (r *Replica) HandlePeerChange(key protocol.PublicKey, isConnected bool) {
+	if r.hasFailed || key == r.table.Self().Key() {
+		return
+	}
+	r.perform(r.table.HandleSession(key, isConnected))
+	if isConnected {
+		r.perform(r.guard.SendHello(key))
+		r.perform(r.table.SendStatus(key))
+	}
+	r.requestAdvance()
+}
+
+// HandleDuplicateKey records that a peer refused a session because another
+// responsive process holds this node's key.
+func (r *Replica) HandleDuplicateKey(reportedBy protocol.PublicKey) {
+	r.table.RecordDuplicateKey(reportedBy)
+	r.requestAdvance()
+}
+
+// HandleMessage processes a message from an authenticated peer.
+func (r *Replica) HandleMessage(from protocol.PublicKey, message wire.Message) {
+	if r.hasFailed || from == r.table.Self().Key() {
+		return
+	}
+	sender := r.table.RecordMessage(r.now(), from)
+	r.handleInAnyMode(sender, message)
+	r.handleWhileRunning(sender, message)
+}
+
+// handleInAnyMode routes the messages that a halted replica still needs.
+func (r *Replica) handleInAnyMode(sender *peers.Peer, message wire.Message) {
+	now, from := r.now(), sender.Key()
+	switch message := message.(type) {
+	case wire.Hello:
+		r.handleHello(from, message)
+	case wire.Status:
+		r.perform(r.table.HandleStatus(now, sender, message))
+	case wire.Vote:
+		r.recordLastVote(sender, message.Vote)
+	case wire.Proposal:
+		r.recordLastVote(sender, message.Vote)
+	case wire.BlockRequest:
+		r.perform(r.server.ServeBlock(now, from, message))
+	case wire.HeaderRequest:
+		r.perform(r.server.ServeHeaders(now, from, message, r.comparer.GetLocalHistory()))
+	case wire.BodyRequest:
+		r.handleBodyRequest(from, message)
+	case wire.ResultsRequest:
+		r.perform(r.server.ServeResults(now, from, message, r.pipeline.FindExecuted(message.Hash), r.table.Self().Status()))
+	case wire.EffectsRequest:
+		r.perform(r.server.ServeEffects(now, from, message, r.pipeline.FindExecuted(message.Hash)))
+	case wire.Results:
+		r.perform(r.tracker.HandleResults(now, message))
+	case wire.Effects:
+		r.perform(r.tracker.HandleEffects(message))
+	}
+}
+
+// handleWhileRunning routes the messages for voting and following, and defers the early ones.
+func (r *Replica) handleWhileRunning(sender *peers.Peer, message wire.Message) {
+	if r.isStopped() {
+		return
+	}
+	now, from := r.now(), sender.Key()
+	if isEarly(message, r.current.Height(), r.machine.Round()) {
+		if outline, isOutline := message.(wire.Outline); isOutline && outline.Height == r.next.Height() {
+			r.pacemaker.RecordEarlyOutline(now, sender)
+		}
+		r.deferred.addMessage(sender, message)
+		return
+	}
+	switch message := message.(type) {
+	case wire.HelloReply:
+		r.perform(r.guard.HandleHelloReply(now, from, message))
+	case wire.Vote:
+		r.handleVote(sender, message)
+	case wire.Proposal:
+		r.handleProposal(sender, message)
+	case wire.Outline:
+		r.perform(r.assembler.HandleOutline(now, sender, message))
+	case wire.Dispute:
+		r.tracker.HandleDispute(sender, message)
+	case wire.Forward:
+		r.handleForward(sender, message)
+	case wire.Credit:
+		r.forwarder.HandleCredit(sender, message)
+	case wire.Shard:
+		r.perform(r.assembler.HandleShard(message))
+	case wire.SegmentRequest:
+		r.perform(r.server.ServeSegment(now, from, r.assembler.FindCompleteSegment(message.Hash)))
+	case wire.Body:
+		r.perform(r.assembler.HandleBody(message))
+	case wire.Block:
+		r.perform(r.fetcher.HandleBlock(now, from, message))
+	case wire.BlockUnavailable:
+		r.fetcher.HandleUnavailable(from, message.Height)
+	case wire.Headers:
+		r.perform(r.comparer.HandleHeaders(now, from, message.Headers))
+	}
+}
+
+// sendMessage is the only path to the network. A message to this node itself,
+// such as its batch for its own block, is handled at once.
+func (r *Replica) sendMessage(message wire.Message, recipients ...protocol.PublicKey) {
+	if self := r.table.Self(); len(recipients) == 1 && recipients[0] == self.Key() {
+		r.handleWhileRunning(self, message)
+	} else {
+		r.environment.Send(message, recipients...)
+	}
+}

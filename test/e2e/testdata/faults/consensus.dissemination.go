@@ -1,0 +1,19 @@
+package dissemination
+
+import (
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/protocol"
+)
+
+// ListQueued returns the transactions of the current height that are in no segment yet.
+func (b *Builder) ListQueued() protocol.Transactions {
+	queued, _ := b.current.queued.Unzip()
+	return queued
+}
+
+// PublishUnchecked disseminates transactions as one segment of round 0, and returns its ID.
+func (b *Builder) PublishUnchecked(transactions protocol.Transactions) (protocol.Hash, effect.List) {
+	sent, shards := b.store.publishSegment(b.current.view.Height(), 0, sigverify.AttachHints(transactions...))
+	return sent.id, shards
+}
