@@ -26,6 +26,9 @@ func (l *Log) Append(record *Record) error {
 	return l.writeErr
 }
 
+// RequestSeal makes the next Append start a segment. Only a sealed one can be pruned.
+func (l *Log) RequestSeal() { l.isSealRequested.Store(true) }
+
 func (l *Log) writeRecord(active *segment, record *Record) error {
 	header := &record.Header
 	if err := l.writeTransitionOf(record); err != nil {
@@ -33,7 +36,8 @@ func (l *Log) writeRecord(active *segment, record *Record) error {
 	}
 	flush := l.index.selectFlush(header.TimeMs, len(record.Results))
 	write := l.extendSegment
-	if count := len(active.summaries); count == 0 || count >= maxSegmentRecords || active.computeEndOffset() >= l.options.SegmentSize {
+	if count := len(active.summaries); l.isSealRequested.Swap(false) || count == 0 || count >= maxSegmentRecords ||
+		active.computeEndOffset() >= l.options.SegmentSize {
 		write = l.startSegment
 	}
 	updated, err := write(active, record, flush)
@@ -82,7 +86,7 @@ func nameNextSegment(active *segment, firstHeight uint64) segmentName {
 
 // newSegment returns the successor of active, with a temporary path until activateSegment.
 func (l *Log) newSegment(active *segment) *segment {
-	next := &segment{segmentHeader: active.segmentHeader, path: l.getSegmentPath(segmentName{}) + vfs.TemporarySuffix}
+	next := &segment{segmentHeader: segmentHeader{bounds: l.view.Load().bounds}, path: l.getSegmentPath(segmentName{}) + vfs.TemporarySuffix}
 	next.previousHeight = active.getLastSummary().height
 	next.marker = mixWords(l.options.Seed, next.previousHeight, 0)
 	return next

@@ -3,6 +3,9 @@ package blocklog
 import (
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"syscall"
 )
 
 var (
@@ -14,6 +17,8 @@ var (
 	ErrPruned = errors.New("block is pruned")
 	// ErrReadOnly is returned by every modifying method under Options.ReadOnly.
 	ErrReadOnly = errors.New("block log is read-only")
+
+	errNotRecovered = errors.New("block log is open for repair")
 )
 
 // PrunedError means that a block was pruned or skipped by a snapshot.
@@ -29,6 +34,26 @@ func (e *PrunedError) Error() string {
 // Unwrap returns ErrPruned.
 func (*PrunedError) Unwrap() error { return ErrPruned }
 
+// corruptionError names the file that must be repaired, or after which one is missing.
+type corruptionError struct {
+	path  string
+	cause error
+}
+
+func (e *corruptionError) Error() string {
+	return fmt.Sprintf("%v: %s: %v", ErrCorrupt, e.path, e.cause)
+}
+
+func (e *corruptionError) Unwrap() []error { return []error{ErrCorrupt, e.cause} }
+
 func newCorruptionError(path, format string, arguments ...any) error {
-	return fmt.Errorf("%w: %s: %s", ErrCorrupt, path, fmt.Sprintf(format, arguments...))
+	return &corruptionError{path, fmt.Errorf(format, arguments...)}
+}
+
+// classifyReadError reports a deleted file, a truncated one and an unreadable sector as damage.
+func classifyReadError(path string, err error) error {
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+		return newCorruptionError(path, "%w", err)
+	}
+	return err
 }

@@ -23,7 +23,7 @@ const (
 )
 
 var (
-	smallSegments = Options{SegmentSize: 3000, RunSize: 4, Seed: 1}
+	smallSegments = Options{SegmentSize: 3000, RunSize: 4, Seed: 1, insertedRecordCount: 3}
 	singleSegment = Options{Seed: 1}
 )
 
@@ -58,6 +58,9 @@ func (c *testChain) addBlock(intervalMs uint64, transactionCount int, maxValidit
 		Header:      protocol.Header{Height: height, TimeMs: c.timeMs, TransactionCount: uint32(transactionCount)},
 		Certificate: protocol.Certificate{Ballot: protocol.Ballot{Height: height, Type: protocol.VotePrecommit}},
 	}}
+	if height > 1 {
+		record.Header.ParentHash = c.records[height-2].Header.ComputeHash()
+	}
 	for range transactionCount {
 		transaction := c.newTransaction(c.timeMs + c.random.Uint64N(maxValidityMs+1))
 		record.Transactions = append(record.Transactions, transaction)

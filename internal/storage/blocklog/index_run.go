@@ -100,6 +100,9 @@ func (l *Log) findBucketEnd(v *view, bucketNumber uint64) (end position, isHeld 
 	}
 	recordIndex := sort.Search(len(found.summaries), func(index int) bool { return found.summaries[index].firstPendingBucket > bucketNumber })
 	if recordIndex == len(found.summaries) {
+		if v.allowsGapBefore(segmentIndex + 1) {
+			return position{}, false, nil
+		}
 		return position{}, false, newCorruptionError(found.path, "the segment after this one is missing")
 	}
 	return position{segmentIndex, found, recordIndex}, true, nil

@@ -3,7 +3,8 @@
 //
 // The index has no files of its own. IDs that can still be replayed are in memory, grouped by
 // expiry, and an expired group is written inside the next record, under that record's one fsync.
-// The package starts no goroutine and reads no clock. docs/disk-formats.md describes its files.
+// The package reads no clock, and only Repair and Backfill start goroutines. docs/disk-formats.md
+// describes its files.
 package blocklog
 
 import (
@@ -25,6 +26,9 @@ const (
 	defaultRunSize     = 1 << 16
 	// maxSegmentRecords bounds the scan at Open and the footer when blocks are small.
 	maxSegmentRecords = 4096
+	// defaultInsertedRecordCount is the length of a segment that replaces no file, whose size is
+	// not known in advance. It gives 0.8 GB at 3,000 transactions a block.
+	defaultInsertedRecordCount = 1024
 	// maxCachedSegments bounds the footers in memory. The one loaded first is evicted.
 	maxCachedSegments = 16
 )
@@ -34,6 +38,9 @@ type Options struct {
 	// ReadOnly takes no lock and modifies nothing, so it works beside a running node. The log
 	// holds the blocks that were complete at Open.
 	ReadOnly bool
+	// ForRepair opens a log whose newest blocks may be damaged or whose volume may be full. Until
+	// Recover succeeds, it can be read by height, repaired and pruned, but not extended or searched.
+	ForRepair bool
 	// SegmentSize is the size in bytes at which a segment is sealed. Default: 1 GiB.
 	SegmentSize int64
 	// RunSize is the slot count at which an index table splits instead of growing. It bounds the
@@ -42,11 +49,15 @@ type Options struct {
 	// Seed keys the index hash and the record marker. Default: random. Only a test that needs
 	// reproducible file contents sets it: whoever knows it can choose IDs that slow the index.
 	Seed uint64
+
+	// insertedRecordCount lets tests insert many segments into a short log.
+	insertedRecordCount uint64
 }
 
 func (o Options) withDefaults() Options {
 	o.SegmentSize = cmp.Or(o.SegmentSize, defaultSegmentSize)
 	o.RunSize = cmp.Or(o.RunSize, defaultRunSize)
+	o.insertedRecordCount = cmp.Or(o.insertedRecordCount, defaultInsertedRecordCount)
 	if o.Seed == 0 {
 		var seed [8]byte
 		_, _ = rand.Read(seed[:]) // It never returns an error.
@@ -62,8 +73,9 @@ type Log struct {
 	options           Options
 	discardedTailSize int64
 
-	// The lock order is pruneMutex, writeMutex, indexMutex.
-	pruneMutex sync.Mutex
+	// The lock order is rewriteMutex, pruneMutex, writeMutex, replaceMutex, indexMutex.
+	rewriteMutex sync.Mutex
+	pruneMutex   sync.Mutex
 	// directoryLock is nil if the log is read-only or closed.
 	directoryLock io.Closer
 
@@ -72,28 +84,34 @@ type Log struct {
 	buffer     []byte
 	// writeErr is the permanent reason for which the log accepts no more records.
 	writeErr error
+	// isSealRequested makes the next record start a segment.
+	isSealRequested atomic.Bool
+
+	// replaceMutex makes the replacement of a file and the publication of its view one step.
+	replaceMutex sync.RWMutex
 
 	// indexMutex guards index and its consistency with view. It is never held during I/O.
 	indexMutex sync.RWMutex
 	index      *pendingIndex
 	view       atomic.Pointer[view]
 
-	segmentCache     [maxCachedSegments]atomic.Pointer[segment]
-	segmentLoadCount atomic.Uint64
+	damage damageSet
 }
 
 // Open opens or creates the log and locks directory until Close. It discards a torn final record.
 // Other damage is reported as ErrCorrupt: by Open if recovery reads it, otherwise by the first read.
 func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	l := &Log{fs: fs, directory: directory, options: options.withDefaults()}
-	l.view.Store(&view{})
+	l.view.Store(newView())
 	var err error
 	if options.ReadOnly {
 		l.writeErr = ErrReadOnly
 	} else if err = fs.MkdirAll(directory); err == nil {
 		l.directoryLock, err = fs.LockDirectory(directory)
 	}
-	if err == nil {
+	if err == nil && options.ForRepair {
+		l.writeErr, err = errNotRecovered, l.loadForRepair()
+	} else if err == nil {
 		l.discardedTailSize, err = l.loadDirectory()
 	}
 	if err != nil {

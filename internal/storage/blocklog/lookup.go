@@ -71,7 +71,7 @@ func (l *Log) CoversValidityWindow(id protocol.TransactionID) bool {
 }
 
 func (l *Log) findIDs(count int, getID func(index int) protocol.TransactionID) ([]candidate, error) {
-	return retryAfterPrune(l, func() ([]candidate, error) {
+	return readConsistently(l, func() ([]candidate, error) {
 		v, candidates, expiredIndexes := l.searchPendingIndex(count, getID)
 		for _, queryIndex := range expiredIndexes {
 			locations, err := l.searchRuns(v, getID(queryIndex))

@@ -66,17 +66,15 @@ func (l *Log) findFirstRequiredHeight(v *view) (height uint64, err error) {
 
 // removeOldestSegment unpublishes the segment first, so a reader that misses its file can retry.
 func (l *Log) removeOldestSegment(previous *view, archiveDirectory string) error {
-	coverageStartMs, err := l.readCoverageStart(previous, 1)
-	if err != nil {
-		return err
-	}
+	coverageStartMs := l.readCoverageStart(previous, 1)
+	var err error
 	l.updateView(func(v *view) { v.names, v.coverageStartMs = v.names[1:], coverageStartMs })
 	if path := l.getSegmentPath(previous.names[0]); archiveDirectory == "" {
 		err = l.fs.Remove(path)
 	} else {
 		err = l.moveSegment(path, filepath.Join(archiveDirectory, filepath.Base(path)))
 	}
-	if err != nil {
+	if err != nil && !l.isMissing(previous.names[0]) {
 		l.updateView(func(v *view) {
 			v.names, v.coverageStartMs = slices.Concat(previous.names[:1], v.names), previous.coverageStartMs
 		})
@@ -88,6 +86,11 @@ func (l *Log) removeOldestSegment(previous *view, archiveDirectory string) error
 		}
 	}
 	return l.fs.SyncDirectory(l.directory)
+}
+
+func (l *Log) isMissing(name segmentName) bool {
+	fileNames, err := l.fs.List(l.directory)
+	return err == nil && !slices.Contains(fileNames, name.String())
 }
 
 // moveSegment leaves the source in place if it fails.

@@ -7,7 +7,7 @@ import (
 
 // decodeSections reads and decodes the sections first through last of a height.
 func decodeSections[T any](l *Log, height uint64, first, last section, read func(*codec.Reader) T) (T, error) {
-	return retryAfterPrune(l, func() (value T, err error) {
+	return readConsistently(l, func() (value T, err error) {
 		v := l.view.Load()
 		found, err := l.findHeight(v, height)
 		if err != nil {
@@ -73,30 +73,4 @@ func (l *Log) ReadResults(height uint64) ([]protocol.Result, error) {
 // ReadEncodedBlock returns the encoded certified header followed by the encoded transactions.
 func (l *Log) ReadEncodedBlock(height uint64) ([]byte, error) {
 	return decodeSections(l, height, sectionHeader, sectionTransactions, func(r *codec.Reader) []byte { return r.Fixed(r.Len()) })
-}
-
-// VerifyChecksums reads every stored record, index run and transition, and returns the first damage.
-func (l *Log) VerifyChecksums() error {
-	v := l.view.Load()
-	if _, err := l.ReadTransitions(0, len(v.transitionHeights)); err != nil {
-		return err
-	}
-	return l.walkBackward(v, v.getLastPosition(), func(at position) (bool, error) {
-		return readSegmentFile(l.fs, at.segment.path, func(file segmentFile) (bool, error) {
-			return true, file.verifyRecord(at.getSummary(), at.segment.marker)
-		})
-	})
-}
-
-// verifyRecord includes the prefix, which other reads of a sealed segment do not use.
-func (f segmentFile) verifyRecord(record *summary, marker uint64) error {
-	prefix, err := f.readRange(record.offset, int64(recordPrefixSize))
-	if err != nil {
-		return err
-	}
-	if stored, isValid := decodeRecordPrefix(prefix, marker, record.offset); !isValid || stored != *record {
-		return newCorruptionError(f.path, "invalid prefix of block %d", record.height)
-	}
-	_, err = f.readSections(record, sectionHeader, sectionRunPages)
-	return err
 }

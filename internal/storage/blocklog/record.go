@@ -50,6 +50,8 @@ type summary struct {
 	// firstPendingBucket is the lowest expiry bucket not completely written up to this record.
 	firstPendingBucket uint64
 	sections           [sectionCount]struct{ size, checksum uint32 }
+	// isLost marks a placeholder for a record whose prefix is damaged. It is never stored.
+	isLost bool
 }
 
 func (s *summary) computeSectionOffset(target section) int64 {
@@ -63,7 +65,7 @@ func (s *summary) computeSectionOffset(target section) int64 {
 func (s *summary) computeEndOffset() int64 { return s.computeSectionOffset(sectionCount) }
 
 // hasBody is false for a record from a snapshot. An empty block still encodes its count.
-func (s *summary) hasBody() bool { return s.sections[sectionTransactions].size > 0 }
+func (s *summary) hasBody() bool { return s.isLost || s.sections[sectionTransactions].size > 0 }
 
 // EncodeTo implements codec.Encoder.
 func (s *summary) EncodeTo(w *codec.Writer) {

@@ -13,7 +13,7 @@ import (
 // loadDirectory derives all state from the files. It reads the newest segment's record prefixes
 // and the results of the replay-protection window, however long the log is.
 func (l *Log) loadDirectory() (discardedSize int64, err error) {
-	v := &view{active: &segment{segmentHeader: segmentHeader{firstContiguousHeight: 1, firstBodyHeight: 1}}}
+	v := newView()
 	if v.names, err = listFiles(l, parseSegmentName); err != nil {
 		return 0, err
 	}
@@ -56,21 +56,25 @@ func listFiles[T any](l *Log, parse func(fileName string) (T, bool)) ([]T, error
 	return values, nil
 }
 
-func (l *Log) recoverActiveSegment(v *view) (discardedSize int64, err error) {
+// scanNewestSegment sets v.active.
+func (l *Log) scanNewestSegment(v *view) (fileSize int64, err error) {
 	name := v.names[len(v.names)-1]
-	var fileSize int64
 	v.active, err = readSegmentFile(l.fs, l.getSegmentPath(name), func(file segmentFile) (*segment, error) {
 		if fileSize, err = file.Size(); err != nil {
 			return nil, err
 		}
 		return file.scanActiveSegment(name.firstHeight, fileSize)
 	})
+	return fileSize, err
+}
+
+func (l *Log) recoverActiveSegment(v *view) (discardedSize int64, err error) {
+	fileSize, err := l.scanNewestSegment(v)
 	if err != nil {
 		return 0, err
 	}
-	if v.coverageStartMs, err = l.readCoverageStart(v, 0); err != nil {
-		return 0, err
-	}
+	v.bounds = v.active.bounds
+	v.coverageStartMs = l.readCoverageStart(v, 0)
 	if l.options.ReadOnly {
 		return 0, nil
 	}

@@ -47,6 +47,11 @@ type segmentHeader struct {
 	marker uint64
 	// previousHeight is the last height of the previous segment. It reveals a missing file.
 	previousHeight uint64
+	bounds
+}
+
+// bounds says from which heights a log is complete, unless it was pruned.
+type bounds struct {
 	// firstContiguousHeight is the first height after the most recent gap.
 	firstContiguousHeight uint64
 	// firstBodyHeight is the first height after the most recent snapshot.
@@ -115,7 +120,7 @@ type segmentFile struct {
 func readSegmentFile[T any](fs vfs.FS, path string, read func(segmentFile) (T, error)) (value T, err error) {
 	file, err := fs.Open(path, vfs.ReadOnly)
 	if err != nil {
-		return value, err
+		return value, classifyReadError(path, err)
 	}
 	value, err = read(segmentFile{file, path})
 	return value, errors.Join(err, file.Close())
@@ -126,11 +131,14 @@ func (f segmentFile) readRange(offset, size int64) ([]byte, error) {
 	if errors.Is(err, io.EOF) {
 		return nil, newCorruptionError(f.path, "file ends before offset %d", offset+size)
 	}
-	return data, err
+	return data, classifyReadError(f.path, err)
 }
 
 // readSections returns the verified bytes of the sections first through last.
 func (f segmentFile) readSections(record *summary, first, last section) ([]byte, error) {
+	if record.isLost {
+		return nil, newCorruptionError(f.path, "block %d is unreadable", record.height)
+	}
 	offset := record.computeSectionOffset(first)
 	data, err := f.readRange(offset, record.computeSectionOffset(last+1)-offset)
 	if err != nil {
@@ -159,7 +167,7 @@ func (f segmentFile) readHeader() (*segment, error) {
 	if readFormatVersion(r); r.Err() != nil {
 		return nil, fmt.Errorf("%s: %w", f.path, r.Err())
 	}
-	return &segment{segmentHeader: segmentHeader{r.Uint64(), r.Uint64(), r.Uint64(), r.Uint64()}, path: f.path}, nil
+	return &segment{segmentHeader: segmentHeader{r.Uint64(), r.Uint64(), bounds{r.Uint64(), r.Uint64()}}, path: f.path}, nil
 }
 
 // readSealedSegment loads the summaries from the footer.

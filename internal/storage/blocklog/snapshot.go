@@ -105,7 +105,7 @@ func (l *Log) completeSnapshot(next *segment, transitions []protocol.Checkpoint)
 // FindWindowStart returns the first height of the window that another node's InstallSnapshot needs
 // for a snapshot at height, or a *PrunedError if this log lacks a part of it.
 func (l *Log) FindWindowStart(height uint64) (uint64, error) {
-	return retryAfterPrune(l, func() (uint64, error) {
+	return readConsistently(l, func() (uint64, error) {
 		v := l.view.Load()
 		var requiredMs uint64
 		for start := height; ; start-- {

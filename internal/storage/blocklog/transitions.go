@@ -51,7 +51,7 @@ func (l *Log) readTransition(height uint64) (protocol.Checkpoint, error) {
 	path := filepath.Join(l.directory, formatTransitionName(height))
 	contents, err := vfs.ReadFile(l.fs, path)
 	if err != nil {
-		return protocol.Checkpoint{}, err
+		return protocol.Checkpoint{}, classifyReadError(path, err)
 	}
 	encoded, isValid := checksum.Strip(contents)
 	if !isValid {
@@ -67,7 +67,8 @@ func (l *Log) readTransition(height uint64) (protocol.Checkpoint, error) {
 }
 
 // ReadTransitions returns the first maxCount checkpoints above afterHeight that change the
-// validator set or the protocol version, in ascending order. They are never pruned.
+// validator set or the protocol version, in ascending order. They are never pruned. With an error
+// it returns those before the unreadable one.
 func (l *Log) ReadTransitions(afterHeight uint64, maxCount int) ([]protocol.Checkpoint, error) {
 	heights := l.view.Load().transitionHeights
 	heights = heights[sort.Search(len(heights), func(index int) bool { return heights[index] > afterHeight }):]
@@ -75,9 +76,35 @@ func (l *Log) ReadTransitions(afterHeight uint64, maxCount int) ([]protocol.Chec
 	for index := range min(len(heights), maxCount) {
 		checkpoint, err := l.readTransition(heights[index])
 		if err != nil {
-			return nil, err
+			return checkpoints, err
 		}
 		checkpoints = append(checkpoints, checkpoint)
 	}
 	return checkpoints, nil
+}
+
+// RestoreTransition stores checkpoint, which the caller has verified, unless its file is intact or
+// its height is not committed.
+func (l *Log) RestoreTransition(checkpoint protocol.Checkpoint) (isRestored bool, err error) {
+	l.pruneMutex.Lock()
+	defer l.pruneMutex.Unlock()
+	if l.directoryLock == nil {
+		return false, l.writeErr
+	}
+	height := checkpoint.Header.Height
+	if height > l.Height() {
+		return false, nil
+	}
+	if _, err := l.readTransition(height); err == nil && slices.Contains(l.view.Load().transitionHeights, height) {
+		return false, nil
+	}
+	if err := l.writeTransition(checkpoint); err != nil {
+		return false, err
+	}
+	l.updateView(func(v *view) {
+		if index, isListed := slices.BinarySearch(v.transitionHeights, height); !isListed {
+			v.transitionHeights = slices.Insert(slices.Clone(v.transitionHeights), index, height)
+		}
+	})
+	return true, nil
 }

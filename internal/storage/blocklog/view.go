@@ -1,11 +1,11 @@
 package blocklog
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sort"
+	"sync"
+	"sync/atomic"
 )
 
 // view is the log's metadata at one moment. A published view is immutable, so readers hold no
@@ -17,7 +17,23 @@ type view struct {
 	transitionHeights []uint64
 	// coverageStartMs is the block time from which the results of all blocks are held.
 	coverageStartMs uint64
+	// bounds are those of the active segment's header, or lower after Backfill.
+	bounds
+	// backfilledHeight is the first height of the segment that Backfill wrote last, or 0.
+	backfilledHeight uint64
+	// cache is replaced whenever a file is.
+	cache *segmentCache
 }
+
+// segmentCache holds what was read from sealed segments.
+type segmentCache struct {
+	segments  [maxCachedSegments]atomic.Pointer[segment]
+	loadCount atomic.Uint64
+	// sizes maps a segmentName to the size of its file.
+	sizes sync.Map
+}
+
+func newView() *view { return &view{active: &segment{}, bounds: bounds{1, 1}, cache: &segmentCache{}} }
 
 // position identifies a record within a view.
 type position struct {
@@ -38,7 +54,12 @@ func (v *view) getFirstStoredHeight() uint64 {
 }
 
 func (v *view) getEarliestHeight() uint64 {
-	return max(v.getFirstStoredHeight(), v.active.firstBodyHeight)
+	return max(v.getFirstStoredHeight(), v.firstBodyHeight)
+}
+
+// findSegmentIndex returns the last segment that starts at or below height, or -1.
+func (v *view) findSegmentIndex(height uint64) int {
+	return sort.Search(len(v.names), func(index int) bool { return v.names[index].firstHeight > height }) - 1
 }
 
 func (v *view) getLastPosition() position {
@@ -58,12 +79,20 @@ func (l *Log) updateView(modify func(*view)) {
 	l.view.Store(&updated)
 }
 
-// retryAfterPrune repeats read, which loads its own view, if Prune removed a file of that view.
-func retryAfterPrune[T any](l *Log, read func() (T, error)) (T, error) {
+// readConsistently repeats read, which loads its own view, if a file of that view was replaced or
+// pruned meanwhile. It records the damage that read finds.
+func readConsistently[T any](l *Log, read func() (T, error)) (T, error) {
 	for {
-		firstHeight := l.view.Load().getFirstStoredHeight()
+		before := l.view.Load()
 		value, err := read()
-		if !errors.Is(err, os.ErrNotExist) || l.view.Load().getFirstStoredHeight() == firstHeight {
+		l.replaceMutex.RLock()
+		after := l.view.Load()
+		isConsistent := after.cache == before.cache && (err == nil || after.getFirstStoredHeight() == before.getFirstStoredHeight())
+		if isConsistent {
+			l.damage.recordError(err)
+		}
+		l.replaceMutex.RUnlock()
+		if isConsistent {
 			return value, err
 		}
 	}
@@ -78,8 +107,8 @@ func (l *Log) loadSegment(v *view, segmentIndex int) (*segment, error) {
 		return v.active, nil
 	}
 	name := v.names[segmentIndex]
-	for index := range l.segmentCache {
-		if cached := l.segmentCache[index].Load(); cached != nil && cached.summaries[0].height == name.firstHeight {
+	for index := range v.cache.segments {
+		if cached := v.cache.segments[index].Load(); cached != nil && cached.summaries[0].height == name.firstHeight {
 			return cached, nil
 		}
 	}
@@ -87,7 +116,7 @@ func (l *Log) loadSegment(v *view, segmentIndex int) (*segment, error) {
 		return file.readSealedSegment(name.firstHeight)
 	})
 	if err == nil {
-		l.segmentCache[l.segmentLoadCount.Add(1)%maxCachedSegments].Store(sealed)
+		v.cache.segments[v.cache.loadCount.Add(1)%maxCachedSegments].Store(sealed)
 	}
 	return sealed, err
 }
@@ -96,7 +125,7 @@ func (l *Log) findHeight(v *view, height uint64) (position, error) {
 	if height > v.getHeight() {
 		return position{}, fmt.Errorf("%w: requested %d, latest is %d", ErrNotCommitted, height, v.getHeight())
 	}
-	segmentIndex := sort.Search(len(v.names), func(index int) bool { return v.names[index].firstHeight > height }) - 1
+	segmentIndex := v.findSegmentIndex(height)
 	if segmentIndex < 0 {
 		return position{}, v.newPrunedError(height)
 	}
@@ -107,21 +136,20 @@ func (l *Log) findHeight(v *view, height uint64) (position, error) {
 	if height <= found.getLastSummary().height {
 		return position{segmentIndex, found, int(height - found.summaries[0].height)}, nil
 	}
-	next, err := l.loadSegment(v, segmentIndex+1)
-	if err != nil {
-		return position{}, err
-	}
-	if err := checkAdjacent(found, next); err != nil {
+	if err := v.checkAdjacent(found, segmentIndex+1); err != nil {
 		return position{}, err
 	}
 	return position{}, v.newPrunedError(height)
 }
 
-// checkAdjacent distinguishes the gap that a snapshot leaves from a lost file.
-func checkAdjacent(previous, next *segment) error {
-	if height := previous.getLastSummary().height; height != next.previousHeight {
-		return newCorruptionError(next.path, "previous segment ends at height %d, expected %d: a file is missing",
-			height, next.previousHeight)
+// allowsGapBefore distinguishes the gap that a snapshot leaves from a lost file.
+func (v *view) allowsGapBefore(segmentIndex int) bool {
+	return v.names[segmentIndex].firstHeight <= v.firstContiguousHeight
+}
+
+func (v *view) checkAdjacent(previous *segment, nextIndex int) error {
+	if height, expected := previous.getLastSummary().height, v.names[nextIndex].firstHeight-1; height != expected && !v.allowsGapBefore(nextIndex) {
+		return newCorruptionError(previous.path, "segment ends at height %d, expected %d: the file after it is missing", height, expected)
 	}
 	return nil
 }
@@ -139,7 +167,7 @@ func (l *Log) walkBackward(v *view, current position, visit func(position) (bool
 		if err != nil {
 			return err
 		}
-		if err := checkAdjacent(previous, current.segment); err != nil {
+		if err := v.checkAdjacent(previous, current.segmentIndex); err != nil {
 			return err
 		}
 		current = position{current.segmentIndex - 1, previous, len(previous.summaries) - 1}
@@ -147,17 +175,21 @@ func (l *Log) walkBackward(v *view, current position, visit func(position) (bool
 	return nil
 }
 
-// readCoverageStart returns the coverageStartMs of v without the segments before segmentIndex.
-func (l *Log) readCoverageStart(v *view, segmentIndex int) (uint64, error) {
-	height := max(v.names[segmentIndex].firstHeight, v.active.firstContiguousHeight)
-	if height == 1 {
-		return 0, nil
+// readCoverageStart returns the coverageStartMs of v without the segments before segmentIndex. It
+// skips an unreadable segment, which must prevent neither a start nor pruning.
+func (l *Log) readCoverageStart(v *view, segmentIndex int) uint64 {
+	for _, name := range v.names[segmentIndex:] {
+		height := max(name.firstHeight, v.firstContiguousHeight)
+		if height == 1 {
+			return 0
+		}
+		found, err := l.findHeight(v, height)
+		if err == nil {
+			return found.getSummary().timeMs
+		}
+		l.damage.recordError(err)
 	}
-	found, err := l.findHeight(v, height)
-	if err != nil {
-		return 0, err
-	}
-	return found.getSummary().timeMs, nil
+	return v.active.getLastSummary().timeMs
 }
 
 func (l *Log) readSections(at position, first, last section) ([]byte, error) {

@@ -1,0 +1,40 @@
+package blocklog
+
+// Extent describes one segment.
+type Extent struct {
+	// LastHeight includes a gap before the next segment.
+	FirstHeight, LastHeight uint64
+	// Size is that of the file in bytes, or 0 if it is unreadable.
+	Size int64
+}
+
+// ListExtents returns the segments, oldest first. All but the last are sealed.
+func (l *Log) ListExtents() []Extent {
+	extents, _ := readConsistently(l, func() (extents []Extent, err error) { // ListDamage reports the error.
+		v := l.view.Load()
+		for index, name := range v.names {
+			extent := Extent{FirstHeight: name.firstHeight, LastHeight: v.getHeight(), Size: v.active.computeEndOffset()}
+			if index < len(v.names)-1 {
+				var sizeErr error
+				extent.LastHeight = v.names[index+1].firstHeight - 1
+				if extent.Size, sizeErr = l.readSealedSize(v, name); sizeErr != nil {
+					err = sizeErr
+				}
+			}
+			extents = append(extents, extent)
+		}
+		return extents, err
+	})
+	return extents
+}
+
+func (l *Log) readSealedSize(v *view, name segmentName) (int64, error) {
+	if size, isCached := v.cache.sizes.Load(name); isCached {
+		return size.(int64), nil
+	}
+	size, err := readSegmentFile(l.fs, l.getSegmentPath(name), segmentFile.Size)
+	if err == nil {
+		v.cache.sizes.Store(name, size)
+	}
+	return size, err
+}

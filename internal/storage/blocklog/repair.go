@@ -1,0 +1,157 @@
+package blocklog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"nerova.example/ledger/protocol"
+)
+
+// ErrNotSealed means that a repair or a backfill can proceed only after the next Append.
+var ErrNotSealed = errors.New("the segment is not sealed yet")
+
+// Source supplies the records that a log lacks. It is called concurrently.
+type Source struct {
+	// FetchRecord returns a record whose certificate and contents are verified.
+	FetchRecord func(height uint64, includesTransactions bool) (*Record, error)
+	// Throttle is called with the size of each record that is read or written. An error ends the work.
+	Throttle func(size int64) error
+}
+
+// Rewritten describes a segment that Repair or Backfill wrote.
+type Rewritten struct {
+	FirstHeight, LastHeight uint64
+	// FetchedCount is the number of its records that came from the Source.
+	FetchedCount int
+}
+
+// Repair writes one segment to remove damage, an element of ListDamage. It fetches only the records
+// that it cannot read. A long gap takes several calls.
+func (l *Log) Repair(damage Damage, source Source) (Rewritten, error) {
+	l.rewriteMutex.Lock()
+	defer l.rewriteMutex.Unlock()
+	v := l.view.Load()
+	index := v.findSegmentIndex(damage.FirstHeight)
+	if index < 0 {
+		return Rewritten{}, v.newPrunedError(damage.FirstHeight)
+	}
+	r := &rewrite{log: l, view: v, source: source}
+	if index == len(v.names)-1 {
+		if !l.isOpenForRepair() {
+			l.RequestSeal()
+			return Rewritten{}, ErrNotSealed
+		}
+	} else if stored, err := l.readMetadata(v, index); stored != nil && err != nil {
+		r.planInsertion(index+1, stored.getLastSummary())
+		return r.run()
+	}
+	if err := r.planReplacement(index); err != nil {
+		return Rewritten{}, err
+	}
+	return r.run()
+}
+
+func (l *Log) isOpenForRepair() bool {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	return errors.Is(l.writeErr, errNotRecovered)
+}
+
+// Backfill writes one segment toward an EarliestHeight of 1, newest first. It starts with the
+// existing segments whose index runs lack the IDs of the missing blocks.
+func (l *Log) Backfill(source Source) (Rewritten, error) {
+	l.rewriteMutex.Lock()
+	defer l.rewriteMutex.Unlock()
+	r := &rewrite{log: l, view: l.view.Load(), source: source, isBackfill: true}
+	if err := r.planBackfill(); err != nil {
+		return Rewritten{}, err
+	}
+	rewritten, err := r.run()
+	if err != nil {
+		return Rewritten{}, err
+	}
+	if rewritten.FirstHeight == 1 {
+		l.RequestSeal() // The next segment's header stores the bounds.
+	}
+	return rewritten, nil
+}
+
+func (r *rewrite) planBackfill() error {
+	v := r.view
+	if v.getEarliestHeight() == 1 {
+		return errors.New("the block log is complete")
+	}
+	nextIndex, lastIncompleteBucket := v.findSegmentIndex(v.backfilledHeight), computeBucketNumber(v.coverageStartMs+protocol.MaxValidityMs)
+	if nextIndex < 0 {
+		nextIndex = slices.IndexFunc(v.names, func(name segmentName) bool {
+			return name.firstPendingBucket > lastIncompleteBucket && name.firstHeight >= v.firstBodyHeight
+		})
+	}
+	if nextIndex < 0 {
+		// A seal helps only once the last record has written those buckets.
+		if v.active.getLastSummary().firstPendingBucket > lastIncompleteBucket {
+			r.log.RequestSeal()
+		}
+		return ErrNotSealed
+	}
+	var previous summary
+	if nextIndex > 0 {
+		stored, err := r.log.loadSegment(v, nextIndex-1)
+		if r.log.damage.recordError(err); err != nil {
+			return err
+		}
+		previous = stored.getLastSummary()
+	}
+	if previous.height+1 < v.names[nextIndex].firstHeight {
+		r.planInsertion(nextIndex, previous)
+	} else if err := r.planReplacement(nextIndex - 1); err != nil {
+		return err
+	}
+	r.header.previousHeight = r.name.firstHeight - 1
+	r.header.bounds = bounds{min(v.firstContiguousHeight, r.name.firstHeight), min(v.firstBodyHeight, r.name.firstHeight)}
+	return nil
+}
+
+// planInsertion selects the last heights of the gap between previous and the segment at nextIndex.
+func (r *rewrite) planInsertion(nextIndex int, previous summary) {
+	r.next = &r.view.names[nextIndex]
+	r.lastHeight = r.next.firstHeight - 1
+	r.name.firstHeight = r.next.firstHeight - min(r.lastHeight-previous.height, r.log.options.insertedRecordCount)
+	r.name.firstPendingBucket, r.closesGap = previous.firstPendingBucket, r.name.firstHeight == previous.height+1
+	r.header = r.newHeader()
+}
+
+// planReplacement selects the heights of the segment at index.
+func (r *rewrite) planReplacement(index int) (err error) {
+	v := r.view
+	r.name = v.names[index]
+	if r.replaced, err = r.log.salvageSegment(r.name); err != nil {
+		return fmt.Errorf("read the intact records: %w", err)
+	}
+	r.lastHeight = r.replaced.getLastSummary().height
+	if index < len(v.names)-1 {
+		// The file may have lost its end. Any heights beyond the length of a segment remain as a gap.
+		r.next = &v.names[index+1]
+		next, err := readSegmentFile(r.log.fs, r.log.getSegmentPath(*r.next), segmentFile.readHeader)
+		if maxHeight := max(r.lastHeight, r.name.firstHeight+maxSegmentRecords-1); !v.allowsGapBefore(index + 1) {
+			r.lastHeight = min(r.next.firstHeight-1, maxHeight)
+		} else if err == nil {
+			r.lastHeight = min(next.previousHeight, maxHeight)
+		}
+	}
+	if r.header = r.replaced.segmentHeader; r.header.bounds == (bounds{}) {
+		r.header = r.newHeader()
+	}
+	return nil
+}
+
+// newHeader uses the bounds of the log, or for a segment before the last snapshot the segment's own start.
+func (r *rewrite) newHeader() segmentHeader {
+	height := r.name.firstHeight
+	header := segmentHeader{marker: mixWords(r.log.options.Seed, height-1, 0), previousHeight: height - 1, bounds: r.view.bounds}
+	if height < header.firstContiguousHeight || (r.next != nil && r.next.firstHeight < header.firstBodyHeight) {
+		header.bounds = bounds{height, height}
+	}
+	return header
+}

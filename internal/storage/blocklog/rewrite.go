@@ -1,0 +1,292 @@
+package blocklog
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// loadBatchSize records are read or fetched concurrently.
+	loadBatchSize = 8
+	// rewriteSyncSize is synced at a time, so that the fsync of a vote never waits behind more.
+	rewriteSyncSize = 4 << 20
+)
+
+// rewrite writes one segment from the intact records of the file that it replaces, if any, and from a
+// Source. It computes the index runs again, because they differ between nodes.
+type rewrite struct {
+	log    *Log
+	view   *view
+	source Source
+	// isBackfill also indexes the IDs of preceding blocks that the log does not hold.
+	isBackfill bool
+
+	name       segmentName
+	header     segmentHeader
+	lastHeight uint64
+	// replaced is nil if the segment is inserted into a gap.
+	replaced *segment
+	// closesGap means that an inserted segment directly follows an existing one.
+	closesGap bool
+	// next is nil if the segment is the active one.
+	next *segmentName
+
+	index        *pendingIndex
+	fetchedCount atomic.Int64
+}
+
+func (r *rewrite) run() (Rewritten, error) {
+	l := r.log
+	written := &segment{segmentHeader: r.header, path: l.getSegmentPath(r.name) + vfs.TemporarySuffix}
+	r.index = &pendingIndex{seed: l.options.Seed, runSize: l.options.RunSize, buckets: map[uint64]*bucket{}}
+	err := l.writeTemporarySegment(written, func(file vfs.File) error { return r.writeRecords(file, written) })
+	if err == nil {
+		if err = r.publishSegment(written); err != nil {
+			err = errors.Join(err, l.fs.RemoveAll(written.path))
+		}
+	}
+	if err != nil {
+		return Rewritten{}, fmt.Errorf("write blocks %d to %d: %w", r.name.firstHeight, r.lastHeight, err)
+	}
+	return Rewritten{r.name.firstHeight, r.lastHeight, int(r.fetchedCount.Load())}, nil
+}
+
+func (r *rewrite) writeRecords(file vfs.File, written *segment) error {
+	var buffer []byte
+	var parent *protocol.Header
+	var syncedSize int64
+	added := summary{height: r.name.firstHeight - 1}
+	for record, err := range r.loadRecords(r.name.firstHeight, func(height uint64) uint64 { return (height + 1) % (r.lastHeight + 1) }) {
+		if err != nil {
+			return err
+		}
+		if parent == nil {
+			r.raiseFirstBucket(record.Header.TimeMs)
+			err = r.indexPrecedingBlocks(record.Header)
+		} else {
+			err = checkParent(*parent, record.Header)
+		}
+		if err = errors.Join(err, record.validate(added)); err != nil {
+			return err
+		}
+		r.indexRecord(record)
+		buffer, added = encodeRecord(buffer, written, record, r.takeFlush(record.Header))
+		written.summaries, parent = append(written.summaries, added), &record.Header
+		if _, err = file.WriteAt(buffer, added.offset); err == nil && added.offset-syncedSize >= rewriteSyncSize {
+			syncedSize, err = added.offset, file.Sync()
+			file.Advise(0, syncedSize, vfs.AdviseDontNeed)
+		}
+		if err = errors.Join(err, r.source.Throttle(int64(len(buffer)))); err != nil {
+			return err
+		}
+	}
+	if r.next == nil {
+		return nil
+	}
+	_, err := file.WriteAt(written.encodeFooter(), written.computeEndOffset())
+	return errors.Join(err, r.checkSuccessor(*parent))
+}
+
+// checkSuccessor ties the segment to the local chain. A certificate alone could be from a retired quorum.
+func (r *rewrite) checkSuccessor(last protocol.Header) error {
+	if r.next.firstHeight != last.Height+1 {
+		return nil
+	}
+	child, err := r.log.ReadHeader(r.next.firstHeight)
+	if err != nil {
+		return err
+	}
+	return checkParent(last, child.Header)
+}
+
+// checkParent accepts any two headers with a gap between them.
+func checkParent(parent, child protocol.Header) error {
+	if hash := parent.ComputeHash(); child.Height == parent.Height+1 && child.ParentHash != hash {
+		return fmt.Errorf("block %d has hash %s, but block %d has parent %s", parent.Height, hash, child.Height, child.ParentHash)
+	}
+	return nil
+}
+
+// raiseFirstBucket leaves the buckets before timeMs to the segment that will precede this one.
+func (r *rewrite) raiseFirstBucket(timeMs uint64) {
+	if r.isBackfill {
+		timeMs = min(timeMs, r.view.coverageStartMs)
+	} else if r.replaced != nil || r.closesGap {
+		return
+	}
+	r.name.firstPendingBucket = max(r.name.firstPendingBucket, min(computeBucketNumber(timeMs), r.next.firstPendingBucket))
+}
+
+// indexPrecedingBlocks adds the IDs that are pending at the segment's first block, child.
+func (r *rewrite) indexPrecedingBlocks(child protocol.Header) error {
+	startMs := computeWindowStart(r.name.firstPendingBucket * bucketDurationMs)
+	for record, err := range r.loadRecords(r.findPrecedingHeight(child.Height), r.findPrecedingHeight) {
+		if err == nil {
+			err = checkParent(record.Header, child)
+		}
+		if err != nil || record.Header.TimeMs < startMs {
+			return err
+		}
+		r.indexRecord(record)
+		child = record.Header
+	}
+	return nil
+}
+
+// findPrecedingHeight skips, unless this is a backfill, the heights that the log is not meant to hold.
+func (r *rewrite) findPrecedingHeight(height uint64) uint64 {
+	index := r.view.findSegmentIndex(height - 1)
+	switch {
+	case r.isBackfill:
+	case index < 0:
+		return 0
+	case index+1 < len(r.view.names) && r.view.allowsGapBefore(index+1):
+		stored, err := r.log.loadSegment(r.view, index)
+		if err != nil {
+			return 0 // No answer relies on the index before a gap.
+		}
+		return min(height-1, stored.getLastSummary().height)
+	}
+	return height - 1
+}
+
+func (r *rewrite) indexRecord(record *Record) {
+	for index := range record.Results {
+		if id := &record.Results[index].ID; computeBucketNumber(id.ExpiryMs()) >= r.name.firstPendingBucket {
+			r.index.insertID(id, Location{record.Header.Height, uint32(index)})
+		}
+	}
+}
+
+// takeFlush removes the runs of header's record from the index. The segment must complete exactly the
+// buckets below the first one of the next segment, which may hold only a part of that bucket.
+func (r *rewrite) takeFlush(header protocol.Header) indexFlush {
+	endBucket, maxPendingBucket := computeBucketNumber(header.TimeMs), uint64(math.MaxUint64)
+	if r.next != nil {
+		maxPendingBucket = r.next.firstPendingBucket
+		if endBucket = min(endBucket, maxPendingBucket+1); header.Height+1 == r.next.firstHeight {
+			endBucket = max(endBucket, maxPendingBucket)
+		}
+	}
+	flush := r.index.selectFlush(endBucket*bucketDurationMs, math.MaxInt32)
+	flush.firstPendingBucket = min(endBucket, maxPendingBucket)
+	r.index.removeBucketsBelow(endBucket)
+	return flush
+}
+
+// loadRecords yields the record of height and of each height that findNext returns, until that is 0.
+func (r *rewrite) loadRecords(height uint64, findNext func(uint64) uint64) iter.Seq2[*Record, error] {
+	return func(yield func(*Record, error) bool) {
+		for height != 0 {
+			var records [loadBatchSize]*Record
+			var errs [loadBatchSize]error
+			var workers sync.WaitGroup
+			count := 0
+			for ; count < loadBatchSize && height != 0; count, height = count+1, findNext(height) {
+				index, loadedHeight := count, height
+				workers.Go(func() { records[index], errs[index] = r.loadRecord(loadedHeight) })
+			}
+			workers.Wait()
+			for index := range count {
+				if !yield(records[index], errs[index]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (r *rewrite) loadRecord(height uint64) (*Record, error) {
+	if height < r.name.firstHeight {
+		if record, err := r.log.ReadRecordWithoutTransactions(height); err == nil {
+			return record, nil
+		}
+		return r.source.FetchRecord(height, false)
+	}
+	needsBody := height >= r.header.firstBodyHeight
+	if index := height - r.name.firstHeight; r.replaced != nil && index < uint64(len(r.replaced.summaries)) {
+		stored := &r.replaced.summaries[index]
+		record, err := readSegmentFile(r.log.fs, r.replaced.path, func(file segmentFile) (*Record, error) { return file.readRecord(stored) })
+		if err == nil && (stored.hasBody() || !needsBody) {
+			return record, nil
+		}
+	}
+	r.fetchedCount.Add(1)
+	return r.source.FetchRecord(height, needsBody)
+}
+
+// publishSegment renames the temporary file of written into the log.
+func (r *rewrite) publishSegment(written *segment) error {
+	l := r.log
+	l.pruneMutex.Lock()
+	defer l.pruneMutex.Unlock()
+	if l.directoryLock == nil {
+		return l.writeErr
+	}
+	if v := l.view.Load(); v.getFirstStoredHeight() > max(r.name.firstHeight, r.view.getFirstStoredHeight()) {
+		return v.newPrunedError(r.name.firstHeight)
+	}
+	if r.replaced != nil {
+		// An open descriptor defers the slow release of the old file's space until readers no longer wait.
+		if file, err := l.fs.Open(r.replaced.path, vfs.ReadOnly); err == nil {
+			defer file.Close()
+		}
+		// Two files must never hold one height. The old contents are valid under the raised bucket.
+		if r.replaced.path != l.getSegmentPath(r.name) {
+			if err := r.renameSegment(r.replaced.path, func(*view) {}); err != nil {
+				return err
+			}
+		}
+	}
+	if err := r.renameSegment(written.path, func(v *view) {
+		if r.next == nil {
+			v.active = &segment{written.segmentHeader, l.getSegmentPath(r.name), written.summaries}
+		}
+		// A repair omits the IDs of blocks that are not held, so Backfill then cannot rely on its earlier work.
+		if v.backfilledHeight = 0; r.isBackfill {
+			v.backfilledHeight = r.name.firstHeight
+		}
+		l.damage.causes.Delete(r.name.firstHeight)
+		if index := v.findSegmentIndex(r.name.firstHeight - 1); r.closesGap && index >= 0 {
+			l.damage.causes.Delete(v.names[index].firstHeight)
+		}
+	}); err != nil {
+		return err
+	}
+	// The bounds follow the directory's fsync, because the next Append may store them.
+	extended := *l.view.Load()
+	if r.isBackfill {
+		extended.bounds = r.header.bounds
+	}
+	coverageStartMs := l.readCoverageStart(&extended, 0)
+	l.updateView(func(v *view) { v.bounds, v.coverageStartMs = extended.bounds, coverageStartMs })
+	return nil
+}
+
+// renameSegment durably gives the file at path the segment's name, and applies modify to the view that lists it.
+func (r *rewrite) renameSegment(path string, modify func(*view)) error {
+	l := r.log
+	l.replaceMutex.Lock()
+	err := l.fs.Rename(path, l.getSegmentPath(r.name))
+	if err == nil {
+		l.updateView(func(v *view) {
+			v.names = slices.Concat(v.names[:v.findSegmentIndex(r.name.firstHeight-1)+1], []segmentName{r.name},
+				v.names[v.findSegmentIndex(r.name.firstHeight)+1:])
+			v.cache = &segmentCache{}
+			modify(v)
+		})
+	}
+	l.replaceMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return l.fs.SyncDirectory(l.directory)
+}
