@@ -55,6 +55,11 @@ func (t *Transport) isDialDue(p *peerState) bool {
 // dialLanes opens all lanes concurrently. A retry waits for the first TCP
 // connection before it opens the others, so an unreachable peer costs one SYN.
 func (t *Transport) dialLanes(c *candidate, address string, isRetry bool) {
+	address, err := t.selectAddress(c, address)
+	if err != nil {
+		c.cancel(err)
+		return
+	}
 	for lane := range Lane(LaneCount) {
 		connected := make(chan struct{})
 		t.goroutines.Go(func() {
@@ -87,7 +92,7 @@ func (t *Transport) dialLane(c *candidate, address string, lane Lane, connected 
 	config := newTLSConfig(t.certificate, c.peer.key)
 	config.ServerName = ServerNameForDialer(t.publicKey)
 	dialed := &connection{socket: buffered, tls: tls.Client(buffered, config)}
-	if err := t.authenticateListener(c, dialed); err != nil {
+	if err := t.authenticateListener(c, dialed, address); err != nil {
 		return fmt.Errorf("TLS handshake with %s: %w", address, err)
 	}
 	if err := t.exchangeHellos(dialed, c.sessionID, lane); err != nil {
@@ -98,13 +103,14 @@ func (t *Transport) dialLane(c *candidate, address string, lane Lane, connected 
 	return c.addConnection(lane, dialed)
 }
 
-func (t *Transport) authenticateListener(c *candidate, dialed *connection) error {
+func (t *Transport) authenticateListener(c *candidate, dialed *connection, address string) error {
 	err := dialed.tls.Handshake()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch {
 	case err == nil:
 		c.markAuthenticated()
+		c.peer.rotation.preferAddress(address)
 	case isKeyRefusal(err):
 		c.peer.dialDelayTicks = slowRedialTicks
 	}

@@ -32,6 +32,7 @@ type peerState struct {
 	unreachableLog, refusalLog rate.Sometimes
 
 	address        string
+	rotation       addressRotation
 	candidates     []*candidate // oldest first
 	dialDelayTicks int64
 	hasDialed      bool // since the latest session was installed

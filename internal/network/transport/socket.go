@@ -21,6 +21,8 @@ const (
 	maxHandshakeBytes = 16 << 10
 	// keepAliveIdleTime keeps idle lanes in the tables of firewalls and NATs.
 	keepAliveIdleTime = time.Minute
+	// congestionControl keeps its congestion window across idle periods, unlike CUBIC.
+	congestionControl = "bbr"
 )
 
 var errHandshakeTooLarge = fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)

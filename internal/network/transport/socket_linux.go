@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"log/slog"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -15,8 +16,7 @@ const (
 // the kernel lacks or forbids. See journal/peer-transport.md.
 func tuneSocket(raw syscall.RawConn, timeScale int) {
 	_ = raw.Control(func(descriptor uintptr) {
-		// Unlike CUBIC, BBR keeps its congestion window across idle periods.
-		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
 		if timeScale > 1 {
 			return // Without backoff, one delay makes thousands of connections retransmit repeatedly.
 		}
@@ -24,6 +24,21 @@ func tuneSocket(raw syscall.RawConn, timeScale int) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMaxRetransmissionTimeout, maxRetransmissionTimeoutMs)
 	})
+}
+
+// warnIfCongestionControlIsUnavailable asks the kernel on an unconnected socket. A process
+// without CAP_NET_ADMIN may select only what net.ipv4.tcp_allowed_congestion_control lists.
+func warnIfCongestionControlIsUnavailable(logger *slog.Logger, algorithm string) {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(descriptor)
+	if err := unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm); err != nil {
+		actual, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION) // Empty if unknown.
+		logger.Warn("the kernel refuses the TCP congestion control, so blocks travel slower; install deploy/sysctl/60-nerova.conf",
+			"requested", algorithm, "actual", actual, "error", err)
+	}
 }
 
 func (s *socket) getStatus() (status tcpStatus) {

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"log/slog"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +24,14 @@ func TestStatusShowsAbandonedConnectionWithUnreadInput(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, dialed.Close())
 	waitUntil(t, func() bool { return accepted.getStatus().isClosedByPeer })
+}
+
+func TestRefusedCongestionControlIsLogged(t *testing.T) {
+	var log strings.Builder
+	logger := slog.New(slog.NewTextHandler(&log, nil))
+	warnIfCongestionControlIsUnavailable(logger, "reno")
+	require.Empty(t, log.String())
+	warnIfCongestionControlIsUnavailable(logger, "missing")
+	require.Regexp(t, `level=WARN .*deploy/sysctl/60-nerova.conf.* requested=missing actual=\w+ `, log.String())
+	require.FileExists(t, "../../../deploy/sysctl/60-nerova.conf")
 }

@@ -2,10 +2,15 @@
 
 package transport
 
-import "syscall"
+import (
+	"log/slog"
+	"syscall"
+)
 
 // Other systems keep their TCP defaults and detect failures by silence alone.
 
 func tuneSocket(syscall.RawConn, int) {}
 
 func (*socket) getStatus() tcpStatus { return tcpStatus{} }
+
+func warnIfCongestionControlIsUnavailable(*slog.Logger, string) {}

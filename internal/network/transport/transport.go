@@ -53,6 +53,9 @@ type Config struct {
 	// Logger defaults to slog.Default().
 	Logger  *slog.Logger
 	Handler Handler
+
+	// lookUpHost defaults to the system's resolver.
+	lookUpHost lookUpFunc
 }
 
 // Transport maintains a session with each admitted peer. It is safe for concurrent use.
@@ -64,6 +67,7 @@ type Transport struct {
 	listener    net.Listener
 	logger      *slog.Logger
 	handler     Handler
+	lookUpHost  lookUpFunc
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -101,11 +105,16 @@ func New(config Config) (*Transport, error) {
 		listener:    config.Listener,
 		logger:      cmp.Or(config.Logger, slog.Default()),
 		handler:     config.Handler,
+		lookUpHost:  config.lookUpHost,
 		refusalLog:  rate.Sometimes{Interval: failureLogInterval},
 		peers:       make(map[protocol.PublicKey]*peerState),
 		sessions:    make(map[protocol.PublicKey]*session),
 		timeScale:   1,
 	}
+	if t.lookUpHost == nil {
+		t.lookUpHost = net.DefaultResolver.LookupHost
+	}
+	warnIfCongestionControlIsUnavailable(t.logger, congestionControl)
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.goroutines.Go(t.runTicker)
 	return t, nil
