@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -27,21 +28,28 @@ func newUpgradeCheckCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	home := addHomeFlag(command)
-	blockCount := command.Flags().Int("blocks", 10, "`number` of blocks to compare")
+	var options upgrade.ReplayOptions
+	command.Flags().IntVar(&options.MinBlockCount, "blocks", 10, "`number` of blocks to compare; up to six times as many while all are empty")
+	command.Flags().BoolVar(&options.AllowsEmptyBlocks, "allow-empty-blocks", false, "pass although no transaction was compared, as in a network that is not yet in use")
 	timeout := command.Flags().Duration("timeout", 10*time.Minute, "longest duration of the check")
 	command.RunE = func(*cobra.Command, []string) error {
-		if *blockCount < 1 {
-			return newUsageError("--blocks is %d, expected at least 1", *blockCount)
+		if options.MinBlockCount < 1 {
+			return newUsageError("--blocks is %d, expected at least 1", options.MinBlockCount)
 		}
-		_, configErr := config.Load(*home)
+		settings, configErr := config.Load(*home)
+		if configErr == nil {
+			configErr = settings.CheckDirectories(*home)
+		}
 		_, document, identityErr := datadir.LoadIdentity(*home)
 		if err := cmp.Or(configErr, identityErr); err != nil {
 			return fmt.Errorf("this binary would not start: %w", err)
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		summary, err := upgrade.ReplayBlocks(ctx, daemon.ReplaySource{Home: *home}, release.NewRegistry(), document.Hash(), *blockCount)
-		if err != nil {
+		summary, err := upgrade.ReplayBlocks(ctx, daemon.ReplaySource{Home: *home}, release.NewRegistry(), document.Hash(), options)
+		if errors.Is(err, upgrade.ErrNoTransactions) {
+			return fmt.Errorf("%w; send a payment while the check runs", err)
+		} else if err != nil {
 			return err
 		}
 		return printResult(command, summary, func(w io.Writer) {

@@ -12,28 +12,34 @@ import (
 	"nerova.example/ledger/internal/operations/upgrade"
 )
 
+const smallNetworkAdvice = "agree on a time with the other operators and pass --reserve-percent 0"
+
 func newCanRestartCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "can-restart [VALIDATOR...]",
-		Short: "Exit with 0 if stopping these validators now leaves a quorum, and with 1 if not",
-		Long: "Exit with 0 if stopping these validators now leaves a quorum, and with 1 if not.\n" +
+		Short: "Exit with 0 if stopping these validators now leaves a quorum and a reserve, and with 1 if not",
+		Long: "Exit with 0 if stopping these validators now leaves a quorum and a reserve, and with 1 if not.\n" +
 			"VALIDATOR is a public key, at least its first 16 digits, or an operator. The default is the node asked.\n\n" +
-			"The answer is one validator's view and reserves nothing: --reserve-percent adds a margin\n" +
-			"for other operators that stop at the same moment.",
+			"The reserve keeps the quorum if any one other operator stops at the same moment.\n" +
+			"In a network too small for that, " + smallNetworkAdvice + ".",
 		Example: "  nerova upgrade can-restart --home alpha --wait && systemctl restart nerova",
 	}
-	reservePercent := command.Flags().Uint8("reserve-percent", 0, "`percent` of total power that must remain live beyond the quorum")
+	reservePercent := command.Flags().Uint64("reserve-percent", 0,
+		"`percent` of total power that must remain live beyond the quorum (default: the power of the largest other operator)")
 	waits := command.Flags().Bool("wait", false, "ask again until the answer is yes, or until --timeout")
 	var network *networkFlags
 	network = setClientAction(command, func(ledger *client.Client, selectors []string) error {
 		if len(network.nodes) != 1 || *reservePercent > 33 || slices.Contains(selectors, "") {
 			return newUsageError("expected one --node, a --reserve-percent of at most 33 and no empty VALIDATOR")
 		}
+		if !command.Flags().Changed("reserve-percent") {
+			reservePercent = nil
+		}
 		var verdict *upgrade.RestartVerdict
 		var err error
 		pollUntil(command.Context(), func() bool {
-			verdict, err = fetchRestartVerdict(command, ledger, selectors, uint64(*reservePercent))
-			return !*waits || (err == nil && verdict.CanRestart) || (err != nil && selectExitCode(err) == exitUsage)
+			verdict, err = fetchRestartVerdict(command, ledger, selectors, reservePercent)
+			return !*waits || (err == nil && (verdict.CanRestart || verdict.IsFinal)) || (err != nil && selectExitCode(err) == exitUsage)
 		})
 		if err != nil {
 			return err
@@ -41,12 +47,15 @@ func newCanRestartCommand() *cobra.Command {
 		if err := printResult(command, verdict, func(w io.Writer) { writeRestartVerdict(w, verdict) }); err != nil || verdict.CanRestart {
 			return err
 		}
+		if verdict.IsFinal && reservePercent == nil {
+			return fmt.Errorf("%s; every validator is live, so %s", verdict.Reason, smallNetworkAdvice)
+		}
 		return errors.New(verdict.Reason)
 	})
 	return command
 }
 
-func fetchRestartVerdict(command *cobra.Command, ledger *client.Client, selectors []string, reservePercent uint64) (*upgrade.RestartVerdict, error) {
+func fetchRestartVerdict(command *cobra.Command, ledger *client.Client, selectors []string, reservePercent *uint64) (*upgrade.RestartVerdict, error) {
 	status, err := ledger.GetStatus(command.Context(), 0)
 	if err != nil {
 		return nil, &exitError{code: exitNoAnswer, cause: err}

@@ -193,7 +193,8 @@ func TestReadinessAndRestartSafetyFollowTheValidatorSet(t *testing.T) {
 	network, founders := foundConsortium(t, 4, 1, func(document *genesis.Document) { document.Parameters.ActivationDelay = 1_000_000 })
 	ready, unready := founders[:3], founders[3]
 	for _, validator := range ready {
-		validator.runCommand(0, "upgrade", "can-restart", "--wait")
+		validator.runCommand(0, "upgrade", "can-restart", "--wait", "--reserve-percent", "0")
+		require.Contains(t, validator.runCommand(1, "upgrade", "can-restart", "--wait"), "stops too")
 		validator.stop()
 		require.Regexp(t, "Not live: .*"+validator.Operator, unready.runCommand(1, "upgrade", "can-restart"))
 		validator.start(2)

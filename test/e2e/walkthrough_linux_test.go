@@ -23,6 +23,9 @@ wait_for_output() { until require_output "$@"; do sleep 0.5; done; }
 require_failure() { local pattern=$1 output; shift; if output=$("$@" 2>&1); then return 1; fi; grep -E "$pattern" <<< "$output"; }
 `
 
+// requireSuccess ends the script after a failed && list, which "set -e" ignores.
+const requireSuccess = "test $? = 0\n"
+
 // walkthroughSteps lists the pages whose sh blocks run, in order, each with the commands that follow it.
 var walkthroughSteps = []struct{ page, commands string }{
 	{"network-setup.md", `
@@ -38,12 +41,12 @@ PROPOSAL=$(nerova governance propose --home echo --set-power echo=100 | awk '/^P
 require_output 'operator echo alone can halt' nerova governance approve --home bravo "$PROPOSAL"
 require_output 'Approved by: +echo \(10\)$' nerova governance withdraw --home bravo "$PROPOSAL"
 require_output 'Status: +closed' nerova governance withdraw --home echo "$PROPOSAL"`},
-	{"runbooks/upgrade.md#1.", ""},
-	{"runbooks/upgrade.md#2.", `wait_for_output 'alpha +1 of 1' nerova upgrade status --home alpha`},
-	{"runbooks/upgrade.md#3.", ""},
+	{"runbooks/upgrade.md#1.", `wait_for_output 'alpha +1 of 1' nerova upgrade status --home alpha`},
+	{"runbooks/upgrade.md#2.", ""},
 	{"runbooks/rollback.md", `wait_for_output 'alpha +0 of 1' nerova upgrade status --home alpha`},
 	{"runbooks/restore.md#1.", ""},
-	{"runbooks/upgrade.md#4.", `
+	{"runbooks/upgrade.md#3.", `
+test "$operator" = echo && nerova status --home echo --wait-for voting || exit 1
 wait_for_output 'Active version: +2' nerova upgrade status --home alpha
 require_failure 'requires protocol version 2' nerova-1 upgrade check --home alpha`},
 	{"runbooks/key-rotation.md", ""},
@@ -59,7 +62,7 @@ func TestOperatorsFollowTheDocumentation(t *testing.T) {
 	require.NoError(t, os.Symlink(getReleasePath(latestRelease), filepath.Join(directory, "nerova")))
 	script := walkthroughPrologue
 	for _, step := range walkthroughSteps {
-		script += extractShellBlocks(t, step.page) + step.commands + "\n"
+		script += extractShellBlocks(t, step.page) + requireSuccess + step.commands + "\n"
 	}
 	log, err := os.Create(filepath.Join(directory, "walkthrough.log"))
 	require.NoError(t, err)

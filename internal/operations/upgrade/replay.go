@@ -14,6 +14,27 @@ import (
 // ErrResultDiffers means that this binary does not reproduce a committed block.
 var ErrResultDiffers = errors.New("this binary computes another result")
 
+// ErrNoTransactions means that every replayed block was empty, which proves nothing about payments.
+var ErrNoTransactions = errors.New("no transaction was compared")
+
+// ReplayOptions says when a replay has compared enough.
+type ReplayOptions struct {
+	// MinBlockCount blocks are always compared.
+	MinBlockCount int
+	// AllowsEmptyBlocks passes a replay without a transaction. Otherwise the replay
+	// continues until it finds one, for up to extraBlockFactor times MinBlockCount blocks.
+	AllowsEmptyBlocks bool
+}
+
+const extraBlockFactor = 6
+
+func (o ReplayOptions) needsBlock(summary *ReplaySummary) bool {
+	if summary.TransactionCount == 0 && !o.AllowsEmptyBlocks {
+		return summary.BlockCount/extraBlockFactor < o.MinBlockCount
+	}
+	return summary.BlockCount < o.MinBlockCount
+}
+
 // CommittedBlock is a block with its parent and its results. Its encoding passes
 // between releases, so it never changes.
 type CommittedBlock struct {
@@ -55,12 +76,12 @@ type ReplaySummary struct {
 	Warnings         []string         `json:"warnings"`
 }
 
-// ReplayBlocks executes blockCount new blocks of source under registry and
+// ReplayBlocks executes new blocks of source under registry and
 // compares their whole headers, state root included. It skips the blocks that
 // commit while it works on one, so it never holds old state.
-func ReplayBlocks(ctx context.Context, source Source, registry *rules.Registry, genesis protocol.Hash, blockCount int) (*ReplaySummary, error) {
+func ReplayBlocks(ctx context.Context, source Source, registry *rules.Registry, genesis protocol.Hash, options ReplayOptions) (*ReplaySummary, error) {
 	summary := &ReplaySummary{}
-	for ; summary.BlockCount < blockCount; summary.BlockCount++ {
+	for ; options.needsBlock(summary); summary.BlockCount++ {
 		committed, err := source.PinNextBlock(ctx)
 		if err != nil {
 			return nil, fmt.Errorf("wait for the next block: %w", err)
@@ -83,6 +104,9 @@ func ReplayBlocks(ctx context.Context, source Source, registry *rules.Registry, 
 		summary.TransactionCount += int(header.TransactionCount)
 	}
 	if summary.TransactionCount == 0 {
+		if !options.AllowsEmptyBlocks {
+			return nil, fmt.Errorf("%w: all %d blocks from height %d to %d were empty", ErrNoTransactions, summary.BlockCount, summary.FirstHeight, summary.LastHeight)
+		}
 		summary.Warnings = append(summary.Warnings, "the blocks were empty, so no transaction was compared")
 	}
 	return summary, nil

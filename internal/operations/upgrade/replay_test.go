@@ -63,6 +63,8 @@ type chainSource struct {
 	*conformance.Chain
 	pinned rules.MemoryState
 	amount uint64
+	// emptyBlockCount blocks without a transfer come first.
+	emptyBlockCount uint64
 }
 
 func newChainSource(tb testing.TB) *chainSource {
@@ -76,6 +78,9 @@ func (s *chainSource) PinNextBlock(context.Context) (CommittedBlock, error) {
 	parent := s.Header
 	s.pinned, s.amount = s.State, s.amount+1
 	input := s.NewInput(s.SignOperation(protocol.Transfer{To: protocol.Address{1}, Amount: protocol.NewAmount(s.amount)}, conformance.DeriveAccountKey(int(parent.Height))))
+	if parent.Height < s.emptyBlockCount {
+		input = s.NewInput()
+	}
 	execution, err := s.AppendBlock("transfer", input)
 	if err != nil {
 		return CommittedBlock{}, err
@@ -89,13 +94,31 @@ func (s *chainSource) ProvePinnedKeys(_ context.Context, _ uint64, keys []protoc
 
 func TestReplayNamesTheTransactionThatADefectChanges(t *testing.T) {
 	source := newChainSource(t)
-	_, err := ReplayBlocks(t.Context(), source, rulestest.NewDefectiveRegistry(666, v1.Define()), source.System.Genesis, 3)
+	_, err := ReplayBlocks(t.Context(), source, rulestest.NewDefectiveRegistry(666, v1.Define()), source.System.Genesis, ReplayOptions{MinBlockCount: 3})
 	require.ErrorIs(t, err, ErrResultDiffers)
 	require.Regexp(t, "^height 2: .* at index 0 ", err.Error())
 
-	summary, err := ReplayBlocks(t.Context(), source, source.Registry, source.System.Genesis, 3)
+	summary, err := ReplayBlocks(t.Context(), source, source.Registry, source.System.Genesis, ReplayOptions{MinBlockCount: 3})
 	require.NoError(t, err)
 	require.Equal(t, &ReplaySummary{FirstHeight: 3, LastHeight: 5, BlockCount: 3, TransactionCount: 3, ActiveVersion: 1, Warnings: []string{}}, summary)
+}
+
+func TestReplayRequiresATransaction(t *testing.T) {
+	replayAfterEmptyBlocks := func(emptyBlockCount uint64, options ReplayOptions) (*ReplaySummary, error) {
+		source := newChainSource(t)
+		source.emptyBlockCount = emptyBlockCount
+		return ReplayBlocks(t.Context(), source, source.Registry, source.System.Genesis, options)
+	}
+	_, err := replayAfterEmptyBlocks(12, ReplayOptions{MinBlockCount: 2})
+	require.ErrorIs(t, err, ErrNoTransactions)
+
+	summary, err := replayAfterEmptyBlocks(11, ReplayOptions{MinBlockCount: 2})
+	require.NoError(t, err)
+	require.Equal(t, []int{12, 1}, []int{summary.BlockCount, summary.TransactionCount})
+
+	summary, err = replayAfterEmptyBlocks(12, ReplayOptions{MinBlockCount: 2, AllowsEmptyBlocks: true})
+	require.NoError(t, err)
+	require.Equal(t, []int{2, 0}, []int{summary.BlockCount, summary.TransactionCount})
 }
 
 func TestReplayComparesTheScheduledVersion(t *testing.T) {
@@ -104,13 +127,13 @@ func TestReplayComparesTheScheduledVersion(t *testing.T) {
 	_, err := source.AppendBlock("signal", source.NewInput(signal))
 	require.NoError(t, err)
 
-	summary, err := ReplayBlocks(t.Context(), source, rules.NewRegistry(v1.Define()), source.System.Genesis, 1)
+	summary, err := ReplayBlocks(t.Context(), source, rules.NewRegistry(v1.Define()), source.System.Genesis, ReplayOptions{MinBlockCount: 1})
 	require.NoError(t, err)
 	require.Len(t, summary.Warnings, 1)
 	require.Contains(t, summary.Warnings[0], "lacks protocol version 2")
 
 	otherRules := rules.NewRegistry(v1.Define(), rulestest.AddDefect(v2.Define(), 1))
-	_, err = ReplayBlocks(t.Context(), source, otherRules, source.System.Genesis, 1)
+	_, err = ReplayBlocks(t.Context(), source, otherRules, source.System.Genesis, ReplayOptions{MinBlockCount: 1})
 	require.ErrorIs(t, err, rules.ErrRulesDigestMismatch)
 }
 

@@ -52,6 +52,8 @@ func listValidators(status *nerovav1.GetStatusResponse) []*nerovav1.Peer {
 type RestartVerdict struct {
 	CanRestart bool   `json:"can_restart"`
 	Reason     string `json:"reason"`
+	// IsFinal means that the answer is no although every validator is live, so waiting cannot change it.
+	IsFinal bool `json:"is_final"`
 	*Liveness
 }
 
@@ -59,9 +61,11 @@ type RestartVerdict struct {
 var nonVotingModes = []nodeinfo.Mode{nodeinfo.ModeFollowing, nodeinfo.ModeDiverged, nodeinfo.ModeUnsupportedVersion, nodeinfo.ModeDuplicateKey}
 
 // EvaluateRestart decides whether the validators that selectors match, or the
-// reporting node if there is no selector, can stop. It returns an error if the
-// question has no answer at this node.
-func EvaluateRestart(status *nerovav1.GetStatusResponse, selectors []string, reservePercent uint64) (*RestartVerdict, error) {
+// reporting node if there is no selector, can stop. Beyond the quorum, reservePercent of the
+// total power must remain live. If that is nil, the reserve is the live power of the largest
+// other operator, who may get the same answer at the same moment. It returns an error
+// if the question has no answer at this node.
+func EvaluateRestart(status *nerovav1.GetStatusResponse, selectors []string, reservePercent *uint64) (*RestartVerdict, error) {
 	if len(selectors) == 0 && slices.Contains(nonVotingModes, nodeinfo.Mode(status.GetMode())) {
 		return &RestartVerdict{CanRestart: true, Reason: fmt.Sprintf("the node does not vote: its mode is %s", status.GetMode())}, nil
 	}
@@ -75,18 +79,39 @@ func EvaluateRestart(status *nerovav1.GetStatusResponse, selectors []string, res
 	if len(selectors) == 0 {
 		selectors = []string{status.GetPublicKey()}
 	}
-	stoppedPower, err := sumSelectedLivePower(listValidators(status), selectors)
+	stopped, remaining, err := partitionLiveValidators(listValidators(status), selectors)
 	if err != nil {
 		return nil, err
 	}
-	remainingPower, requiredPower := liveness.LivePower-stoppedPower, liveness.QuorumPower+(liveness.TotalPower*reservePercent+99)/100
+	remainingPower := liveness.LivePower
+	for _, validator := range stopped {
+		remainingPower -= validator.Power
+	}
+	requiredPower, explanation := liveness.QuorumPower, ""
+	if reservePercent != nil {
+		requiredPower += (liveness.TotalPower**reservePercent + 99) / 100
+	} else if largest := findLargestOtherOperator(stopped, remaining); len(stopped) > 0 && largest.Power > 0 && remainingPower >= requiredPower {
+		requiredPower += largest.Power
+		explanation = fmt.Sprintf(" to keep a quorum if operator %s stops too", largest.Name)
+	}
 	return &RestartVerdict{
-		CanRestart: remainingPower >= requiredPower, Liveness: liveness,
-		Reason: fmt.Sprintf("power %d of %d would remain live, and %d is required", remainingPower, liveness.TotalPower, requiredPower),
+		CanRestart: remainingPower >= requiredPower, IsFinal: remainingPower < requiredPower && liveness.LivePower == liveness.TotalPower, Liveness: liveness,
+		Reason: fmt.Sprintf("power %d of %d would remain live, and %d is required%s", remainingPower, liveness.TotalPower, requiredPower, explanation),
 	}, nil
 }
 
-func sumSelectedLivePower(validators []*nerovav1.Peer, selectors []string) (power uint64, err error) {
+// findLargestOtherOperator omits the operators of stopped, who control their own validators.
+func findLargestOtherOperator(stopped, remaining []protocol.Validator) (largest governance.OperatorPower) {
+	for _, operator := range governance.SumOperatorPower(remaining) {
+		isStopping := slices.ContainsFunc(stopped, func(validator protocol.Validator) bool { return validator.Operator == operator.Name })
+		if !isStopping && operator.Power > largest.Power {
+			largest = operator
+		}
+	}
+	return largest
+}
+
+func partitionLiveValidators(validators []*nerovav1.Peer, selectors []string) (selected, others []protocol.Validator, err error) {
 	isSelected := make([]bool, len(validators))
 	for _, selector := range selectors {
 		hasMatch := false
@@ -96,13 +121,17 @@ func sumSelectedLivePower(validators []*nerovav1.Peer, selectors []string) (powe
 			}
 		}
 		if !hasMatch {
-			return 0, fmt.Errorf("%q matches no operator and no validator key", selector)
+			return nil, nil, fmt.Errorf("%q matches no operator and no validator key", selector)
 		}
 	}
 	for index, validator := range validators {
-		if isSelected[index] && validator.GetIsLive() {
-			power += validator.GetPower()
+		switch live := (protocol.Validator{Operator: validator.GetOperator(), Power: validator.GetPower()}); {
+		case !validator.GetIsLive():
+		case isSelected[index]:
+			selected = append(selected, live)
+		default:
+			others = append(others, live)
 		}
 	}
-	return power, nil
+	return selected, others, nil
 }

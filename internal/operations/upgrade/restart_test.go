@@ -3,6 +3,7 @@ package upgrade
 import (
 	"fmt"
 	"testing"
+	"unicode"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,7 +23,7 @@ func TestRestartRequiresMoreThanTwoThirdsToRemainLive(t *testing.T) {
 	}
 	requireVerdict := func(expected bool, reservePercent uint64, selectors ...string) {
 		t.Helper()
-		verdict, err := EvaluateRestart(status, selectors, reservePercent)
+		verdict, err := EvaluateRestart(status, selectors, &reservePercent)
 		require.NoError(t, err)
 		require.Equal(t, expected, verdict.CanRestart, verdict.Reason)
 	}
@@ -31,7 +32,7 @@ func TestRestartRequiresMoreThanTwoThirdsToRemainLive(t *testing.T) {
 	requireVerdict(true, 0, "operator-0", protocol.PublicKey{1}.String())
 	requireVerdict(true, 0, "Operator-0", protocol.PublicKey{11}.String()[:16])
 	requireVerdict(false, 0, "operator-0", "operator-5")
-	_, err := EvaluateRestart(status, []string{"operator-6"}, 0)
+	_, err := EvaluateRestart(status, []string{"operator-6"}, nil)
 	require.ErrorContains(t, err, "matches no operator")
 
 	status.IsCurrent = false
@@ -39,4 +40,36 @@ func TestRestartRequiresMoreThanTwoThirdsToRemainLive(t *testing.T) {
 	status.Mode = "diverged"
 	requireVerdict(true, 0)
 	requireVerdict(false, 0, "operator-1")
+}
+
+func TestRestartByDefaultLeavesAQuorumWithoutAnyOtherOperator(t *testing.T) {
+	for _, test := range []struct {
+		name string
+		// operators has a letter for each validator of power 1, in upper case if it is not live. The first one stops.
+		operators           string
+		canRestart, isFinal bool
+	}{
+		{"bare quorum", "abcd", false, true},
+		{"one operator to spare", "abcdefg", true, false},
+		{"the spare operator is offline", "abcdefG", false, false},
+		{"another operator is larger than the spare power", "abbcdef", false, true},
+		{"only the own operator is larger", "aabcdef", true, false},
+		{"the stopped validator is not live", "Abcd", true, false},
+	} {
+		status := &nerovav1.GetStatusResponse{Power: 1, TotalPower: uint64(len(test.operators)), Mode: "fenced", IsCurrent: true}
+		for index, letter := range test.operators {
+			status.Peers = append(status.Peers, &nerovav1.Peer{
+				PublicKey: protocol.PublicKey{byte(index)}.String(), Operator: string(unicode.ToLower(letter)), Power: 1, IsLive: unicode.IsLower(letter),
+			})
+		}
+		if status.Peers[0].IsLive {
+			status.Mode = "voting"
+		}
+		status.PublicKey, status.Operator, status.Peers = status.Peers[0].PublicKey, status.Peers[0].Operator, status.Peers[1:]
+
+		verdict, err := EvaluateRestart(status, nil, nil)
+
+		require.NoError(t, err)
+		require.Equal(t, []bool{test.canRestart, test.isFinal}, []bool{verdict.CanRestart, verdict.IsFinal}, "%s: %s", test.name, verdict.Reason)
+	}
 }
