@@ -1,12 +1,15 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/node/daemon"
+	"nerova.example/ledger/internal/platform/privilege"
+	"nerova.example/ledger/internal/platform/vfs"
 )
 
 func init() { registerCommand(newBackupCommand) }
@@ -15,12 +18,13 @@ func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup DIRECTORY",
 		Short: "Copy the state and blocks of a running node to an empty directory",
-		Long:  "Have the running node write a consistent copy of its state and blocks. The copy holds no key and no signing record.",
-		Args:  cobra.ExactArgs(1),
+		Long: "Write a consistent copy of the running node's state and blocks. The copy holds no key and no signing record.\n" +
+			"A backup that would take the space that the node needs is refused, and one that fails is deleted.",
+		Args: cobra.ExactArgs(1),
 	}
 	home := addHomeFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		height, err := daemon.RequestBackup(command.Context(), *home, arguments[0])
+		height, err := fetchBackup(command.Context(), *home, arguments[0])
 		if err != nil {
 			return err
 		}
@@ -29,4 +33,13 @@ func newBackupCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// fetchBackup writes as the home's owner, unless only the caller may write to directory.
+func fetchBackup(ctx context.Context, home, directory string) (uint64, error) {
+	fetch := func(directory string) (uint64, error) { return daemon.FetchBackup(ctx, home, directory) }
+	if vfs.CheckWritableDirectory(directory) != nil {
+		return privilege.LoadAsCaller(fetch, directory)
+	}
+	return fetch(directory)
 }

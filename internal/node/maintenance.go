@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,16 +103,16 @@ func (n *Node) pruneBlocks() error {
 	return err
 }
 
-// WriteBackup copies the state and the blocks to directory while the node runs,
-// and returns the height of the state.
-func (n *Node) WriteBackup(ctx context.Context, directory string) (uint64, error) {
+var errStopping = errors.New("the node is stopping")
+
+// SendBackup writes the state and the blocks to output while the node runs. It closes
+// output when the node stops, so that a slow reader cannot delay that.
+func (n *Node) SendBackup(ctx context.Context, output *io.PipeWriter) error {
 	n.maintenance.fileMutex.Lock()
 	defer n.maintenance.fileMutex.Unlock()
 	if n.loop.lifetime.Err() != nil {
-		return 0, errors.New("the node is stopping")
+		return errStopping
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(n.loop.lifetime, cancel)()
-	return datadir.WriteBackup(ctx, n.maintenance.options.Home, n.chain, directory)
+	defer context.AfterFunc(n.loop.lifetime, func() { output.CloseWithError(errStopping) })()
+	return datadir.SendBackup(ctx, n.maintenance.options.Home, n.chain, n.storage.state.GetStatistics().LiveSize, output)
 }

@@ -19,6 +19,7 @@ func serveAdministration(options node.Options, running service, metrics http.Han
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	if running, isNode := running.(*node.Node); isNode {
 		registerMaintenance(mux, running)
+		registerBackup(mux, running)
 		registerReplay(mux, running)
 	}
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}

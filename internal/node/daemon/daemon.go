@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/node"
 	"nerova.example/ledger/internal/node/api"
+	"nerova.example/ledger/internal/operations/datadir"
 )
 
 // shutdownTimeout bounds the delivery of the last receipts to slow clients.
@@ -33,7 +34,7 @@ type service interface {
 // When the node needs a snapshot, it closes the node, loads one and opens the
 // node again, so no component has to survive the replacement of its state.
 func Run(ctx context.Context, options node.Options) error {
-	if err := options.Config.CheckDirectories(options.Home); err != nil {
+	if err := errors.Join(options.Config.CheckDirectories(options.Home), datadir.FinishInterruptedRestore(options.Home)); err != nil {
 		return err
 	}
 	opened := make(chan struct{})

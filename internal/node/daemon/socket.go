@@ -24,6 +24,8 @@ const (
 // ErrNotRunning means that no node listens on the administrative socket.
 var ErrNotRunning = errors.New("no node is running")
 
+var errNotServed = errors.New("it may be loading a snapshot")
+
 // useSocketPath calls use with a name of the socket in home that fits a socket
 // address. Linux can name a directory of any depth by an open descriptor.
 func useSocketPath[T any](home string, use func(path string) (T, error)) (result T, err error) {
@@ -60,6 +62,16 @@ func listenOnSocket(home string) (net.Listener, error) {
 
 // CallAdministration posts a request to the node that runs in home, and returns the body of its response.
 func CallAdministration(ctx context.Context, home, path string, arguments url.Values) ([]byte, error) {
+	response, err := postAdministration(ctx, home, path, arguments)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return io.ReadAll(response.Body)
+}
+
+// postAdministration returns only a successful response, whose body the caller closes.
+func postAdministration(ctx context.Context, home, path string, arguments url.Values) (*http.Response, error) {
 	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return useSocketPath(home, func(path string) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "unix", path) })
 	}}
@@ -73,14 +85,13 @@ func CallAdministration(ctx context.Context, home, path string, arguments url.Va
 	} else if err != nil {
 		return nil, err
 	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	switch response.StatusCode {
-	case http.StatusOK:
-		return body, err
-	case http.StatusNotFound:
-		return nil, fmt.Errorf("the node in %s does not serve %s now; it may be loading a snapshot", home, path)
-	default:
-		return nil, errors.New(strings.TrimSpace(string(body)))
+	if response.StatusCode == http.StatusOK {
+		return response, nil
 	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusNotFound {
+		return nil, fmt.Errorf("the node in %s does not serve %s now; %w", home, path, errNotServed)
+	}
+	body, err := io.ReadAll(response.Body)
+	return nil, errors.Join(errors.New(strings.TrimSpace(string(body))), err)
 }

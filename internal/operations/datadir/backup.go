@@ -1,93 +1,121 @@
 package datadir
 
 import (
-	"context"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/time/rate"
+	"slices"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
-	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/trie"
 )
 
-const (
-	// backupBytesPerSecond leaves most of a disk's bandwidth to the running node.
-	backupBytesPerSecond = 100 << 20
-	// copyStepSize is synced at a time, so that a vote's fsync never waits behind more.
-	copyStepSize = 8 << 20
-)
-
-// WriteBackup copies the committed state and blocks of the running node in home to
-// directory, which must be empty or missing, and returns the state's height. The
-// copy has the layout of a home directory, without the key and the signing record:
-// a restored record would be outdated. genesis.json is written last.
-func WriteBackup(ctx context.Context, home string, source *chain.Chain, directory string) (uint64, error) {
-	if entries, err := os.ReadDir(directory); len(entries) > 0 {
-		return 0, errors.Join(fmt.Errorf("backup directory %s is not empty", directory), err)
+// ReceiveBackup stores the stream that the node in home sends with SendBackup, and
+// returns the state's height. directory must be empty or missing, and is so again after
+// an error. The copy has the layout of a home directory, without the key and the signing
+// record: a restored record would be outdated. genesis.json is written last.
+func ReceiveBackup(stream io.Reader, home, directory string) (uint64, error) {
+	receiver := backupReceiver{decoder: gob.NewDecoder(stream), home: home, directory: directory}
+	if err := receiver.decoder.Decode(&receiver.header); err != nil {
+		return 0, fmt.Errorf("receive the backup: %w", err)
 	}
-	if err := vfs.OS.MkdirAll(config.BlocksDirectory(directory)); err != nil {
-		return 0, err
-	}
-	limiter := rate.NewLimiter(backupBytesPerSecond, copyStepSize)
-	// The view is acquired first, so the copied log reaches its height.
-	_, view := source.AcquireView()
-	defer view.Release()
-	if err := source.Log().ForEachFile(func(path string, size int64) error {
-		return copyFile(ctx, path, config.BlocksDirectory(directory), size, limiter)
-	}); err != nil {
-		return 0, fmt.Errorf("copy the block log: %w", err)
-	}
-	if err := copyState(ctx, view, config.StateDirectory(directory), limiter); err != nil {
-		return 0, fmt.Errorf("copy the state: %w", err)
-	}
-	document, err := os.ReadFile(config.GenesisPath(home))
-	if err != nil {
-		return 0, err
-	}
-	return view.Height(), vfs.WriteFileAtomically(vfs.OS, config.GenesisPath(directory), document)
+	return receiver.header.StateHeight, fillBackupDirectory(home, directory, receiver.header.EstimatedSize, receiver.receiveFiles)
 }
 
-func copyState(ctx context.Context, view *state.View, directory string, limiter *rate.Limiter) error {
-	importer, err := state.OpenImporter(vfs.OS, directory, state.Options{})
+// SuperviseBackup gives the guarantees of ReceiveBackup to a backup that the node in
+// home writes itself during writeFiles, as releases 1 to 3 do.
+func SuperviseBackup(home, directory string, writeFiles func() error) error {
+	blocksSize, blocksErr := measureStore(config.BlocksDirectory(home))
+	stateSize, stateErr := measureStore(config.StateDirectory(home))
+	if err := errors.Join(blocksErr, stateErr); err != nil {
+		return err
+	}
+	return fillBackupDirectory(home, directory, blocksSize+stateSize, func() error {
+		if err := writeFiles(); err != nil || pathExists(config.GenesisPath(directory)) {
+			return err
+		}
+		return fmt.Errorf("the node wrote to a private %s that only its service sees; choose a directory that it shares", directory)
+	})
+}
+
+func fillBackupDirectory(home, directory string, estimatedSize int64, writeFiles func() error) error {
+	if err := checkSpace(directory, estimatedSize, computeBackupReserve(home, directory, estimatedSize)); err != nil {
+		return err
+	}
+	isNew := !pathExists(directory)
+	if err := vfs.OS.MkdirAll(directory); err != nil {
+		return err
+	}
+	lock, err := vfs.OS.LockDirectory(directory)
+	if errors.Is(err, vfs.ErrLocked) {
+		return err
+	} else if err == nil { // Some network file systems cannot lock a directory.
+		defer lock.Close()
+	}
+	if names, err := vfs.OS.List(directory); err != nil {
+		return err
+	} else if slices.ContainsFunc(names, func(name string) bool { return name != vfs.LostAndFoundName }) {
+		return fmt.Errorf("backup directory %s is not empty", directory)
+	}
+	if err = writeFiles(); err != nil {
+		if err = errors.Join(err, vfs.RemoveContents(vfs.OS, directory)); isNew {
+			err = errors.Join(err, os.Remove(directory))
+		}
+	}
+	return err
+}
+
+type backupReceiver struct {
+	decoder         *gob.Decoder
+	header          backupHeader
+	home, directory string
+}
+
+func (r *backupReceiver) receiveFiles() error {
+	if err := vfs.OS.MkdirAll(config.BlocksDirectory(r.directory)); err != nil {
+		return err
+	}
+	importer, err := state.OpenImporter(vfs.OS, config.StateDirectory(r.directory), state.Options{})
 	if err != nil {
 		return err
 	}
 	defer importer.Close()
-	for importer.SetTarget(view.Height(), view.Root()); !importer.IsComplete(); {
-		chunk, err := view.ReadChunk(importer.ListMissing(1)[0])
+	for importer.SetTarget(r.header.StateHeight, r.header.StateRoot); !importer.IsComplete(); {
+		if err := r.receivePart(importer); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(importer.Finish(), vfs.OS.SyncDirectory(config.BlocksDirectory(r.directory))); err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomically(vfs.OS, config.GenesisPath(r.directory), r.header.Genesis)
+}
+
+func (r *backupReceiver) receivePart(importer *state.Importer) error {
+	var part backupPart
+	if err := r.decoder.Decode(&part); err != nil {
+		return fmt.Errorf("receive the backup: %w", err)
+	}
+	// The node and other programs use the volume meanwhile.
+	if err := checkSpace(r.directory, int64(len(part.Data)), computeBackupReserve(r.home, r.directory, r.header.EstimatedSize)); err != nil {
+		return err
+	}
+	if part.BlockFileName == "" {
+		chunk, err := codec.Decode(part.Data, trie.ReadChunk)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(importer.AddChunk(chunk), limiter.WaitN(ctx, len(chunk.Entries))); err != nil {
-			return err
-		}
+		return importer.AddChunk(chunk)
 	}
-	return importer.Finish()
-}
-
-// copyFile durably copies the first size bytes of sourcePath into directory.
-func copyFile(ctx context.Context, sourcePath, directory string, size int64, limiter *rate.Limiter) error {
-	source, err := os.Open(sourcePath)
+	file, err := vfs.OS.Open(filepath.Join(config.BlocksDirectory(r.directory), filepath.Base(part.BlockFileName)), vfs.OpenOrCreate)
 	if err != nil {
 		return err
 	}
-	defer source.Close()
-	destination, err := os.OpenFile(filepath.Join(directory, filepath.Base(sourcePath)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	defer destination.Close()
-	for ; size > 0; size -= copyStepSize {
-		copiedSize, err := io.CopyN(destination, source, min(size, copyStepSize))
-		if err := errors.Join(err, destination.Sync(), limiter.WaitN(ctx, int(copiedSize))); err != nil {
-			return fmt.Errorf("copy %s: %w", sourcePath, err)
-		}
-	}
-	return vfs.OS.SyncDirectory(directory)
+	return errors.Join(vfs.WriteDurably(file, part.Data, part.Offset), file.Close())
 }

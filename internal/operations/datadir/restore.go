@@ -6,84 +6,140 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/time/rate"
+	"slices"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/platform/privilege"
 	"nerova.example/ledger/internal/platform/vfs"
 )
 
-// Restore copies a backup into the home directory of a stopped node, verifies the
-// copy and then activates it. It renames the previous state and blocks, and
-// keeps the signing record.
-func Restore(ctx context.Context, backupDirectory, home string) (Summary, error) {
-	keySigner, key, err := openSigner(home)
-	if err != nil {
-		return Summary{}, err
-	}
-	defer keySigner.Close()
-	staging := filepath.Join(config.DataDirectory(home), "restore"+vfs.TemporarySuffix)
-	defer os.RemoveAll(staging)
-	if err := stageBackup(ctx, backupDirectory, home, staging); err != nil {
-		return Summary{}, err
-	}
-	var verifier logVerifier
-	summary, err := verifier.verifyHome(ctx, staging)
-	if err != nil {
-		return Summary{}, fmt.Errorf("backup %s is invalid: %w", backupDirectory, err)
-	}
-	if err := verifier.history.RecordSkippedCertificates(keySigner, key, 1, summary.Height); err != nil {
-		return Summary{}, err
-	}
-	// A crash between these steps leaves a node without state, which it recovers unattended.
-	if err := renameWithTimestamp(config.StateDirectory(home), config.BlocksDirectory(home), config.DivergencePath(home)); err != nil {
-		return Summary{}, err
-	}
-	for _, getDirectory := range []func(string) string{config.BlocksDirectory, config.StateDirectory} {
-		if err := renameDurably(getDirectory(staging), getDirectory(home)); err != nil {
-			return Summary{}, err
-		}
-	}
-	return summary, RemoveSnapshotRequest(home)
+// A restore leaves restoreReservePercent of each volume free, or maxRestoreReserve
+// if that is less, so that the node can start.
+const (
+	restoreReservePercent = 5
+	maxRestoreReserve     = 1 << 30
+)
+
+// Restoration describes a completed restore.
+type Restoration struct {
+	Summary
+	// PreviousDirectories hold the replaced state and blocks.
+	PreviousDirectories []string
 }
 
-func stageBackup(ctx context.Context, backupDirectory, home, staging string) error {
+// Restore copies a backup into the home directory of a stopped node, verifies the
+// copy and then activates it. It moves the previous state and blocks aside, and keeps
+// the signing record. Every file stays on the volume of its directory.
+func Restore(ctx context.Context, backupDirectory, home string) (result Restoration, err error) {
+	keySigner, key, err := openSigner(home)
+	if err != nil {
+		return result, err
+	}
+	defer keySigner.Close()
+	if _, err := finishRestore(home); err != nil {
+		return result, err
+	}
+	if err := checkBackup(backupDirectory, home); err != nil {
+		return result, err
+	}
+	missingStores := slices.DeleteFunc(listRestoredStores(home), pathExists)
+	var verifier logVerifier
+	if err = stageBackup(ctx, backupDirectory, home); err == nil {
+		if result.Summary, err = verifier.verifyHome(ctx, getStagingHome(home)); err != nil {
+			err = fmt.Errorf("verify backup %s: %w", backupDirectory, err)
+		}
+	}
+	if err == nil {
+		err = verifier.history.RecordSkippedCertificates(keySigner, key, 1, result.Height)
+	}
+	if err == nil {
+		err = commitRestore(home)
+	}
+	if err != nil {
+		return Restoration{}, errors.Join(err, removeStaging(home, missingStores...))
+	}
+	result.PreviousDirectories, err = finishRestore(home)
+	return result, err
+}
+
+// checkBackup checks that the backup belongs to the network of home and fits its volumes.
+func checkBackup(backupDirectory, home string) error {
 	expected, err := genesis.Load(config.GenesisPath(home))
 	if err != nil {
 		return err
 	}
-	actual, err := genesis.Load(config.GenesisPath(backupDirectory))
+	actual, err := privilege.LoadAsCaller(genesis.Load, config.GenesisPath(backupDirectory))
 	if err != nil {
 		return fmt.Errorf("%s is not a complete backup: %w", backupDirectory, err)
 	}
 	if actual.Hash() != expected.Hash() {
 		return fmt.Errorf("backup %s belongs to network %s, expected %s", backupDirectory, actual.Hash(), expected.Hash())
 	}
-	if err := os.RemoveAll(staging); err != nil {
-		return err
-	}
-	for _, getDirectory := range []func(string) string{config.BlocksDirectory, config.StateDirectory} {
-		if err := copyDirectory(ctx, getDirectory(backupDirectory), getDirectory(staging)); err != nil {
+	sizeByDevice, sources := map[uint64]int64{}, listRestoredStores(backupDirectory)
+	for index, store := range listRestoredStores(home) {
+		size, sizeErr := privilege.LoadAsCaller(measureStore, sources[index])
+		volume, volumeErr := vfs.GetVolume(store)
+		if err := errors.Join(sizeErr, volumeErr); err != nil {
 			return err
 		}
-	}
-	return expected.Save(config.GenesisPath(staging))
-}
-
-func copyDirectory(ctx context.Context, source, destination string) error {
-	entries, err := os.ReadDir(source)
-	if err := errors.Join(err, vfs.OS.MkdirAll(destination)); err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if err != nil {
-			return err
-		}
-		if err := copyFile(ctx, filepath.Join(source, entry.Name()), destination, info.Size(), rate.NewLimiter(rate.Inf, 0)); err != nil {
-			return err
+		sizeByDevice[volume.Device] += size
+		if err := checkSpace(store, sizeByDevice[volume.Device], min(volume.TotalSize/100*restoreReservePercent, maxRestoreReserve)); err != nil {
+			return fmt.Errorf("%w; the previous files stay until the copy is verified, so move or delete them first", err)
 		}
 	}
 	return nil
+}
+
+// stageBackup copies each store into a subdirectory of its destination. Symbolic links
+// join those into the staging home.
+func stageBackup(ctx context.Context, backupDirectory, home string) error {
+	home, err := filepath.Abs(home)
+	if err != nil {
+		return err
+	}
+	staging := getStagingHome(home)
+	if err := vfs.OS.MkdirAll(config.DataDirectory(staging)); err != nil {
+		return err
+	}
+	sources, links := listRestoredStores(backupDirectory), listRestoredStores(staging)
+	for index, store := range listRestoredStores(home) {
+		staged := filepath.Join(store, stagedName)
+		if err := errors.Join(os.Symlink(staged, links[index]), copyStore(ctx, sources[index], staged)); err != nil {
+			return err
+		}
+	}
+	return os.Symlink(config.GenesisPath(home), config.GenesisPath(staging))
+}
+
+func copyStore(ctx context.Context, source, destination string) error {
+	names, err := privilege.LoadAsCaller(listStoreFiles, source)
+	if err := errors.Join(err, vfs.OS.MkdirAll(destination)); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := copyFile(ctx, filepath.Join(source, name), filepath.Join(destination, name)); err != nil {
+			return fmt.Errorf("copy %s: %w", filepath.Join(source, name), err)
+		}
+	}
+	return vfs.OS.SyncDirectory(destination)
+}
+
+func copyFile(ctx context.Context, sourcePath, destinationPath string) error {
+	source, err := privilege.LoadAsCaller(func(path string) (vfs.File, error) { return vfs.OS.Open(path, vfs.ReadOnly) }, sourcePath)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	size, err := source.Size()
+	if err != nil {
+		return err
+	}
+	destination, err := vfs.OS.Open(destinationPath, vfs.CreateOrTruncate)
+	if err != nil {
+		return err
+	}
+	return errors.Join(readInSteps(source, size, func(data []byte, offset int64) error {
+		return errors.Join(ctx.Err(), vfs.WriteDurably(destination, data, offset))
+	}), destination.Close())
 }

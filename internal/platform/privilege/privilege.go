@@ -77,7 +77,7 @@ func RunAsCaller(run func() error) error {
 	return RunAs(Identity{UserID: os.Getuid(), GroupID: os.Getgid()}, run)
 }
 
-// LoadAsCaller is RunAsCaller for a function that reads or opens path.
+// LoadAsCaller is RunAsCaller for a function of one path.
 func LoadAsCaller[T any](load func(path string) (T, error), path string) (result T, err error) {
 	err = RunAsCaller(func() error {
 		result, err = load(path)

@@ -1,0 +1,80 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"nerova.example/ledger/internal/node"
+	"nerova.example/ledger/internal/operations/datadir"
+)
+
+const (
+	backupStreamPath = "/backup/stream"
+	// backupWritePath makes a node of release 1 to 3 write the files itself.
+	backupWritePath = "/backup"
+	// errorTrailer reports why the node ended a stream early.
+	errorTrailer = "Nerova-Error"
+	// backupWriteTimeout keeps a suspended command from holding up pruning.
+	backupWriteTimeout = time.Minute
+	backupWriteSize    = 1 << 20
+)
+
+func registerBackup(mux *http.ServeMux, running *node.Node) {
+	mux.HandleFunc("POST "+backupStreamPath, func(w http.ResponseWriter, request *http.Request) {
+		reader, writer := io.Pipe()
+		defer reader.Close()
+		go func() { writer.CloseWithError(running.SendBackup(request.Context(), writer)) }()
+		w.Header().Set("Trailer", errorTrailer)
+		var err error
+		for err == nil {
+			if err = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(backupWriteTimeout)); err == nil {
+				_, err = io.CopyN(w, reader, backupWriteSize)
+			}
+		}
+		if err != io.EOF { //nolint:errorlint // A wrapped io.EOF reports a truncated file.
+			w.Header().Set(errorTrailer, err.Error())
+		}
+	})
+}
+
+// FetchBackup writes a backup of the node that runs in home to directory, and returns
+// the height of its state. The calling process writes the files, so directory means
+// what it means to the caller, and a write error cannot reach the node.
+func FetchBackup(ctx context.Context, home, directory string) (uint64, error) {
+	response, err := postAdministration(ctx, home, backupStreamPath, nil)
+	if errors.Is(err, errNotServed) {
+		return requestBackupFromEarlierRelease(ctx, home, directory)
+	} else if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	height, err := datadir.ReceiveBackup(response.Body, home, directory)
+	if cause := response.Trailer.Get(errorTrailer); err != nil && cause != "" {
+		err = fmt.Errorf("%w; the node reports: %s", err, cause)
+	} else if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = fmt.Errorf("%w; the node stopped, or this command read nothing for %s", err, backupWriteTimeout)
+	}
+	return height, err
+}
+
+// requestBackupFromEarlierRelease serves an operator who has installed this binary but not yet restarted.
+func requestBackupFromEarlierRelease(ctx context.Context, home, directory string) (height uint64, err error) {
+	if directory, err = filepath.Abs(directory); err != nil {
+		return 0, err
+	}
+	err = datadir.SuperviseBackup(home, directory, func() error {
+		body, err := CallAdministration(ctx, home, backupWritePath, url.Values{"directory": {directory}})
+		if err == nil {
+			height, err = strconv.ParseUint(string(body), 10, 64)
+		}
+		return err
+	})
+	return height, err
+}

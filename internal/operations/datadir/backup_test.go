@@ -1,0 +1,54 @@
+package datadir
+
+import (
+	"bytes"
+	"encoding/gob"
+	"io"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/internal/storage/state/entryfile"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/trie"
+)
+
+func TestBackupOfSeveralChunksIsCompleteOrAbsent(t *testing.T) {
+	home, entries := t.TempDir(), make([]trie.Entry, 10_000)
+	for index := range entries {
+		// The common prefix gives the chunks empty siblings on both sides.
+		entries[index] = trie.Entry{Key: protocol.Hash{0x50, byte(index >> 8), byte(index)}, Value: bytes.Repeat([]byte{1}, 1000)}
+	}
+	root, err := state.Import(vfs.OS, config.StateDirectory(home), 7, entryfile.IterateSlice(entries))
+	require.NoError(t, err)
+	store, err := state.Open(vfs.OS, config.StateDirectory(home), state.Options{})
+	require.NoError(t, err)
+	defer store.Close()
+	view := store.AcquireView()
+	defer view.Release()
+	var stream bytes.Buffer
+	encoder := gob.NewEncoder(&stream)
+	require.NoError(t, encoder.Encode(backupHeader{StateHeight: 7, StateRoot: root}))
+	require.NoError(t, sendSubtree(view, trie.Prefix{}, func(part backupPart) error { return encoder.Encode(part) }))
+
+	backup := filepath.Join(t.TempDir(), "backup")
+	_, err = ReceiveBackup(bytes.NewReader(stream.Bytes()[:stream.Len()-1]), home, backup)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.NoDirExists(t, backup)
+
+	height, err := ReceiveBackup(&stream, home, backup)
+	require.NoError(t, err)
+	actual, err := state.Verify(vfs.OS, config.StateDirectory(backup))
+	require.NoError(t, err)
+	require.Equal(t, []any{uint64(7), root}, []any{height, actual.Root})
+}
+
+func TestBackupThatTheCallerCannotSeeIsAnError(t *testing.T) {
+	home, backup := writeDataFiles(t, "state/a=1 blocks/1=1"), filepath.Join(t.TempDir(), "backup")
+	require.ErrorContains(t, SuperviseBackup(home, backup, func() error { return nil }), "only its service sees")
+	require.NoDirExists(t, backup)
+}

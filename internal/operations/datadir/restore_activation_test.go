@@ -1,0 +1,65 @@
+package datadir
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// writeDataFiles creates a home whose data directory holds files, each given as path=contents.
+func writeDataFiles(t *testing.T, files string) string {
+	t.Helper()
+	home := t.TempDir()
+	for _, file := range strings.Fields(files + " ../genesis.json=") {
+		name, contents, _ := strings.Cut(file, "=")
+		path := filepath.Join(home, "data", name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, []byte(contents), 0o600))
+	}
+	return home
+}
+
+func readDataFiles(t *testing.T, home string) (files []string) {
+	t.Helper()
+	data := os.DirFS(filepath.Join(home, "data"))
+	require.NoError(t, fs.WalkDir(data, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		contents, err := fs.ReadFile(data, path)
+		files = append(files, path+"="+string(contents))
+		return err
+	}))
+	return files
+}
+
+func TestInterruptedRestoreEndsWithAllOldOrAllNewFiles(t *testing.T) {
+	const (
+		commit                        = "restore.tmp/commit=.T "
+		oldState, oldBlocks           = "state/a=old state/b=old ", "blocks/1=old blocks/2=old "
+		stagedState                   = "state/restore.tmp/a=new state/restore.tmp/b=new "
+		stagedBlocks                  = "blocks/restore.tmp/1=new blocks/restore.tmp/3=new "
+		incomingState                 = "state/restore.incoming/a=new state/restore.incoming/b=new "
+		previousState, previousBlocks = "state.T/a=old state.T/b=old ", "blocks.T/1=old blocks.T/2=old "
+		newBlocks                     = previousState + previousBlocks + "blocks/1=new blocks/3=new "
+		restored                      = newBlocks + "state/a=new state/b=new "
+	)
+	for name, test := range map[string]struct{ files, expected string }{
+		"while copying":            {"restore.tmp/genesis.json= " + oldState + oldBlocks + stagedState, oldState + oldBlocks},
+		"after the commit":         {commit + oldState + oldBlocks + stagedState + stagedBlocks + "snapshot.json=", restored},
+		"while the state leaves":   {commit + "state/replaced.T/a=old state/b=old " + oldBlocks + stagedState + stagedBlocks, restored},
+		"after the state has left": {commit + "state/replaced.T/a=old state/replaced.T/b=old " + oldBlocks + stagedState + stagedBlocks, restored},
+		"before the blocks leave":  {commit + previousState + incomingState + oldBlocks + stagedBlocks, restored},
+		"while the blocks arrive":  {commit + previousState + previousBlocks + incomingState + "blocks/restore.incoming/1=new blocks/3=new", restored},
+		"while the state arrives":  {commit + newBlocks + "state/restore.incoming/a=new state/b=new", restored},
+		"before the cleanup":       {commit + restored, restored},
+	} {
+		home := writeDataFiles(t, test.files)
+		require.NoError(t, FinishInterruptedRestore(home), name)
+		require.ElementsMatch(t, strings.Fields(test.expected), readDataFiles(t, home), name)
+	}
+}

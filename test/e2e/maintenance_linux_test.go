@@ -1,0 +1,172 @@
+package e2e
+
+import (
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/platform/privilege"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/protocol"
+)
+
+// mountVolume mounts an empty volume of size, such as "64m", until the test ends.
+func mountVolume(t *testing.T, directory, size string) {
+	t.Helper()
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "mode=700,size="+size); err != nil {
+		t.Skipf("needs the permission to mount: %v", err)
+	}
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+}
+
+// listFileSizes returns the size of every file below directory, and 0 for each directory.
+func listFileSizes(t *testing.T, directory string) map[string]int64 {
+	t.Helper()
+	sizes := map[string]int64{}
+	require.NoError(t, filepath.Walk(directory, func(path string, file fs.FileInfo, err error) error {
+		if sizes[path] = 0; err == nil && !file.IsDir() {
+			sizes[path] = file.Size()
+		}
+		return err
+	}))
+	return sizes
+}
+
+// startBackedUpValidator returns the only validator of a new network, and a backup of it.
+func startBackedUpValidator(t *testing.T) (validator *member, backup string) {
+	t.Helper()
+	network, validators := foundConsortium(t, 1, latestRelease)
+	settleTransfer(t, network.newClient(nil, validators...), protocol.Address{1})
+	backup = filepath.Join(network.directory, "backup")
+	validators[0].runCommand(0, "backup", backup)
+	return validators[0], backup
+}
+
+func TestBackupLeavesSpaceForTheNode(t *testing.T) {
+	t.Parallel()
+	validator, _ := startBackedUpValidator(t)
+	volume, smallVolume := filepath.Join(validator.directory, "volume"), filepath.Join(validator.directory, "small")
+	mountVolume(t, volume, "64m")
+	mountVolume(t, smallVolume, "16k")
+	validator.stop()
+	require.NoError(t, exec.Command("mv", config.StateDirectory(validator.home), volume).Run())
+	require.NoError(t, os.Symlink(filepath.Join(volume, "state"), config.StateDirectory(validator.home)))
+	require.NoError(t, os.WriteFile(filepath.Join(volume, "filler"), make([]byte, 52<<20), 0o600))
+	validator.start(latestRelease)
+	waitUntilCurrent("voting", validator)
+
+	for _, parent := range []string{volume, smallVolume} {
+		output, err := captureCommand(t, "backup", "--home", validator.home, filepath.Join(parent, "backup"))
+		require.Error(t, err)
+		require.Contains(t, output, "not enough space")
+		require.NoDirExists(t, filepath.Join(parent, "backup"))
+	}
+	settleTransfer(t, validator.newClient(nil, validator), protocol.Address{1})
+}
+
+func TestBackupIsWrittenInTheMountNamespaceOfTheCaller(t *testing.T) {
+	t.Parallel()
+	if output, err := exec.Command("unshare", "--mount", "true").CombinedOutput(); err != nil {
+		t.Skipf("needs a mount namespace: %v: %s", err, output)
+	}
+	validator, _ := startBackedUpValidator(t)
+	output, err := exec.Command("unshare", "--mount", "sh", "-ec", `mount -t tmpfs tmpfs "$2"; "$0" backup --home "$1" "$2"; "$0" verify --home "$2"`,
+		getReleasePath(latestRelease), validator.home, t.TempDir()).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func TestBackupsPassBetweenThisReleaseAndThePreviousOne(t *testing.T) {
+	t.Parallel()
+	network, validators := foundConsortium(t, 1, latestRelease-1)
+	for _, source := range []*member{validators[0], validators[0].startFollower("follower")} {
+		backup := filepath.Join(network.directory, "backups", filepath.Base(source.home))
+		source.runCommand(0, "backup", backup)
+		output, err := exec.Command(getReleasePath(latestRelease-1), "verify", "--home", backup).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+}
+
+func TestRestoreKeepsEachDirectoryOnItsVolume(t *testing.T) {
+	t.Parallel()
+	validator, backup := startBackedUpValidator(t)
+	follower := validator.startFollower("follower")
+	follower.stop()
+	state, blocks, blocksVolume := config.StateDirectory(follower.home), config.BlocksDirectory(follower.home), filepath.Join(follower.home, "volume")
+	mountVolume(t, state, "16k")
+	mountVolume(t, blocksVolume, "2g")
+	require.NoError(t, exec.Command("mv", blocks, blocksVolume).Run())
+	require.NoError(t, os.Symlink(filepath.Join(blocksVolume, "blocks"), blocks))
+
+	expected := listFileSizes(t, follower.home)
+	follower.runCommand(1, "restore", backup)
+	require.Equal(t, expected, listFileSizes(t, follower.home), "the state does not fit its volume")
+
+	require.NoError(t, syscall.Mount("", state, "", syscall.MS_REMOUNT, "size=2g"))
+	for range 2 {
+		follower.runCommand(0, "restore", backup)
+	}
+	for _, store := range []string{state, filepath.Join(blocksVolume, "blocks")} {
+		names, err := vfs.OS.List(filepath.Join(config.DataDirectory(backup), filepath.Base(store)))
+		require.NoError(t, err)
+		require.FileExists(t, filepath.Join(store, names[0]))
+		previous, err := filepath.Glob(filepath.Join(store, "replaced.*", names[0]))
+		require.NoError(t, err)
+		require.NotEmpty(t, previous)
+	}
+	follower.runCommand(0, "verify")
+	follower.start(latestRelease)
+	waitUntilCurrent("following", follower)
+}
+
+func TestRootBacksUpAndRestoresTheHomeOfAServiceUser(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != privilege.RootUserID {
+		t.Skip("needs root")
+	}
+	validator, _ := startBackedUpValidator(t)
+	follower, privateBackup := validator.startFollower("follower"), t.TempDir()
+	follower.stop()
+	require.NoError(t, os.Chmod(follower.directory, 0o711))
+	require.NoError(t, exec.Command("chown", "--recursive", "61234:61234", follower.home).Run())
+
+	follower.start(latestRelease)
+	waitUntilCurrent("following", follower)
+	follower.runCommand(0, "backup", privateBackup)
+	follower.stop()
+	follower.runCommand(0, "restore", privateBackup)
+
+	require.NoError(t, filepath.Walk(follower.home, func(path string, file fs.FileInfo, err error) error {
+		require.NoError(t, err)
+		require.Equal(t, 61234, privilege.GetOwner(file).UserID, path)
+		return nil
+	}))
+	follower.start(latestRelease)
+	waitUntilCurrent("following", follower)
+}
+
+// An operator's shell has no "set -e", and the network's version is beyond both releases of the runbooks.
+func TestRunbooksDoNotStopTheNodeAfterAFailedCheck(t *testing.T) {
+	t.Parallel()
+	network, validators := foundConsortium(t, 4, latestRelease)
+	waitUntilAllLive(validators...)
+	require.NoError(t, os.Symlink(validators[0].home, filepath.Join(network.directory, "alpha")))
+	require.NoError(t, os.Symlink(getReleasePath(latestRelease), filepath.Join(network.directory, "nerova")))
+	const prologue = "RESTART_FLAGS=--reserve-percent=0\nstop_node() { touch changed; }\nstart_node() { touch changed; }\n"
+	for _, page := range []string{"runbooks/rollback.md", "runbooks/upgrade.md#1."} {
+		shell := exec.CommandContext(t.Context(), "bash", "-c", prologue+extractShellBlocks(t, page))
+		shell.Dir, shell.Env = network.directory, []string{"PATH=" + network.directory + ":" + releaseDirectory + ":" + os.Getenv("PATH")}
+
+		output, err := shell.CombinedOutput()
+
+		require.NoFileExists(t, filepath.Join(network.directory, "changed"), "%s: %s", page, output)
+		require.Error(t, err, page)
+		require.NotContains(t, string(output), "not found", page)
+	}
+}
