@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
@@ -28,7 +29,7 @@ func (p Position) isBefore(other Position) bool {
 // StatementQuery selects a page of an account's transactions.
 type StatementQuery struct {
 	Address protocol.Address
-	// From is the first position. Height 0 selects the earliest that the node has.
+	// From is the first position. The zero value selects the start of the chain.
 	From Position
 	// ToHeight is the last height. 0 selects the latest.
 	ToHeight uint64
@@ -36,37 +37,50 @@ type StatementQuery struct {
 	PageSize uint32
 }
 
-// StatementEntry is a verified transaction that names the account. It moved
-// nothing unless its result is protocol.ResultSucceeded.
+// StatementEntry is a verified transaction that names the account. The result
+// protocol.ResultKeyConsumed means that an earlier payment with Payment.Key succeeded.
 type StatementEntry struct {
 	CommittedTransaction
+	// Payment is what the transaction requested, whatever its result.
 	Payment payment.Payment
+	// MovedLegs is empty unless the result is protocol.ResultSucceeded.
+	MovedLegs []payment.Leg
 }
 
 // StatementPage is a part of a statement, in the order of execution.
 type StatementPage struct {
 	Entries []StatementEntry
 	// Next is StatementQuery.From of the next page. Without HasMore, it is
-	// where a later query continues.
-	Next    Position
+	// where a later query continues, and it advances even if the account is idle.
+	Next Position
+	// HasMore can be set on a page without entries.
 	HasMore bool
-	// EarliestHeight and LatestHeight are the range that the node claims to cover.
+	// EarliestHeight and LatestHeight delimit the blocks that the node claims to hold.
 	EarliestHeight, LatestHeight uint64
 }
 
-// GetStatement returns a page from a node that keeps a statement index. Each
-// entry is proven, but the absence of further entries is only the node's claim.
+// GetStatement returns a page from a node whose statement index covers the
+// requested heights, or an error if none does. Each entry is proven, but the
+// absence of further entries is only the node's claim.
 func (c *Client) GetStatement(ctx context.Context, query StatementQuery, options ...Option) (*StatementPage, error) {
+	// Nodes of releases 1 to 3 shorten a range unless from_height and min_height name its ends.
+	query.From = cmp.Or(query.From, Position{Height: 1})
+	if query.ToHeight == math.MaxUint64 {
+		query.ToHeight = 0
+	}
 	request := &nerovav1.GetStatementRequest{
 		Address: query.Address.String(), FromHeight: query.From.Height, FromIndex: query.From.Index,
-		ToHeight: query.ToHeight, PageSize: query.PageSize, MinHeight: c.GetVerifiedHeight(),
+		ToHeight: query.ToHeight, PageSize: query.PageSize, MinHeight: cmp.Or(query.ToHeight, c.GetVerifiedHeight()),
 	}
 	var page *StatementPage
 	err := c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
 		response, err := callWithTimeout(ctx, &c.config, e.service.GetStatement, request)
-		if err == nil {
-			page, err = c.verifyStatement(ctx, e, query, response)
+		if err != nil {
+			return err
+		} else if response.GetLatestHeight() < request.GetMinHeight() {
+			return protocol.NewRefusal(protocol.RefusalUnavailable, "statement ends at height %d, expected at least %d", response.GetLatestHeight(), request.GetMinHeight())
 		}
+		page, err = c.verifyStatement(ctx, e, query, response)
 		return err
 	})
 	return page, err
@@ -93,8 +107,21 @@ func (c *Client) verifyStatement(ctx context.Context, e *endpoint, query Stateme
 			page.Entries, page.Next = append(page.Entries, entry), Position{Height: position.Height, Index: position.Index + 1}
 		}
 	}
-	if page.HasMore && len(page.Entries) == 0 {
-		return nil, errors.New("statement page is empty although has_more is set")
+	if header := response.GetLatestCertifiedHeader(); len(header) > 0 {
+		if _, err := c.verifier.verifyHeader(ctx, e, header); err != nil {
+			return nil, err
+		}
+	}
+	// Beyond the verified height, one false response could skip the entries of future blocks.
+	next := Position{Height: min(page.LatestHeight, c.GetVerifiedHeight(), cmp.Or(query.ToHeight, math.MaxUint64)) + 1}
+	if claimed := (Position{Height: response.GetNextHeight(), Index: response.GetNextIndex()}); page.HasMore && claimed.isBefore(next) {
+		next = claimed
+	}
+	if page.Next.isBefore(next) {
+		page.Next = next
+	}
+	if page.HasMore && page.Next == query.From {
+		return nil, errors.New("statement page is empty and does not advance although has_more is set")
 	}
 	return page, nil
 }
@@ -108,6 +135,8 @@ func verifyStatementEntry(message *nerovav1.StatementEntry, block *protocol.Cert
 	if entry.Receipt, err = verifyReceipt(message.GetReceipt(), block); err != nil {
 		return entry, err
 	}
-	entry.Payment, err = payment.Decode(entry.Body)
+	if entry.Payment, err = payment.Decode(entry.Body); entry.Receipt.Result.Code == protocol.ResultSucceeded {
+		entry.MovedLegs = entry.Payment.Legs
+	}
 	return entry, errors.Join(entry.checkBody(), err)
 }

@@ -2,10 +2,11 @@ package main
 
 import (
 	"cmp"
-	"fmt"
-	"io"
+	"context"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,39 +16,38 @@ import (
 
 func init() { registerCommand(newStatementCommand) }
 
-// maxStatementLimit bounds the entries that one run holds in memory.
-const maxStatementLimit = 100_000
-
-type statementReport struct {
-	Address        protocol.Address  `json:"address"`
-	EarliestHeight uint64            `json:"earliest_height"`
-	LatestHeight   uint64            `json:"latest_height"`
-	Entries        []committedReport `json:"entries"`
-	HasMore        bool              `json:"has_more"`
-	// Next is the value of --from that continues the statement.
-	Next string `json:"next"`
-}
+const (
+	// maxStatementLimit bounds the entries that one run holds in memory.
+	maxStatementLimit = 100_000
+	// heightProbeTimeout bounds the delay that an unreachable node adds to a statement.
+	heightProbeTimeout = time.Second
+)
 
 func newStatementCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "statement ADDRESS",
 		Short: "List an account's transactions, oldest first, each with a verified receipt",
 		Long: "List an account's transactions, oldest first, each with a verified receipt. It needs\n" +
-			"a node with statements.enabled. That no entry is omitted is that node's claim.",
+			"a node with statements.enabled that holds the requested heights, and fails if no\n" +
+			"listed node does. That no entry is omitted is that node's claim.",
 		Example: "  nerova statement nrv5c1e...\n  nerova statement nrv5c1e... --from 1207:16 --limit 1000 --json",
 		Args:    cobra.ExactArgs(1),
 	}
 	var query client.StatementQuery
-	from := command.Flags().String("from", "0", "first `position`, as HEIGHT or HEIGHT:INDEX; 0 is the earliest that the node has")
+	from := command.Flags().String("from", "1", "first `position`, as HEIGHT or HEIGHT:INDEX")
 	command.Flags().Uint64Var(&query.ToHeight, "to-height", 0, "last `height` (default: the latest)")
 	limit := command.Flags().Int("limit", 100, "maximum `count` of transactions")
-	setClientAction(command, func(ledger *client.Client, arguments []string) (err error) {
+	var network *networkFlags
+	network = setClientAction(command, func(ledger *client.Client, arguments []string) (err error) {
 		if query.Address, err = protocol.ParseAddress(arguments[0]); err != nil {
 			return newUsageError("%w", err)
 		} else if *limit < 1 || *limit > maxStatementLimit {
 			return newUsageError("--limit is %d, expected 1 to %d", *limit, maxStatementLimit)
 		} else if query.From, err = parsePosition(*from); err != nil {
 			return err
+		}
+		if query.ToHeight == 0 && len(network.nodes) > 1 {
+			verifyLatestHeight(command.Context(), ledger, query.Address, len(network.nodes))
 		}
 		report, err := readStatement(command, ledger, query, *limit)
 		if err != nil {
@@ -65,7 +65,19 @@ func parsePosition(text string) (client.Position, error) {
 	if heightError != nil || indexError != nil {
 		return client.Position{}, newUsageError("--from is %q, expected HEIGHT or HEIGHT:INDEX", text)
 	}
-	return client.Position{Height: height, Index: uint32(index)}, nil
+	return cmp.Or(client.Position{Height: height, Index: uint32(index)}, client.Position{Height: 1}), nil
+}
+
+// verifyLatestHeight raises the client's verified height to that of each node that
+// answers, so the statement includes a receipt that any of them has just returned.
+func verifyLatestHeight(ctx context.Context, ledger *client.Client, address protocol.Address, nodeCount int) {
+	ctx, cancel := context.WithTimeout(ctx, heightProbeTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for index := range nodeCount {
+		group.Go(func() { _, _ = ledger.GetBalance(ctx, address, 0, client.WithOnlyEndpoint(index)) })
+	}
+	group.Wait()
 }
 
 func readStatement(command *cobra.Command, ledger *client.Client, query client.StatementQuery, limit int) (*statementReport, error) {
@@ -77,7 +89,7 @@ func readStatement(command *cobra.Command, ledger *client.Client, query client.S
 	for id, asset := range assetList {
 		assets[protocol.AssetID(id)] = asset
 	}
-	report := &statementReport{Address: query.Address, Entries: []committedReport{}, HasMore: true}
+	report := &statementReport{Address: query.Address, From: formatPosition(query.From), Entries: []statementEntryReport{}, HasMore: true}
 	for report.HasMore && len(report.Entries) < limit {
 		query.PageSize = uint32(limit - len(report.Entries))
 		page, err := ledger.GetStatement(command.Context(), query)
@@ -90,53 +102,4 @@ func readStatement(command *cobra.Command, ledger *client.Client, query client.S
 		query.From = page.Next
 	}
 	return report, nil
-}
-
-func (r *statementReport) addPage(page *client.StatementPage, assets map[protocol.AssetID]protocol.Asset) error {
-	r.EarliestHeight, r.LatestHeight = cmp.Or(r.EarliestHeight, page.EarliestHeight), page.LatestHeight
-	r.HasMore, r.Next = page.HasMore, fmt.Sprintf("%d:%d", page.Next.Height, page.Next.Index)
-	for _, entry := range page.Entries {
-		for _, id := range entry.Payment.ListAssets() {
-			// A failed transaction may name an undefined asset, and must not block the statement.
-			if _, isDefined := assets[id]; !isDefined {
-				assets[id] = protocol.Asset{Code: fmt.Sprintf("units of asset %d", id)}
-			}
-		}
-		described, err := describePayment(entry.Payment, assets)
-		if err != nil {
-			return err
-		}
-		r.Entries = append(r.Entries, committedReport{describeOutcome(entry.Receipt), described})
-	}
-	return nil
-}
-
-func (r *statementReport) writeText(w io.Writer) {
-	fmt.Fprintln(w, "TIME\tPOSITION\tOPERATION\tRESULT\tAMOUNT\tCOUNTERPARTY\tREFERENCE")
-	for _, entry := range r.Entries {
-		for _, leg := range entry.Legs {
-			r.writeLine(w, entry, "-"+leg.Amount+" "+leg.Asset, leg.From, leg.To)
-			r.writeLine(w, entry, "+"+leg.Amount+" "+leg.Asset, leg.To, leg.From)
-		}
-	}
-	fmt.Fprintf(w, "\nThe node covers heights %d to %d.\n", r.EarliestHeight, r.LatestHeight)
-	if r.HasMore {
-		fmt.Fprintf(w, "More entries follow: --from %s\n", r.Next)
-	}
-}
-
-// writeLine writes one side of a leg, if account is that of the statement.
-func (r *statementReport) writeLine(w io.Writer, entry committedReport, amount string, account, counterparty *protocol.Address) {
-	if account == nil || *account != r.Address {
-		return
-	}
-	counterpartyText, reference := "-", ""
-	if counterparty != nil {
-		counterpartyText = counterparty.String()
-	}
-	if entry.Reference != "" {
-		reference = strconv.Quote(entry.Reference)
-	}
-	fmt.Fprintf(w, "%s\t%d:%d\t%s\t%s\t%s\t%s\t%s\n",
-		formatUnixMs(entry.TimeMs), entry.Height, entry.Index, entry.Kind, entry.ResultCode, amount, counterpartyText, reference)
 }

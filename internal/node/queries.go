@@ -20,6 +20,9 @@ func (n *Node) GetSystem() *rules.System { return n.chain.Head().System }
 // GetLastHeader returns the last committed header.
 func (n *Node) GetLastHeader() *protocol.CertifiedHeader { return n.chain.Head().CertifiedHeader }
 
+// GetAcknowledgedHeight returns the height of the latest receipts, which can be one above the last header.
+func (n *Node) GetAcknowledgedHeight() uint64 { return n.acknowledgedHeight.Load() }
+
 // GetGenesis returns the checkpoint at height 0.
 func (n *Node) GetGenesis() protocol.Checkpoint { return n.chain.Genesis() }
 

@@ -3,7 +3,7 @@ package nodeinfo
 import "nerova.example/ledger/protocol"
 
 // StatementQuery selects an account's transactions from index FromIndex of
-// FromHeight through ToHeight. FromHeight 0 selects the earliest retained height.
+// FromHeight through ToHeight.
 type StatementQuery struct {
 	Address              protocol.Address
 	FromHeight, ToHeight uint64
@@ -23,6 +23,10 @@ type StatementEntry struct {
 type StatementPage struct {
 	Entries []StatementEntry
 	HasMore bool
-	// EarliestHeight and LatestHeight are the range that the index covers.
-	EarliestHeight, LatestHeight uint64
+	// The page is complete up to, and excluding, index NextIndex of NextHeight.
+	NextHeight uint64
+	NextIndex  uint32
+	// EarliestHeight and Latest delimit the node's blocks.
+	EarliestHeight uint64
+	Latest         *protocol.CertifiedHeader
 }

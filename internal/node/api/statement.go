@@ -43,7 +43,8 @@ func (s *service) GetStatement(ctx context.Context, request *nerovav1.GetStateme
 	}
 	defer slots.Release(1)
 	ctx, cancel := context.WithTimeoutCause(ctx, minHeightTimeout,
-		protocol.NewRefusal(protocol.RefusalUnavailable, "statement index did not serve height %d within %s", query.MinHeight, minHeightTimeout))
+		protocol.NewRefusal(protocol.RefusalUnavailable, "no statement through height %d within %s: the node was at height %d",
+			query.MinHeight, minHeightTimeout, s.backend.GetLastHeader().Header.Height))
 	defer cancel()
 	page, err := s.statements.ReadPage(ctx, query)
 	if err != nil {
@@ -56,17 +57,20 @@ func (s *service) GetStatement(ctx context.Context, request *nerovav1.GetStateme
 func decodeStatementQuery(request *nerovav1.GetStatementRequest) (nodeinfo.StatementQuery, error) {
 	address, err := protocol.ParseAddress(request.GetAddress())
 	query := nodeinfo.StatementQuery{
-		Address: address, FromHeight: request.GetFromHeight(), FromIndex: request.GetFromIndex(),
+		Address: address, FromHeight: max(request.GetFromHeight(), 1), FromIndex: request.GetFromIndex(),
 		ToHeight:      cmp.Or(request.GetToHeight(), math.MaxUint64),
 		MaxEntryCount: int(min(cmp.Or(request.GetPageSize(), defaultStatementPageSize), maxStatementPageSize)),
 	}
-	query.MinHeight = min(request.GetMinHeight(), query.ToHeight)
+	// A statement that ended below to_height would look complete.
+	if query.MinHeight = query.ToHeight; query.ToHeight == math.MaxUint64 {
+		query.MinHeight = max(request.GetMinHeight(), 1)
+	}
 	switch {
 	case err != nil:
 		return query, protocol.NewRefusal(protocol.RefusalMalformed, "%v", err)
 	case query.ToHeight < query.FromHeight:
 		return query, protocol.NewRefusal(protocol.RefusalMalformed, "to_height %d is below from_height %d", query.ToHeight, query.FromHeight)
-	case query.FromHeight == 0 && query.FromIndex != 0:
+	case request.GetFromHeight() == 0 && query.FromIndex != 0:
 		return query, protocol.NewRefusal(protocol.RefusalMalformed, "from_index %d requires from_height", query.FromIndex)
 	default:
 		return query, nil
@@ -74,7 +78,10 @@ func decodeStatementQuery(request *nerovav1.GetStatementRequest) (nodeinfo.State
 }
 
 func encodeStatement(page *nodeinfo.StatementPage) (*nerovav1.GetStatementResponse, error) {
-	response := &nerovav1.GetStatementResponse{HasMore: page.HasMore, EarliestHeight: page.EarliestHeight, LatestHeight: page.LatestHeight}
+	response := &nerovav1.GetStatementResponse{
+		HasMore: page.HasMore, NextHeight: page.NextHeight, NextIndex: page.NextIndex,
+		EarliestHeight: page.EarliestHeight, LatestHeight: page.Latest.Header.Height, LatestCertifiedHeader: codec.Encode(page.Latest),
+	}
 	encoder := outcomeEncoder{hasReadableFields: true}
 	var group *nerovav1.StatementBlock
 	for _, entry := range page.Entries {
@@ -89,14 +96,26 @@ func encodeStatement(page *nodeinfo.StatementPage) (*nerovav1.GetStatementRespon
 		message := &nerovav1.StatementEntry{
 			Transaction: entry.Transaction.Bytes(), Receipt: encoder.encodeReceipt(0, entry.Receipt), Kind: decoded.Kind, Reference: decoded.Reference,
 		}
-		for _, leg := range decoded.Legs {
-			message.Legs = append(message.Legs, &nerovav1.Leg{
-				From: formatAddress(leg.From), To: formatAddress(leg.To), AssetId: uint32(leg.Asset), Amount: leg.Amount.String(),
-			})
+		if entry.Receipt.Result.Code == protocol.ResultSucceeded {
+			message.Legs = encodeLegs(decoded.Legs)
+		} else {
+			message.AttemptedLegs = encodeLegs(decoded.Legs)
+		}
+		if !decoded.Key.IsZero() {
+			message.IdempotencyKey = decoded.Key.String()
 		}
 		group.Entries = append(group.Entries, message)
 	}
 	return response, nil
+}
+
+func encodeLegs(legs []payment.Leg) (messages []*nerovav1.Leg) {
+	for _, leg := range legs {
+		messages = append(messages, &nerovav1.Leg{
+			From: formatAddress(leg.From), To: formatAddress(leg.To), AssetId: uint32(leg.Asset), Amount: leg.Amount.String(),
+		})
+	}
+	return messages
 }
 
 func formatAddress(address *protocol.Address) string {

@@ -20,9 +20,5 @@ func serveStatements(options node.Options, running service, server *api.Server) 
 		return func() {}
 	}
 	server.EnableStatements(index)
-	return func() {
-		if err := index.Close(); err != nil {
-			options.Logger.Warn("close the statement index", "error", err)
-		}
-	}
+	return index.Close
 }

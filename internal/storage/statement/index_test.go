@@ -1,158 +1,175 @@
 package statement
 
 import (
-	"context"
-	"log/slog"
-	"net"
+	"bytes"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
-	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/config"
-	"nerova.example/ledger/internal/node/api"
 	"nerova.example/ledger/internal/node/api/apitest"
-	"nerova.example/ledger/internal/nodeinfo"
-	"nerova.example/ledger/protocol"
 )
 
-// fixture is a Source, and a StatementReader that can modify pages.
-type fixture struct {
-	*apitest.Node
-	t            testing.TB
-	network      *apitest.Network
-	index        *Index
-	prunedHeight atomic.Uint64
-	editPage     func(*nodeinfo.StatementPage)
-}
-
-func newFixture(t testing.TB) *fixture {
-	network := apitest.NewNetwork(t, 4)
-	return &fixture{Node: network.AddNode(), t: t, network: network}
-}
-
-func (f *fixture) GetEarliestHeight() uint64 { return f.prunedHeight.Load() + 1 }
-
-func (f *fixture) ReadPage(ctx context.Context, query nodeinfo.StatementQuery) (*nodeinfo.StatementPage, error) {
-	if f.editPage == nil {
-		return f.index.ReadPage(ctx, query)
-	}
-	query.Address = protocol.Address{}
-	page, err := f.index.ReadPage(ctx, query)
-	if err == nil {
-		f.editPage(page)
-	}
-	return page, err
-}
-
-// commitTransfers commits a block of transfers from a new sender to the zero address.
-func (f *fixture) commitTransfers(count int) (sender protocol.Address, ids []protocol.TransactionID) {
-	for _, transaction := range f.network.SignTransfers(count) {
-		f.Submit([][]byte{transaction.Bytes()}, func([]nodeinfo.Outcome) {})
-		sender, ids = transaction.Signer(0).Address(), append(ids, transaction.ID())
-	}
-	f.network.CommitBlock(apitest.BlockOptions{})
-	return sender, ids
-}
-
-// serveIndex runs the index and an API server for the duration of check.
-func (f *fixture) serveIndex(directory string, check func(ledger *client.Client)) {
-	logger := slog.New(slog.DiscardHandler)
-	server, err := api.NewServer(f.Node, config.API{}, logger)
-	require.NoError(f.t, err)
-	f.index, err = Start(directory, f, logger)
-	require.NoError(f.t, err)
-	server.EnableStatements(f)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(f.t, err)
-	go func() { _ = server.Serve(listener) }()
-	settings := client.Config{Endpoints: []string{listener.Addr().String()}, Genesis: f.network.Genesis}
-	if f.editPage != nil {
-		settings.RetryTimeout = time.Nanosecond
-	}
-	ledger, err := client.New(settings)
-	require.NoError(f.t, err)
-	_, err = ledger.GetAssets(f.t.Context()) // A statement reflects the height that the client has verified.
-	require.NoError(f.t, err)
-	check(ledger)
-	ledger.Close()
-	require.NoError(f.t, server.Shutdown(f.t.Context()))
-	require.NoError(f.t, f.index.Close())
-}
-
-func (f *fixture) listIDs(ledger *client.Client, query client.StatementQuery) (ids []protocol.TransactionID) {
-	for hasMore := true; hasMore; {
-		query.PageSize = 2
-		page, err := ledger.GetStatement(f.t.Context(), query)
-		require.NoError(f.t, err)
-		require.LessOrEqual(f.t, len(page.Entries), 2)
-		for _, entry := range page.Entries {
-			ids = append(ids, entry.Receipt.Result.ID)
-		}
-		query.From, hasMore = page.Next, page.HasMore
-	}
-	return ids
-}
-
-func TestPagesCoverTheQueriedRange(t *testing.T) {
+func TestIndexFollowsBackfillAndPruning(t *testing.T) {
 	f := newFixture(t)
-	_, first := f.commitTransfers(3)
-	sender, second := f.commitTransfers(4)
-	f.serveIndex(t.TempDir(), func(ledger *client.Client) {
-		require.Equal(t, append(first[:3:3], second...), f.listIDs(ledger, client.StatementQuery{}))
-		require.Equal(t, second, f.listIDs(ledger, client.StatementQuery{Address: sender}))
-		require.Equal(t, first[1:], f.listIDs(ledger, client.StatementQuery{From: client.Position{Height: 1, Index: 1}, ToHeight: 1}))
-		require.Empty(t, f.listIDs(ledger, client.StatementQuery{Address: protocol.Address{1}}))
-		f.prunedHeight.Store(1)
-		require.Equal(t, second, f.listIDs(ledger, client.StatementQuery{}))
-		_, err := ledger.GetStatement(t.Context(), client.StatementQuery{From: client.Position{Height: 1}})
-		require.ErrorContains(t, err, "pruned")
-	})
+	expected := f.commitBlocks(12)
+	f.prunedHeight.Store(8)
+	f.restartIndex()
+	require.Equal(t, expected[8:], f.readIDs(9))
+	f.prunedHeight.Store(4)
+	require.Equal(t, expected[4:], f.readIDs(5))
+
+	// A restore replaces the block log while the node is stopped.
+	f.index.Close()
+	f.prunedHeight.Store(0)
+	f.restartIndex()
+	require.Equal(t, expected, f.readIDs(1))
+	require.Len(t, f.listFiles(), 6)
+
+	f.prunedHeight.Store(9)
+	apitest.WaitUntil(t, func() bool { return len(f.listFiles()) == 2 })
+	require.Equal(t, expected[9:], f.readIDs(10))
 }
 
-func TestIndexRecoversFromAnyEarlierContents(t *testing.T) {
-	f, other := newFixture(t), newFixture(t)
-	stopped, crashed, foreign, corrupt := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
-	other.commitTransfers(9)
-	other.serveIndex(foreign, func(ledger *client.Client) { other.listIDs(ledger, client.StatementQuery{}) })
-	_, expected := f.commitTransfers(3)
-	requireStatement := func(ledger *client.Client) { require.Equal(t, expected, f.listIDs(ledger, client.StatementQuery{})) }
-	f.serveIndex(stopped, func(ledger *client.Client) {
-		requireStatement(ledger)
-		require.NoError(t, os.CopyFS(crashed, os.DirFS(stopped)))
-	})
-	f.serveIndex(corrupt, requireStatement)
-	tables, err := filepath.Glob(filepath.Join(corrupt, "*.sst"))
+func TestTablesOfAnotherChainAreRebuilt(t *testing.T) {
+	other, f := newFixture(t), newFixture(t)
+	other.restartIndex()
+	require.Equal(t, other.commitBlocks(6), other.readIDs(1))
+	other.index.Close()
+	expected := f.commitBlocks(3)
+	f.directory = other.directory
+	f.restartIndex()
+	require.Equal(t, append(expected, f.commitBlocks(3)...), f.readIDs(1))
+}
+
+func TestDatabaseOfAnEarlierReleaseIsReplaced(t *testing.T) {
+	f := newFixture(t)
+	expected := f.commitBlocks(2)
+	database, err := pebble.Open(f.directory, &pebble.Options{})
 	require.NoError(t, err)
-	require.NoError(t, os.Remove(tables[0]))
-	_, added := f.commitTransfers(2)
-	expected = append(expected, added...)
-	for _, directory := range []string{stopped, crashed, foreign, corrupt} {
-		f.serveIndex(directory, requireStatement)
-	}
+	require.NoError(t, database.Set([]byte("progress"), binary.BigEndian.AppendUint64(bytes.Clone(f.network.Genesis[:]), 2), nil))
+	require.NoError(t, database.Flush())
+	require.NoError(t, database.Close())
+	unrelatedPath := filepath.Join(f.directory, "notes.txt")
+	require.NoError(t, os.WriteFile(unrelatedPath, nil, 0o600))
+	f.restartIndex()
+	require.Equal(t, expected, f.readIDs(1))
+	require.Equal(t, []string{f.index.catalog.listTables()[0].path, unrelatedPath}, f.listFiles())
 }
 
-func TestClientRejectsFalseEntries(t *testing.T) {
-	f := newFixture(t)
-	f.commitTransfers(2)
-	requireRejection := func(address protocol.Address, expected string, edit func(*nodeinfo.StatementPage)) {
-		f.editPage = edit
-		f.serveIndex(t.TempDir(), func(ledger *client.Client) {
-			_, err := ledger.GetStatement(t.Context(), client.StatementQuery{Address: address})
-			require.ErrorContains(t, err, expected)
+func TestOnlyTheDamagedTableIsRebuilt(t *testing.T) {
+	for name, damage := range map[string]func(path string, neighbor []byte) error{
+		"deleted":   func(path string, _ []byte) error { return os.Remove(path) },
+		"truncated": func(path string, _ []byte) error { return os.Truncate(path, 100) },
+		"replaced":  func(path string, neighbor []byte) error { return os.WriteFile(path, neighbor, 0o600) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			expected := f.commitBlocks(6)
+			f.restartIndex()
+			require.Equal(t, expected, f.readIDs(1))
+			paths := f.listFiles()
+			neighbor, err := os.ReadFile(paths[0])
+			require.NoError(t, err)
+			before, err := os.Stat(paths[0])
+			require.NoError(t, err)
+
+			require.NoError(t, damage(paths[1], neighbor))
+			require.Equal(t, expected, f.readIDs(1))
+			require.NoError(t, damage(paths[1], neighbor))
+			f.restartIndex()
+			require.Equal(t, expected, f.readIDs(1))
+
+			after, err := os.Stat(paths[0])
+			require.NoError(t, err)
+			require.Equal(t, before.ModTime(), after.ModTime())
+			require.Equal(t, paths, f.listFiles())
 		})
 	}
-	requireRejection(protocol.Address{1}, "outside the query", func(*nodeinfo.StatementPage) {})
-	for expected, edit := range map[string]func(*nodeinfo.StatementPage){
-		"repeated":                   func(p *nodeinfo.StatementPage) { p.Entries[1] = p.Entries[0] },
-		"receipt is for transaction": func(p *nodeinfo.StatementPage) { p.Entries[1].Transaction = p.Entries[0].Transaction },
-		"is not at index":            func(p *nodeinfo.StatementPage) { p.Entries[0].Receipt.Result.Code++ },
-		"page is empty":              func(p *nodeinfo.StatementPage) { p.Entries, p.HasMore = nil, true },
-	} {
-		requireRejection(protocol.Address{}, expected, edit)
+}
+
+func TestFlippedBitNeverChangesTheKeysOfATable(t *testing.T) {
+	f := newFixture(t)
+	f.restartIndex()
+	require.Equal(t, f.commitBlocks(2), f.readIDs(1))
+	f.index.Close()
+	tables := f.index.catalog.listTables()
+	readKeys := func() (keys []positionKey, err error) {
+		for key, err := range mergeKeys(tables) {
+			if err != nil {
+				return nil, err
+			}
+			keys = append(keys, key)
+		}
+		return keys, nil
+	}
+	expected, err := readKeys()
+	require.NoError(t, err)
+	require.Len(t, expected, 5)
+	contents, err := os.ReadFile(tables[0].path)
+	require.NoError(t, err)
+	file, err := os.OpenFile(tables[0].path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	for bitIndex := range 8 * len(contents) {
+		damaged := bytes.Clone(contents)
+		damaged[bitIndex/8] ^= 1 << (bitIndex % 8)
+		_, err := file.WriteAt(damaged, 0)
+		require.NoError(t, err)
+		if actual, err := readKeys(); err == nil {
+			require.Equal(t, expected, actual, "bit %d", bitIndex)
+		} else {
+			require.ErrorAs(t, err, new(*damageError), "bit %d", bitIndex)
+		}
+	}
+}
+
+func TestMergeSurvivesACrashBeforeItsInputsAreDeleted(t *testing.T) {
+	f, inputDirectory := newFixture(t), t.TempDir()
+	expected := f.commitBlocks(2 * (mergeInputCount - 1))
+	f.restartIndex()
+	require.Equal(t, expected, f.readIDs(1))
+	require.NoError(t, os.CopyFS(inputDirectory, os.DirFS(f.directory)))
+	expected = append(expected, f.commitBlocks(2)...)
+	apitest.WaitUntil(t, func() bool { return len(f.listFiles()) == 1 })
+	require.Equal(t, expected, f.readIDs(1))
+	require.NoError(t, os.CopyFS(f.directory, os.DirFS(inputDirectory)))
+	f.restartIndex()
+	apitest.WaitUntil(t, func() bool { return len(f.listFiles()) == 1 })
+	require.Equal(t, expected, f.readIDs(1))
+}
+
+func TestIndexWritesNothingToANearlyFullDisk(t *testing.T) {
+	f := newFixture(t)
+	f.limits.minAvailableSize = math.MaxInt64
+	f.restartIndex()
+	require.Equal(t, f.commitBlocks(5)[4:], f.readIDs(5))
+	require.Empty(t, f.listFiles())
+}
+
+func TestStatementIsCompleteAfterRandomFaults(t *testing.T) {
+	t.Parallel()
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
+	expected := f.commitBlocks(1)
+	f.restartIndex()
+	for range 60 {
+		expected = append(expected, f.commitBlocks(random.IntN(8))...)
+		switch paths := f.listFiles(); random.IntN(4) {
+		case 0:
+			f.restartIndex()
+		case 1:
+			f.prunedHeight.Store(random.Uint64N(uint64(len(expected))))
+		case 2:
+			if len(paths) > 0 {
+				_ = os.Truncate(paths[random.IntN(len(paths))], 100) // The file may have been merged since.
+			}
+		}
+		require.Equal(t, expected[f.prunedHeight.Load():], f.readIDs(f.GetEarliestHeight()))
 	}
 }

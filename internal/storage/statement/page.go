@@ -1,148 +1,88 @@
 package statement
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"fmt"
 	"math"
-	"sync"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 )
 
-const (
-	// maxPageDuration ends a page early, because each entry may need another
-	// block to be read and hashed. It is well below a client's call timeout.
-	maxPageDuration = 500 * time.Millisecond
-	pollInterval    = 2 * time.Millisecond
-	// maxCachedTransactions is about 60 MB. Arbitrary blocks are evicted beyond it.
-	maxCachedTransactions = protocol.MaxBlockTransactions
-)
+const pollInterval = 2 * time.Millisecond
 
-// ReadPage returns at least one entry if query matches any.
+// ReadPage returns every entry of query before the page's next position.
 func (x *Index) ReadPage(ctx context.Context, query nodeinfo.StatementQuery) (*nodeinfo.StatementPage, error) {
-	if err := x.waitForHeight(ctx, query.MinHeight); err != nil {
+	if err := x.source.WaitForHeight(ctx, min(max(query.MinHeight, x.source.GetAcknowledgedHeight()), query.ToHeight)); err != nil {
 		return nil, err
 	}
-	// After a restore, the index may be ahead of the block log.
 	page := &nodeinfo.StatementPage{
-		EarliestHeight: x.source.GetEarliestHeight(), LatestHeight: min(x.indexedHeight.Load(), x.source.GetLastHeader().Header.Height),
+		NextHeight: query.FromHeight, NextIndex: query.FromIndex, EarliestHeight: x.source.GetEarliestHeight(), Latest: x.source.GetLastHeader(),
 	}
-	fromHeight, toHeight := cmp.Or(query.FromHeight, page.EarliestHeight), min(query.ToHeight, page.LatestHeight)
-	if fromHeight < page.EarliestHeight {
-		return nil, protocol.NewRefusal(protocol.RefusalPruned, "from_height is %d, the node's earliest height is %d", fromHeight, page.EarliestHeight)
-	} else if fromHeight > toHeight {
-		return page, nil
-	}
-	lowerBound, upperBound := encodeKey(query.Address, fromHeight, query.FromIndex), encodeKey(query.Address, toHeight, math.MaxUint32)
-	keys, err := x.database.NewIter(&pebble.IterOptions{LowerBound: lowerBound[:], UpperBound: upperBound[:]})
-	if err != nil {
-		return nil, err
-	}
-	defer keys.Close()
-	deadline := time.Now().Add(maxPageDuration)
-	for keys.First(); keys.Valid(); keys.Next() {
-		if page.HasMore = len(page.Entries) == query.MaxEntryCount || (len(page.Entries) > 0 && time.Now().After(deadline)); page.HasMore {
-			break
-		}
-		entry, err := x.readEntry(ctx, keys.Key())
-		if err != nil {
+	query.ToHeight = min(query.ToHeight, page.Latest.Header.Height)
+	reader := pageReader{index: x, query: query, page: page, startTime: time.Now()}
+	for page.NextHeight <= query.ToHeight && !page.HasMore {
+		if err := reader.advancePosition(ctx); err != nil {
 			return nil, err
 		}
-		page.Entries = append(page.Entries, entry)
 	}
-	return page, keys.Error()
+	return page, nil
 }
 
-func (x *Index) waitForHeight(ctx context.Context, height uint64) error {
-	if err := x.source.WaitForHeight(ctx, height); err != nil {
-		return err
+// pageReader fills one page.
+type pageReader struct {
+	index     *Index
+	query     nodeinfo.StatementQuery
+	page      *nodeinfo.StatementPage
+	startTime time.Time
+}
+
+// advancePosition reads the table or memtable of the next position, or waits briefly for one.
+func (r *pageReader) advancePosition(ctx context.Context) error {
+	page := r.page
+	if earliestHeight := r.index.source.GetEarliestHeight(); page.NextHeight < earliestHeight {
+		return protocol.NewRefusal(protocol.RefusalPruned,
+			"the statement needs height %d, but the node's earliest height is %d: ask an archive node, or start the statement at a later height", page.NextHeight, earliestHeight)
 	}
-	for x.indexedHeight.Load() < height {
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
-			return ctx.Err()
+	switch scan, lastHeight := r.index.catalog.findScanner(page.NextHeight); {
+	case scan != nil:
+		return r.index.discardIfDamaged(r.appendEntries(ctx, scan, min(lastHeight, r.query.ToHeight)))
+	case !r.isPastDeadline():
+		waitForDelay(ctx, pollInterval)
+		return ctx.Err()
+	case len(page.Entries) > 0:
+		page.HasMore = true
+		return nil
+	default:
+		return protocol.NewRefusal(protocol.RefusalUnavailable, "the statement index does not cover height %d yet", page.NextHeight)
+	}
+}
+
+func (r *pageReader) appendEntries(ctx context.Context, scan scanFunc, lastHeight uint64) error {
+	page, address := r.page, r.query.Address
+	for key, err := range scan(encodeKey(address, page.NextHeight, page.NextIndex), encodeKey(address, lastHeight, math.MaxUint32)) {
+		if err != nil {
+			return err
 		}
+		if page.HasMore = len(page.Entries) == r.query.MaxEntryCount || (len(page.Entries) > 0 && r.isPastDeadline()); page.HasMore {
+			page.NextHeight, page.NextIndex = decodeKey(key)
+			return nil
+		}
+		entry, err := r.index.blocks.readEntry(ctx, key)
+		if err != nil {
+			return err
+		}
+		page.Entries = append(page.Entries, entry)
+		page.NextHeight, page.NextIndex = entry.Receipt.Block.Header.Height, entry.Receipt.Index+1
 	}
+	page.NextHeight, page.NextIndex = lastHeight+1, 0
+	page.HasMore = lastHeight < r.query.ToHeight && r.isPastDeadline()
 	return nil
 }
 
-func (x *Index) readEntry(ctx context.Context, key []byte) (nodeinfo.StatementEntry, error) {
-	if len(key) != len(positionKey{}) {
-		return nodeinfo.StatementEntry{}, fmt.Errorf("the statement index has a key of %d bytes, expected %d", len(key), len(positionKey{}))
+func (r *pageReader) isPastDeadline() bool {
+	if len(r.page.Entries) == 0 {
+		return time.Since(r.startTime) >= r.index.limits.maxEmptyPageDuration
 	}
-	height, index := decodeKey(key)
-	block, err := x.blocks.loadBlock(ctx, height)
-	if err != nil {
-		return nodeinfo.StatementEntry{}, err
-	}
-	if int(index) >= len(block.transactions) {
-		return nodeinfo.StatementEntry{}, fmt.Errorf("the statement index names index %d of height %d, which has %d transactions",
-			index, height, len(block.transactions))
-	}
-	// Without the copy, a page would retain one whole block per entry.
-	transaction, err := protocol.DecodeTransaction(bytes.Clone(block.transactions[index].Bytes()))
-	receipt := &protocol.Receipt{Result: block.results[index], Index: index, Path: block.tree.BuildPath(int(index)), Block: block.header}
-	return nodeinfo.StatementEntry{Transaction: transaction, Receipt: receipt}, err
-}
-
-type cachedBlock struct {
-	header       *protocol.CertifiedHeader
-	transactions protocol.Transactions
-	results      []protocol.Result
-	tree         *protocol.MerkleTree
-}
-
-// blockCache loads one block at a time, so that queries cannot occupy every core.
-type blockCache struct {
-	source Source
-	// blocks maps heights to *cachedBlock. A hit does not wait for a load.
-	blocks sync.Map
-	// loadSlot guards transactionCount and the writes to blocks.
-	loadSlot         chan struct{}
-	transactionCount int
-}
-
-func newBlockCache(source Source) *blockCache {
-	return &blockCache{source: source, loadSlot: make(chan struct{}, 1)}
-}
-
-func (c *blockCache) loadBlock(ctx context.Context, height uint64) (*cachedBlock, error) {
-	if block, isCached := c.blocks.Load(height); isCached {
-		return block.(*cachedBlock), nil
-	}
-	select {
-	case c.loadSlot <- struct{}{}:
-		defer func() { <-c.loadSlot }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if block, isCached := c.blocks.Load(height); isCached {
-		return block.(*cachedBlock), nil
-	}
-	header, transactions, err := readBlock(c.source, height)
-	if err != nil {
-		return nil, err
-	}
-	results, err := c.source.ReadResults(height)
-	if err != nil {
-		return nil, err
-	}
-	c.transactionCount += len(transactions)
-	for evictedHeight, evicted := range c.blocks.Range {
-		if c.transactionCount <= maxCachedTransactions {
-			break
-		}
-		c.transactionCount -= len(evicted.(*cachedBlock).transactions)
-		c.blocks.Delete(evictedHeight)
-	}
-	block := &cachedBlock{header: header, transactions: transactions, results: results, tree: protocol.NewReceiptsTree(results)}
-	c.blocks.Store(height, block)
-	return block, nil
+	return time.Since(r.startTime) >= r.index.limits.maxPageDuration
 }

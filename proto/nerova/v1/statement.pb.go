@@ -24,11 +24,12 @@ const (
 type GetStatementRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	// The first height. 0 selects the earliest that the node has.
+	// The first height. 0 selects 1. A node that has pruned it refuses with "pruned".
 	FromHeight uint64 `protobuf:"varint,2,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	// The first transaction index at from_height.
 	FromIndex uint32 `protobuf:"varint,3,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
-	// The last height. 0 selects the latest.
+	// The last height. 0 selects the latest, which includes every receipt that the
+	// node has returned. A node that has not reached it refuses with "unavailable".
 	ToHeight uint64 `protobuf:"varint,4,opt,name=to_height,json=toHeight,proto3" json:"to_height,omitempty"`
 	// The maximum number of entries. 0 selects 100; more than 1,000 selects 1,000.
 	PageSize uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
@@ -114,14 +115,20 @@ type GetStatementResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In increasing order of height.
 	Blocks []*StatementBlock `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	// The next page starts at the last entry's height and its index plus 1. It
-	// can be set on a page with fewer than page_size entries.
+	// The requested range continues after this page. It can be set on a page with
+	// fewer than page_size entries, or with none.
 	HasMore bool `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// The range of heights that the node's index covers.
+	// The range of the node's blocks.
 	EarliestHeight uint64 `protobuf:"varint,3,opt,name=earliest_height,json=earliestHeight,proto3" json:"earliest_height,omitempty"`
 	LatestHeight   uint64 `protobuf:"varint,4,opt,name=latest_height,json=latestHeight,proto3" json:"latest_height,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The from_height and from_index of the next request. The page has every entry
+	// before this position, which advances even if the account is idle.
+	NextHeight uint64 `protobuf:"varint,5,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
+	NextIndex  uint32 `protobuf:"varint,6,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	// The CertifiedHeader at latest_height.
+	LatestCertifiedHeader []byte `protobuf:"bytes,7,opt,name=latest_certified_header,json=latestCertifiedHeader,proto3" json:"latest_certified_header,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetStatementResponse) Reset() {
@@ -180,6 +187,27 @@ func (x *GetStatementResponse) GetLatestHeight() uint64 {
 		return x.LatestHeight
 	}
 	return 0
+}
+
+func (x *GetStatementResponse) GetNextHeight() uint64 {
+	if x != nil {
+		return x.NextHeight
+	}
+	return 0
+}
+
+func (x *GetStatementResponse) GetNextIndex() uint32 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *GetStatementResponse) GetLatestCertifiedHeader() []byte {
+	if x != nil {
+		return x.LatestCertifiedHeader
+	}
+	return nil
 }
 
 type StatementBlock struct {
@@ -255,14 +283,20 @@ type StatementEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A Transaction.
 	Transaction []byte `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	// The legs moved nothing unless its result_code is "succeeded".
+	// The result_code "key_consumed" means that an earlier payment with the same
+	// idempotency_key succeeded, so this copy moved nothing.
 	Receipt *Receipt `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// transfer, mint, burn or settlement.
-	Kind          string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
-	Legs          []*Leg `protobuf:"bytes,4,rep,name=legs,proto3" json:"legs,omitempty"`
-	Reference     string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	// What the transaction moved. Empty unless the result_code is "succeeded".
+	Legs      []*Leg `protobuf:"bytes,4,rep,name=legs,proto3" json:"legs,omitempty"`
+	Reference string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
+	// What a transaction with any other result_code would have moved.
+	AttemptedLegs []*Leg `protobuf:"bytes,6,rep,name=attempted_legs,json=attemptedLegs,proto3" json:"attempted_legs,omitempty"`
+	// SERIES:INDEX, or empty if the payment has no key.
+	IdempotencyKey string `protobuf:"bytes,7,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatementEntry) Reset() {
@@ -326,6 +360,20 @@ func (x *StatementEntry) GetLegs() []*Leg {
 func (x *StatementEntry) GetReference() string {
 	if x != nil {
 		return x.Reference
+	}
+	return ""
+}
+
+func (x *StatementEntry) GetAttemptedLegs() []*Leg {
+	if x != nil {
+		return x.AttemptedLegs
+	}
+	return nil
+}
+
+func (x *StatementEntry) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
 	}
 	return ""
 }
@@ -415,23 +463,30 @@ const file_nerova_v1_statement_proto_rawDesc = "" +
 	"\tto_height\x18\x04 \x01(\x04R\btoHeight\x12\x1b\n" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x06 \x01(\x04R\tminHeight\"\xb2\x01\n" +
+	"min_height\x18\x06 \x01(\x04R\tminHeight\"\xaa\x02\n" +
 	"\x14GetStatementResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.nerova.v1.StatementBlockR\x06blocks\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12'\n" +
 	"\x0fearliest_height\x18\x03 \x01(\x04R\x0eearliestHeight\x12#\n" +
-	"\rlatest_height\x18\x04 \x01(\x04R\flatestHeight\"\xa1\x01\n" +
+	"\rlatest_height\x18\x04 \x01(\x04R\flatestHeight\x12\x1f\n" +
+	"\vnext_height\x18\x05 \x01(\x04R\n" +
+	"nextHeight\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x06 \x01(\rR\tnextIndex\x126\n" +
+	"\x17latest_certified_header\x18\a \x01(\fR\x15latestCertifiedHeader\"\xa1\x01\n" +
 	"\x0eStatementBlock\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12)\n" +
 	"\x10certified_header\x18\x03 \x01(\fR\x0fcertifiedHeader\x123\n" +
-	"\aentries\x18\x04 \x03(\v2\x19.nerova.v1.StatementEntryR\aentries\"\xb6\x01\n" +
+	"\aentries\x18\x04 \x03(\v2\x19.nerova.v1.StatementEntryR\aentries\"\x96\x02\n" +
 	"\x0eStatementEntry\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\fR\vtransaction\x12,\n" +
 	"\areceipt\x18\x02 \x01(\v2\x12.nerova.v1.ReceiptR\areceipt\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\"\n" +
 	"\x04legs\x18\x04 \x03(\v2\x0e.nerova.v1.LegR\x04legs\x12\x1c\n" +
-	"\treference\x18\x05 \x01(\tR\treference\"\\\n" +
+	"\treference\x18\x05 \x01(\tR\treference\x125\n" +
+	"\x0eattempted_legs\x18\x06 \x03(\v2\x0e.nerova.v1.LegR\rattemptedLegs\x12'\n" +
+	"\x0fidempotency_key\x18\a \x01(\tR\x0eidempotencyKey\"\\\n" +
 	"\x03Leg\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x19\n" +
@@ -464,11 +519,12 @@ var file_nerova_v1_statement_proto_depIdxs = []int32{
 	3, // 1: nerova.v1.StatementBlock.entries:type_name -> nerova.v1.StatementEntry
 	5, // 2: nerova.v1.StatementEntry.receipt:type_name -> nerova.v1.Receipt
 	4, // 3: nerova.v1.StatementEntry.legs:type_name -> nerova.v1.Leg
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 4: nerova.v1.StatementEntry.attempted_legs:type_name -> nerova.v1.Leg
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_statement_proto_init() }

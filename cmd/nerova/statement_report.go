@@ -1,0 +1,101 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/protocol"
+)
+
+type statementReport struct {
+	Address        protocol.Address       `json:"address"`
+	EarliestHeight uint64                 `json:"earliest_height"`
+	LatestHeight   uint64                 `json:"latest_height"`
+	Entries        []statementEntryReport `json:"entries"`
+	HasMore        bool                   `json:"has_more"`
+	// Entries has every transaction from position From through ThroughHeight.
+	From          string `json:"from"`
+	ThroughHeight uint64 `json:"through_height"`
+	// Next is the value of --from that continues the statement.
+	Next string `json:"next"`
+}
+
+// statementEntryReport has Legs only if it succeeded, so their sum is the change of the balance.
+type statementEntryReport struct {
+	committedReport
+	AttemptedLegs  []legReport             `json:"attempted_legs,omitempty"`
+	IdempotencyKey protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
+	Note           string                  `json:"note,omitempty"`
+}
+
+func formatPosition(position client.Position) string {
+	return fmt.Sprintf("%d:%d", position.Height, position.Index)
+}
+
+func (r *statementReport) addPage(page *client.StatementPage, assets map[protocol.AssetID]protocol.Asset) error {
+	r.EarliestHeight, r.LatestHeight = cmp.Or(r.EarliestHeight, page.EarliestHeight), page.LatestHeight
+	r.HasMore, r.ThroughHeight, r.Next = page.HasMore, min(page.Next.Height-1, page.LatestHeight), formatPosition(page.Next)
+	for _, entry := range page.Entries {
+		for _, id := range entry.Payment.ListAssets() {
+			// A failed transaction may name an undefined asset, and must not block the statement.
+			if _, isDefined := assets[id]; !isDefined {
+				assets[id] = protocol.Asset{Code: fmt.Sprintf("units of asset %d", id)}
+			}
+		}
+		described, err := describePayment(entry.Payment, assets)
+		if err != nil {
+			return err
+		}
+		report := statementEntryReport{committedReport: committedReport{describeOutcome(entry.Receipt), described}, IdempotencyKey: entry.Payment.Key}
+		if code := entry.Receipt.Result.Code; code != protocol.ResultSucceeded {
+			report.AttemptedLegs, report.Legs, report.Note = report.Legs, []legReport{}, "failed and moved nothing"
+			if code == protocol.ResultKeyConsumed {
+				report.Note = "duplicate: an earlier payment with this key succeeded"
+			}
+		}
+		r.Entries = append(r.Entries, report)
+	}
+	return nil
+}
+
+func (r *statementReport) writeText(w io.Writer) {
+	fmt.Fprintln(w, "TIME\tPOSITION\tOPERATION\tRESULT\tAMOUNT\tCOUNTERPARTY\tREFERENCE\tKEY\tNOTE")
+	for _, entry := range r.Entries {
+		for _, leg := range entry.Legs {
+			r.writeLine(w, entry, "-"+leg.Amount+" "+leg.Asset, leg.From, leg.To)
+			r.writeLine(w, entry, "+"+leg.Amount+" "+leg.Asset, leg.To, leg.From)
+		}
+		// Anyone can send a failing transfer of any amount, so the table omits that amount.
+		for _, leg := range entry.AttemptedLegs {
+			r.writeLine(w, entry, "no debit", leg.From, leg.To)
+			r.writeLine(w, entry, "no credit", leg.To, leg.From)
+		}
+	}
+	if r.HasMore {
+		fmt.Fprintf(w, "\nThe statement is incomplete. More entries follow: --from %s\n", r.Next)
+	} else {
+		fmt.Fprintf(w, "\nThe statement is complete from position %s through height %d. The next one starts at %s.\n", r.From, r.ThroughHeight, r.Next)
+	}
+}
+
+// writeLine writes one side of a leg, if account is that of the statement.
+func (r *statementReport) writeLine(w io.Writer, entry statementEntryReport, amount string, account, counterparty *protocol.Address) {
+	if account == nil || *account != r.Address {
+		return
+	}
+	counterpartyText, reference, key := "-", "", ""
+	if counterparty != nil {
+		counterpartyText = counterparty.String()
+	}
+	if entry.Reference != "" {
+		reference = strconv.Quote(entry.Reference)
+	}
+	if !entry.IdempotencyKey.IsZero() {
+		key = entry.IdempotencyKey.String()
+	}
+	fmt.Fprintf(w, "%s\t%d:%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+		formatUnixMs(entry.TimeMs), entry.Height, entry.Index, entry.Kind, entry.ResultCode, amount, counterpartyText, reference, key, entry.Note)
+}

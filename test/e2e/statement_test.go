@@ -1,0 +1,120 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/testnet/loadgen"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
+)
+
+func (m *member) restartWithStatements(release int, mode string) {
+	m.stop()
+	editConfig(m.tb, m.home, func(settings *config.Config) { settings.Statements.IsEnabled = true })
+	m.start(release)
+	waitUntilCurrent(mode, m)
+}
+
+// readStatement returns the output of the CLI of release.
+func (m *member) readStatement(release, expectedExitCode int, address protocol.Address, flags ...string) string {
+	m.tb.Helper()
+	command := exec.CommandContext(m.tb.Context(), getReleasePath(release), append([]string{"statement", address.String(), "--home", m.home}, flags...)...)
+	output, err := command.CombinedOutput()
+	require.Equal(m.tb, expectedExitCode, command.ProcessState.ExitCode(), "%v: %s", err, output)
+	return string(output)
+}
+
+func TestStatementIsCompleteAfterRestoreRollbackCrashAndDamage(t *testing.T) {
+	t.Parallel()
+	network, founders := foundConsortium(t, 2, 3)
+	validator, recipient, paidCount := founders[0], protocol.Address{1}, 0
+	validator.restartWithStatements(latestRelease, "voting")
+	payThrough := func(m *member) {
+		settleTransfer(t, network.newClient(nil, m), recipient)
+		paidCount++
+	}
+	requireComplete := func(output string) {
+		t.Helper()
+		require.Equal(t, paidCount, strings.Count(output, "succeeded"), output)
+	}
+	payThrough(validator)
+	payThrough(validator)
+	follower := validator.startFollower("follower", "--from-snapshot")
+	follower.restartWithStatements(3, "following")
+	payThrough(follower)
+
+	// Release 3 has indexed only the heights after the snapshot.
+	backup := t.TempDir()
+	validator.runCommand(0, "backup", backup)
+	follower.stop()
+	follower.runCommand(0, "restore", backup)
+	follower.start(latestRelease)
+	waitUntilCurrent("following", follower)
+	requireComplete(follower.readStatement(latestRelease, 0, recipient))
+	for _, release := range []int{3, latestRelease} {
+		payThrough(follower)
+		requireComplete(follower.readStatement(release, 0, recipient))
+	}
+
+	follower.restartWithStatements(3, "following")
+	payThrough(follower)
+	follower.restartWithStatements(latestRelease, "following")
+	payThrough(validator)
+	requireComplete(follower.readStatement(latestRelease, 0, recipient, "--node", follower.apiAddress+","+validator.apiAddress))
+
+	follower.process.Kill()
+	tables, err := filepath.Glob(filepath.Join(config.StatementsDirectory(follower.home), "*.positions"))
+	require.NoError(t, err)
+	invertBytes(t, tables[0], 10)
+	follower.start(latestRelease)
+	follower.waitForStatus((*nerovav1.GetStatusResponse).GetIsCurrent)
+	requireComplete(follower.readStatement(latestRelease, 0, recipient))
+}
+
+func TestStatementSeparatesCreditsFromFailuresAndDuplicates(t *testing.T) {
+	t.Parallel()
+	network, founders := foundConsortium(t, 1, latestRelease)
+	validator, recipient, key := founders[0], protocol.Address{1}, protocol.IdempotencyKey{Series: protocol.Series{7}, Index: 3}
+	validator.restartWithStatements(latestRelease, "voting")
+	connection := network.newClient(nil, validator)
+	transfer := keyed.Transfer{Transfer: protocol.Transfer{To: recipient, Amount: protocol.NewAmount(25)}, Details: keyed.Details{Key: key}}
+	for _, operation := range []protocol.Operation{transfer, transfer, protocol.Transfer{To: recipient, Amount: protocol.NewAmount(9e18)}} {
+		transaction, err := connection.Sign(operation, loadgen.DeriveKey(1))
+		require.NoError(t, err)
+		_, err = connection.Submit(t.Context(), transaction)
+		require.NoError(t, err)
+	}
+
+	output := validator.readStatement(latestRelease, 0, recipient)
+	t.Log(output)
+	require.Regexp(t, `succeeded +\+25 X0 .* `+key.String(), output)
+	require.Regexp(t, `key_consumed +no credit .* `+key.String()+` +duplicate: an earlier payment with this key succeeded`, output)
+	require.Regexp(t, `insufficient_funds +no credit .* failed and moved nothing`, output)
+	require.Equal(t, 1, strings.Count(output, " X0"))
+
+	var report struct {
+		Entries []struct {
+			Legs          []any  `json:"legs"`
+			AttemptedLegs []any  `json:"attempted_legs"`
+			Key           string `json:"idempotency_key"`
+		} `json:"entries"`
+	}
+	require.NoError(t, json.Unmarshal([]byte(validator.readStatement(latestRelease, 0, recipient, "--json")), &report))
+	require.Equal(t, key.String(), report.Entries[1].Key)
+	for index, movedCount := range []int{1, 0, 0} {
+		require.Len(t, report.Entries[index].Legs, movedCount)
+		require.Len(t, report.Entries[index].AttemptedLegs, 1-movedCount)
+	}
+
+	output = validator.readStatement(3, exitCodeNoAnswer, recipient)
+	require.Contains(t, output, "this release cannot read operation kind")
+	require.NotContains(t, output, "succeeded")
+}
