@@ -51,6 +51,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [transaction-index](transaction-index.md): exact replay protection in 20 bytes for each ID.
 - [signing-record](signing-record.md): one sync for each vote, distinguishing torn writes from damage.
 - [statement-index](statement-index.md): indexing positions instead of receipts.
+- [statement-coverage](statement-coverage.md): one immutable table per range of heights, so that no statement crosses a gap.
 
 ## Clients and operators
 

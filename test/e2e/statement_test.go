@@ -9,16 +9,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
 )
 
+func enableStatements(settings *config.Config) { settings.Statements.IsEnabled = true }
+
 func (m *member) restartWithStatements(release int, mode string) {
 	m.stop()
-	editConfig(m.tb, m.home, func(settings *config.Config) { settings.Statements.IsEnabled = true })
+	editConfig(m.tb, m.home, enableStatements)
 	m.start(release)
 	waitUntilCurrent(mode, m)
 }
@@ -32,7 +36,48 @@ func (m *member) readStatement(release, expectedExitCode int, address protocol.A
 	return string(output)
 }
 
-func TestStatementIsCompleteAfterRestoreRollbackCrashAndDamage(t *testing.T) {
+func TestStatementIsCompleteWhenABackupReplacesASnapshot(t *testing.T) {
+	t.Parallel()
+	network, backup := createAgedNetwork(t, testAccounts), t.TempDir()
+	for _, index := range []int{1, returning} {
+		network.editConfig(index, enableStatements)
+	}
+	network.editConfig(returning, forceSnapshot)
+	network.applyAction(scenario.WipeDisk, returning)
+	network.startUnderLoad()
+	_, err := network.stopLoad()
+	require.NoError(t, err)
+	var query client.StatementQuery
+	for block, err := range network.client.StreamBlocks(t.Context(), client.BlockRange{From: 10, To: 10}) {
+		require.NoError(t, err)
+		query.Address = block.Transactions[len(block.Transactions)-1].Signer(0).Address()
+	}
+	listIDs := func(index int) (ids []protocol.TransactionID) {
+		for query, hasMore := query, true; hasMore; {
+			page, err := network.client.GetStatement(t.Context(), query, client.WithOnlyEndpoint(index))
+			require.NoError(t, err)
+			for _, entry := range page.Entries {
+				ids = append(ids, entry.Receipt.Result.ID)
+			}
+			query.From, hasMore = page.Next, page.HasMore
+		}
+		return ids
+	}
+	network.switchRelease(3, returning)
+	_, err = network.client.GetStatement(t.Context(), query, client.WithOnlyEndpoint(returning))
+	require.ErrorContains(t, err, "pruned")
+
+	require.NoError(t, newCommand(t, "backup", "--home", network.getHome(1), backup).Run())
+	network.switchRelease(3, returning) // A graceful stop saves the index.
+	network.applyAction(scenario.Kill, returning)
+	require.NoError(t, newCommand(t, "restore", "--home", network.getHome(returning), backup).Run())
+	network.switchRelease(latestRelease, returning)
+	expected := listIDs(1)
+	require.NotEmpty(t, expected)
+	require.Equal(t, expected, listIDs(returning))
+}
+
+func TestStatementIsCompleteAfterRollbackCrashAndDamage(t *testing.T) {
 	t.Parallel()
 	network, founders := foundConsortium(t, 2, 3)
 	validator, recipient, paidCount := founders[0], protocol.Address{1}, 0
@@ -46,19 +91,8 @@ func TestStatementIsCompleteAfterRestoreRollbackCrashAndDamage(t *testing.T) {
 		require.Equal(t, paidCount, strings.Count(output, "succeeded"), output)
 	}
 	payThrough(validator)
-	payThrough(validator)
-	follower := validator.startFollower("follower", "--from-snapshot")
-	follower.restartWithStatements(3, "following")
-	payThrough(follower)
-
-	// Release 3 has indexed only the heights after the snapshot.
-	backup := t.TempDir()
-	validator.runCommand(0, "backup", backup)
-	follower.stop()
-	follower.runCommand(0, "restore", backup)
-	follower.start(latestRelease)
-	waitUntilCurrent("following", follower)
-	requireComplete(follower.readStatement(latestRelease, 0, recipient))
+	follower := validator.startFollower("follower")
+	follower.restartWithStatements(latestRelease, "following")
 	for _, release := range []int{3, latestRelease} {
 		payThrough(follower)
 		requireComplete(follower.readStatement(release, 0, recipient))

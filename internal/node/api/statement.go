@@ -5,6 +5,8 @@ import (
 	"context"
 	"math"
 
+	"google.golang.org/protobuf/proto"
+
 	"nerova.example/ledger/internal/nodeinfo"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
@@ -15,6 +17,8 @@ import (
 const (
 	defaultStatementPageSize = 100
 	maxStatementPageSize     = 1000
+	// maxStatementSize, plus one entry and two headers, fits the 4 MiB that a default gRPC client accepts.
+	maxStatementSize = 3 << 20
 )
 
 // StatementReader is an index of transactions by account.
@@ -84,10 +88,15 @@ func encodeStatement(page *nodeinfo.StatementPage) (*nerovav1.GetStatementRespon
 	}
 	encoder := outcomeEncoder{hasReadableFields: true}
 	var group *nerovav1.StatementBlock
+	var size int
 	for _, entry := range page.Entries {
+		if size >= maxStatementSize {
+			response.HasMore, response.NextHeight, response.NextIndex = true, entry.Receipt.Block.Header.Height, entry.Receipt.Index
+			break
+		}
 		if block := entry.Receipt.Block; group.GetHeight() != block.Header.Height {
 			group = &nerovav1.StatementBlock{Height: block.Header.Height, TimeMs: block.Header.TimeMs, CertifiedHeader: codec.Encode(block)}
-			response.Blocks = append(response.Blocks, group)
+			response.Blocks, size = append(response.Blocks, group), size+proto.Size(group)
 		}
 		decoded, err := payment.Decode(entry.Transaction.Body())
 		if err != nil {
@@ -104,7 +113,7 @@ func encodeStatement(page *nodeinfo.StatementPage) (*nerovav1.GetStatementRespon
 		if !decoded.Key.IsZero() {
 			message.IdempotencyKey = decoded.Key.String()
 		}
-		group.Entries = append(group.Entries, message)
+		group.Entries, size = append(group.Entries, message), size+proto.Size(message)
 	}
 	return response, nil
 }

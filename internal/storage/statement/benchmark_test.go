@@ -44,8 +44,8 @@ func BenchmarkTables(b *testing.B) {
 	})
 	b.Run("lookup", func(b *testing.B) {
 		for b.Loop() {
-			for range tables[0].scanKeys(encodeKey(address, 1, 0), encodeKey(address, 1, math.MaxUint32)) {
-				b.Fatal("the table has a key of an absent account, or an error")
+			for key, err := range tables[0].scanKeys(encodeKey(address, 1, 0), encodeKey(address, 1, math.MaxUint32)) {
+				b.Fatalf("lookup of an absent account returned key %x and error %v", key, err)
 			}
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/client"
@@ -121,6 +122,19 @@ func TestFailedTransferHasNoMovedLegs(t *testing.T) {
 		require.Len(t, message.GetLegs(), movedCount)
 		require.Len(t, message.GetAttemptedLegs(), 1-movedCount)
 	}
+}
+
+func TestPageFitsADefaultGRPCClient(t *testing.T) {
+	t.Parallel()
+	f := addFixture(t, apitest.NewNetwork(t, 150))
+	f.limits.maxMemtableBlocks = 1000
+	expected := f.commitBlocks(450)
+	address := f.serveIndex()
+	response, err := nerovav1connect.NewLedgerServiceClient(http.DefaultClient, "http://"+address, connect.WithReadMaxBytes(4<<20)).
+		GetStatement(t.Context(), &nerovav1.GetStatementRequest{Address: protocol.Address{}.String(), PageSize: 1000})
+	require.NoError(t, err)
+	require.True(t, response.GetHasMore())
+	require.Equal(t, expected[len(response.GetBlocks()):], f.readIDs(response.GetNextHeight()))
 }
 
 func TestClientRejectsFalseEntries(t *testing.T) {
