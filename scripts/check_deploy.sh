@@ -3,7 +3,9 @@
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/../deploy"
 
-promtool check config prometheus/prometheus.yml
+# Without --syntax-only, promtool requires the token file of an installed Prometheus.
+promtool check config --syntax-only prometheus/prometheus.yml
+promtool check rules prometheus/alerts.yml
 promtool test rules prometheus/alerts_test.yml
 
 # verify requires that the executable exists, and exits 0 after a warning about an unknown key.

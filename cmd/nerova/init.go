@@ -26,7 +26,8 @@ func newInitCommand() *cobra.Command {
 		Short: "Create the home directory of a new validator or follower",
 		Long: "Create a home directory with a new key, its signing record, config.toml and descriptor.toml.\n" +
 			"Publish only descriptor.toml. Then run 'nerova genesis install' and 'nerova node'.\n\n" +
-			"An API address other than loopback also gets a TLS certificate and a token for the operator.",
+			"The API admits only clients with a token; commands with --home use operator.token.\n" +
+			"An API address other than loopback also gets a TLS certificate.",
 		Example: "  nerova init --home alpha --operator alpha --advertised-address node1.alpha.example:7400\n" +
 			"  nerova init --home reader --operator alpha --seed alpha/descriptor.toml",
 		Args: cobra.NoArgs,

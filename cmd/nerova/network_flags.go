@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -122,19 +123,19 @@ func (f *networkFlags) applyHome() error {
 	}
 	f.genesis = cmp.Or(f.genesis, config.GenesisPath(f.home))
 	f.caFile = cmp.Or(f.caFile, settings.API.TLSCertificate)
-	if len(f.nodes) > 0 {
-		return nil
-	}
-	// The operator's token goes only to the node that issued it.
-	tokenPath := filepath.Join(f.home, setup.OperatorTokenFileName)
-	if _, err := os.Stat(tokenPath); err == nil {
-		f.tokenFile = cmp.Or(f.tokenFile, tokenPath)
-	}
 	host, port, err := net.SplitHostPort(settings.API.ListenAddress)
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host = "127.0.0.1"
 	}
-	f.nodes = []string{net.JoinHostPort(host, port)}
+	ownNode := []string{net.JoinHostPort(host, port)}
+	if len(f.nodes) == 0 {
+		f.nodes = ownNode
+	}
+	// The operator's token goes only to the node that issued it.
+	tokenPath := filepath.Join(f.home, setup.OperatorTokenFileName)
+	if _, err := os.Stat(tokenPath); err == nil && slices.Equal(f.nodes, ownNode) {
+		f.tokenFile = cmp.Or(f.tokenFile, tokenPath)
+	}
 	return err
 }
 

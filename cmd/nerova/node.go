@@ -19,7 +19,8 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node",
 		Short: "Run a validator or follower",
 		Long: "Run the node of a home directory. It recovers from a crash and catches up unattended.\n" +
-			"SIGTERM hands over its pending transactions and its turn to propose before it exits.",
+			"SIGTERM hands over its pending transactions and its turn to propose before it exits.\n" +
+			"SIGHUP reads the API certificate and the tokens file again, as the node also does every second.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, err := config.Load(*home)

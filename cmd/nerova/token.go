@@ -4,23 +4,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/internal/operations/setup"
+	"nerova.example/ledger/internal/platform/privilege"
 )
+
+const defaultTokenLifetime = 365 * 24 * time.Hour
 
 func init() { registerCommand(newTokenCommand) }
 
 func newTokenCommand() *cobra.Command {
-	create := &cobra.Command{Use: "create CLIENT", Short: "Create a token for a client; the node stores only its hash", Args: cobra.ExactArgs(1)}
-	outputPath := create.Flags().String("output", "", "write the token to this new `file`, of mode 0600, instead of printing it")
-	setTokenAction(create, func(path string, arguments []string) error {
-		return createToken(create, path, arguments[0], *outputPath)
-	})
-
 	revoke := &cobra.Command{Use: "revoke CLIENT|ID", Short: "Revoke every token of a client, or one token", Args: cobra.ExactArgs(1)}
 	setTokenAction(revoke, func(path string, arguments []string) error {
 		count, err := credentials.RevokeTokens(path, arguments[0])
@@ -30,7 +30,7 @@ func newTokenCommand() *cobra.Command {
 		return printResult(revoke, map[string]int{"revoked_count": count}, func(w io.Writer) { fmt.Fprintf(w, "Revoked tokens:\t%d\n", count) })
 	})
 
-	list := &cobra.Command{Use: "list", Short: "Print the client and the ID of each token", Args: cobra.NoArgs}
+	list := &cobra.Command{Use: "list", Short: "Print the client, ID, scopes and expiry of each token", Args: cobra.NoArgs}
 	setTokenAction(list, func(path string, _ []string) error { return listTokens(list, path) })
 
 	command := &cobra.Command{
@@ -38,7 +38,7 @@ func newTokenCommand() *cobra.Command {
 		Short: "Create, revoke and list the tokens of API clients",
 		Long:  "Create, revoke and list the tokens of API clients. A running node applies a change within a second.",
 	}
-	command.AddCommand(create, revoke, list)
+	command.AddCommand(newTokenCreateCommand(), revoke, list)
 	return command
 }
 
@@ -57,18 +57,71 @@ func setTokenAction(command *cobra.Command, run func(path string, arguments []st
 	}
 }
 
-func createToken(command *cobra.Command, path, clientName, outputPath string) error {
-	if outputPath != "" {
-		if err := credentials.CreateTokenFile(path, clientName, outputPath); err != nil {
+func newTokenCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create CLIENT",
+		Short: "Create a token for a client; the node stores only its hash",
+		Long: "Create a token for a client; the node stores only its hash. Every scope shows the node's status.\n\n" +
+			"  submit   send transactions, and all that read permits\n" +
+			"  read     read balances, receipts, statements and blocks\n" +
+			"  monitor  read the metrics",
+		Example: "  nerova token create --output bank.token bank\n  nerova token create --scope monitor prometheus",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := command.Flags()
+	outputPath := flags.String("output", "", "write the token to this new `file`, of mode 0600, instead of printing it")
+	scopeNames := flags.StringSlice("scope", []string{"submit"}, "permitted `scopes`: submit, read or monitor")
+	lifetime := flags.Duration("expires-in", defaultTokenLifetime, "lifetime of the token; with 0 it never expires")
+	setTokenAction(command, func(path string, arguments []string) error {
+		scopes, err := credentials.ParseScopes(strings.Join(*scopeNames, ","))
+		grant := credentials.Grant{Client: arguments[0], Scopes: scopes}
+		switch {
+		case err != nil:
+			return newUsageError("--scope: %w", err)
+		case *lifetime < 0:
+			return newUsageError("--expires-in is %s, expected 0 or more", *lifetime)
+		case *lifetime > 0:
+			grant.Expiry = time.Now().Add(*lifetime + time.Second - 1).Truncate(time.Second).UTC()
+		}
+		return createToken(command, path, grant, *outputPath)
+	})
+	return command
+}
+
+func createToken(command *cobra.Command, path string, grant credentials.Grant, outputPath string) error {
+	token := credentials.GenerateToken()
+	result := struct {
+		credentials.Grant
+		Token     string `json:"token,omitempty"`
+		TokenFile string `json:"token_file,omitempty"`
+	}{Grant: grant, TokenFile: outputPath}
+	if outputPath == "" {
+		if err := credentials.RegisterGrant(path, token, grant); err != nil {
 			return err
 		}
-		return printResult(command, map[string]string{"token_file": outputPath}, func(w io.Writer) { fmt.Fprintf(w, "Token file:\t%s\n", outputPath) })
+		result.Token = token
+		return printResult(command, result, func(w io.Writer) { fmt.Fprintln(w, token) })
 	}
-	token, err := credentials.AddToken(path, clientName)
-	if err != nil {
+	if err := privilege.RunAsCaller(func() error { return credentials.SaveToken(outputPath, token) }); err != nil {
 		return err
 	}
-	return printResult(command, map[string]string{"token": token}, func(w io.Writer) { fmt.Fprintln(w, token) })
+	if err := credentials.RegisterGrant(path, token, grant); err != nil {
+		return errors.Join(err, privilege.RunAsCaller(func() error { return os.Remove(outputPath) }))
+	}
+	return printResult(command, result, func(w io.Writer) {
+		fmt.Fprintf(w, "Token file:\t%s\nScopes:\t%s\nExpiry:\t%s\n", outputPath, grant.Scopes, formatTokenExpiry(grant))
+	})
+}
+
+func formatTokenExpiry(grant credentials.Grant) string {
+	switch {
+	case grant.Expiry.IsZero():
+		return "never"
+	case grant.IsExpired(time.Now()):
+		return grant.Expiry.Format(time.RFC3339) + " (expired)"
+	default:
+		return grant.Expiry.Format(time.RFC3339)
+	}
 }
 
 func listTokens(command *cobra.Command, path string) error {
@@ -77,9 +130,9 @@ func listTokens(command *cobra.Command, path string) error {
 		return err
 	}
 	return errors.Join(err, printResult(command, entries, func(w io.Writer) {
-		fmt.Fprintln(w, "CLIENT\tID")
+		fmt.Fprintln(w, "CLIENT\tID\tSCOPES\tEXPIRY")
 		for _, entry := range entries {
-			fmt.Fprintf(w, "%s\t%s\n", entry.Client, entry.ID)
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", entry.Client, entry.ID, entry.Scopes, formatTokenExpiry(entry.Grant))
 		}
 	}))
 }

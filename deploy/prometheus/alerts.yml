@@ -102,3 +102,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node keeps refusing transactions as overloaded.
+
+  - name: nerova-credentials
+    rules:
+      - alert: NerovaCertificateExpiring
+        expr: 0 < nerova_api_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The API certificate expires within 30 days.
+      - alert: NerovaCertificateExpired
+        expr: nerova_api_certificate_expiry_timestamp_seconds <= time()
+        labels: {severity: critical}
+        annotations:
+          summary: The API certificate has expired, so clients cannot connect.
+      - alert: NerovaTokenExpiring
+        expr: nerova_api_token_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A client's last token expires within 30 days, or has expired.

@@ -252,3 +252,28 @@ tests:
         exp_alerts:
           - exp_labels: {job: nerova, instance: firing-1, severity: warning}
             exp_annotations: {summary: "The node keeps refusing transactions as overloaded."}
+
+  # The test's clock starts at 0. Quiet: 31 days are left.
+  - interval: 1m
+    input_series:
+      - {series: 'nerova_api_certificate_expiry_timestamp_seconds{job="nerova", instance="firing-1"}', values: '86400x30'}
+      - {series: 'nerova_api_certificate_expiry_timestamp_seconds{job="nerova", instance="firing-2"}', values: '60x30'}
+      - {series: 'nerova_api_certificate_expiry_timestamp_seconds{job="nerova", instance="quiet-1"}', values: '2678400x30'}
+      - {series: 'nerova_api_token_expiry_timestamp_seconds{job="nerova", instance="firing-1", client="bank"}', values: '86400x30'}
+      - {series: 'nerova_api_token_expiry_timestamp_seconds{job="nerova", instance="quiet-1", client="bank"}', values: '2678400x30'}
+    alert_rule_test:
+      - alertname: NerovaCertificateExpiring
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: nerova, instance: firing-1, severity: warning}
+            exp_annotations: {summary: "The API certificate expires within 30 days."}
+      - alertname: NerovaCertificateExpired
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: nerova, instance: firing-2, severity: critical}
+            exp_annotations: {summary: "The API certificate has expired, so clients cannot connect."}
+      - alertname: NerovaTokenExpiring
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: nerova, instance: firing-1, client: bank, severity: warning}
+            exp_annotations: {summary: "A client's last token expires within 30 days, or has expired."}

@@ -10,7 +10,8 @@ scrape_configs:
   - job_name: nerova
     static_configs:
       - targets: ["127.0.0.1:7401"]
-    # For a node with api.tls_certificate and api.tokens_file:
+    # From: nerova token create --scope monitor --output /etc/prometheus/nerova.token prometheus
+    authorization: {credentials_file: /etc/prometheus/nerova.token}
+    # For a node with api.tls_certificate:
     # scheme: https
     # tls_config: {ca_file: /etc/prometheus/nerova.crt}
-    # authorization: {credentials_file: /etc/prometheus/nerova.token}

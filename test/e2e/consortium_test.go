@@ -15,6 +15,7 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/internal/operations/setup"
 	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/internal/testnet/devnet/process"
@@ -22,6 +23,9 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
+
+// consortiumToken is an unrestricted token of every member.
+const consortiumToken = "test-client"
 
 // consortium is a network whose nodes are set up and governed with the
 // operators' commands. Unlike a devnet, its membership changes.
@@ -91,6 +95,7 @@ func (c *consortium) createMember(name, operator string, flags ...string) *membe
 	peerAddress, apiAddress := reserveAddresses(c.tb)
 	m := &member{consortium: c, home: filepath.Join(c.directory, name), apiAddress: apiAddress}
 	m.runCommand(0, append([]string{"init", "--operator", operator, "--advertised-address", peerAddress, "--api-address", apiAddress}, flags...)...)
+	require.NoError(c.tb, credentials.RegisterToken(filepath.Join(m.home, "tokens"), consortiumToken, consortiumToken))
 	var err error
 	m.Descriptor, err = setup.LoadDescriptor(m.getDescriptorPath())
 	require.NoError(c.tb, err)
@@ -159,7 +164,7 @@ func enactProposal(quorum []*member, flags ...string) uint64 {
 
 // newClient returns a client that trusts the genesis hash and, unless it is nil, checkpoint.
 func (c *consortium) newClient(checkpoint *protocol.Checkpoint, members ...*member) *client.Client {
-	settings := client.Config{Genesis: c.genesis.Hash(), Checkpoint: checkpoint}
+	settings := client.Config{Genesis: c.genesis.Hash(), Checkpoint: checkpoint, Token: consortiumToken}
 	for _, m := range members {
 		settings.Endpoints = append(settings.Endpoints, m.apiAddress)
 	}

@@ -46,7 +46,8 @@ func TestChainedFollowersSettleAndReportDisconnection(t *testing.T) {
 	followers[2].stop()
 	followers[2].start(latestRelease)
 	followers[2].waitForStatus(func(status *nerovav1.GetStatusResponse) bool { return status.GetMode() == "starting" })
-	followers[2].runCommand(exitCodeNoAnswer, "balance", recipient.String(), "--node", followers[1].apiAddress+","+followers[2].apiAddress)
+	followers[2].runCommand(exitCodeNoAnswer, "balance", recipient.String(), "--node", followers[1].apiAddress+","+followers[2].apiAddress,
+		"--token-file", writeLines(t, consortiumToken))
 	require.Contains(t, followers[1].runCommand(0, "status"), "disconnected from the validators")
 
 	validator.runCommand(0, "peer", "add", followers[0].getDescriptorPath())

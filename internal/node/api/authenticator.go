@@ -2,9 +2,7 @@ package api
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -18,53 +16,70 @@ import (
 	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/operations/credentials"
-	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/protocol"
 )
 
-const (
-	tokensReloadInterval = time.Second
-	// earlyReloadInterval bounds the reloads that unknown tokens cause.
-	earlyReloadInterval = 100 * time.Millisecond
-)
+// earlyReloadInterval bounds the reloads that unknown tokens cause.
+const earlyReloadInterval = 100 * time.Millisecond
 
-// credential is one valid token.
+// credential is one token of the tokens file.
 type credential struct {
-	clientName string
-	quota      *quota
-	// validity ends when the token is revoked, and with it the token's calls.
+	credentials.Grant
+	quota *quota
+	// validity ends when the token is revoked or has expired, and with it the token's calls.
 	validity context.Context
 	revoke   context.CancelCauseFunc
 }
 
+func (c *credential) checkExpiry() error {
+	if c.IsExpired(time.Now()) {
+		return newAuthenticationError("token expired at %s", c.Expiry.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// checkScopes requires one of accepted.
+func (c *credential) checkScopes(accepted credentials.Scopes) error {
+	if c.Scopes.HasAny(accepted) {
+		return nil
+	}
+	return connect.NewError(connect.CodePermissionDenied,
+		fmt.Errorf("token has the scopes %q, but this call needs %q: see 'nerova token create --scope'", c.Scopes, accepted))
+}
+
 // authenticator maps requests to clients.
 type authenticator struct {
-	// path names the tokens file. If it is empty, every local caller is anonymous.
-	path      string
+	// anonymous is every local caller if there is no tokens file, and otherwise nil.
 	anonymous *credential
-	limits    Limits
+	newQuota  func() *quota
 	logger    *slog.Logger
 
 	earlyReload rate.Sometimes
-	// loadMutex keeps an earlier read of the file from replacing a later one.
+	// loadMutex guards file, and keeps an earlier read from replacing a later one.
 	loadMutex sync.Mutex
+	file      tokensFile
 
 	mutex       sync.RWMutex
 	credentials map[protocol.Hash]*credential
+	// quotas outlive their tokens, so that replacing a token does not renew a budget.
+	quotas map[string]*quota
 }
 
-func newAuthenticator(path string, limits Limits, logger *slog.Logger) (*authenticator, error) {
-	a := &authenticator{path: path, limits: limits, logger: logger, credentials: make(map[protocol.Hash]*credential)}
+func newAuthenticator(path string, newQuota func() *quota, logger *slog.Logger) (*authenticator, error) {
+	a := &authenticator{
+		newQuota: newQuota, logger: logger, file: tokensFile{path: path, readFile: os.ReadFile},
+		credentials: make(map[protocol.Hash]*credential), quotas: make(map[string]*quota),
+	}
 	a.earlyReload.Interval = earlyReloadInterval
-	if !a.requiresToken() {
-		a.anonymous = &credential{quota: newQuota(limits), validity: context.Background()}
+	if path == "" {
+		a.anonymous = &credential{Grant: credentials.Grant{Scopes: credentials.AllScopes}, quota: a.findOrAddQuota(""), validity: context.Background()}
 	} else if err := a.loadTokens(); err != nil {
 		return nil, fmt.Errorf("load api.tokens_file %s: %w", path, err)
 	}
 	return a, nil
 }
 
-func (a *authenticator) requiresToken() bool { return a.path != "" }
+func (a *authenticator) requiresToken() bool { return a.anonymous == nil }
 
 func (a *authenticator) authenticate(request *http.Request) (*credential, error) {
 	if !a.requiresToken() {
@@ -79,13 +94,14 @@ func (a *authenticator) authenticate(request *http.Request) (*credential, error)
 		return nil, newAuthenticationError(`request lacks the header "Authorization: Bearer TOKEN"`)
 	}
 	if a.findCredential(token) == nil {
-		// The token may be newer than the last reload. watchTokensFile logs any error.
+		// The token may be newer than the last reload. The periodic reload logs any error.
 		a.earlyReload.Do(func() { _ = a.loadTokens() })
 	}
-	if caller := a.findCredential(token); caller != nil {
-		return caller, nil
+	caller := a.findCredential(token)
+	if caller == nil {
+		return nil, newAuthenticationError("token is unknown or revoked")
 	}
-	return nil, newAuthenticationError("token is unknown or revoked")
+	return caller, caller.checkExpiry()
 }
 
 func (a *authenticator) findCredential(token string) *credential {
@@ -95,59 +111,70 @@ func (a *authenticator) findCredential(token string) *credential {
 	return a.credentials[credentials.ComputeTokenHash(token)]
 }
 
-func newAuthenticationError(message string) error {
-	return connect.NewError(connect.CodeUnauthenticated, errors.New(message))
+func newAuthenticationError(format string, arguments ...any) error {
+	return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf(format, arguments...))
 }
 
-func (a *authenticator) watchTokensFile(ctx context.Context) {
-	if !a.requiresToken() {
-		return
-	}
-	var loggedMessage string
-	periodic.RunTask(ctx, tokensReloadInterval, func() {
-		if err := a.loadTokens(); err == nil {
-			loggedMessage = ""
-		} else if err.Error() != loggedMessage {
-			loggedMessage = err.Error()
-			a.logger.Error("reload api.tokens_file", "path", a.path, "error", err)
-		}
-	})
-}
-
-// loadTokens applies the valid lines of the file, so that a typing error neither
-// undoes a revocation nor locks out other clients. A missing file has no lines.
 func (a *authenticator) loadTokens() error {
+	if !a.requiresToken() {
+		return nil
+	}
 	a.loadMutex.Lock()
 	defer a.loadMutex.Unlock()
-	text, readError := os.ReadFile(a.path)
-	if readError != nil && !errors.Is(readError, fs.ErrNotExist) {
-		return readError
-	}
-	clientNames, parseError := credentials.ParseTokens(string(text))
-	a.replaceCredentials(clientNames)
-	return errors.Join(readError, parseError)
+	grants, err := a.file.loadGrants()
+	a.replaceCredentials(grants)
+	return err
 }
 
-func (a *authenticator) replaceCredentials(clientNames map[protocol.Hash]string) {
+func (a *authenticator) replaceCredentials(grants map[protocol.Hash]credentials.Grant) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	quotas := make(map[string]*quota)
 	for hash, existing := range a.credentials {
-		quotas[existing.clientName] = existing.quota
-		if clientNames[hash] != existing.clientName {
+		if grants[hash] != existing.Grant {
 			existing.revoke(newAuthenticationError("token is revoked"))
 			delete(a.credentials, hash)
-			a.logger.Info("client token revoked", "client", existing.clientName)
+			a.logger.Info("client token revoked", "client", existing.Client)
+		} else if err := existing.checkExpiry(); err != nil {
+			existing.revoke(err)
 		}
 	}
-	for hash, clientName := range clientNames {
-		if quotas[clientName] == nil {
-			quotas[clientName] = newQuota(a.limits)
-		}
+	for hash, grant := range grants {
 		if a.credentials[hash] == nil {
-			added := &credential{clientName: clientName, quota: quotas[clientName]}
+			added := &credential{Grant: grant, quota: a.findOrAddQuota(grant.Client)}
 			added.validity, added.revoke = context.WithCancelCause(context.Background())
 			a.credentials[hash] = added
 		}
 	}
+}
+
+func (a *authenticator) findOrAddQuota(clientName string) *quota {
+	if a.quotas[clientName] == nil {
+		a.quotas[clientName] = a.newQuota()
+	}
+	return a.quotas[clientName]
+}
+
+// listExpiries returns for each client the first expiry of a token that no other
+// token with the same scopes outlasts.
+func (a *authenticator) listExpiries() map[string]time.Time {
+	type clientScopes struct {
+		name   string
+		scopes credentials.Scopes
+	}
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	latest := make(map[clientScopes]time.Time)
+	for _, token := range a.credentials {
+		key := clientScopes{token.Client, token.Scopes}
+		if previous, exists := latest[key]; !exists || (!previous.IsZero() && !token.IsExpired(previous)) {
+			latest[key] = token.Expiry
+		}
+	}
+	expiries := make(map[string]time.Time)
+	for key, expiry := range latest {
+		if previous, exists := expiries[key.name]; !expiry.IsZero() && (!exists || expiry.Before(previous)) {
+			expiries[key.name] = expiry
+		}
+	}
+	return expiries
 }

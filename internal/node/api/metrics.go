@@ -18,3 +18,33 @@ func init() {
 	refusalCounter.WithLabelValues(string(protocol.RefusalOverloaded))
 	refusalCounter.WithLabelValues(string(protocol.RefusalUnavailable))
 }
+
+var (
+	certificateExpiryMetric = prometheus.NewDesc("nerova_api_certificate_expiry_timestamp_seconds", "Expiry of the certificate that the API serves.", nil, nil)
+	tokenExpiryMetric       = prometheus.NewDesc("nerova_api_token_expiry_timestamp_seconds", "First expiry of a token that has no successor.", []string{"client"}, nil)
+)
+
+// GetMetrics returns the gauges of this server.
+func (s *Server) GetMetrics() prometheus.Gatherer {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(serverCollector{s})
+	return registry
+}
+
+type serverCollector struct{ server *Server }
+
+// Describe implements prometheus.Collector. The set of gauges depends on the files.
+func (serverCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c serverCollector) Collect(output chan<- prometheus.Metric) {
+	writeGauge := func(metric *prometheus.Desc, value int64, labels ...string) {
+		output <- prometheus.MustNewConstMetric(metric, prometheus.GaugeValue, float64(value), labels...)
+	}
+	if certificate := c.server.reloader.certificate.Load(); certificate != nil {
+		writeGauge(certificateExpiryMetric, certificate.Leaf.NotAfter.Unix())
+	}
+	for clientName, expiry := range c.server.authenticator.listExpiries() {
+		writeGauge(tokenExpiryMetric, expiry.Unix(), clientName)
+	}
+}

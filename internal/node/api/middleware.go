@@ -13,7 +13,7 @@ type callKey struct{}
 
 // callState is what serveRequest attaches to the context of a call.
 type callState struct {
-	quota *quota
+	*credential
 	abort context.CancelCauseFunc
 }
 
@@ -47,11 +47,14 @@ func (s *Server) serveRequest(w http.ResponseWriter, request *http.Request) {
 		_ = writer.controller.SetReadDeadline(time.Time{}) // HTTP/2 never fails this call.
 		defer context.AfterFunc(ctx, func() { _ = request.Body.Close() })()
 	}
-	s.mux.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, callKey{}, callState{caller.quota, cancel})))
+	s.mux.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, callKey{}, callState{caller, cancel})))
 }
 
 func (s *Server) admitRequest(request *http.Request) (*credential, error) {
 	caller, err := s.authenticator.authenticate(request)
+	if err == nil {
+		err = caller.checkScopes(findRoute(request.URL.Path).scopes)
+	}
 	switch {
 	case err != nil:
 		return nil, err

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
 )
@@ -26,7 +27,7 @@ type Server struct {
 	publicMux     http.ServeMux
 	service       *service
 	httpServer    *http.Server
-	hasTLS        bool
+	reloader      *reloader
 	authenticator *authenticator
 	errorWriter   *connect.ErrorWriter
 	// ctx is the parent of every request's context. Shutdown cancels it.
@@ -55,16 +56,16 @@ func NewServer(backend Backend, settings config.API, logger *slog.Logger) (*Serv
 func NewServerWithLimits(backend Backend, settings config.API, limits Limits, logger *slog.Logger) (*Server, error) {
 	s := &Server{limits: limits, mux: http.NewServeMux(), errorWriter: connect.NewErrorWriter()}
 	s.httpServer = s.newHTTPServer(logger)
-	if s.hasTLS = settings.TLSCertificate != "" || settings.TLSKey != ""; s.hasTLS {
-		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificate, settings.TLSKey)
-		if err != nil {
-			return nil, fmt.Errorf("load api.tls_certificate and api.tls_key: %w", err)
-		}
-		s.httpServer.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13}
-	}
 	var err error
-	if s.authenticator, err = newAuthenticator(settings.TokensFile, limits, logger); err != nil {
+	if s.authenticator, err = newAuthenticator(settings.TokensFile, func() *quota { return newQuota(limits) }, logger); err != nil {
 		return nil, err
+	}
+	s.reloader = &reloader{settings: settings, authenticator: s.authenticator, logger: logger}
+	if err := s.reloader.loadCertificate(); err != nil {
+		return nil, err
+	}
+	if s.reloader.hasTLS() {
+		s.httpServer.TLSConfig = &tls.Config{GetCertificate: s.reloader.getCertificate, MinVersion: tls.VersionTLS13}
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	genesisHash := backend.GetGenesis().Header.ComputeHash().String()
@@ -93,22 +94,29 @@ func (s *Server) newHTTPServer(logger *slog.Logger) *http.Server {
 	}
 }
 
-func (s *Server) registerServices(handler *service) {
-	options := connect.WithHandlerOptions(
+func (s *service) listHandlerOptions() connect.HandlerOption {
+	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestSize),
 		// Hashes and signatures do not compress.
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
-		connect.WithRecover(handler.reportPanic),
+		connect.WithRecover(s.reportPanic),
 	)
+}
+
+func (s *Server) registerServices(handler *service) {
+	options := handler.listHandlerOptions()
 	s.mux.Handle(nerovav1connect.NewLedgerServiceHandler(handler, options))
 	reflector := grpcreflect.NewStaticReflector(nerovav1connect.LedgerServiceName)
 	s.mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	s.mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 }
 
+// ReloadCredentials reads the certificate and the tokens file, as Serve does every second.
+func (s *Server) ReloadCredentials() { s.reloader.reloadFiles() }
+
 // Mux accepts further handlers, such as metrics. They share the API's
-// authentication and limits.
+// authentication and limits; routes has the scope of each path.
 func (s *Server) Mux() *http.ServeMux { return s.mux }
 
 // PublicMux accepts handlers of GET requests that need no token. They must be
@@ -118,7 +126,7 @@ func (s *Server) PublicMux() *http.ServeMux { return &s.publicMux }
 // Serve accepts connections until Shutdown, and then returns nil. It closes listener.
 func (s *Server) Serve(listener net.Listener) error {
 	address, isTCP := listener.Addr().(*net.TCPAddr)
-	if isTCP && !address.IP.IsLoopback() && (!s.hasTLS || !s.authenticator.requiresToken()) {
+	if isTCP && !address.IP.IsLoopback() && (!s.reloader.hasTLS() || !s.authenticator.requiresToken()) {
 		err := fmt.Errorf("API address %s is not loopback: set api.tls_certificate, api.tls_key and api.tokens_file", address)
 		return errors.Join(err, listener.Close())
 	}
@@ -128,9 +136,9 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	go s.authenticator.watchTokensFile(ctx)
+	go periodic.RunTask(ctx, reloadInterval, s.ReloadCredentials)
 	var err error
-	if s.hasTLS {
+	if s.reloader.hasTLS() {
 		err = s.httpServer.ServeTLS(listener, "", "")
 	} else {
 		err = s.httpServer.Serve(listener)

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"nerova.example/ledger/internal/operations/credentials"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
@@ -85,6 +86,11 @@ func (s *settleStream) receiveRequest(ctx context.Context, queue *admissionQueue
 	if len(request.GetTransactions())+len(request.GetTransactionIds()) == 0 {
 		sendSignal(s.heartbeatRequested)
 		return nil
+	}
+	if len(request.GetTransactions()) > 0 {
+		if err := ctx.Value(callKey{}).(callState).checkScopes(credentials.ScopeSubmit); err != nil {
+			return err
+		}
 	}
 	return queue.addRequest(ctx, request)
 }

@@ -7,6 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,6 +40,8 @@ func Run(ctx context.Context, options node.Options) error {
 	if err := errors.Join(options.Config.CheckDirectories(options.Home), datadir.FinishInterruptedRestore(options.Home)); err != nil {
 		return err
 	}
+	// SIGHUP must not end the process while no server listens for it.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 	opened := make(chan struct{})
 	go TuneRuntime(ctx, config.StateDirectory(options.Home), opened)
 	openFirst := func(options node.Options) (*node.Node, error) {
@@ -72,6 +77,7 @@ func serve[Service service](ctx context.Context, options node.Options, open func
 		return fmt.Errorf("listen for clients: %w", err)
 	}
 	defer serveAdministration(options, running, registerMonitoring(options, running, server))()
+	defer reloadOnHangup(server, options.Logger)()
 	defer serveStatements(options, running, server)()
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -1,5 +1,5 @@
 // Package credentials creates and reads the TLS certificate and the client
-// tokens that the API requires on any address other than loopback.
+// tokens of the API.
 package credentials
 
 import (
@@ -7,6 +7,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -35,14 +36,7 @@ func CreateCertificate(certificatePath, keyPath string, hosts []string) error {
 	if err != nil {
 		return fmt.Errorf("generate TLS key: %w", err)
 	}
-	certificatePEM, keyPEM, err := EncodeSelfSigned(x509.Certificate{
-		// A verifier selects trusted certificates by subject, so each needs its own.
-		Subject:   pkix.Name{CommonName: "nerova API", SerialNumber: rand.Text()},
-		NotBefore: time.Now().Add(-certificateBackdating),
-		NotAfter:  time.Now().Add(certificateLifetime),
-		// The certificate is not a CA, so trusting it trusts no other.
-		BasicConstraintsValid: true,
-	}, hosts, key)
+	certificatePEM, keyPEM, err := signCertificate(hosts, key)
 	if err != nil {
 		return err
 	}
@@ -50,6 +44,28 @@ func CreateCertificate(certificatePath, keyPath string, hosts []string) error {
 		return err
 	}
 	return writeFile(certificatePath, os.O_TRUNC, 0o644, certificatePEM)
+}
+
+// LoadCertificate reads a certificate and its key. The key's group may read it,
+// as servers commonly share one TLS key that way.
+func LoadCertificate(certificatePath, keyPath string) (*tls.Certificate, error) {
+	const forbiddenPermissions = 0o026
+	if info, err := os.Stat(keyPath); err == nil && info.Mode()&forbiddenPermissions != 0 {
+		return nil, fmt.Errorf("%s has mode %04o, so other users can read or replace the key: run chmod 600 on it", keyPath, info.Mode().Perm())
+	}
+	certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	return &certificate, err
+}
+
+func signCertificate(hosts []string, key crypto.Signer) (certificatePEM, keyPEM []byte, err error) {
+	return EncodeSelfSigned(x509.Certificate{
+		// A verifier selects trusted certificates by subject, so each needs its own.
+		Subject:   pkix.Name{CommonName: "nerova API", SerialNumber: rand.Text()},
+		NotBefore: time.Now().Add(-certificateBackdating),
+		NotAfter:  time.Now().Add(certificateLifetime),
+		// The certificate is not a CA, so trusting it trusts no other.
+		BasicConstraintsValid: true,
+	}, hosts, key)
 }
 
 // EncodeSelfSigned completes template as a server certificate for hosts and signs it with key.

@@ -1,12 +1,16 @@
 package credentials
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,19 +48,74 @@ func TestTokensAreStoredHashed(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, string(text), token)
 
-	clientNames, err := ParseTokens("# clients\r\n\r\n" + string(text) + token + " bank-b\n")
-	require.Equal(t, map[protocol.Hash]string{ComputeTokenHash(token): "bank-a"}, clientNames)
+	grants, err := ParseTokens("# clients\r\n\r\n" + string(text) + token + " bank-b\n")
+	require.Equal(t, map[protocol.Hash]Grant{ComputeTokenHash(token): {Client: "bank-a", Scopes: AllScopes}}, grants)
 	require.ErrorContains(t, err, "line 4")
 	require.NotContains(t, err.Error(), token)
 }
 
+func TestRestrictedTokensAreCommentsToEarlierReleases(t *testing.T) {
+	hash := ComputeTokenHash("token")
+	for _, grant := range []Grant{{Client: "a", Scopes: ScopeMonitor}, {Client: "a", Scopes: AllScopes, Expiry: time.Unix(1<<31, 0).UTC()}} {
+		line := formatLine(hash, grant)
+		require.Equal(t, "#", line[:1])
+		grants, err := ParseTokens(line)
+		require.NoError(t, err)
+		require.Equal(t, map[protocol.Hash]Grant{hash: grant}, grants)
+	}
+}
+
+func TestUnknownRestrictionPermitsNothing(t *testing.T) {
+	hash := ComputeTokenHash("token")
+	for _, attributes := range []string{"", "scopes=read accounts=x", "scopes=read,audit", "scopes=read expiry=tomorrow"} {
+		grants, err := ParseTokens(restrictedPrefix + hash.String() + " bank " + attributes)
+		require.NoError(t, err)
+		require.Equal(t, Grant{Client: "bank"}, grants[hash], attributes)
+	}
+}
+
+func TestRenewalWaitsForActivationUnlessTheCertificateHasExpired(t *testing.T) {
+	certificatePath, keyPath := filepath.Join(t.TempDir(), "api.crt"), filepath.Join(t.TempDir(), "api.key")
+	_, key, _ := ed25519.GenerateKey(nil)
+	certificatePEM, keyPEM, err := EncodeSelfSigned(x509.Certificate{NotAfter: time.Now().Add(-time.Hour)}, []string{"node.example", "::1"}, key)
+	require.NoError(t, errors.Join(err, os.WriteFile(certificatePath, certificatePEM, 0o644), os.WriteFile(keyPath, keyPEM, 0o600)))
+	isServing := func(hosts ...string) bool {
+		served, err := LoadCertificate(certificatePath, keyPath)
+		require.NoError(t, err)
+		return isValidFor(served, hosts)
+	}
+	renewCertificate := func(addedHosts ...string) []byte {
+		renewal, err := RenewCertificate(certificatePath, keyPath, addedHosts)
+		require.NoError(t, err)
+		contents, err := os.ReadFile(renewal.Path)
+		require.NoError(t, err)
+		return contents
+	}
+	renewCertificate()
+	require.True(t, isServing("node.example", "::1"))
+
+	distributed := renewCertificate("added.example")
+	require.Equal(t, distributed, renewCertificate(), "a second renewal must keep the successor that clients may already trust")
+	require.False(t, isServing("added.example"))
+	_, err = ActivateCertificate(certificatePath, keyPath)
+	require.NoError(t, err)
+	require.True(t, isServing("node.example", "::1", "added.example"))
+	_, err = ActivateCertificate(certificatePath, keyPath)
+	require.ErrorContains(t, err, "certificate renew")
+
+	require.NoError(t, os.Chmod(keyPath, 0o644))
+	_, err = LoadCertificate(certificatePath, keyPath)
+	require.ErrorContains(t, err, "chmod 600")
+}
+
 func FuzzParseTokens(f *testing.F) {
 	f.Add(ComputeTokenHash("token").String() + " bank # comment\n")
+	f.Add(formatLine(ComputeTokenHash("token"), Grant{Client: "bank", Scopes: ScopeRead, Expiry: time.Unix(1, 0)}))
 	f.Fuzz(func(t *testing.T, text string) {
-		clientNames, _ := ParseTokens(text)
-		for hash, clientName := range clientNames {
+		grants, _ := ParseTokens(text)
+		for hash, grant := range grants {
 			require.Contains(t, strings.ToLower(text), hash.String())
-			require.Regexp(t, clientNamePattern, clientName)
+			require.Regexp(t, clientNamePattern, grant.Client)
 		}
 	})
 }

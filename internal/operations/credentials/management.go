@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -20,23 +19,44 @@ const tokenIDLength = 16
 // FormatTokenID returns the name by which an operator lists and revokes one token.
 func FormatTokenID(hash protocol.Hash) string { return hash.String()[:tokenIDLength] }
 
-// CreateTokenFile is AddToken, but stores the token in a new file that only its
-// owner can read. After an error, neither the file nor the token exists.
-func CreateTokenFile(path, clientName, outputPath string) error {
-	token := tokenPrefix + rand.Text()
-	if err := writeFile(outputPath, os.O_EXCL, 0o600, []byte(token+"\n")); err != nil {
+// GenerateToken returns a new secret. Its prefix lets secret scanners recognize it.
+func GenerateToken() string { return "nerova_" + rand.Text() }
+
+// RegisterToken is RegisterGrant for a token without restrictions.
+func RegisterToken(path, clientName, token string) error {
+	return RegisterGrant(path, token, Grant{Client: clientName, Scopes: AllScopes})
+}
+
+// AddToken generates a token for clientName and applies RegisterToken.
+func AddToken(path, clientName string) (string, error) {
+	token := GenerateToken()
+	return token, RegisterToken(path, clientName, token)
+}
+
+// RegisterGrant adds the hash of token to the tokens file at path, which it creates if necessary.
+func RegisterGrant(path, token string, grant Grant) error {
+	if !clientNamePattern.MatchString(grant.Client) {
+		return fmt.Errorf("client name %q does not match %s", grant.Client, clientNamePattern)
+	}
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if err := RegisterToken(path, clientName, token); err != nil {
-		return errors.Join(err, os.Remove(outputPath))
+	if len(text) > 0 && text[len(text)-1] != '\n' {
+		text = append(text, '\n')
 	}
-	return nil
+	return vfs.WriteFileAtomically(vfs.OS, path, append(text, formatLine(ComputeTokenHash(token), grant)...))
+}
+
+// SaveToken stores token in a new file that only its owner can read.
+func SaveToken(path, token string) error {
+	return writeFile(path, os.O_EXCL, 0o600, []byte(token+"\n"))
 }
 
 // TokenEntry identifies a token without revealing it.
 type TokenEntry struct {
-	Client string `json:"client"`
-	ID     string `json:"id"`
+	Grant
+	ID string `json:"id"`
 }
 
 // ListTokens returns the tokens of the file at path, sorted by client name. With
@@ -47,10 +67,10 @@ func ListTokens(path string) ([]TokenEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	clientNames, err := ParseTokens(string(text))
+	grants, err := ParseTokens(string(text))
 	entries := []TokenEntry{}
-	for hash, clientName := range clientNames {
-		entries = append(entries, TokenEntry{Client: clientName, ID: FormatTokenID(hash)})
+	for hash, grant := range grants {
+		entries = append(entries, TokenEntry{Grant: grant, ID: FormatTokenID(hash)})
 	}
 	slices.SortFunc(entries, func(a, b TokenEntry) int { return cmp.Or(cmp.Compare(a.Client, b.Client), cmp.Compare(a.ID, b.ID)) })
 	return entries, err
@@ -75,20 +95,13 @@ func RevokeTokens(path, selector string) (revokedCount int, err error) {
 		// The selector is not quoted, because it might be a token.
 		return 0, fmt.Errorf("%s has no token with that client name or ID", path)
 	}
-	temporaryPath := path + ".tmp"
-	if err := writeFile(temporaryPath, os.O_TRUNC, 0o600, remaining); err != nil {
-		return 0, err
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
-		return 0, err
-	}
-	return revokedCount, vfs.OS.SyncDirectory(filepath.Dir(path))
+	return revokedCount, vfs.WriteFileAtomically(vfs.OS, path, remaining)
 }
 
 func isSelected(line, selector string) bool {
-	clientNames, _ := ParseTokens(line) // An invalid line holds no token.
-	for hash, clientName := range clientNames {
-		if selector == clientName || selector == FormatTokenID(hash) {
+	grants, _ := ParseTokens(line) // An invalid line holds no token.
+	for hash, grant := range grants {
+		if selector == grant.Client || selector == FormatTokenID(hash) {
 			return true
 		}
 	}

@@ -1,70 +1,90 @@
 package credentials
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"regexp"
 	"strings"
+	"time"
 
 	"nerova.example/ledger/protocol"
 )
 
-// tokenPrefix lets secret scanners recognize a token.
-const tokenPrefix = "nerova_"
+// restrictedPrefix starts the line of a token with a restriction. Releases 1 to 3
+// read that line as a comment, so they refuse the token instead of ignoring its restriction.
+const restrictedPrefix = "#restricted "
 
 var clientNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// Grant is what a token permits.
+type Grant struct {
+	// Client names the holder. Tokens with the same name share that client's budgets.
+	Client string `json:"client"`
+	Scopes Scopes `json:"scopes"`
+	// Expiry is in UTC, or zero if the token never expires.
+	Expiry time.Time `json:"expiry,omitzero"`
+}
+
+// IsExpired reports whether the token is no longer valid at now.
+func (g Grant) IsExpired(now time.Time) bool { return !g.Expiry.IsZero() && !now.Before(g.Expiry) }
 
 // ComputeTokenHash returns the plain SHA-256 of token, as sha256sum prints it.
 // A token has 128 random bits, so it needs neither a salt nor a slow hash.
 func ComputeTokenHash(token string) protocol.Hash { return sha256.Sum256([]byte(token)) }
 
-// AddToken generates a token for clientName and applies RegisterToken.
-func AddToken(path, clientName string) (string, error) {
-	token := tokenPrefix + rand.Text()
-	if err := RegisterToken(path, clientName, token); err != nil {
-		return "", err
+func formatLine(hash protocol.Hash, grant Grant) string {
+	line := fmt.Sprintf("%s %s", hash, grant.Client)
+	if grant.Scopes != AllScopes || !grant.Expiry.IsZero() {
+		line = fmt.Sprintf("%s%s scopes=%s", restrictedPrefix, line, grant.Scopes)
 	}
-	return token, nil
+	if !grant.Expiry.IsZero() {
+		line += " expiry=" + grant.Expiry.UTC().Format(time.RFC3339)
+	}
+	return line + "\n"
 }
 
-// RegisterToken appends the hash of token to the tokens file at path, which it
-// creates if necessary. Tokens with the same clientName share that client's
-// limits. Deleting the line revokes the token.
-func RegisterToken(path, clientName, token string) error {
-	if !clientNamePattern.MatchString(clientName) {
-		return fmt.Errorf("client name %q does not match %s", clientName, clientNamePattern)
-	}
-	existing, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	line := fmt.Sprintf("%s %s\n", ComputeTokenHash(token), clientName)
-	if len(existing) > 0 && existing[len(existing)-1] != '\n' {
-		line = "\n" + line
-	}
-	return writeFile(path, os.O_APPEND, 0o600, []byte(line))
-}
-
-// ParseTokens maps the token hashes of a tokens file to client names. Each line
-// holds a hash and a name; "#" starts a comment. It returns the valid lines
-// even with an error, which never quotes a line because it might hold a token.
-func ParseTokens(text string) (map[protocol.Hash]string, error) {
-	clientNames := make(map[protocol.Hash]string)
+// ParseTokens maps the token hashes of a tokens file to their grants; docs/api.md
+// has the format. It returns the valid lines even with an error, which never
+// quotes a line because it might hold a token.
+func ParseTokens(text string) (map[protocol.Hash]Grant, error) {
+	grants := make(map[protocol.Hash]Grant)
 	var firstError error
 	for index, line := range strings.Split(text, "\n") {
+		line, isRestricted := strings.CutPrefix(strings.TrimSpace(line), restrictedPrefix)
 		content, _, _ := strings.Cut(line, "#")
 		fields := strings.Fields(content)
 		var hash protocol.Hash
+		hasToken := len(fields) >= 2 && hash.UnmarshalText([]byte(fields[0])) == nil && clientNamePattern.MatchString(fields[1])
 		switch {
-		case len(fields) == 2 && hash.UnmarshalText([]byte(fields[0])) == nil && clientNamePattern.MatchString(fields[1]):
-			clientNames[hash] = fields[1]
-		case len(fields) > 0 && firstError == nil:
+		case hasToken && isRestricted:
+			grants[hash] = parseRestrictions(fields[1], fields[2:])
+		case hasToken && len(fields) == 2:
+			grants[hash] = Grant{Client: fields[1], Scopes: AllScopes}
+		case len(fields) > 0 && !isRestricted && firstError == nil:
 			firstError = fmt.Errorf("line %d is not a hexadecimal SHA-256 hash followed by a client name", index+1)
 		}
 	}
-	return clientNames, firstError
+	return grants, firstError
+}
+
+// parseRestrictions returns a grant without scopes if an attribute is invalid or
+// unknown, so that a later release can add restrictions and still be rolled back.
+func parseRestrictions(clientName string, attributes []string) Grant {
+	grant := Grant{Client: clientName}
+	for _, attribute := range attributes {
+		var err error
+		switch name, value, _ := strings.Cut(attribute, "="); name {
+		case "scopes":
+			grant.Scopes, err = ParseScopes(value)
+		case "expiry":
+			grant.Expiry, err = time.Parse(time.RFC3339, value)
+			grant.Expiry = grant.Expiry.UTC()
+		default:
+			return Grant{Client: clientName}
+		}
+		if err != nil {
+			return Grant{Client: clientName}
+		}
+	}
+	return grant
 }

@@ -35,7 +35,7 @@ type HomeOptions struct {
 	ListenAddress string
 	APIAddress    string
 	// APIHosts are the names and addresses by which clients reach the API. They
-	// enable TLS and tokens, as any APIAddress other than loopback does.
+	// enable TLS, as any APIAddress other than loopback does.
 	APIHosts []string
 	Seeds    []config.PeerNode
 	// StartsFromSnapshot loads the state from peers instead of the opening balances.
@@ -58,7 +58,7 @@ func CreateHome(home string, options HomeOptions) (Descriptor, error) {
 		return Descriptor{}, err
 	}
 	err = signer.CreateRecord(vfs.OS, config.SignerDirectory(home), key.PublicKey())
-	if err == nil && settings.API.TokensFile != "" {
+	if err == nil {
 		err = createCredentials(home, settings.API, options.listCertificateHosts())
 	}
 	if err == nil {
@@ -79,8 +79,10 @@ func (o HomeOptions) buildConfig() *config.Config {
 	settings.Peer.ListenAddress = cmp.Or(o.ListenAddress, deriveListenAddress(o.AdvertisedAddress))
 	settings.API.ListenAddress = cmp.Or(o.APIAddress, settings.API.ListenAddress)
 	if host, _, _ := net.SplitHostPort(settings.API.ListenAddress); !config.IsLoopbackHost(host) || len(o.APIHosts) > 0 {
-		settings.API.TLSCertificate, settings.API.TLSKey, settings.API.TokensFile = "api.crt", "api.key", "tokens"
+		settings.API.TLSCertificate, settings.API.TLSKey = "api.crt", "api.key"
 	}
+	// Loopback needs tokens too, because a reverse proxy makes remote callers look local.
+	settings.API.TokensFile = "tokens"
 	return settings
 }
 
@@ -108,10 +110,14 @@ func (o HomeOptions) listCertificateHosts() []string {
 }
 
 func createCredentials(home string, api config.API, hosts []string) error {
-	if err := credentials.CreateCertificate(filepath.Join(home, api.TLSCertificate), filepath.Join(home, api.TLSKey), hosts); err != nil {
+	token, err := credentials.AddToken(filepath.Join(home, api.TokensFile), "operator")
+	if err == nil {
+		err = credentials.SaveToken(filepath.Join(home, OperatorTokenFileName), token)
+	}
+	if err != nil || api.TLSCertificate == "" {
 		return err
 	}
-	return credentials.CreateTokenFile(filepath.Join(home, api.TokensFile), "operator", filepath.Join(home, OperatorTokenFileName))
+	return credentials.CreateCertificate(filepath.Join(home, api.TLSCertificate), filepath.Join(home, api.TLSKey), hosts)
 }
 
 func createEmptyDirectory(directory string) error {

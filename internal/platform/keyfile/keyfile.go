@@ -20,6 +20,8 @@ const (
 	blockType     = "PRIVATE KEY"
 	byteOrderMark = "\uFEFF"
 	maxFileBytes  = 16 << 10
+	// sharedPermissions let the group or other users read or write a file.
+	sharedPermissions = 0o066
 )
 
 // Create durably writes key to a new file that only its owner can read. It
@@ -45,17 +47,22 @@ func Create(path string, key *protocol.PrivateKey) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// Load reads the key at path. No error contains any of the file's contents.
+// Load reads the key at path, unless another user can read or write the file.
+// No error contains any of the file's contents.
 func Load(path string) (*protocol.PrivateKey, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}
 	contents, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
-	if err := errors.Join(err, file.Close()); err != nil {
+	info, statErr := file.Stat()
+	if err := errors.Join(err, statErr, file.Close()); err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}
 	key, err := decodeKey(contents)
+	if err == nil && info.Mode().IsRegular() && info.Mode()&sharedPermissions != 0 {
+		err = fmt.Errorf("mode is %04o, so other users can read or replace the key: run chmod 600 on it", info.Mode().Perm())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("key file %s: %w", path, err)
 	}

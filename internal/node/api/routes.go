@@ -1,0 +1,50 @@
+package api
+
+import (
+	"strings"
+
+	"nerova.example/ledger/internal/operations/credentials"
+	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
+)
+
+// route is what the middleware must know about a path.
+type route struct {
+	// scopes lists those of which a token needs one.
+	scopes credentials.Scopes
+	// isRead subjects the call to the client's read rate.
+	isRead bool
+	// isPage means that the reply can take megabytes, and milliseconds of CPU time.
+	isPage bool
+	// isRequestStream means that the client may send several messages.
+	isRequestStream bool
+}
+
+var routes = map[string]route{
+	nerovav1connect.LedgerServiceSubmitProcedure:      {scopes: credentials.ScopeSubmit},
+	nerovav1connect.LedgerServiceSubmitBatchProcedure: {scopes: credentials.ScopeSubmit},
+	// A Settle stream may only wait for IDs; its transactions need ScopeSubmit.
+	nerovav1connect.LedgerServiceSettleProcedure:           {scopes: credentials.ScopeRead, isRequestStream: true},
+	nerovav1connect.LedgerServiceWaitForReceiptsProcedure:  {scopes: credentials.ScopeRead},
+	nerovav1connect.LedgerServiceStreamBlocksProcedure:     {scopes: credentials.ScopeRead},
+	nerovav1connect.LedgerServiceGetAssetsProcedure:        {scopes: credentials.ScopeRead, isRead: true, isPage: true},
+	nerovav1connect.LedgerServiceGetKeyStatusesProcedure:   {scopes: credentials.ScopeRead, isRead: true, isPage: true},
+	nerovav1connect.LedgerServiceGetGenesisProcedure:       {scopes: credentials.AllScopes},
+	nerovav1connect.LedgerServiceGetTransitionsProcedure:   {scopes: credentials.AllScopes, isPage: true},
+	nerovav1connect.LedgerServiceGetStatusProcedure:        {scopes: credentials.AllScopes, isRead: true},
+	nerovav1connect.LedgerServiceGetUpgradeStatusProcedure: {scopes: credentials.AllScopes, isRead: true},
+
+	"/metrics":                {scopes: credentials.ScopeMonitor},
+	"/dashboard/api/overview": {scopes: credentials.AllScopes},
+	"/dashboard/api/evidence": {scopes: credentials.AllScopes},
+}
+
+// findRoute treats a path that routes omits as a read of ledger data.
+func findRoute(path string) route {
+	if found, isListed := routes[path]; isListed {
+		return found
+	}
+	if strings.HasPrefix(path, "/grpc.reflection.") {
+		return route{scopes: credentials.AllScopes, isRequestStream: true}
+	}
+	return route{scopes: credentials.ScopeRead, isRead: true}
+}

@@ -1,0 +1,104 @@
+package e2e
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/config"
+)
+
+const (
+	healthCheckPath = "/grpc.health.v1.Health/Check"
+	getAssetsPath   = "/nerova.v1.LedgerService/GetAssets"
+)
+
+// sendHTTPRequest sends a GET for /metrics and otherwise an empty JSON call. The
+// status code is 0 without a response.
+func sendHTTPRequest(transport *http.Transport, url, token string) (statusCode int, body string) {
+	request, _ := http.NewRequest(http.MethodPost, url, strings.NewReader("{}"))
+	if strings.HasSuffix(url, "/metrics") {
+		request, _ = http.NewRequest(http.MethodGet, url, nil)
+	}
+	request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + strings.TrimSpace(token)}}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(text)
+}
+
+func waitUntilServing(t *testing.T, transport *http.Transport, baseURL string) {
+	t.Helper()
+	waitUntil(t, func() bool {
+		_, body := sendHTTPRequest(transport, baseURL+healthCheckPath, "")
+		return strings.Contains(body, "SERVING_STATUS_SERVING")
+	})
+}
+
+func TestLoopbackNeedsATokenWhoseScopeARollbackDoesNotWiden(t *testing.T) {
+	t.Parallel()
+	_, validators := foundConsortium(t, 1, 3)
+	node, transport := validators[0], &http.Transport{DisableKeepAlives: true}
+	editConfig(t, node.home, func(settings *config.Config) { settings.Upgrade.MaxSignalVersion = 3 })
+	monitorToken := node.runCommand(0, "token", "create", "--scope", "monitor", "prometheus")
+	listStatusCodes := func(release int) (codes []int) {
+		node.stop()
+		node.start(release)
+		waitUntilCurrent("voting", node)
+		node.runCommand(0, "status")
+		for _, token := range []string{"", monitorToken} {
+			for _, path := range []string{"/metrics", getAssetsPath} {
+				code, _ := sendHTTPRequest(transport, "http://"+node.apiAddress+path, token)
+				codes = append(codes, code)
+			}
+		}
+		return codes
+	}
+	require.Equal(t, []int{401, 401, 200, 403}, listStatusCodes(latestRelease))
+	require.Equal(t, []int{401, 401, 401, 401}, listStatusCodes(3))
+
+	node.stop()
+	require.NoError(t, os.Chmod(config.KeyPath(node.home), 0o666))
+	output, err := captureCommand(t, "node", "--home", node.home)
+	require.Error(t, err)
+	require.Contains(t, output, "mode is 0666")
+}
+
+func TestCertificateIsRenewedWithoutARestart(t *testing.T) {
+	t.Parallel()
+	_, validators := foundConsortium(t, 1, latestRelease)
+	node := validators[0].createMember("follower", "operator-0", "--api-host", "localhost", "--seed", validators[0].getDescriptorPath())
+	node.installGenesis()
+	node.start(latestRelease)
+	newTransport := func(fileName string) *http.Transport {
+		trusted, err := client.LoadTLSConfig(filepath.Join(node.home, fileName))
+		require.NoError(t, err)
+		return &http.Transport{TLSClientConfig: trusted, DisableKeepAlives: true}
+	}
+	baseURL, previous := "https://"+node.apiAddress, newTransport("api.crt")
+	waitUntil(t, func() bool {
+		_, body := sendHTTPRequest(previous, baseURL+healthCheckPath, "")
+		return strings.Contains(body, "NOT_SERVING")
+	})
+	validators[0].runCommand(0, "peer", "add", node.PublicKey.String())
+
+	node.runCommand(0, "certificate", "renew")
+	next := newTransport("api.crt.next")
+	waitUntilServing(t, previous, baseURL)
+	node.runCommand(0, "certificate", "activate")
+	require.NoError(t, syscall.Kill(node.process.ID(), syscall.SIGHUP))
+	waitUntilServing(t, next, baseURL)
+	node.runCommand(0, "status")
+	_, metrics := sendHTTPRequest(next, baseURL+"/metrics", consortiumToken)
+	require.Contains(t, metrics, "\nnerova_api_certificate_expiry_timestamp_seconds ")
+}
