@@ -2,10 +2,12 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/trie"
@@ -60,4 +62,16 @@ func TestLaterStateDecidesRefusalAfterLostCopy(t *testing.T) {
 			c.requireReceipts(results, c.GenesisCommittee)
 		})
 	}
+}
+
+func TestOverloadDoesNotReplaceAWithheldRefusal(t *testing.T) {
+	t.Parallel()
+	c, results := loseFirstCopy(t, protocol.GenerateKey(), protocol.Transfer{Asset: 1, Amount: protocol.NewAmount(1)}, protocol.RefusalUnknownAsset)
+	for range DefaultMaxOverloadRetries + 1 {
+		c.waitForPending(1, 1)
+		c.nodes[1].DeliverToPending(nodeinfo.Outcome{Refusal: newRefusingBehavior(protocol.RefusalOverloaded).Refusal})
+	}
+	c.CommitBlock(apitest.BlockOptions{TimeMs: uint64(time.Now().UnixMilli()) + 2*admissionWindowMs})
+	apitest.WaitUntil(t, func() bool { return len(results) > 0 })
+	requireRefusal(t, protocol.RefusalUnknownAsset, (<-results).err)
 }

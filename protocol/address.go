@@ -65,6 +65,15 @@ func ParseAddress(text string) (Address, error) {
 	return Address(decoded[:HashSize]), nil
 }
 
+// ParseRecipient is ParseAddress for an account that receives funds or authority, and so must pass Validate.
+func ParseRecipient(text string) (Address, error) {
+	address, err := ParseAddress(text)
+	if err != nil {
+		return Address{}, err
+	}
+	return address, address.Validate()
+}
+
 // ReadAddress decodes an Address.
 func ReadAddress(r *codec.Reader) Address { return Address(ReadHash(r)) }
 

@@ -18,6 +18,7 @@ const (
 	exitRefused           = 3
 	exitTransactionFailed = 4
 	exitNoAnswer          = 5
+	exitKeyConsumed       = 6
 	exitInterrupted       = 130
 )
 
@@ -25,9 +26,10 @@ const exitCodeHelp = `Exit codes:
     0  success
     1  an error, or a check that did not pass
     2  invalid command line
-    3  a node refused the request
+    3  a node refused the request; a refused transaction has not executed
     4  the transaction is committed with a failure result
-    5  no verified answer in time; a submitted transaction may still commit
+    5  no verified answer in time; a transaction may have executed or may still
+    6  an earlier payment with the same idempotency key succeeded
   130  interrupted`
 
 // exitError is an error with the exit code that reports it.
@@ -41,11 +43,17 @@ func (e *exitError) Unwrap() error { return e.cause }
 
 // pendingTransactionError reports a transaction without a verified outcome.
 type pendingTransactionError struct {
-	id    protocol.TransactionID
+	id protocol.TransactionID
+	// key is the idempotency key, or zero.
+	key   protocol.IdempotencyKey
 	cause error
 }
 
 func (e *pendingTransactionError) Error() string {
+	if !e.key.IsZero() {
+		return fmt.Sprintf("%v; the transaction may be committed or may still commit: it has idempotency key %s, "+
+			"so run this command again or see 'nerova idempotency-key status'", e.cause, e.key)
+	}
 	return fmt.Sprintf("%v; the transaction may be committed or may still commit: run 'nerova receipt wait %s'", e.cause, e.id)
 }
 

@@ -61,10 +61,11 @@ func writeTable(output io.Writer, writeText func(w io.Writer)) error {
 // reportError writes err to standard error and returns its exit code.
 func reportError(command *cobra.Command, err error) int {
 	report := struct {
-		Error         string                 `json:"error"`
-		RefusalCode   protocol.RefusalCode   `json:"code,omitempty"`
-		TransactionID protocol.TransactionID `json:"transaction_id,omitzero"`
-		ExitCode      int                    `json:"exit_code"`
+		Error         string                  `json:"error"`
+		RefusalCode   protocol.RefusalCode    `json:"code,omitempty"`
+		TransactionID protocol.TransactionID  `json:"transaction_id,omitzero"`
+		Key           protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
+		ExitCode      int                     `json:"exit_code"`
 	}{Error: escapeControlCharacters(err.Error()), ExitCode: exitUsage}
 	if explicit, found := errors.AsType[*exitError](err); found {
 		report.ExitCode = explicit.code
@@ -73,7 +74,7 @@ func reportError(command *cobra.Command, err error) int {
 		report.RefusalCode = refusal.Code
 	}
 	if pending, found := errors.AsType[*pendingTransactionError](err); found {
-		report.TransactionID = pending.id
+		report.TransactionID, report.Key = pending.id, pending.key
 	}
 	stderr := command.ErrOrStderr()
 	if isJSONOutput(command) {

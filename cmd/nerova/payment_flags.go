@@ -6,16 +6,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/payment"
 )
 
 // paymentFlags describe a transfer, a mint or a burn.
 type paymentFlags struct {
-	kind                                protocol.Kind
-	recipient, amount, asset, reference string
+	kind                     protocol.Kind
+	recipient, amount, asset string
+	details                  *detailFlags
 }
 
 func addPaymentFlags(command *cobra.Command, kind protocol.Kind) *paymentFlags {
@@ -25,9 +24,7 @@ func addPaymentFlags(command *cobra.Command, kind protocol.Kind) *paymentFlags {
 	if kind != protocol.KindBurn {
 		flags.StringVar(&f.recipient, "to", "", "`address` of the recipient")
 	}
-	if kind == protocol.KindTransfer && release.Number >= 2 {
-		flags.StringVar(&f.reference, "reference", "", "payment reference `text` of at most 140 bytes; needs protocol version 2")
-	}
+	f.details = addDetailFlags(command, kind)
 	return f
 }
 
@@ -37,17 +34,13 @@ func (f *paymentFlags) buildOperation(command *cobra.Command, ledger *client.Cli
 	case err != nil:
 		return nil, err
 	case f.kind == protocol.KindTransfer:
-		operation, err := payment.NewTransfer(transfer, f.reference)
-		if err != nil {
-			return nil, newUsageError("--reference: %w", err)
-		}
-		return operation, nil
+		return f.details.attachDetails(command, transfer)
 	case signer.Address() != asset.Issuer:
 		return nil, newUsageError("the signer is account %s, but the issuer of %s is %s", signer.Address(), asset.Code, asset.Issuer)
 	case f.kind == protocol.KindMint:
-		return protocol.Mint(transfer), nil
+		return f.details.attachDetails(command, protocol.Mint(transfer))
 	default:
-		return protocol.Burn{Asset: transfer.Asset, Amount: transfer.Amount}, nil
+		return f.details.attachDetails(command, protocol.Burn{Asset: transfer.Asset, Amount: transfer.Amount})
 	}
 }
 
@@ -58,7 +51,7 @@ func (f *paymentFlags) parseTransfer(command *cobra.Command, ledger *client.Clie
 		}
 	}
 	if f.kind != protocol.KindBurn {
-		if transfer.To, err = protocol.ParseAddress(f.recipient); err != nil {
+		if transfer.To, err = protocol.ParseRecipient(f.recipient); err != nil {
 			return transfer, asset, newUsageError("--to: %w", err)
 		}
 	}

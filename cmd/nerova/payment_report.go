@@ -10,9 +10,10 @@ import (
 
 // paymentReport is a payment in its assets' codes and decimals.
 type paymentReport struct {
-	Kind      string      `json:"kind"`
-	Legs      []legReport `json:"legs"`
-	Reference string      `json:"reference"`
+	Kind      string                  `json:"kind"`
+	Legs      []legReport             `json:"legs"`
+	Reference string                  `json:"reference"`
+	Key       protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
 }
 
 type legReport struct {
@@ -24,7 +25,7 @@ type legReport struct {
 }
 
 func describePayment(decoded payment.Payment, assets map[protocol.AssetID]protocol.Asset) (paymentReport, error) {
-	report := paymentReport{Kind: decoded.Kind, Legs: []legReport{}, Reference: decoded.Reference}
+	report := paymentReport{Kind: decoded.Kind, Legs: []legReport{}, Reference: decoded.Reference, Key: decoded.Key}
 	for _, leg := range decoded.Legs {
 		asset, isProven := assets[leg.Asset]
 		if !isProven {
@@ -52,6 +53,9 @@ func (r paymentReport) writeText(w io.Writer) {
 		// Unquoted, a line break in the reference could forge an "Amount:" line.
 		fmt.Fprintf(w, "Reference:\t%q\n", r.Reference)
 	}
+	if !r.Key.IsZero() {
+		fmt.Fprintf(w, "Idempotency key:\t%s\n", r.Key)
+	}
 }
 
 // outcomeReport is the readable part of a receipt.
@@ -72,7 +76,11 @@ func describeOutcome(receipt *protocol.Receipt) outcomeReport {
 }
 
 func (r outcomeReport) writeText(w io.Writer) {
-	fmt.Fprintf(w, "Result:\t%s\nTransaction:\t%s\n", r.ResultCode, r.ID)
+	explanation := ""
+	if r.ResultCode == protocol.ResultKeyConsumed.String() {
+		explanation = " (an earlier payment with this idempotency key succeeded)"
+	}
+	fmt.Fprintf(w, "Result:\t%s%s\nTransaction:\t%s\n", r.ResultCode, explanation, r.ID)
 	fmt.Fprintf(w, "Block:\theight %d, index %d, %s\n", r.Height, r.Index, formatUnixMs(r.TimeMs))
 }
 

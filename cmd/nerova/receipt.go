@@ -3,13 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/codec"
 )
 
 func init() { registerCommand(newReceiptCommand) }
@@ -31,35 +29,21 @@ func newReceiptCommand() *cobra.Command {
 			return err
 		}
 		receipt, err := ledger.WaitForReceipt(wait.Context(), id)
-		if err == nil && getReceiptPath(wait) != "" {
-			if err := fetchAndSaveReceipt(wait, ledger, receipt); err != nil {
-				return fmt.Errorf("the transaction is committed, but --receipt was not written: %w", err)
+		if errors.Is(err, client.ErrOutcomeUnknown) {
+			return &pendingTransactionError{id: id, cause: err}
+		} else if err != nil {
+			return fmt.Errorf("no executed transaction has exactly this ID: %w", err)
+		}
+		err = reportReceipt(wait, receipt, protocol.IdempotencyKey{})
+		if getReceiptPath(wait) != "" {
+			if saveError := fetchAndSaveReceipt(wait, ledger, receipt); saveError != nil {
+				// Wrapped, a refusal of the block would read as one of the transaction.
+				return errors.Join(err, errors.New("the transaction is committed, but --receipt was not written: "+saveError.Error()))
 			}
 		}
-		return reportReceipt(wait, id, receipt, err)
+		return err
 	})
 	command := &cobra.Command{Use: "receipt", Short: "Look up and verify the outcomes of transactions"}
 	command.AddCommand(wait, newReceiptVerifyCommand())
 	return command
-}
-
-// reportReceipt prints receipt, or explains err. Only a successful transaction exits with 0.
-func reportReceipt(command *cobra.Command, id protocol.TransactionID, receipt *protocol.Receipt, err error) error {
-	if _, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
-		return err
-	} else if err != nil {
-		return &pendingTransactionError{id: id, cause: err}
-	}
-	result := struct {
-		outcomeReport
-		Receipt []byte `json:"receipt"`
-	}{describeOutcome(receipt), codec.Encode(receipt)}
-	err = printResult(command, result, func(w io.Writer) {
-		result.writeText(w)
-		fmt.Fprintf(w, "Certificate:\t%d validator signatures verified\n", len(receipt.Block.Certificate.Signatures))
-	})
-	if err == nil && receipt.Result.Code != protocol.ResultSucceeded {
-		return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s", result.ResultCode)}
-	}
-	return err
 }

@@ -65,7 +65,7 @@ func newReceiptVerifyCommand() *cobra.Command {
 
 // printReceipts verifies every receipt, and prints all unless selectedID is set.
 func printReceipts(command *cobra.Command, output io.Writer, file *client.ReceiptFile, selectedID protocol.TransactionID, ancestry *ancestryChecker) error {
-	receiptCount, failedCount := 0, 0
+	receiptCount, failedCount, consumedCount := 0, 0, 0
 	for committed, err := range file.VerifyReceipts() {
 		if err == nil {
 			err = ancestry.checkHeader(command.Context(), committed.Receipt.Block.Header)
@@ -78,7 +78,9 @@ func printReceipts(command *cobra.Command, output io.Writer, file *client.Receip
 		if err := printCommitted(command, output, committed, file.Assets); err != nil {
 			return err
 		}
-		if receiptCount++; committed.Receipt.Result.Code != protocol.ResultSucceeded {
+		if receiptCount++; committed.Receipt.Result.Code == protocol.ResultKeyConsumed {
+			consumedCount++
+		} else if committed.Receipt.Result.Code != protocol.ResultSucceeded {
 			failedCount++
 		}
 	}
@@ -87,6 +89,8 @@ func printReceipts(command *cobra.Command, output io.Writer, file *client.Receip
 		return errors.New("the file holds no matching receipt")
 	case failedCount > 0:
 		return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("%d of %d verified transactions failed and moved nothing", failedCount, receiptCount)}
+	case consumedCount > 0:
+		return convertResultCode(protocol.ResultKeyConsumed, protocol.IdempotencyKey{})
 	case !isJSONOutput(command):
 		fmt.Fprintf(output, "Verified receipts: %d\n", receiptCount)
 	}

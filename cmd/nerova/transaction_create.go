@@ -33,12 +33,15 @@ func newPaymentDraftCommand(kind protocol.Kind, name, exampleRecipient string) *
 		Short:   "Write an unsigned " + name,
 		Example: "  nerova transaction create " + name + " --signer 3b6a27bc..." + exampleRecipient + " --amount 12.50 --asset EUR --expires 2h --output " + name + ".json",
 	}
-	values := addPaymentFlags(command, kind)
+	return setSingleSignerAction(command, addPaymentFlags(command, kind).buildOperation)
+}
+
+func setSingleSignerAction(command *cobra.Command, build buildOperationFunc) *cobra.Command {
 	return setCreateAction(command, func(ledger *client.Client, signers []protocol.PublicKey) (protocol.Operation, []protocol.PublicKey, error) {
 		if len(signers) != 1 {
 			return nil, nil, newUsageError("--signer has %d keys, expected 1", len(signers))
 		}
-		operation, err := values.buildOperation(command, ledger, signers[0])
+		operation, err := build(command, ledger, signers[0])
 		return operation, signers, err
 	})
 }
@@ -56,13 +59,15 @@ func setCreateAction(command *cobra.Command, build buildDraftFunc) *cobra.Comman
 	cobra.CheckErr(command.MarkFlagRequired("signer"))
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	setClientAction(command, func(ledger *client.Client, _ []string) error {
-		expiryMs, err := parseExpiry(*expiryText)
+		expiryMs, err := parseExpiry(*expiryText, ledger.EstimateBlockTime(command.Context()))
 		if err != nil {
 			return err
 		}
 		signers := make([]protocol.PublicKey, len(*signerTexts))
 		for index, text := range *signerTexts {
 			if err := signers[index].UnmarshalText([]byte(text)); err != nil {
+				return newUsageError("--signer: %w", err)
+			} else if err := signers[index].Validate(); err != nil {
 				return newUsageError("--signer: %w", err)
 			}
 		}
@@ -93,14 +98,14 @@ func createDraft(command *cobra.Command, ledger *client.Client, body protocol.Bo
 	return printDraft(command, draft)
 }
 
-func parseExpiry(text string) (expiryMs uint64, err error) {
+func parseExpiry(text string, now time.Time) (expiryMs uint64, err error) {
 	expiry, err := time.Parse(time.RFC3339, text)
 	if delay, durationError := time.ParseDuration(text); durationError == nil {
-		expiry, err = time.Now().Add(delay), nil
+		expiry, err = now.Add(delay), nil
 	}
-	if err != nil || !expiry.After(time.Now()) {
+	if err != nil || !expiry.After(now) {
 		return 0, newUsageError("--expires is %q, expected a duration such as 2h or a future time such as %s",
-			text, time.Now().Add(2*time.Hour).Format(time.RFC3339))
+			text, now.Add(2*time.Hour).Format(time.RFC3339))
 	}
 	return uint64(expiry.UnixMilli()), nil
 }

@@ -23,12 +23,13 @@ func newSettlementDraftCommand() *cobra.Command {
 		Use:   "settlement --file CSV --signer PUBLIC_KEY... --output FILE",
 		Short: "Write an unsigned atomic settlement of 2 to 16 legs",
 		Long: "Write an unsigned atomic settlement of 2 to 16 legs. The file has the columns from,\n" +
-			"to, asset and amount. Give --signer for every debited account, in any order.\nIt needs protocol version 3.",
+			"to, asset and amount. Give --signer for every debited account, in any order.\nIt needs protocol version 3. " +
+			"An idempotency key belongs to the first leg's payer.",
 		Example: "  nerova transaction create settlement --file legs.csv --signer 3b6a27bc... --signer 8f40c5ad... --output swap.json",
 	}
 	path := command.Flags().String("file", "", "CSV `file` of the legs")
 	cobra.CheckErr(command.MarkFlagRequired("file"))
-	format := addCSVFlags(command)
+	format, details := addCSVFlags(command), addDetailFlags(command, settlement.Kind)
 	return setCreateAction(command, func(ledger *client.Client, keys []protocol.PublicKey) (_ protocol.Operation, _ []protocol.PublicKey, err error) {
 		if format.Assets, err = fetchAssets(command, ledger); err != nil {
 			return nil, nil, err
@@ -38,7 +39,11 @@ func newSettlementDraftCommand() *cobra.Command {
 			return nil, nil, fmt.Errorf("%s: %w", *path, err)
 		}
 		signers, err := orderSigners(operation, keys)
-		return operation, signers, err
+		if err != nil {
+			return nil, nil, err
+		}
+		detailed, err := details.attachDetails(command, operation)
+		return detailed, signers, err
 	})
 }
 
@@ -55,7 +60,7 @@ func readLegs(path string, format csvfile.Options) (operation settlement.Settlem
 		case row.From == nil:
 			return operation, errors.New(`file has no column "from"`)
 		case row.Reference != "":
-			return operation, fmt.Errorf("line %d: a settlement cannot carry a reference", row.Line)
+			return operation, fmt.Errorf("line %d: a leg cannot carry a reference; give the settlement one with --reference", row.Line)
 		case len(operation.Legs) == settlement.MaxLegs:
 			return operation, fmt.Errorf("line %d: a settlement has at most %d legs", row.Line, settlement.MaxLegs)
 		}

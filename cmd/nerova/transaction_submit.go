@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -30,7 +32,7 @@ func newTransactionSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := waitForValidity(command, draft.GetValidFromMs(), *shouldWait); err != nil {
+		if err := waitForValidity(command, ledger, draft, *shouldWait); err != nil {
 			return err
 		}
 		return submitTransaction(command, ledger, transaction)
@@ -39,18 +41,28 @@ func newTransactionSubmitCommand() *cobra.Command {
 	return command
 }
 
-func waitForValidity(command *cobra.Command, validFromMs uint64, shouldWait bool) error {
-	delay := time.Until(time.UnixMilli(int64(validFromMs)))
+func waitForValidity(command *cobra.Command, ledger *client.Client, draft *offline.Draft, shouldWait bool) error {
+	validFromMs := draft.GetValidFromMs()
+	delay := time.UnixMilli(int64(validFromMs)).Sub(ledger.EstimateBlockTime(command.Context()))
 	if delay <= 0 {
 		return nil
-	} else if !shouldWait {
-		return protocol.NewRefusal(protocol.RefusalExpiryTooFar, "the transaction is valid from %s: submit it then, or add --wait", formatUnixMs(validFromMs))
+	}
+	// The estimate can be early, so a node decides. It sees only the ID, and cannot submit that later.
+	window, cancel := context.WithTimeout(command.Context(), delay)
+	defer cancel()
+	_, err := ledger.WaitForReceipt(window, draft.Body.ComputeID())
+	switch refusal, isRefusal := errors.AsType[*protocol.Refusal](err); {
+	case err == nil || window.Err() != nil || (isRefusal && refusal.Code != protocol.RefusalExpiryTooFar):
+		return nil
+	case shouldWait:
+	case isRefusal:
+		return protocol.NewRefusal(refusal.Code, "the transaction is valid from %s: submit it then, or add --wait", formatUnixMs(validFromMs))
+	default:
+		return explainMissingReceipt(draft.Body.ComputeID(), draft.Payment.Key, err)
 	}
 	printNotice(command, "Waiting until "+formatUnixMs(validFromMs))
-	select {
-	case <-time.After(delay):
-		return nil
-	case <-command.Context().Done():
+	if <-window.Done(); command.Context().Err() != nil {
 		return fmt.Errorf("nothing was submitted: %w", command.Context().Err())
 	}
+	return nil
 }

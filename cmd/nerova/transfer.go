@@ -4,7 +4,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/protocol"
 )
 
@@ -14,8 +13,9 @@ func init() {
 	registerCommand(newBurnCommand)
 }
 
-const repetitionHelp = "Each run is a new transaction. If a run ends without an answer, get its outcome\n" +
-	"with 'nerova receipt wait' before running it again."
+const repetitionHelp = "With --payment-id, the same command pays at most once, however often and wherever it\n" +
+	"runs. Without it, each run is a new payment: if a run ends without an answer, get\n" +
+	"its outcome with 'nerova receipt wait' before running it again."
 
 func newTransferCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -31,12 +31,15 @@ func newTransferCommand() *cobra.Command {
 			"  nerova transfer --key alice.key --file payments.csv",
 		Args: cobra.NoArgs,
 	}
-	single, file := addSignedPaymentFlags(command, protocol.KindTransfer), addPaymentFileFlags(command)
+	keyFile, single, file := addSigningFlags(command), addPaymentFlags(command, protocol.KindTransfer), addPaymentFileFlags(command)
+	if command.Flag(paymentIDFlag) != nil {
+		command.MarkFlagsMutuallyExclusive("file", paymentIDFlag, idempotencyKeyFlag)
+	}
 	network := setClientAction(command, func(ledger *client.Client, _ []string) error {
 		if command.Flag("file").Changed {
-			return file.payFile(command, ledger, single.keyFile, single.asset)
+			return file.payFile(command, ledger, *keyFile, single.asset)
 		}
-		return single.submitPayment(command, ledger)
+		return signAndSubmit(command, ledger, *keyFile, single.buildOperation)
 	})
 	command.PreRunE = func(command *cobra.Command, _ []string) error { return selectTransferMode(command, network) }
 	return command
@@ -60,53 +63,9 @@ func newBurnCommand() *cobra.Command {
 
 func setIssuerAction(kind protocol.Kind, command *cobra.Command) *cobra.Command {
 	command.Long, command.Args = command.Short+".\n\n"+repetitionHelp, cobra.NoArgs
-	values := addSignedPaymentFlags(command, kind)
-	setClientAction(command, func(ledger *client.Client, _ []string) error { return values.submitPayment(command, ledger) })
+	keyFile, values := addSigningFlags(command), addPaymentFlags(command, kind)
+	setClientAction(command, func(ledger *client.Client, _ []string) error {
+		return signAndSubmit(command, ledger, *keyFile, values.buildOperation)
+	})
 	return command
-}
-
-type signedPaymentFlags struct {
-	*paymentFlags
-	keyFile string
-}
-
-func addSignedPaymentFlags(command *cobra.Command, kind protocol.Kind) *signedPaymentFlags {
-	f := &signedPaymentFlags{}
-	command.Flags().SortFlags = false
-	command.Flags().StringVar(&f.keyFile, "key", "", "key `file` of the signer")
-	cobra.CheckErr(command.MarkFlagRequired("key"))
-	f.paymentFlags = addPaymentFlags(command, kind)
-	addReceiptFlag(command)
-	return f
-}
-
-func (f *signedPaymentFlags) submitPayment(command *cobra.Command, ledger *client.Client) error {
-	key, err := keyfile.Load(f.keyFile)
-	if err != nil {
-		return err
-	}
-	operation, err := f.buildOperation(command, ledger, key.PublicKey())
-	if err != nil {
-		return err
-	}
-	transaction, err := ledger.Sign(operation, key)
-	if err != nil {
-		return err
-	}
-	return submitTransaction(command, ledger, transaction)
-}
-
-func submitTransaction(command *cobra.Command, ledger *client.Client, transaction *protocol.Transaction) error {
-	if err := checkReceiptFlag(command); err != nil {
-		return err
-	}
-	printNotice(command, "Submitting transaction "+transaction.ID().String())
-	receipt, err := ledger.Submit(command.Context(), transaction)
-	if err == nil {
-		// An error exit would invite a second payment.
-		if err := saveReceipt(command, ledger, client.CommittedTransaction{Body: transaction.Body(), Receipt: receipt}); err != nil {
-			printWarning(command, "the transaction is committed, but --receipt was not written; use 'nerova receipt wait': "+err.Error())
-		}
-	}
-	return reportReceipt(command, transaction.ID(), receipt, err)
 }

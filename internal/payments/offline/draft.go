@@ -30,7 +30,7 @@ type document struct {
 	ChainProof []byte                                    `json:"chain_proof"`
 }
 
-// Draft is a payment with the verified signatures that it has so far.
+// Draft is a payment or a cancel with the verified signatures that it has so far.
 type Draft struct {
 	Body    protocol.Body
 	Payment payment.Payment
@@ -46,8 +46,15 @@ func NewDraft(body protocol.Body, proof *client.ChainProof) (*Draft, error) {
 	decoded, err := payment.Decode(body)
 	if err != nil {
 		return nil, err
-	} else if len(decoded.Legs) == 0 {
-		return nil, fmt.Errorf("operation %q is not a payment", decoded.Kind)
+	} else if len(decoded.Legs) == 0 && decoded.Key.IsZero() {
+		return nil, fmt.Errorf("operation %q is not a payment or a cancel", decoded.Kind)
+	} else if err := decoded.ValidateRecipients(); err != nil {
+		return nil, err
+	}
+	for _, signer := range body.Signers {
+		if err := signer.Validate(); err != nil {
+			return nil, err
+		}
 	}
 	// A signature is valid only on the network of body.Genesis.
 	chain, err := proof.Verify(body.Genesis)

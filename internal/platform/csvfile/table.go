@@ -123,7 +123,7 @@ func (t *table) parseRow(current record) (row Row, err error) {
 	cells := current.cells
 	// Without the copy, the reference would retain the text of the whole row.
 	row = Row{Line: current.line, Reference: strings.Clone(t.header.getCell(cells, columnReference))}
-	if row.Address, err = protocol.ParseAddress(t.header.getCell(cells, columnAddress)); err != nil {
+	if row.Address, err = protocol.ParseRecipient(t.header.getCell(cells, columnAddress)); err != nil {
 		return row, err
 	}
 	if t.header.hasColumn(columnFrom) {

@@ -1,0 +1,83 @@
+//go:build !release1 && !release2 && !release3
+
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/payment"
+)
+
+// Payment is a payment that succeeds at most once, however often it is made.
+type Payment struct {
+	// ID is the payer's name for it, such as an invoice number. Another ID, operation
+	// or reference is another payment.
+	ID string
+	// Operation is a protocol.Transfer, Mint or Burn, or a settlement.Settlement.
+	Operation protocol.Operation
+	// Reference is optional. Unlike ID, it is recorded in the block.
+	Reference string
+}
+
+// PaymentResult is the verified result of PayOnce.
+type PaymentResult struct {
+	Key protocol.IdempotencyKey
+	// IsPaid means that this call or an earlier one paid. Otherwise the receipt has
+	// the reason, and unless that is "key_canceled", another call can still pay.
+	IsPaid bool
+	// Receipt is that of this call's transaction. "key_consumed" means that an earlier one paid.
+	Receipt *protocol.Receipt
+}
+
+// PayOnce signs and submits p with an idempotency key derived from its contents.
+// After any error or crash, call it again with an equal p: nothing needs to be stored.
+func (c *Client) PayOnce(ctx context.Context, p Payment, signers ...*protocol.PrivateKey) (PaymentResult, error) {
+	key, err := payment.DeriveKey(p.ID, p.Operation, p.Reference)
+	if err != nil {
+		return PaymentResult{}, err
+	}
+	operation, err := payment.AttachDetails(p.Operation, key, p.Reference)
+	if err != nil {
+		return PaymentResult{}, err
+	}
+	receipt, err := c.signAndSubmit(ctx, operation, signers)
+	if err != nil {
+		return PaymentResult{Key: key}, err
+	}
+	code := receipt.Result.Code
+	return PaymentResult{Key: key, IsPaid: code == protocol.ResultSucceeded || code == protocol.ResultKeyConsumed, Receipt: receipt}, nil
+}
+
+// CancelKey closes an idempotency key of the signer's account, and returns its final
+// status: keyed.StatusCanceled, or keyed.StatusConsumed if a payment succeeded first.
+func (c *Client) CancelKey(ctx context.Context, cancel keyed.Cancel, signers ...*protocol.PrivateKey) (keyed.Status, error) {
+	receipt, err := c.signAndSubmit(ctx, cancel, signers)
+	switch {
+	case err != nil:
+		return keyed.StatusOpen, err
+	case receipt.Result.Code == protocol.ResultSucceeded:
+		return keyed.StatusCanceled, nil
+	case receipt.Result.Code == protocol.ResultKeyConsumed:
+		return keyed.StatusConsumed, nil
+	default:
+		return keyed.StatusOpen, fmt.Errorf("cancel of idempotency key %s failed: %s", cancel.Key, receipt.Result.Code)
+	}
+}
+
+// signAndSubmit requires that operation has an idempotency key. The expiry of its
+// transaction says nothing about other transactions with that key.
+func (c *Client) signAndSubmit(ctx context.Context, operation protocol.Operation, signers []*protocol.PrivateKey) (*protocol.Receipt, error) {
+	transaction, err := c.Sign(operation, signers...)
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := c.Submit(ctx, transaction)
+	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal && refusal.Code == protocol.RefusalExpired {
+		return nil, fmt.Errorf("%w: %s", ErrOutcomeUnknown, err.Error())
+	}
+	return receipt, err
+}

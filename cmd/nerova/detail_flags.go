@@ -1,0 +1,61 @@
+package main
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
+)
+
+const (
+	paymentIDFlag      = "payment-id"
+	idempotencyKeyFlag = "idempotency-key"
+)
+
+// detailFlags describe the reference and the idempotency key of a payment.
+type detailFlags struct{ reference, paymentID, keyText string }
+
+func addDetailFlags(command *cobra.Command, kind protocol.Kind) *detailFlags {
+	f, flags := &detailFlags{}, command.Flags()
+	if kind == protocol.KindTransfer && release.Number >= 2 {
+		flags.StringVar(&f.reference, "reference", "", "payment reference `text` of at most 140 bytes; needs protocol version 2")
+	}
+	if release.Number < 4 {
+		return f
+	}
+	if kind != protocol.KindTransfer {
+		flags.StringVar(&f.reference, "reference", "", "payment reference `text` of at most 140 bytes; needs protocol version 4")
+	}
+	flags.StringVar(&f.paymentID, paymentIDFlag, "", "your `name` for this payment, which makes repeating the command safe; needs protocol version 4")
+	flags.StringVar(&f.keyText, idempotencyKeyFlag, "", "`SERIES:INDEX` that at most one payment of the account can consume; needs protocol version 4")
+	command.MarkFlagsMutuallyExclusive(paymentIDFlag, idempotencyKeyFlag)
+	return f
+}
+
+// attachDetails rejects an empty flag, or an unset shell variable would remove the protection.
+func (f *detailFlags) attachDetails(command *cobra.Command, operation protocol.Operation) (_ protocol.Operation, err error) {
+	var key protocol.IdempotencyKey
+	if command.Flags().Changed(paymentIDFlag) {
+		if key, err = payment.DeriveKey(f.paymentID, operation, f.reference); err != nil {
+			return nil, newUsageError("--%s: %w", paymentIDFlag, err)
+		}
+	} else if command.Flags().Changed(idempotencyKeyFlag) {
+		if key, err = parseIdempotencyKey(f.keyText); err != nil {
+			return nil, err
+		}
+	}
+	if operation, err = payment.AttachDetails(operation, key, f.reference); err != nil {
+		return nil, newUsageError("--reference: %w", err)
+	}
+	return operation, nil
+}
+
+func parseIdempotencyKey(text string) (key protocol.IdempotencyKey, err error) {
+	if err := key.UnmarshalText([]byte(strings.TrimSpace(text))); err != nil {
+		return key, newUsageError("%w", err)
+	}
+	return key, nil
+}

@@ -1,0 +1,49 @@
+//go:build !release1 && !release2 && !release3
+
+package main
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/protocol"
+)
+
+func TestUnsafePaymentFlagsAreRejected(t *testing.T) {
+	_, node, transfer := startFakeNode(t)
+	unprotected := protocol.PublicKey{}
+	for expected, arguments := range map[string][]string{
+		"payment ID is empty": {"--payment-id", ""},
+		"not SERIES:INDEX":    {"--idempotency-key", ""},
+		"is zero":             {"--idempotency-key", strings.Repeat("0", 32) + ":0"},
+		"anyone can spend":    {"--to", unprotected.Address().String()},
+	} {
+		_, stderr := requireExitCode(t, exitUsage, append(append(transfer, "1"), arguments...)...)
+		require.Contains(t, stderr, expected)
+	}
+	_, stderr := requireExitCode(t, exitUsage, "transaction", "create", "transfer", "--signer", unprotected.String(),
+		"--to", protocol.Address{1}.String(), "--amount", "1", "--output", filepath.Join(t.TempDir(), "transfer.json"))
+	require.Contains(t, stderr, "prime order")
+	requireExitCode(t, exitUsage, append(transfer[:3:3], "--payment-id", "rent", "--file", "payments.csv")...)
+	require.Empty(t, node.ListReceived())
+}
+
+func TestOverloadRefusesOnlyAPaymentThatNoEarlierRunCanHavePaid(t *testing.T) {
+	_, node, transfer := startFakeNode(t)
+	node.SetBehavior(apitest.Behavior{Refusal: &protocol.Refusal{Code: protocol.RefusalOverloaded, RetryAfter: time.Millisecond}})
+	requireExitCode(t, exitRefused, append(transfer, "1")...)
+	_, stderr := requireExitCode(t, exitNoAnswer, append(transfer, "1", "--payment-id", "rent", "--json")...)
+	require.Regexp(t, `"idempotency_key":"[0-9a-f]{32}:0"`, stderr)
+}
+
+func TestTransferSucceedsWithAWrongLocalClock(t *testing.T) {
+	network, _, transfer := startFakeNode(t)
+	network.CommitBlock(apitest.BlockOptions{TimeMs: uint64(time.Now().Add(10 * time.Minute).UnixMilli())})
+	network.StartCommitting(5*time.Millisecond, apitest.BlockOptions{})
+	requireExitCode(t, exitSuccess, append(transfer, "1")...)
+}
