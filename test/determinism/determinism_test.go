@@ -39,7 +39,7 @@ func TestProtocolIsDeterministic(t *testing.T) {
 
 func TestConsensusAndReplicaUseOnlyInjectedEnvironment(t *testing.T) {
 	checks := []check{checkEnvironment, checkConcurrency}
-	require.Empty(t, findViolations(t, checks, internalPath+"consensus/..."))
+	require.Empty(t, findViolations(t, checks, internalPath+"consensus/...", internalPath+"synchronization/catchup"))
 }
 
 func TestChecksReportExactlyTheMarkedLines(t *testing.T) {

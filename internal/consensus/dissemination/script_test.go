@@ -1,0 +1,192 @@
+package dissemination
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/consensus/consensustest"
+	"nerova.example/ledger/internal/consensus/mempool"
+	"nerova.example/ledger/internal/consensus/pacemaker"
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/broadcast"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// fixedLimits makes the scripts independent of the flow controller.
+type fixedLimits struct{}
+
+func (fixedLimits) GetBlockLimit(uint32) int         { return 1000 }
+func (fixedLimits) GetReservedCount(uint32, int) int { return 10 }
+func (fixedLimits) GetMaxBlockCount() int            { return 1250 }
+func (fixedLimits) GetForwardLimit(uint32) int       { return 10 }
+
+// fixedProposers accepts v1, and finds v2 plausible too.
+type fixedProposers struct{}
+
+func (fixedProposers) IsProposerChosen() bool                                { return true }
+func (fixedProposers) IsAccepted(_ *peers.View, _ uint32, index uint16) bool { return index == 1 }
+func (fixedProposers) IsPlausible(_ *peers.View, _ uint32, index uint16) bool {
+	return index == 1 || index == 2
+}
+
+func newConfig(n *consensustest.Node) Config {
+	return Config{Key: n.GetKey("v0"), Genesis: n.Genesis, Chain: n.Chain, Verifier: sigverify.New(), Limits: fixedLimits{}, Logger: n.Logger}
+}
+
+// buildBatch returns count valid transfers and, with the flag invalid, one with a wrong signature.
+func buildBatch(n *consensustest.Node, a consensustest.Arguments) sigverify.HintedList {
+	var transactions protocol.Transactions
+	for range a.GetInt("count") {
+		transactions = append(transactions, n.SignTransfer(1))
+	}
+	if a.HasKey("invalid") {
+		payer := n.GetKey("payer")
+		body := protocol.NewBody(n.Genesis, n.WallTimeMs()+10_000, 0, protocol.Transfer{Amount: protocol.NewAmount(1)}, payer.PublicKey())
+		invalid, err := body.AttachSignatures(payer.Sign(protocol.Hash{}))
+		require.NoError(n.T, err)
+		transactions = append(transactions, invalid)
+	}
+	return sigverify.AttachHints(transactions...)
+}
+
+func describeValue(value any) string {
+	switch value := value.(type) {
+	case wire.Forward:
+		return fmt.Sprintf("height=%d count=%d requested=%d last=%t", value.Height, len(value.Transactions), value.RequestedCount, value.IsLast)
+	case wire.Shard:
+		return fmt.Sprintf("%d of segment %d", value.Index, value.Header.Sequence)
+	case wire.SegmentRequest:
+		return fmt.Sprintf("height=%d", value.Height)
+	case wire.Outline:
+		return fmt.Sprintf("count=%d segments=%d excluded=%v", value.TransactionCount, len(value.Segments), slices.Collect(value.Excluded.All))
+	case Payload:
+		transactions, err := value.AssembleTransactions()
+		return fmt.Sprintf("count=%d error=%v", len(transactions), err)
+	case Closed:
+		return describeValue(value.Payload)
+	case OutlineReady:
+		return describeValue(value.Payload)
+	case Planned:
+		return fmt.Sprintf("count=%d", len(value.Input.Transactions))
+	case Assembled:
+		return value.Block.Header.ComputeHash().String()
+	}
+	return ""
+}
+
+func TestForwarderScripts(t *testing.T) {
+	consensustest.RunScripts(t, "testdata/forwarder", func(n *consensustest.Node) consensustest.Component {
+		pool := mempool.New()
+		f := NewForwarder(newConfig(n), n.Table.Self(), pool)
+		return consensustest.Component{DescribeValue: describeValue, BeginHeight: func() { f.BeginHeight(n.Current.Height()) }, Commands: consensustest.Commands{
+			"submit": func(a consensustest.Arguments) {
+				for _, entry := range buildBatch(n, a) {
+					require.NoError(n.T, pool.Add(entry.Transaction, entry.Hints))
+				}
+			},
+			// advance takes the proposers from the current height on. The cutoff of height h is at h seconds.
+			"advance": func(a consensustest.Arguments) {
+				var cutoffs []pacemaker.Cutoff
+				for offset, name := range a.GetStrings("proposers") {
+					slot := pacemaker.Slot{Proposer: n.GetPeer(name), Height: n.Current.Height() + uint64(offset)}
+					cutoffs = append(cutoffs, pacemaker.Cutoff{Slot: slot, At: time.Duration(slot.Height) * time.Second})
+				}
+				n.RecordEffects(f.Advance(n.Now, cutoffs))
+			},
+			"advance-follower": func(consensustest.Arguments) { n.RecordEffects(f.AdvanceFollower(n.Now, n.Table.ListUpstreamPeers())) },
+			"credit": func(a consensustest.Arguments) {
+				f.HandleCredit(n.GetPeer(a.GetString("from")), wire.Credit{Height: a.GetHeight(), Count: uint32(a.GetInt("count"))})
+			},
+			"adopt": func(a consensustest.Arguments) {
+				n.RecordEffects(f.AdoptTransactions(n.GetPeer("f0"), buildBatch(n, a), n.Chain.Head(), n.WallTimeMs()))
+			},
+			"pending": func(consensustest.Arguments) { n.Printf("%d pending", pool.Len()) },
+			"finish-height": func(consensustest.Arguments) {
+				n.Printf("%d left behind", f.FinishHeight(false))
+				n.BeginHeight()
+			},
+		}}
+	})
+}
+
+func TestBuilderScripts(t *testing.T) {
+	consensustest.RunScripts(t, "testdata/builder", func(n *consensustest.Node) consensustest.Component {
+		assembler := NewAssembler(newConfig(n), fixedProposers{})
+		b := NewBuilder(newConfig(n), assembler)
+		var closed Closed
+		return consensustest.Component{DescribeValue: describeValue, BeginHeight: func() {
+			assembler.BeginHeight(n.Current, n.Next, n.Machine)
+			b.BeginHeight(n.Current, n.Next, n.Machine)
+		}, Commands: consensustest.Commands{
+			"forward": func(a consensustest.Arguments) {
+				n.RecordEffects(b.HandleForward(n.Now, n.GetPeer(a.GetString("from")), wire.Forward{
+					Height: a.GetHeight(), IsLast: a.HasKey("last"), RequestedCount: uint32(a.GetInt("requested")), Transactions: buildBatch(n, a),
+				}))
+			},
+			// advance has its cutoff at 1 s.
+			"advance": func(consensustest.Arguments) {
+				effects := b.Advance(n.Now, time.Second, n.WallTimeMs())
+				if len(effects) > 0 {
+					closed, _ = effects[len(effects)-1].(Closed)
+				}
+				n.RecordEffects(append(effects, assembler.AdvanceSegments(n.Now, false)...))
+			},
+			"plan": func(consensustest.Arguments) {
+				n.RecordEffects(b.PlanBlock(n.Now, n.Chain.Head(), closed.Payload, closed.TimeMs, 1))
+			},
+		}}
+	})
+}
+
+// proposedSegment is a block's transactions as one segment. Any two of its shards, for the relays v0, v2 and v3, decode it.
+type proposedSegment struct {
+	id     protocol.Hash
+	shards []*broadcast.Shard
+}
+
+func TestAssemblerScripts(t *testing.T) {
+	consensustest.RunScripts(t, "testdata/assembler", func(n *consensustest.Node) consensustest.Component {
+		assembler, segments := NewAssembler(newConfig(n), fixedProposers{}), map[string]proposedSegment{}
+		commands := consensustest.Commands{
+			"segment": func(a consensustest.Arguments) {
+				proposer := a.GetString("proposer")
+				header := broadcast.SegmentHeader{Height: a.GetHeight(), ProposerIndex: n.GetIndex(proposer), Relays: []uint16{0, 2, 3}, DataShardCount: 2}
+				transactions := append(sigverify.AttachHints(n.GetBlock(a.GetString("block")).Transactions...), buildBatch(n, a)...)
+				id, shards, err := broadcast.EncodeSegment(n.Genesis, n.GetKey(cmp.Or(a.GetString("signer"), proposer)), header, transactions)
+				require.NoError(n.T, err)
+				segments[a.GetString("name")] = proposedSegment{id, shards}
+			},
+			"shards": func(a consensustest.Arguments) {
+				for _, index := range a.GetInts("indexes") {
+					n.RecordEffects(assembler.HandleShard(wire.Shard{Shard: segments[a.GetString("segment")].shards[index]}))
+				}
+			},
+			"outline": func(a consensustest.Arguments) {
+				outline := wire.Outline{Height: 1, Segments: []protocol.Hash{segments[a.GetString("segment")].id}}
+				n.RecordEffects(assembler.HandleOutline(n.Now, n.GetPeer(a.GetString("from")), outline))
+			},
+			"proposal": func(a consensustest.Arguments) {
+				block := n.GetBlock(a.GetString("block"))
+				n.RecordEffects(assembler.AddProposal(n.Now, wire.Proposal{
+					Vote:   n.SignVote(a.GetString("from"), protocol.VoteProposal, 0, block.Hash),
+					Header: block.Header, Segments: []protocol.Hash{segments[a.GetString("segment")].id},
+				}))
+			},
+			"advance": func(a consensustest.Arguments) {
+				n.RecordEffects(slices.Concat(assembler.AdvanceProposals(n.Now), assembler.AdvanceOutline(), assembler.AdvanceSegments(n.Now, a.HasKey("executing"))))
+			},
+			"pull-body": func(consensustest.Arguments) { n.RecordEffects(assembler.PullCertifiedBody(n.Now)) },
+			"body": func(a consensustest.Arguments) {
+				n.RecordEffects(assembler.HandleBody(wire.Body{Block: n.GetBlock(a.GetString("block")).Block()}))
+			},
+		}
+		return consensustest.Component{Commands: commands, DescribeValue: describeValue, BeginHeight: func() { assembler.BeginHeight(n.Current, n.Next, n.Machine) }}
+	})
+}

@@ -1,0 +1,59 @@
+package execution
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"nerova.example/ledger/internal/consensus/consensustest"
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/protocol"
+)
+
+type stubBodyStore struct{ err error }
+
+func (s *stubBodyStore) SaveBlock(*protocol.Block) error { return s.err }
+
+func TestScripts(t *testing.T) {
+	consensustest.RunScripts(t, "testdata", func(n *consensustest.Node) consensustest.Component {
+		bodies := &stubBodyStore{}
+		p := NewPipeline(n.Chain, bodies, n.Logger)
+		getInput := func(a consensustest.Arguments) rules.Input {
+			block := n.GetBlock(a.GetString("block"))
+			return rules.Input{TimeMs: block.Header.TimeMs, ProposerIndex: block.Header.ProposerIndex, NextVersion: 1, Transactions: block.Transactions}
+		}
+		return consensustest.Component{DescribeValue: describeValue, BeginHeight: func() { p.BeginHeight(n.Chain.Head(), n.Machine) }, Commands: consensustest.Commands{
+			"add": func(a consensustest.Arguments) {
+				n.RecordEffects(p.AddBlock(n.Now, n.GetBlock(a.GetString("block")).Block()))
+			},
+			"advance":   func(consensustest.Arguments) { n.RecordEffects(p.Advance(n.Now)) },
+			"commit":    func(consensustest.Arguments) { n.RecordEffects(p.Commit(n.Now)) },
+			"fill-disk": func(consensustest.Arguments) { bodies.err = errors.New("no space left on device") },
+			"execute-own": func(a consensustest.Arguments) {
+				n.RecordEffects(p.ExecuteOwnBlock(n.Now, OwnBlock{Input: getInput(a)}))
+			},
+			"execute-outline": func(a consensustest.Arguments) {
+				input := getInput(a)
+				n.RecordEffects(p.ExecuteOutline(n.Now, input, func() (protocol.Transactions, error) { return input.Transactions, nil }))
+			},
+			"find": func(a consensustest.Arguments) {
+				hash := n.GetBlockHash(a.GetString("block"))
+				n.Printf("body=%t execution=%t", p.FindBlock(hash) != nil, p.FindExecuted(hash) != nil)
+			},
+		}}
+	})
+}
+
+func describeValue(value any) string {
+	switch value := value.(type) {
+	case Built:
+		return value.Executed.Hash.String()
+	case Diverged:
+		return fmt.Sprintf("%v mismatched=%t", value.Candidate.Hash, value.Candidate.IsMismatched())
+	case ResultsFinal:
+		return value.Certified.Header.ComputeHash().String()
+	case Committed:
+		return fmt.Sprintf("%v at height %d", value.Head.Hash, value.Head.Header.Height)
+	}
+	return ""
+}

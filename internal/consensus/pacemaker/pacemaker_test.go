@@ -1,0 +1,68 @@
+package pacemaker
+
+import (
+	"testing"
+	"time"
+
+	"nerova.example/ledger/internal/consensus"
+	"nerova.example/ledger/internal/consensus/consensustest"
+)
+
+func TestScripts(t *testing.T) { consensustest.RunScripts(t, "testdata", newComponent) }
+
+func newComponent(n *consensustest.Node) consensustest.Component {
+	p := New(n.Logger)
+	var progress BlockProgress
+	commands := consensustest.Commands{
+		"advance": func(consensustest.Arguments) {
+			n.RecordEffects(p.AdvanceProposer(n.Now))
+			n.RecordEffects(p.AdvanceTimeout(n.Now, progress))
+		},
+		"advance-resend": func(consensustest.Arguments) { n.RecordEffects(p.AdvanceResend(n.Now)) },
+		"ranking": func(consensustest.Arguments) {
+			round := n.Machine.Round()
+			for index := range p.getRanking(n.Current, round).All {
+				n.Printf("v%d: accepted=%t plausible=%t", index, p.IsAccepted(n.Current, round, uint16(index)), p.IsPlausible(n.Current, round, uint16(index)))
+			}
+		},
+		"cutoffs": func(consensustest.Arguments) {
+			p.AdvanceProposer(n.Now)
+			for _, cutoff := range p.ListCutoffs() {
+				n.Printf("height %d round %d: %v at %v", cutoff.Height, cutoff.Round, cutoff.Proposer.Key(), cutoff.At)
+			}
+		},
+		// proposal comes from the chosen proposer. With the flag checked, this node has finished its work on it.
+		"proposal": func(a consensustest.Arguments) {
+			index, _ := n.Current.FindIndex(p.ChooseProposer(n.Current, n.Machine.Round()))
+			progress.Proposals = []ProposalProgress{{Round: n.Machine.Round(), ProposerIndex: uint16(index), BlockHash: n.GetBlockHash("a"), IsChecked: a.HasKey("checked")}}
+			n.RecordEffects(p.HandleProposal(n.Now, 100))
+		},
+		"slow-height": func(a consensustest.Arguments) {
+			for range max(1, a.GetInt("repeat")) {
+				p.RecordSlowHeight(func(int) bool { return a.HasKey("disputed") })
+			}
+			n.Printf("extension %v", p.GetSlowHeightExtension())
+		},
+		"finish-height": func(a consensustest.Arguments) {
+			commit := Commit{BlockAge: a.GetDuration("block-age"), ProposalReceivedAt: a.GetDuration("received"), IsLeaderless: !a.HasKey("proposer")}
+			if !commit.IsLeaderless {
+				commit.Proposer = n.GetPeer(a.GetString("proposer"))
+			}
+			cutoffAt, decidedAt := p.FinishHeight(n.Now, commit)
+			n.Printf("closed at %v, decided at %v", cutoffAt, decidedAt)
+			n.BeginHeight()
+		},
+		"lag": func(consensustest.Arguments) { n.Printf("%+v", p.MeasureLag(n.Now, progress)) },
+	}
+	return consensustest.Component{Commands: commands, BeginHeight: func() {
+		progress = BlockProgress{}
+		p.BeginHeight(n.Now, Height{Current: n.Current, Next: n.Next, State: n.Machine, BlockInterval: time.Second})
+	}, HandleMachineEffect: func(requested consensus.Effect) {
+		switch e := requested.(type) {
+		case consensus.EnterRound:
+			n.RecordEffects(p.EnterRound(n.Now, e.Round))
+		case consensus.Commit:
+			n.RecordEffects(p.HandleDecision(n.Now))
+		}
+	}}
+}

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/consensus/consensustest"
+	"nerova.example/ledger/internal/consensus/dissemination"
+	"nerova.example/ledger/internal/consensus/flowcontrol"
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/broadcast"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+func TestMessagesAreEarlyUntilAComponentCanTakeThem(t *testing.T) {
+	const height, round = 10, 1
+	newVote := func(height uint64, round uint32) protocol.Vote {
+		return protocol.Vote{Ballot: protocol.Ballot{Height: height, Round: round}}
+	}
+	newShard := func(height uint64, round uint32) wire.Shard {
+		return wire.Shard{Shard: &broadcast.Shard{Header: broadcast.SegmentHeader{Height: height, Round: round}}}
+	}
+	for _, message := range []wire.Message{
+		wire.Vote{Vote: newVote(11, 0)}, wire.Proposal{Vote: newVote(10, 2)}, wire.Outline{Height: 11},
+		newShard(10, 2), newShard(11, 1), newShard(12, 0), wire.Forward{Height: 12},
+	} {
+		require.True(t, isEarly(message, height, round), "%+v", message)
+	}
+	for _, message := range []wire.Message{
+		wire.Vote{Vote: newVote(10, 9)}, wire.Proposal{Vote: newVote(9, 2)}, wire.Outline{Height: 10, Round: 1},
+		newShard(10, 1), newShard(11, 0), wire.Forward{Height: 11}, wire.Forward{Height: 13}, wire.Status{Height: 99},
+	} {
+		require.False(t, isEarly(message, height, round), "%+v", message)
+	}
+}
+
+func TestOnePeerCannotOccupyTheDeferredCapacity(t *testing.T) {
+	faulty, correct := &peers.Peer{}, &peers.Peer{}
+	deferred := newDeferredMessages(func() []*peers.Peer { return []*peers.Peer{correct, faulty} })
+	shard := wire.Shard{Shard: &broadcast.Shard{Data: make([]byte, broadcast.MaxSegmentSize)}}
+	for _, sender := range append(slices.Repeat([]*peers.Peer{faulty}, maxDeferredMessages), correct, faulty) {
+		deferred.addMessage(sender, shard)
+	}
+	require.LessOrEqual(t, deferred.totalBulkSize, maxDeferredBulkSize)
+
+	replayedCounts := map[*peers.Peer]int{}
+	deferred.replayMessages(func(sender *peers.Peer, _ wire.Message) { replayedCounts[sender]++ })
+	require.Equal(t, 1, replayedCounts[correct])
+	require.Equal(t, maxDeferredBulkSize/broadcast.MaxSegmentSize-1, replayedCounts[faulty])
+	require.Zero(t, deferred.totalBulkSize)
+}
+
+func TestOwnEarlyBatchReachesOwnBlock(t *testing.T) {
+	n := consensustest.NewNode(t)
+	shared := dissemination.Config{Key: n.GetKey("v0"), Limits: flowcontrol.NewController()}
+	r := &Replica{environment: fixedClock{}, table: n.Table, deferred: newDeferredMessages(n.Table.ListPeers), assembler: dissemination.NewAssembler(shared, nil)}
+	r.builder = dissemination.NewBuilder(shared, r.assembler)
+	beginHeight := func() {
+		n.BeginHeight()
+		r.current, r.next, r.machine = n.Current, n.Next, n.Machine
+		r.assembler.BeginHeight(n.Current, n.Next, n.Machine)
+		r.builder.BeginHeight(n.Current, n.Next, n.Machine)
+		r.deferred.replayMessages(r.handleWhileRunning)
+	}
+	beginHeight()
+	transaction := n.SignTransfer(1)
+	r.sendMessage(wire.Forward{Height: r.next.Height() + 1, IsLast: true, Transactions: sigverify.AttachHints(transaction)}, n.Table.Self().Key())
+	beginHeight()
+	require.Zero(t, r.deferred.totalBulkSize)
+
+	beginHeight()
+	r.builder.Advance(0, 0, n.WallTimeMs())
+	require.Equal(t, effect.Prefetch{Transactions: protocol.Transactions{transaction}}, r.assembler.AdvanceSegments(0, false)[0])
+}
+
+// fixedClock is an Environment of which only Now may be called.
+type fixedClock struct{ Environment }
+
+func (fixedClock) Now() time.Duration { return 0 }
