@@ -5,6 +5,7 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Consensus and recovery
 
 - [deterministic-replica](deterministic-replica.md): one event loop that the node and the simulator share.
+- [replica-components](replica-components.md): splitting that loop into components without changing a message.
 - [round-changes](round-changes.md): timeout votes instead of nil votes and timeout certificates.
 - [restart-fence](restart-fence.md): bounding the votes that an old or empty disk has forgotten.
 - [catch-up-speed](catch-up-speed.md): replay on the consensus path, and what limits it.
