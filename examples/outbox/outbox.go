@@ -1,0 +1,136 @@
+//go:build !release1 && !release2 && !release3
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
+)
+
+// outbox pays each record of its database exactly once.
+type outbox struct {
+	database *database
+	ledger   *client.Client
+	signer   *protocol.PrivateKey
+	validity time.Duration
+	// nextKey is in a series that is new at each start. A stored counter would go back
+	// with a restored database, and give a new payment a key that is already consumed.
+	nextKey    protocol.IdempotencyKey
+	reportStep func(r *record, step string)
+}
+
+// addPayment ignores a payment that the database already has.
+func (o *outbox) addPayment(id string, transfer protocol.Transfer) error {
+	if index := slices.IndexFunc(o.database.records, func(r *record) bool { return r.ID == id }); index >= 0 {
+		if o.database.records[index].Transfer != transfer {
+			return fmt.Errorf("payment %q exists with another recipient, asset or amount", id)
+		}
+		return nil
+	}
+	added := &record{ID: id, Transfer: transfer, Key: o.nextKey, Status: statusPending}
+	o.nextKey.Index++
+	o.database.records = append(o.database.records, added)
+	return o.commitStep(added, "added")
+}
+
+func (o *outbox) commitStep(r *record, step string) error {
+	if err := o.database.commitRecords(); err != nil {
+		return err
+	}
+	o.reportStep(r, step)
+	return nil
+}
+
+// payPending stops at the first payment whose outcome is unknown. The next run continues there.
+func (o *outbox) payPending(ctx context.Context) error {
+	for _, r := range o.database.records {
+		for r.Status == statusPending {
+			if err := o.advanceRecord(ctx, r); err != nil {
+				return fmt.Errorf("payment %q: %w", r.ID, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (o *outbox) advanceRecord(ctx context.Context, r *record) error {
+	if r.Transaction == nil {
+		return o.signRecord(ctx, r)
+	}
+	transaction, err := protocol.DecodeTransaction(r.Transaction)
+	if err != nil {
+		return err
+	}
+	receipt, err := o.ledger.Submit(ctx, transaction)
+	o.reportStep(r, "submitted")
+	switch {
+	case err != nil:
+		return o.resolveByKey(ctx, r, transaction.ID().ExpiryMs(), err)
+	case receipt.Result.Code == protocol.ResultSucceeded:
+		r.Status, r.Receipt = statusPaid, codec.Encode(receipt)
+		return o.commitStep(r, r.Status)
+	case receipt.Result.Code == protocol.ResultKeyConsumed:
+		return o.closeRecord(r, keyed.StatusConsumed)
+	default:
+		return o.cancelRecord(ctx, r, receipt.Result.Code.String())
+	}
+}
+
+func (o *outbox) signRecord(ctx context.Context, r *record) error {
+	operation := keyed.Transfer{Transfer: r.Transfer, Details: keyed.Details{Key: r.Key, Reference: r.ID}}
+	expiryMs := uint64(o.ledger.EstimateBlockTime(ctx).Add(o.validity).UnixMilli())
+	transaction, err := protocol.NewBody(o.ledger.GetGenesisHash(), expiryMs, rand.Uint64(), operation, o.signer.PublicKey()).Sign(o.signer)
+	if err != nil {
+		return err
+	}
+	o.reportStep(r, "signed")
+	r.Transaction = transaction.Bytes()
+	return o.commitStep(r, "stored")
+}
+
+// resolveByKey handles a submission that returned no receipt. The key's status is
+// part of the current state, so even a node that has pruned the block proves it.
+func (o *outbox) resolveByKey(ctx context.Context, r *record, expiryMs uint64, cause error) error {
+	status, err := o.ledger.GetKeyStatus(ctx, o.signer.PublicKey().Address(), r.Key)
+	switch {
+	case err != nil:
+		return errors.Join(cause, err)
+	case status.Status != keyed.StatusOpen:
+		return o.closeRecord(r, status.Status)
+	case status.Block.Header.TimeMs > expiryMs:
+		return o.signRecord(ctx, r)
+	case errors.Is(cause, client.ErrOutcomeUnknown):
+		return cause
+	default:
+		return o.cancelRecord(ctx, r, cause.Error())
+	}
+}
+
+// cancelRecord makes a failure final. Until then, a copy that a restored database
+// does not know of could succeed.
+func (o *outbox) cancelRecord(ctx context.Context, r *record, failure string) error {
+	status, err := o.ledger.CancelKey(ctx, keyed.Cancel{Key: r.Key, Asset: r.Transfer.Asset}, o.signer)
+	if err != nil {
+		return fmt.Errorf("cancel after %s: %w", failure, err)
+	}
+	if o.reportStep(r, "key_closed"); status == keyed.StatusCanceled {
+		r.Failure = failure
+	}
+	return o.closeRecord(r, status)
+}
+
+func (o *outbox) closeRecord(r *record, status keyed.Status) error {
+	if r.Status = statusCanceled; status == keyed.StatusConsumed {
+		r.Status = statusKeyConsumed
+	}
+	return o.commitStep(r, r.Status)
+}
