@@ -115,9 +115,9 @@ test-cpu-fallbacks: ## Check signature verification without ADX, BMI2 and AVX2, 
 	go test -tags purego -vet=off -short ./internal/ledger/sigverify
 
 .PHONY: record-vectors
-record-vectors: ## Record the vectors of the unreleased protocol version again
-	: >internal/ledger/rules/v4/vectors.json
-	-go test ./internal/ledger/conformance -run TestScenarioMatchesVectors >/dev/null
+record-vectors: ## Record the vectors and the configuration of the unreleased protocol version again
+	: >internal/ledger/rules/v4/vectors.json >internal/ledger/rules/v4/config.json
+	-go test ./internal/ledger/conformance -run 'MatchesVectors|MatchesGoldenFile' >/dev/null
 	go test ./internal/ledger/conformance
 
 .PHONY: check-guards

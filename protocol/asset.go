@@ -13,7 +13,10 @@ const (
 	MaxAssetScale = 18
 )
 
-var assetCodePattern = regexp.MustCompile(`^[A-Z0-9][A-Z0-9._-]{0,15}$`)
+// AssetCodePattern is the regular expression that Asset.Code must match.
+const AssetCodePattern = `^[A-Z0-9][A-Z0-9._-]{0,15}$`
+
+var assetCodePattern = regexp.MustCompile(AssetCodePattern)
 
 // AssetID numbers the assets from 0 in the order of their creation.
 type AssetID uint32

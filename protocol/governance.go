@@ -1,6 +1,10 @@
 package protocol
 
-import "nerova.example/ledger/protocol/codec"
+import (
+	"slices"
+
+	"nerova.example/ledger/protocol/codec"
+)
 
 // MaxProposalActions bounds Propose.Actions.
 const MaxProposalActions = 256
@@ -14,8 +18,14 @@ type Propose struct{ Actions []Action }
 // opens. The ID commits to the actions, and so does every approval.
 func ComputeProposalID(id TransactionID) Hash { return ComputeHash(DomainGovernance, id[:]) }
 
-// Format implements Operation.
-func (Propose) Format() Format { return Format{Version: 1, Kind: KindPropose} }
+// Format implements Operation. Its version is the lowest that has every action.
+func (p Propose) Format() Format {
+	format := Format{Version: 1, Kind: KindPropose}
+	for _, action := range p.Actions {
+		format.Version = max(format.Version, action.Kind().getFirstVersion())
+	}
+	return format
+}
 
 // EncodeTo implements codec.Encoder.
 func (p Propose) EncodeTo(w *codec.Writer) {
@@ -73,6 +83,11 @@ type Proposal struct {
 	Approvals []PublicKey
 	// ApprovedPower is the current power of Approvals.
 	ApprovedPower uint64
+}
+
+// ReplacesAllParameters reports whether an action is a SetParameters.
+func (p *Proposal) ReplacesAllParameters() bool {
+	return slices.ContainsFunc(p.Actions, func(action Action) bool { return action.Kind() == ActionSetParameters })
 }
 
 // EncodeTo implements codec.Encoder.

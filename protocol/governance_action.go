@@ -1,6 +1,10 @@
 package protocol
 
-import "nerova.example/ledger/protocol/codec"
+import (
+	"cmp"
+
+	"nerova.example/ledger/protocol/codec"
+)
 
 // ActionKind is the tag that precedes an encoded Action.
 type ActionKind uint8
@@ -13,7 +17,17 @@ const (
 	ActionRotateKey       ActionKind = 4
 	ActionAddAsset        ActionKind = 5
 	ActionSetParameters   ActionKind = 6
+	// ActionUpdateParameters needs protocol version 4.
+	ActionUpdateParameters ActionKind = 7
 )
+
+// getFirstVersion returns the protocol version that introduced the kind.
+func (k ActionKind) getFirstVersion() Version {
+	if k >= ActionUpdateParameters {
+		return 4
+	}
+	return 1
+}
 
 // Action is one change in a governance proposal.
 type Action interface {
@@ -35,6 +49,8 @@ func readAction(r *codec.Reader) Action {
 		return AddAsset{Asset: ReadAsset(r)}
 	case ActionSetParameters:
 		return SetParameters{Parameters: ReadParameters(r)}
+	case ActionUpdateParameters:
+		return UpdateParameters{Parameters: ReadParameters(r)}
 	default:
 		r.Failf("unknown action kind %d", kind)
 		return nil
@@ -95,8 +111,28 @@ type AddAsset struct{ Asset }
 // Kind implements Action.
 func (AddAsset) Kind() ActionKind { return ActionAddAsset }
 
-// SetParameters replaces all parameters.
+// SetParameters replaces all parameters. From protocol version 4, a change of any
+// parameter closes the open proposals that have this action.
 type SetParameters struct{ Parameters }
 
 // Kind implements Action.
 func (SetParameters) Kind() ActionKind { return ActionSetParameters }
+
+// UpdateParameters changes the parameters whose fields are not zero. The two
+// fields of the readiness threshold change together.
+type UpdateParameters struct{ Parameters }
+
+// Kind implements Action.
+func (UpdateParameters) Kind() ActionKind { return ActionUpdateParameters }
+
+// ApplyTo returns current after the update, without validating it.
+func (a UpdateParameters) ApplyTo(current Parameters) Parameters {
+	current.NetworkName = cmp.Or(a.NetworkName, current.NetworkName)
+	current.BlockIntervalMs = cmp.Or(a.BlockIntervalMs, current.BlockIntervalMs)
+	current.ActivationDelay = cmp.Or(a.ActivationDelay, current.ActivationDelay)
+	current.ProposalLifetimeMs = cmp.Or(a.ProposalLifetimeMs, current.ProposalLifetimeMs)
+	if a.ReadinessNumerator != 0 || a.ReadinessDenominator != 0 {
+		current.ReadinessNumerator, current.ReadinessDenominator = a.ReadinessNumerator, a.ReadinessDenominator
+	}
+	return current
+}

@@ -32,6 +32,7 @@ const (
 	DomainDescriptor   Domain = 17
 	DomainPeerAddress  Domain = 18
 	DomainStateSegment Domain = 32
+	DomainAsset        Domain = 33
 )
 
 // HashSize is the length of a Hash in bytes.

@@ -34,27 +34,52 @@ func NewDefaultParameters(networkName string) Parameters {
 	}
 }
 
-// Validate checks the range of every field. The readiness threshold must
-// exceed two thirds, or a version could activate without a quorum.
-func (p Parameters) Validate() error {
+// Range is an inclusive interval.
+type Range struct {
+	Min uint64 `json:"min"`
+	Max uint64 `json:"max"`
+}
+
+func (r Range) checkValue(name string, value uint64) error {
+	if value < r.Min || value > r.Max {
+		return fmt.Errorf("%s is %d, expected %d to %d", name, value, r.Min, r.Max)
+	}
+	return nil
+}
+
+// ParameterRanges bounds the numeric fields of Parameters.
+type ParameterRanges struct {
+	BlockIntervalMs      Range `json:"block_interval_ms"`
+	ActivationDelay      Range `json:"activation_delay"`
+	ReadinessDenominator Range `json:"readiness_denominator"`
+	ProposalLifetimeMs   Range `json:"proposal_lifetime_ms"`
+}
+
+// NewGenesisRanges returns the ranges of the parameters in a genesis.
+func NewGenesisRanges() ParameterRanges {
+	return ParameterRanges{
+		BlockIntervalMs: Range{10, 10_000}, ActivationDelay: Range{1, 1 << 32},
+		ReadinessDenominator: Range{1, 1000}, ProposalLifetimeMs: Range{60_000, 365 * dayMs},
+	}
+}
+
+// CheckParameters checks every field of p. The readiness threshold must exceed
+// two thirds, or a version could activate without a quorum.
+func (r ParameterRanges) CheckParameters(p Parameters) error {
 	if !namePattern.MatchString(p.NetworkName) {
 		return fmt.Errorf("network_name %q does not match %s", p.NetworkName, namePattern)
 	}
 	return errors.Join(
-		checkRange("block_interval_ms", p.BlockIntervalMs, 10, 10_000),
-		checkRange("activation_delay", p.ActivationDelay, 1, 1<<32),
-		checkRange("readiness_denominator", p.ReadinessDenominator, 1, 1000),
-		checkRange("readiness_numerator", p.ReadinessNumerator, 2*p.ReadinessDenominator/3+1, p.ReadinessDenominator),
-		checkRange("proposal_lifetime_ms", p.ProposalLifetimeMs, 60_000, 365*dayMs),
+		r.BlockIntervalMs.checkValue("block_interval_ms", p.BlockIntervalMs),
+		r.ActivationDelay.checkValue("activation_delay", p.ActivationDelay),
+		r.ReadinessDenominator.checkValue("readiness_denominator", p.ReadinessDenominator),
+		Range{2*p.ReadinessDenominator/3 + 1, p.ReadinessDenominator}.checkValue("readiness_numerator", p.ReadinessNumerator),
+		r.ProposalLifetimeMs.checkValue("proposal_lifetime_ms", p.ProposalLifetimeMs),
 	)
 }
 
-func checkRange(name string, value, minValue, maxValue uint64) error {
-	if value < minValue || value > maxValue {
-		return fmt.Errorf("%s is %d, expected %d to %d", name, value, minValue, maxValue)
-	}
-	return nil
-}
+// Validate checks p against NewGenesisRanges.
+func (p Parameters) Validate() error { return NewGenesisRanges().CheckParameters(p) }
 
 // EncodeTo implements codec.Encoder.
 func (p Parameters) EncodeTo(w *codec.Writer) {

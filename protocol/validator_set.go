@@ -16,7 +16,10 @@ const (
 	MaxValidatorPower = 1 << 40
 )
 
-var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
+// NamePattern is the regular expression that the name of an operator or a network must match.
+const NamePattern = `^[a-z0-9][a-z0-9._-]{0,62}$`
+
+var namePattern = regexp.MustCompile(NamePattern)
 
 // Validator is one member of a ValidatorSet.
 type Validator struct {

@@ -37,7 +37,7 @@ func TestRulesDigestsAreFrozenInEveryRelease(t *testing.T) {
 func TestVectorFilesAreFrozen(t *testing.T) {
 	repository := os.DirFS("../../..")
 	var actualLines []string
-	for _, pattern := range []string{fmt.Sprintf("internal/ledger/rules/v[1-%d]/vectors.json", len(frozenDigests)), "protocol/testdata/vectors/*"} {
+	for _, pattern := range []string{fmt.Sprintf("internal/ledger/rules/v[1-%d]/*.json", len(frozenDigests)), "protocol/testdata/vectors/*"} {
 		paths, err := fs.Glob(repository, pattern)
 		require.NoError(t, err)
 		for _, path := range paths {

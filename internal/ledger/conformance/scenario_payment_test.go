@@ -175,7 +175,7 @@ func runSettlements(s *scenario) {
 	s.requireBalance(21, 0, 2000)
 	s.requireBalance(22, 0, 1000)
 	s.requireBalance(20, 1, 1004)
-	require.Equal(s.t, []byte{0, 0, 0, 4}, s.Header.Extension)
+	require.Equal(s.t, []byte{0, 0, 0, 4}, s.Header.Extension[:4])
 }
 
 func runInvalidSettlements(s *scenario) {

@@ -5,10 +5,6 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
-// PostponementBlocks is added to Schedule.Height when the block at that height
-// does not confirm the upgrade.
-const PostponementBlocks = 20
-
 // Schedule is an upgrade for which enough power is ready. Activation treats
 // Target as opaque, so a release schedules and confirms a version that it lacks.
 type Schedule struct {
@@ -71,7 +67,7 @@ func (s *System) TallySignals(version protocol.Version) []Tally {
 
 // computeSchedule returns the schedule after the block at height. The threshold
 // exceeds two thirds, so at most one digest meets it.
-func (s *System) computeSchedule(height uint64) Schedule {
+func (s *System) computeSchedule(height, postponementBlocks uint64) Schedule {
 	for _, tally := range s.TallySignals(s.Version + 1) {
 		switch {
 		case !s.MeetsReadinessThreshold(tally.Power):
@@ -79,7 +75,7 @@ func (s *System) computeSchedule(height uint64) Schedule {
 		case tally.VersionDigest != s.Schedule.Target:
 			return Schedule{Target: tally.VersionDigest, Height: height + s.Parameters.ActivationDelay}
 		case height == s.Schedule.Height:
-			return Schedule{Target: tally.VersionDigest, Height: height + PostponementBlocks}
+			return Schedule{Target: tally.VersionDigest, Height: height + postponementBlocks}
 		default:
 			return s.Schedule
 		}
@@ -98,5 +94,9 @@ func (c *Context) advanceActivation(nextVersion protocol.Version) {
 	if nextVersion != system.Version {
 		system.Version, system.RulesDigest = target.Version, target.Digest
 	}
-	system.Schedule = system.computeSchedule(c.Height)
+	config := &c.definition.Config
+	if config.ReschedulesOnDelayChange && system.Parameters.ActivationDelay != c.parent.Parameters.ActivationDelay {
+		system.Schedule = Schedule{}
+	}
+	system.Schedule = system.computeSchedule(c.Height, config.PostponementBlocks)
 }

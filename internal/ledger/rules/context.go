@@ -23,6 +23,9 @@ type Context struct {
 	err            error
 }
 
+// GetConfig returns the configuration of the active version.
+func (c *Context) GetConfig() Config { return c.definition.Config }
+
 // GetSystem returns the system state after the block's earlier transactions.
 // The caller must not modify it.
 func (c *Context) GetSystem() *System { return c.system }

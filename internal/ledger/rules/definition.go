@@ -19,6 +19,7 @@ import (
 // predecessor's definition and changes the fields that differ.
 type Definition struct {
 	Version protocol.Version
+	Config  Config
 	// Vectors is the JSON of the version's frozen conformance vectors, whose
 	// execution yields the rules digest.
 	Vectors []byte
@@ -27,8 +28,9 @@ type Definition struct {
 	// WriteBalance encodes the state value of a balance that a transaction
 	// writes. It starts with the amount in every version.
 	WriteBalance func(w *codec.Writer, update BalanceUpdate)
-	// BuildHeaderExtension returns Header.Extension. If nil, the extension is empty.
-	BuildHeaderExtension func(input Input, results []protocol.Result) []byte
+	// BuildHeaderExtension returns Header.Extension from the parent's system state
+	// and the execution's Results and System. If nil, the extension is empty.
+	BuildHeaderExtension func(parent *System, input Input, execution *Execution) []byte
 }
 
 // BalanceUpdate is one transaction's change to one balance.

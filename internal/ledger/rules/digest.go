@@ -13,6 +13,9 @@ import (
 func (d *Definition) computeDigest() (protocol.Hash, error) {
 	var w codec.Writer
 	w.Uint16(uint16(d.Version))
+	if d.Config.IsInRulesDigest {
+		w.Bytes(d.Config.Encode())
+	}
 	// A new version has no vectors until they have been recorded with it.
 	if len(d.Vectors) == 0 {
 		return protocol.ComputeHash(protocol.DomainRules, w), nil

@@ -89,7 +89,7 @@ func (d *Definition) executeBlock(system *System, reader StateReader, input Inpu
 
 // decodeBlock applies every validity rule. None of them reads a balance.
 func (d *Definition) decodeBlock(system *System, input Input) ([]step, error) {
-	if err := input.checkFields(system); err != nil {
+	if err := input.checkFields(&d.Config, system); err != nil {
 		return nil, err
 	}
 	steps := make([]step, len(input.Transactions))
@@ -113,7 +113,7 @@ func (d *Definition) decodeBlock(system *System, input Input) ([]step, error) {
 	})
 }
 
-func (input Input) checkFields(system *System) error {
+func (input Input) checkFields(config *Config, system *System) error {
 	if input.TimeMs <= input.Parent.TimeMs {
 		return fmt.Errorf("time_ms %d does not exceed the parent's %d", input.TimeMs, input.Parent.TimeMs)
 	}
@@ -128,9 +128,9 @@ func (input Input) checkFields(system *System) error {
 	} else if int(input.ProposerIndex) >= system.Validators.Len() {
 		return fmt.Errorf("proposer index %d is outside a set of %d", input.ProposerIndex, system.Validators.Len())
 	}
-	if count, size := len(input.Transactions), input.Transactions.ComputeSize(); count > protocol.MaxBlockTransactions || size > protocol.MaxPayloadSize {
+	if count, size := len(input.Transactions), input.Transactions.ComputeSize(); count > config.MaxBlockTransactions || size > config.MaxPayloadSize {
 		return fmt.Errorf("payload has %d transactions and %d bytes, maximums are %d and %d",
-			count, size, protocol.MaxBlockTransactions, protocol.MaxPayloadSize)
+			count, size, config.MaxBlockTransactions, config.MaxPayloadSize)
 	}
 	return nil
 }
@@ -162,13 +162,13 @@ func (d *Definition) completeExecution(execution *Execution, system *System, inp
 		return nil
 	}, func() error {
 		execution.ReceiptsTree = protocol.NewMerkleTree(leaves)
-		execution.Header = d.buildHeader(system, input, execution.Results)
+		execution.Header = d.buildHeader(system, input, execution)
 		return nil
 	})
 	execution.Header.PayloadHash, execution.Header.ReceiptsRoot = payloadHash, execution.ReceiptsTree.Root()
 }
 
-func (d *Definition) buildHeader(system *System, input Input, results []protocol.Result) protocol.Header {
+func (d *Definition) buildHeader(system *System, input Input, execution *Execution) protocol.Header {
 	header := protocol.Header{
 		Version: system.Version, NextVersion: input.NextVersion, Height: input.Parent.Height + 1, TimeMs: input.TimeMs,
 		ParentHash: input.Parent.ComputeHash(), ProposerIndex: input.ProposerIndex,
@@ -176,7 +176,7 @@ func (d *Definition) buildHeader(system *System, input Input, results []protocol
 		ValidatorsHash:   system.Validators.Hash(), NextValidatorsHash: system.NextValidators.Hash(),
 	}
 	if d.BuildHeaderExtension != nil {
-		header.Extension = d.BuildHeaderExtension(input, results)
+		header.Extension = d.BuildHeaderExtension(system, input, execution)
 	}
 	return header
 }

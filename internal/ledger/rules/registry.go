@@ -46,6 +46,15 @@ func (r *Registry) CheckSupport(system *System) error {
 	return err
 }
 
+// FindConfig returns the configuration of version, or ErrUnsupportedVersion.
+func (r *Registry) FindConfig(version protocol.Version) (Config, error) {
+	definition, err := r.findVersion(version)
+	if err != nil {
+		return Config{}, err
+	}
+	return definition.Config, nil
+}
+
 func (r *Registry) findDefinition(system *System) (*Definition, error) {
 	definition, err := r.findVersion(system.Version)
 	if err != nil {

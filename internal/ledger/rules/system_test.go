@@ -52,7 +52,7 @@ func TestSilentValidatorsCountAgainstReadiness(t *testing.T) {
 	}
 	commitBlock(t, chain, signals[:124]...)
 	require.Equal(t, []rules.Tally{{VersionDigest: target, Power: 124}}, chain.System.TallySignals(2))
-	for range 2 * rules.PostponementBlocks {
+	for range 2 * v1.Define().Config.PostponementBlocks {
 		require.Zero(t, commitBlock(t, chain).System.Schedule)
 	}
 	require.Equal(t, target, commitBlock(t, chain, signals[124]).System.Schedule.Target)
@@ -78,7 +78,7 @@ func TestReplacingMemberOfFullValidatorSet(t *testing.T) {
 func TestInvalidProposalsConsumeOnlyTheirProposersQuota(t *testing.T) {
 	chain := newChain(t, 1, 1, 1)
 	var transactions protocol.Transactions
-	for range v1.MaxActionsPerBlock / protocol.MaxProposalActions {
+	for range v1.Define().Config.MaxActionsPerBlock / protocol.MaxProposalActions {
 		transactions = append(transactions, signPropose(chain, 0, slices.Repeat([]protocol.Action{newAddValidator(2)}, protocol.MaxProposalActions)...))
 	}
 	results := commitBlock(t, chain, append(transactions, signPropose(chain, 0, newAddValidator(2)), signPropose(chain, 1, newAddValidator(2)))...).Results

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/ledger/rules"
 	v1 "nerova.example/ledger/internal/ledger/rules/v1"
 	"nerova.example/ledger/protocol"
@@ -20,6 +21,8 @@ const minKeyPrefixLength = 16
 
 // State is what proposals can change.
 type State struct {
+	// Version is the protocol version of the next block.
+	Version    protocol.Version       `json:"protocol_version"`
 	Validators *protocol.ValidatorSet `json:"validators"`
 	Parameters protocol.Parameters    `json:"parameters"`
 	Assets     []protocol.Asset       `json:"assets"`
@@ -27,6 +30,11 @@ type State struct {
 
 // FetchState returns the proven state.
 func FetchState(ctx context.Context, ledger *client.Client) (state State, err error) {
+	checkpoint, err := ledger.GetCheckpoint(ctx)
+	if err != nil {
+		return State{}, err
+	}
+	state.Version = checkpoint.Header.NextVersion
 	if state.Validators, err = ledger.GetValidators(ctx); err != nil {
 		return State{}, err
 	}
@@ -39,13 +47,17 @@ func FetchState(ctx context.Context, ledger *client.Client) (state State, err er
 
 // ApplyActions returns the state after actions, or an error that names the result code.
 func (s State) ApplyActions(actions []protocol.Action) (State, error) {
+	config, err := release.NewRegistry().FindConfig(s.Version)
+	if err != nil {
+		return State{}, err
+	}
 	system := &rules.System{NextValidators: s.Validators, Parameters: s.Parameters, Assets: s.Assets}
-	members, assets, parameters, code := v1.PreviewActions(system, actions)
+	members, assets, parameters, code := v1.PreviewActions(config, system, actions)
 	if code != protocol.ResultSucceeded {
 		return State{}, fmt.Errorf("%s: %s", code, ExplainResultCode(code))
 	}
 	validators, err := protocol.NewValidatorSet(members)
-	return State{Validators: validators, Parameters: parameters, Assets: assets}, err
+	return State{Version: s.Version, Validators: validators, Parameters: parameters, Assets: assets}, err
 }
 
 // Equal reports whether both states have the same contents.
@@ -62,7 +74,7 @@ func ExplainResultCode(code protocol.ResultCode) string {
 		protocol.ResultInvalidParameters: "a parameter is out of range",
 		protocol.ResultUnknownProposal:   "the proposal was enacted, failed, was withdrawn or expired",
 		protocol.ResultUnauthorized:      "the signing key is no longer a validator",
-		protocol.ResultTooManyProposals:  fmt.Sprintf("a validator may have %d open proposals", v1.MaxOpenProposals),
+		protocol.ResultTooManyProposals:  "this validator has too many open proposals: withdraw one",
 	}[code]
 }
 

@@ -10,6 +10,7 @@ import (
 
 // draft is what governance can change, while actions are applied to it.
 type draft struct {
+	config     rules.Config
 	validators []protocol.Validator
 	assets     []protocol.Asset
 	parameters protocol.Parameters
@@ -18,8 +19,8 @@ type draft struct {
 // evaluateActions applies actions to a copy of system's values. Only the final
 // validator count must be in range, so one proposal can replace a member of a
 // full set, or the whole set, with its actions in any order.
-func evaluateActions(system *rules.System, actions []protocol.Action) (*draft, protocol.ResultCode) {
-	d := &draft{validators: system.NextValidators.Validators(), assets: slices.Clip(system.Assets), parameters: system.Parameters}
+func evaluateActions(config rules.Config, system *rules.System, actions []protocol.Action) (*draft, protocol.ResultCode) {
+	d := &draft{config: config, validators: system.NextValidators.Validators(), assets: slices.Clip(system.Assets), parameters: system.Parameters}
 	for _, action := range actions {
 		if code := d.applyAction(action); code != protocol.ResultSucceeded {
 			return nil, code
@@ -46,8 +47,9 @@ func (d *draft) applyAction(action protocol.Action) protocol.ResultCode {
 	case protocol.AddAsset:
 		isValid, failure = d.addAsset(action.Asset), protocol.ResultInvalidAsset
 	case protocol.SetParameters:
-		d.parameters = action.Parameters
-		isValid, failure = d.parameters.Validate() == nil, protocol.ResultInvalidParameters
+		isValid, failure = d.setParameters(action.Parameters), protocol.ResultInvalidParameters
+	case protocol.UpdateParameters:
+		isValid, failure = d.setParameters(action.ApplyTo(d.parameters)), protocol.ResultInvalidParameters
 	}
 	if !isValid {
 		return failure
@@ -86,16 +88,24 @@ func (d *draft) updateValidator(key protocol.PublicKey, update func(*protocol.Va
 func (d *draft) addAsset(asset protocol.Asset) (isValid bool) {
 	isDuplicate := slices.ContainsFunc(d.assets, func(existing protocol.Asset) bool { return existing.Code == asset.Code })
 	d.assets = append(d.assets, asset)
-	return !isDuplicate && len(d.assets) <= protocol.MaxAssets && asset.Validate() == nil
+	return !isDuplicate && len(d.assets) <= d.config.MaxAssets && asset.Validate() == nil
+}
+
+func (d *draft) setParameters(parameters protocol.Parameters) (isValid bool) {
+	d.parameters = parameters
+	return d.config.ParameterRanges.CheckParameters(parameters) == nil
 }
 
 // enactActions applies all actions to the system state, or none.
 func enactActions(context *rules.Context, actions []protocol.Action) protocol.ResultCode {
-	d, code := evaluateActions(context.GetSystem(), actions)
+	d, code := evaluateActions(context.GetConfig(), context.GetSystem(), actions)
 	if code != protocol.ResultSucceeded {
 		return code
 	}
 	system := context.EditSystem()
+	if d.config.ClosesOutdatedProposals && d.parameters != system.Parameters {
+		system.Proposals = slices.DeleteFunc(system.Proposals, (*protocol.Proposal).ReplacesAllParameters)
+	}
 	system.Assets, system.Parameters = d.assets, d.parameters
 	if !slices.Equal(d.validators, system.NextValidators.Validators()) {
 		validators, err := protocol.NewValidatorSet(d.validators)

@@ -17,13 +17,18 @@ var vectors []byte
 func Define() rules.Definition {
 	return rules.Definition{
 		Version: 1,
+		Config: rules.Config{
+			Decoding: rules.NewDecodingLimits(), Formats: rules.NewFormatSamples(), ParameterRanges: protocol.NewGenesisRanges(),
+			MaxBlockTransactions: protocol.MaxBlockTransactions, MaxPayloadSize: protocol.MaxPayloadSize, MaxAssets: protocol.MaxAssets,
+			MaxOpenProposals: 4, MaxActionsPerBlock: 1024, PostponementBlocks: 20,
+		},
 		Vectors: vectors,
 		Operations: []rules.Operation{
 			{Format: protocol.Transfer{}.Format(), Decode: NewDecoder(protocol.ReadTransfer, NewTransfer)},
 			{Format: protocol.Mint{}.Format(), Decode: NewDecoder(protocol.ReadMint, NewMint)},
 			{Format: protocol.Burn{}.Format(), Decode: NewDecoder(protocol.ReadBurn, NewBurn)},
 			{Format: protocol.Signal{}.Format(), Decode: newSystemDecoder(protocol.ReadSignal, applySignal)},
-			{Format: protocol.Propose{}.Format(), Decode: newSystemDecoder(protocol.ReadPropose, applyPropose)},
+			{Format: protocol.Propose{}.Format(), Decode: DecodePropose},
 			{Format: protocol.Approve{}.Format(), Decode: newSystemDecoder(protocol.ReadApprove, applyApprove)},
 			{Format: protocol.Withdraw{}.Format(), Decode: newSystemDecoder(protocol.ReadWithdraw, applyWithdraw)},
 		},

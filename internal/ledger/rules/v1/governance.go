@@ -5,20 +5,25 @@ import (
 
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 )
 
-// Limits per proposer, so that no validator can exhaust another's.
-const (
-	// MaxOpenProposals bounds the state that one validator can occupy.
-	MaxOpenProposals = 4
-	// MaxActionsPerBlock bounds the time that one validator's proposals, valid
-	// or not, can take: validating a new key costs a scalar multiplication.
-	MaxActionsPerBlock = MaxOpenProposals * protocol.MaxProposalActions
-)
+// DecodePropose is the decoder of a proposal in any version. A proposal has one
+// format, that of its newest action, so no version accepts a later version's action.
+func DecodePropose(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+	readPropose := func(r *codec.Reader) protocol.Propose {
+		propose := protocol.ReadPropose(r)
+		if r.Err() == nil && propose.Format() != transaction.Format() {
+			r.Failf("format version is %d, the actions need %d", transaction.Format().Version, propose.Format().Version)
+		}
+		return propose
+	}
+	return newSystemDecoder(readPropose, applyPropose)(r, transaction)
+}
 
 func applyPropose(context *rules.Context, transaction *protocol.Transaction, operation protocol.Propose) protocol.ResultCode {
-	system, proposer := context.GetSystem(), transaction.Signer(0)
-	if context.ChargeQuota(proposer, len(operation.Actions)) > MaxActionsPerBlock || countProposals(system, proposer) >= MaxOpenProposals {
+	config, system, proposer := context.GetConfig(), context.GetSystem(), transaction.Signer(0)
+	if context.ChargeQuota(proposer, len(operation.Actions)) > config.MaxActionsPerBlock || countProposals(system, proposer) >= config.MaxOpenProposals {
 		return protocol.ResultTooManyProposals
 	}
 	power := getPower(system, proposer)
@@ -26,7 +31,7 @@ func applyPropose(context *rules.Context, transaction *protocol.Transaction, ope
 		return enactActions(context, operation.Actions)
 	}
 	// Reject now what would fail after days of collecting approvals.
-	if _, code := evaluateActions(system, operation.Actions); code != protocol.ResultSucceeded {
+	if _, code := evaluateActions(config, system, operation.Actions); code != protocol.ResultSucceeded {
 		return code
 	}
 	system = context.EditSystem()

@@ -7,8 +7,8 @@ import (
 
 // PreviewActions returns the validators, assets and parameters that enacting
 // actions would leave, or the code with which it would fail. Execution does not use it.
-func PreviewActions(system *rules.System, actions []protocol.Action) ([]protocol.Validator, []protocol.Asset, protocol.Parameters, protocol.ResultCode) {
-	d, code := evaluateActions(system, actions)
+func PreviewActions(config rules.Config, system *rules.System, actions []protocol.Action) ([]protocol.Validator, []protocol.Asset, protocol.Parameters, protocol.ResultCode) {
+	d, code := evaluateActions(config, system, actions)
 	if code != protocol.ResultSucceeded {
 		return nil, nil, protocol.Parameters{}, code
 	}

@@ -20,6 +20,7 @@ func Define() rules.Definition {
 	definition := v1.Define()
 	definition.Version = 2
 	definition.Vectors = vectors
+	definition.Config.Decoding.MaxReferenceSize = reference.MaxSize
 	definition.SetOperation(reference.Transfer{}.Format(), v1.NewDecoder(reference.ReadTransfer, newTransfer))
 	definition.WriteBalance = writeBalance
 	return definition

@@ -20,15 +20,18 @@ func Define() rules.Definition {
 	definition := v2.Define()
 	definition.Version = 3
 	definition.Vectors = vectors
+	definition.Config.Decoding.MinSettlementLegs = settlement.MinLegs
+	definition.Config.Decoding.MaxSettlementLegs = settlement.MaxLegs
 	definition.SetOperation(settlement.Settlement{}.Format(), decodeSettlement)
-	definition.BuildHeaderExtension = buildHeaderExtension
+	definition.BuildHeaderExtension = BuildHeaderExtension
 	return definition
 }
 
-func buildHeaderExtension(input rules.Input, results []protocol.Result) []byte {
+// BuildHeaderExtension counts the successful settlements.
+func BuildHeaderExtension(_ *rules.System, input rules.Input, execution *rules.Execution) []byte {
 	var extension settlement.HeaderExtension
 	for index, transaction := range input.Transactions {
-		if transaction.Format().Kind == settlement.Kind && results[index].Code == protocol.ResultSucceeded {
+		if transaction.Format().Kind == settlement.Kind && execution.Results[index].Code == protocol.ResultSucceeded {
 			extension.SettlementCount++
 		}
 	}

@@ -5,7 +5,9 @@ import (
 	_ "embed"
 
 	"nerova.example/ledger/internal/ledger/rules"
+	v1 "nerova.example/ledger/internal/ledger/rules/v1"
 	v3 "nerova.example/ledger/internal/ledger/rules/v3"
+	"nerova.example/ledger/protocol"
 )
 
 //go:embed vectors.json
@@ -16,6 +18,11 @@ func Define() rules.Definition {
 	definition := v3.Define()
 	definition.Version = 4
 	definition.Vectors = vectors
+	definition.Config.IsInRulesDigest = true
+	definition.Config.ReschedulesOnDelayChange = true
+	definition.Config.ClosesOutdatedProposals = true
 	addPaymentFormats(&definition)
+	definition.SetOperation(protocol.Format{Version: 4, Kind: protocol.KindPropose}, v1.DecodePropose)
+	definition.BuildHeaderExtension = buildHeaderExtension
 	return definition
 }
