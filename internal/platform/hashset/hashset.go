@@ -28,17 +28,28 @@ func New(capacity int) *Set {
 
 // Insert returns the index of hash in Hashes, and whether this call added it.
 func (s *Set) Insert(hash *protocol.Hash) (index uint32, isAdded bool) {
+	entry := s.findEntry(hash)
+	if *entry != 0 {
+		return *entry - 1, false
+	}
+	count := len(s.hashes)
+	s.hashes = s.hashes[:count+1]
+	s.hashes[count], *entry = *hash, uint32(count+1)
+	return uint32(count), true
+}
+
+// FindIndex returns the index of hash in Hashes.
+func (s *Set) FindIndex(hash *protocol.Hash) (index uint32, isFound bool) {
+	entry := *s.findEntry(hash)
+	return entry - 1, entry != 0
+}
+
+// findEntry returns the table entry of hash, or the empty one that it would take.
+func (s *Set) findEntry(hash *protocol.Hash) *uint32 {
 	mask := uint64(len(s.table) - 1)
 	for probe := maphash.Bytes(seed, hash[:]); ; probe++ {
-		entry := &s.table[probe&mask]
-		if *entry == 0 {
-			count := len(s.hashes)
-			s.hashes = s.hashes[:count+1]
-			s.hashes[count], *entry = *hash, uint32(count+1)
-			return uint32(count), true
-		}
-		if s.hashes[*entry-1] == *hash {
-			return *entry - 1, false
+		if entry := &s.table[probe&mask]; *entry == 0 || s.hashes[*entry-1] == *hash {
+			return entry
 		}
 	}
 }

@@ -1,0 +1,119 @@
+package conservation_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/ledger/conformance"
+	"nerova.example/ledger/internal/ledger/conservation"
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/ledger/rules/rulestest"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/trie"
+)
+
+const triggerAmount = 666
+
+type block struct {
+	*rules.Execution
+	auditor      *conservation.Auditor
+	parent       *rules.System
+	transactions protocol.Transactions
+}
+
+func (b block) checkConservation() *conservation.Violation {
+	return b.auditor.CheckBlock(b.parent, b.transactions, b.Execution)
+}
+
+// executeTransfers pays amounts[i] from account i to account i + 1.
+func executeTransfers(tb testing.TB, registry *rules.Registry, amounts ...uint64) block {
+	chain, err := conformance.NewChain(registry, 1, []uint64{1}, len(amounts))
+	require.NoError(tb, err)
+	executed := block{auditor: conservation.NewAuditor(chain.State), parent: chain.System}
+	for index, amount := range amounts {
+		transfer := protocol.Transfer{To: conformance.DeriveAddress(index + 1), Amount: protocol.NewAmount(amount)}
+		executed.transactions = append(executed.transactions, chain.SignOperation(transfer, conformance.DeriveAccountKey(index)))
+	}
+	executed.Execution, err = registry.Execute(chain.System, executed.auditor, chain.NewInput(executed.transactions...))
+	require.NoError(tb, err)
+	return executed
+}
+
+func TestEveryFormatOfEveryVersionConservesMoney(t *testing.T) {
+	registry := release.NewRegistry()
+	generated, err := conformance.GenerateChain(registry,
+		conformance.Options{Seed: 3, LastVersion: protocol.Version(release.Number), BlocksPerVersion: 5, TransactionsPerBlock: 300})
+	require.NoError(t, err)
+	chain := &conformance.Chain{Registry: registry}
+	for _, entry := range generated.Vectors.GenesisState {
+		chain.State = append(chain.State, trie.Entry{Key: entry.Key, Value: entry.Value})
+	}
+	chain.Header = protocol.ReadHeader(codec.NewReader(generated.Vectors.GenesisHeader))
+	chain.System, err = rules.LoadSystem(chain.Header.ComputeHash(), chain.State)
+	require.NoError(t, err)
+
+	for _, vector := range generated.Vectors.Blocks {
+		input := rules.Input{Parent: chain.Header, TimeMs: vector.TimeMs, ProposerIndex: vector.ProposerIndex, NextVersion: vector.NextVersion}
+		for _, encoded := range vector.Transactions {
+			transaction, err := protocol.DecodeTransaction(encoded)
+			require.NoError(t, err)
+			input.Transactions = append(input.Transactions, transaction)
+		}
+		auditor := conservation.NewAuditor(chain.State)
+		if execution, err := registry.Execute(chain.System, auditor, input); err == nil {
+			require.Nil(t, auditor.CheckBlock(chain.System, input.Transactions, execution))
+			_, err = chain.AppendBlock("", input)
+			require.NoError(t, err)
+		}
+	}
+	require.Equal(t, generated.Header, chain.Header)
+}
+
+func TestViolationNamesTheTransactionThatCreatesMoney(t *testing.T) {
+	registry := rules.NewRegistry(rulestest.AddInflation(release.ListDefinitions()[0], triggerAmount))
+
+	require.Nil(t, executeTransfers(t, registry, 1, 2, 3).checkConservation())
+	violation := executeTransfers(t, registry, 1, triggerAmount, 3, triggerAmount).checkConservation()
+
+	require.ErrorContains(t, violation.Cause, "creates units of asset 0")
+	require.Equal(t, []int{1, 3}, violation.TransactionIndexes)
+}
+
+// These defects are in the final writes, so the transactions' effects do not show them.
+func TestDefectiveWritesAreDetected(t *testing.T) {
+	const senderIndex, recipientIndex = 0, 1
+	for expected, addDefect := range map[string]func(writes []trie.Entry) []trie.Entry{
+		"destroys units": func(writes []trie.Entry) []trie.Entry { return writes[:recipientIndex] },
+		"creates units":  func(writes []trie.Entry) []trie.Entry { return writes[recipientIndex:] },
+		"none of its transactions reads": func(writes []trie.Entry) []trie.Entry {
+			writes[recipientIndex].Key = protocol.ComputeBalanceKey(conformance.DeriveAddress(recipientIndex), 1)
+			return writes
+		},
+		// The sum is unchanged modulo 2^128.
+		"by more than its supply": func(writes []trie.Entry) []trie.Entry {
+			writes[senderIndex].Value = codec.Encode(protocol.MaxAmount())
+			writes[recipientIndex].Value = codec.Encode(protocol.NewAmount(conformance.OpeningBalance + 1))
+			return writes
+		},
+	} {
+		executed := executeTransfers(t, release.NewRegistry(), 5)
+		executed.Writes = addDefect(executed.Writes)
+		violation := executed.checkConservation()
+		require.ErrorContains(t, violation.Cause, expected)
+		require.Empty(t, violation.TransactionIndexes)
+	}
+}
+
+func BenchmarkCheckBlock(b *testing.B) {
+	const transferCount = 10_000
+	executed := executeTransfers(b, release.NewRegistry(), slices.Repeat([]uint64{1}, transferCount)...)
+	b.ReportAllocs()
+	for b.Loop() {
+		require.Nil(b, executed.checkConservation())
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*transferCount), "ns/transfer")
+}
