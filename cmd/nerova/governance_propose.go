@@ -62,15 +62,16 @@ func newProposeCommand() *cobra.Command {
 		if err != nil {
 			return newUsageError("%w", err)
 		}
+		proposal := &protocol.Proposal{Actions: actions}
 		if *isDryRun {
 			review := state.ReviewActions(actions)
 			_, err := state.ApplyActions(actions)
-			return cmp.Or(printResult(command, review, func(w io.Writer) { writeReview(w, review) }), err)
+			return cmp.Or(printResult(command, review, func(w io.Writer) { writeReview(w, review) }), err, signer.checkProposal(state, proposal))
 		}
-		if err := governance.CheckProposalIsNew(command.Context(), signer.ledger, actions); err != nil {
+		if err := signer.checkProposal(state, proposal); err != nil {
 			return err
 		}
-		return signer.submitOperation(protocol.Propose{Actions: actions}, state, &protocol.Proposal{Actions: actions})
+		return signer.submitOperation(protocol.Propose{Actions: actions}, state, proposal)
 	})
 	return command
 }
@@ -84,11 +85,11 @@ func parseActions(state governance.State, arguments []actionArgument, assignment
 		actions = append(actions, action)
 	}
 	if len(assignments) > 0 {
-		parameters, err := governance.AssignParameters(state.Parameters, assignments)
+		action, err := state.NewParameterAction(assignments)
 		if err != nil {
 			return nil, fmt.Errorf("--set-parameter: %w", err)
 		}
-		actions = append(actions, protocol.SetParameters{Parameters: parameters})
+		actions = append(actions, action)
 	}
 	if len(actions) == 0 || len(actions) > protocol.MaxProposalActions {
 		return nil, fmt.Errorf("the flags give %d actions, expected 1 to %d", len(actions), protocol.MaxProposalActions)

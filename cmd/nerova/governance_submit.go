@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +13,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/operations/governance"
 	"nerova.example/ledger/internal/platform/keyfile"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -33,16 +35,23 @@ func newProposalOperationCommand(name, summary string, newOperation func(id prot
 		if err != nil {
 			return err
 		}
-		return signer.submitOperation(newOperation(proposal.ID), state, proposal)
+		operation := newOperation(proposal.ID)
+		if _, isApproval := operation.(protocol.Approve); isApproval {
+			if err := signer.checkProposal(state, proposal); err != nil {
+				return err
+			}
+		}
+		return signer.submitOperation(operation, state, proposal)
 	})
 	return command
 }
 
 // governanceSigner submits the governance transactions of one validator.
 type governanceSigner struct {
-	command *cobra.Command
-	ledger  *client.Client
-	keyPath string
+	command   *cobra.Command
+	ledger    *client.Client
+	keyPath   string
+	nodeCount int
 }
 
 func setGovernanceAction(command *cobra.Command, run func(signer *governanceSigner, arguments []string) error) {
@@ -54,8 +63,36 @@ func setGovernanceAction(command *cobra.Command, run func(signer *governanceSign
 			return newUsageError("name the validator's key with --home or --key")
 		}
 		signer.ledger, signer.keyPath = ledger, cmp.Or(signer.keyPath, config.KeyPath(network.home))
+		signer.nodeCount = len(network.nodes)
 		return run(signer, arguments)
 	})
+}
+
+// livenessTimeout covers a validator that has just started, or has missed one height.
+const livenessTimeout = 5 * time.Second
+
+// checkProposal returns an error if enacting proposal could undo another or halt the network.
+func (s *governanceSigner) checkProposal(state governance.State, proposal *protocol.Proposal) error {
+	ctx := s.command.Context()
+	openProposals, err := s.ledger.ListProposals(ctx)
+	if err := cmp.Or(err, state.CheckConflicts(proposal, openProposals)); err != nil {
+		return err
+	}
+	validators := state.FindNewValidators(proposal.Actions)
+	if validators == nil {
+		return nil
+	}
+	deadline := time.Now().Add(livenessTimeout)
+	pollUntil(ctx, func() bool {
+		// A node that does not answer shows nobody to be online.
+		statuses := make([]*nerovav1.GetStatusResponse, s.nodeCount)
+		for index := range statuses {
+			statuses[index], _ = s.ledger.GetStatus(ctx, index)
+		}
+		err = governance.CheckLiveQuorum(validators, statuses)
+		return err == nil || time.Now().After(deadline)
+	})
+	return err
 }
 
 // governanceResult is a receipt with the state of its proposal afterwards.
@@ -82,10 +119,16 @@ func (s *governanceSigner) submitOperation(operation protocol.Operation, before 
 		TransactionID: receipt.Result.ID, ResultCode: code.String(), Height: receipt.Block.Header.Height, Receipt: codec.Encode(receipt),
 	}
 	result.Status, result.Tally = governance.FetchProposalStatus(s.command.Context(), s.ledger, result.ProposalID, before, proposal.Actions)
-	if err := printResult(s.command, result, result.writeText); err != nil || code == protocol.ResultSucceeded {
+	if err := printResult(s.command, result, result.writeText); err != nil {
 		return err
 	}
-	return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s: %s", code, governance.ExplainResultCode(code))}
+	if code != protocol.ResultSucceeded {
+		return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s: %s", code, governance.ExplainResultCode(code))}
+	}
+	if result.Status != governance.StatusOpen && before.FindNewValidators(proposal.Actions) != nil {
+		return governance.WaitForNewValidators(s.command.Context(), s.ledger, result.Height)
+	}
+	return nil
 }
 
 func (s *governanceSigner) commitOperation(operation protocol.Operation) (*protocol.Receipt, error) {

@@ -30,6 +30,11 @@ func TestWholeValidatorSetIsReplacedUnderLoad(t *testing.T) {
 	flags := []string{"propose"}
 	for _, founder := range founders {
 		successor := founder.startFollower("successor-of-" + founder.Operator)
+		for _, other := range founders[:3] {
+			if other != founder {
+				other.runCommand(0, "peer", "add", successor.getDescriptorPath())
+			}
+		}
 		successors, flags = append(successors, successor), append(flags, "--rotate-key", founder.Operator+"="+successor.getDescriptorPath())
 	}
 	earlyCheckpoint, err := network.newClient(nil, founders...).GetCheckpoint(t.Context())
@@ -179,9 +184,10 @@ func TestInvalidValidatorSetsFailWithReceipts(t *testing.T) {
 	first.runCommand(exitCodeRefused, "governance", "propose", "--set-power", "operator-1=2", "--key", config.KeyPath(nonmember.home))
 
 	// A proposal that another has made invalid fails at its last approval.
+	enactProposal(founders, "--set-power", "operator-0=10", "--set-power", "operator-1=10")
 	staleID := first.runGovernance(0, "propose", "--add-validator", nonmember.getDescriptorPath()+"=1").ProposalID
 	first.runCommand(1, "governance", "propose", "--add-validator", nonmember.getDescriptorPath()+"=1")
-	enactProposal(founders, "--set-power", "operator-0=10", "--set-power", "operator-1=10", "--add-validator", nonmember.getDescriptorPath()+"=1")
+	enactProposal(founders, "--add-validator", nonmember.getDescriptorPath()+"=2")
 	require.Contains(t, second.runCommand(0, "governance", "show", staleID), "would fail now with invalid_validator_set")
 	require.Equal(t, "invalid_validator_set", second.runGovernance(exitCodeTransactionFailed, "approve", staleID).ResultCode)
 	require.JSONEq(t, "[]", second.runCommand(0, "governance", "list", "--json"))

@@ -76,10 +76,11 @@ func (t *Table) SendStatus(recipients ...protocol.PublicKey) effect.List {
 	return effect.SendTo(t.self.status, recipients...)
 }
 
-// NotifyFollowers announces a commit to the peers that saw no votes for it.
+// NotifyFollowers announces a commit to the peers that saw no vote of this node
+// for it: the followers, or every peer if this node is a follower.
 func (t *Table) NotifyFollowers(committed *View) (effects effect.List) {
 	for _, other := range t.others {
-		if _, isValidator := committed.FindIndex(other); other.isConnected && !isValidator {
+		if _, isValidator := committed.FindIndex(other); other.isConnected && (!isValidator || !committed.IsValidator()) {
 			effects.Send(t.self.status, other.key)
 		}
 	}

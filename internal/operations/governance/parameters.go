@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"strconv"
@@ -20,15 +21,28 @@ func ListParameters(parameters protocol.Parameters) (list []Parameter) {
 	return list
 }
 
-// AssignParameters returns parameters after assignments of the form NAME=VALUE.
-func AssignParameters(parameters protocol.Parameters, assignments []string) (protocol.Parameters, error) {
+// canUpdateParameters reports whether a proposal can name single parameters.
+func (s State) canUpdateParameters() bool {
+	return protocol.Propose{Actions: []protocol.Action{protocol.UpdateParameters{}}}.Format().Version <= s.Version
+}
+
+// NewParameterAction returns the action for assignments of the form NAME=VALUE.
+// Where the active version allows it, the action names only those parameters.
+func (s State) NewParameterAction(assignments []string) (protocol.Action, error) {
+	all, named := s.Parameters, protocol.Parameters{}
 	for _, assignment := range assignments {
 		name, text, _ := strings.Cut(assignment, "=")
-		if err := assignParameter(&parameters, name, text); err != nil {
-			return parameters, err
+		if err := cmp.Or(assignParameter(&all, name, text), assignParameter(&named, name, text)); err != nil {
+			return nil, err
 		}
 	}
-	return parameters, parameters.Validate()
+	if !s.canUpdateParameters() {
+		return protocol.SetParameters{Parameters: all}, all.Validate()
+	}
+	if named.ReadinessNumerator != 0 || named.ReadinessDenominator != 0 {
+		named.ReadinessNumerator, named.ReadinessDenominator = all.ReadinessNumerator, all.ReadinessDenominator
+	}
+	return protocol.UpdateParameters{Parameters: named}, all.Validate()
 }
 
 func assignParameter(parameters *protocol.Parameters, name, text string) error {

@@ -3,7 +3,6 @@ package governance
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
@@ -20,17 +19,6 @@ const (
 	// StatusUnknown means that no node proved any of the others.
 	StatusUnknown Status = "unknown"
 )
-
-// CheckProposalIsNew keeps a repeated command from splitting the approvals between two proposals.
-func CheckProposalIsNew(ctx context.Context, ledger *client.Client, actions []protocol.Action) error {
-	proposals, err := ledger.ListProposals(ctx)
-	for _, proposal := range proposals {
-		if slices.Equal(proposal.Actions, actions) {
-			return fmt.Errorf("open proposal %s already has these actions", proposal.ID)
-		}
-	}
-	return err
-}
 
 // FetchProposalStatus returns the status of a proposal, and its tally if it is open.
 // It infers enactment from the state, because a receipt has the same code for
@@ -49,4 +37,17 @@ func FetchProposalStatus(ctx context.Context, ledger *client.Client, id protocol
 	default:
 		return StatusClosed, nil
 	}
+}
+
+// WaitForNewValidators returns once the validator set that was enacted at
+// enactedHeight has certified its first block.
+func WaitForNewValidators(ctx context.Context, ledger *client.Client, enactedHeight uint64) error {
+	firstHeight := enactedHeight + 2
+	for _, err := range ledger.StreamBlocks(ctx, client.BlockRange{From: firstHeight, To: firstHeight, HeadersOnly: true}) {
+		if err != nil {
+			return fmt.Errorf("no node shows that height %d, the first of a new validator set, is committed, "+
+				"so the network may be halted until more of its members are online: %w", firstHeight, err)
+		}
+	}
+	return nil
 }

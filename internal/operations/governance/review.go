@@ -45,7 +45,9 @@ func (s State) describeAction(action protocol.Action) (kind, description string)
 	case protocol.AddAsset:
 		return "add_asset", fmt.Sprintf("add asset %s with %d decimal places and issuer %s", action.Code, action.Scale, action.Issuer)
 	case protocol.SetParameters:
-		return "set_parameters", "set parameters: " + s.describeParameterChanges(action.Parameters)
+		return "set_parameters", "set parameters: " + s.describeParameterChanges(action.Parameters, s.Parameters)
+	case protocol.UpdateParameters:
+		return "set_parameters", "set parameters: " + s.describeParameterChanges(action.Parameters, protocol.Parameters{})
 	default:
 		panic(fmt.Sprintf("governance: action kind %d has no description", action.Kind()))
 	}
@@ -62,13 +64,13 @@ func (s State) describeKey(key protocol.PublicKey) string {
 	return fmt.Sprintf("%s (not a validator now)", key)
 }
 
-// describeParameterChanges compares with the current values, so it also shows
-// where an old proposal would undo a later change.
-func (s State) describeParameterChanges(proposed protocol.Parameters) string {
+// describeParameterChanges lists each field of proposed that differs from that of
+// unnamed, which holds the values by which the action leaves a parameter alone.
+func (s State) describeParameterChanges(proposed, unnamed protocol.Parameters) string {
 	var changes []string
-	current := ListParameters(s.Parameters)
+	current, omitted := ListParameters(s.Parameters), ListParameters(unnamed)
 	for index, parameter := range ListParameters(proposed) {
-		if parameter != current[index] {
+		if parameter != omitted[index] {
 			changes = append(changes, fmt.Sprintf("%s from %s to %s", parameter.Name, current[index].Value, parameter.Value))
 		}
 	}
@@ -86,18 +88,7 @@ func (s State) listWarnings(actions []protocol.Action) []string {
 	if after.Validators.Hash() == s.Validators.Hash() {
 		return []string{}
 	}
-	var retainedPower uint64
-	for _, validator := range after.Validators.Validators() {
-		if _, isRetained := s.Validators.FindIndex(validator.PublicKey); isRetained {
-			retainedPower += validator.Power
-		}
-	}
-	warnings := ListPowerWarnings(after.Validators)
-	if !after.Validators.IsQuorum(retainedPower) {
-		warnings = append(warnings, fmt.Sprintf("current keys would keep only power %d of %d: "+
-			"the network halts unless the nodes of the new keys are already following it", retainedPower, after.Validators.TotalPower()))
-	}
-	return warnings
+	return ListPowerWarnings(after.Validators)
 }
 
 // Tally is the approval status of an open proposal.

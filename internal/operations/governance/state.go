@@ -60,6 +60,14 @@ func (s State) ApplyActions(actions []protocol.Action) (State, error) {
 	return State{Version: s.Version, Validators: validators, Parameters: parameters, Assets: assets}, err
 }
 
+// FindNewValidators returns the set that actions would install, or nil if they would fail or keep the set.
+func (s State) FindNewValidators(actions []protocol.Action) *protocol.ValidatorSet {
+	if after, err := s.ApplyActions(actions); err == nil && after.Validators.Hash() != s.Validators.Hash() {
+		return after.Validators
+	}
+	return nil
+}
+
 // Equal reports whether both states have the same contents.
 func (s State) Equal(other State) bool {
 	return s.Validators.Hash() == other.Validators.Hash() && s.Parameters == other.Parameters && slices.Equal(s.Assets, other.Assets)
