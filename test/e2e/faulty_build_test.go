@@ -19,6 +19,8 @@ import (
 const (
 	// faultWrongResult moves one unit too many in a transfer of defectiveAmount.
 	faultWrongResult = "wrong-result"
+	// faultInflation does not debit the sender of a transfer of defectiveAmount.
+	faultInflation = "inflation"
 	// faultWrongRoot computes another state root for every block that writes.
 	faultWrongRoot = "wrong-root"
 	// faultWrongVersion3 encodes balances differently under protocol version 3.
@@ -48,7 +50,7 @@ const (
 )
 
 var faults = []string{
-	faultWrongResult, faultWrongRoot, faultWrongVersion3, faultOtherBlock, faultStaleVersion, faultConflictingVotes,
+	faultWrongResult, faultInflation, faultWrongRoot, faultWrongVersion3, faultOtherBlock, faultStaleVersion, faultConflictingVotes,
 	faultWithheldVotes, faultInactiveFormat, faultDisputedDuplicate, faultClockAhead, faultClockBehind, faultSmallBlocks, faultSlowBlockLog,
 }
 

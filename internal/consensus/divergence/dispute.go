@@ -129,6 +129,7 @@ func (t *Tracker) collectNamedIndexes(blockHash protocol.Hash) wire.Bitmap {
 // of power named the transaction and more than one third prevoted its block. Only
 // then do correct validators disagree: all of them dispute whatever results a
 // faulty proposer falsifies, which must not let it censor those transactions.
+// No proposer can falsify a violation of conservation, which needs no prevotes.
 func (t *Tracker) UpdateExclusions(now time.Duration) (effects effect.List) {
 	maps.DeleteFunc(t.excludedUntil, func(_ protocol.TransactionID, retryAt time.Duration) bool { return retryAt <= now })
 	for block := range t.config.Blocks.Candidates {
@@ -136,7 +137,7 @@ func (t *Tracker) UpdateExclusions(now time.Duration) (effects effect.List) {
 			continue
 		}
 		effects.Add(t.UpdateReport(block)...)
-		if !t.hasSupport(block.Hash) {
+		if !t.hasSupport(block.Hash) && !block.ViolatesConservation() {
 			continue
 		}
 		var ids []protocol.TransactionID

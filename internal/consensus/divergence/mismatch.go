@@ -33,9 +33,9 @@ type mismatch struct {
 	remoteEffects    []rules.Effect
 }
 
-// trackMismatch returns the comparison of block, which it begins if necessary, or nil unless block is mismatched.
+// trackMismatch returns the comparison of block, which it begins if necessary, or nil if this node has nothing to dispute.
 func (t *Tracker) trackMismatch(block execution.Candidate) *mismatch {
-	if block.IsMismatched() && t.mismatches[block.Hash] == nil {
+	if (block.IsMismatched() || block.ViolatesConservation()) && t.mismatches[block.Hash] == nil {
 		t.mismatches[block.Hash] = &mismatch{}
 	}
 	return t.mismatches[block.Hash]
@@ -109,6 +109,11 @@ func (t *Tracker) compareResults(block execution.Candidate, m *mismatch, remote 
 	m.isCompared = true
 	if causes := slices.Collect(dispute.Causes.All); len(causes) > 0 {
 		m.firstIndex, m.remoteResult = causes[0], &remote[causes[0]]
+	}
+	if block.ViolatesConservation() {
+		for _, index := range block.Executed.Violation.TransactionIndexes {
+			dispute.Causes.Add(index)
+		}
 	}
 	return append(t.UpdateReport(block), Disputed{Dispute: dispute})
 }

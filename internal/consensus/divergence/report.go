@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -36,7 +37,9 @@ func (t *Tracker) UpdateReport(block execution.Candidate) effect.List {
 		Height: t.current.Height(), BlockHash: block.Hash, IsCommitted: isCommitted,
 		Transaction: t.describeFirstDifference(block.Executed, t.mismatches[block.Hash]), Sides: t.listSides(block),
 	}
-	if block.Err != nil {
+	if block.ViolatesConservation() {
+		t.report.Error = errors.Join(block.Executed.Violation.Cause, block.Err).Error()
+	} else if block.Err != nil {
 		t.report.Error = block.Err.Error()
 	}
 	data, err := json.Marshal(t.report)

@@ -17,8 +17,9 @@ import (
 // resultsPollInterval separates the checks whether the decided block's results are ready.
 const resultsPollInterval = 15 * time.Millisecond
 
-// Validated reports that local execution reproduced a block's header and that its
-// body is durable, so this node may vote for it. Every Advance repeats it.
+// Validated reports that local execution reproduced a block's header, that the block
+// conserves money and that its body is durable, so this node may vote for it.
+// Every Advance repeats it.
 type Validated struct{ BlockHash protocol.Hash }
 
 // Diverged reports a commit certificate for a block that this node rejected. Nothing of that block is written.
@@ -59,6 +60,11 @@ func (c Candidate) IsReproduced() bool { return c.Executed != nil && c.Err == ni
 
 // IsMismatched reports whether local execution gave another result.
 func (c Candidate) IsMismatched() bool { return c.Executed != nil && c.Err != nil }
+
+// ViolatesConservation reports whether local execution created or destroyed money.
+func (c Candidate) ViolatesConservation() bool {
+	return c.Executed != nil && c.Executed.Violation != nil
+}
 
 // IsChecked reports whether no work before a vote on the block remains.
 func (c Candidate) IsChecked() bool {
@@ -143,7 +149,7 @@ func (p *Pipeline) Advance(now time.Duration) (effects effect.List) {
 		if isDecided {
 			effects.Add(p.advanceDecided(now, block)...)
 		}
-		if block.IsReproduced() && block.saving == effect.TaskDone {
+		if block.IsReproduced() && !block.ViolatesConservation() && block.saving == effect.TaskDone {
 			effects.Add(Validated{BlockHash: block.Hash})
 		}
 	}
@@ -210,6 +216,9 @@ func (p *Pipeline) advanceDecided(now time.Duration, block *Candidate) (effects 
 func (p *Pipeline) Commit(startedAt time.Duration) effect.List {
 	h, certificate := p.current, p.current.state.CommitCertificate()
 	executed := p.findCandidate(certificate.Ballot().BlockHash).Executed
+	if executed.Violation != nil {
+		p.logger.Error("a quorum committed a block that does not conserve money", "height", executed.Header.Height, "error", executed.Violation.Cause)
+	}
 	var head *chain.Head
 	return effect.List{effect.Run{Name: "commit block", Work: func() (err error) {
 		head, err = p.chain.Commit(executed, certificate)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"nerova.example/ledger/internal/ledger/conservation"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/platform/hashset"
 	"nerova.example/ledger/internal/platform/parallel"
@@ -12,7 +13,7 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// minConcurrentCount is the number of transactions whose replay check outweighs starting a goroutine.
+// minConcurrentCount is the number of transactions whose checks outweigh starting a goroutine.
 const minConcurrentCount = 512
 
 var (
@@ -27,6 +28,8 @@ type Executed struct {
 	*rules.Execution
 	Transactions protocol.Transactions
 	Hash         protocol.Hash
+	// Violation is nil unless the execution creates or destroys money, which forbids a vote for the block.
+	Violation *conservation.Violation
 	// RulesDuration and HashingDuration are reported as metrics.
 	RulesDuration, HashingDuration time.Duration
 	update                         *state.Update
@@ -48,12 +51,13 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (*Executed, error) {
 	}
 	startedAt := time.Now()
 	input.Parent = parent.Header
+	auditor, isLarge := conservation.NewAuditor(view), len(input.Transactions) >= minConcurrentCount
 	var execution *rules.Execution
 	// The replay check uses the core that the serial phases of the rules leave idle.
-	err := parallel.RunTasks(len(input.Transactions) >= minConcurrentCount, func() error {
+	err := parallel.RunTasks(isLarge, func() error {
 		return c.checkReplayProtection(input, parent.Header.Height+1)
 	}, func() (err error) {
-		execution, err = c.registry.Execute(parent.System, view, input)
+		execution, err = c.registry.Execute(parent.System, auditor, input)
 		return err
 	})
 	if err != nil {
@@ -61,15 +65,20 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (*Executed, error) {
 	}
 	c.latestResults.Store(&Results{List: execution.Results, Tree: execution.ReceiptsTree})
 	executedAt := time.Now()
-	update, err := view.Stage(execution.Writes)
+	executed := &Executed{Execution: execution, Transactions: input.Transactions, RulesDuration: executedAt.Sub(startedAt)}
+	err = parallel.RunTasks(isLarge, func() (err error) {
+		executed.update, err = view.Stage(execution.Writes)
+		return err
+	}, func() error {
+		executed.Violation = auditor.CheckBlock(parent.System, input.Transactions, execution)
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	execution.Header.StateRoot = update.Root()
-	return &Executed{
-		Execution: execution, Transactions: input.Transactions, Hash: execution.Header.ComputeHash(),
-		RulesDuration: executedAt.Sub(startedAt), HashingDuration: time.Since(executedAt), update: update,
-	}, nil
+	execution.Header.StateRoot = executed.update.Root()
+	executed.Hash, executed.HashingDuration = execution.Header.ComputeHash(), time.Since(executedAt)
+	return executed, nil
 }
 
 // Results is a block's results with their Merkle tree.

@@ -16,6 +16,10 @@ func init() {
 		for index := range definitions {
 			definitions[index] = rulestest.AddDefect(definitions[index], 666)
 		}
+	case "inflation":
+		for index := range definitions {
+			definitions[index] = rulestest.AddInflation(definitions[index], 666)
+		}
 	case "wrong-version-3":
 		definitions[2].WriteBalance = definitions[0].WriteBalance
 	}
