@@ -34,6 +34,11 @@ func NewDefaultParameters(networkName string) Parameters {
 	}
 }
 
+// MeetsReadinessThreshold reports whether power is at least the readiness fraction of totalPower.
+func (p Parameters) MeetsReadinessThreshold(power, totalPower uint64) bool {
+	return power*p.ReadinessDenominator >= totalPower*p.ReadinessNumerator
+}
+
 // Range is an inclusive interval.
 type Range struct {
 	Min uint64 `json:"min"`

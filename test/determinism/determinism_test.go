@@ -27,7 +27,7 @@ type check func(info *types.Info, node, parent ast.Node) string
 var ruleChecks = []check{checkEnvironment, checkConcurrency, checkMapIteration, checkFloatingPoint}
 
 func TestRulesAreDeterministic(t *testing.T) {
-	require.Empty(t, findViolations(t, ruleChecks, internalPath+"ledger/rules/..."))
+	require.Empty(t, findViolations(t, ruleChecks, internalPath+"ledger/rules/...", internalPath+"ledger/election"))
 }
 
 // The rules decode, hash and compute with these packages.

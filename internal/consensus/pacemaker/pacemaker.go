@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/ledger/election"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/protocol"
 )
@@ -17,6 +18,7 @@ import (
 type Height struct {
 	Current, Next *peers.View
 	State         consensus.State
+	Election      election.Schedule
 	BlockInterval time.Duration
 	// ExpectedProposer is the validator to which transactions for Current were already forwarded, or nil.
 	ExpectedProposer *peers.Peer
@@ -26,7 +28,7 @@ type Height struct {
 type Pacemaker struct {
 	logger *slog.Logger
 	heightState
-	rankings map[rankingKey]*consensus.Ranking
+	rankings map[rankingKey]*election.Ranking
 	// parent is nil until this process has committed a block.
 	parent *parentTiming
 	// slowHeightCount rises when proposals arrive but do not commit in time.
@@ -38,6 +40,7 @@ type Pacemaker struct {
 type heightState struct {
 	current, next *peers.View
 	state         consensus.State
+	election      election.Schedule
 	blockInterval time.Duration
 	round         roundState
 	// leaderlessAt is when the round before the next leaderless round ends at the latest.
@@ -77,16 +80,16 @@ type attempt struct {
 
 // New returns a Pacemaker. BeginHeight must precede any other event.
 func New(logger *slog.Logger) *Pacemaker {
-	return &Pacemaker{logger: logger, rankings: map[rankingKey]*consensus.Ranking{}, earlyOutlines: map[*peers.Peer]earlyOutline{}}
+	return &Pacemaker{logger: logger, rankings: map[rankingKey]*election.Ranking{}, earlyOutlines: map[*peers.Peer]earlyOutline{}}
 }
 
 // BeginHeight schedules round 0 of height from the last FinishHeight, or else at now.
 func (p *Pacemaker) BeginHeight(now time.Duration, height Height) {
 	p.heightState = heightState{
-		current: height.Current, next: height.Next, state: height.State, blockInterval: height.BlockInterval,
+		current: height.Current, next: height.Next, state: height.State, election: height.Election, blockInterval: height.BlockInterval,
 		round: roundState{proposeAt: now, proposer: height.ExpectedProposer},
 	}
-	maps.DeleteFunc(p.rankings, func(key rankingKey, _ *consensus.Ranking) bool { return key.height < p.current.Height() })
+	maps.DeleteFunc(p.rankings, func(key rankingKey, _ *election.Ranking) bool { return key.height < p.current.Height() })
 	budgetStartsAt := now
 	if parent := p.parent; parent != nil {
 		// A connected node learns of a commit within one resend, so an earlier time means an outage.

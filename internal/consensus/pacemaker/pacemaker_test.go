@@ -6,6 +6,7 @@ import (
 
 	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/consensus/consensustest"
+	v1 "nerova.example/ledger/internal/ledger/rules/v1"
 )
 
 func TestScripts(t *testing.T) { consensustest.RunScripts(t, "testdata", newComponent) }
@@ -56,7 +57,7 @@ func newComponent(n *consensustest.Node) consensustest.Component {
 	}
 	return consensustest.Component{Commands: commands, BeginHeight: func() {
 		progress = BlockProgress{}
-		p.BeginHeight(n.Now, Height{Current: n.Current, Next: n.Next, State: n.Machine, BlockInterval: time.Second})
+		p.BeginHeight(n.Now, Height{Current: n.Current, Next: n.Next, State: n.Machine, Election: v1.Define().Config.Election, BlockInterval: time.Second})
 	}, HandleMachineEffect: func(requested consensus.Effect) {
 		switch e := requested.(type) {
 		case consensus.EnterRound:

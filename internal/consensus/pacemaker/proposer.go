@@ -3,8 +3,8 @@ package pacemaker
 import (
 	"time"
 
-	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/ledger/election"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/protocol"
 )
@@ -18,6 +18,7 @@ const plausibleProposerCount = 3
 type ProposerChosen struct{}
 
 type rankingKey struct {
+	election   election.Schedule
 	validators *protocol.ValidatorSet
 	height     uint64
 	round      uint32
@@ -48,7 +49,7 @@ func (p *Pacemaker) AdvanceProposer(now time.Duration) (effects effect.List) {
 func (p *Pacemaker) IsProposerChosen() bool { return p.state.Round() == 0 || p.round.isEligible != nil }
 
 // IsLeaderless reports whether round has no proposer.
-func (*Pacemaker) IsLeaderless(round uint32) bool { return consensus.IsLeaderless(round) }
+func (p *Pacemaker) IsLeaderless(round uint32) bool { return p.election.IsLeaderless(round) }
 
 // ChooseProposer returns the best-ranked live validator, or nil. Unless view is the current height, round must be 0.
 func (p *Pacemaker) ChooseProposer(view *peers.View, round uint32) *peers.Peer {
@@ -86,10 +87,10 @@ func (p *Pacemaker) ranksWithin(liveCount int, view *peers.View, round uint32, p
 }
 
 // getRanking memoizes a pure function.
-func (p *Pacemaker) getRanking(view *peers.View, round uint32) *consensus.Ranking {
-	key := rankingKey{validators: view.Validators(), height: view.Height(), round: round}
+func (p *Pacemaker) getRanking(view *peers.View, round uint32) *election.Ranking {
+	key := rankingKey{election: p.election, validators: view.Validators(), height: view.Height(), round: round}
 	if p.rankings[key] == nil {
-		p.rankings[key] = consensus.NewRanking(key.validators, key.height, round)
+		p.rankings[key] = key.election.NewRanking(key.validators, key.height, round)
 	}
 	return p.rankings[key]
 }

@@ -95,7 +95,7 @@ func (p *Pacemaker) computeBaseTimeout() time.Duration {
 
 // computeExtension returns by how much the current round may outlast its base timeout.
 func (p *Pacemaker) computeExtension(progress BlockProgress) time.Duration {
-	extension := timeoutIncrement * time.Duration(min(maxTimeoutIncrements, int(p.state.Round()/3)+p.slowHeightCount))
+	extension := timeoutIncrement * time.Duration(min(maxTimeoutIncrements, p.election.CountLeaderlessRounds(p.state.Round())+p.slowHeightCount))
 	// A proposal is near a quorum if it lacks the prevotes of at most 2% of power.
 	if validators := p.current.Validators(); validators.IsQuorum(p.computeLeadingPrevotePower(progress) + validators.TotalPower()/50) {
 		return max(extension, nearQuorumExtension)

@@ -1,5 +1,5 @@
 // Package readiness signals which protocol versions a validator supports, and
-// decides when a proposer confirms an upgrade.
+// decides when a proposer confirms an upgrade and a voter accepts that.
 package readiness
 
 import (
@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"nerova.example/ledger/internal/consensus/mempool"
-	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
@@ -55,26 +54,4 @@ func (s *Signaler) Advance(head *chain.Head) {
 	if s.pool.Add(transaction, nil) == nil {
 		s.signalID = transaction.ID()
 	}
-}
-
-// IsReady reports whether the validator's running process supports the exact
-// rules that the child of parent may confirm.
-func IsReady(parent *chain.Head, validator *peers.Peer) bool {
-	due, isDue := parent.System.FindDueUpgrade(parent.Header.Height + 1)
-	return isDue && slices.Contains(validator.Status().Versions, due)
-}
-
-// ChooseNextVersion confirms a due upgrade only while the threshold of power is
-// live and ready now; committed signals may predate a rollback. After a failed
-// round it does not confirm, so that the height commits under unchanged rules.
-func ChooseNextVersion(parent *chain.Head, current *peers.View, round uint32) protocol.Version {
-	if round > 0 || !IsReady(parent, current.Self()) {
-		return parent.System.Version
-	}
-	readyPower := current.SumPower(func(index int) bool { return current.IsVotingSteadily(index) && IsReady(parent, current.At(index)) })
-	if !parent.System.MeetsReadinessThreshold(readyPower) {
-		return parent.System.Version
-	}
-	due, _ := parent.System.FindDueUpgrade(current.Height())
-	return due.Version
 }

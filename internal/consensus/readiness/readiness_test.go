@@ -17,7 +17,7 @@ func TestScripts(t *testing.T) {
 				head.System.Schedule.Height, head.System.Schedule.Target = a.GetHeight(), supported[1]
 			},
 			"choose": func(a consensustest.Arguments) {
-				n.Printf("next version %d", ChooseNextVersion(&head, n.Current, uint32(a.GetInt("round"))))
+				n.Printf("next version %d", ChooseNextVersion(&head, n.Current, n.Next, uint32(a.GetInt("round"))))
 			},
 			// signal advances a new process twice.
 			"signal": func(a consensustest.Arguments) {

@@ -22,8 +22,12 @@ func (r *Replica) beginHeight() {
 	r.exchange = voting.NewExchange(r.genesis, r.head.System.Version, r.current, r.machine, r.logger)
 	r.table.BeginHeight(now, r.current)
 	r.table.SetEarliestHeight(r.config.Chain.Log().EarliestHeight())
+	// A node that lacks the active version halts below. Until then it needs any valid schedule.
+	registry := r.config.Chain.Registry()
+	rulesConfig, _ := registry.FindConfig(min(r.head.System.Version, protocol.Version(len(registry.Supported()))))
 	r.pacemaker.BeginHeight(now, pacemaker.Height{
-		Current: r.current, Next: r.next, State: r.machine, BlockInterval: r.getBlockInterval(), ExpectedProposer: r.forwarder.FindTarget(height),
+		Election: rulesConfig.Election,
+		Current:  r.current, Next: r.next, State: r.machine, BlockInterval: r.getBlockInterval(), ExpectedProposer: r.forwarder.FindTarget(height),
 	})
 	r.flow.BeginHeight(r.current)
 	r.forwarder.BeginHeight(height)

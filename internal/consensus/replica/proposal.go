@@ -4,6 +4,7 @@ import (
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/consensus/readiness"
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
 )
 
 func (r *Replica) handleProposal(sender *peers.Peer, message wire.Proposal) {
@@ -36,7 +37,14 @@ func (r *Replica) passesLocalChecks(proposed wire.Proposal) bool {
 	header := proposed.Header
 	return header.ProposerIndex == proposed.Vote.ValidatorIndex &&
 		r.computeBlockAge(header.TimeMs).Abs() <= peers.ClockTolerance &&
-		(header.NextVersion == header.Version || readiness.IsReady(r.head, r.table.Self()))
+		(header.NextVersion == header.Version || r.acceptsConfirmation(proposed.Vote.BlockHash))
+}
+
+// acceptsConfirmation waits for the block's execution, because the block may itself change the validator set.
+func (r *Replica) acceptsConfirmation(blockHash protocol.Hash) bool {
+	block, _ := r.pipeline.FindCandidate(blockHash)
+	return block.IsReproduced() &&
+		readiness.AcceptsConfirmation(r.head, r.current, r.next, r.table.NewView(r.next.Height()+1, block.Executed.System.NextValidators))
 }
 
 // advanceOutline executes the outline if its segments are ready before the proposal is.

@@ -60,7 +60,7 @@ func (r *Replica) proposeNewBlock() {
 }
 
 func (r *Replica) planBlock(payload dissemination.Payload, timeMs uint64) {
-	r.perform(r.builder.PlanBlock(r.now(), r.head, payload, timeMs, readiness.ChooseNextVersion(r.head, r.current, r.machine.Round())))
+	r.perform(r.builder.PlanBlock(r.now(), r.head, payload, timeMs, readiness.ChooseNextVersion(r.head, r.current, r.next, r.machine.Round())))
 }
 
 func (r *Replica) executePlanned(planned dissemination.Planned) {

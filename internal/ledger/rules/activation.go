@@ -32,12 +32,6 @@ func (s *System) FindDueUpgrade(height uint64) (protocol.VersionDigest, bool) {
 	return s.Schedule.Target, true
 }
 
-// MeetsReadinessThreshold reports whether power is at least the readiness
-// threshold of the total power of NextValidators, online or not.
-func (s *System) MeetsReadinessThreshold(power uint64) bool {
-	return power*s.Parameters.ReadinessDenominator >= s.NextValidators.TotalPower()*s.Parameters.ReadinessNumerator
-}
-
 // Tally is the power of NextValidators that signals one digest of one version.
 type Tally struct {
 	protocol.VersionDigest
@@ -70,7 +64,7 @@ func (s *System) TallySignals(version protocol.Version) []Tally {
 func (s *System) computeSchedule(height, postponementBlocks uint64) Schedule {
 	for _, tally := range s.TallySignals(s.Version + 1) {
 		switch {
-		case !s.MeetsReadinessThreshold(tally.Power):
+		case !s.Parameters.MeetsReadinessThreshold(tally.Power, s.NextValidators.TotalPower()):
 			continue
 		case tally.VersionDigest != s.Schedule.Target:
 			return Schedule{Target: tally.VersionDigest, Height: height + s.Parameters.ActivationDelay}

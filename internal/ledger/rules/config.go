@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"nerova.example/ledger/internal/ledger/election"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/trie"
@@ -15,8 +16,9 @@ import (
 // A golden file pins the encoding of each version's Config. A new field needs
 // the tag omitzero, and its zero value must keep the behavior of released versions.
 type Config struct {
-	Decoding DecodingLimits `json:"decoding"`
-	Formats  FormatSamples  `json:"formats"`
+	Decoding DecodingLimits    `json:"decoding"`
+	Formats  FormatSamples     `json:"formats"`
+	Election election.Schedule `json:"election"`
 
 	MaxBlockTransactions int `json:"max_block_transactions"`
 	MaxPayloadSize       int `json:"max_payload_size"`
@@ -43,7 +45,10 @@ type Config struct {
 
 // Encode returns the contents of the golden file, which the rules digest hashes.
 func (c Config) Encode() []byte {
-	encoded, err := json.MarshalIndent(c, "", "  ")
+	encoded, err := json.MarshalIndent(struct {
+		Config
+		ElectionSample string `json:"election_sample"`
+	}{c, c.Election.ComputeSample()}, "", "  ")
 	if err != nil {
 		panic(fmt.Sprintf("rules: encode Config: %v", err))
 	}

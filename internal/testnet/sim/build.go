@@ -3,6 +3,7 @@ package sim
 import (
 	"sync"
 
+	"nerova.example/ledger/internal/ledger/election"
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/ledger/rules/rulestest"
@@ -44,4 +45,9 @@ func (b build) getRegistry() *rules.Registry {
 	registry := rules.NewRegistry(definitions...)
 	registries.Store(b, registry)
 	return registry
+}
+
+// getElection returns the round schedule and ranking of the next height.
+func (s *simulation) getElection() election.Schedule {
+	return release.ListDefinitions()[s.ledger.header.NextVersion-1].Config.Election
 }

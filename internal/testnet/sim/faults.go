@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/platform/vfs/memfs"
 	"nerova.example/ledger/protocol"
@@ -82,7 +81,7 @@ func (s *simulation) injectRandomFault() {
 // listNextProposers returns all hosts, beginning with the best-ranked proposers of the next height.
 func (s *simulation) listNextProposers() (ranked []*host) {
 	validators := s.ledger.system.Validators
-	for index := range consensus.NewRanking(validators, s.ledger.header.Height+1, 0).All {
+	for index := range s.getElection().NewRanking(validators, s.ledger.header.Height+1, 0).All {
 		ranked = append(ranked, s.hostsByKey[validators.At(index).PublicKey]...)
 	}
 	return append(ranked, slices.DeleteFunc(slices.Clone(s.hosts), func(other *host) bool { return getPower(validators, other) > 0 })...)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -93,9 +92,9 @@ func measureEmptyBlockGap(t *testing.T, isDisputing bool) (gap time.Duration) {
 		case s.now < outageStart:
 		case vote.Type == protocol.VotePrecommit:
 			s.voteLossUntil, s.voteLossPercents[protocol.VotePrevote] = s.plan.faultsEndAt, 100
-		case vote.Type == protocol.VoteTimeout && consensus.IsLeaderless(vote.Round+1):
+		case vote.Type == protocol.VoteTimeout && s.getElection().IsLeaderless(vote.Round+1):
 			s.voteLossUntil = 0
-		case vote.Type == protocol.VotePrevote && isDisputing && !consensus.IsLeaderless(vote.Round):
+		case vote.Type == protocol.VotePrevote && isDisputing && !s.getElection().IsLeaderless(vote.Round):
 			p.sendFalseDispute(s.votes.headers[vote.BlockHash])
 		}
 		return false

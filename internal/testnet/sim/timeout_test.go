@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -47,7 +46,7 @@ func TestFailedNearQuorumLeavesTimeForTheLeaderlessRound(t *testing.T) {
 	// Every validator sees four of six prevotes.
 	dropVotesUntil(s, s.plan.faultsEndAt, func(source, destination *host, vote protocol.Vote) bool {
 		require.False(t, vote.Type == protocol.VoteProposal && vote.Round == 1, "round 1 cannot finish, so it must be skipped")
-		return vote.Type == protocol.VotePrevote && !consensus.IsLeaderless(vote.Round) && (source.index-destination.index+6)%6 <= 2
+		return vote.Type == protocol.VotePrevote && !s.getElection().IsLeaderless(vote.Round) && (source.index-destination.index+6)%6 <= 2
 	})
 	require.Positive(t, runScenario(t, s).Counters["branch/empty_leaderless_block"])
 }
@@ -161,7 +160,7 @@ func TestBudgetCoversACommitThatWasLearnedInALaterRound(t *testing.T) {
 			}
 			return true
 		case vote.Height == height+1:
-			return source.index == 0 || (vote.Type == protocol.VotePrevote && !consensus.IsLeaderless(vote.Round))
+			return source.index == 0 || (vote.Type == protocol.VotePrevote && !s.getElection().IsLeaderless(vote.Round))
 		}
 		return source.index == 0 && s.now < committedAt+silence && committedAt > 0
 	}

@@ -5,6 +5,7 @@ package v1
 import (
 	_ "embed"
 
+	"nerova.example/ledger/internal/ledger/election"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -20,7 +21,7 @@ func Define() rules.Definition {
 		Config: rules.Config{
 			Decoding: rules.NewDecodingLimits(), Formats: rules.NewFormatSamples(), ParameterRanges: protocol.NewGenesisRanges(),
 			MaxBlockTransactions: protocol.MaxBlockTransactions, MaxPayloadSize: protocol.MaxPayloadSize, MaxAssets: protocol.MaxAssets,
-			MaxOpenProposals: 4, MaxActionsPerBlock: 1024, PostponementBlocks: 20,
+			MaxOpenProposals: 4, MaxActionsPerBlock: 1024, PostponementBlocks: 20, Election: election.Schedule{LeaderlessPeriod: 3},
 		},
 		Vectors: vectors,
 		Operations: []rules.Operation{

@@ -32,7 +32,7 @@ var mutations = []mutation{
 	{"gate_on_version_of_binary", "internal/ledger/rules/registry.go",
 		"return definition, nil", "_ = definition; return &r.definitions[len(r.definitions)-1], nil"},
 	{"confirmation_without_support", "internal/consensus/replica/proposal.go",
-		"readiness.IsReady(", "true || readiness.IsReady("},
+		"|| r.acceptsConfirmation(", "|| true || r.acceptsConfirmation("},
 	{"block_time_unchecked", "internal/consensus/replica/proposal.go",
 		"r.computeBlockAge(header.TimeMs).Abs() <= peers.ClockTolerance", "true"},
 	{"transaction_signatures_unchecked", "internal/consensus/dissemination/payload.go",

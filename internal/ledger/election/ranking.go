@@ -1,4 +1,4 @@
-package consensus
+package election
 
 import (
 	"crypto/sha256"
@@ -8,11 +8,6 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
-
-// IsLeaderless reports whether round has no proposer. In such a round each
-// validator endorses the block of its highest prevote certificate or else the
-// empty block, so proposers that vote but never propose cannot stop the chain.
-func IsLeaderless(round uint32) bool { return round%3 == 2 }
 
 // Ranking orders all validators as proposers of one round. Each rank is drawn
 // in proportion to power from the unranked validators, skipping the operator of
@@ -29,7 +24,7 @@ type Ranking struct {
 }
 
 // NewRanking returns the ranking of height and round.
-func NewRanking(validators *protocol.ValidatorSet, height uint64, round uint32) *Ranking {
+func (Schedule) NewRanking(validators *protocol.ValidatorSet, height uint64, round uint32) *Ranking {
 	var w codec.Writer
 	validators.Hash().EncodeTo(&w)
 	w.Uint64(height)

@@ -1,0 +1,47 @@
+package readiness
+
+import (
+	"slices"
+
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/protocol"
+)
+
+// IsReady reports whether the validator is connected, and its running process
+// supports the exact rules that the child of parent may confirm. Committed
+// signals do not show that, because they may predate a rollback.
+func IsReady(parent *chain.Head, validator *peers.Peer) bool {
+	due, isDue := parent.System.FindDueUpgrade(parent.Header.Height + 1)
+	return isDue && validator.IsConnected() && slices.Contains(validator.Status().Versions, due)
+}
+
+func meetsThreshold(parent *chain.Head, set *peers.View, isIncluded func(*peers.Peer) bool) bool {
+	power := set.SumPower(func(index int) bool { return isIncluded(set.At(index)) })
+	return parent.System.Parameters.MeetsReadinessThreshold(power, set.Validators().TotalPower())
+}
+
+// AcceptsConfirmation reports whether this node may prevote a child of parent that
+// confirms the due upgrade: it is ready itself, and so is the threshold of each of
+// sets. Those are the sets of that height and of the following ones.
+func AcceptsConfirmation(parent *chain.Head, sets ...*peers.View) bool {
+	return IsReady(parent, sets[0].Self()) && !slices.ContainsFunc(sets, func(set *peers.View) bool {
+		return !meetsThreshold(parent, set, func(validator *peers.Peer) bool { return IsReady(parent, validator) })
+	})
+}
+
+// ChooseNextVersion confirms a due upgrade only while the threshold of both the
+// current and the next set is ready. It also requires current validators to be
+// voting, so that a voter's AcceptsConfirmation holds although its view differs slightly.
+// After a failed round it does not confirm, and the height commits under unchanged rules.
+func ChooseNextVersion(parent *chain.Head, current, next *peers.View, round uint32) protocol.Version {
+	isLiveAndReady := func(validator *peers.Peer) bool {
+		index, isCurrent := current.FindIndex(validator)
+		return IsReady(parent, validator) && (!isCurrent || current.IsVotingSteadily(index))
+	}
+	if round > 0 || !IsReady(parent, current.Self()) || !meetsThreshold(parent, current, isLiveAndReady) || !meetsThreshold(parent, next, isLiveAndReady) {
+		return parent.System.Version
+	}
+	due, _ := parent.System.FindDueUpgrade(current.Height())
+	return due.Version
+}

@@ -1,0 +1,55 @@
+// Package election decides which rounds have a proposer, and ranks the
+// validators for each. Validators that disagree on either fail their rounds, so
+// both belong to the configuration of a protocol version.
+package election
+
+import (
+	"fmt"
+	"slices"
+
+	"nerova.example/ledger/protocol"
+)
+
+// Schedule is the round schedule and the ranking of one protocol version.
+type Schedule struct {
+	// LeaderlessPeriod is the length of a cycle of rounds, of which the last has no proposer.
+	LeaderlessPeriod uint32 `json:"leaderless_period"`
+}
+
+// IsLeaderless reports whether round has no proposer. In such a round each
+// validator endorses the block of its highest prevote certificate or else the
+// empty block, so proposers that vote but never propose cannot stop the chain.
+func (s Schedule) IsLeaderless(round uint32) bool {
+	return round%s.LeaderlessPeriod == s.LeaderlessPeriod-1
+}
+
+// CountLeaderlessRounds returns the number of leaderless rounds before round.
+func (s Schedule) CountLeaderlessRounds(round uint32) int { return int(round / s.LeaderlessPeriod) }
+
+// ComputeSample returns the rankings of a fixed validator set in the first rounds
+// of two heights. It pins the algorithms, as the fields of s pin their settings.
+func (s Schedule) ComputeSample() string {
+	const validatorCount, operatorCount, roundCount = 8, 3, 4
+	members := make([]protocol.Validator, validatorCount)
+	for index := range members {
+		members[index] = protocol.Validator{
+			PublicKey: protocol.NewKeyFromSeed(protocol.Hash{byte(index)}).PublicKey(),
+			Power:     uint64(1 + index*index), Operator: fmt.Sprint(index % operatorCount),
+		}
+	}
+	validators, err := protocol.NewValidatorSet(members)
+	if err != nil {
+		panic(fmt.Sprintf("election: sample validator set: %v", err))
+	}
+	var rankings [][]int
+	for _, height := range []uint64{1, 1 << 40} {
+		for round := range uint32(roundCount) {
+			var ranking []int
+			if !s.IsLeaderless(round) {
+				ranking = slices.Collect(s.NewRanking(validators, height, round).All)
+			}
+			rankings = append(rankings, ranking)
+		}
+	}
+	return fmt.Sprint(rankings)
+}
