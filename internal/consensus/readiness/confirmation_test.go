@@ -61,7 +61,7 @@ func TestConfirmationNeedsTheThresholdOfEverySet(t *testing.T) {
 				Version: 1, Parameters: protocol.NewDefaultParameters("test"), Validators: current.Validators(), NextValidators: next.Validators(),
 				Schedule: rules.Schedule{Target: versions[1], Height: height},
 			}}
-			parent.Header.Height = height - 1
+			parent.CertifiedHeader = &protocol.CertifiedHeader{Header: protocol.Header{Height: height - 1}}
 
 			require.Equal(t, testCase.isExpected, readiness.ChooseNextVersion(parent, current, next, 0) == 2, "proposer")
 			require.Equal(t, testCase.isExpected, readiness.AcceptsConfirmation(parent, current, next), "voter")
