@@ -22,6 +22,8 @@ type nodeReport struct {
 	Node   string                                   `json:"node"`
 	Status jsonMessage[*nerovav1.GetStatusResponse] `json:"status,omitzero"`
 	Error  string                                   `json:"error,omitempty"`
+	// StopHeight is the last height before a scheduled version that the node lacks, or 0.
+	StopHeight uint64 `json:"stop_height,omitzero"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -81,6 +83,9 @@ func collectNodeReports(command *cobra.Command, ledger *client.Client, nodes []s
 		group.Go(func() {
 			status, err := ledger.GetStatus(command.Context(), index)
 			reports[index].Node, reports[index].Status.message = node, status
+			if err == nil {
+				reports[index].StopHeight, err = findStopHeight(command.Context(), ledger, index, status)
+			}
 			if err != nil {
 				reports[index].Error = err.Error()
 			}
@@ -104,6 +109,9 @@ func (r nodeReport) writeText(w io.Writer, hasPeerTable bool) {
 	fmt.Fprintf(w, "Mode:\t%s\n", status.GetMode())
 	if status.GetReason() != "" {
 		fmt.Fprintf(w, "Reason:\t%s\n", status.GetReason())
+	}
+	if r.StopHeight != 0 {
+		fmt.Fprintf(w, "Warning:\tthe node stops after height %d; install a release that supports the scheduled protocol version\n", r.StopHeight)
 	}
 	writeDiagnosis(w, status)
 	fmt.Fprintf(w, "Release:\t%d\nProtocol version:\t%d\n", status.GetRelease(), status.GetProtocolVersion())

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/upgrade"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
@@ -23,6 +26,15 @@ var adviceByMode = map[nodeinfo.Mode]string{
 	nodeinfo.ModeUnsupportedVersion: "restart on a release that supports the active version; it continues from this disk",
 }
 
+// findStopHeight returns nodeReport.StopHeight for the node at endpointIndex.
+func findStopHeight(ctx context.Context, ledger *client.Client, endpointIndex int, status *nerovav1.GetStatusResponse) (uint64, error) {
+	schedule, err := ledger.GetUpgradeStatus(ctx, client.WithOnlyEndpoint(endpointIndex))
+	if err != nil || slices.Contains(status.GetSupportedVersions(), schedule.GetNextVersion()) {
+		return 0, err
+	}
+	return schedule.GetScheduledHeight(), nil
+}
+
 // writeDiagnosis explains what the mode alone does not.
 func writeDiagnosis(w io.Writer, status *nerovav1.GetStatusResponse) {
 	if advice := adviceByMode[nodeinfo.Mode(status.GetMode())]; advice != "" {
@@ -31,7 +43,11 @@ func writeDiagnosis(w io.Writer, status *nerovav1.GetStatusResponse) {
 	if math.Abs(status.GetClockSkewMs()) > warningClockSkewMs {
 		fmt.Fprintln(w, "Warning:\tcorrect the clock: a validator stops proposing at a skew of 5 s, and refuses proposals at 10 s")
 	}
-	if liveness := upgrade.MeasureLiveness(status); liveness != nil {
+	switch liveness := upgrade.MeasureLiveness(status); {
+	case liveness == nil:
+	case status.GetIsCurrent() && liveness.LivePower < liveness.QuorumPower:
+		fmt.Fprintln(w, "Live power:\tunknown until the votes of a quorum are seen")
+	default:
 		writeLiveness(w, liveness)
 	}
 }
