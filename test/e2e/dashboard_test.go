@@ -18,6 +18,7 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/reference"
 )
 
@@ -31,35 +32,50 @@ func submitMonitoredOperation(t *testing.T, connection *client.Client, operation
 	return connection.Submit(t.Context(), transaction, client.WithOnlyEndpoint(0))
 }
 
+// newMonitoredScenario runs the latest release on validator 0, and initialRelease on the three others.
+func newMonitoredScenario(initialRelease int) *scenario.Scenario {
+	plan := newFastScenario(4, initialRelease)
+	plan.InitialBinaries = map[int]string{0: getReleasePath(latestRelease)}
+	return plan
+}
+
 func TestDashboardFollowsARollingUpgradeAndItsOwnNodeRestart(t *testing.T) {
-	network, connection := startNetwork(t, newFastScenario(4, 1))
+	network, connection := startNetwork(t, newMonitoredScenario(3))
 	page := browsertest.OpenPage(t, network.ListEndpoints()[0])
 	page.WaitForText("#validator-legend", "4 voting")
-	page.WaitForText("#upgrade", "no upgrade in progress")
-
-	require.NoError(t, network.ApplyEvent(newUpgrade(0, 2, 1)))
 	page.WaitForText("#upgrade", "25% of power is ready. The threshold is 100%.")
-	page.WaitForText("#releases", "Release 2: 25%, 1 validator")
+	page.WaitForText("#releases", "Release 4: 25%, 1 validator")
 
 	require.NoError(t, network.ApplyEvent(newEvent(0, scenario.Kill, 2, 3)))
 	page.WaitForText("#notices", "connected to no more than two thirds of power")
 	page.WaitForText("#validator-legend", "2 offline")
 	page.CheckLayout("lost-quorum")
-	require.NoError(t, network.ApplyEvent(newUpgrade(0, 2, 2, 3)))
+	require.NoError(t, network.ApplyEvent(newUpgrade(0, latestRelease, 2, 3)))
 	page.WaitForText("#upgrade", "75% of power is ready")
 
 	require.NoError(t, network.ApplyEvent(newEvent(0, scenario.Kill, 0)))
 	page.WaitForText("#connection", "The node does not answer")
 	page.CheckLayout("unreachable")
-	require.NoError(t, network.ApplyEvent(newUpgrade(0, 2, 0)))
-	page.WaitForText("#node-name", "release 2")
-	page.WaitForText("#figures", "protocol version 2")
+	require.NoError(t, network.ApplyEvent(newUpgrade(0, latestRelease, 0)))
 	page.WaitForText("#mode", "voting")
-	page.WaitForText("#throughput", "version 1 → 2")
+	page.WaitForText("#node-name", "release 4")
+	require.NoError(t, network.ApplyEvent(newUpgrade(0, latestRelease, 1)))
+	page.WaitForText("#figures", "protocol version 4")
+	page.WaitForText("#mode", "voting")
+	page.WaitForText("#throughput", "version 3 → 4")
+	page.WaitForText("#upgrade", "no upgrade in progress")
 
 	const markup = `<img src=x onerror="document.title=1"><b>INV-1</b>`
-	receipt, err := submitMonitoredOperation(t, connection, reference.Transfer{Transfer: monitoredTransfer, Reference: markup + "\u202e"})
+	transfer := keyed.Transfer{
+		Transfer: monitoredTransfer, Details: keyed.Details{Key: protocol.IdempotencyKey{Series: protocol.Series{1}}, Reference: markup + "\u202e"},
+	}
+	receipt, err := submitMonitoredOperation(t, connection, transfer)
 	require.NoError(t, err)
+	duplicate, err := submitMonitoredOperation(t, connection, transfer)
+	require.NoError(t, err)
+	page.SubmitText("#query", duplicate.Result.ID.String())
+	page.WaitForText("#search-result", "an earlier payment with this idempotency key succeeded")
+	page.WaitForText("#search-result", transfer.Key.String())
 	page.SubmitText("#query", " "+strings.ToUpper(receipt.Result.ID.String()))
 	page.WaitForText("#search-result", markup+`\u202e`)
 	page.WaitForText("#search-result .badge", "succeeded")
@@ -71,7 +87,7 @@ func TestDashboardFollowsARollingUpgradeAndItsOwnNodeRestart(t *testing.T) {
 	page.WaitForText("#search-result", "1,234 "+network.Genesis.Assets[0].Code)
 	for query, expected := range map[string]string{
 		strconv.FormatUint(receipt.Block.Header.Height, 10): receipt.Block.Header.StateRoot.String(),
-		protocol.TransactionID{}.String():                   "expired",
+		protocol.TransactionID{}.String():                   "no transaction has this ID",
 		"999,999,999":                                       "has not committed height 999999999",
 		"nrv" + strings.Repeat("0", 72):                     "invalid checksum",
 		"<script>":                                          `"<script>" is not a height`,
@@ -107,7 +123,7 @@ func listMetricNames(text string) (names []string) {
 }
 
 func TestMetricsAndProbesReportTrafficAndALostQuorum(t *testing.T) {
-	network, connection := startNetwork(t, newFastScenario(4, 1))
+	network, connection := startNetwork(t, newMonitoredScenario(1))
 	endpoint := network.ListEndpoints()[0]
 	_, err := submitMonitoredOperation(t, connection, monitoredTransfer)
 	require.NoError(t, err)

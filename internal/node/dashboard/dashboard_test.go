@@ -144,3 +144,14 @@ func BenchmarkPoll(b *testing.B) {
 		b.ReportMetric(float64(requestOverview(mux, lastHeight-1).Body.Len()), "B/response")
 	}
 }
+
+func TestSignOutRemovesTheTokenAndTheData(t *testing.T) {
+	url, token, _ := startServer(t, newFakeNode(t).newConfig())
+	page := browsertest.OpenPage(t, url)
+	page.WaitForText("#token-form", "requires a client token")
+	page.SubmitText("#token", token)
+	page.WaitForText("#sign-out", "Sign out")
+	page.MustElement("#sign-out").MustClick()
+	page.WaitForText("#token-form", "requires a client token")
+	require.Zero(t, page.CountElements("#operators .operator"))
+}

@@ -26,7 +26,7 @@ const (
 	markup         = `<img src=x onerror=alert(1)>`
 )
 
-// fakeNode is validator 0 of a large network in the middle of an upgrade. Searches are tested on real nodes.
+// fakeNode is validator 0 of a large network in the middle of an upgrade.
 type fakeNode struct {
 	Ledger
 	keys            []*protocol.PrivateKey

@@ -3,8 +3,10 @@ package dashboard
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"strconv"
 
+	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/node/monitoring"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
@@ -45,6 +47,8 @@ type upgradeSummary struct {
 	RequiredPower   uint64           `json:"required_power"`
 	TotalPower      uint64           `json:"total_power"`
 	ScheduledHeight uint64           `json:"scheduled_height"`
+	// IsSupported is false if this node lacks the rules of Version or signals another digest for them.
+	IsSupported bool `json:"is_supported"`
 }
 
 func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (any, error) {
@@ -63,8 +67,14 @@ func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (
 		Upgrade: upgradeSummary{
 			Version: readiness.Version, ReadyPower: readiness.Power, RequiredPower: readiness.RequiredPower,
 			TotalPower: readiness.TotalPower, ScheduledHeight: system.Schedule.Height,
+			IsSupported: slices.Contains(sample.Supported, readiness.Version) &&
+				system.ClassifySignal(sample.PublicKey, readiness.VersionDigest) != rules.SignalMismatched,
 		},
 		Validators: sample.Validators, Divergence: sample.Divergence, EvidenceCount: sample.EvidenceCount,
+	}
+	// A current node lacks the votes of a quorum when it has just started, not because validators failed.
+	if sample.IsCurrent && !system.Validators.IsQuorum(sample.LivePower) {
+		response.Node.HasLiveness, response.Validators = false, markLivenessUnknown(sample.Validators)
 	}
 	if sample.Progress != nil {
 		response.Node.Progress = sample.Progress.String()
@@ -76,6 +86,16 @@ func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (
 		}
 	}
 	return response, nil
+}
+
+func markLivenessUnknown(validators []monitoring.Validator) []monitoring.Validator {
+	validators = slices.Clone(validators)
+	for index := range validators {
+		if validators[index].Liveness == monitoring.LivenessConnected {
+			validators[index].Liveness = monitoring.LivenessUnknown
+		}
+	}
+	return validators
 }
 
 func (s *server) getEvidence(request *http.Request, sample *monitoring.Sample) (any, error) {

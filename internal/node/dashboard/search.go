@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -29,22 +30,26 @@ type searchResult struct {
 
 type blockDetail struct {
 	blockSummary
-	StateRoot    protocol.Hash        `json:"state_root"`
+	StateRoot protocol.Hash `json:"state_root"`
+	// Transactions is a page of at most PageSize, from index FirstIndex.
+	FirstIndex   int                  `json:"first_index"`
+	PageSize     int                  `json:"page_size"`
 	Transactions []*transactionDetail `json:"transactions"`
 }
 
 type transactionDetail struct {
 	ID protocol.TransactionID `json:"id"`
-	// Status is a result code, a refusal code, "pending" or "not_found".
+	// Status is a result code, "pending", "not_found" or "unknown".
 	Status  string `json:"status"`
 	Message string `json:"message,omitempty"`
 	// The remaining fields are set for a committed transaction.
-	Height    uint64      `json:"height,omitzero"`
-	Index     int         `json:"index"`
-	TimeMs    uint64      `json:"time_ms,omitzero"`
-	Kind      string      `json:"kind,omitempty"`
-	Reference string      `json:"reference,omitempty"`
-	Legs      []legDetail `json:"legs,omitempty"`
+	Height    uint64                  `json:"height,omitzero"`
+	Index     int                     `json:"index"`
+	TimeMs    uint64                  `json:"time_ms,omitzero"`
+	Kind      string                  `json:"kind,omitempty"`
+	Reference string                  `json:"reference,omitempty"`
+	Key       protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
+	Legs      []legDetail             `json:"legs,omitempty"`
 }
 
 // assetAmount holds decimal text, because a JavaScript number has only 53 bits.
@@ -92,11 +97,14 @@ func (s *server) searchLedger(request *http.Request, sample *monitoring.Sample) 
 func (s *server) runQuery(ctx context.Context, query string, sample *monitoring.Sample) (result searchResult, err error) {
 	var id protocol.TransactionID
 	// The page prints heights with commas.
-	switch height, heightErr := strconv.ParseUint(strings.ReplaceAll(query, ",", ""), 10, 64); {
+	heightText, indexText, _ := strings.Cut(strings.ReplaceAll(query, ",", ""), ":")
+	height, heightErr := strconv.ParseUint(heightText, 10, 64)
+	firstIndex, indexErr := strconv.ParseUint(cmp.Or(indexText, "0"), 10, 30)
+	switch {
 	case id.UnmarshalText([]byte(query)) == nil:
 		result.Transaction, err = s.findTransaction(id, sample.System)
-	case heightErr == nil:
-		result.Block, err = s.findBlock(height, sample.System)
+	case heightErr == nil && indexErr == nil:
+		result.Block, err = s.findBlock(height, int(firstIndex), sample.System)
 	case strings.HasPrefix(query, "nrv"):
 		result.Account, err = s.findAccount(ctx, query, sample.System.Assets)
 	default:
@@ -105,7 +113,7 @@ func (s *server) runQuery(ctx context.Context, query string, sample *monitoring.
 	return result, err
 }
 
-func (s *server) findBlock(height uint64, system *rules.System) (*blockDetail, error) {
+func (s *server) findBlock(height uint64, firstIndex int, system *rules.System) (*blockDetail, error) {
 	if height == 0 {
 		return nil, newInputError("height 0 is the genesis, %s, and has no block", system.Genesis)
 	}
@@ -115,8 +123,14 @@ func (s *server) findBlock(height uint64, system *rules.System) (*blockDetail, e
 	} else if err != nil {
 		return nil, err
 	}
-	block := &blockDetail{blockSummary: summarizeBlock(record.CertifiedHeader, system.Validators), StateRoot: record.Header.StateRoot}
-	for index := range min(len(record.Transactions), maxListedTransactions) {
+	if firstIndex >= max(len(record.Transactions), 1) {
+		return nil, newInputError("block %d has %d transactions, and no index %d", height, len(record.Transactions), firstIndex)
+	}
+	block := &blockDetail{
+		blockSummary: summarizeBlock(record.CertifiedHeader, system.Validators), StateRoot: record.Header.StateRoot,
+		FirstIndex: firstIndex, PageSize: maxListedTransactions,
+	}
+	for index := firstIndex; index < min(len(record.Transactions), firstIndex+maxListedTransactions); index++ {
 		transaction, err := describeTransaction(record, index, system)
 		if err != nil {
 			return nil, err
@@ -130,17 +144,31 @@ func (s *server) findTransaction(id protocol.TransactionID, system *rules.System
 	state := s.Ledger.FindTransaction(id)
 	switch {
 	case state.Refusal != nil:
-		return &transactionDetail{ID: id, Status: string(state.Refusal.Code), Message: state.Refusal.Message}, nil
+		return describeRefusal(id, state.Refusal), nil
 	case state.IsPending:
 		return &transactionDetail{ID: id, Status: "pending", Message: "this node has admitted the transaction, and no block holds it yet"}, nil
 	case state.Receipt == nil:
-		return &transactionDetail{ID: id, Status: "not_found", Message: "no block holds the transaction; it may be pending at another node until it expires"}, nil
+		return &transactionDetail{ID: id, Status: "not_found", Message: "no committed transaction has this ID yet; it may be pending at another node until it expires"}, nil
 	}
 	record, err := s.Ledger.ReadRecord(state.Receipt.Block.Header.Height)
 	if err != nil {
 		return nil, err
 	}
 	return describeTransaction(record, int(state.Receipt.Index), system)
+}
+
+// describeRefusal never reports a refusal code as a result: the code derives
+// from the ID alone, which may be a mistyped ID of a paid transaction.
+func describeRefusal(id protocol.TransactionID, refusal *protocol.Refusal) *transactionDetail {
+	const notFoundMessage = "no transaction has this ID; check that each digit is correct"
+	switch refusal.Code {
+	case protocol.RefusalExpired:
+		return &transactionDetail{ID: id, Status: "not_found", Message: notFoundMessage + ". If it is, the transaction can no longer commit"}
+	case protocol.RefusalExpiryTooFar:
+		return &transactionDetail{ID: id, Status: "not_found", Message: notFoundMessage}
+	default:
+		return &transactionDetail{ID: id, Status: "unknown", Message: "the transaction may have been paid, so ask another node: " + refusal.Message}
+	}
 }
 
 func describeTransaction(record *blocklog.Record, index int, system *rules.System) (*transactionDetail, error) {
@@ -151,7 +179,12 @@ func describeTransaction(record *blocklog.Record, index int, system *rules.Syste
 	result := record.Results[index]
 	transaction := &transactionDetail{
 		ID: result.ID, Status: result.Code.String(), Height: record.Header.Height, Index: index, TimeMs: record.Header.TimeMs,
-		Kind: decoded.Kind, Reference: decoded.Reference,
+		Kind: decoded.Kind, Reference: decoded.Reference, Key: decoded.Key,
+	}
+	if result.Code == protocol.ResultKeyConsumed {
+		transaction.Message = "an earlier payment with this idempotency key succeeded, so this duplicate moved nothing; do not pay it again"
+	} else if result.Code != protocol.ResultSucceeded {
+		transaction.Message = "the transaction failed and changed nothing"
 	}
 	for _, leg := range decoded.Legs {
 		// A failed transaction can name an asset that does not exist.

@@ -118,11 +118,13 @@ func (p *Page) SubmitText(selector, text string) {
 	p.Timeout(waitTimeout).MustElement(selector).MustSelectAllText().MustInput(text).MustType(input.Enter)
 }
 
-// CheckLayout requires that the page fits the viewport's width, and saves a screenshot if requested.
+// CheckLayout requires that the page fits the viewport's width without clipping a search result, and saves a screenshot if requested.
 func (p *Page) CheckLayout(name string) {
 	p.t.Helper()
 	if directory := os.Getenv("NEROVA_SCREENSHOT_DIRECTORY"); directory != "" {
 		p.MustScreenshotFullPage(filepath.Join(directory, name+".png"))
 	}
 	require.Zero(p.t, p.MustEval(`() => document.documentElement.scrollWidth - document.documentElement.clientWidth`).Int(), "horizontal overflow in %s", name)
+	require.False(p.t, p.MustEval(`() => [...document.querySelectorAll("#search-result .table")].some((table) => table.scrollWidth > table.clientWidth)`).Bool(),
+		"clipped search result in %s", name)
 }

@@ -7,6 +7,10 @@ import { abbreviateHash, formatDuration, formatNumber, formatProposer, formatTim
 const LISTED_BLOCK_COUNT = 8;
 // The block of a leaderless round is 1 ms after its parent, so one block is too short a window.
 const RATE_WINDOW_BLOCK_COUNT = 3;
+// On a touch screen, :hover remains after a tap.
+const SELECTED_LINK_SELECTOR = matchMedia("(hover: hover)").matches ? "a:hover, a:focus-visible" : "a:focus-visible";
+
+let listedBlocks = [];
 
 /** Returns transactions per second between the first and the last of consecutive blocks. */
 export function computeRate(blocks) {
@@ -32,8 +36,9 @@ function describeVersion({ protocol_version: version, next_protocol_version: nex
 
 export function renderBlocks(blocks) {
   // A link must not move while the user is about to follow it.
-  if (getElement("blocks").querySelector("a:hover, a:focus-visible")) return;
-  setChildren("blocks", createHeading("Latest blocks"), createTable(blocks.slice(-LISTED_BLOCK_COUNT).reverse(), [
+  const isPaused = getElement("blocks").querySelector(SELECTED_LINK_SELECTOR) !== null;
+  if (!isPaused) listedBlocks = blocks.slice(-LISTED_BLOCK_COUNT).reverse();
+  setChildren("blocks", createHeading("Latest blocks", isPaused && createBadge("paused while a link is selected", "warning")), createTable(listedBlocks, [
     ["Height", (block) => createSearchLink(block.height, formatNumber(block.height))],
     ["Time", (block) => formatTime(block.time_ms)],
     ["Hash", (block) => createCode(abbreviateHash(block.hash))],

@@ -1,6 +1,10 @@
 // Every element is built here. Strings become text nodes, never markup.
 
+import { escapeInvisible } from "./format.js";
+
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
+const RIGHT_TO_LEFT_LETTER = String.raw`[[\p{scx=Arabic}\p{scx=Hebrew}\p{scx=Syriac}\p{scx=Thaana}]&&\p{L}]\p{M}*`;
+const RIGHT_TO_LEFT_WORDS = new RegExp(`(${RIGHT_TO_LEFT_LETTER}(?: ?${RIGHT_TO_LEFT_LETTER})*)`, "v");
 
 export const getElement = (id) => document.getElementById(id);
 
@@ -17,19 +21,27 @@ export const createElement = (tag, attributes, ...children) => fillElement(docum
 export const createSVGElement = (tag, attributes, ...children) =>
   fillElement(document.createElementNS(SVG_NAMESPACE, tag), attributes, children);
 
-/** Replaces only the children that changed, so a refresh keeps selections and tooltips in the others. */
-export function setChildren(id, ...children) {
-  const parent = getElement(id);
-  const current = [...parent.childNodes];
-  const next = [...createElement("div", {}, children).childNodes];
+/** Replaces only the nodes that changed, so a refresh keeps selections, tooltips and scroll positions. */
+export const setChildren = (id, ...children) => updateChildren(getElement(id), createElement("div", {}, children));
+
+function updateChildren(parent, template) {
+  const [current, next] = [[...parent.childNodes], [...template.childNodes]];
   if (current.length !== next.length) {
     parent.replaceChildren(...next);
     return;
   }
-  next.forEach((node, index) => node.isEqualNode(current[index]) || current[index].replaceWith(node));
+  next.forEach((node, index) => {
+    if (node.cloneNode().isEqualNode(current[index].cloneNode())) updateChildren(current[index], node);
+    else current[index].replaceWith(node);
+  });
 }
 
 export const createCode = (text) => createElement("code", {}, text);
+
+/** Keeps every space, and isolates right-to-left words, which would reorder the digits beside them. */
+export const createExactText = (text) =>
+  createElement("bdo", { dir: "ltr", class: "exact" },
+    escapeInvisible(text).split(RIGHT_TO_LEFT_WORDS).map((part, index) => (index % 2 === 1 ? createElement("bdi", {}, part) : part)));
 
 export const createNote = (...content) => createElement("p", { class: "muted" }, content);
 
@@ -52,7 +64,7 @@ export const createFields = (fields) =>
 export function createTable(rows, columns) {
   const titles = columns.map(([title, , className = ""]) => createElement("th", { class: className, scope: "col" }, title));
   const createRow = (row) =>
-    createElement("tr", {}, columns.map(([, getContent, className = ""]) => createElement("td", { class: className }, getContent(row))));
+    createElement("tr", {}, columns.map(([title, getContent, className = ""]) => createElement("td", { class: className, "data-title": title }, getContent(row))));
   return createElement("div", { class: "table" },
     createElement("table", {}, createElement("thead", {}, createElement("tr", {}, titles)), createElement("tbody", {}, rows.map(createRow))));
 }

@@ -22,9 +22,12 @@ export function formatAmount({ amount, asset }) {
   return `${amount.replace(/^\d+/, (digits) => BigInt(digits).toLocaleString("en-US"))} ${asset}`;
 }
 
-/** Shows control and bidirectional formatting characters, which could hide or reorder text. */
+/** Escapes characters that are invisible, resemble a space or reorder text, and the backslash itself. */
 export const escapeInvisible = (text) =>
-  text.replace(/[\p{Cc}\p{Bidi_Control}]/gu, (character) => `\\u${character.codePointAt(0).toString(16).padStart(4, "0")}`);
+  text.replace(/(?! )[\\\p{C}\p{Z}\p{Default_Ignorable_Code_Point}]/gu, (character) => {
+    const digits = character.codePointAt(0).toString(16).padStart(4, "0");
+    return character === "\\" ? "\\\\" : digits.length > 4 ? `\\u{${digits}}` : `\\u${digits}`;
+  });
 
 export function formatProposer(block) {
   if (block.proposer_index === null) return "none (leaderless round)";

@@ -4,15 +4,16 @@ import { AuthenticationError, fetchJSON, getToken, setToken } from "./api.js";
 import { renderBlocks, renderCharts } from "./blocks.js";
 import { getElement, setChildren } from "./elements.js";
 import { renderDivergence, renderEvidence } from "./faults.js";
-import { formatTime } from "./format.js";
-import { runSearch } from "./search.js";
+import { formatDateTime } from "./format.js";
+import { clearSearch, runSearch } from "./search.js";
 import { renderMode, renderStatus } from "./status.js";
 import { renderValidators } from "./validators.js";
 
 const POLL_INTERVAL_MS = 1000;
+const MAX_DATA_AGE_MS = 4000;
 const MAX_BLOCK_COUNT = 300;
 
-const state = { overview: null, blocks: [], evidence: [], updatedAtMs: 0 };
+const state = { overview: null, blocks: [], evidence: [], updatedAtMs: 0, error: null, needsToken: false };
 
 async function loadOverview() {
   const lastHeight = state.blocks.at(-1)?.height ?? 0;
@@ -38,33 +39,55 @@ function renderOverview() {
   renderBlocks(blocks);
 }
 
-function renderConnection(error) {
-  const needsToken = error instanceof AuthenticationError;
+/** Removes all that the node served, so that nothing can show it again without a token. */
+function clearData() {
+  Object.assign(state, { overview: null, blocks: [], evidence: [] });
+  for (const element of document.querySelectorAll("#overview [id], #network-name, #node-name")) element.replaceChildren();
+  clearSearch();
+}
+
+/** Returns the badge text, its color and the cause if the data is not current. */
+function describeStaleness() {
+  if (document.hidden) return ["paused", "muted", "Updates are paused while this tab is hidden."];
+  if (state.error && !(state.error instanceof AuthenticationError)) {
+    return ["unreachable", "critical", `The node does not answer (${state.error.message}). Retrying every second.`];
+  }
+  return state.overview && Date.now() - state.updatedAtMs > MAX_DATA_AGE_MS ? ["waiting for the node", "warning", "The node has not answered yet."] : [];
+}
+
+function renderPage() {
+  const { overview, error, needsToken } = state;
+  const [staleText, staleColor, staleCause] = describeStaleness();
   getElement("token-form").hidden = !needsToken;
   getElement("search-form").hidden = needsToken;
-  getElement("connection").hidden = !error || needsToken;
-  getElement("overview").hidden = !state.overview || needsToken;
-  getElement("overview").classList.toggle("stale", Boolean(error));
-  if (needsToken) {
-    getElement("search-result").hidden = true;
-    renderMode("token required", "muted");
-    setChildren("token-error", getToken() && error.message);
-  } else if (error) {
-    renderMode("unreachable", "critical");
-    setChildren("connection", `The node does not answer (${error.message}). Retrying every second.`,
-      state.overview && ` The data below is from ${formatTime(state.updatedAtMs)} UTC.`);
+  getElement("sign-out").hidden = needsToken || !getToken();
+  getElement("connection").hidden = !staleText;
+  getElement("overview").hidden = !overview;
+  getElement("overview").classList.toggle("stale", Boolean(staleText));
+  setChildren("token-error", error instanceof AuthenticationError && getToken() && error.message);
+  if (staleText) {
+    renderMode(staleText, staleColor);
+    setChildren("connection", staleCause, overview && ` The data below is from ${formatDateTime(state.updatedAtMs)}.`);
+  } else if (overview) {
+    renderOverview();
+  } else {
+    renderMode(needsToken ? "token required" : "connecting", "muted");
   }
 }
 
 async function pollNode() {
+  const staleTimer = setTimeout(renderPage, MAX_DATA_AGE_MS);
   try {
-    if (document.hidden && state.overview) return;
-    const token = getToken();
+    if (document.hidden) return;
+    const [token, neededToken] = [getToken(), state.needsToken];
     const error = await loadOverview().catch((reason) => reason);
     if (token !== getToken()) return;
-    renderConnection(error);
-    if (!error) renderOverview();
+    Object.assign(state, { error, needsToken: error instanceof AuthenticationError || (Boolean(error) && neededToken) });
+    if (state.needsToken) clearData();
+    else if (neededToken) runSearch();
+    renderPage();
   } finally {
+    clearTimeout(staleTimer);
     setTimeout(pollNode, POLL_INTERVAL_MS);
   }
 }
@@ -74,7 +97,11 @@ getElement("token-form").addEventListener("submit", (event) => {
   setToken(getElement("token").value.trim());
   event.target.reset();
   setChildren("token-error");
-  runSearch();
+});
+
+getElement("sign-out").addEventListener("click", () => {
+  setToken("");
+  location.reload();
 });
 
 getElement("search-form").addEventListener("submit", (event) => {
@@ -83,6 +110,7 @@ getElement("search-form").addEventListener("submit", (event) => {
   runSearch();
 });
 
+document.addEventListener("visibilitychange", renderPage);
 addEventListener("hashchange", runSearch);
 addEventListener("resize", () => state.overview && renderCharts(state.blocks));
 pollNode();

@@ -1,40 +1,86 @@
 // Look-up of a block, a transaction or an account. The query is the URL fragment, so a result has a link.
 
-import { AuthenticationError, fetchJSON } from "./api.js";
+import { fetchJSON } from "./api.js";
 import {
-  createBadge, createCode, createElement, createFields, createHeading, createNote, createSearchLink, createTable, getElement, setChildren,
+  createBadge, createCode, createElement, createExactText, createFields, createHeading, createNote, createSearchLink, createTable, getElement, setChildren,
 } from "./elements.js";
-import { abbreviateHash, escapeInvisible, formatAmount, formatCode, formatDateTime, formatNumber, formatProposer } from "./format.js";
+import { abbreviateHash, formatAmount, formatCode, formatDateTime, formatNumber, formatProposer } from "./format.js";
+
+const REFRESH_INTERVAL_MS = 2000;
+const STALE_DELAY_MS = 2000;
 
 let latestSearchNumber = 0;
 
+// Unlike decodeURIComponent, this accepts a malformed escape sequence.
+const getQuery = () => new URLSearchParams(`query=${location.hash.slice(1)}`).get("query");
+
+/** Removes the result, and discards the responses that are still outstanding. */
+export function clearSearch() {
+  latestSearchNumber++;
+  setChildren("search-result");
+  getElement("search-result").hidden = true;
+}
+
 export async function runSearch() {
-  const searchNumber = ++latestSearchNumber;
-  const panel = getElement("search-result");
-  if (location.hash.length <= 1) {
-    panel.hidden = true;
+  clearSearch();
+  if (location.hash.length <= 1) return;
+  getElement("query").value = getQuery();
+  renderResult(["Looking up…"]);
+  await refreshResult(latestSearchNumber);
+  getElement("search-result").scrollIntoView({ block: "nearest" });
+}
+
+/** Repeats the request until its answer can no longer change. */
+async function refreshResult(searchNumber, previous) {
+  const isLatest = () => searchNumber === latestSearchNumber;
+  if (!isLatest()) return;
+  const markStale = () => previous && isLatest() && renderResult(previous, createBadge("may be out of date", "warning"));
+  if (document.hidden && previous) {
+    markStale();
+    document.addEventListener("visibilitychange", () => refreshResult(searchNumber, previous), { once: true });
     return;
   }
-  const result = await loadResult().catch((error) => error);
-  if (searchNumber !== latestSearchNumber) return;
-  const [title, ...content] = result instanceof Error ? ["Look-up failed", createElement("p", { class: "critical" }, result.message)] : result;
-  setChildren("search-result", createHeading(title, createSearchLink("", "Close")), content);
-  // The token form reports this error, and repeats the search.
-  panel.hidden = result instanceof AuthenticationError;
-  panel.scrollIntoView({ block: "nearest" });
+  const staleTimer = setTimeout(markStale, STALE_DELAY_MS);
+  const { description, isFinal } = await loadResult().catch((error) => (
+    { description: ["Look-up failed", createElement("p", { class: "critical" }, error.message)] }));
+  clearTimeout(staleTimer);
+  if (!isLatest()) return;
+  renderResult(description);
+  if (!isFinal) setTimeout(refreshResult, REFRESH_INTERVAL_MS, searchNumber, description);
+}
+
+function renderResult([title, ...content], badge) {
+  setChildren("search-result", createHeading([title, " ", badge], createSearchLink("", "Close")), content);
+  getElement("search-result").hidden = false;
 }
 
 async function loadResult() {
-  const query = decodeURIComponent(location.hash.slice(1));
-  getElement("query").value = query;
-  const { block, transaction, account } = await fetchJSON("search", { query });
-  return block ? describeBlock(block) : transaction ? describeTransaction(transaction) : describeAccount(account);
+  const { block, transaction, account } = await fetchJSON("search", { query: getQuery() });
+  return {
+    description: block ? describeBlock(block) : transaction ? describeTransaction(transaction) : describeAccount(account),
+    isFinal: Boolean(block ?? transaction?.height),
+  };
 }
 
 const createHashLink = (text) => (text ? createSearchLink(text, createCode(abbreviateHash(text))) : "–");
 
 function createStatusBadge({ status, height }) {
+  if (status === "key_consumed") return createBadge("key consumed by an earlier payment", "accent");
   return createBadge(formatCode(status), status === "succeeded" ? "good" : height ? "critical" : "warning");
+}
+
+function summarizeLegs({ status, legs }) {
+  if (!legs) return "";
+  return status !== "succeeded" ? "none" : legs.length > 1 ? `${legs.length} legs` : formatAmount(legs[0]);
+}
+
+function describePage({ height, first_index: firstIndex, page_size: pageSize, transaction_count: count }) {
+  const endIndex = Math.min(firstIndex + pageSize, count);
+  return endIndex - firstIndex < count && [
+    `, of which indexes ${firstIndex} to ${endIndex - 1} follow. `,
+    firstIndex > 0 && [createSearchLink(`${height}:${Math.max(firstIndex - pageSize, 0)}`, "Previous"), " "],
+    endIndex < count && createSearchLink(`${height}:${endIndex}`, "Next"),
+  ];
 }
 
 function describeBlock(block) {
@@ -47,14 +93,14 @@ function describeBlock(block) {
       Time: formatDateTime(block.time_ms),
       Proposer: formatProposer(block),
       Certificate: `${block.signature_count} signatures in round ${block.round}, protocol version ${block.protocol_version}`,
-      Transactions: [formatNumber(block.transaction_count), block.transaction_count > transactions.length && `, of which the first ${transactions.length} follow`],
+      Transactions: [formatNumber(block.transaction_count), describePage(block)],
     }),
     transactions.length > 0 && createTable(transactions, [
       ["Index", (transaction) => transaction.index],
       ["ID", (transaction) => createHashLink(transaction.id)],
       ["Kind", (transaction) => transaction.kind],
       ["Result", createStatusBadge],
-      ["Amount", ({ legs = [] }) => (legs.length > 1 ? `${legs.length} legs` : legs.map(formatAmount)), "numeric"],
+      ["Amount", summarizeLegs, "numeric"],
     ]),
   ];
 }
@@ -68,9 +114,14 @@ function describeTransaction(transaction) {
       Result: [createStatusBadge(transaction), " ", transaction.message],
       Block: height && [createSearchLink(height, formatNumber(height)), `, index ${transaction.index}, ${formatDateTime(transaction.time_ms)}`],
       Kind: transaction.kind,
-      Reference: transaction.reference && escapeInvisible(transaction.reference),
+      Reference: transaction.reference && createExactText(transaction.reference),
+      "Idempotency key": transaction.idempotency_key && createCode(transaction.idempotency_key),
     }),
-    legs && createTable(legs, [["From", (leg) => createHashLink(leg.from)], ["To", (leg) => createHashLink(leg.to)], ["Amount", formatAmount, "numeric"]]),
+    legs && createTable(legs, [
+      ["From", (leg) => createHashLink(leg.from)],
+      ["To", (leg) => createHashLink(leg.to)],
+      ["Amount", (leg) => (transaction.status === "succeeded" ? formatAmount(leg) : `none (requested ${formatAmount(leg)})`), "numeric"],
+    ]),
   ];
 }
 

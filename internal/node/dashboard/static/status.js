@@ -27,11 +27,13 @@ export function renderMode(text, color) {
 }
 
 export function renderStatus(overview, blocks) {
-  const { node } = overview;
+  const { node, upgrade } = overview;
   const self = overview.validators.find((validator) => validator.is_self);
   const { color, advice } = MODES[node.mode] ?? { color: "warning" };
   const isStalled = color === "good" && !node.is_ready;
-  renderMode(isStalled ? "no recent block" : formatCode(node.mode), isStalled ? "critical" : color);
+  const stopText = upgrade.scheduled_height > 0 && !upgrade.is_supported && `stops after height ${formatNumber(upgrade.scheduled_height)}`;
+  const fault = color === "good" && (isStalled ? "no recent block" : stopText);
+  renderMode(fault || formatCode(node.mode), fault ? "critical" : color);
   setChildren("network-name", escapeInvisible(overview.parameters.network_name));
   setChildren("node-name", `${self ? `Validator ${self.index} of ${self.operator}` : "Follower"} · release ${node.release}`);
   setChildren("genesis", `This is one node’s view, not verified by the browser. Times are UTC. Genesis ${overview.genesis}`);
@@ -40,6 +42,8 @@ export function renderStatus(overview, blocks) {
     isStalled && createNotice("critical", `This node is not committing blocks, and refuses transactions (round ${node.round})`,
       node.mode === "voting" && node.reason && `Reason: ${node.reason}.`,
       "Check which validators are offline, and this node’s own connectivity."),
+    stopText && createNotice("critical", `This node ${stopText}: it lacks the scheduled rules of protocol version ${upgrade.version}`,
+      "Install a release that supports them before that height."),
     Math.abs(node.clock_skew_ms) > MAX_CLOCK_SKEW_MS && createNotice("warning",
       `The clock is ${formatDuration(Math.abs(node.clock_skew_ms))} ${node.clock_skew_ms > 0 ? "ahead of" : "behind"} the peers’ median`),
     overview.blocks_error && createNotice("critical", `Recent blocks cannot be read: ${overview.blocks_error}`));
@@ -56,7 +60,7 @@ function createFigure(label, value, detail, color = "") {
 }
 
 function createLivePowerFigure({ node, validators }) {
-  if (!node.has_liveness) return createFigure("Live power", "–", "known only while voting");
+  if (!node.has_liveness) return createFigure("Live power", "–", node.mode === "voting" ? "unknown until votes are seen" : "known only while voting");
   const voting = validators.filter((validator) => validator.liveness === "voting");
   const [power, totalPower] = [sumPower(voting), sumPower(validators)];
   const color = 3 * power <= 2 * totalPower ? "critical" : 4 * power < 3 * totalPower ? "warning" : "";

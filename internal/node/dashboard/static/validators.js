@@ -29,10 +29,11 @@ function createMeter(segments, totalPower, thresholdPower) {
     thresholdPower && createElement("div", { class: "threshold", style: { left: toLength(thresholdPower) } }));
 }
 
-function createScheduleBadge({ upgrade, height, parameters }) {
+function createScheduleBadge({ upgrade, height, parameters, node }) {
   if (upgrade.scheduled_height) {
     const remainingMs = Math.max(upgrade.scheduled_height - height, 1) * parameters.block_interval_ms;
-    return createBadge(`scheduled after height ${formatNumber(upgrade.scheduled_height)}, in about ${formatDuration(remainingMs)}`, "good");
+    const estimate = node.is_ready ? `in about ${formatDuration(remainingMs)}` : "time unknown";
+    return createBadge(`scheduled after height ${formatNumber(upgrade.scheduled_height)}, ${estimate}`, node.is_ready && upgrade.is_supported ? "good" : "warning");
   }
   if (upgrade.ready_power === 0) return createBadge("no upgrade in progress", "muted");
   return createBadge(`${formatPercent(upgrade.required_power - upgrade.ready_power, upgrade.total_power)} of power missing`, "accent");
