@@ -113,7 +113,7 @@ func TestOverloadIsRefusedWhileBlocksCommit(t *testing.T) {
 	t.Parallel()
 	const maxPendingCount, maxBlockTransactionCount = 200, 50
 	plan := newFastScenario(4, latestRelease)
-	plan.Binaries = map[int]string{3: faultSmallBlocks}
+	plan.Binaries = map[int]string{latestRelease: faultSmallBlocks}
 	run := startCheckedRun(t, plan, writeTrace(t, newWorkload(4, 10_000, 1000)))
 	for range 8 {
 		run.waitForBlocks(4)

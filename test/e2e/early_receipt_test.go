@@ -18,7 +18,7 @@ import (
 // A receipt leaves before its block is in the node's log. A slow log widens that interval.
 func newSlowLogScenario(validatorCount int) *scenario.Scenario {
 	plan := newFastScenario(validatorCount, latestRelease)
-	plan.Binaries = map[int]string{3: faultSlowBlockLog}
+	plan.Binaries = map[int]string{latestRelease: faultSlowBlockLog}
 	return plan
 }
 
