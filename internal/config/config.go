@@ -3,23 +3,17 @@
 package config
 
 import (
-	"bytes"
-	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 )
-
-const byteOrderMark = "\uFEFF"
 
 // Config holds a node's local settings. None affects the validity of a block.
 type Config struct {
@@ -142,36 +136,8 @@ func (c *Config) listPaths() map[string]*string {
 
 func decodeConfig(contents []byte) (*Config, error) {
 	c := Default()
-	var keys map[string]any
-	if err := cmp.Or(DecodeTOML(contents, c), DecodeTOML(contents, &keys)); err != nil {
+	if err := DecodeTOML(contents, c); err != nil {
 		return nil, err
 	}
-	// A failed write leaves an empty file. The defaults would drop the node's peers and its tokens file.
-	if len(keys) == 0 {
-		return nil, errors.New("the file has no setting; restore its contents, or set at least peer.listen_address")
-	}
 	return c, c.Validate()
-}
-
-// DecodeTOML decodes a file that an operator edits into value. An unknown key is an error.
-func DecodeTOML(contents []byte, value any) error {
-	if !utf8.Valid(contents) {
-		return errors.New("text is not valid UTF-8; save the file with that encoding")
-	}
-	reader := bytes.NewReader(bytes.TrimPrefix(contents, []byte(byteOrderMark)))
-	return describeDecodeError(toml.NewDecoder(reader).DisallowUnknownFields().Decode(value))
-}
-
-// describeDecodeError adds the line and the key, which the library's messages omit.
-func describeDecodeError(err error) error {
-	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
-		first := unknown.Errors[0]
-		line, _ := first.Position()
-		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(first.Key(), "."))
-	}
-	if invalid, isInvalid := errors.AsType[*toml.DecodeError](err); isInvalid {
-		line, _ := invalid.Position()
-		return fmt.Errorf("line %d: %w", line, err)
-	}
-	return err
 }

@@ -151,6 +151,18 @@ func TestRootBacksUpAndRestoresTheHomeOfAServiceUser(t *testing.T) {
 	waitUntilCurrent("following", follower)
 }
 
+func TestRepairDoesNotHaltTheNetwork(t *testing.T) {
+	t.Parallel()
+	network, validators := foundConsortium(t, 2, latestRelease)
+	settleTransfer(t, network.newClient(nil, validators[0]), protocol.Address{1})
+
+	output, err := captureCommand(t, "repair", "--home", validators[0].home)
+
+	require.Error(t, err)
+	require.Contains(t, output, "no quorum without it")
+	require.NoFileExists(t, config.SnapshotRequestPath(validators[0].home))
+}
+
 // An operator's shell has no "set -e", and the network's version is beyond both releases of the runbooks.
 func TestRunbooksDoNotStopTheNodeAfterAFailedCheck(t *testing.T) {
 	t.Parallel()

@@ -6,18 +6,35 @@ import (
 	"net/http"
 
 	"nerova.example/ledger/internal/node"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/protocol"
 )
 
 const repairPath = "/repair"
 
 func registerMaintenance(mux *http.ServeMux, running *node.Node) {
 	mux.HandleFunc("POST "+repairPath, func(w http.ResponseWriter, _ *http.Request) {
+		if isNeededForQuorum(running.GetStatus(), running.GetSystem().NextValidators) {
+			http.Error(w, "nothing was changed: this validator is voting, and the network has no quorum without it; "+
+				"to halt the network for the repair, stop the node first", http.StatusConflict)
+			return
+		}
 		// The repair closes this server, so the complete response goes first.
 		w.Header().Set("Content-Length", "0")
 		_ = http.NewResponseController(w).Flush()
 		running.RequestRepair()
 	})
+}
+
+func isNeededForQuorum(status nodeinfo.Status, validators *protocol.ValidatorSet) bool {
+	var otherLivePower uint64
+	for _, peer := range status.Peers {
+		if index, isValidator := validators.FindIndex(peer.PublicKey); isValidator && peer.IsLive {
+			otherLivePower += validators.At(index).Power
+		}
+	}
+	return status.Mode == nodeinfo.ModeVoting && status.IsCurrent && !validators.IsQuorum(otherLivePower)
 }
 
 // RequestRepair starts a repair of the node in home, now if it runs and otherwise at its next start.

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
@@ -77,14 +76,21 @@ func RequestRepair(home string) error {
 	return RequestSnapshot(home, "the operator requested a repair", config.DivergencePath(home))
 }
 
-// renameWithTimestamp durably appends the current time to the name of each path that exists.
+// renameWithTimestamp durably appends the current time to the name of each path that
+// exists. Of a directory, only the files move, so that it stays on its volume.
 func renameWithTimestamp(paths ...string) error {
-	suffix := time.Now().UTC().Format(".20060102T150405.000000Z")
+	suffix := formatTimestampSuffix()
 	for _, path := range paths {
-		if !pathExists(path) {
+		file, err := os.Stat(path)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
 			continue
+		case err == nil && file.IsDir():
+			err = moveStoreFilesAside(path, suffix)
+		case err == nil:
+			err = renameDurably(path, path+suffix)
 		}
-		if err := renameDurably(path, path+suffix); err != nil {
+		if err != nil {
 			return err
 		}
 	}

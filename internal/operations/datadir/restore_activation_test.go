@@ -63,3 +63,19 @@ func TestInterruptedRestoreEndsWithAllOldOrAllNewFiles(t *testing.T) {
 		require.ElementsMatch(t, strings.Fields(test.expected), readDataFiles(t, home), name)
 	}
 }
+
+func TestCorruptBlockLogIsMovedAsideWithoutReplacingItsLink(t *testing.T) {
+	home := writeDataFiles(t, "volume/1=corrupt")
+	link := filepath.Join(home, "data", "blocks")
+	require.NoError(t, os.Symlink("volume", link))
+
+	require.NoError(t, RequestSnapshot(home, "the block log is corrupt", link))
+
+	target, err := os.Readlink(link)
+	require.NoError(t, err)
+	require.Equal(t, "volume", target)
+	require.NoFileExists(t, filepath.Join(link, "1"))
+	previous, err := filepath.Glob(link + ".*/1")
+	require.NoError(t, err)
+	require.Len(t, previous, 1)
+}
