@@ -9,6 +9,8 @@ import (
 	"math"
 	"time"
 
+	"connectrpc.com/connect"
+
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -20,6 +22,10 @@ const maxBlockTimeout = 30 * time.Second
 
 // maxBoundedBlockCount is the size of a bounded request; see blockStream.isBounded.
 const maxBoundedBlockCount = 16
+
+// blockPartSize spares the node a second copy of a large block, and gives
+// each part its own write timeout.
+const blockPartSize = 1 << 20
 
 var errNoBlock = errors.New("no block within the timeout")
 
@@ -110,18 +116,19 @@ func (s *blockStream) receiveBlocks(ctx context.Context, e *endpoint, timer *tim
 		toHeight = min(max(from, s.client.GetVerifiedHeight()), from+maxBoundedBlockCount-1, cmp.Or(toHeight, math.MaxUint64))
 	}
 	call, err := e.service.StreamBlocks(ctx, &nerovav1.StreamBlocksRequest{
-		FromHeight: s.remaining.From, ToHeight: toHeight, HeadersOnly: s.remaining.HeadersOnly,
+		FromHeight: s.remaining.From, ToHeight: toHeight, HeadersOnly: s.remaining.HeadersOnly, MaxMessageSize: blockPartSize,
 	})
 	if err != nil {
 		return err
 	}
 	defer call.Close()
 	for !s.isStopped && (toHeight == 0 || s.remaining.From <= toHeight) {
-		if !call.Receive() {
-			return cmp.Or(call.Err(), fmt.Errorf("block stream ended before height %d", s.remaining.From))
+		message, err := s.receiveBlock(call)
+		if err != nil {
+			return err
 		}
 		timer.Stop()
-		block, err := s.verifyBlock(ctx, e, call.Msg())
+		block, err := s.verifyBlock(ctx, e, message)
 		if err != nil {
 			return err
 		}
@@ -132,6 +139,26 @@ func (s *blockStream) receiveBlocks(ctx context.Context, e *endpoint, timer *tim
 		timer.Reset(s.timeout)
 	}
 	return nil
+}
+
+// receiveBlock joins the parts of the next block.
+func (s *blockStream) receiveBlock(call *connect.ServerStreamForClient[nerovav1.StreamBlocksResponse]) (block *nerovav1.StreamBlocksResponse, err error) {
+	for call.Receive() {
+		part := call.Msg()
+		if block == nil {
+			block = part
+		} else {
+			block.Transactions = append(block.Transactions, part.GetTransactions()...)
+			block.Results = append(block.Results, part.GetResults()...)
+		}
+		if len(block.GetTransactions())+len(block.GetResults()) > maxResponseSize {
+			return nil, fmt.Errorf("block at height %d exceeds %d bytes", s.remaining.From, maxResponseSize)
+		}
+		if !part.GetHasMoreParts() {
+			return block, nil
+		}
+	}
+	return nil, cmp.Or(call.Err(), fmt.Errorf("block stream ended before height %d", s.remaining.From))
 }
 
 func (s *blockStream) verifyBlock(ctx context.Context, e *endpoint, message *nerovav1.StreamBlocksResponse) (*Block, error) {

@@ -64,6 +64,11 @@ func (r *receiptReader) findReceipt(id protocol.TransactionID) (*protocol.Receip
 	return block.buildReceipt(int(location.Index)), nil
 }
 
+// countLoadedResults counts each signature as a result, because the certificate is most of a small block.
+func countLoadedResults(block *protocol.CertifiedHeader) int {
+	return int(block.Header.TransactionCount) + len(block.Certificate.Signatures)
+}
+
 func (r *receiptReader) loadBlock(height uint64) (*blockReceipts, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -74,19 +79,19 @@ func (r *receiptReader) loadBlock(height uint64) (*blockReceipts, error) {
 	if err != nil {
 		return nil, err
 	}
-	if height+exemptBlockCount <= r.log.Height() && !r.loadRate.AllowN(time.Now(), int(header.Header.TransactionCount)) {
+	if height+exemptBlockCount <= r.log.Height() && !r.loadRate.AllowN(time.Now(), countLoadedResults(&header)) {
 		return nil, &protocol.Refusal{Code: protocol.RefusalOverloaded, Message: "this node is reading too many old blocks", RetryAfter: time.Second}
 	}
 	results, err := r.log.ReadResults(height)
 	if err != nil {
 		return nil, err
 	}
-	r.resultCount += len(results)
+	r.resultCount += countLoadedResults(&header)
 	for evictedHeight, evicted := range r.blocks {
 		if r.resultCount <= maxCachedResults {
 			break
 		}
-		r.resultCount -= len(evicted.results)
+		r.resultCount -= countLoadedResults(evicted.header)
 		delete(r.blocks, evictedHeight)
 	}
 	r.blocks[height] = &blockReceipts{header: &header, results: results, tree: protocol.NewReceiptsTree(results)}

@@ -140,13 +140,13 @@ func TestSlowRequestsAreDisconnected(t *testing.T) {
 func TestConcurrencyLimitsAreEnforcedAndReleased(t *testing.T) {
 	t.Parallel()
 	for _, edit := range []func(*config.API, *api.Limits){
-		func(_ *config.API, limits *api.Limits) { limits.MaxRequests = 1 },
+		func(_ *config.API, limits *api.Limits) { limits.MaxMemorySize = 48 << 10 },
 		func(_ *config.API, limits *api.Limits) { limits.MaxBlockStreams = 1 },
 	} {
 		f := newFixture(t, edit)
 		f.CommitBlock(apitest.BlockOptions{})
 		followChain := func(ctx context.Context) error {
-			stream, err := f.service.StreamBlocks(ctx, &nerovav1.StreamBlocksRequest{})
+			stream, err := f.service.StreamBlocks(ctx, &nerovav1.StreamBlocksRequest{HeadersOnly: true})
 			if err != nil || stream.Receive() {
 				return err
 			}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/nodeinfo"
@@ -15,12 +16,14 @@ type reservation struct {
 	ids                                 []protocol.TransactionID
 	firstTransactionIndex, firstIDIndex uint64
 	maxBlockTimeMs                      uint64
+	// excessCost is the CPU time of the entries that did not fit.
+	excessCost time.Duration
 }
 
 func (r reservation) countEntries() int { return len(r.transactions) + len(r.ids) }
 
 // reserveEntries refuses the entries beyond the client's quota without examining them.
-func (t *tracker) reserveEntries(ctx context.Context, transactions [][]byte, hexIDs []string) (reserved reservation, err error) {
+func (t *tracker) reserveEntries(transactions [][]byte, hexIDs []string) (reserved reservation, err error) {
 	count := len(transactions) + len(hexIDs)
 	if count > maxBatchEntries {
 		return reserved, protocol.NewRefusal(protocol.RefusalOversized, "request has %d entries, maximum is %d", count, maxBatchEntries)
@@ -31,28 +34,54 @@ func (t *tracker) reserveEntries(ctx context.Context, transactions [][]byte, hex
 			return reserved, protocol.NewRefusal(protocol.RefusalMalformed, "transaction_ids[%d]: %v", index, err)
 		}
 	}
-	reserved.firstTransactionIndex, reserved.transactions = reservePrefix(t, transactions)
-	reserved.firstIDIndex, reserved.ids = reservePrefix(t, ids)
-	t.quota.waitAfterUnproductiveWork(ctx, time.Duration(count-reserved.countEntries())*excessEntryCost)
+	t.call.unproductiveSize -= count * productiveEntrySize
+	reserved.firstTransactionIndex = t.nextEntryIndex
+	reserved.firstIDIndex = t.nextEntryIndex + uint64(len(transactions))
+	t.nextEntryIndex += uint64(count)
+	if reserved.transactions, err = t.reserveTransactions(reserved.firstTransactionIndex, transactions); err != nil {
+		return reservation{}, err
+	}
+	// An ID does not enter the mempool, so only memory bounds it.
+	if t.holdEntries(len(ids) * entrySize) {
+		reserved.ids = ids
+	} else if err := t.refuseEntries(reserved.firstIDIndex, len(ids), newMemoryRefusal(&t.quota.memory)); err != nil {
+		return reservation{}, err
+	}
+	reserved.excessCost = time.Duration(count-reserved.countEntries()) * excessEntryCost
 	t.quota.reservedCount.Add(int64(len(reserved.transactions)))
 	return reserved, nil
 }
 
-func reservePrefix[T any](t *tracker, entries []T) (firstEntryIndex uint64, granted []T) {
-	firstEntryIndex, limit := t.nextEntryIndex, t.quota.inFlight.limit
-	t.nextEntryIndex += uint64(len(entries))
-	grantedCount := t.quota.inFlight.acquireWithin(len(entries), func(used int) int {
+// reserveTransactions returns the prefix that fits the client's share of the mempool
+// and its memory, and refuses the rest.
+func (t *tracker) reserveTransactions(firstEntryIndex uint64, transactions [][]byte) ([][]byte, error) {
+	limit := t.quota.inFlight.limit
+	count := t.quota.inFlight.acquireWithin(len(transactions), func(used int) int {
 		limit = min(limit, t.computeShare(used))
 		return limit
 	})
-	if grantedCount < len(entries) {
-		t.refuseEntries(firstEntryIndex+uint64(grantedCount), t.nextEntryIndex, limit)
-		clear(entries[grantedCount:]) // The granted prefix would retain them.
+	if !t.holdEntries(count * estimateTransactionSize(transactions[:count])) {
+		t.quota.inFlight.release(count)
+		return nil, t.refuseEntries(firstEntryIndex, len(transactions), newMemoryRefusal(&t.quota.memory))
 	}
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.heldCount += grantedCount
-	return firstEntryIndex, entries[:grantedCount]
+	t.held.transactionCount += count
+	t.mutex.Unlock()
+	if count == len(transactions) {
+		return transactions, nil
+	}
+	// A copy does not retain the refused transactions.
+	return slices.Clone(transactions[:count]),
+		t.refuseEntries(firstEntryIndex+uint64(count), len(transactions)-count, newOverloadRefusal(limit, "transactions in flight"))
+}
+
+// estimateTransactionSize returns the mean memory of the transactions until their outcomes are sent.
+func estimateTransactionSize(transactions [][]byte) int {
+	totalSize := 0
+	for _, encoded := range transactions {
+		totalSize += len(encoded)
+	}
+	return entrySize + transactionSizeFactor*totalSize/max(1, len(transactions))
 }
 
 // admitEntries passes reserved to the backend, unless ctx ends first.
@@ -61,27 +90,29 @@ func (t *tracker) admitEntries(ctx context.Context, reserved reservation) error 
 	if reserved.countEntries() >= minBulkEntryCount {
 		if err = t.quota.admissionSlots.Acquire(ctx, 1); err == nil {
 			defer t.quota.admissionSlots.Release(1)
+			err = waitForDelay(ctx, t.quota.getUnproductiveDelay())
 		}
 	}
 	if err != nil {
 		t.quota.reservedCount.Add(-int64(len(reserved.transactions)))
 		return err
 	}
-	cost := subscribeEntries(t, reserved.firstTransactionIndex, reserved.transactions, func(encoded [][]byte, deliver func([]nodeinfo.Outcome)) func() {
+	transactionUsage := usage{memorySize: estimateTransactionSize(reserved.transactions), transactionCount: 1}
+	cost := subscribeEntries(t, reserved.firstTransactionIndex, reserved.transactions, transactionUsage, func(encoded [][]byte, deliver func([]nodeinfo.Outcome)) func() {
 		return t.submitTransactions(encoded, deliver, reserved.maxBlockTimeMs)
 	})
-	cost += subscribeEntries(t, reserved.firstIDIndex, reserved.ids, t.backend.Watch)
-	t.quota.waitAfterUnproductiveWork(ctx, cost)
+	cost += subscribeEntries(t, reserved.firstIDIndex, reserved.ids, usage{memorySize: entrySize}, t.backend.Watch)
+	_ = waitForDelay(ctx, t.quota.chargeUnproductiveWork(cost)) // The entries are admitted in any case.
 	return nil
 }
 
 // subscribeEntries returns the estimated CPU time of the entries that were answered at once.
-func subscribeEntries[T any](t *tracker, firstEntryIndex uint64, entries []T, subscribe func([]T, func([]nodeinfo.Outcome)) func()) time.Duration {
+func subscribeEntries[T any](t *tracker, firstEntryIndex uint64, entries []T, entryUsage usage, subscribe func([]T, func([]nodeinfo.Outcome)) func()) time.Duration {
 	if len(entries) == 0 {
 		return 0
 	}
 	added := &subscription{
-		firstEntryIndex: firstEntryIndex, nodeHeight: t.backend.GetLastHeader().Header.Height, pendingCount: len(entries),
+		firstEntryIndex: firstEntryIndex, nodeHeight: t.backend.GetLastHeader().Header.Height, pendingCount: len(entries), entryUsage: entryUsage,
 	}
 	t.mutex.Lock()
 	if t.subscriptions[added] = struct{}{}; len(t.subscriptions) == 1 {

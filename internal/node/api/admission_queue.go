@@ -5,9 +5,7 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
-	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 )
 
@@ -20,51 +18,34 @@ type admissionQueue struct {
 	worker sync.WaitGroup
 
 	mutex    sync.Mutex
-	requests []queuedRequest
+	requests []reservation
 }
 
-type queuedRequest struct {
-	reservation
-	size int64
-}
-
-func (q *admissionQueue) addRequest(ctx context.Context, request *nerovav1.SettleRequest) error {
-	size, queuedSize := int64(proto.Size(request)), q.entries.quota.queuedSize
-	if err := queuedSize.Acquire(ctx, size); err != nil {
-		return err
-	}
-	reserved, err := q.entries.reserveEntries(ctx, request.GetTransactions(), request.GetTransactionIds())
-	if reserved.countEntries() == 0 {
-		queuedSize.Release(size)
-		return err
-	}
-	reserved.maxBlockTimeMs = request.GetMaxBlockTimeMs()
+func (q *admissionQueue) addRequest(ctx context.Context, reserved reservation) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.requests = append(q.requests, queuedRequest{reserved, size}); len(q.requests) == 1 {
+	if q.requests = append(q.requests, reserved); len(q.requests) == 1 {
 		q.worker.Go(func() {
-			for next, hasNext := (queuedRequest{reserved, size}), true; hasNext; next, hasNext = q.removeFirst() {
+			for next, hasNext := reserved, true; hasNext; next, hasNext = q.removeFirst() {
 				q.admitRequest(ctx, next)
 			}
 		})
 	}
-	return nil
 }
 
-func (q *admissionQueue) admitRequest(ctx context.Context, request queuedRequest) {
-	defer q.entries.quota.queuedSize.Release(request.size)
+func (q *admissionQueue) admitRequest(ctx context.Context, request reservation) {
 	defer func() {
 		if value := recover(); value != nil {
-			abortCall(ctx, q.service.reportPanic(ctx, connect.Spec{Procedure: nerovav1connect.LedgerServiceSettleProcedure}, nil, value))
+			getCall(ctx).abort(q.service.reportPanic(ctx, connect.Spec{Procedure: nerovav1connect.LedgerServiceSettleProcedure}, nil, value))
 		}
 	}()
-	_ = q.entries.admitEntries(ctx, request.reservation) // It fails only if the stream is ending.
+	_ = q.entries.admitEntries(ctx, request) // It fails only if the stream is ending.
 }
 
-func (q *admissionQueue) removeFirst() (next queuedRequest, hasNext bool) {
+func (q *admissionQueue) removeFirst() (next reservation, hasNext bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.requests[0] = queuedRequest{}
+	q.requests[0] = reservation{}
 	if q.requests = q.requests[1:]; len(q.requests) == 0 {
 		return next, false
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -152,6 +153,12 @@ func (a *authenticator) findOrAddQuota(clientName string) *quota {
 		a.quotas[clientName] = a.newQuota()
 	}
 	return a.quotas[clientName]
+}
+
+func (a *authenticator) listQuotas() map[string]*quota {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	return maps.Clone(a.quotas)
 }
 
 // listExpiries returns for each client the first expiry of a token that no other

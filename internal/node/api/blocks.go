@@ -1,17 +1,22 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"math"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
+
+// minBlockMessageSize holds the certified header of protocol.MaxValidators.
+const minBlockMessageSize = 128 << 10
 
 // StreamBlocks implements nerovav1connect.LedgerServiceHandler. It reads the
 // next block only after the client has accepted the previous one.
@@ -22,6 +27,15 @@ func (s *service) StreamBlocks(
 	if lastHeight < firstHeight {
 		return newRefusalError(protocol.NewRefusal(protocol.RefusalMalformed, "to_height %d is below from_height %d", lastHeight, firstHeight))
 	}
+	maxMessageSize := int(request.GetMaxMessageSize())
+	switch {
+	case maxMessageSize == 0 && getCall(ctx).isGRPC:
+		maxMessageSize = maxGRPCReplySize
+	case maxMessageSize == 0:
+		maxMessageSize = math.MaxInt
+	case maxMessageSize < minBlockMessageSize:
+		return newRefusalError(protocol.NewRefusal(protocol.RefusalMalformed, "max_message_size is %d, expected 0 or at least %d", maxMessageSize, minBlockMessageSize))
+	}
 	streams := &getQuota(ctx).blockStreams
 	if streams.acquire(1) == 0 {
 		return newRefusalError(newOverloadRefusal(streams.limit, "block streams"))
@@ -30,7 +44,7 @@ func (s *service) StreamBlocks(
 	for height := firstHeight; ; height++ {
 		message, err := s.readBlock(ctx, height, request.GetHeadersOnly())
 		if err == nil {
-			err = stream.Send(message)
+			err = sendBlock(ctx, stream, message, maxMessageSize)
 		}
 		if err != nil || height == lastHeight {
 			return s.convertError(ctx, err)
@@ -38,14 +52,39 @@ func (s *service) StreamBlocks(
 	}
 }
 
+// sendBlock consumes block, whose transactions and results it divides among as many parts as necessary.
+func sendBlock(ctx context.Context, stream *connect.ServerStream[nerovav1.StreamBlocksResponse], block *nerovav1.StreamBlocksResponse, maxMessageSize int) error {
+	const tagsSize = 16 // Those of transactions, results and has_more_parts.
+	defer getCall(ctx).reply.release()
+	transactions, results := bytes.NewBuffer(block.GetTransactions()), bytes.NewBuffer(block.GetResults())
+	block.Transactions, block.Results = nil, nil
+	for part := block; ctx.Err() == nil; part = (&nerovav1.StreamBlocksResponse{Height: block.GetHeight()}) {
+		freeSize := maxMessageSize - proto.Size(part) - tagsSize
+		part.Transactions = transactions.Next(freeSize)
+		part.Results = results.Next(freeSize - len(part.GetTransactions()))
+		part.HasMoreParts = transactions.Len()+results.Len() > 0
+		if err := stream.Send(part); err != nil || !part.GetHasMoreParts() {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// readBlock waits for the block at height, and reserves its memory.
 func (s *service) readBlock(ctx context.Context, height uint64, isHeaderOnly bool) (*nerovav1.StreamBlocksResponse, error) {
 	if err := cmp.Or(s.backend.WaitForHeight(ctx, height), ctx.Err()); err != nil {
 		return nil, err
 	}
 	if isHeaderOnly {
 		block, err := s.backend.ReadHeader(height)
-		return describeBlock(block), err
+		message := describeBlock(block)
+		return message, cmp.Or(err, getCall(ctx).reserveReply(message))
 	}
+	release, err := getCall(ctx).beginPage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	encoded, err := s.backend.ReadEncodedBlock(height)
 	if err != nil {
 		return nil, err
@@ -59,7 +98,7 @@ func (s *service) readBlock(ctx context.Context, height uint64, isHeaderOnly boo
 	encodedResults := make(codec.Writer, 0, 4+len(results)*protocol.ResultSize)
 	codec.WriteList(&encodedResults, results)
 	message.Transactions, message.Results = reader.Fixed(reader.Len()), encodedResults
-	return message, err
+	return message, cmp.Or(err, getCall(ctx).reserveReply(message))
 }
 
 func describeBlock(block protocol.CertifiedHeader) *nerovav1.StreamBlocksResponse {
@@ -81,9 +120,13 @@ func (s *service) GetTransitions(ctx context.Context, request *nerovav1.GetTrans
 	if err != nil {
 		return nil, s.convertError(ctx, err)
 	}
-	response := &nerovav1.GetTransitionsResponse{HasMore: len(checkpoints) > maxPageSize}
-	for _, checkpoint := range checkpoints[:min(len(checkpoints), maxPageSize)] {
+	response, size := &nerovav1.GetTransitionsResponse{}, 0
+	for index, checkpoint := range checkpoints {
+		if response.HasMore = index == maxPageSize || size >= maxPageBytes; response.GetHasMore() {
+			break
+		}
 		response.Checkpoints = append(response.Checkpoints, codec.Encode(checkpoint))
+		size += len(response.GetCheckpoints()[index])
 	}
 	return response, nil
 }

@@ -5,23 +5,42 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 )
 
-// connectionLimiter bounds the connections that have not presented a token, so
-// that they cannot occupy the capacity of those that have. It evicts the oldest
-// instead of refusing the newest: a client authenticates within a few round
+// computeMaxConnections leaves the node most of a low RLIMIT_NOFILE, because
+// it must exit if it cannot open a file.
+func computeMaxConnections() int {
+	const reservedDescriptorCount = 8192
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
+	descriptorCount := int(min(limit.Cur, maxConnections+reservedDescriptorCount))
+	return max(descriptorCount/4, descriptorCount-reservedDescriptorCount)
+}
+
+// connectionLimiter bounds the connections of a server. It evicts the oldest idle
+// one instead of refusing the newest: a client authenticates within a few round
 // trips, so idle connections from its own address do not lock it out.
 type connectionLimiter struct {
-	net.Listener
 	limits Limits
+	// authenticated is the budget of the clients.
+	authenticated budget
 
 	mutex sync.Mutex
 	// unauthenticated lists each source's *limitedConnection values, oldest first.
 	unauthenticated      map[netip.Prefix]*list.List
 	unauthenticatedCount int
+}
+
+// connectionAccount holds the connections of one client.
+type connectionAccount struct {
+	account
+	// idle lists the *limitedConnection values without a call, oldest first. The limiter's mutex guards it.
+	idle list.List
 }
 
 type limitedConnection struct {
@@ -33,22 +52,33 @@ type limitedConnection struct {
 	// element is nil once the connection is authenticated or closed.
 	element *list.Element
 	timer   *time.Timer
-	// owner is the allowance of the client that first authenticated on it.
-	owner *allowance
+	// owner is the client that first authenticated on it.
+	owner *connectionAccount
+	// idleElement is nil unless owner lists the connection as idle.
+	idleElement *list.Element
 }
 
-func newConnectionLimiter(listener net.Listener, limits Limits) *connectionLimiter {
-	return &connectionLimiter{Listener: listener, limits: limits, unauthenticated: map[netip.Prefix]*list.List{}}
+func newConnectionLimiter(limits Limits) *connectionLimiter {
+	return &connectionLimiter{
+		limits: limits, unauthenticated: map[netip.Prefix]*list.List{},
+		// The last eighth lets new connections authenticate.
+		authenticated: budget{getCapacity: func() int { return limits.GetMaxConnections() * 7 / 8 }},
+	}
+}
+
+type limitedListener struct {
+	net.Listener
+	limiter *connectionLimiter
 }
 
 // Accept implements net.Listener.
-func (l *connectionLimiter) Accept() (net.Conn, error) {
+func (l limitedListener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	c := &limitedConnection{Conn: accepted, limiter: l, source: computeSource(accepted.RemoteAddr())}
-	if evicted := l.addConnection(c); evicted != nil {
+	c := &limitedConnection{Conn: accepted, limiter: l.limiter, source: computeSource(accepted.RemoteAddr())}
+	if evicted := l.limiter.addConnection(c); evicted != nil {
 		_ = evicted.Close() // It may have closed meanwhile.
 	}
 	return c, nil
@@ -72,7 +102,8 @@ func (l *connectionLimiter) addConnection(c *limitedConnection) *limitedConnecti
 	}
 	largest := l.unauthenticated[c.source]
 	c.element, c.timer = largest.PushBack(c), time.AfterFunc(l.limits.ReadTimeout, func() { _ = c.Close() })
-	if l.unauthenticatedCount++; l.unauthenticatedCount > l.limits.MaxUnauthenticated {
+	maxCount := min(l.limits.MaxUnauthenticated, l.limits.GetMaxConnections()-l.authenticated.getUsed())
+	if l.unauthenticatedCount++; l.unauthenticatedCount > maxCount {
 		for source, connections := range l.unauthenticated {
 			if source != c.source && connections.Len() >= largest.Len() {
 				largest = connections
@@ -95,14 +126,31 @@ func (c *limitedConnection) removeUnauthenticated() {
 	c.element = nil
 }
 
+// setIdle requires the limiter's mutex and an owner.
+func (c *limitedConnection) setIdle(isIdle bool) {
+	if c.idleElement != nil {
+		c.owner.idle.Remove(c.idleElement)
+		c.idleElement = nil
+	}
+	if isIdle {
+		c.idleElement = c.owner.idle.PushBack(c)
+	}
+}
+
+// removeOwner requires the limiter's mutex.
+func (c *limitedConnection) removeOwner() {
+	c.setIdle(false)
+	c.owner.release(1)
+	c.owner = nil
+}
+
 // Close implements net.Conn.
 func (c *limitedConnection) Close() error {
 	c.limiter.mutex.Lock()
 	if c.element != nil {
 		c.removeUnauthenticated()
 	} else if c.owner != nil {
-		c.owner.release(1)
-		c.owner = nil
+		c.removeOwner()
 	}
 	c.limiter.mutex.Unlock()
 	return c.Conn.Close()
@@ -110,26 +158,45 @@ func (c *limitedConnection) Close() error {
 
 type connectionKey struct{}
 
-// attachConnection is an http.Server.ConnContext.
-func attachConnection(ctx context.Context, connection net.Conn) context.Context {
+func unwrapConnection(connection net.Conn) *limitedConnection {
 	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
 		connection = encrypted.NetConn()
 	}
-	return context.WithValue(ctx, connectionKey{}, connection)
+	return connection.(*limitedConnection)
+}
+
+// attachConnection is an http.Server.ConnContext.
+func attachConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, unwrapConnection(connection))
+}
+
+// recordState is an http.Server.ConnState.
+func (l *connectionLimiter) recordState(connection net.Conn, state http.ConnState) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if c := unwrapConnection(connection); c.owner != nil {
+		c.setIdle(state == http.StateIdle)
+	}
 }
 
 // claimConnection charges the connection of ctx to an authenticated client, once.
-// It returns false if that client has no connection left.
-func claimConnection(ctx context.Context, owner *allowance) bool {
-	c, isLimited := ctx.Value(connectionKey{}).(*limitedConnection)
-	if !isLimited {
-		return true
+// It returns the error of a refused call if all that client's connections are busy.
+func (l *connectionLimiter) claimConnection(ctx context.Context, owner *connectionAccount) error {
+	c, hasConnection := ctx.Value(connectionKey{}).(*limitedConnection)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !hasConnection || c.element == nil {
+		return nil
 	}
-	c.limiter.mutex.Lock()
-	defer c.limiter.mutex.Unlock()
-	if c.element != nil && owner.acquire(1) == 1 {
-		c.removeUnauthenticated()
-		c.owner = owner
+	for !owner.acquire(1, fullShare) {
+		if owner.idle.Len() == 0 {
+			return newRefusalError(newOverloadRefusal(owner.getUsed(), "connections"))
+		}
+		evicted := owner.idle.Front().Value.(*limitedConnection)
+		evicted.removeOwner()
+		_ = evicted.Conn.Close() // Its client may have closed it meanwhile.
 	}
-	return c.element == nil
+	c.removeUnauthenticated()
+	c.owner = owner
+	return nil
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestNodeLimitEvictsFromTheAddressWithMostConnections(t *testing.T) {
-	limiter := newConnectionLimiter(nil, Limits{MaxUnauthenticated: 3, MaxUnauthenticatedPerAddress: 3, ReadTimeout: time.Hour})
+	limiter := newConnectionLimiter(Limits{GetMaxConnections: computeMaxConnections, MaxUnauthenticated: 3, MaxUnauthenticatedPerAddress: 3, ReadTimeout: time.Hour})
 	addConnection := func(host string) (added, evicted *limitedConnection) {
 		pipe, _ := net.Pipe()
 		added = &limitedConnection{Conn: pipe, limiter: limiter, source: computeSource(&net.TCPAddr{IP: net.ParseIP(host)})}

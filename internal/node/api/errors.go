@@ -16,6 +16,10 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// maxRefusalMessageSize keeps a message that quotes input within the 8 KiB of
+// trailers that gRPC clients accept.
+const maxRefusalMessageSize = 1 << 10
+
 var errInternal = errors.New("internal error; the node's log has the cause")
 
 // statusCodes omits the refusals that are connect.CodeFailedPrecondition.
@@ -30,10 +34,14 @@ var statusCodes = map[protocol.RefusalCode]connect.Code{
 	protocol.RefusalPruned:           connect.CodeNotFound,
 }
 
+// sanitizeMessage also replaces invalid UTF-8, which protobuf cannot encode.
+func sanitizeMessage(message string) string {
+	return strings.ToValidUTF8(message[:min(len(message), maxRefusalMessageSize)], "?")
+}
+
 func encodeRefusal(refusal *protocol.Refusal) *nerovav1.Refusal {
 	return &nerovav1.Refusal{
-		// Protobuf cannot encode invalid UTF-8, and a message may quote input.
-		Code: string(refusal.Code), Message: strings.ToValidUTF8(refusal.Message, "?"),
+		Code: string(refusal.Code), Message: sanitizeMessage(refusal.Message),
 		IsRetryable: refusal.Code.IsRetryable(), RetryAfterMs: uint32(refusal.RetryAfter.Milliseconds()),
 		IsOutcomeOpen: refusal.Code.LeavesOutcomeOpen(),
 	}
@@ -41,6 +49,8 @@ func encodeRefusal(refusal *protocol.Refusal) *nerovav1.Refusal {
 
 // newRefusalError returns the error of a call that is refused as a whole.
 func newRefusalError(refusal *protocol.Refusal) error {
+	refusal = new(*refusal)
+	refusal.Message = sanitizeMessage(refusal.Message)
 	callError := connect.NewError(cmp.Or(statusCodes[refusal.Code], connect.CodeFailedPrecondition), refusal)
 	detail, err := connect.NewErrorDetail(encodeRefusal(refusal))
 	if err != nil {

@@ -47,5 +47,5 @@ func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.O
 	}
 	pendingCount, _ := pool.GetPoolOccupancy()
 	isLight := t.quota.inFlight.getUsedCount() <= pendingCount/lightClientDivisor
-	return pool.SubmitWithOptions(encoded, deliver, nodeinfo.SubmitOptions{HasPriority: isLight, MaxBlockTimeMs: maxBlockTimeMs})
+	return pool.SubmitWithOptions(encoded, deliver, nodeinfo.SubmitOptions{HasPriority: isLight, MaxBlockTimeMs: maxBlockTimeMs, ChargeGrowth: t.quota.chargeGrowth})
 }

@@ -60,21 +60,29 @@ func TestRefusedRequestDoesNotKeepItsConnectionOpen(t *testing.T) {
 func TestEachClientHasItsOwnConnectionLimit(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, func(settings *config.API, limits *api.Limits) {
-		settings.TokensFile, limits.MaxConnections = createCredentials(t).TokensFile, 1
+		settings.TokensFile, limits.GetMaxConnections = createCredentials(t).TokensFile, func() int { return 6 }
 	})
 	getStatus := func(token string) error {
 		_, err := f.newService(token).GetStatus(t.Context(), &nerovav1.GetStatusRequest{})
 		return err
 	}
-	connection := f.openConnection()
-	_, err := io.WriteString(connection, "GET /missing HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer first\r\n\r\n")
-	require.NoError(t, err)
-	_, err = connection.Read(make([]byte, 1))
-	require.NoError(t, err)
+	var streams []*settleCall
+	for range 3 { // Three quarters of 5, and also of the 4 that the second client leaves.
+		streams = append(streams, f.openStream(f.newService("first")))
+	}
 	requireRefusalDetail(t, protocol.RefusalOverloaded, getStatus("first"))
 	require.NoError(t, getStatus("second"))
-	require.NoError(t, connection.Close())
-	apitest.WaitUntil(t, func() bool { return getStatus("first") == nil })
+
+	// The connection stays open, and each new one replaces the idle one.
+	require.NoError(t, streams[0].CloseRequest())
+	for range 3 {
+		apitest.WaitUntil(t, func() bool { return getStatus("first") == nil })
+	}
+	for _, stream := range streams[1:] {
+		require.NoError(t, stream.Send(&nerovav1.SettleRequest{}))
+		_, err := stream.Receive()
+		require.NoError(t, err)
+	}
 }
 
 type boundedNode struct {
@@ -85,6 +93,7 @@ type boundedNode struct {
 func (n boundedNode) GetPoolOccupancy() (count, limit int) { return n.CountPending(), 640 }
 
 func (n boundedNode) SubmitWithOptions(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
+	options.ChargeGrowth = nil // Functions cannot be compared.
 	n.options <- options
 	return n.Submit(encoded, deliver)
 }

@@ -12,15 +12,12 @@ import (
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 )
 
-const (
-	maxHealthRequestSize = 1 << 10
-	healthWatchInterval  = 250 * time.Millisecond
-)
+const healthWatchInterval = 250 * time.Millisecond
 
 // EnableHealth serves grpc.health.v1 without a token, which probes cannot send.
 // The status is SERVING while isReady returns true.
 func (s *Server) EnableHealth(isReady func(context.Context) bool) {
-	s.publicMux.Handle(grpchealth.NewHandler(healthChecker(isReady), s.service.listHandlerOptions(), connect.WithReadMaxBytes(maxHealthRequestSize)))
+	s.publicMux.Handle(grpchealth.NewHandler(healthChecker(isReady), s.service.listHandlerOptions(), connect.WithReadMaxBytes(maxPublicRequestSize)))
 }
 
 type healthChecker func(context.Context) bool

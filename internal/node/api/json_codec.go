@@ -1,11 +1,10 @@
 package api
 
 import (
+	"bytes"
 	"errors"
-	"fmt"
 
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 )
 
 // jsonCodec replaces Connect's JSON codec of the same name. It rejects unknown
@@ -16,20 +15,23 @@ type jsonCodec string
 func (c jsonCodec) Name() string { return string(c) }
 
 func (jsonCodec) Marshal(value any) ([]byte, error) {
-	message, isMessage := value.(proto.Message)
-	if !isMessage {
-		return nil, fmt.Errorf("%T is not a protobuf message", value)
+	message, err := convertToMessage(value)
+	if err != nil {
+		return nil, err
 	}
 	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
 }
 
 func (jsonCodec) Unmarshal(data []byte, value any) error {
-	message, isMessage := value.(proto.Message)
-	if !isMessage {
-		return fmt.Errorf("%T is not a protobuf message", value)
-	}
-	if len(data) == 0 {
+	message, err := convertToMessage(value)
+	switch {
+	case err != nil:
+		return err
+	case len(data) == 0:
 		return errors.New("request body is empty, expected a JSON object such as {}")
+	case bytes.Count(data, []byte{','}) >= maxFieldCount: // No valid string of a request has a comma.
+		return errTooManyFields
+	default:
+		return protojson.Unmarshal(data, message)
 	}
-	return protojson.Unmarshal(data, message)
 }

@@ -1,12 +1,7 @@
 package api
 
 import (
-	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
@@ -14,18 +9,25 @@ import (
 
 // Limits of one request or response.
 const (
-	maxHeaderSize   = 16 << 10
-	maxRequestSize  = 4 << 20
-	maxBatchEntries = 10_000
+	maxHeaderSize        = 16 << 10
+	maxRequestSize       = 4 << 20
+	maxPublicRequestSize = 1 << 10
+	maxBatchEntries      = 10_000
+	// maxGRPCReplySize is the largest message that a gRPC client reads by default.
+	maxGRPCReplySize = 4 << 20
+	// maxBatchReplySize applies to the other protocols. It holds 10,000 receipts of 100 blocks.
+	maxBatchReplySize = 8 << 20
+	// maxPageBytes is the size after which a page takes no further element.
+	maxPageBytes = 3 << 20
 	// maxPageSize bounds the assets or transitions in a response.
 	maxPageSize = 64
 	// maxOutcomesPerResponse keeps a Settle response of one block under 400 KB.
 	maxOutcomesPerResponse = 512
+	// maxSettleResponseSize also bounds a response with the headers of many blocks.
+	maxSettleResponseSize = 1 << 20
 	// maxQueuedOutcomes is the number of unsent outcomes at which a Settle
 	// stream stops reading requests.
 	maxQueuedOutcomes = 1 << 16
-	// It also stops while the client has maxQueuedSize bytes waiting for admission.
-	maxQueuedSize = 64 << 20
 
 	defaultWaitTimeout = 30 * time.Second
 	maxWaitTimeout     = protocol.MaxValidityMs*time.Millisecond + time.Minute
@@ -38,7 +40,11 @@ const (
 const (
 	maxConnections          = 1 << 14
 	maxStreamsPerConnection = 1024
-	idleConnectionTimeout   = 2 * time.Minute
+	// maxFrameSize bounds the read buffer that each HTTP/2 connection keeps.
+	maxFrameSize = 32 << 10
+	// publicMemorySize is the budget of refusals and of requests that need no token.
+	publicMemorySize      = 64 << 20
+	idleConnectionTimeout = 2 * time.Minute
 	// receiveWindowSize carries 50,000 transfers a second over a 250 ms round trip.
 	receiveWindowSize = 3 << 20
 )
@@ -46,23 +52,25 @@ const (
 // Limits bounds what one client can consume. A client is a name in the tokens
 // file; without that file, all local callers are one client.
 type Limits struct {
-	// MaxInFlight bounds the entries whose final outcome has not been sent.
+	// MaxMemorySize is the budget of all clients for calls, requests, pending entries and unread replies.
+	MaxMemorySize int
+	// FundedGrowth and UnfundedGrowth apply to the two counts of rules.Growth.
+	FundedGrowth, UnfundedGrowth GrowthRate
+	// MaxInFlight bounds the transactions whose final outcome has not been sent.
 	MaxInFlight int
-	// MaxRequests bounds the calls in progress, streams included.
-	MaxRequests int
-	// MaxBlockStreams is low because each stream holds a block in memory.
+	// MaxBlockStreams is low because each stream reads the disk as fast as its client allows.
 	MaxBlockStreams   int
 	RequestsPerSecond int
-	// MaxParallelism bounds the large batches, and separately the statement pages,
-	// that the node works on at once. Further ones wait.
+	// MaxParallelism bounds the large batches, the statement pages and the other large
+	// replies that the node works on at once, each separately. Further ones wait.
 	MaxParallelism int
 	// GetHeadroom returns the fraction, above 0 and up to 1, of the rates of reads and
 	// of unproductive entries that the node can afford now.
 	GetHeadroom func() float64
-	// MaxConnections is below the node's limit, which one client thus cannot reach.
-	MaxConnections int
+	// GetMaxConnections returns the number of connections of all callers together.
+	GetMaxConnections func() int
 	// MaxUnauthenticated and MaxUnauthenticatedPerAddress bound the connections
-	// that have not presented a token. ReadTimeout bounds their lifetime.
+	// that have not sent an authenticated request. ReadTimeout bounds their lifetime.
 	MaxUnauthenticated, MaxUnauthenticatedPerAddress int
 	// ReadTimeout bounds the time to receive a request other than Settle.
 	ReadTimeout time.Duration
@@ -75,78 +83,18 @@ type Limits struct {
 // NewDefaultLimits returns the limits of a node.
 func NewDefaultLimits() Limits {
 	return Limits{
-		MaxInFlight: 250_000, // 50,000 tx/s through a block gap of 5 s.
-		MaxRequests: 1 << 14, MaxBlockStreams: 16,
+		MaxInFlight:   250_000, // 50,000 tx/s through a block gap of 5 s.
+		MaxMemorySize: 512 << 20, MaxBlockStreams: 16,
+		// Each of 10,000 payments a second can have its own key entry. The burst holds
+		// five files of a million rows to new accounts.
+		FundedGrowth:   GrowthRate{EntriesPerSecond: 10_000, BurstCount: 10_000_000},
+		UnfundedGrowth: GrowthRate{EntriesPerSecond: 100, BurstCount: 2_000},
 		// These two keep one client below about half of the node's CPU time.
 		RequestsPerSecond: 1500 * parallel.WorkerCount(), MaxParallelism: max(1, parallel.WorkerCount()/2),
-		GetHeadroom:    newHeadroomMeter().getHeadroom,
-		MaxConnections: maxConnections * 3 / 4, MaxUnauthenticated: maxConnections / 8, MaxUnauthenticatedPerAddress: 512,
+		GetHeadroom:       newHeadroomMeter().getHeadroom,
+		GetMaxConnections: computeMaxConnections, MaxUnauthenticated: maxConnections / 8, MaxUnauthenticatedPerAddress: 512,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
 		// Above the block interval, so that a busy stream needs no heartbeat.
 		HeartbeatInterval: 1250 * time.Millisecond,
 	}
-}
-
-// quota is what remains of one client's Limits.
-type quota struct {
-	inFlight, requests, blockStreams, connections allowance
-	admissionSlots, statementSlots                *semaphore.Weighted
-	// unproductiveRate counts microseconds of CPU time.
-	requestRate, readRate, unproductiveRate *rate.Limiter
-	getHeadroom                             func() float64
-	// reservedCount is the number of transactions that are in flight but not admitted yet.
-	reservedCount atomic.Int64
-	// queuedSize bounds the bytes of those that Settle streams have queued.
-	queuedSize *semaphore.Weighted
-}
-
-func newQuota(limits Limits) *quota {
-	unproductiveMicroseconds := limits.MaxParallelism * int(time.Second/time.Microsecond)
-	return &quota{
-		inFlight: allowance{limit: limits.MaxInFlight}, requests: allowance{limit: limits.MaxRequests},
-		blockStreams: allowance{limit: limits.MaxBlockStreams}, connections: allowance{limit: limits.MaxConnections},
-		admissionSlots:   semaphore.NewWeighted(int64(limits.MaxParallelism)),
-		statementSlots:   semaphore.NewWeighted(int64(limits.MaxParallelism)),
-		requestRate:      rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond),
-		readRate:         rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond),
-		unproductiveRate: rate.NewLimiter(rate.Limit(unproductiveMicroseconds), unproductiveMicroseconds),
-		getHeadroom:      limits.GetHeadroom, queuedSize: semaphore.NewWeighted(maxQueuedSize),
-	}
-}
-
-// allowance is a semaphore that never blocks and may grant part of a request.
-type allowance struct {
-	mutex       sync.Mutex
-	limit, used int
-}
-
-func (a *allowance) acquire(count int) (grantedCount int) {
-	return a.acquireWithin(count, func(int) int { return a.limit })
-}
-
-// acquireWithin also applies the limit that computeLimit derives from the current use.
-func (a *allowance) acquireWithin(count int, computeLimit func(used int) int) (grantedCount int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	grantedCount = max(0, min(count, min(a.limit, computeLimit(a.used))-a.used))
-	a.used += grantedCount
-	return grantedCount
-}
-
-func (a *allowance) getUsedCount() int {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.used
-}
-
-func (a *allowance) release(count int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.used -= count
-}
-
-func newOverloadRefusal(limit int, unit string) *protocol.Refusal {
-	refusal := protocol.NewRefusal(protocol.RefusalOverloaded, "client has reached its limit of %d %s", limit, unit)
-	refusal.RetryAfter = overloadRetryDelay
-	return refusal
 }

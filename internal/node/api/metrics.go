@@ -22,6 +22,8 @@ func init() {
 var (
 	certificateExpiryMetric = prometheus.NewDesc("nerova_api_certificate_expiry_timestamp_seconds", "Expiry of the certificate that the API serves.", nil, nil)
 	tokenExpiryMetric       = prometheus.NewDesc("nerova_api_token_expiry_timestamp_seconds", "First expiry of a token that has no successor.", []string{"client"}, nil)
+	memoryMetric            = prometheus.NewDesc("nerova_api_memory_bytes", "Memory that is charged to a client.", []string{"client"}, nil)
+	connectionsMetric       = prometheus.NewDesc("nerova_api_connections", "Connections of a client.", []string{"client"}, nil)
 )
 
 // GetMetrics returns the gauges of this server.
@@ -43,6 +45,10 @@ func (c serverCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	if certificate := c.server.reloader.certificate.Load(); certificate != nil {
 		writeGauge(certificateExpiryMetric, certificate.Leaf.NotAfter.Unix())
+	}
+	for clientName, quota := range c.server.authenticator.listQuotas() {
+		writeGauge(memoryMetric, int64(quota.memory.getUsed()), clientName)
+		writeGauge(connectionsMetric, int64(quota.connections.getUsed()), clientName)
 	}
 	for clientName, expiry := range c.server.authenticator.listExpiries() {
 		writeGauge(tokenExpiryMetric, expiry.Unix(), clientName)

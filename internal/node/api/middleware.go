@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"time"
 
@@ -9,94 +10,115 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-type callKey struct{}
-
-// callState is what serveRequest attaches to the context of a call.
-type callState struct {
-	*credential
-	abort context.CancelCauseFunc
-}
-
-// abortCall ends the call of ctx with cause.
-func abortCall(ctx context.Context, cause error) { ctx.Value(callKey{}).(callState).abort(cause) }
-
-// getQuota returns the quota of the client that made the request of ctx.
-func getQuota(ctx context.Context) *quota { return ctx.Value(callKey{}).(callState).quota }
+// briefTimeout bounds a public request or a refusal for which publicMemory is too small.
+const briefTimeout = 100 * time.Millisecond
 
 // serveRequest applies authentication and limits before any of the body is read.
 func (s *Server) serveRequest(w http.ResponseWriter, request *http.Request) {
 	s.handlerMutex.RLock()
 	defer s.handlerMutex.RUnlock()
-	writer := &deadlineWriter{ResponseWriter: w, controller: http.NewResponseController(w), timeout: s.limits.WriteTimeout}
+	writer := newDeadlineWriter(w, request, s.limits.WriteTimeout)
+	caller, err := s.authenticator.authenticate(request)
+	if err == nil {
+		err = s.connections.claimConnection(request.Context(), &caller.quota.connections)
+	}
 	if _, pattern := s.publicMux.Handler(request); pattern != "" {
-		s.publicMux.ServeHTTP(writer, request)
+		s.servePublic(writer, request, s.servePublicRoute)
 		return
 	}
-	caller, err := s.admitRequest(request)
+	if err == nil {
+		err = s.serveCall(writer, request, caller)
+	}
 	if err != nil {
-		_ = s.errorWriter.Write(writer, request, err) // A failure means that the client is gone.
-		return
+		s.servePublic(writer, request, func(w http.ResponseWriter, request *http.Request) { s.writeRefusal(w, request, err) })
 	}
-	defer caller.quota.requests.release(1)
+}
+
+// serveCall returns an error, without a response, if it refuses the call.
+func (s *Server) serveCall(writer *deadlineWriter, request *http.Request, caller *credential) error {
+	memory := &caller.quota.memory
+	c := &call{
+		credential: caller, route: findRoute(request.URL.Path), isGRPC: hasContentType(request, "application/grpc"),
+		request: allocation{account: memory}, reply: allocation{account: memory},
+	}
+	if err := caller.checkScopes(c.route.scopes); err != nil {
+		return err
+	} else if s.ctx.Err() != nil {
+		return newRefusalError(protocol.NewRefusal(protocol.RefusalUnavailable, "node is shutting down"))
+	}
+	overhead := allocation{account: memory}
+	if err := overhead.resize(callSize + c.route.reservedSize); err != nil {
+		return err
+	}
+	defer overhead.release()
+	defer c.reply.release()
+	defer c.finishRequest(0)
 
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	defer context.AfterFunc(caller.validity, func() { cancel(context.Cause(caller.validity)) })()
+	c.abort, request = cancel, request.WithContext(context.WithValue(ctx, callKey{}, c))
+	body := newMeteredBody(request, c)
+	request.Body = body
+	if err := c.waitForRate(request); err != nil {
+		return err
+	}
 	if request.URL.Path == nerovav1connect.LedgerServiceSettleProcedure && request.ProtoMajor == 2 {
 		// A Settle stream may be idle. Only closing the body interrupts its read.
 		_ = writer.controller.SetReadDeadline(time.Time{}) // HTTP/2 never fails this call.
-		defer context.AfterFunc(ctx, func() { _ = request.Body.Close() })()
+		defer context.AfterFunc(ctx, func() { _ = body.Close() })()
 	}
-	s.mux.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, callKey{}, callState{caller, cancel})))
+	s.mux.ServeHTTP(writer, request)
+	writer.finishResponse()
+	return nil
 }
 
-func (s *Server) admitRequest(request *http.Request) (*credential, error) {
-	caller, err := s.authenticator.authenticate(request)
-	if err == nil {
-		err = caller.checkScopes(findRoute(request.URL.Path).scopes)
-	}
+// waitForRate waits until the client's rates admit the call, and charges the input that arrives meanwhile.
+func (c *call) waitForRate(request *http.Request) (err error) {
 	switch {
-	case err != nil:
-		return nil, err
-	case s.ctx.Err() != nil:
-		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalUnavailable, "node is shutting down"))
-	case !claimConnection(request.Context(), &caller.quota.connections):
-		return nil, newRefusalError(newOverloadRefusal(s.limits.MaxConnections, "connections"))
-	case caller.quota.requests.acquire(1) == 0:
-		return nil, newRefusalError(newOverloadRefusal(s.limits.MaxRequests, "concurrent requests"))
-	case !caller.quota.waitForRate(request):
-		caller.quota.requests.release(1)
-		return nil, newRefusalError(newOverloadRefusal(s.limits.RequestsPerSecond, "requests per second, or the lower one for reads at a busy node"))
+	case !c.route.isRequestStream:
+		request.Body, err = bufferBody(request.Body, envelopeSize+maxRequestSize+1)
+	case c.quota.requestRate.Allow():
+		return nil
 	default:
-		return caller, nil
+		err = c.request.resize(receiveWindowSize)
+		defer c.request.release()
 	}
-}
-
-// deadlineWriter bounds the time to send each message of a response, but not
-// the time between messages. Setting a deadline fails only on a closed
-// connection, which the next write reports.
-type deadlineWriter struct {
-	http.ResponseWriter
-	controller *http.ResponseController
-	timeout    time.Duration
-	isArmed    bool
-}
-
-func (w *deadlineWriter) Write(data []byte) (int, error) {
-	if !w.isArmed {
-		w.isArmed = true
-		_ = w.controller.SetWriteDeadline(time.Now().Add(w.timeout))
+	if err != nil {
+		return err
 	}
-	return w.ResponseWriter.Write(data)
+	return c.quota.waitForRate(request.Context(), c.route.isRead)
 }
 
-// Flush implements http.Flusher.
-func (w *deadlineWriter) Flush() {
-	if w.controller.Flush() == nil {
-		w.isArmed = false
-		_ = w.controller.SetWriteDeadline(time.Time{})
+// servePublic runs a handler whose memory no client pays for. Refusing it would
+// let anyone fail the probes, so it gets less time if memory is short.
+func (s *Server) servePublic(writer *deadlineWriter, request *http.Request, handle http.HandlerFunc) {
+	if s.publicMemory.acquire(callSize, fullShare) {
+		defer s.publicMemory.release(callSize)
+	} else {
+		ctx, cancel := context.WithTimeout(request.Context(), briefTimeout)
+		defer cancel()
+		_ = writer.controller.SetReadDeadline(time.Now().Add(briefTimeout)) // The next read reports a closed connection.
+		writer.timeout, request = briefTimeout, request.WithContext(ctx)
 	}
+	handle(writer, request)
+	writer.finishResponse()
 }
 
-// Unwrap supports http.ResponseController.
-func (w *deadlineWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (s *Server) servePublicRoute(w http.ResponseWriter, request *http.Request) {
+	buffered := *request
+	var err error
+	if buffered.Body, err = bufferBody(request.Body, envelopeSize+maxPublicRequestSize+1); err != nil {
+		s.writeRefusal(w, request, err)
+		return
+	}
+	s.publicMux.ServeHTTP(w, &buffered)
+}
+
+func (s *Server) writeRefusal(w http.ResponseWriter, request *http.Request, err error) {
+	// Closing an HTTP/1.1 connection with unread input would reset it before the client reads the refusal.
+	if request.ProtoMajor == 1 && request.Header.Get("Expect") == "" {
+		_, _ = io.CopyN(io.Discard, request.Body, maxRequestSize)
+	}
+	_ = s.errorWriter.Write(w, request, err) // A failure means that the client is gone.
+}

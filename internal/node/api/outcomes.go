@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"encoding/hex"
 	"maps"
 	"slices"
 
@@ -17,6 +18,35 @@ type outcomeEncoder struct {
 	hasReadableFields bool
 	// lastHeight is the height of the last header that was sent.
 	lastHeight uint64
+}
+
+// countFittingOutcomes returns the length, at least 1, of the longest prefix
+// whose message, with a list of pending entries, is certain to fit maxSize.
+func countFittingOutcomes(outcomes []entryOutcome, maxSize int) int {
+	const (
+		// sharedFieldsSize holds an expiry proof of protocol.MaxValidators, and maxBatchEntries indexes.
+		sharedFieldsSize = 128 << 10
+		// fieldsSize holds the tags, the integers and the code of one outcome.
+		fieldsSize       = 64
+		headerFieldsSize = 1<<10 + protocol.MaxHeaderExtensionSize
+	)
+	size, hasHeader := sharedFieldsSize, make(map[uint64]bool)
+	for index, outcome := range outcomes {
+		size += fieldsSize
+		if receipt := outcome.Receipt; receipt != nil {
+			size += protocol.ResultSize + len(receipt.Path)*protocol.HashSize + hex.EncodedLen(protocol.TransactionIDSize)
+			if block := receipt.Block; !hasHeader[block.Header.Height] {
+				hasHeader[block.Header.Height] = true
+				size += headerFieldsSize + len(block.Certificate.Signatures)*(2+protocol.SignatureSize)
+			}
+		} else if outcome.Refusal != nil {
+			size += min(len(outcome.Refusal.Message), maxRefusalMessageSize)
+		}
+		if size > maxSize {
+			return max(index, 1)
+		}
+	}
+	return len(outcomes)
 }
 
 func (e *outcomeEncoder) encodeOutcomes(outcomes []entryOutcome) *nerovav1.Outcomes {

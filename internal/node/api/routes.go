@@ -17,7 +17,12 @@ type route struct {
 	isPage bool
 	// isRequestStream means that the client may send several messages.
 	isRequestStream bool
+	// reservedSize is the memory of a handler that does not charge its replies.
+	reservedSize int
 }
+
+// httpReplySize covers a reply of the metrics or the dashboard.
+const httpReplySize = 256 << 10
 
 var routes = map[string]route{
 	nerovav1connect.LedgerServiceSubmitProcedure:      {scopes: credentials.ScopeSubmit},
@@ -33,9 +38,9 @@ var routes = map[string]route{
 	nerovav1connect.LedgerServiceGetStatusProcedure:        {scopes: credentials.AllScopes, isRead: true},
 	nerovav1connect.LedgerServiceGetUpgradeStatusProcedure: {scopes: credentials.AllScopes, isRead: true},
 
-	"/metrics":                {scopes: credentials.ScopeMonitor},
-	"/dashboard/api/overview": {scopes: credentials.AllScopes},
-	"/dashboard/api/evidence": {scopes: credentials.AllScopes},
+	"/metrics":                {scopes: credentials.ScopeMonitor, reservedSize: httpReplySize},
+	"/dashboard/api/overview": {scopes: credentials.AllScopes, reservedSize: httpReplySize},
+	"/dashboard/api/evidence": {scopes: credentials.AllScopes, reservedSize: httpReplySize},
 }
 
 // findRoute treats a path that routes omits as a read of ledger data.
@@ -43,8 +48,12 @@ func findRoute(path string) route {
 	if found, isListed := routes[path]; isListed {
 		return found
 	}
-	if strings.HasPrefix(path, "/grpc.reflection.") {
-		return route{scopes: credentials.AllScopes, isRequestStream: true}
+	switch {
+	case strings.HasPrefix(path, "/grpc.reflection."):
+		return route{scopes: credentials.AllScopes, isRequestStream: true, reservedSize: receiveWindowSize}
+	case strings.HasPrefix(path, "/"+nerovav1connect.LedgerServiceName+"/"):
+		return route{scopes: credentials.ScopeRead, isRead: true}
+	default:
+		return route{scopes: credentials.ScopeRead, isRead: true, reservedSize: httpReplySize}
 	}
-	return route{scopes: credentials.ScopeRead, isRead: true}
 }

@@ -12,7 +12,6 @@ import (
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
-	"golang.org/x/net/netutil"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/periodic"
@@ -29,6 +28,8 @@ type Server struct {
 	httpServer    *http.Server
 	reloader      *reloader
 	authenticator *authenticator
+	connections   *connectionLimiter
+	publicMemory  account
 	errorWriter   *connect.ErrorWriter
 	// ctx is the parent of every request's context. Shutdown cancels it.
 	ctx    context.Context
@@ -54,10 +55,16 @@ func NewServer(backend Backend, settings config.API, logger *slog.Logger) (*Serv
 
 // NewServerWithLimits returns a server. It reads the files that settings names.
 func NewServerWithLimits(backend Backend, settings config.API, limits Limits, logger *slog.Logger) (*Server, error) {
-	s := &Server{limits: limits, mux: http.NewServeMux(), errorWriter: connect.NewErrorWriter()}
+	if settings.TokensFile == "" {
+		limits.MaxUnauthenticatedPerAddress = limits.MaxUnauthenticated // Every caller has the same address.
+	}
+	s := &Server{limits: limits, mux: http.NewServeMux(), connections: newConnectionLimiter(limits), errorWriter: connect.NewErrorWriter()}
+	s.publicMemory.budget = &budget{getCapacity: func() int { return publicMemorySize }}
+	memory := &budget{getCapacity: func() int { return limits.MaxMemorySize }}
+	createQuota := func() *quota { return newQuota(limits, memory, &s.connections.authenticated) }
 	s.httpServer = s.newHTTPServer(logger)
 	var err error
-	if s.authenticator, err = newAuthenticator(settings.TokensFile, func() *quota { return newQuota(limits) }, logger); err != nil {
+	if s.authenticator, err = newAuthenticator(settings.TokensFile, createQuota, logger); err != nil {
 		return nil, err
 	}
 	s.reloader = &reloader{settings: settings, authenticator: s.authenticator, logger: logger}
@@ -80,14 +87,14 @@ func (s *Server) newHTTPServer(logger *slog.Logger) *http.Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler: http.HandlerFunc(s.serveRequest), Protocols: &protocols, ConnContext: attachConnection,
+		Handler: http.HandlerFunc(s.serveRequest), Protocols: &protocols, ConnContext: attachConnection, ConnState: s.connections.recordState,
 		BaseContext:       func(net.Listener) context.Context { return s.ctx },
 		ReadHeaderTimeout: s.limits.ReadTimeout, ReadTimeout: s.limits.ReadTimeout,
 		IdleTimeout: idleConnectionTimeout, MaxHeaderBytes: maxHeaderSize,
 		// Anyone can cause a handshake error, so these must not fill the log.
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          maxStreamsPerConnection,
+			MaxConcurrentStreams: maxStreamsPerConnection, MaxReadFrameSize: maxFrameSize,
 			MaxReceiveBufferPerConnection: receiveWindowSize, MaxReceiveBufferPerStream: receiveWindowSize,
 			SendPingTimeout: idleConnectionTimeout / 2, WriteByteTimeout: s.limits.WriteTimeout,
 		},
@@ -99,14 +106,14 @@ func (s *service) listHandlerOptions() connect.HandlerOption {
 		connect.WithReadMaxBytes(maxRequestSize),
 		// Hashes and signatures do not compress.
 		connect.WithCompression("gzip", nil, nil),
-		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
+		connect.WithCodec(protobufCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithRecover(s.reportPanic),
 	)
 }
 
 func (s *Server) registerServices(handler *service) {
 	options := handler.listHandlerOptions()
-	s.mux.Handle(nerovav1connect.NewLedgerServiceHandler(handler, options))
+	s.mux.Handle(nerovav1connect.NewLedgerServiceHandler(handler, options, connect.WithInterceptors(connect.UnaryInterceptorFunc(handler.chargeUnaryReplies))))
 	reflector := grpcreflect.NewStaticReflector(nerovav1connect.LedgerServiceName)
 	s.mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	s.mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
@@ -130,10 +137,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		err := fmt.Errorf("API address %s is not loopback: set api.tls_certificate, api.tls_key and api.tokens_file", address)
 		return errors.Join(err, listener.Close())
 	}
-	listener = netutil.LimitListener(listener, maxConnections)
-	if s.authenticator.requiresToken() {
-		listener = newConnectionLimiter(listener, s.limits)
-	}
+	listener = limitedListener{listener, s.connections}
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	go periodic.RunTask(ctx, reloadInterval, s.ReloadCredentials)

@@ -43,6 +43,8 @@ func (s *service) Settle(ctx context.Context, call *settleCall) error {
 		requestsDone: make(chan struct{}), responsesDone: make(chan struct{}),
 	}
 	defer stream.entries.close()
+	state := getCall(ctx)
+	state.request.hasPriority, state.reply.hasPriority = true, true
 	sendContext, stopSending := context.WithCancel(ctx)
 	defer func() {
 		stopSending()
@@ -53,8 +55,9 @@ func (s *service) Settle(ctx context.Context, call *settleCall) error {
 		defer close(stream.responsesDone)
 		sendError = stream.sendResponses(sendContext)
 	}()
-	if err := stream.receiveRequests(ctx); err != nil {
-		return s.convertError(ctx, err)
+	if err := s.convertError(ctx, stream.receiveRequests(ctx)); err != nil {
+		state.abort(err) // This discards the input that arrives while the last responses are sent.
+		return err
 	}
 	close(stream.requestsDone)
 	<-stream.responsesDone
@@ -67,47 +70,64 @@ func (s *settleStream) receiveRequests(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer queue.worker.Wait()
-	for s.waitForQueueSpace() {
-		if err := s.receiveRequest(ctx, queue); errors.Is(err, io.EOF) {
-			break
+	for {
+		delay, err := s.receiveRequest(ctx, queue)
+		if err == nil {
+			err = s.pauseReading(ctx, delay)
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
 		} else if err != nil {
 			cancel()
 			return err
 		}
 	}
-	return nil
 }
 
-func (s *settleStream) receiveRequest(ctx context.Context, queue *admissionQueue) error {
+// receiveRequest returns how long the client must wait after the request.
+func (s *settleStream) receiveRequest(ctx context.Context, queue *admissionQueue) (delay time.Duration, err error) {
+	state := getCall(ctx)
 	request, err := s.call.Receive()
+	if err == nil && len(request.GetTransactions()) > 0 {
+		err = state.checkScopes(credentials.ScopeSubmit)
+	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if len(request.GetTransactions())+len(request.GetTransactionIds()) == 0 {
 		sendSignal(s.heartbeatRequested)
-		return nil
+		return state.finishRequest(0), nil
 	}
-	if len(request.GetTransactions()) > 0 {
-		if err := ctx.Value(callKey{}).(callState).checkScopes(credentials.ScopeSubmit); err != nil {
-			return err
-		}
+	reserved, err := s.entries.reserveEntries(request.GetTransactions(), request.GetTransactionIds())
+	if reserved.maxBlockTimeMs = request.GetMaxBlockTimeMs(); reserved.countEntries() > 0 {
+		queue.addRequest(ctx, reserved)
 	}
-	return queue.addRequest(ctx, request)
+	return state.finishRequest(reserved.excessCost), err
 }
 
-// waitForQueueSpace applies backpressure to a client that does not read. It
-// returns false if no more responses can be sent.
-func (s *settleStream) waitForQueueSpace() bool {
-	for {
-		if queuedCount, _ := s.entries.getState(); queuedCount < maxQueuedOutcomes {
-			return true
-		}
+// pauseReading waits for delay, and applies backpressure to a client that does
+// not read. It returns io.EOF if no more responses can be sent.
+func (s *settleStream) pauseReading(ctx context.Context, delay time.Duration) error {
+	isQueueFull := func() bool {
+		queuedCount, _ := s.entries.getState()
+		return queuedCount >= maxQueuedOutcomes
+	}
+	if delay <= 0 && !isQueueFull() {
+		return nil
+	}
+	receiveWindow := &getCall(ctx).request
+	defer receiveWindow.release()
+	if err := receiveWindow.resize(receiveWindowSize); err != nil {
+		return err
+	}
+	for _ = waitForDelay(ctx, delay); isQueueFull(); { // The next read reports the end of ctx.
 		select {
 		case <-s.responseSent:
 		case <-s.responsesDone:
-			return false
+			return io.EOF
 		}
 	}
+	return nil
 }
 
 // sendResponses runs until every entry of a complete request stream is answered.
@@ -146,11 +166,26 @@ func (s *settleStream) sendOutcomes() error {
 		if len(outcomes) == 0 {
 			return nil
 		}
-		if err := s.call.Send(&nerovav1.SettleResponse{Outcomes: s.encoder.encodeOutcomes(outcomes)}); err != nil {
-			return err
+		for remaining := outcomes; len(remaining) > 0; {
+			count := countFittingOutcomes(remaining, maxSettleResponseSize)
+			if err := s.sendResponse(&nerovav1.SettleResponse{Outcomes: s.encoder.encodeOutcomes(remaining[:count])}); err != nil {
+				return err
+			}
+			remaining = remaining[count:]
 		}
+		clear(outcomes) // The queue's array would retain the receipts.
 		sendSignal(s.responseSent)
 	}
+}
+
+func (s *settleStream) sendResponse(response *nerovav1.SettleResponse) error {
+	state := s.entries.call
+	defer state.reply.release()
+	if err := state.reserveReply(response); err != nil {
+		state.abort(err)
+		return err
+	}
+	return s.call.Send(response)
 }
 
 func (s *settleStream) sendHeartbeat() error {

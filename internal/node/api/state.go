@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -70,7 +72,7 @@ func (s *service) GetState(ctx context.Context, request *nerovav1.GetStateReques
 // GetAssets implements nerovav1connect.LedgerServiceHandler.
 func (s *service) GetAssets(ctx context.Context, request *nerovav1.GetAssetsRequest) (*nerovav1.GetAssetsResponse, error) {
 	response := &nerovav1.GetAssetsResponse{}
-	for assetID := request.GetFirstAssetId(); len(response.GetAssets()) < maxPageSize; assetID++ {
+	for assetID, size := request.GetFirstAssetId(), 0; len(response.GetAssets()) < maxPageSize && size < maxPageBytes; assetID++ {
 		proven, err := s.proveKey(ctx, protocol.ComputeAssetKey(protocol.AssetID(assetID)), request.GetMinHeight())
 		if err != nil {
 			return nil, err
@@ -79,6 +81,7 @@ func (s *service) GetAssets(ctx context.Context, request *nerovav1.GetAssetsRequ
 			response.EndProof = proven.proof
 			break
 		}
+		size += proto.Size(proven.proof)
 		asset, err := protocol.DecodeAsset(proven.value)
 		if err != nil {
 			return nil, s.convertError(ctx, err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -45,7 +46,7 @@ func (s *service) SubmitBatch(ctx context.Context, request *nerovav1.SubmitBatch
 	if err != nil {
 		return nil, err
 	}
-	message, pending := s.encodeBatch(outcomes, len(request.GetTransactions()))
+	message, pending := s.encodeBatch(ctx, outcomes, len(request.GetTransactions()))
 	return &nerovav1.SubmitBatchResponse{Outcomes: message, PendingEntryIndexes: pending}, nil
 }
 
@@ -55,7 +56,7 @@ func (s *service) WaitForReceipts(ctx context.Context, request *nerovav1.WaitFor
 	if err != nil {
 		return nil, err
 	}
-	message, pending := s.encodeBatch(outcomes, len(request.GetTransactionIds()))
+	message, pending := s.encodeBatch(ctx, outcomes, len(request.GetTransactionIds()))
 	return &nerovav1.WaitForReceiptsResponse{Outcomes: message, PendingEntryIndexes: pending}, nil
 }
 
@@ -64,8 +65,15 @@ func (s *service) WaitForReceipts(ctx context.Context, request *nerovav1.WaitFor
 func (s *service) waitForOutcomes(ctx context.Context, transactions [][]byte, hexIDs []string, timeoutMs uint32, maxBlockTimeMs uint64) ([]entryOutcome, error) {
 	entries := s.newTracker(ctx)
 	defer entries.close()
-	reserved, err := entries.reserveEntries(ctx, transactions, hexIDs)
+	// Refused entries hold no memory until the reply lists each of them.
+	reply := &getCall(ctx).reply
+	if err := reply.resize(min(len(transactions)+len(hexIDs), maxBatchEntries) * entrySize); err != nil {
+		return nil, err
+	}
+	reply.hasPriority = true
+	reserved, err := entries.reserveEntries(transactions, hexIDs)
 	if err == nil {
+		_ = waitForDelay(ctx, entries.quota.chargeUnproductiveWork(reserved.excessCost)) // admitEntries reports the end of ctx.
 		reserved.maxBlockTimeMs = maxBlockTimeMs
 		err = entries.admitEntries(ctx, reserved)
 	}
@@ -86,7 +94,9 @@ func (s *service) waitForOutcomes(ctx context.Context, transactions [][]byte, he
 	}
 }
 
-func (s *service) encodeBatch(outcomes []entryOutcome, entryCount int) (message *nerovav1.Outcomes, pendingIndexes []uint64) {
+// encodeBatch reports the entries whose receipts do not fit the reply as pending,
+// because a client that cannot read the reply would learn no outcome at all.
+func (s *service) encodeBatch(ctx context.Context, outcomes []entryOutcome, entryCount int) (message *nerovav1.Outcomes, pendingIndexes []uint64) {
 	// A caller that overlooked repeat_count would miss outcomes, so only Settle uses it.
 	for position, outcome := range outcomes {
 		repeatCount := outcome.repeatCount
@@ -96,6 +106,13 @@ func (s *service) encodeBatch(outcomes []entryOutcome, entryCount int) (message 
 			outcomes = append(outcomes, outcome)
 		}
 	}
+	maxSize := maxBatchReplySize
+	if getCall(ctx).isGRPC {
+		maxSize = maxGRPCReplySize
+	}
+	// Refusals come first, because WaitForReceipts cannot repeat them.
+	slices.SortStableFunc(outcomes, func(a, b entryOutcome) int { return cmp.Compare(a.getHeight(), b.getHeight()) })
+	outcomes = outcomes[:countFittingOutcomes(outcomes, maxSize)]
 	isFinal := make([]bool, entryCount)
 	for _, outcome := range outcomes {
 		isFinal[outcome.entryIndex] = !outcome.IsDisputed

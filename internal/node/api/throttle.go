@@ -2,13 +2,11 @@ package api
 
 import (
 	"context"
-	"net/http"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/nodeinfo"
-	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
 )
 
@@ -24,6 +22,11 @@ const (
 	earlyRefusalCost     = time.Microsecond
 	resubmissionCost     = 10 * time.Microsecond
 	signatureRefusalCost = 60 * time.Microsecond
+	// receivedByteCost applies to the bytes of a request beyond productiveEntrySize for each entry.
+	receivedByteCost    = 10 * time.Nanosecond
+	productiveEntrySize = 512
+	// A page counts as one further read for each pageBytesPerRead, about one proof with its header.
+	pageBytesPerRead = 16 << 10
 )
 
 func estimateAnswerCost(outcome nodeinfo.Outcome) time.Duration {
@@ -45,29 +48,50 @@ func (q *quota) countTokens(limiter *rate.Limiter, cost int64) int {
 	return min(int(float64(cost)/q.getHeadroom()), limiter.Burst())
 }
 
-// waitAfterUnproductiveWork delays the client's next batch if it has exceeded its rate.
-func (q *quota) waitAfterUnproductiveWork(ctx context.Context, cost time.Duration) {
-	if count := q.countTokens(q.unproductiveRate, cost.Microseconds()); count > 0 {
-		// WaitN would not wait at all for a client that sets a short deadline.
+// chargeUnproductiveWork returns how long the client must wait after work of that cost.
+func (q *quota) chargeUnproductiveWork(cost time.Duration) (delay time.Duration) {
+	if cost < time.Microsecond {
+		return 0
+	}
+	return q.unproductiveRate.ReserveN(time.Now(), q.countTokens(q.unproductiveRate, cost.Microseconds())).Delay()
+}
+
+// getUnproductiveDelay returns the rest of the delays, which a client can skip by ending its calls.
+func (q *quota) getUnproductiveDelay() time.Duration {
+	return time.Duration(-q.unproductiveRate.Tokens() / float64(q.unproductiveRate.Limit()) * float64(time.Second))
+}
+
+// checkUnproductiveWork refuses a call of a client that is far ahead of its rate.
+func (q *quota) checkUnproductiveWork() error {
+	if q.getUnproductiveDelay() <= maxRateDelay {
+		return nil
+	}
+	milliseconds := float64(q.unproductiveRate.Limit()) * q.getHeadroom() / 1000
+	return newRefusalError(newOverloadRefusal(int(milliseconds), "ms of CPU time per second for refused and repeated entries"))
+}
+
+// waitForDelay returns the error of ctx.
+func waitForDelay(ctx context.Context, delay time.Duration) error {
+	if delay > 0 {
 		select {
-		case <-time.After(q.unproductiveRate.ReserveN(time.Now(), count).Delay()):
+		case <-time.After(delay):
 		case <-ctx.Done():
 		}
 	}
+	return ctx.Err()
 }
 
-// waitForRate reports whether the client's rates admit the request.
-func (q *quota) waitForRate(request *http.Request) bool {
-	switch request.URL.Path {
-	case nerovav1connect.LedgerServiceGetStatusProcedure, nerovav1connect.LedgerServiceGetUpgradeStatusProcedure,
-		nerovav1connect.LedgerServiceGetBalanceProcedure, nerovav1connect.LedgerServiceGetStateProcedure,
-		nerovav1connect.LedgerServiceGetAssetsProcedure, nerovav1connect.LedgerServiceGetStatementProcedure,
-		nerovav1connect.LedgerServiceGetKeyStatusesProcedure:
-		if !waitForTokens(request.Context(), q.readRate, q.countTokens(q.readRate, 1)) {
-			return false
-		}
+// chargePage delays the client's later reads by a reply of size bytes.
+func (q *quota) chargePage(size int) {
+	q.readRate.ReserveN(time.Now(), q.countTokens(q.readRate, int64(size/pageBytesPerRead)))
+}
+
+// waitForRate returns nil once the client's rates admit a call.
+func (q *quota) waitForRate(ctx context.Context, isRead bool) error {
+	if (isRead && !waitForTokens(ctx, q.readRate, q.countTokens(q.readRate, 1))) || !waitForTokens(ctx, q.requestRate, 1) {
+		return newRefusalError(newOverloadRefusal(q.requestRate.Burst(), "requests per second, or the lower one for reads at a busy node"))
 	}
-	return waitForTokens(request.Context(), q.requestRate, 1)
+	return nil
 }
 
 // waitForTokens delays an excess request and also its refusal, which costs the

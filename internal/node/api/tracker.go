@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/protocol"
 )
 
 // entryOutcome is an outcome that waits to be sent.
@@ -16,15 +17,27 @@ type entryOutcome struct {
 	repeatCount uint32
 	// nodeHeight was committed before the entry reached the backend.
 	nodeHeight uint64
-	// holdsQuota is true for the final outcome of an entry that counts as in flight.
-	holdsQuota bool
+	// usage ends when the outcome is sent. It is zero unless the outcome is final.
+	usage usage
 }
+
+// getHeight returns the height of the receipt, or 0 without one.
+func (o entryOutcome) getHeight() uint64 {
+	if o.Receipt == nil {
+		return 0
+	}
+	return o.Receipt.Block.Header.Height
+}
+
+// usage is what entries hold of their client's quota.
+type usage struct{ memorySize, transactionCount int }
 
 // subscription is one call of Backend.Submit or Backend.Watch.
 type subscription struct {
 	firstEntryIndex uint64
 	nodeHeight      uint64
 	pendingCount    int
+	entryUsage      usage
 	// answerCost sums estimateAnswerCost over the outcomes so far.
 	answerCost time.Duration
 	cancel     func()
@@ -37,6 +50,7 @@ type subscription struct {
 // One goroutine at a time may reserve entries, and one may admit them. close follows both.
 type tracker struct {
 	backend Backend
+	call    *call
 	quota   *quota
 	// changed signals new outcomes, and the first pending entry.
 	changed        chan struct{}
@@ -46,22 +60,40 @@ type tracker struct {
 	// subscriptions holds those with pending entries. It is nil after close.
 	subscriptions map[*subscription]struct{}
 	queue         []entryOutcome
-	heldCount     int
+	held          usage
 }
 
 func (s *service) newTracker(ctx context.Context) *tracker {
 	return &tracker{
-		backend: s.backend, quota: getQuota(ctx),
+		backend: s.backend, call: getCall(ctx), quota: getQuota(ctx),
 		changed: make(chan struct{}, 1), subscriptions: make(map[*subscription]struct{}),
 	}
 }
 
-func (t *tracker) refuseEntries(startIndex, endIndex uint64, limit int) {
-	outcome := nodeinfo.Outcome{Refusal: newOverloadRefusal(limit, "transactions in flight")}
+// holdEntries takes size bytes of the client's memory, or returns false.
+func (t *tracker) holdEntries(size int) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.queue = append(t.queue, entryOutcome{Outcome: outcome, entryIndex: startIndex, repeatCount: uint32(endIndex - startIndex - 1)})
+	if size > 0 && !t.quota.memory.acquire(size, selectShare(t.held.memorySize+size)) {
+		return false
+	}
+	t.held.memorySize += size
+	return true
+}
+
+// refuseEntries returns the error that ends the call if even the refusal exceeds the client's memory.
+func (t *tracker) refuseEntries(firstEntryIndex uint64, count int, refusal *protocol.Refusal) error {
+	if !t.quota.memory.acquire(entrySize, fullShare) {
+		return newRefusalError(newMemoryRefusal(&t.quota.memory))
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.held.memorySize += entrySize
+	t.queue = append(t.queue, entryOutcome{
+		Outcome: nodeinfo.Outcome{Refusal: refusal}, entryIndex: firstEntryIndex, repeatCount: uint32(count - 1), usage: usage{memorySize: entrySize},
+	})
 	sendSignal(t.changed)
+	return nil
 }
 
 func (t *tracker) deliverOutcomes(source *subscription, outcomes []nodeinfo.Outcome) {
@@ -71,14 +103,13 @@ func (t *tracker) deliverOutcomes(source *subscription, outcomes []nodeinfo.Outc
 		return
 	}
 	for _, outcome := range outcomes {
-		t.queue = append(t.queue, entryOutcome{
-			Outcome: outcome, entryIndex: source.firstEntryIndex + uint64(outcome.Index),
-			nodeHeight: source.nodeHeight, holdsQuota: !outcome.IsDisputed,
-		})
+		queued := entryOutcome{Outcome: outcome, entryIndex: source.firstEntryIndex + uint64(outcome.Index), nodeHeight: source.nodeHeight}
 		if !outcome.IsDisputed {
+			queued.usage = source.entryUsage
 			source.pendingCount--
 			source.answerCost += estimateAnswerCost(outcome)
 		}
+		t.queue = append(t.queue, queued)
 	}
 	if source.pendingCount == 0 {
 		delete(t.subscriptions, source)
@@ -94,15 +125,21 @@ func (t *tracker) takeOutcomes(maxCount int) []entryOutcome {
 	if t.queue = t.queue[len(outcomes):]; len(t.queue) == 0 {
 		t.queue = nil // An idle stream must not retain receipts.
 	}
-	releasedCount := 0
+	var released usage
 	for _, outcome := range outcomes {
-		if outcome.holdsQuota {
-			releasedCount++
-		}
+		released.memorySize += outcome.usage.memorySize
+		released.transactionCount += outcome.usage.transactionCount
 	}
-	t.heldCount -= releasedCount
-	t.quota.inFlight.release(releasedCount)
+	t.releaseUsage(released)
 	return outcomes
+}
+
+// releaseUsage requires the mutex.
+func (t *tracker) releaseUsage(released usage) {
+	t.held.memorySize -= released.memorySize
+	t.held.transactionCount -= released.transactionCount
+	t.quota.memory.release(released.memorySize)
+	t.quota.inFlight.release(released.transactionCount)
 }
 
 // getState returns the length of the queue, and whether more outcomes will arrive.
@@ -116,7 +153,7 @@ func (t *tracker) close() {
 	t.mutex.Lock()
 	subscriptions := t.subscriptions
 	t.subscriptions, t.queue = nil, nil
-	t.quota.inFlight.release(t.heldCount)
+	t.releaseUsage(t.held)
 	t.mutex.Unlock()
 	for pending := range subscriptions {
 		if pending.cancel != nil { // It is nil if the backend panicked.

@@ -502,10 +502,13 @@ type StreamBlocksRequest struct {
 	// The first height. 0 selects 1.
 	FromHeight uint64 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	// The last height. With 0 the stream follows the chain.
-	ToHeight      uint64 `protobuf:"varint,2,opt,name=to_height,json=toHeight,proto3" json:"to_height,omitempty"`
-	HeadersOnly   bool   `protobuf:"varint,3,opt,name=headers_only,json=headersOnly,proto3" json:"headers_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ToHeight    uint64 `protobuf:"varint,2,opt,name=to_height,json=toHeight,proto3" json:"to_height,omitempty"`
+	HeadersOnly bool   `protobuf:"varint,3,opt,name=headers_only,json=headersOnly,proto3" json:"headers_only,omitempty"`
+	// The largest message that the client reads, at least 128 KiB. A larger block comes in
+	// parts. 0 selects 4 MiB for gRPC, and whole blocks for the Connect protocol.
+	MaxMessageSize uint32 `protobuf:"varint,4,opt,name=max_message_size,json=maxMessageSize,proto3" json:"max_message_size,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StreamBlocksRequest) Reset() {
@@ -559,6 +562,13 @@ func (x *StreamBlocksRequest) GetHeadersOnly() bool {
 	return false
 }
 
+func (x *StreamBlocksRequest) GetMaxMessageSize() uint32 {
+	if x != nil {
+		return x.MaxMessageSize
+	}
+	return 0
+}
+
 type StreamBlocksResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Height           uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -571,7 +581,10 @@ type StreamBlocksResponse struct {
 	// The list of Transactions, unless headers_only.
 	Transactions []byte `protobuf:"bytes,7,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	// The list of Results, unless headers_only.
-	Results       []byte `protobuf:"bytes,8,opt,name=results,proto3" json:"results,omitempty"`
+	Results []byte `protobuf:"bytes,8,opt,name=results,proto3" json:"results,omitempty"`
+	// The next message continues this block: append its transactions and its results to
+	// those so far. It has only those two fields, height and has_more_parts.
+	HasMoreParts  bool `protobuf:"varint,9,opt,name=has_more_parts,json=hasMoreParts,proto3" json:"has_more_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +673,13 @@ func (x *StreamBlocksResponse) GetResults() []byte {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *StreamBlocksResponse) GetHasMoreParts() bool {
+	if x != nil {
+		return x.HasMoreParts
+	}
+	return false
 }
 
 type GetGenesisRequest struct {
@@ -886,12 +906,13 @@ const file_nerova_v1_chain_proto_rawDesc = "" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
 	"\x05scale\x18\x03 \x01(\rR\x05scale\x12\x16\n" +
 	"\x06issuer\x18\x04 \x01(\tR\x06issuer\x12+\n" +
-	"\x05proof\x18\x05 \x01(\v2\x15.nerova.v1.StateProofR\x05proof\"v\n" +
+	"\x05proof\x18\x05 \x01(\v2\x15.nerova.v1.StateProofR\x05proof\"\xa0\x01\n" +
 	"\x13StreamBlocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x1b\n" +
 	"\tto_height\x18\x02 \x01(\x04R\btoHeight\x12!\n" +
-	"\fheaders_only\x18\x03 \x01(\bR\vheadersOnly\"\xa7\x02\n" +
+	"\fheaders_only\x18\x03 \x01(\bR\vheadersOnly\x12(\n" +
+	"\x10max_message_size\x18\x04 \x01(\rR\x0emaxMessageSize\"\xcd\x02\n" +
 	"\x14StreamBlocksResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1d\n" +
 	"\n" +
@@ -901,7 +922,8 @@ const file_nerova_v1_chain_proto_rawDesc = "" +
 	"\x11transaction_count\x18\x05 \x01(\rR\x10transactionCount\x12)\n" +
 	"\x10certified_header\x18\x06 \x01(\fR\x0fcertifiedHeader\x12\"\n" +
 	"\ftransactions\x18\a \x01(\fR\ftransactions\x12\x18\n" +
-	"\aresults\x18\b \x01(\fR\aresults\"\x13\n" +
+	"\aresults\x18\b \x01(\fR\aresults\x12$\n" +
+	"\x0ehas_more_parts\x18\t \x01(\bR\fhasMoreParts\"\x13\n" +
 	"\x11GetGenesisRequest\"W\n" +
 	"\x12GetGenesisResponse\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\tR\vgenesisHash\x12\x1e\n" +
