@@ -36,6 +36,7 @@ unsupported_confirmation='assertion violated.*decidedBlock!='
 missed_deadline='assertion violated.*deadlineRound'
 deadlock='pan:1: invalid end state'
 low_fence='assertion violated.*fenceHeight'
+second_certificate='assertion violated.*repeatCounts'
 
 check_model "$no_error" locking
 check_model "$disagreement" locking -DIGNORE_LOCK
@@ -66,4 +67,10 @@ check_model "$low_fence" fence -DPEER_FAULT=LOST_LOG -DREPLY_IGNORES_BALLOTS
 check_model "$no_error" fence -DPEER_FAULT=WIPED_DISK -DMAX_HEIGHT=4
 check_model "$low_fence" fence -DPEER_FAULT=WIPED_DISK -DMAX_HEIGHT=4 -DREPLY_BEFORE_OWN_HANDSHAKE
 check_model "$low_fence" fence -DPEER_FAULT=WIPED_DISK -DMAX_HEIGHT=4 -DREPLY_IGNORES_FENCE
-check_model "$low_fence" fence -DPEER_FAULT=RESTORED_DISK -DMAX_HEIGHT=2
+check_model "$no_error" fence -DPEER_FAULT=RESTORED_DISK -DMAX_HEIGHT=4
+check_model "$low_fence" fence -DPEER_FAULT=RESTORED_DISK -DMAX_HEIGHT=4 -DSTALE_RECORD_REPLIES
+check_model "$low_fence" fence -DPEER_FAULT=UNDETECTED_RESTORE -DMAX_HEIGHT=2
+
+check_model "$no_error" restore
+check_model "$no_error" restore -DUNDETECTED_COUNT=1
+check_model "$second_certificate" restore -DUNDETECTED_COUNT=2

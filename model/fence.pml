@@ -25,6 +25,7 @@
 #define LOST_LOG 1
 #define WIPED_DISK 2
 #define RESTORED_DISK 3
+#define UNDETECTED_RESTORE 4
 #ifndef PEER_FAULT
 #define PEER_FAULT 0
 #endif
@@ -67,8 +68,10 @@ byte chainHeight;
 
 #ifdef REPLY_BEFORE_OWN_HANDSHAKE
 #define CAN_REPLY true
-#else
+#elif defined(STALE_RECORD_REPLIES)
 #define CAN_REPLY (!self.isStale || self.ballotHeight > 0)
+#else
+#define CAN_REPLY (!self.isStale)
 #endif
 /* A reply is at least the parent of every height at which its sender may have signed. */
 #if defined(REPLY_IGNORES_BALLOTS)
@@ -97,12 +100,12 @@ byte chainHeight;
 
 #define CAN_HAVE_FAULT(fault) (!self.hadFault && ((index == SUBJECT && fault != LOST_LOG) || (index == 0 && PEER_FAULT == fault)))
 
-/* The disk returns to genesis. A later backup is the same as catching up before the first reply. */
-inline loseDisk(isDetected) {
+/* The disk returns to genesis, with or without a vote. A later backup is the same as catching up before the first reply. */
+inline loseDisk(keptHeight, isDetected) {
 	self.hadFault = true;
 	self.forgottenHeight = self.ballotHeight;
 	self.head = 0;
-	self.ballotHeight = 0;
+	self.ballotHeight = keptHeight;
 	self.isStale = isDetected;
 	self.isCollecting = true
 }
@@ -127,9 +130,10 @@ end:
 	}
 	REPLY_OPTION(0) REPLY_OPTION(SUBJECT)
 	:: d_step { CAN_HAVE_FAULT(LOST_LOG) -> self.hadFault = true; self.head = 0 }
-	:: d_step { CAN_HAVE_FAULT(WIPED_DISK) -> loseDisk(true) }
-	/* An undetected old record is a Byzantine fault toward a peer's handshake, so it excludes a wiped peer. */
-	:: d_step { CAN_HAVE_FAULT(RESTORED_DISK) && PEER_FAULT != WIPED_DISK -> loseDisk(false) }
+	:: d_step { CAN_HAVE_FAULT(WIPED_DISK) -> loseDisk(0, true) }
+	:: d_step { index != SUBJECT && CAN_HAVE_FAULT(RESTORED_DISK) && self.ballotHeight > 0 -> loseDisk(1, true) }
+	/* An undetected old record is a Byzantine fault toward a peer's handshake, so it excludes a peer that runs one. */
+	:: d_step { CAN_HAVE_FAULT(UNDETECTED_RESTORE) && PEER_FAULT != WIPED_DISK && PEER_FAULT != RESTORED_DISK -> loseDisk(0, false) }
 	/* A forgotten vote returns at any time, also after voting resumed. The earlier replies still count. */
 	:: d_step { self.isCollecting && !self.isStale -> self.isStale = true }
 	:: d_step { self.isStale && self.head <= chainHeight && HAS_QUORUM(HAS_REPLIED, self.head + SET_MARGIN) -> setFence() }
