@@ -8,6 +8,9 @@ One entry for each design decision: the problem, the options with their numbers,
 - [replica-components](replica-components.md): splitting that loop into components without changing a message.
 - [round-changes](round-changes.md): timeout votes instead of nil votes and timeout certificates.
 - [restart-fence](restart-fence.md): bounding the votes that an old or empty disk has forgotten.
+- [restored-disks](restored-disks.md): how an old signing record detects itself.
+- [fork-checkpoints](fork-checkpoints.md): rejecting the receipts of an abandoned chain.
+- [read-freshness](read-freshness.md): proving that a node's state is current.
 - [catch-up-speed](catch-up-speed.md): replay on the consensus path, and what limits it.
 - [crash-recovery-time](crash-recovery-time.md): where a restart after a power loss spends its time.
 - [history-comparison](history-comparison.md): detecting a fork, and who may stop a node with one.

@@ -2,7 +2,6 @@ package config
 
 import (
 	"errors"
-	"fmt"
 
 	"nerova.example/ledger/protocol"
 )
@@ -25,14 +24,6 @@ type Sync struct {
 type History struct {
 	RetainedBlocks   uint64 `toml:"retained_blocks" comment:"Number of recent blocks to keep at least. Older ones are removed in whole files. 0: keep all."`
 	ArchiveDirectory string `toml:"archive_directory" comment:"Directory to which the removed files are moved. Empty: delete them."`
-}
-
-// CompareWithCheckpoint returns an error if header has the height of the checkpoint and is another block.
-func (s Sync) CompareWithCheckpoint(header protocol.Header) error {
-	if s.CheckpointBlockHash == nil || header.Height != s.CheckpointHeight || header.ComputeHash() == *s.CheckpointBlockHash {
-		return nil
-	}
-	return fmt.Errorf("height %d has block %s, but sync.checkpoint_block_hash is %s", header.Height, header.ComputeHash(), s.CheckpointBlockHash)
 }
 
 func (s Sync) validate() error {

@@ -91,7 +91,8 @@ func Open(options Options) (*Node, error) {
 		Key: key, Chain: n.chain, Signer: storage.signer, Pool: n.pool, Verifier: n.verifier,
 		FS: vfs.OS, Home: options.Home, Release: options.Release,
 		CheckpointHeight: options.Config.Sync.CheckpointHeight, CheckpointValidatorsHash: options.Config.Sync.CheckpointValidatorsHash,
-		MaxSignalVersion: options.Config.Upgrade.MaxSignalVersion, Nonce: rand.Uint64(), Logger: options.Logger,
+		CheckpointBlockHash: options.Config.Sync.CheckpointBlockHash,
+		MaxSignalVersion:    options.Config.Upgrade.MaxSignalVersion, Nonce: rand.Uint64(), Logger: options.Logger,
 	}, environment{n.loop, n.network}, observer{n})
 	if err == nil {
 		n.snapshots = snapshot.NewServer(n.chain, n.network, n.reportServingError)

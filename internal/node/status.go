@@ -29,6 +29,8 @@ func (n *Node) GetStatus() nodeinfo.Status {
 	if availability == cache.availability && n.loop.Now() < cache.expiresAt {
 		return cache.status
 	}
+	// A pause during the call must not extend the lifetime of its answer.
+	cache.availability, cache.expiresAt = availability, n.loop.Now()+statusLifetime
 	reply := make(chan nodeinfo.Status, 1)
 	n.loop.post(n.loop.bulk, func() { reply <- n.replica.GetStatus() })
 	select {
@@ -39,7 +41,6 @@ func (n *Node) GetStatus() nodeinfo.Status {
 	case <-n.loop.lifetime.Done():
 		cache.status.Mode, cache.status.IsCurrent = nodeinfo.ModeDraining, false
 	}
-	cache.availability, cache.expiresAt = availability, n.loop.Now()+statusLifetime
 	return cache.status
 }
 
@@ -51,7 +52,7 @@ func (n *Node) checkAvailability() *protocol.Refusal {
 	}
 	reason := availability.Reason
 	if availability.CurrentUntil != 0 && availability.Mode != nodeinfo.ModeDraining {
-		reason = "no block was committed recently"
+		reason = "no block was committed recently, or the peers have not confirmed that it is the latest"
 	}
 	return protocol.NewRefusal(protocol.RefusalUnavailable, "node status is %s: %s", availability.Mode, reason)
 }

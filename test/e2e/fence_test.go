@@ -68,9 +68,11 @@ func TestFencedThirdWaitsForTheOverride(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, "is not fenced")
 	run.applyAction(scenario.Start, 1, 2, 3)
+	// Neither answers the other's handshake, so they cannot even compute a fence.
+	run.waitForReason("signing record", 2, 3)
+	run.waitForHeight(stalledHeight-1, 2, 3)
 	for _, index := range []int{2, 3} {
-		require.Contains(t, run.waitForMode(nodeinfo.ModeFenced, index).GetReason(), "signing record")
-		run.waitForLogEntries(index, "signing record is missing or older", 1)
+		run.waitForLogEntries(index, "signing record may lack votes", 1)
 	}
 	run.waitForStatus(0, func(status *nerovav1.GetStatusResponse) bool { return !status.GetIsCurrent() })
 	require.LessOrEqual(t, run.getStatus(0).GetHeight(), stalledHeight)
@@ -83,7 +85,7 @@ func TestFencedThirdWaitsForTheOverride(t *testing.T) {
 	output, err = captureCommand(t, "fence", "override", "--home", run.getHome(2))
 	require.ErrorContains(t, err, "exit status 2")
 	require.Contains(t, output, overrideFlag)
-	require.GreaterOrEqual(t, readSigningRecord(t, run.getHome(2)).FenceHeight, stalledHeight)
+	require.True(t, readSigningRecord(t, run.getHome(2)).IsStale)
 
 	output, err = captureCommand(t, "fence", "override", "--home", run.getHome(2), overrideFlag)
 	require.NoError(t, err, output)
@@ -169,7 +171,7 @@ func (m *mockValidators) offerConflictingProposal() *nerovav1.GetStatusResponse 
 func TestForgottenVoteIsNotContradictedEvenAfterAnOverride(t *testing.T) {
 	t.Parallel()
 	// The mock peer alone is a quorum, and the proposer of every round.
-	m := startMockValidators(t, 3, protocol.MaxValidatorPower)
+	m := startMockValidators(t, latestRelease, protocol.MaxValidatorPower)
 	require.EqualValues(t, nodeinfo.ModeFenced, m.offerConflictingProposal().GetMode())
 	m.node.Kill()
 	require.Empty(t, readSigningRecord(t, m.node.home).Ballots)
@@ -206,7 +208,7 @@ func TestSecondProcessWithTheSameKeySignsNothing(t *testing.T) {
 		return func(status *nerovav1.GetStatusResponse) bool { return status.GetMode() == string(mode) }
 	}
 
-	second := startStandaloneNode(t, 3, key, run.Genesis, settings)
+	second := startStandaloneNode(t, latestRelease, key, run.Genesis, settings)
 	waitForNodeStatus(t, second.client, 0, hasMode(nodeinfo.ModeDuplicateKey))
 	run.waitForBlocks(5)
 	require.EqualValues(t, nodeinfo.ModeVoting, run.getStatus(target).GetMode())
@@ -215,7 +217,7 @@ func TestSecondProcessWithTheSameKeySignsNothing(t *testing.T) {
 
 	// A standby replaces a process that was only unresponsive, and that process returns.
 	run.applyAction(scenario.Pause, target)
-	standby := startStandaloneNode(t, 3, key, run.Genesis, settings)
+	standby := startStandaloneNode(t, latestRelease, key, run.Genesis, settings)
 	waitForNodeStatus(t, standby.client, 0, hasMode(nodeinfo.ModeVoting))
 	run.waitForBlocks(3)
 	run.applyAction(scenario.Resume, target)

@@ -1,15 +1,19 @@
 package e2e
 
 import (
+	"encoding/json"
+	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/testnet/checker"
-	"nerova.example/ledger/internal/testnet/devnet"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
@@ -18,14 +22,7 @@ import (
 // restoreQuorum returns a stopped network in which validators 0 to 2 have old
 // disks, and only validator 3 has committed latestHeight.
 func restoreQuorum(t *testing.T) (n *testNetwork, latestHeight uint64) {
-	network, err := devnet.CreateNetwork(t.Context(), devnet.Specification{Scenario: newFastScenario(4, latestRelease), Accounts: testAccounts},
-		devnet.Options{Directory: prepareDirectory(t), ReleaseDirectory: releaseDirectory})
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, network.Close()) })
-	require.NoError(t, network.Start())
-	n = &testNetwork{Network: network, t: t}
-	n.client, err = network.NewClient()
-	require.NoError(t, err)
+	n = startTestNetwork(t, newFastScenario(4, latestRelease))
 	n.waitForBlocks(3)
 	n.applyAction(scenario.SaveDisk, 0, 1, 2)
 	savedHeight := n.getStatus(0).GetHeight()
@@ -54,6 +51,76 @@ func TestBothSidesOfAForkStopWhenTheyMeet(t *testing.T) {
 	require.Equal(t, checker.KindFork, violations[0].Kind)
 }
 
+// payWithReceipt returns the path of the receipt file.
+func (n *testNetwork) payWithReceipt(index int) string {
+	n.t.Helper()
+	n.waitForStatus(index, (*nerovav1.GetStatusResponse).GetIsCurrent)
+	path := filepath.Join(n.t.TempDir(), "payment.receipts")
+	assets, err := n.client.GetAssets(n.t.Context())
+	require.NoError(n.t, err)
+	n.runCommand(index, "transfer", "--key", n.ListAccountKeyPaths()[0], "--to", protocol.Address{1}.String(),
+		"--amount", "1", "--asset", assets[0].Code, "--receipt", path)
+	return path
+}
+
+func TestForkRunbookRejectsReceiptsOfTheAbandonedChain(t *testing.T) {
+	t.Parallel()
+	n := startTestNetwork(t, newFastScenario(4, latestRelease))
+	common := n.payWithReceipt(0)
+	n.waitForBlocks(2)
+	commonHeight := n.getStatus(0).GetHeight()
+	n.applyAction(scenario.SaveDisk, 0, 1, 2)
+	n.waitForBlocks(3)
+	abandoned := n.payWithReceipt(3)
+	n.applyAction(scenario.Kill, 0, 1, 2, 3)
+	abandonedHeight := readStoredHeight(t, n.getHome(3))
+	n.applyAction(scenario.RestoreDisk, 0, 1, 2)
+	n.overrideFences(0, 1, 2)
+	n.applyAction(scenario.Start, 0, 1, 2)
+	var err error
+	n.client, err = n.NewClient()
+	require.NoError(t, err)
+	kept := n.payWithReceipt(0)
+	n.waitForHeight(abandonedHeight+2, 0)
+	n.waitForBlocks(2)
+
+	n.applyAction(scenario.Kill, 0, 1, 2)
+	var summary datadir.Summary
+	require.NoError(t, json.Unmarshal([]byte(n.runCommand(0, "verify", "--json")), &summary))
+	requireRejected := func(cause, path string, flags ...string) {
+		output, err := captureCommand(t, append([]string{"receipt", "verify", path}, flags...)...)
+		require.Error(t, err, output)
+		require.Contains(t, output, cause)
+	}
+	for index := range 4 {
+		n.editConfig(index, func(settings *config.Config) {
+			settings.Sync.CheckpointHeight, settings.Sync.CheckpointValidatorsHash = summary.Height, summary.ValidatorsHash
+		})
+		requireRejected("names no block", abandoned, "--home", n.getHome(index))
+		n.editConfig(index, func(settings *config.Config) {
+			settings.Sync.CheckpointBlockHash, settings.Sync.CheckpointCommonHeight = &summary.BlockHash, commonHeight
+		})
+	}
+	n.applyAction(scenario.WipeDisk, 3)
+	n.applyAction(scenario.Start, 0, 1, 2, 3)
+	n.waitForMode(nodeinfo.ModeVoting, 3)
+	requireRejected("abandoned chain", abandoned, "--home", n.getHome(3))
+	n.runCommand(3, "receipt", "verify", kept)
+
+	offline := []string{"--genesis", n.Genesis.Hash().String(), "--checkpoint", fmt.Sprintf("%d:%s:%d", summary.Height, summary.BlockHash, commonHeight)}
+	requireRejected("--node", abandoned, offline...)
+	requireRejected("abandoned chain", abandoned, append(offline, "--node", n.ListEndpoints()[0])...)
+	require.NoError(t, newCommand(t, append([]string{"receipt", "verify", common}, offline...)...).Run())
+
+	// A node stops if it holds another block at the checkpoint, and if it replays one.
+	n.applyAction(scenario.Kill, 3)
+	n.editConfig(3, func(settings *config.Config) { settings.Sync.CheckpointBlockHash = &protocol.Hash{1} })
+	for _, action := range []scenario.Action{scenario.Start, scenario.WipeDisk} {
+		n.applyAction(action, 3)
+		require.Contains(t, n.waitForMode(nodeinfo.ModeDiverged, 3).GetReason(), "checkpoint_block_hash")
+	}
+}
+
 func TestOneReachablePeerKeepsARestoredQuorumFromForking(t *testing.T) {
 	t.Parallel()
 	n, latestHeight := restoreQuorum(t)
@@ -74,7 +141,7 @@ func TestOneReachablePeerKeepsARestoredQuorumFromForking(t *testing.T) {
 
 func TestReplayStopsAtACertifiedBlockWithAnotherParent(t *testing.T) {
 	t.Parallel()
-	m := startMockValidators(t, 3, 1)
+	m := startMockValidators(t, latestRelease, 1)
 	block, ballot := m.buildFirstBlock(1)
 	block.Header.ParentHash[0]++
 	ballot.BlockHash = block.Header.ComputeHash()

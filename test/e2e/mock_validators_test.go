@@ -85,9 +85,10 @@ func waitForMessage[T wire.Message](m *mockValidators) T {
 	}
 }
 
-// waitForHandshake waits for the Hello of a new process.
+// waitForHandshake waits for the Hello of a new process. The nonce of a probe
+// exceeds that of its process by the uptime in milliseconds.
 func (m *mockValidators) waitForHandshake() {
-	for previous := m.nonce; m.nonce == previous; {
+	for previous := m.nonce; m.nonce-previous <= uint64(time.Hour.Milliseconds()); {
 		m.nonce = waitForMessage[wire.Hello](m).Nonce
 	}
 }

@@ -9,8 +9,12 @@ import (
 	"nerova.example/ledger/internal/nodeinfo"
 )
 
-// staleDelay is how long after a block is due the node still counts as current.
-const staleDelay = 4 * time.Second
+const (
+	// staleDelay plus the block interval is the greatest age of a state that counts as current.
+	staleDelay = 4 * time.Second
+	// firstLeasingRelease is the first release that answers a follower's probe with a lease.
+	firstLeasingRelease = 4
+)
 
 // Availability says whether the node may answer clients.
 type Availability struct {
@@ -40,8 +44,8 @@ func (t *Table) RecordProgress(now time.Duration) { t.progressAt = now }
 
 // ComputeAvailability decides whether a node that has not halted is current.
 // The effects hold the deadline at which the result changes without another event.
-func (t *Table) ComputeAvailability(now time.Duration, conditions AvailabilityConditions) (Availability, effect.List) {
-	v := t.current
+func (p *Prober) ComputeAvailability(now time.Duration, conditions AvailabilityConditions) (Availability, effect.List) {
+	t, v := p.table, p.table.current
 	availability := Availability{Mode: conditions.SigningMode, Reason: conditions.SigningReason}
 	// The height of a peer that has just connected is unknown until its status arrives.
 	hasKnownHeight := func(index int) bool { return v.members[index].isConnected && v.members[index].status.Versions != nil }
@@ -51,35 +55,53 @@ func (t *Table) ComputeAvailability(now time.Duration, conditions AvailabilityCo
 	case t.networkHeight > v.height:
 		availability = Availability{Mode: nodeinfo.ModeCatchingUp, Reason: fmt.Sprintf("height is %d of %d", t.getHeadHeight(), t.networkHeight)}
 	case !v.IsValidator():
-		return t.computeFollowerAvailability(now, conditions)
+		return p.computeFollowerAvailability(now, conditions)
 	case availability.Mode == nodeinfo.ModeStarting:
 	case v.IsQuorum(hasKnownHeight):
-		availability.CurrentUntil = t.progressAt + conditions.BlockInterval + staleDelay
+		availability.CurrentUntil = min(t.progressAt, p.quorumLevelAt) + conditions.BlockInterval + staleDelay
 	case availability.Reason == "":
 		availability.Reason = "connected to no more than two thirds of power"
 	}
 	return availability, nil
 }
 
-// computeFollowerAvailability relies on block time, because a follower's few
-// peers may themselves be behind. For the same reason, a restarted follower is
-// not current before it has received a block.
-func (t *Table) computeFollowerAvailability(now time.Duration, conditions AvailabilityConditions) (availability Availability, effects effect.List) {
+// computeFollowerDeadline returns until when the peers vouch for the head. They may be faulty,
+// so the certified block time must agree, within what its proposer's clock may be wrong by.
+func (p *Prober) computeFollowerDeadline(now, headAge, maxAge time.Duration) (deadline time.Duration) {
+	// Truncation keeps the jitter between the clocks from changing the result at each call.
+	headExpiresAt := (now + maxAge - headAge + p.table.measureSkewAgainst(p.table.others)).Truncate(followerProbeInterval)
+	for _, other := range p.table.others {
+		results := p.getResults(other)
+		deadline = max(deadline, results.leasedUntil)
+		// A peer that grants no leases may itself be behind, which only the block time shows.
+		if other.isConnected && other.status.Versions != nil && other.status.Release < firstLeasingRelease {
+			deadline = max(deadline, min(results.levelAt+maxAge, headExpiresAt))
+		}
+	}
+	// A validator that has just left the set has no lease yet.
+	if p.quorumLevelAt > 0 {
+		deadline = max(deadline, p.quorumLevelAt+maxAge)
+	}
+	return min(deadline, headExpiresAt+ClockTolerance)
+}
+
+func (p *Prober) computeFollowerAvailability(now time.Duration, conditions AvailabilityConditions) (availability Availability, effects effect.List) {
+	t, maxAge := p.table, conditions.BlockInterval+staleDelay
 	height, connectedCount := t.getHeadHeight(), len(t.ListConnectedKeys())
-	maxAge := conditions.BlockInterval + staleDelay
-	staleAt, isHeadRecent := t.progressAt+maxAge, conditions.HeadAge <= maxAge+ClockTolerance
-	if now < staleAt && (isHeadRecent || conditions.HasCommitted) {
+	stalledAt := t.progressAt + maxAge
+	staleAt := min(stalledAt, p.computeFollowerDeadline(now, conditions.HeadAge, maxAge))
+	if now < staleAt {
 		effects = effect.WakeAt(staleAt)
 	}
-	isProgressing := now < staleAt && connectedCount > 0
+	isProgressing := now < stalledAt && connectedCount > 0
 	switch {
 	case !conditions.HasCommitted:
 		availability = Availability{Mode: nodeinfo.ModeStarting, Reason: fmt.Sprintf(
 			"the key is not in the validator set, and none of %d connected peers has sent height %d", connectedCount, height+1)}
-	case isProgressing && isHeadRecent:
+	case isProgressing && now < staleAt:
 		availability = Availability{Mode: nodeinfo.ModeFollowing, Reason: "the key is not in the validator set", CurrentUntil: staleAt}
 	case isProgressing, slices.ContainsFunc(t.others, func(other *Peer) bool { return other.status.Height > height }):
-		availability = Availability{Mode: nodeinfo.ModeCatchingUp, Reason: fmt.Sprintf("the block at height %d is not recent by the local clock", height)}
+		availability = Availability{Mode: nodeinfo.ModeCatchingUp, Reason: fmt.Sprintf("no peer has confirmed that height %d is current, or the local clock is ahead", height)}
 	default:
 		availability = Availability{Mode: nodeinfo.ModeFollowing, Reason: fmt.Sprintf(
 			"disconnected from the validators, or they have no quorum: none of %d connected peers has height %d", connectedCount, height+1)}

@@ -10,15 +10,19 @@ import (
 const ClockTolerance = 10 * time.Second
 
 // MeasureClockSkew updates ClockSkew from the sessions with the current validators.
-func (t *Table) MeasureClockSkew() {
+func (t *Table) MeasureClockSkew() { t.clockSkew = t.measureSkewAgainst(t.current.members) }
+
+// measureSkewAgainst returns the local clock minus the median clock of this node and the
+// connected ones among others. Of two median clocks it takes the later one.
+func (t *Table) measureSkewAgainst(others []*Peer) time.Duration {
 	offsets := []time.Duration{0}
-	for _, other := range t.current.members {
+	for _, other := range others {
 		if info, isConnected := t.network.GetPeerInfo(other.key); isConnected {
 			offsets = append(offsets, info.ClockOffset)
 		}
 	}
 	slices.Sort(offsets)
-	t.clockSkew = -offsets[len(offsets)/2]
+	return -offsets[len(offsets)/2]
 }
 
 // ClockSkew returns the local clock minus the median clock of this node and the validators.

@@ -15,6 +15,7 @@ func (r *Replica) HandlePeerChange(key protocol.PublicKey, isConnected bool) {
 	if isConnected {
 		r.perform(r.guard.SendHello(key))
 		r.perform(r.table.SendStatus(key))
+		r.perform(r.prober.HandleConnection(key))
 	}
 	r.requestAdvance()
 }
@@ -81,6 +82,9 @@ func (r *Replica) handleWhileRunning(sender *peers.Peer, message wire.Message) {
 	switch message := message.(type) {
 	case wire.HelloReply:
 		r.perform(r.guard.HandleHelloReply(now, from, message))
+		r.perform(r.prober.HandleHelloReply(now, sender, message))
+	case wire.Lease:
+		r.perform(r.prober.HandleLease(now, sender, message))
 	case wire.Vote:
 		r.handleVote(sender, message)
 	case wire.Proposal:

@@ -51,6 +51,8 @@ type Config struct {
 	// CheckpointValidatorsHash is the set that the operator requires at CheckpointHeight, unless that is zero.
 	CheckpointHeight         uint64
 	CheckpointValidatorsHash protocol.Hash
+	// CheckpointBlockHash is the block that the operator requires there, or nil.
+	CheckpointBlockHash *protocol.Hash
 	// Nonce must be random for each process.
 	Nonce  uint64
 	Logger *slog.Logger
@@ -74,6 +76,7 @@ type Replica struct {
 
 	table     *peers.Table
 	guard     *restart.Guard
+	prober    *peers.Prober
 	pacemaker *pacemaker.Pacemaker
 	flow      *flowcontrol.Controller
 	forwarder *dissemination.Forwarder
@@ -102,6 +105,7 @@ func New(config Config, environment Environment, observer Observer) (*Replica, e
 	versions := readiness.ListVersions(config.Chain.Registry().Supported(), config.MaxSignalVersion, head.System.Version)
 	r.table = peers.NewTable(config.Key.PublicKey(), config.Release, versions, environment)
 	r.guard = restart.NewGuard(restart.Config{Key: config.Key.PublicKey(), Genesis: r.genesis, Nonce: config.Nonce, Signer: config.Signer})
+	r.prober = peers.NewProber(r.table, config.Nonce)
 	r.pacemaker = pacemaker.New(logger)
 	r.flow = flowcontrol.NewController()
 	shared := dissemination.Config{Key: config.Key, Genesis: r.genesis, Chain: config.Chain, Verifier: config.Verifier, Limits: r.flow, Logger: logger}
@@ -115,7 +119,7 @@ func New(config Config, environment Environment, observer Observer) (*Replica, e
 	r.fetcher = catchup.NewFetcher(logger)
 	r.comparer = catchup.NewComparer(r.now(), catchup.ComparerConfig{
 		Genesis: config.Chain.Genesis(), Log: config.Chain.Log(), Peers: r.table, Nonce: config.Nonce, Logger: logger,
-		CheckpointHeight: config.CheckpointHeight, CheckpointValidatorsHash: config.CheckpointValidatorsHash,
+		CheckpointHeight: config.CheckpointHeight, CheckpointValidatorsHash: config.CheckpointValidatorsHash, CheckpointBlockHash: config.CheckpointBlockHash,
 	}, head.Header.Height)
 	r.deferred = newDeferredMessages(r.table.ListPeers)
 	r.next = r.table.NewView(head.Header.Height+1, head.System.Validators)

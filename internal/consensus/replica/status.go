@@ -34,8 +34,9 @@ func (r *Replica) computeAvailability() (Availability, effect.List) {
 	if r.haltMode != "" {
 		return Availability{Mode: r.haltMode, Reason: r.haltReason}, nil
 	}
-	mode, reason := r.guard.GetMode(r.current.Height())
-	return r.table.ComputeAvailability(r.now(), peers.AvailabilityConditions{
+	r.perform(r.prober.Advance(r.now()))
+	mode, reason := r.guard.GetMode(r.current)
+	return r.prober.ComputeAvailability(r.now(), peers.AvailabilityConditions{
 		SigningMode: mode, SigningReason: reason,
 		BlockInterval: r.getBlockInterval(), HeadAge: r.computeBlockAge(r.head.Header.TimeMs), HasCommitted: r.pipeline.HasCommitted(),
 	})

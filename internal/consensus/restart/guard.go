@@ -87,19 +87,12 @@ func (g *Guard) RecordVote(sender protocol.PublicKey, vote protocol.Vote) {
 
 // HandleHello answers the handshake of sender. committedHeight is the highest block that this node holds.
 func (g *Guard) HandleHello(sender protocol.PublicKey, hello wire.Hello, committedHeight uint64) effect.List {
-	record, height := g.config.Signer.Record(), committedHeight
-	// The height of a wiped node bounds nothing until its own handshake is complete. The sender asks again.
-	if g.isRecordStale && !g.isComplete && len(record.Ballots) == 0 {
+	// The height of a wiped or restored node bounds nothing until it has a fence. The sender asks again.
+	if g.isRecordStale && !g.isComplete {
 		return nil
 	}
-	// The log may have been truncated or replaced, but a ballot shows that its parent was committed here.
-	if len(record.Ballots) > 0 {
-		height = max(height, record.Ballots[0].Height-1)
-	}
-	// A forgotten precommit at the fence can still complete a certificate.
-	if record.FenceHeight > 0 {
-		height = max(height, record.FenceHeight-1)
-	}
+	// The log may have been truncated or replaced.
+	height := max(committedHeight, g.config.Signer.Record().GetParentHeight())
 	return effect.SendTo(wire.HelloReply{Nonce: hello.Nonce, Height: height, LastVote: g.lastVotes[sender]}, sender)
 }
 
@@ -183,21 +176,40 @@ func (g *Guard) IsComplete() bool { return g.isComplete }
 // record needs no fence, and so no bound on later heights: the last height of a
 // validator set does not wait for a quorum of the next set.
 func (g *Guard) CanSign(current *peers.View) bool {
-	return current.IsValidator() && current.Height() > g.fenceHeight &&
+	return current.IsValidator() && current.Height() > g.fenceHeight && current.Height() >= g.config.Signer.Record().GetLastBallot().Height &&
 		(g.isComplete || (!g.isRecordStale && g.hasQuorumOfReplies(current, current.Height()-1)))
 }
 
-// GetMode returns the mode of a validator at currentHeight, and the reason unless that is ModeVoting.
-func (g *Guard) GetMode(currentHeight uint64) (mode nodeinfo.Mode, reason string) {
+// GetMode returns the mode of a validator at current, the child of the head, and the reason unless that is ModeVoting.
+func (g *Guard) GetMode(current *peers.View) (mode nodeinfo.Mode, reason string) {
 	switch {
+	case !g.isComplete && g.areCommittedBlocksMissing(current):
+		return nodeinfo.ModeStarting, fmt.Sprintf(
+			"signing records show committed blocks after height %d that no connected validator stores; see docs/runbooks/lost-quorum.md", current.Height()-1)
 	case !g.isComplete && g.isRecordStale:
-		return nodeinfo.ModeStarting, "the signing record is missing or outdated, so other validators with more than two thirds of power must answer the handshake"
+		return nodeinfo.ModeStarting, "the signing record is missing, copied or outdated, so other validators with more than two thirds of power must answer the handshake"
 	case !g.isComplete:
 		return nodeinfo.ModeStarting, "waiting for handshake replies from more than two thirds of power"
-	case currentHeight <= g.fenceHeight:
+	case current.Height() <= g.fenceHeight:
 		return nodeinfo.ModeFenced, fmt.Sprintf("the signing record may lack votes, so nothing is signed until height %d is committed", g.fenceHeight)
+	case g.config.Signer.Record().GetLastBallot().Height > current.Height():
+		return nodeinfo.ModeFenced, fmt.Sprintf("the signing record has a vote at height %d, so nothing is signed below it", g.config.Signer.Record().GetLastBallot().Height)
 	}
 	return nodeinfo.ModeVoting, ""
+}
+
+// areCommittedBlocksMissing reports whether a quorum has answered, and the handshake waits
+// only for blocks that validators have voted beyond and no longer hold.
+func (g *Guard) areCommittedBlocksMissing(current *peers.View) bool {
+	hasAnswered := func(index int) bool {
+		_, hasReplied := g.replyHeights[current.At(index).Key()]
+		return index == current.SelfIndex() || (hasReplied && current.At(index).Status().Versions != nil)
+	}
+	holdsBlock := func(index int) bool { return current.At(index).Status().Height >= current.Height() }
+	// A fenced validator replies with the height after the head without having committed it.
+	hasVotedBeyond := func(index int) bool { return g.replyHeights[current.At(index).Key()] > current.Height() }
+	return current.IsQuorum(hasAnswered) && current.SumPower(holdsBlock) == 0 &&
+		(g.config.Signer.Record().GetLastBallot().Height > current.Height() || current.ExceedsOneThird(hasVotedBeyond))
 }
 
 // FindRequiredTimeout returns the timeout that must be in the signing record before voting

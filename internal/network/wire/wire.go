@@ -47,6 +47,7 @@ const (
 	KindRecordRequest    Kind = 36
 	KindRecord           Kind = 37
 	KindSnapshotRefusal  Kind = 38
+	KindLease            Kind = 48
 )
 
 // ErrUnknownKind marks a message from a newer release. It is no reason to disconnect.
@@ -95,6 +96,7 @@ var definitions = map[Kind]definition{
 	KindRecordRequest:    {transport.LaneSync, readRecordRequest},
 	KindRecord:           {transport.LaneSync, readRecord},
 	KindSnapshotRefusal:  {transport.LaneSync, readSnapshotRefusal},
+	KindLease:            {transport.LaneConsensus, readLease},
 }
 
 // Lane returns the connection on which messages of the kind are sent.

@@ -37,6 +37,7 @@ func buildSamples(tb testing.TB) []wire.Message {
 		wire.AddressRequest{Known: []wire.AddressVersion{{PublicKey: key.PublicKey(), Sequence: 7}}},
 		wire.Addresses{Records: []wire.AddressRecord{{Address: "localhost:7400", Signature: protocol.Signature{1}}}},
 		wire.Hello{Nonce: 1},
+		wire.Lease{Nonce: 1, Height: 2, DurationMs: 3},
 		wire.HelloReply{Nonce: 1, Height: 2, LastVote: &prevote},
 		wire.Status{Height: 1, EarliestHeight: 2, ProposeFrom: 3, ProposeUntil: 4, Release: 5, Versions: []protocol.VersionDigest{{Version: 1}}},
 		wire.Vote{Vote: prevote, Certificate: &certificate},

@@ -36,7 +36,7 @@ func AbandonBlocks(home string, lastHeight uint64) (protocol.PublicKey, error) {
 			return err
 		case height != lastHeight:
 			return fmt.Errorf("the blocks in %s end at height %d, not %d", home, height, lastHeight)
-		case opened.Record().GetParentHeight() <= lastHeight:
+		case opened.Record().GetLastBallot().Height <= lastHeight+1:
 			return fmt.Errorf("the signing record in %s shows no committed block after height %d", home, lastHeight)
 		}
 		return opened.DiscardVotes()

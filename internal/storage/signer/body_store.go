@@ -103,6 +103,19 @@ func (s *bodyStore) writeFile(index int, contents []byte) error {
 	return errors.Join(vfs.WriteDurably(file, contents, 0), file.Close())
 }
 
+// discardBlocks removes the last file first, because recovery stops at a missing one.
+func (s *bodyStore) discardBlocks() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for ; len(s.files) > 0; s.files = s.files[:len(s.files)-1] {
+		if err := errors.Join(s.fs.Remove(s.getPath(len(s.files)-1)), s.fs.SyncDirectory(s.directory)); err != nil {
+			return err
+		}
+	}
+	s.maxHeight = 0
+	return nil
+}
+
 func (s *bodyStore) saveBlock(block *protocol.Block) error {
 	id := computeBodyID(block)
 	s.mutex.Lock()

@@ -42,7 +42,7 @@ func TestCrashAtEveryOperationKeepsReleasedBallots(t *testing.T) {
 			recovered := openSigner(t, fs)
 			require.True(t, recovered.HasRecord(), "a torn write must not need a fence")
 			require.True(t, recovered.Covers(signed))
-			if isComplete || recovered.Record().getLastBallot() != failed {
+			if isComplete || recovered.Record().GetLastBallot() != failed {
 				require.Equal(t, signer.Record(), recovered.Record())
 			}
 		}

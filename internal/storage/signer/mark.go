@@ -23,7 +23,7 @@ type mark struct {
 
 // getHighestStep returns the last step that the record's ballots or its fence account for.
 func (r Record) getHighestStep() protocol.Ballot {
-	last := r.getLastBallot()
+	last := r.GetLastBallot()
 	if r.FenceHeight > 0 && r.FenceHeight >= last.Height {
 		return protocol.Ballot{Height: r.FenceHeight, Round: math.MaxUint32, Type: protocol.VoteTimeout}
 	}

@@ -40,8 +40,8 @@ func describeBallot(ballot protocol.Ballot) string {
 	return fmt.Sprintf("%s at height %d, round %d", ballot.Type, ballot.Height, ballot.Round)
 }
 
-// getLastBallot returns the zero ballot, which precedes all others, if nothing was signed.
-func (r Record) getLastBallot() protocol.Ballot {
+// GetLastBallot returns the zero ballot, which precedes all others, if nothing was signed.
+func (r Record) GetLastBallot() protocol.Ballot {
 	if len(r.Ballots) == 0 {
 		return protocol.Ballot{}
 	}
@@ -69,7 +69,7 @@ func (r Record) mayHaveHeld(ballot protocol.Ballot) bool {
 
 // withBallot returns the record after signing ballot and leaves the receiver's slices unchanged.
 func (r storedRecord) withBallot(ballot protocol.Ballot, lock *protocol.Certificate) (storedRecord, error) {
-	last := r.getLastBallot()
+	last := r.GetLastBallot()
 	if r.conflictsWith(ballot) {
 		return r, fmt.Errorf("%w: %s for block %s", ErrConflict, describeBallot(ballot), ballot.BlockHash)
 	}

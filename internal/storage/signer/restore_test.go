@@ -154,8 +154,14 @@ func TestMoveCodeAcceptsOnlyTheLatestRecord(t *testing.T) {
 func TestDiscardedVotesFreeTheirHeights(t *testing.T) {
 	fs, signer := createSigner(t)
 	require.NoError(t, signBallot(signer, newPrevote(9)))
+	require.NoError(t, signer.SaveBlock(newBlock(t, 9, 1)))
 	require.NoError(t, signer.DiscardVotes())
 	require.NoError(t, signer.Close())
 	fs.Crash(0)
-	require.NoError(t, signBallot(openSigner(t, fs), newPrevote(4)))
+	signer = openSigner(t, fs)
+	require.NoError(t, signBallot(signer, newPrevote(4)))
+	require.NoError(t, signer.SaveBlock(newBlock(t, 4, 1)))
+	blocks, err := signer.LoadBlocks(4)
+	require.NoError(t, err)
+	require.Len(t, blocks, 1)
 }

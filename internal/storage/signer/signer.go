@@ -242,11 +242,15 @@ func (s *Signer) OverrideFence() error {
 	return s.storeRecord(record)
 }
 
-// DiscardVotes is OverrideFence that also forgets the recorded ballots and the lock, so that the
+// DiscardVotes is OverrideFence that also forgets the recorded ballots, lock and bodies, so that the
 // key can sign their heights again. The operator abandons the blocks that they belong to.
 func (s *Signer) DiscardVotes() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	// SaveBlock ignores the heights below a saved body.
+	if err := s.bodies.discardBlocks(); err != nil {
+		return fmt.Errorf("discard block bodies: %w", err)
+	}
 	return s.storeRecord(storedRecord{Record: Record{IsOverridden: true}, clearedFenceHeight: s.Record().getHighestStep().Height})
 }
 

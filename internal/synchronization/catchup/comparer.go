@@ -39,6 +39,8 @@ type ComparerConfig struct {
 	// CheckpointValidatorsHash is the set that the operator requires at CheckpointHeight, unless that is zero.
 	CheckpointHeight         uint64
 	CheckpointValidatorsHash protocol.Hash
+	// CheckpointBlockHash is the block that the operator requires there, or nil.
+	CheckpointBlockHash *protocol.Hash
 	// Nonce selects the first peer.
 	Nonce  uint64
 	Logger *slog.Logger
@@ -69,12 +71,30 @@ func NewComparer(now time.Duration, config ComparerConfig, headHeight uint64) *C
 }
 
 // SetHead records the head and the validators of its child. If those contradict the
-// operator's checkpoint, it halts the node, which has replayed a history that a retired quorum forged.
+// operator's checkpoint, it halts the node, which has replayed a forged or abandoned history.
 func (c *Comparer) SetHead(height uint64, validators *protocol.ValidatorSet) effect.List {
+	hasReachedCheckpoint := c.headHeight < c.config.CheckpointHeight && c.config.CheckpointHeight <= height
 	c.headHeight, c.validators = height, validators
 	if expected := c.config.CheckpointValidatorsHash; height+1 == c.config.CheckpointHeight && validators.Hash() != expected {
 		return effect.List{effect.Halt{Mode: nodeinfo.ModeDiverged, Reason: fmt.Sprintf(
 			"height %d has validator set %s, but sync.checkpoint_validators_hash is %s", height+1, validators.Hash(), expected)}}
+	}
+	if hasReachedCheckpoint && c.config.CheckpointBlockHash != nil {
+		return c.compareCheckpointBlock()
+	}
+	return nil
+}
+
+// compareCheckpointBlock reads the log on the event loop, once per process, so that
+// the node neither votes nor answers on another chain meanwhile.
+func (c *Comparer) compareCheckpointBlock() effect.List {
+	height, expected := c.config.CheckpointHeight, *c.config.CheckpointBlockHash
+	stored, err := c.config.Log.ReadHeader(height)
+	if err != nil {
+		c.config.Logger.Warn("cannot compare the local chain with sync.checkpoint_block_hash", "height", height, "error", err)
+	} else if actual := stored.Header.ComputeHash(); actual != expected {
+		return effect.List{effect.Halt{Mode: nodeinfo.ModeDiverged, Reason: fmt.Sprintf(
+			"height %d has block %s, but sync.checkpoint_block_hash is %s", height, actual, expected)}}
 	}
 	return nil
 }

@@ -19,6 +19,8 @@ type ledger struct {
 	header              protocol.Header
 	system              *rules.System
 	committedAt         time.Duration
+	// commitTimes begins with height 1.
+	commitTimes []time.Duration
 	// hashes and validators are indexed by height. validators extends two heights beyond header.
 	hashes          []protocol.Hash
 	validators      []*protocol.ValidatorSet
@@ -123,6 +125,7 @@ func (s *simulation) appendBlock(head *chain.Head, transactions protocol.Transac
 	}
 	s.countBlockBranches(head, execution.System)
 	l.header, l.system, l.state, l.committedAt = header, execution.System, state, s.now
+	l.commitTimes = append(l.commitTimes, s.now)
 	l.hashes, l.validators = append(l.hashes, head.Hash), append(l.validators, l.system.NextValidators)
 	s.checkConservation()
 }

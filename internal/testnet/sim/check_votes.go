@@ -109,6 +109,7 @@ func (s *simulation) checkVote(p *process, vote protocol.Vote) {
 	if p.host.isByzantine {
 		return
 	}
+	p.host.signedHeight = max(p.host.signedHeight, vote.Height)
 	if sent := s.votes.findSent(p.host, vote.Ballot); sent != nil {
 		if sent.isForgotten {
 			sent.sentAt, sent.isForgotten = s.now, false
@@ -117,8 +118,8 @@ func (s *simulation) checkVote(p *process, vote protocol.Vote) {
 	}
 	s.votes.power[vote.Ballot] += s.ledger.getValidators(vote.Height).At(int(vote.ValidatorIndex)).Power
 	for _, earlier := range s.votes.ballots[key] {
-		// The documented limit: a forgotten vote that no peer reports counts toward the faulty third.
-		if earlier.isForgotten && p.hadRecord && earlier.CompareStep(p.reportedBallot) > 0 {
+		// The documented limit: a vote forgotten without a trace, which no peer reports, counts toward the faulty third.
+		if earlier.isForgotten && !p.host.canDetectRestore && earlier.CompareStep(p.reportedBallot) > 0 {
 			s.incrementCounter("branch/forgotten_vote_unreported")
 			continue
 		}

@@ -19,6 +19,7 @@ var faults = []fault{
 	newHostFault("message_loss", dropMessages),
 	newHostFault("message_reordering", reorderMessages),
 	newHostFault("message_duplication", duplicateMessages),
+	newHostFault("growing_inbound_delay", growInboundDelay),
 	newHostFault("connection_reset", resetConnections),
 	newHostFault("pause", pauseProcess),
 	newHostFault("slow_workers", slowWorkers),
@@ -166,28 +167,6 @@ func fillDisk(s *simulation, target *host, duration time.Duration) bool {
 	target.diskFullUntil = s.now + duration
 	target.disk.SetCapacity(target.disk.UsedSize() + s.random.Int64N(2000))
 	return true
-}
-
-// restoreDisks puts backups back after duration. Each is taken now, or was taken by an earlier call.
-func restoreDisks(s *simulation, targets []*host, duration time.Duration) {
-	for _, target := range targets {
-		if target.backup == nil || s.random.drawBool(70) {
-			target.backup, target.backedUpAt = target.disk.CloneImage(), s.now
-		}
-		s.scheduleAfter(duration, func() {
-			if s.isFaultPhase() && s.canBecomeFaulty(target) {
-				s.restoreBackup(target)
-			}
-		})
-	}
-}
-
-func (s *simulation) restoreBackup(target *host) {
-	s.incrementCounter("fault/restored_disk")
-	s.writeTrace("%s is restored from its backup", target)
-	s.killHost(target, 0)
-	s.replaceDisk(target, target.backup.CloneImage())
-	s.votes.markRestored(target)
 }
 
 func wipeDisk(s *simulation, target *host, duration time.Duration) bool {

@@ -23,6 +23,14 @@ func duplicateMessages(s *simulation, target *host, duration time.Duration) bool
 	return true
 }
 
+// growInboundDelay delivers the messages to target at half the rate at which they were sent,
+// so it keeps committing blocks that are ever older.
+func growInboundDelay(s *simulation, target *host, duration time.Duration) bool {
+	target.delayedSince, target.delayedUntil = s.now, s.now+duration
+	target.markImpaired(target.delayedUntil)
+	return true
+}
+
 // delayMessages slows the whole network, which raises the timeouts that later faults meet.
 func delayMessages(s *simulation, _ []*host, duration time.Duration) {
 	s.incrementCounter("fault/high_latency")

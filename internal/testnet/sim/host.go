@@ -36,8 +36,12 @@ type host struct {
 	hasDiverged           bool
 	// hasLostDisk holds from a wipe or a restore until the host is past its fence.
 	hasLostDisk bool
+	// canDetectRestore is false from a restore that leaves no trace on the disk until the next wipe or restore.
+	canDetectRestore bool
 	// lostHeight is the network's height at the last wipe or restore.
 	lostHeight uint64
+	// signedHeight is the highest height at which any process of the host has voted.
+	signedHeight uint64
 	// acknowledgedHeight is the highest commit reported from the current disk.
 	acknowledgedHeight uint64
 	// crashesInRecovery interrupts the next start.
@@ -46,6 +50,7 @@ type host struct {
 	// Each fault lasts until the given time.
 	stoppedUntil, pausedUntil, slowUntil, workStalledUntil, diskFullUntil time.Duration
 	lossyUntil, reorderingUntil, duplicatingUntil                         time.Duration
+	delayedSince, delayedUntil                                            time.Duration
 	// impairedUntil is the end of every fault that makes the host count as offline.
 	impairedUntil time.Duration
 	// wrongClockAt is the last time at which the clock was more than maxPrevotingClockOffset off.
@@ -111,5 +116,5 @@ func (s *simulation) installBuild(target *host, installed build) {
 // replaceDisk requires that target has no process.
 func (s *simulation) replaceDisk(target *host, disk *memfs.FS) {
 	target.disk, target.acknowledgedHeight = disk, 0
-	target.hasLostDisk, target.lostHeight = true, s.ledger.header.Height
+	target.hasLostDisk, target.canDetectRestore, target.lostHeight = true, true, s.ledger.header.Height
 }

@@ -28,6 +28,7 @@ func (s *simulation) sendMessage(sender *process, message wire.Message, recipien
 		return
 	}
 	s.recordMessage(sender, decoded, recipients)
+	s.checkHelloReply(sender.host, decoded)
 	for _, key := range recipients {
 		for _, destination := range s.hostsByKey[key] {
 			if established := sender.links[destination.index]; established != nil && !sender.hasLostPower() {
@@ -60,6 +61,7 @@ func (s *simulation) transmitMessage(sender *process, established *link, message
 		}
 	}
 	arrival := s.now + s.drawLatency(source, destination)
+	arrival += max(0, min(s.now-destination.delayedSince, destination.delayedUntil-arrival))
 	blocking := s.findPartition(source, destination)
 	if (blocking != nil && !blocking.retransmits) || isAffected(source.lossyUntil, destination.lossyUntil) || s.dropsVote(destination, message) {
 		return
@@ -99,7 +101,7 @@ func (s *simulation) dropsVote(destination *host, message wire.Message) bool {
 }
 
 func (p *process) receiveMessage(source *host, message wire.Message) {
-	if reply, isReply := message.(wire.HelloReply); isReply && !source.isByzantine {
+	if reply, isReply := message.(wire.HelloReply); isReply && reply.Nonce == p.nonce && !source.isByzantine {
 		p.recordReportedVote(reply.LastVote)
 	}
 	if p.isMisbehaving() && !source.isByzantine {

@@ -51,7 +51,6 @@ type process struct {
 
 	height, votedHeight uint64
 	caughtUpAt          time.Duration
-	hadRecord           bool
 	rejectedBlocks      []protocol.Hash
 	// reportedBallot is the latest forgotten vote in any handshake reply.
 	reportedBallot protocol.Ballot
@@ -97,7 +96,6 @@ func (p *process) openReplica() (err error) {
 	if p.signer, err = signer.Open(disk, config.SignerDirectory(homeDirectory), config.Default().SigningMarkPath(homeDirectory), p.host.key, s.ledger.system.Genesis); err != nil {
 		return err
 	}
-	p.hadRecord = p.signer.HasRecord()
 	if p.host.isByzantine {
 		if err := p.signer.OverrideFence(); err != nil {
 			return err

@@ -183,13 +183,13 @@ func TestLateReplyWithForgottenPrecommitStopsVoting(t *testing.T) {
 	restored := s.hosts[0]
 	var forgotten *protocol.Vote
 	var isStale bool
-	s.scheduleAt(scenarioStart, func() { restored.backup, restored.backedUpAt = restored.disk.CloneImage(), s.now })
+	s.scheduleAt(scenarioStart, func() { s.takeBackup(restored) })
 	// No peer sees the validator's votes and no precommit arrives, so it times out before the late reply.
 	dropVotesUntil(s, scenarioStart+3*time.Second, func(source, _ *host, vote protocol.Vote) bool {
 		source.markImpaired(scenarioStart + 3*time.Second)
 		if source == restored && vote.Type == protocol.VotePrecommit && forgotten == nil {
 			forgotten = &vote
-			s.scheduleAfter(0, func() { s.restoreBackup(restored) })
+			s.scheduleAfter(0, func() { s.restoreBackup(restored, wholeImage) })
 		}
 		return source == restored || vote.Type == protocol.VotePrecommit || (forgotten != nil && vote.Type != protocol.VoteTimeout)
 	})

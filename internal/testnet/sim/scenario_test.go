@@ -221,7 +221,13 @@ func TestTransactionsKeepSettlingUnderOverload(t *testing.T) {
 	}
 	s.scheduleAt(outageStart, func() {
 		submitPayments(backlogCount)
-		partitionBothWays(s, s.hosts, outage)
+		// A random partition may leave a quorum connected.
+		isLeft, isRight := []bool{true, true, true, false, false, false, false}, []bool{false, false, false, true, true, true, true}
+		for _, target := range s.hosts[:3] {
+			target.markImpaired(outageStart + outage)
+		}
+		s.blockTraffic(isLeft, isRight, outage)
+		s.blockTraffic(isRight, isLeft, outage)
 	})
 	var executedCounts []int
 	for sampleAt := outageStart + outage; sampleAt < s.plan.faultsEndAt; sampleAt += maxBlockGap {

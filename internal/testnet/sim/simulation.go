@@ -136,6 +136,7 @@ func (s *simulation) run(ctx context.Context) (result Result, err error) {
 		s.maintainLinks()
 		s.resubmitTransactions()
 		s.checkLiveness()
+		s.checkFreshness()
 		s.runUntil(s.now + tickInterval)
 	}
 	return result, nil

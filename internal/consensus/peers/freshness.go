@@ -1,0 +1,157 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	validatorProbeInterval = 1500 * time.Millisecond
+	// followerProbeInterval is what a lease loses at each hop of a chain of followers.
+	followerProbeInterval = 250 * time.Millisecond
+	// maxPendingAnswers bounds the answers of one peer that wait for their height.
+	maxPendingAnswers = 64
+)
+
+// Prober proves that the head is recent. The arrival of a block proves nothing, because it
+// may have waited in a socket or a queue for any time. An answer to a probe was written after
+// the probe was sent, which the local monotonic clock dates. A probe is a Hello, which every
+// release answers with its height. See journal/read-freshness.md.
+type Prober struct {
+	table *Table
+	// A probe's nonce is baseNonce plus its send time in milliseconds, so the restart
+	// handshake is the probe of time zero.
+	baseNonce uint64
+	probedAt  time.Duration
+	// quorumLevelAt is the latest time at which a quorum had no block above the head.
+	quorumLevelAt time.Duration
+	// appliedHeight is the head at which the pending answers were last applied.
+	appliedHeight uint64
+	results       map[*Peer]*probeResults
+}
+
+type probeAnswer struct {
+	height uint64
+	// levelAt is a time at which the peer had no block above height.
+	levelAt time.Duration
+	// leasedUntil is the time until which the peer counts height as current.
+	leasedUntil time.Duration
+}
+
+// probeResults holds the latest times of one peer's answers whose heights the head has reached.
+type probeResults struct {
+	levelAt, leasedUntil time.Duration
+	pending              []probeAnswer
+}
+
+// NewProber returns a Prober for the process whose restart handshake uses nonce.
+func NewProber(table *Table, nonce uint64) *Prober {
+	return &Prober{table: table, baseNonce: nonce, results: map[*Peer]*probeResults{}}
+}
+
+// Advance applies the answers that the head has reached, and sends a probe if one is due.
+func (p *Prober) Advance(now time.Duration) (effects effect.List) {
+	if height := p.table.getHeadHeight(); height != p.appliedHeight {
+		p.appliedHeight = height
+		for _, other := range p.table.others {
+			p.applyAnswers(other)
+		}
+	}
+	interval, candidates := followerProbeInterval, p.table.others
+	if p.table.current.IsValidator() {
+		interval, candidates = validatorProbeInterval, p.table.current.members
+	}
+	if now >= p.probedAt+interval {
+		p.probedAt = now
+		p.updateQuorumLevel(now) // This node alone may be a quorum.
+		effects.Send(p.buildProbe(), listKeys(candidates, func(other *Peer) bool { return other.isConnected && other != p.table.self })...)
+	}
+	return append(effects, effect.Wake{At: p.probedAt + interval})
+}
+
+// HandleConnection repeats the latest probe to a peer whose session has just begun.
+func (p *Prober) HandleConnection(key protocol.PublicKey) effect.List {
+	return effect.SendTo(p.buildProbe(), key)
+}
+
+func (p *Prober) buildProbe() wire.Hello {
+	return wire.Hello{Nonce: p.baseNonce + uint64(p.probedAt.Milliseconds())}
+}
+
+func (p *Prober) findSendTime(nonce uint64) (sentAt time.Duration, isOwn bool) {
+	sentAtMs := nonce - p.baseNonce
+	return time.Duration(sentAtMs) * time.Millisecond, sentAtMs <= uint64(p.probedAt.Milliseconds())
+}
+
+// HandleHello gives a follower the time for which this node is still current. A lease never
+// outlasts the one that it derives from, so followers cannot keep each other current.
+func (p *Prober) HandleHello(now time.Duration, sender *Peer, hello wire.Hello, currentUntil time.Duration) effect.List {
+	if _, isValidator := p.table.current.FindIndex(sender); isValidator || now >= currentUntil {
+		return nil
+	}
+	lease := wire.Lease{Nonce: hello.Nonce, Height: p.table.getHeadHeight(), DurationMs: uint32((currentUntil - now).Milliseconds())}
+	return effect.SendTo(lease, sender.key)
+}
+
+// HandleHelloReply records the height with which sender answered a probe.
+func (p *Prober) HandleHelloReply(now time.Duration, sender *Peer, reply wire.HelloReply) effect.List {
+	if sentAt, isOwn := p.findSendTime(reply.Nonce); isOwn {
+		return p.recordAnswer(now, sender, probeAnswer{height: reply.Height, levelAt: sentAt})
+	}
+	return nil
+}
+
+// HandleLease records the lease with which sender answered a probe.
+func (p *Prober) HandleLease(now time.Duration, sender *Peer, lease wire.Lease) effect.List {
+	if sentAt, isOwn := p.findSendTime(lease.Nonce); isOwn {
+		return p.recordAnswer(now, sender, probeAnswer{height: lease.Height, leasedUntil: sentAt + time.Duration(lease.DurationMs)*time.Millisecond})
+	}
+	return nil
+}
+
+func (p *Prober) recordAnswer(now time.Duration, sender *Peer, answer probeAnswer) effect.List {
+	results, previous := p.getResults(sender), p.quorumLevelAt
+	if len(results.pending) == maxPendingAnswers {
+		results.pending = slices.Delete(results.pending, 0, 1)
+	}
+	results.pending = append(results.pending, answer)
+	if p.applyAnswers(sender); p.quorumLevelAt == previous && p.table.current.IsValidator() {
+		return nil
+	}
+	return effect.WakeAt(now)
+}
+
+func (p *Prober) getResults(other *Peer) *probeResults {
+	if p.results[other] == nil {
+		p.results[other] = &probeResults{}
+	}
+	return p.results[other]
+}
+
+func (p *Prober) applyAnswers(sender *Peer) {
+	results := p.getResults(sender)
+	remaining := results.pending[:0]
+	for _, answer := range results.pending {
+		if answer.height > p.table.getHeadHeight() {
+			remaining = append(remaining, answer)
+			continue
+		}
+		results.levelAt, results.leasedUntil = max(results.levelAt, answer.levelAt), max(results.leasedUntil, answer.leasedUntil)
+		p.updateQuorumLevel(answer.levelAt)
+	}
+	results.pending = remaining
+}
+
+// updateQuorumLevel records sentAt if a quorum had no block above the head at that time. The
+// height after the next then had no certificate, because its signers commit its parent first.
+func (p *Prober) updateQuorumLevel(sentAt time.Duration) {
+	v := p.table.current
+	wasLevel := func(index int) bool { return index == v.selfIndex || p.getResults(v.members[index]).levelAt >= sentAt }
+	if sentAt > p.quorumLevelAt && v.IsQuorum(wasLevel) {
+		p.quorumLevelAt = sentAt
+	}
+}

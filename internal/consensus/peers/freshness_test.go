@@ -1,0 +1,128 @@
+package peers
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/protocol"
+)
+
+// probedNode is at height 10 and has 1 s blocks. Keys 0 to 3 are the validators.
+type probedNode struct {
+	*Prober
+	validators *protocol.ValidatorSet
+	now        time.Duration
+	// clockError is the local wall clock minus that of every peer.
+	clockError time.Duration
+}
+
+func deriveProbedKey(index int) protocol.PublicKey {
+	return protocol.NewKeyFromSeed([protocol.SeedSize]byte{byte(index)}).PublicKey()
+}
+
+func newProbedNode(t *testing.T, selfIndex int, peerRelease uint16, peerIndexes ...int) *probedNode {
+	var members []protocol.Validator
+	for index := range 4 {
+		members = append(members, protocol.Validator{PublicKey: deriveProbedKey(index), Power: 1, Operator: "operator"})
+	}
+	validators, err := protocol.NewValidatorSet(members)
+	require.NoError(t, err)
+	n, versions := &probedNode{validators: validators, now: time.Minute}, []protocol.VersionDigest{{}}
+	n.Prober = NewProber(NewTable(deriveProbedKey(selfIndex), firstLeasingRelease, versions, n), math.MaxUint64)
+	n.commitHeight(10)
+	for _, index := range peerIndexes {
+		n.table.HandleSession(deriveProbedKey(index), true)
+		n.table.HandleStatus(n.now, n.getPeer(index), wire.Status{Height: 10, Release: peerRelease, Versions: versions})
+	}
+	return n
+}
+
+func (n *probedNode) GetPeerInfo(key protocol.PublicKey) (transport.PeerInfo, bool) {
+	return transport.PeerInfo{ClockOffset: -n.clockError}, n.table.byKey[key].isConnected
+}
+
+func (n *probedNode) getPeer(index int) *Peer { return n.table.RegisterPeer(deriveProbedKey(index)) }
+
+func (n *probedNode) commitHeight(height uint64) {
+	n.table.BeginHeight(n.now, n.table.NewView(height+1, n.validators))
+	n.table.RecordProgress(n.now)
+}
+
+func (n *probedNode) sendProbe() (nonce uint64) {
+	return n.Advance(n.now)[0].(effect.Send).Message.(wire.Hello).Nonce
+}
+
+func (n *probedNode) receiveReplies(nonce, height uint64, peerIndexes ...int) {
+	for _, index := range peerIndexes {
+		n.HandleHelloReply(n.now, n.getPeer(index), wire.HelloReply{Nonce: nonce, Height: height})
+	}
+}
+
+// getRemainingTime returns how long the node stays current. headAge is by the peers' clocks.
+func (n *probedNode) getRemainingTime(headAge time.Duration) time.Duration {
+	n.Advance(n.now)
+	availability, _ := n.ComputeAvailability(n.now, AvailabilityConditions{
+		SigningMode: nodeinfo.ModeVoting, BlockInterval: time.Second, HeadAge: headAge + n.clockError, HasCommitted: true,
+	})
+	return max(0, availability.CurrentUntil-n.now)
+}
+
+func TestValidatorIsCurrentFromTheProbeThatAQuorumAnswers(t *testing.T) {
+	n := newProbedNode(t, 0, 2, 1, 2, 3)
+	nonce := n.sendProbe()
+	n.now += time.Second
+	n.receiveReplies(nonce, 10, 1, 1, 4)
+	n.receiveReplies(nonce+1, 10, 2, 3)
+	require.Zero(t, n.getRemainingTime(0), "repetitions, followers and unknown nonces do not count")
+	n.receiveReplies(nonce, 11, 2)
+	require.Zero(t, n.getRemainingTime(0), "a reply counts only from its height")
+	n.commitHeight(11)
+	require.Equal(t, 4*time.Second, n.getRemainingTime(0))
+}
+
+func TestMessagesQueuedDuringAPauseProveNothing(t *testing.T) {
+	for name, n := range map[string]*probedNode{
+		"validator": newProbedNode(t, 0, 4, 1, 2, 3), "follower": newProbedNode(t, 4, 4, 1), "follower of release 3": newProbedNode(t, 4, 3, 1),
+	} {
+		nonce := n.sendProbe()
+		n.now += 30 * time.Second
+		n.receiveReplies(nonce, 10, 1, 2, 3)
+		n.HandleLease(n.now, n.getPeer(1), wire.Lease{Nonce: nonce, Height: 10, DurationMs: 5000})
+		n.commitHeight(11)
+		require.Zero(t, n.getRemainingTime(0), name)
+	}
+}
+
+func TestFollowerNeedsALeaseAndPassesOnItsRemainder(t *testing.T) {
+	n := newProbedNode(t, 4, firstLeasingRelease, 1)
+	nonce := n.sendProbe()
+	n.receiveReplies(nonce, 10, 1)
+	require.Zero(t, n.getRemainingTime(0))
+	n.now += time.Second
+	n.HandleLease(n.now, n.getPeer(1), wire.Lease{Nonce: nonce, Height: 10, DurationMs: 3000})
+	require.Equal(t, 2*time.Second, n.getRemainingTime(0))
+	require.Zero(t, n.getRemainingTime(16*time.Second), "the certified block time refutes the lease")
+
+	hello, currentUntil := wire.Hello{Nonce: 7}, n.now+2*time.Second
+	require.Equal(t, effect.SendTo(wire.Lease{Nonce: 7, Height: 10, DurationMs: 2000}, deriveProbedKey(5)),
+		n.HandleHello(n.now, n.getPeer(5), hello, currentUntil))
+	require.Empty(t, n.HandleHello(n.now, n.getPeer(1), hello, currentUntil))
+	require.Empty(t, n.HandleHello(currentUntil, n.getPeer(5), hello, currentUntil))
+}
+
+func TestFollowerOfRelease3JudgesBlockTimeByTheMedianClock(t *testing.T) {
+	for clockError, peerIndexes := range map[time.Duration][]int{0: {1}, -time.Hour: {1}, time.Hour: {1, 2}} {
+		n := newProbedNode(t, 4, 3, peerIndexes...)
+		n.clockError = clockError
+		n.receiveReplies(n.sendProbe(), 10, 1)
+		require.Equal(t, 4*time.Second, n.getRemainingTime(time.Second), clockError)
+		require.Zero(t, n.getRemainingTime(6*time.Second), clockError)
+	}
+}

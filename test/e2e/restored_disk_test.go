@@ -1,0 +1,159 @@
+package e2e
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/loadgen"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+func startTestNetwork(t *testing.T, plan *scenario.Scenario) *testNetwork {
+	t.Helper()
+	network, connection := startNetwork(t, plan)
+	return &testNetwork{Network: network, t: t, client: connection}
+}
+
+func (n *testNetwork) waitForHeight(height uint64, indexes ...int) {
+	n.t.Helper()
+	for _, index := range indexes {
+		n.waitForStatus(index, func(status *nerovav1.GetStatusResponse) bool { return status.GetHeight() >= height })
+	}
+}
+
+func (n *testNetwork) waitForReason(text string, indexes ...int) {
+	n.t.Helper()
+	for _, index := range indexes {
+		n.waitForStatus(index, func(status *nerovav1.GetStatusResponse) bool { return strings.Contains(status.GetReason(), text) })
+	}
+}
+
+func TestRestoredAndLaggingValidatorsCommitNoSecondChain(t *testing.T) {
+	t.Parallel()
+	n, recipient := startTestNetwork(t, newFastScenario(7, latestRelease)), protocol.Address{1}
+	n.applyAction(scenario.Kill, 5, 6)
+	n.applyAction(scenario.SaveDisk, 0, 1, 2)
+	n.waitForBlocks(3)
+	paidHeight := settleTransfer(t, n.client, recipient).Block.Header.Height
+	n.waitForHeight(paidHeight, 3)
+	n.applyAction(scenario.Kill, 0, 1, 2, 3, 4)
+	n.applyAction(scenario.RestoreDisk, 0, 1, 2)
+	n.applyAction(scenario.Start, 0, 1, 2, 5, 6)
+	n.waitForHeight(0, 0, 1, 2, 5, 6)
+
+	otherClient, err := n.NewClient()
+	require.NoError(t, err)
+	transfer, err := otherClient.Sign(protocol.Transfer{To: protocol.Address{2}, Amount: protocol.NewAmount(1)}, loadgen.DeriveKey(1))
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	_, err = otherClient.Submit(ctx, transfer)
+	require.Error(t, err, "a second chain has settled the transfer")
+	n.waitForReason("signing record", 0, 1, 2)
+
+	n.applyAction(scenario.Start, 3, 4)
+	n.waitForHeight(paidHeight, 0)
+	n.applyAction(scenario.Kill, 0)
+	n.overrideFences(0)
+	n.applyAction(scenario.Start, 0)
+	n.waitForMode(nodeinfo.ModeVoting, 1)
+	requireConvergence(t, n.Network)
+	balance, err := n.client.GetBalance(t.Context(), recipient, 0)
+	require.NoError(t, err)
+	require.Equal(t, protocol.NewAmount(1), balance.Amount)
+}
+
+// Each of three validators is needed for a quorum, so one false detection would halt the network.
+func TestRollbackAndMoveDoNotLookLikeARestore(t *testing.T) {
+	t.Parallel()
+	n := startTestNetwork(t, newFastScenario(3, latestRelease-1))
+	for _, release := range []int{latestRelease, latestRelease - 1, latestRelease} {
+		n.applyAction(scenario.Kill, 0)
+		n.switchRelease(release, 0)
+		n.waitForBlocks(3)
+	}
+
+	n.applyAction(scenario.Kill, 0)
+	code := strings.TrimSpace(n.runCommand(0, "move", "begin"))
+	home, previousHome := n.getHome(0), filepath.Join(n.Directory, "previous-home")
+	require.NoError(t, os.Rename(home, previousHome))
+	require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", previousHome, home).Run())
+	require.True(t, readSigningRecord(t, home).IsStale)
+	n.runCommand(0, "move", "finish", code)
+	n.applyAction(scenario.Start, 0)
+	n.waitForBlocks(3)
+	require.Empty(t, n.findLogEntries(0, "signing record"))
+}
+
+// restoreEveryValidator returns a network whose validators have all restored one backup and
+// kept their signing records. Only laterBackup holds a payment of 1 to recipient.
+func restoreEveryValidator(t *testing.T, recipient protocol.Address) (n *testNetwork, laterBackup string) {
+	n, all := startTestNetwork(t, newFastScenario(4, latestRelease)), []int{0, 1, 2, 3}
+	backup, laterBackup := t.TempDir(), t.TempDir()
+	n.runCommand(0, "backup", backup)
+	n.waitForBlocks(3)
+	n.waitForHeight(settleTransfer(t, n.client, recipient).Block.Header.Height, all...)
+	n.applyAction(scenario.Kill, all...)
+	latest := slices.MaxFunc(all, func(a, b int) int {
+		return cmp.Compare(readStoredHeight(t, n.getHome(a)), readStoredHeight(t, n.getHome(b)))
+	})
+	require.NoError(t, os.CopyFS(config.DataDirectory(laterBackup), os.DirFS(config.DataDirectory(n.getHome(latest)))))
+	require.NoError(t, n.Genesis.Save(config.GenesisPath(laterBackup)))
+	for _, index := range all {
+		n.runCommand(index, "restore", backup)
+	}
+	n.applyAction(scenario.Start, all...)
+	n.waitForReason("that no connected validator stores", all...)
+	require.NotContains(t, n.runCommand(0, "status"), "unreachable")
+	return n, laterBackup
+}
+
+func (n *testNetwork) requireBalanceAfterPayment(recipient protocol.Address, expected uint64) {
+	n.t.Helper()
+	n.waitForBlocks(1)
+	requireConvergence(n.t, n.Network)
+	connection, err := n.NewClient()
+	require.NoError(n.t, err)
+	settleTransfer(n.t, connection, recipient)
+	balance, err := connection.GetBalance(n.t.Context(), recipient, 0)
+	require.NoError(n.t, err)
+	require.Equal(n.t, protocol.NewAmount(expected), balance.Amount)
+}
+
+func TestEveryValidatorRestoresAndOneCopyOfTheBlocksResumesTheChain(t *testing.T) {
+	t.Parallel()
+	n, laterBackup := restoreEveryValidator(t, protocol.Address{1})
+	n.applyAction(scenario.Kill, 1)
+	n.runCommand(1, "restore", laterBackup)
+	n.applyAction(scenario.Start, 1)
+	n.requireBalanceAfterPayment(protocol.Address{1}, 2)
+}
+
+func TestEveryValidatorRestoresAndAbandonsTheLostBlocks(t *testing.T) {
+	t.Parallel()
+	n, _ := restoreEveryValidator(t, protocol.Address{1})
+	height := n.getStatus(0).GetHeight()
+	n.applyAction(scenario.Kill, 0, 1, 2, 3)
+	output, err := captureCommand(t, "fence", "override", "--home", n.getHome(0), overrideFlag, "--abandon-blocks-after", fmt.Sprint(height+1))
+	require.Error(t, err)
+	require.Contains(t, output, fmt.Sprint("end at height ", height))
+	for index := range 4 {
+		n.runCommand(index, "fence", "override", overrideFlag, "--abandon-blocks-after", fmt.Sprint(height))
+	}
+	n.applyAction(scenario.Start, 0, 1, 2, 3)
+	n.requireBalanceAfterPayment(protocol.Address{1}, 1)
+}
