@@ -62,6 +62,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [client-streams-and-failover](client-streams-and-failover.md): batching, hedging, and when a refusal is final.
 - [client-fairness](client-fairness.md): limits that keep one client from taking a whole node.
 - [payment-batches](payment-batches.md): paying each row of a file at most once.
+- [payment-keys](payment-keys.md): payment files on idempotency keys, and forgotten labels.
+- [csv-ambiguity](csv-ambiguity.md): refusing CSV input that has two readings.
 - [genesis-assembly](genesis-assembly.md): one genesis hash without a trusted assembler.
 - [dashboard-and-metrics](dashboard-and-metrics.md): monitoring that does not slow the event loop.
 

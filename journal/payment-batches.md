@@ -1,5 +1,7 @@
 # Paying a file at most once
 
+This is the design of releases 1 to 3. [Idempotency keys](payment-keys.md) have replaced its markers.
+
 ## Problem
 
 Transactions have no sequence number and expire within 5 minutes. Sending the same bytes again is safe, but a rerun days later must sign again, and that is a second payment if the first executed. Between runs, users sort, re-save, edit and copy the file.

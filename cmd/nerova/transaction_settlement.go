@@ -66,6 +66,9 @@ func readLegs(path string, format csvfile.Options) (operation settlement.Settlem
 		}
 		operation.Legs = append(operation.Legs, settlement.Leg{From: *row.From, To: row.Address, Asset: row.Asset, Amount: row.Amount})
 	}
+	if len(operation.Legs) == 0 {
+		return operation, errors.New("file has no row below its header")
+	}
 	return operation, nil
 }
 

@@ -23,9 +23,9 @@ func newTransferCommand() *cobra.Command {
 		Short: "Pay one recipient or a CSV file, and verify the receipts",
 		Long: "Pay one recipient or a CSV file, and verify the receipts.\n\nWith --to:\n" + repetitionHelp + "\n\nWith --file:\n" +
 			"The columns are to, amount, and optionally asset and reference. Every row is\n" +
-			"validated before any is sent. Running the command again never pays a row twice,\n" +
-			"and a copy of a paid file is refused on any machine. To pay the same rows again\n" +
-			"on purpose, give each payment its own --label.",
+			"validated before any is sent. A row is paid once, however the file is copied,\n" +
+			"split or merged. To pay the same rows again on purpose, give each payment its\n" +
+			"own --label. Files need protocol version 4.",
 		Example: "  nerova transfer --key alice.key --to nrv5c1e... --amount 12.50 --asset EUR --receipt rent.receipts\n" +
 			"  nerova transfer --key alice.key --file payments.csv --dry-run\n" +
 			"  nerova transfer --key alice.key --file payments.csv",

@@ -1,11 +1,12 @@
-// Package batch pays each row of a payment file at most once, however often the
-// run is interrupted and repeated.
+//go:build !release1 && !release2 && !release3
+
+// Package batch pays each row of a payment file once for each label.
 //
-// A row's transaction is recorded durably before it is signed, and a later run
-// sends the same bytes. The row gets another transaction only after verified
-// blocks show that the previous one failed or can never execute. Markers on the
-// ledger stop a copy of the file whose record is missing or outdated.
-// journal/payment-batches.md gives the reasons.
+// A row's idempotency key follows from its label and contents, so the ledger
+// rejects a second payment from any file on any machine. The journal only tells
+// this batch's payments from those of others, keeps their receipts and detects an
+// edited row. The release3 files protect rows that were paid without keys.
+// journal/payment-keys.md gives the reasons.
 package batch
 
 import (
@@ -15,44 +16,30 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"sync"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 )
 
-// maxPassCount bounds how often one run sends a row that expired or met overload.
-const maxPassCount = 3
-
-// Status is what is known about a row.
-type Status uint8
-
-// The statuses, from the most to the least binding.
-const (
-	// StatusPaid has a verified receipt of success.
-	StatusPaid Status = iota
-	// StatusUnknown means that the row may be paid, now or until its expiry.
-	StatusUnknown
-	// StatusFailed has a verified receipt of failure: nothing moved.
-	StatusFailed
-	// StatusNotSent means that no transaction of the row can execute.
-	StatusNotSent
-)
-
-func (s Status) String() string { return [...]string{"paid", "unknown", "failed", "not_sent"}[s] }
+// maxIdlePassCount bounds the passes of one run in which no row gets an outcome.
+const maxIdlePassCount = 3
 
 // Options configure a run.
 type Options struct {
 	FS     vfs.FS
 	Paths  Paths
 	Ledger *client.Client
-	Key    *protocol.PrivateKey
+	Sender protocol.PublicKey
+	// SignBody signs as Sender. It is called concurrently.
+	SignBody func(protocol.Body) (*protocol.Transaction, error)
+	// Release3Seed is the seed of Sender's private key, or nil. Only the markers of release 3 need it.
+	Release3Seed *[protocol.SeedSize]byte
 	// Assets is indexed by protocol.AssetID.
 	Assets []protocol.Asset
 	// RetriesFailed sends the rows again that failed in an earlier run.
 	RetriesFailed bool
-	// Label, unless "", compares a new batch only with the batches of that label.
+	// Label is a result of ParseLabel, or "".
 	Label string
 	// IsDryRun makes the checks of a run, and sends and writes nothing.
 	IsDryRun bool
@@ -66,23 +53,22 @@ type Batch struct {
 	lock    io.Closer
 	journal *journal
 	rows    []Row
-	// unmatched holds the attempts whose rows were edited or removed.
-	unmatched        []*attempt
-	earlierPaidCount int
-	getSketch        func() []uint64
-	getSamples       func() []rowSample
-	// unmarkedSamples selects the row markers of this run's first claim.
-	unmarkedSamples []rowSample
-	// isSuperseded means that another batch or copy may have paid rows that the journal lists as unpaid.
+	// unmatched holds the paid or unknown attempts whose rows were edited or removed.
+	unmatched []*attempt
+	// startHeight was committed before this run sent anything.
+	startHeight uint64
+	// recentTimeMs is the time of the block in which the balances were last read.
+	recentTimeMs uint64
+	// blockTimes has the time in milliseconds of heights at which keys were closed.
+	blockTimes map[uint64]uint64
+	// isSuperseded means that release 3 may have paid rows that the journal lists as unpaid.
 	isSuperseded bool
 }
 
 // Open locks and reads the state of the batch. It retains rows.
 func Open(rows []Row, options Options) (*Batch, error) {
 	directory := options.Paths.StateDirectory
-	b := &Batch{options: options, rows: rows, journal: newJournal(options.FS, directory, options.Ledger.GetGenesisHash(), options.Key.PublicKey())}
-	b.getSketch = sync.OnceValue(b.computeSketch)
-	b.getSamples = sync.OnceValue(func() []rowSample { return b.sampleRows("", includeEveryRow) })
+	b := &Batch{options: options, rows: rows, journal: newJournal(options), blockTimes: map[uint64]uint64{}}
 	var err error
 	if !options.IsDryRun {
 		if err = options.FS.MkdirAll(directory); err != nil {
@@ -91,17 +77,22 @@ func Open(rows []Row, options Options) (*Batch, error) {
 	}
 	switch b.lock, err = options.FS.LockDirectory(directory); {
 	case options.IsDryRun && errors.Is(err, fs.ErrNotExist):
-		return b, nil
 	case errors.Is(err, vfs.ErrLocked):
 		return nil, fmt.Errorf("another run is paying this file: %w", err)
 	case err != nil:
 		return nil, err
+	default:
+		if err := b.journal.loadRecords(); err != nil {
+			return nil, errors.Join(err, b.Close())
+		}
 	}
-	if err := b.journal.loadRecords(); err != nil {
-		return nil, errors.Join(err, b.Close())
+	for index := range rows {
+		rows[index].key.Series = rows[index].deriveSeries(options.Label)
 	}
-	b.matchRows()
-	b.earlierPaidCount = b.countRows()[StatusPaid]
+	for _, a := range b.journal.attempts {
+		b.startHeight = max(b.startHeight, a.position.Height)
+	}
+	b.unmatched = matchRows(rows, b.journal.attempts)
 	return b, nil
 }
 
@@ -113,76 +104,66 @@ func (b *Batch) Close() error {
 	return b.lock.Close()
 }
 
-// Run pays the rows that are not paid yet, and writes the result files even if
-// it ends early. It returns nil if every row has a receipt.
+// Run pays the rows whose keys are open, and writes the result files even if it
+// ends early. It returns nil if no row remains unknown or not sent.
 func (b *Batch) Run(ctx context.Context) error {
-	if b.options.IsDryRun {
-		_, err := b.checkPayable(ctx, b.selectUnsentRows(b.options.RetriesFailed))
-		return cmp.Or(b.checkEarlierRuns(ctx), err)
+	start, err := b.options.Ledger.GetBalance(ctx, b.options.Sender.Address(), b.rows[0].transfer.Asset)
+	if err != nil {
+		return err
 	}
-	err := b.payRows(ctx)
+	b.startHeight = max(b.startHeight, start.Block.Header.Height)
+	if b.options.IsDryRun {
+		_, err := b.selectPayableRows(ctx, b.options.RetriesFailed)
+		b.readBlockTimes(ctx)
+		return cmp.Or(b.checkUnmatched(), b.checkRelease3(ctx), err)
+	}
+	err = b.recoverAttempts(ctx, start.Block.Header.TimeMs)
 	b.isSuperseded = errors.Is(err, ErrDuplicate) || errors.Is(err, ErrOutdatedState)
+	if err == nil {
+		err = b.payRows(ctx)
+		b.readBlockTimes(ctx)
+	}
 	return errors.Join(err, b.writeOutputs(ctx))
 }
 
-// checkEarlierRuns requires that the journal accounts for every payment of the rows.
-func (b *Batch) checkEarlierRuns(ctx context.Context) error {
-	if err := cmp.Or(b.checkUnmatched(), b.checkDuplicate()); err != nil {
-		return err
-	}
-	_, _, err := b.checkMarkers(ctx, b.listConflictingMarkers())
-	return err
-}
-
 func (b *Batch) payRows(ctx context.Context) error {
-	if err := b.settleClaim(ctx); err != nil {
-		return err
-	}
-	if err := b.resolveFromBlocks(ctx, selectUnknown(b.unmatched)); err != nil {
-		return err
-	}
-	if err := b.checkEarlierRuns(ctx); err != nil {
-		return err
-	}
-	b.unmarkedSamples = b.sampleRows("", func(row *Row) bool {
-		return row.getStatus() != StatusPaid && (row.getStatus() != StatusFailed || b.options.RetriesFailed)
-	})
-	for pass := 0; ; pass++ {
-		if err := b.resubmitUnknown(ctx); err != nil {
+	for retriesFailed, idlePassCount := b.options.RetriesFailed, 0; idlePassCount < maxIdlePassCount; {
+		previousCount := b.countRemainingRows()
+		err := b.resubmitUnknown(ctx)
+		if err == nil {
+			err, retriesFailed = b.sendPayableRows(ctx, retriesFailed), false
+		}
+		remainingCount := b.countRemainingRows()
+		switch {
+		case err == nil && remainingCount == 0:
+			return b.readKeysOfRejectedRows(ctx)
+		case remainingCount < previousCount && (err == nil || errors.Is(err, client.ErrOutcomeUnknown)) && ctx.Err() == nil:
+			// Overloaded nodes accept a part of the file in each pass.
+		case err != nil:
 			return err
-		}
-		if err := b.sendRows(ctx, b.selectUnsentRows(b.options.RetriesFailed && pass == 0)); err != nil {
-			return err
-		}
-		counts := b.countRows()
-		if remainingCount := counts[StatusUnknown] + counts[StatusNotSent]; remainingCount == 0 {
-			return nil
-		} else if pass+1 == maxPassCount {
-			return fmt.Errorf("%d rows expired or were refused as overloaded %d times", remainingCount, maxPassCount)
+		default:
+			idlePassCount++
 		}
 	}
+	return fmt.Errorf("the transactions of %d rows expired %d times", b.countRemainingRows(), maxIdlePassCount)
 }
 
-func (b *Batch) selectUnsentRows(includesFailed bool) (rows []*Row) {
+func (b *Batch) countRemainingRows() int {
+	counts := b.countRows()
+	return counts[StatusUnknown] + counts[StatusNotSent]
+}
+
+func (b *Batch) selectRows(isSelected func(*Row) bool) (rows []*Row) {
 	for index := range b.rows {
-		if status := b.rows[index].getStatus(); status == StatusNotSent || (includesFailed && status == StatusFailed) {
+		if isSelected(&b.rows[index]) {
 			rows = append(rows, &b.rows[index])
 		}
 	}
 	return rows
 }
 
-func selectUnknown(attempts []*attempt) (unknown []*attempt) {
-	for _, a := range attempts {
-		if a.status == StatusUnknown {
-			unknown = append(unknown, a)
-		}
-	}
-	return unknown
-}
-
 // countRows returns the number of rows of each status.
-func (b *Batch) countRows() (counts [StatusNotSent + 1]int) {
+func (b *Batch) countRows() (counts [len(statusNames)]int) {
 	for index := range b.rows {
 		counts[b.rows[index].getStatus()]++
 	}

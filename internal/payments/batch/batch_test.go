@@ -1,161 +1,19 @@
+//go:build !release1 && !release2 && !release3
+
 package batch
 
 import (
-	"bytes"
-	"context"
-	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/node/api/apitest"
 	"nerova.example/ledger/internal/nodeinfo"
-	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/platform/vfs/memfs"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/codec"
-	"nerova.example/ledger/protocol/payment"
-	"nerova.example/ledger/protocol/trie"
 )
-
-var recipient = protocol.Address{1}
-
-type fixture struct {
-	*apitest.Network
-	t       *testing.T
-	node    *apitest.Node
-	disk    *memfs.FS
-	options Options
-	// resultCode is the result of the payments that payFile commits.
-	resultCode protocol.ResultCode
-	balances   map[protocol.Address]protocol.Amount
-}
-
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{Network: apitest.NewNetwork(t, 4), t: t, disk: memfs.New()}
-	f.node = f.AddNode()
-	ledger, err := client.New(client.Config{Endpoints: []string{apitest.StartServer(t, f.node).Address}, Genesis: f.Genesis})
-	require.NoError(t, err)
-	t.Cleanup(ledger.Close)
-	f.options = Options{
-		FS: f.disk, Paths: NewPaths("/files/payments.csv", "", ""), Ledger: ledger, Key: protocol.GenerateKey(),
-		Assets: []protocol.Asset{{Code: "EUR"}}, ReportProgress: func(string) {},
-	}
-	f.CommitBlock(apitest.BlockOptions{Writes: []trie.Entry{genesis.NewBalanceEntry(f.options.Key.PublicKey().Address(), 0, protocol.NewAmount(1000))}})
-	f.balances = map[protocol.Address]protocol.Amount{f.options.Key.PublicKey().Address(): protocol.NewAmount(1000)}
-	return f
-}
-
-func (f *fixture) commitBlock() protocol.Checkpoint {
-	return f.CommitBlock(apitest.BlockOptions{Execute: f.executeTransfer})
-}
-
-func (f *fixture) executeTransfer(transaction *protocol.Transaction) (protocol.ResultCode, []trie.Entry) {
-	from, transfer := transaction.Signer(0).Address(), protocol.ReadTransfer(codec.NewReader(transaction.Payload()))
-	remainder, isCovered := f.balances[from].Sub(transfer.Amount)
-	if !isCovered || (transfer.To == recipient && f.resultCode != protocol.ResultSucceeded) {
-		return protocol.ResultInsufficientFunds, nil
-	}
-	f.balances[from] = remainder
-	f.balances[transfer.To], _ = f.balances[transfer.To].Add(transfer.Amount)
-	return protocol.ResultSucceeded, []trie.Entry{
-		genesis.NewBalanceEntry(from, 0, remainder), genesis.NewBalanceEntry(transfer.To, 0, f.balances[transfer.To]),
-	}
-}
-
-func (f *fixture) getLastReceived() *protocol.Transaction {
-	received := f.node.ListReceived()
-	return received[len(received)-1]
-}
-
-// openFile opens a file with one row per amount.
-func (f *fixture) openFile(amounts ...string) (*Batch, error) {
-	text := "to,amount\n"
-	for _, amount := range amounts {
-		text += fmt.Sprintf("%s,%s\n", recipient, amount)
-	}
-	rows, err := ReadRows(strings.NewReader(text), csvfile.Options{Assets: f.options.Assets}, protocol.Address{})
-	require.NoError(f.t, err)
-	return Open(rows, f.options)
-}
-
-// payFile runs a file while blocks commit.
-func (f *fixture) payFile(amounts ...string) (Summary, error) {
-	b, err := f.openFile(amounts...)
-	if err != nil {
-		return Summary{}, err
-	}
-	defer b.Close()
-	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
-	defer cancel()
-	done := make(chan error)
-	go func() { done <- b.Run(ctx) }()
-	for {
-		select {
-		case err := <-done:
-			return b.Summarize(), err
-		case <-time.After(2 * time.Millisecond):
-			f.commitBlock()
-		}
-	}
-}
-
-func (f *fixture) requireError(expected string, amounts ...string) {
-	f.t.Helper()
-	_, err := f.payFile(amounts...)
-	require.ErrorContains(f.t, err, expected)
-}
-
-// requirePaidOnce runs the file, and requires that the chain then holds exactly its payments.
-func (f *fixture) requirePaidOnce(amounts ...string) {
-	f.t.Helper()
-	summary, err := f.payFile(amounts...)
-	require.NoError(f.t, err)
-	require.Equal(f.t, len(amounts), summary.PaidCount)
-	require.ElementsMatch(f.t, amounts, f.listPaidAmounts())
-	f.requireRefundedDeposits()
-}
-
-func (f *fixture) requireRefundedDeposits() {
-	f.t.Helper()
-	for address, amount := range f.balances {
-		require.True(f.t, amount.IsZero() || address == recipient || address == f.options.Key.PublicKey().Address())
-	}
-}
-
-func (f *fixture) listPaidAmounts() (amounts []string) {
-	lastHeight := f.commitBlock().Header.Height
-	for block, err := range f.options.Ledger.StreamBlocks(f.t.Context(), client.BlockRange{To: lastHeight}) {
-		require.NoError(f.t, err)
-		for index, transaction := range block.Transactions {
-			decoded, err := payment.Decode(transaction.Body())
-			require.NoError(f.t, err)
-			if block.Results[index].Code == protocol.ResultSucceeded && decoded.Legs[0].Credits(recipient) {
-				amounts = append(amounts, decoded.Legs[0].Amount.String())
-			}
-		}
-	}
-	return amounts
-}
-
-func (f *fixture) advanceOneDay() {
-	f.CommitBlock(apitest.BlockOptions{TimeMs: f.node.GetLastHeader().Header.TimeMs + uint64((24 * time.Hour).Milliseconds())})
-}
-
-// leaveUnknown signs the rows, and no block receives them.
-func (f *fixture) leaveUnknown(amounts ...string) {
-	f.options.ReportProgress = func(string) {
-		f.node.SetBehavior(apitest.Behavior{Refusal: &protocol.Refusal{Code: protocol.RefusalUnknownSender}})
-	}
-	f.requireError("unknown_sender", amounts...)
-	f.options.ReportProgress = func(string) {}
-	f.node.SetBehavior(apitest.Behavior{})
-}
 
 func TestInterruptionAtEveryDiskOperationPaysEachRowOnce(t *testing.T) {
 	amounts := []string{"1", "2", "2"}
@@ -196,7 +54,7 @@ func TestExpiredRowsAreSignedAgain(t *testing.T) {
 func TestFalseExpiryClaimCausesNoSecondPayment(t *testing.T) {
 	f := newFixture(t)
 	f.requirePaidOnce("1")
-	require.NoError(t, f.disk.Remove(f.options.Paths.StateDirectory+"/00000003.record"))
+	require.NoError(t, f.disk.Remove(f.options.Paths.StateDirectory+"/00000001.record"))
 	f.advanceOneDay()
 	f.node.SetBehavior(apitest.Behavior{EditOutcome: func(outcome *nodeinfo.Outcome) {
 		outcome.Receipt, outcome.Refusal = nil, &protocol.Refusal{Code: protocol.RefusalExpired}
@@ -210,7 +68,7 @@ func TestEditedFile(t *testing.T) {
 	f.requirePaidOnce("2", "3", "2", "1", "2")
 	f.requireError("no longer contains", "2", "30", "2", "1", "2")
 	f.requireError("no longer contains", "2", "3", "2", "1")
-	require.Len(t, f.listPaidAmounts(), 5)
+	f.requirePayments("1", "2", "2", "2", "3")
 }
 
 func TestEditedUnknownRowWaitsForItsExpiry(t *testing.T) {
@@ -226,15 +84,15 @@ func TestEditedUnknownRowWaitsForItsExpiry(t *testing.T) {
 
 func TestEditedUnknownRowThatCommitsLateStopsTheRun(t *testing.T) {
 	f := newFixture(t)
-	f.leaveUnknown("10")
-	f.options.ReportProgress = func(string) { f.node.Submit([][]byte{f.getLastReceived().Bytes()}, func([]nodeinfo.Outcome) {}) }
+	transaction := f.leaveUnknown("10")
+	f.options.ReportProgress = func(string) { f.admitTransaction(transaction) }
 	f.requireError("no longer contains", "11")
 	f.requirePaidOnce("10")
 }
 
 func TestFailedRowsAreSentAgainOnlyOnRequest(t *testing.T) {
 	f := newFixture(t)
-	for _, f.resultCode = range []protocol.ResultCode{protocol.ResultInsufficientFunds, protocol.ResultSucceeded} {
+	for _, f.failsPayments = range []bool{true, false} {
 		summary, err := f.payFile("1", "1")
 		require.NoError(t, err)
 		require.Equal(t, 2, summary.FailedCount)
@@ -244,24 +102,29 @@ func TestFailedRowsAreSentAgainOnlyOnRequest(t *testing.T) {
 	f.requirePaidOnce("1", "1")
 }
 
-func TestCopyAndDeletedStateAreRecognized(t *testing.T) {
+func TestRenamedFileContinuesItsStateDirectory(t *testing.T) {
 	f := newFixture(t)
-	original := f.options.Paths
+	f.requirePaidOnce("1", "2")
+	f.options.Paths = NewPaths("/files/payments (1).csv", "", f.options.Paths.StateDirectory)
 	f.requirePaidOnce("1", "2", "3")
-	f.options.Paths = NewPaths("/files/payments (1).csv", "", "")
-	f.requireError("shares most rows", "2", "3", "4")
-	f.options.Paths = NewPaths("/files/payments (1).csv", "", original.StateDirectory)
-	f.requirePaidOnce("1", "2", "3", "4")
+}
 
-	f.options.Paths = original
-	require.NoError(t, f.disk.RemoveAll(original.StateDirectory))
-	f.requireError("has no record", "1")
-	require.Len(t, f.listPaidAmounts(), 4)
+func TestReportsSeparateNewPaymentsFromEarlierOnes(t *testing.T) {
+	f := newFixture(t)
+	f.requirePaidOnce("10", "20")
+	firstRun := f.node.GetLastHeader().Header
+	f.advanceOneDay()
+	summary := f.requireRun("10", "20", "5")
+	require.Equal(t, []int{1, 2}, []int{summary.NewlyPaidCount, summary.EarlierPaidCount})
+	require.Equal(t, []AssetTotal{{Asset: "EUR", Amount: "35", PaidAmount: "35", NewlyPaidAmount: "5", EarlierPaidAmount: "30", ConsumedAmount: "0"}}, summary.Totals)
+	require.NotZero(t, summary.EarlierPaidBlocks.First.TimeMs)
+	require.Less(t, summary.EarlierPaidBlocks.Last.TimeMs, firstRun.TimeMs)
+	require.Equal(t, "earlier earlier current", f.readResultColumn("run"))
 }
 
 func TestUnusableStateStopsTheRun(t *testing.T) {
 	f := newFixture(t)
-	f.requireError("they need 1001 EUR, and the account holds 1000 EUR", "1", "1000")
+	f.requireError("they need 10001 EUR, and the account holds 10000 EUR", "1", "10000")
 	f.requirePaidOnce("1")
 	lock, err := f.disk.LockDirectory(f.options.Paths.StateDirectory)
 	require.NoError(t, err)
@@ -269,26 +132,27 @@ func TestUnusableStateStopsTheRun(t *testing.T) {
 	require.NoError(t, lock.Close())
 	require.NoError(t, f.disk.FlipBit(f.options.Paths.StateDirectory+"/00000001.record", 100))
 	f.requireError("invalid checksum", "1")
-	f.options.Key = protocol.GenerateKey()
+	f.options.Sender = protocol.GenerateKey().PublicKey()
 	f.requireError("belongs to account", "1")
-	require.Len(t, f.listPaidAmounts(), 1)
+	f.requirePayments("1")
 }
 
 func TestResultFileReportsAnOpenOutcome(t *testing.T) {
 	f := newFixture(t)
-	f.leaveUnknown("7")
-	results, err := vfs.ReadFile(f.disk, f.options.Paths.Results)
-	require.NoError(t, err)
-	_, actual, _ := bytes.Cut(results, []byte("\n"))
-	require.Equal(t, fmt.Sprintf("2,%s,EUR,7,,unknown,unknown_sender: ,%s,,,\n", recipient, f.getLastReceived().ID()), string(actual))
+	transaction := f.leaveUnknown("7")
+	require.Equal(t, "unknown", f.readResultColumn("status"))
+	require.Contains(t, f.readResultColumn("detail"), "unknown_sender")
+	require.Equal(t, transaction.ID().String(), f.readResultColumn("transaction_id"))
+	require.Empty(t, f.readResultColumn("height")+f.readResultColumn("index")+f.readResultColumn("block_time"))
 }
 
 func FuzzApplyRecord(f *testing.F) {
-	f.Add(append([]byte{recordSigned}, make([]byte, 92)...))
-	f.Add([]byte{recordExpired, 0, 0, 0, 1, 0, 0, 0, 0})
+	f.Add(append([]byte{recordSigned}, make([]byte, 93)...))
+	f.Add(append([]byte{recordRelease3Signed}, make([]byte, 92)...))
+	f.Add([]byte{recordUnsuccessful, 0, 0, 0, 1, 0, 0, 0, 0})
 	f.Add([]byte{recordReceipts})
-	f.Add(append([]byte{recordClaim}, codec.Encode(claim{created: []marker{{}}})...))
-	f.Add([]byte{recordClaimOutcome, 0, 0, 0, 0})
+	f.Add([]byte(encodeClaim(claim{created: []marker{{}}})))
+	f.Add([]byte{recordRelease3ClaimOutcome, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, record []byte) {
 		var j journal
 		if j.applyRecord(record) == nil {

@@ -1,8 +1,9 @@
+//go:build !release1 && !release2 && !release3
+
 package batch
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -15,16 +16,18 @@ import (
 	"nerova.example/ledger/internal/platform/vfs/checksum"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
 )
 
 // The first byte of a record.
 const (
-	recordSigned       = 1
-	recordReceipts     = 2
-	recordExpired      = 3
-	recordClaim        = 4
-	recordClaimOutcome = 5
+	recordRelease3Signed       = 1
+	recordReceipts             = 2
+	recordUnsuccessful         = 3
+	recordRelease3Claim        = 4
+	recordRelease3ClaimOutcome = 5
+	recordSigned               = 6
 )
 
 const recordSuffix = ".record"
@@ -36,16 +39,24 @@ type attempt struct {
 	// A retry keeps the index and has a later expiry.
 	index    uint32
 	expiryMs uint64
-	// signedHeight was committed before the transaction existed.
-	signedHeight uint64
-	status       Status
+	// absentHeight is a height up to which the transaction has not succeeded.
+	absentHeight uint64
+	key          protocol.IdempotencyKey
+	// isFromRelease3 means that the transaction does not carry key.
+	isFromRelease3 bool
+	status         Status
 	// cause explains StatusUnknown. It is not stored.
 	cause error
+	// isReceiptPruned means that key is consumed, and no node shows by which transaction.
+	// It is not stored, so a later run can get the receipt from an archive.
+	isReceiptPruned bool
 	// The remaining fields are set by the receipt.
 	code        protocol.ResultCode
 	position    client.Position
 	blockTimeMs uint64
 }
+
+func (a *attempt) mayHavePaid() bool { return a.status <= StatusUnknown }
 
 // journal is the durable state of a batch. Each record is a file of its own,
 // written atomically, so there is no torn tail to discard: any damage is
@@ -58,19 +69,15 @@ type journal struct {
 	firstNonce  uint64
 	recordCount int
 	attempts    []*attempt
-
-	// unclaimedAsset is the asset of an attempt that no complete claim follows, or nil.
-	unclaimedAsset *protocol.AssetID
-	// pendingClaim has no recorded outcome.
-	pendingClaim      *claim
-	hasCompletedClaim bool
-	ownedMarkers      []marker
-	// sequenceNumber is the number of sequence markers in ownedMarkers.
-	sequenceNumber uint64
+	label       string
+	release3    release3History
 }
 
-func newJournal(fs vfs.FS, directory string, genesis protocol.Hash, sender protocol.PublicKey) *journal {
-	return &journal{fs: fs, directory: directory, genesis: genesis, sender: sender, firstNonce: rand.Uint64()}
+func newJournal(options Options) *journal {
+	return &journal{
+		fs: options.FS, directory: options.Paths.StateDirectory, genesis: options.Ledger.GetGenesisHash(),
+		sender: options.Sender, label: options.Label, firstNonce: rand.Uint64(),
+	}
 }
 
 // loadRecords requires the lock on the directory.
@@ -120,77 +127,69 @@ func (j *journal) appendRecord(record []byte) error {
 func (j *journal) applyRecord(record []byte) error {
 	r := codec.NewReader(record)
 	switch kind := r.Uint8(); kind {
-	case recordSigned:
+	case recordSigned, recordRelease3Signed:
 		if genesis, sender := protocol.ReadHash(r), protocol.ReadPublicKey(r); genesis != j.genesis || sender != j.sender {
 			return fmt.Errorf("it belongs to account %s on network %s", sender.Address(), genesis)
 		}
-		j.applySigned(r)
+		if kind == recordSigned {
+			if label := string(r.ShortBytes()); label != j.label {
+				return newLabelError(label)
+			}
+		}
+		j.applySigned(r, kind == recordRelease3Signed)
 	case recordReceipts:
 		group := client.ReadReceiptGroup(r)
 		for index := 0; index < len(group) && r.Err() == nil; index++ {
 			j.findAttempt(r, group[index].Body.Nonce-j.firstNonce).applyReceipt(group[index].Receipt)
 		}
-	case recordExpired:
+	case recordUnsuccessful:
 		for range r.Count(MaxRowCount, 4) {
 			a := j.findAttempt(r, uint64(r.Uint32()))
 			a.status, a.cause = StatusNotSent, nil
 		}
-	case recordClaim:
-		j.pendingClaim = readClaim(r)
-	case recordClaimOutcome:
-		j.applyClaimOutcome(r)
+	case recordRelease3Claim:
+		j.release3.pendingClaim = readClaim(r)
+		if label, isKnown := j.release3.pendingClaim.findLabel(); isKnown && label != j.label {
+			return newLabelError(label)
+		}
+	case recordRelease3ClaimOutcome:
+		j.release3.applyClaimOutcome(r)
 	default:
 		r.Failf("unknown record kind %d", kind)
 	}
 	return r.Finish()
 }
 
-func (j *journal) applySigned(r *codec.Reader) {
+func newLabelError(label string) error {
+	owner := "without --label"
+	if label != "" {
+		owner = "with --label " + label
+	}
+	return fmt.Errorf("it belongs to the batch %s, and each label needs its own --state-directory", owner)
+}
+
+func (j *journal) applySigned(r *codec.Reader, isFromRelease3 bool) {
 	j.firstNonce = r.Uint64()
-	expiryMs, signedHeight := r.Uint64(), r.Uint64()
+	expiryMs, absentHeight := r.Uint64(), r.Uint64()
 	for range r.Count(MaxRowCount, protocol.HashSize) {
 		index := r.Uint32()
 		if int(index) == len(j.attempts) {
 			j.attempts = append(j.attempts, &attempt{})
 		}
 		a := j.findAttempt(r, uint64(index))
-		*a = attempt{instruction: readInstruction(r), index: index, expiryMs: expiryMs, signedHeight: signedHeight, status: StatusUnknown}
-		j.unclaimedAsset = &a.transfer.Asset
+		previousKey := a.key
+		*a = attempt{instruction: readInstruction(r), index: index, expiryMs: expiryMs, absentHeight: absentHeight, status: StatusUnknown}
+		if isFromRelease3 {
+			j.release3.addAttempt(a, previousKey, j.label)
+		} else {
+			a.key = protocol.ReadIdempotencyKey(r)
+		}
 	}
-}
-
-func (j *journal) applyClaimOutcome(r *codec.Reader) {
-	owned := readMarkers(r)
-	if j.pendingClaim == nil {
-		r.Failf("record has the outcome of no claim")
-		return
-	}
-	if len(owned) == len(j.pendingClaim.created) {
-		j.unclaimedAsset, j.hasCompletedClaim = nil, true
-	}
-	if slices.ContainsFunc(owned, func(m marker) bool { return m.kind == markerSequence }) {
-		j.sequenceNumber++
-	}
-	j.pendingClaim, j.ownedMarkers = nil, append(j.ownedMarkers, owned...)
-}
-
-func (j *journal) getNextSequenceMarker() markerID {
-	return markerID{kind: markerSequence, value: j.firstNonce + j.sequenceNumber}
-}
-
-// mayOwnMarker is exact unless a claim is pending, which only a dry run leaves unsettled.
-func (j *journal) mayOwnMarker(m marker) bool {
-	return slices.Contains(j.ownedMarkers, m) || (j.pendingClaim != nil && slices.Contains(j.pendingClaim.created, m))
-}
-
-// recordClaim precedes the signing of the claim's deposits.
-func (j *journal) recordClaim(begun claim) error {
-	return j.appendRecord(append([]byte{recordClaim}, codec.Encode(begun)...))
 }
 
 // recordClaimOutcome completes the pending claim if owned holds all its markers.
 func (j *journal) recordClaimOutcome(owned []marker) error {
-	w := codec.Writer{recordClaimOutcome}
+	w := codec.Writer{recordRelease3ClaimOutcome}
 	codec.WriteList(&w, owned)
 	return j.appendRecord(w)
 }
@@ -204,15 +203,22 @@ func (j *journal) findAttempt(r *codec.Reader, index uint64) *attempt {
 }
 
 func (a *attempt) applyReceipt(receipt *protocol.Receipt) {
-	a.status, a.cause, a.code = StatusFailed, nil, receipt.Result.Code
-	if a.code == protocol.ResultSucceeded {
+	a.cause, a.code = nil, receipt.Result.Code
+	switch a.code {
+	case protocol.ResultSucceeded:
 		a.status = StatusPaid
+	case protocol.ResultKeyConsumed:
+		a.status = StatusConsumed
+	case protocol.ResultKeyCanceled:
+		a.status = StatusCanceled
+	default:
+		a.status = StatusFailed
 	}
 	a.position, a.blockTimeMs = client.Position{Height: receipt.Block.Header.Height, Index: receipt.Index}, receipt.Block.Header.TimeMs
 }
 
 // recordAttempts durably gives each row a new transaction, before it is signed.
-func (j *journal) recordAttempts(rows []*Row, expiryMs, signedHeight uint64) ([]*attempt, error) {
+func (j *journal) recordAttempts(rows []*Row, expiryMs, absentHeight uint64) ([]*attempt, error) {
 	indexes, nextIndex := make([]uint32, len(rows)), uint32(len(j.attempts))
 	for position, row := range rows {
 		if row.attempt != nil {
@@ -225,13 +231,15 @@ func (j *journal) recordAttempts(rows []*Row, expiryMs, signedHeight uint64) ([]
 	w := codec.Writer{recordSigned}
 	j.genesis.EncodeTo(&w)
 	j.sender.EncodeTo(&w)
+	w.ShortBytes([]byte(j.label))
 	w.Uint64(j.firstNonce)
 	w.Uint64(expiryMs)
-	w.Uint64(signedHeight)
+	w.Uint64(absentHeight)
 	w.Uint32(uint32(len(rows)))
 	for position, row := range rows {
 		w.Uint32(indexes[position])
 		row.EncodeTo(&w)
+		row.key.EncodeTo(&w)
 	}
 	if err := j.appendRecord(w); err != nil {
 		return nil, err
@@ -264,9 +272,12 @@ func (j *journal) recordReceipts(entries []client.CommittedTransaction) error {
 	return nil
 }
 
-// recordExpiry records that the attempts are proven never to have executed.
-func (j *journal) recordExpiry(attempts []*attempt) error {
-	w := codec.Writer{recordExpired}
+// recordUnsuccessful records the proof that the attempts have not succeeded and never will.
+func (j *journal) recordUnsuccessful(attempts []*attempt) error {
+	if len(attempts) == 0 {
+		return nil
+	}
+	w := codec.Writer{recordUnsuccessful}
 	w.Uint32(uint32(len(attempts)))
 	for _, a := range attempts {
 		w.Uint32(a.index)
@@ -291,10 +302,12 @@ func (j *journal) readReceipts() iter.Seq2[client.ReceiptGroup, error] {
 }
 
 // buildBody returns the same bytes in every run.
-func (j *journal) buildBody(a *attempt) (protocol.Body, error) {
-	operation, err := payment.NewTransfer(a.transfer, a.reference)
-	if err != nil {
-		return protocol.Body{}, errors.Join(errors.New("the batch was started by another release"), err)
+func (j *journal) buildBody(a *attempt) (body protocol.Body, err error) {
+	var operation protocol.Operation = keyed.Transfer{Transfer: a.transfer, Details: keyed.Details{Key: a.key, Reference: a.reference}}
+	if a.isFromRelease3 {
+		if operation, err = payment.NewTransfer(a.transfer, a.reference); err != nil {
+			return body, err
+		}
 	}
 	return protocol.NewBody(j.genesis, a.expiryMs, j.firstNonce+uint64(a.index), operation, j.sender), nil
 }

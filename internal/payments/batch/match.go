@@ -1,3 +1,5 @@
+//go:build !release1 && !release2 && !release3
+
 package batch
 
 import (
@@ -5,59 +7,75 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"nerova.example/ledger/protocol"
 )
 
 // ErrEdited means that a paid row was changed or removed.
 var ErrEdited = errors.New("the file no longer contains rows that this batch has paid")
 
-// matchRows joins rows and attempts by content, so that neither the order nor
-// the spelling of the file matters. Identical rows take one attempt each, in order.
-func (b *Batch) matchRows() {
-	if len(b.journal.attempts) == 0 {
-		return
-	}
-	type group struct {
-		rows     []*Row
-		attempts []*attempt
-	}
-	groups := make([]group, 0, len(b.journal.attempts))
-	groupIndexes := make(map[instruction]int, len(b.journal.attempts))
-	for _, a := range b.journal.attempts {
-		index, isFound := groupIndexes[a.instruction]
+// seriesGroup holds identical rows and their attempts.
+type seriesGroup struct {
+	rows     []*Row
+	attempts []*attempt
+}
+
+// matchRows gives each row the index of its key and its attempt, and returns the paid
+// or unknown attempts without a row. Neither the order nor the spelling of the file matters.
+func matchRows(rows []Row, attempts []*attempt) (unmatched []*attempt) {
+	groups, groupIndexes := make([]seriesGroup, 0, len(rows)), make(map[protocol.Series]int, len(rows))
+	findGroup := func(series protocol.Series) *seriesGroup {
+		index, isFound := groupIndexes[series]
 		if !isFound {
-			index, groups = len(groups), append(groups, group{})
-			groupIndexes[a.instruction] = index
+			index, groups = len(groups), append(groups, seriesGroup{})
+			groupIndexes[series] = index
 		}
-		groups[index].attempts = append(groups[index].attempts, a)
+		return &groups[index]
 	}
-	for rowIndex := range b.rows {
-		if index, isFound := groupIndexes[b.rows[rowIndex].instruction]; isFound {
-			groups[index].rows = append(groups[index].rows, &b.rows[rowIndex])
+	for index := range rows {
+		group := findGroup(rows[index].key.Series)
+		group.rows = append(group.rows, &rows[index])
+	}
+	for _, a := range attempts {
+		group := findGroup(a.key.Series)
+		group.attempts = append(group.attempts, a)
+	}
+	for _, group := range groups {
+		unmatched = append(unmatched, group.assignKeys()...)
+	}
+	return unmatched
+}
+
+// assignKeys numbers the rows from 0. If rows were removed, the unpaid ones count as removed.
+func (g seriesGroup) assignKeys() (unmatched []*attempt) {
+	for occurrence, row := range g.rows {
+		row.key.Index, row.attempt = uint64(occurrence), nil
+	}
+	for _, a := range g.attempts {
+		if a.key.Index < uint64(len(g.rows)) {
+			g.rows[a.key.Index].attempt = a
+		} else if a.mayHavePaid() {
+			unmatched = append(unmatched, a)
 		}
 	}
-	for _, g := range groups {
-		if len(g.attempts) > len(g.rows) {
-			// Removing one of several identical rows removes an unpaid one first.
-			slices.SortStableFunc(g.attempts, func(x, y *attempt) int { return cmp.Compare(x.status, y.status) })
-			b.unmatched = append(b.unmatched, g.attempts[len(g.rows):]...)
-		}
-		for index := range min(len(g.rows), len(g.attempts)) {
-			g.rows[index].attempt = g.attempts[index]
+	slices.SortStableFunc(unmatched, func(x, y *attempt) int { return cmp.Compare(x.status, y.status) })
+	for _, row := range slices.Backward(g.rows) {
+		if len(unmatched) > 0 && (row.attempt == nil || !row.attempt.mayHavePaid()) {
+			row.key, row.attempt, unmatched = unmatched[0].key, unmatched[0], unmatched[1:]
 		}
 	}
+	return unmatched
 }
 
 // checkUnmatched stops a file in which a paid row is missing. Its edited form
-// cannot be distinguished from a new row, and would be a second payment.
+// has another key, and would be a second payment.
 func (b *Batch) checkUnmatched() error {
+	if len(b.unmatched) == 0 {
+		return nil
+	}
 	var missing errorList
 	for _, a := range b.unmatched {
-		if a.status <= StatusUnknown {
-			missing.addError(fmt.Errorf("%s to %s, reference %q: %s", b.formatAmount(a.transfer.Asset, a.transfer.Amount), a.transfer.To, a.reference, a.status))
-		}
-	}
-	if missing.count == 0 {
-		return nil
+		missing.addError(fmt.Errorf("%s to %s, reference %q: %s", b.formatAmount(a.transfer.Asset, a.transfer.Amount), a.transfer.To, a.reference, a.status))
 	}
 	return fmt.Errorf("%w:\n%w\nnothing was sent: restore these rows, or save new payments under a new file name", ErrEdited, missing.joinErrors())
 }

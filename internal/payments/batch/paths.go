@@ -1,3 +1,5 @@
+//go:build !release1 && !release2 && !release3
+
 package batch
 
 import (

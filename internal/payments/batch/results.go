@@ -1,114 +1,52 @@
+//go:build !release1 && !release2 && !release3
+
 package batch
 
 import (
-	"bufio"
-	"context"
 	"encoding/csv"
-	"errors"
-	"fmt"
 	"io"
-	"maps"
-	"path/filepath"
-	"slices"
 	"strconv"
 
-	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/platform/csvfile"
-	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 )
 
-// byteOrderMark makes spreadsheets read the result file as UTF-8.
-const byteOrderMark = "\uFEFF"
+const (
+	// The byte order mark makes spreadsheets read the result file as UTF-8.
+	release3ResultHeader = "\uFEFFline,to,asset,amount,reference,status,detail,transaction_id,height,index,block_time"
+	resultHeader         = release3ResultHeader + ",run,idempotency_key"
+)
 
-// Summary counts the rows by status.
-type Summary struct {
-	RowCount  int `json:"row_count"`
-	PaidCount int `json:"paid_count"`
-	// EarlierPaidCount is the part of PaidCount that earlier runs recorded.
-	EarlierPaidCount int          `json:"earlier_paid_count"`
-	FailedCount      int          `json:"failed_count"`
-	UnknownCount     int          `json:"unknown_count"`
-	NotSentCount     int          `json:"not_sent_count"`
-	Totals           []AssetTotal `json:"totals"`
+// RowReport is a row as it was parsed, with its status.
+type RowReport struct {
+	Line      int                     `json:"line"`
+	To        protocol.Address        `json:"to"`
+	Asset     string                  `json:"asset"`
+	Amount    string                  `json:"amount"`
+	Reference string                  `json:"reference"`
+	Status    string                  `json:"status"`
+	Key       protocol.IdempotencyKey `json:"idempotency_key"`
 }
 
-// AssetTotal sums the rows of one asset, in its decimals.
-type AssetTotal struct {
-	Asset      string `json:"asset"`
-	Amount     string `json:"amount"`
-	PaidAmount string `json:"paid_amount"`
+// ListRows returns the rows in the order of the file.
+func (b *Batch) ListRows() []RowReport {
+	reports := make([]RowReport, len(b.rows))
+	for index := range b.rows {
+		reports[index] = b.describeRow(&b.rows[index])
+	}
+	return reports
 }
 
-// Summarize returns the current state of the rows.
-func (b *Batch) Summarize() Summary {
-	counts := b.countRows()
-	summary := Summary{
-		RowCount: len(b.rows), PaidCount: counts[StatusPaid], EarlierPaidCount: b.earlierPaidCount,
-		FailedCount: counts[StatusFailed], UnknownCount: counts[StatusUnknown], NotSentCount: counts[StatusNotSent],
+func (b *Batch) describeRow(row *Row) RowReport {
+	asset := b.options.Assets[row.transfer.Asset]
+	return RowReport{
+		Line: row.line, To: row.transfer.To, Asset: asset.Code, Amount: row.transfer.Amount.FormatDecimal(asset.Scale),
+		Reference: row.reference, Status: row.getStatus().String(), Key: row.key,
 	}
-	amounts, paidAmounts := assetSums{}, assetSums{}
-	for _, row := range b.rows {
-		if amounts.addTransfer(row.transfer); row.getStatus() == StatusPaid {
-			paidAmounts.addTransfer(row.transfer)
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(amounts)) {
-		asset := b.options.Assets[id]
-		summary.Totals = append(summary.Totals, AssetTotal{
-			Asset: asset.Code, Amount: amounts[id].FormatDecimal(asset.Scale), PaidAmount: paidAmounts[id].FormatDecimal(asset.Scale),
-		})
-	}
-	return summary
-}
-
-// HasResults reports whether any run has signed a row, and the file accounts for every payment.
-func (b *Batch) HasResults() bool {
-	return b.journal.recordCount > 0 && !b.isSuperseded && b.checkUnmatched() == nil
-}
-
-func (b *Batch) removeResults() error {
-	if err := b.options.FS.Remove(b.options.Paths.Results); err != nil {
-		return err
-	}
-	return b.options.FS.SyncDirectory(filepath.Dir(b.options.Paths.Results))
-}
-
-func (b *Batch) writeOutputs(ctx context.Context) error {
-	if !b.HasResults() {
-		return nil
-	}
-	if err := b.writeFile(b.options.Paths.Results, b.writeResults); err != nil {
-		return err
-	}
-	assets := map[protocol.AssetID]bool{}
-	for _, a := range b.journal.attempts {
-		assets[a.transfer.Asset] = true
-	}
-	proof, err := b.options.Ledger.GetChainProof(ctx, slices.Collect(maps.Keys(assets)))
-	if err != nil {
-		return fmt.Errorf("%s was not updated: %w", b.options.Paths.Receipts, err)
-	}
-	return b.writeFile(b.options.Paths.Receipts, func(output io.Writer) error {
-		return client.WriteReceiptFile(output, proof, b.journal.readReceipts())
-	})
-}
-
-func (b *Batch) writeFile(path string, write func(io.Writer) error) error {
-	reader, writer := io.Pipe()
-	finished := make(chan struct{})
-	go func() {
-		defer close(finished)
-		buffered := bufio.NewWriterSize(writer, 1<<20)
-		writer.CloseWithError(errors.Join(write(buffered), buffered.Flush()))
-	}()
-	err := errors.Join(vfs.WriteStreamAtomically(b.options.FS, path, reader), reader.Close())
-	<-finished
-	return err
 }
 
 func (b *Batch) writeResults(output io.Writer) error {
-	if _, err := io.WriteString(output, byteOrderMark+"line,to,asset,amount,reference,status,detail,transaction_id,height,index,block_time\n"); err != nil {
+	if _, err := io.WriteString(output, resultHeader+"\n"); err != nil {
 		return err
 	}
 	table := csv.NewWriter(output)
@@ -126,9 +64,9 @@ func (b *Batch) writeResults(output io.Writer) error {
 }
 
 func (b *Batch) formatResult(row *Row) ([]string, error) {
-	var detail, id, height, index, blockTime string
+	var id, height, index, blockTime, run string
 	a, status := row.attempt, row.getStatus()
-	if status != StatusNotSent {
+	if a != nil && (a.mayHavePaid() || status == StatusFailed) {
 		body, err := b.journal.buildBody(a)
 		if err != nil {
 			return nil, err
@@ -136,14 +74,35 @@ func (b *Batch) formatResult(row *Row) ([]string, error) {
 		id = body.ComputeID().String()
 	}
 	if status == StatusPaid || status == StatusFailed {
-		detail, blockTime = a.code.String(), formatTime(a.blockTimeMs)
-		height, index = strconv.FormatUint(a.position.Height, 10), strconv.Itoa(int(a.position.Index))
-	} else if status == StatusUnknown && a.cause != nil {
-		detail = a.cause.Error()
+		height, index, blockTime = strconv.FormatUint(a.position.Height, 10), strconv.Itoa(int(a.position.Index)), formatTime(a.blockTimeMs)
+		if run = "earlier"; b.isFromThisRun(a) {
+			run = "current"
+		}
 	}
-	asset := b.options.Assets[row.transfer.Asset]
+	report := b.describeRow(row)
 	return []string{
-		strconv.Itoa(row.line), row.transfer.To.String(), csvfile.EscapeText(asset.Code), row.transfer.Amount.FormatDecimal(asset.Scale),
-		csvfile.EscapeText(row.reference), status.String(), csvfile.EscapeText(detail), id, height, index, blockTime,
+		strconv.Itoa(report.Line), report.To.String(), csvfile.EscapeText(report.Asset), report.Amount, csvfile.EscapeText(report.Reference),
+		report.Status, csvfile.EscapeText(b.explainStatus(row)), id, height, index, blockTime, run, report.Key.String(),
 	}, nil
+}
+
+func (b *Batch) explainStatus(row *Row) string {
+	var closingTime string
+	if row.closedHeight != 0 {
+		closingTime = " no later than " + b.getClosingBlock(row).String()
+	}
+	switch a, status := row.attempt, row.getStatus(); {
+	case status == StatusPaid || status == StatusFailed:
+		return a.code.String()
+	case status == StatusUnknown && a.cause != nil:
+		return a.cause.Error()
+	case status == StatusConsumed && a != nil && a.isReceiptPruned:
+		return "this transaction or an identical row of another batch succeeded" + closingTime + ": no node retains the blocks that show which"
+	case status == StatusConsumed:
+		return "an identical row of another batch or state directory succeeded" + closingTime
+	case status == StatusCanceled:
+		return "the key was canceled" + closingTime
+	default:
+		return ""
+	}
 }

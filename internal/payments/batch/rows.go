@@ -1,3 +1,5 @@
+//go:build !release1 && !release2 && !release3
+
 package batch
 
 import (
@@ -8,6 +10,7 @@ import (
 	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
 )
 
@@ -39,29 +42,23 @@ type Row struct {
 	line int
 	// attempt is the row's latest transaction, or nil if none was signed.
 	attempt *attempt
-}
-
-func (r *Row) getStatus() Status {
-	if r.attempt == nil {
-		return StatusNotSent
-	}
-	return r.attempt.status
+	key     protocol.IdempotencyKey
+	// keyStatus is read only for a row that this batch has not paid. Until then it is open.
+	keyStatus keyed.Status
+	// closedHeight is the last height at which the key can have been closed, or 0.
+	closedHeight uint64
 }
 
 // ReadRows validates a whole payment file. Its error lists the first invalid rows.
 func ReadRows(input io.Reader, options csvfile.Options, sender protocol.Address) ([]Row, error) {
 	var rows []Row
 	var invalid errorList
-	totals := assetSums{}
 	for parsed, err := range csvfile.ReadPayments(input, options) {
 		row := Row{line: parsed.Line, instruction: instruction{
 			transfer: protocol.Transfer{To: parsed.Address, Asset: parsed.Asset, Amount: parsed.Amount}, reference: parsed.Reference,
 		}}
 		if err == nil {
 			err = validateRow(row, parsed.From, sender)
-		}
-		if err == nil && !totals.addTransfer(row.transfer) {
-			err = &csvfile.RowError{Line: row.line, Cause: errors.New("the sum of the amounts exceeds 128 bits")}
 		}
 		if err != nil {
 			invalid.addError(err)
@@ -93,9 +90,8 @@ func validateRow(row Row, from *protocol.Address, sender protocol.Address) error
 // assetSums cannot overflow over rows that ReadRows has accepted.
 type assetSums map[protocol.AssetID]protocol.Amount
 
-func (s assetSums) addTransfer(transfer protocol.Transfer) (isInRange bool) {
-	s[transfer.Asset], isInRange = s[transfer.Asset].Add(transfer.Amount)
-	return isInRange
+func (s assetSums) addTransfer(transfer protocol.Transfer) {
+	s[transfer.Asset], _ = s[transfer.Asset].Add(transfer.Amount)
 }
 
 // errorList counts errors and retains the first maxReportedErrors.

@@ -1,3 +1,5 @@
+//go:build !release1 && !release2 && !release3
+
 package batch
 
 import (
@@ -5,86 +7,58 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
+	"iter"
 	"slices"
 	"time"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/payment"
 )
 
 const (
-	// chunkSize is the number of transactions signed at once, and of receipts per journal record.
+	// chunkSize is the number of transactions signed at once, and of entries per journal record.
 	chunkSize = 4096
 	// maxInFlight is below the capacity of a block, so other clients keep a share.
-	maxInFlight = 8 * chunkSize
-	// claimSize is the least number of transactions per claim, which takes two blocks.
-	// They must be sent within validity, which takes 550 transactions a second.
-	claimSize        = 16 * chunkSize
+	maxInFlight      = 8 * chunkSize
 	validity         = 2 * time.Minute
 	progressInterval = time.Second
 )
 
-// checkPayable requires that the network accepts the rows' format and that the
-// sender's balances cover them. It returns the time of a recent block.
-func (b *Batch) checkPayable(ctx context.Context, rows []*Row) (blockTimeMs uint64, err error) {
-	totals := assetSums{}
-	var requiredVersion protocol.Version
-	for _, row := range rows {
-		operation, err := payment.NewTransfer(row.transfer, row.reference)
-		if err != nil {
-			return 0, err
-		}
-		totals.addTransfer(row.transfer)
-		requiredVersion = max(requiredVersion, operation.Format().Version)
-	}
-	for _, asset := range slices.Sorted(maps.Keys(totals)) {
-		balance, err := b.options.Ledger.GetBalance(ctx, b.journal.sender.Address(), asset)
-		switch {
-		case err != nil:
-			return 0, err
-		case balance.Block.Header.NextVersion < requiredVersion:
-			return 0, protocol.NewRefusal(protocol.RefusalFeatureNotActive,
-				"references need protocol version %d, the network has version %d", requiredVersion, balance.Block.Header.NextVersion)
-		case balance.Amount.Compare(totals[asset]) < 0:
-			return 0, fmt.Errorf("%d rows were not sent: they need %s, and the account holds %s",
-				len(rows), b.formatAmount(asset, totals[asset]), b.formatAmount(asset, balance.Amount))
-		}
-		blockTimeMs = balance.Block.Header.TimeMs
-	}
-	return blockTimeMs, nil
+func (b *Batch) computeExpiry(ctx context.Context) (expiryMs uint64) {
+	// After a halt, block time jumps ahead of the estimate.
+	return max(uint64(b.options.Ledger.EstimateBlockTime(ctx).UnixMilli()), b.recentTimeMs) + uint64(validity.Milliseconds())
 }
 
-// sendRows gives each row a new transaction and waits for the outcomes.
-func (b *Batch) sendRows(ctx context.Context, rows []*Row) error {
-	if len(rows) == 0 {
-		return nil
-	}
-	blockTimeMs, err := b.checkPayable(ctx, rows)
+// sendPayableRows gives each payable row a new transaction and waits for the outcomes.
+func (b *Batch) sendPayableRows(ctx context.Context, includesFailed bool) error {
+	rows, err := b.selectPayableRows(ctx, includesFailed)
 	if err != nil {
 		return err
 	}
-	if err := b.publishSketch(); err != nil {
-		return err
-	}
-	// Block time, unlike the local clock, cannot produce an expiry that blocks a row for hours.
-	startedAt := time.Now()
-	return b.submitChunks(ctx, len(rows), func(start, end int) ([]*attempt, error) {
-		expiryMs := blockTimeMs + uint64((time.Since(startedAt) + validity).Milliseconds())
-		return b.journal.recordAttempts(rows[start:end], expiryMs, b.options.Ledger.GetVerifiedHeight())
+	return b.submitChunks(ctx, len(rows), func(yield func([]*attempt, error) bool) {
+		for chunk, err := range b.closeUnlabeledKeys(ctx, rows) {
+			var attempts []*attempt
+			if err == nil {
+				attempts, err = b.journal.recordAttempts(chunk, b.computeExpiry(ctx), b.options.Ledger.GetVerifiedHeight())
+			}
+			if !yield(attempts, err) {
+				return
+			}
+		}
 	})
 }
 
-// resubmitUnknown sends the recorded bytes again, which is always safe.
+// resubmitUnknown sends the recorded bytes again, so a row never has two transactions that can succeed.
 func (b *Batch) resubmitUnknown(ctx context.Context) error {
 	attempts := selectUnknown(b.journal.attempts)
-	if len(attempts) == 0 {
-		return nil
+	return b.submitChunks(ctx, len(attempts), splitIntoChunks(attempts))
+}
+
+func splitIntoChunks[T any](elements []T) iter.Seq2[[]T, error] {
+	return func(yield func([]T, error) bool) {
+		slices.Chunk(elements, chunkSize)(func(chunk []T) bool { return yield(chunk, nil) })
 	}
-	return b.submitChunks(ctx, len(attempts), func(start, end int) ([]*attempt, error) { return attempts[start:end], nil })
 }
 
 type outcome struct {
@@ -107,46 +81,38 @@ type pipeline struct {
 	err error
 }
 
-func (b *Batch) submitChunks(ctx context.Context, count int, prepareAttempts func(start, end int) ([]*attempt, error)) error {
+func (b *Batch) submitChunks(ctx context.Context, maxCount int, chunks iter.Seq2[[]*attempt, error]) error {
+	if maxCount == 0 {
+		return nil
+	}
 	// After a crash, an old result file would list paid rows as not sent.
-	if err := b.removeResults(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := b.removeResults(); err != nil {
 		return err
 	}
-	p := pipeline{batch: b, outcomes: make(chan outcome, min(count, maxInFlight)), progressDue: time.Tick(progressInterval)}
-	for start, size := 0, claimSize; start < count && p.err == nil; {
-		startedAt := time.Now()
-		var attempts []*attempt
-		if attempts, p.err = prepareAttempts(start, min(start+size, count)); p.err == nil {
-			p.err = b.claimAttempts(ctx)
+	p := pipeline{batch: b, outcomes: make(chan outcome, min(maxCount, maxInFlight)), progressDue: time.Tick(progressInterval)}
+	for chunk, err := range chunks {
+		if p.err = err; err == nil {
+			p.err = p.submitAttempts(ctx, chunk)
+			p.collectOutcomes(maxInFlight - chunkSize)
 		}
-		for chunk := range slices.Chunk(attempts, chunkSize) {
-			if p.err == nil {
-				p.err = p.submitAttempts(ctx, chunk)
-				p.collectOutcomes(maxInFlight - chunkSize)
-			}
+		if p.err != nil {
+			break
 		}
-		start, size = start+size, computeClaimSize(size, time.Since(startedAt))
 	}
 	p.collectOutcomes(0)
 	if p.recordReceipts(); p.err != nil {
 		return p.err
 	}
-	return b.resolveFromBlocks(ctx, p.expired)
+	return b.waitForOutcomes(ctx, p.expired)
 }
 
-// computeClaimSize lets a fast network pause for fewer claims. At the rate of the
-// previous claim, the next one takes at most a quarter of validity.
-func computeClaimSize(previousSize int, elapsed time.Duration) int {
-	return min(max(previousSize*int(validity/4/max(elapsed, time.Second)), claimSize), 4*claimSize)
-}
-
-func (p *pipeline) submitAttempts(ctx context.Context, attempts []*attempt) error {
-	transactions := make(protocol.Transactions, len(attempts))
-	err := parallel.ForEachRange(len(attempts), 64, func(start, end int) error {
+func (b *Batch) signBodies(count int, buildBody func(index int) (protocol.Body, error)) (protocol.Transactions, error) {
+	transactions := make(protocol.Transactions, count)
+	return transactions, parallel.ForEachRange(count, 64, func(start, end int) error {
 		for index := start; index < end; index++ {
-			body, err := p.batch.journal.buildBody(attempts[index])
+			body, err := buildBody(index)
 			if err == nil {
-				transactions[index], err = body.Sign(p.batch.options.Key)
+				transactions[index], err = b.options.SignBody(body)
 			}
 			if err != nil {
 				return err
@@ -154,6 +120,10 @@ func (p *pipeline) submitAttempts(ctx context.Context, attempts []*attempt) erro
 		}
 		return nil
 	})
+}
+
+func (p *pipeline) submitAttempts(ctx context.Context, attempts []*attempt) error {
+	transactions, err := p.batch.signBodies(len(attempts), func(index int) (protocol.Body, error) { return p.batch.journal.buildBody(attempts[index]) })
 	if err != nil {
 		return err
 	}
@@ -185,7 +155,6 @@ func (p *pipeline) collectOutcomes(maxCount int) {
 // applyOutcome leaves a refused attempt unknown, because a refusal proves nothing.
 func (p *pipeline) applyOutcome(received outcome) {
 	received.attempt.cause = received.err
-	refusal, isRefusal := errors.AsType[*protocol.Refusal](received.err)
 	switch {
 	case received.err == nil:
 		if p.unrecorded = append(p.unrecorded, received.CommittedTransaction); len(p.unrecorded) == chunkSize {
@@ -193,7 +162,6 @@ func (p *pipeline) applyOutcome(received outcome) {
 		}
 	case isExpiryClaim(received.err):
 		p.expired = append(p.expired, received.attempt)
-	case isRefusal && refusal.Code == protocol.RefusalOverloaded: // The next pass resubmits it.
 	default:
 		p.err = cmp.Or(p.err, received.err)
 	}
@@ -202,4 +170,13 @@ func (p *pipeline) applyOutcome(received outcome) {
 func (p *pipeline) recordReceipts() {
 	p.err = cmp.Or(p.err, p.batch.journal.recordReceipts(p.unrecorded))
 	p.unrecorded = p.unrecorded[:0]
+}
+
+func isExpiryClaim(err error) bool {
+	return hasRefusalCode(err, protocol.RefusalExpired) || errors.Is(err, client.ErrExpiryUnconfirmed)
+}
+
+func hasRefusalCode(err error, code protocol.RefusalCode) bool {
+	refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
+	return isRefusal && refusal.Code == code
 }

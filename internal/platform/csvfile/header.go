@@ -126,12 +126,10 @@ func (p headerParser) openRecords(input io.Reader) (recordReader, header, error)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return recordReader{}, header{}, err
 	}
-	if bytes.ContainsRune(preamble, '\r') && !bytes.ContainsRune(preamble, '\n') {
-		return recordReader{}, header{}, errors.New(`lines end with a carriage return alone: save the file as "CSV UTF-8", not "CSV (Macintosh)"`)
-	}
+	usesCarriageReturns := bytes.ContainsRune(preamble, '\r') && !bytes.ContainsRune(preamble, '\n')
 	for _, separator := range separators {
-		if _, err := p.readHeader(newRecordReader(bytes.NewReader(preamble), separator)); !errors.Is(err, errNoHeader) {
-			records := newRecordReader(text, separator)
+		if _, err := p.readHeader(newRecordReader(bytes.NewReader(preamble), separator, usesCarriageReturns)); !errors.Is(err, errNoHeader) {
+			records := newRecordReader(text, separator, usesCarriageReturns)
 			h, err := p.readHeader(records)
 			return records, h, err
 		}

@@ -36,7 +36,7 @@ func TestSavedFormsGiveTheSameRows(t *testing.T) {
 		{Address: protocol.Address{2}, Asset: 1, Amount: protocol.NewAmount(125)},
 	}
 	for _, text := range []string{
-		clean, utf16, "\uFEFF" + strings.ReplaceAll(clean, "\n", "\r\n"),
+		clean, utf16, "\uFEFF" + strings.ReplaceAll(clean, "\n", "\r\n"), strings.ReplaceAll(clean, "\n", "\r"),
 		"Payments \"May\", 2027\nPayer,$A\n,,,\n\n" + clean + ",,,\n  \n",
 		"sep=;\nRecipient;Currency;AMOUNT;Payment Reference\n$A;eur;1.234,50;Müller\n$B;1;0,125",
 		"reference\tamount\tname\tto\tasset\nMüller\t1\u202f234,5\t\t$A\tEUR\n\t.12500\tBob\t$B\tKWD\n",
@@ -52,7 +52,6 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 	const header = "to,asset,amount,reference\n"
 	for text, expected := range map[string]string{
 		"":                                   "no header row",
-		"to,amount\r$A,1\r":                  "carriage return",
 		"$A,EUR,1\n":                         "no header row",
 		"$A,EUR,1\n" + header:                "line 1 has an address and an amount",
 		"to,amount\n$A,1\n":                  `no column "asset"`,
@@ -71,6 +70,12 @@ func TestInvalidFilesNameTheCause(t *testing.T) {
 		require.ErrorContains(t, err, expected, "%.200s", text)
 		require.Empty(t, rows)
 	}
+}
+
+func TestAddressOfASmallOrderKeyIsInvalid(t *testing.T) {
+	address := protocol.PublicKey{}.Address()
+	_, err := readAll("to,asset,amount\n"+address.String()+",EUR,1\n", Options{})
+	require.EqualError(t, err, "line 2: "+address.Validate().Error())
 }
 
 func TestAmountsAreNeverGuessed(t *testing.T) {

@@ -29,8 +29,8 @@ type recordReader struct {
 	source *recordingReader
 }
 
-func newRecordReader(input io.Reader, separator rune) recordReader {
-	source := &recordingReader{source: input}
+func newRecordReader(input io.Reader, separator rune, usesCarriageReturns bool) recordReader {
+	source := &recordingReader{source: input, usesCarriageReturns: usesCarriageReturns}
 	parser := csv.NewReader(source)
 	parser.Comma, parser.FieldsPerRecord, parser.ReuseRecord = separator, -1, true
 	// The option also trims a separator that is white space, which would drop empty cells.
@@ -59,6 +59,8 @@ func (r recordReader) readRecord() (record, error) {
 type recordingReader struct {
 	source   io.Reader
 	recorded bytes.Buffer
+	// usesCarriageReturns means that lines end without the line feed that csv.Reader requires.
+	usesCarriageReturns bool
 }
 
 func (r *recordingReader) Read(destination []byte) (int, error) {
@@ -66,6 +68,9 @@ func (r *recordingReader) Read(destination []byte) (int, error) {
 		return 0, errRowTooLong
 	}
 	size, err := r.source.Read(destination)
+	if r.usesCarriageReturns {
+		copy(destination, bytes.ReplaceAll(destination[:size], []byte("\r"), []byte("\n")))
+	}
 	r.recorded.Write(destination[:size])
 	return size, err
 }

@@ -96,7 +96,7 @@ func (t *table) addRow(current record) (Row, error) {
 		return row, err
 	}
 	asset := t.options.Assets[row.Asset]
-	err = cmp.Or(t.checkSplitAmount(current, asset.Scale), t.truncation.checkRecord(current, t.header.indexes[columnAmount], asset.Scale))
+	err = cmp.Or(row.Address.Validate(), t.checkSplitAmount(current, asset.Scale), t.truncation.checkRecord(current, t.header.indexes[columnAmount], asset.Scale))
 	if err == nil && t.holdsPayments {
 		err = validatePayment(row)
 	}

@@ -1,3 +1,5 @@
+//go:build !release1 && !release2 && !release3
+
 package batch
 
 import (
@@ -6,13 +8,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
 
@@ -23,20 +28,15 @@ const (
 	sketchSize = 1024
 )
 
-// ErrDuplicate means that a new batch appears to repeat an earlier one.
-var ErrDuplicate = errors.New("nothing was sent, because the file may already be paid")
-
-// checkDuplicate recognizes a file that was saved under another name, or whose
-// state was deleted. It compares the batches in the same directory, by more rows
-// than the markers on the ledger cover.
-func (b *Batch) checkDuplicate() error {
-	if b.journal.recordCount > 0 {
-		return nil
+// checkRelease3Files recognizes a file of release 3 that was saved under another name,
+// or whose state was deleted. It compares the batches in the same directory, by more
+// rows than the markers on the ledger cover.
+func checkRelease3Files(options Options, sampler rowSampler) error {
+	fileSystem, paths := options.FS, options.Paths
+	if isRelease3ResultFile(fileSystem, paths.Results) {
+		return fmt.Errorf("%w: %s exists, but %s has no record of it; %s", ErrDuplicate, paths.Results, paths.StateDirectory, duplicateAdvice)
 	}
-	fileSystem, paths := b.options.FS, b.options.Paths
-	if results, err := fileSystem.Open(paths.Results, vfs.ReadOnly); err == nil {
-		return errors.Join(results.Close(), fmt.Errorf("%w: %s exists, but %s has no record of it; %s", ErrDuplicate, paths.Results, paths.StateDirectory, duplicateAdvice))
-	}
+	getSketch := sync.OnceValue(func() []uint64 { return sampler.computeSketch(options.Label) })
 	parent := filepath.Dir(paths.StateDirectory)
 	names, err := fileSystem.List(parent)
 	if err != nil {
@@ -49,34 +49,25 @@ func (b *Batch) checkDuplicate() error {
 		}
 		if other, err := readSketch(fileSystem, directory); err != nil {
 			return fmt.Errorf("compare with the batch in %s: %w", directory, err)
-		} else if areSimilar(b.getSketch(), other) {
+		} else if other != nil && areSimilar(getSketch(), other) {
 			return fmt.Errorf("%w: it shares most rows with the batch in %s; %s", ErrDuplicate, directory, duplicateAdvice)
 		}
 	}
 	return nil
 }
 
-const duplicateAdvice = "continue the earlier batch with --state-directory, or pay every row on purpose with a --label that you have not used for them, such as the month"
-
-// publishSketch makes the batch visible to others and checks again, so that of
-// two copies that start together at least one stops.
-func (b *Batch) publishSketch() error {
-	var w codec.Writer
-	w.Uint32(uint32(len(b.getSketch())))
-	for _, hash := range b.getSketch() {
-		w.Uint64(hash)
+func isRelease3ResultFile(fileSystem vfs.FS, path string) bool {
+	const expected = release3ResultHeader + "\n"
+	file, err := fileSystem.Open(path, vfs.ReadOnly)
+	if err != nil {
+		return false
 	}
-	path := filepath.Join(b.options.Paths.StateDirectory, sketchName)
-	if err := vfs.WriteFileAtomically(b.options.FS, path, w); err != nil {
-		return err
-	}
-	if err := b.checkDuplicate(); err != nil {
-		return errors.Join(err, b.options.FS.Remove(path))
-	}
-	return nil
+	defer file.Close()
+	header, err := io.ReadAll(io.NewSectionReader(file, 0, int64(len(expected))))
+	return err == nil && string(header) == expected
 }
 
-// readSketch returns nil for a batch that has not started.
+// readSketch returns nil for a batch that release 3 has not started.
 func readSketch(fileSystem vfs.FS, directory string) ([]uint64, error) {
 	encoded, err := vfs.ReadFile(fileSystem, filepath.Join(directory, sketchName))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -93,31 +84,35 @@ type rowSample struct {
 	row  *Row
 }
 
-// sampleRows returns the included rows with the smallest distinct hashes, in order: a
+// rowSampler hashes the rows of a file as release 3 does.
+type rowSampler struct {
+	genesis protocol.Hash
+	sender  protocol.PublicKey
+	rows    []Row
+}
+
+// sampleRows returns the maxCount rows with the smallest distinct hashes, in order: a
 // bottom-k MinHash. The hash omits references, which a spreadsheet alters when it saves
 // 007 as 7. Markers on the ledger depend on it, so it is frozen.
-func (b *Batch) sampleRows(label string, isIncluded func(*Row) bool) (samples []rowSample) {
-	w := codec.Writer(slices.Concat(b.journal.genesis[:], b.journal.sender[:]))
+func (s rowSampler) sampleRows(label string, maxCount int) (samples []rowSample) {
+	w := codec.Writer(slices.Concat(s.genesis[:], s.sender[:]))
 	w.ShortBytes([]byte(label))
 	prefixSize := len(w)
-	for index := range b.rows {
-		if row := &b.rows[index]; isIncluded(row) {
-			w = w[:prefixSize]
-			row.transfer.EncodeTo(&w)
-			digest := sha256.Sum256(w)
-			samples = append(samples, rowSample{binary.BigEndian.Uint64(digest[:]), row})
-		}
+	for index := range s.rows {
+		row := &s.rows[index]
+		w = w[:prefixSize]
+		row.transfer.EncodeTo(&w)
+		digest := sha256.Sum256(w)
+		samples = append(samples, rowSample{binary.BigEndian.Uint64(digest[:]), row})
 	}
 	slices.SortFunc(samples, func(x, y rowSample) int { return cmp.Compare(x.hash, y.hash) })
 	samples = slices.CompactFunc(samples, func(x, y rowSample) bool { return x.hash == y.hash })
-	return slices.Clone(samples[:min(len(samples), sketchSize)])
+	return slices.Clone(samples[:min(len(samples), maxCount)])
 }
 
-func includeEveryRow(*Row) bool { return true }
-
 // computeSketch gives batches with different labels nothing in common.
-func (b *Batch) computeSketch() (hashes []uint64) {
-	for _, sample := range b.sampleRows(b.options.Label, includeEveryRow) {
+func (s rowSampler) computeSketch(label string) (hashes []uint64) {
+	for _, sample := range s.sampleRows(label, sketchSize) {
 		hashes = append(hashes, sample.hash)
 	}
 	return hashes

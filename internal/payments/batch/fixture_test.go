@@ -1,0 +1,248 @@
+//go:build !release1 && !release2 && !release3
+
+package batch
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/platform/csvfile"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/platform/vfs/memfs"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/trie"
+)
+
+var recipient = protocol.Address{1}
+
+type prunedNode struct {
+	*apitest.Node
+	earliestHeight atomic.Uint64
+}
+
+func (n *prunedNode) WaitForHeight(ctx context.Context, height uint64) error {
+	if height < n.earliestHeight.Load() {
+		return protocol.NewRefusal(protocol.RefusalPruned, "height %d is pruned", height)
+	}
+	return n.Node.WaitForHeight(ctx, height)
+}
+
+type fixture struct {
+	*apitest.Network
+	t       *testing.T
+	node    *prunedNode
+	disk    *memfs.FS
+	options Options
+	// failsPayments gives every payment to recipient a failure receipt.
+	failsPayments bool
+	balances      map[protocol.Address]protocol.Amount
+	keyRanges     map[protocol.Hash]keyed.KeyRange
+	nextHeight    uint64
+	// paidRows has each successful payment to recipient, in the form that openFile takes.
+	paidRows []string
+}
+
+func newFixture(t *testing.T) *fixture { return newFixtureWithVersion(t, keyed.Version) }
+
+func newFixtureWithVersion(t *testing.T, version protocol.Version) *fixture {
+	f := &fixture{Network: apitest.NewNetwork(t, 4), t: t, balances: map[protocol.Address]protocol.Amount{}, keyRanges: map[protocol.Hash]keyed.KeyRange{}}
+	f.node = &prunedNode{Node: f.AddNode()}
+	ledger, err := client.New(client.Config{Endpoints: []string{apitest.StartServer(t, f.node).Address}, Genesis: f.Genesis})
+	require.NoError(t, err)
+	t.Cleanup(ledger.Close)
+	key := protocol.GenerateKey()
+	f.options = Options{
+		Ledger: ledger, Sender: key.PublicKey(), Assets: []protocol.Asset{{Code: "EUR"}}, ReportProgress: func(string) {},
+		SignBody: func(body protocol.Body) (*protocol.Transaction, error) { return body.Sign(key) },
+	}
+	f.useNewMachine()
+	f.useLabel("")
+	f.CommitBlock(apitest.BlockOptions{NextVersion: version})
+	f.setBalance(10_000)
+	return f
+}
+
+func (f *fixture) setBalance(units uint64) {
+	sender := f.options.Sender.Address()
+	f.balances[sender] = protocol.NewAmount(units)
+	f.CommitBlock(apitest.BlockOptions{Writes: []trie.Entry{genesis.NewBalanceEntry(sender, 0, f.balances[sender])}})
+}
+
+func (f *fixture) useNewMachine() {
+	f.disk = memfs.New()
+	f.options.FS = f.disk
+	require.NoError(f.t, f.disk.MkdirAll("/files"))
+}
+
+// useCopiedState continues on a new machine with the first recordCount records of source.
+func (f *fixture) useCopiedState(source vfs.FS, recordCount int) {
+	f.useNewMachine()
+	require.NoError(f.t, f.disk.MkdirAll(f.options.Paths.StateDirectory))
+	for index := range recordCount {
+		path := newJournal(f.options).getRecordPath(index)
+		record, err := vfs.ReadFile(source, path)
+		require.NoError(f.t, err)
+		require.NoError(f.t, vfs.WriteFileAtomically(f.disk, path, record))
+	}
+}
+
+func (f *fixture) useLabel(label string) {
+	f.options.Label, f.options.Paths = label, NewPaths("/files/payments.csv", label, "")
+}
+
+func (f *fixture) commitBlock() {
+	f.nextHeight = f.node.GetLastHeader().Header.Height + 1
+	f.CommitBlock(apitest.BlockOptions{Execute: f.executeTransaction})
+}
+
+func (f *fixture) executeTransaction(transaction *protocol.Transaction) (code protocol.ResultCode, writes []trie.Entry) {
+	decoded, err := payment.Decode(transaction.Body())
+	require.NoError(f.t, err)
+	stateKey := keyed.ComputeStateKey(transaction.Signer(0).Address(), decoded.Key)
+	keyRange, closedStatus := f.keyRanges[stateKey], keyed.StatusCanceled
+	switch status := keyRange.GetStatus(decoded.Key.Index); {
+	case status == keyed.StatusConsumed:
+		return protocol.ResultKeyConsumed, nil
+	case decoded.Kind == "cancel":
+	case status == keyed.StatusCanceled:
+		return protocol.ResultKeyCanceled, nil
+	default:
+		code, writes = f.executeTransfer(decoded)
+		closedStatus = keyed.StatusConsumed
+	}
+	if code == protocol.ResultSucceeded && !decoded.Key.IsZero() {
+		keyRange.CloseKey(decoded.Key.Index, closedStatus, f.nextHeight)
+		f.keyRanges[stateKey], writes = keyRange, append(writes, trie.Entry{Key: stateKey, Value: codec.Encode(&keyRange)})
+	}
+	return code, writes
+}
+
+func (f *fixture) executeTransfer(transfer payment.Payment) (protocol.ResultCode, []trie.Entry) {
+	from, to, amount := *transfer.Legs[0].From, *transfer.Legs[0].To, transfer.Legs[0].Amount
+	remainder, isCovered := f.balances[from].Sub(amount)
+	if !isCovered || (to == recipient && f.failsPayments) {
+		return protocol.ResultInsufficientFunds, nil
+	} else if to == recipient {
+		f.paidRows = append(f.paidRows, strings.TrimSuffix(amount.String()+";"+transfer.Reference, ";"))
+	}
+	f.balances[from] = remainder
+	f.balances[to], _ = f.balances[to].Add(amount)
+	return protocol.ResultSucceeded, []trie.Entry{genesis.NewBalanceEntry(from, 0, remainder), genesis.NewBalanceEntry(to, 0, f.balances[to])}
+}
+
+// openFile opens a file of rows of the form AMOUNT or AMOUNT;REFERENCE.
+func (f *fixture) openFile(rows ...string) (*Batch, error) {
+	text := bytes.NewBufferString("to;amount;reference\n")
+	for _, row := range rows {
+		fmt.Fprintf(text, "%s;%s\n", recipient, row)
+	}
+	parsed, err := ReadRows(text, csvfile.Options{Assets: f.options.Assets}, protocol.Address{})
+	require.NoError(f.t, err)
+	return Open(parsed, f.options)
+}
+
+// payFile runs a file while blocks commit.
+func (f *fixture) payFile(rows ...string) (Summary, error) {
+	b, err := f.openFile(rows...)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer b.Close()
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	done := make(chan error)
+	go func() { done <- b.Run(ctx) }()
+	for {
+		select {
+		case err := <-done:
+			return b.Summarize(), err
+		case <-time.After(2 * time.Millisecond):
+			f.commitBlock()
+		}
+	}
+}
+
+func (f *fixture) requireRun(rows ...string) Summary {
+	f.t.Helper()
+	summary, err := f.payFile(rows...)
+	require.NoError(f.t, err)
+	return summary
+}
+
+func (f *fixture) requireError(expected string, rows ...string) {
+	f.t.Helper()
+	_, err := f.payFile(rows...)
+	require.ErrorContains(f.t, err, expected)
+}
+
+// requireStatuses runs the file and compares the result file's statuses.
+func (f *fixture) requireStatuses(expected string, rows ...string) {
+	f.t.Helper()
+	f.requireRun(rows...)
+	require.Equal(f.t, expected, f.readResultColumn("status"))
+}
+
+// requirePaidOnce runs the file, and requires that the chain then holds exactly its payments.
+func (f *fixture) requirePaidOnce(rows ...string) {
+	f.t.Helper()
+	require.Equal(f.t, len(rows), f.requireRun(rows...).PaidCount)
+	f.requirePayments(rows...)
+}
+
+// requirePayments compares all successful payments on the chain.
+func (f *fixture) requirePayments(rows ...string) {
+	f.t.Helper()
+	f.commitBlock()
+	require.Equal(f.t, slices.Sorted(slices.Values(rows)), slices.Sorted(slices.Values(f.paidRows)))
+}
+
+// readResultColumn returns the cells of a column, separated by spaces.
+func (f *fixture) readResultColumn(name string) string {
+	contents, err := vfs.ReadFile(f.disk, f.options.Paths.Results)
+	require.NoError(f.t, err)
+	records, err := csv.NewReader(bytes.NewReader(contents)).ReadAll()
+	require.NoError(f.t, err)
+	var cells []string
+	for _, record := range records[1:] {
+		cells = append(cells, record[slices.Index(records[0], name)])
+	}
+	return strings.Join(cells, " ")
+}
+
+func (f *fixture) advanceOneDay() {
+	f.CommitBlock(apitest.BlockOptions{TimeMs: f.node.GetLastHeader().Header.TimeMs + uint64((24 * time.Hour).Milliseconds())})
+}
+
+func (f *fixture) pruneBlocks() {
+	f.advanceOneDay()
+	f.node.earliestHeight.Store(f.node.GetLastHeader().Header.Height)
+}
+
+// leaveUnknown signs the rows, and no block receives them. It returns the last transaction sent.
+func (f *fixture) leaveUnknown(rows ...string) *protocol.Transaction {
+	f.node.SetBehavior(apitest.Behavior{Refusal: &protocol.Refusal{Code: protocol.RefusalUnknownSender}})
+	f.requireError("unknown_sender", rows...)
+	f.node.SetBehavior(apitest.Behavior{})
+	received := f.node.ListReceived()
+	return received[len(received)-1]
+}
+
+func (f *fixture) admitTransaction(transaction *protocol.Transaction) {
+	f.node.Submit([][]byte{transaction.Bytes()}, func([]nodeinfo.Outcome) {})
+}
