@@ -40,8 +40,9 @@ type submission struct {
 	// it will not report. That copy may commit until the expiry.
 	hasUnansweredCopy bool
 	// admissibleUntilMs is the last block time at which such a copy can be admitted.
-	admissibleUntilMs uint64
-	withheld          *withheldRefusal
+	admissibleUntilMs  uint64
+	withheld           *withheldRefusal
+	hasAskedSecondNode bool
 	// excluded lists the nodes that would repeat their refusal.
 	excluded []*endpoint
 	// consulted lists the nodes that answered "unavailable", and so have no receipt.

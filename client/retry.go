@@ -114,7 +114,7 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 		refusal = newBehindRefusal(answer.nodeHeight, s.minHeight)
 		d.handleUnavailability(s, e, refusal, now)
 	default:
-		d.handleFinalRefusal(s, refusal, now)
+		d.handleFinalRefusal(s, e, refusal, now)
 	}
 	if !s.isRefusalFinal || refusal.Code == protocol.RefusalExpired {
 		s.refusal = refusal

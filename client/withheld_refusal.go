@@ -55,12 +55,14 @@ func isRefusalProven(s *submission, refusal *protocol.Refusal) bool {
 }
 
 // handleFinalRefusal returns or withholds the refusal of a node at s.minHeight or later.
-func (d *dispatcher) handleFinalRefusal(s *submission, refusal *protocol.Refusal, now time.Time) {
+func (d *dispatcher) handleFinalRefusal(s *submission, e *endpoint, refusal *protocol.Refusal, now time.Time) {
 	untilMs := s.computeUncertainUntilMs()
 	// "expiry_too_far" depends on the node's clock, so another node may have decided differently.
 	appliesToEveryCopy := untilMs == 0 || (untilMs < s.minTimeMs && refusal.Code != protocol.RefusalExpiryTooFar)
 	if appliesToEveryCopy && s.expiryClaimCount == 0 {
-		d.finishSubmission(s, nil, refusal)
+		if untilMs == 0 || !d.askSecondNode(s, e, now) {
+			d.finishSubmission(s, nil, refusal)
+		}
 		return
 	}
 	s.isRefusalFinal, s.retryAt = true, now.Add(d.config.computeBackoff())
@@ -70,6 +72,18 @@ func (d *dispatcher) handleFinalRefusal(s *submission, refusal *protocol.Refusal
 	if s.transaction != nil {
 		s.transaction, s.withheld = nil, &withheldRefusal{transaction: s.transaction, refusal: refusal, refusedAt: now}
 	}
+}
+
+// askSecondNode sends s to a usable node other than e, once, so that a single faulty
+// node cannot deny a copy that another has admitted.
+func (d *dispatcher) askSecondNode(s *submission, e *endpoint, now time.Time) (isSent bool) {
+	if s.hasAskedSecondNode || s.transaction == nil {
+		return false
+	}
+	s.hasAskedSecondNode, s.excluded = true, append(s.excluded, e)
+	isSent = d.addAttempt(s, now)
+	s.excluded = s.excluded[:len(s.excluded)-1]
+	return isSent
 }
 
 // advanceWithheldRefusal sends the transaction again once the answer can differ or be returned.

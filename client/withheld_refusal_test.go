@@ -75,3 +75,20 @@ func TestOverloadDoesNotReplaceAWithheldRefusal(t *testing.T) {
 	apitest.WaitUntil(t, func() bool { return len(results) > 0 })
 	requireRefusal(t, protocol.RefusalUnknownAsset, (<-results).err)
 }
+
+func TestFalseRefusalAfterLostCopyIsCheckedAtASecondNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.nodes[0].SetBehavior(apitest.Behavior{IsCensoring: true})
+	c.nodes[1].SetBehavior(newRefusingBehavior(protocol.RefusalUnknownSender))
+	ledger := c.newClient(Config{HedgeDelay: 10 * time.Second})
+	ledger.endpoints[0].substitute = ledger.endpoints[1]
+	results := submitAll(t.Context(), ledger, c.SignTransfers(1))
+	c.waitForPending(0, 1)
+	c.servers[0].Stop()
+	c.waitForPending(1, 1)
+	c.CommitBlock(apitest.BlockOptions{TimeMs: uint64(time.Now().UnixMilli()) + 2*admissionWindowMs})
+	c.waitForPending(2, 1)
+	c.StartCommitting(testBlockInterval, apitest.BlockOptions{})
+	c.requireReceipts(results, c.GenesisCommittee)
+}
