@@ -15,6 +15,7 @@ export interface Refusal {
   entry_index?: string;
   code: string;
   message?: string;
+  node_height?: string;
   was_admitted?: boolean;
 }
 
@@ -28,6 +29,8 @@ interface Responses {
   GetGenesis: { checkpoint?: string };
   GetTransitions: { checkpoints?: string[] };
   GetBalance: { proof?: { proof?: string; certified_header?: string } };
+  GetState: Responses["GetBalance"];
+  GetKeyStatuses: { statuses?: { proof_index?: number }[]; proofs?: string[]; certified_header?: string };
   SubmitBatch: { outcomes?: Outcomes };
 }
 
@@ -81,8 +84,12 @@ export class NodeConnection {
       signal: this.signal,
     });
     const responseBody = await readBody(response);
-    if (!response.ok) throw this.#createError(method, JSON.parse(responseBody.toString()));
-    return responseBody;
+    if (response.ok) return responseBody;
+    if (response.headers.get("Content-Type")?.includes("json"))
+      throw this.#createError(method, JSON.parse(responseBody.toString()));
+    // A proxy answered, or a release that lacks the method.
+    const code = response.status === 404 ? "unimplemented" : "unavailable";
+    throw this.#createError(method, { code, message: `HTTP status ${response.status}` });
   }
 
   #createError(method: string, error: { code: string; message?: string }): ApiError {

@@ -1,27 +1,22 @@
-// Submission and verified reads, with failover between nodes.
-import { setTimeout as sleep } from "node:timers/promises";
+// Signing, submission and verified reads.
 import { validateTrustedBlock, type TrustedBlock } from "./ancestry.js";
-import { decodeBase64, NodeConnection, type BlockReceipts, type Outcomes } from "./api.js";
-import { readCertifiedHeader, type CertifiedHeader, type Header } from "./blocks.js";
-import {
-  concatBytes,
-  decodeExactly,
-  encodeBytes32,
-  encodeUnsigned,
-  equalBytes,
-  hexToBytes,
-} from "./encoding.js";
-import { ApiError, requireInRange, requireValid, VerificationError } from "./errors.js";
-import { verifyReceipt, type Receipt } from "./receipt.js";
+import { decodeBase64, type NodeConnection } from "./api.js";
+import { runSubmissions } from "./batch.js";
+import type { Header } from "./blocks.js";
+import { encodeBytes32, hexToBytes } from "./encoding.js";
+import { OutcomeUnknownError, RefusalError, requireInRange, requireValid } from "./errors.js";
+import { computeRangeKey, decodeKeyStatus, type KeyStatus } from "./idempotency.js";
+import type { Signer } from "./keys.js";
+import { NodePool } from "./nodes.js";
+import { deriveIdempotencyKey, type Cancel, type Operation, type Payment } from "./operations.js";
+import type { Receipt } from "./receipt.js";
 import { computeBalanceKey, decodeBalance, verifyStateProof } from "./state.js";
 import { Submission, type Outcome } from "./submission.js";
-import { getExpiryMs } from "./transaction.js";
-import { TrustChain } from "./trust.js";
+import { DEFAULT_VALIDITY_MS, signTransaction } from "./transaction.js";
 
 const MAX_BATCH_TRANSACTIONS = 10_000;
-// In base64 this stays below the request limit of 4 MiB.
 const MAX_BATCH_BYTES = 3_000_000;
-const RETRY_DELAY_MS = 250;
+const MAX_KEYS_PER_CALL = 128;
 
 export interface ClientOptions {
   /** In hexadecimal, from a source that you trust. Everything else is verified against it. */
@@ -36,7 +31,7 @@ export interface ClientOptions {
   attemptTimeoutMs?: number;
   /** The number of endpoints that must report "expired". By default 2, or 1 with a single endpoint. */
   expiryConfirmations?: number;
-  /** The greatest accepted age of a balance's header by the local clock. 60 s by default. */
+  /** The greatest accepted age of the header of a balance or a key status. 60 s by default. */
   maxStateAgeMs?: number;
 }
 
@@ -46,13 +41,17 @@ export interface Balance {
   timeMs: bigint;
 }
 
+export interface PaymentResult {
+  idempotencyKey: string;
+  /** This call or an earlier one paid. Otherwise, unless the code is "key_canceled", another call can still pay. */
+  isPaid: boolean;
+  /** That of this call's transaction. "key_consumed" means that an earlier one paid. */
+  receipt: Receipt;
+}
+
 export class Client {
-  readonly #options: Required<Omit<ClientOptions, "trustedBlock">>;
-  readonly #trustedBlock?: TrustedBlock;
-  // Each endpoint has its own chain, so one that omits transitions cannot invalidate another's headers.
-  readonly #chains = new Map<string, TrustChain>();
-  #preferredIndex = 0;
-  #verifiedHeight = 0n;
+  readonly #options: Required<Pick<ClientOptions, "genesisHash" | "maxStateAgeMs" | "expiryConfirmations">>;
+  readonly #pool: NodePool;
 
   constructor(options: ClientOptions) {
     encodeBytes32("genesisHash", hexToBytes(options.genesisHash));
@@ -71,15 +70,21 @@ export class Client {
       expiryConfirmations = Math.min(2, distinctCount),
     } = options;
     requireInRange("expiryConfirmations", expiryConfirmations, 1, distinctCount);
-    this.#trustedBlock = options.trustedBlock && validateTrustedBlock(options.trustedBlock);
-    this.#options = {
-      genesisHash,
-      endpoints,
-      timeoutMs,
-      attemptTimeoutMs,
-      maxStateAgeMs,
-      expiryConfirmations,
-    };
+    const trustedBlock = options.trustedBlock && validateTrustedBlock(options.trustedBlock);
+    this.#options = { genesisHash, maxStateAgeMs, expiryConfirmations };
+    this.#pool = new NodePool({ genesisHash, trustedBlock, endpoints, timeoutMs, attemptTimeoutMs });
+  }
+
+  /** Returns the network's current time, or the local time while no node supplies a header. */
+  async estimateBlockTimeMs(): Promise<bigint> {
+    if (this.#pool.clock.estimateTimeMs() === undefined) await this.#pool.fetchAnyLatestHeader();
+    return this.#pool.clock.estimateTimeMs() ?? BigInt(Date.now());
+  }
+
+  /** Returns a new transaction that expires two minutes after the block time. */
+  async signTransaction(operation: Operation, signers: readonly Signer[]): Promise<Uint8Array> {
+    const expiryMs = (await this.estimateBlockTimeMs()) + BigInt(DEFAULT_VALIDITY_MS);
+    return signTransaction(operation, signers, { genesisHash: this.#options.genesisHash, expiryMs });
   }
 
   /** Returns the verified receipt, whose code may be a failure. Throws RefusalError or OutcomeUnknownError. */
@@ -98,31 +103,39 @@ export class Client {
     const submissions = transactions.map(
       (transaction) => new Submission(transaction, this.#options.expiryConfirmations),
     );
-    const listPending = () => submissions.filter((submission) => !submission.outcome);
-    const failure = await this.#runWithFailover(async (node) => {
-      await this.#submitToNode(node, listPending());
-      if (listPending().length > 0) throw new Error(`${node.endpoint} returned no final outcome`);
-    }).catch((error: unknown) => error);
-    return submissions.map((submission) => submission.getFinalOutcome(failure));
+    return runSubmissions(this.#pool, submissions);
+  }
+
+  /** Pays at most once for equal paymentId and payment. After any error or crash, call it again. */
+  async payOnce(paymentId: string, payment: Payment, signers: readonly Signer[]): Promise<PaymentResult> {
+    const idempotencyKey = deriveIdempotencyKey(paymentId, payment);
+    const receipt = await this.#submitWithKey({ ...payment, idempotencyKey }, signers);
+    return { idempotencyKey, isPaid: ["succeeded", "key_consumed"].includes(receipt.code), receipt };
+  }
+
+  /** Closes an idempotency key of the signer's account. "consumed" means that a payment succeeded first. */
+  async cancelKey(cancel: Cancel, signers: readonly Signer[]): Promise<"canceled" | "consumed"> {
+    const { code } = await this.#submitWithKey({ ...cancel, type: "cancel" }, signers);
+    if (code === "succeeded") return "canceled";
+    if (code === "key_consumed") return "consumed";
+    throw new Error(`cancel of idempotency key ${cancel.idempotencyKey} failed: ${code}`);
   }
 
   /** Returns a proven balance at minHeight or later, and no older than any earlier result of this client. */
   async getBalance(address: string, assetId: number, minHeight = 0n): Promise<Balance> {
     const key = computeBalanceKey(address, assetId);
-    if (minHeight < this.#verifiedHeight) minHeight = this.#verifiedHeight;
-    return this.#runWithFailover(async (node) => {
+    if (minHeight < this.#pool.verified.height) minHeight = this.#pool.verified.height;
+    return this.#pool.runWithFailover(async (node) => {
       const { proof } = await node.callMethod("GetBalance", {
         address,
         asset_id: assetId,
         min_height: `${minHeight}`,
       });
-      const { height, timeMs, stateRoot } = await this.#verifyHeader(
+      const { height, timeMs, stateRoot } = await this.#verifyStateHeader(
         node,
-        decodeBase64(proof?.certified_header),
+        proof?.certified_header,
+        minHeight,
       );
-      const ageMs = Date.now() - Number(timeMs);
-      requireValid(height >= minHeight, `balance is at height ${height}, expected at least ${minHeight}`);
-      requireValid(ageMs <= this.#options.maxStateAgeMs, `balance is ${ageMs} ms old, above maxStateAgeMs`);
       return {
         amount: decodeBalance(verifyStateProof(decodeBase64(proof?.proof), key, stateRoot)),
         height,
@@ -131,122 +144,75 @@ export class Client {
     });
   }
 
-  /** Tries the endpoints in turn until the timeout, or until each has failed in a way that a retry cannot fix. */
-  async #runWithFailover<T>(runAttempt: (node: NodeConnection) => Promise<T>): Promise<T> {
-    const { endpoints, timeoutMs, attemptTimeoutMs } = this.#options;
-    const deadline = performance.now() + timeoutMs;
-    const permanentlyFailedIndexes = new Set<number>();
-    const firstIndex = this.#preferredIndex;
-    for (let attemptCount = 0; ; attemptCount++) {
-      const index = (firstIndex + attemptCount) % endpoints.length;
-      if (attemptCount > 0 && index === firstIndex) await sleep(RETRY_DELAY_MS * (1 + Math.random()));
-      const { url, token } = endpoints[index]!;
-      const remainingMs = Math.max(1, Math.ceil(deadline - performance.now()));
-      try {
-        const signal = AbortSignal.timeout(Math.min(attemptTimeoutMs, remainingMs));
-        const result = await runAttempt(new NodeConnection(url, token, signal));
-        this.#preferredIndex = index;
-        return result;
-      } catch (error) {
-        if (isPermanentFailure(error)) permanentlyFailedIndexes.add(index);
-        if (permanentlyFailedIndexes.size === endpoints.length || performance.now() >= deadline) throw error;
-      }
-    }
+  /** Returns the proven status of an idempotency key of the paying account. Even a pruned node has it. */
+  async getKeyStatus(address: string, key: string): Promise<KeyStatus> {
+    return (await this.getKeyStatuses(address, [key]))[0]!;
   }
 
-  async #submitToNode(node: NodeConnection, submissions: Submission[]): Promise<void> {
-    // A node of another network must fail here, not refuse the transactions.
-    await this.#getChain(node);
-    for (const submission of submissions) submission.openCopyCount++;
-    const { outcomes } = await node.callMethod("SubmitBatch", {
-      transactions: submissions.map(({ transaction }) => Buffer.from(transaction).toString("base64")),
-      // Partial outcomes must arrive before the attempt is aborted.
-      timeout_ms: Math.ceil(this.#options.attemptTimeoutMs * 0.8),
-    });
-    for (const block of outcomes?.blocks ?? []) await this.#recordReceipts(node, block, submissions);
-    await this.#recordRefusals(node, outcomes ?? {}, submissions);
-  }
-
-  async #recordReceipts(
-    node: NodeConnection,
-    block: BlockReceipts,
-    submissions: Submission[],
-  ): Promise<void> {
-    const encodedHeader = decodeBase64(block.certified_header);
-    const { hash } = await this.#verifyHeader(node, encodedHeader);
-    // The certificate is verified once per block, not once per receipt.
-    const verifyHeader = ({ header }: CertifiedHeader) =>
-      requireValid(equalBytes(header.hash, hash), "receipt does not contain the verified header");
-    for (const entry of block.receipts ?? []) {
-      const submission = submissions[Number(entry.entry_index ?? 0)];
-      requireValid(submission, `receipt has unknown entry_index ${Number(entry.entry_index)}`);
-      const path = decodeBase64(entry.path);
-      const encoded = concatBytes(
-        decodeBase64(entry.result),
-        encodeUnsigned("index", entry.index ?? 0, 32),
-        encodeUnsigned("path length", path.length / 32, 32),
-        path,
-        encodedHeader,
+  /** Returns one status for each key, in order. The statuses can be of different blocks. */
+  async getKeyStatuses(address: string, keys: readonly string[]): Promise<KeyStatus[]> {
+    const statuses: KeyStatus[] = [];
+    while (statuses.length < keys.length) {
+      statuses.push(
+        ...(await this.#fetchKeyStatuses(
+          address,
+          keys.slice(statuses.length, statuses.length + MAX_KEYS_PER_CALL),
+        )),
       );
-      submission.outcome = verifyReceipt(encoded, submission.transactionId, { verifyHeader });
     }
+    return statuses;
   }
 
-  async #recordRefusals(node: NodeConnection, outcomes: Outcomes, submissions: Submission[]): Promise<void> {
-    // A repeated refusal must not also cancel a copy that was sent to another node.
-    const refusals = new Map(
-      outcomes.refusals?.map((refusal) => [Number(refusal.entry_index ?? 0), refusal]),
-    );
-    let expiryHeader: Header | undefined;
-    for (const [index, submission] of submissions.entries()) {
-      const refusal = refusals.get(index);
-      if (!refusal || submission.outcome) continue;
-      if (refusal.code === "expired") {
-        expiryHeader ??= await this.#verifyHeader(node, decodeBase64(outcomes.expiry_proof));
-        requireValid(
-          expiryHeader.timeMs > getExpiryMs(submission.transactionId),
-          "time of expiry_proof is not after the expiry",
-        );
-      }
-      submission.recordRefusal(refusal, node.endpoint);
-    }
-  }
-
-  async #getChain(node: NodeConnection): Promise<TrustChain> {
-    let chain = this.#chains.get(node.endpoint);
-    if (!chain) {
-      const { checkpoint } = await node.callMethod("GetGenesis", {});
-      chain = new TrustChain(this.#options.genesisHash, decodeBase64(checkpoint), this.#trustedBlock);
-      this.#chains.set(node.endpoint, chain);
-    }
-    return chain;
-  }
-
-  async #verifyHeader(node: NodeConnection, encoded: Uint8Array): Promise<Header> {
-    const certified = decodeExactly(encoded, readCertifiedHeader);
-    const { header } = certified;
-    const chain = await this.#getChain(node);
-    while (chain.needsTransitions(header)) {
-      const afterHeight = chain.lastCheckpointHeight;
-      const { checkpoints = [] } = await node.callMethod("GetTransitions", {
-        after_height: `${afterHeight}`,
-      });
-      for (const checkpoint of checkpoints) chain.addTransition(decodeBase64(checkpoint));
+  /** Returns the statuses of a non-empty prefix of keys. */
+  async #fetchKeyStatuses(address: string, keys: string[]): Promise<KeyStatus[]> {
+    const rangeKeys = keys.map((key) => computeRangeKey(address, key));
+    const minHeight = this.#pool.verified.height;
+    return this.#pool.runWithFailover(async (node) => {
+      const request = { address, idempotency_keys: keys, min_height: `${minHeight}` };
+      const { statuses = [], proofs, certified_header } = await node.callMethod("GetKeyStatuses", request);
       requireValid(
-        chain.lastCheckpointHeight > afterHeight,
-        `no transition leads to the version and validator set of height ${header.height}`,
+        statuses.length > 0 && statuses.length <= keys.length,
+        `response has ${statuses.length} statuses, expected 1 to ${keys.length}`,
+      );
+      const { height, timeMs, stateRoot } = await this.#verifyStateHeader(node, certified_header, minHeight);
+      return statuses.map(({ proof_index = 0 }, index) => {
+        const value = verifyStateProof(decodeBase64(proofs?.[proof_index]), rangeKeys[index]!, stateRoot);
+        return { status: decodeKeyStatus(value, keys[index]!), height, timeMs };
+      });
+    });
+  }
+
+  async #submitWithKey(operation: Operation, signers: readonly Signer[]): Promise<Receipt> {
+    try {
+      return await this.submitTransaction(await this.signTransaction(operation, signers));
+    } catch (error) {
+      if (!(error instanceof RefusalError && error.code === "expired")) throw error;
+      throw new OutcomeUnknownError(
+        `another transaction with the idempotency key may have succeeded: ${error.message}`,
       );
     }
-    await chain.ancestry?.fetchHeaders(node, header.height);
-    chain.verifyHeader(certified);
-    if (header.height > this.#verifiedHeight) this.#verifiedHeight = header.height;
+  }
+
+  async #verifyStateHeader(
+    node: NodeConnection,
+    encoded: string | undefined,
+    minHeight: bigint,
+  ): Promise<Header> {
+    const header = await this.#pool.verifyHeader(node, decodeBase64(encoded));
+    requireValid(
+      header.height >= minHeight,
+      `state is at height ${header.height}, expected at least ${minHeight}`,
+    );
+    let ageMs = Date.now() - Number(header.timeMs);
+    if (ageMs > this.#options.maxStateAgeMs) {
+      // The local clock may be wrong, so another node's latest block decides.
+      const latest = await this.#pool.fetchAnyLatestHeader(node.endpoint);
+      if (latest) ageMs = Number(latest.timeMs - header.timeMs);
+    }
+    requireValid(
+      ageMs <= this.#options.maxStateAgeMs,
+      `state is ${ageMs} ms old, above maxStateAgeMs, or the local clock is wrong`,
+    );
     return header;
   }
-}
-
-function isPermanentFailure(error: unknown): boolean {
-  return (
-    error instanceof VerificationError ||
-    (error instanceof ApiError && ["unauthenticated", "invalid_argument"].includes(error.status))
-  );
 }

@@ -3,7 +3,7 @@ export class VerificationError extends Error {
   override name = "VerificationError";
 }
 
-/** A node refused a transaction. docs/api.md lists the codes. */
+/** A transaction was refused: it has not executed, and no node holds it. docs/api.md lists the codes. */
 export class RefusalError extends Error {
   override name = "RefusalError";
   constructor(
@@ -14,7 +14,7 @@ export class RefusalError extends Error {
   }
 }
 
-/** A transaction may still commit. Submit the same bytes again; signing again could pay twice. */
+/** A transaction may have executed or may still execute. Without an idempotency key, signing again could pay twice. */
 export class OutcomeUnknownError extends Error {
   override name = "OutcomeUnknownError";
 }

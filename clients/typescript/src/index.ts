@@ -1,8 +1,16 @@
 export type { TrustedBlock } from "./ancestry.js";
-export { Client, type Balance, type ClientOptions } from "./client.js";
+export { Client, type Balance, type ClientOptions, type PaymentResult } from "./client.js";
 export { ApiError, OutcomeUnknownError, RefusalError, VerificationError } from "./errors.js";
+export { generateSeries, type KeyStatus } from "./idempotency.js";
 export { createSigner, deriveAddress, parseAddress, parseKeyFile, type Signer } from "./keys.js";
-export type { Action, Operation, SettlementLeg } from "./operations.js";
+export {
+  deriveIdempotencyKey,
+  type Action,
+  type Cancel,
+  type Operation,
+  type Payment,
+  type SettlementLeg,
+} from "./operations.js";
 export { verifyReceipt, type Receipt } from "./receipt.js";
 export type { Outcome } from "./submission.js";
 export {

@@ -1,7 +1,7 @@
 // Hashes, signatures and addresses.
 import { createPrivateKey } from "node:crypto";
 import { crc32 } from "node:zlib";
-import { ed25519 } from "@noble/curves/ed25519.js";
+import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, encodeBytes32, encodeUnsigned, hexToBytes } from "./encoding.js";
 
@@ -58,8 +58,42 @@ export function formatAddress(address: Uint8Array): string {
   return `nrv${bytesToHex(address)}${bytesToHex(encodeUnsigned("checksum", crc32(address), 32))}`;
 }
 
-export function deriveAddress(publicKey: Uint8Array): string {
+function hashPublicKey(publicKey: Uint8Array): string {
   return formatAddress(computeHash("address", encodeTypedKey(publicKey)));
+}
+
+function hasPrimeOrder(publicKey: Uint8Array): boolean {
+  try {
+    const point = ed25519.Point.fromBytes(publicKey);
+    return !point.isSmallOrder() && point.isTorsionFree();
+  } catch {
+    return false;
+  }
+}
+
+/** Throws for a key for which anyone or nobody can sign, such as all zeros. */
+export function deriveAddress(publicKey: Uint8Array): string {
+  if (!hasPrimeOrder(publicKey))
+    throw new RangeError(`public key ${bytesToHex(publicKey)} is not a canonical point of prime order`);
+  return hashPublicKey(publicKey);
+}
+
+// ZIP-215 also accepts y = 0 and y = 1 as y + 2^255 - 19, and either sign of x.
+const UNPROTECTED_ADDRESSES = new Set(
+  [...ED25519_TORSION_SUBGROUP, "ed".padEnd(64, "f"), "ee".padEnd(64, "f")]
+    .map((text) => hexToBytes(text))
+    .flatMap((key) => [key, key.with(31, key[31]! ^ 0x80)])
+    .map(hashPublicKey),
+);
+
+/** Is parseAddress, but throws for the address of a key of small order. */
+export function parseRecipient(text: string): Uint8Array {
+  const address = parseAddress(text);
+  if (UNPROTECTED_ADDRESSES.has(formatAddress(address)))
+    throw new RangeError(
+      `anyone can spend from address ${formatAddress(address)}, because its public key has small order`,
+    );
+  return address;
 }
 
 export function parseAddress(text: string): Uint8Array {

@@ -1,5 +1,7 @@
 // The payloads of docs/specification/transactions.md. Addresses are in text form.
+import { sha256 } from "@noble/hashes/sha2.js";
 import {
+  bytesToHex,
   concatBytes,
   encodeBytes,
   encodeBytes32,
@@ -9,7 +11,8 @@ import {
   encodeUnsigned,
 } from "./encoding.js";
 import { requireInRange } from "./errors.js";
-import { parseAddress } from "./keys.js";
+import { encodeKey } from "./idempotency.js";
+import { parseAddress, parseRecipient } from "./keys.js";
 
 export interface AssetAmount {
   assetId: number;
@@ -53,14 +56,28 @@ export type Action =
   | ({ type: "addAsset" } & Asset)
   | ({ type: "setParameters" } & NetworkParameters);
 
-export type Operation =
-  | ({ type: "transfer"; reference?: string } & Credit)
-  | ({ type: "mint" } & Credit)
+export type Payment = (
+  | ({ type: "transfer" | "mint" } & Credit)
   | ({ type: "burn" } & AssetAmount)
+  | { type: "settlement"; legs: SettlementLeg[] }
+) & {
+  reference?: string;
+  /** `SERIES:INDEX`. Of the paying account's payments with one key, at most one succeeds. */
+  idempotencyKey?: string;
+};
+
+export interface Cancel {
+  idempotencyKey: string;
+  /** Any asset that the account has held or issues. */
+  assetId: number;
+}
+
+export type Operation =
+  | Payment
+  | ({ type: "cancel" } & Cancel)
   | { type: "signal"; counter: bigint; versions: SignaledVersion[] }
   | { type: "propose"; actions: Action[] }
-  | { type: "approve" | "withdraw"; proposalId: Uint8Array }
-  | { type: "settlement"; legs: SettlementLeg[] };
+  | { type: "approve" | "withdraw"; proposalId: Uint8Array };
 
 export const OPERATION_KINDS = {
   transfer: 1,
@@ -71,23 +88,49 @@ export const OPERATION_KINDS = {
   approve: 6,
   withdraw: 7,
   settlement: 8,
+  cancel: 9,
 };
 
+const HAS_KEY = 1;
+const HAS_REFERENCE = 2;
+const PAYMENT_ID_DOMAIN = "nerova-payment-id-1";
+
+/** Returns the oldest protocol version that can carry the operation. */
 export function getFormatVersion(operation: Operation): number {
-  if (operation.type === "settlement") return 3;
-  return operation.type === "transfer" && operation.reference !== undefined ? 2 : 1;
+  if ("idempotencyKey" in operation && operation.idempotencyKey !== undefined) return 4;
+  if ("reference" in operation && operation.reference !== undefined)
+    return operation.type === "transfer" ? 2 : 4;
+  return operation.type === "settlement" ? 3 : 1;
+}
+
+/** Returns the key that Client.payOnce uses. The Go SDK and the command line derive the same one. */
+export function deriveIdempotencyKey(paymentId: string, payment: Payment): string {
+  if (!paymentId) throw new RangeError("paymentId is empty");
+  if (payment.idempotencyKey !== undefined)
+    throw new RangeError("a payment with a paymentId cannot have an idempotencyKey");
+  const input = concatBytes(
+    encodeText("domain", PAYMENT_ID_DOMAIN),
+    encodeBytes(encodeText("paymentId", paymentId)),
+    Uint8Array.of(OPERATION_KINDS[payment.type]),
+    encodeBytes(encodeMovement(payment)),
+    encodeBytes(encodeText("reference", payment.reference ?? "")),
+  );
+  return `${bytesToHex(sha256(input).subarray(0, 16))}:0`;
 }
 
 /** Throws for an operation that a node would refuse as malformed. */
 export function encodePayload(operation: Operation): Uint8Array {
   switch (operation.type) {
     case "transfer":
-      if (operation.reference === undefined) return encodeCredit(operation);
-      return concatBytes(encodeCredit(operation), encodeReference(operation.reference));
     case "mint":
-      return encodeCredit(operation);
     case "burn":
-      return encodeAssetAmount(operation);
+    case "settlement":
+      return concatBytes(encodeMovement(operation), ...encodeDetails(operation));
+    case "cancel":
+      return concatBytes(
+        encodeKey(operation.idempotencyKey),
+        encodeUnsigned("assetId", operation.assetId, 32),
+      );
     case "signal":
       return concatBytes(
         encodeUnsigned("counter", operation.counter, 64),
@@ -99,10 +142,21 @@ export function encodePayload(operation: Operation): Uint8Array {
     case "approve":
     case "withdraw":
       return encodeBytes32("proposalId", operation.proposalId);
-    case "settlement":
-      requireInRange("leg count", operation.legs.length, 2, 16);
-      return encodeList(operation.legs, (leg) => concatBytes(parseAddress(leg.from), encodeCredit(leg)));
   }
+}
+
+function encodeMovement(payment: Payment): Uint8Array {
+  if (payment.type === "burn") return encodeAssetAmount(payment);
+  if (payment.type !== "settlement") return encodeCredit(payment);
+  requireInRange("leg count", payment.legs.length, 2, 16);
+  return encodeList(payment.legs, (leg) => concatBytes(parseAddress(leg.from), encodeCredit(leg)));
+}
+
+function encodeDetails(payment: Payment): Uint8Array[] {
+  const key = payment.idempotencyKey === undefined ? [] : [encodeKey(payment.idempotencyKey)];
+  const reference = payment.reference === undefined ? [] : [encodeReference(payment.reference)];
+  if (getFormatVersion(payment) < 4) return reference;
+  return [Uint8Array.of(key.length * HAS_KEY + reference.length * HAS_REFERENCE), ...key, ...reference];
 }
 
 function encodeAssetAmount({ assetId, amount }: AssetAmount): Uint8Array {
@@ -111,7 +165,7 @@ function encodeAssetAmount({ assetId, amount }: AssetAmount): Uint8Array {
 }
 
 function encodeCredit(credit: Credit): Uint8Array {
-  return concatBytes(parseAddress(credit.to), encodeAssetAmount(credit));
+  return concatBytes(parseRecipient(credit.to), encodeAssetAmount(credit));
 }
 
 function encodeReference(reference: string): Uint8Array {
@@ -158,7 +212,7 @@ function encodeActionFields(action: Action): Uint8Array[] {
         Uint8Array.of(5),
         encodeShort("code", action.code),
         encodeUnsigned("scale", action.scale, 8),
-        parseAddress(action.issuer),
+        parseRecipient(action.issuer),
       ];
     case "setParameters":
       return [

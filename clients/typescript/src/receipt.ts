@@ -19,12 +19,17 @@ const RESULT_CODES = [
   "invalid_validator_set",
   "invalid_asset",
   "invalid_parameters",
+  "key_consumed",
+  "key_canceled",
 ];
 
 /** The verified, final outcome of a transaction. */
 export interface Receipt {
   transactionId: string;
-  /** "succeeded", or a failure such as "insufficient_funds". */
+  /**
+   * "succeeded", or a failure such as "insufficient_funds". "key_consumed" means that
+   * an earlier payment with the same idempotency key succeeded.
+   */
   code: string;
   height: bigint;
   timeMs: bigint;

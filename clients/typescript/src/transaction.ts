@@ -20,13 +20,13 @@ import {
 } from "./keys.js";
 import { encodePayload, getFormatVersion, OPERATION_KINDS, type Operation } from "./operations.js";
 
-const DEFAULT_VALIDITY_MS = 120_000;
+export const DEFAULT_VALIDITY_MS = 120_000;
 const MAX_TRANSACTION_BYTES = 131_072;
 
 export interface SigningOptions {
   /** In hexadecimal. */
   genesisHash: string;
-  /** Unix milliseconds; by default two minutes from now. */
+  /** Unix milliseconds; by default two minutes from now by the local clock. */
   expiryMs?: bigint;
   /** Random by default. */
   nonce?: bigint;

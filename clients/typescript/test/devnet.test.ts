@@ -21,6 +21,7 @@ import {
   computeProposalId,
   createSigner,
   deriveAddress,
+  generateSeries,
   OutcomeUnknownError,
   parseKeyFile,
   RefusalError,
@@ -32,6 +33,7 @@ import {
 } from "../src/index.js";
 
 const OPENING_BALANCE = 1_000_000n;
+const PROXY_BODY_LIMIT = 1 << 20;
 
 interface Network {
   genesis_hash: string;
@@ -80,14 +82,16 @@ async function startProxy(
   alterResponse: (body: any) => unknown,
 ): Promise<string> {
   const server = createServer(async (request, response) => {
+    const requestBody = await text(request);
+    if (requestBody.length > PROXY_BODY_LIMIT) return void response.writeHead(413).end();
     const upstream = await fetch(target + request.url, {
       method: "POST",
       headers: { "Content-Type": "application/json" },
-      body: await text(request),
+      body: requestBody,
     });
     const body = await upstream.json();
     if (upstream.ok && request.url?.endsWith(`/${method}`)) await alterResponse(body);
-    response.writeHead(upstream.status).end(JSON.stringify(body));
+    response.writeHead(upstream.status, { "Content-Type": "application/json" }).end(JSON.stringify(body));
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
   context.after(() => server.close().closeAllConnections());
@@ -228,7 +232,8 @@ test("devnet", { timeout: 300_000 }, async (context) => {
   await context.test("a refusal is not final while another copy is unanswered", async (context) => {
     const silentProxy = await startProxy(context, urls[0], "SubmitBatch", () => new Promise(() => {}));
     const refusingProxy = await startProxy(context, urls[0], "SubmitBatch", (body) => {
-      body.outcomes = { refusals: [{ code: "unknown_sender" }, { code: "unknown_sender" }] };
+      const refusal = { code: "unknown_sender", node_height: "1000000" };
+      body.outcomes = { refusals: [refusal, refusal] };
     });
     await assert.rejects(
       createClient([refusingProxy], { attemptTimeoutMs: 60_000 }).submitTransaction(await signTransfer()),
@@ -250,6 +255,85 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     await assert.rejects(
       createClient([proxy, urls[1]], { timeoutMs: 1000 }).submitTransaction(transaction),
       OutcomeUnknownError,
+    );
+  });
+
+  await context.test("each keyed format pays once, and a cancel is final", async () => {
+    const series = generateSeries();
+    const keys = Array.from({ length: 300 }, (_, index) => `${series}:${index}`);
+    const legs = [
+      { ...transfer, from: issuerAddress },
+      { ...transfer, from: issuerAddress },
+    ];
+    const payments = [
+      transfer,
+      { ...transfer, type: "mint" },
+      { type: "burn", assetId: 0, amount: 1n },
+      { type: "settlement", legs },
+    ] as const;
+    const balance = await getPayeeBalance();
+    for (const [index, payment] of payments.entries()) {
+      const keyed = { ...payment, idempotencyKey: keys[index] };
+      await settleOperation(keyed, issuer);
+      await settleOperation({ ...payment, reference: "without a key" }, issuer);
+      const copy = await client.signTransaction({ ...keyed, reference: "copy" }, [issuer]);
+      assert.equal((await client.submitTransaction(copy)).code, "key_consumed");
+    }
+    assert.equal(await client.cancelKey({ idempotencyKey: keys[0]!, assetId: 0 }, [issuer]), "consumed");
+    assert.equal(await client.cancelKey({ idempotencyKey: keys[299]!, assetId: 0 }, [issuer]), "canceled");
+    assert.deepEqual(
+      (await client.getKeyStatuses(issuerAddress, keys)).map(({ status }) => status),
+      [...Array(4).fill("consumed"), ...Array(295).fill("open"), "canceled"],
+    );
+    for (const expected of ["succeeded", "key_consumed"]) {
+      const { isPaid, receipt } = await client.payOnce("rent", transfer, [issuer]);
+      assert.deepEqual([isPaid, receipt.code], [true, expected]);
+    }
+    assert.equal(await getPayeeBalance(), balance + 45n);
+  });
+
+  await context.test("a paid transaction is never reported as refused", async (context) => {
+    const transaction = await signTransfer();
+    await client.submitTransaction(transaction);
+    for (const code of ["unavailable", "overloaded", "unknown", "pruned"]) {
+      const proxy = await startProxy(context, urls[0], "SubmitBatch", (body) => {
+        body.outcomes = { refusals: [{ code, node_height: "1000000" }] };
+      });
+      await assert.rejects(
+        createClient([proxy], { timeoutMs: 500 }).submitTransaction(transaction),
+        OutcomeUnknownError,
+      );
+    }
+  });
+
+  await context.test("a refusal after a lost response is returned before the expiry", async (context) => {
+    const silentProxy = await startProxy(context, urls[0], "SubmitBatch", () => new Promise(() => {}));
+    const unauthorized = await client.signTransaction({ ...transfer, type: "mint" }, [payee]);
+    await assert.rejects(createClient([silentProxy, urls[1]]).submitTransaction(unauthorized), {
+      code: "unknown_sender",
+    });
+  });
+
+  await context.test("a wrong local clock affects neither payments nor balances", async (context) => {
+    for (const offsetMs of [-600_000, 600_000]) {
+      context.mock.method(Date, "now", () => new Date().getTime() + offsetMs);
+      const skewed = createClient(urls);
+      assert.equal(
+        (await skewed.submitTransaction(await skewed.signTransaction(transfer, [issuer]))).code,
+        "succeeded",
+      );
+      assert.ok((await getPayeeBalance(skewed)) > OPENING_BALANCE);
+      context.mock.restoreAll();
+    }
+  });
+
+  await context.test("a batch above the body limit of a proxy is split", async (context) => {
+    const proxy = await startProxy(context, urls[0], "SubmitBatch", () => {});
+    const transaction = await client.signTransaction({ ...transfer, reference: "x".repeat(140) }, [issuer]);
+    const outcomes = await createClient([proxy]).submitBatch(Array(3000).fill(transaction));
+    assert.equal(
+      outcomes.filter((outcome) => "code" in outcome && outcome.code === "succeeded").length,
+      3000,
     );
   });
 

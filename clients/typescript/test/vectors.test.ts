@@ -14,13 +14,14 @@ import {
   computeTransactionId,
   createSigner,
   deriveAddress,
+  deriveIdempotencyKey,
   parseAddress,
   signTransaction,
   VerificationError,
   verifyReceipt,
   type Operation,
 } from "../src/index.js";
-import { computeHash, isValidSignature } from "../src/keys.js";
+import { computeHash, encodeTypedKey, formatAddress, isValidSignature } from "../src/keys.js";
 import { computeBalanceKey, verifyStateProof } from "../src/state.js";
 
 const readJson = (path: string) =>
@@ -58,6 +59,24 @@ test("addresses", () => {
     );
     assert.throws(() => parseAddress(`${vector.address.slice(0, -8)}00000000`), /checksum/);
   }
+});
+
+test("keys of small order have no address and are not paid", async () => {
+  for (const text of ["00".repeat(32), "01".padEnd(62, "0") + "80", "ee".padEnd(62, "f") + "7f"]) {
+    assert.throws(() => deriveAddress(hexToBytes(text)), /prime order/);
+    const to = formatAddress(computeHash("address", encodeTypedKey(hexToBytes(text))));
+    const signers = [createSigner(hexToBytes(sender.seed))];
+    await assert.rejects(
+      signTransaction({ type: "transfer", ...credit, to }, signers, { genesisHash: text }),
+      /anyone can spend/,
+    );
+  }
+});
+
+test("a payment ID yields the same key as in Go", () => {
+  const to = formatAddress(new Uint8Array(32).with(0, 1));
+  const payment = { type: "transfer", to, assetId: 7, amount: 1250n, reference: "May" } as const;
+  assert.equal(deriveIdempotencyKey("rent", payment), "44841014eb1b7d10f0be8a658f06fde3:0");
 });
 
 test("signatures", () => {

@@ -1,0 +1,151 @@
+// Sends submissions to one node after another until each has its outcome.
+import { decodeBase64, type BlockReceipts, type NodeConnection, type Outcomes } from "./api.js";
+import type { CertifiedHeader, Header } from "./blocks.js";
+import { concatBytes, encodeUnsigned, equalBytes } from "./encoding.js";
+import { ApiError, requireValid } from "./errors.js";
+import type { BlockPosition, NodePool } from "./nodes.js";
+import { verifyReceipt } from "./receipt.js";
+import type { Outcome, Submission } from "./submission.js";
+import { getExpiryMs } from "./transaction.js";
+
+// In base64, a request stays below 1 MiB, the default limit of nginx.
+const MAX_REQUEST_BYTES = 750_000;
+const MAX_REQUEST_ENTRIES = 2048;
+/** How long after it is sent a request can be admitted, in block time. */
+const ADMISSION_WINDOW_MS = 6_000n;
+const MAX_VALIDITY_MS = 300_000n;
+
+export async function runSubmissions(pool: NodePool, submissions: Submission[]): Promise<Outcome[]> {
+  return (
+    await Promise.all(splitIntoRequests(submissions).map((request) => runRequest(pool, request)))
+  ).flat();
+}
+
+function splitIntoRequests(submissions: Submission[]): Submission[][] {
+  const requests: Submission[][] = [];
+  let byteCount = Infinity;
+  for (const submission of submissions) {
+    byteCount += submission.transaction.length;
+    if (byteCount > MAX_REQUEST_BYTES || requests.at(-1)!.length === MAX_REQUEST_ENTRIES) {
+      requests.push([]);
+      byteCount = submission.transaction.length;
+    }
+    requests.at(-1)!.push(submission);
+  }
+  return requests;
+}
+
+async function runRequest(pool: NodePool, submissions: Submission[]): Promise<Outcome[]> {
+  const listPending = () => submissions.filter((submission) => !submission.outcome);
+  const silentEndpoints = new Set<string>();
+  let attemptCount = 0;
+  const failure = await pool
+    .runWithFailover(async (node) => {
+      if (
+        silentEndpoints.has(node.endpoint) &&
+        listPending().every((submission) => submission.awaitsConfirmation)
+      )
+        throw new Error(`${node.endpoint} did not answer`);
+      const needsHeader = attemptCount++ > 0 || pool.clock.estimateTimeMs() === undefined;
+      // A node of another network must fail here, not refuse the transactions.
+      await pool.getChain(node);
+      if (needsHeader) await pool.fetchLatestHeader(node).catch(ignoreApiError);
+      const { verified } = pool;
+      const pending = listPending();
+      const timeMs = pool.clock.estimateTimeMs();
+      silentEndpoints.add(node.endpoint);
+      const outcomes = await sendCopies(pool, node, pending, timeMs && timeMs + ADMISSION_WINDOW_MS);
+      silentEndpoints.delete(node.endpoint);
+      for (const block of outcomes.blocks ?? []) await recordReceipts(pool, node, block, pending);
+      await recordRefusals(pool, node, outcomes, pending, verified);
+      if (listPending().length > 0) throw new Error(`${node.endpoint} returned no final outcome`);
+    })
+    .catch((error: unknown) => error);
+  return submissions.map((submission) => submission.getFinalOutcome(failure));
+}
+
+/** A node that proves no state, as without a quorum, still returns its stored receipts. */
+function ignoreApiError(error: unknown): void {
+  if (!(error instanceof ApiError)) throw error;
+}
+
+async function sendCopies(
+  pool: NodePool,
+  node: NodeConnection,
+  submissions: Submission[],
+  maxBlockTimeMs?: bigint,
+): Promise<Outcomes> {
+  for (const submission of submissions) submission.addCopy(maxBlockTimeMs);
+  try {
+    const { outcomes } = await node.callMethod("SubmitBatch", {
+      transactions: submissions.map(({ transaction }) => Buffer.from(transaction).toString("base64")),
+      // Partial outcomes must arrive before the attempt is aborted.
+      timeout_ms: Math.ceil(pool.attemptTimeoutMs * 0.8),
+      max_block_time_ms: maxBlockTimeMs?.toString(),
+    });
+    return outcomes ?? {};
+  } catch (error) {
+    // Releases before 4 reject the whole request because of the unknown field.
+    if (!(maxBlockTimeMs && error instanceof ApiError && error.status === "invalid_argument")) throw error;
+    for (const submission of submissions) submission.resolveCopy(false);
+    return sendCopies(pool, node, submissions);
+  }
+}
+
+async function recordReceipts(
+  pool: NodePool,
+  node: NodeConnection,
+  block: BlockReceipts,
+  submissions: Submission[],
+): Promise<void> {
+  const encodedHeader = decodeBase64(block.certified_header);
+  const { hash } = await pool.verifyHeader(node, encodedHeader);
+  // The certificate is verified once per block, not once per receipt.
+  const verifyHeader = ({ header }: CertifiedHeader) =>
+    requireValid(equalBytes(header.hash, hash), "receipt does not contain the verified header");
+  for (const entry of block.receipts ?? []) {
+    const submission = submissions[Number(entry.entry_index ?? 0)];
+    requireValid(submission, `receipt has unknown entry_index ${Number(entry.entry_index)}`);
+    const path = decodeBase64(entry.path);
+    const encoded = concatBytes(
+      decodeBase64(entry.result),
+      encodeUnsigned("index", entry.index ?? 0, 32),
+      encodeUnsigned("path length", path.length / 32, 32),
+      path,
+      encodedHeader,
+    );
+    const receipt = verifyReceipt(encoded, submission.transactionId, { verifyHeader });
+    // Otherwise a retired set could certify a new transaction at one of its old heights.
+    const validityMs = getExpiryMs(receipt.transactionId) - receipt.timeMs;
+    requireValid(
+      validityMs >= 0n && validityMs <= MAX_VALIDITY_MS,
+      `transaction cannot execute at block time ${receipt.timeMs}`,
+    );
+    submission.outcome = receipt;
+  }
+}
+
+async function recordRefusals(
+  pool: NodePool,
+  node: NodeConnection,
+  outcomes: Outcomes,
+  submissions: Submission[],
+  verified: BlockPosition,
+): Promise<void> {
+  // A repeated refusal must not also cancel a copy that was sent to another node.
+  const refusals = new Map(outcomes.refusals?.map((refusal) => [Number(refusal.entry_index ?? 0), refusal]));
+  let expiryHeader: Header | undefined;
+  for (const [index, submission] of submissions.entries()) {
+    const refusal = refusals.get(index);
+    submission.resolveCopy(!refusal || !!refusal.was_admitted);
+    if (!refusal || submission.outcome) continue;
+    if (refusal.code === "expired") {
+      expiryHeader ??= await pool.verifyHeader(node, decodeBase64(outcomes.expiry_proof));
+      requireValid(
+        expiryHeader.timeMs > getExpiryMs(submission.transactionId),
+        "time of expiry_proof is not after the expiry",
+      );
+    }
+    submission.recordRefusal(refusal, node.endpoint, verified);
+  }
+}

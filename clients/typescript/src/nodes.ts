@@ -1,0 +1,125 @@
+// Failover between nodes, and the verification of their headers.
+import { setTimeout as sleep } from "node:timers/promises";
+import type { TrustedBlock } from "./ancestry.js";
+import { decodeBase64, NodeConnection } from "./api.js";
+import { readCertifiedHeader, type Header } from "./blocks.js";
+import { BlockClock } from "./clock.js";
+import { decodeExactly } from "./encoding.js";
+import { ApiError, requireValid, VerificationError } from "./errors.js";
+import { TrustChain } from "./trust.js";
+
+const RETRY_DELAY_MS = 250;
+const CONCURRENT_ENDPOINT_COUNT = 4;
+
+export type BlockPosition = Pick<Header, "height" | "timeMs">;
+
+interface PoolOptions {
+  genesisHash: string;
+  trustedBlock?: TrustedBlock;
+  endpoints: readonly { url: string; token?: string }[];
+  timeoutMs: number;
+  attemptTimeoutMs: number;
+}
+
+export class NodePool {
+  readonly clock = new BlockClock();
+  readonly #options: PoolOptions;
+  // Each endpoint has its own chain, so one that omits transitions cannot invalidate another's headers.
+  readonly #chains = new Map<string, TrustChain>();
+  #preferredIndex = 0;
+  #verified: BlockPosition = { height: 0n, timeMs: 0n };
+
+  constructor(options: PoolOptions) {
+    this.#options = options;
+  }
+
+  /** The highest block that was verified. */
+  get verified(): BlockPosition {
+    return this.#verified;
+  }
+
+  get attemptTimeoutMs(): number {
+    return this.#options.attemptTimeoutMs;
+  }
+
+  /** Tries the endpoints in turn until the timeout, or until each has failed in a way that a retry cannot fix. */
+  async runWithFailover<T>(runAttempt: (node: NodeConnection) => Promise<T>): Promise<T> {
+    const { endpoints, timeoutMs, attemptTimeoutMs } = this.#options;
+    const deadline = performance.now() + timeoutMs;
+    const permanentlyFailedIndexes = new Set<number>();
+    const firstIndex = this.#preferredIndex;
+    for (let attemptCount = 0; ; attemptCount++) {
+      const index = (firstIndex + attemptCount) % endpoints.length;
+      if (attemptCount > 0 && index === firstIndex) await sleep(RETRY_DELAY_MS * (1 + Math.random()));
+      const { url, token } = endpoints[index]!;
+      const remainingMs = Math.max(1, Math.ceil(deadline - performance.now()));
+      try {
+        const signal = AbortSignal.timeout(Math.min(attemptTimeoutMs, remainingMs));
+        const result = await runAttempt(new NodeConnection(url, token, signal));
+        this.#preferredIndex = index;
+        return result;
+      } catch (error) {
+        if (isPermanentFailure(error)) permanentlyFailedIndexes.add(index);
+        if (permanentlyFailedIndexes.size === endpoints.length || performance.now() >= deadline) throw error;
+      }
+    }
+  }
+
+  /** Any state proof has the latest header, and only a current node returns one. */
+  async fetchLatestHeader(node: NodeConnection): Promise<Header> {
+    const { proof } = await node.callMethod("GetState", { key: "0".repeat(64), min_height: "1" });
+    const header = await this.verifyHeader(node, decodeBase64(proof?.certified_header));
+    this.clock.addSample(header.timeMs);
+    return header;
+  }
+
+  /** Returns the first latest header that one of several endpoints supplies, or undefined. */
+  async fetchAnyLatestHeader(excludedUrl?: string): Promise<Header | undefined> {
+    const { endpoints, attemptTimeoutMs } = this.#options;
+    const signal = AbortSignal.timeout(attemptTimeoutMs);
+    const calls = [...endpoints.slice(this.#preferredIndex), ...endpoints.slice(0, this.#preferredIndex)]
+      .filter(({ url }) => url !== excludedUrl)
+      .slice(0, CONCURRENT_ENDPOINT_COUNT)
+      .map(({ url, token }) => this.fetchLatestHeader(new NodeConnection(url, token, signal)));
+    return Promise.any(calls).catch(() => undefined);
+  }
+
+  async getChain(node: NodeConnection): Promise<TrustChain> {
+    let chain = this.#chains.get(node.endpoint);
+    if (!chain) {
+      const { checkpoint } = await node.callMethod("GetGenesis", {});
+      chain = new TrustChain(this.#options.genesisHash, decodeBase64(checkpoint), this.#options.trustedBlock);
+      this.#chains.set(node.endpoint, chain);
+    }
+    return chain;
+  }
+
+  async verifyHeader(node: NodeConnection, encoded: Uint8Array): Promise<Header> {
+    const certified = decodeExactly(encoded, readCertifiedHeader);
+    const { header } = certified;
+    const chain = await this.getChain(node);
+    while (chain.needsTransitions(header)) {
+      const afterHeight = chain.lastCheckpointHeight;
+      const { checkpoints = [] } = await node.callMethod("GetTransitions", {
+        after_height: `${afterHeight}`,
+      });
+      for (const checkpoint of checkpoints) chain.addTransition(decodeBase64(checkpoint));
+      requireValid(
+        chain.lastCheckpointHeight > afterHeight,
+        `no transition leads to the version and validator set of height ${header.height}`,
+      );
+    }
+    await chain.ancestry?.fetchHeaders(node, header.height);
+    chain.verifyHeader(certified);
+    if (header.height > this.#verified.height) this.#verified = header;
+    return header;
+  }
+}
+
+function isPermanentFailure(error: unknown): boolean {
+  return (
+    error instanceof VerificationError ||
+    (error instanceof ApiError &&
+      ["unauthenticated", "permission_denied", "unimplemented", "invalid_argument"].includes(error.status))
+  );
+}
