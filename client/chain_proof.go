@@ -6,10 +6,8 @@ import (
 	"math"
 	"slices"
 
-	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
-	"nerova.example/ledger/protocol/trie"
 )
 
 // ChainProof lets a reader who has only the genesis hash verify blocks, and
@@ -20,29 +18,12 @@ type ChainProof struct {
 	Assets      []AssetProof
 }
 
-// AssetProof proves an asset's definition, which never changes.
-type AssetProof struct {
-	ID    protocol.AssetID
-	Block protocol.CertifiedHeader
-	Proof *trie.Proof
-}
-
-// EncodeTo implements codec.Encoder.
-func (p AssetProof) EncodeTo(w *codec.Writer) {
-	w.Uint32(uint32(p.ID))
-	p.Block.EncodeTo(w)
-	p.Proof.EncodeTo(w)
-}
-
-// verifyInclusion checks everything but the certificate of Block.
-func (p AssetProof) verifyInclusion() (protocol.Asset, error) {
-	value, err := p.Proof.Verify(p.Block.Header.StateRoot, protocol.ComputeAssetKey(p.ID))
-	if err != nil {
-		return protocol.Asset{}, fmt.Errorf("verify asset %d: %w", p.ID, err)
-	} else if value == nil {
-		return protocol.Asset{}, protocol.NewRefusal(protocol.RefusalUnknownAsset, "asset %d is not defined", p.ID)
+// FormatVersion returns 2 if the proof uses an asset table, and otherwise 1.
+func (p *ChainProof) FormatVersion() int {
+	if slices.ContainsFunc(p.Assets, func(asset AssetProof) bool { return asset.Proof == nil }) {
+		return 2
 	}
-	return protocol.DecodeAsset(value)
+	return 1
 }
 
 // EncodeTo implements codec.Encoder.
@@ -58,9 +39,7 @@ func ReadChainProof(r *codec.Reader) *ChainProof {
 	return &ChainProof{
 		Genesis:     protocol.ReadCheckpoint(r),
 		Transitions: codec.ReadList(r, math.MaxInt32, minHeaderSize, protocol.ReadCheckpoint),
-		Assets: codec.ReadList(r, protocol.MaxAssets, minHeaderSize, func(r *codec.Reader) AssetProof {
-			return AssetProof{ID: protocol.AssetID(r.Uint32()), Block: protocol.ReadCertifiedHeader(r), Proof: trie.ReadProof(r)}
-		}),
+		Assets:      codec.ReadList(r, protocol.MaxAssets, minHeaderSize, readAssetProof),
 	}
 }
 
@@ -89,24 +68,6 @@ func (c *Client) GetChainProof(ctx context.Context, assets []protocol.AssetID, o
 		return nil, err
 	}
 	return &proof, nil
-}
-
-func (c *Client) fetchAssetProof(ctx context.Context, e *endpoint, id protocol.AssetID) (AssetProof, error) {
-	request := &nerovav1.GetAssetsRequest{FirstAssetId: uint32(id), MinHeight: c.GetVerifiedHeight()}
-	response, err := callWithTimeout(ctx, &c.config, e.service.GetAssets, request)
-	if err != nil {
-		return AssetProof{}, err
-	}
-	message := listAssetProofs(response)[0]
-	block, err := c.verifier.verifyHeader(ctx, e, message.GetCertifiedHeader())
-	if err != nil {
-		return AssetProof{}, err
-	}
-	asset := AssetProof{ID: id, Block: *block}
-	if asset.Proof, err = codec.Decode(message.GetProof(), trie.ReadProof); err == nil {
-		_, err = asset.verifyInclusion()
-	}
-	return asset, err
 }
 
 // VerifiedChain is the content of a ChainProof that has been verified.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
@@ -57,55 +56,6 @@ func (c *Client) GetState(ctx context.Context, key protocol.Hash, options ...Opt
 		return nil, nil, err
 	}
 	return value, block, nil
-}
-
-// GetAssets returns the proven, complete list of assets, indexed by AssetID.
-func (c *Client) GetAssets(ctx context.Context, options ...Option) ([]protocol.Asset, error) {
-	minHeight := c.GetVerifiedHeight()
-	var assets []protocol.Asset
-	err := c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) (err error) {
-		assets, err = c.fetchAssets(ctx, e, minHeight)
-		return err
-	})
-	return assets, err
-}
-
-func (c *Client) fetchAssets(ctx context.Context, e *endpoint, minHeight uint64) ([]protocol.Asset, error) {
-	var assets []protocol.Asset
-	for {
-		request := &nerovav1.GetAssetsRequest{FirstAssetId: uint32(len(assets)), MinHeight: minHeight}
-		response, err := callWithTimeout(ctx, &c.config, e.service.GetAssets, request)
-		if err != nil {
-			return nil, err
-		}
-		for _, proof := range listAssetProofs(response) {
-			value, _, err := c.verifier.verifyState(ctx, e, proof, protocol.ComputeAssetKey(protocol.AssetID(len(assets))), minHeight)
-			if err != nil {
-				return nil, fmt.Errorf("verify asset %d: %w", len(assets), err)
-			}
-			if value == nil {
-				return assets, nil
-			}
-			asset, err := protocol.DecodeAsset(value)
-			if err != nil {
-				return nil, fmt.Errorf("decode asset %d: %w", len(assets), err)
-			}
-			assets = append(assets, asset)
-		}
-	}
-}
-
-// listAssetProofs never returns an empty list, so every page either extends the
-// verified list, ends it or fails verification.
-func listAssetProofs(response *nerovav1.GetAssetsResponse) []*nerovav1.StateProof {
-	var proofs []*nerovav1.StateProof
-	for _, asset := range response.GetAssets() {
-		proofs = append(proofs, asset.GetProof())
-	}
-	if response.GetEndProof() != nil || len(proofs) == 0 {
-		proofs = append(proofs, response.GetEndProof())
-	}
-	return proofs
 }
 
 // GetStatus returns what the node at Config.Endpoints[endpointIndex] reports

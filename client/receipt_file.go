@@ -13,11 +13,12 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
-// A receipt file is receiptFileMagic followed by frames, each with a 32-bit
+// A receipt file is receiptFileMagic with the proof's FormatVersion, then frames,
+// each with a 32-bit
 // length: a ChainProof, any number of ReceiptGroups, and an empty frame that
 // distinguishes the end from a truncation.
 const (
-	receiptFileMagic = "nerova-receipts-1\n"
+	receiptFileMagic = "nerova-receipts-%d\n"
 	maxFrameSize     = 256 << 20
 )
 
@@ -81,10 +82,13 @@ func ReadReceiptGroup(r *codec.Reader) ReceiptGroup {
 	return group
 }
 
-// WriteReceiptFile writes receipts that OpenReceiptFile can verify offline.
+// WriteReceiptFile writes receipts that OpenReceiptFile can verify offline. A
+// receipt file is shown to third parties, so it omits asset proofs that reveal balances.
 func WriteReceiptFile(output io.Writer, proof *ChainProof, groups iter.Seq2[ReceiptGroup, error]) error {
-	w := codec.Writer(receiptFileMagic)
-	w.Bytes(codec.Encode(proof))
+	stored := *proof
+	stored.Assets = slices.DeleteFunc(slices.Clone(proof.Assets), AssetProof.revealsBalances)
+	w := codec.Writer(fmt.Sprintf(receiptFileMagic, stored.FormatVersion()))
+	w.Bytes(codec.Encode(&stored))
 	for group, err := range groups {
 		if err != nil {
 			return err
@@ -109,10 +113,11 @@ type ReceiptFile struct {
 // OpenReceiptFile starts to read a receipt file. It trusts only genesis.
 func OpenReceiptFile(input io.Reader, genesis protocol.Hash) (*ReceiptFile, error) {
 	file := &ReceiptFile{input: bufio.NewReader(input)}
-	if magic, err := io.ReadAll(io.LimitReader(file.input, int64(len(receiptFileMagic)))); err != nil {
+	magics := []string{fmt.Sprintf(receiptFileMagic, 1), fmt.Sprintf(receiptFileMagic, 2)}
+	if magic, err := io.ReadAll(io.LimitReader(file.input, int64(len(magics[0])))); err != nil {
 		return nil, err
-	} else if string(magic) != receiptFileMagic {
-		return nil, fmt.Errorf("not a receipt file: it does not start with %q", receiptFileMagic)
+	} else if !slices.Contains(magics, string(magic)) {
+		return nil, fmt.Errorf("not a receipt file: it does not start with one of %q", magics)
 	}
 	frame, err := file.readFrame()
 	if err != nil {

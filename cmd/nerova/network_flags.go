@@ -30,6 +30,8 @@ type networkFlags struct {
 	genesis, tokenFile, caFile, home string
 	checkpoint                       string
 	timeout                          time.Duration
+	// genesisAssets is set once a genesis file has been loaded.
+	genesisAssets []genesis.Asset
 	// isLongRunning selects the settings of a long, unattended run: no default timeout,
 	// and retries for as long as the SDK allows.
 	isLongRunning bool
@@ -159,7 +161,7 @@ func (f *networkFlags) loadGenesis(settings *client.Config) error {
 		if err != nil {
 			return newUsageError("--genesis is neither 64 hexadecimal digits nor a genesis file: %w", err)
 		}
-		settings.Checkpoint = new(document.Checkpoint())
+		settings.Checkpoint, f.genesisAssets = new(document.Checkpoint()), document.Assets
 		settings.Genesis = settings.Checkpoint.Header.ComputeHash()
 	}
 	return nil

@@ -17,31 +17,35 @@ type paymentReport struct {
 }
 
 type legReport struct {
-	From   *protocol.Address `json:"from"`
-	To     *protocol.Address `json:"to"`
-	Asset  string            `json:"asset"`
-	Amount string            `json:"amount"`
-	Units  protocol.Amount   `json:"units"`
+	From    *protocol.Address `json:"from"`
+	To      *protocol.Address `json:"to"`
+	Asset   string            `json:"asset,omitempty"`
+	Amount  string            `json:"amount,omitempty"`
+	AssetID protocol.AssetID  `json:"asset_id"`
+	Units   protocol.Amount   `json:"units"`
 }
 
-func describePayment(decoded payment.Payment, assets map[protocol.AssetID]protocol.Asset) (paymentReport, error) {
+// describePayment leaves the Asset and Amount of a leg empty unless assets defines its asset.
+func describePayment(decoded payment.Payment, assets map[protocol.AssetID]protocol.Asset) paymentReport {
 	report := paymentReport{Kind: decoded.Kind, Legs: []legReport{}, Reference: decoded.Reference, Key: decoded.Key}
 	for _, leg := range decoded.Legs {
-		asset, isProven := assets[leg.Asset]
-		if !isProven {
-			return report, fmt.Errorf("the definition of asset %d is not proven", leg.Asset)
+		described := legReport{From: leg.From, To: leg.To, AssetID: leg.Asset, Units: leg.Amount}
+		if asset, isDefined := assets[leg.Asset]; isDefined {
+			described.Asset, described.Amount = asset.Code, leg.Amount.FormatDecimal(asset.Scale)
 		}
-		report.Legs = append(report.Legs, legReport{
-			From: leg.From, To: leg.To, Asset: asset.Code, Amount: leg.Amount.FormatDecimal(asset.Scale), Units: leg.Amount,
-		})
+		report.Legs = append(report.Legs, described)
 	}
-	return report, nil
+	return report
 }
 
 func (r paymentReport) writeText(w io.Writer) {
 	fmt.Fprintf(w, "Operation:\t%s\n", r.Kind)
 	for _, leg := range r.Legs {
-		fmt.Fprintf(w, "Amount:\t%s %s\n", leg.Amount, leg.Asset)
+		if leg.Asset == "" {
+			fmt.Fprintf(w, "Amount:\t%s smallest units of asset %d, whose code and decimals the file does not prove\n", leg.Units, leg.AssetID)
+		} else {
+			fmt.Fprintf(w, "Amount:\t%s %s\n", leg.Amount, leg.Asset)
+		}
 		if leg.From != nil {
 			fmt.Fprintf(w, "  from\t%s\n", leg.From)
 		}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -52,6 +53,9 @@ func newReceiptVerifyCommand() *cobra.Command {
 		defer input.Close()
 		file, err := client.OpenReceiptFile(input, genesisHash)
 		if err == nil {
+			for id, asset := range network.genesisAssets {
+				file.Assets[protocol.AssetID(id)] = cmp.Or(file.Assets[protocol.AssetID(id)], asset.Asset)
+			}
 			output := bufio.NewWriter(command.OutOrStdout())
 			err = errors.Join(printReceipts(command, output, file, selectedID, ancestry), output.Flush())
 		}
@@ -102,10 +106,8 @@ func printCommitted(command *cobra.Command, output io.Writer, committed client.C
 	if err != nil {
 		return err
 	}
-	report := committedReport{outcomeReport: describeOutcome(committed.Receipt)}
-	if report.paymentReport, err = describePayment(decoded, assets); err != nil {
-		return err
-	} else if isJSONOutput(command) {
+	report := committedReport{outcomeReport: describeOutcome(committed.Receipt), paymentReport: describePayment(decoded, assets)}
+	if isJSONOutput(command) {
 		return json.NewEncoder(output).Encode(report)
 	}
 	return writeTable(output, func(w io.Writer) {

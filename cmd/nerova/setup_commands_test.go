@@ -13,6 +13,7 @@ import (
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/internal/operations/governance"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
 
@@ -137,7 +138,7 @@ func TestProposeRefusesInvalidFlagsAndDescribesValidOnes(t *testing.T) {
 	require.NoError(t, err)
 	validators, err := protocol.NewValidatorSet([]protocol.Validator{alpha})
 	require.NoError(t, err)
-	state := governance.State{Validators: validators, Parameters: protocol.NewDefaultParameters("test")}
+	state := governance.State{Version: 3, Validators: validators, Parameters: protocol.NewDefaultParameters("test")}
 	for _, test := range []struct {
 		parse          func(governance.State, string) (protocol.Action, error)
 		text, expected string
@@ -163,5 +164,7 @@ func TestProposeRefusesInvalidFlagsAndDescribesValidOnes(t *testing.T) {
 	require.Equal(t, "set parameters: block_interval_ms from 400 to 1000, activation_delay from 604800 to 9", state.ReviewActions(actions).Actions[0].Description)
 	addition, err := parseAddValidator(state, "bravo/descriptor.toml=5")
 	require.NoError(t, err)
-	require.Contains(t, strings.Join(state.ReviewActions([]protocol.Action{addition}).Warnings, "\n"), "keep only power 5 of 10")
+	alphaStatus := &nerovav1.GetStatusResponse{PublicKey: alpha.PublicKey.String(), IsCurrent: true}
+	err = governance.CheckLiveQuorum(state.FindNewValidators([]protocol.Action{addition}), []*nerovav1.GetStatusResponse{alphaStatus})
+	require.ErrorContains(t, err, "power 5 of 10 is online")
 }

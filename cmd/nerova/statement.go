@@ -93,12 +93,10 @@ func readStatement(command *cobra.Command, ledger *client.Client, query client.S
 	for report.HasMore && len(report.Entries) < limit {
 		query.PageSize = uint32(limit - len(report.Entries))
 		page, err := ledger.GetStatement(command.Context(), query)
-		if err == nil {
-			err = report.addPage(page, assets)
-		}
 		if err != nil {
 			return nil, err
 		}
+		report.addPage(page, assets)
 		query.From = page.Next
 	}
 	return report, nil

@@ -35,7 +35,7 @@ func formatPosition(position client.Position) string {
 	return fmt.Sprintf("%d:%d", position.Height, position.Index)
 }
 
-func (r *statementReport) addPage(page *client.StatementPage, assets map[protocol.AssetID]protocol.Asset) error {
+func (r *statementReport) addPage(page *client.StatementPage, assets map[protocol.AssetID]protocol.Asset) {
 	r.EarliestHeight, r.LatestHeight = cmp.Or(r.EarliestHeight, page.EarliestHeight), page.LatestHeight
 	r.HasMore, r.ThroughHeight, r.Next = page.HasMore, min(page.Next.Height-1, page.LatestHeight), formatPosition(page.Next)
 	for _, entry := range page.Entries {
@@ -45,10 +45,7 @@ func (r *statementReport) addPage(page *client.StatementPage, assets map[protoco
 				assets[id] = protocol.Asset{Code: fmt.Sprintf("units of asset %d", id)}
 			}
 		}
-		described, err := describePayment(entry.Payment, assets)
-		if err != nil {
-			return err
-		}
+		described := describePayment(entry.Payment, assets)
 		report := statementEntryReport{committedReport: committedReport{describeOutcome(entry.Receipt), described}, IdempotencyKey: entry.Payment.Key}
 		if code := entry.Receipt.Result.Code; code != protocol.ResultSucceeded {
 			report.AttemptedLegs, report.Legs, report.Note = report.Legs, []legReport{}, "failed and moved nothing"
@@ -58,7 +55,6 @@ func (r *statementReport) addPage(page *client.StatementPage, assets map[protoco
 		}
 		r.Entries = append(r.Entries, report)
 	}
-	return nil
 }
 
 func (r *statementReport) writeText(w io.Writer) {

@@ -113,7 +113,7 @@ type signerReport struct {
 	HasSigned bool               `json:"has_signed"`
 }
 
-func printDraft(command *cobra.Command, draft *offline.Draft) (err error) {
+func printDraft(command *cobra.Command, draft *offline.Draft) error {
 	id := draft.Body.ComputeID()
 	report := struct {
 		ID          protocol.TransactionID `json:"transaction_id"`
@@ -123,9 +123,7 @@ func printDraft(command *cobra.Command, draft *offline.Draft) (err error) {
 		paymentReport
 		Signers []signerReport `json:"signers"`
 	}{ID: id, Digest: id.Digest(), ValidFromMs: draft.GetValidFromMs(), ExpiryMs: id.ExpiryMs()}
-	if report.paymentReport, err = describePayment(draft.Payment, draft.Assets); err != nil {
-		return err
-	}
+	report.paymentReport = describePayment(draft.Payment, draft.Assets)
 	for _, signer := range draft.Body.Signers {
 		report.Signers = append(report.Signers, signerReport{Address: signer.Address(), PublicKey: signer, HasSigned: draft.HasSignature(signer)})
 	}

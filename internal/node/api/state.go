@@ -71,6 +71,11 @@ func (s *service) GetState(ctx context.Context, request *nerovav1.GetStateReques
 
 // GetAssets implements nerovav1connect.LedgerServiceHandler.
 func (s *service) GetAssets(ctx context.Context, request *nerovav1.GetAssetsRequest) (*nerovav1.GetAssetsResponse, error) {
+	if request.GetAcceptsTable() {
+		if table, err := s.findAssetTable(ctx, request.GetMinHeight()); table != nil || err != nil {
+			return &nerovav1.GetAssetsResponse{Table: table}, err
+		}
+	}
 	response := &nerovav1.GetAssetsResponse{}
 	for assetID, size := request.GetFirstAssetId(), 0; len(response.GetAssets()) < maxPageSize && size < maxPageBytes; assetID++ {
 		proven, err := s.proveKey(ctx, protocol.ComputeAssetKey(protocol.AssetID(assetID)), request.GetMinHeight())

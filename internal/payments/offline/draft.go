@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	fileFormat  = "nerova-transaction-1"
+	// fileFormat takes the FormatVersion of the chain proof.
+	fileFormat  = "nerova-transaction-%d"
 	maxFileSize = 64 << 20
 )
 
@@ -76,8 +77,8 @@ func ReadDraft(input io.Reader) (*Draft, error) {
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&stored); err != nil {
 		return nil, fmt.Errorf("not a transaction file of at most %d bytes: %w", maxFileSize, err)
-	} else if stored.Format != fileFormat {
-		return nil, fmt.Errorf("format is %.40q, expected %q", stored.Format, fileFormat)
+	} else if formats := []string{fmt.Sprintf(fileFormat, 1), fmt.Sprintf(fileFormat, 2)}; !slices.Contains(formats, stored.Format) {
+		return nil, fmt.Errorf("format is %.40q, expected one of %q", stored.Format, formats)
 	}
 	body, bodyError := codec.Decode(stored.Body, protocol.ReadBody)
 	proof, proofError := codec.Decode(stored.ChainProof, client.ReadChainProof)
@@ -99,7 +100,7 @@ func ReadDraft(input io.Reader) (*Draft, error) {
 
 // Encode returns the contents of the transaction file.
 func (d *Draft) Encode() ([]byte, error) {
-	stored := document{Format: fileFormat, Body: codec.Encode(d.Body), Signatures: d.signatures, ChainProof: codec.Encode(d.proof)}
+	stored := document{Format: fmt.Sprintf(fileFormat, d.proof.FormatVersion()), Body: codec.Encode(d.Body), Signatures: d.signatures, ChainProof: codec.Encode(d.proof)}
 	encoded, err := json.MarshalIndent(stored, "", "  ")
 	return append(encoded, '\n'), err
 }

@@ -317,7 +317,9 @@ type GetAssetsRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	FirstAssetId uint32                 `protobuf:"varint,1,opt,name=first_asset_id,json=firstAssetId,proto3" json:"first_asset_id,omitempty"`
 	// As in GetBalanceRequest.
-	MinHeight     uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MinHeight uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	// Lets the node answer with GetAssetsResponse.table, from protocol version 4.
+	AcceptsTable  bool `protobuf:"varint,3,opt,name=accepts_table,json=acceptsTable,proto3" json:"accepts_table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,12 +368,21 @@ func (x *GetAssetsRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *GetAssetsRequest) GetAcceptsTable() bool {
+	if x != nil {
+		return x.AcceptsTable
+	}
+	return false
+}
+
 type GetAssetsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 64 assets with consecutive IDs from first_asset_id.
 	Assets []*Asset `protobuf:"bytes,1,rep,name=assets,proto3" json:"assets,omitempty"`
 	// Proves that the next ID has no asset. Unset if more assets may follow.
-	EndProof      *StateProof `protobuf:"bytes,2,opt,name=end_proof,json=endProof,proto3" json:"end_proof,omitempty"`
+	EndProof *StateProof `protobuf:"bytes,2,opt,name=end_proof,json=endProof,proto3" json:"end_proof,omitempty"`
+	// If set, the other fields are not.
+	Table         *AssetTable `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +431,68 @@ func (x *GetAssetsResponse) GetEndProof() *StateProof {
 	return nil
 }
 
+func (x *GetAssetsResponse) GetTable() *AssetTable {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+// AssetTable holds every asset, in at most 1 MiB.
+type AssetTable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The list of Assets to which the header's extension commits.
+	Assets []byte `protobuf:"bytes,1,opt,name=assets,proto3" json:"assets,omitempty"`
+	// A CertifiedHeader.
+	CertifiedHeader []byte `protobuf:"bytes,2,opt,name=certified_header,json=certifiedHeader,proto3" json:"certified_header,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AssetTable) Reset() {
+	*x = AssetTable{}
+	mi := &file_nerova_v1_chain_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssetTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssetTable) ProtoMessage() {}
+
+func (x *AssetTable) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_chain_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssetTable.ProtoReflect.Descriptor instead.
+func (*AssetTable) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AssetTable) GetAssets() []byte {
+	if x != nil {
+		return x.Assets
+	}
+	return nil
+}
+
+func (x *AssetTable) GetCertifiedHeader() []byte {
+	if x != nil {
+		return x.CertifiedHeader
+	}
+	return nil
+}
+
 type Asset struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	AssetId uint32                 `protobuf:"varint,1,opt,name=asset_id,json=assetId,proto3" json:"asset_id,omitempty"`
@@ -434,7 +507,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[7]
+	mi := &file_nerova_v1_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +519,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[7]
+	mi := &file_nerova_v1_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +532,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Asset) GetAssetId() uint32 {
@@ -513,7 +586,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[8]
+	mi := &file_nerova_v1_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +598,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[8]
+	mi := &file_nerova_v1_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +611,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{8}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -591,7 +664,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[9]
+	mi := &file_nerova_v1_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +676,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[9]
+	mi := &file_nerova_v1_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +689,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{9}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamBlocksResponse) GetHeight() uint64 {
@@ -690,7 +763,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[10]
+	mi := &file_nerova_v1_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +775,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[10]
+	mi := &file_nerova_v1_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +788,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{10}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{11}
 }
 
 type GetGenesisResponse struct {
@@ -729,7 +802,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[11]
+	mi := &file_nerova_v1_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +814,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[11]
+	mi := &file_nerova_v1_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +827,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{11}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetGenesisResponse) GetGenesisHash() string {
@@ -780,7 +853,7 @@ type GetTransitionsRequest struct {
 
 func (x *GetTransitionsRequest) Reset() {
 	*x = GetTransitionsRequest{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[12]
+	mi := &file_nerova_v1_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +865,7 @@ func (x *GetTransitionsRequest) String() string {
 func (*GetTransitionsRequest) ProtoMessage() {}
 
 func (x *GetTransitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[12]
+	mi := &file_nerova_v1_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +878,7 @@ func (x *GetTransitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionsRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionsRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{12}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetTransitionsRequest) GetAfterHeight() uint64 {
@@ -826,7 +899,7 @@ type GetTransitionsResponse struct {
 
 func (x *GetTransitionsResponse) Reset() {
 	*x = GetTransitionsResponse{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[13]
+	mi := &file_nerova_v1_chain_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +911,7 @@ func (x *GetTransitionsResponse) String() string {
 func (*GetTransitionsResponse) ProtoMessage() {}
 
 func (x *GetTransitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[13]
+	mi := &file_nerova_v1_chain_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +924,7 @@ func (x *GetTransitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionsResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionsResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{13}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetTransitionsResponse) GetCheckpoints() [][]byte {
@@ -893,14 +966,20 @@ const file_nerova_v1_chain_proto_rawDesc = "" +
 	"\x10GetStateResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12+\n" +
-	"\x05proof\x18\x03 \x01(\v2\x15.nerova.v1.StateProofR\x05proof\"W\n" +
+	"\x05proof\x18\x03 \x01(\v2\x15.nerova.v1.StateProofR\x05proof\"|\n" +
 	"\x10GetAssetsRequest\x12$\n" +
 	"\x0efirst_asset_id\x18\x01 \x01(\rR\ffirstAssetId\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x02 \x01(\x04R\tminHeight\"q\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\x12#\n" +
+	"\raccepts_table\x18\x03 \x01(\bR\facceptsTable\"\x9e\x01\n" +
 	"\x11GetAssetsResponse\x12(\n" +
 	"\x06assets\x18\x01 \x03(\v2\x10.nerova.v1.AssetR\x06assets\x122\n" +
-	"\tend_proof\x18\x02 \x01(\v2\x15.nerova.v1.StateProofR\bendProof\"\x91\x01\n" +
+	"\tend_proof\x18\x02 \x01(\v2\x15.nerova.v1.StateProofR\bendProof\x12+\n" +
+	"\x05table\x18\x03 \x01(\v2\x15.nerova.v1.AssetTableR\x05table\"O\n" +
+	"\n" +
+	"AssetTable\x12\x16\n" +
+	"\x06assets\x18\x01 \x01(\fR\x06assets\x12)\n" +
+	"\x10certified_header\x18\x02 \x01(\fR\x0fcertifiedHeader\"\x91\x01\n" +
 	"\x05Asset\x12\x19\n" +
 	"\basset_id\x18\x01 \x01(\rR\aassetId\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
@@ -948,7 +1027,7 @@ func file_nerova_v1_chain_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_chain_proto_rawDescData
 }
 
-var file_nerova_v1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_nerova_v1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_nerova_v1_chain_proto_goTypes = []any{
 	(*StateProof)(nil),             // 0: nerova.v1.StateProof
 	(*GetBalanceRequest)(nil),      // 1: nerova.v1.GetBalanceRequest
@@ -957,25 +1036,27 @@ var file_nerova_v1_chain_proto_goTypes = []any{
 	(*GetStateResponse)(nil),       // 4: nerova.v1.GetStateResponse
 	(*GetAssetsRequest)(nil),       // 5: nerova.v1.GetAssetsRequest
 	(*GetAssetsResponse)(nil),      // 6: nerova.v1.GetAssetsResponse
-	(*Asset)(nil),                  // 7: nerova.v1.Asset
-	(*StreamBlocksRequest)(nil),    // 8: nerova.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),   // 9: nerova.v1.StreamBlocksResponse
-	(*GetGenesisRequest)(nil),      // 10: nerova.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),     // 11: nerova.v1.GetGenesisResponse
-	(*GetTransitionsRequest)(nil),  // 12: nerova.v1.GetTransitionsRequest
-	(*GetTransitionsResponse)(nil), // 13: nerova.v1.GetTransitionsResponse
+	(*AssetTable)(nil),             // 7: nerova.v1.AssetTable
+	(*Asset)(nil),                  // 8: nerova.v1.Asset
+	(*StreamBlocksRequest)(nil),    // 9: nerova.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),   // 10: nerova.v1.StreamBlocksResponse
+	(*GetGenesisRequest)(nil),      // 11: nerova.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),     // 12: nerova.v1.GetGenesisResponse
+	(*GetTransitionsRequest)(nil),  // 13: nerova.v1.GetTransitionsRequest
+	(*GetTransitionsResponse)(nil), // 14: nerova.v1.GetTransitionsResponse
 }
 var file_nerova_v1_chain_proto_depIdxs = []int32{
 	0, // 0: nerova.v1.GetBalanceResponse.proof:type_name -> nerova.v1.StateProof
 	0, // 1: nerova.v1.GetStateResponse.proof:type_name -> nerova.v1.StateProof
-	7, // 2: nerova.v1.GetAssetsResponse.assets:type_name -> nerova.v1.Asset
+	8, // 2: nerova.v1.GetAssetsResponse.assets:type_name -> nerova.v1.Asset
 	0, // 3: nerova.v1.GetAssetsResponse.end_proof:type_name -> nerova.v1.StateProof
-	0, // 4: nerova.v1.Asset.proof:type_name -> nerova.v1.StateProof
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 4: nerova.v1.GetAssetsResponse.table:type_name -> nerova.v1.AssetTable
+	0, // 5: nerova.v1.Asset.proof:type_name -> nerova.v1.StateProof
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_chain_proto_init() }
@@ -989,7 +1070,7 @@ func file_nerova_v1_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_chain_proto_rawDesc), len(file_nerova_v1_chain_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
