@@ -9,6 +9,7 @@ import (
 )
 
 func init() {
+	systemKinds[protocol.Format{Version: keyed.Version, Kind: protocol.KindPropose}] = "propose"
 	readers[keyed.Transfer{}.Format()] = func(r *codec.Reader, signer *protocol.Address) Payment {
 		transfer := keyed.ReadTransfer(r)
 		return addDetails(newCredit("transfer", signer, transfer.Transfer), transfer.Details)

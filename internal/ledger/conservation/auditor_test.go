@@ -13,6 +13,7 @@ import (
 	"nerova.example/ledger/internal/ledger/rules/rulestest"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/trie"
 )
 
@@ -116,4 +117,12 @@ func BenchmarkCheckBlock(b *testing.B) {
 		require.Nil(b, executed.checkConservation())
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*transferCount), "ns/transfer")
+}
+
+// A format that package payment cannot read would never get a vote.
+func TestEveryAcceptedFormatHasKnownLegs(t *testing.T) {
+	for _, operation := range release.ListDefinitions()[release.Number-1].Operations {
+		_, err := payment.Decode(protocol.Body{Format: operation.Format, Signers: []protocol.PublicKey{{}}})
+		require.NotErrorIs(t, err, payment.ErrUnknownFormat)
+	}
 }
