@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -30,7 +31,10 @@ func (m *member) restartWithStatements(release int, mode string) {
 // readStatement returns the output of the CLI of release.
 func (m *member) readStatement(release, expectedExitCode int, address protocol.Address, flags ...string) string {
 	m.tb.Helper()
-	command := exec.CommandContext(m.tb.Context(), getReleasePath(release), append([]string{"statement", address.String(), "--home", m.home}, flags...)...)
+	tokenPath := filepath.Join(m.tb.TempDir(), "token")
+	require.NoError(m.tb, os.WriteFile(tokenPath, []byte(consortiumToken), 0o600))
+	arguments := append([]string{"statement", address.String(), "--home", m.home, "--token-file", tokenPath}, flags...)
+	command := exec.CommandContext(m.tb.Context(), getReleasePath(release), arguments...)
 	output, err := command.CombinedOutput()
 	require.Equal(m.tb, expectedExitCode, command.ProcessState.ExitCode(), "%v: %s", err, output)
 	return string(output)
