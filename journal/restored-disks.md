@@ -1,0 +1,41 @@
+# A restored signing record detects itself
+
+## Problem
+
+The manual said that a fork needs more than two thirds of the power to restore old disks. It needs just over one third. On release 3 we stopped two of seven validators, copied the data of three others, paid, killed all, put the copies back, and started those three with the two that lagged. No peer could return a forgotten vote, all five completed their handshakes, and they settled a transfer on a second chain. Peers cannot solve this, because everyone who knows the later blocks is offline.
+
+## Options
+
+| Option | Detects | Why not alone |
+|---|---|---|
+| Fence at every start | Everything | A power loss on a third of the power would need an operator. |
+| Distrust an old record by its age | Old backups | A long outage looks the same, and a recent backup does not. |
+| The change time of a file | Also overwrites in place | `chown -R` would fence a validator. |
+| A sidecar file that holds its own inode number and birth time | Copies to new files | `rsync` into the existing home skips the unchanged sidecar and replaces only the record. |
+| A sidecar that holds the record's identity | That too | Release 3 replaces the record at each start, so a rollback would look like a restore. |
+| The record holds its own identity, after the value in each slot (chosen) | Every copy to a new file | Misses images, renames and overwrites in place. |
+| A high-water mark outside `data/` (chosen) | Every restore of `data/` alone | Misses a restore that includes it. |
+
+A sidecar was our first plan. The padding of a slot is better: release 3 ignores it when it reads and drops it when it writes, so a rollback leaves an unbound record instead of a mismatch. The identity omits the device number, which a reboot can change.
+
+## The mark is not synced before a vote
+
+A second sync would double the disk wait of each vote. The mark is written after the record is durable, so a crash can only leave it behind, which is harmless. A vote costs one more write of 49 bytes to the page cache, and a worker syncs it once a second. A torn mark counts as height 0, or a power loss on all validators could halt the network. A missing mark counts as a restore, because that is what an image of the data volume on a new machine looks like.
+
+Two orders matter. The stale flag is durable before a missing mark is created, and the mark is never lowered to a stale record. Otherwise a crash, or restoring the same image twice, would erase the evidence.
+
+## Detection alone was not enough
+
+A stale record still answered handshakes if it held any vote. Restored validators could then give each other a fence below their forgotten votes: `fence.pml` finds that in 351,263 states. They are now silent until fenced. The price is that a third of restored power shows `starting` instead of `fenced`; it needed an override either way.
+
+We expected `restore.pml` to find the same defect, and it did not. Its handshake is one step, so the second validator already sees the fence of the first. With four restored validators it exceeded 34 million states, so it has three.
+
+The simulator checks each reply against its sender's true votes. Of its 50 fixed seeds, 2 fail without the file identity, 1 without the mark, and 2 if stale records reply.
+
+## Moving a home
+
+A command that just declares a copy intact would be run on backups too. So the source must take part: `move begin` marks it stale and prints a digest of its votes, and `move finish` accepts only a record with that digest. The digest is stored nowhere, so no backup holds it.
+
+## When all validators restore their blocks
+
+With their records kept, each replies with a height that nobody stores, and no handshake completes. That is right, because those blocks were acknowledged. Only the status was wrong. Continuing automatically would undo payments, so abandoning them is an explicit command that names the height. It must also delete the saved bodies: the body store ignores heights below its highest one, so the new votes would have had no durable block.
