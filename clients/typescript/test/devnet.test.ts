@@ -88,7 +88,9 @@ async function startProxy(
       method: "POST",
       headers: { "Content-Type": "application/json" },
       body: requestBody,
-    });
+    }).catch(() => undefined);
+    // A later test may kill the target while a request that its client abandoned is still open.
+    if (!upstream) return void response.destroy();
     const body = await upstream.json();
     if (upstream.ok && request.url?.endsWith(`/${method}`)) await alterResponse(body);
     response.writeHead(upstream.status, { "Content-Type": "application/json" }).end(JSON.stringify(body));
