@@ -4,6 +4,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 
@@ -31,6 +32,12 @@ type PaymentResult struct {
 	IsPaid bool
 	// Receipt is that of this call's transaction. "key_consumed" means that an earlier one paid.
 	Receipt *protocol.Receipt
+}
+
+// GenerateSeries returns a random series, whose keys are all unused.
+func GenerateSeries() (series protocol.Series) {
+	rand.Read(series[:])
+	return series
 }
 
 // PayOnce signs and submits p with an idempotency key derived from its contents.

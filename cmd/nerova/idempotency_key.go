@@ -10,7 +10,6 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/payment"
 )
 
 func init() { registerCommand(newIdempotencyKeyCommand) }
@@ -22,7 +21,7 @@ func newIdempotencyKeyCommand() *cobra.Command {
 		Short: "Print the first key of a new random series",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			key := protocol.IdempotencyKey{Series: payment.GenerateSeries()}
+			key := protocol.IdempotencyKey{Series: client.GenerateSeries()}
 			return printResult(command, map[string]any{"idempotency_key": key}, func(w io.Writer) { fmt.Fprintln(w, key) })
 		},
 	})

@@ -21,7 +21,6 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/reference"
 )
 
@@ -42,7 +41,7 @@ func main() {
 }
 
 func runOutbox() (err error) {
-	o := &outbox{validity: *validity, nextKey: protocol.IdempotencyKey{Series: payment.GenerateSeries()}, reportStep: printStep}
+	o := &outbox{validity: *validity, nextKey: protocol.IdempotencyKey{Series: client.GenerateSeries()}, reportStep: printStep}
 	config := client.Config{Endpoints: strings.Split(*nodes, ","), Token: os.Getenv("NEROVA_TOKEN")}
 	if err := config.Genesis.UnmarshalText([]byte(*genesisHash)); err != nil {
 		return fmt.Errorf("-genesis: %w", err)

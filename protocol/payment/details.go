@@ -3,7 +3,6 @@
 package payment
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -41,12 +40,6 @@ func AttachDetails(operation protocol.Operation, key protocol.IdempotencyKey, re
 	default:
 		return nil, fmt.Errorf("operation is a %T, expected a transfer, mint, burn or settlement without details", operation)
 	}
-}
-
-// GenerateSeries returns a random series, whose keys are all unused.
-func GenerateSeries() (series protocol.Series) {
-	rand.Read(series[:])
-	return series
 }
 
 // DeriveKey returns the idempotency key of operation and reference under a name that
