@@ -26,6 +26,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [governance-safety](governance-safety.md): proposals and confirmations that cannot halt the network or undo each other.
 - [pinned-releases](pinned-releases.md): releases from different commits, and what the compatibility guards miss.
 - [upgrade-check](upgrade-check.md): a new binary executes live blocks on state proofs.
+- [maintenance-commands](maintenance-commands.md): running as the home's owner, streamed backups, and restores within each volume.
 
 ## Latency and throughput
 
