@@ -56,6 +56,7 @@ type limitedConnection struct {
 	owner *connectionAccount
 	// idleElement is nil unless owner lists the connection as idle.
 	idleElement *list.Element
+	idleSince   time.Time
 }
 
 func newConnectionLimiter(limits Limits) *connectionLimiter {
@@ -133,7 +134,7 @@ func (c *limitedConnection) setIdle(isIdle bool) {
 		c.idleElement = nil
 	}
 	if isIdle {
-		c.idleElement = c.owner.idle.PushBack(c)
+		c.idleElement, c.idleSince = c.owner.idle.PushBack(c), time.Now()
 	}
 }
 
@@ -189,10 +190,12 @@ func (l *connectionLimiter) claimConnection(ctx context.Context, owner *connecti
 		return nil
 	}
 	for !owner.acquire(1, fullShare) {
-		if owner.idle.Len() == 0 {
+		// A connection that has only just become idle may carry a reply, or the next request.
+		oldest := owner.idle.Front()
+		if oldest == nil || time.Since(oldest.Value.(*limitedConnection).idleSince) < overloadRetryDelay {
 			return newRefusalError(newOverloadRefusal(owner.getUsed(), "connections"))
 		}
-		evicted := owner.idle.Front().Value.(*limitedConnection)
+		evicted := oldest.Value.(*limitedConnection)
 		evicted.removeOwner()
 		_ = evicted.Conn.Close() // Its client may have closed it meanwhile.
 	}

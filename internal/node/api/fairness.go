@@ -34,8 +34,10 @@ func (t *tracker) computeShare(inFlightCount int) int {
 		return math.MaxInt
 	}
 	pendingCount, limit := pool.GetPoolOccupancy()
-	otherClientsCount := max(0, pendingCount+int(t.quota.reservedCount.Load())-inFlightCount)
-	return max(minShare, min(pendingCount, limit)/lightClientDivisor, (limit-otherClientsCount)*shareNumerator/shareDenominator)
+	occupiedCount := pendingCount + int(t.quota.reservedCount.Load())
+	// Copies of a pending transaction and unsent outcomes are in flight, but take only memory.
+	outsidePoolCount, otherClientsCount := max(0, inFlightCount-occupiedCount), max(0, occupiedCount-inFlightCount)
+	return outsidePoolCount + max(minShare, min(pendingCount, limit)/lightClientDivisor, (limit-otherClientsCount)*shareNumerator/shareDenominator)
 }
 
 // submitTransactions gives priority to a light client.

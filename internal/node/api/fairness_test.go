@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -117,6 +118,26 @@ func TestOneClientCannotFillTheMempool(t *testing.T) {
 			require.Equal(t, nodeinfo.SubmitOptions{HasPriority: true, MaxBlockTimeMs: 7}, <-node.options)
 			f.waitForPending(570)
 		}
+	}
+}
+
+// deduplicatingNode has received only copies of one transaction.
+type deduplicatingNode struct{ boundedNode }
+
+func (n deduplicatingNode) GetPoolOccupancy() (count, limit int) {
+	return min(1, n.CountPending()), 640
+}
+
+func TestCopiesOfAPendingTransactionTakeNoShareOfTheMempool(t *testing.T) {
+	t.Parallel()
+	const batchCount, copyCount = 8, 200
+	f := newFixture(t, nil)
+	node := deduplicatingNode{boundedNode{f.node, make(chan nodeinfo.SubmitOptions, batchCount)}}
+	f.baseURL = "http://" + apitest.StartServer(t, node).Address
+	call, copies := f.openStream(f.newService("")), slices.Repeat(f.encodeTransfers(1), copyCount)
+	for index := range batchCount {
+		require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: copies}))
+		f.waitForPending((index + 1) * copyCount)
 	}
 }
 
