@@ -46,7 +46,7 @@ One validator with 250 ms blocks, `RLIMIT_DATA` 1.5 GiB above its size at start 
 
 Peak memory exceeds the 256 MiB that the client holds because the garbage collector lets the heap grow by up to 512 MiB. In a separate run, 20,000 small unread replies took 437 MB against a charge of at most 384 MiB, which supports the estimate of 24 KiB per call.
 
-With both tokens under one client name, for 6 s, the payments kept a median of about 250 ms under every load of the table, and two were refused as `overloaded` during the unread replies. That needed one more change: awaited IDs and copies of pending transactions no longer count toward the mempool share, because they take no room there.
+With both tokens under one client name, for 6 s, the payments kept a median of about 250 ms under every load of the table, and two were refused as `overloaded` during the unread replies. That run had one more change, which was not measured by itself: copies of pending transactions, like awaited IDs, no longer count toward the mempool share.
 
 Closing a client's longest idle connection for a new one was at first unconditional. When all its other connections were busy, that closed the one that had just sent a receipt, under the next request. A connection must now have been idle for 250 ms.
 

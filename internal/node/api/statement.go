@@ -17,8 +17,6 @@ import (
 const (
 	defaultStatementPageSize = 100
 	maxStatementPageSize     = 1000
-	// maxStatementSize, plus one entry and two headers, fits the 4 MiB that a default gRPC client accepts.
-	maxStatementSize = 3 << 20
 )
 
 // StatementReader is an index of transactions by account.
@@ -90,7 +88,7 @@ func encodeStatement(page *nodeinfo.StatementPage) (*nerovav1.GetStatementRespon
 	var group *nerovav1.StatementBlock
 	var size int
 	for _, entry := range page.Entries {
-		if size >= maxStatementSize {
+		if size >= maxPageBytes {
 			response.HasMore, response.NextHeight, response.NextIndex = true, entry.Receipt.Block.Header.Height, entry.Receipt.Index
 			break
 		}
