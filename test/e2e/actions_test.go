@@ -72,6 +72,26 @@ func TestFaultsTakeEffect(t *testing.T) {
 	requireConvergence(t, network)
 }
 
+func newLinkCut(atMs int64, target int, peers ...int) scenario.Event {
+	event := newEvent(atMs, scenario.CutLinks, target)
+	event.Peers.Validators = peers
+	return event
+}
+
+// Three validators need every vote, so no block commits while one cannot send.
+func TestCutOfEveryPathStopsBlocksWithoutAViolation(t *testing.T) {
+	t.Parallel()
+	const cutMs, healMs = 1000, 9000
+	oneWayCut := newLinkCut(cutMs, 0, 2)
+	oneWayCut.IsOneWay = true
+	plan := newFastScenario(3, latestRelease, newLinkCut(cutMs, 0, 1), oneWayCut, newEvent(healMs, scenario.Heal, 0))
+
+	result := runScenario(t, plan, writeTrace(t, newWorkload(3, healMs+1000, 20)))
+
+	requireVoting(t, result.Report, latestRelease, latestRelease, latestRelease)
+	require.Greater(t, result.LongestGapMs, int64(healMs-cutMs-2000))
+}
+
 func TestCrashOfANamedBinaryFailsTheRun(t *testing.T) {
 	upgrade := newUpgrade(0, latestRelease, 1)
 	upgrade.Binary = writeLines(t, "#!/bin/sh", `echo "$MARKER"; exit 7`)

@@ -30,7 +30,8 @@ func TestFleetResumesAMachineAndMergesOneReport(t *testing.T) {
 		hosts = append(hosts, fmt.Sprintf("%s.%d %s", subnet, index+1, description))
 	}
 	plan := newFastScenario(7, 2,
-		newUpgrade(0, 3, 2), newEvent(2000, scenario.Partition, 0), newEvent(4000, scenario.Heal, 0), newUpgrade(10_000, 4, 5))
+		newUpgrade(0, 3, 2), newEvent(2000, scenario.Partition, 0), newEvent(4000, scenario.Heal, 0), newUpgrade(10_000, 4, 5),
+		newLinkCut(1000, 0, 1, 2))
 	tracePath := writeTrace(t, newWorkload(7, 12_000, 200))
 	startTime := time.Now().Add(fleetSetUpTime).Truncate(time.Second)
 	sharedFlags := []string{

@@ -13,6 +13,10 @@ import (
 const (
 	// maxCommitDelayMs is the promise: the longest time that a quorum may go without a commit.
 	maxCommitDelayMs = 5000
+	// maxPromptIntermediaryCount is the number of intermediaries up to which maxCommitDelayMs holds.
+	maxPromptIntermediaryCount = 2
+	// maxLongPathCommitDelayMs applies to a quorum that needs more intermediaries.
+	maxLongPathCommitDelayMs = 20_000
 	// startupTimeoutMs is the required time from a restart to the first vote.
 	startupTimeoutMs = 10_000
 	// catchUpMsPerBlock is the required catch-up speed.
@@ -23,6 +27,12 @@ const (
 
 	neverMs = math.MaxInt64
 )
+
+// commitDelayLimits is in increasing order.
+var commitDelayLimits = []struct {
+	intermediaryCount int
+	delayMs           int64
+}{{maxPromptIntermediaryCount, maxCommitDelayMs}, {protocol.MaxValidators, maxLongPathCommitDelayMs}}
 
 // ProcessState is what the launcher knows about a validator's process.
 type ProcessState string
@@ -44,8 +54,10 @@ type Observation struct {
 	Validator int          `json:"validator"`
 	Process   ProcessState `json:"process"`
 	Release   int          `json:"release"`
-	// Side is equal for validators that can reach each other.
+	// Side is equal for validators that no partition separates.
 	Side string `json:"side,omitempty"`
+	// CutPeers lists the validators whose link with this one is cut in either direction.
+	CutPeers []int `json:"cut_peers,omitempty"`
 	// HasLostDisk means that the process started on a wiped or restored disk.
 	HasLostDisk bool `json:"has_lost_disk,omitempty"`
 	// IsByzantine means that the scenario declares that the binary violates the protocol.
@@ -63,9 +75,7 @@ type Timeline struct {
 // onlinePeriod is an interval in which a validator must be able to vote.
 type onlinePeriod struct {
 	startMs, endMs int64
-	power          uint64
-	release        int
-	side           string
+	Observation
 }
 
 // commitTimes is indexed by height, and never decreases.
@@ -100,7 +110,7 @@ func (t commitTimes) findHeightAt(atMs int64) int {
 // recovery tracks how long one validator may take before it must vote.
 type recovery struct {
 	previous Observation
-	// sinceMs is when the validator last started, resumed, changed side or stopped voting.
+	// sinceMs is when the validator last started, resumed, had its links changed or stopped voting.
 	sinceMs int64
 	// mayBeFenced outlasts restarts, as a fence does, until the validator votes.
 	mayBeFenced bool
@@ -108,7 +118,8 @@ type recovery struct {
 
 // advanceTo returns the time from which the validator counts as online in the state next.
 func (r *recovery) advanceTo(next Observation, commits commitTimes) int64 {
-	if next.Process != r.previous.Process || next.Side != r.previous.Side || r.previous.Mode == nodeinfo.ModeVoting {
+	hasOtherLinks := next.Side != r.previous.Side || !slices.Equal(next.CutPeers, r.previous.CutPeers)
+	if next.Process != r.previous.Process || hasOtherLinks || r.previous.Mode == nodeinfo.ModeVoting {
 		r.sinceMs = next.AtMs
 	}
 	isNewProcess := next.Process == ProcessRunning && r.previous.Process != ProcessRunning && r.previous.Process != ProcessPaused
@@ -149,7 +160,7 @@ func listOnlinePeriods(timeline Timeline, validators *protocol.ValidatorSet, com
 		for index, observation := range observations {
 			period := onlinePeriod{
 				startMs: max(observation.AtMs, state.advanceTo(observation, commits)), endMs: timeline.EndMs,
-				power: validators.At(validator).Power, release: observation.Release, side: observation.Side,
+				Observation: observation,
 			}
 			if index+1 < len(observations) {
 				period.endMs = observations[index+1].AtMs
@@ -166,43 +177,32 @@ type commitGap struct {
 	version        protocol.Version
 }
 
-type powerChange struct {
-	atMs, power int64
-	side        string
-}
-
-func listPowerChanges(periods []onlinePeriod, gap commitGap) (changes []powerChange) {
-	for _, period := range periods {
-		startMs, endMs := max(period.startMs, gap.startMs), min(period.endMs, gap.endMs)
+// findLongestQuorum returns the longest part of gap throughout which more than two thirds of
+// power was online and connected through at most maxIntermediaryCount intermediaries.
+func findLongestQuorum(periods []onlinePeriod, gap commitGap, validators *protocol.ValidatorSet, maxIntermediaryCount int) (startMs, endMs int64) {
+	periods = slices.DeleteFunc(slices.Clone(periods), func(period onlinePeriod) bool {
 		// Release N supports the versions up to N.
-		if startMs < endMs && period.release >= int(gap.version) {
-			power := int64(period.power)
-			changes = append(changes, powerChange{startMs, power, period.side}, powerChange{endMs, -power, period.side})
-		}
+		return max(period.startMs, gap.startMs) >= min(period.endMs, gap.endMs) || period.Release < int(gap.version)
+	})
+	var changeTimes []int64
+	for _, period := range periods {
+		changeTimes = append(changeTimes, max(period.startMs, gap.startMs), min(period.endMs, gap.endMs))
 	}
-	slices.SortFunc(changes, func(a, b powerChange) int { return cmp.Compare(a.atMs, b.atMs) })
-	return changes
-}
-
-// findLongestQuorum returns the longest part of gap throughout which one side
-// had more than two thirds of power online.
-func findLongestQuorum(periods []onlinePeriod, gap commitGap, validators *protocol.ValidatorSet) (startMs, endMs int64) {
-	powers := map[string]int64{}
+	slices.Sort(changeTimes)
 	sinceMs, previousMs := gap.startMs, gap.startMs
-	for _, change := range listPowerChanges(periods, gap) {
-		if change.atMs > previousMs {
-			var highestPower int64
-			for _, power := range powers {
-				highestPower = max(highestPower, power)
-			}
-			if !validators.IsQuorum(uint64(highestPower)) {
-				sinceMs = change.atMs
-			} else if change.atMs-sinceMs > endMs-startMs {
-				startMs, endMs = sinceMs, change.atMs
+	for _, changeMs := range slices.Compact(changeTimes) {
+		var online []*Observation
+		for index := range periods {
+			if period := &periods[index]; period.startMs <= previousMs && previousMs < period.endMs {
+				online = append(online, &period.Observation)
 			}
 		}
-		powers[change.side] += change.power
-		previousMs = change.atMs
+		if !hasConnectedQuorum(online, validators, maxIntermediaryCount) {
+			sinceMs = changeMs
+		} else if changeMs-sinceMs > endMs-startMs {
+			startMs, endMs = sinceMs, changeMs
+		}
+		previousMs = changeMs
 	}
 	return startMs, endMs
 }
@@ -215,12 +215,15 @@ func checkLiveness(timeline Timeline, validators *protocol.ValidatorSet, blocks 
 		if height+1 < len(commits) {
 			gap.endMs = min(gap.endMs, commits[height+1])
 		}
-		if gap.endMs-gap.startMs <= maxCommitDelayMs {
-			continue
-		}
-		if startMs, endMs := findLongestQuorum(periods, gap, validators); endMs-startMs > maxCommitDelayMs {
-			violations.addf(KindLiveness, "no block followed height %d from %d ms to %d ms, although a quorum was online, connected and supported",
-				height, startMs, endMs)
+		for _, limit := range commitDelayLimits {
+			if gap.endMs-gap.startMs <= limit.delayMs {
+				break
+			}
+			if startMs, endMs := findLongestQuorum(periods, gap, validators, limit.intermediaryCount); endMs-startMs > limit.delayMs {
+				violations.addf(KindLiveness, "no block followed height %d from %d ms to %d ms, although a quorum was online, connected and supported",
+					height, startMs, endMs)
+				break
+			}
 		}
 	}
 	return violations

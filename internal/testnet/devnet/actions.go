@@ -12,7 +12,7 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
-// applyAction applies any action but partition and heal.
+// applyAction applies any action but a network action.
 func (v *validator) applyAction(event scenario.Event) error {
 	dataDirectory, savedDirectory := config.DataDirectory(v.home), filepath.Join(v.home, savedDataDirectoryName)
 	switch event.Action {
@@ -61,15 +61,26 @@ func (v *validator) replaceDisk(modifyFiles func() error) error {
 	return errors.Join(stopErr, v.startProcess())
 }
 
-// applyNetworkAction applies partition or heal. Every machine of a fleet applies
+// applyNetworkAction applies partition, cut_links or heal. Every machine of a fleet applies
 // each of them, because a link is cut at the proxy of the side that accepted it.
 func (n *Network) applyNetworkAction(event scenario.Event) {
-	if targets := n.manifest.Scenario.ResolveTarget(event.Target); event.Action == scenario.Partition {
+	switch targets := n.manifest.Scenario.ResolveTarget(event.Target); event.Action {
+	case scenario.Partition:
 		n.partitions.Partition(targets)
-	} else {
+	case scenario.CutLinks:
+		n.partitions.CutLinks(targets, n.manifest.Scenario.ResolveTarget(event.Peers), event.IsOneWay)
+	default:
 		n.partitions.Heal(targets)
 	}
 	for _, validator := range n.validators {
-		validator.updateState(func() {}) // Records its new side.
+		validator.updateState(func() {}) // Records its links. Its monitor saves the record.
 	}
+}
+
+func (n *Network) describeNetworkAction(event scenario.Event) string {
+	description := fmt.Sprintf("%s validators %v", event.Action, n.manifest.Scenario.ResolveTarget(event.Target))
+	if event.Action == scenario.CutLinks {
+		description += fmt.Sprintf(", peers %v, one_way %t", n.manifest.Scenario.ResolveTarget(event.Peers), event.IsOneWay)
+	}
+	return description
 }

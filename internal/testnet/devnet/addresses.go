@@ -47,7 +47,7 @@ func (n *Network) saveNodeConfig(v *validator, settings *config.Config) error {
 	location := n.locations[v.index]
 	settings.API.ListenAddress = location.formatListenAddress(apiPortOffset)
 	settings.Peer.ListenAddress = location.formatListenAddress(peerPortOffset)
-	if n.manifest.Scenario.HasPartition() {
+	if n.manifest.Scenario.NeedsProxies() {
 		settings.Peer.ListenAddress = location.formatBackendAddress()
 	}
 	if n.options.Fleet != nil {

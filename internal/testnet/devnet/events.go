@@ -11,7 +11,7 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
-// networkQueue is the queue of partitions and heals. Any other queue is
+// networkQueue is the queue of network actions. Any other queue is
 // identified by a validator index.
 const networkQueue = -1
 
@@ -60,9 +60,9 @@ func (n *Network) runEvents(ctx context.Context, startTime time.Time) error {
 		targets := n.manifest.Scenario.ResolveTarget(event.Target)
 		if event.Action.IsNetworkAction() {
 			tasks.addTask(ctx, dueTime, append([]int{networkQueue}, targets...), func() error {
-				n.logf("%s  %s validators %v", formatElapsed(startTime), event.Action, targets)
+				n.logf("%s  %s", formatElapsed(startTime), n.describeNetworkAction(event))
 				n.applyNetworkAction(event)
-				return n.forEachValidator(func(_ int, v *validator) error { return v.saveRecord() })
+				return nil
 			})
 			continue
 		}
@@ -99,8 +99,8 @@ func (v *validator) runEvent(eventIndex int, event scenario.Event, startTime tim
 // complete. It serves tests that react to the state of the network.
 func (n *Network) ApplyEvent(event scenario.Event) error {
 	if event.Action.IsNetworkAction() {
-		if !n.manifest.Scenario.HasPartition() {
-			return fmt.Errorf("action %s needs proxies, which run only if the scenario has a partition event", event.Action)
+		if !n.manifest.Scenario.NeedsProxies() {
+			return fmt.Errorf("action %s needs proxies, which run only if the scenario has a partition or cut_links event", event.Action)
 		}
 		n.applyNetworkAction(event)
 		return nil

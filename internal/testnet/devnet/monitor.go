@@ -200,18 +200,33 @@ func (n *Network) WaitForConvergence(ctx context.Context, deadline time.Time) ([
 		return statuses, err
 	}
 	var targetHeight uint64
-	sidePowers := map[string]uint64{}
-	for index, validator := range n.Genesis.Validators {
-		sidePowers[n.partitions.GetSide(index)] += validator.Power
-	}
 	for _, status := range statuses {
 		targetHeight = max(targetHeight, status.Height)
-		if slices.Contains(finalStatuses, status.Status) {
-			sidePowers[n.partitions.GetSide(status.Index)] -= n.Genesis.Validators[status.Index].Power
+	}
+	quorum := n.findConnectedQuorum(statuses)
+	return n.waitForStatuses(ctx, deadline, func(s ValidatorStatus) bool {
+		return s.isVoting() && s.Height > targetHeight || !slices.Contains(quorum, s.Index)
+	})
+}
+
+// findConnectedQuorum returns the validators that reach each other and hold a quorum,
+// or nil. A validator that statuses omits is on another machine, and counts as running.
+func (n *Network) findConnectedQuorum(statuses []ValidatorStatus) []int {
+	var running []int
+	for index := range n.Genesis.Validators {
+		if !slices.ContainsFunc(statuses, func(s ValidatorStatus) bool { return s.Index == index && slices.Contains(finalStatuses, s.Status) }) {
+			running = append(running, index)
 		}
 	}
 	validatorSet := n.Genesis.Checkpoint().NextValidators
-	return n.waitForStatuses(ctx, deadline, func(s ValidatorStatus) bool {
-		return s.isVoting() && s.Height > targetHeight || !validatorSet.IsQuorum(sidePowers[n.partitions.GetSide(s.Index)])
-	})
+	for _, component := range n.partitions.ListComponents(running) {
+		var power uint64
+		for _, index := range component {
+			power += validatorSet.At(index).Power
+		}
+		if validatorSet.IsQuorum(power) {
+			return component
+		}
+	}
+	return nil
 }

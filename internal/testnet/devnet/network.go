@@ -189,7 +189,7 @@ func (n *Network) Start() (err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var background sync.WaitGroup
 	n.cleanups = append(n.cleanups, background.Wait, cancel)
-	if n.manifest.Scenario.HasPartition() {
+	if n.manifest.Scenario.NeedsProxies() {
 		if err := n.startProxies(ctx, &background); err != nil {
 			return err
 		}

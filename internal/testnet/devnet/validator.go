@@ -3,6 +3,7 @@ package devnet
 import (
 	"fmt"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -69,12 +70,12 @@ func (v *validator) updateState(change func()) {
 	change()
 	observation := checker.Observation{
 		Validator: v.index, Process: v.state, Release: v.record.Release, Mode: v.status.mode,
-		Side: v.network.partitions.GetSide(v.index), HasLostDisk: v.record.HasLostDisk,
+		Side: v.network.partitions.GetSide(v.index), CutPeers: v.network.partitions.ListCutPeers(v.index), HasLostDisk: v.record.HasLostDisk,
 		IsByzantine: slices.Contains(v.network.manifest.Scenario.Byzantine, v.index),
 	}
 	if count := len(v.record.Observations); count > 0 {
 		last := v.record.Observations[count-1]
-		if observation.AtMs = last.AtMs; observation == last {
+		if observation.AtMs = last.AtMs; reflect.DeepEqual(observation, last) {
 			return
 		}
 	}

@@ -137,3 +137,47 @@ func TestProxyDropsNewConnectionsAcrossTheCutOnly(t *testing.T) {
 	require.NoError(t, connection.Close())
 	require.EqualValues(t, 1, l.forwardedCount.Load())
 }
+
+func TestCutLinksLastUntilTheirTargetIsHealed(t *testing.T) {
+	table := NewTable(4)
+	table.CutLinks([]int{0}, []int{0, 1, 2}, false)
+	table.CutLinks([]int{2}, []int{0}, true)
+	require.Equal(t, []int{1, 2}, table.ListCutPeers(0))
+	require.Equal(t, [][]int{{0, 3, 1, 2}}, table.ListComponents([]int{0, 1, 2, 3}))
+	require.Equal(t, [][]int{{0}, {1, 2}}, table.ListComponents([]int{0, 1, 2}))
+	table.Heal([]int{1})
+	require.Equal(t, []int{0}, table.ListCutPeers(1))
+	table.Heal([]int{0})
+	require.Equal(t, []int{2}, table.ListCutPeers(0))
+	table.Heal([]int{2})
+	require.Empty(t, table.ListCutPeers(0))
+}
+
+func TestOneWayCutHoldsOnlyTheDataOfItsTarget(t *testing.T) {
+	for target := range 2 {
+		l, peer, buffer := startLink(t), 1-target, make([]byte, 1)
+		dialer, err := l.dialProxy(t.Context())
+		require.NoError(t, err)
+		connections := []net.Conn{dialer, <-l.accepted}
+		readByte := func(index int, timeout time.Duration) error {
+			require.NoError(t, connections[index].SetReadDeadline(time.Now().Add(timeout)))
+			_, err := connections[index].Read(buffer)
+			return err
+		}
+		l.table.CutLinks([]int{target}, []int{peer}, true)
+		for _, connection := range connections {
+			_, err := connection.Write(buffer)
+			require.NoError(t, err)
+		}
+		require.NoError(t, readByte(target, time.Minute))
+		require.ErrorIs(t, readByte(peer, silenceDuration), os.ErrDeadlineExceeded)
+
+		ctx, cancel := context.WithTimeout(t.Context(), silenceDuration)
+		_, err = l.dialProxy(ctx)
+		cancel()
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
+		l.table.Heal([]int{target})
+		require.NoError(t, readByte(peer, time.Minute))
+	}
+}

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
@@ -21,7 +22,7 @@ const (
 
 // Proxy forwards the inbound peer connections of one validator.
 //
-// During a partition it forwards neither data nor closure, and after the heal
+// In a direction that is cut it forwards neither data nor closure, and after the heal
 // it continues where it stopped. That is what TCP shows to an application whose
 // packets are dropped; discarding bytes instead would corrupt the TLS stream.
 // A connection that is opened meanwhile is never forwarded, as if its SYN were
@@ -66,21 +67,35 @@ func (p *Proxy) forwardConnection(ctx context.Context, inbound net.Conn) {
 	if !isValidator {
 		dialerIndex = p.ValidatorIndex
 	}
-	if isConnected, _ := p.Table.getLink(dialerIndex, p.ValidatorIndex); !isConnected {
+	if !p.Table.canConnect(dialerIndex, p.ValidatorIndex) {
 		_, _ = io.Copy(io.Discard, inbound)
 		return
 	}
+	// A paused backend neither answers nor closes, and its peers keep redialing. So a dial
+	// that is abandoned after its ClientHello releases both sockets without the backend.
+	var abandonmentWatcher sync.WaitGroup
+	afterHello := bufio.NewReader(inbound)
+	abandonmentWatcher.Go(func() {
+		if _, err := afterHello.Peek(1); err != nil {
+			cancel()
+		}
+	})
 	backend, err := new(net.Dialer).DialContext(ctx, "tcp", p.BackendAddress)
 	if err != nil {
 		return
 	}
 	connectTimer.Stop()
 	context.AfterFunc(ctx, func() { _ = backend.Close() })
+	if _, err := io.Copy(backend, hello); err != nil {
+		return
+	}
 
-	waitForLink := func() error { return p.Table.waitUntilConnected(ctx, dialerIndex, p.ValidatorIndex) }
 	var group sync.WaitGroup
-	group.Go(func() { copyStream(backend, io.MultiReader(hello, inbound), waitForLink) })
-	copyStream(inbound, backend, waitForLink)
+	group.Go(func() {
+		abandonmentWatcher.Wait()
+		copyStream(backend, afterHello, func() error { return p.Table.waitUntilConnected(ctx, dialerIndex, p.ValidatorIndex) })
+	})
+	copyStream(inbound, backend, func() error { return p.Table.waitUntilConnected(ctx, p.ValidatorIndex, dialerIndex) })
 	group.Wait()
 }
 

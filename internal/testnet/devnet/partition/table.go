@@ -8,7 +8,15 @@ import (
 	"sync"
 )
 
-// Table holds the partitions that are in force. It is safe for concurrent use.
+// directions is a set of the directions of a link, as seen from the target of a cut.
+type directions uint8
+
+const (
+	toPeer directions = 1 << iota
+	fromPeer
+)
+
+// Table holds the partitions and cut links that are in force. It is safe for concurrent use.
 type Table struct {
 	validatorCount int
 
@@ -17,13 +25,19 @@ type Table struct {
 	// A healed cut stays in the list, so that the labels of the others are stable.
 	cuts  [][]bool
 	sides []string
+	// cutLinks is indexed by target, then by peer.
+	cutLinks [][]directions
 	// healed is closed and replaced whenever links may have been restored.
 	healed chan struct{}
 }
 
 // NewTable returns a table in which all validators are connected.
 func NewTable(validatorCount int) *Table {
-	return &Table{validatorCount: validatorCount, sides: make([]string, validatorCount), healed: make(chan struct{})}
+	table := &Table{validatorCount: validatorCount, sides: make([]string, validatorCount), healed: make(chan struct{})}
+	for range validatorCount {
+		table.cutLinks = append(table.cutLinks, make([]directions, validatorCount))
+	}
+	return table
 }
 
 // Partition cuts the links between targets and all other validators. Earlier
@@ -35,11 +49,32 @@ func (t *Table) Partition(targets []int) {
 	t.updateSides()
 }
 
-// Heal takes targets out of every partition that targeted them, and ends every
-// partition of which they include one whole side.
+// CutLinks stops the traffic from targets to peers and, unless isOneWay, from
+// peers to targets. Earlier cuts stay in force.
+func (t *Table) CutLinks(targets, peers []int, isOneWay bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	stopped := toPeer | fromPeer
+	if isOneWay {
+		stopped = toPeer
+	}
+	for _, target := range targets {
+		for _, peer := range peers {
+			if peer != target {
+				t.cutLinks[target][peer] |= stopped
+			}
+		}
+	}
+}
+
+// Heal takes targets out of every partition and cut of links that targeted them,
+// and ends every partition of which they include one whole side.
 func (t *Table) Heal(targets []int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for _, target := range targets {
+		clear(t.cutLinks[target])
+	}
 	isTarget := t.buildMask(targets)
 	for _, cut := range t.cuts {
 		hasOtherSide := false
@@ -74,23 +109,66 @@ func (t *Table) buildMask(indexes []int) []bool {
 	return mask
 }
 
-// GetSide returns a label that is equal for two validators exactly if they are
-// connected. It is empty for a validator that no partition targets.
+// GetSide returns a label that is equal for two validators exactly if no partition
+// separates them. It is empty for a validator that no partition targets.
 func (t *Table) GetSide(validatorIndex int) string {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.sides[validatorIndex]
 }
 
-func (t *Table) getLink(first, second int) (isConnected bool, healed <-chan struct{}) {
+// ListCutPeers returns, in increasing order, the validators whose link with
+// validatorIndex CutLinks has cut in either direction.
+func (t *Table) ListCutPeers(validatorIndex int) (peers []int) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.sides[first] == t.sides[second], t.healed
+	for peer := range t.validatorCount {
+		if t.cutLinks[validatorIndex][peer]|t.cutLinks[peer][validatorIndex] != 0 {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
 }
 
-func (t *Table) waitUntilConnected(ctx context.Context, first, second int) error {
+// ListComponents divides validators into the groups whose members reach each
+// other, directly or through other members.
+func (t *Table) ListComponents(validators []int) (components [][]int) {
+	isListed := make([]bool, t.validatorCount)
+	for _, first := range validators {
+		if isListed[first] {
+			continue
+		}
+		isListed[first] = true
+		component := []int{first}
+		for position := 0; position < len(component); position++ {
+			for _, peer := range validators {
+				if !isListed[peer] && t.canConnect(component[position], peer) {
+					isListed[peer], component = true, append(component, peer)
+				}
+			}
+		}
+		components = append(components, component)
+	}
+	return components
+}
+
+// canConnect requires both directions, as the TCP handshake does.
+func (t *Table) canConnect(first, second int) bool {
+	canSend, _ := t.getLink(first, second)
+	canReceive, _ := t.getLink(second, first)
+	return canSend && canReceive
+}
+
+func (t *Table) getLink(sender, receiver int) (isConnected bool, healed <-chan struct{}) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	isCut := t.cutLinks[sender][receiver]&toPeer != 0 || t.cutLinks[receiver][sender]&fromPeer != 0
+	return t.sides[sender] == t.sides[receiver] && !isCut, t.healed
+}
+
+func (t *Table) waitUntilConnected(ctx context.Context, sender, receiver int) error {
 	for {
-		isConnected, healed := t.getLink(first, second)
+		isConnected, healed := t.getLink(sender, receiver)
 		if isConnected {
 			return nil
 		}

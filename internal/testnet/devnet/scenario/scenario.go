@@ -32,16 +32,17 @@ const (
 	Pause       Action = "pause"
 	Resume      Action = "resume"
 	Partition   Action = "partition"
+	CutLinks    Action = "cut_links"
 	Heal        Action = "heal"
 	SaveDisk    Action = "save_disk"
 	RestoreDisk Action = "restore_disk"
 	WipeDisk    Action = "wipe_disk"
 )
 
-var actions = []Action{Upgrade, Kill, Start, Pause, Resume, Partition, Heal, SaveDisk, RestoreDisk, WipeDisk}
+var actions = []Action{Upgrade, Kill, Start, Pause, Resume, Partition, CutLinks, Heal, SaveDisk, RestoreDisk, WipeDisk}
 
 // IsNetworkAction reports whether the action changes links instead of processes.
-func (a Action) IsNetworkAction() bool { return a == Partition || a == Heal }
+func (a Action) IsNetworkAction() bool { return a == Partition || a == CutLinks || a == Heal }
 
 // Scenario is the content of scenario.json.
 type Scenario struct {
@@ -72,6 +73,10 @@ type Event struct {
 	// Binary replaces the binary of Release for the targets of this upgrade only.
 	Binary string `json:"binary,omitempty"`
 	Target Target `json:"target"`
+	// Peers are the other ends of the links that cut_links cuts.
+	Peers Target `json:"peers,omitzero"`
+	// IsOneWay limits cut_links to the traffic from Target to Peers.
+	IsOneWay bool `json:"one_way,omitempty"`
 }
 
 // Target selects the listed validators and all validators of the listed operators.
@@ -154,9 +159,9 @@ func (s *Scenario) ResolveTarget(target Target) []int {
 // GetOperator returns the operator of a validator.
 func (s *Scenario) GetOperator(validatorIndex int) int { return validatorIndex % s.Operators }
 
-// HasPartition reports whether peer traffic must pass through proxies.
-func (s *Scenario) HasPartition() bool {
-	return slices.ContainsFunc(s.Events, func(event Event) bool { return event.Action == Partition })
+// NeedsProxies reports whether peer traffic must pass through proxies.
+func (s *Scenario) NeedsProxies() bool {
+	return slices.ContainsFunc(s.Events, func(event Event) bool { return event.Action == Partition || event.Action == CutLinks })
 }
 
 // GetEndMs returns the time of the last event.

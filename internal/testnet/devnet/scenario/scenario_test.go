@@ -43,6 +43,10 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		withEvent(`{"action": "kill", "target": {"operators": [2]}}`):          "target operator is 2, expected 0 to 1",
 		withEvent(`{"action": "kill", "target": {"validators": [4]}}`):         "target validator is 4",
 		withEvent(`{"action": "restore_disk", "target": {"validators": [3]}}`): "validator 3 has no earlier save_disk",
+
+		withEvent(`{"action": "cut_links", "target": {"validators": [3]}}`):                              "peers has neither operators nor validators",
+		withEvent(`{"action": "cut_links", "target": {"validators": [3]}, "peers": {"operators": [2]}}`): "peers operator is 2",
+		withEvent(`{"action": "partition", "target": {"validators": [3]}, "one_way": true}`):             "only with action cut_links",
 	} {
 		_, err := Parse([]byte(input))
 		require.ErrorContains(t, err, expected, input)

@@ -35,7 +35,7 @@ func (s *Scenario) Validate() error {
 		}
 	}
 	for index, event := range s.Events {
-		if err := cmp.Or(validateAction(event), s.validateTarget(event)); err != nil {
+		if err := cmp.Or(validateAction(event), s.validateTargets(event)); err != nil {
 			return fmt.Errorf("events[%d]: %w", index, err)
 		}
 	}
@@ -77,21 +77,27 @@ func validateAction(event Event) error {
 	}
 }
 
-func (s *Scenario) validateTarget(event Event) error {
-	if event.Target.isEmpty() && event.Action != Heal {
+func (s *Scenario) validateTargets(event Event) error {
+	switch {
+	case event.Target.isEmpty() && event.Action != Heal:
 		return errors.New("target has neither operators nor validators")
+	case event.Peers.isEmpty() && event.Action == CutLinks:
+		return errors.New("peers has neither operators nor validators")
+	case (!event.Peers.isEmpty() || event.IsOneWay) && event.Action != CutLinks:
+		return fmt.Errorf("peers and one_way are valid only with action cut_links, not with %s", event.Action)
+	default:
+		return cmp.Or(s.validateIndexes("target", event.Target), s.validateIndexes("peers", event.Peers))
 	}
-	for _, operator := range event.Target.Operators {
-		if err := checkRange("target operator", operator, 0, s.Operators-1); err != nil {
-			return err
-		}
+}
+
+func (s *Scenario) validateIndexes(field string, target Target) (err error) {
+	for _, operator := range target.Operators {
+		err = cmp.Or(err, checkRange(field+" operator", operator, 0, s.Operators-1))
 	}
-	for _, validator := range event.Target.Validators {
-		if err := checkRange("target validator", validator, 0, s.Validators-1); err != nil {
-			return err
-		}
+	for _, validator := range target.Validators {
+		err = cmp.Or(err, checkRange(field+" validator", validator, 0, s.Validators-1))
 	}
-	return nil
+	return err
 }
 
 func (s *Scenario) validateRestores() error {
