@@ -32,6 +32,7 @@ type snapshotHandler interface {
 // network connects the replica and the peer directory to the transport.
 type network struct {
 	home      string
+	release   int
 	settings  config.Peer
 	addresses map[protocol.PublicKey]string
 	logger    *slog.Logger
@@ -43,7 +44,7 @@ type network struct {
 }
 
 func newNetwork(options Options, document *genesis.Document, loop *eventLoop) *network {
-	n := &network{home: options.Home, settings: options.Config.Peer, addresses: map[protocol.PublicKey]string{}, logger: options.Logger, loop: loop}
+	n := &network{home: options.Home, release: options.Release, settings: options.Config.Peer, addresses: map[protocol.PublicKey]string{}, logger: options.Logger, loop: loop}
 	for _, validator := range document.Validators {
 		n.addresses[validator.PublicKey] = validator.PeerAddress
 	}
@@ -56,7 +57,9 @@ func (n *network) start(key *protocol.PrivateKey, target peerHandler, system *ru
 		return fmt.Errorf("listen for peers: %w", err)
 	}
 	n.replica = target
-	n.transport, err = transport.New(transport.Config{Key: key, Genesis: system.Genesis, Listener: listener, Logger: n.logger, Handler: n})
+	n.transport, err = transport.New(transport.Config{
+		Key: key, Genesis: system.Genesis, Capabilities: wire.GetCapabilities(n.release), Listener: listener, Logger: n.logger, Handler: n,
+	})
 	if err != nil {
 		return err
 	}
@@ -93,7 +96,7 @@ func (n *network) SetPeers(peers []transport.Peer) { n.transport.SetPeers(peers)
 
 func (n *network) Send(message wire.Message, recipients ...protocol.PublicKey) {
 	kind, payload := message.Kind(), codec.Encode(message)
-	for _, recipient := range recipients {
+	for _, recipient := range wire.SelectRecipients(kind, recipients, n) {
 		n.transport.Send(recipient, kind.Lane(), uint8(kind), payload)
 	}
 }

@@ -6,15 +6,12 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
 )
 
-const (
-	// staleDelay plus the block interval is the greatest age of a state that counts as current.
-	staleDelay = 4 * time.Second
-	// firstLeasingRelease is the first release that answers a follower's probe with a lease.
-	firstLeasingRelease = 4
-)
+// staleDelay plus the block interval is the greatest age of a state that counts as current.
+const staleDelay = 4 * time.Second
 
 // Availability says whether the node may answer clients.
 type Availability struct {
@@ -74,7 +71,7 @@ func (p *Prober) computeFollowerDeadline(now, headAge, maxAge time.Duration) (de
 		results := p.getResults(other)
 		deadline = max(deadline, results.leasedUntil)
 		// A peer that grants no leases may itself be behind, which only the block time shows.
-		if other.isConnected && other.status.Versions != nil && other.status.Release < firstLeasingRelease {
+		if other.isConnected && other.status.Versions != nil && !other.Supports(wire.CapabilityLeases) {
 			deadline = max(deadline, min(results.levelAt+maxAge, headExpiresAt))
 		}
 	}

@@ -20,7 +20,8 @@ type probedNode struct {
 	validators *protocol.ValidatorSet
 	now        time.Duration
 	// clockError is the local wall clock minus that of every peer.
-	clockError time.Duration
+	clockError  time.Duration
+	peerRelease int
 }
 
 func deriveProbedKey(index int) protocol.PublicKey {
@@ -34,8 +35,8 @@ func newProbedNode(t *testing.T, selfIndex int, peerRelease uint16, peerIndexes 
 	}
 	validators, err := protocol.NewValidatorSet(members)
 	require.NoError(t, err)
-	n, versions := &probedNode{validators: validators, now: time.Minute}, []protocol.VersionDigest{{}}
-	n.Prober = NewProber(NewTable(deriveProbedKey(selfIndex), firstLeasingRelease, versions, n), math.MaxUint64)
+	n, versions := &probedNode{validators: validators, now: time.Minute, peerRelease: int(peerRelease)}, []protocol.VersionDigest{{}}
+	n.Prober = NewProber(NewTable(deriveProbedKey(selfIndex), 4, versions, n), math.MaxUint64)
 	n.commitHeight(10)
 	for _, index := range peerIndexes {
 		n.table.HandleSession(deriveProbedKey(index), true)
@@ -45,7 +46,7 @@ func newProbedNode(t *testing.T, selfIndex int, peerRelease uint16, peerIndexes 
 }
 
 func (n *probedNode) GetPeerInfo(key protocol.PublicKey) (transport.PeerInfo, bool) {
-	return transport.PeerInfo{ClockOffset: -n.clockError}, n.table.byKey[key].isConnected
+	return transport.PeerInfo{ClockOffset: -n.clockError, Capabilities: wire.GetCapabilities(n.peerRelease)}, n.table.byKey[key].isConnected
 }
 
 func (n *probedNode) getPeer(index int) *Peer { return n.table.RegisterPeer(deriveProbedKey(index)) }
@@ -101,7 +102,7 @@ func TestMessagesQueuedDuringAPauseProveNothing(t *testing.T) {
 }
 
 func TestFollowerNeedsALeaseAndPassesOnItsRemainder(t *testing.T) {
-	n := newProbedNode(t, 4, firstLeasingRelease, 1)
+	n := newProbedNode(t, 4, 4, 1)
 	nonce := n.sendProbe()
 	n.receiveReplies(nonce, 10, 1)
 	require.Zero(t, n.getRemainingTime(0))

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
@@ -12,11 +13,12 @@ import (
 // Peer is what this node knows about another node, or about itself. A Table has
 // one Peer per key, so pointers identify nodes.
 type Peer struct {
-	network     Network
-	key         protocol.PublicKey
-	isConnected bool
-	heardAt     time.Duration
-	status      wire.Status
+	network      Network
+	key          protocol.PublicKey
+	isConnected  bool
+	capabilities transport.Capabilities
+	heardAt      time.Duration
+	status       wire.Status
 	// leadHeight is the last height that the peer claimed before this node committed it.
 	leadHeight uint64
 	// votedHeight is the highest height at which the peer prevoted or precommitted.
@@ -29,6 +31,12 @@ func (p *Peer) Key() protocol.PublicKey { return p.key }
 
 // IsConnected reports whether a session is open. A node is connected to itself.
 func (p *Peer) IsConnected() bool { return p.isConnected }
+
+// Supports reports whether the open session with the peer has capability. For this
+// node, it reports whether the node offers capability.
+func (p *Peer) Supports(capability transport.Capabilities) bool {
+	return p.capabilities.Contains(capability)
+}
 
 // HeardAt returns when the peer's last message arrived.
 func (p *Peer) HeardAt() time.Duration { return p.heardAt }

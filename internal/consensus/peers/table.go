@@ -54,7 +54,10 @@ type Table struct {
 
 // NewTable returns the Table of the node with selfKey. BeginHeight must precede any event.
 func NewTable(selfKey protocol.PublicKey, release int, versions []protocol.VersionDigest, network Network) *Table {
-	self := &Peer{network: network, key: selfKey, isConnected: true, status: wire.Status{Release: uint16(release), Versions: versions}}
+	self := &Peer{
+		network: network, key: selfKey, isConnected: true, capabilities: wire.GetCapabilities(release),
+		status: wire.Status{Release: uint16(release), Versions: versions},
+	}
 	return &Table{network: network, self: self, byKey: map[protocol.PublicKey]*Peer{selfKey: self}}
 }
 
@@ -97,7 +100,10 @@ func (t *Table) RecordMessage(now time.Duration, key protocol.PublicKey) *Peer {
 // HandleSession records the start or the end of a session, which voids the peer's status.
 func (t *Table) HandleSession(key protocol.PublicKey, isConnected bool) effect.List {
 	changed := t.RegisterPeer(key)
-	changed.isConnected, changed.reportsDuplicate = isConnected, false
+	changed.isConnected, changed.reportsDuplicate, changed.capabilities = isConnected, false, 0
+	if info, _ := t.network.GetPeerInfo(key); isConnected {
+		changed.capabilities = info.Capabilities
+	}
 	return t.setStatus(changed, wire.Status{Release: changed.status.Release})
 }
 

@@ -83,7 +83,8 @@ func FuzzDecodeHandshake(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := codec.Decode(data, readHello); err == nil {
 			require.Less(t, decoded.lane, Lane(LaneCount))
-			require.True(t, bytes.HasPrefix(data, codec.Encode(decoded)))
+			withoutCapabilities := append(bytes.Clone(data), make([]byte, 8)...)
+			require.True(t, bytes.HasPrefix(data, codec.Encode(decoded)) || bytes.Equal(withoutCapabilities, codec.Encode(decoded)))
 		}
 		if decoded, err := codec.Decode(data, readVerdict); err == nil {
 			require.Equal(t, data, codec.Encode(decoded))

@@ -14,6 +14,12 @@ const (
 	maxWireVersion uint16 = 1
 )
 
+// Capabilities is a set of extensions of the peer protocol, one per bit. Package wire defines them.
+type Capabilities uint64
+
+// Contains reports whether c has every capability of required.
+func (c Capabilities) Contains(required Capabilities) bool { return c&required == required }
+
 // randomID identifies a process or a session.
 type randomID [16]byte
 
@@ -32,6 +38,8 @@ type hello struct {
 	sessionID randomID
 	lane      Lane
 	sentAt    timestamp
+	// capabilities is absent from the hello of releases 1 to 3.
+	capabilities Capabilities
 }
 
 func (h hello) EncodeTo(w *codec.Writer) {
@@ -42,6 +50,7 @@ func (h hello) EncodeTo(w *codec.Writer) {
 	w.Fixed(h.sessionID[:])
 	w.Uint8(uint8(h.lane))
 	h.sentAt.EncodeTo(w)
+	w.Uint64(uint64(h.capabilities))
 }
 
 func readHello(r *codec.Reader) hello {
@@ -52,6 +61,9 @@ func readHello(r *codec.Reader) hello {
 		r.Failf("lane is %d, maximum is %d", h.lane, LaneCount-1)
 	}
 	h.sentAt = readTimestamp(r)
+	if r.Len() > 0 {
+		h.capabilities = Capabilities(r.Uint64())
+	}
 	r.Fixed(r.Len()) // A hello precedes version agreement, so later versions may append fields.
 	return h
 }
@@ -72,7 +84,7 @@ func (t *Transport) exchangeHellos(c *connection, sessionID randomID, lane Lane)
 	c.socket.isAuthenticated = true
 	local := hello{
 		minVersion: minWireVersion, maxVersion: maxWireVersion, genesis: t.genesis,
-		processID: t.processID, sessionID: sessionID, lane: lane, sentAt: getTimestamp(),
+		processID: t.processID, sessionID: sessionID, lane: lane, sentAt: getTimestamp(), capabilities: t.capabilities,
 	}
 	if err := c.writeFrames(newControlFrame(frameHello, local)); err != nil {
 		return fmt.Errorf("write hello: %w", err)

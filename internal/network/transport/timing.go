@@ -15,13 +15,15 @@ const maxSampleCount = 8
 // maxRoundTrip limits what a peer can claim.
 const maxRoundTrip = 20 * time.Second
 
-// PeerInfo describes the path to a peer.
+// PeerInfo describes the session with a peer.
 type PeerInfo struct {
 	// RoundTrip is the lowest recent round-trip time, so it excludes queueing.
 	RoundTrip time.Duration
 	// ClockOffset is the peer's wall clock minus the local one. For an honest
 	// peer its error is at most RoundTrip/2.
 	ClockOffset time.Duration
+	// Capabilities are those that both sides offered. They are fixed for the session.
+	Capabilities Capabilities
 }
 
 // timestamp is a reading of one process's monotonic clock in nanoseconds.

@@ -48,6 +48,8 @@ type Handler interface {
 type Config struct {
 	Key     *protocol.PrivateKey
 	Genesis protocol.Hash
+	// Capabilities are offered to every peer.
+	Capabilities Capabilities
 	// Listener must accept TCP connections. Transport.Close closes it.
 	Listener net.Listener
 	// Logger defaults to slog.Default().
@@ -60,14 +62,15 @@ type Config struct {
 
 // Transport maintains a session with each admitted peer. It is safe for concurrent use.
 type Transport struct {
-	publicKey   protocol.PublicKey
-	certificate tls.Certificate
-	genesis     protocol.Hash
-	processID   randomID
-	listener    net.Listener
-	logger      *slog.Logger
-	handler     Handler
-	lookUpHost  lookUpFunc
+	publicKey    protocol.PublicKey
+	certificate  tls.Certificate
+	genesis      protocol.Hash
+	processID    randomID
+	capabilities Capabilities
+	listener     net.Listener
+	logger       *slog.Logger
+	handler      Handler
+	lookUpHost   lookUpFunc
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -98,18 +101,19 @@ func New(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{
-		publicKey:   config.Key.PublicKey(),
-		certificate: certificate,
-		genesis:     config.Genesis,
-		processID:   generateID(),
-		listener:    config.Listener,
-		logger:      cmp.Or(config.Logger, slog.Default()),
-		handler:     config.Handler,
-		lookUpHost:  config.lookUpHost,
-		refusalLog:  rate.Sometimes{Interval: failureLogInterval},
-		peers:       make(map[protocol.PublicKey]*peerState),
-		sessions:    make(map[protocol.PublicKey]*session),
-		timeScale:   1,
+		publicKey:    config.Key.PublicKey(),
+		certificate:  certificate,
+		genesis:      config.Genesis,
+		processID:    generateID(),
+		capabilities: config.Capabilities,
+		listener:     config.Listener,
+		logger:       cmp.Or(config.Logger, slog.Default()),
+		handler:      config.Handler,
+		lookUpHost:   config.lookUpHost,
+		refusalLog:   rate.Sometimes{Interval: failureLogInterval},
+		peers:        make(map[protocol.PublicKey]*peerState),
+		sessions:     make(map[protocol.PublicKey]*session),
+		timeScale:    1,
 	}
 	if t.lookUpHost == nil {
 		t.lookUpHost = net.DefaultResolver.LookupHost
@@ -132,13 +136,15 @@ func (t *Transport) Send(to protocol.PublicKey, lane Lane, kind uint8, payload [
 	return false
 }
 
-// GetPeerInfo returns the path measurements of a peer, or false if it is disconnected.
+// GetPeerInfo describes the session with a peer, or returns false if it is disconnected.
 func (t *Transport) GetPeerInfo(peer protocol.PublicKey) (PeerInfo, bool) {
 	s := t.findOpenSession(peer)
 	if s == nil {
 		return PeerInfo{}, false
 	}
-	return s.path.getEstimate(), true
+	info := s.path.getEstimate()
+	info.Capabilities = t.capabilities & s.connections[LaneConsensus].remoteHello.capabilities
+	return info, true
 }
 
 // Close sends queued messages for at most flushTimeout, closes every connection

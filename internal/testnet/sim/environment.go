@@ -88,8 +88,11 @@ func (p *process) Send(message wire.Message, recipients ...protocol.PublicKey) {
 // GetPeerInfo implements replica.Environment.
 func (p *process) GetPeerInfo(peer protocol.PublicKey) (transport.PeerInfo, bool) {
 	for _, remote := range p.simulation.hostsByKey[peer] {
-		if p.links[remote.index] != nil {
-			return transport.PeerInfo{RoundTrip: p.simulation.getRoundTrip(p.host, remote), ClockOffset: remote.getClockOffset() - p.host.getClockOffset()}, true
+		if established := p.links[remote.index]; established != nil {
+			return transport.PeerInfo{
+				RoundTrip: p.simulation.getRoundTrip(p.host, remote), ClockOffset: remote.getClockOffset() - p.host.getClockOffset(),
+				Capabilities: wire.GetCapabilities(p.build.release) & wire.GetCapabilities(established.remote.build.release),
+			}, true
 		}
 	}
 	return transport.PeerInfo{}, false

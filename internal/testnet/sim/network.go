@@ -20,6 +20,7 @@ const (
 // sendMessage passes message through the wire format once, and shares the
 // decoded value among the recipients.
 func (s *simulation) sendMessage(sender *process, message wire.Message, recipients []protocol.PublicKey) {
+	recipients = wire.SelectRecipients(message.Kind(), recipients, sender)
 	payload := codec.Encode(message)
 	s.result.Fingerprint = crc32.Update(s.result.Fingerprint^uint32(s.now), crc32.IEEETable, payload)
 	decoded, err := wire.Decode(message.Kind(), payload)

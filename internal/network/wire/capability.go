@@ -1,0 +1,58 @@
+package wire
+
+import (
+	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/protocol"
+)
+
+// The capabilities. Each stands for a group of message kinds, and for the behavior
+// that they imply. Values are frozen.
+const (
+	// CapabilityLeases means that a current node answers the Hello of a follower with a Lease.
+	CapabilityLeases transport.Capabilities = 1 << 0
+)
+
+// firstReleases holds the release that introduced each capability.
+var firstReleases = map[transport.Capabilities]int{
+	CapabilityLeases: 4,
+}
+
+// requiredCapabilities omits the kinds that every release knows.
+var requiredCapabilities = map[Kind]transport.Capabilities{
+	KindLease: CapabilityLeases,
+}
+
+// GetCapabilities returns the capabilities that a node of release offers to its peers.
+func GetCapabilities(release int) transport.Capabilities {
+	var offered transport.Capabilities
+	for capability, firstRelease := range firstReleases {
+		if release >= firstRelease {
+			offered |= capability
+		}
+	}
+	return offered
+}
+
+// Capability returns what a session needs to carry messages of the kind, or zero.
+func (k Kind) Capability() transport.Capabilities { return requiredCapabilities[k] }
+
+// Sessions describes the open sessions of a node.
+type Sessions interface {
+	GetPeerInfo(peer protocol.PublicKey) (transport.PeerInfo, bool)
+}
+
+// SelectRecipients returns those of recipients whose session can carry kind. Every
+// path to a network calls it, so no peer gets a message that it has not agreed to.
+func SelectRecipients(kind Kind, recipients []protocol.PublicKey, sessions Sessions) []protocol.PublicKey {
+	required := kind.Capability()
+	if required == 0 {
+		return recipients
+	}
+	selected := make([]protocol.PublicKey, 0, len(recipients))
+	for _, recipient := range recipients {
+		if info, _ := sessions.GetPeerInfo(recipient); info.Capabilities.Contains(required) {
+			selected = append(selected, recipient)
+		}
+	}
+	return selected
+}
