@@ -1,0 +1,42 @@
+# What a client may conclude from an answer
+
+## Problem
+
+Release 3 defined a refusal as "no node holds a copy from this call". Users read it as "not paid", and for resubmitted bytes the two differ. Tests against release 3 showed:
+
+| Situation | Result |
+|---|---|
+| A paid transaction is resubmitted while its node is down, unavailable, overloaded or pruned | `*protocol.Refusal` in all cases |
+| An unavailable node holds the transaction in its mempool | `was_admitted: false` |
+| A stored receipt is requested without a quorum | An error after 15 s, because the client sent nothing to an unavailable node |
+| An unauthorized mint loses its first node | No answer within the test's 60 s |
+| The local clock is 10 minutes from block time | The expiry is 10 minutes off |
+
+## Refusal or unknown
+
+| Option | Result |
+|---|---|
+| Make only `unavailable`, `unknown` and `pruned` unknown | Incomplete. A quota refuses with `overloaded` before any lookup, and a node that limits the loading of old blocks answers `overloaded` for a transaction that it has found. |
+| Remember which transactions this client signed and has not sent | Wrong once another client or process has submitted the stored bytes. |
+| All four are unknown, unless the caller states `WithFirstSubmission` | Chosen. One function classifies every error, and the default is safe. |
+
+The cost is that a program which treated `overloaded` as backpressure must pass the option.
+
+## A refusal after a lost copy
+
+Release 3 proved three refusals with state proofs, which repeated the admission rules in the client. It had no case for issuers or validators, and version 4 adds more rules. It also stored the withheld refusal in the field that `overloaded` overwrites, and then returned the wrong one.
+
+Now the client waits for a block after which the lost copy cannot be admitted, and sends the transaction again. That needs no knowledge of the rules, so the TypeScript client does the same through a new `max_block_time_ms` in `SubmitBatch`. The answer is a claim instead of a proof, as every first refusal already is. The first version trusted one node, which let a faulty second node deny a copy that an honest one had admitted. The client now asks another node too, if one responds.
+
+Two attempts failed:
+
+- The TypeScript client rotated through its endpoints, so each round sent the silent node a new copy and moved the deadline. The test ended after 180 s. It now skips that node while a refusal is withheld.
+- A report said that a transaction with an inactive feature, sent during an outage, ended as `expired` after 150 s. Pausing or partitioning two of four validators for 20 s under release 3 did not reproduce it: of 1,200 such transactions, 1,174 got `feature_not_active` and none `expired`. The overwritten refusal is the probable cause.
+
+## Block time
+
+A heartbeat has the node's time, but a faulty node could move it forward and obtain a transaction that becomes valid later. A certified header can only be too old, which at worst makes a transaction expire. The client therefore asks four nodes for a header and keeps the latest. Monotonic time stops during a suspension, so a sample is dropped when wall and monotonic time diverge.
+
+## Reporting a consumed key
+
+A consumed key does not say which payment consumed it. Exit code 0 could hide a reused key, and exit code 4 invites a second payment, so it has code 6. A payment ID derives the key from the contents, and only then does a consumed key count as paid. A key derived from the ID alone would stop a changed amount from being paid, but could never report "paid" after pruning.
