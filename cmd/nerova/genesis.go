@@ -119,6 +119,7 @@ func printGenesis(command *cobra.Command, document *genesis.Document) error {
 		fmt.Fprintf(w, "Genesis hash:\t%s\nNetwork:\t%s\n", result.Hash, document.Parameters.NetworkName)
 		fmt.Fprintf(w, "Time:\t%s\nProtocol version:\t%d\n", formatUnixMs(document.TimeMs), document.Version)
 		writeWarnings(w, result.Warnings)
+		fmt.Fprintf(w, "Archives:\t%s\n", archiveAdvice)
 		fmt.Fprintln(w, "\nOPERATOR\tVALIDATORS\tPOWER")
 		for _, operator := range governance.SumOperatorPower(checkpoint.NextValidators.Validators()) {
 			fmt.Fprintf(w, "%s\t%d\t%d of %d\n", operator.Name, operator.ValidatorCount, operator.Power, checkpoint.NextValidators.TotalPower())

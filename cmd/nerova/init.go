@@ -40,6 +40,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&options.APIAddress, "api-address", config.Default().API.ListenAddress, "`host:port` to listen on for clients")
 	flags.StringSliceVar(&options.APIHosts, "api-host", nil, "DNS `name` or IP address for the API certificate; enables TLS and tokens")
 	flags.BoolVar(&options.StartsFromSnapshot, "from-snapshot", false, "join a running network without its opening balances")
+	flags.BoolVar(&options.IsArchive, "archive", false, "keep every block, so that validators can prune; --seed must name a validator of the same operator")
 	seeds := flags.StringArray("seed", nil, "`node` to connect to first: a descriptor file, or KEY@host:port; repeatable")
 	cobra.CheckErr(command.MarkFlagRequired("operator"))
 	command.MarkFlagsOneRequired("advertised-address", "seed")

@@ -123,6 +123,7 @@ func (r nodeReport) writeText(w io.Writer, hasPeerTable bool) {
 	if status.GetEvidenceCount() > 0 {
 		fmt.Fprintf(w, "Conflicting vote pairs:\t%d\n", status.GetEvidenceCount())
 	}
+	writeStorage(w, status.GetStorage())
 	writePeers(w, status.GetPeers(), hasPeerTable)
 	var divergence bytes.Buffer
 	if json.Indent(&divergence, []byte(status.GetDivergenceReport()), "", "  ") == nil {

@@ -23,7 +23,7 @@ func newUpgradeCheckCommand() *cobra.Command {
 		Short: "Re-execute a running node's newest blocks with this binary, and compare the results",
 		Long: "Run this with the binary that is about to replace the running one, whether newer or older.\n" +
 			"It loads the node's configuration, compares rules digests, and re-executes blocks as they commit.\n" +
-			"State comes as proofs over admin.sock: the command opens no data file and writes nothing.",
+			"It also warns of missing archives. State comes as proofs over admin.sock, and the command writes nothing.",
 		Example: "  bin/nerova-2 upgrade check --home alpha",
 		Args:    cobra.NoArgs,
 	}
@@ -52,6 +52,11 @@ func newUpgradeCheckCommand() *cobra.Command {
 		} else if err != nil {
 			return err
 		}
+		warnings, err := daemon.FetchStorageWarnings(ctx, *home)
+		if err != nil {
+			return fmt.Errorf("check the disk space: %w", err)
+		}
+		summary.Warnings = append(summary.Warnings, warnings...)
 		return printResult(command, summary, func(w io.Writer) {
 			fmt.Fprintf(w, "Result:\trelease %d reproduces every block under protocol version %d\n", release.Number, summary.ActiveVersion)
 			fmt.Fprintf(w, "Compared:\t%d blocks with %d transactions, from height %d to %d\n",

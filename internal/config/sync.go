@@ -11,7 +11,7 @@ const defaultMinSnapshotGap = 50_000
 
 // Sync configures how a node that is behind catches up.
 type Sync struct {
-	AllowSnapshots           bool          `toml:"allow_snapshots" comment:"false: never skip a block, as an archive node requires. A repair still loads the state from peers."`
+	AllowSnapshots           bool          `toml:"allow_snapshots" comment:"false: never skip a block. With history.retained_blocks = 0 the node is an archive, which keeps every block.\nA repair still loads the state from peers."`
 	MinSnapshotGap           uint64        `toml:"min_snapshot_gap" comment:"A gap of fewer blocks is never skipped while a peer holds them."`
 	CheckpointHeight         uint64        `toml:"checkpoint_height" comment:"A recent height and the hash of its validator set, from 'nerova verify' on a trusted node or backup.\nAdd its block hash as checkpoint_block_hash. A history that lacks them is rejected. 0: trust only genesis."`
 	CheckpointValidatorsHash protocol.Hash `toml:"checkpoint_validators_hash"`
@@ -22,9 +22,12 @@ type Sync struct {
 
 // History configures pruning.
 type History struct {
-	RetainedBlocks   uint64 `toml:"retained_blocks" comment:"Number of recent blocks to keep at least. Older ones are removed in whole files. 0: keep all."`
+	RetainedBlocks   uint64 `toml:"retained_blocks" comment:"Number of recent blocks to keep at least. Older ones are removed in whole files.\n0: use up to half of the volume's free space, and remove only blocks that archives of two operators hold."`
 	ArchiveDirectory string `toml:"archive_directory" comment:"Directory to which the removed files are moved. Empty: delete them."`
 }
+
+// IsArchive reports whether the node may neither skip nor prune a block.
+func (c *Config) IsArchive() bool { return !c.Sync.AllowSnapshots && c.History.RetainedBlocks == 0 }
 
 func (s Sync) validate() error {
 	if (s.CheckpointHeight == 0) != (s.CheckpointValidatorsHash == protocol.Hash{}) {

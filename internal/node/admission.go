@@ -69,6 +69,9 @@ func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head, options nod
 		decode = protocol.DecodeTransaction
 	}
 	overloaded, freeCount := newOverloadedRefusal(head), n.pool.CountFreeSlots(options.HasPriority)
+	if paused := n.checkDiskSpace(); paused != nil {
+		overloaded, freeCount = paused, 0
+	}
 	submissions := make([]submission, len(encoded))
 	for index, data := range encoded {
 		entry := &submissions[index]

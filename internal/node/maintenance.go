@@ -15,23 +15,39 @@ import (
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/synchronization/catchup"
+	"nerova.example/ledger/internal/synchronization/history"
+	"nerova.example/ledger/internal/synchronization/snapshot"
+	"nerova.example/ledger/protocol"
 )
 
 const (
 	catchUpSampleInterval = 500 * time.Millisecond
-	pruneInterval         = 5 * time.Second
 	markSyncInterval      = time.Second
 	progressLogInterval   = 10 * time.Second
 )
 
 // maintenance is the work beside the event loop: serving snapshots, supervising
-// catch-up, pruning and backups.
+// catch-up, pruning, scrubbing, repairs and backups.
 type maintenance struct {
 	options Options
 	// progress is nil unless the node is catching up.
 	progress atomic.Pointer[nodeinfo.Progress]
 	// fileMutex keeps pruning and Close from running during a backup.
 	fileMutex sync.Mutex
+}
+
+// openMaintenance creates the components that exchange messages beside the replica.
+func (n *Node) openMaintenance(key protocol.PublicKey) (err error) {
+	options := n.maintenance.options
+	n.snapshots = snapshot.NewServer(n.chain, n.network, n.reportServingError)
+	n.network.snapshots = n.snapshots
+	n.network.fetcher = snapshot.NewFetcher(snapshot.FetcherConfig{
+		History: snapshot.NewHistory(n.chain.Genesis()), Settings: options.Config.Sync, HandleTransition: func() {}, Sender: n.network, Logger: n.logger,
+	})
+	n.network.retainer, err = newRetainer(options, key, history.Config{
+		Log: n.chain.Log(), Prune: n.pruneBlocks, Sender: n.network, GetValidators: func() *protocol.ValidatorSet { return n.GetSystem().Validators },
+	})
+	return err
 }
 
 // startMaintenance starts goroutines that end with the event loop.
@@ -46,13 +62,23 @@ func (n *Node) startMaintenance() {
 		}
 	})
 	n.repeatUntilStopped(catchUpSampleInterval, func() { n.superviseCatchUp(&monitor, &progressLog) })
-	if n.maintenance.options.Config.History.RetainedBlocks > 0 {
-		n.repeatUntilStopped(pruneInterval, func() {
-			if err := n.pruneBlocks(); err != nil {
-				n.logger.Error("cannot prune blocks", "error", err)
-			}
+	ctx, log := n.loop.lifetime, n.chain.Log()
+	n.loop.workers.Go(func() {
+		history.NewRepairer(n.chain.Genesis(), log, n.network.fetcher, n.logger).Run(ctx, n.shouldBackfill)
+	})
+	n.loop.workers.Go(func() { history.ScrubLog(ctx, log, n.logger) })
+	n.loop.workers.Go(func() {
+		history.ScrubState(ctx, n.storage.state, func(err error) {
+			n.logger.Error("cannot read the state", "error", err)
+			n.stopIfCorrupt(err)
 		})
-	}
+	})
+}
+
+// shouldBackfill stops well before the reserve, so that a backfill never pauses payments.
+func (n *Node) shouldBackfill() bool {
+	storage := n.network.retainer.GetStorage()
+	return storage.Retention == nodeinfo.RetentionArchive && storage.AvailableSize > 2*storage.ReserveSize
 }
 
 func (n *Node) repeatUntilStopped(interval time.Duration, task func()) {
@@ -81,26 +107,16 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 	}
 }
 
-// pruneBlocks keeps the retention, the blocks from the durable state checkpoint
-// on, and what the receivers of a snapshot need.
-func (n *Node) pruneBlocks() error {
+// pruneBlocks keeps the blocks from the durable state checkpoint on, and what the receivers of a snapshot need.
+func (n *Node) pruneBlocks(belowHeight uint64) error {
 	n.maintenance.fileMutex.Lock()
 	defer n.maintenance.fileMutex.Unlock()
-	log, settings := n.chain.Log(), n.maintenance.options.Config.History
-	if log.Height() <= settings.RetainedBlocks {
-		return nil
-	}
 	servedHeight, err := n.snapshots.FindFirstRequiredHeight()
 	if err != nil {
 		return err
 	}
-	previousHeight := log.EarliestHeight()
-	err = log.Prune(min(log.Height()-settings.RetainedBlocks+1, n.storage.state.GetStatistics().CheckpointHeight, servedHeight),
-		settings.ArchiveDirectory)
-	if log.EarliestHeight() != previousHeight {
-		n.logger.Info("pruned blocks", "earliest_height", log.EarliestHeight())
-	}
-	return err
+	return n.chain.Log().Prune(min(belowHeight, n.storage.state.GetStatistics().CheckpointHeight, servedHeight),
+		n.maintenance.options.Config.History.ArchiveDirectory)
 }
 
 var errStopping = errors.New("the node is stopping")

@@ -13,6 +13,8 @@ import (
 	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/synchronization/history"
+	"nerova.example/ledger/internal/synchronization/snapshot"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -22,11 +24,6 @@ type peerHandler interface {
 	HandleMessage(from protocol.PublicKey, message wire.Message)
 	HandlePeerChange(peer protocol.PublicKey, isConnected bool)
 	HandleDuplicateKey(reportedBy protocol.PublicKey)
-}
-
-// snapshotHandler is called on a connection's goroutine, and does not block.
-type snapshotHandler interface {
-	HandleMessage(from protocol.PublicKey, message wire.SnapshotMessage)
 }
 
 // network connects the replica and the peer directory to the transport.
@@ -39,7 +36,10 @@ type network struct {
 	loop      *eventLoop
 	transport *transport.Transport
 	replica   peerHandler
-	snapshots snapshotHandler
+	// snapshots is nil in a Synchronizer. It and the next two are called on a connection's goroutine.
+	snapshots *snapshot.Server
+	fetcher   *snapshot.Fetcher
+	retainer  *history.Retainer
 	directory *discovery.Directory
 }
 
@@ -69,6 +69,7 @@ func (n *network) start(key *protocol.PrivateKey, target peerHandler, system *ru
 	})
 	n.updatePeers(system)
 	n.loop.workers.Go(func() { n.directory.Run(n.loop.lifetime) })
+	n.loop.workers.Go(func() { n.retainer.Run(n.loop.lifetime) })
 	n.loop.workers.Go(n.watchConfiguredNodes)
 	return nil
 }
@@ -122,8 +123,14 @@ func (n *network) HandleMessage(from protocol.PublicKey, lane transport.Lane, ki
 	if n.directory.HandleMessage(from, message) {
 		return
 	}
-	if message, isSnapshotMessage := message.(wire.SnapshotMessage); isSnapshotMessage {
-		n.snapshots.HandleMessage(from, message)
+	switch message := message.(type) {
+	case wire.SnapshotMessage:
+		if n.fetcher.HandleMessage(from, message); n.snapshots != nil {
+			n.snapshots.HandleMessage(from, message)
+		}
+		return
+	case wire.ArchiveMessage:
+		n.retainer.HandleMessage(from, message)
 		return
 	}
 	queue := n.loop.bulk
@@ -135,6 +142,8 @@ func (n *network) HandleMessage(from protocol.PublicKey, lane transport.Lane, ki
 
 func (n *network) HandlePeerChange(peer protocol.PublicKey, isConnected bool) {
 	n.directory.HandlePeerChange(peer, isConnected)
+	n.fetcher.HandlePeerChange(peer, isConnected)
+	n.retainer.HandlePeerChange(peer, isConnected)
 	n.loop.post(n.loop.urgent, func() { n.replica.HandlePeerChange(peer, isConnected) })
 }
 

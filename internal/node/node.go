@@ -95,8 +95,9 @@ func Open(options Options) (*Node, error) {
 		MaxSignalVersion:    options.Config.Upgrade.MaxSignalVersion, Nonce: rand.Uint64(), Logger: options.Logger,
 	}, environment{n.loop, n.network}, observer{n})
 	if err == nil {
-		n.snapshots = snapshot.NewServer(n.chain, n.network, n.reportServingError)
-		n.network.snapshots = n.snapshots
+		err = n.openMaintenance(key.PublicKey())
+	}
+	if err == nil {
 		err = n.network.start(key, n.replica, n.chain.Head().System)
 	}
 	if err != nil {

@@ -3,8 +3,8 @@ package node
 import (
 	"errors"
 	"slices"
+	"syscall"
 
-	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/storage/state"
@@ -15,19 +15,21 @@ var (
 	errRepairRequested = errors.New("the operator requested a repair")
 )
 
-// PrepareRecovery reports whether a Synchronizer can remove cause, an error from
-// a Node or Synchronizer that is now closed. If so, it durably requests one.
+// PrepareRecovery reports whether a Synchronizer can remove cause, an error from a Node or
+// Synchronizer that is now closed. If that takes a snapshot, it durably requests one.
 func PrepareRecovery(home string, cause error) (isRecoverable bool, err error) {
+	isAny := func(targets ...error) bool {
+		return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(cause, target) })
+	}
 	switch {
-	case errors.Is(cause, errRepairRequested):
+	case isAny(syscall.ENOSPC):
+		return true, nil
+	case isAny(errRepairRequested, datadir.ErrReportDamaged):
 		return true, datadir.RequestRepair(home)
-	case errors.Is(cause, blocklog.ErrCorrupt):
-		return true, datadir.RequestSnapshot(home, cause.Error(), config.BlocksDirectory(home))
-	case slices.ContainsFunc([]error{errSnapshotNeeded, state.ErrCorrupt, state.ErrImportIncomplete},
-		func(target error) bool { return errors.Is(cause, target) }):
+	case isAny(errSnapshotNeeded, state.ErrCorrupt, state.ErrImportIncomplete):
 		return true, datadir.RequestSnapshot(home, cause.Error())
 	}
-	return false, nil
+	return isAny(blocklog.ErrCorrupt), nil
 }
 
 // RequestRepair ends Run with an error that PrepareRecovery accepts.
@@ -41,12 +43,8 @@ func (n *Node) stopIfCorrupt(err error) {
 	}
 }
 
-// reportServingError does not stop for a damaged old block, which does not affect voting.
+// reportServingError leaves a damaged block to the repairer, which logs it.
 func (n *Node) reportServingError(err error) {
 	n.stopIfCorrupt(err)
-	if errors.Is(err, blocklog.ErrCorrupt) {
-		n.logger.Error("cannot read the block log for a peer", "error", err)
-	} else {
-		n.logger.Debug("refused a snapshot request", "error", err)
-	}
+	n.logger.Debug("refused a snapshot request", "error", err)
 }

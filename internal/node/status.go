@@ -35,6 +35,7 @@ func (n *Node) GetStatus() nodeinfo.Status {
 	n.loop.post(n.loop.bulk, func() { reply <- n.replica.GetStatus() })
 	select {
 	case cache.status = <-reply:
+		cache.status.Storage = n.network.retainer.GetStorage()
 		if cache.status.Mode == nodeinfo.ModeCatchingUp {
 			cache.status.Progress = n.maintenance.progress.Load()
 		}

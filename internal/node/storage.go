@@ -39,7 +39,10 @@ func openStorage(options Options, document *genesis.Document, key *protocol.Priv
 
 func (s *storage) open(options Options, document *genesis.Document, key *protocol.PrivateKey) (err error) {
 	checkpoint, startedAt := document.Checkpoint(), time.Now()
-	if err := s.openSignerAndLog(options, checkpoint, key); err != nil {
+	if err := s.openSigner(options, checkpoint, key); err != nil {
+		return err
+	}
+	if err := errors.Join(checkReports(options, document.Hash()), s.openLog(options.Home, blocklog.Options{})); err != nil {
 		return err
 	}
 	logDuration := time.Since(startedAt)
@@ -52,7 +55,9 @@ func (s *storage) open(options Options, document *genesis.Document, key *protoco
 	s.closers = append(s.closers, s.state)
 	stateHeight, replayStartedAt := s.state.GetStatistics().CheckpointHeight, time.Now()
 	s.chain, err = chain.Open(checkpoint, options.Registry, s.state, s.log)
-	if errors.Is(err, blocklog.ErrNotCommitted) || errors.Is(err, blocklog.ErrPruned) {
+	if errors.Is(err, blocklog.ErrNotCommitted) {
+		return fmt.Errorf("%w: it ends before the state: %w", blocklog.ErrCorrupt, err)
+	} else if errors.Is(err, blocklog.ErrPruned) {
 		return fmt.Errorf("%w: the block log does not continue the state: %w", errSnapshotNeeded, err)
 	} else if err != nil {
 		return err
@@ -63,7 +68,7 @@ func (s *storage) open(options Options, document *genesis.Document, key *protoco
 	return nil
 }
 
-func (s *storage) openSignerAndLog(options Options, genesis protocol.Checkpoint, key *protocol.PrivateKey) (err error) {
+func (s *storage) openSigner(options Options, genesis protocol.Checkpoint, key *protocol.PrivateKey) (err error) {
 	markPath := options.Config.SigningMarkPath(options.Home)
 	if s.signer, err = signer.Open(vfs.OS, config.SignerDirectory(options.Home), markPath, key, genesis.Header.ComputeHash()); err != nil {
 		return err
@@ -72,7 +77,19 @@ func (s *storage) openSignerAndLog(options Options, genesis protocol.Checkpoint,
 	if defect := s.signer.Defect(); defect != nil {
 		options.Logger.Error("the signing record may lack votes, so a validator signs nothing before a fence", "error", defect)
 	}
-	if s.log, err = blocklog.Open(vfs.OS, config.BlocksDirectory(options.Home), blocklog.Options{}); err == nil {
+	return nil
+}
+
+func checkReports(options Options, genesis protocol.Hash) error {
+	isRepaired, err := datadir.RepairEvidence(options.Home, genesis)
+	if isRepaired {
+		options.Logger.Error("removed damaged lines from the evidence file", "copy", config.EvidencePath(options.Home)+blocklog.DamagedSuffix)
+	}
+	return errors.Join(err, datadir.CheckDivergenceReport(options.Home))
+}
+
+func (s *storage) openLog(home string, options blocklog.Options) (err error) {
+	if s.log, err = blocklog.Open(vfs.OS, config.BlocksDirectory(home), options); err == nil {
 		s.closers = append(s.closers, s.log)
 	}
 	return err

@@ -6,31 +6,40 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/operations/datadir"
-	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/synchronization/catchup"
+	"nerova.example/ledger/internal/synchronization/history"
 	"nerova.example/ledger/internal/synchronization/snapshot"
 	"nerova.example/ledger/protocol"
 )
 
-// Synchronizer runs instead of a Node while a snapshot is loaded. It has no
-// replica, so it signs nothing and answers no restart handshake: to its peers it
-// is offline. Its exported methods are safe for concurrent use.
+// Synchronizer runs instead of a Node while the data directory is unusable: it frees disk space,
+// repairs the block log and loads a snapshot. It has no replica, so it signs nothing and answers
+// no restart handshake: to its peers it is offline. Its exported methods are safe for concurrent use.
 type Synchronizer struct {
-	options   Options
-	publicKey protocol.PublicKey
-	document  *genesis.Document
-	genesis   protocol.Checkpoint
-	reason    string
-	storage   *storage
-	network   *network
-	client    *snapshot.Client
+	options  Options
+	key      *protocol.PrivateKey
+	document *genesis.Document
+	genesis  protocol.Checkpoint
+	storage  *storage
+	network  *network
+	// unlockHome may be called repeatedly.
+	unlockHome func() error
+	// request is nil unless a snapshot is needed.
+	request     *datadir.SnapshotRequest
+	stateHeight uint64
+	// reason names the current step.
+	reason atomic.Pointer[string]
+	// client is nil before the first step that needs it.
+	client atomic.Pointer[snapshot.Client]
 	// unsupportedReason is set once the network is known to run a version that this release lacks.
 	unsupportedReason atomic.Pointer[string]
 }
@@ -44,56 +53,58 @@ func OpenSynchronizer(options Options) (*Synchronizer, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Synchronizer{options: options, publicKey: key.PublicKey(), document: document, genesis: document.Checkpoint(), storage: &storage{}}
-	if err := s.open(key); err != nil {
+	s := &Synchronizer{options: options, key: key, document: document, genesis: document.Checkpoint(), storage: &storage{}}
+	s.reason.Store(new("checking the data directory"))
+	if err := s.open(); err != nil {
 		return nil, errors.Join(err, s.storage.close())
 	}
 	return s, nil
 }
 
-func (s *Synchronizer) open(key *protocol.PrivateKey) error {
-	home, supported := s.options.Home, s.options.Registry.Supported()
-	if err := s.storage.openSignerAndLog(s.options, s.genesis, key); err != nil {
+// open needs no free disk space.
+func (s *Synchronizer) open() error {
+	home := s.options.Home
+	lock, err := vfs.OS.LockDirectory(config.SignerDirectory(home))
+	if err != nil {
 		return err
 	}
-	request, err := datadir.LoadSnapshotRequest(home)
-	if err != nil || request == nil {
-		return errors.Join(fmt.Errorf("%s is missing or unreadable", config.SnapshotRequestPath(home)), err)
+	s.unlockHome = sync.OnceValue(lock.Close)
+	s.storage.closers = append(s.storage.closers, closerFunc(s.unlockHome))
+	if s.request, err = datadir.LoadSnapshotRequest(home); err != nil {
+		return err
 	}
-	s.reason, s.network = request.Reason, newNetwork(s.options, s.document, newEventLoop())
-	s.client, err = snapshot.NewClient(snapshot.Config{
-		Genesis: s.genesis, Settings: s.options.Config.Sync, MaxVersion: supported[len(supported)-1].Version,
-		FS: vfs.OS, StateDirectory: config.StateDirectory(home), Log: s.storage.log, Signer: s.storage.signer, PublicKey: s.publicKey,
-		ResumeHeight: request.Height,
-		SaveTarget: func(height uint64) error {
-			return datadir.SnapshotRequest{Reason: s.reason, Height: &height}.Save(home)
-		},
+	if err := s.storage.openLog(home, blocklog.Options{ForRepair: true}); err != nil {
+		return err
+	}
+	log := s.storage.log
+	s.stateHeight, s.network = readStateHeight(home, s.request), newNetwork(s.options, s.document, newEventLoop())
+	local, _ := snapshot.NewHistory(s.genesis).LoadTransitions(log) // Peers supply those after a damaged one.
+	s.network.fetcher = snapshot.NewFetcher(snapshot.FetcherConfig{
+		History: local, Settings: s.options.Config.Sync, Sender: s.network, Logger: s.options.Logger,
 		HandleTransition: func() { s.network.updatePeers(s.GetSystem()) },
-		Sender:           s.network, Logger: s.options.Logger,
+	})
+	s.network.retainer, err = newRetainer(s.options, s.key.PublicKey(), history.Config{
+		Log: log, Sender: s.network, GetValidators: func() *protocol.ValidatorSet { return s.GetSystem().Validators },
+		Prune: func(belowHeight uint64) error {
+			return log.Prune(min(belowHeight, s.stateHeight), s.options.Config.History.ArchiveDirectory)
+		},
 	})
 	if err != nil {
 		return err
 	}
-	s.network.snapshots = s.client
-	return s.network.start(key, sessionForwarder{s.client}, s.GetSystem())
+	return s.network.start(s.key, absentReplica{}, s.GetSystem())
 }
+
+type closerFunc func() error
+
+func (f closerFunc) Close() error { return f() }
 
 // Run returns nil once a Node can open the data directory, or when ctx ends.
 func (s *Synchronizer) Run(ctx context.Context) error {
-	logger := s.options.Logger
-	logger.Warn("loading a snapshot", "reason", s.reason)
-	loop := s.network.loop
+	logger, loop := s.options.Logger, s.network.loop
 	loop.workers.Go(func() { _ = loop.run(func() {}) }) // Only Close stops it, without an error.
-	logContext, stopLogging := context.WithCancel(ctx)
-	go periodic.RunTask(logContext, progressLogInterval, func() {
-		logger.Info("loading a snapshot", "progress", s.client.GetProgress().String(), "peer_count", len(s.client.ListConnected()))
-	})
-	err := s.client.Run(ctx)
-	stopLogging()
+	err := s.runSteps(ctx)
 	switch conflict, isConflict := errors.AsType[*catchup.ConflictError](err); {
-	case err == nil:
-		logger.Info("loaded a snapshot", "height", s.storage.log.Height(), "earliest_height", s.storage.log.EarliestHeight())
-		return datadir.RemoveSnapshotRequest(s.options.Home)
 	case isConflict:
 		return errors.Join(err, conflict.Save(vfs.OS, config.ConflictPath(s.options.Home)), newConflictAdvice(s.options.Home))
 	case errors.Is(err, rules.ErrUnsupportedVersion):
@@ -104,7 +115,7 @@ func (s *Synchronizer) Run(ctx context.Context) error {
 	case ctx.Err() != nil && errors.Is(err, context.Cause(ctx)):
 		return nil
 	default:
-		return fmt.Errorf("load a snapshot: %w", err)
+		return err
 	}
 }
 

@@ -2,42 +2,44 @@ package node
 
 import (
 	"context"
-	"fmt"
 
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
-	"nerova.example/ledger/internal/synchronization/snapshot"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
 
-// sessionForwarder replaces the replica, and ignores its messages.
-type sessionForwarder struct{ *snapshot.Client }
+// absentReplica replaces the replica, and ignores its messages.
+type absentReplica struct{}
 
-func (sessionForwarder) HandleMessage(protocol.PublicKey, wire.Message) {}
+func (absentReplica) HandlePeerChange(protocol.PublicKey, bool) {}
 
-func (sessionForwarder) HandleDuplicateKey(protocol.PublicKey) {}
+func (absentReplica) HandleMessage(protocol.PublicKey, wire.Message) {}
+
+func (absentReplica) HandleDuplicateKey(protocol.PublicKey) {}
 
 // GetStatus reports the progress. Its header is the last verified transition.
 func (s *Synchronizer) GetStatus() nodeinfo.Status {
-	history, networkHeight := s.client.GetHistory()
-	progress := s.client.GetProgress()
+	history, networkHeight := s.network.fetcher.GetHistory()
 	status := nodeinfo.Status{
-		PublicKey: s.publicKey, ValidatorIndex: -1, Release: s.options.Release,
-		Mode: nodeinfo.ModeCatchingUp, Reason: fmt.Sprintf("loading a snapshot (%s)", s.reason),
-		Header: history.GetLatest().Header, NetworkHeight: networkHeight, Progress: &progress,
+		PublicKey: s.key.PublicKey(), ValidatorIndex: -1, Release: s.options.Release,
+		Mode: nodeinfo.ModeCatchingUp, Reason: *s.reason.Load(),
+		Header: history.GetLatest().Header, NetworkHeight: networkHeight, Storage: s.network.retainer.GetStorage(),
+	}
+	if client := s.client.Load(); client != nil {
+		status.Progress = new(client.GetProgress())
 	}
 	if reason := s.unsupportedReason.Load(); reason != nil {
 		status.Mode, status.Reason, status.Progress = nodeinfo.ModeUnsupportedVersion, *reason, nil
 	}
-	if index, isValidator := history.GetLatest().NextValidators.FindIndex(s.publicKey); isValidator {
+	if index, isValidator := history.GetLatest().NextValidators.FindIndex(s.key.PublicKey()); isValidator {
 		status.ValidatorIndex = index
 	}
 	for _, entry := range s.options.Registry.Supported() {
 		status.Supported = append(status.Supported, entry.Version)
 	}
-	for _, key := range s.client.ListConnected() {
+	for _, key := range s.network.fetcher.ListConnected() {
 		status.Peers = append(status.Peers, nodeinfo.Peer{PublicKey: key, IsConnected: true})
 	}
 	return status
@@ -45,7 +47,7 @@ func (s *Synchronizer) GetStatus() nodeinfo.Status {
 
 // GetSystem returns the verified version and validator set, with the parameters of genesis.
 func (s *Synchronizer) GetSystem() *rules.System {
-	history, _ := s.client.GetHistory()
+	history, _ := s.network.fetcher.GetHistory()
 	latest := history.GetLatest()
 	return &rules.System{
 		Genesis: s.genesis.Header.ComputeHash(), Version: latest.Header.NextVersion,
@@ -60,7 +62,7 @@ func (s *Synchronizer) GetGenesis() protocol.Checkpoint { return s.genesis }
 func (s *Synchronizer) GetLastHeader() *protocol.CertifiedHeader { return &s.genesis.CertifiedHeader }
 
 func newSynchronizingRefusal() *protocol.Refusal {
-	return protocol.NewRefusal(protocol.RefusalUnavailable, "node status is %s: loading a snapshot", nodeinfo.ModeCatchingUp)
+	return protocol.NewRefusal(protocol.RefusalUnavailable, "node status is %s: repairing its data directory or loading a snapshot", nodeinfo.ModeCatchingUp)
 }
 
 func refuseBatch(count int, deliver func([]nodeinfo.Outcome)) (cancel func()) {

@@ -24,6 +24,16 @@ func LoadEvidence(path string, genesis protocol.Hash) ([]protocol.Evidence, erro
 	return pairs, nil
 }
 
+// SelectValidEvidence returns the complete lines of an evidence file that verify.
+func SelectValidEvidence(content []byte, genesis protocol.Hash) (valid []byte) {
+	for line := range bytes.Lines(content) {
+		if _, err := parseEvidence(line, genesis); err == nil && bytes.HasSuffix(line, []byte("\n")) {
+			valid = append(valid, line...)
+		}
+	}
+	return valid
+}
+
 func parseEvidence(content []byte, genesis protocol.Hash) ([]protocol.Evidence, error) {
 	pairs := []protocol.Evidence{}
 	for line := range bytes.Lines(content) {

@@ -81,6 +81,8 @@ type Status struct {
 	Progress *Progress
 	// Divergence is the latest report, or nil.
 	Divergence *Divergence
+	// Storage is nil in the status of a replica, to which the node adds it.
+	Storage *Storage
 }
 
 // Peer is a node's view of another node.

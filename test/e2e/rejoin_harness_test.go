@@ -32,24 +32,38 @@ type agedNetwork struct {
 
 func createAgedNetwork(t *testing.T, accounts loadgen.TraceHeader, events ...scenario.Event) *agedNetwork {
 	t.Helper()
+	return createNetworkWithHistory(t, accounts, generatedBlockCount, 100<<10, events...)
+}
+
+func createNetworkWithHistory(t *testing.T, accounts loadgen.TraceHeader, blockCount int, segmentSize int64, events ...scenario.Event) *agedNetwork {
+	t.Helper()
 	plan := newFastScenario(4, 1, events...)
 	plan.Binaries = map[int]string{1: "nerova-4"}
 	network, err := fixture.CreateNetwork(t.Context(), devnet.Specification{Scenario: plan, Accounts: accounts},
 		devnet.Options{Directory: prepareDirectory(t), ReleaseDirectory: releaseDirectory},
-		fixture.History{BlockCount: generatedBlockCount, TransactionsPerBlock: 10, AccountSkew: 1, TemporaryValidatorCount: 1}, 100<<10)
+		fixture.History{BlockCount: blockCount, TransactionsPerBlock: 10, AccountSkew: 1, TemporaryValidatorCount: 1}, segmentSize)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, network.Close()) })
+	for index := range plan.Validators {
+		editConfig(t, devnet.GetHomeDirectory(network.Directory, index), func(settings *config.Config) { settings.Upgrade.MaxSignalVersion = 3 })
+	}
 	return &agedNetwork{testNetwork: testNetwork{Network: network, t: t}}
 }
 
-// startUnderLoad starts every validator but the returning one.
-func (n *agedNetwork) startUnderLoad() {
+// startWithoutLoad starts every validator but the returning one.
+func (n *agedNetwork) startWithoutLoad() {
 	n.t.Helper()
 	require.NoError(n.t, n.Start())
 	_, err := n.WaitForConvergence(n.t.Context(), time.Now().Add(waitTimeout))
 	require.NoError(n.t, err)
 	n.client, err = n.NewClient()
 	require.NoError(n.t, err)
+}
+
+func (n *agedNetwork) startUnderLoad() {
+	n.t.Helper()
+	n.startWithoutLoad()
+	var err error
 	n.stopLoad, err = fixture.StartLoad(n.t.Context(), n.Network, rejoinRate)
 	require.NoError(n.t, err)
 }

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -25,20 +27,21 @@ func invertBytes(t *testing.T, path string, stride int) {
 	require.NoError(t, os.WriteFile(path, contents, 0o600))
 }
 
-func TestDamagedDataIsRepairedUnattended(t *testing.T) {
+func requireVerifiedByRelease3(t *testing.T, home string) {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), getReleasePath(3), "verify", "--home", home).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "complete from height 1\n")
+}
+
+func TestDamagedStateIsRepairedUnattended(t *testing.T) {
 	network := createAgedNetwork(t, manyBalances)
 	network.startUnderLoad()
 	network.applyAction(scenario.Start, returning)
 	home := network.getHome(returning)
-	findLastBlockFile := func() string {
-		paths := listBlockFiles(t, config.BlocksDirectory(home))
-		return paths[len(paths)-1]
-	}
 	for index, damage := range []func(){
 		func() { invertBytes(t, filepath.Join(config.StateDirectory(home), "pages"), 16*4096) },
 		func() { invertBytes(t, filepath.Join(config.StateDirectory(home), "manifest"), 64) },
-		func() { require.NoError(t, os.Truncate(findLastBlockFile(), 100<<10)) },
-		func() { invertBytes(t, findLastBlockFile(), 4096) },
 	} {
 		network.waitUntilVoting(returning)
 		network.applyAction(scenario.Kill, returning)
@@ -49,7 +52,99 @@ func TestDamagedDataIsRepairedUnattended(t *testing.T) {
 		waitUntil(t, func() bool { return network.countLogLines(returning, "loaded a snapshot") == index+1 })
 	}
 	require.EqualValues(t, 1, network.stopAndVerify()[returning].EarliestHeight, "no block is skipped in a short gap")
-	require.NotEmpty(t, listBlockFiles(t, config.BlocksDirectory(home)+".*"), "the corrupt log is renamed")
+}
+
+// flipBit damages the first third of a file in place, also while a node has it open.
+func flipBit(t *testing.T, path string) {
+	t.Helper()
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{contents[len(contents)/3] ^ 1}, int64(len(contents)/3))
+	require.NoError(t, errors.Join(err, file.Close()))
+}
+
+func TestOnlyDamagedBlocksAreFetchedAgain(t *testing.T) {
+	t.Parallel()
+	const repairMessage = "repaired the block log"
+	network := createAgedNetwork(t, testAccounts)
+	home := network.getHome(returning)
+	directory := config.BlocksDirectory(home)
+	// The other validators share their sealed segments through hard links.
+	require.NoError(t, os.CopyFS(directory, os.DirFS(config.BlocksDirectory(network.getHome(1)))))
+	network.startUnderLoad()
+	network.applyAction(scenario.Start, returning)
+	findNewestFile := func(age int) string {
+		paths := listBlockFiles(t, directory)
+		return paths[len(paths)-1-age]
+	}
+	for index, damage := range []func(){
+		func() { flipBit(t, findNewestFile(0)) },
+		func() { invertBytes(t, findNewestFile(0), 4096); invertBytes(t, findNewestFile(1), 4096) },
+		func() { require.NoError(t, os.Truncate(findNewestFile(0), 100)) },
+		func() { require.NoError(t, errors.Join(os.Remove(findNewestFile(2)), os.Remove(findNewestFile(0)))) },
+	} {
+		network.waitForBlocks(10)
+		network.waitUntilVoting(returning)
+		network.applyAction(scenario.Kill, returning)
+		damage()
+		_, err := datadir.Verify(t.Context(), home)
+		require.Error(t, err, "damage %d", index)
+		repairCount := network.countLogLines(returning, repairMessage)
+		network.applyAction(scenario.Start, returning)
+		network.waitForLogEntries(returning, repairMessage, repairCount+1)
+		if index == 0 {
+			require.Regexp(t, `fetched_block_count\W+[01]\b`, string(network.readLog(returning)))
+		}
+	}
+
+	// No client or peer reads these files, so only the scrub finds their damage.
+	network.waitUntilVoting(returning)
+	repairCount, startCount := network.countLogLines(returning, repairMessage), network.countLogLines(returning, "node started")
+	transitions, err := filepath.Glob(filepath.Join(directory, "*.transition"))
+	require.NoError(t, err)
+	flipBit(t, listBlockFiles(t, directory)[0])
+	flipBit(t, transitions[1])
+	require.NoError(t, errors.Join(os.Remove(listBlockFiles(t, directory)[2]), os.Remove(transitions[3])))
+	network.waitForLogEntries(returning, repairMessage, repairCount+2)
+	network.waitForLogEntries(returning, "transition file", 2)
+	require.Equal(t, startCount, network.countLogLines(returning, "node started"))
+
+	network.applyAction(scenario.Kill, returning)
+	require.NoError(t, errors.Join(os.Remove(transitions[0]), os.Remove(transitions[len(transitions)-1])))
+	require.NoError(t, os.WriteFile(config.EvidencePath(home), []byte("{damaged\n"), 0o600))
+	network.applyAction(scenario.Start, returning)
+	network.waitForLogEntries(returning, "transition file", 4)
+	require.EqualValues(t, 1, network.stopAndVerify()[returning].EarliestHeight)
+	require.Zero(t, network.countLogLines(returning, "snapshot"))
+	require.FileExists(t, config.EvidencePath(home)+".damaged")
+	requireVerifiedByRelease3(t, home)
+}
+
+func TestDamagedBlocksThatPeersHavePrunedAreSkipped(t *testing.T) {
+	t.Parallel()
+	network := createAgedNetwork(t, testAccounts)
+	home := network.getHome(returning)
+	require.NoError(t, os.CopyFS(config.BlocksDirectory(home), os.DirFS(config.BlocksDirectory(network.getHome(1)))))
+	paths := listBlockFiles(t, config.BlocksDirectory(home))
+	for _, path := range paths[3:] {
+		require.NoError(t, os.Remove(path))
+	}
+	invertBytes(t, paths[2], 4096)
+	require.NoError(t, os.WriteFile(config.DivergencePath(home), []byte("{damaged"), 0o600))
+	for index := 1; index < 4; index++ {
+		network.editConfig(index, func(settings *config.Config) { settings.History.RetainedBlocks = 1 })
+	}
+	network.startWithoutLoad()
+	for index := 1; index < 4; index++ {
+		network.waitForLogLine(index, "pruned blocks")
+	}
+	network.applyAction(scenario.Start, returning)
+	network.waitUntilVoting(returning)
+	require.FileExists(t, paths[2]+".damaged")
+	_, err := openBlockLog(t, home).ReadRecord(1)
+	require.NoError(t, err, "the intact segments stay in the log")
 }
 
 func TestRepairCommandEndsDivergence(t *testing.T) {

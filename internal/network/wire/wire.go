@@ -48,6 +48,9 @@ const (
 	KindRecord           Kind = 37
 	KindSnapshotRefusal  Kind = 38
 	KindLease            Kind = 48
+	KindStorageStatus    Kind = 64
+	KindArchiveChallenge Kind = 65
+	KindArchiveProof     Kind = 66
 )
 
 // ErrUnknownKind marks a message from a newer release. It is no reason to disconnect.
@@ -97,6 +100,9 @@ var definitions = map[Kind]definition{
 	KindRecord:           {transport.LaneSync, readRecord},
 	KindSnapshotRefusal:  {transport.LaneSync, readSnapshotRefusal},
 	KindLease:            {transport.LaneConsensus, readLease},
+	KindStorageStatus:    {transport.LaneBulk, readStorageStatus},
+	KindArchiveChallenge: {transport.LaneBulk, readArchiveChallenge},
+	KindArchiveProof:     {transport.LaneBulk, readArchiveProof},
 }
 
 // Lane returns the connection on which messages of the kind are sent.

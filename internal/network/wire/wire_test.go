@@ -33,6 +33,7 @@ func buildSamples(tb testing.TB) []wire.Message {
 	validators, err := protocol.NewValidatorSet([]protocol.Validator{{PublicKey: key.PublicKey(), Power: 1, Operator: "a"}})
 	require.NoError(tb, err)
 	transition := protocol.CertifiedHeader{Header: protocol.Header{Height: 5, NextValidatorsHash: validators.Hash()}, Certificate: certificate}
+	route := wire.ArchiveRoute{Archive: wire.ArchiveID{Operator: "a", PublicKey: key.PublicKey()}, Path: []protocol.PublicKey{{2}}, Nonce: protocol.Hash{3}}
 	return []wire.Message{
 		wire.AddressRequest{Known: []wire.AddressVersion{{PublicKey: key.PublicKey(), Sequence: 7}}},
 		wire.Addresses{Records: []wire.AddressRecord{{Address: "localhost:7400", Signature: protocol.Signature{1}}}},
@@ -68,6 +69,9 @@ func buildSamples(tb testing.TB) []wire.Message {
 		wire.Chunk{RequestID: 1, Omitted: wire.Bitmap{1}, Chunk: &trie.Chunk{Prefix: trie.Prefix{Depth: 1}, Siblings: []protocol.Hash{{1}}, Entries: trie.List{2}}},
 		wire.RecordRequest{RequestID: 1, Height: 2, IncludesTransactions: true},
 		wire.Record{RequestID: 1, Block: transition, Transactions: transactions, Results: []protocol.Result{{Code: 1}}, NextValidators: validators},
+		wire.StorageStatus{IsSpaceLow: true, PauseDistance: 2, Archives: []wire.Archive{{ID: route.Archive, EarliestHeight: 3, Height: 4, HopCount: 5}}},
+		wire.ArchiveChallenge{ArchiveRoute: route, FirstHeight: 4, LastHeight: 7, SampledHeights: []uint64{5, 6}},
+		wire.ArchiveProof{ArchiveRoute: route, Digest: protocol.Hash{4}},
 		wire.SnapshotRefusal{RequestID: 1},
 	}
 }

@@ -21,7 +21,7 @@ func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (
 		Height: status.Header.Height, BlockHash: status.Header.ComputeHash().String(), BlockTimeMs: status.Header.TimeMs,
 		ProtocolVersion: uint32(status.Header.NextVersion), Round: status.Round, NetworkHeight: status.NetworkHeight,
 		PendingCount: uint32(status.PendingCount), EvidenceCount: uint32(status.EvidenceCount),
-		ClockSkewMs: convertToMilliseconds(status.ClockSkew),
+		ClockSkewMs: convertToMilliseconds(status.ClockSkew), Storage: encodeStorage(status.Storage),
 	}
 	response.TotalPower = system.Validators.TotalPower()
 	response.Operator, response.Power = findOperatorAndPower(system.Validators, status.PublicKey)

@@ -52,6 +52,7 @@ func Run(ctx context.Context, options node.Options) error {
 		if isRecoverable, err := node.PrepareRecovery(options.Home, cause); err != nil || !isRecoverable {
 			return errors.Join(cause, err)
 		}
+		options.Logger.Warn("recovering the data directory", "cause", cause)
 		if time.Sleep(recoveryDelay); ctx.Err() != nil {
 			return nil
 		}

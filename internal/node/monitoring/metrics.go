@@ -48,6 +48,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		w.writeNode(sample)
 		w.writeValidators(sample)
 		w.writeUpgrade(sample)
+		w.writeStorage(sample.Storage)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"sync/atomic"
 
 	"nerova.example/ledger/internal/config"
@@ -94,12 +93,9 @@ func (v *logVerifier) verifyStateRoot(stored state.Summary) error {
 }
 
 func (v *logVerifier) verifyLog(ctx context.Context) error {
-	transitions, err := v.log.ReadTransitions(0, math.MaxInt)
-	if err != nil {
+	var err error
+	if v.history, err = snapshot.NewHistory(v.genesis).LoadTransitions(v.log); err != nil {
 		return err
-	}
-	if v.history, err = snapshot.NewHistory(v.genesis).AppendTransitions(transitions); err != nil {
-		return fmt.Errorf("verify the transitions from genesis: %w", err)
 	}
 	if err := parallel.ForEachRange(int(v.log.Height()), minHeightsPerWorker, func(start, end int) error {
 		for height := uint64(start) + 1; height <= uint64(end) && ctx.Err() == nil; height++ {
@@ -125,6 +121,9 @@ func (v *logVerifier) verifyHeight(height uint64) error {
 	}
 	if err := v.history.VerifyRecord(record, hasTransactions); err != nil {
 		return err
+	}
+	if record.Header.IsTransition() && !v.history.HasTransition(height) {
+		return fmt.Errorf("%w: its transition file is missing", blocklog.ErrCorrupt)
 	}
 	v.recordCount.Add(1)
 	parent, err := v.readHeader(height - 1)

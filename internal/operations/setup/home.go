@@ -40,6 +40,8 @@ type HomeOptions struct {
 	Seeds    []config.PeerNode
 	// StartsFromSnapshot loads the state from peers instead of the opening balances.
 	StartsFromSnapshot bool
+	// IsArchive keeps every block.
+	IsArchive bool
 }
 
 // CreateHome fills home, which must be absent or empty, and returns the
@@ -72,6 +74,7 @@ func CreateHome(home string, options HomeOptions) (Descriptor, error) {
 
 func (o HomeOptions) buildConfig() *config.Config {
 	settings := config.Default()
+	settings.Sync.AllowSnapshots = !o.IsArchive
 	if !o.StartsFromSnapshot {
 		settings.GenesisBalances = BalancesFileName
 	}

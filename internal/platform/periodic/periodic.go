@@ -17,3 +17,12 @@ func RunTask(ctx context.Context, interval time.Duration, task func()) {
 		}
 	}
 }
+
+// Sleep returns early, with the cause, if ctx ends.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}

@@ -13,8 +13,9 @@ import (
 
 // Damage is a defect of the segment that starts at FirstHeight, or a missing file after it.
 type Damage struct {
-	FirstHeight uint64
-	Cause       error
+	// LastHeight precedes the next segment.
+	FirstHeight, LastHeight uint64
+	Cause                   error
 }
 
 // damageSet maps the first height of each damaged segment to the first error that revealed it.
@@ -36,7 +37,7 @@ func (l *Log) ListDamage() (found []Damage) {
 		if index := v.findSegmentIndex(height); index < 0 || v.names[index].firstHeight != height {
 			l.damage.causes.Delete(key) // The segment was pruned.
 		} else {
-			found = append(found, Damage{height, cause.(error)})
+			found = append(found, Damage{height, v.getLastHeight(index), cause.(error)})
 		}
 	}
 	slices.SortFunc(found, func(a, b Damage) int { return cmp.Compare(b.FirstHeight, a.FirstHeight) })

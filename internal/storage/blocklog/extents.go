@@ -13,10 +13,9 @@ func (l *Log) ListExtents() []Extent {
 	extents, _ := readConsistently(l, func() (extents []Extent, err error) { // ListDamage reports the error.
 		v := l.view.Load()
 		for index, name := range v.names {
-			extent := Extent{FirstHeight: name.firstHeight, LastHeight: v.getHeight(), Size: v.active.computeEndOffset()}
+			extent := Extent{FirstHeight: name.firstHeight, LastHeight: v.getLastHeight(index), Size: v.active.computeEndOffset()}
 			if index < len(v.names)-1 {
 				var sizeErr error
-				extent.LastHeight = v.names[index+1].firstHeight - 1
 				if extent.Size, sizeErr = l.readSealedSize(v, name); sizeErr != nil {
 					err = sizeErr
 				}
@@ -26,6 +25,13 @@ func (l *Log) ListExtents() []Extent {
 		return extents, err
 	})
 	return extents
+}
+
+func (v *view) getLastHeight(segmentIndex int) uint64 {
+	if segmentIndex == len(v.names)-1 {
+		return v.getHeight()
+	}
+	return v.names[segmentIndex+1].firstHeight - 1
 }
 
 func (l *Log) readSealedSize(v *view, name segmentName) (int64, error) {

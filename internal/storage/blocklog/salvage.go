@@ -161,7 +161,7 @@ func (l *Log) RepairTail(firstReplayedHeight uint64, source Source, report func(
 		if index := slices.IndexFunc(found, func(damage Damage) bool { return damage.FirstHeight == firstHeight }); index >= 0 {
 			rewritten, err := l.Repair(found[index], source)
 			if err != nil {
-				return fmt.Errorf("%w; %w", found[index].Cause, err)
+				return fmt.Errorf("repair after %q: %w", found[index].Cause.Error(), err)
 			}
 			report(found[index], rewritten)
 			continue
@@ -180,6 +180,8 @@ func (l *Log) RepairTail(firstReplayedHeight uint64, source Source, report func(
 
 // Recover completes an Open with Options.ForRepair. After ErrCorrupt the log is still open for repair.
 func (l *Log) Recover() (err error) {
+	l.pruneMutex.Lock()
+	defer l.pruneMutex.Unlock()
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	if !errors.Is(l.writeErr, errNotRecovered) {
@@ -194,6 +196,8 @@ func (l *Log) Recover() (err error) {
 // DetachNewestSegment shortens a log that is open for repair by one segment, and returns the new
 // path of its file. It is for damaged blocks that no source holds.
 func (l *Log) DetachNewestSegment() (string, error) {
+	l.pruneMutex.Lock()
+	defer l.pruneMutex.Unlock()
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	path := l.view.Load().active.path

@@ -3,13 +3,9 @@ package snapshot
 import (
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
-	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/storage/signer"
@@ -20,8 +16,7 @@ import (
 
 // Config holds the components and settings of a Client.
 type Config struct {
-	Genesis  protocol.Checkpoint
-	Settings config.Sync
+	Genesis protocol.Checkpoint
 	// MaxVersion is the latest protocol version of this release.
 	MaxVersion protocol.Version
 
@@ -37,24 +32,17 @@ type Config struct {
 	ResumeHeight *uint64
 	// SaveTarget durably records the height of the state that is being downloaded.
 	SaveTarget func(height uint64) error
-	// HandleTransition is called when GetHistory has a later validator set to connect to.
-	HandleTransition func()
-	Sender           Sender
-	Logger           *slog.Logger
+	Fetcher    *Fetcher
 }
 
 // Client replaces the local state with a recent one from peers, and extends the
 // block log to its height. Its methods are safe for concurrent use with Run.
 type Client struct {
-	peerSet
+	*Fetcher
 	config   Config
-	survey   atomic.Pointer[survey]
 	progress progressTracker
 
-	localHistory History
-	// peerHistories holds the verified transitions from each peer.
-	peerHistories map[protocol.PublicKey]History
-	resumeHeight  *uint64
+	resumeHeight *uint64
 	// minRetryHeight is above each target whose sources have failed.
 	minRetryHeight uint64
 	// importer is opened only once there is a target, because that invalidates the local state.
@@ -63,32 +51,14 @@ type Client struct {
 	targetHash protocol.Hash
 }
 
-// NewClient returns a Client without peers.
-func NewClient(config Config) (*Client, error) {
-	transitions, err := config.Log.ReadTransitions(0, maxTransitionCount)
-	if err != nil {
-		return nil, err
-	}
-	history, err := NewHistory(config.Genesis).AppendTransitions(transitions)
-	if err != nil {
-		return nil, fmt.Errorf("%w: its transitions do not follow from genesis: %w", blocklog.ErrCorrupt, err)
-	}
-	c := &Client{
-		peerSet: peerSet{sender: config.Sender, logger: config.Logger, peers: map[protocol.PublicKey]*peer{}},
-		config:  config, localHistory: history, peerHistories: map[protocol.PublicKey]History{},
-	}
-	if height := config.ResumeHeight; height != nil && *height >= config.Settings.CheckpointHeight {
+// NewClient returns a Client that uses the peers of config.Fetcher.
+func NewClient(config Config) *Client {
+	c := &Client{Fetcher: config.Fetcher, config: config}
+	if height := config.ResumeHeight; height != nil && *height >= c.settings.CheckpointHeight {
 		c.resumeHeight = height
 	}
-	c.survey.Store(&survey{history: history})
 	c.progress.beginStage(StageHistory)
-	return c, nil
-}
-
-// GetHistory returns the transitions verified so far, and the highest verified height of a peer.
-func (c *Client) GetHistory() (history History, networkHeight uint64) {
-	result := c.survey.Load()
-	return result.history, result.networkHeight
+	return c
 }
 
 // Run returns nil once the state and the block log are durable at a common
@@ -105,7 +75,7 @@ func (c *Client) Run(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		if err := c.loadTarget(ctx, target); !errors.Is(err, errNoSource) {
+		if err := c.loadTarget(ctx, target); !errors.Is(err, ErrNoSource) {
 			return err
 		}
 		progress := c.GetProgress()

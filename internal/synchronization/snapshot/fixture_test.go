@@ -169,18 +169,21 @@ func (r *receiver) synchronize(t *testing.T, from source, faults ...fault) error
 	}
 	defer record.Close()
 	serversByKey := map[protocol.PublicKey]*Server{}
-	client, err := NewClient(Config{
-		Genesis: from.Genesis(), Settings: r.settings, MaxVersion: r.maxVersion,
-		FS: r.fs, StateDirectory: "/state", Log: log, Signer: record, PublicKey: r.key.PublicKey(),
-		ResumeHeight: r.resumeHeight, SaveTarget: func(height uint64) error { r.resumeHeight = &height; return nil },
-		HandleTransition: func() {}, Logger: slog.New(slog.DiscardHandler),
-		Sender: sendFunc(func(request wire.Message, recipient protocol.PublicKey) {
-			serversByKey[recipient].HandleMessage(r.key.PublicKey(), request.(wire.SnapshotMessage))
-		}),
-	})
+	history, err := NewHistory(from.Genesis()).LoadTransitions(log)
 	if err != nil {
 		return err
 	}
+	client := NewClient(Config{
+		Genesis: from.Genesis(), MaxVersion: r.maxVersion,
+		FS: r.fs, StateDirectory: "/state", Log: log, Signer: record, PublicKey: r.key.PublicKey(),
+		ResumeHeight: r.resumeHeight, SaveTarget: func(height uint64) error { r.resumeHeight = &height; return nil },
+		Fetcher: NewFetcher(FetcherConfig{
+			History: history, Settings: r.settings, HandleTransition: func() {}, Logger: slog.New(slog.DiscardHandler),
+			Sender: sendFunc(func(request wire.Message, recipient protocol.PublicKey) {
+				serversByKey[recipient].HandleMessage(r.key.PublicKey(), request.(wire.SnapshotMessage))
+			}),
+		}),
+	})
 	for index, applyFault := range faults {
 		key := protocol.PublicKey{byte(index)}
 		server := NewServer(from.Chain, sendFunc(func(reply wire.Message, _ protocol.PublicKey) {

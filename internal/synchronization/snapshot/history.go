@@ -1,10 +1,13 @@
 package snapshot
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
+	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/synchronization/catchup"
 	"nerova.example/ledger/protocol"
 )
@@ -23,6 +26,32 @@ func NewHistory(genesis protocol.Checkpoint) History {
 
 // GetLatest returns the last transition, or genesis.
 func (h History) GetLatest() protocol.Checkpoint { return h.checkpoints[len(h.checkpoints)-1] }
+
+// ListTransitions returns the transitions after genesis, which the caller must not modify.
+func (h History) ListTransitions() []protocol.Checkpoint { return h.checkpoints[1:] }
+
+// LoadTransitions returns the transitions of log, or with an error those before the first that is
+// missing or damaged. It verifies only the certificates that h lacks.
+func (h History) LoadTransitions(log *blocklog.Log) (History, error) {
+	// In this order, the transitions cover the header.
+	last, lastErr := log.ReadHeader(log.Height())
+	transitions, readErr := log.ReadTransitions(0, math.MaxInt)
+	loaded, err := History{h.genesisHash, h.checkpoints[:1]}.appendUnlessVerified(transitions, h)
+	if governing := loaded.findGoverning(last.Header.Height + 1).Header; err == nil && lastErr == nil &&
+		(governing.NextValidatorsHash != last.Header.NextValidatorsHash || governing.NextVersion != last.Header.NextVersion) {
+		err = fmt.Errorf("block %d names another validator set or protocol version", last.Header.Height)
+	}
+	if err != nil {
+		err = fmt.Errorf("%w: the transition after height %d is missing or invalid: %w", blocklog.ErrCorrupt, loaded.GetLatest().Header.Height, err)
+	}
+	return loaded, cmp.Or(readErr, err)
+}
+
+// HasTransition reports whether the block at height is one of the transitions.
+func (h History) HasTransition(height uint64) bool {
+	_, isFound := h.findTransition(height)
+	return isFound
+}
 
 // findGoverning returns the checkpoint that names the set and the version of height.
 func (h History) findGoverning(height uint64) protocol.Checkpoint {

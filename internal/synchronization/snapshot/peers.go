@@ -27,7 +27,8 @@ const (
 )
 
 var (
-	errNoSource     = errors.New("no peer supplied the data")
+	// ErrNoSource means that every connected peer lacks the data or failed to send it.
+	ErrNoSource     = errors.New("no peer supplied the data")
 	errInvalidReply = errors.New("invalid reply")
 	errUnanswered   = errors.New("request was refused or timed out")
 )
@@ -154,7 +155,7 @@ type fetch[Reply wire.SnapshotMessage] struct {
 	accept func(Reply) error
 }
 
-// run asks one source after another. It returns errNoSource once all have failed.
+// run asks one source after another. It returns ErrNoSource once all have failed.
 func (f fetch[Reply]) run(ctx context.Context, s *peerSet) error {
 	attemptCounts := map[protocol.PublicKey]int{}
 	for {
@@ -162,7 +163,7 @@ func (f fetch[Reply]) run(ctx context.Context, s *peerSet) error {
 			return s.selectPeer(func(key protocol.PublicKey) bool { return attemptCounts[key] < maxAttemptsPerPeer && f.isSource(key) })
 		})
 		if opened == nil {
-			return errNoSource
+			return ErrNoSource
 		}
 		attemptCounts[opened.peer.key]++
 		reply, err := completeCall[Reply](ctx, s, opened, f.buildRequest(opened.id))
@@ -202,13 +203,4 @@ func (s *peerSet) excludePeer(excluded *peer, cause error) {
 		excluded.hasSentInvalidData = true
 		s.logger.Warn("rejected snapshot data", "peer", excluded.key, "error", cause)
 	}
-}
-
-// sleep returns early, with the cause, if ctx ends.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return context.Cause(ctx)
 }

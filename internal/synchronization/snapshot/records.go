@@ -7,7 +7,7 @@ import (
 	"iter"
 	"sync"
 
-	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/synchronization/catchup"
 	"nerova.example/ledger/protocol"
@@ -26,12 +26,12 @@ const (
 // commit to their results. Otherwise it stores only what replay protection needs.
 func (c *Client) downloadRecords(ctx context.Context, target protocol.CertifiedHeader) error {
 	c.progress.beginStage(StageBlocks)
-	log, settings := c.config.Log, c.config.Settings
+	log, settings := c.config.Log, c.settings
 	if target.Header.Height <= log.Height() {
 		return c.compareWithLog(target)
 	}
 	if !settings.AllowSnapshots || target.Header.Height-log.Height() < settings.MinSnapshotGap {
-		if err := c.appendBlocks(ctx, target); !settings.AllowSnapshots || !errors.Is(err, errNoSource) {
+		if err := c.appendBlocks(ctx, target); !settings.AllowSnapshots || !errors.Is(err, ErrNoSource) {
 			return err
 		}
 	}
@@ -43,7 +43,28 @@ func (c *Client) downloadRecords(ctx context.Context, target protocol.CertifiedH
 	if err := history.RecordSkippedCertificates(c.config.Signer, c.config.PublicKey, log.Height()+1, firstHeight-1); err != nil {
 		return err
 	}
-	return log.InstallSnapshot(history.checkpoints[1:], c.streamRecords(ctx, firstHeight, target, false))
+	return log.InstallSnapshot(history.ListTransitions(), c.streamRecords(ctx, firstHeight, target, false))
+}
+
+// ExtendLog appends the blocks up to height, for a log that has lost its end. It leaves the state alone.
+func (c *Client) ExtendLog(ctx context.Context, height uint64) error {
+	c.progress.beginStage(StageBlocks)
+	for {
+		_, err := c.FetchHistory(ctx, c.localHistory)
+		if err == nil {
+			break
+		} else if errors.Is(err, ErrNoAnswer) {
+			err = periodic.Sleep(ctx, selectionInterval)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	target, err := c.FetchRecord(ctx, height, false)
+	if err != nil {
+		return err
+	}
+	return c.appendBlocks(ctx, target.CertifiedHeader)
 }
 
 func (c *Client) compareWithLog(target protocol.CertifiedHeader) error {
@@ -79,9 +100,9 @@ func (c *Client) findWindowStart(ctx context.Context, target protocol.Header) (u
 	nextHeight, height := c.config.Log.Height()+1, target.Height
 	for step := uint64(windowSearchStep); height > nextHeight; {
 		step = min(step, height-nextHeight)
-		record, err := c.fetchRecord(ctx, height-step, false)
+		record, err := c.FetchRecord(ctx, height-step, false)
 		switch {
-		case errors.Is(err, errNoSource) && step > 1:
+		case errors.Is(err, ErrNoSource) && step > 1:
 			step /= 2 // The sources may hold nothing before the exact start.
 		case err != nil || record.Header.TimeMs+protocol.MaxValidityMs <= target.TimeMs:
 			return height - step, err
@@ -115,7 +136,7 @@ func (c *Client) streamRecords(
 				outcome := make(chan recordOutcome, 1)
 				pending = append(pending, outcome)
 				workers.Go(func() {
-					record, err := c.fetchRecord(ctx, next, includesTransactions)
+					record, err := c.FetchRecord(ctx, next, includesTransactions)
 					outcome <- recordOutcome{record, err}
 				})
 			}
@@ -151,33 +172,6 @@ func (c *Client) checkRecord(record *blocklog.Record, parent *protocol.Certified
 		return &catchup.ConflictError{First: target, Second: record.CertifiedHeader}
 	}
 	return c.checkOwnVote(record.CertifiedHeader)
-}
-
-func (c *Client) fetchRecord(ctx context.Context, height uint64, includesTransactions bool) (record *blocklog.Record, err error) {
-	request := wire.RecordRequest{Height: height, IncludesTransactions: includesTransactions}
-	err = fetch[wire.Record]{
-		isSource: func(key protocol.PublicKey) bool {
-			offer := c.survey.Load().offers[key]
-			return height <= offer.Head.Header.Height && (!includesTransactions || height >= offer.EarliestHeight)
-		},
-		buildRequest: func(id wire.RequestID) wire.Message {
-			request.RequestID = id
-			return request
-		},
-		accept: func(reply wire.Record) error {
-			record = &blocklog.Record{
-				CertifiedHeader: reply.Block, Transactions: reply.Transactions, Results: reply.Results, NextValidators: reply.NextValidators,
-			}
-			if record.Header.Height != height {
-				return fmt.Errorf("%w: record has height %d, expected %d", errInvalidReply, record.Header.Height, height)
-			}
-			if err := c.survey.Load().history.VerifyRecord(record, includesTransactions); err != nil {
-				return fmt.Errorf("%w: %w", errInvalidReply, err)
-			}
-			return nil
-		},
-	}.run(ctx, &c.peerSet)
-	return record, err
 }
 
 // VerifyRecord checks the certificate of record, and its contents against its header.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -54,7 +55,7 @@ func (s *Server) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.queries.run(ctx, s.answerRequest) })
 	workers.Go(func() { s.transfer.run(ctx, s.answerRequest) })
-	for sleep(ctx, leaseDuration/10) == nil {
+	for periodic.Sleep(ctx, leaseDuration/10) == nil {
 		s.releaseExpired(time.Now())
 	}
 	workers.Wait()

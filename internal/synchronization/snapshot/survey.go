@@ -12,7 +12,7 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// maxTransitionCount bounds what a retired quorum can make a Client store. It
+// maxTransitionCount bounds what a retired quorum can make a Fetcher store. It
 // allows one transition a day for 40 years.
 const maxTransitionCount = 1 << 14
 
@@ -40,47 +40,47 @@ type answer struct {
 
 // surveyPeers queries every connected peer, asks each in leases to retain that
 // height, and publishes the result. One goroutine at a time calls it.
-func (c *Client) surveyPeers(ctx context.Context, leases map[protocol.PublicKey]*uint64) (*survey, error) {
-	peers, previous := c.listPeers(), c.survey.Load()
+func (f *Fetcher) surveyPeers(ctx context.Context, leases map[protocol.PublicKey]*uint64) (*survey, error) {
+	peers, previous := f.listPeers(), f.survey.Load()
 	answers := make([]answer, len(peers))
 	var group sync.WaitGroup
 	for index, queried := range peers {
-		group.Go(func() { answers[index] = c.queryPeer(ctx, queried, leases[queried.key]) })
+		group.Go(func() { answers[index] = f.queryPeer(ctx, queried, leases[queried.key]) })
 	}
 	group.Wait()
 	answers = slices.DeleteFunc(answers, func(a answer) bool {
-		c.peerHistories[a.peer.key] = a.history
+		f.peerHistories[a.peer.key] = a.history
 		if errors.Is(a.err, errInvalidReply) {
-			c.excludePeer(a.peer, a.err)
+			f.excludePeer(a.peer, a.err)
 		}
-		return a.err != nil || !c.matchesCheckpoint(a)
+		return a.err != nil || !f.matchesCheckpoint(a)
 	})
 	result, err := combineAnswers(previous.history, answers)
 	if err != nil || ctx.Err() != nil {
 		return nil, errors.Join(err, context.Cause(ctx))
 	}
-	c.survey.Store(result)
+	f.survey.Store(result)
 	if result.history.GetLatest().Header.Height != previous.history.GetLatest().Header.Height {
-		c.config.HandleTransition()
+		f.handleTransition()
 	}
 	return result, nil
 }
 
 // queryPeer continues from the transitions that the peer has sent before.
-func (c *Client) queryPeer(ctx context.Context, queried *peer, retainHeight *uint64) answer {
-	result := answer{peer: queried, history: c.localHistory}
-	if history, isKnown := c.peerHistories[queried.key]; isKnown {
+func (f *Fetcher) queryPeer(ctx context.Context, queried *peer, retainHeight *uint64) answer {
+	result := answer{peer: queried, history: f.localHistory}
+	if history, isKnown := f.peerHistories[queried.key]; isKnown {
 		result.history = history
 	}
 	for hasMore := true; hasMore; hasMore = len(result.offer.Transitions) == wire.MaxOfferTransitions {
-		opened := c.openCall(func() *peer { return queried })
+		opened := f.openCall(func() *peer { return queried })
 		// A stalled peer delays the whole survey, so its timeout does not grow.
 		opened.timeout = minRequestTimeout
 		query := wire.SnapshotQuery{RequestID: opened.id, AfterHeight: result.history.GetLatest().Header.Height, RetainHeight: retainHeight}
-		if result.offer, result.err = completeCall[wire.SnapshotOffer](ctx, &c.peerSet, opened, query); result.err != nil {
+		if result.offer, result.err = completeCall[wire.SnapshotOffer](ctx, &f.peerSet, opened, query); result.err != nil {
 			return result
 		}
-		history, err := result.history.appendUnlessVerified(result.offer.Transitions, c.survey.Load().history)
+		history, err := result.history.appendUnlessVerified(result.offer.Transitions, f.survey.Load().history)
 		if err == nil && len(history.checkpoints) > maxTransitionCount {
 			err = fmt.Errorf("history has more than %d transitions", maxTransitionCount)
 		}
@@ -96,20 +96,20 @@ func (c *Client) queryPeer(ctx context.Context, queried *peer, retainHeight *uin
 			return result
 		}
 	}
-	result.err = c.checkCheckpointBlock(ctx, queried, result.offer)
+	result.err = f.checkCheckpointBlock(ctx, queried, result.offer)
 	return result
 }
 
 // checkCheckpointBlock compares the peer's block at the height of the checkpoint, unless the
 // peer has pruned it. Only the validator set of that height can then be compared.
-func (c *Client) checkCheckpointBlock(ctx context.Context, queried *peer, offer wire.SnapshotOffer) error {
-	settings := c.config.Settings
+func (f *Fetcher) checkCheckpointBlock(ctx context.Context, queried *peer, offer wire.SnapshotOffer) error {
+	settings := f.settings
 	if settings.CheckpointBlockHash == nil || queried.hasCheckpointBlock ||
 		settings.CheckpointHeight < offer.EarliestHeight || settings.CheckpointHeight > offer.Head.Header.Height {
 		return nil
 	}
-	opened := c.openCall(func() *peer { return queried })
-	reply, err := completeCall[wire.Record](ctx, &c.peerSet, opened, wire.RecordRequest{RequestID: opened.id, Height: settings.CheckpointHeight})
+	opened := f.openCall(func() *peer { return queried })
+	reply, err := completeCall[wire.Record](ctx, &f.peerSet, opened, wire.RecordRequest{RequestID: opened.id, Height: settings.CheckpointHeight})
 	if err != nil {
 		return err
 	}
@@ -125,8 +125,8 @@ func listHeaders(offer wire.SnapshotOffer) []protocol.CertifiedHeader {
 }
 
 // matchesCheckpoint is also false for a correct peer that has not reached the checkpoint.
-func (c *Client) matchesCheckpoint(a answer) bool {
-	settings := c.config.Settings
+func (f *Fetcher) matchesCheckpoint(a answer) bool {
+	settings := f.settings
 	return settings.CheckpointHeight == 0 || (a.offer.Head.Header.Height >= settings.CheckpointHeight &&
 		a.history.findGoverning(settings.CheckpointHeight).Header.NextValidatorsHash == settings.CheckpointValidatorsHash)
 }

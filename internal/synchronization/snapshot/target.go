@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/protocol"
 )
 
@@ -32,7 +33,7 @@ func (c *Client) selectTarget(ctx context.Context) (protocol.CertifiedHeader, er
 	c.progress.beginStage(StageHistory)
 	var selection targetSelection
 	for startedAt := time.Now(); ; {
-		if err := sleep(ctx, selectionInterval); err != nil {
+		if err := periodic.Sleep(ctx, selectionInterval); err != nil {
 			return protocol.CertifiedHeader{}, err
 		}
 		result, err := c.surveyPeers(ctx, selection.leases)
@@ -66,7 +67,7 @@ func (c *Client) isResumable(height uint64) bool {
 func (c *Client) findBestSnapshot(result *survey) (best protocol.CertifiedHeader, bestCount int) {
 	log := c.config.Log
 	// A state below the log is useful only if the network has no later one.
-	minHeight := max(min(log.Height()+1, result.networkHeight), log.EarliestHeight()-1, c.config.Settings.CheckpointHeight,
+	minHeight := max(min(log.Height()+1, result.networkHeight), log.EarliestHeight()-1, c.settings.CheckpointHeight,
 		min(c.minRetryHeight, result.networkHeight))
 	counts := map[uint64]int{}
 	for _, offer := range result.offers {
@@ -146,7 +147,7 @@ func (c *Client) renewLeases(ctx context.Context, height uint64) error {
 		if _, err := c.surveyPeers(ctx, listHolders(c.survey.Load(), height)); err != nil {
 			return err
 		}
-		if err := sleep(ctx, renewalInterval); err != nil {
+		if err := periodic.Sleep(ctx, renewalInterval); err != nil {
 			return err
 		}
 	}

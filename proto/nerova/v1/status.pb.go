@@ -96,7 +96,9 @@ type GetStatusResponse struct {
 	Operator string `protobuf:"bytes,30,opt,name=operator,proto3" json:"operator,omitempty"`
 	Power    uint64 `protobuf:"varint,31,opt,name=power,proto3" json:"power,omitempty"`
 	// The power of the validator set of the next height.
-	TotalPower    uint64 `protobuf:"varint,32,opt,name=total_power,json=totalPower,proto3" json:"total_power,omitempty"`
+	TotalPower uint64 `protobuf:"varint,32,opt,name=total_power,json=totalPower,proto3" json:"total_power,omitempty"`
+	// Absent before release 4.
+	Storage       *Storage `protobuf:"bytes,60,opt,name=storage,proto3" json:"storage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +299,13 @@ func (x *GetStatusResponse) GetTotalPower() uint64 {
 		return x.TotalPower
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetStorage() *Storage {
+	if x != nil {
+		return x.Storage
+	}
+	return nil
 }
 
 type SyncProgress struct {
@@ -757,8 +766,8 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x16nerova/v1/status.proto\x12\tnerova.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xcd\x06\n" +
+	"\x16nerova/v1/status.proto\x12\tnerova.v1\x1a\x17nerova/v1/storage.proto\"\x12\n" +
+	"\x10GetStatusRequest\"\xfb\x06\n" +
 	"\x11GetStatusResponse\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\tR\vgenesisHash\x12!\n" +
 	"\fnetwork_name\x18\x02 \x01(\tR\vnetworkName\x12\x1d\n" +
@@ -788,7 +797,8 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\boperator\x18\x1e \x01(\tR\boperator\x12\x14\n" +
 	"\x05power\x18\x1f \x01(\x04R\x05power\x12\x1f\n" +
 	"\vtotal_power\x18  \x01(\x04R\n" +
-	"totalPower\"\xb9\x01\n" +
+	"totalPower\x12,\n" +
+	"\astorage\x18< \x01(\v2\x12.nerova.v1.StorageR\astorage\"\xb9\x01\n" +
 	"\fSyncProgress\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x1a\n" +
 	"\bfraction\x18\x02 \x01(\x01R\bfraction\x12*\n" +
@@ -855,16 +865,18 @@ var file_nerova_v1_status_proto_goTypes = []any{
 	(*GetUpgradeStatusRequest)(nil),  // 4: nerova.v1.GetUpgradeStatusRequest
 	(*GetUpgradeStatusResponse)(nil), // 5: nerova.v1.GetUpgradeStatusResponse
 	(*OperatorReadiness)(nil),        // 6: nerova.v1.OperatorReadiness
+	(*Storage)(nil),                  // 7: nerova.v1.Storage
 }
 var file_nerova_v1_status_proto_depIdxs = []int32{
 	3, // 0: nerova.v1.GetStatusResponse.peers:type_name -> nerova.v1.Peer
 	2, // 1: nerova.v1.GetStatusResponse.sync_progress:type_name -> nerova.v1.SyncProgress
-	6, // 2: nerova.v1.GetUpgradeStatusResponse.operators:type_name -> nerova.v1.OperatorReadiness
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 2: nerova.v1.GetStatusResponse.storage:type_name -> nerova.v1.Storage
+	6, // 3: nerova.v1.GetUpgradeStatusResponse.operators:type_name -> nerova.v1.OperatorReadiness
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_status_proto_init() }
@@ -872,6 +884,7 @@ func file_nerova_v1_status_proto_init() {
 	if File_nerova_v1_status_proto != nil {
 		return
 	}
+	file_nerova_v1_storage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"path/filepath"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/operations/setup"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/synchronization/history"
+	"nerova.example/ledger/protocol"
+)
+
+// pauseRetryDelay is the RetryAfter of a payment that is refused for lack of disk space.
+const pauseRetryDelay = 5 * time.Second
+
+// newRetainer completes settings from the node's home directory.
+func newRetainer(options Options, key protocol.PublicKey, settings history.Config) (*history.Retainer, error) {
+	settings.Self, settings.Logger = wire.ArchiveID{PublicKey: key}, options.Logger
+	settings.Retention, settings.RetainedBlocks = nodeinfo.RetentionBudget, options.Config.History.RetainedBlocks
+	settings.ListVolumes = func() ([]vfs.Volume, error) { return listVolumes(options.Home) }
+	if settings.RetainedBlocks > 0 {
+		settings.Retention = nodeinfo.RetentionFixed
+	} else if options.Config.IsArchive() {
+		descriptor, err := setup.LoadDescriptor(filepath.Join(options.Home, setup.DescriptorFileName))
+		if err != nil {
+			options.Logger.Warn("this archive counts for no operator until `nerova descriptor create` and a restart", "error", err)
+		}
+		settings.Retention, settings.Self.Operator = nodeinfo.RetentionArchive, descriptor.Operator
+	}
+	return history.NewRetainer(settings)
+}
+
+// listVolumes returns each volume of the data directory once, that of the block log first.
+func listVolumes(home string) (volumes []vfs.Volume, err error) {
+	for _, directory := range []string{config.BlocksDirectory(home), config.StateDirectory(home), config.SignerDirectory(home)} {
+		volume, err := vfs.GetVolume(directory)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(volumes, func(listed vfs.Volume) bool { return listed.Device == volume.Device }) {
+			volumes = append(volumes, volume)
+		}
+	}
+	return volumes, nil
+}
+
+// checkDiskSpace returns the refusal that new payments get now, or nil.
+func (n *Node) checkDiskSpace() *protocol.Refusal {
+	reason := n.network.retainer.GetStorage().PauseReason
+	if reason == "" {
+		return nil
+	}
+	return &protocol.Refusal{Code: protocol.RefusalOverloaded, Message: "payments are paused for lack of disk space: " + reason, RetryAfter: pauseRetryDelay}
+}

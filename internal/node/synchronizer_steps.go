@@ -1,0 +1,133 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/platform/periodic"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/internal/synchronization/history"
+	"nerova.example/ledger/internal/synchronization/snapshot"
+)
+
+const spaceCheckInterval = 200 * time.Millisecond
+
+// readStateHeight returns the height after which a start replays the log, or math.MaxUint64 if a
+// snapshot will replace the state.
+func readStateHeight(home string, request *datadir.SnapshotRequest) uint64 {
+	if request != nil {
+		return math.MaxUint64
+	}
+	store, err := state.Open(vfs.OS, config.StateDirectory(home), state.Options{ReadOnly: true})
+	if errors.Is(err, state.ErrCorrupt) || errors.Is(err, state.ErrImportIncomplete) {
+		return math.MaxUint64
+	} else if err != nil {
+		return 0
+	}
+	defer store.Close()
+	return store.GetStatistics().CheckpointHeight
+}
+
+// runSteps skips each step that has nothing to do.
+func (s *Synchronizer) runSteps(ctx context.Context) error {
+	if err := s.waitForSpace(ctx); err != nil {
+		return err
+	}
+	s.reason.Store(new("repairing the block log"))
+	log, fetcher := s.storage.log, s.network.fetcher
+	if err := history.NewRepairer(s.genesis, log, fetcher, s.options.Logger).Recover(ctx, s.stateHeight, s.options.Config.Sync.AllowSnapshots); err != nil {
+		return fmt.Errorf("repair the block log: %w", err)
+	}
+	if s.request == nil && (s.stateHeight <= log.Height() || s.stateHeight == math.MaxUint64) {
+		return nil
+	}
+	client, err := s.openClient()
+	if err == nil && s.request == nil {
+		err = s.extendLog(ctx, client)
+	}
+	if err != nil || s.request == nil {
+		return err
+	}
+	return s.loadSnapshot(ctx, client)
+}
+
+// waitForSpace returns once the Retainer has pruned, or the operator has freed space.
+func (s *Synchronizer) waitForSpace(ctx context.Context) error {
+	errorLog := rate.Sometimes{Interval: time.Minute}
+	for {
+		volumes, err := listVolumes(s.options.Home)
+		if err != nil || !slices.ContainsFunc(volumes, history.IsFull) {
+			return err
+		}
+		const reason = "the disk is full; waiting for pruning, for archives or for a larger volume"
+		s.reason.Store(new(reason))
+		errorLog.Do(func() { s.options.Logger.Error(reason) })
+		if err := periodic.Sleep(ctx, spaceCheckInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// openClient replaces the lock on the signer's directory by the signer, which writes when it is opened.
+func (s *Synchronizer) openClient() (*snapshot.Client, error) {
+	if err := errors.Join(s.unlockHome(), s.storage.openSigner(s.options, s.genesis, s.key)); err != nil {
+		return nil, err
+	}
+	home, supported := s.options.Home, s.options.Registry.Supported()
+	settings := snapshot.Config{
+		Genesis: s.genesis, MaxVersion: supported[len(supported)-1].Version, Fetcher: s.network.fetcher,
+		FS: vfs.OS, StateDirectory: config.StateDirectory(home), Log: s.storage.log, Signer: s.storage.signer, PublicKey: s.key.PublicKey(),
+		SaveTarget: func(height uint64) error {
+			return datadir.SnapshotRequest{Reason: s.request.Reason, Height: &height}.Save(home)
+		},
+	}
+	if s.request != nil {
+		settings.ResumeHeight = s.request.Height
+	}
+	client := snapshot.NewClient(settings)
+	s.client.Store(client)
+	return client, nil
+}
+
+// extendLog fetches the blocks between the log and the state, or else sets s.request.
+func (s *Synchronizer) extendLog(ctx context.Context, client *snapshot.Client) error {
+	settings, logHeight := s.options.Config.Sync, s.storage.log.Height()
+	damage := fmt.Sprintf("the block log ends at height %d, before the state at height %d", logHeight, s.stateHeight)
+	err := snapshot.ErrNoSource
+	if !settings.AllowSnapshots || s.stateHeight-logHeight < settings.MinSnapshotGap {
+		err = client.ExtendLog(ctx, s.stateHeight)
+	}
+	if errors.Is(err, snapshot.ErrNoSource) {
+		s.request = &datadir.SnapshotRequest{Reason: damage}
+		return s.request.Save(s.options.Home)
+	} else if err == nil {
+		s.options.Logger.Warn("repaired the block log", "damage", damage,
+			"first_height", logHeight+1, "last_height", s.stateHeight, "fetched_block_count", s.stateHeight-logHeight)
+	}
+	return err
+}
+
+func (s *Synchronizer) loadSnapshot(ctx context.Context, client *snapshot.Client) error {
+	logger := s.options.Logger
+	logger.Warn("loading a snapshot", "reason", s.request.Reason)
+	s.reason.Store(new(fmt.Sprintf("loading a snapshot (%s)", s.request.Reason)))
+	logContext, stopLogging := context.WithCancel(ctx)
+	defer stopLogging()
+	go periodic.RunTask(logContext, progressLogInterval, func() {
+		logger.Info("loading a snapshot", "progress", client.GetProgress().String(), "peer_count", len(client.ListConnected()))
+	})
+	if err := client.Run(ctx); err != nil {
+		return fmt.Errorf("load a snapshot: %w", err)
+	}
+	logger.Info("loaded a snapshot", "height", s.storage.log.Height(), "earliest_height", s.storage.log.EarliestHeight())
+	return datadir.RemoveSnapshotRequest(s.options.Home)
+}

@@ -1,0 +1,145 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/blocklog"
+)
+
+const (
+	// requiredOperatorCount archives survive the loss or the lie of any one operator.
+	requiredOperatorCount = 2
+	// growthBlockCount is the number of recent blocks over which the log's growth is averaged.
+	growthBlockCount = 86_400
+	// maxDaysLeft also stands for a log that does not grow.
+	maxDaysLeft = 36_500
+	// Missing archives are logged once peers had time to connect, and then at intervals.
+	firstWarningDelay = time.Minute
+	warningInterval   = time.Hour
+)
+
+// observation is the immutable result of one measurement.
+type observation struct {
+	nodeinfo.Storage
+	view      *peerView
+	ownStatus wire.StorageStatus
+	// segmentSize is the size at which the active segment is sealed.
+	segmentSize int64
+}
+
+// spaceMonitor derives observations from the volumes, the log and the peers, and logs their changes.
+type spaceMonitor struct {
+	Config
+	isSpaceLow, isPaused bool
+	startedAt, warnedAt  time.Time
+}
+
+func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
+	volumes, err := m.ListVolumes()
+	if err != nil {
+		return nil, err
+	}
+	extents := m.Log.ListExtents()
+	spaces := []space{{volumes[0], sumSizes(extents)}}
+	for _, volume := range volumes[1:] {
+		spaces = append(spaces, space{Volume: volume})
+	}
+	lowIndex := slices.IndexFunc(spaces, func(s space) bool { return s.isLow(m.isSpaceLow) })
+	m.isSpaceLow = lowIndex >= 0
+	blocks, view := spaces[0], peers.computeView(m.Self.PublicKey, m.isSpaceLow, m.GetValidators())
+	o := &observation{view: view, ownStatus: wire.StorageStatus{IsSpaceLow: m.isSpaceLow}, segmentSize: blocks.computeSegmentSize(), Storage: nodeinfo.Storage{
+		Retention: m.Retention, EarliestHeight: m.Log.EarliestHeight(), DamageCount: len(m.Log.ListDamage()),
+		LogSize: blocks.logSize, BudgetSize: blocks.computeBudget(), AvailableSize: blocks.AvailableSize, ReserveSize: blocks.computeReserve(),
+		RequiredOperatorCount: min(len(view.listOperators()), requiredOperatorCount),
+	}}
+	o.DaysLeft = EstimateDaysLeft(m.Log, blocks.Volume)
+	if m.isSpaceLow {
+		o.PauseReason = fmt.Sprintf("a volume of this node has %d bytes available, and %d are reserved for voting",
+			spaces[lowIndex].AvailableSize, spaces[lowIndex].computeReserve())
+	} else if view.pauseDistance > 0 {
+		o.PauseReason = "validators with more than a third of the power are low on disk space"
+	}
+	if m.Retention == nodeinfo.RetentionArchive {
+		o.ownStatus.Archives = []wire.Archive{{ID: m.Self, EarliestHeight: o.EarliestHeight, Height: m.Log.Height()}}
+	}
+	o.addArchives(extents)
+	hasArchives := o.ArchiveOperatorCount >= o.RequiredOperatorCount
+	o.IsBounded = (m.Retention == nodeinfo.RetentionFixed || (m.Retention == nodeinfo.RetentionBudget && hasArchives)) &&
+		o.LogSize <= o.BudgetSize+o.BudgetSize/4
+	m.logChanges(o)
+	return o, nil
+}
+
+func (o *observation) addArchives(extents []blocklog.Extent) {
+	firstHeight, lastHeight := o.EarliestHeight, uint64(0)
+	if len(extents) > 1 {
+		firstHeight, lastHeight = extents[0].FirstHeight, extents[0].LastHeight
+	}
+	operators, isListed := map[string]bool{}, map[wire.ArchiveID]bool{}
+	for _, archive := range slices.Concat(o.ownStatus.Archives, o.view.listArchives()) {
+		if !isListed[archive.ID] {
+			o.Archives = append(o.Archives, nodeinfo.Archive{
+				Operator: archive.ID.Operator, PublicKey: archive.ID.PublicKey, EarliestHeight: archive.EarliestHeight, Height: archive.Height,
+			})
+		}
+		if isListed[archive.ID] = true; claimsRange(archive, firstHeight, lastHeight) {
+			operators[archive.ID.Operator] = true
+		}
+	}
+	for operator := range o.view.listOperators() {
+		if operators[operator] {
+			o.ArchiveOperatorCount++
+		}
+	}
+}
+
+func claimsRange(archive wire.Archive, firstHeight, lastHeight uint64) bool {
+	return archive.EarliestHeight <= firstHeight && archive.Height >= lastHeight
+}
+
+// EstimateDaysLeft returns the time in which log grows into the reserve of volume. It needs no
+// samples, because blocks carry their time.
+func EstimateDaysLeft(log *blocklog.Log, volume vfs.Volume) float64 {
+	extents := log.ListExtents()
+	size := max(volume.AvailableSize-space{volume, sumSizes(extents)}.computeReserve(), 0)
+	if len(extents) == 0 {
+		return maxDaysLeft
+	}
+	height := extents[len(extents)-1].LastHeight
+	startHeight := min(max(height-min(height, growthBlockCount), log.EarliestHeight()), height)
+	extents = extents[sort.Search(len(extents), func(index int) bool { return extents[index].LastHeight >= startHeight }):]
+	first, firstErr := log.ReadHeader(extents[0].FirstHeight)
+	last, lastErr := log.ReadHeader(height)
+	if firstErr != nil || lastErr != nil || first.Header.Height == height {
+		return maxDaysLeft
+	}
+	duration := time.Duration(last.Header.TimeMs-first.Header.TimeMs) * time.Millisecond
+	return min(duration.Hours()/24*float64(size)/float64(sumSizes(extents)), maxDaysLeft)
+}
+
+func (m *spaceMonitor) logChanges(o *observation) {
+	if isPaused := o.PauseReason != ""; isPaused && !m.isPaused {
+		m.Logger.Error("refusing new payments", "reason", o.PauseReason)
+	} else if !isPaused && m.isPaused {
+		m.Logger.Info("admitting payments again")
+	}
+	m.isPaused = o.PauseReason != ""
+	if o.ArchiveOperatorCount < o.RequiredOperatorCount && time.Since(m.startedAt) > firstWarningDelay && time.Since(m.warnedAt) > warningInterval {
+		m.warnedAt = time.Now()
+		m.Logger.Warn("too few operators run an archive", "operator_count", o.ArchiveOperatorCount,
+			"required_operator_count", o.RequiredOperatorCount, "days_left", o.DaysLeft)
+	}
+}
+
+func sumSizes(extents []blocklog.Extent) (size int64) {
+	for _, extent := range extents {
+		size += extent.Size
+	}
+	return size
+}

@@ -1,0 +1,114 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"nerova.example/ledger/internal/platform/periodic"
+	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/synchronization/snapshot"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// rewriteBytesPerSecond leaves most of a disk's bandwidth to a running node.
+	rewriteBytesPerSecond = 64 << 20
+	maxRetryDelay         = 30 * time.Second
+)
+
+// Repairer removes the damage of a block log, and completes that of an archive.
+type Repairer struct {
+	log         *blocklog.Log
+	fetcher     *snapshot.Fetcher
+	logger      *slog.Logger
+	transitions transitionChecker
+	// loggedCauses holds the damage that has a log entry.
+	loggedCauses map[error]bool
+}
+
+// NewRepairer returns a Repairer that obtains blocks through fetcher. One of Run and Recover may run at a time.
+func NewRepairer(genesis protocol.Checkpoint, log *blocklog.Log, fetcher *snapshot.Fetcher, logger *slog.Logger) *Repairer {
+	return &Repairer{
+		log: log, fetcher: fetcher, logger: logger,
+		transitions: transitionChecker{log: log, fetcher: fetcher, logger: logger, verified: snapshot.NewHistory(genesis)},
+	}
+}
+
+// Run repairs the log of a running node until ctx ends. It backfills while shouldBackfill returns true.
+func (r *Repairer) Run(ctx context.Context, shouldBackfill func() bool) {
+	var retryAt time.Time
+	var delay time.Duration
+	periodic.RunTask(ctx, tickInterval, func() {
+		if r.logDamage(); time.Now().Before(retryAt) {
+			return
+		}
+		err := errors.Join(r.transitions.repairIfDue(ctx), r.repairSegments(ctx), r.backfillSegments(ctx, shouldBackfill))
+		if err == nil || ctx.Err() != nil {
+			delay = 0
+			return
+		}
+		delay = min(2*delay+tickInterval, maxRetryDelay)
+		retryAt = time.Now().Add(delay)
+		r.logger.Error("cannot complete the block log; `nerova peer add` connects an archive that holds the blocks", "error", err)
+	})
+}
+
+func (r *Repairer) logDamage() {
+	causes := map[error]bool{}
+	for _, damage := range r.log.ListDamage() {
+		if causes[damage.Cause] = true; !r.loggedCauses[damage.Cause] {
+			r.logger.Error("found damage in the block log", "error", damage.Cause)
+		}
+	}
+	r.loggedCauses = causes
+}
+
+// repairSegments continues after a failure, because peers may hold the blocks of another segment.
+func (r *Repairer) repairSegments(ctx context.Context) (err error) {
+	source := r.newSource(ctx, rewriteBytesPerSecond)
+	for _, damage := range r.log.ListDamage() {
+		if rewritten, repairErr := r.log.Repair(damage, source); repairErr == nil {
+			r.logRepair(damage, rewritten)
+		} else if !errors.Is(repairErr, blocklog.ErrNotSealed) && !errors.Is(repairErr, blocklog.ErrPruned) {
+			err = errors.Join(err, repairErr)
+		}
+	}
+	return err
+}
+
+func (r *Repairer) logRepair(damage blocklog.Damage, rewritten blocklog.Rewritten) {
+	r.logger.Warn("repaired the block log", "damage", damage.Cause,
+		"first_height", rewritten.FirstHeight, "last_height", rewritten.LastHeight, "fetched_block_count", rewritten.FetchedCount)
+}
+
+// backfillSegments returns after about a tick, so that a repair never waits for a whole backfill.
+func (r *Repairer) backfillSegments(ctx context.Context, shouldBackfill func() bool) error {
+	source := r.newSource(ctx, rewriteBytesPerSecond)
+	for startedAt := time.Now(); r.log.EarliestHeight() > 1 && shouldBackfill() && time.Since(startedAt) < tickInterval; {
+		rewritten, err := r.log.Backfill(source)
+		if errors.Is(err, blocklog.ErrNotSealed) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		r.logger.Info("backfilled blocks", "earliest_height", r.log.EarliestHeight(), "fetched_block_count", rewritten.FetchedCount)
+	}
+	return nil
+}
+
+// newSource surveys the peers when the first record is needed. Damage to an index or a footer needs none.
+func (r *Repairer) newSource(ctx context.Context, bytesPerSecond int64) blocklog.Source {
+	surveyPeers := sync.OnceValue(func() error {
+		_, err := r.fetcher.FetchHistory(ctx, r.transitions.verified)
+		return err
+	})
+	return blocklog.Source{Throttle: newThrottle(ctx, bytesPerSecond), FetchRecord: func(height uint64, includesTransactions bool) (*blocklog.Record, error) {
+		if err := surveyPeers(); err != nil {
+			return nil, err
+		}
+		return r.fetcher.FetchRecord(ctx, height, includesTransactions)
+	}}
+}

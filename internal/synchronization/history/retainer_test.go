@@ -1,0 +1,240 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/platform/vfs/memfs"
+	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+const (
+	blockCount = 100
+	// settlingTime exceeds the lifetime of a challenge.
+	settlingTime = 3 * time.Minute
+)
+
+// cluster connects Retainers in memory. Each log fills four fifths of its volume.
+type cluster struct {
+	t          *testing.T
+	ctx        context.Context
+	workers    sync.WaitGroup
+	set        *protocol.ValidatorSet
+	validators []*testNode
+	nodeCount  int
+}
+
+type testNode struct {
+	*Retainer
+	key   protocol.PublicKey
+	fs    *memfs.FS
+	log   *blocklog.Log
+	links sync.Map
+	// foreignSize is the space that other files occupy.
+	foreignSize atomic.Int64
+}
+
+func (n *testNode) Send(message wire.Message, recipients ...protocol.PublicKey) {
+	decoded, err := wire.Decode(message.Kind(), codec.Encode(message))
+	if err != nil {
+		panic(err)
+	}
+	if peer, isLinked := n.links.Load(recipients[0]); isLinked {
+		peer.(*testNode).HandleMessage(n.key, decoded.(wire.ArchiveMessage))
+	}
+}
+
+func deriveKey(index int) protocol.PublicKey {
+	return protocol.NewKeyFromSeed([protocol.SeedSize]byte{byte(index)}).PublicKey()
+}
+
+func nameOperator(index int) string { return fmt.Sprintf("operator-%d", index) }
+
+// runCluster calls test with four connected validators of four operators.
+func runCluster(t *testing.T, test func(*cluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		c := &cluster{t: t, ctx: ctx}
+		defer c.workers.Wait()
+		defer cancel()
+		var members []protocol.Validator
+		for index := range 4 {
+			members = append(members, protocol.Validator{PublicKey: deriveKey(index), Power: 1, Operator: nameOperator(index)})
+		}
+		var err error
+		c.set, err = protocol.NewValidatorSet(members)
+		require.NoError(t, err)
+		for range members {
+			c.validators = append(c.validators, c.startNode(nodeinfo.RetentionBudget, "", 0, c.validators...))
+		}
+		test(c)
+	})
+}
+
+// startNode gives the node other blocks unless variant is 0.
+func (c *cluster) startNode(retention nodeinfo.Retention, operator string, variant uint16, peers ...*testNode) *testNode {
+	n := &testNode{key: deriveKey(c.nodeCount), fs: memfs.New()}
+	c.nodeCount++
+	var err error
+	n.log, err = blocklog.Open(n.fs, "/blocks", blocklog.Options{SegmentSize: 1500})
+	require.NoError(c.t, err)
+	for height := uint64(1); height <= blockCount; height++ {
+		require.NoError(c.t, n.log.Append(&blocklog.Record{CertifiedHeader: protocol.CertifiedHeader{
+			Header:      protocol.Header{Height: height, TimeMs: height * uint64(time.Hour.Milliseconds()), ProposerIndex: variant},
+			Certificate: protocol.Certificate{Ballot: protocol.Ballot{Height: height, Type: protocol.VotePrecommit, Round: uint32(c.nodeCount)}},
+		}}))
+	}
+	totalSize := n.fs.UsedSize() * 5 / 4
+	n.Retainer, err = NewRetainer(Config{
+		Log: n.log, Self: wire.ArchiveID{Operator: operator, PublicKey: n.key}, Retention: retention, RetainedBlocks: 80,
+		ListVolumes: func() ([]vfs.Volume, error) {
+			return []vfs.Volume{{TotalSize: totalSize, AvailableSize: max(totalSize-n.fs.UsedSize()-n.foreignSize.Load(), 0)}}, nil
+		},
+		GetValidators: func() *protocol.ValidatorSet { return c.set }, Prune: func(height uint64) error { return n.log.Prune(height, "") },
+		Sender: n, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(c.t, err)
+	for _, peer := range peers {
+		setLink(n, peer, true)
+	}
+	c.workers.Go(func() { n.Run(c.ctx) })
+	return n
+}
+
+func setLink(a, b *testNode, isConnected bool) {
+	for _, pair := range [][2]*testNode{{a, b}, {b, a}} {
+		if pair[0].links.Delete(pair[1].key); isConnected {
+			pair[0].links.Store(pair[1].key, pair[1])
+		}
+		pair[0].HandlePeerChange(pair[1].key, isConnected)
+	}
+}
+
+func (c *cluster) startArchive(index int) *testNode {
+	return c.startNode(nodeinfo.RetentionArchive, nameOperator(index), 0, c.validators[index])
+}
+
+func (c *cluster) requirePruning(isExpected bool, nodes ...*testNode) {
+	c.t.Helper()
+	time.Sleep(settlingTime)
+	for index, n := range nodes {
+		storage := n.GetStorage()
+		require.Equal(c.t, isExpected, storage.EarliestHeight > 1, "node %d", index)
+		require.Equal(c.t, isExpected, storage.LogSize <= storage.BudgetSize)
+		require.Equal(c.t, isExpected, storage.IsBounded)
+		require.Greater(c.t, storage.LogSize, storage.BudgetSize*9/10)
+	}
+}
+
+func TestPruningWaitsForArchivesOfTwoOperators(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		follower := c.startNode(nodeinfo.RetentionBudget, "", 0, c.validators[3])
+		nodes := append([]*testNode{follower, c.startNode(nodeinfo.RetentionBudget, "", 0, follower)}, c.validators...)
+		first, _ := c.startArchive(0), c.startArchive(0)
+		c.requirePruning(false, nodes...)
+		storage := follower.GetStorage()
+		require.Contains(t, storage.ListWarnings()[0], "1 of the 2 required operators")
+		require.InEpsilon(t, (blockCount-1)/24.0*(0.25-1.25/8), storage.DaysLeft, 0.01)
+
+		second := c.startArchive(1)
+		c.requirePruning(true, nodes...)
+		c.requirePruning(false, first, second)
+		require.Empty(t, follower.GetStorage().ListWarnings())
+	})
+}
+
+func TestSecondArchiveDoesNotCount(t *testing.T) {
+	for name, addFault := range map[string]func(*cluster){
+		"with other blocks":        func(c *cluster) { c.startNode(nodeinfo.RetentionArchive, nameOperator(1), 1, c.validators[1]) },
+		"under another's name":     func(c *cluster) { c.startNode(nodeinfo.RetentionArchive, nameOperator(1), 0, c.validators[0]) },
+		"after it is disconnected": func(c *cluster) { setLink(c.startArchive(1), c.validators[1], false) },
+		"with a deleted file": func(c *cluster) {
+			require.NoError(c.t, c.startArchive(1).fs.Remove("/blocks/00000000000000000001-0.blocks"))
+		},
+		"if a validator claims it for another operator": func(c *cluster) {
+			c.nodeCount = 0
+			c.startNode(nodeinfo.RetentionArchive, nameOperator(2), 0, c.validators[1:]...)
+			c.nodeCount = 10
+			c.startArchive(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(c *cluster) {
+				c.startArchive(0)
+				addFault(c)
+				c.requirePruning(false, c.validators...)
+			})
+		})
+	}
+}
+
+func TestDamagedOldestSegmentIsPruned(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		require.NoError(t, c.validators[3].fs.Remove("/blocks/00000000000000000001-0.blocks"))
+		c.startArchive(0)
+		c.startArchive(1)
+		c.requirePruning(true, c.validators[3])
+		require.Zero(t, c.validators[3].GetStorage().DamageCount)
+	})
+}
+
+func TestRetainedBlocksIgnoresArchivesAndBudget(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		n := c.startNode(nodeinfo.RetentionFixed, "", 0, c.validators[0])
+		for index := range 3 {
+			time.Sleep(settlingTime)
+			require.EqualValues(t, blockCount-80+1, n.log.EarliestHeight())
+			c.startArchive(index)
+		}
+	})
+}
+
+func TestPaymentsPauseEverywhereOnceOverOneThirdIsLow(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		first := c.startNode(nodeinfo.RetentionBudget, "", 0, c.validators[3])
+		second := c.startNode(nodeinfo.RetentionBudget, "", 0, first)
+		others := []*testNode{c.validators[2], c.validators[3], first, second, c.startNode(nodeinfo.RetentionBudget, "", 0, first, second)}
+		requirePause := func(isExpected bool, nodes ...*testNode) {
+			t.Helper()
+			time.Sleep(settlingTime)
+			for index, n := range nodes {
+				require.Equal(t, isExpected, n.GetStorage().PauseReason != "", "node %d", index)
+			}
+		}
+		c.validators[0].foreignSize.Store(c.validators[0].fs.UsedSize() / 8)
+		requirePause(true, c.validators[0])
+		requirePause(false, others...)
+
+		for _, peer := range c.validators[1:] {
+			setLink(c.validators[0], peer, false)
+		}
+		c.validators[1].foreignSize.Store(c.validators[1].fs.UsedSize() / 8)
+		requirePause(true, others...)
+
+		c.startArchive(2)
+		c.startArchive(3)
+		requirePause(false, append(others, c.validators[1])...)
+	})
+}
+
+func TestSpaceFollowsTheVolume(t *testing.T) {
+	const gigabyte = 1_000_000_000
+	recommended := space{vfs.Volume{TotalSize: 1000 * gigabyte, AvailableSize: 400 * gigabyte}, 20 * gigabyte}
+	require.EqualValues(t, 210*gigabyte, recommended.computeBudget())
+	require.EqualValues(t, 42*gigabyte, recommended.computeReserve())
+	require.False(t, space{vfs.Volume{TotalSize: 1000 * gigabyte, AvailableSize: gigabyte}, 0}.isLow(false), "a small log on a shared volume")
+}

@@ -1,0 +1,48 @@
+package history
+
+import "nerova.example/ledger/internal/platform/vfs"
+
+const (
+	// The reserve is a tenth of the capacity within these limits. The maximum holds 80 days of empty
+	// blocks of 150 validators. The minimum is lower on a volume of less than 2 GiB.
+	minReserveSize = 256 << 20
+	maxReserveSize = 64 << 30
+	// segmentsPerBudget keeps the unit of pruning small on a small volume.
+	segmentsPerBudget = 16
+)
+
+// space is one measurement of a volume and of the part of it that the block log occupies.
+type space struct {
+	vfs.Volume
+	logSize int64
+}
+
+// getCapacity returns the size at which the log would fill the volume.
+func (s space) getCapacity() int64 { return s.logSize + s.AvailableSize }
+
+func (s space) computeMinReserve() int64 { return min(s.TotalSize/8, minReserveSize) }
+
+// computeReserve returns the space that only blocks without payments may use.
+func (s space) computeReserve() int64 {
+	return max(min(s.getCapacity()/10, maxReserveSize), s.computeMinReserve())
+}
+
+// computeBudget leaves half of the capacity for growth of the state and for an outage of the archives.
+func (s space) computeBudget() int64 {
+	return max(min(s.getCapacity()/2, s.getCapacity()-2*s.computeReserve()), 0)
+}
+
+func (s space) computeSegmentSize() int64 {
+	return max(s.computeBudget(), 2*s.computeMinReserve()) / segmentsPerBudget
+}
+
+// isLow has a hysteresis of a quarter of the reserve.
+func (s space) isLow(wasLow bool) bool {
+	reserve := s.computeReserve()
+	return s.AvailableSize < reserve || (wasLow && s.AvailableSize < reserve+reserve/4)
+}
+
+// IsFull reports whether volume has too little space to start a node.
+func IsFull(volume vfs.Volume) bool {
+	return volume.AvailableSize < space{Volume: volume}.computeMinReserve()/4
+}

@@ -1,0 +1,112 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/platform/periodic"
+	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/protocol"
+)
+
+// ErrNoAnswer means that no peer answered a survey.
+var ErrNoAnswer = errors.New("no peer has answered")
+
+// FetcherConfig holds the arguments of NewFetcher.
+type FetcherConfig struct {
+	// History holds the local transitions.
+	History  History
+	Settings config.Sync
+	// HandleTransition is called when GetHistory has a later validator set to connect to.
+	HandleTransition func()
+	Sender           Sender
+	Logger           *slog.Logger
+}
+
+// Fetcher obtains verified transitions and records from peers. One goroutine at a time may call
+// FetchHistory or use a Client; the other methods are safe for concurrent use.
+type Fetcher struct {
+	peerSet
+	settings         config.Sync
+	handleTransition func()
+	createdAt        time.Time
+	survey           atomic.Pointer[survey]
+
+	localHistory History
+	// peerHistories holds the verified transitions from each peer.
+	peerHistories map[protocol.PublicKey]History
+}
+
+// NewFetcher returns a Fetcher without peers.
+func NewFetcher(config FetcherConfig) *Fetcher {
+	f := &Fetcher{
+		peerSet:  peerSet{sender: config.Sender, logger: config.Logger, peers: map[protocol.PublicKey]*peer{}},
+		settings: config.Settings, handleTransition: config.HandleTransition, createdAt: time.Now(),
+	}
+	f.resetHistory(config.History)
+	return f
+}
+
+func (f *Fetcher) resetHistory(local History) {
+	f.localHistory, f.peerHistories = local, map[protocol.PublicKey]History{}
+	f.survey.Store(&survey{history: local})
+}
+
+// GetHistory returns the transitions verified so far, and the highest verified height of a peer.
+func (f *Fetcher) GetHistory() (history History, networkHeight uint64) {
+	result := f.survey.Load()
+	return result.history, result.networkHeight
+}
+
+// FetchHistory surveys the peers, and returns local with their later transitions, or ErrNoAnswer.
+func (f *Fetcher) FetchHistory(ctx context.Context, local History) (History, error) {
+	f.resetHistory(local)
+	for {
+		result, err := f.surveyPeers(ctx, nil)
+		switch hasTimedOut := time.Since(f.createdAt) >= comparisonTimeout; {
+		case err != nil:
+			return local, err
+		case len(result.offers) == 0 && hasTimedOut:
+			return local, ErrNoAnswer
+		case len(result.offers) >= minComparedPeers || hasTimedOut:
+			return result.history, nil
+		}
+		if err := periodic.Sleep(ctx, selectionInterval); err != nil {
+			return local, err
+		}
+	}
+}
+
+// FetchRecord returns the verified record of height from a peer that offered it in the last survey, or ErrNoSource.
+func (f *Fetcher) FetchRecord(ctx context.Context, height uint64, includesTransactions bool) (record *blocklog.Record, err error) {
+	request := wire.RecordRequest{Height: height, IncludesTransactions: includesTransactions}
+	err = fetch[wire.Record]{
+		isSource: func(key protocol.PublicKey) bool {
+			offer := f.survey.Load().offers[key]
+			return height <= offer.Head.Header.Height && (!includesTransactions || height >= offer.EarliestHeight)
+		},
+		buildRequest: func(id wire.RequestID) wire.Message {
+			request.RequestID = id
+			return request
+		},
+		accept: func(reply wire.Record) error {
+			record = &blocklog.Record{
+				CertifiedHeader: reply.Block, Transactions: reply.Transactions, Results: reply.Results, NextValidators: reply.NextValidators,
+			}
+			if record.Header.Height != height {
+				return fmt.Errorf("%w: record has height %d, expected %d", errInvalidReply, record.Header.Height, height)
+			}
+			if err := f.survey.Load().history.VerifyRecord(record, includesTransactions); err != nil {
+				return fmt.Errorf("%w: %w", errInvalidReply, err)
+			}
+			return nil
+		},
+	}.run(ctx, &f.peerSet)
+	return record, err
+}
