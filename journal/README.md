@@ -15,6 +15,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [crash-recovery-time](crash-recovery-time.md): where a restart after a power loss spends its time.
 - [history-comparison](history-comparison.md): detecting a fork, and who may stop a node with one.
 - [snapshot-synchronization](snapshot-synchronization.md): leased views, loaded by a separate phase of the process.
+- [history-retention](history-retention.md): pruning on relayed proofs from archives, and pausing payments before a disk is full.
+- [segment-repair](segment-repair.md): one rewrite of a segment for repair and backfill.
 
 ## Protocol versions
 

@@ -31,6 +31,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The clock differs from those of the peers by more than 1 s.
+      - alert: NerovaArchivesMissing
+        expr: nerova_archive_operators < nerova_archive_operators_required
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Too few operators run an archive.
+      - alert: NerovaDiskFilling
+        expr: nerova_disk_remaining_seconds < 14 * 86400 and nerova_block_log_bounded == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The block log fills its volume within 14 days.
+      - alert: NerovaPaymentsPaused
+        expr: nerova_payments_paused == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The node refuses new payments for lack of disk space.
+      - alert: NerovaBlockLogDamaged
+        expr: nerova_block_log_damaged_files > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A damaged file has not been repaired for 15 minutes.
       - alert: NerovaStateStoreStalls
         expr: increase(nerova_state_stalls_total[5m]) > 0 and nerova_ready == 1
         for: 10m

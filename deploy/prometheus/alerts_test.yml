@@ -277,3 +277,55 @@ tests:
         exp_alerts:
           - exp_labels: {job: nerova, instance: firing-1, client: bank, severity: warning}
             exp_annotations: {summary: "A client's last token expires within 30 days, or has expired."}
+
+  # Quiet: an archive restarts.
+  - interval: 1m
+    input_series:
+      - {series: 'nerova_archive_operators{job="nerova", instance="firing-1"}', values: '1x30'}
+      - {series: 'nerova_archive_operators_required{job="nerova", instance="firing-1"}', values: '2x30'}
+      - {series: 'nerova_archive_operators{job="nerova", instance="quiet-1"}', values: '2x25 1x4'}
+      - {series: 'nerova_archive_operators_required{job="nerova", instance="quiet-1"}', values: '2x30'}
+    alert_rule_test:
+      - alertname: NerovaArchivesMissing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: nerova, instance: firing-1, severity: warning}
+            exp_annotations: {summary: "Too few operators run an archive."}
+
+  # Quiet: a node that prunes.
+  - interval: 1m
+    input_series:
+      - {series: 'nerova_disk_remaining_seconds{job="nerova", instance="firing-1"}', values: '200000x30'}
+      - {series: 'nerova_block_log_bounded{job="nerova", instance="firing-1"}', values: '0x30'}
+      - {series: 'nerova_disk_remaining_seconds{job="nerova", instance="quiet-1"}', values: '200000x30'}
+      - {series: 'nerova_block_log_bounded{job="nerova", instance="quiet-1"}', values: '1x30'}
+    alert_rule_test:
+      - alertname: NerovaDiskFilling
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: nerova, instance: firing-1, severity: warning}
+            exp_annotations: {summary: "The block log fills its volume within 14 days."}
+
+  # Quiet: a pause that has ended.
+  - interval: 1m
+    input_series:
+      - {series: 'nerova_payments_paused{job="nerova", instance="firing-1"}', values: '0x29 1'}
+      - {series: 'nerova_payments_paused{job="nerova", instance="quiet-1"}', values: '1x20 0x9'}
+    alert_rule_test:
+      - alertname: NerovaPaymentsPaused
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: nerova, instance: firing-1, severity: critical}
+            exp_annotations: {summary: "The node refuses new payments for lack of disk space."}
+
+  # Quiet: a repair in progress.
+  - interval: 1m
+    input_series:
+      - {series: 'nerova_block_log_damaged_files{job="nerova", instance="firing-1"}', values: '1x30'}
+      - {series: 'nerova_block_log_damaged_files{job="nerova", instance="quiet-1"}', values: '0x28 1 1'}
+    alert_rule_test:
+      - alertname: NerovaBlockLogDamaged
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: nerova, instance: firing-1, severity: warning}
+            exp_annotations: {summary: "A damaged file has not been repaired for 15 minutes."}

@@ -34,6 +34,9 @@ diff -r genesis second`},
 	{"followers.md", `
 wait_for_output '500500\.00' nerova balance --home reader "$PAYEE"
 until require_failure revoked nerova status --home reader --token-file bank.token; do sleep 0.5; done`},
+	{"history.md", `
+require_output 'retention is archive' nerova status --home archive
+stop_node archive`},
 	{"governance.md", `
 require_output 'echo +10 of 50' nerova governance state --home echo
 require_output 'USD +2' nerova governance state --home echo
