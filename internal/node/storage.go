@@ -55,11 +55,12 @@ func (s *storage) open(options Options, document *genesis.Document, key *protoco
 	s.closers = append(s.closers, s.state)
 	stateHeight, replayStartedAt := s.state.GetStatistics().CheckpointHeight, time.Now()
 	s.chain, err = chain.Open(checkpoint, options.Registry, s.state, s.log)
-	if errors.Is(err, blocklog.ErrNotCommitted) {
+	switch {
+	case errors.Is(err, blocklog.ErrNotCommitted):
 		return fmt.Errorf("%w: it ends before the state: %w", blocklog.ErrCorrupt, err)
-	} else if errors.Is(err, blocklog.ErrPruned) {
+	case errors.Is(err, blocklog.ErrPruned):
 		return fmt.Errorf("%w: the block log does not continue the state: %w", errSnapshotNeeded, err)
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	go s.state.WarmUpCaches()

@@ -10,16 +10,22 @@ import (
 const (
 	// CapabilityLeases means that a current node answers the Hello of a follower with a Lease.
 	CapabilityLeases transport.Capabilities = 1 << 0
+	// CapabilityArchives means that a node reports its disk space, and relays challenges to archives.
+	CapabilityArchives transport.Capabilities = 1 << 1
 )
 
 // firstReleases holds the release that introduced each capability.
 var firstReleases = map[transport.Capabilities]int{
-	CapabilityLeases: 4,
+	CapabilityLeases:   4,
+	CapabilityArchives: 4,
 }
 
 // requiredCapabilities omits the kinds that every release knows.
 var requiredCapabilities = map[Kind]transport.Capabilities{
-	KindLease: CapabilityLeases,
+	KindLease:            CapabilityLeases,
+	KindStorageStatus:    CapabilityArchives,
+	KindArchiveChallenge: CapabilityArchives,
+	KindArchiveProof:     CapabilityArchives,
 }
 
 // GetCapabilities returns the capabilities that a node of release offers to its peers.

@@ -106,7 +106,7 @@ func (t *peerTable) fillValidatorView(view *peerView) {
 			continue
 		}
 		operator := view.findOperator(peer)
-		for _, archive := range status.Archives {
+		for _, archive := range status.Archives[:min(len(status.Archives), 1+maxArchivesPerOperator)] {
 			if archive.ID.Operator == operator || (operator == "" && archive.ID == wire.ArchiveID{Operator: view.operator, PublicKey: peer}) {
 				view.routes = append(view.routes, route{archive, peer})
 			}

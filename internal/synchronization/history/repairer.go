@@ -17,6 +17,9 @@ const (
 	// rewriteBytesPerSecond leaves most of a disk's bandwidth to a running node.
 	rewriteBytesPerSecond = 64 << 20
 	maxRetryDelay         = 30 * time.Second
+	// A failed attempt may have written most of a segment, so a long one is repeated rarely.
+	retryDelayFactor   = 10
+	maxAddedRetryDelay = 10 * time.Minute
 )
 
 // Repairer removes the damage of a block log, and completes that of an archive.
@@ -45,13 +48,14 @@ func (r *Repairer) Run(ctx context.Context, shouldBackfill func() bool) {
 		if r.logDamage(); time.Now().Before(retryAt) {
 			return
 		}
+		startedAt := time.Now()
 		err := errors.Join(r.transitions.repairIfDue(ctx), r.repairSegments(ctx), r.backfillSegments(ctx, shouldBackfill))
 		if err == nil || ctx.Err() != nil {
 			delay = 0
 			return
 		}
 		delay = min(2*delay+tickInterval, maxRetryDelay)
-		retryAt = time.Now().Add(delay)
+		retryAt = time.Now().Add(delay + min(retryDelayFactor*time.Since(startedAt), maxAddedRetryDelay))
 		r.logger.Error("cannot complete the block log; `nerova peer add` connects an archive that holds the blocks", "error", err)
 	})
 }
