@@ -106,5 +106,5 @@ func TestEveryReleaseRefusesBadInputWithItsCode(t *testing.T) {
 	}
 	balance, err := connection.GetBalance(t.Context(), receiver, 0)
 	require.NoError(t, err)
-	require.Equal(t, "1000003", balance.Amount.String())
+	require.Equal(t, protocol.NewAmount(1_000_000+latestRelease), balance.Amount)
 }
