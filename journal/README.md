@@ -68,6 +68,8 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [client-streams-and-failover](client-streams-and-failover.md): batching, hedging, and when a refusal is final.
 - [client-fairness](client-fairness.md): limits that keep one client from taking a whole node.
+- [client-budgets](client-budgets.md): budgets of memory, connections and state growth, and replies that fit a default gRPC client.
+- [api-credentials](api-credentials.md): scoped tokens that a rollback does not widen, and certificate renewal.
 - [payment-batches](payment-batches.md): paying each row of a file at most once.
 - [payment-keys](payment-keys.md): payment files on idempotency keys, and forgotten labels.
 - [csv-ambiguity](csv-ambiguity.md): refusing CSV input that has two readings.
