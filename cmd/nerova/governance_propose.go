@@ -162,7 +162,7 @@ func parseAddAsset(_ governance.State, text string) (protocol.Action, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scale is %q, expected a number of decimal places", fields[1])
 	}
-	issuer, err := protocol.ParseAddress(fields[2])
+	issuer, err := protocol.ParseRecipient(fields[2])
 	asset := protocol.Asset{Code: strings.ToUpper(fields[0]), Scale: uint8(scale), Issuer: issuer}
 	return protocol.AddAsset{Asset: asset}, cmp.Or(err, asset.Validate())
 }
