@@ -67,6 +67,8 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Clients and operators
 
 - [client-streams-and-failover](client-streams-and-failover.md): batching, hedging, and when a refusal is final.
+- [client-outcomes](client-outcomes.md): refusals, unknown outcomes, block time and consumed keys.
+- [client-proxies](client-proxies.md): unary calls behind a proxy that carries no stream.
 - [client-fairness](client-fairness.md): limits that keep one client from taking a whole node.
 - [client-budgets](client-budgets.md): budgets of memory, connections and state growth, and replies that fit a default gRPC client.
 - [api-credentials](api-credentials.md): scoped tokens that a rollback does not widen, and certificate renewal.
