@@ -39,18 +39,20 @@ demo: releases ## Upgrade a local network twice under load, and check the histor
 	rm -rf .devnet/demo
 	bin/nerova devnet run --directory .devnet/demo --validators 7 --rolling-upgrade --activation-delay 10 \
 		--duration 80s --rate 1000 --accounts 10000 --assets 2 \
-		--reference-share 0.01 --settlement-share 0.01 --overdraft-share 0.001 --resubmit-share 0.001
+		--reference-share 0.01 --settlement-share 0.01 --overdraft-share 0.001 --resubmit-share 0.001 \
+		--keyed-share 0.01 --resign-share 0.001 --cancel-share 0.001
 
 # Commits are compared by this benchmark, so its flags must not change. Each is
 # explicit, so that a new default does not change it either. The initial release
 # is two below the latest, so every validator is upgraded twice.
+# BENCH_FLAGS adds or overrides flags; docs/devnet.md has examples.
 .PHONY: bench
 bench: releases ## Measure the latency of a rolling upgrade under skewed load with bursts
 	rm -rf .devnet/bench
 	bin/nerova devnet run --directory .devnet/bench --validators 7 --operators 7 --power equal \
 		--rolling-upgrade --initial-release 2 --activation-delay 10 --block-interval-ms 1000 \
 		--duration 80s --rate 3000 --bursts 2 --burst-duration 10s --burst-rate 10000 \
-		--accounts 100000 --assets 1 --initial-balance 1000000000 --account-skew 1 --node-skew 0.5
+		--accounts 100000 --assets 1 --initial-balance 1000000000 --account-skew 1 --node-skew 0.5 $(BENCH_FLAGS)
 
 .PHONY: bench-rejoin
 bench-rejoin: releases ## Build bin/bench-rejoin, which measures catch-up and snapshot synchronization

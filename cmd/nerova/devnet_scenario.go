@@ -20,6 +20,7 @@ type scenarioFlags struct {
 	values           scenario.Scenario
 	power            string
 	isRollingUpgrade bool
+	isRestartOnly    bool
 }
 
 // addNetworkFlags adds the flags that describe the validators and genesis.
@@ -36,6 +37,7 @@ func (f *scenarioFlags) addNetworkFlags(flags *pflag.FlagSet) {
 func (f *scenarioFlags) addEventFlags(flags *pflag.FlagSet) {
 	f.addNetworkFlags(flags)
 	flags.BoolVar(&f.isRollingUpgrade, "rolling-upgrade", false, "upgrade one operator at a time to each later release, so that all versions activate")
+	flags.BoolVar(&f.isRestartOnly, "restart-only", false, "keep the restarts of --rolling-upgrade, but run the latest release and protocol version from genesis")
 }
 
 func (f *scenarioFlags) buildScenario(duration time.Duration, seed uint64) (*scenario.Scenario, error) {
@@ -52,7 +54,11 @@ func (f *scenarioFlags) buildScenario(duration time.Duration, seed uint64) (*sce
 	if f.isRollingUpgrade {
 		plan.InitialRelease = cmp.Or(plan.InitialRelease, scenario.LatestRelease-2)
 		err = cmp.Or(err, plan.AddRollingUpgrade(duration, seed))
+		if f.isRestartOnly {
+			plan.ConvertUpgradesToRestarts()
+		}
 	} else {
+		err = cmp.Or(err, rejectFlags(f.flags, "without --rolling-upgrade", "restart-only"))
 		plan.InitialRelease = cmp.Or(plan.InitialRelease, scenario.LatestRelease)
 	}
 	if err := cmp.Or(err, plan.Validate()); err != nil {
@@ -62,7 +68,7 @@ func (f *scenarioFlags) buildScenario(duration time.Duration, seed uint64) (*sce
 }
 
 func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
-	if err := rejectFlags(f.flags, "with --scenario", "validators", "operators", "power", "initial-release", "rolling-upgrade"); err != nil {
+	if err := rejectFlags(f.flags, "with --scenario", "validators", "operators", "power", "initial-release", "rolling-upgrade", "restart-only"); err != nil {
 		return nil, err
 	}
 	plan, err := scenario.Load(f.path)

@@ -22,6 +22,8 @@ func TestDevnetRunNamesTheInvalidFlag(t *testing.T) {
 		"--rolling-upgrade --duration 10s":     "needs at least 1m16s",
 		"--bursts 4":                           "covers 4 bursts of 10s",
 		"--reference-share 2":                  "reference share is 2",
+		"--resign-share 0.1":                   "need a keyed share above 0",
+		"--restart-only":                       "--restart-only has no effect without --rolling-upgrade",
 		"--trace t --rate 5":                   "--rate has no effect with --trace",
 		"--scenario s --validators 5":          "--validators has no effect with --scenario",
 		"--start-time 1":                       "--start-time has no effect without --hosts",
@@ -54,4 +56,21 @@ func TestDevnetGenerateWritesBurstsAndARollingUpgrade(t *testing.T) {
 		{Name: "steady 3", DurationMs: 90_000, Rate: 3},
 	}, trace.Phases)
 	require.Equal(t, exitUsage, runCommandLine(t.Context(), arguments, io.Discard, io.Discard), "existing files must not be replaced")
+}
+
+func TestDevnetRestartOnlyKeepsTheScheduleOfTheUpgrade(t *testing.T) {
+	generateScenario := func(flags ...string) *scenario.Scenario {
+		directory := t.TempDir()
+		arguments := []string{"devnet", "generate", "--output-directory", directory, "--rolling-upgrade", "--duration=80s", "--rate=1"}
+		require.Equal(t, exitSuccess, runCommandLine(t.Context(), append(arguments, flags...), io.Discard, t.Output()))
+		plan, err := scenario.Load(filepath.Join(directory, "scenario.json"))
+		require.NoError(t, err)
+		return plan
+	}
+	expected := generateScenario("--seed=1")
+	expected.InitialRelease = scenario.LatestRelease
+	for index := range expected.Events {
+		expected.Events[index].Release = scenario.LatestRelease
+	}
+	require.Equal(t, expected, generateScenario("--seed=1", "--restart-only"))
 }

@@ -49,6 +49,9 @@ func (f *workloadFlags) addFlags(commandFlags *pflag.FlagSet) {
 	flags.Float64Var(&workload.SettlementShare, "settlement-share", 0, "share of settlements (protocol version 3)")
 	flags.Float64Var(&workload.OverdraftShare, "overdraft-share", 0, "share of transactions that lack funds")
 	flags.Float64Var(&workload.ResubmitShare, "resubmit-share", 0, "share of lines that resubmit an earlier line")
+	flags.Float64Var(&workload.KeyedShare, "keyed-share", 0, "share of payments with an idempotency key (protocol version 4)")
+	flags.Float64Var(&workload.ResignShare, "resign-share", 0, "share of lines that sign an earlier keyed payment again")
+	flags.Float64Var(&workload.CancelShare, "cancel-share", 0, "share of lines that cancel the key of an earlier payment")
 	f.generatorFlags = flags
 	commandFlags.AddFlagSet(flags)
 }

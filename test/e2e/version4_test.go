@@ -3,11 +3,15 @@ package e2e
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/loadgen"
+	"nerova.example/ledger/protocol"
 )
 
 // Under newVersion4Scenario, the other validators can activate versions without these two.
@@ -54,4 +58,82 @@ func TestVersion4RollsOutUnderLoad(t *testing.T) {
 	for index, activation := range result.Activations {
 		require.Equal(t, stopHeights[index]+1, activation.Height)
 	}
+}
+
+func TestResignedPaymentsSurviveTheRolloutAndFaults(t *testing.T) {
+	t.Parallel()
+	workload := newWorkload(7, 5*waitTimeout.Milliseconds(), backgroundRate)
+	workload.SettlementShare, workload.OverdraftShare, workload.ResubmitShare = 0.1, 0.05, 0.05
+	workload.KeyedShare, workload.ResignShare, workload.CancelShare = 0.5, 0.3, 0.1
+	// The two events put proxies in front of the validators.
+	run := startCheckedRun(t, newFastScenario(7, 2, newEvent(0, scenario.Partition, 6), newEvent(0, scenario.Heal)), writeTrace(t, workload))
+
+	// Releases 2, 3 and 4 run together, and release 4 is rolled back under versions 2 and 3.
+	run.switchRelease(3, 0, 1, 2, 3)
+	run.switchRelease(4, 0, 1)
+	run.waitForBlocks(2 * fastActivationDelay)
+	run.switchRelease(3, 1)
+	require.EqualValues(t, 2, run.getStatus(0).GetProtocolVersion())
+	run.switchRelease(3, 4, 5, 6)
+	run.waitForVersion(3)
+	run.switchRelease(4, 1, 2, 3, 4)
+	run.applyAction(scenario.Kill, 2)
+	run.switchRelease(3, 2)
+	run.waitForBlocks(2 * fastActivationDelay)
+	require.EqualValues(t, 3, run.getStatus(0).GetProtocolVersion())
+	run.switchRelease(4, 2, 5, 6)
+	run.waitForVersion(4)
+
+	for index, fault := range [][2]scenario.Action{{scenario.Kill, scenario.Start}, {scenario.Pause, scenario.Resume}, {scenario.Partition, scenario.Heal}} {
+		targets := []int{2*index + 1, 2*index + 2}
+		run.applyAction(fault[0], targets...)
+		run.waitForBlocks(8)
+		run.applyAction(fault[1], targets...)
+		requireConvergence(t, run.Network)
+	}
+	result := run.collectResult()
+
+	require.Empty(t, result.Violations)
+	require.Positive(t, result.Checked.StateHeight)
+	requireVoting(t, result.Report, 4, 4, 4, 4, 4, 4, 4)
+	require.Len(t, result.Activations, 2)
+	requireLineClasses(t, result.history,
+		"transfer v4 refused feature_not_active", "transfer v4 succeeded ", "settlement v4 succeeded ",
+		"resign v4 succeeded ", "resign v4 failed key_consumed", "resign v4 failed key_canceled",
+		"cancel v4 succeeded ", "cancel v4 failed key_consumed",
+	)
+}
+
+// requireEqualRefusals submits a keyed transfer to each validator alone.
+func (n *testNetwork) requireEqualRefusals() {
+	n.t.Helper()
+	transaction, err := loadgen.NewSigner(n.Genesis.Hash(), time.Now()).SignOperation(loadgen.Operation{
+		Kind: loadgen.KindTransfer, Legs: []loadgen.Leg{{To: 1, Amount: protocol.NewAmount(1)}}, IsKeyed: true,
+	})
+	require.NoError(n.t, err)
+	refusals := make([]*protocol.Refusal, len(n.Genesis.Validators))
+	for index, endpoint := range n.ListEndpoints() {
+		connection, err := client.New(client.Config{Endpoints: []string{endpoint}, Genesis: n.Genesis.Hash()})
+		require.NoError(n.t, err)
+		_, err = connection.Submit(n.t.Context(), transaction, client.WithFirstSubmission())
+		connection.Close()
+		require.ErrorAs(n.t, err, &refusals[index])
+		require.Equal(n.t, protocol.RefusalFeatureNotActive, refusals[index].Code)
+		require.Equal(n.t, refusals[0], refusals[index], "validator %d", index)
+	}
+}
+
+func TestEveryReleaseRefusesVersion4AlikeAtFortyPercent(t *testing.T) {
+	t.Parallel()
+	network := testNetwork{t: t}
+	network.Network, network.client = startNetwork(t, newFastScenario(5, 2))
+	network.switchRelease(4, 0, 1)
+	network.switchRelease(3, 2)
+	requireConvergence(t, network.Network)
+	network.requireEqualRefusals()
+
+	network.switchRelease(3, 3, 4)
+	network.waitForVersion(3)
+	requireConvergence(t, network.Network)
+	network.requireEqualRefusals()
 }

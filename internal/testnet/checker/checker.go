@@ -57,6 +57,8 @@ type HistorySummary struct {
 	ModelDigests []model.Digest `json:"model_digests,omitempty"`
 	LineCount    uint64         `json:"line_count"`
 	ReadCount    uint64         `json:"read_count"`
+	// PaidLines holds each HistoryRecord.PaymentLine that a line of this machine paid.
+	PaidLines lineSet `json:"paid_lines,omitempty"`
 }
 
 // Checker takes the chain block by block, then the history. It retains no

@@ -52,7 +52,11 @@ type fixture struct {
 }
 
 func newGenesisFixture(t testing.TB, accountCount uint64) *fixture {
-	f := &fixture{TB: t, genesis: genesis.New("test", startMs, release.NewRegistry().Supported()[0]), editRun: func(*Run) {}}
+	return newGenesisFixtureAtVersion(t, accountCount, 1)
+}
+
+func newGenesisFixtureAtVersion(t testing.TB, accountCount uint64, version protocol.Version) *fixture {
+	f := &fixture{TB: t, genesis: genesis.New("test", startMs, release.NewRegistry().Supported()[version-1]), editRun: func(*Run) {}}
 	f.genesis.Parameters.ActivationDelay = 3
 	for index := range validatorCount {
 		f.keys = append(f.keys, protocol.NewKeyFromSeed([32]byte{byte(index)}))

@@ -35,6 +35,7 @@ func (c *Checker) checkRecord(record *loadgen.HistoryRecord) {
 	if executed != nil && !executed.isSent && record.Op != loadgen.KindResubmit {
 		executed.isSent = true
 		c.summary.Blocks[executed.height].SentCount++
+		c.checkPayment(record, executed)
 	}
 	if record.HasReceipt() {
 		c.checkReceipt(record, executed)

@@ -63,6 +63,7 @@ type judgment struct {
 	digests []model.Digest
 	// commonHeight is the highest height that every history was compared with.
 	commonHeight int
+	paidLines    lineSet
 }
 
 // Judge combines the summaries of all machines. Missing evidence is a violation.
@@ -109,6 +110,7 @@ func (j *judgment) mergeHeader(source string, header HeaderSummary) *BlockSummar
 
 func (j *judgment) mergeHistory(source string, history *HistorySummary) {
 	j.Violations.merge(history.Violations...)
+	j.mergePayments(source, history.PaidLines)
 	j.Checked.HistoryLines += history.LineCount
 	j.Checked.Reads += history.ReadCount
 	j.commonHeight = min(j.commonHeight, len(history.Blocks)-1)
@@ -155,7 +157,7 @@ func (j *judgment) compareState(node *NodeSummary) {
 	if *node.StateDigest == j.digests[modelHeight] {
 		j.Checked.StateHeight = max(j.Checked.StateHeight, node.StateHeight)
 	} else if !slices.ContainsFunc(j.chain[modelHeight+1:node.StateHeight+1], func(b BlockSummary) bool { return b.TransactionCount > 0 }) {
-		j.Violations.addf(KindWrongBalance, "%s: balances, cumulative debits or supplies at height %d differ from the model's",
+		j.Violations.addf(KindWrongBalance, "%s: balances, cumulative debits, supplies or key ranges at height %d differ from the model's",
 			describeNode(node.Index), node.StateHeight)
 	}
 }

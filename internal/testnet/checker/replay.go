@@ -43,7 +43,7 @@ func (m *modelReplay) replayBlock(record *blocklog.Record) {
 		if isValidatorOperation(transaction) {
 			continue
 		}
-		expected, err := m.ledger.ExecuteTransaction(record.Header.Version, transaction)
+		expected, err := m.ledger.ExecuteTransaction(&record.Header, transaction)
 		if err != nil {
 			m.summary.Violations.addf(KindInvalidTransaction, "%s: %v", describeTransaction(record, index), err)
 		} else if actual := record.Results[index].Code; actual != expected {

@@ -20,6 +20,7 @@ const (
 	KindEarlyActivation    Kind = "early_activation"
 	KindDivergence         Kind = "divergence"
 	KindDuplicateExecution Kind = "duplicate_execution"
+	KindDoublePayment      Kind = "double_payment"
 	KindUnsentTransaction  Kind = "unsent_transaction"
 	KindInvalidTransaction Kind = "invalid_transaction"
 	KindWrongResult        Kind = "wrong_result"

@@ -26,7 +26,7 @@ const (
 )
 
 // Summary is all that the report needs from one machine. Its size depends on
-// the duration of the run, not on the number of transactions.
+// the duration of the run, apart from one bit per trace line if payments are re-signed.
 type Summary struct {
 	MachineReport
 	MachineCount int               `json:"machine_count"`

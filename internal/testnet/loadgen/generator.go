@@ -3,6 +3,7 @@ package loadgen
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 
@@ -45,6 +46,11 @@ type Workload struct {
 	OverdraftShare float64
 	// ResubmitShare is the share of lines that repeat a uniformly drawn earlier line.
 	ResubmitShare float64
+	// KeyedShare is the share of payments that have an idempotency key.
+	KeyedShare float64
+	// ResignShare and CancelShare are the shares of lines that sign an earlier keyed
+	// payment again, and that cancel its key.
+	ResignShare, CancelShare float64
 }
 
 // GenerateTrace returns the trace of workload. It is generated on each use, not stored.
@@ -71,6 +77,12 @@ func (w Workload) validate() error {
 	checkRange("settlement share", w.SettlementShare, 1)
 	checkRange("overdraft share", w.OverdraftShare, 1)
 	checkRange("resubmit share", w.ResubmitShare, 1)
+	checkRange("keyed share", w.KeyedShare, 1)
+	checkRange("resign share", w.ResignShare, 1)
+	checkRange("cancel share", w.CancelShare, 1)
+	if w.KeyedShare == 0 && w.ResignShare+w.CancelShare > 0 {
+		err = errors.Join(err, errors.New("resign share and cancel share need a keyed share above 0"))
+	}
 	remainingMs := float64(maxDurationMs)
 	for _, phase := range w.Phases {
 		checkRange(fmt.Sprintf("rate of phase %q", phase.Name), phase.Rate, maxRate)
@@ -82,16 +94,19 @@ func (w Workload) validate() error {
 
 type generator struct {
 	Workload
-	random          *rand.Rand
+	random *rand.Rand
+	// keyRandom is a separate stream, so that KeyedShare changes nothing in a trace but its keys.
+	keyRandom       *rand.Rand
 	accounts, nodes Zipf
 	nodeOrder       []int
 	newAccountCount uint64
+	keyedLines      []uint64
 }
 
 func (w Workload) generateOperations(yield func(Operation, error) bool) {
 	random := rand.New(rand.NewPCG(w.Seed, 0))
 	g := generator{
-		Workload: w, random: random, nodeOrder: random.Perm(w.NodeCount),
+		Workload: w, random: random, keyRandom: rand.New(rand.NewPCG(w.Seed, 1)), nodeOrder: random.Perm(w.NodeCount),
 		accounts: NewZipf(w.Header.Accounts, w.AccountSkew), nodes: NewZipf(uint64(w.NodeCount), w.NodeSkew),
 	}
 	line, startMs := uint64(firstOperationLine), int64(0)
@@ -109,11 +124,24 @@ func (w Workload) generateOperations(yield func(Operation, error) bool) {
 
 func (g *generator) drawBool(probability float64) bool { return g.random.Float64() < probability }
 
+// drawKeyedLine draws the age of a payment log-uniformly, so that some are still
+// pending and others have long expired.
+func (g *generator) drawKeyedLine() uint64 {
+	count := len(g.keyedLines)
+	return g.keyedLines[count-int(math.Pow(float64(count), g.keyRandom.Float64()))]
+}
+
 func (g *generator) drawOperation(line uint64, atMs int64) Operation {
 	operation := Operation{Line: line, AtMs: atMs, Node: g.drawNode()}
 	switch {
 	case line > firstOperationLine && g.drawBool(g.ResubmitShare):
 		operation.Kind, operation.TargetLine = KindResubmit, firstOperationLine+g.random.Uint64N(line-firstOperationLine)
+		return operation
+	case len(g.keyedLines) > 0 && g.keyRandom.Float64() < g.ResignShare:
+		operation.Kind, operation.TargetLine = KindResign, g.drawKeyedLine()
+		return operation
+	case len(g.keyedLines) > 0 && g.keyRandom.Float64() < g.CancelShare:
+		operation.Kind, operation.TargetLine = KindCancel, g.drawKeyedLine()
 		return operation
 	case g.drawBool(g.SettlementShare):
 		operation.Kind, operation.Legs = KindSettlement, g.drawCycle()
@@ -129,6 +157,9 @@ func (g *generator) drawOperation(line uint64, atMs int64) Operation {
 	}
 	if g.drawBool(g.OverdraftShare) {
 		operation.Legs[0].Amount = overdraftAmount
+	}
+	if g.keyRandom.Float64() < g.KeyedShare {
+		operation.IsKeyed, g.keyedLines = true, append(g.keyedLines, line)
 	}
 	return operation
 }

@@ -41,6 +41,9 @@ type HistoryRecord struct {
 	ID   protocol.TransactionID `json:"id"`
 	// OriginalLine is the line that first sent the bytes of a resubmission.
 	OriginalLine uint64 `json:"original_line,omitempty"`
+	// PaymentLine is equal in all lines that send or cancel one keyed payment, if
+	// there are several. It is the first of them.
+	PaymentLine uint64 `json:"payment_line,omitempty"`
 	// IsResubmitted means that a later line, on any machine, sends the same bytes.
 	IsResubmitted bool `json:"is_resubmitted,omitempty"`
 	// Version is the protocol version that the transaction requires.

@@ -119,9 +119,9 @@ func (r *runner) fillBatch(b *batch, submissions []submission, signer *Signer) {
 		record := &b.records[index]
 		*record = HistoryRecord{
 			Line: entry.scheduled.Line, AtMs: entry.scheduled.AtMs, Op: entry.scheduled.Kind, Node: entry.scheduled.Node,
-			PermittedRefusal: entry.original.findPermittedRefusal(r.Trace.Header),
+			PermittedRefusal: entry.original.findPermittedRefusal(r.Trace.Header), PaymentLine: entry.paymentLine,
+			IsResubmitted: r.Trace.targets[entry.scheduled.Line].isResubmitted,
 		}
-		_, record.IsResubmitted = r.Trace.lastResubmissions[record.Line]
 		if record.Op == KindResubmit {
 			record.OriginalLine = entry.original.Line
 		}

@@ -1,10 +1,12 @@
 package loadgen
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
 )
@@ -27,7 +29,7 @@ func NewSigner(genesis protocol.Hash, startTime time.Time) *Signer {
 	return &Signer{genesis: genesis, startMs: startTime.UnixMilli()}
 }
 
-// SignOperation signs a transfer or a settlement, valid or not. The error is a
+// SignOperation signs a payment or a cancel, valid or not. The error is a
 // *protocol.Refusal if the operation does not fit in a transaction envelope.
 func (s *Signer) SignOperation(operation Operation) (*protocol.Transaction, error) {
 	accounts := operation.listSigners()
@@ -41,20 +43,46 @@ func (s *Signer) SignOperation(operation Operation) (*protocol.Transaction, erro
 }
 
 func (s *Signer) buildPayload(operation Operation) protocol.Operation {
-	if operation.Kind == KindSettlement {
-		legs := make([]settlement.Leg, len(operation.Legs))
-		for index, leg := range operation.Legs {
-			from, to := s.keys.getKey(leg.From).address, s.keys.getKey(leg.To).address
-			legs[index] = settlement.Leg{From: from, To: to, Asset: leg.Asset, Amount: leg.Amount}
-		}
-		return settlement.Settlement{Legs: legs}
+	switch operation.Kind {
+	case KindSettlement:
+		return s.buildSettlement(operation)
+	case KindCancel:
+		return keyed.Cancel{Key: s.buildIdempotencyKey(operation), Asset: operation.Legs[0].Asset}
+	default:
+		return s.buildTransfer(operation)
 	}
+}
+
+func (s *Signer) buildSettlement(operation Operation) protocol.Operation {
+	payment := settlement.Settlement{Legs: make([]settlement.Leg, len(operation.Legs))}
+	for index, leg := range operation.Legs {
+		from, to := s.keys.getKey(leg.From).address, s.keys.getKey(leg.To).address
+		payment.Legs[index] = settlement.Leg{From: from, To: to, Asset: leg.Asset, Amount: leg.Amount}
+	}
+	if operation.IsKeyed {
+		return keyed.Settlement{Settlement: payment, Details: keyed.Details{Key: s.buildIdempotencyKey(operation)}}
+	}
+	return payment
+}
+
+func (s *Signer) buildTransfer(operation Operation) protocol.Operation {
 	leg := operation.Legs[0]
 	transfer := protocol.Transfer{To: s.keys.getKey(leg.To).address, Asset: leg.Asset, Amount: leg.Amount}
-	if operation.Reference != "" {
+	switch {
+	case operation.IsKeyed:
+		return keyed.Transfer{Transfer: transfer, Details: keyed.Details{Key: s.buildIdempotencyKey(operation), Reference: operation.Reference}}
+	case operation.Reference != "":
 		return reference.Transfer{Transfer: transfer, Reference: operation.Reference}
+	default:
+		return transfer
 	}
-	return transfer
+}
+
+// buildIdempotencyKey starts a fresh series in each run. The series of all accounts have
+// the same bytes, so a ledger that confuses the keys of two accounts fails the check.
+func (s *Signer) buildIdempotencyKey(operation Operation) protocol.IdempotencyKey {
+	series := binary.BigEndian.AppendUint64([]byte("loadgen "), uint64(s.startMs))
+	return protocol.IdempotencyKey{Series: protocol.Series(series), Index: operation.KeyIndex}
 }
 
 // listSigners returns the debited accounts, adjusted to the count that an
@@ -74,7 +102,7 @@ func (o Operation) listSigners() []uint64 {
 
 // findPermittedRefusal returns the refusal that the content can justify, or "".
 func (o Operation) findPermittedRefusal(header TraceHeader) protocol.RefusalCode {
-	hasValidLegCount := o.Kind == KindTransfer || len(o.Legs) >= settlement.MinLegs && len(o.Legs) <= settlement.MaxLegs
+	hasValidLegCount := o.Kind != KindSettlement || len(o.Legs) >= settlement.MinLegs && len(o.Legs) <= settlement.MaxLegs
 	switch {
 	case !hasValidLegCount, len(o.Reference) > reference.MaxSize,
 		slices.ContainsFunc(o.Legs, func(leg Leg) bool { return leg.Amount.IsZero() }):

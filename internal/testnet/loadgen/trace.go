@@ -19,6 +19,8 @@ const (
 	KindTransfer   OperationKind = "transfer"
 	KindSettlement OperationKind = "settlement"
 	KindResubmit   OperationKind = "resubmit"
+	KindResign     OperationKind = "resign"
+	KindCancel     OperationKind = "cancel"
 )
 
 const (
@@ -56,7 +58,11 @@ type Operation struct {
 	// Legs has exactly one element in a transfer.
 	Legs      []Leg
 	Reference string
-	// TargetLine is the line that a resubmission repeats.
+	// IsKeyed gives a payment an idempotency key.
+	IsKeyed bool
+	// KeyIndex is the index of that key. The sender assigns it; no trace file holds it.
+	KeyIndex uint64
+	// TargetLine is the line that a resubmit, resign or cancel refers to.
 	TargetLine uint64
 }
 
@@ -79,14 +85,21 @@ type Trace struct {
 	NodeCount int
 
 	operations iter.Seq2[Operation, error]
-	// lastResubmissions maps a line to the last line that resubmits it, so that
-	// a sender retains only those lines, and only for as long as needed.
-	lastResubmissions map[uint64]uint64
+	// targets holds the lines that later ones refer to, so that a sender retains
+	// only those lines, and only for as long as needed.
+	targets map[uint64]targetUsage
+}
+
+// targetUsage describes the later lines that refer to one line.
+type targetUsage struct {
+	lastLine      uint64
+	isResubmitted bool
 }
 
 // newTrace makes one pass over operations to validate and index them.
 func newTrace(header TraceHeader, phases []Phase, operations iter.Seq2[Operation, error]) (*Trace, error) {
-	trace := &Trace{Header: header, Phases: phases, operations: operations, lastResubmissions: map[uint64]uint64{}}
+	trace := &Trace{Header: header, Phases: phases, operations: operations, targets: map[uint64]targetUsage{}}
+	isKeyedPayment := make([]bool, firstOperationLine)
 	for operation, err := range operations {
 		if err != nil {
 			return nil, err
@@ -94,9 +107,15 @@ func newTrace(header TraceHeader, phases []Phase, operations iter.Seq2[Operation
 		trace.OperationCount++
 		trace.DurationMs = max(trace.DurationMs, operation.AtMs)
 		trace.NodeCount = max(trace.NodeCount, operation.Node+1)
-		if operation.Kind == KindResubmit {
-			trace.lastResubmissions[operation.TargetLine] = operation.Line
+		kind, target := operation.Kind, operation.TargetLine
+		isKeyedPayment = append(isKeyedPayment, operation.IsKeyed || isKeyedPayment[target] && kind != KindCancel)
+		if target == 0 {
+			continue
 		}
+		if kind != KindResubmit && !isKeyedPayment[target] {
+			return nil, fmt.Errorf(`trace line %d: %s names line %d, expected a payment with "keyed": true`, operation.Line, kind, target)
+		}
+		trace.targets[target] = targetUsage{lastLine: operation.Line, isResubmitted: trace.targets[target].isResubmitted || kind == KindResubmit}
 	}
 	return trace, nil
 }
@@ -107,31 +126,4 @@ func (h TraceHeader) Validate() error {
 		return fmt.Errorf("accounts is %d and assets is %d, expected at least 1 of each", h.Accounts, h.Assets)
 	}
 	return nil
-}
-
-// submission is a trace line with the operation whose bytes it sends. The two
-// differ only in a resubmission.
-type submission struct{ scheduled, original Operation }
-
-// resolveSubmissions streams the trace with each resubmission resolved.
-func (t *Trace) resolveSubmissions(yield func(submission, error) bool) {
-	retained := map[uint64]Operation{}
-	for operation, err := range t.operations {
-		original := operation
-		if operation.Kind == KindResubmit {
-			var found bool
-			if original, found = retained[operation.TargetLine]; !found {
-				err = fmt.Errorf("trace line %d changed after the trace was opened", operation.Line)
-			}
-			if t.lastResubmissions[operation.TargetLine] == operation.Line {
-				delete(retained, operation.TargetLine)
-			}
-		}
-		if _, isTarget := t.lastResubmissions[operation.Line]; isTarget {
-			retained[operation.Line] = original
-		}
-		if !yield(submission{operation, original}, err) || err != nil {
-			return
-		}
-	}
 }

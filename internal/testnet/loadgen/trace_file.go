@@ -40,6 +40,7 @@ type jsonOperation struct {
 	jsonLeg
 	Reference  string    `json:"reference,omitempty"`
 	Legs       []jsonLeg `json:"legs,omitzero"`
+	IsKeyed    bool      `json:"keyed,omitempty"`
 	TargetLine uint64    `json:"line,omitempty"`
 	Node       *uint16   `json:"node,omitempty"`
 }
@@ -96,20 +97,21 @@ func parseOperation(line uint64, text []byte) (Operation, error) {
 	var err error
 	switch parsed.Kind {
 	case KindTransfer:
-		operation.Reference = parsed.Reference
+		operation.Reference, operation.IsKeyed = parsed.Reference, parsed.IsKeyed
 		operation.Legs, err = convertLegs(parsed.jsonLeg)
 	case KindSettlement:
+		operation.IsKeyed = parsed.IsKeyed
 		operation.Legs, err = convertLegs(parsed.Legs...)
 		if parsed.Legs == nil {
 			err = errors.New("legs is missing")
 		}
-	case KindResubmit:
+	case KindResubmit, KindResign, KindCancel:
 		operation.TargetLine = parsed.TargetLine
 		if parsed.TargetLine < firstOperationLine || parsed.TargetLine >= line {
-			err = fmt.Errorf("resubmit names line %d, expected an earlier line after the header", parsed.TargetLine)
+			err = fmt.Errorf("%s names line %d, expected an earlier line after the header", parsed.Kind, parsed.TargetLine)
 		}
 	default:
-		err = fmt.Errorf("op is %q, expected transfer, settlement or resubmit", parsed.Kind)
+		err = fmt.Errorf("op is %q, expected transfer, settlement, resubmit, resign or cancel", parsed.Kind)
 	}
 	return operation, err
 }
@@ -154,7 +156,7 @@ func (t *Trace) WriteFile(path string) error {
 func formatOperation(operation Operation) jsonOperation {
 	formatted := jsonOperation{
 		AtMs: new(float64(operation.AtMs)), Kind: operation.Kind,
-		Reference: operation.Reference, TargetLine: operation.TargetLine,
+		Reference: operation.Reference, IsKeyed: operation.IsKeyed, TargetLine: operation.TargetLine,
 	}
 	if operation.Node != AnyNode {
 		formatted.Node = new(uint16(operation.Node))

@@ -110,6 +110,7 @@ func generateOperations(t *testing.T, workload Workload) []Operation {
 
 func TestGeneratedTraceRoundTrips(t *testing.T) {
 	workload := newWorkload()
+	workload.KeyedShare, workload.ResignShare, workload.CancelShare = 0.5, 0.1, 0.1
 	generated, err := GenerateTrace(workload)
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "trace.jsonl")

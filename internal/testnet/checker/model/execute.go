@@ -7,88 +7,54 @@ import (
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
-	"nerova.example/ledger/protocol/reference"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/settlement"
 )
 
 // debitsVersion is the first version in which balances record cumulative debits.
 const debitsVersion protocol.Version = 2
 
-// posting subtracts debit from one cell and adds credit to it.
-type posting struct {
-	key           protocol.Hash
-	asset         protocol.AssetID
-	isSupply      bool
-	debit, credit protocol.Amount
-}
-
-func newDebit(address protocol.Address, asset protocol.AssetID, amount protocol.Amount) posting {
-	return posting{key: protocol.ComputeBalanceKey(address, asset), asset: asset, debit: amount}
-}
-
-func newCredit(address protocol.Address, asset protocol.AssetID, amount protocol.Amount) posting {
-	return posting{key: protocol.ComputeBalanceKey(address, asset), asset: asset, credit: amount}
-}
-
-// ExecuteTransaction applies a transfer, settlement, mint or burn under the rules
-// of version. An error means that no block may contain the transaction.
-func (l *Ledger) ExecuteTransaction(version protocol.Version, transaction *protocol.Transaction) (protocol.ResultCode, error) {
+// ExecuteTransaction applies a payment or a cancel in the block with header. An
+// error means that no block may contain the transaction.
+func (l *Ledger) ExecuteTransaction(header *protocol.Header, transaction *protocol.Transaction) (protocol.ResultCode, error) {
 	signers := make([]protocol.Address, transaction.SignerCount())
 	for index := range signers {
 		signers[index] = transaction.Signer(index).Address()
 	}
-	postings, err := codec.Decode(transaction.Payload(), func(r *codec.Reader) []posting {
-		return readPostings(r, transaction.Format(), signers)
-	})
-	switch {
-	case err != nil:
+	format := transaction.Format()
+	decoded, err := codec.Decode(transaction.Payload(), func(r *codec.Reader) operation { return readOperation(r, format, signers) })
+	if err != nil {
 		return 0, fmt.Errorf("payload: %w", err)
-	case slices.ContainsFunc(postings, func(p posting) bool { return int(p.asset) >= len(l.assets) }):
-		return protocol.ResultUnknownAsset, nil
-	case slices.ContainsFunc(postings, func(p posting) bool { return p.isSupply && l.assets[p.asset].Issuer != signers[0] }):
-		return protocol.ResultUnauthorized, nil
-	case transaction.Format().Kind != settlement.Kind && slices.ContainsFunc(postings, l.exceedsBalance):
-		// Only a settlement is netted: a transfer to oneself needs the funds.
-		return protocol.ResultInsufficientFunds, nil
+	}
+	executePayment := func() protocol.ResultCode {
+		return l.executePayment(header.Version, format.Kind, signers[0], decoded.postings)
+	}
+	switch {
+	case format.Kind == keyed.KindCancel:
+		return l.cancelKey(locateKey(signers[0], decoded.key), header.Height), nil
+	case decoded.key.IsZero():
+		return executePayment(), nil
 	default:
-		return l.applyPostings(version, postings), nil
+		return l.executeWithKey(locateKey(signers[0], decoded.key), header.Height, executePayment), nil
+	}
+}
+
+func (l *Ledger) executePayment(version protocol.Version, kind protocol.Kind, signer protocol.Address, postings []posting) protocol.ResultCode {
+	switch {
+	case slices.ContainsFunc(postings, func(p posting) bool { return int(p.asset) >= len(l.assets) }):
+		return protocol.ResultUnknownAsset
+	case slices.ContainsFunc(postings, func(p posting) bool { return p.isSupply && l.assets[p.asset].Issuer != signer }):
+		return protocol.ResultUnauthorized
+	case kind != settlement.Kind && slices.ContainsFunc(postings, l.exceedsBalance):
+		// Only a settlement is netted: a transfer to oneself needs the funds.
+		return protocol.ResultInsufficientFunds
+	default:
+		return l.applyPostings(version, postings)
 	}
 }
 
 func (l *Ledger) exceedsBalance(p posting) bool {
 	return !p.debit.IsZero() && p.debit.Compare(l.GetAmount(p.key)) > 0
-}
-
-func readPostings(r *codec.Reader, format protocol.Format, signers []protocol.Address) []posting {
-	postTransfer := func(t protocol.Transfer) []posting {
-		return []posting{newDebit(signers[0], t.Asset, t.Amount), newCredit(t.To, t.Asset, t.Amount)}
-	}
-	switch format {
-	case protocol.Transfer{}.Format():
-		return postTransfer(protocol.ReadTransfer(r))
-	case reference.Transfer{}.Format():
-		return postTransfer(reference.ReadTransfer(r).Transfer)
-	case protocol.Mint{}.Format():
-		mint := protocol.ReadMint(r)
-		supply := posting{key: protocol.ComputeSupplyKey(mint.Asset), asset: mint.Asset, isSupply: true, credit: mint.Amount}
-		return []posting{supply, newCredit(mint.To, mint.Asset, mint.Amount)}
-	case protocol.Burn{}.Format():
-		burn := protocol.ReadBurn(r)
-		supply := posting{key: protocol.ComputeSupplyKey(burn.Asset), asset: burn.Asset, isSupply: true, debit: burn.Amount}
-		return []posting{supply, newDebit(signers[0], burn.Asset, burn.Amount)}
-	case settlement.Settlement{}.Format():
-		var postings []posting
-		for _, leg := range settlement.ReadSettlement(r).Legs {
-			if !slices.Contains(signers, leg.From) {
-				r.Failf("debited account %s is not a signer", leg.From)
-			}
-			postings = append(postings, newDebit(leg.From, leg.Asset, leg.Amount), newCredit(leg.To, leg.Asset, leg.Amount))
-		}
-		return postings
-	default:
-		r.Failf("unknown format %+v", format)
-		return nil
-	}
 }
 
 // position is a cell while a transaction is being applied to it.

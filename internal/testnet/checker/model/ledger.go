@@ -49,7 +49,8 @@ var systemKeys = func() (keys []protocol.Hash) {
 }()
 
 // ComputeEntryDigest returns the term that a state entry adds to a Digest, which
-// is 0 unless the entry is a balance or a supply.
+// is 0 unless the entry is a balance, a supply or a key range of the same size. A scan
+// of a state cannot tell these apart, because their keys are hashes.
 func ComputeEntryDigest(key protocol.Hash, value []byte) Digest {
 	if len(value) != protocol.AmountSize && len(value) != 2*protocol.AmountSize || slices.Contains(systemKeys, key) {
 		return 0
@@ -65,19 +66,20 @@ func (c cell) computeDigest(key protocol.Hash) Digest {
 	return ComputeEntryDigest(key, value[:c.wordCount*protocol.AmountSize])
 }
 
-// Ledger holds every balance and supply in memory.
+// Ledger holds every balance, supply and key range in memory.
 type Ledger struct {
-	assets  []Asset
-	opening []openingBalance
-	written map[protocol.Hash]cell
-	digest  Digest
+	assets    []Asset
+	opening   []openingBalance
+	written   map[protocol.Hash]cell
+	keyRanges map[protocol.Hash]keyRange
+	digest    Digest
 }
 
 // NewLedger returns the ledger at genesis. balances must be sorted by key.
 // fillerBalances, which may be nil, count toward the supply and the digest, but
 // are not retained, so no transaction may use them.
 func NewLedger(assets []Asset, balances, fillerBalances iter.Seq2[trie.Entry, error]) (*Ledger, error) {
-	l := &Ledger{assets: assets, written: map[protocol.Hash]cell{}}
+	l := &Ledger{assets: assets, written: map[protocol.Hash]cell{}, keyRanges: map[protocol.Hash]keyRange{}}
 	var totalSupply, totalBalance big.Int
 	for index, asset := range assets {
 		supply := asset.Supply.BigInt()

@@ -13,6 +13,7 @@ import (
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/storage/state/entryfile"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
 	"nerova.example/ledger/protocol/trie"
@@ -68,9 +69,36 @@ func drawOperation(t *rapid.T, version int) (protocol.Operation, []*protocol.Pri
 	return operation, signers
 }
 
+// drawVersion4Form uses few keys, so that they repeat. Indexes 31 and 95 give a key
+// range the size of a balance.
+func drawVersion4Form(t *rapid.T, operation protocol.Operation) protocol.Operation {
+	key := protocol.IdempotencyKey{
+		Series: protocol.Series{rapid.ByteRange(1, 2).Draw(t, "series")}, Index: rapid.SampledFrom([]uint64{31, 30, 95, 256 + 31, 0}).Draw(t, "index"),
+	}
+	details := rapid.SampledFrom([]keyed.Details{{Key: key}, {Key: key, Reference: "INV"}, {Reference: "INV"}}).Draw(t, "details")
+	switch rapid.SampledFrom([]string{"details", "details", "cancel", "unchanged"}).Draw(t, "form") {
+	case "cancel":
+		return keyed.Cancel{Key: key, Asset: rapid.SampledFrom([]protocol.AssetID{0, 2}).Draw(t, "asset")}
+	case "unchanged":
+		return operation
+	}
+	switch payment := operation.(type) {
+	case protocol.Transfer:
+		return keyed.Transfer{Transfer: payment, Details: keyed.Details{Key: key, Reference: details.Reference}}
+	case protocol.Mint:
+		return keyed.Mint{Mint: payment, Details: details}
+	case protocol.Burn:
+		return keyed.Burn{Burn: payment, Details: details}
+	case settlement.Settlement:
+		return keyed.Settlement{Settlement: payment, Details: details}
+	default:
+		return operation
+	}
+}
+
 func TestModelAgreesWithRules(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		registry, version, issuer := release.NewRegistry(), rapid.IntRange(1, 3).Draw(t, "version"), keys[0].PublicKey().Address()
+		registry, version, issuer := release.NewRegistry(), rapid.IntRange(1, release.Number).Draw(t, "version"), keys[0].PublicKey().Address()
 		document := genesis.New("test", 1, registry.Supported()[version-1])
 		document.AddValidator(keys[0].PublicKey(), 1, "operator", "")
 		document.AddAsset(protocol.Asset{Code: "EUR", Issuer: issuer}, protocol.Amount{})
@@ -86,6 +114,12 @@ func TestModelAgreesWithRules(t *testing.T) {
 		input := rules.Input{Parent: document.Checkpoint().Header, TimeMs: 2, NextVersion: system.Version}
 		for nonce := range uint64(30) {
 			operation, signers := drawOperation(t, version)
+			if system.Version >= keyed.Version {
+				operation = drawVersion4Form(t, operation)
+			}
+			if operation.Format().Kind == keyed.KindCancel {
+				signers = signers[:1]
+			}
 			body := protocol.NewBody(system.Genesis, input.TimeMs, nonce, operation)
 			for _, signer := range signers {
 				body.Signers = append(body.Signers, signer.PublicKey())
@@ -97,7 +131,7 @@ func TestModelAgreesWithRules(t *testing.T) {
 		execution, err := registry.Execute(system, state, input)
 		require.NoError(t, err)
 		for index, transaction := range input.Transactions {
-			actual, err := ledger.ExecuteTransaction(system.Version, transaction)
+			actual, err := ledger.ExecuteTransaction(&execution.Header, transaction)
 			require.NoError(t, err)
 			require.Equal(t, execution.Results[index].Code, actual)
 		}

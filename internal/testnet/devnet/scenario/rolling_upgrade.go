@@ -48,3 +48,13 @@ func (s *Scenario) AddRollingUpgrade(duration time.Duration, seed uint64) error 
 	}
 	return nil
 }
+
+// ConvertUpgradesToRestarts runs the latest release from genesis, and keeps the times of all events.
+func (s *Scenario) ConvertUpgradesToRestarts() {
+	s.InitialRelease = LatestRelease
+	for index, event := range s.Events {
+		if event.Action == Upgrade {
+			s.Events[index].Release = LatestRelease
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package model
+
+import (
+	"slices"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/reference"
+	"nerova.example/ledger/protocol/settlement"
+)
+
+// posting subtracts debit from one cell and adds credit to it.
+type posting struct {
+	key           protocol.Hash
+	asset         protocol.AssetID
+	isSupply      bool
+	debit, credit protocol.Amount
+}
+
+func newDebit(address protocol.Address, asset protocol.AssetID, amount protocol.Amount) posting {
+	return posting{key: protocol.ComputeBalanceKey(address, asset), asset: asset, debit: amount}
+}
+
+func newCredit(address protocol.Address, asset protocol.AssetID, amount protocol.Amount) posting {
+	return posting{key: protocol.ComputeBalanceKey(address, asset), asset: asset, credit: amount}
+}
+
+// operation is a decoded payload. A cancel has no postings.
+type operation struct {
+	postings []posting
+	key      protocol.IdempotencyKey
+}
+
+func readOperation(r *codec.Reader, format protocol.Format, signers []protocol.Address) operation {
+	switch format {
+	case protocol.Transfer{}.Format():
+		return operation{postings: postTransfer(signers[0], protocol.ReadTransfer(r))}
+	case reference.Transfer{}.Format():
+		return operation{postings: postTransfer(signers[0], reference.ReadTransfer(r).Transfer)}
+	case protocol.Mint{}.Format():
+		return operation{postings: postMint(protocol.ReadMint(r))}
+	case protocol.Burn{}.Format():
+		return operation{postings: postBurn(signers[0], protocol.ReadBurn(r))}
+	case settlement.Settlement{}.Format():
+		return operation{postings: postSettlement(r, signers, settlement.ReadSettlement(r))}
+	case keyed.Transfer{}.Format():
+		payment := keyed.ReadTransfer(r)
+		return operation{postTransfer(signers[0], payment.Transfer), payment.Key}
+	case keyed.Mint{}.Format():
+		payment := keyed.ReadMint(r)
+		return operation{postMint(payment.Mint), payment.Key}
+	case keyed.Burn{}.Format():
+		payment := keyed.ReadBurn(r)
+		return operation{postBurn(signers[0], payment.Burn), payment.Key}
+	case keyed.Settlement{}.Format():
+		payment := keyed.ReadSettlement(r)
+		return operation{postSettlement(r, signers, payment.Settlement), payment.Key}
+	case keyed.Cancel{}.Format():
+		return operation{key: keyed.ReadCancel(r).Key}
+	default:
+		r.Failf("unknown format %+v", format)
+		return operation{}
+	}
+}
+
+func postTransfer(sender protocol.Address, transfer protocol.Transfer) []posting {
+	return []posting{newDebit(sender, transfer.Asset, transfer.Amount), newCredit(transfer.To, transfer.Asset, transfer.Amount)}
+}
+
+func postMint(mint protocol.Mint) []posting {
+	supply := posting{key: protocol.ComputeSupplyKey(mint.Asset), asset: mint.Asset, isSupply: true, credit: mint.Amount}
+	return []posting{supply, newCredit(mint.To, mint.Asset, mint.Amount)}
+}
+
+func postBurn(issuer protocol.Address, burn protocol.Burn) []posting {
+	supply := posting{key: protocol.ComputeSupplyKey(burn.Asset), asset: burn.Asset, isSupply: true, debit: burn.Amount}
+	return []posting{supply, newDebit(issuer, burn.Asset, burn.Amount)}
+}
+
+func postSettlement(r *codec.Reader, signers []protocol.Address, payment settlement.Settlement) (postings []posting) {
+	for _, leg := range payment.Legs {
+		if !slices.Contains(signers, leg.From) {
+			r.Failf("debited account %s is not a signer", leg.From)
+		}
+		postings = append(postings, newDebit(leg.From, leg.Asset, leg.Amount), newCredit(leg.To, leg.Asset, leg.Amount))
+	}
+	return postings
+}
