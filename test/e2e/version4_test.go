@@ -112,11 +112,8 @@ func (n *testNetwork) requireEqualRefusals() {
 	})
 	require.NoError(n.t, err)
 	refusals := make([]*protocol.Refusal, len(n.Genesis.Validators))
-	for index, endpoint := range n.ListEndpoints() {
-		connection, err := client.New(client.Config{Endpoints: []string{endpoint}, Genesis: n.Genesis.Hash()})
-		require.NoError(n.t, err)
-		_, err = connection.Submit(n.t.Context(), transaction, client.WithFirstSubmission())
-		connection.Close()
+	for index := range refusals {
+		_, err := n.client.Submit(n.t.Context(), transaction, client.WithOnlyEndpoint(index), client.WithFirstSubmission())
 		require.ErrorAs(n.t, err, &refusals[index])
 		require.Equal(n.t, protocol.RefusalFeatureNotActive, refusals[index].Code)
 		require.Equal(n.t, refusals[0], refusals[index], "validator %d", index)

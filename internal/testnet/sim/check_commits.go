@@ -27,6 +27,8 @@ type ledger struct {
 	balanceKeys     []protocol.Hash
 	isExecuted      map[protocol.TransactionID]bool
 	lastTransaction *protocol.Transaction
+	// keyedPayments holds the payment that each signed copy or cancel belongs to.
+	keyedPayments map[protocol.TransactionID]*keyedPayment
 }
 
 func newLedger(registry *rules.Registry, genesis protocol.Header, state rules.MemoryState) ledger {
@@ -36,7 +38,7 @@ func newLedger(registry *rules.Registry, genesis protocol.Header, state rules.Me
 		registry: registry, genesisState: state, state: state, header: genesis, system: system,
 		hashes:     []protocol.Hash{system.Genesis},
 		validators: []*protocol.ValidatorSet{system.Validators, system.Validators, system.NextValidators},
-		isExecuted: map[protocol.TransactionID]bool{},
+		isExecuted: map[protocol.TransactionID]bool{}, keyedPayments: map[protocol.TransactionID]*keyedPayment{},
 	}
 	for index := range accountCount {
 		l.balanceKeys = append(l.balanceKeys, protocol.ComputeBalanceKey(getAddress(index), 0))
@@ -122,6 +124,9 @@ func (s *simulation) appendBlock(head *chain.Head, transactions protocol.Transac
 	if err != nil || execution.Header.ComputeHash() != head.Hash {
 		s.reportViolation("execution", "the reference execution does not reproduce height %d (error: %v)", header.Height, err)
 		return
+	}
+	for index, transaction := range transactions {
+		s.checkIdempotencyKey(transaction, execution.Results[index].Code)
 	}
 	s.countBlockBranches(head, execution.System)
 	l.header, l.system, l.state, l.committedAt = header, execution.System, state, s.now

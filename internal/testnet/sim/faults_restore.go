@@ -51,6 +51,7 @@ func (s *simulation) restoreBackup(target *host, method restoreMethod) {
 	case dataImage:
 		requireNoError(disk.RemoveAll(markPath))
 		if mark, err := vfs.ReadFile(target.disk, markPath); err == nil {
+			requireNoError(disk.MkdirAll(homeDirectory)) // The backup of a wiped disk lacks it.
 			requireNoError(vfs.WriteFileAtomically(disk, markPath, mark))
 		}
 	}

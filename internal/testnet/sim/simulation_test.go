@@ -45,6 +45,8 @@ func TestFixedSeeds(t *testing.T) {
 	for _, expected := range faults {
 		require.Positive(t, summary.Counters["fault/"+expected.name], expected.name)
 	}
+	require.Positive(t, summary.Counters["branch/key_already_consumed"])
+	require.Positive(t, summary.Counters["branch/key_already_canceled"])
 	for _, expected := range behaviors {
 		require.Positive(t, summary.Counters["byzantine/"+expected.name], expected.name)
 	}

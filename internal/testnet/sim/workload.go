@@ -9,6 +9,7 @@ import (
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
 )
@@ -18,7 +19,7 @@ const (
 	accountCount   = 100
 	openingBalance = 2000
 	// maxPaymentVersion is the newest protocol version that has a payment format.
-	maxPaymentVersion protocol.Version = 3
+	maxPaymentVersion = keyed.Version
 	// burstCount transactions make a proposer stream a segment before its cutoff.
 	burstCount = 600
 
@@ -51,8 +52,9 @@ type submission struct {
 }
 
 type workload struct {
-	pending []*submission
-	nonce   uint64
+	pending       []*submission
+	nonce         uint64
+	keyedPayments []*keyedPayment
 }
 
 func (s *simulation) scheduleWorkload() {
@@ -97,10 +99,13 @@ func (s *simulation) createPayment(version protocol.Version, validity time.Durat
 	}
 	transfer := protocol.Transfer{To: getAddress(s.random.IntN(accountCount)), Amount: amount}
 	leg := settlement.Leg{From: getAddress(senderIndex), To: transfer.To, Amount: amount}
-	operations := [maxPaymentVersion]protocol.Operation{
+	if version >= keyed.Version {
+		return s.createKeyedTransaction(senderIndex, leg, validity)
+	}
+	operations := []protocol.Operation{
 		transfer, reference.Transfer{Transfer: transfer, Reference: "INV-1"}, settlement.Settlement{Legs: []settlement.Leg{leg, leg}},
 	}
-	return s.signOperation(operations[min(version, maxPaymentVersion)-1], validity, getAccountKeys()[senderIndex])
+	return s.signOperation(operations[version-1], validity, getAccountKeys()[senderIndex])
 }
 
 func (s *simulation) signOperation(operation protocol.Operation, validity time.Duration, key *protocol.PrivateKey) *protocol.Transaction {

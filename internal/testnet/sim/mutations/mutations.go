@@ -61,4 +61,8 @@ var mutations = []mutation{
 		"r.stopDiverged(e.Candidate)", ""},
 	{"one_proposer_excludes_transactions", "internal/consensus/divergence/dispute.go",
 		"!t.hasSupport(block.Hash)", "false"},
+	{"idempotency_keys_ignored", "internal/ledger/rules/v4/idempotency.go",
+		"if key.IsZero() {", "if true {"},
+	{"canceled_payment_executes", "internal/ledger/rules/v4/idempotency.go",
+		"return protocol.ResultKeyCanceled", "return p.payment.Apply(context)"},
 }

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"time"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/settlement"
+)
+
+// recentPaymentCount is small, so that a copy or a cancel often races with its payment.
+const recentPaymentCount = 3
+
+// keyedPayment is a payment that a client may sign again or cancel.
+type keyedPayment struct {
+	senderIndex int
+	key         protocol.IdempotencyKey
+	operation   protocol.Operation
+	// status follows from the committed results of its transactions.
+	status keyed.Status
+}
+
+// createKeyedTransaction returns a new payment of leg, or a newly signed copy or the cancel of a recent one.
+func (s *simulation) createKeyedTransaction(senderIndex int, leg settlement.Leg, validity time.Duration) *protocol.Transaction {
+	var payment *keyedPayment
+	if count := len(s.workload.keyedPayments); count > 0 && s.random.drawBool(60) {
+		payment = drawElement(s.random, s.workload.keyedPayments[max(count-recentPaymentCount, 0):]...)
+	} else {
+		payment = s.addKeyedPayment(senderIndex, leg)
+	}
+	operation := payment.operation
+	if s.random.drawBool(20) {
+		operation = keyed.Cancel{Key: payment.key}
+	}
+	transaction := s.signOperation(operation, validity, getAccountKeys()[payment.senderIndex])
+	s.ledger.keyedPayments[transaction.ID()] = payment
+	return transaction
+}
+
+func (s *simulation) addKeyedPayment(senderIndex int, leg settlement.Leg) *keyedPayment {
+	details := keyed.Details{Key: protocol.IdempotencyKey{Series: protocol.Series{1}, Index: uint64(len(s.workload.keyedPayments))}}
+	payment := &keyedPayment{senderIndex: senderIndex, key: details.Key, operation: drawElement[protocol.Operation](s.random,
+		keyed.Transfer{Transfer: protocol.Transfer{To: leg.To, Amount: leg.Amount}, Details: details},
+		keyed.Settlement{Settlement: settlement.Settlement{Legs: []settlement.Leg{leg, leg}}, Details: details},
+	)}
+	s.workload.keyedPayments = append(s.workload.keyedPayments, payment)
+	return payment
+}
