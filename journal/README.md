@@ -86,6 +86,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [model-checking](model-checking.md): Spin models of the departures from Tendermint.
 - [history-checker](history-checker.md): checking histories that are too large to collect.
 - [test-network-runner](test-network-runner.md): one runner for a machine and a fleet.
+- [cut-links](cut-links.md): cutting single links, and deciding when a quorum is still connected.
+- [double-payment-check](double-payment-check.md): relating the signed copies of a payment across client machines.
 - [promise-audit](promise-audit.md): faulty builds and recorded histories against each promise.
 - [second-implementation](second-implementation.md): a TypeScript client as a test of the specification.
 - [cometbft-comparison](cometbft-comparison.md): tuning CometBFT for a fair comparison.
