@@ -83,3 +83,7 @@ Serving costs the clients almost nothing. The slow seconds are the first five af
 ## Known limit
 
 A peer that sends valid but tiny chunks, or leases every slot, slows a snapshot down but cannot corrupt it.
+
+## When the network waits for the snapshot
+
+If two of four validators lost their blocks and state, blocks resumed after 26.8 s, nearly all of it in timeouts. Each waited 10 s for a third history that could not exist, 4 s for a coming height that needed its own vote, and 3 s in every survey for the other one, which ignored queries. Shorter timeouts would weaken the comparison of histories in every other case. Instead a node without a state now refuses queries, the comparison ends once every validator of the last local set and of the offered set has answered, and a halted network is asked for its last height. The same test then took 2.7 s, in one run each. The last two changes gained nothing without the refusal, on which both depend: 26.9 s.

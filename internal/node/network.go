@@ -127,6 +127,9 @@ func (n *network) HandleMessage(from protocol.PublicKey, lane transport.Lane, ki
 	case wire.SnapshotMessage:
 		if n.fetcher.HandleMessage(from, message); n.snapshots != nil {
 			n.snapshots.HandleMessage(from, message)
+		} else if query, isQuery := message.(wire.SnapshotQuery); isQuery {
+			// This node has no state. Without a refusal, each survey of the peer waits for a timeout.
+			n.Send(wire.SnapshotRefusal{RequestID: query.RequestID}, from)
 		}
 		return
 	case wire.ArchiveMessage:

@@ -157,3 +157,21 @@ func TestEveryValidatorRestoresAndAbandonsTheLostBlocks(t *testing.T) {
 	n.applyAction(scenario.Start, 0, 1, 2, 3)
 	n.requireBalanceAfterPayment(protocol.Address{1}, 1)
 }
+
+func TestHalfOfTheValidatorsLoadSnapshotsAndKeepTheirRecords(t *testing.T) {
+	t.Parallel()
+	n := startTestNetwork(t, newFastScenario(4, latestRelease))
+	n.waitForHeight(settleTransfer(t, n.client, protocol.Address{1}).Block.Header.Height, 0, 1)
+	n.applyAction(scenario.Kill, 2, 3)
+	for _, index := range []int{2, 3} {
+		n.editConfig(index, func(settings *config.Config) { settings.GenesisBalances = "" })
+		require.NoError(t, os.RemoveAll(config.StateDirectory(n.getHome(index))))
+		require.NoError(t, os.RemoveAll(config.BlocksDirectory(n.getHome(index))))
+	}
+	startedAt := time.Now()
+	n.applyAction(scenario.Start, 2, 3)
+	n.waitForBlocks(2)
+	t.Logf("blocks resumed after %s", time.Since(startedAt))
+	n.requireBalanceAfterPayment(protocol.Address{1}, 2)
+	require.Equal(t, 1, n.countLogLines(3, "loaded a snapshot"))
+}

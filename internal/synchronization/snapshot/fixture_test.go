@@ -141,6 +141,8 @@ type receiver struct {
 	settings     config.Sync
 	maxVersion   protocol.Version
 	resumeHeight *uint64
+	// peerKeys, if set, has a key for each fault.
+	peerKeys []protocol.PublicKey
 }
 
 // newReceiver returns an empty node that skips any gap. Validator 0 signs no generated block.
@@ -186,6 +188,9 @@ func (r *receiver) synchronize(t *testing.T, from source, faults ...fault) error
 	})
 	for index, applyFault := range faults {
 		key := protocol.PublicKey{byte(index)}
+		if r.peerKeys != nil {
+			key = r.peerKeys[index]
+		}
 		server := NewServer(from.Chain, sendFunc(func(reply wire.Message, _ protocol.PublicKey) {
 			if reply = applyFault(reply); reply != nil {
 				client.HandleMessage(key, reply.(wire.SnapshotMessage))

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -30,7 +31,8 @@ var (
 	// ErrNoSource means that every connected peer lacks the data or failed to send it.
 	ErrNoSource     = errors.New("no peer supplied the data")
 	errInvalidReply = errors.New("invalid reply")
-	errUnanswered   = errors.New("request was refused or timed out")
+	errUnanswered   = errors.New("request was not answered")
+	errRefused      = fmt.Errorf("%w: the peer refused it", errUnanswered)
 )
 
 type peer struct {
@@ -127,11 +129,12 @@ func (s *peerSet) openCall(selectPeer func() *peer) *call {
 
 // completeCall sends request and waits for a reply of the expected type.
 func completeCall[Reply wire.SnapshotMessage](ctx context.Context, s *peerSet, opened *call, request wire.Message) (reply Reply, err error) {
-	startedAt, isAnswered := time.Now(), false
+	startedAt, isAnswered, failure := time.Now(), false, errUnanswered
 	s.sender.Send(request, opened.peer.key)
 	select {
 	case message := <-opened.reply:
 		reply, isAnswered = message.(Reply)
+		failure = errRefused
 	case <-time.After(opened.timeout):
 	case <-opened.peer.session.Done():
 	case <-ctx.Done():
@@ -144,7 +147,7 @@ func completeCall[Reply wire.SnapshotMessage](ctx context.Context, s *peerSet, o
 		return reply, context.Cause(ctx)
 	}
 	opened.peer.suspendedUntil = time.Now().Add(suspensionDuration)
-	return reply, errUnanswered
+	return reply, failure
 }
 
 // fetch describes one piece of data that any of several peers can supply.

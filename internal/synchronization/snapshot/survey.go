@@ -22,6 +22,8 @@ type survey struct {
 	history History
 	// offers omits the peers that did not answer or whose headers are not in history.
 	offers map[protocol.PublicKey]wire.SnapshotOffer
+	// hasRefused holds the peers that have no state to offer.
+	hasRefused map[protocol.PublicKey]bool
 	// networkHeight is the highest head in offers.
 	networkHeight uint64
 }
@@ -48,7 +50,9 @@ func (f *Fetcher) surveyPeers(ctx context.Context, leases map[protocol.PublicKey
 		group.Go(func() { answers[index] = f.queryPeer(ctx, queried, leases[queried.key]) })
 	}
 	group.Wait()
+	hasRefused := map[protocol.PublicKey]bool{}
 	answers = slices.DeleteFunc(answers, func(a answer) bool {
+		hasRefused[a.peer.key] = errors.Is(a.err, errRefused)
 		f.peerHistories[a.peer.key] = a.history
 		if errors.Is(a.err, errInvalidReply) {
 			f.excludePeer(a.peer, a.err)
@@ -59,6 +63,7 @@ func (f *Fetcher) surveyPeers(ctx context.Context, leases map[protocol.PublicKey
 	if err != nil || ctx.Err() != nil {
 		return nil, errors.Join(err, context.Cause(ctx))
 	}
+	result.hasRefused = hasRefused
 	f.survey.Store(result)
 	if result.history.GetLatest().Header.Height != previous.history.GetLatest().Header.Height {
 		f.handleTransition()

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/ledger/rules"
@@ -40,7 +41,8 @@ func (c *Client) selectTarget(ctx context.Context) (protocol.CertifiedHeader, er
 		if err != nil {
 			return protocol.CertifiedHeader{}, err
 		}
-		if len(result.offers) == 0 || (len(result.offers) < minComparedPeers && time.Since(startedAt) < comparisonTimeout) {
+		awaitsPeers := len(result.offers) < minComparedPeers && time.Since(startedAt) < comparisonTimeout && !c.hasEveryValidatorAnswered(result)
+		if len(result.offers) == 0 || awaitsPeers {
 			continue
 		}
 		if version := result.history.GetLatest().Header.NextVersion; version > c.config.MaxVersion {
@@ -54,8 +56,34 @@ func (c *Client) selectTarget(ctx context.Context) (protocol.CertifiedHeader, er
 				"compared_peer_count", len(result.offers), "source_count", holderCount, "is_resumed", c.isResumable(best.Header.Height))
 			return best, nil
 		}
-		selection.updateLeases(result)
+		selection.updateLeases(result, c.isNetworkHalted(result))
 	}
+}
+
+// hasEveryValidatorAnswered reports whether no other history can arrive from a validator. It
+// includes the last locally known set, because a forged history can name any set.
+func (c *Client) hasEveryValidatorAnswered(result *survey) bool {
+	validators := slices.Concat(c.localHistory.GetLatest().NextValidators.Validators(), result.history.GetLatest().NextValidators.Validators())
+	return !slices.ContainsFunc(validators, func(validator protocol.Validator) bool {
+		_, hasOffered := result.offers[validator.PublicKey]
+		return !hasOffered && !c.lacksState(result, validator.PublicKey)
+	})
+}
+
+// isNetworkHalted reports whether no block can commit before a validator has loaded a snapshot.
+func (c *Client) isNetworkHalted(result *survey) bool {
+	validators := result.history.GetLatest().NextValidators
+	var power uint64
+	for _, validator := range validators.Validators() {
+		if !c.lacksState(result, validator.PublicKey) {
+			power += validator.Power
+		}
+	}
+	return !validators.IsQuorum(power)
+}
+
+func (c *Client) lacksState(result *survey, key protocol.PublicKey) bool {
+	return key == c.config.PublicKey || result.hasRefused[key]
 }
 
 func (c *Client) isResumable(height uint64) bool {
@@ -113,7 +141,7 @@ func (s *targetSelection) hasTimedOut() bool {
 	return s.leases != nil && time.Since(s.startedAt) > selectionTimeout
 }
 
-func (s *targetSelection) updateLeases(result *survey) {
+func (s *targetSelection) updateLeases(result *survey, isHalted bool) {
 	lead := uint64(leaseLeadHeights)
 	if s.leases == nil {
 		s.startedAt, s.advancedAt, s.networkHeight = time.Now(), time.Now(), result.networkHeight
@@ -123,9 +151,9 @@ func (s *targetSelection) updateLeases(result *survey) {
 		s.advancedAt, s.networkHeight = time.Now(), result.networkHeight
 	}
 	switch {
-	case s.leases == nil || result.networkHeight > s.leasedHeight+1:
+	case !isHalted && (s.leases == nil || result.networkHeight > s.leasedHeight+1):
 		s.leasedHeight = result.networkHeight + lead
-	case time.Since(s.advancedAt) > selectionTimeout:
+	case isHalted || time.Since(s.advancedAt) > selectionTimeout:
 		// The network may be waiting for this node.
 		s.leasedHeight = result.networkHeight
 	default:

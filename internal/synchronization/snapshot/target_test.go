@@ -1,0 +1,28 @@
+package snapshot
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/testnet/devnet"
+)
+
+func TestHalfOfTheValidatorsLoadSnapshotsWithoutWaitingForATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		from, node := newCompleteSource(t, shortHistory, 0), newReceiver(t, 1)
+		refuseRequest := func(reply wire.Message) wire.Message {
+			return wire.SnapshotRefusal{RequestID: reply.(wire.SnapshotMessage).GetRequestID()}
+		}
+		for _, index := range []int{0, 2, 3} {
+			node.peerKeys = append(node.peerKeys, devnet.DeriveValidatorKey(0, index).PublicKey())
+		}
+		startedAt := time.Now()
+		require.NoError(t, node.synchronize(t, from, keepReply, keepReply, refuseRequest))
+		require.Less(t, time.Since(startedAt), minRequestTimeout)
+		node.requireEqualHead(t, from)
+	})
+}
