@@ -33,6 +33,8 @@ Fractions of the volume's size fail on a shared volume: a test network on a work
 
 Refusing payments only at the node that is low does not protect its reserve. Clients fail over to the validator with the largest disk, whose blocks fill all the others. Pausing for any one low validator would let one faulty validator stop payments. So every node pauses once more than a third of the power reports low space, which is the last moment at which a quorum is sure to remain. A report outlasts its session, because the first validators to run out may be gone by then.
 
+A threshold alone was not enough. On volumes of 7 MB, clients kept retrying through a pause of 19 s. Two seconds after it ended, their payments had used the whole reserve of 0.9 MB, and a validator stopped. Each measurement now also grants an allowance of bytes, the node's share of what remains above half the reserve. On the recommended volume it is 300 MB a second and never binds.
+
 ## A full disk
 
-Pruning before the signer opens would have fixed `retained_blocks` alone. The default retention needs peers before it may delete anything. The phase that loads snapshots already had a network and no replica, so it now opens without writing, prunes, and waits for space. A running node that meets `ENOSPC` enters the same phase instead of exiting.
+Pruning before the signer opens would have fixed `retained_blocks` alone. The default retention needs peers before it may delete anything. The phase that loads snapshots already had a network and no replica, so it now opens without writing, prunes, and waits for space. A running node that meets `ENOSPC` enters the same phase instead of exiting. At first the phase ended after one pruned segment, which the node filled again within a second of catching up. It now ends when pruning does.

@@ -69,9 +69,6 @@ func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head, options nod
 		decode = protocol.DecodeTransaction
 	}
 	overloaded, freeCount := newOverloadedRefusal(head), n.pool.CountFreeSlots(options.HasPriority)
-	if paused := n.checkDiskSpace(); paused != nil {
-		overloaded, freeCount = paused, 0
-	}
 	submissions := make([]submission, len(encoded))
 	for index, data := range encoded {
 		entry := &submissions[index]
@@ -86,6 +83,8 @@ func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head, options nod
 		if entry.isUndecided() && !rules.IsSystemTransaction(transaction) {
 			if freeCount--; freeCount < 0 && !n.pool.Contains(entry.id) {
 				entry.Refusal = overloaded
+			} else if refusal := n.reserveDiskSpace(len(data)); refusal != nil && !n.pool.Contains(entry.id) {
+				entry.Refusal = refusal
 			}
 		}
 	}

@@ -48,9 +48,9 @@ func listVolumes(home string) (volumes []vfs.Volume, err error) {
 	return volumes, nil
 }
 
-// checkDiskSpace returns the refusal that new payments get now, or nil.
-func (n *Node) checkDiskSpace() *protocol.Refusal {
-	reason := n.network.retainer.GetStorage().PauseReason
+// reserveDiskSpace returns the refusal of a new payment of size bytes, or nil.
+func (n *Node) reserveDiskSpace(size int) *protocol.Refusal {
+	reason := n.network.retainer.ReservePayment(size)
 	if reason == "" {
 		return nil
 	}

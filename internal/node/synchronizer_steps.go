@@ -19,7 +19,11 @@ import (
 	"nerova.example/ledger/internal/synchronization/snapshot"
 )
 
-const spaceCheckInterval = 200 * time.Millisecond
+const (
+	spaceCheckInterval = 200 * time.Millisecond
+	// pruningTimeout exceeds the time between two pruned segments.
+	pruningTimeout = 3 * time.Second
+)
 
 // readStateHeight returns the height after which a start replays the log, or math.MaxUint64 if a
 // snapshot will replace the state.
@@ -60,12 +64,16 @@ func (s *Synchronizer) runSteps(ctx context.Context) error {
 	return s.loadSnapshot(ctx, client)
 }
 
-// waitForSpace returns once the Retainer has pruned, or the operator has freed space.
+// waitForSpace returns once the Retainer has pruned, or the operator has freed space. It lets pruning
+// finish first, because the node would fill a single segment's space while it catches up.
 func (s *Synchronizer) waitForSpace(ctx context.Context) error {
-	errorLog := rate.Sometimes{Interval: time.Minute}
-	for {
+	errorLog, earliestHeight := rate.Sometimes{Interval: time.Minute}, s.storage.log.EarliestHeight()
+	for prunedAt := (time.Time{}); ; {
 		volumes, err := listVolumes(s.options.Home)
-		if err != nil || !slices.ContainsFunc(volumes, history.IsFull) {
+		if height := s.storage.log.EarliestHeight(); height != earliestHeight {
+			earliestHeight, prunedAt = height, time.Now()
+		}
+		if err != nil || (!slices.ContainsFunc(volumes, history.IsFull) && time.Since(prunedAt) > pruningTimeout) {
 			return err
 		}
 		const reason = "the disk is full; waiting for pruning, for archives or for a larger volume"

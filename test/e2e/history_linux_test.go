@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,7 @@ import (
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/signer"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
@@ -111,6 +113,9 @@ func TestArchivesEndPauseOfPaymentsAndSurviveLossOfOne(t *testing.T) {
 	_, err = stopLoad()
 	require.NoError(t, err)
 	receipt := settleTransfer(t, network.client, network.Genesis.Validators[0].PublicKey.Address())
+	for _, index := range validators {
+		require.Zero(t, network.countLogLines(index, "no space left"))
+	}
 
 	// One new archive starts empty. The other is a follower that skipped the pruned blocks.
 	archives[0].process.Kill()
@@ -154,4 +159,22 @@ func TestRestartOnFullVolumePrunesFirst(t *testing.T) {
 	status := network.getStatus(1)
 	require.Greater(t, status.GetStorage().GetEarliestHeight(), uint64(1))
 	require.GreaterOrEqual(t, status.GetHeight()-status.GetStorage().GetEarliestHeight()+1, uint64(350))
+}
+
+func TestDefaultsOnFullVolumeWaitForArchives(t *testing.T) {
+	t.Parallel()
+	network := createAgedNetwork(t, testAccounts)
+	for _, getDirectory := range []func(string) string{config.BlocksDirectory, config.StateDirectory} {
+		directory := getDirectory(network.getHome(returning))
+		require.NoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(getDirectory(network.getHome(1))))))
+	}
+	network.moveToSmallVolume(returning, 0)
+	network.startWithoutLoad()
+	network.applyAction(scenario.Start, returning)
+	network.waitForStatus(returning, func(status *nerovav1.GetStatusResponse) bool {
+		return strings.Contains(status.GetReason(), "the disk is full") && status.GetStorage().GetEarliestHeight() == 1
+	})
+	network.createFollower("archive-1", 1, "--archive").start(latestRelease)
+	network.createFollower("archive-2", 2, "--archive").start(latestRelease)
+	network.waitUntilVoting(returning)
 }

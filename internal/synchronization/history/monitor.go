@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"nerova.example/ledger/internal/network/wire"
@@ -24,13 +25,14 @@ const (
 	warningInterval   = time.Hour
 )
 
-// observation is the immutable result of one measurement.
+// observation is the result of one measurement. Only its allowance changes.
 type observation struct {
 	nodeinfo.Storage
 	view      *peerView
 	ownStatus wire.StorageStatus
 	// segmentSize is the size at which the active segment is sealed.
 	segmentSize int64
+	allowance   atomic.Int64
 }
 
 // spaceMonitor derives observations from the volumes, the log and the peers, and logs their changes.
@@ -58,6 +60,7 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 		LogSize: blocks.logSize, BudgetSize: blocks.computeBudget(), AvailableSize: blocks.AvailableSize, ReserveSize: blocks.computeReserve(),
 		RequiredOperatorCount: min(len(view.listOperators()), requiredOperatorCount),
 	}}
+	o.allowance.Store(blocks.computeAllowance(view.validators.Len()))
 	o.DaysLeft = EstimateDaysLeft(m.Log, blocks.Volume)
 	if m.isSpaceLow {
 		o.PauseReason = fmt.Sprintf("a volume of this node has %d bytes available, and %d are reserved for voting",

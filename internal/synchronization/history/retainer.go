@@ -22,6 +22,8 @@ import (
 
 const (
 	tickInterval = time.Second
+	// paymentOverheadSize covers the result and the index entry of a transaction.
+	paymentOverheadSize = protocol.ResultSize + 16
 	// repeatInterval separates equal announcements, one of which may be lost.
 	repeatInterval = 30 * time.Second
 )
@@ -87,6 +89,15 @@ func (r *Retainer) Run(ctx context.Context) {
 
 // GetStorage returns the latest measurement, which is immutable. It never waits.
 func (r *Retainer) GetStorage() *nodeinfo.Storage { return &r.latest.Load().Storage }
+
+// ReservePayment returns "" if there is space for a new payment of size bytes, and otherwise why not. It never waits.
+func (r *Retainer) ReservePayment(size int) (reason string) {
+	observed := r.latest.Load()
+	if observed.PauseReason == "" && observed.allowance.Add(-int64(size+paymentOverheadSize)) < 0 {
+		return "the space that remains above the reserve limits the rate of payments"
+	}
+	return observed.PauseReason
+}
 
 func (r *Retainer) updateObservation() error {
 	observed, err := r.monitor.observeStorage(r.peers)

@@ -238,3 +238,17 @@ func TestSpaceFollowsTheVolume(t *testing.T) {
 	require.EqualValues(t, 42*gigabyte, recommended.computeReserve())
 	require.False(t, space{vfs.Volume{TotalSize: 1000 * gigabyte, AvailableSize: gigabyte}, 0}.isLow(false), "a small log on a shared volume")
 }
+
+func TestBurstCannotExhaustTheReserve(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		n, admittedSize := c.validators[0], int64(0)
+		for n.ReservePayment(1) == "" {
+			admittedSize += 1 + int64(paymentOverheadSize)
+		}
+		storage := n.GetStorage()
+		require.Positive(t, admittedSize)
+		require.Less(t, admittedSize*int64(len(c.validators)), storage.AvailableSize-storage.ReserveSize)
+		time.Sleep(2 * tickInterval)
+		require.Empty(t, n.ReservePayment(1))
+	})
+}

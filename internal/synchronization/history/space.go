@@ -7,6 +7,8 @@ const (
 	// blocks of 150 validators. The minimum is lower on a volume of less than 2 GiB.
 	minReserveSize = 256 << 20
 	maxReserveSize = 64 << 30
+	// ticksUntilCommit bounds the measurements that miss an admitted payment.
+	ticksUntilCommit = 4
 	// segmentsPerBudget keeps the unit of pruning small on a small volume.
 	segmentsPerBudget = 16
 )
@@ -34,6 +36,12 @@ func (s space) computeBudget() int64 {
 
 func (s space) computeSegmentSize() int64 {
 	return max(s.computeBudget(), 2*s.computeMinReserve()) / segmentsPerBudget
+}
+
+// computeAllowance returns the size of the payments that one of validatorCount nodes may admit until the next
+// measurement. Without it, the retries that accumulate during a pause could exhaust the reserve in one block.
+func (s space) computeAllowance(validatorCount int) int64 {
+	return (s.AvailableSize - s.computeReserve()/2) / int64(ticksUntilCommit*validatorCount)
 }
 
 // isLow has a hysteresis of a quarter of the reserve.
