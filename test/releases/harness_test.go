@@ -1,5 +1,3 @@
-// Package releases_test compares the working tree with the pinned releases:
-// with their binaries, their source and the data that they wrote.
 package releases_test
 
 import (
@@ -71,12 +69,16 @@ func runInRepository(t *testing.T, program string, arguments ...string) string {
 	return stdout
 }
 
-// runRelease gives each release another thread count, so a comparison also
+// newReleaseCommand gives each release another thread count, so a comparison also
 // shows that results do not depend on parallelism.
-func runRelease(t *testing.T, releaseNumber int, arguments ...string) (string, error) {
+func newReleaseCommand(t *testing.T, releaseNumber int, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), filepath.Join(releaseDirectory, fmt.Sprintf("nerova-%d", releaseNumber)), arguments...)
 	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(releaseNumber))
-	return runCommand(command)
+	return command
+}
+
+func runRelease(t *testing.T, releaseNumber int, arguments ...string) (string, error) {
+	return runCommand(newReleaseCommand(t, releaseNumber, arguments...))
 }
 
 func runVectors(t *testing.T, releaseNumber int, arguments ...string) (string, error) {

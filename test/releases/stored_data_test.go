@@ -1,7 +1,6 @@
 package releases_test
 
 import (
-	"archive/zip"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -22,6 +21,7 @@ import (
 	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/internal/storage/state/entryfile"
+	"nerova.example/ledger/test/releases"
 )
 
 // storedHome is a copy of a home directory that ./writefixture stored.
@@ -36,12 +36,8 @@ func forEachStoredHome(t *testing.T, check func(t *testing.T, releaseNumber int,
 	for releaseNumber := 1; releaseNumber < release.Number; releaseNumber++ {
 		t.Run(fmt.Sprintf("release %d", releaseNumber), func(t *testing.T) {
 			t.Parallel()
-			home := storedHome{directory: t.TempDir()}
-			archive, err := zip.OpenReader(fmt.Sprintf("testdata/release-%d.zip", releaseNumber))
-			require.NoError(t, err)
-			defer archive.Close()
-			require.NoError(t, os.CopyFS(home.directory, archive))
-			require.NoError(t, os.Chmod(config.KeyPath(home.directory), 0o600))
+			home := storedHome{directory: releases.ExtractFixture(t, fmt.Sprintf("release-%d.zip", releaseNumber))}
+			var err error
 			home.genesis, err = genesis.Load(config.GenesisPath(home.directory))
 			require.NoError(t, err)
 			summary, err := os.ReadFile(filepath.Join(home.directory, "verify.json"))

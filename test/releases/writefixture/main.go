@@ -1,13 +1,13 @@
-// Command writefixture runs one validator of a release from protocol version 1
-// to the release's last, kills it, and stores its home directory as
-// test/releases/testdata/release-N.zip. Its keys are public test keys.
+// Command writefixture stores files that a release binary has written in
+// test/releases/testdata. All keys and tokens in them are public test values.
 //
-//	make releases && go run ./test/releases/writefixture -release 3
+//	make releases
+//	go run ./test/releases/writefixture -release 3           # release-3.zip, see writeHome
+//	go run ./test/releases/writefixture -release 3 -network  # release-3-network.zip, see writeNetwork
 package main
 
 import (
 	"archive/zip"
-	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -18,58 +18,53 @@ import (
 	"path/filepath"
 	"time"
 
-	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/testnet/devnet"
 )
 
-const timeout = 2 * time.Minute
+const timeout = 5 * time.Minute
 
 func main() {
 	release := flag.Int("release", 0, "number of the release in bin/ that writes the data")
+	isNetwork := flag.Bool("network", false, "store the files of a network and its clients instead of one crashed validator")
 	flag.Parse()
-	if err := writeFixture(*release); err != nil {
+	if err := writeFixture(*release, *isNetwork); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func writeFixture(release int) error {
+func writeFixture(release int, isNetwork bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	binaryPath, err := filepath.Abs(fmt.Sprintf("bin/nerova-%d", release))
+	if err != nil {
+		return err
+	}
 	directory, err := os.MkdirTemp("", "nerova-fixture-")
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory)
-	if err := runValidator(ctx, directory, release); err != nil {
-		return err
+	name, source := fmt.Sprintf("release-%d-network.zip", release), directory
+	if isNetwork {
+		err = writeNetwork(ctx, directory, binaryPath)
+	} else {
+		name, source = fmt.Sprintf("release-%d.zip", release), devnet.GetHomeDirectory(directory, 0)
+		err = writeHome(ctx, directory, binaryPath, release)
 	}
-	home := devnet.GetHomeDirectory(directory, 0)
-	// The release describes itself and its data, so no expected value comes from the working tree.
-	for _, arguments := range [][]string{{"version", "--json"}, {"verify", "--json", "--home", home}} {
-		command := exec.CommandContext(ctx, fmt.Sprintf("bin/nerova-%d", release), arguments...)
-		command.Stderr = os.Stderr
-		output, err := command.Output()
-		if err := cmp.Or(err, os.WriteFile(filepath.Join(home, arguments[0]+".json"), output, 0o600)); err != nil {
-			return err
-		}
+	if err != nil {
+		return fmt.Errorf("%w; the files are kept in %s", err, directory)
 	}
-	if err := makeRelocatable(home); err != nil {
-		return err
-	}
-	return archiveDirectory(fmt.Sprintf("test/releases/testdata/release-%d.zip", release), home)
+	return errors.Join(archiveDirectory(filepath.Join("test/releases/testdata", name), source), os.RemoveAll(directory))
 }
 
-func makeRelocatable(home string) error {
-	settings, err := config.Load(home)
+// runRelease lets a release describe its own data, so no expected value comes from the working tree.
+func runRelease(ctx context.Context, directory, binaryPath string, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, binaryPath, arguments...)
+	command.Dir, command.Stderr = directory, os.Stderr
+	output, err := command.Output()
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("%s: %w: %s", command, err, output)
 	}
-	source := settings.GenesisBalances
-	settings.GenesisBalances = "balances"
-	return errors.Join(
-		os.Rename(source, filepath.Join(home, settings.GenesisBalances)), settings.Save(home),
-		os.Remove(filepath.Join(home, "admin.sock")), os.Remove(filepath.Join(home, devnet.LogFileName)),
-	)
+	return output, nil
 }
 
 // archiveDirectory never overwrites a fixture.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,34 @@ const (
 	// validityMs is short, so that the block log stores index runs of expired IDs.
 	validityMs = 3000
 )
+
+// writeHome runs one validator from protocol version 1 to the last of release, and kills it.
+func writeHome(ctx context.Context, directory, binaryPath string, release int) error {
+	if err := runValidator(ctx, directory, release); err != nil {
+		return err
+	}
+	home := devnet.GetHomeDirectory(directory, 0)
+	for _, command := range []string{"version", "verify"} {
+		output, err := runRelease(ctx, home, binaryPath, command, "--json")
+		if err := errors.Join(err, os.WriteFile(filepath.Join(home, command+".json"), output, 0o600)); err != nil {
+			return err
+		}
+	}
+	return makeRelocatable(home)
+}
+
+func makeRelocatable(home string) error {
+	settings, err := config.Load(home)
+	if err != nil {
+		return err
+	}
+	source := settings.GenesisBalances
+	settings.GenesisBalances = "balances"
+	return errors.Join(
+		os.Rename(source, filepath.Join(home, settings.GenesisBalances)), settings.Save(home),
+		os.Remove(filepath.Join(home, "admin.sock")), os.Remove(filepath.Join(home, devnet.LogFileName)),
+	)
+}
 
 // runValidator leaves a checkpoint from a graceful stop, and later blocks that only the log holds.
 func runValidator(ctx context.Context, directory string, release int) (err error) {

@@ -1,0 +1,98 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/operations/setup"
+	"nerova.example/ledger/test/releases"
+)
+
+// extractStoredNetwork returns a working directory with the files that
+// test/releases/writefixture/network.sh describes. No node is running.
+func extractStoredNetwork(t *testing.T) *payer {
+	prepareDirectory(t)
+	p := &payer{t: t, directory: releases.ExtractFixture(t, "release-3-network.zip")}
+	p.home = p.getPath("alpha")
+	require.NoError(t, os.Symlink(getReleasePath(latestRelease), p.getPath("nerova")))
+	p.relocateStoredNodes()
+	return p
+}
+
+// relocateStoredNodes gives every node reserved ports, because other programs may use the stored ones.
+func (p *payer) relocateStoredNodes() {
+	names := []string{"alpha", "bravo", "charlie", "reader"}
+	nodes, apiAddresses := make([]config.PeerNode, len(names)), make([]string, len(names))
+	for index, name := range names {
+		descriptor, err := setup.LoadDescriptor(filepath.Join(p.getPath(name), setup.DescriptorFileName))
+		require.NoError(p.t, err)
+		nodes[index].PublicKey = descriptor.PublicKey
+		nodes[index].Address, apiAddresses[index] = reserveAddresses(p.t)
+	}
+	for index, name := range names {
+		editConfig(p.t, p.getPath(name), func(settings *config.Config) {
+			settings.Peer.ListenAddress, settings.API.ListenAddress = nodes[index].Address, apiAddresses[index]
+			settings.Peer.Nodes = slices.Concat(nodes[:index], nodes[index+1:])
+		})
+	}
+}
+
+// startStoredNode returns the mode and reason of the node in the home name once it has expectedMode.
+func (p *payer) startStoredNode(name, expectedMode string) string {
+	startNodeProcess(p.t, latestRelease, p.getPath(name), p.getPath(name+".log"))
+	return p.waitForOutput("nerova status --home " + name + " | grep -E -A 1 '^Mode: +" + expectedMode + "'")
+}
+
+// waitForOutput returns the output of the first run of script that succeeds.
+func (p *payer) waitForOutput(script string) string {
+	p.t.Helper()
+	var output []byte
+	require.EventuallyWithT(p.t, func(t *assert.CollectT) {
+		var err error
+		output, err = p.newShell(script).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}, waitTimeout, 5*pollInterval)
+	return string(output)
+}
+
+func TestStoredNetworkOfRelease3Continues(t *testing.T) {
+	t.Parallel()
+	const payee = `"$(nerova key show payee.key | awk '/^Address/ {print $2}')"`
+	p := extractStoredNetwork(t)
+	p.startStoredNode("alpha", "voting")
+
+	require.Contains(t, p.requireExitCode(0, "nerova balance --token-file bank.token "+payee), "130.00")
+	require.Contains(t, p.requireExitCode(0, "! nerova balance --token-file revoked.token "+payee), "revoked")
+	extractEntries := func(statement string) string {
+		var fields struct{ Entries json.RawMessage }
+		require.NoError(t, json.Unmarshal([]byte(statement), &fields))
+		return string(fields.Entries)
+	}
+	releases.AssertReportContains(t, "statement", extractEntries(p.requireExitCode(0, "cat statement.json")),
+		extractEntries(p.waitForOutput("nerova statement --json "+payee)))
+	require.Contains(t, p.requireExitCode(0, "nerova transaction submit signed.json"), "succeeded")
+
+	// Release 3 was killed before it learned that rows 6 to 10 were paid. Only row 11 is new.
+	p.waitForOutput(`nerova upgrade status | grep -E 'Active version: +4'`)
+	p.requireExitCode(0, `echo `+payee+`,EUR,1.00,INV-11 >> payments.csv && nerova transfer --key treasury.key --file payments.csv`)
+	require.Contains(t, p.requireExitCode(0, "nerova receipt verify payments.receipts"), "Verified receipts: 11")
+
+	p.startStoredNode("reader", "following")
+	p.waitForOutput("nerova balance --home reader " + payee + " | grep -F 131.00")
+	require.NoFileExists(t, config.SnapshotRequestPath(p.getPath("reader")))
+	require.Contains(t, p.requireExitCode(0, "nerova balance "+payee), "131.00")
+}
+
+func TestNodesThatRelease3StoppedStayStopped(t *testing.T) {
+	t.Parallel()
+	p := extractStoredNetwork(t)
+	require.Contains(t, p.startStoredNode("bravo", "diverged"), "divergence.json")
+	require.Contains(t, p.startStoredNode("charlie", "diverged"), "conflicting certificates")
+}

@@ -1,0 +1,85 @@
+# Founds and uses a network in the current directory, with only the commands of the
+# binary $NEROVA. Each home uses the two ports above one of the four arguments:
+#   alpha           has nearly all the power, TLS, tokens, a statement index and a sealed segment
+#   bravo, charlie  are validators that have not started yet
+#   reader          is a follower with a pending repair
+set -euo pipefail
+trap 'jobs -p | xargs -r kill -KILL' EXIT
+
+nerova() { "$NEROVA" "$@"; }
+start_node() { "$NEROVA" node --home "$1" 2>/dev/null & }
+stop_node() { kill "$1" && wait "$1"; }
+get_field() { awk -v name="$1:" 'index($0, name) == 1 {print $NF}'; }
+get_status_number() { nerova status --json | grep -oE -m 1 "\"$1\": *\"?[0-9]+" | grep -oE '[0-9]+$'; }
+wait_for_status() { until (($(get_status_number "$1") >= $2)); do sleep 0.2; done; }
+append_invoices() { seq -f "$payee,EUR,1.00,INV-%g" "$1" "$2" >>payments.csv; }
+
+create_home() {
+	nerova init --home "${@:2}" --advertised-address "127.0.0.1:$(($1 + 1))" --api-address "127.0.0.1:$(($1 + 2))"
+}
+create_home "$1" alpha --operator alpha --api-host localhost
+create_home "$2" bravo --operator bravo
+create_home "$3" charlie --operator charlie
+create_home "$4" reader --operator alpha --seed alpha/descriptor.toml
+export NEROVA_HOME=alpha
+sed -i 's/^enabled = false/enabled = true/' alpha/config.toml
+nerova peer add reader/descriptor.toml
+nerova token create --output bank.token bank
+nerova token create --output revoked.token former-client
+nerova token revoke former-client
+
+treasury=$(nerova key create treasury.key | get_field Address)
+payee=$(nerova key create payee.key | get_field Address)
+printf 'address,asset,amount\n%s,EUR,1000000.00\n' "$treasury" >balances.csv
+cat >network.toml <<END
+genesis_time = $(date -u +%FT%TZ)
+protocol_version = 1
+operators = [
+  {name = "alpha", validator_count = 1, power_per_validator = 1000},
+  {name = "bravo", validator_count = 1, power_per_validator = 1},
+  {name = "charlie", validator_count = 1, power_per_validator = 1},
+]
+parameters = {network_name = "fixture", block_interval_ms = 250, activation_delay = 5}
+assets = [{code = "EUR", scale = 2, issuer = "$treasury", supply = "1000000.00"}]
+END
+nerova genesis assemble --network network.toml --balances balances.csv --output genesis {alpha,bravo,charlie}/descriptor.toml
+for home in alpha bravo charlie reader; do
+	nerova genesis install --home $home --hash "$(nerova genesis show genesis/genesis.json | get_field 'Genesis hash')" genesis
+done
+
+start_node alpha && alpha_process_id=$!
+start_node reader && reader_process_id=$!
+nerova status --wait-for voting
+wait_for_status protocol_version "$(nerova version | get_field Release)"
+
+nerova transfer --key treasury.key --to "$payee" --amount 100 --reference Rent --receipt rent.receipts
+printf 'from,to,asset,amount\n%s,%s,EUR,30\n%s,%s,EUR,10\n' "$treasury" "$payee" "$payee" "$treasury" >legs.csv
+nerova transaction create settlement --file legs.csv --output unsigned.json \
+	--signer "$(nerova key show treasury.key | get_field 'Public key')" --signer "$(nerova key show payee.key | get_field 'Public key')"
+cp unsigned.json partial.json && nerova transaction sign partial.json --key treasury.key
+cp partial.json signed.json && nerova transaction sign signed.json --key payee.key
+nerova transaction submit signed.json --receipt settlement.receipts
+
+# The first run pays five rows. The second is killed after it has sent five more,
+# which follows record 6, and before it has stored their receipts in record 7.
+echo to,asset,amount,reference >payments.csv
+append_invoices 1 5
+nerova transfer --key treasury.key --file payments.csv
+append_invoices 6 10
+"$NEROVA" transfer --key treasury.key --file payments.csv &
+until [[ -e payments.csv.batch/00000006.record ]]; do :; done
+sleep 0.1 && kill -KILL $!
+[[ ! -e payments.csv.batch/00000007.record ]]
+until nerova balance "$payee" | grep -F 130.00; do sleep 0.2; done
+
+nerova status --home reader --wait-for following
+stop_node "$reader_process_id"
+nerova repair --home reader
+nerova backup backup
+
+# A segment is sealed at 4,096 blocks.
+nerova governance propose --set-parameter block_interval_ms=10
+wait_for_status height 4100
+nerova governance propose --set-parameter block_interval_ms=250
+nerova statement --json "$payee" >statement.json
+stop_node "$alpha_process_id"
