@@ -24,9 +24,14 @@ func extractShellBlocks(t *testing.T, page string) (script string) {
 		_, text, _ = strings.Cut(text, "\n## "+headingPrefix)
 		text, _, _ = strings.Cut(text, "\n## ")
 	}
+	script = joinShellBlocks(text)
+	require.NotEmpty(t, script, page)
+	return script
+}
+
+func joinShellBlocks(text string) (script string) {
 	for _, match := range shellBlockPattern.FindAllStringSubmatch(text, -1) {
 		script += match[1]
 	}
-	require.NotEmpty(t, script, page)
 	return script
 }
