@@ -14,10 +14,10 @@ import (
 
 func TestBuildThatReadsTheNextVersionDifferentlyIsNotReady(t *testing.T) {
 	t.Parallel()
-	plan := newFastScenario(6, 2)
-	plan.InitialBinaries = map[int]string{4: faultWrongVersion3, 5: faultWrongVersion3}
+	plan := newFastScenario(6, 3)
+	plan.InitialBinaries = map[int]string{4: faultWrongVersion4, 5: faultWrongVersion4}
 	run := startBackgroundLoad(t, plan)
-	run.switchRelease(3, 0, 1, 2, 3)
+	run.switchRelease(4, 0, 1, 2, 3)
 	hasAllSignals := func(status *nerovav1.GetUpgradeStatusResponse) bool {
 		var mismatchedPower uint64
 		for _, operator := range status.GetOperators() {
@@ -29,10 +29,10 @@ func TestBuildThatReadsTheNextVersionDifferentlyIsNotReady(t *testing.T) {
 	run.waitForBlocks(2 * fastActivationDelay)
 	status := run.waitForUpgradeStatus(hasAllSignals)
 	require.Zero(t, status.GetScheduledHeight())
-	require.EqualValues(t, 2, status.GetActiveVersion())
+	require.EqualValues(t, 3, status.GetActiveVersion())
 
-	run.switchRelease(3, 4)
-	run.waitForVersion(3)
+	run.switchRelease(4, 4)
+	run.waitForVersion(4)
 	require.Contains(t, run.waitForMode(nodeinfo.ModeUnsupportedVersion, 5).GetReason(), "rules digest mismatch")
 	run.requirePromises()
 }
@@ -40,32 +40,32 @@ func TestBuildThatReadsTheNextVersionDifferentlyIsNotReady(t *testing.T) {
 func TestStaleReleaseStopsAtActivationAndResumesFromItsDisk(t *testing.T) {
 	t.Parallel()
 	const stale = 4
-	plan := newFastScenario(5, 1)
+	plan := newFastScenario(5, 3)
 	plan.Power.List = []uint64{2, 2, 2, 2, 1}
 	run := startBackgroundLoad(t, plan)
-	run.switchRelease(2, 0, 1, 2, 3)
+	run.switchRelease(4, 0, 1, 2, 3)
 
 	status := run.waitForMode(nodeinfo.ModeUnsupportedVersion, stale)
-	require.Contains(t, status.GetReason(), "requires protocol version 2")
+	require.Contains(t, status.GetReason(), "requires protocol version 4")
 	run.applyAction(scenario.Kill, stale)
 	run.applyAction(scenario.Start, stale)
 	run.waitForMode(nodeinfo.ModeUnsupportedVersion, stale)
 	run.waitForBlocks(5)
 	require.Equal(t, status.GetHeight(), readStoredHeight(t, run.getHome(stale)))
 	_, err := run.readUnverifiedBalance(t.Context(), stale)
-	require.ErrorContains(t, err, "requires protocol version 2")
-	run.switchRelease(2, stale)
+	require.ErrorContains(t, err, "requires protocol version 4")
+	run.switchRelease(4, stale)
 
 	result := run.requirePromises()
 
-	requireVoting(t, result.Report, 2, 2, 2, 2, 2)
+	requireVoting(t, result.Report, 4, 4, 4, 4, 4)
 	require.Equal(t, status.GetHeight()+1, result.Activations[0].Height)
 	require.Greater(t, uint64(len(run.readHeaders(stale))), status.GetHeight(), "the log continues from height 1, without a snapshot")
 }
 
 func TestRollbackJustBeforeTheConfirmingBlockKeepsTheOldRules(t *testing.T) {
 	t.Parallel()
-	plan := newFastScenario(4, 1)
+	plan := newFastScenario(4, 3)
 	plan.BlockIntervalMs, plan.ActivationDelay = 500, 8
 	run := startBackgroundLoad(t, plan)
 	waitForLastBlocks := func() (scheduledHeight uint64) {
@@ -75,26 +75,26 @@ func TestRollbackJustBeforeTheConfirmingBlockKeepsTheOldRules(t *testing.T) {
 	}
 	requireOldRulesAfter := func(height uint64) {
 		status := run.waitForStatus(0, func(status *nerovav1.GetStatusResponse) bool { return status.GetHeight() > height })
-		require.EqualValues(t, 1, status.GetProtocolVersion())
+		require.EqualValues(t, 3, status.GetProtocolVersion())
 	}
 
 	// One validator is between its releases at the scheduled height, so its signal still stands.
-	run.switchRelease(2, 0, 1, 2, 3)
+	run.switchRelease(4, 0, 1, 2, 3)
 	scheduledHeight := waitForLastBlocks()
 	run.applyAction(scenario.Kill, 3)
 	requireOldRulesAfter(scheduledHeight)
-	run.switchRelease(1, 3)
+	run.switchRelease(3, 3)
 	run.waitForUpgradeStatus(func(status *nerovav1.GetUpgradeStatusResponse) bool { return status.GetScheduledHeight() == 0 })
 
 	// Half of the power rolls back at once. A confirmation would leave no quorum for the new rules.
-	run.switchRelease(2, 3)
+	run.switchRelease(4, 3)
 	scheduledHeight = waitForLastBlocks()
 	run.applyAction(scenario.Kill, 2, 3)
-	run.switchRelease(1, 2, 3)
+	run.switchRelease(3, 2, 3)
 	requireOldRulesAfter(scheduledHeight)
 
 	result := run.requirePromises()
-	requireVoting(t, result.Report, 2, 2, 1, 1)
+	requireVoting(t, result.Report, 4, 4, 3, 3)
 	require.Empty(t, result.Activations)
 }
 

@@ -23,8 +23,8 @@ const (
 	faultInflation = "inflation"
 	// faultWrongRoot computes another state root for every block that writes.
 	faultWrongRoot = "wrong-root"
-	// faultWrongVersion3 encodes balances differently under protocol version 3.
-	faultWrongVersion3 = "wrong-version-3"
+	// faultWrongVersion4 encodes balances differently under protocol version 4.
+	faultWrongVersion4 = "wrong-version-4"
 	// faultOtherBlock votes for another block, and faultStaleVersion does so under the previous version.
 	faultOtherBlock   = "other-block"
 	faultStaleVersion = "stale-version"
@@ -50,7 +50,7 @@ const (
 )
 
 var faults = []string{
-	faultWrongResult, faultInflation, faultWrongRoot, faultWrongVersion3, faultOtherBlock, faultStaleVersion, faultConflictingVotes,
+	faultWrongResult, faultInflation, faultWrongRoot, faultWrongVersion4, faultOtherBlock, faultStaleVersion, faultConflictingVotes,
 	faultWithheldVotes, faultInactiveFormat, faultDisputedDuplicate, faultClockAhead, faultClockBehind, faultSmallBlocks, faultSlowBlockLog,
 }
 

@@ -1,52 +1,133 @@
 package e2e
 
 import (
+	"os/exec"
+	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/loadgen"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
 )
 
-// With three validators every certificate needs every vote. A release that
-// rejects a peer's messages, or is fenced because it cannot read a signing
-// record, therefore stops the chain instead of being outvoted.
-func TestMixedReleasesUpgradeRollBackAndActivate(t *testing.T) {
+// mixedRun has three validators, so every certificate needs every vote. A release that
+// rejects a peer's messages, or is fenced because it cannot read a signing record,
+// therefore stops the chain instead of being outvoted.
+type mixedRun struct{ *checkedRun }
+
+func startMixedRun(t *testing.T, initialRelease int) mixedRun {
 	t.Parallel()
-	run := startBackgroundLoad(t, newFastScenario(3, 1))
-	replaceRelease := func(release, index int) {
-		run.switchRelease(release, index)
-		run.waitForBlocks(3)
-	}
-	requireVersion := func(expected uint32) {
-		status := run.waitForUpgradeStatus(func(*nerovav1.GetUpgradeStatusResponse) bool { return true })
-		require.Equal(t, expected, status.GetActiveVersion())
-	}
+	return mixedRun{startBackgroundLoad(t, newFastScenario(3, initialRelease))}
+}
 
-	// Each release opens a disk from each other one: 1, 3, 2, 3, 1, 2, 1.
-	replaceRelease(2, 1)
-	for _, release := range []int{3, 2, 3} {
-		replaceRelease(release, 2)
+// restartOnReleases stops a validator gracefully before each of releases.
+func (r mixedRun) restartOnReleases(index int, releases ...int) {
+	r.t.Helper()
+	for _, release := range releases {
+		r.switchRelease(release, index)
+		r.waitForBlocks(3)
 	}
-	for _, release := range []int{1, 2, 1, 3} {
-		run.applyAction(scenario.Kill, 2)
-		replaceRelease(release, 2)
+}
+
+// recoverOnReleases kills a validator before each of releases.
+func (r mixedRun) recoverOnReleases(index int, releases ...int) {
+	r.t.Helper()
+	for _, release := range releases {
+		r.applyAction(scenario.Kill, index)
+		r.restartOnReleases(index, release)
 	}
-	requireVersion(1)
+}
 
-	replaceRelease(2, 0)
-	run.waitForVersion(2)
-	replaceRelease(3, 1)
-	run.applyAction(scenario.Kill, 2)
-	replaceRelease(2, 2)
-	requireVersion(2)
+func (r mixedRun) requireVersion(expected uint32) {
+	r.t.Helper()
+	status := r.waitForUpgradeStatus(func(*nerovav1.GetUpgradeStatusResponse) bool { return true })
+	require.Equal(r.t, expected, status.GetActiveVersion())
+}
 
-	run.switchRelease(3, 0, 2)
+func TestMixedReleasesUpgradeRollBackAndActivate(t *testing.T) {
+	run := startMixedRun(t, 2)
+	run.restartOnReleases(1, 3)
+	run.restartOnReleases(2, 4, 3, 4, 2, 4)
+	run.recoverOnReleases(2, 2, 4, 3, 4)
+	run.requireVersion(2)
+
+	run.restartOnReleases(0, 4)
 	run.waitForVersion(3)
+	run.recoverOnReleases(2, 3)
+	run.restartOnReleases(1, 4)
+	run.requireVersion(3)
+
+	run.switchRelease(4, 2)
+	run.waitForVersion(4)
 	run.waitForBlocks(3)
 
 	result := run.requirePromisesAfterOutage()
-	requireVoting(t, result.Report, 3, 3, 3)
+	requireVoting(t, result.Report, 4, 4, 4)
 	require.Len(t, result.Activations, 2)
+}
+
+func TestMixedReleasesIncludeRelease1(t *testing.T) {
+	run := startMixedRun(t, 1)
+	run.restartOnReleases(1, 2)
+	run.restartOnReleases(2, 4, 1, 4)
+	run.recoverOnReleases(2, 1, 4)
+	run.requireVersion(1)
+
+	run.restartOnReleases(0, 4)
+	run.waitForVersion(2)
+	run.waitForBlocks(3)
+
+	requireVoting(t, run.requirePromisesAfterOutage().Report, 4, 2, 4)
+}
+
+// release4Files matches what release 4 adds to a home before version 4 is active.
+var release4Files = []string{"signing.mark", "data/statements/*.positions"}
+
+func TestMixedReleasesRollBackBesideEveryNewFile(t *testing.T) {
+	const target = 2
+	run := startMixedRun(t, 3)
+	home, backup := run.getHome(target), filepath.Join(t.TempDir(), "backup")
+	runRelease := func(release int, arguments ...string) {
+		output, err := exec.CommandContext(t.Context(), getReleasePath(release), append(arguments, "--home", home)...).CombinedOutput()
+		require.NoError(t, err, "%v: %s", arguments, output)
+	}
+	waitForNewFiles := func() {
+		for _, pattern := range release4Files {
+			require.Eventually(t, func() bool {
+				paths, _ := filepath.Glob(filepath.Join(home, pattern)) // The patterns are valid.
+				return len(paths) > 0
+			}, waitTimeout, pollInterval, pattern)
+		}
+	}
+
+	// Release 4 rewrites config.toml, and a restore makes it write the whole state and log.
+	run.editConfig(target, enableStatements)
+	runRelease(4, "peer", "add", protocol.GenerateKey().PublicKey().String())
+	run.restartOnReleases(1, 4)
+	run.restartOnReleases(target, 4)
+	runRelease(4, "backup", backup)
+	run.waitForBlocks(3) // A restore fences a validator whose signing record is not beyond the backup.
+	run.applyAction(scenario.Kill, target)
+	runRelease(4, "restore", backup)
+	run.restartOnReleases(target, 4, 4)
+	for _, rollBack := range []func(int, ...int){run.recoverOnReleases, run.restartOnReleases} {
+		waitForNewFiles()
+		runRelease(3, "upgrade", "check", "--blocks", "2")
+		rollBack(target, 3)
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			query := client.StatementQuery{Address: loadgen.DeriveKey(0).PublicKey().Address()}
+			page, err := run.client.GetStatement(t.Context(), query, client.WithOnlyEndpoint(target))
+			require.NoError(collect, err)
+			require.NotEmpty(collect, page.Entries)
+		}, waitTimeout, pollInterval)
+		run.restartOnReleases(target, 4, 4)
+	}
+
+	requireVoting(t, run.requirePromisesAfterOutage().Report, 3, 4, 4)
+	runRelease(3, "verify")
 }

@@ -196,14 +196,14 @@ func TestInvalidValidatorSetsFailWithReceipts(t *testing.T) {
 
 func TestReadinessAndRestartSafetyFollowTheValidatorSet(t *testing.T) {
 	t.Parallel()
-	network, founders := foundConsortium(t, 4, 1, func(document *genesis.Document) { document.Parameters.ActivationDelay = 1_000_000 })
+	network, founders := foundConsortium(t, 4, latestRelease-1, func(document *genesis.Document) { document.Parameters.ActivationDelay = 1_000_000 })
 	ready, unready := founders[:3], founders[3]
 	for _, validator := range ready {
 		validator.runCommand(0, "upgrade", "can-restart", "--wait", "--reserve-percent", "0")
 		require.Contains(t, validator.runCommand(1, "upgrade", "can-restart", "--wait"), "stops too")
 		validator.stop()
 		require.Regexp(t, "Not live: .*"+validator.Operator, unready.runCommand(1, "upgrade", "can-restart"))
-		validator.start(2)
+		validator.start(latestRelease)
 		waitUntilAllLive(founders...)
 	}
 	connection := network.newClient(nil, ready...)
@@ -221,7 +221,7 @@ func TestReadinessAndRestartSafetyFollowTheValidatorSet(t *testing.T) {
 	waitForReadiness(3, 4, false)
 	enactProposal(ready, "--set-power", "operator-0=2", "--set-power", "operator-1=2", "--set-parameter", "activation_delay=5")
 	unready.waitForStatus(func(status *nerovav1.GetStatusResponse) bool { return status.GetMode() == "unsupported_version" })
-	require.Regexp(t, "Reason: .*protocol version 2.*\nNext step: +restart on a release", unready.runCommand(0, "status"))
+	require.Regexp(t, "Reason: .*protocol version 4.*\nNext step: +restart on a release", unready.runCommand(0, "status"))
 	unready.runCommand(0, "upgrade", "can-restart")
-	require.EqualValues(t, 2, settleTransfer(t, connection, protocol.Address{1}).Block.Header.Version)
+	require.EqualValues(t, latestRelease, settleTransfer(t, connection, protocol.Address{1}).Block.Header.Version)
 }

@@ -29,7 +29,7 @@ const requireSuccess = "test $? = 0\n"
 // walkthroughSteps lists the pages whose sh blocks run, in order, each with the commands that follow it.
 var walkthroughSteps = []struct{ page, commands string }{
 	{"network-setup.md", `
-nerova-1 genesis assemble --network network.toml --balances balances.csv --output second {delta,bravo,alpha,charlie}/descriptor.toml
+nerova-3 genesis assemble --network network.toml --balances balances.csv --output second {delta,bravo,alpha,charlie}/descriptor.toml
 diff -r genesis second`},
 	{"followers.md", `
 wait_for_output '500500\.00' nerova balance --home reader "$PAYEE"
@@ -50,8 +50,8 @@ require_output 'Status: +closed' nerova governance withdraw --home echo "$PROPOS
 	{"runbooks/restore.md#1.", ""},
 	{"runbooks/upgrade.md#3.", `
 test "$operator" = echo && nerova status --home echo --wait-for voting || exit 1
-wait_for_output 'Active version: +2' nerova upgrade status --home alpha
-require_failure 'requires protocol version 2' nerova-1 upgrade check --home alpha`},
+wait_for_output 'Active version: +4' nerova upgrade status --home alpha
+require_failure 'requires protocol version 4' nerova-3 upgrade check --home alpha`},
 	{"runbooks/key-rotation.md", ""},
 	{"runbooks/restore.md#2.", "rm -r bravo/data"},
 	{"runbooks/restore.md#3.", `

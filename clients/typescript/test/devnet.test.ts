@@ -44,7 +44,7 @@ interface Network {
 async function startNetwork(context: TestContext): Promise<Network> {
   const directory = mkdtempSync(join(tmpdir(), "nerova-"));
   const flags = `--json --initial-release 1 --activation-delay 5 --block-interval-ms 100 --initial-balance ${OPENING_BALANCE}`;
-  // The latest release starts a chain of version 1, and then activates versions 2 and 3 by itself.
+  // The latest release starts a chain of version 1, and then activates the later versions by itself.
   const binary = join(directory, "nerova-1");
   symlinkSync(join(import.meta.dirname, "../../../../bin/nerova"), binary);
   const runner = spawn(
