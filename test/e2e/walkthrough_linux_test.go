@@ -45,7 +45,9 @@ require_output 'operator echo alone can halt' nerova governance approve --home b
 require_output 'Approved by: +echo \(10\)$' nerova governance withdraw --home bravo "$PROPOSAL"
 require_output 'Status: +closed' nerova governance withdraw --home echo "$PROPOSAL"`},
 	{"runbooks/upgrade.md#1.", `wait_for_output 'alpha +1 of 1' nerova upgrade status --home alpha`},
-	{"runbooks/upgrade.md#2.", ""},
+	// Without .git, nerova-3 has the check of the working tree, which needs transactions.
+	{"runbooks/upgrade.md#2.", `
+for _ in 1 2 3 4; do nerova transfer --home charlie --key treasury.key --to "$TREASURY" --amount 0.01 --asset EUR; done &`},
 	{"runbooks/rollback.md", `wait_for_output 'alpha +0 of 1' nerova upgrade status --home alpha`},
 	{"runbooks/restore.md#1.", ""},
 	{"runbooks/upgrade.md#3.", `
