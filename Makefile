@@ -101,7 +101,7 @@ lint: vet $(GOLANGCI_LINT) ## Run go vet and golangci-lint, and check that go.mo
 	go mod tidy -diff
 
 .PHONY: compatibility
-compatibility: check-api test-arm64 test-cpu-fallbacks ## Run the compatibility checks that "test" omits
+compatibility: check-api check-guards-quick test-arm64 test-cpu-fallbacks ## Run the compatibility checks that "test" omits
 
 .PHONY: check-api
 check-api: ## Check that proto/ does not break clients of the pinned releases
@@ -125,6 +125,10 @@ record-vectors: ## Record the vectors and the configuration of the unreleased pr
 .PHONY: check-guards
 check-guards: ## Check that each compatibility guard fails on an incompatible change to HEAD
 	scripts/check_guards.sh
+
+.PHONY: check-guards-quick
+check-guards-quick: ## Check that each of those changes still compiles, and run only the fast guards
+	scripts/check_guards.sh --quick
 
 .PHONY: check-deploy
 check-deploy: ## Test the alert rules and the systemd unit (needs promtool and systemd-analyze)

@@ -82,7 +82,7 @@ check_guard slow "burn of the whole balance fails" internal/ledger/rules/v1/issu
 	"$vectors_pass $releases_test ReleasesAgree" 'differs from release'
 check_guard slow "space allowed in an asset code" protocol/asset.go 's/A-Z0-9\._-/A-Z0-9. _-/' \
 	"$releases_test ReleasesAgreeOnBoundary" 'differs from release'
-check_guard slow "longer activation delay allowed" protocol/parameters.go 's/1, 1<<32/1, 1<<40/' \
+check_guard slow "longer activation delay allowed" protocol/parameters.go 's/1, 1 << 32/1, 1 << 40/' \
 	"$releases_test ReleasesAgreeOnBoundary" 'differs from release'
 check_guard fast "burn is no longer a debit" internal/ledger/rules/v1/issuance.go 's/(holderKey, balance), amount/\1, protocol.Amount{}/' \
 	"$releases_test TestStoredChain" 'FAIL: TestStoredChainReplaysFromGenesis/release_2'
