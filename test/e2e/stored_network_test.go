@@ -6,11 +6,13 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/operations/setup"
 	"nerova.example/ledger/test/releases"
 )
@@ -21,6 +23,11 @@ func extractStoredNetwork(t *testing.T) *payer {
 	prepareDirectory(t)
 	p := &payer{t: t, directory: releases.ExtractFixture(t, "release-3-network.zip")}
 	p.home = p.getPath("alpha")
+	document, err := genesis.Load(config.GenesisPath(p.home))
+	require.NoError(t, err)
+	if writtenAt := time.UnixMilli(int64(document.Checkpoint().Header.TimeMs)); time.Now().Before(writtenAt) {
+		t.Skipf("a node cannot continue blocks of %s, which is after the local time", writtenAt)
+	}
 	require.NoError(t, os.Symlink(getReleasePath(latestRelease), p.getPath("nerova")))
 	p.relocateStoredNodes()
 	return p
@@ -90,7 +97,7 @@ func TestStoredNetworkOfRelease3Continues(t *testing.T) {
 	require.Contains(t, p.requireExitCode(0, "nerova balance "+payee), "131.00")
 }
 
-func TestNodesThatRelease3StoppedStayStopped(t *testing.T) {
+func TestStoredNodesThatRelease3StoppedStayStopped(t *testing.T) {
 	t.Parallel()
 	p := extractStoredNetwork(t)
 	require.Contains(t, p.startStoredNode("bravo", "diverged"), "divergence.json")
