@@ -27,6 +27,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [conservation-check](conservation-check.md): withholding the vote from a block that creates money.
 - [governance-safety](governance-safety.md): proposals and confirmations that cannot halt the network or undo each other.
 - [pinned-releases](pinned-releases.md): releases from different commits, and what the compatibility guards miss.
+- [peer-capabilities](peer-capabilities.md): how two nodes agree on the messages of a session.
+- [release-4-compatibility](release-4-compatibility.md): a fixture of a whole network, old clients, and tests that had stopped testing the tree.
 - [upgrade-check](upgrade-check.md): a new binary executes live blocks on state proofs.
 - [maintenance-commands](maintenance-commands.md): running as the home's owner, streamed backups, and restores within each volume.
 
