@@ -139,6 +139,16 @@ func (a *Assembler) assembleProposal(proposed *Proposal) effect.List {
 	}}}
 }
 
+// CountDecoded returns the number of transactions in the proposer's decoded segments of the current height.
+func (a *Assembler) CountDecoded(proposerIndex uint16) (count int) {
+	for _, held := range a.store.current.byID {
+		if held.collector.Header().ProposerIndex == proposerIndex {
+			count += len(held.transactions)
+		}
+	}
+	return count
+}
+
 // HandleShard takes a shard of a round that has begun, or of round 0 of the next height.
 func (a *Assembler) HandleShard(message wire.Shard) effect.List {
 	header := &message.Header

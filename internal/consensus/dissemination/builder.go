@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/consensus"
+	"nerova.example/ledger/internal/consensus/flowcontrol"
 	"nerova.example/ledger/internal/consensus/peers"
-	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
@@ -22,10 +22,6 @@ const (
 	// After maxFlushDuration from the cutoff, a busy proposer leaves the rest of its
 	// queue out of the block instead of missing the round.
 	maxFlushDuration = 300 * time.Millisecond
-	// A proposer sends segments before it has verified them, so that it and the
-	// validators verify at the same time. maxUnverifiedCount bounds the work that a
-	// faulty sender can cause that way.
-	maxUnverifiedCount = 24_000
 )
 
 // forwardBanDuration is how long the batches of a peer that forwarded an invalid signature are ignored.
@@ -46,6 +42,8 @@ type Builder struct {
 	state         consensus.State
 	current, next *pendingBlock
 	bannedUntil   map[*peers.Peer]time.Duration
+	// parentTimeMs is the block time of the head.
+	parentTimeMs uint64
 	// cutoffTimeMs is the wall time at which this node reached the cutoff of the current round, or zero.
 	cutoffTimeMs uint64
 	// hasBlock is set once this node has chosen its block of the current round.
@@ -59,11 +57,11 @@ func NewBuilder(config Config, assembler *Assembler) *Builder {
 }
 
 // BeginHeight keeps the transactions that were forwarded for current ahead of time.
-func (b *Builder) BeginHeight(current, next *peers.View, state consensus.State) {
+func (b *Builder) BeginHeight(current, next *peers.View, state consensus.State, parentTimeMs uint64) {
 	if b.next == nil {
 		b.next = newPendingBlock(current)
 	}
-	b.current, b.next, b.state = b.next, newPendingBlock(next), state
+	b.current, b.next, b.state, b.parentTimeMs = b.next, newPendingBlock(next), state, parentTimeMs
 	b.EnterRound()
 }
 
@@ -88,8 +86,8 @@ func (b *Builder) HandleForward(now time.Duration, sender *peers.Peer, batch wir
 	if batch.Height != block.view.Height() || !block.view.IsValidator() || now < b.bannedUntil[sender] {
 		return nil
 	}
-	blockLimit, senderCount := b.config.Limits.GetBlockLimit(round), block.view.Len()
-	block.addBatch(sender, batch, blockLimit, b.config.Limits.GetReservedCount(round, senderCount), reservedPendingSize/senderCount)
+	blockLimit := b.config.Limits.GetBlockLimit(batch.Height, round)
+	block.addBatch(sender, batch, b.parentTimeMs, block.view.Len())
 	if batch.IsLast && block == b.current && b.cutoffTimeMs != 0 && !b.hasBlock && block.isComplete() {
 		effects.Add(effect.Wake{At: now})
 	}
@@ -113,22 +111,41 @@ func (b *Builder) Advance(now, cutoffAt time.Duration, wallTimeMs uint64) effect
 		}
 		b.cutoffTimeMs, block.isClosed = wallTimeMs, false
 	}
-	if !block.isClosed {
+	isClosing := !block.isClosed
+	if isClosing {
 		if deadline := cutoffAt + maxForwardWait; now < deadline && !block.isComplete() {
 			return effect.WakeAt(deadline)
 		}
-		block.isClosed, block.dueCount = true, len(block.queued)
+		b.closeBlock(cutoffAt)
 	}
-	effects := b.flushSegments(block, round)
-	switch deadline := cutoffAt + maxFlushDuration; {
-	case block.countUnverified() == 0:
-		effects.Add(Closed{Payload: newValidPayload(slices.Clone(block.segments)), TimeMs: b.cutoffTimeMs})
-	case now < deadline:
+	// A proposer that is late itself still sends what it has just selected.
+	var effects effect.List
+	deadline := cutoffAt + maxFlushDuration
+	if isClosing || now < deadline {
+		effects = b.flushSegments(block, round)
+	}
+	if block.countUnverified() == 0 {
+		payload := newValidPayload(slices.Clone(block.segments))
+		if block.hasCopies {
+			payload = payload.excludeRepeatedIDs()
+		}
+		effects.Add(Closed{Payload: payload, TimeMs: b.cutoffTimeMs})
+	} else if now < deadline {
 		effects.Add(effect.Wake{At: deadline})
-	default:
-		block.dueCount = 0
 	}
 	return effects
+}
+
+// closeBlock makes the last selection of the current round.
+func (b *Builder) closeBlock(cutoffAt time.Duration) {
+	block := b.current
+	blockLimit := b.config.Limits.GetBlockLimit(block.view.Height(), b.state.Round())
+	maxLoad := blockLimit
+	if block.segmentAt > cutoffAt-finalForwardInterval && b.state.Round() == 0 {
+		maxLoad = flowcontrol.ComputeCutoffLimit(blockLimit, int(block.load))
+	}
+	block.selectTransactions(maxLoad, blockLimit)
+	block.isClosed = true
 }
 
 // streamSegments sends a segment ahead of cutoffAt after each wave of forwarded
@@ -138,8 +155,9 @@ func (b *Builder) streamSegments(now time.Duration, block *pendingBlock, round u
 	flushAt := computeFlushTime(block.segmentAt, cutoffAt+segmentDelay)
 	if now >= flushAt {
 		block.segmentAt = now
-		if len(block.queued) >= minSegmentCount {
-			block.dueCount = len(block.queued)
+		if block.sumQueues((*senderQueue).countWaiting) >= minSegmentCount {
+			blockLimit := b.config.Limits.GetBlockLimit(block.view.Height(), round)
+			block.selectTransactions(flowcontrol.ComputeStreamLimit(blockLimit, cutoffAt-now), blockLimit)
 		}
 	}
 	if len(block.segments) < broadcast.MaxSegments/2 {
@@ -148,34 +166,42 @@ func (b *Builder) streamSegments(now time.Duration, block *pendingBlock, round u
 	return append(effects, effect.Wake{At: max(now, flushAt)})
 }
 
-// flushSegments sends the due transactions in segments.
+// flushSegments sends the selected transactions in segments, as far as verification has proceeded.
 func (b *Builder) flushSegments(block *pendingBlock, round uint32) (effects effect.List) {
-	count := min(block.dueCount, maxUnverifiedCount-block.countUnverified())
-	if count < min(block.dueCount, maxUnverifiedCount/4) {
-		return nil
-	}
-	for _, transactions := range splitBySize(block.queued[:count:count], broadcast.MaxSegmentSize) {
-		if sent, shards := b.store.publishSegment(block.view.Height(), round, transactions); sent != nil {
-			sent.onVerified = func(now time.Duration) { b.banSenders(now, block, sent) }
-			block.segments = append(block.segments, sent)
-			effects.Add(shards...)
+	transactions, remainingOrigins := block.takeSendable()
+	for _, part := range splitBySize(transactions, broadcast.MaxSegmentSize) {
+		origins := remainingOrigins[:len(part)]
+		remainingOrigins = remainingOrigins[len(part):]
+		sent, shards := b.store.publishSegment(block.view.Height(), round, part)
+		if sent == nil {
+			releaseUnverified(origins)
+			continue
 		}
+		sent.onVerified = func(now time.Duration) {
+			releaseUnverified(origins)
+			for _, index := range sent.invalidIndexes {
+				b.banSender(now, origins[index].sender)
+			}
+		}
+		block.segments = append(block.segments, sent)
+		effects.Add(shards...)
 	}
-	block.queued, block.dueCount = block.queued[count:], block.dueCount-count
 	return effects
 }
 
-// banSenders ignores, for a while, the senders of a segment's invalid
-// signatures. Correct nodes verify at admission, so those senders are faulty.
-func (b *Builder) banSenders(now time.Duration, block *pendingBlock, verified *segment) {
-	for _, index := range verified.invalidIndexes {
-		sender := block.senders[verified.transactions[index].ID().Digest()]
-		if b.bannedUntil[sender] <= now {
-			b.bannedUntil[sender] = now + forwardBanDuration
-			b.config.Logger.Warn("ignoring transactions from a peer that forwarded an invalid signature", "peer", sender.Key())
-			block.queued = slices.DeleteFunc(block.queued, func(entry sigverify.Hinted) bool { return block.senders[entry.ID().Digest()] == sender })
-			// What waits behind an invalid signature misses a closed block, so that faulty senders cannot take turns.
-			block.dueCount = 0
-		}
+func releaseUnverified(origins []*senderQueue) {
+	for _, queue := range origins {
+		queue.unverifiedCount--
+	}
+}
+
+// banSender ignores, for a while, the sender of an invalid signature.
+// Correct nodes verify at admission, so that sender is faulty.
+func (b *Builder) banSender(now time.Duration, sender *peers.Peer) {
+	if b.bannedUntil[sender] <= now {
+		b.bannedUntil[sender] = now + forwardBanDuration
+		b.config.Logger.Warn("ignoring transactions from a peer that forwarded an invalid signature", "peer", sender.Key())
+		b.current.removeSender(sender)
+		b.next.removeSender(sender)
 	}
 }

@@ -15,10 +15,9 @@ import (
 
 // Limits is the read-only part of *flowcontrol.Controller. Its results are transaction counts.
 type Limits interface {
-	GetBlockLimit(round uint32) int
-	GetReservedCount(round uint32, senderCount int) int
-	GetMaxBlockCount() int
-	GetForwardLimit(round uint32) int
+	GetCapacity() int
+	GetBlockLimit(height uint64, round uint32) int
+	GetForwardLimit(height uint64, round uint32) int
 }
 
 // Config holds the dependencies of the components of this package.

@@ -34,7 +34,7 @@ func (f *Forwarder) flushUpstream(upstream []*peers.Peer) effect.List {
 	if len(upstream) == 0 {
 		return nil
 	}
-	transactions, _ := f.pool.TakeUnforwarded(f.height+followerRetryHeights, f.config.Limits.GetBlockLimit(0))
+	transactions, _ := f.pool.TakeUnforwarded(f.height+followerRetryHeights, f.config.Limits.GetCapacity())
 	if len(transactions) == 0 {
 		return nil
 	}
@@ -45,7 +45,7 @@ func (f *Forwarder) flushUpstream(upstream []*peers.Peer) effect.List {
 // AdoptTransactions takes over a follower's transactions as if clients had
 // submitted them here. What exceeds the pool or one block per sender is dropped.
 func (f *Forwarder) AdoptTransactions(sender *peers.Peer, batch sigverify.HintedList, head *chain.Head, wallTimeMs uint64) effect.List {
-	if f.adoptingCounts[sender] > f.config.Limits.GetBlockLimit(0) {
+	if f.adoptingCounts[sender] > f.config.Limits.GetCapacity() {
 		return nil
 	}
 	batch = slices.DeleteFunc(slices.Clone(batch), func(entry sigverify.Hinted) bool {

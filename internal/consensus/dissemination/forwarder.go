@@ -118,7 +118,7 @@ func (f *Forwarder) setTarget(target pacemaker.Slot) {
 // once half of that is needed, so that the credit arrives before the rest is used.
 func (f *Forwarder) flushBatch(now, deadline time.Duration) effect.List {
 	isAwaited := f.sentCount > 0 && f.target != f.completed
-	maxCount := f.config.Limits.GetForwardLimit(f.target.Round) + f.creditCount
+	maxCount := f.config.Limits.GetForwardLimit(f.target.Height, f.target.Round) + f.creditCount
 	transactions, backlogCount := f.pool.TakeUnforwarded(f.target.Height, maxCount-f.sentCount)
 	f.flushedAt, f.sentCount = now, f.sentCount+len(transactions)
 	switch f.target.Height {

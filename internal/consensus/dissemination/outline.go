@@ -21,7 +21,7 @@ type Planned struct {
 }
 
 // OutlineAccepted reports the first outline of the current round from an accepted proposer.
-type OutlineAccepted struct{ TransactionCount uint32 }
+type OutlineAccepted struct{ ProposerIndex uint16 }
 
 // OutlineReady reports that the segments of the accepted outline are verified.
 type OutlineReady struct {
@@ -40,7 +40,8 @@ type receivedOutline struct {
 // PlanBlock makes payload this node's block of the current round, as a child of parent. It then
 // sends the outline, unless this node has voted or the round has ended in the meantime.
 func (b *Builder) PlanBlock(now time.Duration, parent *chain.Head, payload Payload, timeMs uint64, nextVersion protocol.Version) effect.List {
-	view, maxCount := b.current.view, b.config.Limits.GetMaxBlockCount()
+	// The capacity may have fallen since the selection. Only a large excess is worth the unfair loss of the last wave.
+	view, maxCount := b.current.view, b.config.Limits.GetCapacity()*5/4
 	b.hasBlock = true
 	planned := wire.Outline{
 		Height: view.Height(), Round: b.state.Round(), Excluded: slices.Clone(payload.excluded),
@@ -99,7 +100,7 @@ func (a *Assembler) HandleOutline(now time.Duration, sender *peers.Peer, message
 		return nil
 	}
 	a.outline = &receivedOutline{Outline: message, proposerIndex: uint16(index)}
-	return effect.List{OutlineAccepted{TransactionCount: message.TransactionCount}, effect.Wake{At: now}}
+	return effect.List{OutlineAccepted{ProposerIndex: uint16(index)}, effect.Wake{At: now}}
 }
 
 // AdvanceOutline reports, once, that the accepted outline can be executed.

@@ -39,6 +39,16 @@ func (p Payload) ExcludeTransactions(isExcluded func(blockIndex int, transaction
 	return subset
 }
 
+// excludeRepeatedIDs keeps the first of several validly signed copies of a transaction.
+func (p Payload) excludeRepeatedIDs() Payload {
+	isSeen := map[protocol.TransactionID]bool{}
+	return p.ExcludeTransactions(func(_ int, transaction *protocol.Transaction) bool {
+		isRepeated := isSeen[transaction.ID()]
+		isSeen[transaction.ID()] = true
+		return isRepeated
+	})
+}
+
 // AssembleTransactions returns the transactions, or why no valid block holds them.
 func (p Payload) AssembleTransactions() (protocol.Transactions, error) {
 	for _, part := range p.segments {

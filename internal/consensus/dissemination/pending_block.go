@@ -1,11 +1,14 @@
 package dissemination
 
 import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"slices"
 	"time"
 
+	"nerova.example/ledger/internal/consensus/flowcontrol"
 	"nerova.example/ledger/internal/consensus/peers"
-	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/wire"
@@ -15,116 +18,181 @@ import (
 const (
 	// maxPendingSize reserves the length prefix of each segment.
 	maxPendingSize = protocol.MaxPayloadSize - 4*broadcast.MaxSegments
-	// reservedPendingSize is divided equally among the senders.
-	reservedPendingSize = maxPendingSize / 4
-	// maxPrioritizedCount signals and governance transactions of each sender enter a full block.
-	maxPrioritizedCount = 2
+	// A proposer sends segments before it has verified them, so that it and the validators
+	// verify at the same time. These counts bound the work that faulty senders can cause that way.
+	maxUnverifiedCount     = 24_000
+	maxUnverifiedPerSender = maxUnverifiedCount / 3
 )
 
-// pendingBlock collects the transactions that were forwarded to this node for the height of view.
+// pendingBlock collects the transactions that were forwarded to this node for the
+// height of view. It divides the block among their senders with max-min fairness.
 type pendingBlock struct {
 	view *peers.View
-	// count and size cover every accepted transaction.
-	count, size int
-	// creditCount is the total that senders were granted beyond their forward limits.
-	creditCount   int
-	usageBySender map[*peers.Peer]senderUsage
-	// senders holds the first sender of each transaction, by digest.
-	senders map[protocol.Hash]*peers.Peer
-	// queued is not yet in one of segments. Its first dueCount transactions wait only for maxUnverifiedCount.
-	queued    sigverify.HintedList
+	// queues is in the order of the senders' first batches.
+	queues        []*senderQueue
+	queueBySender map[*peers.Peer]*senderQueue
+	// These are the sums of the queues' fields, less what the parent has committed.
+	receivedCount, receivedSize, creditCount int
+	// load and size cover the selected transactions. A transaction adds one to load,
+	// or more if a block of such transactions would reach maxPendingSize first.
+	load float64
+	size int
+	// selected is indexed by digest, and holds nil for the parent's transactions. A digest
+	// omits the signatures, so a copy with other signatures is indexed by the hash of its bytes.
+	selected  map[protocol.Hash]*protocol.Transaction
+	hasCopies bool
 	segments  []*segment
-	dueCount  int
+	// segmentAt is the time of the last wave of streaming.
 	segmentAt time.Duration
 	// isClosed is set once later transactions miss the block.
 	isClosed bool
 }
 
-// senderUsage is what a pendingBlock has accepted from one sender.
-type senderUsage struct {
-	count, size, systemCount, creditCount int
-	hasLastBatch                          bool
-}
-
 func newPendingBlock(view *peers.View) *pendingBlock {
-	return &pendingBlock{view: view, usageBySender: map[*peers.Peer]senderUsage{}, senders: map[protocol.Hash]*peers.Peer{}}
+	return &pendingBlock{view: view, queueBySender: map[*peers.Peer]*senderQueue{}, selected: map[protocol.Hash]*protocol.Transaction{}}
 }
 
-// addBatch keeps shareCount transactions and shareSize bytes for each sender, so
-// that none can starve the others.
-func (b *pendingBlock) addBatch(sender *peers.Peer, batch wire.Forward, blockLimit, shareCount, shareSize int) {
-	usage := b.usageBySender[sender]
-	previous := usage
-	usage.hasLastBatch = batch.IsLast
+func (b *pendingBlock) getQueue(sender *peers.Peer) *senderQueue {
+	if b.queueBySender[sender] == nil {
+		b.queueBySender[sender] = &senderQueue{sender: sender}
+		b.queues = append(b.queues, b.queueBySender[sender])
+	}
+	return b.queueBySender[sender]
+}
+
+// addBatch queues the transactions that expire after parentTimeMs. The senders share
+// maxPendingSize bytes, and each of senderCount has an equal part of as much again.
+func (b *pendingBlock) addBatch(sender *peers.Peer, batch wire.Forward, parentTimeMs uint64, senderCount int) {
+	queue, accepted := b.getQueue(sender), make(sigverify.HintedList, 0, len(batch.Transactions))
+	queue.hasLastBatch = batch.IsLast
 	for _, transaction := range batch.Transactions {
-		size, isPrioritized := transaction.ComputeSize(), usage.systemCount < maxPrioritizedCount && rules.IsSystemTransaction(transaction.Transaction)
-		maxSize := maxPendingSize - reservedPendingSize
-		if usage.size+size <= shareSize || (isPrioritized && size <= shareSize) {
-			maxSize = maxPendingSize
+		size, maxSize := transaction.ComputeSize(), maxPendingSize
+		if queue.receivedSize+size <= maxPendingSize/senderCount {
+			maxSize *= 2
 		}
-		if b.size+size > maxSize || (b.count >= blockLimit && usage.count >= shareCount && !isPrioritized) {
-			continue
-		}
-		if b.senders[transaction.ID().Digest()] != nil {
-			continue
-		}
-		b.senders[transaction.ID().Digest()] = sender
-		b.count, b.size, usage.count, usage.size = b.count+1, b.size+size, usage.count+1, usage.size+size
-		if isPrioritized {
-			usage.systemCount++
-			b.queued, b.dueCount = slices.Insert(b.queued, 0, transaction), b.dueCount+min(b.dueCount, 1)
-		} else {
-			b.queued = append(b.queued, transaction)
+		if b.receivedSize+size <= maxSize && transaction.ID().ExpiryMs() > parentTimeMs {
+			accepted = append(accepted, transaction)
+			b.receivedSize, queue.receivedSize = b.receivedSize+size, queue.receivedSize+size
 		}
 	}
-	b.usageBySender[sender] = usage
-	// A transaction retains its whole message, which size would not bound.
-	if 2*(usage.size-previous.size) < batch.Transactions.ComputeSize() {
-		insertedCount := usage.systemCount - previous.systemCount
-		appendedCount := usage.count - previous.count - insertedCount
-		b.queued[:insertedCount].ReplaceWithCopies()
-		b.queued[len(b.queued)-appendedCount:].ReplaceWithCopies()
+	// A transaction retains its whole message, which receivedSize would not bound.
+	if len(accepted) < len(batch.Transactions) && 2*accepted.ComputeSize() < batch.Transactions.ComputeSize() {
+		accepted.ReplaceWithCopies()
+	}
+	for _, transaction := range accepted {
+		queue.addTransaction(transaction)
+	}
+	b.receivedCount, queue.receivedCount = b.receivedCount+len(accepted), queue.receivedCount+len(accepted)
+}
+
+func (b *pendingBlock) grantCredit(sender *peers.Peer, requestedCount, blockLimit int) int {
+	queue := b.getQueue(sender)
+	count := min(requestedCount, flowcontrol.ComputeCredit(blockLimit, max(b.receivedCount, b.creditCount), max(0, queue.creditCount-queue.receivedCount)))
+	b.creditCount, queue.creditCount = b.creditCount+count, queue.creditCount+count
+	return count
+}
+
+// selectTransactions raises the senders' loads to a common level, until none waits or their sum reaches maxLoad.
+func (b *pendingBlock) selectTransactions(maxLoad, blockLimit int) {
+	for active := slices.Clone(b.queues); ; {
+		active = slices.DeleteFunc(active, func(queue *senderQueue) bool { return queue.countWaiting() == 0 })
+		if len(active) == 0 || b.load >= float64(maxLoad) {
+			return
+		}
+		lowest := slices.MinFunc(active, func(a, b *senderQueue) int { return cmp.Compare(a.load, b.load) })
+		level := lowest.load + max(1, (float64(maxLoad)-b.load)/float64(len(active))-1)
+		for _, queue := range active {
+			for queue.countWaiting() > 0 && queue.load < level && b.load < float64(maxLoad) {
+				b.selectNext(queue, blockLimit)
+			}
+		}
 	}
 }
 
-// grantCredit grants one block in all. A sender never holds more unused credit than remains for the others.
-func (b *pendingBlock) grantCredit(sender *peers.Peer, requestedCount, blockLimit int) int {
-	usage := b.usageBySender[sender]
-	unusedCount := max(0, usage.creditCount-usage.count)
-	count := max(0, min(requestedCount, (blockLimit-max(b.count, b.creditCount)-unusedCount)/2))
-	b.creditCount, usage.creditCount = b.creditCount+count, usage.creditCount+count
-	b.usageBySender[sender] = usage
-	return count
+func (b *pendingBlock) selectNext(queue *senderQueue, blockLimit int) {
+	list := queue.getNextList()
+	transaction := (*list)[0]
+	*list = (*list)[1:]
+	if size := transaction.ComputeSize(); b.size+size <= maxPendingSize && b.markSelected(transaction.Transaction) {
+		load := max(1, float64(size*blockLimit)/maxPendingSize)
+		b.size, b.load, queue.load = b.size+size, b.load+load, queue.load+load
+		queue.selected = append(queue.selected, transaction)
+	}
+}
+
+// markSelected reports whether transaction is new. A copy with other signatures
+// is, because a faulty sender may have sent a wrongly signed one first.
+func (b *pendingBlock) markSelected(transaction *protocol.Transaction) bool {
+	key := transaction.ID().Digest()
+	first, exists := b.selected[key]
+	if first != nil && !bytes.Equal(first.Bytes(), transaction.Bytes()) {
+		key, b.hasCopies = sha256.Sum256(transaction.Bytes()), true
+		_, exists = b.selected[key]
+	}
+	if !exists {
+		b.selected[key] = transaction
+	}
+	return !exists
+}
+
+// takeSendable removes the selected transactions that may be sent now, and returns the queue of each.
+// Short queues come first. It returns nothing until a segment of a useful size is possible.
+func (b *pendingBlock) takeSendable() (transactions sigverify.HintedList, origins []*senderQueue) {
+	count := min(b.sumQueues((*senderQueue).countSendable), maxUnverifiedCount-b.countUnverified())
+	if count == 0 || count < min(b.sumQueues(func(queue *senderQueue) int { return len(queue.selected) }), maxUnverifiedCount/4) {
+		return nil, nil
+	}
+	transactions, origins = make(sigverify.HintedList, 0, count), make([]*senderQueue, 0, count)
+	for _, queue := range slices.SortedStableFunc(slices.Values(b.queues), func(a, b *senderQueue) int { return len(a.selected) - len(b.selected) }) {
+		taken := queue.selected[:min(queue.countSendable(), count-len(transactions))]
+		queue.selected, queue.unverifiedCount = queue.selected[len(taken):], queue.unverifiedCount+len(taken)
+		for _, transaction := range taken {
+			transactions, origins = append(transactions, transaction), append(origins, queue)
+		}
+	}
+	return transactions, origins
+}
+
+// removeSender discards what a faulty sender has queued, and gives its load to the others.
+func (b *pendingBlock) removeSender(sender *peers.Peer) {
+	queue := b.getQueue(sender)
+	b.load, b.receivedCount = b.load-queue.load, b.receivedCount-queue.receivedCount
+	for _, unsent := range queue.selected {
+		b.size -= unsent.ComputeSize()
+	}
+	*queue = senderQueue{sender: sender, unverifiedCount: queue.unverifiedCount}
 }
 
 // isComplete reports whether the senders whose last batch is missing have supplied
 // at most 5% of the transactions. Those batches then hold under 0.5% of a block.
 func (b *pendingBlock) isComplete() bool {
-	awaitedCount := 0
-	for _, usage := range b.usageBySender {
-		if !usage.hasLastBatch {
-			awaitedCount += usage.count
+	awaitedCount, totalCount := 0, 0
+	for _, queue := range b.queues {
+		if totalCount += queue.receivedCount; !queue.hasLastBatch {
+			awaitedCount += queue.receivedCount
 		}
 	}
-	return 20*awaitedCount <= b.count
+	return 20*awaitedCount <= totalCount
 }
 
-// releaseCommitted frees the capacity held by transactions that were also forwarded to the
-// proposer of a later round of the parent.
+// releaseCommitted frees the capacity held by transactions that were also forwarded to a proposer of the parent.
 func (b *pendingBlock) releaseCommitted(results []protocol.Result) {
-	for index := 0; index < len(results) && len(b.senders) > 0; index++ {
-		if b.senders[results[index].ID.Digest()] != nil {
-			b.count--
+	for index := 0; index < len(results) && len(b.queues) > 0; index++ {
+		digest := results[index].ID.Digest()
+		if b.selected[digest] != nil {
+			b.load, b.receivedCount = b.load-1, b.receivedCount-1
 		}
+		b.selected[digest] = nil
 	}
 }
 
 func (b *pendingBlock) countUnverified() int {
-	count := 0
-	for _, sent := range b.segments {
-		if !sent.isVerified {
-			count += len(sent.transactions)
-		}
+	return b.sumQueues(func(queue *senderQueue) int { return queue.unverifiedCount })
+}
+
+func (b *pendingBlock) sumQueues(getCount func(*senderQueue) int) (sum int) {
+	for _, queue := range b.queues {
+		sum += getCount(queue)
 	}
-	return count
+	return sum
 }

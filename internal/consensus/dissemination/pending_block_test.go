@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/consensus/flowcontrol"
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/ledger/sigverify"
@@ -17,7 +18,7 @@ import (
 const blockLimit = 24_000
 
 func TestOneSenderCannotFillThePendingBlock(t *testing.T) {
-	const validatorCount, shareCount = 150, 40
+	const validatorCount = 150
 	key, nonce := protocol.GenerateKey(), uint64(0)
 	buildTransactions := func(operation protocol.Operation, paddingSize, count int) sigverify.HintedList {
 		body := protocol.NewBody(protocol.Hash{1}, 1, 0, operation, key.PublicKey())
@@ -34,43 +35,88 @@ func TestOneSenderCannotFillThePendingBlock(t *testing.T) {
 	}
 	for _, operation := range []protocol.Operation{protocol.Transfer{}, protocol.Signal{}} {
 		for _, paddingSize := range []int{0, protocol.MaxTransactionSize / 2} {
-			block, faulty := newPendingBlock(nil), &peers.Peer{}
-			addTransactions := func(sender *peers.Peer, transactions sigverify.HintedList) {
-				block.addBatch(sender, wire.Forward{Transactions: transactions}, blockLimit, shareCount, reservedPendingSize/validatorCount)
-			}
-			addTransactions(faulty, buildTransactions(operation, paddingSize, 200_000))
-			addTransactions(faulty, buildTransactions(operation, 0, 1000))
-			require.LessOrEqual(t, block.count, blockLimit)
+			block, faulty, correct := newPendingBlock(nil), &peers.Peer{}, &peers.Peer{}
+			block.addBatch(faulty, wire.Forward{Transactions: buildTransactions(operation, paddingSize, 200_000)}, 0, validatorCount)
+			block.selectTransactions(flowcontrol.ComputeStreamLimit(blockLimit, finalForwardInterval), blockLimit)
 
-			// Another sender gets its share, and its signal even beyond that.
-			expectedCount := block.count + shareCount + 1
-			addTransactions(&peers.Peer{}, slices.Concat(buildTransactions(protocol.Transfer{}, 0, 1000), buildTransactions(protocol.Signal{}, 0, 1)))
-			require.GreaterOrEqual(t, block.count, expectedCount)
-			require.True(t, rules.IsSystemTransaction(block.queued[0].Transaction))
-			require.Equal(t, nonce, block.queued[0].Nonce())
+			// Another sender's last batch enters whole, with its signal first.
+			batch := slices.Concat(buildTransactions(protocol.Transfer{}, 0, 700), buildTransactions(protocol.Signal{}, 0, 1))
+			block.addBatch(correct, wire.Forward{Transactions: batch}, 0, validatorCount)
+			block.selectTransactions(blockLimit, blockLimit)
+			require.Equal(t, len(batch), len(block.getQueue(correct).selected))
+			require.LessOrEqual(t, len(block.selected), blockLimit)
+			require.LessOrEqual(t, block.size, maxPendingSize)
+			sendable, origins := block.takeSendable()
+			require.LessOrEqual(t, len(sendable), len(batch)+maxUnverifiedPerSender)
+			require.Empty(t, block.getQueue(correct).selected)
+			first := sendable[slices.Index(origins, block.getQueue(correct))]
+			require.True(t, rules.IsSystemTransaction(first.Transaction))
+			require.Equal(t, nonce, first.Nonce())
 		}
 	}
 }
 
+func TestPendingBlockIsDividedWithMaxMinFairness(t *testing.T) {
+	block, transactions := newPendingBlock(nil), buildUnsignedTransactions(t, 2000, 0)
+	for _, count := range []int{900, 700, 50, 250} {
+		block.addBatch(&peers.Peer{}, wire.Forward{Transactions: transactions[:count]}, 0, 4)
+		transactions = transactions[count:]
+	}
+	block.selectTransactions(1000, 1000)
+	for index, expectedCount := range []int{350, 350, 50, 250} {
+		require.Equal(t, expectedCount, len(block.queues[index].selected))
+	}
+	block.removeSender(block.queues[0].sender)
+	block.selectTransactions(1000, 1000)
+	require.Equal(t, 700, len(block.queues[1].selected))
+}
+
+func TestPendingBlockSelectsEachSignedCopyOnce(t *testing.T) {
+	transactions := buildUnsignedTransactions(t, 2, 0)
+	original, committed := transactions[0], transactions[1]
+	encoded := slices.Clone(original.Bytes())
+	encoded[len(encoded)-1]++
+	otherCopy, err := protocol.DecodeTransaction(encoded)
+	require.NoError(t, err)
+	block := newPendingBlock(nil)
+	for range 2 {
+		block.addBatch(&peers.Peer{}, wire.Forward{Transactions: sigverify.HintedList{{Transaction: otherCopy}, original, committed}}, 0, 4)
+	}
+	block.releaseCommitted([]protocol.Result{{ID: committed.ID()}})
+	block.selectTransactions(blockLimit, blockLimit)
+	sendable, _ := block.takeSendable()
+	selected, _ := sendable.Unzip()
+	require.Equal(t, protocol.Transactions{otherCopy, original.Transaction}, selected)
+	require.True(t, block.hasCopies)
+
+	// Exactly one copy enters the block, whether or not the first is validly signed.
+	for expectedIndex, invalidIndexes := range [][]int{nil, {0}} {
+		included, err := newValidPayload([]*segment{{transactions: selected, invalidIndexes: invalidIndexes}}).excludeRepeatedIDs().AssembleTransactions()
+		require.NoError(t, err)
+		require.Equal(t, selected[expectedIndex:expectedIndex+1], included)
+	}
+}
+
 func TestPendingBlockAwaitsOnlyTheLastBatchesThatMatter(t *testing.T) {
-	large, small := &peers.Peer{}, &peers.Peer{}
-	block := pendingBlock{count: 1000, usageBySender: map[*peers.Peer]senderUsage{large: {count: 950}, small: {count: 50}}}
+	large, small, block := &peers.Peer{}, &peers.Peer{}, newPendingBlock(nil)
+	block.addBatch(large, wire.Forward{Transactions: buildUnsignedTransactions(t, 950, 0)}, 0, 4)
+	block.addBatch(small, wire.Forward{Transactions: buildUnsignedTransactions(t, 50, 0)}, 0, 4)
 	require.False(t, block.isComplete())
-	block.addBatch(large, wire.Forward{IsLast: true}, blockLimit, 1, 0)
+	block.addBatch(large, wire.Forward{IsLast: true}, 0, 4)
 	require.True(t, block.isComplete())
-	block.usageBySender[small] = senderUsage{count: 51}
+	block.addBatch(small, wire.Forward{Transactions: buildUnsignedTransactions(t, 1, 0)}, 0, 4)
 	require.False(t, block.isComplete())
 }
 
 func TestPendingBlockDoesNotRetainAMessageForOneOfItsTransactions(t *testing.T) {
-	duplicates := slices.Repeat(buildUnsignedTransactions(t, 1, 1000), 1000)
-	encoded := codec.Encode(duplicates)
+	batch := buildUnsignedTransactions(t, 1001, 1000)
+	encoded := codec.Encode(batch)
 	block := newPendingBlock(nil)
-	block.addBatch(&peers.Peer{}, wire.Forward{Transactions: sigverify.ReadHintedList(codec.NewReader(encoded))}, blockLimit, 1, 0)
+	block.addBatch(&peers.Peer{}, wire.Forward{Transactions: sigverify.ReadHintedList(codec.NewReader(encoded))}, 1000, 4)
 	for index := range encoded {
 		encoded[index]++
 	}
-	require.Equal(t, codec.Encode(duplicates[:1]), codec.Encode(block.queued))
+	require.Equal(t, codec.Encode(batch[1000:]), codec.Encode(block.queues[0].waitingPayments))
 }
 
 func TestOneSenderCannotTakeAllCredit(t *testing.T) {
@@ -80,13 +126,13 @@ func TestOneSenderCannotTakeAllCredit(t *testing.T) {
 	require.Equal(t, 200, block.grantCredit(&peers.Peer{}, 200, 1000))
 }
 
-// buildUnsignedTransactions returns count distinct transactions with payloadSize bytes of payload.
+// buildUnsignedTransactions returns transactions with payloadSize bytes of payload, which expire at 1 to count ms.
 func buildUnsignedTransactions(t *testing.T, count, payloadSize int) sigverify.HintedList {
 	t.Helper()
 	list := make(sigverify.HintedList, count)
 	for index := range list {
 		var err error
-		body := protocol.Body{Nonce: uint64(index), Signers: []protocol.PublicKey{{}}, Payload: make([]byte, payloadSize)}
+		body := protocol.Body{ExpiryMs: uint64(index) + 1, Signers: []protocol.PublicKey{{}}, Payload: make([]byte, payloadSize)}
 		list[index].Transaction, err = body.AttachSignatures(protocol.Signature{})
 		require.NoError(t, err)
 	}

@@ -22,10 +22,9 @@ import (
 // fixedLimits makes the scripts independent of the flow controller.
 type fixedLimits struct{}
 
-func (fixedLimits) GetBlockLimit(uint32) int         { return 1000 }
-func (fixedLimits) GetReservedCount(uint32, int) int { return 10 }
-func (fixedLimits) GetMaxBlockCount() int            { return 1250 }
-func (fixedLimits) GetForwardLimit(uint32) int       { return 10 }
+func (fixedLimits) GetCapacity() int                   { return 1000 }
+func (fixedLimits) GetBlockLimit(uint64, uint32) int   { return 1000 }
+func (fixedLimits) GetForwardLimit(uint64, uint32) int { return 10 }
 
 // fixedProposers accepts v1, and finds v2 plausible too.
 type fixedProposers struct{}
@@ -123,7 +122,7 @@ func TestBuilderScripts(t *testing.T) {
 		var closed Closed
 		return consensustest.Component{DescribeValue: describeValue, BeginHeight: func() {
 			assembler.BeginHeight(n.Current, n.Next, n.Machine)
-			b.BeginHeight(n.Current, n.Next, n.Machine)
+			b.BeginHeight(n.Current, n.Next, n.Machine, n.Chain.Head().Header.TimeMs)
 		}, Commands: consensustest.Commands{
 			"forward": func(a consensustest.Arguments) {
 				n.RecordEffects(b.HandleForward(n.Now, n.GetPeer(a.GetString("from")), wire.Forward{

@@ -1,114 +1,115 @@
-// Package flowcontrol adapts every limit on the flow of transactions to the speed
-// of the network: how many a node admits, forwards and accepts for its block.
 package flowcontrol
 
 import (
+	"time"
+
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/network/effect"
 )
 
 const (
-	// initialBlockLimit and minBlockLimit are transaction counts.
-	initialBlockLimit = 24_000
-	minBlockLimit     = 500
-	// laterRoundDivisor reduces the limits of a later round. It has no time
-	// to stream its block, so all of the work follows its cutoff.
-	laterRoundDivisor = 5
-	// minAdmissionLimit applies to a node with no transaction in recent full blocks.
-	minAdmissionLimit = 64
+	// commitBudget is the time from cutoff to decision that a full block should take.
+	commitBudget = 900 * time.Millisecond
+	// bareQuorumBudget is added while nearly every live validator is needed. Voting
+	// then waits for the farthest one, a delay that smaller blocks would not shorten.
+	bareQuorumBudget = 400 * time.Millisecond
+	// These are admission limits in shares.
+	minQueueShares    = 3
+	normalQueueShares = 24
+	outageQueueShares = normalQueueShares << 6
 )
 
 // SetAdmissionLimit asks the caller to hold at most Count pending transactions.
 type SetAdmissionLimit struct{ Count int }
 
-// Commit describes a committed block in transaction counts.
+// Commit describes a committed block, and how this node saw it being decided.
 type Commit struct {
 	// OwnCount of the block's TransactionCount were pending at this node.
 	TransactionCount, OwnCount int
 	// LeftBehindCount were pending in time for the block, but are not in it.
 	LeftBehindCount int
+	Round           uint32
 	IsLeaderless    bool
+	// IsAfterOutage means that the height exceeded the bound on block gaps.
+	IsAfterOutage bool
+	// DecisionDuration runs from the cutoff, and is zero if this node saw no proposal. ExecutionDuration is local.
+	DecisionDuration, ExecutionDuration time.Duration
+	// TimeoutExtension is by how much recent slow heights have raised the timeouts.
+	TimeoutExtension time.Duration
 }
 
-// Controller holds the limits of one node, as transaction counts.
+// Controller holds the state from which the limits of one node follow.
 type Controller struct {
-	current *peers.View
-	// blockLimit is what this node accepts for its block in round 0.
-	blockLimit int
-	estimates  []int
-	// congestedCount is the number of consecutive blocks without capacity for this node's transactions.
-	congestedCount int
+	current   *peers.View
+	estimator capacityEstimator
 	// ownCount and totalCount are decaying sums of this node's and of all committed transactions.
 	ownCount, totalCount int
+	isBacklogged         bool
+	queueShares          int
+	// unstreamedHeight follows a leaderless block or an outage, so its first proposer has no time to stream.
+	unstreamedHeight uint64
 }
 
-// NewController returns a Controller with the initial limits. BeginHeight must precede any event.
-func NewController() *Controller { return &Controller{blockLimit: initialBlockLimit} }
+// NewController returns a Controller with the initial limits. A start may end
+// an outage, so it counts as one. BeginHeight must precede any event.
+func NewController() *Controller {
+	return &Controller{estimator: capacityEstimator{capacity: initialCapacity}, queueShares: outageQueueShares}
+}
 
 // BeginHeight sets the validators that share the next block.
 func (c *Controller) BeginHeight(current *peers.View) { c.current = current }
 
-// GetBlockLimit returns what this node accepts for its block in round, apart from the reserved counts.
-func (c *Controller) GetBlockLimit(round uint32) int { return scaleToRound(c.blockLimit, round) }
+// HandleFailedRound takes a round that timed out with a quorum
+// online, and how many transactions this node had decoded for its block.
+func (c *Controller) HandleFailedRound(decodedCount int) { c.estimator.addFailure(decodedCount) }
 
-// GetReservedCount returns what each of senderCount senders may supply even to a full block.
-func (c *Controller) GetReservedCount(round uint32, senderCount int) int {
-	return max(1, c.GetBlockLimit(round)/(4*senderCount))
-}
-
-// GetMaxBlockCount returns the block limit plus the reserved counts of all senders.
-func (c *Controller) GetMaxBlockCount() int { return c.blockLimit * 5 / 4 }
-
-// GetForwardLimit bounds what this node sends to the proposer of round without a
-// credit. Under a backlog every node could fill a block, and together they would
-// saturate each proposer in turn, so that the backlog never ends.
-func (c *Controller) GetForwardLimit(round uint32) int {
-	limit := c.computeShareCount()
-	if c.congestedCount == 0 {
-		limit = min(c.blockLimit, 2*limit)
-	}
-	return max(1, scaleToRound(limit, round))
-}
-
-func scaleToRound(limit int, round uint32) int {
-	if round > 0 {
-		return limit / laterRoundDivisor
-	}
-	return limit
-}
-
-// IsFullBlock reports whether another proposer's block of transactionCount may have been at its limit.
-func (c *Controller) IsFullBlock(transactionCount int) bool {
-	return transactionCount >= c.blockLimit/2
-}
-
-// HandleCommit sets the admission limit, which refuses excess load early instead of
-// queueing it. While full blocks leave this node's transactions behind, it holds twelve,
-// then six, then three blocks' worth of its share. The first steps absorb the backlog
-// of a failed round without a refusal.
+// HandleCommit takes the block of the current height, and sets the admission limit.
 func (c *Controller) HandleCommit(commit Commit) effect.List {
 	c.ownCount, c.totalCount = c.ownCount*7/8+commit.OwnCount, c.totalCount*7/8+commit.TransactionCount
-	if (c.IsFullBlock(commit.TransactionCount) || commit.IsLeaderless) && commit.LeftBehindCount > commit.OwnCount/4 {
-		c.congestedCount = min(c.congestedCount+1, 3)
-	} else {
-		c.congestedCount = max(c.congestedCount-1, 0)
+	if commit.IsAfterOutage && c.queueShares >= normalQueueShares {
+		c.isBacklogged, c.queueShares = true, outageQueueShares
 	}
-	limit := 3 * max(c.blockLimit, initialBlockLimit/2)
-	if c.congestedCount > 0 {
-		limit = min(limit, max(minAdmissionLimit, c.computeShareCount()*24>>c.congestedCount))
+	switch height := c.current.Height(); {
+	case commit.IsLeaderless || commit.IsAfterOutage:
+		c.unstreamedHeight = height + 1
+	case c.isStreamed(height, commit.Round):
+		c.updateQueue(commit)
+		c.updateCapacity(commit)
 	}
-	return effect.List{SetAdmissionLimit{Count: limit}}
+	return effect.List{SetAdmissionLimit{Count: c.computeAdmissionLimit()}}
 }
 
-// computeShareCount returns how many transactions of a full block this node can
-// expect to supply: its recent share, and at least an equal one.
-func (c *Controller) computeShareCount() int {
-	voterCount := 0
-	for index := range c.current.Len() {
-		if c.current.HasVotedAtParent(index) {
-			voterCount++
-		}
+func (c *Controller) updateQueue(commit Commit) {
+	c.isBacklogged = c.IsFullBlock(commit.TransactionCount) && commit.LeftBehindCount > commit.OwnCount/4
+	if c.isBacklogged || c.queueShares > normalQueueShares {
+		c.queueShares = max(c.queueShares/2, minQueueShares)
+	} else {
+		c.queueShares = min(2*c.queueShares, normalQueueShares)
 	}
-	voterCount = max(voterCount, c.current.Len()*2/3, 1)
-	return max(c.blockLimit*c.ownCount/(c.totalCount+1), c.blockLimit/voterCount+1)
+}
+
+func (c *Controller) updateCapacity(commit Commit) {
+	if commit.DecisionDuration <= 0 {
+		return
+	}
+	block := measurement{
+		count: commit.TransactionCount, duration: commit.DecisionDuration,
+		executionDuration: commit.ExecutionDuration, budget: commitBudget + commit.TimeoutExtension/2,
+	}
+	if c.current.HasBareQuorum() {
+		block.budget += bareQuorumBudget
+	}
+	capacity := c.estimator.capacity
+	c.estimator.addLowerBound(block)
+	if block.count >= minCapacity/2 {
+		c.estimator.addEstimate(block.computeEstimate(block.count >= capacity*9/10))
+	} else if capacity < initialCapacity && c.queueShares >= normalQueueShares {
+		// A block this small measures no cost, so the capacity returns to its initial value.
+		c.estimator.addEstimate(initialCapacity)
+	}
+}
+
+// isStreamed reports whether the proposer has time to send most of its block before the cutoff.
+func (c *Controller) isStreamed(height uint64, round uint32) bool {
+	return round == 0 && height != c.unstreamedHeight
 }

@@ -11,23 +11,30 @@ func TestScripts(t *testing.T) {
 		c := NewController()
 		return consensustest.Component{BeginHeight: func() { c.BeginHeight(n.Current) }, Commands: consensustest.Commands{
 			"limits": func(a consensustest.Arguments) {
-				round := uint32(a.GetInt("round"))
-				n.Printf("block=%d reserved=%d forward=%d", c.GetBlockLimit(round), c.GetReservedCount(round, n.Current.Len()), c.GetForwardLimit(round))
+				height, round := n.Current.Height(), uint32(a.GetInt("round"))
+				n.Printf("block=%d forward=%d", c.GetBlockLimit(height, round), c.GetForwardLimit(height, round))
+			},
+			"proposer-limits": func(a consensustest.Arguments) {
+				blockLimit, count := c.GetCapacity(), a.GetInt("count")
+				n.Printf("stream=%d cutoff=%d credit=%d", ComputeStreamLimit(blockLimit, a.GetDuration("time-left")),
+					ComputeCutoffLimit(blockLimit, count), ComputeCredit(blockLimit, count, 0))
 			},
 			"commit": func(a consensustest.Arguments) {
 				for range max(1, a.GetInt("repeat")) {
-					n.RecordEffects(c.HandleCommit(Commit{
-						TransactionCount: a.GetInt("count"), OwnCount: a.GetInt("own"), LeftBehindCount: a.GetInt("left-behind"), IsLeaderless: a.HasKey("leaderless"),
-					}))
+					effects := c.HandleCommit(Commit{
+						TransactionCount: a.GetInt("count"), OwnCount: a.GetInt("own"), LeftBehindCount: a.GetInt("left-behind"),
+						Round: uint32(a.GetInt("round")), IsLeaderless: a.HasKey("leaderless"), IsAfterOutage: a.HasKey("outage"),
+						DecisionDuration: a.GetDuration("decision"), ExecutionDuration: a.GetDuration("execution"),
+					})
+					n.Printf("capacity=%d admission=%d", c.GetCapacity(), effects[0].(SetAdmissionLimit).Count)
+					n.BeginHeight()
 				}
 			},
-			"measure": func(a consensustest.Arguments) {
-				c.RecordMeasurement(Measurement{TransactionCount: a.GetInt("count"), DecisionDuration: a.GetDuration("decision"), ExecutionDuration: a.GetDuration("execution")})
-				n.Printf("block=%d", c.GetBlockLimit(0))
-			},
 			"fail-round": func(a consensustest.Arguments) {
-				c.RecordFailedRound(a.GetInt("count"))
-				n.Printf("block=%d", c.GetBlockLimit(0))
+				for range max(1, a.GetInt("repeat")) {
+					c.HandleFailedRound(a.GetInt("decoded"))
+				}
+				n.Printf("capacity=%d", c.GetCapacity())
 			},
 		}}
 	})

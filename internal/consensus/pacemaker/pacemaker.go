@@ -45,6 +45,8 @@ type heightState struct {
 	round         roundState
 	// leaderlessAt is when the round before the next leaderless round ends at the latest.
 	leaderlessAt time.Duration
+	// outageAt is when the height exceeds the bound on block gaps.
+	outageAt time.Duration
 	// decidedAt is when the commit certificate became known.
 	decidedAt time.Duration
 	// lastAttempt is the latest attempt of any round, or nil.
@@ -74,8 +76,8 @@ type roundState struct {
 
 // attempt is a block that an accepted proposer has closed, as its outline or proposal shows.
 type attempt struct {
-	seenAt           time.Duration
-	transactionCount int
+	seenAt        time.Duration
+	proposerIndex uint16
 }
 
 // New returns a Pacemaker. BeginHeight must precede any other event.
@@ -102,6 +104,7 @@ func (p *Pacemaker) BeginHeight(now time.Duration, height Height) {
 		}
 	}
 	p.leaderlessAt = budgetStartsAt + max(p.blockInterval, referenceBlockInterval) + proposerBudget + 2*p.computeScaleExtension()
+	p.outageAt = p.leaderlessAt + leaderlessBudget
 }
 
 // EnterRound schedules a later round of the current height.
@@ -133,9 +136,9 @@ func (p *Pacemaker) postponeLeaderlessRound(budget time.Duration) {
 func (p *Pacemaker) RecordResumedRound() { p.round.isResumed = true }
 
 // RecordAttempt notes that an accepted proposer has closed a block in this round. Only the first counts.
-func (p *Pacemaker) RecordAttempt(seenAt time.Duration, transactionCount uint32) {
+func (p *Pacemaker) RecordAttempt(seenAt time.Duration, proposerIndex uint16) {
 	if p.round.attempt == nil {
-		p.round.attempt = &attempt{seenAt: seenAt, transactionCount: int(transactionCount)}
+		p.round.attempt = &attempt{seenAt: seenAt, proposerIndex: proposerIndex}
 		p.lastAttempt = p.round.attempt
 	}
 }
@@ -143,30 +146,33 @@ func (p *Pacemaker) RecordAttempt(seenAt time.Duration, transactionCount uint32)
 // HasAttempt reports whether an accepted proposer has closed a block in this round.
 func (p *Pacemaker) HasAttempt() bool { return p.round.attempt != nil }
 
-// FindFailedAttempt returns the size of the block of the current round, which ends at now
-// without a commit. A round that was skipped has none: it says nothing about that size.
-func (p *Pacemaker) FindFailedAttempt(now time.Duration) (transactionCount int, found bool) {
-	if !p.HasAttempt() || now < p.round.proposeAt+proposalTimeout {
+// HasOutage reports whether the current height has lasted longer than it can with a quorum online.
+func (p *Pacemaker) HasOutage(now time.Duration) bool { return now > p.outageAt }
+
+// FindFailedAttempt returns the proposer of the block of the current round, which ends at now without
+// a commit. A round that was skipped or spans an outage has none: it says nothing about that block.
+func (p *Pacemaker) FindFailedAttempt(now time.Duration) (proposerIndex uint16, found bool) {
+	if !p.HasAttempt() || now < p.round.proposeAt+proposalTimeout || p.HasOutage(now) {
 		return 0, false
 	}
-	return p.round.attempt.transactionCount, true
+	return p.round.attempt.proposerIndex, true
 }
 
-// FindLastAttempt returns the size of the last block that a proposer closed at this height.
-func (p *Pacemaker) FindLastAttempt() (transactionCount int, found bool) {
+// FindLastAttempt returns the last proposer that closed a block at this height.
+func (p *Pacemaker) FindLastAttempt() (proposerIndex uint16, found bool) {
 	if p.lastAttempt == nil {
 		return 0, false
 	}
-	return p.lastAttempt.transactionCount, true
+	return p.lastAttempt.proposerIndex, true
 }
 
 // HandleProposal notes a proposal of the current round from an accepted proposer.
-func (p *Pacemaker) HandleProposal(receivedAt time.Duration, transactionCount uint32) effect.List {
+func (p *Pacemaker) HandleProposal(receivedAt time.Duration, proposerIndex uint16) effect.List {
 	if p.round.hasProposal {
 		return nil
 	}
 	p.round.hasProposal = true
-	p.RecordAttempt(receivedAt, transactionCount)
+	p.RecordAttempt(receivedAt, proposerIndex)
 	return effect.List{effect.Observe{Stage: effect.StageProposalDelivery, Duration: max(0, receivedAt-p.round.proposeAt)}}
 }
 

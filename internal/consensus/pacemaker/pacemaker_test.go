@@ -36,7 +36,7 @@ func newComponent(n *consensustest.Node) consensustest.Component {
 		"proposal": func(a consensustest.Arguments) {
 			index, _ := n.Current.FindIndex(p.ChooseProposer(n.Current, n.Machine.Round()))
 			progress.Proposals = []ProposalProgress{{Round: n.Machine.Round(), ProposerIndex: uint16(index), BlockHash: n.GetBlockHash("a"), IsChecked: a.HasKey("checked")}}
-			n.RecordEffects(p.HandleProposal(n.Now, 100))
+			n.RecordEffects(p.HandleProposal(n.Now, uint16(index)))
 		},
 		"slow-height": func(a consensustest.Arguments) {
 			for range max(1, a.GetInt("repeat")) {

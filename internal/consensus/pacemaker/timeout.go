@@ -61,12 +61,8 @@ func (p *Pacemaker) AdvanceTimeout(now time.Duration, progress BlockProgress) (e
 }
 
 func (p *Pacemaker) endRound() effect.List {
-	transactionCount := 0
-	if p.HasAttempt() {
-		transactionCount = p.round.attempt.transactionCount
-	}
 	p.logger.Warn("round timed out", "height", p.current.Height(), "round", p.state.Round(),
-		"has_proposal", p.round.hasProposal, "transaction_count", transactionCount, "step", int(p.state.Step()))
+		"has_proposal", p.round.hasProposal, "has_outline", p.HasAttempt(), "step", int(p.state.Step()))
 	return effect.List{TimeOut{}}
 }
 

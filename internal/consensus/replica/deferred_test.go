@@ -65,7 +65,7 @@ func TestOwnEarlyBatchReachesOwnBlock(t *testing.T) {
 		n.BeginHeight()
 		r.current, r.next, r.machine = n.Current, n.Next, n.Machine
 		r.assembler.BeginHeight(n.Current, n.Next, n.Machine)
-		r.builder.BeginHeight(n.Current, n.Next, n.Machine)
+		r.builder.BeginHeight(n.Current, n.Next, n.Machine, 0)
 		r.deferred.replayMessages(r.handleWhileRunning)
 	}
 	beginHeight()

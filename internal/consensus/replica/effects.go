@@ -64,7 +64,7 @@ func (r *Replica) perform(effects effect.List) {
 		case dissemination.Planned:
 			r.executePlanned(e)
 		case dissemination.OutlineAccepted:
-			r.pacemaker.RecordAttempt(r.now(), e.TransactionCount)
+			r.pacemaker.RecordAttempt(r.now(), e.ProposerIndex)
 		case dissemination.OutlineReady:
 			r.perform(r.pipeline.ExecuteOutline(r.now(), e.Input, e.Payload.AssembleTransactions))
 		case dissemination.Assembled:

@@ -31,7 +31,7 @@ func (r *Replica) beginHeight() {
 	})
 	r.flow.BeginHeight(r.current)
 	r.forwarder.BeginHeight(height)
-	r.builder.BeginHeight(r.current, r.next, r.machine)
+	r.builder.BeginHeight(r.current, r.next, r.machine, r.head.Header.TimeMs)
 	r.assembler.BeginHeight(r.current, r.next, r.machine)
 	r.pipeline.BeginHeight(r.head, r.machine)
 	r.tracker.BeginHeight(r.head, r.current, r.machine)
@@ -61,11 +61,13 @@ func (r *Replica) finishHeight(committed execution.Committed) {
 	r.builder.FinishHeight(results)
 	r.perform(r.tracker.UpdateExclusions(now))
 	r.table.MeasureClockSkew()
-	leftBehindCount := r.forwarder.FinishHeight(r.flow.IsFullBlock(len(results)))
-	r.perform(r.flow.HandleCommit(flowcontrol.Commit{
-		TransactionCount: len(results), OwnCount: ownCount, LeftBehindCount: leftBehindCount, IsLeaderless: r.isHeadLeaderless(),
-	}))
-	r.recordTiming(now, committed, r.fetcher.FinishHeight(finished.Height()))
+	measured := flowcontrol.Commit{
+		TransactionCount: len(results), OwnCount: ownCount, LeftBehindCount: r.forwarder.FinishHeight(r.flow.IsFullBlock(len(results))),
+		Round: head.Certificate.Round, IsLeaderless: r.isHeadLeaderless(), IsAfterOutage: r.pacemaker.HasOutage(now),
+		ExecutionDuration: committed.ExecutionDuration, TimeoutExtension: r.pacemaker.GetSlowHeightExtension(),
+	}
+	measured.DecisionDuration = r.recordTiming(now, r.fetcher.FinishHeight(finished.Height()))
+	r.perform(r.flow.HandleCommit(measured))
 
 	r.beginHeight()
 	r.perform(r.table.NotifyFollowers(finished))
@@ -75,8 +77,9 @@ func (r *Replica) finishHeight(committed execution.Committed) {
 	r.deferred.replayMessages(r.handleWhileRunning)
 }
 
-// recordTiming adapts the schedule and the limits to the time that the committed height took.
-func (r *Replica) recordTiming(committedAt time.Duration, committed execution.Committed, isDownloaded bool) {
+// recordTiming adapts the schedule to the time that the committed height took. It returns
+// the time from the cutoff to the decision, or zero if this node saw no proposal of the block.
+func (r *Replica) recordTiming(committedAt time.Duration, isDownloaded bool) (decisionDuration time.Duration) {
 	commit := pacemaker.Commit{BlockAge: r.computeBlockAge(r.head.Header.TimeMs), IsLeaderless: r.isHeadLeaderless(), IsDownloaded: isDownloaded}
 	for proposed := range r.assembler.Proposals {
 		if proposed.Vote.BlockHash == r.head.Hash {
@@ -87,15 +90,14 @@ func (r *Replica) recordTiming(committedAt time.Duration, committed execution.Co
 	cutoffAt, decidedAt := r.pacemaker.FinishHeight(r.now(), commit)
 	if commit.Proposer != nil {
 		r.observer.ObserveStage(effect.StageCommit, committedAt-cutoffAt)
-		r.flow.RecordMeasurement(flowcontrol.Measurement{
-			TransactionCount: len(committed.Executed.Transactions), DecisionDuration: decidedAt - cutoffAt,
-			ExecutionDuration: committed.ExecutionDuration, TimeoutExtension: r.pacemaker.GetSlowHeightExtension(),
-		})
+		decisionDuration = decidedAt - cutoffAt
 	}
 	// Longer timeouts delay the next round, so they come only once blocks cannot shrink much more.
-	if count, found := r.pacemaker.FindLastAttempt(); found && commit.IsLeaderless && !r.flow.CanShrink(count) && !r.tracker.HasRejection() {
+	proposerIndex, found := r.pacemaker.FindLastAttempt()
+	if found && commit.IsLeaderless && !flowcontrol.CanShrink(r.assembler.CountDecoded(proposerIndex)) && !r.tracker.HasRejection() {
 		r.pacemaker.RecordSlowHeight(r.tracker.HasDisputed)
 	}
+	return decisionDuration
 }
 
 func (r *Replica) advanceSignal() {

@@ -23,7 +23,7 @@ func (r *Replica) advanceProposals() {
 		if vote.Round != r.machine.Round() || !r.pacemaker.IsProposerChosen() || !r.pacemaker.IsAccepted(r.current, vote.Round, vote.ValidatorIndex) {
 			continue
 		}
-		r.perform(r.pacemaker.HandleProposal(proposed.ReceivedAt, proposed.Header.TransactionCount))
+		r.perform(r.pacemaker.HandleProposal(proposed.ReceivedAt, vote.ValidatorIndex))
 		if r.machine.IsCertified(vote.BlockHash) || r.passesLocalChecks(proposed.Proposal) {
 			r.machine.Endorse(vote.BlockHash)
 		}

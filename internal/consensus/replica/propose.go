@@ -64,7 +64,7 @@ func (r *Replica) planBlock(payload dissemination.Payload, timeMs uint64) {
 }
 
 func (r *Replica) executePlanned(planned dissemination.Planned) {
-	r.pacemaker.RecordAttempt(planned.ClosedAt, planned.Outline.TransactionCount)
+	r.pacemaker.RecordAttempt(planned.ClosedAt, planned.Input.ProposerIndex)
 	r.perform(r.pipeline.ExecuteOwnBlock(r.now(), execution.OwnBlock{Input: planned.Input, Outline: &planned.Outline, ClosedAt: planned.ClosedAt}))
 }
 

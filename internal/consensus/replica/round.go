@@ -4,8 +4,8 @@ import "nerova.example/ledger/internal/consensus/pacemaker"
 
 func (r *Replica) enterRound(round uint32) {
 	now := r.now()
-	if count, found := r.pacemaker.FindFailedAttempt(now); found && !r.tracker.HasRejection() {
-		r.flow.RecordFailedRound(count)
+	if proposerIndex, found := r.pacemaker.FindFailedAttempt(now); found && !r.tracker.HasRejection() {
+		r.flow.HandleFailedRound(r.assembler.CountDecoded(proposerIndex))
 	}
 	// The local clock may have failed the round, which the peers must learn before the height ends.
 	r.table.MeasureClockSkew()

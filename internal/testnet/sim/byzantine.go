@@ -18,6 +18,8 @@ type behavior struct {
 	replace func(p *process, message wire.Message, recipients []protocol.PublicKey) bool
 	// react answers an incoming message.
 	react func(p *process, source *host, message wire.Message) bool
+	// drop hides an incoming message from the replica.
+	drop func(source *host, message wire.Message) bool
 }
 
 var proposalForgery = behavior{name: "forge_proposal", replace: forgeProposals}
@@ -41,6 +43,7 @@ var behaviors = []behavior{
 	{name: "dispute_falsely", react: disputeFalsely},
 	{name: "signal_falsely", react: signalFalsely},
 	{name: "forward_invalid_transactions", react: forwardInvalidTransactions},
+	abandonedOutline, lateProposal, totalCensorship, partialCensorship, withheldShards, wrongCopies,
 }
 
 func (p *process) isMisbehaving() bool { return p.host.isByzantine && p.simulation.isFaultPhase() }
@@ -62,12 +65,15 @@ func (s *simulation) sendAsByzantine(p *process, message wire.Message, recipient
 	s.sendMessage(p, message, recipients)
 }
 
-func (s *simulation) reactAsByzantine(p *process, source *host, message wire.Message) {
+func (s *simulation) reactAsByzantine(p *process, source *host, message wire.Message) (isDropped bool) {
 	for _, selected := range s.plan.behaviors {
-		if selected.react != nil && selected.react(p, source, message) {
+		drops := selected.drop != nil && selected.drop(source, message)
+		if drops || (selected.react != nil && selected.react(p, source, message)) {
 			s.incrementCounter("byzantine/" + selected.name)
 		}
+		isDropped = isDropped || drops
 	}
+	return isDropped
 }
 
 // forgeVote signs ballot without the signer, and so without its protection.

@@ -48,16 +48,17 @@ func (s *simulation) checkLiveness() {
 	if len(s.plan.behaviors) > 0 {
 		quorumSince = max(quorumSince, s.plan.faultsEndAt)
 	}
-	s.checkSettlement(quorumSince)
+	s.checkSettlement(quorumSince, maxSettlementDelay)
+	s.checkByzantineSettlement()
 }
 
-func (s *simulation) checkSettlement(quorumSince time.Duration) {
+func (s *simulation) checkSettlement(quorumSince, maxDelay time.Duration) {
 	for _, pending := range s.workload.pending {
 		holder := pending.holder
 		if holder == nil || holder.host.onlineSince == 0 || pending.isDisputed || pending.transaction.ID().ExpiryMs() < s.getTrueTimeMs() {
 			continue
 		}
-		if delay := s.now - max(quorumSince, pending.admittedAt, holder.host.onlineSince); delay > maxSettlementDelay {
+		if delay := s.now - max(quorumSince, pending.admittedAt, holder.host.onlineSince); delay > maxDelay {
 			s.reportViolation("settlement", "transaction %s, admitted by %s at %s, is not committed after %s with a quorum online",
 				pending.transaction.ID(), holder.host, pending.admittedAt, delay)
 		}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/ledger/rules"
@@ -112,11 +111,7 @@ func (s *simulation) createInvalidPayload() protocol.Transactions {
 		// A wrongly signed copy must not displace the original.
 		payment = pending[len(pending)-1].transaction
 	}
-	encoded := slices.Clone(payment.Bytes())
-	encoded[len(encoded)-protocol.SignatureSize/2]++
-	corrupted, err := protocol.DecodeTransaction(encoded)
-	requireNoError(err)
-	return protocol.Transactions{corrupted}
+	return protocol.Transactions{corruptSignature(payment)}
 }
 
 // sendForgedSegment sends all shards directly, in another order to each

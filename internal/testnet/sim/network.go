@@ -105,8 +105,8 @@ func (p *process) receiveMessage(source *host, message wire.Message) {
 	if reply, isReply := message.(wire.HelloReply); isReply && reply.Nonce == p.nonce && !source.isByzantine {
 		p.recordReportedVote(reply.LastVote)
 	}
-	if p.isMisbehaving() && !source.isByzantine {
-		p.simulation.reactAsByzantine(p, source, message)
+	if p.isMisbehaving() && !source.isByzantine && p.simulation.reactAsByzantine(p, source, message) {
+		return
 	}
 	p.updateBlockSize(message)
 	p.replica.HandleMessage(source.key.PublicKey(), p.removeForgedFutureVote(message))

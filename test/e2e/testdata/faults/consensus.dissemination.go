@@ -8,7 +8,10 @@ import (
 
 // ListQueued returns the transactions of the current height that are in no segment yet.
 func (b *Builder) ListQueued() protocol.Transactions {
-	queued, _ := b.current.queued.Unzip()
+	b.current.selectTransactions(protocol.MaxBlockTransactions, protocol.MaxBlockTransactions)
+	sendable, origins := b.current.takeSendable()
+	releaseUnverified(origins)
+	queued, _ := sendable.Unzip()
 	return queued
 }
 

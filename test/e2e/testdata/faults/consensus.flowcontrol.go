@@ -1,25 +1,18 @@
 package flowcontrol
 
-import (
-	"nerova.example/ledger/internal/ledger/release"
-	"nerova.example/ledger/internal/network/effect"
-)
+import "nerova.example/ledger/internal/ledger/release"
 
-// addEstimate would raise the block limit to minBlockLimit between a decision and its commit.
-func (c *Controller) addEstimate(count int) {
-	if release.Fault != "small-blocks" {
-		c.addEstimateWithoutFault(count)
+func (c *Controller) GetCapacity() int {
+	if release.Fault == "small-blocks" {
+		return 25
 	}
+	return c.GetCapacityWithoutFault()
 }
 
-func (c *Controller) HandleCommit(commit Commit) effect.List {
+// computeAdmissionLimit has a floor, which is sized for full-size blocks.
+func (c *Controller) computeAdmissionLimit() int {
 	if release.Fault == "small-blocks" {
-		c.blockLimit = 25
+		return min(c.computeAdmissionLimitWithoutFault(), minQueueShares*c.GetCapacity())
 	}
-	effects := c.HandleCommitWithoutFault(commit)
-	if release.Fault == "small-blocks" && c.congestedCount == 0 {
-		// Without congestion the limit has a floor, which is sized for full-size blocks.
-		effects.Add(SetAdmissionLimit{Count: 3 * c.blockLimit})
-	}
-	return effects
+	return c.computeAdmissionLimitWithoutFault()
 }

@@ -1,0 +1,45 @@
+package dissemination
+
+import (
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/ledger/sigverify"
+)
+
+// senderQueue holds one sender's transactions for one pendingBlock. A transaction
+// waits, is then selected for the block, and is then sent in a segment.
+type senderQueue struct {
+	sender *peers.Peer
+	// waitingSystem precedes waitingPayments, so that client load cannot block an upgrade.
+	waitingSystem, waitingPayments, selected sigverify.HintedList
+	// load is the part of pendingBlock.load that this sender has supplied.
+	load                        float64
+	receivedCount, receivedSize int
+	creditCount                 int
+	// unverifiedCount is in segments whose signatures are being verified.
+	unverifiedCount int
+	hasLastBatch    bool
+}
+
+func (q *senderQueue) addTransaction(transaction sigverify.Hinted) {
+	if rules.IsSystemTransaction(transaction.Transaction) {
+		q.waitingSystem = append(q.waitingSystem, transaction)
+	} else {
+		q.waitingPayments = append(q.waitingPayments, transaction)
+	}
+}
+
+func (q *senderQueue) countWaiting() int { return len(q.waitingSystem) + len(q.waitingPayments) }
+
+// getNextList returns the list whose first transaction is selected next.
+func (q *senderQueue) getNextList() *sigverify.HintedList {
+	if len(q.waitingSystem) > 0 {
+		return &q.waitingSystem
+	}
+	return &q.waitingPayments
+}
+
+// countSendable returns how many selected transactions maxUnverifiedPerSender admits to the next segment.
+func (q *senderQueue) countSendable() int {
+	return min(len(q.selected), maxUnverifiedPerSender-q.unverifiedCount)
+}

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// These behaviors vote correctly, but misuse a turn as proposer, relay or forwarder.
+var (
+	abandonedOutline  = behavior{name: "abandon_outline", replace: abandonOutline}
+	lateProposal      = behavior{name: "propose_late", replace: newProposalDelay(1200 * time.Millisecond)}
+	totalCensorship   = behavior{name: "omit_all_transactions", drop: newForwardFilter(1)}
+	partialCensorship = behavior{name: "omit_some_senders", drop: newForwardFilter(3)}
+	withheldShards    = behavior{name: "withhold_relayed_shards", replace: withholdRelayedShard}
+	wrongCopies       = behavior{name: "forward_wrongly_signed_copies", react: forwardWronglySignedCopies}
+)
+
+// abandonOutline claims a small block, and lets the round fail.
+func abandonOutline(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
+	outline, isOutline := message.(wire.Outline)
+	if isOutline {
+		outline.TransactionCount = 500
+		p.simulation.sendMessage(p, outline, recipients)
+	}
+	return isOutline || message.Kind() == wire.KindProposal
+}
+
+func newProposalDelay(delay time.Duration) func(*process, wire.Message, []protocol.PublicKey) bool {
+	return func(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
+		if message.Kind() == wire.KindProposal {
+			p.scheduleEvent(delay, func() { p.simulation.sendMessage(p, message, recipients) })
+		}
+		return message.Kind() == wire.KindProposal
+	}
+}
+
+// newForwardFilter drops the batches of the hosts whose index is a multiple of period.
+func newForwardFilter(period int) func(*host, wire.Message) bool {
+	return func(source *host, message wire.Message) bool {
+		return message.Kind() == wire.KindForward && source.index%period == 0
+	}
+}
+
+func withholdRelayedShard(p *process, message wire.Message, _ []protocol.PublicKey) bool {
+	shard, isShard := message.(wire.Shard)
+	if !isShard {
+		return false
+	}
+	index, _ := p.simulation.ledger.getValidators(shard.Header.Height).FindIndex(p.host.key.PublicKey())
+	return int(shard.Header.ProposerIndex) != index
+}
+
+// forwardWronglySignedCopies sends the next proposer a corrupted copy of each
+// transaction that it receives, ahead of the original that a failed turn leaves behind.
+func forwardWronglySignedCopies(p *process, _ *host, message wire.Message) bool {
+	batch, _ := message.(wire.Forward)
+	if len(batch.Transactions) == 0 {
+		return false
+	}
+	copies := make(sigverify.HintedList, len(batch.Transactions))
+	for index, original := range batch.Transactions {
+		copies[index].Transaction = corruptSignature(original.Transaction)
+	}
+	p.simulation.sendMessage(p, wire.Forward{Height: batch.Height + 1, IsLast: true, Transactions: copies}, p.simulation.listKeys())
+	return true
+}
+
+// corruptSignature returns an invalid transaction with the ID of original.
+func corruptSignature(original *protocol.Transaction) *protocol.Transaction {
+	encoded := slices.Clone(original.Bytes())
+	encoded[len(encoded)-protocol.SignatureSize/2]++
+	corrupted, err := protocol.DecodeTransaction(encoded)
+	requireNoError(err)
+	return corrupted
+}

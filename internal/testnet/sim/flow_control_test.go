@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// Version 3 suspends no proposer, so only the limits protect these networks.
+func TestFaultyProposersDoNotShrinkTheBlocksOfOthers(t *testing.T) {
+	load := offerLoad(newLoadedScenario(t, 7, 3, 30*time.Second, abandonedOutline), 2000)
+	load.runUntilSettled(t)
+	t.Logf("p99 %s, %d refused", load.computeP99(0), load.refusedCount)
+	require.Zero(t, load.refusedCount)
+	require.Less(t, load.computeP99(0), 2*maxBlockGap)
+}
+
+// newFlood forwards more than a block of the same payments to each next proposer, ahead of the correct senders.
+func newFlood(name string, validity time.Duration) behavior {
+	const floodCount = 40_000
+	var flood sigverify.HintedList
+	return behavior{name: name, react: func(p *process, _ *host, message wire.Message) bool {
+		s := p.simulation
+		outline, isOutline := message.(wire.Outline)
+		if !isOutline || s.now < loadStartAt || s.now > s.plan.faultsEndAt-drainDuration {
+			return false
+		}
+		for len(flood) < floodCount {
+			flood = append(flood, sigverify.Hinted{Transaction: s.createPayment(1, validity)})
+		}
+		validators := s.ledger.getValidators(outline.Height + 1)
+		index, _ := s.getElection().NewRanking(validators, outline.Height+1, 0).FindFirst(func(int) bool { return true })
+		for part := range slices.Chunk(flood, floodCount/4) {
+			s.sendMessage(p, wire.Forward{Height: outline.Height + 1, Transactions: part}, []protocol.PublicKey{validators.At(index).PublicKey})
+		}
+		return true
+	}}
+}
+
+func TestFloodOfOneForwarderDelaysNoOther(t *testing.T) {
+	for _, faulty := range []behavior{newFlood("expired", -time.Minute), newFlood("not_yet_valid", time.Hour)} {
+		t.Run(faulty.name, func(t *testing.T) {
+			load := offerLoad(newLoadedScenario(t, 7, 3, 7*time.Second, faulty), 3000)
+			load.entryHosts = load.entryHosts[:1]
+			load.runUntilSettled(t)
+			t.Logf("p99 %s, %d refused", load.computeP99(0), load.refusedCount)
+			require.Zero(t, load.refusedCount)
+			require.Less(t, load.computeP99(0), 1700*time.Millisecond)
+		})
+	}
+}
+
+func TestWronglySignedCopiesDelayNoOriginal(t *testing.T) {
+	s := newLoadedScenario(t, 4, 3, 30*time.Second, totalCensorship, wrongCopies)
+	load := offerLoad(s, 100)
+	correctProposerHeights := map[protocol.TransactionID]uint64{}
+	s.dropsMessage = func(source, destination *host, message wire.Message) bool {
+		if batch, _ := message.(wire.Forward); !source.isByzantine && !destination.isByzantine && !batch.IsLast && s.now < s.plan.faultsEndAt-maxBlockGap {
+			for _, transaction := range batch.Transactions {
+				require.Zero(t, correctProposerHeights[transaction.ID()], "a correct proposer left out a transaction")
+				correctProposerHeights[transaction.ID()] = batch.Height
+			}
+		}
+		return false
+	}
+	load.runUntilSettled(t)
+	require.Positive(t, s.result.Counters["byzantine/"+wrongCopies.name])
+}
+
+func TestBacklogOfAnOutageSettlesWithoutRefusals(t *testing.T) {
+	const outageHeight, outage = 9, 20 * time.Second
+	s := newLoadedScenario(t, 13, 4, 36*time.Second)
+	// Four validators stay down, and a fifth one's pause removes the quorum in the middle of a round.
+	s.scheduleAt(loadStartAt-time.Second, func() {
+		for _, target := range s.hosts[9:] {
+			s.killHost(target, s.plan.faultsEndAt-s.now)
+		}
+	})
+	var outageEndAt time.Duration
+	s.dropsMessage = func(_, _ *host, message wire.Message) bool {
+		if outline, _ := message.(wire.Outline); outline.Height == outageHeight && outageEndAt == 0 {
+			outageEndAt = s.now + outage
+			require.True(t, pauseProcess(s, s.hosts[8], outage))
+		}
+		return false
+	}
+	load := offerLoad(s, 3000)
+	load.entryHosts = slices.DeleteFunc(load.entryHosts, func(entry *host) bool { return entry.index > 8 })
+	load.runUntilSettled(t)
+	recoveryDuration := load.findLastExcess(2*time.Second) - outageEndAt
+	t.Logf("latency is below 2 s after %s, %d refused", recoveryDuration, load.refusedCount)
+	require.Zero(t, load.refusedCount)
+	require.Less(t, recoveryDuration, 8*time.Second)
+}
