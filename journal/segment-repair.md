@@ -26,6 +26,8 @@ A reader with the offsets of the old file could find a page with a valid checksu
 
 The backfill position was first a field of the log. The model test failed in its first case, because a snapshot after a backfill left the position stale. It is now part of the log's view, which a snapshot replaces.
 
+A run of 600 cases refuted a second assumption, that no answer relies on the index before a snapshot's gap. A repair there skipped the IDs of a damaged preceding segment. Once the snapshot's own segment was detached, the gap was gone and a committed ID was not found. Only the latest gap is now skipped without evidence from a segment header.
+
 ## Scrub
 
 A saved position would be one more file that can be damaged. Each pass starts at a random position instead. The state is read one chunk per view, because a view that is held for a whole pass, 4.4 days at 400 GB, could double the page file. Pages that are in the node's cache are not read from the disk until they are evicted.

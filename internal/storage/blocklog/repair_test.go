@@ -265,3 +265,21 @@ func TestLookupsStayCorrectWhileSegmentsAreReplaced(t *testing.T) {
 	readers.Wait()
 	require.Empty(t, log.ListDamage())
 }
+
+func TestRepairBeforeGapKeepsIndexCompleteForDetachedSnapshot(t *testing.T) {
+	fs, chain := memfs.New(), newTestChain(t, 30)
+	log := chain.createLog(fs, smallSegments, 20)
+	require.NoError(t, chain.installSnapshot(log, 27, 30))
+	paths := listSegmentPaths(log)
+	fs.Kill()
+	for _, path := range paths[:len(paths)-1] {
+		require.NoError(t, vfs.WriteFileAtomically(fs, path, readFile(t, fs, path)[:300]))
+	}
+	_, _, err := chain.openAndRepair(fs)
+	require.NoError(t, err)
+	fs.Kill()
+	log = openLog(t, fs, Options{ForRepair: true})
+	_, err = log.DetachNewestSegment()
+	require.NoError(t, errors.Join(err, log.Recover()))
+	chain.requireMatches(log)
+}

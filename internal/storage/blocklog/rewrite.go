@@ -148,12 +148,18 @@ func (r *rewrite) findPrecedingHeight(height uint64) uint64 {
 	case r.isBackfill:
 	case index < 0:
 		return 0
-	case index+1 < len(r.view.names) && r.view.allowsGapBefore(index+1):
+	case r.view.names[index+1].firstHeight != height || !r.view.allowsGapBefore(index+1):
+	case height == r.view.firstContiguousHeight:
 		stored, err := r.log.loadSegment(r.view, index)
 		if err != nil {
-			return 0 // No answer relies on the index before a gap.
+			return 0 // No answer relies on IDs that cross the latest gap, and a backfill indexes them again.
 		}
-		return min(height-1, stored.getLastSummary().height)
+		return stored.getLastSummary().height
+	default:
+		// An earlier gap counts only if a snapshot left it, because DetachNewestSegment can remove the later ones.
+		if next, err := readSegmentFile(r.log.fs, r.log.getSegmentPath(r.view.names[index+1]), segmentFile.readHeader); err == nil {
+			return next.previousHeight
+		}
 	}
 	return height - 1
 }
