@@ -52,6 +52,10 @@ Closing a client's longest idle connection for a new one was at first unconditio
 
 The cost for ordinary load, in one run each of four validators at 3,000 tx/s with a burst of 10,000: p99 1,093 ms and 0.18 cores per validator on release 4, and 1,107 ms and 0.16 cores on release 3. The releases differ in more than the budgets, and the machine was as busy as above.
 
+### Calls that do not wait
+
+At first a call released its transactions' quota when it ended, although they stayed in the mempool. A client that submitted with `timeout_ms` 1 then always looked idle: it filled all 640 slots of a test's mempool instead of 560, and got the priority of a light client. The call's subscription now outlives it and releases each transaction at its outcome. An owner field in each mempool entry would not charge copies, but would give the mempool a second job.
+
 ## State growth
 
 The ledger has no fees, and released rules cannot change, so this is admission policy.
@@ -82,6 +86,6 @@ Blocks come in parts by default only over gRPC, because release 3's Go SDK speak
 
 ## Not covered
 
-- The buffers of a connection are bounded by the number of connections, not charged in bytes.
+- The buffers of a connection are bounded by the number of connections, not charged in bytes. 6,000 idle HTTP/2 connections without TLS took 541 MB, so the 10,752 of one client take about 1 GB.
 - A queued receipt of an old block keeps that block's header. Only the node's rate of loading old blocks bounds those, and it now counts signatures too.
-- Transactions stay in the mempool after their call ends, and then no longer count toward their client's share.
+- The rate of loading old blocks is the node's, so one client's lookups can make another's wait.

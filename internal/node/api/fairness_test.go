@@ -86,6 +86,17 @@ func TestEachClientHasItsOwnConnectionLimit(t *testing.T) {
 	}
 }
 
+func TestClosedConnectionIsNoLongerCharged(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	connection := f.openConnection()
+	_, err := io.WriteString(connection, "GET /missing HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	require.NoError(t, err)
+	apitest.WaitUntil(t, func() bool { return f.sumGauges("nerova_api_connections") == 1 })
+	require.NoError(t, connection.Close())
+	apitest.WaitUntil(t, func() bool { return f.sumGauges("nerova_api_connections") == 0 })
+}
+
 type boundedNode struct {
 	*apitest.Node
 	options chan nodeinfo.SubmitOptions
@@ -119,6 +130,41 @@ func TestOneClientCannotFillTheMempool(t *testing.T) {
 			f.waitForPending(570)
 		}
 	}
+}
+
+// retainingNode counts a transaction as pending after its call has ended, as a mempool does.
+type retainingNode struct{ boundedNode }
+
+func (n retainingNode) SubmitWithOptions(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
+	n.boundedNode.SubmitWithOptions(encoded, deliver, options)
+	return func() {}
+}
+
+func TestTransactionsOfAnEndedCallStayInTheShareOfTheirClient(t *testing.T) {
+	t.Parallel()
+	const callCount = 20
+	f := newFixture(t, nil)
+	node := retainingNode{boundedNode{f.node, make(chan nodeinfo.SubmitOptions, callCount)}}
+	f.server = apitest.StartConfiguredServer(t, node, config.API{TokensFile: createCredentials(t).TokensFile}, api.NewDefaultLimits())
+	f.baseURL = "http://" + f.server.Address
+	submitWithoutWaiting := func(token string, count int) {
+		_, err := f.newService(token).SubmitBatch(t.Context(), &nerovav1.SubmitBatchRequest{Transactions: f.encodeTransfers(count), TimeoutMs: 1})
+		require.NoError(t, err)
+	}
+	for range callCount {
+		submitWithoutWaiting("first", 32)
+	}
+	require.Equal(t, 560, f.node.CountPending())
+	for len(node.options) > 0 {
+		require.False(t, (<-node.options).HasPriority)
+	}
+	submitWithoutWaiting("second", 1)
+	require.True(t, (<-node.options).HasPriority)
+
+	f.CommitBlock(apitest.BlockOptions{})
+	f.waitUntilMemoryIsReleased()
+	submitWithoutWaiting("first", 640)
+	require.Equal(t, 560, f.node.CountPending())
 }
 
 // deduplicatingNode has received only copies of one transaction.

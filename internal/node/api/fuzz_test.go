@@ -13,10 +13,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/internal/nodeinfo"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
 )
 
-// FuzzRequest requires that no request body causes a panic or an internal error.
+// FuzzRequest requires that no request body causes a panic or an internal error, or leaks quota.
 func FuzzRequest(f *testing.F) {
 	target := newFixture(f, nil)
 	target.CommitBlock(apitest.BlockOptions{NextVersion: 2})
@@ -45,6 +47,7 @@ func FuzzRequest(f *testing.F) {
 		target.server.ServeRequest(recorder, request)
 		require.NotEqual(t, http.StatusInternalServerError, recorder.Code)
 		require.NotContains(t, recorder.Body.String(), `"code":"internal"`)
-		require.Zero(t, target.node.CountPending())
+		target.node.DeliverToPending(nodeinfo.Outcome{Refusal: protocol.NewRefusal(protocol.RefusalExpired, "test")})
+		require.Zero(t, target.getChargedMemory())
 	})
 }

@@ -27,16 +27,18 @@ func newSmallMemoryFixture(t *testing.T) *fixture {
 	})
 }
 
-func (f *fixture) getChargedMemory() (size int) {
+func (f *fixture) getChargedMemory() int { return f.sumGauges("nerova_api_memory_bytes") }
+
+func (f *fixture) sumGauges(name string) (total int) {
 	families, _ := f.server.GetMetrics().Gather()
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
-			if family.GetName() == "nerova_api_memory_bytes" {
-				size += int(metric.GetGauge().GetValue())
+			if family.GetName() == name {
+				total += int(metric.GetGauge().GetValue())
 			}
 		}
 	}
-	return size
+	return total
 }
 
 func (f *fixture) waitUntilMemoryIsReleased() {

@@ -74,7 +74,12 @@ func TestBatchReturnsPartialOutcomesAtItsTimeout(t *testing.T) {
 	refusal, receipt := response.GetOutcomes().GetRefusals()[0], response.GetOutcomes().GetBlocks()[0].GetReceipts()[0]
 	require.Equal(t, []any{uint64(1), "malformed", false}, []any{refusal.GetEntryIndex(), refusal.GetCode(), refusal.GetIsRetryable()})
 	require.Equal(t, []any{uint64(2), "succeeded"}, []any{receipt.GetEntryIndex(), receipt.GetResultCode()})
+
+	_, err = f.service.WaitForReceipts(t.Context(), &nerovav1.WaitForReceiptsRequest{TransactionIds: []string{f.SignTransfers(1)[0].ID().String()}, TimeoutMs: 1})
+	require.NoError(t, err)
+	f.CommitBlock(apitest.BlockOptions{})
 	require.Zero(t, f.node.CountPending())
+	f.waitUntilMemoryIsReleased()
 }
 
 func TestUpgradeStatusTalliesTheLeadingDigest(t *testing.T) {

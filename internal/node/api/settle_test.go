@@ -89,7 +89,7 @@ func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 	t.Parallel()
 	const requestEntryCount, maxInFlight = 10_000, 170_000
 	f := newFixture(t, func(_ *config.API, limits *api.Limits) {
-		limits.MaxInFlight, limits.WriteTimeout = maxInFlight, time.Second
+		limits.MaxInFlight, limits.MaxMemorySize, limits.WriteTimeout = maxInFlight, 1<<30, time.Second
 	})
 	call := f.openStream(f.service)
 	require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(10)}))
@@ -103,13 +103,14 @@ func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 	for sentCount := 0; call.Send(request) == nil; sentCount++ {
 		require.Less(t, sentCount, 15)
 	}
-	f.waitForPending(0)
+	f.CommitBlock(apitest.BlockOptions{})
+	f.waitUntilMemoryIsReleased()
 
 	// The whole quota is free again, including that of the unsent outcomes.
 	call = f.openStream(f.service)
-	ids := slices.Repeat([]string{f.SignTransfers(1)[0].ID().String()}, requestEntryCount)
+	copies := slices.Repeat(f.encodeTransfers(1), requestEntryCount)
 	for range maxInFlight / requestEntryCount {
-		require.NoError(t, call.Send(&nerovav1.SettleRequest{TransactionIds: ids}))
+		require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: copies}))
 	}
 	f.waitForPending(maxInFlight)
 }

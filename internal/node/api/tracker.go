@@ -45,7 +45,8 @@ type subscription struct {
 
 // tracker holds the entries of one call until their outcomes are sent. The node
 // only appends to its queue, so a slow client never delays the node. Each entry
-// holds quota until its outcome leaves the queue, which bounds the queue.
+// holds quota until its outcome leaves the queue, which bounds the queue. A
+// transaction stays in the mempool after its call, so it holds quota until it is decided.
 //
 // One goroutine at a time may reserve entries, and one may admit them. close follows both.
 type tracker struct {
@@ -57,10 +58,11 @@ type tracker struct {
 	nextEntryIndex uint64
 
 	mutex sync.Mutex
-	// subscriptions holds those with pending entries. It is nil after close.
+	// subscriptions holds those with pending entries.
 	subscriptions map[*subscription]struct{}
 	queue         []entryOutcome
 	held          usage
+	isClosed      bool
 }
 
 func (s *service) newTracker(ctx context.Context) *tracker {
@@ -99,7 +101,7 @@ func (t *tracker) refuseEntries(firstEntryIndex uint64, count int, refusal *prot
 func (t *tracker) deliverOutcomes(source *subscription, outcomes []nodeinfo.Outcome) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.subscriptions == nil {
+	if _, isSubscribed := t.subscriptions[source]; !isSubscribed {
 		return
 	}
 	for _, outcome := range outcomes {
@@ -109,7 +111,11 @@ func (t *tracker) deliverOutcomes(source *subscription, outcomes []nodeinfo.Outc
 			source.pendingCount--
 			source.answerCost += estimateAnswerCost(outcome)
 		}
-		t.queue = append(t.queue, queued)
+		if t.isClosed {
+			t.releaseUsage(queued.usage)
+		} else {
+			t.queue = append(t.queue, queued)
+		}
 	}
 	if source.pendingCount == 0 {
 		delete(t.subscriptions, source)
@@ -149,16 +155,28 @@ func (t *tracker) getState() (queuedCount int, hasPending bool) {
 	return len(t.queue), len(t.subscriptions) > 0
 }
 
+// close releases everything but the pending transactions.
 func (t *tracker) close() {
 	t.mutex.Lock()
-	subscriptions := t.subscriptions
-	t.subscriptions, t.queue = nil, nil
-	t.releaseUsage(t.held)
-	t.mutex.Unlock()
-	for pending := range subscriptions {
-		if pending.cancel != nil { // It is nil if the backend panicked.
-			pending.cancel()
+	released := t.held
+	var cancellations []func()
+	for pending := range t.subscriptions {
+		switch {
+		case pending.cancel == nil: // The backend panicked.
+			delete(t.subscriptions, pending)
+		case pending.entryUsage.transactionCount == 0:
+			delete(t.subscriptions, pending)
+			cancellations = append(cancellations, pending.cancel)
+		default:
+			released.memorySize -= pending.pendingCount * pending.entryUsage.memorySize
+			released.transactionCount -= pending.pendingCount
 		}
+	}
+	t.isClosed, t.queue = true, nil
+	t.releaseUsage(released)
+	t.mutex.Unlock()
+	for _, cancel := range cancellations {
+		cancel()
 	}
 }
 
