@@ -82,14 +82,15 @@ func (s *governanceSigner) checkProposal(state governance.State, proposal *proto
 	if validators == nil {
 		return nil
 	}
-	deadline := time.Now().Add(livenessTimeout)
+	startHeight := s.ledger.GetVerifiedHeight()
+	deadline := time.Now().Add(livenessTimeout + time.Duration(state.Parameters.BlockIntervalMs)*time.Millisecond)
 	pollUntil(ctx, func() bool {
 		// A node that does not answer shows nobody to be online.
 		statuses := make([]*nerovav1.GetStatusResponse, s.nodeCount)
 		for index := range statuses {
 			statuses[index], _ = s.ledger.GetStatus(ctx, index)
 		}
-		err = governance.CheckLiveQuorum(validators, statuses)
+		err = governance.CheckLiveQuorum(validators, statuses, startHeight)
 		return err == nil || time.Now().After(deadline)
 	})
 	return err

@@ -165,6 +165,6 @@ func TestProposeRefusesInvalidFlagsAndDescribesValidOnes(t *testing.T) {
 	addition, err := parseAddValidator(state, "bravo/descriptor.toml=5")
 	require.NoError(t, err)
 	alphaStatus := &nerovav1.GetStatusResponse{PublicKey: alpha.PublicKey.String(), IsCurrent: true}
-	err = governance.CheckLiveQuorum(state.FindNewValidators([]protocol.Action{addition}), []*nerovav1.GetStatusResponse{alphaStatus})
+	err = governance.CheckLiveQuorum(state.FindNewValidators([]protocol.Action{addition}), []*nerovav1.GetStatusResponse{alphaStatus}, 0)
 	require.ErrorContains(t, err, "power 5 of 10 is online")
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,10 +18,14 @@ func TestValidatorSetWithoutALiveQuorumIsNeitherProposedNorApproved(t *testing.T
 	first.runCommand(1, "governance", "propose", "--add-validator", absent.getDescriptorPath()+"=1")
 	require.JSONEq(t, "[]", first.runCommand(0, "governance", "list", "--json"))
 
-	// This node is online at the proposal, and fails before the last approval.
+	// This node is online at the proposal, and hangs or stops before the last approval.
 	joining := first.startFollower("joining")
 	second.runCommand(0, "peer", "add", joining.PublicKey.String())
 	proposalID := first.runGovernance(0, "propose", "--add-validator", joining.getDescriptorPath()+"=1").ProposalID
+	require.NoError(t, syscall.Kill(joining.process.ID(), syscall.SIGSTOP))
+	settleTransfer(t, network.newClient(nil, second), protocol.Address{1})
+	second.runCommand(1, "governance", "approve", proposalID, "--timeout", "1m")
+	require.NoError(t, syscall.Kill(joining.process.ID(), syscall.SIGCONT))
 	joining.stop()
 	second.waitForStatus(func(status *nerovav1.GetStatusResponse) bool { return countConnectedPeers(status) == 1 })
 	second.runCommand(1, "governance", "approve", proposalID)

@@ -9,17 +9,12 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-const (
-	// maxFollowerLag is how many blocks a node may lack and still be able to vote when it joins the set.
-	maxFollowerLag = 20
-	// Followers on an earlier release than this do not tell validators their height.
-	firstReleaseWithFollowerHeights = 4
-)
-
 // CheckLiveQuorum returns an error unless the nodes that statuses report as
-// online and synchronized hold a quorum of validators.
-func CheckLiveQuorum(validators *protocol.ValidatorSet, statuses []*nerovav1.GetStatusResponse) error {
-	liveKeys := collectLiveKeys(statuses)
+// online and synchronized hold a quorum of validators. A follower counts once it
+// has reported a block after startHeight, because one that hangs stays connected.
+// Followers of releases 1 to 3 do not report their blocks.
+func CheckLiveQuorum(validators *protocol.ValidatorSet, statuses []*nerovav1.GetStatusResponse, startHeight uint64) error {
+	liveKeys := collectLiveKeys(statuses, startHeight)
 	var livePower uint64
 	var missing []string
 	for _, validator := range validators.Validators() {
@@ -33,11 +28,11 @@ func CheckLiveQuorum(validators *protocol.ValidatorSet, statuses []*nerovav1.Get
 		return nil
 	}
 	return fmt.Errorf("the new validator set would halt the network: power %d of %d is online, and a quorum is %d. "+
-		"Start these nodes as followers, admit them at this node with 'nerova peer add', and repeat the command: %s",
+		"Start these nodes, run the followers among them on release 4 or later, admit those at this node with 'nerova peer add', and repeat the command: %s",
 		livePower, validators.TotalPower(), ComputeQuorumPower(validators.TotalPower()), strings.Join(missing, ", "))
 }
 
-func collectLiveKeys(statuses []*nerovav1.GetStatusResponse) map[string]bool {
+func collectLiveKeys(statuses []*nerovav1.GetStatusResponse, startHeight uint64) map[string]bool {
 	liveKeys := map[string]bool{}
 	for _, status := range statuses {
 		if !status.GetIsCurrent() {
@@ -45,17 +40,12 @@ func collectLiveKeys(statuses []*nerovav1.GetStatusResponse) map[string]bool {
 		}
 		liveKeys[status.GetPublicKey()] = true
 		for _, peer := range status.GetPeers() {
-			if peer.GetIsLive() || isSynchronizedFollower(peer, status) {
+			if peer.GetIsLive() || (peer.GetPower() == 0 && peer.GetIsConnected() && peer.GetHeight() > startHeight) {
 				liveKeys[peer.GetPublicKey()] = true
 			}
 		}
 	}
 	return liveKeys
-}
-
-func isSynchronizedFollower(peer *nerovav1.Peer, status *nerovav1.GetStatusResponse) bool {
-	isBehind := peer.GetRelease() >= firstReleaseWithFollowerHeights && peer.GetHeight()+maxFollowerLag < status.GetHeight()
-	return peer.GetPower() == 0 && peer.GetIsConnected() && peer.GetRelease() >= status.GetProtocolVersion() && !isBehind
 }
 
 // CheckConflicts returns an error if the validator must not support proposal
