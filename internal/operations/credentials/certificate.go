@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"regexp"
 	"time"
 )
 
@@ -24,12 +25,25 @@ const (
 	certificateBackdating = 24 * time.Hour
 )
 
+var dnsNamePattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_][A-Za-z0-9._-]*$`)
+
+func validateHosts(hosts []string) error {
+	for _, host := range hosts {
+		if net.ParseIP(host) == nil && !dnsNamePattern.MatchString(host) {
+			return fmt.Errorf("certificate host is %q, expected an IP address or an ASCII DNS name, without a scheme or a port", host)
+		}
+	}
+	return nil
+}
+
 // CreateCertificate writes a self-signed server certificate for hosts, which
 // are DNS names or IP addresses, and its private key. Clients use the
 // certificate file as their CA file. It never overwrites a key.
 func CreateCertificate(certificatePath, keyPath string, hosts []string) error {
 	if len(hosts) == 0 {
 		return errors.New("create certificate: hosts is empty")
+	} else if err := validateHosts(hosts); err != nil {
+		return err
 	}
 	// Browsers accept P-256 certificates, but not Ed25519 ones.
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -106,6 +107,37 @@ func TestRenewalWaitsForActivationUnlessTheCertificateHasExpired(t *testing.T) {
 	require.NoError(t, os.Chmod(keyPath, 0o644))
 	_, err = LoadCertificate(certificatePath, keyPath)
 	require.ErrorContains(t, err, "chmod 600")
+}
+
+func TestSuccessorIsUsableByClients(t *testing.T) {
+	certificatePath, keyPath := filepath.Join(t.TempDir(), "api.crt"), filepath.Join(t.TempDir(), "api.key")
+	require.ErrorContains(t, CreateCertificate(certificatePath, keyPath, []string{"node.example:7401"}), "without a scheme or a port")
+	require.NoError(t, CreateCertificate(certificatePath, keyPath, []string{"*.node.example", "::1"}))
+	for _, host := range []string{"api.example:7401", "https://api.example", "[::1]", ""} {
+		_, err := RenewCertificate(certificatePath, keyPath, []string{host})
+		require.ErrorContains(t, err, "without a scheme or a port")
+	}
+	require.NoFileExists(t, getNextPath(certificatePath))
+
+	current, err := LoadCertificate(certificatePath, keyPath)
+	require.NoError(t, err)
+	writeSuccessor := func(lifetime time.Duration) {
+		contents, _, err := EncodeSelfSigned(x509.Certificate{NotAfter: time.Now().Add(lifetime)}, listHosts(current), current.PrivateKey.(crypto.Signer))
+		require.NoError(t, errors.Join(err, os.WriteFile(getNextPath(certificatePath), contents, 0o600)))
+	}
+	writeSuccessor(-time.Hour)
+	_, err = ActivateCertificate(certificatePath, keyPath)
+	require.ErrorContains(t, err, "has expired")
+
+	writeSuccessor(time.Hour)
+	for _, addedHosts := range [][]string{nil, {"first.example"}, {"second.example"}} {
+		renewal, err := RenewCertificate(certificatePath, keyPath, addedHosts)
+		require.NoError(t, err)
+		require.WithinDuration(t, time.Now().Add(certificateLifetime), renewal.Expiry, time.Hour)
+	}
+	next, err := LoadCertificate(getNextPath(certificatePath), keyPath)
+	require.NoError(t, err)
+	require.True(t, isValidFor(next, []string{"a.node.example", "::1", "first.example", "second.example"}))
 }
 
 func FuzzParseTokens(f *testing.F) {

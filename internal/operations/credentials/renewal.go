@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/tls"
 	"errors"
@@ -28,22 +29,21 @@ func getNextPath(certificatePath string) string { return certificatePath + ".nex
 // so the successor waits for ActivateCertificate unless the present one has expired.
 func RenewCertificate(certificatePath, keyPath string, addedHosts []string) (Renewal, error) {
 	current, err := LoadCertificate(certificatePath, keyPath)
-	if err != nil {
+	if err := cmp.Or(err, validateHosts(addedHosts)); err != nil {
 		return Renewal{}, err
 	}
 	leaf := current.Leaf
 	if leaf.CheckSignature(leaf.SignatureAlgorithm, leaf.RawTBSCertificate, leaf.Signature) != nil {
 		return Renewal{}, fmt.Errorf("%s is signed by %q: renew it there and replace the file", certificatePath, leaf.Issuer)
 	}
-	hosts := slices.Concat(leaf.DNSNames, addedHosts)
-	for _, address := range leaf.IPAddresses {
-		hosts = append(hosts, address.String())
+	hosts, nextPath := append(listHosts(current), addedHosts...), getNextPath(certificatePath)
+	next, err := LoadCertificate(nextPath, keyPath)
+	if err == nil {
+		hosts = append(hosts, listHosts(next)...)
 	}
 	slices.Sort(hosts)
-	nextPath := getNextPath(certificatePath)
-	// Clients may already trust an existing successor.
-	next, err := LoadCertificate(nextPath, keyPath)
-	if err != nil || !isValidFor(next, hosts) {
+	// Clients may already trust an existing successor, so it stays unless it is years old.
+	if err != nil || !isValidFor(next, hosts) || time.Until(next.Leaf.NotAfter) < certificateLifetime/2 {
 		certificatePEM, _, err := signCertificate(slices.Compact(hosts), current.PrivateKey.(crypto.Signer))
 		if err == nil {
 			err = vfs.WriteFileAtomically(vfs.OS, nextPath, certificatePEM)
@@ -59,6 +59,14 @@ func RenewCertificate(certificatePath, keyPath string, addedHosts []string) (Ren
 		return ActivateCertificate(certificatePath, keyPath)
 	}
 	return Renewal{Path: nextPath, Expiry: next.Leaf.NotAfter}, nil
+}
+
+func listHosts(certificate *tls.Certificate) []string {
+	hosts := slices.Clone(certificate.Leaf.DNSNames)
+	for _, address := range certificate.Leaf.IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	return hosts
 }
 
 func isValidFor(certificate *tls.Certificate, hosts []string) bool {
@@ -78,6 +86,8 @@ func ActivateCertificate(certificatePath, keyPath string) (Renewal, error) {
 	next, err := LoadCertificate(nextPath, keyPath)
 	if err != nil {
 		return Renewal{}, err
+	} else if !isValidFor(next, nil) {
+		return Renewal{}, fmt.Errorf("%s has expired: run 'nerova certificate renew' again", nextPath)
 	}
 	if err := vfs.WriteFileAtomically(vfs.OS, certificatePath, certificatePEM); err != nil {
 		return Renewal{}, err
