@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -147,7 +148,9 @@ func (f *networkFlags) loadCredentials(settings *client.Config) (err error) {
 		if err != nil {
 			return fmt.Errorf("read --token-file: %w", err)
 		}
-		settings.Token = strings.TrimSpace(string(token))
+		if settings.Token = strings.TrimSpace(string(token)); strings.ContainsFunc(settings.Token, unicode.IsControl) {
+			return newUsageError("--token-file %s has several lines or a control character, expected one token", f.tokenFile)
+		}
 	}
 	if f.caFile != "" {
 		settings.TLS, err = client.LoadTLSConfig(f.caFile)

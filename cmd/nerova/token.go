@@ -81,7 +81,7 @@ func newTokenCreateCommand() *cobra.Command {
 		case *lifetime < 0:
 			return newUsageError("--expires-in is %s, expected 0 or more", *lifetime)
 		case *lifetime > 0:
-			grant.Expiry = time.Now().Add(*lifetime + time.Second - 1).Truncate(time.Second).UTC()
+			grant.Expiry = time.Now().Add(*lifetime).Add(time.Second - 1).Truncate(time.Second).UTC()
 		}
 		return createToken(command, path, grant, *outputPath)
 	})
