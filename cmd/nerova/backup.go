@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/node/daemon"
 	"nerova.example/ledger/internal/platform/privilege"
 	"nerova.example/ledger/internal/platform/vfs"
@@ -24,6 +25,9 @@ func newBackupCommand() *cobra.Command {
 	}
 	home := addHomeFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := config.ValidatePath("DIRECTORY", arguments[0]); err != nil {
+			return newUsageError("%w", err)
+		}
 		height, err := fetchBackup(command.Context(), *home, arguments[0])
 		if err != nil {
 			return err

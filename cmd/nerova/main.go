@@ -30,6 +30,16 @@ func main() {
 	os.Exit(exitCode)
 }
 
+// cancelOnHangup lets a command clean up when its terminal closes, unless it runs under
+// nohup. Both the kernel and the shell send SIGHUP, so a second one must not end the process.
+func cancelOnHangup(command *cobra.Command, _ []string) {
+	if !signal.Ignored(syscall.SIGHUP) {
+		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
+		context.AfterFunc(command.Context(), stop)
+		command.SetContext(ctx)
+	}
+}
+
 // runCommandLine executes one command and returns the exit code.
 func runCommandLine(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
 	root := newRootCommand()
@@ -51,6 +61,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.PersistentPreRun = cancelOnHangup
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())

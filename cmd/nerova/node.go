@@ -33,6 +33,7 @@ func newNodeCommand() *cobra.Command {
 			})
 		},
 	}
+	command.PersistentPreRun = func(*cobra.Command, []string) {} // It replaces cancelOnHangup.
 	home = addHomeFlag(command)
 	return command
 }

@@ -45,6 +45,11 @@ func SuperviseBackup(home, directory string, writeFiles func() error) error {
 }
 
 func fillBackupDirectory(home, directory string, estimatedSize int64, writeFiles func() error) error {
+	for _, reserved := range append(config.ListStoreDirectories(home), getStagingHome(home)) {
+		if relative, err := filepath.Rel(resolveLinks(reserved), resolveLinks(directory)); err == nil && filepath.IsLocal(relative) {
+			return fmt.Errorf("backup directory %s is in %s, whose contents the node or a restore may delete", directory, reserved)
+		}
+	}
 	if err := checkSpace(directory, estimatedSize, computeBackupReserve(home, directory, estimatedSize)); err != nil {
 		return err
 	}
@@ -69,6 +74,15 @@ func fillBackupDirectory(home, directory string, estimatedSize int64, writeFiles
 		}
 	}
 	return err
+}
+
+// resolveLinks returns the absolute form of path, with the symbolic links of its existing part resolved.
+func resolveLinks(path string) string {
+	path, _ = filepath.Abs(path) // Without a working directory, creating the backup fails.
+	if resolved, err := filepath.EvalSymlinks(path); err == nil || path == filepath.Dir(path) {
+		return resolved
+	}
+	return filepath.Join(resolveLinks(filepath.Dir(path)), filepath.Base(path))
 }
 
 type backupReceiver struct {

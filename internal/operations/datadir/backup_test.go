@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/gob"
 	"io"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -51,4 +52,13 @@ func TestBackupThatTheCallerCannotSeeIsAnError(t *testing.T) {
 	home, backup := writeDataFiles(t, "state/a=1 blocks/1=1"), filepath.Join(t.TempDir(), "backup")
 	require.ErrorContains(t, SuperviseBackup(home, backup, func() error { return nil }), "only its service sees")
 	require.NoDirExists(t, backup)
+}
+
+func TestBackupInADirectoryOfTheNodeIsRefused(t *testing.T) {
+	home, link := writeDataFiles(t, "state/a=1 blocks/1=1"), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(config.StateDirectory(home), link))
+	for _, backup := range []string{filepath.Join(config.BlocksDirectory(home), "backups", "1"), filepath.Join(link, "backup"), config.StatementsDirectory(home)} {
+		require.ErrorContains(t, SuperviseBackup(home, backup, func() error { return nil }), "may delete")
+		require.NoDirExists(t, backup)
+	}
 }
