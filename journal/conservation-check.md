@@ -28,4 +28,6 @@ A proposer sends its outline before it executes, so it cannot drop the transacti
 
 ## Cost
 
-`BenchmarkCheckBlock`: 1.5 µs and 5 allocations for each transfer of a block of 10,000, on an 8-core AMD EPYC with a load average near 50. A node spends about 26 µs on a transfer. The check runs beside the hashing of the state, which takes longer.
+The whole check took 1.5 µs and 5 allocations for each transfer of a block of 10,000, on an 8-core AMD EPYC with a load average near 50. A node spends about 26 µs on a transfer.
+
+I first ran it beside the hashing of the state and assumed that this hid it. But hashing uses every core and the check one. In three alternating runs of `make bench` on 32 cores, p99 rose from 1,047, 1,047 and 1,061 ms to 1,057, 1,060 and 1,078 ms, measured together with other changes. Decoding and key hashing need only the transactions, so they now start with the execution.

@@ -10,6 +10,7 @@ package conservation
 
 import (
 	"slices"
+	"sync"
 
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/protocol"
@@ -26,8 +27,10 @@ type Violation struct {
 
 // Auditor is the rules.StateReader of one execution, which it then checks.
 type Auditor struct {
-	reader rules.StateReader
-	reads  []read
+	reader       rules.StateReader
+	reads        []read
+	transactions protocol.Transactions
+	getSheet     func() *balanceSheet
 }
 
 type read struct {
@@ -35,9 +38,16 @@ type read struct {
 	values [][]byte
 }
 
-// NewAuditor returns an auditor of the state in reader, whose values must stay
-// unchanged until CheckBlock returns.
-func NewAuditor(reader rules.StateReader) *Auditor { return &Auditor{reader: reader} }
+// NewAuditor returns an auditor of transactions on the state in reader, whose
+// values must stay unchanged until CheckBlock returns.
+func NewAuditor(reader rules.StateReader, transactions protocol.Transactions) *Auditor {
+	getSheet := sync.OnceValue(func() *balanceSheet { return newBalanceSheet(transactions) })
+	return &Auditor{reader: reader, transactions: transactions, getSheet: getSheet}
+}
+
+// Prepare does the larger part of CheckBlock, which needs only the transactions.
+// It is optional, and may run concurrently with the other methods.
+func (a *Auditor) Prepare() { a.getSheet() }
 
 // GetMany implements rules.StateReader.
 func (a *Auditor) GetMany(keys []protocol.Hash) ([][]byte, error) {
@@ -47,9 +57,9 @@ func (a *Auditor) GetMany(keys []protocol.Hash) ([][]byte, error) {
 }
 
 // CheckBlock returns nil if execution, which read the state only through a,
-// conserves every asset. parent is the system state before the block.
-func (a *Auditor) CheckBlock(parent *rules.System, transactions protocol.Transactions, execution *rules.Execution) *Violation {
-	sheet := newBalanceSheet(transactions)
+// conserves every asset. parent is the system state before the block. It may be called once.
+func (a *Auditor) CheckBlock(parent *rules.System, execution *rules.Execution) *Violation {
+	sheet := a.getSheet()
 	for _, batch := range a.reads {
 		for index := range batch.keys {
 			sheet.recordRead(&batch.keys[index], batch.values[index])
@@ -62,7 +72,7 @@ func (a *Auditor) CheckBlock(parent *rules.System, transactions protocol.Transac
 		sheet.unrelatedWrites = removeSystemKeys(removeSystemKeys(sheet.unrelatedWrites, execution.System), parent)
 	}
 	if err := sheet.checkTotals(); err != nil {
-		return &Violation{Cause: err, TransactionIndexes: findViolatingTransactions(transactions, execution)}
+		return &Violation{Cause: err, TransactionIndexes: findViolatingTransactions(a.transactions, execution)}
 	}
 	return nil
 }

@@ -23,22 +23,24 @@ type block struct {
 	*rules.Execution
 	auditor      *conservation.Auditor
 	parent       *rules.System
+	state        rules.MemoryState
 	transactions protocol.Transactions
 }
 
 func (b block) checkConservation() *conservation.Violation {
-	return b.auditor.CheckBlock(b.parent, b.transactions, b.Execution)
+	return b.auditor.CheckBlock(b.parent, b.Execution)
 }
 
 // executeTransfers pays amounts[i] from account i to account i + 1.
 func executeTransfers(tb testing.TB, registry *rules.Registry, amounts ...uint64) block {
 	chain, err := conformance.NewChain(registry, 1, []uint64{1}, len(amounts))
 	require.NoError(tb, err)
-	executed := block{auditor: conservation.NewAuditor(chain.State), parent: chain.System}
+	executed := block{state: chain.State, parent: chain.System}
 	for index, amount := range amounts {
 		transfer := protocol.Transfer{To: conformance.DeriveAddress(index + 1), Amount: protocol.NewAmount(amount)}
 		executed.transactions = append(executed.transactions, chain.SignOperation(transfer, conformance.DeriveAccountKey(index)))
 	}
+	executed.auditor = conservation.NewAuditor(chain.State, executed.transactions)
 	executed.Execution, err = registry.Execute(chain.System, executed.auditor, chain.NewInput(executed.transactions...))
 	require.NoError(tb, err)
 	return executed
@@ -64,9 +66,9 @@ func TestEveryFormatOfEveryVersionConservesMoney(t *testing.T) {
 			require.NoError(t, err)
 			input.Transactions = append(input.Transactions, transaction)
 		}
-		auditor := conservation.NewAuditor(chain.State)
+		auditor := conservation.NewAuditor(chain.State, input.Transactions)
 		if execution, err := registry.Execute(chain.System, auditor, input); err == nil {
-			require.Nil(t, auditor.CheckBlock(chain.System, input.Transactions, execution))
+			require.Nil(t, auditor.CheckBlock(chain.System, execution))
 			_, err = chain.AppendBlock("", input)
 			require.NoError(t, err)
 		}
@@ -109,12 +111,12 @@ func TestDefectiveWritesAreDetected(t *testing.T) {
 	}
 }
 
-func BenchmarkCheckBlock(b *testing.B) {
+func BenchmarkPrepare(b *testing.B) {
 	const transferCount = 10_000
 	executed := executeTransfers(b, release.NewRegistry(), slices.Repeat([]uint64{1}, transferCount)...)
 	b.ReportAllocs()
 	for b.Loop() {
-		require.Nil(b, executed.checkConservation())
+		conservation.NewAuditor(executed.state, executed.transactions).Prepare()
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*transferCount), "ns/transfer")
 }

@@ -43,18 +43,31 @@ func (e *Executed) Block() *protocol.Block {
 // Execute computes the child of parent that input describes, and changes
 // nothing. It does not check transaction signatures. An input that the rules or
 // replay protection forbid gives rules.ErrInvalidBlock.
-func (c *Chain) Execute(parent *Head, input rules.Input) (*Executed, error) {
+func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, err error) {
 	head, view := c.AcquireView()
 	defer view.Release()
 	if head != parent {
 		return nil, ErrStaleParent
 	}
-	startedAt := time.Now()
 	input.Parent = parent.Header
-	auditor, isLarge := conservation.NewAuditor(view), len(input.Transactions) >= minConcurrentCount
+	auditor := conservation.NewAuditor(view, input.Transactions)
+	err = parallel.RunTasks(isLarge(input), func() (err error) {
+		executed, err = c.executeAudited(parent, view, auditor, input)
+		return err
+	}, func() error {
+		auditor.Prepare()
+		return nil
+	})
+	return executed, err
+}
+
+func isLarge(input rules.Input) bool { return len(input.Transactions) >= minConcurrentCount }
+
+func (c *Chain) executeAudited(parent *Head, view *state.View, auditor *conservation.Auditor, input rules.Input) (*Executed, error) {
+	startedAt := time.Now()
 	var execution *rules.Execution
 	// The replay check uses the core that the serial phases of the rules leave idle.
-	err := parallel.RunTasks(isLarge, func() error {
+	err := parallel.RunTasks(isLarge(input), func() error {
 		return c.checkReplayProtection(input, parent.Header.Height+1)
 	}, func() (err error) {
 		execution, err = c.registry.Execute(parent.System, auditor, input)
@@ -66,11 +79,11 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (*Executed, error) {
 	c.latestResults.Store(&Results{List: execution.Results, Tree: execution.ReceiptsTree})
 	executedAt := time.Now()
 	executed := &Executed{Execution: execution, Transactions: input.Transactions, RulesDuration: executedAt.Sub(startedAt)}
-	err = parallel.RunTasks(isLarge, func() (err error) {
+	err = parallel.RunTasks(isLarge(input), func() (err error) {
 		executed.update, err = view.Stage(execution.Writes)
 		return err
 	}, func() error {
-		executed.Violation = auditor.CheckBlock(parent.System, input.Transactions, execution)
+		executed.Violation = auditor.CheckBlock(parent.System, execution)
 		return nil
 	})
 	if err != nil {
