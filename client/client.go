@@ -103,12 +103,13 @@ func (c *Client) GetVerifiedHeight() uint64 {
 // distinct payment: store the transaction before submitting it, and repeat a
 // submission with the same bytes.
 func (c *Client) Sign(operation protocol.Operation, keys ...*protocol.PrivateKey) (*protocol.Transaction, error) {
-	signers := make([]protocol.PublicKey, len(keys))
-	for index, key := range keys {
-		signers[index] = key.PublicKey()
-	}
+	return signOperation(c, operation, keys)
+}
+
+func signOperation[S protocol.Signer](c *Client, operation protocol.Operation, signers []S) (*protocol.Transaction, error) {
 	expiryMs := uint64(c.EstimateBlockTime(c.ctx).Add(transactionValidity).UnixMilli())
-	transaction, err := protocol.NewBody(c.config.Genesis, expiryMs, rand.Uint64(), operation, signers...).Sign(keys...)
+	body := protocol.NewBody(c.config.Genesis, expiryMs, rand.Uint64(), operation, protocol.ListPublicKeys(signers)...)
+	transaction, err := protocol.SignBody(body, signers)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,8 @@ type Payment struct {
 	// ID is the payer's name for it, such as an invoice number. Another ID, operation
 	// or reference is another payment.
 	ID string
+	// From is the paying account. If it is zero, that is the account of the first signer.
+	From protocol.Address
 	// Operation is a protocol.Transfer, Mint or Burn, or a settlement.Settlement.
 	Operation protocol.Operation
 	// Reference is optional. Unlike ID, it is recorded in the block.
@@ -42,7 +44,7 @@ func GenerateSeries() (series protocol.Series) {
 
 // PayOnce signs and submits p with an idempotency key derived from its contents.
 // After any error or crash, call it again with an equal p: nothing needs to be stored.
-func (c *Client) PayOnce(ctx context.Context, p Payment, signers ...*protocol.PrivateKey) (PaymentResult, error) {
+func (c *Client) PayOnce(ctx context.Context, p Payment, signers ...protocol.Signer) (PaymentResult, error) {
 	key, err := payment.DeriveKey(p.ID, p.Operation, p.Reference)
 	if err != nil {
 		return PaymentResult{}, err
@@ -51,7 +53,7 @@ func (c *Client) PayOnce(ctx context.Context, p Payment, signers ...*protocol.Pr
 	if err != nil {
 		return PaymentResult{}, err
 	}
-	receipt, err := c.signAndSubmit(ctx, operation, signers)
+	receipt, err := c.signAndSubmit(ctx, p.From, operation, signers)
 	if err != nil {
 		return PaymentResult{Key: key}, err
 	}
@@ -61,8 +63,13 @@ func (c *Client) PayOnce(ctx context.Context, p Payment, signers ...*protocol.Pr
 
 // CancelKey closes an idempotency key of the signer's account, and returns its final
 // status: keyed.StatusCanceled, or keyed.StatusConsumed if a payment succeeded first.
-func (c *Client) CancelKey(ctx context.Context, cancel keyed.Cancel, signers ...*protocol.PrivateKey) (keyed.Status, error) {
-	receipt, err := c.signAndSubmit(ctx, cancel, signers)
+func (c *Client) CancelKey(ctx context.Context, cancel keyed.Cancel, signers ...protocol.Signer) (keyed.Status, error) {
+	return c.CancelKeyFor(ctx, protocol.Address{}, cancel, signers...)
+}
+
+// CancelKeyFor is CancelKey on behalf of account, which is as Payment.From.
+func (c *Client) CancelKeyFor(ctx context.Context, account protocol.Address, cancel keyed.Cancel, signers ...protocol.Signer) (keyed.Status, error) {
+	receipt, err := c.signAndSubmit(ctx, account, cancel, signers)
 	switch {
 	case err != nil:
 		return keyed.StatusOpen, err
@@ -77,8 +84,11 @@ func (c *Client) CancelKey(ctx context.Context, cancel keyed.Cancel, signers ...
 
 // signAndSubmit requires that operation has an idempotency key. The expiry of its
 // transaction says nothing about other transactions with that key.
-func (c *Client) signAndSubmit(ctx context.Context, operation protocol.Operation, signers []*protocol.PrivateKey) (*protocol.Receipt, error) {
-	transaction, err := c.Sign(operation, signers...)
+func (c *Client) signAndSubmit(ctx context.Context, account protocol.Address, operation protocol.Operation, signers []protocol.Signer) (*protocol.Receipt, error) {
+	if account == (protocol.Address{}) && len(signers) > 0 {
+		account = signers[0].PublicKey().Address()
+	}
+	transaction, err := c.SignFor(account, operation, signers...)
 	if err != nil {
 		return nil, err
 	}

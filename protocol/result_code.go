@@ -15,7 +15,8 @@ const (
 	ResultOverflow ResultCode = 2
 	// ResultUnknownAsset means that an asset ID is not defined.
 	ResultUnknownAsset ResultCode = 3
-	// ResultUnauthorized means that the signer is not the asset's issuer, or not a validator.
+	// ResultUnauthorized means that the signers may not act for the account, or that
+	// the account is not the asset's issuer or not a validator.
 	ResultUnauthorized ResultCode = 4
 	// ResultStaleSignal means that the counter does not exceed that of the stored signal.
 	ResultStaleSignal ResultCode = 5

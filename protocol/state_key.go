@@ -25,8 +25,9 @@ const (
 	KeyNextValidators KeyKind = 10
 	KeyAssetCount     KeyKind = 11
 	KeyProposalIDs    KeyKind = 12
-	// KeyIdempotencyRange exists from protocol version 4.
+	// KeyIdempotencyRange and KeySigners exist from protocol version 4.
 	KeyIdempotencyRange KeyKind = 13
+	KeySigners          KeyKind = 14
 )
 
 func computeStateKey(kind KeyKind, identifier []byte) Hash {

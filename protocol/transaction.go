@@ -109,25 +109,32 @@ func (b Body) EncodeTo(w *codec.Writer) {
 	b.Genesis.EncodeTo(w)
 	w.Uint64(b.ExpiryMs)
 	w.Uint64(b.Nonce)
-	w.Uint8(uint8(len(b.Signers)))
-	for _, signer := range b.Signers {
+	writeSigners(w, b.Signers)
+	w.Bytes(b.Payload)
+}
+
+func writeSigners(w *codec.Writer, signers []PublicKey) {
+	w.Uint8(uint8(len(signers)))
+	for _, signer := range signers {
 		w.Uint8(KeyTypeEd25519)
 		signer.EncodeTo(w)
 	}
-	w.Bytes(b.Payload)
 }
 
 // ReadBody decodes a Body. Its payload aliases the input.
 func ReadBody(r *codec.Reader) Body {
-	b := Body{
+	return Body{
 		Format:  Format{Version: Version(r.Uint16()), Kind: Kind(r.Uint8())},
 		Genesis: ReadHash(r), ExpiryMs: r.Uint64(), Nonce: r.Uint64(),
+		Signers: readSigners(r), Payload: r.Bytes(MaxTransactionSize),
 	}
+}
+
+func readSigners(r *codec.Reader) (signers []PublicKey) {
 	for range readSignerCount(r) {
-		b.Signers = append(b.Signers, readSigner(r))
+		signers = append(signers, readSigner(r))
 	}
-	b.Payload = r.Bytes(MaxTransactionSize)
-	return b
+	return signers
 }
 
 func readSignerCount(r *codec.Reader) int {
@@ -156,17 +163,7 @@ func computeTransactionID(expiryMs uint64, body []byte) (id TransactionID) {
 }
 
 // Sign returns the transaction signed by keys, given in the order of Signers.
-func (b Body) Sign(keys ...*PrivateKey) (*Transaction, error) {
-	digest := b.ComputeID().Digest()
-	signatures := make([]Signature, len(keys))
-	for index, key := range keys {
-		if index >= len(b.Signers) || key.PublicKey() != b.Signers[index] {
-			return nil, fmt.Errorf("key %s is not signer %d of the transaction", key.PublicKey(), index)
-		}
-		signatures[index] = key.Sign(digest)
-	}
-	return b.AttachSignatures(signatures...)
-}
+func (b Body) Sign(keys ...*PrivateKey) (*Transaction, error) { return SignBody(b, keys) }
 
 // AttachSignatures returns the transaction with signatures, given in the order
 // of Signers. It does not verify them.

@@ -24,8 +24,8 @@ func newCancelCommand() *cobra.Command {
 		Example: "  nerova cancel --key alice.key --idempotency-key 9f2c41d0...:0 --asset EUR",
 		Args:    cobra.NoArgs,
 	}
-	keyFile, build := addSigningFlags(command), addCancelFlags(command)
-	setClientAction(command, func(ledger *client.Client, _ []string) error { return signAndSubmit(command, ledger, *keyFile, build) })
+	keyFiles, build := addSigningFlags(command), addCancelFlags(command)
+	setClientAction(command, func(ledger *client.Client, _ []string) error { return signAndSubmit(command, ledger, *keyFiles, build) })
 	return command
 }
 
@@ -35,14 +35,14 @@ func newCancelDraftCommand() *cobra.Command {
 		Short:   "Write an unsigned cancel of an idempotency key",
 		Example: "  nerova transaction create cancel --signer 3b6a27bc... --idempotency-key 9f2c41d0...:0 --asset EUR --output cancel.json",
 	}
-	return setSingleSignerAction(command, addCancelFlags(command))
+	return setAccountDraftAction(command, addCancelFlags(command))
 }
 
 func addCancelFlags(command *cobra.Command) buildOperationFunc {
 	keyText := command.Flags().String(idempotencyKeyFlag, "", "`SERIES:INDEX` to close")
 	assetName := command.Flags().String("asset", "", "`code` or ID of any asset that the account has held or issues; optional if the network has one")
 	cobra.CheckErr(command.MarkFlagRequired(idempotencyKeyFlag))
-	return func(command *cobra.Command, ledger *client.Client, _ protocol.PublicKey) (protocol.Operation, error) {
+	return func(command *cobra.Command, ledger *client.Client, _ protocol.Address) (protocol.Operation, error) {
 		key, err := parseIdempotencyKey(*keyText)
 		if err != nil {
 			return nil, err

@@ -28,15 +28,15 @@ func addPaymentFlags(command *cobra.Command, kind protocol.Kind) *paymentFlags {
 	return f
 }
 
-func (f *paymentFlags) buildOperation(command *cobra.Command, ledger *client.Client, signer protocol.PublicKey) (protocol.Operation, error) {
+func (f *paymentFlags) buildOperation(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
 	transfer, asset, err := f.parseTransfer(command, ledger)
 	switch {
 	case err != nil:
 		return nil, err
 	case f.kind == protocol.KindTransfer:
 		return f.details.attachDetails(command, transfer)
-	case signer.Address() != asset.Issuer:
-		return nil, newUsageError("the signer is account %s, but the issuer of %s is %s", signer.Address(), asset.Code, asset.Issuer)
+	case sender != asset.Issuer:
+		return nil, newUsageError("the signer is account %s, but the issuer of %s is %s", sender, asset.Code, asset.Issuer)
 	case f.kind == protocol.KindMint:
 		return f.details.attachDetails(command, protocol.Mint(transfer))
 	default:

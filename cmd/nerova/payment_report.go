@@ -14,6 +14,9 @@ type paymentReport struct {
 	Legs      []legReport             `json:"legs"`
 	Reference string                  `json:"reference"`
 	Key       protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
+	// Account is set only if there are no legs to show it.
+	Account    protocol.Address    `json:"account,omitzero"`
+	NewSigners *protocol.SignerSet `json:"new_signers,omitempty"`
 }
 
 type legReport struct {
@@ -27,7 +30,10 @@ type legReport struct {
 
 // describePayment leaves the Asset and Amount of a leg empty unless assets defines its asset.
 func describePayment(decoded payment.Payment, assets map[protocol.AssetID]protocol.Asset) paymentReport {
-	report := paymentReport{Kind: decoded.Kind, Legs: []legReport{}, Reference: decoded.Reference, Key: decoded.Key}
+	report := paymentReport{Kind: decoded.Kind, Legs: []legReport{}, Reference: decoded.Reference, Key: decoded.Key, NewSigners: decoded.NewSigners}
+	if len(decoded.Legs) == 0 {
+		report.Account = decoded.Account
+	}
 	for _, leg := range decoded.Legs {
 		described := legReport{From: leg.From, To: leg.To, AssetID: leg.Asset, Units: leg.Amount}
 		if asset, isDefined := assets[leg.Asset]; isDefined {
@@ -59,6 +65,23 @@ func (r paymentReport) writeText(w io.Writer) {
 	}
 	if !r.Key.IsZero() {
 		fmt.Fprintf(w, "Idempotency key:\t%s\n", r.Key)
+	}
+	if r.Account != (protocol.Address{}) {
+		fmt.Fprintf(w, "Account:\t%s\n", r.Account)
+	}
+	if r.NewSigners != nil {
+		writeSignerSet(w, "New signers", *r.NewSigners)
+	}
+}
+
+func writeSignerSet(w io.Writer, heading string, signers protocol.SignerSet) {
+	if signers.IsDefault() {
+		fmt.Fprintf(w, "%s:\t%s\n", heading, signers)
+		return
+	}
+	fmt.Fprintf(w, "%s:\t%d of %d\n", heading, signers.Threshold, len(signers.Keys))
+	for _, key := range signers.Keys {
+		fmt.Fprintf(w, "  key\t%s\n", key)
 	}
 }
 

@@ -8,34 +8,24 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/payment"
 )
 
 // buildOperationFunc returns the operation that a command's flags describe.
-type buildOperationFunc func(command *cobra.Command, ledger *client.Client, signer protocol.PublicKey) (protocol.Operation, error)
+type buildOperationFunc func(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error)
 
-// addSigningFlags adds the flags of signAndSubmit.
-func addSigningFlags(command *cobra.Command) (keyFile *string) {
-	command.Flags().SortFlags = false
-	keyFile = command.Flags().String("key", "", "key `file` of the signer")
-	cobra.CheckErr(command.MarkFlagRequired("key"))
-	addReceiptFlag(command)
-	return keyFile
-}
-
-func signAndSubmit(command *cobra.Command, ledger *client.Client, keyFile string, build buildOperationFunc) error {
-	key, err := keyfile.Load(keyFile)
+func signAndSubmit(command *cobra.Command, ledger *client.Client, keyFiles []string, build buildOperationFunc) error {
+	sender, signers, err := loadSender(command, keyFiles)
 	if err != nil {
 		return err
 	}
-	operation, err := build(command, ledger, key.PublicKey())
+	operation, err := build(command, ledger, sender)
 	if err != nil {
 		return err
 	}
-	transaction, err := ledger.Sign(operation, key)
+	transaction, err := ledger.SignFor(sender, operation, signers...)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -9,6 +10,7 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/payments/offline"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
 )
 
 // laterDraftCommands holds the subcommands of protocol versions above 1.
@@ -33,17 +35,46 @@ func newPaymentDraftCommand(kind protocol.Kind, name, exampleRecipient string) *
 		Short:   "Write an unsigned " + name,
 		Example: "  nerova transaction create " + name + " --signer 3b6a27bc..." + exampleRecipient + " --amount 12.50 --asset EUR --expires 2h --output " + name + ".json",
 	}
-	return setSingleSignerAction(command, addPaymentFlags(command, kind).buildOperation)
+	return setAccountDraftAction(command, addPaymentFlags(command, kind).buildOperation)
 }
 
-func setSingleSignerAction(command *cobra.Command, build buildOperationFunc) *cobra.Command {
+func setAccountDraftAction(command *cobra.Command, build buildOperationFunc) *cobra.Command {
+	addFromFlag(command)
 	return setCreateAction(command, func(ledger *client.Client, signers []protocol.PublicKey) (protocol.Operation, []protocol.PublicKey, error) {
-		if len(signers) != 1 {
-			return nil, nil, newUsageError("--signer has %d keys, expected 1", len(signers))
+		sender, err := parseSender(command, signers)
+		if err != nil {
+			return nil, nil, err
 		}
-		operation, err := build(command, ledger, signers[0])
-		return operation, signers, err
+		operation, err := build(command, ledger, sender)
+		if err != nil {
+			return nil, nil, err
+		}
+		return authorizeOperation(command, ledger, operation, sender, signers)
 	})
+}
+
+// authorizeOperation returns the form of operation that keys can sign, and their order. It
+// checks their authority now, so that nobody signs a draft that nodes would refuse.
+func authorizeOperation(
+	command *cobra.Command, ledger *client.Client, operation protocol.Operation, sender protocol.Address, keys []protocol.PublicKey,
+) (_ protocol.Operation, ordered []protocol.PublicKey, _ error) {
+	for _, address := range payment.ListAuthorizingAccounts(operation, sender) {
+		required, err := ledger.GetSigners(command.Context(), address)
+		if err != nil {
+			return nil, nil, err
+		} else if !required.Authorizes(address, keys) {
+			return nil, nil, newUsageError("--signer lacks the public key of a signer of account %s, which requires %s", address, required)
+		}
+		for _, key := range keys {
+			if required.HasMember(address, key) && !slices.Contains(ordered, key) {
+				ordered = append(ordered, key)
+			}
+		}
+	}
+	if len(keys) != len(ordered) || len(keys) > protocol.MaxSigners {
+		return nil, nil, newUsageError("--signer has %d keys, of which %d sign for the accounts; the maximum is %d", len(keys), len(ordered), protocol.MaxSigners)
+	}
+	return payment.AttachAccount(operation, sender, ordered), ordered, nil
 }
 
 // buildDraftFunc returns an operation and its signers in the required order.
@@ -63,13 +94,9 @@ func setCreateAction(command *cobra.Command, build buildDraftFunc) *cobra.Comman
 		if err != nil {
 			return err
 		}
-		signers := make([]protocol.PublicKey, len(*signerTexts))
-		for index, text := range *signerTexts {
-			if err := signers[index].UnmarshalText([]byte(text)); err != nil {
-				return newUsageError("--signer: %w", err)
-			} else if err := signers[index].Validate(); err != nil {
-				return newUsageError("--signer: %w", err)
-			}
+		signers, err := parsePublicKeys("signer", *signerTexts)
+		if err != nil {
+			return err
 		}
 		operation, signers, err := build(ledger, signers)
 		if err != nil {

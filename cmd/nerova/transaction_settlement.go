@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -23,7 +22,7 @@ func newSettlementDraftCommand() *cobra.Command {
 		Use:   "settlement --file CSV --signer PUBLIC_KEY... --output FILE",
 		Short: "Write an unsigned atomic settlement of 2 to 16 legs",
 		Long: "Write an unsigned atomic settlement of 2 to 16 legs. The file has the columns from,\n" +
-			"to, asset and amount. Give --signer for every debited account, in any order.\nIt needs protocol version 3. " +
+			"to, asset and amount. Give --signer for the signers of every debited account, in any order.\nIt needs protocol version 3. " +
 			"An idempotency key belongs to the first leg's payer.",
 		Example: "  nerova transaction create settlement --file legs.csv --signer 3b6a27bc... --signer 8f40c5ad... --output swap.json",
 	}
@@ -38,12 +37,11 @@ func newSettlementDraftCommand() *cobra.Command {
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", *path, err)
 		}
-		signers, err := orderSigners(operation, keys)
+		detailed, err := details.attachDetails(command, operation)
 		if err != nil {
 			return nil, nil, err
 		}
-		detailed, err := details.attachDetails(command, operation)
-		return detailed, signers, err
+		return authorizeOperation(command, ledger, detailed, operation.Legs[0].From, keys)
 	})
 }
 
@@ -70,18 +68,4 @@ func readLegs(path string, format csvfile.Options) (operation settlement.Settlem
 		return operation, errors.New("file has no row below its header")
 	}
 	return operation, nil
-}
-
-func orderSigners(operation settlement.Settlement, keys []protocol.PublicKey) (signers []protocol.PublicKey, err error) {
-	for _, address := range operation.ListSigners() {
-		index := slices.IndexFunc(keys, func(key protocol.PublicKey) bool { return key.Address() == address })
-		if index < 0 {
-			return nil, newUsageError("--signer lacks the public key of the debited account %s", address)
-		}
-		signers = append(signers, keys[index])
-	}
-	if len(keys) != len(signers) {
-		return nil, newUsageError("--signer has %d keys, but %d accounts are debited", len(keys), len(signers))
-	}
-	return signers, nil
 }

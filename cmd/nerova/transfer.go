@@ -31,15 +31,15 @@ func newTransferCommand() *cobra.Command {
 			"  nerova transfer --key alice.key --file payments.csv",
 		Args: cobra.NoArgs,
 	}
-	keyFile, single, file := addSigningFlags(command), addPaymentFlags(command, protocol.KindTransfer), addPaymentFileFlags(command)
+	keyFiles, single, file := addSigningFlags(command), addPaymentFlags(command, protocol.KindTransfer), addPaymentFileFlags(command)
 	if command.Flag(paymentIDFlag) != nil {
 		command.MarkFlagsMutuallyExclusive("file", paymentIDFlag, idempotencyKeyFlag)
 	}
 	network := setClientAction(command, func(ledger *client.Client, _ []string) error {
 		if command.Flag("file").Changed {
-			return file.payFile(command, ledger, *keyFile, single.asset)
+			return file.payFile(command, ledger, *keyFiles, single.asset)
 		}
-		return signAndSubmit(command, ledger, *keyFile, single.buildOperation)
+		return signAndSubmit(command, ledger, *keyFiles, single.buildOperation)
 	})
 	command.PreRunE = func(command *cobra.Command, _ []string) error { return selectTransferMode(command, network) }
 	return command
@@ -63,9 +63,9 @@ func newBurnCommand() *cobra.Command {
 
 func setIssuerAction(kind protocol.Kind, command *cobra.Command) *cobra.Command {
 	command.Long, command.Args = command.Short+".\n\n"+repetitionHelp, cobra.NoArgs
-	keyFile, values := addSigningFlags(command), addPaymentFlags(command, kind)
+	keyFiles, values := addSigningFlags(command), addPaymentFlags(command, kind)
 	setClientAction(command, func(ledger *client.Client, _ []string) error {
-		return signAndSubmit(command, ledger, *keyFile, values.buildOperation)
+		return signAndSubmit(command, ledger, *keyFiles, values.buildOperation)
 	})
 	return command
 }

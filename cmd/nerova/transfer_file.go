@@ -12,7 +12,6 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/payments/batch"
 	"nerova.example/ledger/internal/platform/csvfile"
-	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 )
@@ -37,16 +36,21 @@ func addPaymentFileFlags(command *cobra.Command) *paymentFileFlags {
 	return f
 }
 
-func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client, keyFile, defaultAsset string) (err error) {
+func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client, keyFiles []string, defaultAsset string) (err error) {
 	options := f.options
 	options.FS, options.Ledger, options.Paths = vfs.OS, ledger, batch.NewPaths(f.path, options.Label, f.stateDirectory)
 	options.ReportProgress = func(message string) { printNotice(command, message) }
-	key, err := keyfile.Load(keyFile)
+	sender, signers, err := loadSender(command, keyFiles)
 	if err != nil {
 		return err
 	}
-	options.Sender, options.Release3Seed = key.PublicKey(), new(key.Seed())
-	options.SignBody = func(body protocol.Body) (*protocol.Transaction, error) { return body.Sign(key) }
+	options.Account, options.Signers = sender, protocol.ListPublicKeys(signers)
+	for _, signer := range signers {
+		if key, hasSeed := signer.(*protocol.PrivateKey); hasSeed && key.PublicKey().Address() == sender {
+			options.Release3Seed = new(key.Seed())
+		}
+	}
+	options.SignBody = func(body protocol.Body) (*protocol.Transaction, error) { return protocol.SignBody(body, signers) }
 	input, err := os.Open(f.path)
 	if err != nil {
 		return err
@@ -56,7 +60,7 @@ func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client
 		return err
 	}
 	f.format.Assets, f.format.DefaultAsset = options.Assets, defaultAsset
-	rows, err := batch.ReadRows(input, *f.format, options.Sender.Address())
+	rows, err := batch.ReadRows(input, *f.format, sender)
 	if err != nil {
 		return fmt.Errorf("nothing was sent, because %s is invalid:\n%w", f.path, err)
 	}

@@ -19,6 +19,6 @@ func addPaymentFileFlags(command *cobra.Command) *paymentFileFlags {
 	return &paymentFileFlags{}
 }
 
-func (*paymentFileFlags) payFile(*cobra.Command, *client.Client, string, string) error {
+func (*paymentFileFlags) payFile(*cobra.Command, *client.Client, []string, string) error {
 	return errors.New("--file needs release 4, or an earlier release that is built from its pinned commit")
 }

@@ -26,3 +26,8 @@ func AttachDetails(operation protocol.Operation, key protocol.IdempotencyKey, re
 func DeriveKey(string, protocol.Operation, string) (protocol.IdempotencyKey, error) {
 	return protocol.IdempotencyKey{}, errNeedsVersion4
 }
+
+// AttachAccount returns operation, because an account has only its original key before protocol version 4.
+func AttachAccount(operation protocol.Operation, _ protocol.Address, _ []protocol.PublicKey) protocol.Operation {
+	return operation
+}

@@ -38,6 +38,11 @@ type Payment struct {
 	Reference string
 	// Key is the idempotency key of a payment or a cancel, or zero.
 	Key protocol.IdempotencyKey
+	// Account is the account for which the signers act, and to which Key belongs.
+	// It is zero in the operations of validators.
+	Account protocol.Address
+	// NewSigners is nil unless Kind is "set_signers".
+	NewSigners *protocol.SignerSet
 }
 
 // Involves reports whether any leg debits or credits the account.
@@ -53,7 +58,8 @@ func (p Payment) ListAssets() (assets []protocol.AssetID) {
 	return assets
 }
 
-type readFunc func(r *codec.Reader, signer *protocol.Address) Payment
+// readFunc overwrites sender if the payload names another account.
+type readFunc func(r *codec.Reader, sender *protocol.Address) Payment
 
 // readers is extended by the files of later protocol versions.
 var readers = map[protocol.Format]readFunc{
@@ -90,7 +96,23 @@ func Decode(body protocol.Body) (Payment, error) {
 	if read == nil {
 		return Payment{}, fmt.Errorf("%w kind %d of protocol version %d", ErrUnknownFormat, body.Format.Kind, body.Format.Version)
 	}
-	return codec.Decode(body.Payload, func(r *codec.Reader) Payment { return read(r, new(body.Signers[0].Address())) })
+	return codec.Decode(body.Payload, func(r *codec.Reader) Payment {
+		sender := body.Signers[0].Address()
+		decoded := read(r, &sender)
+		decoded.Account = sender
+		return decoded
+	})
+}
+
+// ListAuthorizingAccounts returns the accounts whose signers must sign operation:
+// the debited accounts of a settlement, or else sender.
+func ListAuthorizingAccounts(operation protocol.Operation, sender protocol.Address) []protocol.Address {
+	if settlement, isSettlement := operation.(interface{ ListSigners() []protocol.Address }); isSettlement {
+		if debited := settlement.ListSigners(); len(debited) > 0 {
+			return debited
+		}
+	}
+	return []protocol.Address{sender}
 }
 
 // NewTransfer returns the oldest operation that can carry reference, which may be empty.

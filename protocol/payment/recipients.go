@@ -1,7 +1,11 @@
 package payment
 
-// ValidateRecipients rejects a payment into an account from which anyone can spend.
+// ValidateRecipients rejects a payment into an account from which anyone can spend,
+// and a new signer for which anyone or nobody can sign.
 func (p Payment) ValidateRecipients() error {
+	if p.NewSigners != nil {
+		return p.NewSigners.Validate()
+	}
 	for _, leg := range p.Legs {
 		if leg.To == nil {
 			continue

@@ -10,6 +10,7 @@ export {
   type Operation,
   type Payment,
   type SettlementLeg,
+  type SignerChange,
 } from "./operations.js";
 export { verifyReceipt, type Receipt } from "./receipt.js";
 export type { Outcome } from "./submission.js";

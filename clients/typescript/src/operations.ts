@@ -12,7 +12,7 @@ import {
 } from "./encoding.js";
 import { requireInRange } from "./errors.js";
 import { encodeKey } from "./idempotency.js";
-import { parseAddress, parseRecipient } from "./keys.js";
+import { deriveAddress, encodeTypedKey, parseAddress, parseRecipient } from "./keys.js";
 
 export interface AssetAmount {
   assetId: number;
@@ -56,24 +56,39 @@ export type Action =
   | ({ type: "addAsset" } & Asset)
   | ({ type: "setParameters" } & NetworkParameters);
 
-export type Payment = (
-  | ({ type: "transfer" | "mint" } & Credit)
-  | ({ type: "burn" } & AssetAmount)
-  | { type: "settlement"; legs: SettlementLeg[] }
-) & {
-  reference?: string;
-  /** `SERIES:INDEX`. Of the paying account's payments with one key, at most one succeeds. */
-  idempotencyKey?: string;
-};
+export interface Delegation {
+  /** The account for which the signers act, if not their own. In a settlement, that of the first leg. */
+  account?: string;
+}
 
-export interface Cancel {
+export type Payment = Delegation &
+  (
+    | ({ type: "transfer" | "mint" } & Credit)
+    | ({ type: "burn" } & AssetAmount)
+    | { type: "settlement"; legs: SettlementLeg[] }
+  ) & {
+    reference?: string;
+    /** `SERIES:INDEX`. Of the paying account's payments with one key, at most one succeeds. */
+    idempotencyKey?: string;
+  };
+
+export interface Cancel extends Delegation {
   idempotencyKey: string;
+  /** Any asset that the account has held or issues. */
+  assetId: number;
+}
+
+export interface SignerChange extends Delegation {
+  /** In any order. */
+  publicKeys: Uint8Array[];
+  threshold: number;
   /** Any asset that the account has held or issues. */
   assetId: number;
 }
 
 export type Operation =
   | Payment
+  | ({ type: "setSigners" } & SignerChange)
   | ({ type: "cancel" } & Cancel)
   | { type: "signal"; counter: bigint; versions: SignaledVersion[] }
   | { type: "propose"; actions: Action[] }
@@ -89,6 +104,7 @@ export const OPERATION_KINDS = {
   withdraw: 7,
   settlement: 8,
   cancel: 9,
+  setSigners: 11,
 };
 
 const HAS_KEY = 1;
@@ -97,6 +113,7 @@ const PAYMENT_ID_DOMAIN = "nerova-payment-id-1";
 
 /** Returns the oldest protocol version that can carry the operation. */
 export function getFormatVersion(operation: Operation): number {
+  if (OPERATION_KINDS[operation.type] >= OPERATION_KINDS.cancel) return 4;
   if ("idempotencyKey" in operation && operation.idempotencyKey !== undefined) return 4;
   if ("reference" in operation && operation.reference !== undefined)
     return operation.type === "transfer" ? 2 : 4;
@@ -131,6 +148,8 @@ export function encodePayload(operation: Operation): Uint8Array {
         encodeKey(operation.idempotencyKey),
         encodeUnsigned("assetId", operation.assetId, 32),
       );
+    case "setSigners":
+      return encodeSignerChange(operation);
     case "signal":
       return concatBytes(
         encodeUnsigned("counter", operation.counter, 64),
@@ -143,6 +162,16 @@ export function encodePayload(operation: Operation): Uint8Array {
     case "withdraw":
       return encodeBytes32("proposalId", operation.proposalId);
   }
+}
+
+function encodeSignerChange({ publicKeys, threshold, assetId }: SignerChange): Uint8Array {
+  requireInRange("key count", publicKeys.length, 1, 16);
+  requireInRange("threshold", threshold, 1, publicKeys.length);
+  // deriveAddress rejects a key for which anyone or nobody can sign.
+  if (new Set(publicKeys.map(deriveAddress)).size < publicKeys.length)
+    throw new RangeError("publicKeys repeats a key");
+  const keys = publicKeys.map(encodeTypedKey).sort(Buffer.compare);
+  return concatBytes(Uint8Array.of(threshold, keys.length), ...keys, encodeUnsigned("assetId", assetId, 32));
 }
 
 function encodeMovement(payment: Payment): Uint8Array {

@@ -22,6 +22,7 @@ import { encodePayload, getFormatVersion, OPERATION_KINDS, type Operation } from
 
 export const DEFAULT_VALIDITY_MS = 120_000;
 const MAX_TRANSACTION_BYTES = 131_072;
+const KIND_DELEGATED = 10;
 
 export interface SigningOptions {
   /** In hexadecimal. */
@@ -38,11 +39,9 @@ export async function signTransaction(
   signers: readonly Signer[],
   options: SigningOptions,
 ): Promise<Uint8Array> {
-  const payload = encodePayload(operation);
-  const orderedSigners = orderSigners(operation, signers);
+  const { format, payload, orderedSigners } = prepareEnvelope(operation, signers);
   const body = concatBytes(
-    encodeUnsigned("formatVersion", getFormatVersion(operation), 16),
-    Uint8Array.of(OPERATION_KINDS[operation.type]),
+    format,
     encodeBytes32("genesisHash", hexToBytes(options.genesisHash)),
     encodeUnsigned("expiryMs", options.expiryMs ?? Date.now() + DEFAULT_VALIDITY_MS, 64),
     encodeUnsigned("nonce", options.nonce ?? randomBytes(8).readBigUInt64BE(), 64),
@@ -52,6 +51,23 @@ export async function signTransaction(
   );
   const digest = computeHash("transaction", body);
   return concatBytes(body, ...(await Promise.all(orderedSigners.map((signer) => signer.signDigest(digest)))));
+}
+
+function prepareEnvelope(operation: Operation, signers: readonly Signer[]) {
+  const format = encodeFormat(getFormatVersion(operation), OPERATION_KINDS[operation.type]);
+  const payload = encodePayload(operation);
+  if (!("account" in operation) || operation.account === undefined)
+    return { format, payload, orderedSigners: orderSigners(operation, signers) };
+  requireInRange("signer count", signers.length, 1, 16);
+  return {
+    format: encodeFormat(4, KIND_DELEGATED),
+    payload: concatBytes(parseAddress(operation.account), format, payload),
+    orderedSigners: signers,
+  };
+}
+
+function encodeFormat(version: number, kind: number): Uint8Array {
+  return concatBytes(encodeUnsigned("formatVersion", version, 16), Uint8Array.of(kind));
 }
 
 function orderSigners(operation: Operation, signers: readonly Signer[]): readonly Signer[] {

@@ -316,6 +316,23 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     });
   });
 
+  await context.test("an account pays with the threshold of its new signers only", async () => {
+    const [original, ...members] = [21, 22, 23, 24].map((fill) =>
+      createSigner(new Uint8Array(32).fill(fill)),
+    );
+    const account = deriveAddress(original!.publicKey);
+    const commitOperation = async (operation: Operation, signers: Signer[]) =>
+      (await client.submitTransaction(await client.signTransaction(operation, signers))).code;
+    assert.equal(await commitOperation({ ...transfer, to: account }, [issuer]), "succeeded");
+    const publicKeys = members.map((member) => member.publicKey);
+    assert.equal(
+      await commitOperation({ type: "setSigners", publicKeys, threshold: 2, assetId: 0 }, [original!]),
+      "succeeded",
+    );
+    await assert.rejects(commitOperation(transfer, [original!]), RefusalError);
+    assert.ok((await client.payOnce("fee", { ...transfer, account }, members.slice(1))).isPaid);
+  });
+
   await context.test("a wrong local clock affects neither payments nor balances", async (context) => {
     for (const offsetMs of [-600_000, 600_000]) {
       context.mock.method(Date, "now", () => new Date().getTime() + offsetMs);

@@ -4,6 +4,7 @@ package conformance
 
 import (
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/keyed"
 )
 
@@ -24,7 +25,18 @@ func generateKeyedPayment(g *generator) *protocol.Transaction {
 		return g.SignOperation(keyed.Settlement{Settlement: settlement, Details: details}, keys...)
 	case 3, 4:
 		return g.SignOperation(keyed.Cancel{Key: key, Asset: transfer.Asset}, DeriveAccountKey(g.drawAccountIndex()))
+	case 5:
+		return generateAccountOperation(g, keyed.Transfer{Transfer: transfer, Details: details})
 	default:
 		return g.SignOperation(keyed.Transfer{Transfer: transfer, Details: details}, DeriveAccountKey(g.drawAccountIndex()))
 	}
+}
+
+// generateAccountOperation lets two accounts sign for each other, with or without authority.
+func generateAccountOperation(g *generator, transfer keyed.Transfer) *protocol.Transaction {
+	drawKey := func() *protocol.PrivateKey { return DeriveAccountKey(AssetCount + g.drawIndex(2)) }
+	operations := []protocol.Operation{
+		transfer, account.SetSigners{Signers: protocol.SignerSet{Threshold: 1, Keys: []protocol.PublicKey{drawKey().PublicKey()}}},
+	}
+	return g.SignOperation(account.NewDelegated(drawKey().PublicKey().Address(), operations[g.drawIndex(len(operations))]), drawKey())
 }

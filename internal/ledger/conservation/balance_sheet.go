@@ -49,8 +49,11 @@ func newBalanceSheet(transactions protocol.Transactions) *balanceSheet {
 		for _, leg := range decoded.Legs {
 			namedKeys = append(namedKeys, nameKey(leg.From, leg.Asset), nameKey(leg.To, leg.Asset))
 		}
+		if decoded.NewSigners != nil {
+			namedKeys = append(namedKeys, namedKey{key: protocol.ComputeSignersKey(decoded.Account), kind: protocol.KeySigners})
+		}
 		if !decoded.Key.IsZero() {
-			namedKeys = append(namedKeys, namedKey{key: computeKeyRangeKey(transaction.Signer(0).Address(), decoded.Key), kind: protocol.KeyIdempotencyRange})
+			namedKeys = append(namedKeys, namedKey{key: computeKeyRangeKey(decoded.Account, decoded.Key), kind: protocol.KeyIdempotencyRange})
 		}
 	}
 	sheet.keys, sheet.entries = hashset.New(len(namedKeys)), make([]entry, 0, len(namedKeys))
@@ -87,7 +90,7 @@ func (s *balanceSheet) recordWrite(key *protocol.Hash, value []byte) {
 }
 
 func (s *balanceSheet) decodeAmount(kind protocol.KeyKind, value []byte) protocol.Amount {
-	if kind == protocol.KeyIdempotencyRange {
+	if kind != protocol.KeyBalance && kind != protocol.KeySupply {
 		return protocol.Amount{}
 	}
 	amount, err := protocol.DecodeBalance(value)

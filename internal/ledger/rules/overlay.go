@@ -11,7 +11,7 @@ import (
 
 // Capacity hints: the keys of a transfer and the size of a balance.
 const (
-	typicalKeyCount  = 2
+	typicalKeyCount  = 3
 	typicalValueSize = 2 * protocol.AmountSize
 )
 

@@ -30,10 +30,12 @@ type Options struct {
 	FS     vfs.FS
 	Paths  Paths
 	Ledger *client.Client
-	Sender protocol.PublicKey
-	// SignBody signs as Sender. It is called concurrently.
+	// Account pays the rows. Its Signers may differ between the runs of a batch.
+	Account protocol.Address
+	Signers []protocol.PublicKey
+	// SignBody signs as Signers. It is called concurrently.
 	SignBody func(protocol.Body) (*protocol.Transaction, error)
-	// Release3Seed is the seed of Sender's private key, or nil. Only the markers of release 3 need it.
+	// Release3Seed is the seed of Account's original key, or nil. Only the markers of release 3 need it.
 	Release3Seed *[protocol.SeedSize]byte
 	// Assets is indexed by protocol.AssetID.
 	Assets []protocol.Asset
@@ -107,7 +109,7 @@ func (b *Batch) Close() error {
 // Run pays the rows whose keys are open, and writes the result files even if it
 // ends early. It returns nil if no row remains unknown or not sent.
 func (b *Batch) Run(ctx context.Context) error {
-	start, err := b.options.Ledger.GetBalance(ctx, b.options.Sender.Address(), b.rows[0].transfer.Asset)
+	start, err := b.options.Ledger.GetBalance(ctx, b.options.Account, b.rows[0].transfer.Asset)
 	if err != nil {
 		return err
 	}

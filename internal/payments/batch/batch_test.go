@@ -132,7 +132,7 @@ func TestUnusableStateStopsTheRun(t *testing.T) {
 	require.NoError(t, lock.Close())
 	require.NoError(t, f.disk.FlipBit(f.options.Paths.StateDirectory+"/00000001.record", 100))
 	f.requireError("invalid checksum", "1")
-	f.options.Sender = protocol.GenerateKey().PublicKey()
+	f.options.Account = protocol.GenerateKey().PublicKey().Address()
 	f.requireError("belongs to account", "1")
 	f.requirePayments("1")
 }

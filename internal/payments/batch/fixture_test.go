@@ -68,7 +68,8 @@ func newFixtureWithVersion(t *testing.T, version protocol.Version) *fixture {
 	t.Cleanup(ledger.Close)
 	key := protocol.GenerateKey()
 	f.options = Options{
-		Ledger: ledger, Sender: key.PublicKey(), Assets: []protocol.Asset{{Code: "EUR"}}, ReportProgress: func(string) {},
+		Ledger: ledger, Account: key.PublicKey().Address(), Signers: []protocol.PublicKey{key.PublicKey()},
+		Assets: []protocol.Asset{{Code: "EUR"}}, ReportProgress: func(string) {},
 		SignBody: func(body protocol.Body) (*protocol.Transaction, error) { return body.Sign(key) },
 	}
 	f.useNewMachine()
@@ -79,7 +80,7 @@ func newFixtureWithVersion(t *testing.T, version protocol.Version) *fixture {
 }
 
 func (f *fixture) setBalance(units uint64) {
-	sender := f.options.Sender.Address()
+	sender := f.options.Account
 	f.balances[sender] = protocol.NewAmount(units)
 	f.CommitBlock(apitest.BlockOptions{Writes: []trie.Entry{genesis.NewBalanceEntry(sender, 0, f.balances[sender])}})
 }
@@ -114,7 +115,7 @@ func (f *fixture) commitBlock() {
 func (f *fixture) executeTransaction(transaction *protocol.Transaction) (code protocol.ResultCode, writes []trie.Entry) {
 	decoded, err := payment.Decode(transaction.Body())
 	require.NoError(f.t, err)
-	stateKey := keyed.ComputeStateKey(transaction.Signer(0).Address(), decoded.Key)
+	stateKey := keyed.ComputeStateKey(decoded.Account, decoded.Key)
 	keyRange, closedStatus := f.keyRanges[stateKey], keyed.StatusCanceled
 	switch status := keyRange.GetStatus(decoded.Key.Index); {
 	case status == keyed.StatusConsumed:

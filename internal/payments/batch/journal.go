@@ -39,6 +39,7 @@ type attempt struct {
 	// A retry keeps the index and has a later expiry.
 	index    uint32
 	expiryMs uint64
+	signers  []protocol.PublicKey
 	// absentHeight is a height up to which the transaction has not succeeded.
 	absentHeight uint64
 	key          protocol.IdempotencyKey
@@ -62,10 +63,12 @@ func (a *attempt) mayHavePaid() bool { return a.status <= StatusUnknown }
 // written atomically, so there is no torn tail to discard: any damage is
 // corruption and stops the batch. Memory changes only by applying a record.
 type journal struct {
-	fs          vfs.FS
-	directory   string
-	genesis     protocol.Hash
-	sender      protocol.PublicKey
+	fs        vfs.FS
+	directory string
+	genesis   protocol.Hash
+	account   protocol.Address
+	// signers sign the attempts of this run.
+	signers     []protocol.PublicKey
 	firstNonce  uint64
 	recordCount int
 	attempts    []*attempt
@@ -76,7 +79,7 @@ type journal struct {
 func newJournal(options Options) *journal {
 	return &journal{
 		fs: options.FS, directory: options.Paths.StateDirectory, genesis: options.Ledger.GetGenesisHash(),
-		sender: options.Sender, label: options.Label, firstNonce: rand.Uint64(),
+		account: options.Account, signers: options.Signers, label: options.Label, firstNonce: rand.Uint64(),
 	}
 }
 
@@ -128,15 +131,17 @@ func (j *journal) applyRecord(record []byte) error {
 	r := codec.NewReader(record)
 	switch kind := r.Uint8(); kind {
 	case recordSigned, recordRelease3Signed:
-		if genesis, sender := protocol.ReadHash(r), protocol.ReadPublicKey(r); genesis != j.genesis || sender != j.sender {
-			return fmt.Errorf("it belongs to account %s on network %s", sender.Address(), genesis)
+		genesis := protocol.ReadHash(r)
+		account, signers := readSender(r, kind == recordRelease3Signed)
+		if genesis != j.genesis || account != j.account {
+			return fmt.Errorf("it belongs to account %s on network %s", account, genesis)
 		}
 		if kind == recordSigned {
 			if label := string(r.ShortBytes()); label != j.label {
 				return newLabelError(label)
 			}
 		}
-		j.applySigned(r, kind == recordRelease3Signed)
+		j.applySigned(r, signers, kind == recordRelease3Signed)
 	case recordReceipts:
 		group := client.ReadReceiptGroup(r)
 		for index := 0; index < len(group) && r.Err() == nil; index++ {
@@ -160,6 +165,14 @@ func (j *journal) applyRecord(record []byte) error {
 	return r.Finish()
 }
 
+func readSender(r *codec.Reader, isFromRelease3 bool) (account protocol.Address, signers []protocol.PublicKey) {
+	if isFromRelease3 {
+		key := protocol.ReadPublicKey(r)
+		return key.Address(), []protocol.PublicKey{key}
+	}
+	return protocol.ReadAddress(r), codec.ReadList(r, protocol.MaxSigners, protocol.PublicKeySize, protocol.ReadPublicKey)
+}
+
 func newLabelError(label string) error {
 	owner := "without --label"
 	if label != "" {
@@ -168,7 +181,7 @@ func newLabelError(label string) error {
 	return fmt.Errorf("it belongs to the batch %s, and each label needs its own --state-directory", owner)
 }
 
-func (j *journal) applySigned(r *codec.Reader, isFromRelease3 bool) {
+func (j *journal) applySigned(r *codec.Reader, signers []protocol.PublicKey, isFromRelease3 bool) {
 	j.firstNonce = r.Uint64()
 	expiryMs, absentHeight := r.Uint64(), r.Uint64()
 	for range r.Count(MaxRowCount, protocol.HashSize) {
@@ -178,7 +191,7 @@ func (j *journal) applySigned(r *codec.Reader, isFromRelease3 bool) {
 		}
 		a := j.findAttempt(r, uint64(index))
 		previousKey := a.key
-		*a = attempt{instruction: readInstruction(r), index: index, expiryMs: expiryMs, absentHeight: absentHeight, status: StatusUnknown}
+		*a = attempt{instruction: readInstruction(r), index: index, expiryMs: expiryMs, signers: signers, absentHeight: absentHeight, status: StatusUnknown}
 		if isFromRelease3 {
 			j.release3.addAttempt(a, previousKey, j.label)
 		} else {
@@ -230,7 +243,8 @@ func (j *journal) recordAttempts(rows []*Row, expiryMs, absentHeight uint64) ([]
 	}
 	w := codec.Writer{recordSigned}
 	j.genesis.EncodeTo(&w)
-	j.sender.EncodeTo(&w)
+	j.account.EncodeTo(&w)
+	codec.WriteList(&w, j.signers)
 	w.ShortBytes([]byte(j.label))
 	w.Uint64(j.firstNonce)
 	w.Uint64(expiryMs)
@@ -309,5 +323,5 @@ func (j *journal) buildBody(a *attempt) (body protocol.Body, err error) {
 			return body, err
 		}
 	}
-	return protocol.NewBody(j.genesis, a.expiryMs, j.firstNonce+uint64(a.index), operation, j.sender), nil
+	return protocol.NewBody(j.genesis, a.expiryMs, j.firstNonce+uint64(a.index), payment.AttachAccount(operation, j.account, a.signers), a.signers...), nil
 }

@@ -34,7 +34,7 @@ func (b *Batch) readKeys(ctx context.Context, count int, getKey func(index int) 
 			for offset := range keys {
 				keys[offset] = getKey(start + offset)
 			}
-			page, err := b.options.Ledger.GetKeyStatuses(ctx, b.options.Sender.Address(), keys)
+			page, err := b.options.Ledger.GetKeyStatuses(ctx, b.options.Account, keys)
 			copy(statuses[start:], page)
 			return err
 		})

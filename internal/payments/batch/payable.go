@@ -25,7 +25,7 @@ func (b *Batch) selectPayableRows(ctx context.Context, includesFailed bool) (row
 	// Balances are read before keys, so a payment by a simultaneous copy is never both spent and due.
 	balances := assetSums{}
 	for asset := range sumRows(rows) {
-		balance, err := b.options.Ledger.GetBalance(ctx, b.options.Sender.Address(), asset)
+		balance, err := b.options.Ledger.GetBalance(ctx, b.options.Account, asset)
 		if err != nil {
 			return nil, err
 		} else if version := balance.Block.Header.NextVersion; version < keyed.Version {

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"nerova.example/ledger/protocol"
 )
 
 // Releases 1 to 3 paid rows without idempotency keys. They recognized a copy by
@@ -45,7 +47,7 @@ func (b *Batch) checkRelease3(ctx context.Context) error {
 	if !history.hasRecords && !slices.ContainsFunc(b.rows, func(row Row) bool { return row.attempt == nil }) {
 		return nil
 	}
-	sampler := rowSampler{b.journal.genesis, b.options.Sender, b.rows}
+	sampler := rowSampler{b.journal.genesis, b.findOriginalKey(), b.rows}
 	if !history.hasRecords {
 		if err := checkRelease3Files(b.options, sampler); err != nil {
 			return err
@@ -57,6 +59,16 @@ func (b *Batch) checkRelease3(ctx context.Context) error {
 		return errSeedRequired
 	}
 	return nil
+}
+
+// findOriginalKey returns the key with which release 3 signed for the account, or zero if it is not a signer.
+func (b *Batch) findOriginalKey() protocol.PublicKey {
+	for _, key := range b.options.Signers {
+		if key.Address() == b.options.Account {
+			return key
+		}
+	}
+	return protocol.PublicKey{}
 }
 
 func (b *Batch) newMarkerReader() markerReader { return markerReader{b.options, b.journal} }

@@ -132,7 +132,7 @@ func (r markerReader) findOwnedMarkers(ctx context.Context, pending *claim) (own
 			m, isDeposit := markersByPayload[string(transaction.Payload())]
 			hasSucceeded := block.Results[index].Code == protocol.ResultSucceeded
 			switch {
-			case !isDeposit || transaction.Signer(0) != r.journal.sender:
+			case !isDeposit || transaction.Signer(0).Address() != r.journal.account:
 			case transaction.Nonce() == pending.nonce:
 				if hasSucceeded {
 					owned = append(owned, m)
@@ -163,7 +163,7 @@ func (r markerReader) refundDeposits(ctx context.Context, markers []marker) erro
 		}
 		group.Go(func() error {
 			key, expiryMs := r.deriveMarkerKey(m.markerID), state.header.TimeMs+uint64(validity.Milliseconds())
-			transfer := protocol.Transfer{To: r.journal.sender.Address(), Asset: m.asset, Amount: state.amount}
+			transfer := protocol.Transfer{To: r.journal.account, Asset: m.asset, Amount: state.amount}
 			refund, err := protocol.NewBody(r.journal.genesis, expiryMs, rand.Uint64(), transfer, key.PublicKey()).Sign(key)
 			if err == nil {
 				// A failure receipt means that the refund of release 3 came first.

@@ -32,7 +32,7 @@ func (f *fixture) listRelease3Steps() []func() {
 	require.NoError(f.t, b.Close())
 	j, header := b.journal, f.node.GetLastHeader().Header
 	expiryMs := header.TimeMs + uint64(validity.Milliseconds())
-	signed := append(append(codec.Writer{recordRelease3Signed}, j.genesis[:]...), j.sender[:]...)
+	signed := append(append(codec.Writer{recordRelease3Signed}, j.genesis[:]...), j.signers[0][:]...)
 	signed.Uint64(j.firstNonce)
 	signed.Uint64(expiryMs)
 	signed.Uint64(header.Height)
@@ -42,12 +42,12 @@ func (f *fixture) listRelease3Steps() []func() {
 		row.EncodeTo(&signed)
 	}
 	markers := []marker{
-		{markerID: markerID{markerRow, rowSampler{j.genesis, j.sender, b.rows}.sampleRows("", 1)[0].hash, f.options.Label}},
+		{markerID: markerID{markerRow, rowSampler{j.genesis, j.signers[0], b.rows}.sampleRows("", 1)[0].hash, f.options.Label}},
 		{markerID: markerID{kind: markerSequence, value: j.firstNonce}},
 	}
 	begun := claim{nonce: j.firstNonce, expiryMs: expiryMs, absentHeight: header.Height, created: markers, conflicting: markers}
 	commitTransfer := func(transfer protocol.Transfer) {
-		transaction, err := f.options.SignBody(protocol.NewBody(j.genesis, expiryMs, j.firstNonce, transfer, j.sender))
+		transaction, err := f.options.SignBody(protocol.NewBody(j.genesis, expiryMs, j.firstNonce, transfer, j.signers[0]))
 		require.NoError(f.t, err)
 		f.admitTransaction(transaction)
 		f.commitBlock()
@@ -87,7 +87,7 @@ func TestBatchOfRelease3ContinuesAfterEveryStep(t *testing.T) {
 				f.requirePaidOnce("1", "2", "1")
 				f.requirePaidOnce("2", "1", "1")
 				if stepCount < completeClaimStepCount {
-					require.Equal(t, protocol.NewAmount(10_000-4), f.balances[f.options.Sender.Address()], "deposits are refunded")
+					require.Equal(t, protocol.NewAmount(10_000-4), f.balances[f.options.Account], "deposits are refunded")
 				}
 			})
 		}

@@ -51,6 +51,13 @@ func (b *Batch) sendPayableRows(ctx context.Context, includesFailed bool) error 
 
 // resubmitUnknown sends the recorded bytes again, so a row never has two transactions that can succeed.
 func (b *Batch) resubmitUnknown(ctx context.Context) error {
+	// The bytes of other signers cannot be signed again, so those attempts must commit or expire.
+	canSign := func(a *attempt) bool { return slices.Equal(a.signers, b.options.Signers) }
+	if unsignable := slices.DeleteFunc(selectUnknown(b.journal.attempts), canSign); len(unsignable) > 0 {
+		if err := b.waitForOutcomes(ctx, unsignable); err != nil {
+			return err
+		}
+	}
 	attempts := selectUnknown(b.journal.attempts)
 	return b.submitChunks(ctx, len(attempts), splitIntoChunks(attempts))
 }

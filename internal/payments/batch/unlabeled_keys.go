@@ -12,6 +12,7 @@ import (
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/payment"
 )
 
 // deriveUnlabeledKey returns the key that the row has in a batch without a label.
@@ -70,8 +71,8 @@ func (b *Batch) submitCancels(ctx context.Context, rows []*Row, readKeys keyRead
 	}
 	cancels, err := b.signBodies(len(openIndexes), func(position int) (protocol.Body, error) {
 		row := rows[openIndexes[position]]
-		cancel := keyed.Cancel{Key: row.deriveUnlabeledKey(), Asset: row.transfer.Asset}
-		return protocol.NewBody(b.journal.genesis, expiryMs, rand.Uint64(), cancel, b.options.Sender), nil
+		cancel := payment.AttachAccount(keyed.Cancel{Key: row.deriveUnlabeledKey(), Asset: row.transfer.Asset}, b.options.Account, b.options.Signers)
+		return protocol.NewBody(b.journal.genesis, expiryMs, rand.Uint64(), cancel, b.options.Signers...), nil
 	})
 	if err != nil {
 		return nil, err

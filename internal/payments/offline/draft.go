@@ -31,7 +31,7 @@ type document struct {
 	ChainProof []byte                                    `json:"chain_proof"`
 }
 
-// Draft is a payment or a cancel with the verified signatures that it has so far.
+// Draft is an operation of an account with the verified signatures that it has so far.
 type Draft struct {
 	Body    protocol.Body
 	Payment payment.Payment
@@ -47,8 +47,8 @@ func NewDraft(body protocol.Body, proof *client.ChainProof) (*Draft, error) {
 	decoded, err := payment.Decode(body)
 	if err != nil {
 		return nil, err
-	} else if len(decoded.Legs) == 0 && decoded.Key.IsZero() {
-		return nil, fmt.Errorf("operation %q is not a payment or a cancel", decoded.Kind)
+	} else if decoded.Account == (protocol.Address{}) {
+		return nil, fmt.Errorf("operation %q is not a payment or another operation of an account", decoded.Kind)
 	} else if err := decoded.ValidateRecipients(); err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/trie"
@@ -27,7 +28,8 @@ func BenchmarkBlock(b *testing.B) {
 		keys[index] = protocol.PublicKey{byte(rank), byte(rank >> 8), byte(rank >> 16)}
 		balances = append(balances, genesis.NewBalanceEntry(keys[index].Address(), 0, protocol.NewAmount(1e9)))
 	}
-	f := newFixture(b, balances...)
+	f := newFixtureAtVersion(b, protocol.Version(release.Number), balances...)
+	f.store.WarmUpCaches()
 	var segments [][]byte
 	for segmentKeys := range slices.Chunk(keys, 2*segmentSize) {
 		segments = append(segments, f.encodeUnsignedTransfers(segmentKeys))

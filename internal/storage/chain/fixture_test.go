@@ -28,9 +28,11 @@ type fixture struct {
 	checkpoint protocol.Checkpoint
 }
 
-// newFixture adds extraEntries to the genesis state, which then differs from the reference's.
-func newFixture(t testing.TB, extraEntries ...trie.Entry) *fixture {
-	reference, err := conformance.NewChain(release.NewRegistry(), 1, []uint64{1}, 2)
+func newFixture(t testing.TB) *fixture { return newFixtureAtVersion(t, 1) }
+
+// newFixtureAtVersion adds extraEntries to the genesis state, which then differs from the reference's.
+func newFixtureAtVersion(t testing.TB, version protocol.Version, extraEntries ...trie.Entry) *fixture {
+	reference, err := conformance.NewChain(release.NewRegistry(), version, []uint64{1}, 2)
 	require.NoError(t, err)
 	f := &fixture{t: t, fs: memfs.New(), reference: reference}
 	f.checkpoint.Header, f.checkpoint.NextValidators = reference.Header, reference.System.Validators

@@ -41,8 +41,12 @@ func (v *View) Prefetch(keys []protocol.Hash) {
 
 // lookUpKeys calls use for each walk, with the index in keys of each of its entries.
 func (v *View) lookUpKeys(keys []protocol.Hash, use func(w *walker, indexes []int32)) error {
-	sorted := sortIndexes(len(keys), func(index int32) *protocol.Hash { return &keys[index] })
-	return parallel.ForEachRange(len(keys), minKeysPerWorker, func(start, end int) error {
+	selected := v.store.signersFilter.selectKeys(keys)
+	sorted := sortIndexes(len(selected), func(position int32) *protocol.Hash { return &keys[selected[position]] })
+	for rank, position := range sorted {
+		sorted[rank] = selected[position]
+	}
+	return parallel.ForEachRange(len(sorted), minKeysPerWorker, func(start, end int) error {
 		entries := make([]trie.Entry, min(end-start, maxWalkKeyCount))
 		for indexes := range slices.Chunk(sorted[start:end], maxWalkKeyCount) {
 			for entryIndex, index := range indexes {

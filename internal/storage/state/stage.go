@@ -41,6 +41,7 @@ func (v *View) Stage(writes []trie.Entry) (*Update, error) {
 		if len(write.Value) > trie.MaxValueSize {
 			return nil, write.Validate()
 		}
+		v.store.signersFilter.addKey(&write.Key)
 		sorted = append(sorted, *write)
 	}
 	return v.stageEdit(edit{writes: sorted, patched: make([]*patchedChild, len(sorted))})

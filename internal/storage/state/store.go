@@ -60,6 +60,8 @@ type Store struct {
 	pages     pageFile
 	pacer     pacer
 
+	signersFilter signersFilter
+
 	viewMutex sync.Mutex
 	// views holds the unreleased views by ascending height.
 	views []*View

@@ -29,6 +29,7 @@ type ledger struct {
 	lastTransaction *protocol.Transaction
 	// keyedPayments holds the payment that each signed copy or cancel belongs to.
 	keyedPayments map[protocol.TransactionID]*keyedPayment
+	control       accountControl
 }
 
 func newLedger(registry *rules.Registry, genesis protocol.Header, state rules.MemoryState) ledger {
@@ -38,7 +39,7 @@ func newLedger(registry *rules.Registry, genesis protocol.Header, state rules.Me
 		registry: registry, genesisState: state, state: state, header: genesis, system: system,
 		hashes:     []protocol.Hash{system.Genesis},
 		validators: []*protocol.ValidatorSet{system.Validators, system.Validators, system.NextValidators},
-		isExecuted: map[protocol.TransactionID]bool{}, keyedPayments: map[protocol.TransactionID]*keyedPayment{},
+		isExecuted: map[protocol.TransactionID]bool{}, keyedPayments: map[protocol.TransactionID]*keyedPayment{}, control: newAccountControl(),
 	}
 	for index := range accountCount {
 		l.balanceKeys = append(l.balanceKeys, protocol.ComputeBalanceKey(getAddress(index), 0))
@@ -127,6 +128,7 @@ func (s *simulation) appendBlock(head *chain.Head, transactions protocol.Transac
 	}
 	for index, transaction := range transactions {
 		s.checkIdempotencyKey(transaction, execution.Results[index].Code)
+		s.checkAccountControl(transaction, execution.Results[index].Code)
 	}
 	s.countBlockBranches(head, execution.System)
 	l.header, l.system, l.state, l.committedAt = header, execution.System, state, s.now

@@ -47,6 +47,7 @@ func TestFixedSeeds(t *testing.T) {
 	}
 	require.Positive(t, summary.Counters["branch/key_already_consumed"])
 	require.Positive(t, summary.Counters["branch/key_already_canceled"])
+	require.Positive(t, summary.Counters["branch/account_unauthorized"])
 	for _, expected := range behaviors {
 		require.Positive(t, summary.Counters["byzantine/"+expected.name], expected.name)
 	}

@@ -9,6 +9,7 @@ import (
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
@@ -92,14 +93,16 @@ func (s *simulation) createDefectTrigger() *protocol.Transaction {
 
 // createPayment returns a payment in the format that version introduced. Some are overdrafts.
 func (s *simulation) createPayment(version protocol.Version, validity time.Duration) *protocol.Transaction {
-	senderIndex := s.random.IntN(accountCount)
+	senderIndex := s.random.IntN(sharedAccountIndex)
 	amount := protocol.NewAmount(1 + s.random.Uint64N(defectTriggerAmount-1))
 	if s.random.drawBool(10) {
 		amount = protocol.NewAmount(openingBalance)
 	}
 	transfer := protocol.Transfer{To: getAddress(s.random.IntN(accountCount)), Amount: amount}
 	leg := settlement.Leg{From: getAddress(senderIndex), To: transfer.To, Amount: amount}
-	if version >= keyed.Version {
+	if version >= account.Version && s.random.drawBool(40) {
+		return s.createAccountTransaction(transfer, validity)
+	} else if version >= keyed.Version {
 		return s.createKeyedTransaction(senderIndex, leg, validity)
 	}
 	operations := []protocol.Operation{
@@ -108,10 +111,10 @@ func (s *simulation) createPayment(version protocol.Version, validity time.Durat
 	return s.signOperation(operations[version-1], validity, getAccountKeys()[senderIndex])
 }
 
-func (s *simulation) signOperation(operation protocol.Operation, validity time.Duration, key *protocol.PrivateKey) *protocol.Transaction {
+func (s *simulation) signOperation(operation protocol.Operation, validity time.Duration, keys ...*protocol.PrivateKey) *protocol.Transaction {
 	s.workload.nonce++
 	expiryMs := uint64(int64(s.getTrueTimeMs()) + validity.Milliseconds())
-	transaction, err := protocol.NewBody(s.ledger.system.Genesis, expiryMs, s.workload.nonce, operation, key.PublicKey()).Sign(key)
+	transaction, err := protocol.NewBody(s.ledger.system.Genesis, expiryMs, s.workload.nonce, operation, protocol.ListPublicKeys(keys)...).Sign(keys...)
 	requireNoError(err)
 	return transaction
 }

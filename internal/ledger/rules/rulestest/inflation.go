@@ -9,11 +9,11 @@ import (
 // AddInflation returns a copy of definition in which a protocol.Transfer of
 // exactly triggerAmount does not debit its sender, and so creates money.
 func AddInflation(definition rules.Definition, triggerAmount uint64) rules.Definition {
-	newTransfer := func(transaction *protocol.Transaction, transfer protocol.Transfer) rules.Instruction {
+	newTransfer := func(sender protocol.Address, transfer protocol.Transfer) rules.Instruction {
 		if transfer.Amount == protocol.NewAmount(triggerAmount) {
-			return undebitedTransfer{v1.NewTransfer(transaction, transfer)}
+			return undebitedTransfer{v1.NewTransfer(sender, transfer)}
 		}
-		return v1.NewTransfer(transaction, transfer)
+		return v1.NewTransfer(sender, transfer)
 	}
 	definition.SetOperation(protocol.Transfer{}.Format(), v1.NewDecoder(protocol.ReadTransfer, newTransfer))
 	return definition

@@ -38,11 +38,16 @@ func Define() rules.Definition {
 }
 
 // NewDecoder returns the decoder of an operation that has exactly one signer.
-func NewDecoder[T any](read func(*codec.Reader) T, newInstruction func(*protocol.Transaction, T) rules.Instruction) rules.Decoder {
+func NewDecoder[T any](read func(*codec.Reader) T, newInstruction func(sender protocol.Address, operation T) rules.Instruction) rules.Decoder {
 	return func(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
-		if transaction.SignerCount() != 1 {
-			r.Failf("signer count is %d, expected 1", transaction.SignerCount())
-		}
-		return newInstruction(transaction, read(r))
+		CheckSingleSigner(r, transaction)
+		return newInstruction(transaction.Signer(0).Address(), read(r))
+	}
+}
+
+// CheckSingleSigner reports an error through r unless transaction has exactly one signer.
+func CheckSingleSigner(r *codec.Reader, transaction *protocol.Transaction) {
+	if transaction.SignerCount() != 1 {
+		r.Failf("signer count is %d, expected 1", transaction.SignerCount())
 	}
 }

@@ -17,22 +17,22 @@ const (
 // issuance is a mint or a burn: the issuer changes a balance and the supply by
 // the same amount.
 type issuance struct {
-	signer      protocol.Address
+	sender      protocol.Address
 	holder      rules.Account
 	amount      protocol.Amount
 	applyAmount func(*rules.Context, protocol.Amount) protocol.ResultCode
 }
 
-// NewMint returns the instruction of a mint by the transaction's signer.
-func NewMint(transaction *protocol.Transaction, operation protocol.Mint) rules.Instruction {
+// NewMint returns the instruction of a mint by sender.
+func NewMint(sender protocol.Address, operation protocol.Mint) rules.Instruction {
 	holder := rules.Account{Address: operation.To, Asset: operation.Asset}
-	return &issuance{signer: transaction.Signer(0).Address(), holder: holder, amount: operation.Amount, applyAmount: mintAmount}
+	return &issuance{sender: sender, holder: holder, amount: operation.Amount, applyAmount: mintAmount}
 }
 
-// NewBurn returns the instruction of a burn by the transaction's signer.
-func NewBurn(transaction *protocol.Transaction, operation protocol.Burn) rules.Instruction {
-	holder := rules.Account{Address: transaction.Signer(0).Address(), Asset: operation.Asset}
-	return &issuance{signer: holder.Address, holder: holder, amount: operation.Amount, applyAmount: burnAmount}
+// NewBurn returns the instruction of a burn by sender.
+func NewBurn(sender protocol.Address, operation protocol.Burn) rules.Instruction {
+	holder := rules.Account{Address: sender, Asset: operation.Asset}
+	return &issuance{sender: holder.Address, holder: holder, amount: operation.Amount, applyAmount: burnAmount}
 }
 
 func (i *issuance) AppendKeys(keys []protocol.Hash) []protocol.Hash {
@@ -48,7 +48,7 @@ func (i *issuance) DescribeKey(keyIndex int) string {
 
 func (i *issuance) Admit(system *rules.System, _ [][]byte) *protocol.Refusal {
 	if i.checkIssuer(system) == protocol.ResultUnauthorized {
-		return protocol.NewRefusal(protocol.RefusalUnknownSender, "%s is not the issuer of asset %d", i.signer, i.holder.Asset)
+		return protocol.NewRefusal(protocol.RefusalUnknownSender, "%s is not the issuer of asset %d", i.sender, i.holder.Asset)
 	}
 	return AdmitAsset(system, i.holder.Asset)
 }
@@ -64,7 +64,7 @@ func (i *issuance) checkIssuer(system *rules.System) protocol.ResultCode {
 	if !system.HasAsset(i.holder.Asset) {
 		return protocol.ResultUnknownAsset
 	}
-	if system.Assets[i.holder.Asset].Issuer != i.signer {
+	if system.Assets[i.holder.Asset].Issuer != i.sender {
 		return protocol.ResultUnauthorized
 	}
 	return protocol.ResultSucceeded

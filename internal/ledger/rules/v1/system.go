@@ -18,9 +18,10 @@ type systemInstruction[T any] struct {
 }
 
 func newSystemDecoder[T any](read func(*codec.Reader) T, handler systemHandler[T]) rules.Decoder {
-	return NewDecoder(read, func(transaction *protocol.Transaction, operation T) rules.Instruction {
-		return &systemInstruction[T]{transaction: transaction, operation: operation, handler: handler}
-	})
+	return func(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+		CheckSingleSigner(r, transaction)
+		return &systemInstruction[T]{transaction: transaction, operation: read(r), handler: handler}
+	}
 }
 
 func (s *systemInstruction[T]) AppendKeys(keys []protocol.Hash) []protocol.Hash { return keys }

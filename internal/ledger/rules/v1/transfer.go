@@ -16,10 +16,10 @@ type transfer struct {
 	amount            protocol.Amount
 }
 
-// NewTransfer returns the instruction that pays from the transaction's signer.
-func NewTransfer(transaction *protocol.Transaction, operation protocol.Transfer) rules.Instruction {
+// NewTransfer returns the instruction that pays from sender.
+func NewTransfer(sender protocol.Address, operation protocol.Transfer) rules.Instruction {
 	return &transfer{
-		sender:    rules.Account{Address: transaction.Signer(0).Address(), Asset: operation.Asset},
+		sender:    rules.Account{Address: sender, Asset: operation.Asset},
 		recipient: rules.Account{Address: operation.To, Asset: operation.Asset},
 		amount:    operation.Amount,
 	}

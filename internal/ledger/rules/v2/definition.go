@@ -27,8 +27,8 @@ func Define() rules.Definition {
 }
 
 // newTransfer drops the reference: it is part of the block, not of the state.
-func newTransfer(transaction *protocol.Transaction, operation reference.Transfer) rules.Instruction {
-	return v1.NewTransfer(transaction, operation.Transfer)
+func newTransfer(sender protocol.Address, operation reference.Transfer) rules.Instruction {
+	return v1.NewTransfer(sender, operation.Transfer)
 }
 
 // writeBalance appends the cumulative debits to the amount. A version 1 value

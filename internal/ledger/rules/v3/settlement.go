@@ -40,12 +40,13 @@ func (p *position) addDebit(amount protocol.Amount) {
 type netting struct{ positions []position }
 
 func decodeSettlement(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
-	return NewSettlement(r, transaction, settlement.ReadSettlement(r))
+	operation := settlement.ReadSettlement(r)
+	CheckSigners(r, transaction, operation.ListSigners())
+	return NewSettlement(operation)
 }
 
-// NewSettlement returns the instruction of operation. It reports a wrong list of signers through r.
-func NewSettlement(r *codec.Reader, transaction *protocol.Transaction, operation settlement.Settlement) rules.Instruction {
-	checkSigners(r, transaction, operation.ListSigners())
+// NewSettlement returns the instruction of operation.
+func NewSettlement(operation settlement.Settlement) rules.Instruction {
 	n := &netting{positions: make([]position, 0, 2*len(operation.Legs))}
 	for _, leg := range operation.Legs {
 		n.findOrAddPosition(rules.Account{Address: leg.From, Asset: leg.Asset}).addDebit(leg.Amount)
@@ -54,7 +55,8 @@ func NewSettlement(r *codec.Reader, transaction *protocol.Transaction, operation
 	return n
 }
 
-func checkSigners(r *codec.Reader, transaction *protocol.Transaction, debited []protocol.Address) {
+// CheckSigners reports an error through r unless the signers are the original keys of debited, in order.
+func CheckSigners(r *codec.Reader, transaction *protocol.Transaction, debited []protocol.Address) {
 	if transaction.SignerCount() != len(debited) {
 		r.Failf("signer count is %d, expected one for each of %d debited accounts", transaction.SignerCount(), len(debited))
 		return

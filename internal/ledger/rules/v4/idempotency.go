@@ -10,8 +10,7 @@ import (
 	"nerova.example/ledger/protocol/keyed"
 )
 
-// accountKey is an idempotency key with its account. Its state entry is the
-// last key of an instruction.
+// accountKey is an idempotency key with its account.
 type accountKey struct {
 	account protocol.Address
 	key     protocol.IdempotencyKey
@@ -22,8 +21,7 @@ func (k accountKey) computeStateKey() protocol.Hash { return keyed.ComputeStateK
 func (k accountKey) String() string { return fmt.Sprintf("idempotency key %s of %s", k.key, k.account) }
 
 // closeIfOpen gives an open key the status, and returns the status that the key had.
-func (k accountKey) closeIfOpen(context *rules.Context, status keyed.Status) keyed.Status {
-	keyIndex := context.CountKeys() - 1
+func (k accountKey) closeIfOpen(context *rules.Context, keyIndex int, status keyed.Status) keyed.Status {
 	keyRange := rules.DecodeValue(context, keyIndex, keyed.DecodeKeyRange)
 	previous := keyRange.GetStatus(k.key.Index)
 	if previous == keyed.StatusOpen {
@@ -35,17 +33,18 @@ func (k accountKey) closeIfOpen(context *rules.Context, status keyed.Status) key
 
 // keyedPayment is a payment that consumes an idempotency key if it succeeds.
 type keyedPayment struct {
-	payment rules.Instruction
+	payment *authorization
 	accountKey
 }
 
-// attachKey returns payment itself if key is zero. In every payment format, the
-// first signer is the paying account.
-func attachKey(payment rules.Instruction, transaction *protocol.Transaction, key protocol.IdempotencyKey) rules.Instruction {
+// attachKey returns payment itself if key is zero. The key belongs to the paying
+// account, whoever signs for it.
+func attachKey(payment *authorization, key protocol.IdempotencyKey) rules.Instruction {
 	if key.IsZero() {
 		return payment
 	}
-	return &keyedPayment{payment: payment, accountKey: accountKey{account: transaction.Signer(0).Address(), key: key}}
+	payment.trailingKeyCount = 1
+	return &keyedPayment{payment: payment, accountKey: accountKey{account: payment.sender, key: key}}
 }
 
 func (p *keyedPayment) AppendKeys(keys []protocol.Hash) []protocol.Hash {
@@ -64,9 +63,9 @@ func (p *keyedPayment) Admit(system *rules.System, values [][]byte) *protocol.Re
 }
 
 // Apply checks the key first, so that a copy of a successful payment never
-// reports a lack of the funds that the original spent.
+// reports a lack of the funds that the original spent, or a later change of signers.
 func (p *keyedPayment) Apply(context *rules.Context) protocol.ResultCode {
-	switch p.closeIfOpen(context, keyed.StatusConsumed) {
+	switch p.closeIfOpen(context, context.CountKeys()-1, keyed.StatusConsumed) {
 	case keyed.StatusConsumed:
 		return protocol.ResultKeyConsumed
 	case keyed.StatusCanceled:
@@ -83,9 +82,11 @@ type cancel struct {
 	accountKey
 }
 
-func newCancel(transaction *protocol.Transaction, operation keyed.Cancel) rules.Instruction {
-	account := transaction.Signer(0).Address()
-	return &cancel{balance: rules.Account{Address: account, Asset: operation.Asset}, accountKey: accountKey{account: account, key: operation.Key}}
+func decodeCancel(r *codec.Reader, from origin) rules.Instruction {
+	operation := keyed.ReadCancel(r)
+	return from.requireAuthority(&cancel{
+		balance: rules.Account{Address: from.sender, Asset: operation.Asset}, accountKey: accountKey{account: from.sender, key: operation.Key},
+	})
 }
 
 func (c *cancel) AppendKeys(keys []protocol.Hash) []protocol.Hash {
@@ -100,17 +101,23 @@ func (c *cancel) DescribeKey(keyIndex int) string {
 }
 
 func (c *cancel) Admit(system *rules.System, values [][]byte) *protocol.Refusal {
-	if refusal := v1.AdmitAsset(system, c.balance.Asset); refusal != nil {
+	return admitKnownAccount(system, c.balance, values[0])
+}
+
+// admitKnownAccount refuses an account that neither has balance, whose state value is value, nor issues its asset.
+func admitKnownAccount(system *rules.System, balance rules.Account, value []byte) *protocol.Refusal {
+	if refusal := v1.AdmitAsset(system, balance.Asset); refusal != nil {
 		return refusal
 	}
-	if values[0] == nil && system.Assets[c.balance.Asset].Issuer != c.account {
-		return protocol.NewRefusal(protocol.RefusalUnknownSender, "%s has never held asset %d and is not its issuer", c.account, c.balance.Asset)
+	if value == nil && system.Assets[balance.Asset].Issuer != balance.Address {
+		return protocol.NewRefusal(protocol.RefusalUnknownSender, "%s has never held asset %d and is not its issuer", balance.Address, balance.Asset)
 	}
 	return nil
 }
 
 func (c *cancel) Apply(context *rules.Context) protocol.ResultCode {
-	if c.closeIfOpen(context, keyed.StatusCanceled) == keyed.StatusConsumed {
+	const rangeKeyIndex = 1
+	if c.closeIfOpen(context, rangeKeyIndex, keyed.StatusCanceled) == keyed.StatusConsumed {
 		return protocol.ResultKeyConsumed
 	}
 	return protocol.ResultSucceeded

@@ -7,31 +7,62 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/reference"
+	"nerova.example/ledger/protocol/settlement"
 )
 
-// addPaymentFormats adds the formats of package keyed. As in version 2, a
-// reference is part of the block and not of the state.
-func addPaymentFormats(definition *rules.Definition) {
-	definition.SetOperation(keyed.Transfer{}.Format(), v1.NewDecoder(keyed.ReadTransfer, newTransfer))
-	definition.SetOperation(keyed.Mint{}.Format(), v1.NewDecoder(keyed.ReadMint, newMint))
-	definition.SetOperation(keyed.Burn{}.Format(), v1.NewDecoder(keyed.ReadBurn, newBurn))
-	definition.SetOperation(keyed.Settlement{}.Format(), decodeSettlement)
-	definition.SetOperation(keyed.Cancel{}.Format(), v1.NewDecoder(keyed.ReadCancel, newCancel))
+// As in version 2, a reference is part of the block and not of the state.
+
+func decodeTransfer(r *codec.Reader, from origin) rules.Instruction {
+	return from.requireAuthority(v1.NewTransfer(from.sender, protocol.ReadTransfer(r)))
 }
 
-func newTransfer(transaction *protocol.Transaction, operation keyed.Transfer) rules.Instruction {
-	return attachKey(v1.NewTransfer(transaction, operation.Transfer), transaction, operation.Key)
+func decodeReferenceTransfer(r *codec.Reader, from origin) rules.Instruction {
+	return from.requireAuthority(v1.NewTransfer(from.sender, reference.ReadTransfer(r).Transfer))
 }
 
-func newMint(transaction *protocol.Transaction, operation keyed.Mint) rules.Instruction {
-	return attachKey(v1.NewMint(transaction, operation.Mint), transaction, operation.Key)
+func decodeKeyedTransfer(r *codec.Reader, from origin) rules.Instruction {
+	operation := keyed.ReadTransfer(r)
+	return attachKey(from.requireAuthority(v1.NewTransfer(from.sender, operation.Transfer)), operation.Key)
 }
 
-func newBurn(transaction *protocol.Transaction, operation keyed.Burn) rules.Instruction {
-	return attachKey(v1.NewBurn(transaction, operation.Burn), transaction, operation.Key)
+func decodeMint(r *codec.Reader, from origin) rules.Instruction {
+	return from.requireAuthority(v1.NewMint(from.sender, protocol.ReadMint(r)))
 }
 
-func decodeSettlement(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+func decodeKeyedMint(r *codec.Reader, from origin) rules.Instruction {
+	operation := keyed.ReadMint(r)
+	return attachKey(from.requireAuthority(v1.NewMint(from.sender, operation.Mint)), operation.Key)
+}
+
+func decodeBurn(r *codec.Reader, from origin) rules.Instruction {
+	return from.requireAuthority(v1.NewBurn(from.sender, protocol.ReadBurn(r)))
+}
+
+func decodeKeyedBurn(r *codec.Reader, from origin) rules.Instruction {
+	operation := keyed.ReadBurn(r)
+	return attachKey(from.requireAuthority(v1.NewBurn(from.sender, operation.Burn)), operation.Key)
+}
+
+func decodeSettlement(r *codec.Reader, from origin) rules.Instruction {
+	return newSettlement(r, from, settlement.ReadSettlement(r))
+}
+
+func decodeKeyedSettlement(r *codec.Reader, from origin) rules.Instruction {
 	operation := keyed.ReadSettlement(r)
-	return attachKey(v3.NewSettlement(r, transaction, operation.Settlement), transaction, operation.Key)
+	return attachKey(newSettlement(r, from, operation.Settlement), operation.Key)
+}
+
+// newSettlement requires the authority of every debited account.
+func newSettlement(r *codec.Reader, from origin, operation settlement.Settlement) *authorization {
+	debited, instruction := operation.ListSigners(), from.requireAuthority(v3.NewSettlement(operation))
+	if !from.isDelegated {
+		v3.CheckSigners(r, from.transaction, debited)
+	}
+	if len(debited) > 0 && debited[0] == from.sender {
+		instruction.otherAccounts = debited[1:]
+	} else {
+		r.Failf("the first leg does not debit account %s", from.sender)
+	}
+	return instruction
 }

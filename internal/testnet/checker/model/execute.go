@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/settlement"
@@ -14,29 +15,56 @@ import (
 // debitsVersion is the first version in which balances record cumulative debits.
 const debitsVersion protocol.Version = 2
 
-// ExecuteTransaction applies a payment or a cancel in the block with header. An
+// ExecuteTransaction applies an account's operation in the block with header. An
 // error means that no block may contain the transaction.
 func (l *Ledger) ExecuteTransaction(header *protocol.Header, transaction *protocol.Transaction) (protocol.ResultCode, error) {
 	signers := make([]protocol.Address, transaction.SignerCount())
 	for index := range signers {
 		signers[index] = transaction.Signer(index).Address()
 	}
-	format := transaction.Format()
-	decoded, err := codec.Decode(transaction.Payload(), func(r *codec.Reader) operation { return readOperation(r, format, signers) })
+	sender, format := signers[0], transaction.Format()
+	decoded, err := codec.Decode(transaction.Payload(), func(r *codec.Reader) operation {
+		if format == (account.Delegated{}).Format() {
+			sender, format = account.ReadDelegatedPrefix(r)
+		}
+		return readOperation(r, format, sender)
+	})
 	if err != nil {
 		return 0, fmt.Errorf("payload: %w", err)
 	}
-	executePayment := func() protocol.ResultCode {
-		return l.executePayment(header.Version, format.Kind, signers[0], decoded.postings)
+	executeOperation := func() protocol.ResultCode {
+		switch {
+		case !l.hasAuthority(append(listPayers(decoded.postings), sender), signers):
+			return protocol.ResultUnauthorized
+		case decoded.command != nil:
+			return l.executeCommand(header.Height, sender, decoded.command)
+		default:
+			return l.executePayment(header.Version, format.Kind, sender, decoded.postings)
+		}
 	}
-	switch {
-	case format.Kind == keyed.KindCancel:
-		return l.cancelKey(locateKey(signers[0], decoded.key), header.Height), nil
-	case decoded.key.IsZero():
-		return executePayment(), nil
-	default:
-		return l.executeWithKey(locateKey(signers[0], decoded.key), header.Height, executePayment), nil
+	if decoded.key.IsZero() {
+		return executeOperation(), nil
 	}
+	return l.executeWithKey(locateKey(sender, decoded.key), header.Height, executeOperation), nil
+}
+
+func listPayers(postings []posting) (payers []protocol.Address) {
+	for _, entry := range postings {
+		if entry.payer != nil {
+			payers = append(payers, *entry.payer)
+		}
+	}
+	return payers
+}
+
+func (l *Ledger) executeCommand(height uint64, sender protocol.Address, command protocol.Operation) protocol.ResultCode {
+	switch command := command.(type) {
+	case keyed.Cancel:
+		return l.cancelKey(locateKey(sender, command.Key), height)
+	case account.SetSigners:
+		l.replaceSigners(sender, command.Signers)
+	}
+	return protocol.ResultSucceeded
 }
 
 func (l *Ledger) executePayment(version protocol.Version, kind protocol.Kind, signer protocol.Address, postings []posting) protocol.ResultCode {

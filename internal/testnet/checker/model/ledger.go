@@ -49,10 +49,11 @@ var systemKeys = func() (keys []protocol.Hash) {
 }()
 
 // ComputeEntryDigest returns the term that a state entry adds to a Digest, which
-// is 0 unless the entry is a balance, a supply or a key range of the same size. A scan
-// of a state cannot tell these apart, because their keys are hashes.
+// is 0 unless the entry is a signer set, a balance, a supply or a key range of the same size.
+// A scan of a state cannot tell the last three apart, because their keys are hashes.
 func ComputeEntryDigest(key protocol.Hash, value []byte) Digest {
-	if len(value) != protocol.AmountSize && len(value) != 2*protocol.AmountSize || slices.Contains(systemKeys, key) {
+	hasCellSize := len(value) == protocol.AmountSize || len(value) == 2*protocol.AmountSize
+	if !hasCellSize && !protocol.HasSignersPrefix(&key) || slices.Contains(systemKeys, key) {
 		return 0
 	}
 	input := make([]byte, 0, protocol.HashSize+2*protocol.AmountSize)
@@ -66,20 +67,21 @@ func (c cell) computeDigest(key protocol.Hash) Digest {
 	return ComputeEntryDigest(key, value[:c.wordCount*protocol.AmountSize])
 }
 
-// Ledger holds every balance, supply and key range in memory.
+// Ledger holds every balance, supply, key range and signer set in memory.
 type Ledger struct {
-	assets    []Asset
-	opening   []openingBalance
-	written   map[protocol.Hash]cell
-	keyRanges map[protocol.Hash]keyRange
-	digest    Digest
+	assets     []Asset
+	opening    []openingBalance
+	written    map[protocol.Hash]cell
+	keyRanges  map[protocol.Hash]keyRange
+	signerSets map[protocol.Address]protocol.SignerSet
+	digest     Digest
 }
 
 // NewLedger returns the ledger at genesis. balances must be sorted by key.
 // fillerBalances, which may be nil, count toward the supply and the digest, but
 // are not retained, so no transaction may use them.
 func NewLedger(assets []Asset, balances, fillerBalances iter.Seq2[trie.Entry, error]) (*Ledger, error) {
-	l := &Ledger{assets: assets, written: map[protocol.Hash]cell{}, keyRanges: map[protocol.Hash]keyRange{}}
+	l := &Ledger{assets: assets, written: map[protocol.Hash]cell{}, keyRanges: map[protocol.Hash]keyRange{}, signerSets: map[protocol.Address]protocol.SignerSet{}}
 	var totalSupply, totalBalance big.Int
 	for index, asset := range assets {
 		supply := asset.Supply.BigInt()

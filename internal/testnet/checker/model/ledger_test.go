@@ -13,6 +13,7 @@ import (
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/storage/state/entryfile"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
@@ -96,6 +97,20 @@ func drawVersion4Form(t *rapid.T, operation protocol.Operation) protocol.Operati
 	}
 }
 
+// drawAccountForm may replace operation with a change of signers, and may let any keys sign for its account.
+func drawAccountForm(t *rapid.T, operation protocol.Operation, signers []*protocol.PrivateKey) (protocol.Operation, []*protocol.PrivateKey) {
+	if rapid.IntRange(0, 9).Draw(t, "command") == 9 {
+		members := rapid.Permutation(keys).Draw(t, "members")[:rapid.IntRange(1, len(keys)).Draw(t, "memberCount")]
+		set, err := protocol.NewSignerSet(rapid.IntRange(1, len(members)).Draw(t, "threshold"), protocol.ListPublicKeys(members)...)
+		require.NoError(t, err)
+		operation, signers = account.SetSigners{Signers: set}, signers[:1]
+	}
+	if rapid.Bool().Draw(t, "isDelegated") {
+		return account.NewDelegated(signers[0].PublicKey().Address(), operation), rapid.SliceOfN(rapid.SampledFrom(keys), 1, 5).Draw(t, "signers")
+	}
+	return operation, signers
+}
+
 func TestModelAgreesWithRules(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		registry, version, issuer := release.NewRegistry(), rapid.IntRange(1, release.Number).Draw(t, "version"), keys[0].PublicKey().Address()
@@ -119,6 +134,9 @@ func TestModelAgreesWithRules(t *testing.T) {
 			}
 			if operation.Format().Kind == keyed.KindCancel {
 				signers = signers[:1]
+			}
+			if system.Version >= account.Version {
+				operation, signers = drawAccountForm(t, operation, signers)
 			}
 			body := protocol.NewBody(system.Genesis, input.TimeMs, nonce, operation)
 			for _, signer := range signers {

@@ -1,9 +1,8 @@
 package model
 
 import (
-	"slices"
-
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/reference"
@@ -12,52 +11,58 @@ import (
 
 // posting subtracts debit from one cell and adds credit to it.
 type posting struct {
-	key           protocol.Hash
-	asset         protocol.AssetID
+	key   protocol.Hash
+	asset protocol.AssetID
+	// payer is set in a debit of a balance.
+	payer         *protocol.Address
 	isSupply      bool
 	debit, credit protocol.Amount
 }
 
 func newDebit(address protocol.Address, asset protocol.AssetID, amount protocol.Amount) posting {
-	return posting{key: protocol.ComputeBalanceKey(address, asset), asset: asset, debit: amount}
+	return posting{key: protocol.ComputeBalanceKey(address, asset), asset: asset, payer: &address, debit: amount}
 }
 
 func newCredit(address protocol.Address, asset protocol.AssetID, amount protocol.Amount) posting {
 	return posting{key: protocol.ComputeBalanceKey(address, asset), asset: asset, credit: amount}
 }
 
-// operation is a decoded payload. A cancel has no postings.
+// operation is a decoded payload. Only a payment has postings.
 type operation struct {
 	postings []posting
 	key      protocol.IdempotencyKey
+	// command is any other operation.
+	command protocol.Operation
 }
 
-func readOperation(r *codec.Reader, format protocol.Format, signers []protocol.Address) operation {
+func readOperation(r *codec.Reader, format protocol.Format, sender protocol.Address) operation {
 	switch format {
 	case protocol.Transfer{}.Format():
-		return operation{postings: postTransfer(signers[0], protocol.ReadTransfer(r))}
+		return operation{postings: postTransfer(sender, protocol.ReadTransfer(r))}
 	case reference.Transfer{}.Format():
-		return operation{postings: postTransfer(signers[0], reference.ReadTransfer(r).Transfer)}
+		return operation{postings: postTransfer(sender, reference.ReadTransfer(r).Transfer)}
 	case protocol.Mint{}.Format():
 		return operation{postings: postMint(protocol.ReadMint(r))}
 	case protocol.Burn{}.Format():
-		return operation{postings: postBurn(signers[0], protocol.ReadBurn(r))}
+		return operation{postings: postBurn(sender, protocol.ReadBurn(r))}
 	case settlement.Settlement{}.Format():
-		return operation{postings: postSettlement(r, signers, settlement.ReadSettlement(r))}
+		return operation{postings: postSettlement(settlement.ReadSettlement(r))}
 	case keyed.Transfer{}.Format():
 		payment := keyed.ReadTransfer(r)
-		return operation{postTransfer(signers[0], payment.Transfer), payment.Key}
+		return operation{postings: postTransfer(sender, payment.Transfer), key: payment.Key}
 	case keyed.Mint{}.Format():
 		payment := keyed.ReadMint(r)
-		return operation{postMint(payment.Mint), payment.Key}
+		return operation{postings: postMint(payment.Mint), key: payment.Key}
 	case keyed.Burn{}.Format():
 		payment := keyed.ReadBurn(r)
-		return operation{postBurn(signers[0], payment.Burn), payment.Key}
+		return operation{postings: postBurn(sender, payment.Burn), key: payment.Key}
 	case keyed.Settlement{}.Format():
 		payment := keyed.ReadSettlement(r)
-		return operation{postSettlement(r, signers, payment.Settlement), payment.Key}
+		return operation{postings: postSettlement(payment.Settlement), key: payment.Key}
 	case keyed.Cancel{}.Format():
-		return operation{key: keyed.ReadCancel(r).Key}
+		return operation{command: keyed.ReadCancel(r)}
+	case account.SetSigners{}.Format():
+		return operation{command: account.ReadSetSigners(r)}
 	default:
 		r.Failf("unknown format %+v", format)
 		return operation{}
@@ -78,11 +83,8 @@ func postBurn(issuer protocol.Address, burn protocol.Burn) []posting {
 	return []posting{supply, newDebit(issuer, burn.Asset, burn.Amount)}
 }
 
-func postSettlement(r *codec.Reader, signers []protocol.Address, payment settlement.Settlement) (postings []posting) {
+func postSettlement(payment settlement.Settlement) (postings []posting) {
 	for _, leg := range payment.Legs {
-		if !slices.Contains(signers, leg.From) {
-			r.Failf("debited account %s is not a signer", leg.From)
-		}
 		postings = append(postings, newDebit(leg.From, leg.Asset, leg.Amount), newCredit(leg.To, leg.Asset, leg.Amount))
 	}
 	return postings

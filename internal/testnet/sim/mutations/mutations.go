@@ -65,4 +65,6 @@ var mutations = []mutation{
 		"if key.IsZero() {", "if true {"},
 	{"canceled_payment_executes", "internal/ledger/rules/v4/idempotency.go",
 		"return protocol.ResultKeyCanceled", "return p.payment.Apply(context)"},
+	{"replaced_key_signs_old_formats", "internal/ledger/rules/v4/authorization.go",
+		"signers.IsDefault() && !a.isDelegated", "!a.isDelegated"},
 }

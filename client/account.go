@@ -1,0 +1,23 @@
+package client
+
+import (
+	"context"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
+)
+
+// GetSigners returns the proven signers of an account.
+func (c *Client) GetSigners(ctx context.Context, account protocol.Address, options ...Option) (protocol.SignerSet, error) {
+	value, _, err := c.GetState(ctx, protocol.ComputeSignersKey(account), options...)
+	if err != nil {
+		return protocol.SignerSet{}, err
+	}
+	return protocol.DecodeSignerSet(value)
+}
+
+// SignFor is Sign on behalf of account, which need not be derived from a key of signers.
+// A settlement ignores account, and needs enough signers of each account that it debits.
+func (c *Client) SignFor(account protocol.Address, operation protocol.Operation, signers ...protocol.Signer) (*protocol.Transaction, error) {
+	return signOperation(c, payment.AttachAccount(operation, account, protocol.ListPublicKeys(signers)), signers)
+}

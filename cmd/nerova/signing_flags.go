@@ -1,0 +1,80 @@
+package main
+
+import (
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/platform/keyfile"
+	"nerova.example/ledger/protocol"
+)
+
+const fromFlag = "from"
+
+// addSigningFlags adds the flags of signAndSubmit.
+func addSigningFlags(command *cobra.Command) (keyFiles *[]string) {
+	command.Flags().SortFlags = false
+	keyFiles = command.Flags().StringArray("key", nil, "key `file` of a signer; repeat it if the account needs several")
+	cobra.CheckErr(command.MarkFlagRequired("key"))
+	addFromFlag(command)
+	addReceiptFlag(command)
+	return keyFiles
+}
+
+func addFromFlag(command *cobra.Command) {
+	if release.Number >= 4 {
+		command.Flags().String(fromFlag, "", "`address` of the account, if it is not the signer's own; needs protocol version 4")
+	}
+}
+
+// parseSender returns the account for which signers act.
+func parseSender(command *cobra.Command, signers []protocol.PublicKey) (protocol.Address, error) {
+	if !command.Flags().Changed(fromFlag) {
+		if len(signers) != 1 {
+			return protocol.Address{}, newUsageError("there are %d signers, expected 1 unless --from names their account", len(signers))
+		}
+		return signers[0].Address(), nil
+	}
+	sender, err := protocol.ParseAddress(command.Flag(fromFlag).Value.String())
+	if err != nil {
+		return sender, newUsageError("--from: %w", err)
+	}
+	return sender, nil
+}
+
+// loadSigners resolves the values of --key.
+func loadSigners(keyFiles []string) (signers []protocol.Signer, err error) {
+	for _, path := range keyFiles {
+		key, err := keyfile.Load(path)
+		if err != nil {
+			return nil, err
+		} else if slices.Contains(protocol.ListPublicKeys(signers), key.PublicKey()) {
+			return nil, newUsageError("--key %s repeats an earlier key", path)
+		}
+		signers = append(signers, key)
+	}
+	return signers, nil
+}
+
+// loadSender resolves --from and --key.
+func loadSender(command *cobra.Command, keyFiles []string) (sender protocol.Address, signers []protocol.Signer, err error) {
+	if signers, err = loadSigners(keyFiles); err == nil {
+		sender, err = parseSender(command, protocol.ListPublicKeys(signers))
+	}
+	return sender, signers, err
+}
+
+func parsePublicKeys(flagName string, texts []string) ([]protocol.PublicKey, error) {
+	keys := make([]protocol.PublicKey, len(texts))
+	for index, text := range texts {
+		if err := keys[index].UnmarshalText([]byte(text)); err != nil {
+			return nil, newUsageError("--%s: %w", flagName, err)
+		} else if err := keys[index].Validate(); err != nil {
+			return nil, newUsageError("--%s: %w", flagName, err)
+		} else if slices.Contains(keys[:index], keys[index]) {
+			return nil, newUsageError("--%s repeats key %s", flagName, keys[index])
+		}
+	}
+	return keys, nil
+}

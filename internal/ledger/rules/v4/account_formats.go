@@ -1,0 +1,59 @@
+package v4
+
+import (
+	"slices"
+
+	"nerova.example/ledger/internal/ledger/rules"
+	v1 "nerova.example/ledger/internal/ledger/rules/v1"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/reference"
+	"nerova.example/ledger/protocol/settlement"
+)
+
+// accountFormat is an operation of an account, which a transaction carries directly or in an account.Delegated.
+type accountFormat struct {
+	format protocol.Format
+	decode func(*codec.Reader, origin) rules.Instruction
+}
+
+// accountFormats includes the formats of earlier versions, so that none of them bypasses the signers.
+var accountFormats = []accountFormat{
+	{protocol.Transfer{}.Format(), decodeTransfer},
+	{protocol.Mint{}.Format(), decodeMint},
+	{protocol.Burn{}.Format(), decodeBurn},
+	{reference.Transfer{}.Format(), decodeReferenceTransfer},
+	{settlement.Settlement{}.Format(), decodeSettlement},
+	{keyed.Transfer{}.Format(), decodeKeyedTransfer},
+	{keyed.Mint{}.Format(), decodeKeyedMint},
+	{keyed.Burn{}.Format(), decodeKeyedBurn},
+	{keyed.Settlement{}.Format(), decodeKeyedSettlement},
+	{keyed.Cancel{}.Format(), decodeCancel},
+	{account.SetSigners{}.Format(), decodeSetSigners},
+}
+
+func addAccountFormats(definition *rules.Definition) {
+	for _, entry := range accountFormats {
+		definition.SetOperation(entry.format, entry.decodeDirect)
+	}
+	definition.SetOperation(account.Delegated{}.Format(), decodeDelegated)
+}
+
+func (f accountFormat) decodeDirect(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+	if f.format.Kind != settlement.Kind {
+		v1.CheckSingleSigner(r, transaction)
+	}
+	return f.decode(r, origin{transaction: transaction, sender: transaction.Signer(0).Address()})
+}
+
+func decodeDelegated(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+	sender, format := account.ReadDelegatedPrefix(r)
+	index := slices.IndexFunc(accountFormats, func(entry accountFormat) bool { return entry.format == format })
+	if index < 0 {
+		r.Failf("kind %d of protocol version %d cannot be delegated", format.Kind, format.Version)
+		return nil
+	}
+	return accountFormats[index].decode(r, origin{transaction: transaction, sender: sender, isDelegated: true})
+}

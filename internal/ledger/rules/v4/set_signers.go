@@ -1,0 +1,37 @@
+package v4
+
+import (
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// signersKeyIndex is the key that the authorization of a signerChange appends.
+const signersKeyIndex = 1
+
+// signerChange replaces the signer set of an account. It reads balance only for admission.
+type signerChange struct {
+	balance rules.Account
+	signers protocol.SignerSet
+}
+
+func decodeSetSigners(r *codec.Reader, from origin) rules.Instruction {
+	operation := account.ReadSetSigners(r)
+	return from.requireAuthority(&signerChange{balance: rules.Account{Address: from.sender, Asset: operation.Asset}, signers: operation.Signers})
+}
+
+func (c *signerChange) AppendKeys(keys []protocol.Hash) []protocol.Hash {
+	return append(keys, c.balance.ComputeKey())
+}
+
+func (c *signerChange) DescribeKey(int) string { return c.balance.String() }
+
+func (c *signerChange) Admit(system *rules.System, values [][]byte) *protocol.Refusal {
+	return admitKnownAccount(system, c.balance, values[0])
+}
+
+func (c *signerChange) Apply(context *rules.Context) protocol.ResultCode {
+	context.SetValue(signersKeyIndex, codec.Encode(c.signers))
+	return protocol.ResultSucceeded
+}

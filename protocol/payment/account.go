@@ -1,0 +1,38 @@
+//go:build !release1 && !release2 && !release3
+
+package payment
+
+import (
+	"slices"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
+	"nerova.example/ledger/protocol/codec"
+)
+
+func init() {
+	readers[account.Delegated{}.Format()] = readDelegated
+	readers[account.SetSigners{}.Format()] = func(r *codec.Reader, _ *protocol.Address) Payment {
+		return Payment{Kind: "set_signers", NewSigners: new(account.ReadSetSigners(r).Signers)}
+	}
+}
+
+func readDelegated(r *codec.Reader, sender *protocol.Address) Payment {
+	var format protocol.Format
+	*sender, format = account.ReadDelegatedPrefix(r)
+	if read := readers[format]; read != nil && format.Kind != account.KindDelegated {
+		return read(r, sender)
+	}
+	r.Failf("kind %d of protocol version %d cannot be delegated", format.Kind, format.Version)
+	return Payment{}
+}
+
+// AttachAccount returns the oldest operation with which signers perform operation for
+// sender. A settlement names its own accounts, so it ignores sender.
+func AttachAccount(operation protocol.Operation, sender protocol.Address, signers []protocol.PublicKey) protocol.Operation {
+	accounts := ListAuthorizingAccounts(operation, sender)
+	if slices.EqualFunc(accounts, signers, func(address protocol.Address, key protocol.PublicKey) bool { return address == key.Address() }) {
+		return operation
+	}
+	return account.NewDelegated(accounts[0], operation)
+}

@@ -1,0 +1,58 @@
+//go:build !release1 && !release2 && !release3
+
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/platform/keyfile"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
+)
+
+func TestAccountsManual(t *testing.T) {
+	t.Parallel()
+	p := startPayer(t, latestRelease)
+	output := p.requireExitCode(0, "set -a\n"+extractShellBlocks(t, "accounts.md")+"export -p > variables.sh")
+	require.Regexp(t, `Signers: +2 of 3`, output)
+	loadKey := func(name string) *protocol.PrivateKey {
+		key, err := keyfile.Load(p.getPath(name + ".key"))
+		require.NoError(t, err)
+		return key
+	}
+	bank, treasury := loadKey("bank").PublicKey().Address(), loadKey("treasury").PublicKey().Address()
+	require.Equal(t, "97000", p.getUnits(bank, 0))
+
+	const exitCodeUsage = 2
+	const pay, current = `nerova transfer --to $TREASURY --amount 10 --asset EUR `, ` --from $BANK --key dora.key --key ben.key`
+	payFile := "nerova transfer --label may --file " + writeLines(t, "to,asset,amount", treasury.String()+",EUR,5.00")
+	for _, step := range []struct {
+		expectedCode            int
+		expectedOutput, command string
+	}{
+		{exitCodeRefused, "requires 2 of the keys", pay + "--key bank.key"},
+		{exitCodeRefused, "requires 2 of the keys", pay + "--from $BANK --key ann.key --key cleo.key"},
+		{exitCodeUsage, "--from", pay + "--key ann.key --key ben.key"},
+		{exitCodeUsage, "threshold is 2", "nerova account set-signers --signer $ANN --threshold 2" + current},
+		{exitCodeUsage, "requires 2 of the keys", "nerova transaction create cancel --asset EUR --from $BANK --signer $ANN --output cancel.json --idempotency-key 0123456789abcdef0123456789abcdef:0"},
+		{0, "paid by an earlier transaction", pay + "--payment-id fee-1" + current},
+		{0, "(?i)paid", payFile + current},
+		{0, "(?i)paid", payFile + " --from $BANK --key ann.key --key ben.key"},
+		{0, `(?s)10\.00.*20\.00.*5\.00`, "nerova statement $BANK"},
+		{0, `(?s)Account: +` + bank.String() + `\nNew signers: +1 of 1.*succeeded`, `nerova transaction create set-signers --from $BANK --signer $ANN,$BEN --new-signer $ANN --threshold 1 --output signers.json
+			for name in ann ben; do nerova transaction sign --key $name.key signers.json; done; nerova transaction submit signers.json`},
+	} {
+		require.Regexp(t, step.expectedOutput, p.requireExitCode(step.expectedCode, ". ./variables.sh; "+step.command), step.command)
+	}
+
+	fee := client.Payment{ID: "fee-2", From: bank, Operation: protocol.Transfer{To: treasury, Amount: protocol.NewAmount(100)}}
+	result, err := p.ledger.PayOnce(t.Context(), fee, loadKey("ann"))
+	require.NoError(t, err)
+	status, err := p.ledger.CancelKeyFor(t.Context(), bank, keyed.Cancel{Key: result.Key}, loadKey("ann"))
+	require.NoError(t, err)
+	require.Equal(t, keyed.StatusConsumed, status)
+	require.Equal(t, "96400", p.getUnits(bank, 0))
+}
