@@ -14,7 +14,7 @@ const (
 	// MinHeight is the least number of blocks in a schedule.
 	MinHeight = 50
 	// maxBlockGap is the promised bound. Against Byzantine validators the promise is
-	// only probabilistic, and maxByzantineBlockGap applies.
+	// only probabilistic, and maxByzantineBlockGap applies, as it does over long paths.
 	maxBlockGap          = 5 * time.Second
 	maxByzantineBlockGap = 20 * time.Second
 	// maxSettlementDelay bounds the time from admission to commit while a quorum is online.
@@ -29,6 +29,7 @@ const (
 )
 
 func (s *simulation) checkLiveness() {
+	s.updateConnectedHosts()
 	for _, target := range s.hosts {
 		s.updateOnlineStatus(target)
 	}
@@ -37,7 +38,7 @@ func (s *simulation) checkLiveness() {
 		return
 	}
 	gap, bound := s.now-max(quorumSince, s.ledger.committedAt), maxByzantineBlockGap
-	if len(s.plan.behaviors) == 0 || s.ledger.committedAt > s.plan.faultsEndAt {
+	if (len(s.plan.behaviors) == 0 || s.ledger.committedAt > s.plan.faultsEndAt) && s.longPathAt <= s.now-gap {
 		s.result.MaxBlockGap, bound = max(s.result.MaxBlockGap, gap), maxBlockGap
 	}
 	if gap > bound {
@@ -66,24 +67,14 @@ func (s *simulation) checkSettlement(quorumSince, maxDelay time.Duration) {
 }
 
 // updateOnlineStatus judges a host by the injected faults, not by what it says of
-// itself. It is connected if it is correct, runs the active version without a
-// fault and has a session with every other connected host. It is online once it
-// has also caught up, unless it may be fenced.
+// itself. A connected host is online once it has caught up, unless it may be fenced.
 func (s *simulation) updateOnlineStatus(target *host) {
 	p := target.process
 	if target.getClockOffset().Abs() > maxPrevotingClockOffset {
 		target.wrongClockAt = s.now
 	}
-	isByzantine := target.isByzantine && (s.isFaultPhase() || s.votes.hasForgedVote[hostHeight{target, s.ledger.header.Height + 1}])
-	if p == nil || isByzantine || s.now < target.impairedUntil || !p.supportsActiveVersion() || p.isDiverging() {
-		target.markImpaired(s.now)
-		return
-	}
 	if target.connectedSince == 0 {
-		if slices.ContainsFunc(s.hosts, func(other *host) bool { return other.connectedSince != 0 && !areConnected(p, other.process) }) {
-			return
-		}
-		target.connectedSince = s.now
+		return
 	}
 	if target.hasLostDisk && p.isPastFence() {
 		target.hasLostDisk = false

@@ -15,6 +15,8 @@ type fault struct {
 	inject func(s *simulation, targets []*host, duration time.Duration)
 }
 
+var linkCuts = fault{"cut_links", cutRandomLinks}
+
 var faults = []fault{
 	newHostFault("message_loss", dropMessages),
 	newHostFault("message_reordering", reorderMessages),
@@ -38,6 +40,7 @@ var faults = []fault{
 	{"quorum_exchange", exchangeQuorum},
 	{"partition", partitionBothWays},
 	{"one_way_partition", partitionOneWay},
+	linkCuts,
 }
 
 // newHostFault applies inject, which reports whether the fault was possible, to each target.

@@ -20,8 +20,10 @@ type plan struct {
 	maxClockError time.Duration
 
 	genesisVersion, targetVersion int
-	activationDelay               uint64
-	hasLowReadinessThreshold      bool
+	// minRelease is the release on which the hosts start, if that is above genesisVersion.
+	minRelease               int
+	activationDelay          uint64
+	hasLowReadinessThreshold bool
 
 	faultsEndAt  time.Duration
 	meanFaultGap time.Duration
@@ -52,6 +54,9 @@ const (
 func drawPlan(r random, validatorCount int) plan {
 	p := drawFaultlessPlan(r, validatorCount)
 	p.faults = drawSubset(r, faults, drawElement(r, 15, 40, 100))
+	if p.targetVersion >= firstRoutingRelease && r.drawBool(40) {
+		p.minRelease, p.faults = firstRoutingRelease, append(p.faults, slices.Repeat([]fault{linkCuts}, 1+len(p.faults)/4)...)
+	}
 	p.hasLaggard = r.drawBool(20)
 	switch draw := r.IntN(100); {
 	case draw < 8:

@@ -21,7 +21,7 @@ func (s *simulation) createHosts() {
 func (s *simulation) addHost(keyIndex int) *host {
 	added := &host{
 		index: len(s.hosts), keyIndex: keyIndex, key: conformance.DeriveValidatorKey(keyIndex),
-		disk: memfs.New(), build: build{release: s.plan.genesisVersion},
+		disk: memfs.New(), build: build{release: max(s.plan.genesisVersion, s.plan.minRelease)},
 		clockError: s.random.drawDuration(-s.plan.maxClockError, s.plan.maxClockError),
 	}
 	if s.plan.isWideArea {

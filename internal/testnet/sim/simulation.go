@@ -80,6 +80,10 @@ type simulation struct {
 	hosts      []*host
 	hostsByKey map[protocol.PublicKey][]*host
 	partitions []*partition
+	// linksCutUntil is the end of the last cutLinks.
+	linksCutUntil time.Duration
+	// longPathAt is the last time at which two connected hosts were more than maxFastHopCount links apart.
+	longPathAt time.Duration
 	// voteLossPercents is indexed by vote type.
 	voteLossPercents [protocol.VoteTimeout + 1]uint64
 	voteLossUntil    time.Duration

@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const cutAt = 15 * time.Second
+
+// newRoutingScenario returns a scenario whose hosts route from the start, beginning under protocol version 1.
+func newRoutingScenario(t *testing.T, validatorCount int, editPlan func(*plan)) *simulation {
+	t.Helper()
+	return newScenario(t, validatorCount, func(p *plan) {
+		p.minRelease, p.targetVersion, p.faultsEndAt = firstRoutingRelease, firstRoutingRelease, cutAt+40*time.Second
+		if editPlan != nil {
+			editPlan(p)
+		}
+	})
+}
+
+func (s *simulation) scheduleCut(at time.Duration, isMissing topology, isOneWay bool) {
+	s.scheduleAt(at, func() { s.cutLinks(s.hosts, isMissing, isOneWay, s.plan.faultsEndAt-at) })
+}
+
+// measureReceiptDelays runs s with a payment every 100 ms while the links are cut. It returns, in
+// ascending order, the times until the admitting node committed each. Every correct running node must stay current.
+func measureReceiptDelays(t *testing.T, s *simulation) (delays []time.Duration) {
+	t.Helper()
+	var awaitReceipt func(pending *submission, submittedAt time.Duration, height uint64)
+	awaitReceipt = func(pending *submission, submittedAt time.Duration, height uint64) {
+		if height == 0 && s.ledger.isExecuted[pending.transaction.ID()] {
+			height = s.ledger.header.Height
+		}
+		if height != 0 && pending.holder.height >= height {
+			delays = append(delays, s.now-submittedAt)
+		} else {
+			s.scheduleAfter(10*time.Millisecond, func() { awaitReceipt(pending, submittedAt, height) })
+		}
+	}
+	for submitAt := cutAt; submitAt < s.plan.faultsEndAt-maxBlockGap; submitAt += 100 * time.Millisecond {
+		s.scheduleAt(submitAt, func() {
+			for _, target := range s.hosts {
+				if p := target.process; p != nil && !target.isByzantine && p.Now() >= p.availability.CurrentUntil {
+					s.incrementCounter("not_current")
+				}
+			}
+			awaitReceipt(s.submitTransaction(s.createPayment(1, longValidity)), s.now, 0)
+		})
+	}
+	require.Zero(t, runScenario(t, s).Counters["not_current"])
+	slices.Sort(delays)
+	t.Logf("median %s, p99 %s, maximum %s", delays[len(delays)/2], getP99(delays), slices.Max(delays))
+	return delays
+}
+
+func getP99(sorted []time.Duration) time.Duration { return sorted[len(sorted)*99/100] }
+
+func isFirstLink(_, second, _ int) bool { return second == 1 }
+
+func TestExactQuorumCommitsAcrossMissingLink(t *testing.T) {
+	for _, isOneWay := range []bool{false, true} {
+		t.Run(fmt.Sprintf("one_way_%t", isOneWay), func(t *testing.T) {
+			s := newRoutingScenario(t, 4, nil)
+			s.scheduleAt(cutAt/2, func() { s.killHost(s.hosts[3], s.plan.faultsEndAt-s.now) })
+			s.scheduleCut(cutAt, isFirstLink, isOneWay)
+			require.Less(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond)
+		})
+	}
+}
+
+func TestReceiptsStayFastInSparseTopologies(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		validatorCount int
+		isMissing      topology
+		maxP99         time.Duration
+	}{
+		{"ring_of_four", 4, isOutsideRing, 2500 * time.Millisecond},
+		{"two_groups_and_a_bridge", 7, isAcrossBridge, 2500 * time.Millisecond},
+		{"ring_of_seven", 7, isOutsideRing, maxBlockGap},
+		{"line_of_seven", 7, isOutsideLine, maxSettlementDelay},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := newRoutingScenario(t, test.validatorCount, nil)
+			s.scheduleCut(cutAt, test.isMissing, false)
+			require.Less(t, getP99(measureReceiptDelays(t, s)), test.maxP99)
+		})
+	}
+}
+
+// The cost of a silent failure depends on the step of the round that it interrupts.
+func TestReceiptsStayFastWhenLinksFailInFiveRegions(t *testing.T) {
+	const validatorCount, asia = 10, 4
+	for offset := time.Duration(0); offset < time.Second; offset += 250 * time.Millisecond {
+		newRegions := func(t *testing.T) *simulation {
+			s := newRoutingScenario(t, validatorCount, nil)
+			for index, target := range s.hosts {
+				target.region = index / 2
+			}
+			return s
+		}
+		t.Run(fmt.Sprintf("asia_from_europe_at_%s", offset), func(t *testing.T) {
+			s := newRegions(t)
+			s.scheduleCut(cutAt+offset, func(first, second, _ int) bool { return (first/2 == 2 || first/2 == 3) && second/2 == asia }, false)
+			require.Less(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond)
+		})
+		t.Run(fmt.Sprintf("exact_quorum_at_%s", offset), func(t *testing.T) {
+			s := newRegions(t)
+			for _, index := range []int{1, 3, 5} {
+				s.scheduleAt(cutAt/2, func() { s.killHost(s.hosts[index], s.plan.faultsEndAt-s.now) })
+			}
+			s.scheduleCut(cutAt+offset, func(first, second, _ int) bool { return first+second == 11 }, false)
+			require.Less(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond)
+		})
+	}
+}
