@@ -33,6 +33,8 @@ const (
 	DomainPeerAddress  Domain = 18
 	DomainStateSegment Domain = 32
 	DomainAsset        Domain = 33
+	DomainLinkState    Domain = 48
+	DomainProcessKey   Domain = 49
 )
 
 // HashSize is the length of a Hash in bytes.

@@ -1,6 +1,7 @@
 package dissemination
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 )
 
 // Assembled reports a proposed or certified block whose payload matches its header.
@@ -29,6 +31,8 @@ type Proposers interface {
 type Proposal struct {
 	wire.Proposal
 	ReceivedAt time.Duration
+	// IsCopy means that a third validator supplied the proposal, and may have changed its unsigned Segments and Excluded.
+	IsCopy bool
 	// Payload is set once at least one segment has formed the proposed block.
 	Payload *Payload
 
@@ -40,6 +44,16 @@ type Proposal struct {
 
 // IsAssemblyOver reports whether the segments that the proposal names have formed a block or failed to.
 func (p Proposal) IsAssemblyOver() bool { return p.assembly == effect.TaskDone && p.Certificate == nil }
+
+// IsAuthentic reports whether the unsigned fields came from the proposer, or are known to form its block.
+func (p Proposal) IsAuthentic() bool {
+	return !p.IsCopy || p.Payload != nil || (p.Header.TransactionCount == 0 && len(p.Segments) == 0)
+}
+
+// requiresSegment trusts a copy only for the proposer's own segments, so that a third validator cannot cause work for others.
+func (p Proposal) requiresSegment(id protocol.Hash, signerIndex uint16) bool {
+	return (!p.IsCopy || signerIndex == p.Vote.ValidatorIndex) && slices.Contains(p.Segments, id)
+}
 
 // Assembler holds the segments, the outline and the proposals of the current
 // height, and the segments of the next. It pulls what does not arrive.
@@ -76,19 +90,36 @@ func (a *Assembler) Proposals(yield func(Proposal) bool) {
 	}
 }
 
-// AddProposal keeps the first verified proposal of each proposer and round.
+// AddProposal keeps the first verified proposal that each proposer sends in each round.
 func (a *Assembler) AddProposal(now time.Duration, message wire.Proposal) effect.List {
-	if slices.ContainsFunc(a.proposals, func(other *Proposal) bool {
-		return other.Vote.Round == message.Vote.Round && other.Vote.ValidatorIndex == message.Vote.ValidatorIndex
-	}) {
-		return nil
+	return a.addVariant(&Proposal{Proposal: message, ReceivedAt: now, segmentPull: Pull{nextAt: now + pullInterval}})
+}
+
+// AddProposalCopy keeps a verified proposal from a third validator. It never displaces the original.
+func (a *Assembler) AddProposalCopy(now time.Duration, message wire.Proposal) effect.List {
+	return a.addVariant(&Proposal{Proposal: message, ReceivedAt: now, IsCopy: true})
+}
+
+func (a *Assembler) addVariant(added *Proposal) effect.List {
+	const maxCopyCount = 3
+	copyCount := 0
+	for _, other := range a.proposals {
+		if other.Vote.Round != added.Vote.Round || other.Vote.ValidatorIndex != added.Vote.ValidatorIndex {
+			continue
+		}
+		if copyCount++; !other.IsCopy || (added.IsCopy && copyCount == maxCopyCount) {
+			return nil
+		}
+		if bytes.Equal(codec.Encode(other.Proposal), codec.Encode(added.Proposal)) {
+			other.IsCopy = added.IsCopy
+			return nil
+		}
 	}
-	added := &Proposal{Proposal: message, ReceivedAt: now, segmentPull: Pull{nextAt: now + pullInterval}}
-	if message.Certificate != nil {
+	if added.Certificate != nil {
 		added.assembly = effect.TaskDone
 	}
 	a.proposals = append(a.proposals, added)
-	return effect.WakeAt(now)
+	return effect.WakeAt(added.ReceivedAt)
 }
 
 // AdvanceProposals assembles the certified proposals, and those of the current round's plausible proposers.
@@ -174,7 +205,7 @@ func (a *Assembler) acceptsSegment(set *segmentSet, id protocol.Hash, header *br
 		return false
 	}
 	isPulled := set == a.store.current && slices.ContainsFunc(a.proposals, func(proposed *Proposal) bool {
-		return proposed.segmentPull.attemptCount > 0 && slices.Contains(proposed.Segments, id)
+		return proposed.segmentPull.attemptCount > 0 && proposed.requiresSegment(id, header.ProposerIndex)
 	})
 	return (isPulled || a.proposers.IsPlausible(set.view, header.Round, header.ProposerIndex)) &&
 		set.view.At(int(header.ProposerIndex)).Key().Verify(id, header.Signature)
@@ -207,7 +238,7 @@ func (a *Assembler) isFromAcceptedProposer(view *peers.View, round uint32, held 
 func (a *Assembler) isInAcceptedProposal(held *segment) bool {
 	round := a.state.Round()
 	return slices.ContainsFunc(a.proposals, func(proposed *Proposal) bool {
-		return proposed.Vote.Round == round && slices.Contains(proposed.Segments, held.id) &&
+		return proposed.Vote.Round == round && proposed.requiresSegment(held.id, held.collector.Header().ProposerIndex) &&
 			a.proposers.IsAccepted(a.store.current.view, round, proposed.Vote.ValidatorIndex)
 	})
 }

@@ -114,6 +114,13 @@ func (f *Forwarder) setTarget(target pacemaker.Slot) {
 	f.target, f.sentCount, f.creditCount = target, 0, 0
 }
 
+// HandleLoss forwards the transactions again if recipient is the target, because its messages may have been lost.
+func (f *Forwarder) HandleLoss(recipient *peers.Peer) {
+	if recipient == f.target.Proposer {
+		f.setTarget(f.target)
+	}
+}
+
 // flushBatch forwards what the limit and the credit permit. It asks for more
 // once half of that is needed, so that the credit arrives before the rest is used.
 func (f *Forwarder) flushBatch(now, deadline time.Duration) effect.List {

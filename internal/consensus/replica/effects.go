@@ -37,9 +37,7 @@ func (r *Replica) perform(effects effect.List) {
 		case peers.RangeChanged:
 			r.fetcher.HandleStatus(e.Peer.Key(), e.Peer.Status(), e.Peer.RoundTrip())
 		case peers.Arrived:
-			if !r.isStopped() {
-				r.perform(r.exchange.ResendVotes(e.Peer.Key()))
-			}
+			r.resendVotes(e.Peer.Key())
 
 		case restart.MarkStale:
 			r.markRecordStale()
@@ -53,6 +51,7 @@ func (r *Replica) perform(effects effect.List) {
 		case pacemaker.TimeOut:
 			r.timeOut()
 		case pacemaker.Resend:
+			r.performRouting(r.router.RepeatLinkStates(r.now()))
 			r.perform(r.table.SendStatus(r.table.ListConnectedKeys()...))
 			r.perform(r.exchange.ResendVotes(r.current.OtherKeys()...))
 

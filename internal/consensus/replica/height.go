@@ -19,7 +19,7 @@ func (r *Replica) beginHeight() {
 	now, height := r.now(), r.next.Height()
 	r.current, r.next = r.next, r.table.NewView(height+1, r.head.System.NextValidators)
 	r.machine = consensus.NewMachine(height, r.head.System.Version, r.current.Validators())
-	r.exchange = voting.NewExchange(r.genesis, r.head.System.Version, r.current, r.machine, r.logger)
+	r.parentExchange, r.exchange = r.exchange, voting.NewExchange(r.genesis, r.head.System.Version, r.current, r.machine, r.logger)
 	r.table.BeginHeight(now, r.current)
 	r.table.SetEarliestHeight(r.config.Chain.Log().EarliestHeight())
 	// A node that lacks the active version halts below. Until then it needs any valid schedule.
@@ -39,6 +39,7 @@ func (r *Replica) beginHeight() {
 		r.halt(nodeinfo.ModeUnsupportedVersion, err.Error())
 	}
 	r.perform(r.comparer.SetHead(r.head.Header.Height, r.current.Validators()))
+	r.performRouting(r.router.BeginHeight(now, r.current, r.next, r.getBlockInterval()))
 }
 
 func (r *Replica) commitDecided() {

@@ -11,6 +11,11 @@ func (r *Replica) HandlePeerChange(key protocol.PublicKey, isConnected bool) {
 	if r.hasFailed || key == r.table.Self().Key() {
 		return
 	}
+	r.performRouting(r.router.HandleSession(r.now(), key, isConnected))
+}
+
+// handleConnection processes the start or the end of a session or a tunnel.
+func (r *Replica) handleConnection(key protocol.PublicKey, isConnected bool) {
 	r.perform(r.table.HandleSession(key, isConnected))
 	if isConnected {
 		r.perform(r.guard.SendHello(key))
@@ -32,6 +37,12 @@ func (r *Replica) HandleMessage(from protocol.PublicKey, message wire.Message) {
 	if r.hasFailed || from == r.table.Self().Key() {
 		return
 	}
+	r.performRouting(r.router.HandleMessage(r.now(), from, message))
+	r.dispatchMessage(from, message)
+}
+
+// dispatchMessage processes a message from a session or a tunnel.
+func (r *Replica) dispatchMessage(from protocol.PublicKey, message wire.Message) {
 	sender := r.table.RecordMessage(r.now(), from)
 	r.handleInAnyMode(sender, message)
 	r.handleWhileRunning(sender, message)
@@ -89,6 +100,10 @@ func (r *Replica) handleWhileRunning(sender *peers.Peer, message wire.Message) {
 		r.handleVote(sender, message)
 	case wire.Proposal:
 		r.handleProposal(sender, message)
+	case wire.VoteRequest:
+		r.handleVoteRequest(sender, message)
+	case wire.Votes:
+		r.handleVotes(sender, message)
 	case wire.Outline:
 		r.perform(r.assembler.HandleOutline(now, sender, message))
 	case wire.Dispute:
@@ -112,12 +127,13 @@ func (r *Replica) handleWhileRunning(sender *peers.Peer, message wire.Message) {
 	}
 }
 
-// sendMessage is the only path to the network. A message to this node itself,
+// sendMessage is the components' only path to the network. A message to this node itself,
 // such as its batch for its own block, is handled at once.
 func (r *Replica) sendMessage(message wire.Message, recipients ...protocol.PublicKey) {
 	if self := r.table.Self(); len(recipients) == 1 && recipients[0] == self.Key() {
 		r.handleWhileRunning(self, message)
 	} else {
 		r.environment.Send(message, recipients...)
+		r.performRouting(r.router.RouteMessage(message, recipients...))
 	}
 }

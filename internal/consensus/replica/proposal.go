@@ -23,6 +23,9 @@ func (r *Replica) advanceProposals() {
 		if vote.Round != r.machine.Round() || !r.pacemaker.IsProposerChosen() || !r.pacemaker.IsAccepted(r.current, vote.Round, vote.ValidatorIndex) {
 			continue
 		}
+		if proposed.IsAuthentic() {
+			r.exchange.RecordProposal(proposed.Proposal)
+		}
 		r.perform(r.pacemaker.HandleProposal(proposed.ReceivedAt, vote.ValidatorIndex))
 		if r.machine.IsCertified(vote.BlockHash) || r.passesLocalChecks(proposed.Proposal) {
 			r.machine.Endorse(vote.BlockHash)

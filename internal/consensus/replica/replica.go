@@ -22,8 +22,10 @@ import (
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/consensus/readiness"
 	"nerova.example/ledger/internal/consensus/restart"
+	"nerova.example/ledger/internal/consensus/routing"
 	"nerova.example/ledger/internal/consensus/voting"
 	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/chain"
@@ -72,8 +74,10 @@ type Replica struct {
 	head          *chain.Head
 	current, next *peers.View
 	machine       *consensus.Machine
-	exchange      *voting.Exchange
+	// parentExchange serves the validators that still lack votes for the head. It is nil until the first commit.
+	exchange, parentExchange *voting.Exchange
 
+	router    *routing.Router
 	table     *peers.Table
 	guard     *restart.Guard
 	prober    *peers.Prober
@@ -103,7 +107,10 @@ func New(config Config, environment Environment, observer Observer) (*Replica, e
 	head, logger := config.Chain.Head(), config.Logger
 	r := &Replica{config: config, environment: environment, observer: observer, logger: logger, genesis: head.System.Genesis, head: head}
 	versions := readiness.ListVersions(config.Chain.Registry().Supported(), config.MaxSignalVersion, head.System.Version)
-	r.table = peers.NewTable(config.Key.PublicKey(), config.Release, versions, environment)
+	r.router = routing.NewRouter(routing.Config{
+		Key: config.Key, Genesis: r.genesis, Nonce: config.Nonce, Capabilities: wire.GetCapabilities(config.Release), Environment: environment, Logger: logger,
+	})
+	r.table = peers.NewTable(config.Key.PublicKey(), config.Release, versions, r.router)
 	r.guard = restart.NewGuard(restart.Config{Key: config.Key.PublicKey(), Genesis: r.genesis, Nonce: config.Nonce, Signer: config.Signer})
 	r.prober = peers.NewProber(r.table, config.Nonce)
 	r.pacemaker = pacemaker.New(logger)
@@ -134,11 +141,12 @@ func (r *Replica) Advance() {
 	}
 	r.timerDeadline = r.now() + maxTimerDelay
 	r.environment.SetTimer(r.timerDeadline)
+	r.performRouting(r.router.Advance(r.now()))
 	r.perform(r.table.Advance(r.now(), r.guard.IsComplete(), r.config.CheckpointHeight))
 	for _, step := range [...]func(){
 		r.advanceHandshake, r.advanceVoting, r.advanceProposerChoice, r.advanceForwarding, r.advanceProposing,
 		r.advanceProposals, r.advanceOutline, r.advanceCandidates, r.advanceSegments,
-		r.advanceRoundTimers, r.advanceDownloads, r.advanceComparison, r.advanceSignal,
+		r.advanceRoundTimers, r.advanceVoteRepair, r.advanceDownloads, r.advanceComparison, r.advanceSignal,
 	} {
 		if r.isStopped() {
 			break

@@ -1,10 +1,12 @@
 // Package voting carries the votes of the current height between validators: it
-// decides which received votes count, and to whom this node's own are sent.
+// decides which received votes count and to whom this node's own are sent, and
+// fetches the missing ones while a round is stalled.
 package voting
 
 import (
 	"fmt"
 	"log/slog"
+	"time"
 
 	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/consensus/peers"
@@ -25,6 +27,13 @@ type voteKey struct {
 	voteType       protocol.VoteType
 }
 
+// heldVote is the verified vote of the highest round for one voteKey.
+type heldVote struct {
+	verified protocol.VerifiedVote
+	// proposal is the message of a proposal that may be served, or nil.
+	proposal *wire.Proposal
+}
+
 // Exchange holds the votes of one height that need no second signature check, and this node's own.
 type Exchange struct {
 	genesis protocol.Hash
@@ -32,8 +41,12 @@ type Exchange struct {
 	view    *peers.View
 	state   consensus.State
 	logger  *slog.Logger
-	// lastVerified spares a signature check when a stalled round repeats a vote.
-	lastVerified map[voteKey]protocol.VerifiedVote
+	// held is in order of arrival. It spares a signature check when a vote is repeated, and answers requests.
+	held      []*heldVote
+	heldByKey map[voteKey]*heldVote
+	// repairs is indexed by validator.
+	repairs      []repairState
+	nextRepairAt time.Duration
 	// ownVotes holds the latest message of each vote type.
 	ownVotes [protocol.VoteTimeout + 1]wire.Message
 }
@@ -42,22 +55,22 @@ type Exchange struct {
 func NewExchange(genesis protocol.Hash, version protocol.Version, view *peers.View, state consensus.State, logger *slog.Logger) *Exchange {
 	return &Exchange{
 		genesis: genesis, version: version, view: view, state: state, logger: logger,
-		lastVerified: make(map[voteKey]protocol.VerifiedVote, 2*view.Len()),
+		heldByKey: make(map[voteKey]*heldVote, 2*view.Len()), repairs: make([]repairState, view.Len()),
 	}
 }
 
 // VerifyVote accepts the sender's own vote of this height, with the certificate that accompanies it, if any.
 func (e *Exchange) VerifyVote(sender *peers.Peer, vote protocol.Vote, certificate *protocol.Certificate) (Verified, bool) {
-	isSigner := int(vote.ValidatorIndex) < e.view.Len() && e.view.At(int(vote.ValidatorIndex)) == sender
-	if vote.Height != e.view.Height() || vote.Version != e.version || !isSigner {
+	if signer, found := e.FindSigner(vote); !found || signer != sender {
 		return Verified{}, false
 	}
-	key := voteKey{vote.ValidatorIndex, vote.Type}
-	verified := Verified{Vote: e.lastVerified[key]}
+	held := e.findHeld(vote)
+	verified := Verified{Vote: held.verified}
 	var err error
 	if verified.Vote.Vote() != vote {
-		verified.Vote, err = vote.Verify(e.genesis, e.view.Validators())
-		e.lastVerified[key] = verified.Vote
+		if verified.Vote, err = vote.Verify(e.genesis, e.view.Validators()); err == nil && vote.Round >= held.verified.Vote().Round {
+			*held = heldVote{verified: verified.Vote}
+		}
 	}
 	if err == nil && certificate != nil {
 		verified.Certificate, err = e.verifyNewCertificate(certificate)
@@ -67,6 +80,31 @@ func (e *Exchange) VerifyVote(sender *peers.Peer, vote protocol.Vote, certificat
 		return Verified{}, false
 	}
 	return verified, true
+}
+
+// FindSigner returns the validator that vote names, if vote is for this height and version. It checks no signature.
+func (e *Exchange) FindSigner(vote protocol.Vote) (*peers.Peer, bool) {
+	if vote.Height != e.view.Height() || vote.Version != e.version || int(vote.ValidatorIndex) >= e.view.Len() {
+		return nil, false
+	}
+	return e.view.At(int(vote.ValidatorIndex)), true
+}
+
+func (e *Exchange) findHeld(vote protocol.Vote) *heldVote {
+	key := voteKey{vote.ValidatorIndex, vote.Type}
+	if e.heldByKey[key] == nil {
+		e.heldByKey[key] = &heldVote{}
+		e.held = append(e.held, e.heldByKey[key])
+	}
+	return e.heldByKey[key]
+}
+
+func (e *Exchange) listHeld(yield func(*heldVote) bool) {
+	for _, held := range e.held {
+		if held.verified.Vote().Type != 0 && !yield(held) {
+			return
+		}
+	}
 }
 
 // verifyNewCertificate returns nil if the block has a known certificate of the same or a later round.

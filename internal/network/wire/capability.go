@@ -12,12 +12,15 @@ const (
 	CapabilityLeases transport.Capabilities = 1 << 0
 	// CapabilityArchives means that a node reports its disk space, and relays challenges to archives.
 	CapabilityArchives transport.Capabilities = 1 << 1
+	// CapabilityRouting means that a validator advertises its links, relays envelopes and serves the votes that it holds.
+	CapabilityRouting transport.Capabilities = 1 << 2
 )
 
 // firstReleases holds the release that introduced each capability.
 var firstReleases = map[transport.Capabilities]int{
 	CapabilityLeases:   4,
 	CapabilityArchives: 4,
+	CapabilityRouting:  4,
 }
 
 // requiredCapabilities omits the kinds that every release knows.
@@ -26,6 +29,14 @@ var requiredCapabilities = map[Kind]transport.Capabilities{
 	KindStorageStatus:    CapabilityArchives,
 	KindArchiveChallenge: CapabilityArchives,
 	KindArchiveProof:     CapabilityArchives,
+
+	KindLinkStates:        CapabilityRouting,
+	KindConsensusEnvelope: CapabilityRouting,
+	KindBulkEnvelope:      CapabilityRouting,
+	KindSyncEnvelope:      CapabilityRouting,
+	KindEcho:              CapabilityRouting,
+	KindVoteRequest:       CapabilityRouting,
+	KindVotes:             CapabilityRouting,
 }
 
 // GetCapabilities returns the capabilities that a node of release offers to its peers.

@@ -51,6 +51,14 @@ const (
 	KindStorageStatus    Kind = 64
 	KindArchiveChallenge Kind = 65
 	KindArchiveProof     Kind = 66
+
+	KindLinkStates        Kind = 80
+	KindConsensusEnvelope Kind = 81
+	KindBulkEnvelope      Kind = 82
+	KindSyncEnvelope      Kind = 83
+	KindEcho              Kind = 84
+	KindVoteRequest       Kind = 85
+	KindVotes             Kind = 86
 )
 
 // ErrUnknownKind marks a message from a newer release. It is no reason to disconnect.
@@ -103,6 +111,14 @@ var definitions = map[Kind]definition{
 	KindStorageStatus:    {transport.LaneBulk, readStorageStatus},
 	KindArchiveChallenge: {transport.LaneBulk, readArchiveChallenge},
 	KindArchiveProof:     {transport.LaneBulk, readArchiveProof},
+
+	KindLinkStates:        {transport.LaneConsensus, readLinkStates},
+	KindConsensusEnvelope: defineEnvelope(transport.LaneConsensus),
+	KindBulkEnvelope:      defineEnvelope(transport.LaneBulk),
+	KindSyncEnvelope:      defineEnvelope(transport.LaneSync),
+	KindEcho:              {transport.LaneConsensus, readEcho},
+	KindVoteRequest:       {transport.LaneConsensus, readVoteRequest},
+	KindVotes:             {transport.LaneConsensus, readVotes},
 }
 
 // Lane returns the connection on which messages of the kind are sent.

@@ -105,6 +105,10 @@ func withholdProposal(_ *process, message wire.Message, _ []protocol.PublicKey) 
 }
 
 func withholdData(_ *process, message wire.Message, _ []protocol.PublicKey) bool {
+	// As a relay, it passes only the echoes, so that its routes seem to work.
+	if envelope, isEnvelope := message.(wire.Envelope); isEnvelope {
+		return envelope.PayloadKind != wire.KindEcho
+	}
 	return slices.Contains([]wire.Kind{wire.KindShard, wire.KindBody, wire.KindBlock, wire.KindResults, wire.KindHelloReply}, message.Kind())
 }
 
@@ -151,6 +155,13 @@ func falsifyHeight(p *process, message wire.Message, recipients []protocol.Publi
 	case wire.Status:
 		forged.Height = height
 		s.sendMessage(p, forged, recipients)
+	case wire.Envelope:
+		reply, isReply := unwrapEnvelope(forged).(wire.HelloReply)
+		if !isReply {
+			return false
+		}
+		forged.Payload = codec.Encode(wire.HelloReply{Nonce: reply.Nonce})
+		s.sendMessage(p, forged, recipients)
 	case wire.HelloReply:
 		forged.Height, forged.LastVote = height, nil
 		s.sendMessage(p, forged, recipients)
@@ -167,9 +178,16 @@ func falsifyHeight(p *process, message wire.Message, recipients []protocol.Publi
 	return true
 }
 
-// falsifyOutline announces another block than the one that it then proposes.
+// falsifyOutline announces another block than the one that it then proposes, and
+// names false segments in the proposals that it passes on.
 func falsifyOutline(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
 	s := p.simulation
+	if reply, isReply := message.(wire.Votes); isReply && len(reply.Proposals) > 0 {
+		reply.Proposals = slices.Clone(reply.Proposals)
+		reply.Proposals[0].Segments = []protocol.Hash{{byte(s.random.Uint32())}}
+		s.sendMessage(p, reply, recipients)
+		return true
+	}
 	forged, isOutline := message.(wire.Outline)
 	if !isOutline {
 		return false

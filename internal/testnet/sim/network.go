@@ -93,6 +93,9 @@ func (s *simulation) dropsVote(destination *host, message wire.Message) bool {
 	if s.now >= s.voteLossUntil {
 		return false
 	}
+	if message = unwrapEnvelope(message); message.Kind() == wire.KindVotes {
+		return true
+	}
 	vote, isVote := extractVote(message)
 	stepHash := hashValues(s.options.Seed, vote.Height, uint64(vote.Round), uint64(vote.Type))
 	if timeout, _ := message.(wire.Vote); timeout.Certificate != nil && stepHash%2 == 0 {
@@ -122,6 +125,16 @@ func (p *process) removeForgedFutureVote(message wire.Message) wire.Message {
 	}
 	reply.LastVote = nil
 	return reply
+}
+
+// unwrapEnvelope returns the payload of an envelope, if that decodes, and otherwise message.
+func unwrapEnvelope(message wire.Message) wire.Message {
+	if envelope, isEnvelope := message.(wire.Envelope); isEnvelope {
+		if payload, err := wire.Decode(envelope.PayloadKind, envelope.Payload); err == nil {
+			return payload
+		}
+	}
+	return message
 }
 
 func extractVote(message wire.Message) (protocol.Vote, bool) {
@@ -161,12 +174,21 @@ func describeMessage(message wire.Message) string {
 	switch message := message.(type) {
 	case wire.Shard:
 		return fmt.Sprintf("shard %d of height %d, proposer %d", message.Index, message.Header.Height, message.Header.ProposerIndex)
+	case wire.Envelope:
+		return fmt.Sprintf("envelope along %x with %s", message.Path, describePayload(message))
 	case wire.Block:
 		return fmt.Sprintf("block of height %d", message.Block.Header.Height)
 	case wire.Forward:
 		return fmt.Sprintf("%d transactions for height %d", len(message.Transactions), message.Height)
 	}
 	return fmt.Sprintf("%.120s", fmt.Sprintf("%T%+v", message, message))
+}
+
+func describePayload(envelope wire.Envelope) string {
+	if payload := unwrapEnvelope(envelope); payload.Kind() != envelope.Kind() {
+		return describeMessage(payload)
+	}
+	return "an invalid payload"
 }
 
 func describeBallot(ballot protocol.Ballot) string {

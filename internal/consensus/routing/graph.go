@@ -1,0 +1,64 @@
+package routing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// areLinked requires both ends to advertise the link, so no validator can claim one alone.
+func areLinked(first, second *node) bool { return !first.isMissing(second) && !second.isMissing(first) }
+
+// findReachable returns source and those of members to which it has a path within members.
+func findReachable(source *node, members []*node) map[*node]bool {
+	reachable, unvisited := map[*node]bool{source: true}, slices.Clone(members)
+	for queue := []*node{source}; len(queue) > 0; queue = queue[1:] {
+		unvisited = slices.DeleteFunc(unvisited, func(other *node) bool {
+			isLinked := areLinked(queue[0], other)
+			if isLinked {
+				reachable[other], queue = true, append(queue, other)
+			}
+			return isLinked
+		})
+	}
+	return reachable
+}
+
+// findRoute returns the relays of the cheapest path from source to destination, which
+// have no link, or nil. It is Dijkstra's algorithm with the costs on the nodes, so
+// the first path found to a relay is its cheapest.
+func findRoute(source, destination *node, members []*node, computeCost func(relay *node) time.Duration) []*node {
+	type candidate struct {
+		route []*node
+		cost  time.Duration
+	}
+	var candidates []candidate
+	var best candidate
+	unvisited := slices.Clone(members)
+	for last := source; !areLinked(last, destination); last = best.route[len(best.route)-1] {
+		unvisited = slices.DeleteFunc(unvisited, func(relay *node) bool {
+			isNext := relay != source && areLinked(last, relay)
+			if isNext {
+				candidates = append(candidates, candidate{append(slices.Clip(best.route), relay), best.cost + computeCost(relay)})
+			}
+			return isNext
+		})
+		if len(candidates) == 0 {
+			return nil
+		}
+		slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
+		best, candidates = candidates[0], candidates[1:]
+	}
+	return best.route
+}
+
+// isRouteIntact reports whether every link from source through route to destination is advertised.
+func isRouteIntact(source *node, route []*node, destination *node) bool {
+	for _, relay := range route {
+		if !areLinked(source, relay) {
+			return false
+		}
+		source = relay
+	}
+	return areLinked(source, destination)
+}

@@ -1,0 +1,190 @@
+package routing
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+)
+
+const (
+	// A link is missing after idleSilenceTimeout without a message, which exceeds the interval of peers.Prober.
+	idleSilenceTimeout = 2 * time.Second
+	// votingSilenceTimeout applies instead to a validator that votes at least every maxVoteInterval.
+	votingSilenceTimeout = maxVoteInterval + 200*time.Millisecond
+	maxVoteInterval      = time.Second
+	// successorDelay is how long a process must be silent before another with its key replaces it.
+	successorDelay = echoInterval + 250*time.Millisecond
+	// repeatInterval separates the repetitions to one neighbor after another, which repair a lost advertisement.
+	repeatInterval = time.Second
+)
+
+// advertisement is the latest verified wire.LinkState of a node.
+type advertisement struct {
+	state *wire.LinkState
+	// source is the neighbor that sent state.
+	source *node
+	// successor is a later advertisement of another process with the same key, or nil.
+	successor *wire.LinkState
+}
+
+// isMissing reports whether the node advertises no link from other.
+func (a *advertisement) isMissing(other *node) bool {
+	if a.state == nil {
+		return true
+	}
+	_, isListed := slices.BinarySearch(a.state.Missing, other.id)
+	return isListed
+}
+
+func (a *advertisement) getLatestSequence() (sequence uint64) {
+	for _, known := range [...]*wire.LinkState{a.state, a.successor} {
+		if known != nil {
+			sequence = max(sequence, known.Sequence)
+		}
+	}
+	return sequence
+}
+
+// updateOwnLinkState signs a new advertisement if one is due, and returns when the next link would time out.
+func (r *Router) updateOwnLinkState(now time.Duration) (nextTimeoutAt time.Duration) {
+	nextTimeoutAt = math.MaxInt64
+	var missing []wire.NodeID
+	for _, other := range r.members {
+		if timeoutAt := other.heardAt + r.computeSilenceTimeout(other); other.canRoute && now < timeoutAt {
+			nextTimeoutAt = min(nextTimeoutAt, timeoutAt)
+		} else if other != r.self {
+			missing = append(missing, other.id)
+		}
+	}
+	slices.Sort(missing)
+	if r.self.state != nil && r.self.successor == nil && slices.Equal(missing, r.self.state.Missing) {
+		return nextTimeoutAt
+	}
+	// The wall time usually exceeds the sequences of earlier processes. Otherwise a neighbor returns their last.
+	state := &wire.LinkState{
+		Origin: r.self.id, Sequence: max(r.self.getLatestSequence()+1, r.config.Environment.WallTimeMs()),
+		ProcessKey: [32]byte(r.processKey.PublicKey().Bytes()), Capabilities: r.config.Capabilities, Missing: missing,
+	}
+	state.Signature = r.config.Key.Sign(state.ComputeDigest(r.config.Genesis))
+	r.self.advertisement, r.hasChanged = advertisement{state: state}, true
+	return nextTimeoutAt
+}
+
+func (r *Router) computeSilenceTimeout(other *node) time.Duration {
+	if r.blockInterval <= maxVoteInterval && other.peer.Status().ProposeUntil == peers.NoProposeLimit {
+		return votingSilenceTimeout * r.timeScale
+	}
+	return idleSilenceTimeout * r.timeScale
+}
+
+func (r *Router) handleLinkStates(now time.Duration, sender *node, message wire.LinkStates) (effects effect.List) {
+	for _, state := range message.States {
+		origin := r.membersByID[state.Origin]
+		if origin == nil {
+			continue
+		}
+		sender.knownSequences[origin] = state.Sequence
+		isOtherProcess := origin.state != nil && origin.state.ProcessKey != state.ProcessKey
+		if state.Sequence <= origin.getLatestSequence() {
+			if isOtherProcess && state.Sequence < origin.state.Sequence {
+				effects.Send(wire.LinkStates{States: []wire.LinkState{*origin.state}}, sender.key)
+			}
+			continue
+		}
+		if !origin.key.Verify(state.ComputeDigest(r.config.Genesis), state.Signature) {
+			r.config.Logger.Debug("rejected a link state with an invalid signature", "peer", sender.key, "origin", origin.key)
+			break
+		}
+		switch {
+		case origin == r.self:
+			origin.successor = &state
+		case isOtherProcess && sender != origin:
+			// The running process, if there is one, learns this way which sequence it must exceed.
+			origin.successor = &state
+			effects.Send(wire.LinkStates{States: []wire.LinkState{state}}, origin.source.key)
+		default:
+			effects.Add(r.adoptLinkState(now, origin, sender, &state)...)
+		}
+		effects.Add(r.requestUpdate(now)...)
+	}
+	return effects
+}
+
+func (r *Router) adoptLinkState(now time.Duration, origin, source *node, state *wire.LinkState) (effects effect.List) {
+	if origin.state != nil && origin.state.ProcessKey != state.ProcessKey {
+		effects = r.setRoute(now, origin, nil)
+		origin.tunnel = tunnel{}
+	}
+	if origin.isMissing(r.self) {
+		clear(origin.knownSequences)
+	}
+	origin.advertisement, r.hasChanged = advertisement{state: state, source: source}, true
+	return effects
+}
+
+// adoptSuccessor keeps a responsive process, as the transport does, so that a
+// second one with the same key gets no handshake replies through a tunnel either.
+func (r *Router) adoptSuccessor(now time.Duration, origin *node) effect.List {
+	if origin.successor == nil {
+		return nil
+	}
+	var dueAt time.Duration
+	if origin.hasSession {
+		dueAt = origin.heardAt + r.computeSilenceTimeout(origin)
+	}
+	if origin.isTunnelOpen {
+		dueAt = max(dueAt, origin.tunnelHeardAt+successorDelay*r.timeScale)
+	}
+	if now < dueAt {
+		r.updateAt = min(r.updateAt, dueAt)
+		return nil
+	}
+	return r.adoptLinkState(now, origin, origin.source, origin.successor)
+}
+
+// sendLinkStates sends each neighbor the advertisements that it lacks: this node's
+// own, and those of the reachable members to which it has no link.
+func (r *Router) sendLinkStates(reachable map[*node]bool) (effects effect.List) {
+	for _, neighbor := range r.members {
+		if !neighbor.canRoute {
+			continue
+		}
+		origins := r.members
+		if !areLinked(r.self, neighbor) {
+			origins = []*node{r.self}
+		}
+		var states []wire.LinkState
+		for _, origin := range origins {
+			isNeeded := origin == r.self || (origin != neighbor && !areLinked(origin, neighbor) && reachable[origin])
+			if isNeeded && neighbor.knownSequences[origin] < origin.state.Sequence {
+				neighbor.knownSequences[origin], states = origin.state.Sequence, append(states, *origin.state)
+			}
+		}
+		for part := range slices.Chunk(states, wire.MaxLinkStateCount) {
+			effects.Send(wire.LinkStates{States: part}, neighbor.key)
+		}
+	}
+	return effects
+}
+
+// RepeatLinkStates sends every neighbor its advertisements again, as a stalled round does with votes.
+func (r *Router) RepeatLinkStates(now time.Duration) effect.List {
+	for _, neighbor := range r.members {
+		clear(neighbor.knownSequences)
+	}
+	return r.requestUpdate(now)
+}
+
+// repeatToNextMember returns when it is due again.
+func (r *Router) repeatToNextMember(now time.Duration) time.Duration {
+	if now >= r.repeatAt {
+		r.repeatCount++
+		clear(r.members[r.repeatCount%len(r.members)].knownSequences)
+		r.hasChanged, r.repeatAt = true, now+repeatInterval*r.timeScale
+	}
+	return r.repeatAt
+}

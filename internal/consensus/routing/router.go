@@ -1,0 +1,260 @@
+// Package routing carries messages between validators whose link is missing.
+//
+// Each validator advertises whom it does not hear (link_state.go). From these
+// advertisements, a sender finds a path through other validators (graph.go) and keeps
+// a tunnel over it (tunnel.go), whose envelopes only the two ends can create
+// (envelope.go). To all other components, a tunnel is a session.
+// journal/routing-around-missing-links.md has the alternatives.
+package routing
+
+import (
+	"crypto/ecdh"
+	"log/slog"
+	"time"
+
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	// startDelay lets a new process open its sessions before it advertises them.
+	startDelay = 300 * time.Millisecond
+	// An update follows its first cause by updateDelay, and the previous change by
+	// updateInterval, so that it covers many causes and their rate does not matter.
+	updateDelay    = 20 * time.Millisecond
+	updateInterval = 100 * time.Millisecond
+	// A gap of minPauseDuration between two calls of Advance means that this process did not run.
+	minPauseDuration = 400 * time.Millisecond
+)
+
+// ConnectionChanged reports the start or the end of a session or a tunnel, as the other components see it.
+type ConnectionChanged struct {
+	Key         protocol.PublicKey
+	IsConnected bool
+}
+
+// Rerouted reports a new path to Key. Messages on the previous one may be lost.
+type Rerouted struct{ Key protocol.PublicKey }
+
+// Delivered reports an authenticated message that arrived through a tunnel.
+type Delivered struct {
+	From    protocol.PublicKey
+	Message wire.Message
+}
+
+// Environment describes the sessions and the wall clock.
+type Environment interface {
+	wire.Sessions
+	WallTimeMs() uint64
+}
+
+// Config identifies the process of a Router.
+type Config struct {
+	Key     *protocol.PrivateKey
+	Genesis protocol.Hash
+	// Nonce must be random for each process.
+	Nonce        uint64
+	Capabilities transport.Capabilities
+	Environment  Environment
+	Logger       *slog.Logger
+}
+
+// node is what a Router knows about one key.
+type node struct {
+	key protocol.PublicKey
+	id  wire.NodeID
+	// peer is nil until the node has been a member.
+	peer *peers.Peer
+	link
+	advertisement
+	tunnel
+}
+
+// link is the direct session with a node.
+type link struct {
+	hasSession bool
+	// canRoute means that the session is open and has wire.CapabilityRouting.
+	canRoute bool
+	heardAt  time.Duration
+	// knownSequences holds the latest advertisement of each origin that the node has sent or was sent.
+	knownSequences map[*node]uint64
+	budgets        relayBudgets
+}
+
+// Router holds the topology and the tunnels of one node.
+type Router struct {
+	config     Config
+	processKey *ecdh.PrivateKey
+	self       *node
+	byKey      map[protocol.PublicKey]*node
+	// members are the validators of the current and of the next height. Only they route.
+	members     []*node
+	membersByID map[wire.NodeID]*node
+	setHashes   [2]protocol.Hash
+	// timeScale lengthens the intervals in a large set.
+	timeScale     time.Duration
+	blockInterval time.Duration
+
+	// hasChanged means that routes or neighbors may be out of date.
+	hasChanged bool
+	// isPostponed keeps repeated pauses from postponing one update again.
+	isPostponed bool
+	// advancedAt is zero only before the first call of Advance.
+	advancedAt, updateAt, earliestUpdateAt, repeatAt time.Duration
+	repeatCount                                      int
+	envelopeSequence                                 uint64
+}
+
+// NewRouter returns a Router without members.
+func NewRouter(config Config) *Router {
+	r := &Router{config: config, processKey: deriveProcessKey(config.Key, config.Nonce), byKey: map[protocol.PublicKey]*node{}}
+	r.self = r.registerNode(config.Key.PublicKey())
+	return r
+}
+
+func (r *Router) registerNode(key protocol.PublicKey) *node {
+	registered := r.byKey[key]
+	if registered == nil {
+		registered = &node{key: key, id: wire.ComputeNodeID(key), link: link{knownSequences: map[*node]uint64{}}}
+		r.byKey[key] = registered
+	}
+	return registered
+}
+
+// BeginHeight makes the validators of current and next the members.
+func (r *Router) BeginHeight(now time.Duration, current, next *peers.View, blockInterval time.Duration) (effects effect.List) {
+	r.timeScale, r.blockInterval = time.Duration(current.Scale()*current.Scale()), blockInterval
+	setHashes := [...]protocol.Hash{current.Validators().Hash(), next.Validators().Hash()}
+	if setHashes == r.setHashes {
+		return nil
+	}
+	previous := r.members
+	r.setHashes, r.members, r.membersByID = setHashes, nil, map[wire.NodeID]*node{}
+	if r.config.Capabilities.Contains(wire.CapabilityRouting) && (current.IsValidator() || next.IsValidator()) {
+		r.addMembers(current)
+		r.addMembers(next)
+	}
+	for _, other := range previous {
+		if r.membersByID[other.id] != other {
+			effects.Add(r.setRoute(now, other, nil)...)
+		}
+	}
+	return append(effects, r.RepeatLinkStates(now)...)
+}
+
+func (r *Router) addMembers(view *peers.View) {
+	for index := range view.Len() {
+		if member := r.registerNode(view.At(index).Key()); r.membersByID[member.id] == nil {
+			member.peer, r.membersByID[member.id], r.members = view.At(index), member, append(r.members, member)
+		}
+	}
+}
+
+// HandleSession processes the start or the end of a session. An open tunnel hides its end.
+func (r *Router) HandleSession(now time.Duration, key protocol.PublicKey, isOpen bool) effect.List {
+	other := r.registerNode(key)
+	info, _ := r.config.Environment.GetPeerInfo(key)
+	other.hasSession, other.canRoute, other.heardAt = isOpen, isOpen && info.Capabilities.Contains(wire.CapabilityRouting), now
+	clear(other.knownSequences)
+	effects := r.requestUpdate(now)
+	if isOpen || !other.isTunnelOpen {
+		effects.Add(ConnectionChanged{Key: key, IsConnected: isOpen})
+	}
+	return effects
+}
+
+// HandleMessage must see every message of a session, because each shows that its link works.
+func (r *Router) HandleMessage(now time.Duration, from protocol.PublicKey, message wire.Message) (effects effect.List) {
+	sender := r.membersByID[wire.ComputeNodeID(from)]
+	if sender == nil || sender.key != from || !sender.canRoute {
+		return nil
+	}
+	if sender.heardAt = now; r.self.isMissing(sender) {
+		effects = r.requestUpdate(now)
+	}
+	switch message := message.(type) {
+	case wire.LinkStates:
+		effects.Add(r.handleLinkStates(now, sender, message)...)
+	case wire.Envelope:
+		effects.Add(r.handleEnvelope(now, sender, message)...)
+	}
+	return effects
+}
+
+func (r *Router) requestUpdate(now time.Duration) effect.List {
+	if len(r.members) == 0 {
+		return nil
+	}
+	r.hasChanged = true
+	r.updateAt = min(r.updateAt, max(now+updateDelay, r.earliestUpdateAt))
+	return effect.WakeAt(r.updateAt)
+}
+
+// Advance advertises changed links, updates the routes and tests the tunnels.
+func (r *Router) Advance(now time.Duration) effect.List {
+	if len(r.members) == 0 {
+		return nil
+	}
+	if r.advancedAt == 0 {
+		r.postponeUpdate(now + startDelay)
+	} else if now-r.advancedAt >= minPauseDuration && !r.isPostponed {
+		// The messages that arrived during a pause are still queued, so their senders only seem silent.
+		r.postponeUpdate(now + updateInterval)
+	}
+	if r.advancedAt = max(now, 1); now < r.updateAt {
+		return effect.WakeAt(r.updateAt)
+	}
+	return r.runUpdate(now)
+}
+
+func (r *Router) postponeUpdate(updateAt time.Duration) {
+	r.updateAt, r.earliestUpdateAt, r.isPostponed = updateAt, updateAt, true
+}
+
+func (r *Router) runUpdate(now time.Duration) (effects effect.List) {
+	r.isPostponed = false
+	r.updateAt = min(r.repeatToNextMember(now), max(r.updateOwnLinkState(now), now+updateInterval*r.timeScale))
+	for _, other := range r.members {
+		effects.Add(r.adoptSuccessor(now, other)...)
+		effects.Add(r.expireTunnel(now, other)...)
+	}
+	if r.hasChanged {
+		r.hasChanged, r.earliestUpdateAt = false, now+updateInterval*r.timeScale
+		reachable := findReachable(r.self, r.members)
+		effects.Add(r.sendLinkStates(reachable)...)
+		effects.Add(r.updateRoutes(now, reachable)...)
+	}
+	for _, other := range r.members {
+		if other.route != nil {
+			effects.Add(r.sendEcho(now, other)...)
+			r.updateAt = min(r.updateAt, other.nextEchoAt)
+		}
+	}
+	return append(effects, effect.Wake{At: r.updateAt})
+}
+
+// GetPeerInfo implements peers.Network with the path that messages to key take.
+func (r *Router) GetPeerInfo(key protocol.PublicKey) (transport.PeerInfo, bool) {
+	if other := r.byKey[key]; other != nil && other.isTunnelOpen && (other.roundTrip > 0 || !other.hasSession) {
+		return transport.PeerInfo{RoundTrip: other.roundTrip, ClockOffset: other.clockOffset, Capabilities: r.getTunnelCapabilities(other)}, true
+	}
+	return r.config.Environment.GetPeerInfo(key)
+}
+
+// ListRelays returns the intermediaries through which key is reached, or nil without an open tunnel.
+func (r *Router) ListRelays(key protocol.PublicKey) []protocol.PublicKey {
+	if other := r.byKey[key]; other != nil && other.isTunnelOpen {
+		return listKeys(other.route)
+	}
+	return nil
+}
+
+func listKeys(nodes []*node) (keys []protocol.PublicKey) {
+	for _, listed := range nodes {
+		keys = append(keys, listed.key)
+	}
+	return keys
+}

@@ -1,0 +1,145 @@
+package routing
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/internal/network/wire"
+)
+
+const (
+	// echoInterval separates the tests of a route. An echo that is unanswered by then has failed.
+	echoInterval = time.Second
+	// tunnelTimeout closes a tunnel through which nothing arrives.
+	tunnelTimeout = 4 * time.Second
+	// relayCost is added to a route for each relay, and again for each echo that failed through that relay.
+	relayCost = 500 * time.Millisecond
+	// maxCostSpread is the range of a pseudorandom cost, which spreads the routes over equally near relays.
+	maxCostSpread = 20 * time.Millisecond
+	// minCostGain keeps a route from changing with the measured round trips.
+	minCostGain = 50 * time.Millisecond
+	// failureRetention is how long after the last failed echo all failures are forgotten.
+	failureRetention = time.Minute
+)
+
+// tunnel is the connection with one process of a member through relays.
+type tunnel struct {
+	// route holds the relays. It is nil while the link works, and while no path exists.
+	route []*node
+	// isTunnelOpen means that route is not nil, and an envelope arrived within tunnelTimeout.
+	isTunnelOpen  bool
+	tunnelHeardAt time.Duration
+	// sharedKey is derived at its first use.
+	sharedKey         []byte
+	receivedSequences [transport.LaneCount]uint64
+
+	// echoSentAt is zero unless an echo is unanswered.
+	echoSentAt, nextEchoAt time.Duration
+	roundTrip, clockOffset time.Duration
+	failureCounts          map[*node]int
+	failedAt               time.Duration
+}
+
+func (r *Router) getTunnelCapabilities(other *node) transport.Capabilities {
+	return r.config.Capabilities & other.state.Capabilities
+}
+
+func (r *Router) updateRoutes(now time.Duration, reachable map[*node]bool) (effects effect.List) {
+	for _, other := range r.members {
+		var route []*node
+		if other != r.self && reachable[other] && !areLinked(r.self, other) && other.hasSession == other.canRoute {
+			route = r.chooseRoute(other, reachable)
+		}
+		effects.Add(r.setRoute(now, other, route)...)
+	}
+	return effects
+}
+
+// chooseRoute prefers few relays, then near ones, which add the least to the length of the path.
+func (r *Router) chooseRoute(destination *node, reachable map[*node]bool) []*node {
+	computeCost := func(relay *node) time.Duration {
+		info, _ := r.config.Environment.GetPeerInfo(relay.key)
+		spread := rand.NewPCG(uint64(r.self.id^destination.id), uint64(relay.id)).Uint64() % uint64(maxCostSpread)
+		return relayCost*time.Duration(1+destination.failureCounts[relay]) + info.RoundTrip + time.Duration(spread)
+	}
+	sumCosts := func(route []*node) (cost time.Duration) {
+		for _, relay := range route {
+			cost += computeCost(relay)
+		}
+		return cost
+	}
+	current, best := destination.route, findRoute(r.self, destination, r.members, computeCost)
+	hasOnlyMembers := !slices.ContainsFunc(current, func(relay *node) bool { return !reachable[relay] })
+	switch {
+	case hasOnlyMembers && isRouteIntact(r.self, current, destination) && sumCosts(current) < sumCosts(best)+minCostGain:
+		return current
+	case len(best) > wire.MaxRelayCount:
+		return nil
+	}
+	return best
+}
+
+func (r *Router) setRoute(now time.Duration, other *node, route []*node) effect.List {
+	if slices.Equal(route, other.route) {
+		return nil
+	}
+	if other.route, other.echoSentAt, other.nextEchoAt = route, 0, now; route == nil {
+		return r.setTunnelOpen(other, false)
+	}
+	return effect.List{Rerouted{Key: other.key}}
+}
+
+func (r *Router) setTunnelOpen(other *node, isOpen bool) effect.List {
+	if other.isTunnelOpen == isOpen {
+		return nil
+	}
+	if other.isTunnelOpen = isOpen; other.hasSession {
+		return nil
+	}
+	return effect.List{ConnectionChanged{Key: other.key, IsConnected: isOpen}}
+}
+
+// expireTunnel counts an unanswered echo against the relays of the route, and closes a silent tunnel.
+func (r *Router) expireTunnel(now time.Duration, other *node) effect.List {
+	if other.echoSentAt != 0 && now >= other.nextEchoAt {
+		if other.failureCounts == nil {
+			other.failureCounts = map[*node]int{}
+		}
+		for _, relay := range other.route {
+			other.failureCounts[relay]++
+		}
+		other.failedAt, r.hasChanged = now, true
+	} else if now >= other.failedAt+failureRetention {
+		other.failureCounts = nil
+	}
+	if now < other.tunnelHeardAt+tunnelTimeout*r.timeScale {
+		return nil
+	}
+	return r.setTunnelOpen(other, false)
+}
+
+func (r *Router) sendEcho(now time.Duration, other *node) effect.List {
+	if now < other.nextEchoAt {
+		return nil
+	}
+	other.echoSentAt, other.nextEchoAt = now, now+echoInterval*r.timeScale
+	return r.RouteMessage(wire.Echo{Nonce: uint64(now)}, other.key)
+}
+
+func (r *Router) handleEchoReply(now time.Duration, origin *node, reply wire.Echo) effect.List {
+	if origin.echoSentAt == 0 || reply.Nonce != uint64(origin.echoSentAt) {
+		return nil
+	}
+	origin.roundTrip, origin.echoSentAt = now-origin.echoSentAt, 0
+	origin.clockOffset = origin.roundTrip/2 - peers.ComputeBlockAge(r.config.Environment.WallTimeMs(), reply.WallTimeMs)
+	return r.recordTunnelInput(now, origin)
+}
+
+func (r *Router) recordTunnelInput(now time.Duration, origin *node) effect.List {
+	origin.tunnelHeardAt = now
+	return r.setTunnelOpen(origin, origin.route != nil)
+}

@@ -1,0 +1,142 @@
+package wire
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+const (
+	// MaxRelayCount bounds the intermediaries of one Envelope.
+	MaxRelayCount = 16
+	// MaxLinkStateCount keeps the largest LinkStates within its lane's limit.
+	MaxLinkStateCount = 32
+)
+
+// NodeID abbreviates a public key to its first eight bytes.
+type NodeID uint64
+
+// ComputeNodeID returns the NodeID of key.
+func ComputeNodeID(key protocol.PublicKey) NodeID { return NodeID(binary.BigEndian.Uint64(key[:])) }
+
+// EncodeTo implements codec.Encoder.
+func (id NodeID) EncodeTo(w *codec.Writer) { w.Uint64(uint64(id)) }
+
+func readNodeID(r *codec.Reader) NodeID { return NodeID(r.Uint64()) }
+
+// LinkState is a validator's signed advertisement of whom it does not hear.
+type LinkState struct {
+	Origin NodeID
+	// Sequence orders the advertisements of Origin, across its processes.
+	Sequence uint64
+	// ProcessKey is the X25519 public key of the running process.
+	ProcessKey   [32]byte
+	Capabilities transport.Capabilities
+	// Missing holds, in ascending order, the validators from which Origin receives nothing directly, and those that do not route.
+	Missing   []NodeID
+	Signature protocol.Signature
+}
+
+// ComputeDigest returns what Signature signs.
+func (s LinkState) ComputeDigest(genesis protocol.Hash) protocol.Hash {
+	s.Signature = protocol.Signature{}
+	return protocol.ComputeHash(protocol.DomainLinkState, append(genesis[:], codec.Encode(s)...))
+}
+
+// EncodeTo implements codec.Encoder.
+func (s LinkState) EncodeTo(w *codec.Writer) {
+	s.Origin.EncodeTo(w)
+	w.Uint64(s.Sequence)
+	w.Fixed(s.ProcessKey[:])
+	w.Uint64(uint64(s.Capabilities))
+	codec.WriteList(w, s.Missing)
+	w.Fixed(s.Signature[:])
+}
+
+func readLinkState(r *codec.Reader) LinkState {
+	state := LinkState{Origin: readNodeID(r), Sequence: r.Uint64()}
+	r.Fill(state.ProcessKey[:])
+	state.Capabilities = transport.Capabilities(r.Uint64())
+	state.Missing = codec.ReadList(r, 2*protocol.MaxValidators, 8, readNodeID)
+	r.Fill(state.Signature[:])
+	if !slices.IsSorted(state.Missing) {
+		r.Failf("the missing nodes of origin %016x are not in ascending order", uint64(state.Origin))
+	}
+	return state
+}
+
+// LinkStates carries the sender's own LinkState, and those that cannot reach the recipient directly.
+type LinkStates struct{ States []LinkState }
+
+// Kind implements Message.
+func (LinkStates) Kind() Kind { return KindLinkStates }
+
+// EncodeTo implements Message.
+func (m LinkStates) EncodeTo(w *codec.Writer) { codec.WriteList(w, m.States) }
+
+func readLinkStates(r *codec.Reader) Message {
+	return LinkStates{States: codec.ReadList(r, MaxLinkStateCount, protocol.SignatureSize, readLinkState)}
+}
+
+// envelopeKinds keeps a relayed message on the lane of its own kind.
+var envelopeKinds = [transport.LaneCount]Kind{KindConsensusEnvelope, KindBulkEnvelope, KindSyncEnvelope}
+
+// Envelope carries a message from the first node of Path to the last, through the others.
+type Envelope struct {
+	Path []NodeID
+	// Sequence increases with each Envelope of the origin's process.
+	Sequence    uint64
+	PayloadKind Kind
+	Payload     []byte
+	// Tag authenticates the other fields under a key that only the two ends know.
+	Tag protocol.Hash
+	// Lane is implied by the Envelope's kind, so a relay need not know PayloadKind.
+	Lane transport.Lane
+}
+
+// Kind implements Message.
+func (m Envelope) Kind() Kind { return envelopeKinds[m.Lane] }
+
+// EncodeTo implements Message.
+func (m Envelope) EncodeTo(w *codec.Writer) {
+	codec.WriteList(w, m.Path)
+	w.Uint64(m.Sequence)
+	w.Uint8(uint8(m.PayloadKind))
+	w.Bytes(m.Payload)
+	m.Tag.EncodeTo(w)
+}
+
+func defineEnvelope(lane transport.Lane) definition {
+	return definition{lane, func(r *codec.Reader) Message {
+		return Envelope{
+			Path: codec.ReadList(r, MaxRelayCount+2, 8, readNodeID), Sequence: r.Uint64(),
+			PayloadKind: Kind(r.Uint8()), Payload: r.Bytes(lane.MaxPayloadBytes()), Tag: protocol.ReadHash(r), Lane: lane,
+		}
+	}}
+}
+
+// Echo tests and measures the path of its Envelope. The reply returns along that path.
+type Echo struct {
+	IsReply bool
+	// Nonce is copied from the request to the reply.
+	Nonce uint64
+	// WallTimeMs is the sender's Unix time.
+	WallTimeMs uint64
+}
+
+// Kind implements Message.
+func (Echo) Kind() Kind { return KindEcho }
+
+// EncodeTo implements Message.
+func (m Echo) EncodeTo(w *codec.Writer) {
+	w.Bool(m.IsReply)
+	w.Uint64(m.Nonce)
+	w.Uint64(m.WallTimeMs)
+}
+
+func readEcho(r *codec.Reader) Message {
+	return Echo{IsReply: r.Bool(), Nonce: r.Uint64(), WallTimeMs: r.Uint64()}
+}
