@@ -142,6 +142,7 @@ func writePeers(w io.Writer, peers []*nerovav1.Peer, hasTable bool) {
 		}
 	}
 	fmt.Fprintf(w, "Peers:\t%d known, %d connected, %d live\n", len(peers), connectedCount, liveCount)
+	writeMissingLinks(w, peers, hasTable)
 	if !hasTable {
 		return
 	}

@@ -87,7 +87,8 @@ type Status struct {
 
 // Peer is a node's view of another node.
 type Peer struct {
-	PublicKey   protocol.PublicKey
+	PublicKey protocol.PublicKey
+	// IsConnected also holds for a validator that is reached through Relays.
 	IsConnected bool
 	// IsLive means connected, not draining and recently seen voting.
 	IsLive    bool
@@ -96,6 +97,12 @@ type Peer struct {
 	RoundTrip time.Duration
 	// EarliestHeight is the first block that the peer claims to hold.
 	EarliestHeight uint64
+	// CanRelay means that the peer is a reachable validator that reports its links.
+	CanRelay bool
+	// Relays are the validators on the path to the peer. There are none while its direct link works.
+	Relays []protocol.PublicKey
+	// MissingLinks holds the indexes in Status.Peers of the reachable validators that the peer does not hear directly.
+	MissingLinks []int
 }
 
 // Divergence reports a block for which the local result differs from the header.

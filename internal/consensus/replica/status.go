@@ -51,6 +51,7 @@ func (r *Replica) GetStatus() nodeinfo.Status {
 		PendingCount: r.config.Pool.Len(), ClockSkew: r.table.ClockSkew(), Peers: r.table.DescribePeers(),
 		EvidenceCount: r.tracker.CountEvidence(), Divergence: r.tracker.GetReport(),
 	}
+	r.router.DescribeLinks(status.Peers)
 	for _, entry := range r.config.Chain.Registry().Supported() {
 		status.Supported = append(status.Supported, entry.Version)
 	}

@@ -243,18 +243,3 @@ func (r *Router) GetPeerInfo(key protocol.PublicKey) (transport.PeerInfo, bool) 
 	}
 	return r.config.Environment.GetPeerInfo(key)
 }
-
-// ListRelays returns the intermediaries through which key is reached, or nil without an open tunnel.
-func (r *Router) ListRelays(key protocol.PublicKey) []protocol.PublicKey {
-	if other := r.byKey[key]; other != nil && other.isTunnelOpen {
-		return listKeys(other.route)
-	}
-	return nil
-}
-
-func listKeys(nodes []*node) (keys []protocol.PublicKey) {
-	for _, listed := range nodes {
-		keys = append(keys, listed.key)
-	}
-	return keys
-}

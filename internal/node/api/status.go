@@ -51,7 +51,13 @@ func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (
 func encodePeer(peer nodeinfo.Peer, validators *protocol.ValidatorSet) *nerovav1.Peer {
 	message := &nerovav1.Peer{
 		PublicKey: peer.PublicKey.String(), IsConnected: peer.IsConnected, IsLive: peer.IsLive,
-		Release: uint32(peer.Release), Height: peer.Height, RoundTripMs: convertToMilliseconds(peer.RoundTrip),
+		Release: uint32(peer.Release), Height: peer.Height, RoundTripMs: convertToMilliseconds(peer.RoundTrip), CanRelay: peer.CanRelay,
+	}
+	for _, relay := range peer.Relays {
+		message.Relays = append(message.Relays, relay.String())
+	}
+	for _, index := range peer.MissingLinks {
+		message.MissingLinks = append(message.MissingLinks, uint32(index))
 	}
 	message.Operator, message.Power = findOperatorAndPower(validators, peer.PublicKey)
 	return message

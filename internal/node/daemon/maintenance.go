@@ -29,13 +29,13 @@ func registerMaintenance(mux *http.ServeMux, running *node.Node) {
 }
 
 func isNeededForQuorum(status nodeinfo.Status, validators *protocol.ValidatorSet) bool {
-	var otherLivePower uint64
-	for _, peer := range status.Peers {
+	others := make(nodeinfo.Topology, len(status.Peers))
+	for peerIndex, peer := range status.Peers {
 		if index, isValidator := validators.FindIndex(peer.PublicKey); isValidator && peer.IsLive {
-			otherLivePower += validators.At(index).Power
+			others[peerIndex] = nodeinfo.TopologyNode{Power: validators.At(index).Power, CanRelay: peer.CanRelay, MissingLinks: peer.MissingLinks}
 		}
 	}
-	return status.Mode == nodeinfo.ModeVoting && status.IsCurrent && !validators.IsQuorum(otherLivePower)
+	return status.Mode == nodeinfo.ModeVoting && status.IsCurrent && !validators.IsQuorum(others.SumConnectedPower(func(int) bool { return false }))
 }
 
 // RequestRepair starts a repair of the node in home, now if it runs and otherwise at its next start.

@@ -71,6 +71,8 @@ func (w gaugeWriter) writeNode(s *Sample) {
 	w.writeGauge("nerova_block_timestamp_seconds", "Time of the last committed block.", float64(s.Header.TimeMs)/1000, nil)
 	w.writeGauge("nerova_mempool_transactions", "Admitted transactions that await a block.", float64(s.PendingCount), nil)
 	w.writeGauge("nerova_connected_peers", "Connected validators and followers.", float64(s.ConnectedPeerCount), nil)
+	w.writeGauge("nerova_relayed_peers", "Validators that this node reaches only through others.", float64(s.RelayedPeerCount), nil)
+	w.writeGauge("nerova_missing_links", "Pairs of reachable validators without a working link.", float64(s.MissingLinkCount), nil)
 	w.writeGauge("nerova_clock_skew_seconds", "Local clock minus the median of the peers' clocks.", s.ClockSkew.Seconds(), nil)
 	w.writeGauge("nerova_evidence_records", "Stored pairs of conflicting votes.", float64(s.EvidenceCount), nil)
 	var divergenceHeight uint64

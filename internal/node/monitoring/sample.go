@@ -1,6 +1,8 @@
 package monitoring
 
 import (
+	"slices"
+
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
@@ -28,6 +30,8 @@ type Validator struct {
 	Signal   rules.SignalState `json:"signal"`
 	// Release is what the validator last claimed to run, or 0 if unknown.
 	Release int `json:"release"`
+	// MissingLinks holds, in ascending order, the indexes of the reachable validators to which this one has no link.
+	MissingLinks []int `json:"missing_links,omitempty"`
 }
 
 // Sample is a node's status with the values that derive from it.
@@ -40,6 +44,8 @@ type Sample struct {
 	HasLiveness        bool
 	LivePower          uint64
 	ConnectedPeerCount int
+	// MissingLinkCount covers the whole network, and RelayedPeerCount this node's links.
+	MissingLinkCount, RelayedPeerCount int
 }
 
 func newSample(status nodeinfo.Status, system *rules.System) *Sample {
@@ -62,7 +68,34 @@ func newSample(status nodeinfo.Status, system *rules.System) *Sample {
 			s.LivePower += member.Power
 		}
 	}
+	s.addMissingLinks()
 	return s
+}
+
+func (s *Sample) addMissingLinks() {
+	addLink := func(firstKey, secondKey protocol.PublicKey) {
+		first, hasFirst := s.System.Validators.FindIndex(firstKey)
+		if second, hasSecond := s.System.Validators.FindIndex(secondKey); hasFirst && hasSecond {
+			s.Validators[first].MissingLinks = append(s.Validators[first].MissingLinks, second)
+			s.Validators[second].MissingLinks = append(s.Validators[second].MissingLinks, first)
+		}
+	}
+	for _, peer := range s.Peers {
+		if len(peer.Relays) > 0 {
+			s.RelayedPeerCount++
+			addLink(peer.PublicKey, s.PublicKey)
+		}
+		for _, index := range peer.MissingLinks {
+			addLink(peer.PublicKey, s.Peers[index].PublicKey)
+		}
+	}
+	endCount := 0
+	for index, validator := range s.Validators {
+		slices.Sort(validator.MissingLinks)
+		s.Validators[index].MissingLinks = slices.Compact(validator.MissingLinks)
+		endCount += len(s.Validators[index].MissingLinks)
+	}
+	s.MissingLinkCount = endCount / 2
 }
 
 func (s *Sample) classifyLiveness(peer nodeinfo.Peer) Liveness {

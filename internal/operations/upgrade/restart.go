@@ -28,10 +28,10 @@ func MeasureLiveness(status *nerovav1.GetStatusResponse) *Liveness {
 	}
 	liveness := &Liveness{TotalPower: status.GetTotalPower(), QuorumPower: governance.ComputeQuorumPower(status.GetTotalPower())}
 	var notLive []protocol.Validator
-	for _, validator := range listValidators(status) {
+	for _, validator := range listNodes(status) {
 		if validator.GetIsLive() {
 			liveness.LivePower += validator.GetPower()
-		} else {
+		} else if validator.GetPower() > 0 {
 			notLive = append(notLive, protocol.Validator{Operator: validator.GetOperator(), Power: validator.GetPower()})
 		}
 	}
@@ -39,20 +39,20 @@ func MeasureLiveness(status *nerovav1.GetStatusResponse) *Liveness {
 	return liveness
 }
 
-// listValidators returns the validators among the node and its peers.
-func listValidators(status *nerovav1.GetStatusResponse) []*nerovav1.Peer {
+// listNodes returns the peers at their indexes, and then the reporting node.
+func listNodes(status *nerovav1.GetStatusResponse) []*nerovav1.Peer {
 	self := &nerovav1.Peer{
 		PublicKey: status.GetPublicKey(), Operator: status.GetOperator(), Power: status.GetPower(),
-		IsLive: nodeinfo.Mode(status.GetMode()) == nodeinfo.ModeVoting,
+		IsLive: nodeinfo.Mode(status.GetMode()) == nodeinfo.ModeVoting, CanRelay: slices.ContainsFunc(status.GetPeers(), (*nerovav1.Peer).GetCanRelay),
 	}
-	return slices.DeleteFunc(append([]*nerovav1.Peer{self}, status.GetPeers()...), func(peer *nerovav1.Peer) bool { return peer.GetPower() == 0 })
+	return append(slices.Clip(status.GetPeers()), self)
 }
 
 // RestartVerdict says whether some validators may stop now.
 type RestartVerdict struct {
 	CanRestart bool   `json:"can_restart"`
 	Reason     string `json:"reason"`
-	// IsFinal means that the answer is no although every validator is live, so waiting cannot change it.
+	// IsFinal means that the answer is no although every validator is live and no link is missing, so waiting cannot change it.
 	IsFinal bool `json:"is_final"`
 	*Liveness
 }
@@ -79,59 +79,90 @@ func EvaluateRestart(status *nerovav1.GetStatusResponse, selectors []string, res
 	if len(selectors) == 0 {
 		selectors = []string{status.GetPublicKey()}
 	}
-	stopped, remaining, err := partitionLiveValidators(listValidators(status), selectors)
+	validators := listNodes(status)
+	isSelected, err := selectValidators(validators, selectors)
 	if err != nil {
 		return nil, err
 	}
-	remainingPower := liveness.LivePower
-	for _, validator := range stopped {
-		remainingPower -= validator.Power
+	topology := buildTopology(validators)
+	remainingPower := topology.SumConnectedPower(func(index int) bool { return isSelected[index] })
+	var stoppedPower uint64
+	for index, validator := range topology {
+		if isSelected[index] {
+			stoppedPower += validator.Power
+		}
 	}
 	requiredPower, explanation := liveness.QuorumPower, ""
 	if reservePercent != nil {
 		requiredPower += (liveness.TotalPower**reservePercent + 99) / 100
-	} else if largest := findLargestOtherOperator(stopped, remaining); len(stopped) > 0 && largest.Power > 0 && remainingPower >= requiredPower {
+	} else if largest := findLargestOtherOperator(validators, topology, isSelected); stoppedPower > 0 && largest.Power > 0 && remainingPower >= requiredPower {
 		requiredPower += largest.Power
 		explanation = fmt.Sprintf(" to keep a quorum if operator %s stops too", largest.Name)
 	}
+	if isolatedPower := liveness.LivePower - stoppedPower - remainingPower; isolatedPower > 0 {
+		explanation += fmt.Sprintf("; missing links would disconnect another %d", isolatedPower)
+	}
+	isHealthy := liveness.LivePower == liveness.TotalPower &&
+		!slices.ContainsFunc(topology, func(validator nodeinfo.TopologyNode) bool { return len(validator.MissingLinks) > 0 })
 	return &RestartVerdict{
-		CanRestart: remainingPower >= requiredPower, IsFinal: remainingPower < requiredPower && liveness.LivePower == liveness.TotalPower, Liveness: liveness,
+		CanRestart: remainingPower >= requiredPower, IsFinal: remainingPower < requiredPower && isHealthy, Liveness: liveness,
 		Reason: fmt.Sprintf("power %d of %d would remain live, and %d is required%s", remainingPower, liveness.TotalPower, requiredPower, explanation),
 	}, nil
 }
 
-// findLargestOtherOperator omits the operators of stopped, who control their own validators.
-func findLargestOtherOperator(stopped, remaining []protocol.Validator) (largest governance.OperatorPower) {
+// buildTopology describes the result of listNodes.
+func buildTopology(nodes []*nerovav1.Peer) nodeinfo.Topology {
+	topology := make(nodeinfo.Topology, len(nodes))
+	for index, listed := range nodes {
+		if !listed.GetIsLive() {
+			continue
+		}
+		added := nodeinfo.TopologyNode{Power: listed.GetPower(), CanRelay: listed.GetCanRelay()}
+		for _, missingIndex := range listed.GetMissingLinks() {
+			added.MissingLinks = append(added.MissingLinks, int(missingIndex))
+		}
+		if len(listed.GetRelays()) > 0 {
+			added.MissingLinks = append(added.MissingLinks, len(nodes)-1)
+		}
+		topology[index] = added
+	}
+	return topology
+}
+
+// findLargestOtherOperator returns the operator without whom the most power is lost, its own and that
+// for which it relays. It omits the operators of the stopped validators, who control their own.
+func findLargestOtherOperator(nodes []*nerovav1.Peer, topology nodeinfo.Topology, isStopped []bool) (largest governance.OperatorPower) {
+	var remaining []protocol.Validator
+	isStopping := map[string]bool{}
+	for index, listed := range nodes {
+		if isStopped[index] && listed.GetIsLive() {
+			isStopping[listed.GetOperator()] = true
+		} else if listed.GetIsLive() {
+			remaining = append(remaining, protocol.Validator{Operator: listed.GetOperator(), Power: listed.GetPower()})
+		}
+	}
+	remainingPower := topology.SumConnectedPower(func(index int) bool { return isStopped[index] })
 	for _, operator := range governance.SumOperatorPower(remaining) {
-		isStopping := slices.ContainsFunc(stopped, func(validator protocol.Validator) bool { return validator.Operator == operator.Name })
-		if !isStopping && operator.Power > largest.Power {
+		operator.Power = remainingPower - topology.SumConnectedPower(func(index int) bool { return isStopped[index] || nodes[index].GetOperator() == operator.Name })
+		if !isStopping[operator.Name] && operator.Power > largest.Power {
 			largest = operator
 		}
 	}
 	return largest
 }
 
-func partitionLiveValidators(validators []*nerovav1.Peer, selectors []string) (selected, others []protocol.Validator, err error) {
-	isSelected := make([]bool, len(validators))
+func selectValidators(nodes []*nerovav1.Peer, selectors []string) (isSelected []bool, err error) {
+	isSelected = make([]bool, len(nodes))
 	for _, selector := range selectors {
 		hasMatch := false
-		for index, validator := range validators {
-			if governance.MatchesSelector(selector, validator.GetOperator(), validator.GetPublicKey()) {
+		for index, listed := range nodes {
+			if listed.GetPower() > 0 && governance.MatchesSelector(selector, listed.GetOperator(), listed.GetPublicKey()) {
 				hasMatch, isSelected[index] = true, true
 			}
 		}
 		if !hasMatch {
-			return nil, nil, fmt.Errorf("%q matches no operator and no validator key", selector)
+			return nil, fmt.Errorf("%q matches no operator and no validator key", selector)
 		}
 	}
-	for index, validator := range validators {
-		switch live := (protocol.Validator{Operator: validator.GetOperator(), Power: validator.GetPower()}); {
-		case !validator.GetIsLive():
-		case isSelected[index]:
-			selected = append(selected, live)
-		default:
-			others = append(others, live)
-		}
-	}
-	return selected, others, nil
+	return isSelected, nil
 }

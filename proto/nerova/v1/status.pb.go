@@ -394,15 +394,22 @@ type Peer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// Empty for a follower.
-	Operator    string `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
-	IsConnected bool   `protobuf:"varint,3,opt,name=is_connected,json=isConnected,proto3" json:"is_connected,omitempty"`
+	Operator string `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	// Connected directly or through relays.
+	IsConnected bool `protobuf:"varint,3,opt,name=is_connected,json=isConnected,proto3" json:"is_connected,omitempty"`
 	// Connected, not draining and recently seen voting.
 	IsLive      bool    `protobuf:"varint,4,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
 	Release     uint32  `protobuf:"varint,5,opt,name=release,proto3" json:"release,omitempty"`
 	Height      uint64  `protobuf:"varint,6,opt,name=height,proto3" json:"height,omitempty"`
 	RoundTripMs float64 `protobuf:"fixed64,7,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
 	// 0 for a follower.
-	Power         uint64 `protobuf:"varint,8,opt,name=power,proto3" json:"power,omitempty"`
+	Power uint64 `protobuf:"varint,8,opt,name=power,proto3" json:"power,omitempty"`
+	// A reachable validator that reports its links, as release 4 and later do.
+	CanRelay bool `protobuf:"varint,9,opt,name=can_relay,json=canRelay,proto3" json:"can_relay,omitempty"`
+	// The keys of the validators on the path to this peer. Empty while its direct link works.
+	Relays []string `protobuf:"bytes,10,rep,name=relays,proto3" json:"relays,omitempty"`
+	// Indexes in GetStatusResponse.peers of the reachable validators that this peer does not hear directly.
+	MissingLinks  []uint32 `protobuf:"varint,11,rep,packed,name=missing_links,json=missingLinks,proto3" json:"missing_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +498,27 @@ func (x *Peer) GetPower() uint64 {
 		return x.Power
 	}
 	return 0
+}
+
+func (x *Peer) GetCanRelay() bool {
+	if x != nil {
+		return x.CanRelay
+	}
+	return false
+}
+
+func (x *Peer) GetRelays() []string {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+func (x *Peer) GetMissingLinks() []uint32 {
+	if x != nil {
+		return x.MissingLinks
+	}
+	return nil
 }
 
 type GetUpgradeStatusRequest struct {
@@ -804,7 +832,7 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\bfraction\x18\x02 \x01(\x01R\bfraction\x12*\n" +
 	"\x11blocks_per_second\x18\x03 \x01(\x01R\x0fblocksPerSecond\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\x12!\n" +
-	"\fremaining_ms\x18\x05 \x01(\x04R\vremainingMs\"\xe9\x01\n" +
+	"\fremaining_ms\x18\x05 \x01(\x04R\vremainingMs\"\xc3\x02\n" +
 	"\x04Peer\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x1a\n" +
@@ -814,7 +842,11 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\arelease\x18\x05 \x01(\rR\arelease\x12\x16\n" +
 	"\x06height\x18\x06 \x01(\x04R\x06height\x12\"\n" +
 	"\rround_trip_ms\x18\a \x01(\x01R\vroundTripMs\x12\x14\n" +
-	"\x05power\x18\b \x01(\x04R\x05power\"\x19\n" +
+	"\x05power\x18\b \x01(\x04R\x05power\x12\x1b\n" +
+	"\tcan_relay\x18\t \x01(\bR\bcanRelay\x12\x16\n" +
+	"\x06relays\x18\n" +
+	" \x03(\tR\x06relays\x12#\n" +
+	"\rmissing_links\x18\v \x03(\rR\fmissingLinks\"\x19\n" +
 	"\x17GetUpgradeStatusRequest\"\x82\x04\n" +
 	"\x18GetUpgradeStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12%\n" +
