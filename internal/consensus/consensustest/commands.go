@@ -58,11 +58,13 @@ func (n *Node) joinNetwork() {
 	n.Machine.StartVoting(nil, nil)
 }
 
-// connectPeers takes peers, and optionally round-trip and clock-offset.
+// connectPeers takes peers, and optionally round-trip, clock-offset and release.
 func (n *Node) connectPeers(a Arguments) {
 	for _, name := range a.GetStrings("peers") {
 		key := n.GetPeer(name).Key()
-		n.paths[key] = transport.PeerInfo{RoundTrip: a.GetDuration("round-trip"), ClockOffset: a.GetDuration("clock-offset")}
+		n.paths[key] = transport.PeerInfo{
+			RoundTrip: a.GetDuration("round-trip"), ClockOffset: a.GetDuration("clock-offset"), Capabilities: wire.GetCapabilities(a.GetInt("release")),
+		}
 		if !n.GetPeer(name).IsConnected() {
 			n.Table.HandleSession(key, true)
 		}

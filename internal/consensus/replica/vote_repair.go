@@ -7,7 +7,9 @@ import (
 )
 
 func (r *Replica) advanceVoteRepair() {
-	r.perform(r.exchange.AdvanceRepair(r.now(), r.pacemaker.GetCutoff()))
+	if r.table.Self().Supports(wire.CapabilityRouting) {
+		r.perform(r.exchange.AdvanceRepair(r.now(), r.pacemaker.GetCutoff()))
+	}
 }
 
 func (r *Replica) resendVotes(recipient protocol.PublicKey) {

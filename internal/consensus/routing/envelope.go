@@ -65,6 +65,7 @@ func (r *Router) RouteMessage(message wire.Message, recipients ...protocol.Publi
 		if encoded == nil {
 			encoded = encodeMessage(message)
 		}
+		other.loss.sentCount++
 		path := []wire.NodeID{r.self.id}
 		for _, relay := range other.route {
 			path = append(path, relay.id)
@@ -132,11 +133,12 @@ func (r *Router) openEnvelope(now time.Duration, lastRelay *node, envelope wire.
 		return nil
 	}
 	origin.receivedSequences[envelope.Lane] = envelope.Sequence
+	origin.receivedCount++
 	effects := r.recordTunnelInput(now, origin)
 	if isEcho {
 		path := slices.Clone(envelope.Path)
 		slices.Reverse(path)
-		reply := wire.Echo{IsReply: true, Nonce: echo.Nonce, WallTimeMs: r.config.Environment.WallTimeMs()}
+		reply := wire.Echo{IsReply: true, Nonce: echo.Nonce, WallTimeMs: r.config.Environment.WallTimeMs(), ReceivedCount: origin.receivedCount}
 		effects.Add(r.sendEnvelope(lastRelay, origin, path, encodeMessage(reply))...)
 	} else if origin.hasSession || origin.isTunnelOpen {
 		effects.Add(Delivered{From: origin.key, Message: message})

@@ -16,13 +16,13 @@ const (
 	echoInterval = time.Second
 	// tunnelTimeout closes a tunnel through which nothing arrives.
 	tunnelTimeout = 4 * time.Second
-	// relayCost is added to a route for each relay, and again for each echo that failed through that relay.
+	// relayCost is added to a route for each relay, and again for each loss through that relay.
 	relayCost = 500 * time.Millisecond
 	// maxCostSpread is the range of a pseudorandom cost, which spreads the routes over equally near relays.
 	maxCostSpread = 20 * time.Millisecond
 	// minCostGain keeps a route from changing with the measured round trips.
 	minCostGain = 50 * time.Millisecond
-	// failureRetention is how long after the last failed echo all failures are forgotten.
+	// failureRetention is how long after the last loss all failures are forgotten.
 	failureRetention = time.Minute
 )
 
@@ -36,6 +36,8 @@ type tunnel struct {
 	// sharedKey is derived at its first use.
 	sharedKey         []byte
 	receivedSequences [transport.LaneCount]uint64
+	receivedCount     uint64
+	loss              lossDetector
 
 	// echoSentAt is zero unless an echo is unanswered.
 	echoSentAt, nextEchoAt time.Duration
@@ -87,6 +89,7 @@ func (r *Router) setRoute(now time.Duration, other *node, route []*node) effect.
 	if slices.Equal(route, other.route) {
 		return nil
 	}
+	other.loss.hasBaseline = false
 	if other.route, other.echoSentAt, other.nextEchoAt = route, 0, now; route == nil {
 		return r.setTunnelOpen(other, false)
 	}
@@ -106,13 +109,7 @@ func (r *Router) setTunnelOpen(other *node, isOpen bool) effect.List {
 // expireTunnel counts an unanswered echo against the relays of the route, and closes a silent tunnel.
 func (r *Router) expireTunnel(now time.Duration, other *node) effect.List {
 	if other.echoSentAt != 0 && now >= other.nextEchoAt {
-		if other.failureCounts == nil {
-			other.failureCounts = map[*node]int{}
-		}
-		for _, relay := range other.route {
-			other.failureCounts[relay]++
-		}
-		other.failedAt, r.hasChanged = now, true
+		r.recordFailure(now, other)
 	} else if now >= other.failedAt+failureRetention {
 		other.failureCounts = nil
 	}
@@ -122,11 +119,22 @@ func (r *Router) expireTunnel(now time.Duration, other *node) effect.List {
 	return r.setTunnelOpen(other, false)
 }
 
+func (r *Router) recordFailure(now time.Duration, other *node) {
+	if other.failureCounts == nil {
+		other.failureCounts = map[*node]int{}
+	}
+	for _, relay := range other.route {
+		other.failureCounts[relay]++
+	}
+	other.failedAt, r.hasChanged = now, true
+}
+
 func (r *Router) sendEcho(now time.Duration, other *node) effect.List {
 	if now < other.nextEchoAt {
 		return nil
 	}
 	other.echoSentAt, other.nextEchoAt = now, now+echoInterval*r.timeScale
+	other.loss.recordEcho()
 	return r.RouteMessage(wire.Echo{Nonce: uint64(now)}, other.key)
 }
 
@@ -136,6 +144,9 @@ func (r *Router) handleEchoReply(now time.Duration, origin *node, reply wire.Ech
 	}
 	origin.roundTrip, origin.echoSentAt = now-origin.echoSentAt, 0
 	origin.clockOffset = origin.roundTrip/2 - peers.ComputeBlockAge(r.config.Environment.WallTimeMs(), reply.WallTimeMs)
+	if origin.loss.detectLoss(reply.ReceivedCount) {
+		r.recordFailure(now, origin)
+	}
 	return r.recordTunnelInput(now, origin)
 }
 

@@ -2,6 +2,7 @@ package voting
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 
 	"nerova.example/ledger/internal/consensus/consensustest"
@@ -9,10 +10,22 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+func describeMessage(value any) (description string) {
+	switch message := value.(type) {
+	case wire.Vote:
+		return message.Vote.Type.String()
+	case wire.Votes:
+		for _, vote := range message.Votes {
+			description += fmt.Sprintf("(%s of v%d)", vote.Type, vote.ValidatorIndex)
+		}
+	}
+	return description
+}
+
 func TestScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata", func(n *consensustest.Node) consensustest.Component {
 		e := NewExchange(n.Genesis, 1, n.Current, n.Machine, n.Logger)
-		return consensustest.Component{DescribeValue: func(value any) string { return value.(wire.Vote).Vote.Type.String() }, Commands: consensustest.Commands{
+		return consensustest.Component{DescribeValue: describeMessage, Commands: consensustest.Commands{
 			"receive": func(a consensustest.Arguments) {
 				sender, hash := a.GetString("from"), n.GetBlockHash("a")
 				vote := n.SignVote(cmp.Or(a.GetString("signer"), sender), protocol.VotePrevote, 0, hash)
@@ -29,6 +42,17 @@ func TestScripts(t *testing.T) {
 			},
 			"broadcast": func(a consensustest.Arguments) {
 				n.RecordEffects(e.BroadcastVote(a.GetVoteType(), wire.Vote{Vote: n.SignVote("v0", a.GetVoteType(), 0, protocol.Hash{})}))
+			},
+			"repair": func(consensustest.Arguments) { n.RecordEffects(e.AdvanceRepair(n.Now, 0)) },
+			"reply": func(a consensustest.Arguments) {
+				n.Printf("accepted=%t", e.AcceptsReply(n.GetPeer(a.GetString("from"))))
+			},
+			"request": func(a consensustest.Arguments) {
+				request := wire.VoteRequest{Height: 1}
+				for _, index := range a.GetInts("held-prevotes") {
+					request.Held[protocol.VotePrevote-protocol.VoteProposal].Add(index)
+				}
+				n.RecordEffects(e.ServeVotes(n.Now, n.GetPeer(a.GetString("from")), request))
 			},
 			"resend": func(a consensustest.Arguments) { n.RecordEffects(e.ResendVotes(n.GetPeer(a.GetString("to")).Key())) },
 		}}

@@ -32,7 +32,7 @@ type repairState struct {
 // AdvanceRepair asks a few validators for the votes that this node lacks, while the round
 // with the given cutoff is stalled. It depends neither on routes nor on failure detection.
 func (e *Exchange) AdvanceRepair(now, cutoffAt time.Duration) (effects effect.List) {
-	if e.state.CommitCertificate() != nil || !e.view.IsValidator() || !e.view.Self().Supports(wire.CapabilityRouting) {
+	if e.state.CommitCertificate() != nil || !e.view.IsValidator() {
 		return nil
 	}
 	scale := time.Duration(e.view.Scale())
@@ -42,7 +42,7 @@ func (e *Exchange) AdvanceRepair(now, cutoffAt time.Duration) (effects effect.Li
 	e.nextRepairAt = now + min(max((now-cutoffAt)/8, minRepairInterval), maxRepairInterval)*scale
 	request := wire.VoteRequest{Height: e.view.Height(), Round: e.state.Round()}
 	for held := range e.listHeld {
-		if vote := held.verified.Vote(); vote.Round >= request.Round {
+		if vote := held.verified.Vote(); vote.Round >= request.Round && (vote.Type != protocol.VoteProposal || held.proposal != nil) {
 			request.Held[vote.Type-protocol.VoteProposal].Add(int(vote.ValidatorIndex))
 		}
 	}

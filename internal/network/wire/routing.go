@@ -123,8 +123,10 @@ type Echo struct {
 	IsReply bool
 	// Nonce is copied from the request to the reply.
 	Nonce uint64
-	// WallTimeMs is the sender's Unix time.
+	// WallTimeMs is the sender's Unix time. It and ReceivedCount are zero in a request.
 	WallTimeMs uint64
+	// ReceivedCount is how many envelopes the sender has accepted from the recipient's process.
+	ReceivedCount uint64
 }
 
 // Kind implements Message.
@@ -135,8 +137,9 @@ func (m Echo) EncodeTo(w *codec.Writer) {
 	w.Bool(m.IsReply)
 	w.Uint64(m.Nonce)
 	w.Uint64(m.WallTimeMs)
+	w.Uint64(m.ReceivedCount)
 }
 
 func readEcho(r *codec.Reader) Message {
-	return Echo{IsReply: r.Bool(), Nonce: r.Uint64(), WallTimeMs: r.Uint64()}
+	return Echo{IsReply: r.Bool(), Nonce: r.Uint64(), WallTimeMs: r.Uint64(), ReceivedCount: r.Uint64()}
 }

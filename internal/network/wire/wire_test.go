@@ -41,7 +41,7 @@ func buildSamples(tb testing.TB) []wire.Message {
 		wire.Envelope{Path: []wire.NodeID{1, 2, 3}, Sequence: 4, PayloadKind: wire.KindVote, Payload: []byte{5}, Tag: protocol.Hash{6}},
 		wire.Envelope{Path: []wire.NodeID{1, 2, 3}, PayloadKind: wire.KindShard, Payload: []byte{5}, Lane: wire.KindShard.Lane()},
 		wire.Envelope{Path: []wire.NodeID{1, 2, 3}, PayloadKind: wire.KindBody, Payload: []byte{5}, Lane: wire.KindBody.Lane()},
-		wire.Echo{IsReply: true, Nonce: 2, WallTimeMs: 3},
+		wire.Echo{IsReply: true, Nonce: 2, WallTimeMs: 3, ReceivedCount: 4},
 		wire.VoteRequest{Height: 5, Round: 1, Held: [...]wire.Bitmap{{1}, {2}, {3}, {4}}},
 		wire.Votes{
 			Votes: []protocol.Vote{prevote}, Certificate: &certificate,

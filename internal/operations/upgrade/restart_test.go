@@ -73,3 +73,24 @@ func TestRestartByDefaultLeavesAQuorumWithoutAnyOtherOperator(t *testing.T) {
 		require.Equal(t, []bool{test.canRestart, test.isFinal}, []bool{verdict.CanRestart, verdict.IsFinal}, "%s: %s", test.name, verdict.Reason)
 	}
 }
+
+func TestRestartCountsOnlyValidatorsThatStayConnected(t *testing.T) {
+	// The node and nine peers each have power 1. Peers 0 to 2 reach the others only through peers 3 and 4.
+	status := &nerovav1.GetStatusResponse{PublicKey: protocol.PublicKey{9}.String(), Operator: "operator-9", Power: 1, TotalPower: 10, Mode: "voting", IsCurrent: true}
+	for index := range byte(9) {
+		peer := &nerovav1.Peer{PublicKey: protocol.PublicKey{index}.String(), Operator: fmt.Sprint("operator-", index), Power: 1, IsLive: true, CanRelay: true}
+		if index < 3 {
+			peer.Relays, peer.MissingLinks = []string{protocol.PublicKey{3}.String()}, []uint32{5, 6, 7, 8}
+		}
+		status.Peers = append(status.Peers, peer)
+	}
+	requireVerdict := func(expected bool, expectedReason string, selectors ...string) {
+		t.Helper()
+		verdict, err := EvaluateRestart(status, selectors, nil)
+		require.NoError(t, err)
+		require.Equal(t, RestartVerdict{CanRestart: expected, Reason: expectedReason, Liveness: verdict.Liveness}, *verdict)
+	}
+	requireVerdict(true, "power 9 of 10 would remain live, and 8 is required to keep a quorum if operator operator-0 stops too")
+	requireVerdict(false, "power 9 of 10 would remain live, and 11 is required to keep a quorum if operator operator-4 stops too", "operator-3")
+	requireVerdict(false, "power 5 of 10 would remain live, and 7 is required; missing links would disconnect another 3", "operator-3", "operator-4")
+}

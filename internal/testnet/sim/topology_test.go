@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/network/wire"
 )
 
 const cutAt = 15 * time.Second
@@ -115,6 +117,44 @@ func TestReceiptsStayFastWhenLinksFailInFiveRegions(t *testing.T) {
 			}
 			s.scheduleCut(cutAt+offset, func(first, second, _ int) bool { return first+second == 11 }, false)
 			require.Less(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond)
+		})
+	}
+}
+
+func TestValidatorsRestartBehindRelays(t *testing.T) {
+	for name, inject := range map[string]func(*simulation, *host, time.Duration) bool{"killed": killProcess, "power_lost": losePower, "wiped": wipeDisk} {
+		t.Run(name, func(t *testing.T) {
+			s := newRoutingScenario(t, 4, nil)
+			s.scheduleCut(0, isOutsideLine, false)
+			s.scheduleAt(cutAt, func() {
+				require.Greater(t, int(s.ledger.system.Version), s.plan.genesisVersion, "readiness must count validators behind relays")
+				require.True(t, inject(s, s.hosts[0], time.Second))
+			})
+			s.scheduleAt(cutAt+15*time.Second, func() {
+				require.GreaterOrEqual(t, s.hosts[0].process.votedHeight+2, s.ledger.header.Height)
+			})
+			runScenario(t, s)
+		})
+	}
+}
+
+// In a ring of four, the relay is one of two between its neighbors, and the other three are an exact quorum.
+func TestBlocksCommitPastARelayThatPassesOnlyEchoes(t *testing.T) {
+	for relayIndex := range 4 {
+		t.Run(fmt.Sprint(relayIndex), func(t *testing.T) {
+			s := newRoutingScenario(t, 4, nil)
+			s.scheduleCut(0, isOutsideRing, false)
+			s.dropsMessage = func(source, _ *host, message wire.Message) bool {
+				kind := unwrapEnvelope(message).Kind()
+				return s.now > cutAt && s.isFaultPhase() && source.index == relayIndex && kind != wire.KindEcho && kind != wire.KindLinkStates
+			}
+			s.scheduleAt(cutAt, func() { s.hosts[relayIndex].markImpaired(s.plan.faultsEndAt) })
+			s.scheduleAt(s.plan.faultsEndAt-time.Second, func() {
+				for _, target := range s.hosts {
+					require.True(t, target.index == relayIndex || target.process.Now() < target.process.availability.CurrentUntil, "%s is not current", target)
+				}
+			})
+			runScenario(t, s)
 		})
 	}
 }

@@ -70,17 +70,19 @@ function renderLegend({ validators, upgrade }) {
     const count = validators.filter((validator) => validator.liveness === value || validator.signal === value).length;
     return count > 0 && createElement("span", {}, createElement("i", { class: `validator release-unknown ${value}` }), `${count} ${label}`);
   };
+  const missingLinkCount = validators.flatMap((validator) => validator.missing_links ?? []).length / 2;
   setChildren("validator-legend",
+    missingLinkCount > 0 && createElement("strong", {}, `${formatCount(missingLinkCount, "missing link")}; point at a validator to list its own`),
     createElement("span", {}, "Numbers are releases"),
     Object.entries(LIVENESS_LABELS).map(([liveness, label]) => createEntry(liveness, label)),
     createEntry("ready", `ready for version ${upgrade.version}`), createEntry("mismatched", "with another rules digest"));
 }
 
-function createValidator({ index, release, liveness, signal, power, public_key: publicKey }, nextVersion) {
+function createValidator({ index, release, liveness, signal, power, public_key: publicKey, missing_links: missingLinks }, nextVersion) {
   const title = [
     `Validator ${index}: ${LIVENESS_LABELS[liveness]}`, `${formatRelease(release)}, power ${formatNumber(power)}`,
-    `Version ${nextVersion}: ${SIGNAL_LABELS[signal]}`, publicKey,
-  ].join("\n");
+    `Version ${nextVersion}: ${SIGNAL_LABELS[signal]}`, missingLinks && `No link to validator ${missingLinks.join(", ")}`, publicKey,
+  ].filter(Boolean).join("\n");
   return createElement("span", { class: `validator ${getReleaseColor(release)} ${liveness} ${signal}`, role: "img", title }, release || "?");
 }
 
