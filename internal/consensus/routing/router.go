@@ -10,6 +10,7 @@ package routing
 import (
 	"crypto/ecdh"
 	"log/slog"
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/consensus/peers"
@@ -217,15 +218,17 @@ func (r *Router) postponeUpdate(updateAt time.Duration) {
 func (r *Router) runUpdate(now time.Duration) (effects effect.List) {
 	r.isPostponed = false
 	r.updateAt = min(r.repeatToNextMember(now), max(r.updateOwnLinkState(now), now+updateInterval*r.timeScale))
+	// The events go last: the messages that they cause get higher sequences than the echoes.
+	var events effect.List
 	for _, other := range r.members {
-		effects.Add(r.adoptSuccessor(now, other)...)
-		effects.Add(r.expireTunnel(now, other)...)
+		events.Add(r.adoptSuccessor(now, other)...)
+		events.Add(r.expireTunnel(now, other)...)
 	}
 	if r.hasChanged {
 		r.hasChanged, r.earliestUpdateAt = false, now+updateInterval*r.timeScale
 		reachable := findReachable(r.self, r.members)
 		effects.Add(r.sendLinkStates(reachable)...)
-		effects.Add(r.updateRoutes(now, reachable)...)
+		events.Add(r.updateRoutes(now, reachable)...)
 	}
 	for _, other := range r.members {
 		if other.route != nil {
@@ -233,7 +236,7 @@ func (r *Router) runUpdate(now time.Duration) (effects effect.List) {
 			r.updateAt = min(r.updateAt, other.nextEchoAt)
 		}
 	}
-	return append(effects, effect.Wake{At: r.updateAt})
+	return slices.Concat(effects, events, effect.WakeAt(r.updateAt))
 }
 
 // GetPeerInfo implements peers.Network with the path that messages to key take.
