@@ -76,9 +76,9 @@ func (r *Router) updateOwnLinkState(now time.Duration) (nextTimeoutAt time.Durat
 
 func (r *Router) computeSilenceTimeout(other *node) time.Duration {
 	if r.blockInterval <= maxVoteInterval && other.peer.Status().ProposeUntil == peers.NoProposeLimit {
-		return votingSilenceTimeout * r.timeScale
+		return r.scaleDuration(votingSilenceTimeout)
 	}
-	return idleSilenceTimeout * r.timeScale
+	return r.scaleDuration(idleSilenceTimeout)
 }
 
 func (r *Router) handleLinkStates(now time.Duration, sender *node, message wire.LinkStates) (effects effect.List) {
@@ -137,7 +137,7 @@ func (r *Router) adoptSuccessor(now time.Duration, origin *node) effect.List {
 		dueAt = origin.heardAt + r.computeSilenceTimeout(origin)
 	}
 	if origin.isTunnelOpen {
-		dueAt = max(dueAt, origin.tunnelHeardAt+successorDelay*r.timeScale)
+		dueAt = max(dueAt, origin.tunnelHeardAt+r.scaleDuration(successorDelay))
 	}
 	if now < dueAt {
 		r.updateAt = min(r.updateAt, dueAt)
@@ -184,7 +184,7 @@ func (r *Router) repeatToNextMember(now time.Duration) time.Duration {
 	if now >= r.repeatAt {
 		r.repeatCount++
 		clear(r.members[r.repeatCount%len(r.members)].knownSequences)
-		r.hasChanged, r.repeatAt = true, now+repeatInterval*r.timeScale
+		r.hasChanged, r.repeatAt = true, now+r.scaleDuration(repeatInterval)
 	}
 	return r.repeatAt
 }

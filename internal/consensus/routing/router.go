@@ -96,7 +96,7 @@ type Router struct {
 	membersByID map[wire.NodeID]*node
 	setHashes   [2]protocol.Hash
 	// timeScale lengthens the intervals in a large set.
-	timeScale     time.Duration
+	timeScale     int
 	blockInterval time.Duration
 
 	// hasChanged means that routes or neighbors may be out of date.
@@ -127,7 +127,7 @@ func (r *Router) registerNode(key protocol.PublicKey) *node {
 
 // BeginHeight makes the validators of current and next the members.
 func (r *Router) BeginHeight(now time.Duration, current, next *peers.View, blockInterval time.Duration) (effects effect.List) {
-	r.timeScale, r.blockInterval = time.Duration(current.Scale()*current.Scale()), blockInterval
+	r.timeScale, r.blockInterval = current.Scale()*current.Scale(), blockInterval
 	setHashes := [...]protocol.Hash{current.Validators().Hash(), next.Validators().Hash()}
 	if setHashes == r.setHashes {
 		return nil
@@ -144,6 +144,10 @@ func (r *Router) BeginHeight(now time.Duration, current, next *peers.View, block
 		}
 	}
 	return append(effects, r.RepeatLinkStates(now)...)
+}
+
+func (r *Router) scaleDuration(base time.Duration) time.Duration {
+	return base * time.Duration(r.timeScale)
 }
 
 func (r *Router) addMembers(view *peers.View) {
@@ -217,7 +221,7 @@ func (r *Router) postponeUpdate(updateAt time.Duration) {
 
 func (r *Router) runUpdate(now time.Duration) (effects effect.List) {
 	r.isPostponed = false
-	r.updateAt = min(r.repeatToNextMember(now), max(r.updateOwnLinkState(now), now+updateInterval*r.timeScale))
+	r.updateAt = min(r.repeatToNextMember(now), max(r.updateOwnLinkState(now), now+r.scaleDuration(updateInterval)))
 	// The events go last: the messages that they cause get higher sequences than the echoes.
 	var events effect.List
 	for _, other := range r.members {
@@ -225,7 +229,7 @@ func (r *Router) runUpdate(now time.Duration) (effects effect.List) {
 		events.Add(r.expireTunnel(now, other)...)
 	}
 	if r.hasChanged {
-		r.hasChanged, r.earliestUpdateAt = false, now+updateInterval*r.timeScale
+		r.hasChanged, r.earliestUpdateAt = false, now+r.scaleDuration(updateInterval)
 		reachable := findReachable(r.self, r.members)
 		effects.Add(r.sendLinkStates(reachable)...)
 		events.Add(r.updateRoutes(now, reachable)...)

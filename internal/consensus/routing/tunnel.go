@@ -113,7 +113,7 @@ func (r *Router) expireTunnel(now time.Duration, other *node) effect.List {
 	} else if now >= other.failedAt+failureRetention {
 		other.failureCounts = nil
 	}
-	if now < other.tunnelHeardAt+tunnelTimeout*r.timeScale {
+	if now < other.tunnelHeardAt+r.scaleDuration(tunnelTimeout) {
 		return nil
 	}
 	return r.setTunnelOpen(other, false)
@@ -133,7 +133,7 @@ func (r *Router) sendEcho(now time.Duration, other *node) effect.List {
 	if now < other.nextEchoAt {
 		return nil
 	}
-	other.echoSentAt, other.nextEchoAt = now, now+echoInterval*r.timeScale
+	other.echoSentAt, other.nextEchoAt = now, now+r.scaleDuration(echoInterval)
 	other.loss.recordEcho()
 	return r.RouteMessage(wire.Echo{Nonce: uint64(now)}, other.key)
 }

@@ -35,11 +35,11 @@ func (e *Exchange) AdvanceRepair(now, cutoffAt time.Duration) (effects effect.Li
 	if e.state.CommitCertificate() != nil || !e.view.IsValidator() {
 		return nil
 	}
-	scale := time.Duration(e.view.Scale())
-	if dueAt := max(cutoffAt+repairDelay*scale, e.nextRepairAt); now < dueAt {
+	scale := e.view.Scale()
+	if dueAt := max(cutoffAt+repairDelay*time.Duration(scale), e.nextRepairAt); now < dueAt {
 		return effect.WakeAt(dueAt)
 	}
-	e.nextRepairAt = now + min(max((now-cutoffAt)/8, minRepairInterval), maxRepairInterval)*scale
+	e.nextRepairAt = now + min(max((now-cutoffAt)/8, minRepairInterval), maxRepairInterval)*time.Duration(scale)
 	request := wire.VoteRequest{Height: e.view.Height(), Round: e.state.Round()}
 	for held := range e.listHeld {
 		if vote := held.verified.Vote(); vote.Round >= request.Round && (vote.Type != protocol.VoteProposal || held.proposal != nil) {

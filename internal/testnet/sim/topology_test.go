@@ -14,13 +14,10 @@ import (
 const cutAt = 15 * time.Second
 
 // newRoutingScenario returns a scenario whose hosts route from the start, beginning under protocol version 1.
-func newRoutingScenario(t *testing.T, validatorCount int, editPlan func(*plan)) *simulation {
+func newRoutingScenario(t *testing.T, validatorCount int) *simulation {
 	t.Helper()
 	return newScenario(t, validatorCount, func(p *plan) {
 		p.minRelease, p.targetVersion, p.faultsEndAt = firstRoutingRelease, firstRoutingRelease, cutAt+40*time.Second
-		if editPlan != nil {
-			editPlan(p)
-		}
 	})
 }
 
@@ -66,7 +63,7 @@ func isFirstLink(_, second, _ int) bool { return second == 1 }
 func TestExactQuorumCommitsAcrossMissingLink(t *testing.T) {
 	for _, isOneWay := range []bool{false, true} {
 		t.Run(fmt.Sprintf("one_way_%t", isOneWay), func(t *testing.T) {
-			s := newRoutingScenario(t, 4, nil)
+			s := newRoutingScenario(t, 4)
 			s.scheduleAt(cutAt/2, func() { s.killHost(s.hosts[3], s.plan.faultsEndAt-s.now) })
 			s.scheduleCut(cutAt, isFirstLink, isOneWay)
 			require.Less(t, getP99(measureReceiptDelays(t, s)), 2500*time.Millisecond)
@@ -87,7 +84,7 @@ func TestReceiptsStayFastInSparseTopologies(t *testing.T) {
 		{"line_of_seven", 7, isOutsideLine, maxSettlementDelay},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			s := newRoutingScenario(t, test.validatorCount, nil)
+			s := newRoutingScenario(t, test.validatorCount)
 			s.scheduleCut(cutAt, test.isMissing, false)
 			require.Less(t, getP99(measureReceiptDelays(t, s)), test.maxP99)
 		})
@@ -99,7 +96,7 @@ func TestReceiptsStayFastWhenLinksFailInFiveRegions(t *testing.T) {
 	const validatorCount, asia = 10, 4
 	for offset := time.Duration(0); offset < time.Second; offset += 250 * time.Millisecond {
 		newRegions := func(t *testing.T) *simulation {
-			s := newRoutingScenario(t, validatorCount, nil)
+			s := newRoutingScenario(t, validatorCount)
 			for index, target := range s.hosts {
 				target.region = index / 2
 			}
@@ -124,7 +121,7 @@ func TestReceiptsStayFastWhenLinksFailInFiveRegions(t *testing.T) {
 func TestValidatorsRestartBehindRelays(t *testing.T) {
 	for name, inject := range map[string]func(*simulation, *host, time.Duration) bool{"killed": killProcess, "power_lost": losePower, "wiped": wipeDisk} {
 		t.Run(name, func(t *testing.T) {
-			s := newRoutingScenario(t, 4, nil)
+			s := newRoutingScenario(t, 4)
 			s.scheduleCut(0, isOutsideLine, false)
 			s.scheduleAt(cutAt, func() {
 				require.Greater(t, int(s.ledger.system.Version), s.plan.genesisVersion, "readiness must count validators behind relays")
@@ -142,7 +139,7 @@ func TestValidatorsRestartBehindRelays(t *testing.T) {
 func TestBlocksCommitPastARelayThatPassesOnlyEchoes(t *testing.T) {
 	for relayIndex := range 4 {
 		t.Run(fmt.Sprint(relayIndex), func(t *testing.T) {
-			s := newRoutingScenario(t, 4, nil)
+			s := newRoutingScenario(t, 4)
 			s.scheduleCut(0, isOutsideRing, false)
 			s.dropsMessage = func(source, _ *host, message wire.Message) bool {
 				kind := unwrapEnvelope(message).Kind()
