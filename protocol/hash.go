@@ -31,10 +31,10 @@ const (
 	DomainSegment      Domain = 16
 	DomainDescriptor   Domain = 17
 	DomainPeerAddress  Domain = 18
+	DomainLinkState    Domain = 24
+	DomainProcessKey   Domain = 25
 	DomainStateSegment Domain = 32
 	DomainAsset        Domain = 33
-	DomainLinkState    Domain = 48
-	DomainProcessKey   Domain = 49
 )
 
 // HashSize is the length of a Hash in bytes.

@@ -25,6 +25,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The node commits no blocks.
+      - alert: NerovaLinksMissing
+        expr: nerova_relayed_peers > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The node reaches some validators only through others.
       - alert: NerovaClockSkew
         expr: abs(nerova_clock_skew_seconds) > 1
         for: 5m

@@ -70,6 +70,18 @@ tests:
           - exp_labels: {job: nerova, instance: firing-1, severity: critical}
             exp_annotations: {summary: "The node commits no blocks."}
 
+  # Quiet: a link that returns.
+  - interval: 1m
+    input_series:
+      - {series: 'nerova_relayed_peers{job="nerova", instance="firing-1"}', values: '2x30'}
+      - {series: 'nerova_relayed_peers{job="nerova", instance="quiet-1"}', values: '2x25 0x5'}
+    alert_rule_test:
+      - alertname: NerovaLinksMissing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: nerova, instance: firing-1, severity: warning}
+            exp_annotations: {summary: "The node reaches some validators only through others."}
+
   # Quiet: a small skew.
   - interval: 1m
     input_series:
