@@ -16,6 +16,8 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
+var assetChainTimeMs = uint64(time.Now().UnixMilli())
+
 // assetTableNode answers every GetAssets call with one table, whatever its min_height.
 type assetTableNode struct {
 	nerovav1connect.UnimplementedLedgerServiceHandler
@@ -35,7 +37,7 @@ func (c *cluster) certifyAssets(version protocol.Version, height uint64, assets 
 	const settlementCountSize = 4
 	validatorsHash := c.GenesisCommittee.Set.Hash()
 	return signers.CertifyHeader(c.Genesis, protocol.Header{
-		Version: version, NextVersion: version, Height: height, TimeMs: uint64(time.Now().UnixMilli()),
+		Version: version, NextVersion: version, Height: height, TimeMs: assetChainTimeMs + height,
 		ValidatorsHash: validatorsHash, NextValidatorsHash: validatorsHash,
 		Extension: append(make([]byte, settlementCountSize), codec.Encode(protocol.NewAssetTable(assets))...),
 	})
@@ -55,7 +57,8 @@ func (c *cluster) startAssetTableNode(block *protocol.CertifiedHeader, assets []
 
 func TestFalseOrStaleAssetTableIsRejectedAndFailsOver(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1)
+	c := newCluster(t, 0)
+	activation := c.CommitBlock(apitest.BlockOptions{NextVersion: 4, TimeMs: assetChainTimeMs})
 	validators, euro, dollar := c.GenesisCommittee, protocol.Asset{Code: "EUR", Scale: 2}, protocol.Asset{Code: "USD", Scale: 2}
 	expected, rescaled := []protocol.Asset{euro, dollar}, []protocol.Asset{euro, {Code: "USD"}}
 	latest := c.certifyAssets(4, 5, expected, validators)
@@ -65,12 +68,12 @@ func TestFalseOrStaleAssetTableIsRejectedAndFailsOver(t *testing.T) {
 		"changed order":       {c.startAssetTableNode(latest, []protocol.Asset{dollar, euro}), "does not commit"},
 		"omitted asset":       {c.startAssetTableNode(latest, expected[:1]), "does not commit"},
 		"repeated last asset": {c.startAssetTableNode(latest, []protocol.Asset{euro, dollar, dollar}), "does not commit"},
-		"header of version 3": {c.startAssetTableNode(c.certifyAssets(3, 6, rescaled, validators), rescaled), "does not commit"},
+		"header of version 3": {c.startAssetTableNode(c.certifyAssets(3, 6, rescaled, validators), rescaled), "not eligible"},
 		"stale header":        {c.startAssetTableNode(c.certifyAssets(4, 4, expected[:1], validators), expected[:1]), "expected at least 5"},
 		"foreign signers":     {c.startAssetTableNode(c.certifyAssets(4, 6, rescaled, apitest.NewCommittee(t, 4)), rescaled), "signature"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			ledger, err := New(Config{Endpoints: []string{faulty.node, correctNode}, Genesis: c.Genesis, Checkpoint: new(c.nodes[0].GetGenesis())})
+			ledger, err := New(Config{Endpoints: []string{faulty.node, correctNode}, Genesis: c.Genesis, Checkpoint: &activation})
 			require.NoError(t, err)
 			defer ledger.Close()
 			proof, err := ledger.fetchAssetProof(t.Context(), ledger.endpoints[1], 1)
