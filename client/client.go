@@ -33,7 +33,6 @@ type Client struct {
 	ctx        context.Context // ends at Close
 	cancel     context.CancelCauseFunc
 	transports transports
-	clock      blockClock
 	endpoints  []*endpoint
 	verifier   *verifier
 	dispatcher *dispatcher
@@ -57,9 +56,11 @@ func New(config Config) (*Client, error) {
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.verifier = newVerifier(c.ctx, &c.config, c.endpoints)
-	c.dispatcher = newDispatcher(c.ctx, &c.config, c.endpoints, c.verifier, &c.clock)
-	// Any proof has the latest header. The dispatcher repeats a failed call.
-	c.dispatcher.fetchHeader = func() { _, _, _ = c.GetState(c.ctx, protocol.Hash{}) }
+	c.dispatcher = newDispatcher(c.ctx, &c.config, c.endpoints, c.verifier)
+	c.dispatcher.fetchState = func(key protocol.Hash) ([]byte, error) {
+		value, _, err := c.GetState(c.ctx, key)
+		return value, err
+	}
 	return c, nil
 }
 
@@ -77,7 +78,7 @@ func (c *Client) Connect(ctx context.Context) error {
 		case <-waitContext.Done():
 		}
 	}
-	c.EstimateBlockTime(waitContext)
+	c.waitForClockSample(waitContext)
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
@@ -29,6 +30,8 @@ type blockClock struct {
 	// synchronizedAt is when the last synchronization began. Its end closes synchronized.
 	synchronizedAt time.Time
 	synchronized   chan struct{}
+	// isOffline means that no node answered the last synchronization.
+	isOffline atomic.Bool
 }
 
 // estimateTime returns the block time at the local time now, or now itself without a valid sample.
@@ -55,9 +58,19 @@ func (b *blockClock) addSample(blockTime, now time.Time) {
 	}
 }
 
+// raiseEstimate follows a jump of block time, as after a halt. Unlike a sample,
+// blockTime may be that of any verified header.
+func (b *blockClock) raiseEstimate(blockTime, now time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if estimate, hasSample := b.extrapolateSample(now); hasSample && blockTime.After(estimate) {
+		b.blockTime, b.sampledAt = blockTime, now
+	}
+}
+
 // startSynchronization runs synchronize unless one began within minInterval.
 // It returns a channel that closes when the latest one ends.
-func (b *blockClock) startSynchronization(minInterval time.Duration, synchronize func()) <-chan struct{} {
+func (b *blockClock) startSynchronization(minInterval time.Duration, synchronize func() (hasSample bool)) <-chan struct{} {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if time.Since(b.synchronizedAt) >= minInterval || time.Since(b.synchronizedAt.Round(0)).Abs() >= minInterval {
@@ -65,33 +78,40 @@ func (b *blockClock) startSynchronization(minInterval time.Duration, synchronize
 		b.synchronizedAt, b.synchronized = time.Now(), synchronized
 		go func() {
 			defer close(synchronized)
-			synchronize()
+			b.isOffline.Store(!synchronize())
 		}()
 	}
 	return b.synchronized
 }
 
 // EstimateBlockTime returns the network's current time, against which expiries are
-// checked. The first call reads a header, unless Connect has. While no node
-// supplies one, it returns the local time.
+// checked. The first call reads a header, unless Connect has. While no node supplies
+// one, it returns the local time, and later calls do not wait for the next attempt.
 func (c *Client) EstimateBlockTime(ctx context.Context) time.Time {
-	estimate, hasSample := c.clock.estimateTime(time.Now())
-	if hasSample {
-		c.clock.startSynchronization(clockSampleLifetime, c.sampleBlockTime)
-		return estimate
+	clock := &c.verifier.clock
+	switch _, hasSample := clock.estimateTime(time.Now()); {
+	case hasSample:
+		clock.startSynchronization(clockSampleLifetime, c.sampleBlockTime)
+	case clock.isOffline.Load():
+		clock.startSynchronization(c.config.computeCallTimeout(), c.sampleBlockTime)
+	default:
+		c.waitForClockSample(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*c.config.computeCallTimeout())
-	defer cancel()
-	select {
-	case <-c.clock.startSynchronization(c.config.computeCallTimeout(), c.sampleBlockTime):
-	case <-ctx.Done():
-	}
-	estimate, _ = c.clock.estimateTime(time.Now())
+	estimate, _ := clock.estimateTime(time.Now())
 	return estimate
 }
 
+func (c *Client) waitForClockSample(ctx context.Context) {
+	select {
+	case <-c.verifier.clock.startSynchronization(c.config.computeCallTimeout(), c.sampleBlockTime):
+	case <-time.After(2 * c.config.computeCallTimeout()):
+		c.verifier.clock.isOffline.Store(true)
+	case <-ctx.Done():
+	}
+}
+
 // sampleBlockTime returns after the first sample. Slower nodes of the same group still add theirs.
-func (c *Client) sampleBlockTime() {
+func (c *Client) sampleBlockTime() (hasSample bool) {
 	for group := range slices.Chunk(c.dispatcher.orderCandidates(requestOptions{}), clockEndpointCount) {
 		results := make(chan bool, len(group))
 		for _, e := range group {
@@ -99,10 +119,11 @@ func (c *Client) sampleBlockTime() {
 		}
 		for range group {
 			if <-results {
-				return
+				return true
 			}
 		}
 	}
+	return false
 }
 
 func (c *Client) sampleEndpoint(e *endpoint) (hasSample bool) {
@@ -116,7 +137,7 @@ func (c *Client) sampleEndpoint(e *endpoint) (hasSample bool) {
 	// The time of genesis is arbitrary.
 	block, err := c.verifier.verifyStateHeader(c.ctx, e, response.GetProof().GetCertifiedHeader(), max(1, request.GetMinHeight()))
 	if err == nil {
-		c.clock.addSample(time.UnixMilli(int64(block.Header.TimeMs)), receivedAt)
+		c.verifier.clock.addSample(time.UnixMilli(int64(block.Header.TimeMs)), receivedAt)
 	}
 	return err == nil
 }

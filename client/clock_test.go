@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/protocol"
 )
 
 func TestOldHeaderDoesNotSetTheClockBack(t *testing.T) {
@@ -21,4 +24,32 @@ func TestOldHeaderDoesNotSetTheClockBack(t *testing.T) {
 	clock.addSample(afterDrift, now.Add(clockSampleLifetime))
 	estimate, _ = clock.estimateTime(now.Add(clockSampleLifetime))
 	require.Equal(t, afterDrift, estimate)
+}
+
+func TestEstimateFollowsAJumpOfBlockTime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.commitBlocks(1)
+	ledger := c.newClient(Config{})
+	laterTimeMs := ledger.EstimateBlockTime(t.Context()).Add(time.Hour).UnixMilli()
+	c.CommitBlock(apitest.BlockOptions{TimeMs: uint64(laterTimeMs)})
+	_, err := ledger.GetBalance(t.Context(), protocol.Address{}, 0)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, ledger.EstimateBlockTime(t.Context()).UnixMilli(), laterTimeMs)
+}
+
+func TestOfflineSigningWaitsOnlyOnce(t *testing.T) {
+	t.Parallel()
+	const transactionCount = 20
+	c := newCluster(t, 1)
+	c.servers[0].IsPaused.Store(true)
+	ledger, key := c.newClient(Config{HedgeDelay: 500 * time.Millisecond}), protocol.GenerateKey()
+	synchronizations := map[chan struct{}]bool{}
+	for range transactionCount {
+		transaction, err := ledger.Sign(protocol.Transfer{Amount: protocol.NewAmount(1)}, key)
+		require.NoError(t, err)
+		require.WithinDuration(t, time.Now().Add(transactionValidity), time.UnixMilli(int64(transaction.ID().ExpiryMs())), time.Minute)
+		synchronizations[ledger.verifier.clock.synchronized] = true
+	}
+	require.Less(t, len(synchronizations), transactionCount, "each call waited for the timeout of its own request")
 }

@@ -24,10 +24,9 @@ type submission struct {
 	group      *contextGroup
 	groupIndex int
 	startedAt  time.Time
-	// minHeight is the client's verified height at the start. A node below it cannot refuse.
-	minHeight uint64
-	// minTimeMs is the block time of minHeight, once a withheld refusal has raised that.
-	minTimeMs uint64
+	// startHeight is the client's verified height at the start. A node below
+	// minHeight, which begins there, cannot refuse.
+	startHeight, minHeight uint64
 
 	// attempts are the copies that await an answer. If there is none, the
 	// submission waits for retryAt and for a usable endpoint.
@@ -40,9 +39,8 @@ type submission struct {
 	// it will not report. That copy may commit until the expiry.
 	hasUnansweredCopy bool
 	// admissibleUntilMs is the last block time at which such a copy can be admitted.
-	admissibleUntilMs  uint64
-	withheld           *withheldRefusal
-	hasAskedSecondNode bool
+	admissibleUntilMs uint64
+	withheld          *withheldRefusal
 	// excluded lists the nodes that would repeat their refusal.
 	excluded []*endpoint
 	// consulted lists the nodes that answered "unavailable", and so have no receipt.
@@ -93,9 +91,8 @@ type dispatcher struct {
 	verifier  *verifier
 	// busyStreamCount is the number of streams that have attempts.
 	busyStreamCount atomic.Int64
-	clock           *blockClock
-	// fetchHeader advances the verified height to that of a current node, if one answers.
-	fetchHeader      func()
+	// fetchState returns the proven value of key at the verified height or later.
+	fetchState       func(key protocol.Hash) ([]byte, error)
 	isFetchingHeader atomic.Bool
 
 	mutex sync.Mutex
@@ -113,15 +110,16 @@ type dispatcher struct {
 	cursor int
 	// exhaustedAt is when a search last found no healthy endpoint. It saves
 	// repeating the search for every waiting submission of one tick.
-	exhaustedAt time.Time
-	isTickArmed bool
+	exhaustedAt       time.Time
+	isTickArmed       bool
+	refusalCheckCount int
 	// shutdownError is set once the dispatcher accepts no more submissions.
 	shutdownError error
 }
 
-func newDispatcher(ctx context.Context, config *Config, endpoints []*endpoint, v *verifier, clock *blockClock) *dispatcher {
+func newDispatcher(ctx context.Context, config *Config, endpoints []*endpoint, v *verifier) *dispatcher {
 	return &dispatcher{
-		ctx: ctx, config: config, endpoints: endpoints, verifier: v, clock: clock,
+		ctx: ctx, config: config, endpoints: endpoints, verifier: v,
 		groups: make(map[<-chan struct{}]*contextGroup), delayed: make(map[*submission]struct{}), cursor: rand.N(len(endpoints)),
 	}
 }
@@ -144,7 +142,8 @@ func (d *dispatcher) startSubmission(ctx context.Context, s *submission, options
 		s.done(nil, s.classifyError(err))
 		return
 	}
-	s.minHeight, _ = d.verifier.history.getProgress()
+	s.startHeight, _ = d.verifier.history.getProgress()
+	s.minHeight = s.startHeight
 	d.mutex.Lock()
 	defer d.unlock()
 	s.startedAt = time.Now()

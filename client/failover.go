@@ -50,14 +50,18 @@ func (c *Client) callWithFailover(ctx context.Context, options []Option, call fu
 	}
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
+	var lastFailure error
 	for deadline := time.Now().Add(c.config.RetryTimeout); ; {
 		err := c.callEachEndpoint(ctx, resolved, call)
 		if err == nil || isPermanent(err) {
 			return err
 		}
-		if err := c.checkContext(ctx); err != nil {
-			return err
+		if contextErr := c.checkContext(ctx); errors.Is(contextErr, context.DeadlineExceeded) && lastFailure != nil {
+			return fmt.Errorf("%w; the last failure was: %s", contextErr, lastFailure.Error())
+		} else if contextErr != nil {
+			return contextErr
 		}
+		lastFailure = err
 		// A halted network is no reason to end a block stream.
 		if errors.Is(err, errNoBlock) {
 			deadline = time.Now().Add(c.config.RetryTimeout)

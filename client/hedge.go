@@ -113,7 +113,7 @@ func (d *dispatcher) checkDeadlines(now time.Time) {
 		return
 	}
 	d.deadlinesCheckedAt = now
-	blockTime, _ := d.clock.estimateTime(now)
+	blockTime, _ := d.verifier.clock.estimateTime(now)
 	for s := range d.iterateSubmissions {
 		if now.After(s.computeDeadline(blockTime.Sub(now))) {
 			d.finishWithUnknownOutcome(s)

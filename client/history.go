@@ -26,6 +26,8 @@ type history struct {
 	latest protocol.Header
 	// advanceCount is the number of times that latest has changed.
 	advanceCount uint64
+	// assetTableHeight is the height at which latest first had its current asset table.
+	assetTableHeight uint64
 }
 
 func searchCheckpoints(checkpoints []protocol.Checkpoint, height uint64) (index int, isFound bool) {
@@ -147,9 +149,21 @@ func (h *history) addTrustedCheckpoint(checkpoint protocol.Checkpoint) {
 
 func (h *history) advanceTo(header protocol.Header) {
 	if header.Height > h.latest.Height {
+		previous, _ := h.latest.FindAssetTable()
+		if table, hasTable := header.FindAssetTable(); hasTable && table != previous {
+			h.assetTableHeight = header.Height
+		}
 		h.latest = header
 		h.advanceCount++
 	}
+}
+
+// haveAssetsChangedAfter takes a height that was once the latest. Before headers
+// commit to the asset table, an existing asset cannot change.
+func (h *history) haveAssetsChangedAfter(height uint64) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.assetTableHeight > height
 }
 
 // findCheckpoint returns the last checkpoint below height whose set is known.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -108,4 +109,15 @@ func TestPaymentToKeyOfSmallOrderIsNotSigned(t *testing.T) {
 	transfer := protocol.Transfer{To: protocol.PublicKey{}.Address(), Amount: protocol.NewAmount(1)}
 	_, err := newCluster(t, 1).newClient(Config{}).Sign(transfer, protocol.GenerateKey())
 	require.ErrorContains(t, err, "anyone can spend")
+}
+
+func TestDeadlineOfAReadNamesTheLastFailure(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.servers[0].Stop()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := c.newClient(Config{}).GetBalance(ctx, protocol.Address{}, 0)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.ErrorContains(t, err, c.servers[0].Address)
 }

@@ -196,9 +196,7 @@ func TestInactiveFeatureIsReportedOnceLaterBlocksLackIt(t *testing.T) {
 		c.servers[0].Stop()
 		c.waitForPending(1, 1)
 		require.Empty(t, results)
-		if nextVersion == 2 {
-			c.nodes[1].SetBehavior(apitest.Behavior{})
-		}
+		c.nodes[1].SetBehavior(apitest.Behavior{})
 		c.StartCommitting(testBlockInterval, apitest.BlockOptions{NextVersion: nextVersion})
 		if nextVersion == 1 {
 			requireRefusal(t, protocol.RefusalFeatureNotActive, (<-results).err)

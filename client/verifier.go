@@ -24,6 +24,7 @@ type verifier struct {
 	endpoints []*endpoint
 	history   history
 	ancestors ancestors
+	clock     blockClock
 
 	// fetchSlot is held while missing transitions are fetched.
 	fetchSlot chan struct{}
@@ -77,6 +78,7 @@ func (v *verifier) verifyHeader(ctx context.Context, source *endpoint, encoded [
 	verified, err := v.verifyCertificate(&block, validators)
 	if err == nil {
 		v.history.addHeader(verified, validators)
+		v.clock.raiseEstimate(time.UnixMilli(int64(verified.Header.TimeMs)), time.Now())
 	}
 	return verified, err
 }

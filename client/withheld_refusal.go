@@ -1,28 +1,32 @@
 package client
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"time"
 
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/payment"
 )
 
 // A refusal is withheld while another node may have admitted a copy. Meanwhile the
-// submission waits by ID. Once a block shows that no such copy can be admitted any
-// more, the client sends the transaction again. Versions, assets and balance
-// entries are never removed, so if that state still refuses it, the earlier ones did.
+// submission waits by ID. The refusal is returned only with proof that it applies to
+// a block after which no such copy can be admitted. No number of claims replaces that.
 
-// resubmissionInterval applies if that block is far away, since the refusal may become obsolete.
-const resubmissionInterval = 10 * time.Second
+const (
+	// resubmissionInterval applies to a refusal without such proof, which may become obsolete.
+	resubmissionInterval = 10 * time.Second
+	// maxRefusalChecks bounds the concurrent calls of checkWithheldRefusal. Others wait for a later tick.
+	maxRefusalChecks = 16
+)
 
 // withheldRefusal holds the transaction of a submission that waits by ID.
 type withheldRefusal struct {
-	transaction *protocol.Transaction
-	refusal     *protocol.Refusal
-	refusedAt   time.Time
+	transaction    *protocol.Transaction
+	refusal        *protocol.Refusal
+	source         *endpoint
+	refusedAt      time.Time
+	conditions     []stateCondition
+	isBeingChecked bool
 }
 
 // recordUnansweredCopy notes that the node of a will not report its outcome.
@@ -44,25 +48,10 @@ func (s *submission) computeUncertainUntilMs() uint64 {
 	return untilMs
 }
 
-// isRefusalProven reports whether the bytes of s are invalid in every state, so
-// that no copy can commit. It requires that the refusal is not disproved.
-func isRefusalProven(s *submission, refusal *protocol.Refusal) bool {
-	if refusal.Code == protocol.RefusalMalformed && s.transaction != nil {
-		_, err := payment.Decode(s.transaction.Body())
-		return err != nil && !errors.Is(err, payment.ErrUnknownFormat)
-	}
-	return refusal.Code == protocol.RefusalInvalidSignature || refusal.Code == protocol.RefusalWrongNetwork
-}
-
 // handleFinalRefusal returns or withholds the refusal of a node at s.minHeight or later.
 func (d *dispatcher) handleFinalRefusal(s *submission, e *endpoint, refusal *protocol.Refusal, now time.Time) {
-	untilMs := s.computeUncertainUntilMs()
-	// "expiry_too_far" depends on the node's clock, so another node may have decided differently.
-	appliesToEveryCopy := untilMs == 0 || (untilMs < s.minTimeMs && refusal.Code != protocol.RefusalExpiryTooFar)
-	if appliesToEveryCopy && s.expiryClaimCount == 0 {
-		if untilMs == 0 || !d.askSecondNode(s, e, now) {
-			d.finishSubmission(s, nil, refusal)
-		}
+	if s.computeUncertainUntilMs() == 0 && s.expiryClaimCount == 0 {
+		d.finishSubmission(s, nil, refusal)
 		return
 	}
 	s.isRefusalFinal, s.retryAt = true, now.Add(d.config.computeBackoff())
@@ -70,43 +59,63 @@ func (d *dispatcher) handleFinalRefusal(s *submission, e *endpoint, refusal *pro
 		s.refusal = refusal
 	}
 	if s.transaction != nil {
-		s.transaction, s.withheld = nil, &withheldRefusal{transaction: s.transaction, refusal: refusal, refusedAt: now}
+		s.transaction, s.withheld = nil, &withheldRefusal{
+			transaction: s.transaction, refusal: refusal, source: e, refusedAt: now, conditions: d.listRefusalConditions(s, refusal.Code),
+		}
 	}
 }
 
-// askSecondNode sends s to a usable node other than e, once, so that a single faulty
-// node cannot deny a copy that another has admitted.
-func (d *dispatcher) askSecondNode(s *submission, e *endpoint, now time.Time) (isSent bool) {
-	if s.hasAskedSecondNode || s.transaction == nil {
-		return false
-	}
-	s.hasAskedSecondNode, s.excluded = true, append(s.excluded, e)
-	isSent = d.addAttempt(s, now)
-	s.excluded = s.excluded[:len(s.excluded)-1]
-	return isSent
-}
-
-// advanceWithheldRefusal sends the transaction again once the answer can differ or be returned.
+// advanceWithheldRefusal ends the wait for an unanswered copy before its expiry.
 func (d *dispatcher) advanceWithheldRefusal(s *submission, now time.Time) {
-	if s.withheld == nil || s.expiryClaimCount > 0 {
+	withheld := s.withheld
+	if withheld == nil || withheld.isBeingChecked || s.expiryClaimCount > 0 {
 		return
 	}
 	latest, untilMs := d.verifier.history.getLatest(), s.computeUncertainUntilMs()
-	isActivated := s.withheld.refusal.Code == protocol.RefusalFeatureNotActive &&
-		latest.NextVersion >= s.withheld.transaction.Format().Version && latest.Height > s.minHeight
+	claimsInactive := withheld.refusal.Code == protocol.RefusalFeatureNotActive
+	isActive, isAdmissionOver := latest.NextVersion >= withheld.transaction.Format().Version, latest.TimeMs > untilMs
 	switch {
+	case claimsInactive && !isActive && isAdmissionOver:
+		d.finishSubmission(s, nil, withheld.refusal)
+	case len(withheld.conditions) > 0 && isAdmissionOver:
+		if !now.Before(s.retryAt) && d.refusalCheckCount < maxRefusalChecks {
+			withheld.isBeingChecked = true
+			d.refusalCheckCount++
+			go d.checkWithheldRefusal(s, withheld)
+		}
 	case latest.TimeMs > s.id.ExpiryMs(): // Only the wait by ID gets "expired" for an inactive format.
-	case isActivated, s.minTimeMs <= untilMs && untilMs < latest.TimeMs, now.Sub(s.withheld.refusedAt) >= resubmissionInterval:
-		s.discardRefusal(latest)
-	case latest.TimeMs <= untilMs && untilMs < s.id.ExpiryMs():
+	case claimsInactive && isActive && latest.Height > s.minHeight, now.Sub(withheld.refusedAt) >= resubmissionInterval:
+		s.discardRefusal(latest.Height)
+	case !isAdmissionOver && untilMs < s.id.ExpiryMs():
 		d.startHeaderFetch()
 	}
 }
 
-// discardRefusal prepares a new copy, which only a node at latest or later can refuse.
-func (s *submission) discardRefusal(latest protocol.Header) {
-	s.transaction, s.withheld, s.isRefusalFinal = s.withheld.transaction, nil, false
-	s.minHeight, s.minTimeMs = latest.Height, latest.TimeMs
+// checkWithheldRefusal returns or discards the refusal of s according to state proofs.
+// Meanwhile s only awaits its ID, so no later copy can exist.
+func (d *dispatcher) checkWithheldRefusal(s *submission, withheld *withheldRefusal) {
+	isProven, err := d.verifyConditions(withheld.conditions)
+	d.mutex.Lock()
+	defer d.unlock()
+	d.refusalCheckCount--
+	withheld.isBeingChecked = false
+	switch now := time.Now(); {
+	case isProven:
+		d.finishSubmission(s, nil, withheld.refusal)
+	case err != nil:
+		s.retryAt = now.Add(d.config.computeBackoff())
+	case s.group != nil && s.expiryClaimCount == 0:
+		s.discardRefusal(d.verifier.history.getLatest().Height)
+		// The source may be faulty, so it gets the next copy only if no other node is usable.
+		s.excluded = append(s.excluded, withheld.source)
+		d.addAttempt(s, now)
+		s.excluded = s.excluded[:len(s.excluded)-1]
+	}
+}
+
+// discardRefusal prepares a new copy, which only a node at minHeight or later can refuse.
+func (s *submission) discardRefusal(minHeight uint64) {
+	s.transaction, s.withheld, s.isRefusalFinal, s.minHeight = s.withheld.transaction, nil, false, minHeight
 	for _, a := range slices.Clone(s.attempts) {
 		switch {
 		case !a.hasTransaction:
@@ -131,7 +140,7 @@ func (d *dispatcher) startHeaderFetch() {
 	if d.isFetchingHeader.CompareAndSwap(false, true) {
 		time.AfterFunc(d.config.computeBackoff(), func() {
 			defer d.isFetchingHeader.Store(false)
-			d.fetchHeader()
+			_, _ = d.fetchState(protocol.Hash{}) // Any proof has the latest header. A later tick repeats a failed call.
 		})
 	}
 }

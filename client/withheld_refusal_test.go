@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ func TestMalformedAfterLostCopyIsReturnedOnlyIfTheClientConfirmsIt(t *testing.T)
 	c.requireReceipts(results, c.GenesisCommittee)
 }
 
-func TestLaterStateDecidesRefusalAfterLostCopy(t *testing.T) {
+func TestStateProofDecidesRefusalAfterLostCopy(t *testing.T) {
 	t.Parallel()
 	key, transfer := protocol.GenerateKey(), protocol.Transfer{Asset: 1, Amount: protocol.NewAmount(1)}
 	for code, entry := range map[protocol.RefusalCode]trie.Entry{
@@ -76,19 +77,55 @@ func TestOverloadDoesNotReplaceAWithheldRefusal(t *testing.T) {
 	requireRefusal(t, protocol.RefusalUnknownAsset, (<-results).err)
 }
 
-func TestFalseRefusalAfterLostCopyIsCheckedAtASecondNode(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
+// refuseFundedTransfer loses the first copy of a valid transfer at node 0. Node 1
+// refuses it falsely, also in a block after its admission deadline.
+func refuseFundedTransfer(t *testing.T, nodeCount int, code protocol.RefusalCode) (*cluster, chan submitResult) {
+	c, key := newCluster(t, nodeCount), protocol.GenerateKey()
+	transfer := protocol.Transfer{Amount: protocol.NewAmount(1)}
+	c.CommitBlock(apitest.BlockOptions{Writes: []trie.Entry{{Key: protocol.ComputeBalanceKey(key.PublicKey().Address(), 0), Value: codec.Encode(transfer.Amount)}}})
 	c.nodes[0].SetBehavior(apitest.Behavior{IsCensoring: true})
-	c.nodes[1].SetBehavior(newRefusingBehavior(protocol.RefusalUnknownSender))
-	ledger := c.newClient(Config{HedgeDelay: 10 * time.Second})
+	c.nodes[1].SetBehavior(newRefusingBehavior(code))
+	ledger := c.newClient(Config{})
 	ledger.endpoints[0].substitute = ledger.endpoints[1]
-	results := submitAll(t.Context(), ledger, c.SignTransfers(1))
+	transaction, err := ledger.Sign(transfer, key)
+	require.NoError(t, err)
+	results := submitAll(t.Context(), ledger, protocol.Transactions{transaction})
 	c.waitForPending(0, 1)
 	c.servers[0].Stop()
 	c.waitForPending(1, 1)
 	c.CommitBlock(apitest.BlockOptions{TimeMs: uint64(time.Now().UnixMilli()) + 2*admissionWindowMs})
-	c.waitForPending(2, 1)
+	return c, results
+}
+
+func TestFalseRefusalAfterLostCopyIsNeverReturned(t *testing.T) {
+	t.Parallel()
+	for _, code := range []protocol.RefusalCode{protocol.RefusalUnknownSender, protocol.RefusalUnknownAsset, protocol.RefusalFeatureNotActive} {
+		t.Run(string(code), func(t *testing.T) {
+			t.Parallel()
+			c, results := refuseFundedTransfer(t, 2, code)
+			apitest.WaitUntil(t, func() bool { return len(c.nodes[1].ListReceived()) >= 3 || len(results) > 0 })
+			require.Empty(t, results)
+		})
+	}
+}
+
+func TestDisprovedRefusalFailsOver(t *testing.T) {
+	t.Parallel()
+	c, results := refuseFundedTransfer(t, 3, protocol.RefusalUnknownSender)
+	apitest.WaitUntil(t, func() bool { return len(c.nodes[2].ListReceived()) > 0 })
 	c.StartCommitting(testBlockInterval, apitest.BlockOptions{})
 	c.requireReceipts(results, c.GenesisCommittee)
+}
+
+func TestIssuerProvesNoRefusalAfterTheAssetsChanged(t *testing.T) {
+	t.Parallel()
+	ledger := newCluster(t, 1).newClient(Config{})
+	mint, err := ledger.Sign(protocol.Mint{Amount: protocol.NewAmount(1)}, protocol.GenerateKey())
+	require.NoError(t, err)
+	conditions := ledger.dispatcher.listRefusalConditions(&submission{transaction: mint, startHeight: 1}, protocol.RefusalUnknownSender)
+	for index, tableByte := range []byte{1, 1, 2} {
+		header := protocol.Header{Version: 4, Height: uint64(1 + index), Extension: bytes.Repeat([]byte{tableByte}, 64)}
+		ledger.verifier.history.addTrustedCheckpoint(protocol.Checkpoint{CertifiedHeader: protocol.CertifiedHeader{Header: header}})
+		require.Equal(t, tableByte == 1, conditions[0].isMet(apitest.NewAssetEntry(0, "EUR").Value))
+	}
 }

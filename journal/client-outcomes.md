@@ -26,7 +26,13 @@ The cost is that a program which treated `overloaded` as backpressure must pass 
 
 Release 3 proved three refusals with state proofs, which repeated the admission rules in the client. It had no case for issuers or validators, and version 4 adds more rules. It also stored the withheld refusal in the field that `overloaded` overwrites, and then returned the wrong one.
 
-Now the client waits for a block after which the lost copy cannot be admitted, and sends the transaction again. That needs no knowledge of the rules, so the TypeScript client does the same through a new `max_block_time_ms` in `SubmitBatch`. The answer is a claim instead of a proof, as every first refusal already is. The first version trusted one node, which let a faulty second node deny a copy that an honest one had admitted. The client now asks another node too, if one responds.
+| Option | Result |
+|---|---|
+| Wait for a block after which the lost copy cannot be admitted, send the transaction again, and believe that answer | Built. It needs no knowledge of the rules, but a faulty node could deny a copy that an honest one had admitted. |
+| Also ask a second node, if one responds | Built. The first node has just failed, so a client with two endpoints believed the faulty one alone, and TypeScript counted the same endpoint twice. That was less than release 3 had proven. |
+| State proofs in both SDKs, and no refusal without one | Chosen. The conditions are sufficient and not complete, so a rule that the client lacks costs a wait for the expiry and never a wrong answer. |
+
+The proofs now also cover issuers. An issuer can be replaced after a mint executed, so that proof counts only if the headers' asset table has not changed since the submission. A cancel or a governance transaction with an unknown signer waits for its expiry. TypeScript gets its admission deadline from a new `max_block_time_ms` in `SubmitBatch`.
 
 Two attempts failed:
 
@@ -36,6 +42,8 @@ Two attempts failed:
 ## Block time
 
 A heartbeat has the node's time, but a faulty node could move it forward and obtain a transaction that becomes valid later. A certified header can only be too old, which at worst makes a transaction expire. The client therefore asks four nodes for a header and keeps the latest. Monotonic time stops during a suspension, so a sample is dropped when wall and monotonic time diverge.
+
+The first version sampled only every ten minutes. Block time jumps after a halt, so each transaction signed until the next sample had already expired, and payment files kept a lower bound of their own. Every verified header now raises the estimate. That version also made each `Sign` wait 4 s on a machine whose packets are dropped; now only the first one waits.
 
 ## Reporting a consumed key
 

@@ -59,8 +59,6 @@ type Batch struct {
 	unmatched []*attempt
 	// startHeight was committed before this run sent anything.
 	startHeight uint64
-	// recentTimeMs is the time of the block in which the balances were last read.
-	recentTimeMs uint64
 	// blockTimes has the time in milliseconds of heights at which keys were closed.
 	blockTimes map[uint64]uint64
 	// isSuperseded means that release 3 may have paid rows that the journal lists as unpaid.

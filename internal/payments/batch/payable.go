@@ -32,7 +32,7 @@ func (b *Batch) selectPayableRows(ctx context.Context, includesFailed bool) (row
 			return nil, protocol.NewRefusal(protocol.RefusalFeatureNotActive,
 				"payment files need protocol version %d, and the network has version %d: until it is active, pay the file with release 3", keyed.Version, version)
 		}
-		balances[asset], b.recentTimeMs = balance.Amount, balance.Block.Header.TimeMs
+		balances[asset] = balance.Amount
 	}
 	readKeys := keyReader(b.readKeys)
 	if !b.options.IsDryRun && b.checkFunds(rows, balances) == nil {

@@ -26,8 +26,7 @@ const (
 )
 
 func (b *Batch) computeExpiry(ctx context.Context) (expiryMs uint64) {
-	// After a halt, block time jumps ahead of the estimate.
-	return max(uint64(b.options.Ledger.EstimateBlockTime(ctx).UnixMilli()), b.recentTimeMs) + uint64(validity.Milliseconds())
+	return uint64(b.options.Ledger.EstimateBlockTime(ctx).Add(validity).UnixMilli())
 }
 
 // sendPayableRows gives each payable row a new transaction and waits for the outcomes.
