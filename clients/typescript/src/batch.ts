@@ -3,7 +3,7 @@ import { decodeBase64, type BlockReceipts, type NodeConnection, type Outcomes } 
 import type { CertifiedHeader, Header } from "./blocks.js";
 import { concatBytes, encodeUnsigned, equalBytes } from "./encoding.js";
 import { ApiError, requireValid } from "./errors.js";
-import type { BlockPosition, NodePool } from "./nodes.js";
+import type { NodePool } from "./nodes.js";
 import { verifyReceipt } from "./receipt.js";
 import type { Outcome, Submission } from "./submission.js";
 import { getExpiryMs } from "./transaction.js";
@@ -75,7 +75,7 @@ async function sendCopies(
   submissions: Submission[],
   maxBlockTimeMs?: bigint,
 ): Promise<Outcomes> {
-  for (const submission of submissions) submission.addCopy(maxBlockTimeMs);
+  for (const submission of submissions) submission.addCopy(pool.verified, maxBlockTimeMs);
   try {
     const { outcomes } = await node.callMethod("SubmitBatch", {
       transactions: submissions.map(({ transaction }) => Buffer.from(transaction).toString("base64")),
@@ -130,14 +130,16 @@ async function recordRefusals(
   node: NodeConnection,
   outcomes: Outcomes,
   submissions: Submission[],
-  verified: BlockPosition,
+  verified: Header | undefined,
 ): Promise<void> {
   // A repeated refusal must not also cancel a copy that was sent to another node.
   const refusals = new Map(outcomes.refusals?.map((refusal) => [Number(refusal.entry_index ?? 0), refusal]));
+  for (const [index, submission] of submissions.entries())
+    submission.resolveCopy(!refusals.has(index) || !!refusals.get(index)?.was_admitted);
+  const readState = (key: Uint8Array) => pool.fetchState(node, key);
   let expiryHeader: Header | undefined;
   for (const [index, submission] of submissions.entries()) {
     const refusal = refusals.get(index);
-    submission.resolveCopy(!refusal || !!refusal.was_admitted);
     if (!refusal || submission.outcome) continue;
     if (refusal.code === "expired") {
       expiryHeader ??= await pool.verifyHeader(node, decodeBase64(outcomes.expiry_proof));
@@ -146,6 +148,6 @@ async function recordRefusals(
         "time of expiry_proof is not after the expiry",
       );
     }
-    submission.recordRefusal(refusal, node.endpoint, verified);
+    await submission.recordRefusal(refusal, node.endpoint, verified, readState);
   }
 }

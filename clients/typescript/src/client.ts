@@ -124,7 +124,7 @@ export class Client {
   /** Returns a proven balance at minHeight or later, and no older than any earlier result of this client. */
   async getBalance(address: string, assetId: number, minHeight = 0n): Promise<Balance> {
     const key = computeBalanceKey(address, assetId);
-    if (minHeight < this.#pool.verified.height) minHeight = this.#pool.verified.height;
+    if (minHeight < this.#pool.verifiedHeight) minHeight = this.#pool.verifiedHeight;
     return this.#pool.runWithFailover(async (node) => {
       const { proof } = await node.callMethod("GetBalance", {
         address,
@@ -166,7 +166,7 @@ export class Client {
   /** Returns the statuses of a non-empty prefix of keys. */
   async #fetchKeyStatuses(address: string, keys: string[]): Promise<KeyStatus[]> {
     const rangeKeys = keys.map((key) => computeRangeKey(address, key));
-    const minHeight = this.#pool.verified.height;
+    const minHeight = this.#pool.verifiedHeight;
     return this.#pool.runWithFailover(async (node) => {
       const request = { address, idempotency_keys: keys, min_height: `${minHeight}` };
       const { statuses = [], proofs, certified_header } = await node.callMethod("GetKeyStatuses", request);

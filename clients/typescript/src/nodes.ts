@@ -4,14 +4,13 @@ import type { TrustedBlock } from "./ancestry.js";
 import { decodeBase64, NodeConnection } from "./api.js";
 import { readCertifiedHeader, type Header } from "./blocks.js";
 import { BlockClock } from "./clock.js";
-import { decodeExactly } from "./encoding.js";
+import { bytesToHex, decodeExactly } from "./encoding.js";
 import { ApiError, requireValid, VerificationError } from "./errors.js";
+import { verifyStateProof } from "./state.js";
 import { TrustChain } from "./trust.js";
 
 const RETRY_DELAY_MS = 250;
 const CONCURRENT_ENDPOINT_COUNT = 4;
-
-export type BlockPosition = Pick<Header, "height" | "timeMs">;
 
 interface PoolOptions {
   genesisHash: string;
@@ -27,15 +26,19 @@ export class NodePool {
   // Each endpoint has its own chain, so one that omits transitions cannot invalidate another's headers.
   readonly #chains = new Map<string, TrustChain>();
   #preferredIndex = 0;
-  #verified: BlockPosition = { height: 0n, timeMs: 0n };
+  #verified: Header | undefined;
 
   constructor(options: PoolOptions) {
     this.#options = options;
   }
 
   /** The highest block that was verified. */
-  get verified(): BlockPosition {
+  get verified(): Header | undefined {
     return this.#verified;
+  }
+
+  get verifiedHeight(): bigint {
+    return this.#verified?.height ?? 0n;
   }
 
   get attemptTimeoutMs(): number {
@@ -63,6 +66,18 @@ export class NodePool {
         if (permanentlyFailedIndexes.size === endpoints.length || performance.now() >= deadline) throw error;
       }
     }
+  }
+
+  /** Returns the proven value of key at the verified height or later. */
+  async fetchState(node: NodeConnection, key: Uint8Array): Promise<{ value?: Uint8Array; header: Header }> {
+    const minHeight = this.verifiedHeight;
+    const { proof } = await node.callMethod("GetState", { key: bytesToHex(key), min_height: `${minHeight}` });
+    const header = await this.verifyHeader(node, decodeBase64(proof?.certified_header));
+    requireValid(
+      header.height >= minHeight,
+      `state is at height ${header.height}, expected at least ${minHeight}`,
+    );
+    return { value: verifyStateProof(decodeBase64(proof?.proof), key, header.stateRoot), header };
   }
 
   /** Any state proof has the latest header, and only a current node returns one. */
@@ -111,7 +126,9 @@ export class NodePool {
     }
     await chain.ancestry?.fetchHeaders(node, header.height);
     chain.verifyHeader(certified);
-    if (header.height > this.#verified.height) this.#verified = header;
+    if (header.height > this.verifiedHeight) this.#verified = header;
+    // Block time jumps after a halt. An arbitrary header can raise an estimate, but cannot start one.
+    if (this.clock.estimateTimeMs() !== undefined) this.clock.addSample(header.timeMs);
     return header;
   }
 }

@@ -123,6 +123,8 @@ export function getFormatVersion(operation: Operation): number {
 /** Returns the key that Client.payOnce uses. The Go SDK and the command line derive the same one. */
 export function deriveIdempotencyKey(paymentId: string, payment: Payment): string {
   if (!paymentId) throw new RangeError("paymentId is empty");
+  if (/^\p{White_Space}|\p{White_Space}$/u.test(paymentId))
+    throw new RangeError(`paymentId ${JSON.stringify(paymentId)} starts or ends with white space`);
   if (payment.idempotencyKey !== undefined)
     throw new RangeError("a payment with a paymentId cannot have an idempotencyKey");
   const input = concatBytes(

@@ -4,6 +4,7 @@ import { requireValid, VerificationError } from "./errors.js";
 import { computeHash, parseAddress } from "./keys.js";
 
 const KIND_BALANCE = 1;
+const KIND_ASSET = 3;
 const MAX_SIBLINGS = 256;
 const SEGMENT_BYTES = 500;
 // A value has at most 524,288 bytes, which takes three groups of 7 bits.
@@ -16,6 +17,10 @@ export function computeBalanceKey(address: string, assetId: number): Uint8Array 
     parseAddress(address),
     encodeUnsigned("assetId", assetId, 32),
   );
+}
+
+export function computeAssetKey(assetId: number): Uint8Array {
+  return computeHash("stateKey", Uint8Array.of(KIND_ASSET), encodeUnsigned("assetId", assetId, 32));
 }
 
 /** Returns the value of key under a trusted stateRoot, or undefined if the key is proven absent. */

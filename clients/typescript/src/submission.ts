@@ -1,8 +1,9 @@
 // Decides when the answers of several nodes amount to a transaction's outcome.
 import type { Refusal } from "./api.js";
+import type { Header } from "./blocks.js";
 import { OutcomeUnknownError, RefusalError } from "./errors.js";
-import type { BlockPosition } from "./nodes.js";
 import type { Receipt } from "./receipt.js";
+import { proveRefusal, type StateReader } from "./refusals.js";
 import { computeTransactionId } from "./transaction.js";
 
 /** These describe only the node, and say nothing about an earlier submission. */
@@ -18,7 +19,8 @@ export class Submission {
   /** For each copy that was not refused before admission, the last block time of its admission. */
   readonly #copyDeadlinesMs: bigint[] = [];
   #withheldAtMs = -Infinity;
-  #confirmationCount = 0;
+  /** The latest verified header when the first of those copies was sent. */
+  #startHeader: Header | undefined;
   #lastRefusal: RefusalError | undefined;
   readonly #endpointsReportingExpiry = new Set<string>();
 
@@ -30,21 +32,27 @@ export class Submission {
   }
 
   /** Precedes each call that carries the transaction. */
-  addCopy(maxBlockTimeMs = UNBOUNDED_TIME_MS): void {
+  addCopy(verified: Header | undefined, maxBlockTimeMs = UNBOUNDED_TIME_MS): void {
+    if (this.#copyDeadlinesMs.length === 0) this.#startHeader = verified;
     this.#copyDeadlinesMs.push(maxBlockTimeMs);
   }
 
   /** Records whether the node admitted the latest copy. No later refusal applies to an admitted one. */
   resolveCopy(wasAdmitted: boolean): void {
     this.#copyDeadlinesMs.pop();
-    if (wasAdmitted) this.addCopy();
+    if (wasAdmitted) this.#copyDeadlinesMs.push(UNBOUNDED_TIME_MS);
   }
 
   /**
    * `verified` is the latest block that was verified before the call. For "expired",
    * the caller has verified a header whose time is after the expiry.
    */
-  recordRefusal(refusal: Refusal, endpoint: string, verified: BlockPosition): void {
+  async recordRefusal(
+    refusal: Refusal,
+    endpoint: string,
+    verified: Header | undefined,
+    readState: StateReader,
+  ): Promise<void> {
     const error = new RefusalError(refusal.code, JSON.stringify(refusal.message ?? ""));
     this.#lastRefusal = error;
     if (refusal.code === "expired") {
@@ -55,16 +63,19 @@ export class Submission {
       return;
     }
     // A node that is behind may lack the block that funded the sender or activated the feature.
-    if (OPEN_OUTCOME_CODES.has(refusal.code) || BigInt(refusal.node_height ?? 0) < verified.height) return;
-    // What a later state refuses, the earlier ones did. "expiry_too_far" depends on the node's clock instead.
-    const appliesToCopy = (deadlineMs: bigint) =>
-      deadlineMs < verified.timeMs && refusal.code !== "expiry_too_far";
-    if (!this.#copyDeadlinesMs.every(appliesToCopy)) {
+    if (OPEN_OUTCOME_CODES.has(refusal.code) || BigInt(refusal.node_height ?? 0) < (verified?.height ?? 0n))
+      return;
+    if (this.#copyDeadlinesMs.length > 0) {
+      // Another node may have admitted a copy, so the claim needs a proof for a block after its deadline.
       this.#withheldAtMs = performance.now();
-    } else if (this.#copyDeadlinesMs.length === 0 || ++this.#confirmationCount === 2) {
-      // After a lost copy, the next responsive endpoint has confirmed the refusal.
-      this.outcome = error;
+      if (!verified || this.#copyDeadlinesMs.some((deadlineMs) => deadlineMs >= verified.timeMs)) return;
+      const headers = { start: this.#startHeader, end: verified };
+      if (!(await proveRefusal(this.transaction, refusal.code, headers, readState))) {
+        this.#withheldAtMs = -Infinity;
+        return;
+      }
     }
+    this.outcome = error;
   }
 
   /** Whether a refusal can be returned soon, provided that no further copy is lost. */

@@ -84,19 +84,24 @@ function orderSigners(operation: Operation, signers: readonly Signer[]): readonl
   });
 }
 
+export function readBody(reader: Reader) {
+  return {
+    formatVersion: reader.readNumber(16),
+    kind: reader.readNumber(8),
+    genesisHash: reader.readFixed(32),
+    expiryMs: reader.readBigInt(64),
+    nonce: reader.readBigInt(64),
+    typedKeys: Array.from({ length: reader.readNumber(8) }, () => reader.readFixed(33)),
+    payload: reader.readBytes(),
+  };
+}
+
 /** Returns the hexadecimal ID of a signed transaction of any format. */
 export function computeTransactionId(transaction: Uint8Array): string {
   requireInRange("transaction length", transaction.length, 1, MAX_TRANSACTION_BYTES);
   const reader = new Reader(transaction);
-  const [expiry, body] = reader.readWithEncoding(() => {
-    reader.readFixed(2 + 1 + 32); // format_version, kind, genesis_hash
-    const expiry = reader.readFixed(8);
-    reader.readFixed(8); // nonce
-    reader.readFixed(reader.readNumber(8) * 33); // signers
-    reader.readBytes(); // payload
-    return expiry;
-  });
-  return bytesToHex(concatBytes(expiry, computeHash("transaction", body)));
+  const [{ expiryMs }, body] = reader.readWithEncoding(() => readBody(reader));
+  return bytesToHex(concatBytes(encodeUnsigned("expiryMs", expiryMs, 64), computeHash("transaction", body)));
 }
 
 export function getExpiryMs(transactionId: string): bigint {

@@ -333,6 +333,42 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     assert.ok((await client.payOnce("fee", { ...transfer, account }, members.slice(1))).isPaid);
   });
 
+  await context.test("a refusal after a lost response needs a proof", async (context) => {
+    const silentProxy = await startProxy(context, urls[0], "SubmitBatch", () => new Promise(() => {}));
+    const codes = [
+      "unknown_sender",
+      "unknown_asset",
+      "unknown_sender",
+      "unknown_asset",
+      "feature_not_active",
+      "unknown_sender",
+    ];
+    const refusingProxy = await startProxy(context, urls[1], "SubmitBatch", (body) => {
+      // The first two are true, and are not sent again once they are proven.
+      const count = (body.outcomes.refusals?.length ?? 0) + 4;
+      body.outcomes = {
+        refusals: codes
+          .slice(-count)
+          .map((code, index) => ({ code, entry_index: index, node_height: "1000000" })),
+      };
+    });
+    const transactions = await Promise.all([
+      client.signTransaction(transfer, [createSigner(new Uint8Array(32).fill(9))]),
+      client.signTransaction({ ...transfer, assetId: 99 }, [issuer]),
+      signTransfer(),
+      signTransfer(),
+      signTransfer(),
+      client.signTransaction({ ...transfer, type: "mint" }, [issuer]),
+    ]);
+    const outcomes = await createClient([silentProxy, refusingProxy], { timeoutMs: 15_000 }).submitBatch(
+      transactions,
+    );
+    assert.deepEqual(
+      outcomes.map((outcome) => ("code" in outcome ? outcome.code : outcome.name)),
+      [...codes.slice(0, 2), ...Array(4).fill("OutcomeUnknownError")],
+    );
+  });
+
   await context.test("a wrong local clock affects neither payments nor balances", async (context) => {
     for (const offsetMs of [-600_000, 600_000]) {
       context.mock.method(Date, "now", () => new Date().getTime() + offsetMs);

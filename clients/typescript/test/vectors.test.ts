@@ -77,6 +77,7 @@ test("a payment ID yields the same key as in Go", () => {
   const to = formatAddress(new Uint8Array(32).with(0, 1));
   const payment = { type: "transfer", to, assetId: 7, amount: 1250n, reference: "May" } as const;
   assert.equal(deriveIdempotencyKey("rent", payment), "44841014eb1b7d10f0be8a658f06fde3:0");
+  assert.throws(() => deriveIdempotencyKey("rent\r", payment), /white space/);
 });
 
 test("signatures", () => {
