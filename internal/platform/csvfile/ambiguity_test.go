@@ -76,6 +76,14 @@ func TestEverySourceOfTheAssetMustAgree(t *testing.T) {
 		{"to,amount\n$A,£5\n", euroOptions, `has the unit "£"`},
 		{"Payroll in KWD\nto,amount\n$A,5\n", euroOptions, "title above the header names KWD"},
 		{"Currency,JPY\nto,amount\n$A,5\n", euroOptions, "title above the header names JPY"},
+		{"Payroll in JPY\nto,amount\n$A,5\n", euroOptions, "names JPY"},
+		{"CURRENCY: GBP\nto,amount\n$A,5\n", euroOptions, "names GBP"},
+		{"Payroll in kwd\nto,amount\n$A,5\n", euroOptions, "names kwd"},
+		{"All amounts in £\nto,amount\n$A,5\n", euroOptions, "names £"},
+		{"Amounts in cents\nto,amount\n$A,5\n", euroOptions, `says "cents"`},
+		{text: "Budget (EUR thousands)\nto,asset,amount\n$A,EUR,5\n", expected: `says "thousands"`},
+		{"to;amount;Currency no\n$A;5;392\n", euroOptions, "intended asset"},
+		{"to;amount;Devise\n$A;5;Yen\n", euroOptions, "intended asset"},
 	})
 	requireAmounts(t, []readingCase{
 		{text: "to,Amount (EUR)\n$A,5\n", expected: "5.00 EUR"},
@@ -84,6 +92,7 @@ func TestEverySourceOfTheAssetMustAgree(t *testing.T) {
 		{"to,Amount [€]\n$A,€5\n$A,6.50 EUR\n", euroOptions, "5.00 EUR 6.50 EUR"},
 		{"ALL STAFF\nto,amount,unit\n$A,5,eur\n$A,5,€\n", euroOptions, "5.00 EUR 5.00 EUR"},
 		{"to,amount,name\n$A,5,BOB\n$A,6,ALICE\n", euroOptions, "5.00 EUR 6.00 EUR"},
+		{"Bonuses in all regions, in €\nto,amount\n$A,5\n", euroOptions, "5.00 EUR"},
 		{"to,amount,name\n$A,5,Bob\n", euroOptions, "5.00 EUR"},
 	})
 }
@@ -95,20 +104,29 @@ func TestSecondColumnOfAmountsOrAddresses(t *testing.T) {
 		{"to;amount;Net\n$A;9000;1200\n", euroOptions, "intended amount"},
 		{"to;amount;Auszahlung\n$A;9000;1200\n$A;9000;1200,5\n", euroOptions, "line 2: column"},
 		{"to;amount;x\n$A;9000;9000 JPY\n", euroOptions, "intended amount"},
+		{"to;amount;Auszahlung\n$A;9000;1200\n", euroOptions, "intended amount"},
+		{"to;amount;Paid\n$A;9000;1200\n", euroOptions, "intended amount"},
+		{"to;amount;KWD\n$A;9000;3000\n", euroOptions, "intended amount"},
+		{"to;amount;correction\n$A;90;-90.00\n", euroOptions, "intended amount"},
+		{"to;amount;net\n$A;90;(10.00)\n", euroOptions, "intended amount"},
+		{"to;amount;D/C\n$A;90;C\n$B;5;D\n", euroOptions, "1 rows as debits and 1 as credits"},
 		{"account;amount;beneficiary\n$A;5;$B\n", euroOptions, "intended address"},
 		{"to;amount;Amount (KWD)\n$A;5;2\n", euroOptions, "same meaning"},
 	})
 	requireAmounts(t, []readingCase{
 		{"to;balance;name\n$A;5;Smith\n", euroOptions, "5.00 EUR"},
 		{"to;amount;employee;pay date;net pay\n$A;5;1042;05.01.2027;5,00\n", euroOptions, "5.00 EUR"},
+		{";Pos;to;amount;VendorID;Invoice No.;Kundennr;cost_center\n0;1;$A;5;7;8;9;10\n1;2;$B;6;7;8;9;10\n", euroOptions, "5.00 EUR 6.00 EUR"},
+		{"to;amount;D/C;grade\n$A;5;C;C\n$B;6;C;D\n$B;7;C;A\n", euroOptions, "5.00 EUR 6.00 EUR 7.00 EUR"},
 		{"to;amount;VAT;balance\n$A;5;0,95;7\n", Options{DefaultAsset: "EUR", IgnoredColumns: []string{"vat", "Balance"}}, "5.00 EUR"},
 	})
 }
 
 func TestRoundedReference(t *testing.T) {
-	for _, reference := range []string{"1.23457E+15", "1,23457E+15", "1E+15", "1.2e15"} {
+	for _, reference := range []string{"1.23457E+15", "1,23457E+15", "1E+15", "1.2e15", "1234567890123450000"} {
 		requireRefusals(t, []readingCase{{"to;amount;ref\n$A;5;" + reference + "\n", euroOptions, "a spreadsheet has rounded"}})
 	}
+	requireRefusals(t, []readingCase{{"to;amount;ref\n$A;5;#REF!\n", euroOptions, "error value"}})
 	requireAmounts(t, []readingCase{{"to;amount;ref\n$A;5;1234567890123456\n$A;6;4E12\n", euroOptions, "5.00 EUR 6.00 EUR"}})
 }
 

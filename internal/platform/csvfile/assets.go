@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -127,26 +126,4 @@ func (r *assetResolver) resolveCell(cell string) (protocol.AssetID, error) {
 	}
 	r.cache[strings.Clone(name)] = id
 	return id, nil
-}
-
-// checkDefault requires that a file without an asset column has exactly one asset.
-func (r *assetResolver) checkDefault(codes assetIndex) error {
-	if r.header.hasColumn(columnAsset) {
-		return nil
-	}
-	id, err := r.resolveCell("")
-	if err != nil {
-		return fmt.Errorf(`file has no column "asset", and the default %w`, err)
-	}
-	titleCodes := slices.DeleteFunc(splitWords(strings.Join(r.header.titleCells, " ")), func(word string) bool {
-		return !codes[word] && (!codes.isCurrency(word) || !slices.Contains(r.header.titleCells, word))
-	})
-	if code := r.assets[id].Code; len(titleCodes) > 0 && r.header.amountUnit == "" && !slices.Contains(titleCodes, code) {
-		return fmt.Errorf(`the default asset is %s, but the title above the header names %s: add a column "asset"`, code, titleCodes[0])
-	}
-	return nil
-}
-
-func splitWords(text string) []string {
-	return strings.FieldsFunc(text, func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) })
 }

@@ -12,8 +12,12 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// roundedNumberPattern matches what a spreadsheet makes of a long number, such as 1.23457E+15.
-var roundedNumberPattern = regexp.MustCompile(`^[0-9]([.,][0-9]+[eE]\+?|[eE]\+)[0-9]+$`)
+var (
+	// roundedNumberPattern matches what a spreadsheet makes of a long number: 1.23457E+15, or
+	// 15 significant digits and zeros. Fewer than four zeros occur too often by chance.
+	roundedNumberPattern = regexp.MustCompile(`^([0-9]([.,][0-9]+[eE]\+?|[eE]\+)[0-9]+|[1-9][0-9]{14}0{4,})$`)
+	formulaErrorPattern  = regexp.MustCompile(`^(#(N/A|NAME\?|DIV/0!|[A-Z]+!)|#{3,}|Err:[0-9]{3})$`)
+)
 
 // table is a file whose header has been read.
 type table struct {
@@ -49,7 +53,7 @@ func openTable(input io.Reader, options Options, holdsPayments bool) (t *table, 
 		}
 	}
 	t.assets = assetResolver{assets: options.Assets, header: t.header, defaultName: options.DefaultAsset, cache: map[string]protocol.AssetID{}}
-	return t, t.assets.checkDefault(t.codes)
+	return t, t.checkTitle()
 }
 
 // readRow returns io.EOF only if the file as a whole is valid.
@@ -115,6 +119,9 @@ func validatePayment(row Row) error {
 	}
 	if roundedNumberPattern.MatchString(row.Reference) {
 		return fmt.Errorf("reference %.40q is a number that a spreadsheet has rounded: format the column as text and enter it again", row.Reference)
+	}
+	if formulaErrorPattern.MatchString(row.Reference) {
+		return fmt.Errorf("reference %.40q is the error value of a spreadsheet formula", row.Reference)
 	}
 	return nil
 }

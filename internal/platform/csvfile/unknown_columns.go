@@ -3,15 +3,22 @@ package csvfile
 import (
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"nerova.example/ledger/protocol"
 )
 
-// The patterns match normalized column names.
 var (
-	currencyNamePattern = regexp.MustCompile(`currency|ccy`)
+	// These match normalized column names.
+	currencyNamePattern = regexp.MustCompile(`currency|ccy|^curr?$|währung|devise|divisa|moneda`)
 	amountNamePattern   = regexp.MustCompile(`amount|amt|(pay|payable|payout|net|gross|total|sum|value|salary|wages?)$`)
+	// identifierNamePattern matches a name whose last word shows that its integers are no amounts.
+	identifierNamePattern = regexp.MustCompile(`(\p{Ll}I[Dd]|#|(?i:number|nummer|nr|code|date|` +
+		`(^|\PL)(id|no|num|index|line|row|year|month|week|period|employee|customer|vendor|supplier|department|cent(er|re)|zip|phone)))\.?$`)
+
+	debitPattern  = regexp.MustCompile(`(?i)^(d|dr|dbit|debit|s|soll)$`)
+	creditPattern = regexp.MustCompile(`(?i)^(c|cr|crdt|credit|h|haben)$`)
 )
 
 // unknownColumn detects that a column which the reader does not use is a second
@@ -24,6 +31,9 @@ type unknownColumn struct {
 	// holdsCurrencies makes any text a currency, and holdsAmounts any integer an amount.
 	holdsCurrencies, holdsAmounts bool
 	filledCount                   int
+	// counterCount cells hold the row's ordinal, counted from firstOrdinal.
+	counterCount, firstOrdinal int
+	debitCount, creditCount    int
 	// readings is indexed by the column that the values resemble.
 	readings [columnAsset + 1]struct {
 		cellCount int
@@ -33,11 +43,11 @@ type unknownColumn struct {
 	}
 }
 
-// newUnknownColumn treats all numbers as amounts if isAmountUncertain.
+// newUnknownColumn treats integers as amounts unless name denotes an identifier, and always if isAmountUncertain.
 func newUnknownColumn(index int, name string, isAmountUncertain bool) unknownColumn {
 	return unknownColumn{
 		index: index, name: name, holdsCurrencies: currencyNamePattern.MatchString(normalizeName(name)),
-		holdsAmounts: isAmountUncertain || amountNamePattern.MatchString(normalizeName(name)),
+		holdsAmounts: isAmountUncertain || amountNamePattern.MatchString(normalizeName(name)) || !identifierNamePattern.MatchString(name),
 	}
 }
 
@@ -53,28 +63,44 @@ func (c *unknownColumn) addRow(cells []string, row Row, asset protocol.Asset, co
 			reading.conflictCell, reading.conflictLine = cell, row.Line
 		}
 	}
-	number, unit := codes.cutUnit(cell)
+	if c.filledCount == 1 && cell != "0" {
+		c.firstOrdinal = 1
+	}
+	if cell == strconv.Itoa(c.firstOrdinal+c.filledCount-1) {
+		c.counterCount++
+	}
+	magnitude := strings.Trim(cell, "+-\u2212() ")
+	number, unit := codes.cutUnit(magnitude)
 	switch {
+	case c.holdsCurrencies || codes.isCurrency(cell):
+		addReading(columnAsset, isUnitOf(asset, cell))
 	case isAddress(cell):
 		addReading(columnAddress, strings.EqualFold(cell, row.Address.String()))
 	case isNumber(number):
 		// A spreadsheet saves 900.00 as 900, so one fraction marks the whole column.
 		c.holdsAmounts = c.holdsAmounts || unit != "" || strings.ContainsAny(number, ".,")
 		amount, err := parseAmount(number, asset.Scale, decimalSeparator)
-		addReading(columnAmount, err == nil && amount == row.Amount && (unit == "" || isUnitOf(asset, unit)))
-	case c.holdsCurrencies || codes.isCurrency(cell):
-		addReading(columnAsset, isUnitOf(asset, cell))
+		addReading(columnAmount, err == nil && amount == row.Amount && magnitude == cell && (unit == "" || isUnitOf(asset, unit)))
+	case debitPattern.MatchString(cell):
+		c.debitCount++
+	case creditPattern.MatchString(cell):
+		c.creditCount++
 	}
 }
 
 // checkReadings is called after the last row.
 func (c *unknownColumn) checkReadings() error {
+	holdsAmounts := c.holdsAmounts && (c.counterCount < c.filledCount || amountNamePattern.MatchString(normalizeName(c.name)))
 	for kind, meaning := range [...]string{columnAddress: "address", columnAmount: "amount", columnAsset: "asset"} {
 		reading := c.readings[kind]
-		if reading.conflictLine != 0 && 2*reading.cellCount > c.filledCount && (column(kind) != columnAmount || c.holdsAmounts) {
+		if reading.conflictLine != 0 && 2*reading.cellCount > c.filledCount && (column(kind) != columnAmount || holdsAmounts) {
 			return fmt.Errorf("line %d: column %.80q has %.80q, which may be the intended %s: remove the column that does not apply, or pass --ignore-column %.80[2]q",
 				reading.conflictLine, c.name, reading.conflictCell, meaning)
 		}
+	}
+	if c.debitCount > 0 && c.creditCount > 0 && c.debitCount+c.creditCount == c.filledCount {
+		return fmt.Errorf("column %.80q marks %d rows as debits and %d as credits: remove the rows that do not apply, or pass --ignore-column %.80[1]q",
+			c.name, c.debitCount, c.creditCount)
 	}
 	return nil
 }

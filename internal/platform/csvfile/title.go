@@ -1,0 +1,44 @@
+package csvfile
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	titleWordPattern = regexp.MustCompile(`[\pL\pN]+|\p{Sc}`)
+	// multiplePattern matches a unit that is a multiple or a fraction of a currency.
+	multiplePattern = regexp.MustCompile(`(?i)^(cents|pence|thousands|millions|[kt](eur|usd|gbp|chf))$`)
+	// ordinaryWords are ISO 4217 codes that titles more often use as words.
+	ordinaryWords = []string{"ALL", "BOB", "CUP", "TOP"}
+)
+
+// checkTitle requires that a file without an asset column has exactly one asset, and
+// that the rows above the header give the amounts no other unit.
+func (t *table) checkTitle() error {
+	words := titleWordPattern.FindAllString(strings.Join(t.header.titleCells, " "), -1)
+	if index := slices.IndexFunc(words, multiplePattern.MatchString); index >= 0 && !t.codes[strings.ToUpper(words[index])] {
+		return fmt.Errorf("the title above the header says %q, but amounts are read in whole currency units: convert them and remove that word", words[index])
+	}
+	if t.header.hasColumn(columnAsset) {
+		return nil
+	}
+	id, err := t.assets.resolveCell("")
+	if err != nil {
+		return fmt.Errorf(`file has no column "asset", and the default %w`, err)
+	}
+	asset := t.options.Assets[id]
+	units := slices.DeleteFunc(words, func(word string) bool { return !t.isCurrencyInTitle(word) })
+	if len(units) > 0 && t.header.amountUnit == "" && !slices.ContainsFunc(units, func(unit string) bool { return isUnitOf(asset, unit) }) {
+		return fmt.Errorf(`the default asset is %s, but the title above the header names %s: add a column "asset"`, asset.Code, units[0])
+	}
+	return nil
+}
+
+func (t *table) isCurrencyInTitle(word string) bool {
+	upperCase := strings.ToUpper(word)
+	isCode := (word == upperCase || t.codes[upperCase]) && !slices.Contains(ordinaryWords, upperCase)
+	return t.codes[word] || (t.codes.isCurrency(word) && (isCode || slices.Contains(t.header.titleCells, word)))
+}
