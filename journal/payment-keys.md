@@ -6,7 +6,9 @@ Release 3 recognized a copy of a paid file by [markers](payment-batches.md) for 
 
 ## The key of a row
 
-The series is a hash of label, recipient, asset, amount and reference, and the index counts identical rows. Release 3 omitted the reference because a spreadsheet saves `007` as `7`. The reference is now hashed in a normal form, which covers numbers but not reformatted dates. Both are frozen by a test.
+The series is a hash of label, recipient, asset, amount and reference, and the index counts identical rows. Release 3 omitted the reference because a spreadsheet saves `007` as `7`. The reference is now hashed in a normal form, and both are frozen by a test.
+
+The first form covered only numbers and white space. On a running network, a copy with `05.01.2027` for `2027-01-05`, `Jan-27` for `2027-01` and `TRUE` for `true` was paid again in full. Refusing every reference that looks like a date would stop ordinary payrolls. The form now sorts a date's fields, since no file states its locale. That equates 3 May with 5 March for the same recipient and amount, but such a row is reported as `consumed`, whereas the opposite error pays twice. Keeping only 15 digits of a long number was rejected: consecutive 27-digit references of a monthly rent would collide every month. A number whose digits after the fifteenth are zeros is refused instead.
 
 The journal remains, although safety no longer needs it. A key does not say who consumed it, and cannot show that an edited row was paid in its earlier form.
 

@@ -13,16 +13,52 @@ import (
 
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
 )
 
 func TestSeriesIsFrozen(t *testing.T) {
 	row := instruction{protocol.Transfer{To: recipient, Asset: 2, Amount: protocol.NewAmount(3)}, "INV-1"}
 	require.Equal(t, "78755e3f4457ebc08060578205f344bc", fmt.Sprintf("%x", row.deriveSeries("2027-01")))
 	for reference, expected := range map[string]string{
-		"007": "7", "'007": "7", "+49": "49", "000": "0", "100": "100", "1,50": "1.5", "2.00": "2", "a\r\n\u00a0b": "a b", "INV-007": "INV-007",
+		"007": "7", "'007": "7", "+49": "49", "000": "0", "100": "100", "1,50": "1.5", "2.00": "2", "a\r\n\u00a0b": "A B", "INV-007": "INV-007",
+		"true": "TRUE", "Mu\u0308ller": "MÜLLER", "2027-03-05 14:30:15": "date 3-5-27 2:30", "2027-001": "2027-001", "2027-45": "2027-45", "Rent 1": "RENT 1",
 	} {
 		require.Equal(t, expected, normalizeReference(reference))
 	}
+}
+
+func TestReformattedDateKeepsItsSeries(t *testing.T) {
+	seen := map[string]bool{}
+	for _, spellings := range [][]string{
+		{"2027-03-05", "05.03.2027", "3/5/2027", "05/03/27", "5-Mar-27", "March 5, 2027", "05. Mrz 27", "2027-03-05 00:00:00"},
+		{"2027-03", "Mar-27", "03/2027", "03.2027", "March 2027", "Mär 27", "2027-03-01", "3/1/2027"},
+		{"2027-03-05T14:30:15", "3/5/2027 14:30", "3/5/27 2:30 PM"},
+		{"3-5", "5-Mar", "3/5"}, {"2027-04"}, {"2028-03"}, {"2027-03-06"},
+	} {
+		expected := normalizeReference(spellings[0])
+		require.False(t, seen[expected], spellings[0])
+		seen[expected] = true
+		for _, spelling := range spellings {
+			require.Equal(t, expected, normalizeReference(spelling), spelling)
+		}
+	}
+}
+
+func TestLabeledBatchPaysTheWholeBalance(t *testing.T) {
+	f := newFixture(t)
+	f.useLabel("january")
+	f.requirePaidOnce("10000")
+}
+
+func TestResultRowOfAnOpenOutcomeIsExact(t *testing.T) {
+	f := newFixture(t)
+	transaction := f.leaveUnknown("7")
+	decoded, err := payment.Decode(transaction.Body())
+	require.NoError(t, err)
+	results, err := vfs.ReadFile(f.disk, f.options.Paths.Results)
+	require.NoError(t, err)
+	_, actual, _ := strings.Cut(string(results), "\n")
+	require.Equal(t, fmt.Sprintf("2,%s,EUR,7,,unknown,unknown_sender: ,%s,,,,,%s\n", recipient, transaction.ID(), decoded.Key), actual)
 }
 
 func TestSplitSortedAndMergedCopiesPayOnlyNewRows(t *testing.T) {

@@ -129,6 +129,7 @@ func TestRelease3StateNeedsItsLabelSeedAndBlocks(t *testing.T) {
 	f.pruneBlocks()
 	f.requireError("pruned", "1", "2")
 	require.Equal(t, "unknown unknown", f.readResultColumn("status"))
+	require.NotContains(t, f.readResultColumn("idempotency_key"), ":", "a cancel would succeed although row 1 is paid")
 	f.options.Release3Seed = nil
 	f.requireError("key file", "1", "2")
 	f.options.Label = "february"

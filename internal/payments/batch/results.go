@@ -19,13 +19,14 @@ const (
 
 // RowReport is a row as it was parsed, with its status.
 type RowReport struct {
-	Line      int                     `json:"line"`
-	To        protocol.Address        `json:"to"`
-	Asset     string                  `json:"asset"`
-	Amount    string                  `json:"amount"`
-	Reference string                  `json:"reference"`
-	Status    string                  `json:"status"`
-	Key       protocol.IdempotencyKey `json:"idempotency_key"`
+	Line      int              `json:"line"`
+	To        protocol.Address `json:"to"`
+	Asset     string           `json:"asset"`
+	Amount    string           `json:"amount"`
+	Reference string           `json:"reference"`
+	Status    string           `json:"status"`
+	// Key is zero if a transaction of release 3 may have paid the row, which no cancel could rule out.
+	Key protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
 }
 
 // ListRows returns the rows in the order of the file.
@@ -38,10 +39,13 @@ func (b *Batch) ListRows() []RowReport {
 }
 
 func (b *Batch) describeRow(row *Row) RowReport {
-	asset := b.options.Assets[row.transfer.Asset]
+	asset, key := b.options.Assets[row.transfer.Asset], row.key
+	if a := row.attempt; a != nil && a.isFromRelease3 && a.mayHavePaid() {
+		key = protocol.IdempotencyKey{}
+	}
 	return RowReport{
 		Line: row.line, To: row.transfer.To, Asset: asset.Code, Amount: row.transfer.Amount.FormatDecimal(asset.Scale),
-		Reference: row.reference, Status: row.getStatus().String(), Key: row.key,
+		Reference: row.reference, Status: row.getStatus().String(), Key: key,
 	}
 }
 
@@ -64,7 +68,7 @@ func (b *Batch) writeResults(output io.Writer) error {
 }
 
 func (b *Batch) formatResult(row *Row) ([]string, error) {
-	var id, height, index, blockTime, run string
+	var id, height, index, blockTime, run, key string
 	a, status := row.attempt, row.getStatus()
 	if a != nil && (a.mayHavePaid() || status == StatusFailed) {
 		body, err := b.journal.buildBody(a)
@@ -80,9 +84,12 @@ func (b *Batch) formatResult(row *Row) ([]string, error) {
 		}
 	}
 	report := b.describeRow(row)
+	if !report.Key.IsZero() {
+		key = report.Key.String()
+	}
 	return []string{
 		strconv.Itoa(report.Line), report.To.String(), csvfile.EscapeText(report.Asset), report.Amount, csvfile.EscapeText(report.Reference),
-		report.Status, csvfile.EscapeText(b.explainStatus(row)), id, height, index, blockTime, run, report.Key.String(),
+		report.Status, csvfile.EscapeText(b.explainStatus(row)), id, height, index, blockTime, run, key,
 	}, nil
 }
 
