@@ -54,7 +54,8 @@ func (e *pendingTransactionError) Error() string {
 		return fmt.Sprintf("%v; the transaction may be committed or may still commit: it has idempotency key %s, "+
 			"so run this command again or see 'nerova idempotency-key status'", e.cause, e.key)
 	}
-	return fmt.Sprintf("%v; the transaction may be committed or may still commit: run 'nerova receipt wait %s'", e.cause, e.id)
+	return fmt.Sprintf("%v; the transaction may be committed or may still commit: run 'nerova receipt wait %s', "+
+		"with an archive in --node if the nodes have pruned its blocks", e.cause, e.id)
 }
 
 func (e *pendingTransactionError) Unwrap() error { return e.cause }

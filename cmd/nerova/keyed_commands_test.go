@@ -21,12 +21,17 @@ func TestUnsafePaymentFlagsAreRejected(t *testing.T) {
 		"payment ID is empty": {"--payment-id", ""},
 		"not SERIES:INDEX":    {"--idempotency-key", ""},
 		"is zero":             {"--idempotency-key", strings.Repeat("0", 32) + ":0"},
-		"anyone can spend":    {"--to", unprotected.Address().String()},
+		"white space":         {"--payment-id", "rent\r"},
+		`has the value "1"`:   {"--amount", "7"},
+		`has the value "nrv`:  {"--to", protocol.Address{2}.String()},
+		`has the value "USD"`: {"--asset", "USD", "--asset", "EUR"},
 	} {
 		_, stderr := requireExitCode(t, exitUsage, append(append(transfer, "1"), arguments...)...)
 		require.Contains(t, stderr, expected)
 	}
-	_, stderr := requireExitCode(t, exitUsage, "transaction", "create", "transfer", "--signer", unprotected.String(),
+	_, stderr := requireExitCode(t, exitUsage, append(transfer[:3:3], "--amount", "1", "--to", unprotected.Address().String())...)
+	require.Contains(t, stderr, "anyone can spend")
+	_, stderr = requireExitCode(t, exitUsage, "transaction", "create", "transfer", "--signer", unprotected.String(),
 		"--to", protocol.Address{1}.String(), "--amount", "1", "--output", filepath.Join(t.TempDir(), "transfer.json"))
 	require.Contains(t, stderr, "prime order")
 	requireExitCode(t, exitUsage, append(transfer[:3:3], "--payment-id", "rent", "--file", "payments.csv")...)

@@ -70,6 +70,7 @@ func newRootCommand() *cobra.Command {
 		assignHomeOwner(command)
 		assignExitCodes(command)
 		assignCompletions(command)
+		rejectRepeatedFlags(command)
 	}
 	return root
 }

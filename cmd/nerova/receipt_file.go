@@ -45,6 +45,11 @@ func saveReceipt(command *cobra.Command, ledger *client.Client, committed client
 		return nil
 	}
 	proof, err := fetchChainProof(command, ledger, committed.Body)
+	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal && refusal.Code == protocol.RefusalUnavailable {
+		// Nodes without a quorum prove no state, but the receipt verifies without it.
+		printNotice(command, "The receipt file omits the assets' codes and decimals, because no node can prove them now")
+		proof, err = ledger.GetChainProof(command.Context(), nil)
+	}
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strings"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -48,6 +49,9 @@ func AttachDetails(operation protocol.Operation, key protocol.IdempotencyKey, re
 func DeriveKey(paymentID string, operation protocol.Operation, reference string) (key protocol.IdempotencyKey, err error) {
 	if paymentID == "" {
 		return key, errors.New("payment ID is empty")
+	} else if paymentID != strings.TrimSpace(paymentID) {
+		// An ID that differs invisibly, as by the end of a Windows line, would be paid again.
+		return key, fmt.Errorf("payment ID %.80q starts or ends with white space", paymentID)
 	}
 	w := codec.Writer(paymentIDDomain)
 	w.Bytes([]byte(paymentID))
