@@ -30,8 +30,7 @@ func isAbsent(value []byte) bool { return value == nil }
 // s.transaction, or nil if state proofs cannot confirm code. Assets and balance entries
 // are never removed, so conditions that a state meets were also met before it.
 func (d *dispatcher) listRefusalConditions(s *submission, code protocol.RefusalCode) (conditions []stateCondition) {
-	transaction := s.transaction
-	decoded, err := payment.Decode(transaction.Body())
+	decoded, err := payment.Decode(s.transaction.Body())
 	switch {
 	case err != nil || len(decoded.Legs) == 0:
 		return nil
@@ -43,13 +42,12 @@ func (d *dispatcher) listRefusalConditions(s *submission, code protocol.RefusalC
 	hasOtherIssuer := func(value []byte) bool {
 		asset, err := protocol.DecodeAsset(value)
 		// Governance may have replaced the issuer after a copy executed.
-		return err == nil && asset.Issuer != transaction.Signer(0).Address() && !d.verifier.history.haveAssetsChangedAfter(s.startHeight)
+		return err == nil && asset.Issuer != decoded.Account && !d.verifier.history.haveAssetsChangedAfter(s.startHeight)
 	}
 	for _, leg := range decoded.Legs {
-		switch kind := transaction.Format().Kind; {
-		case leg.From != nil && leg.To != nil:
+		if leg.From != nil && leg.To != nil {
 			conditions = append(conditions, stateCondition{protocol.ComputeBalanceKey(*leg.From, leg.Asset), isAbsent})
-		case kind == protocol.KindMint || kind == protocol.KindBurn:
+		} else {
 			conditions = append(conditions, stateCondition{protocol.ComputeAssetKey(leg.Asset), hasOtherIssuer})
 		}
 	}

@@ -86,11 +86,14 @@ func refuseFundedTransfer(t *testing.T, nodeCount int, code protocol.RefusalCode
 	c.nodes[0].SetBehavior(apitest.Behavior{IsCensoring: true})
 	c.nodes[1].SetBehavior(newRefusingBehavior(code))
 	ledger := c.newClient(Config{})
-	ledger.endpoints[0].substitute = ledger.endpoints[1]
 	transaction, err := ledger.Sign(transfer, key)
 	require.NoError(t, err)
 	results := submitAll(t.Context(), ledger, protocol.Transactions{transaction})
 	c.waitForPending(0, 1)
+	// Selecting node 0 has cleared its substitute.
+	ledger.dispatcher.mutex.Lock()
+	ledger.endpoints[0].substitute = ledger.endpoints[1]
+	ledger.dispatcher.unlock()
 	c.servers[0].Stop()
 	c.waitForPending(1, 1)
 	c.CommitBlock(apitest.BlockOptions{TimeMs: uint64(time.Now().UnixMilli()) + 2*admissionWindowMs})

@@ -32,7 +32,7 @@ Release 3 proved three refusals with state proofs, which repeated the admission 
 | Also ask a second node, if one responds | Built. The first node has just failed, so a client with two endpoints believed the faulty one alone, and TypeScript counted the same endpoint twice. That was less than release 3 had proven. |
 | State proofs in both SDKs, and no refusal without one | Chosen. The conditions are sufficient and not complete, so a rule that the client lacks costs a wait for the expiry and never a wrong answer. |
 
-The proofs now also cover issuers. An issuer can be replaced after a mint executed, so that proof counts only if the headers' asset table has not changed since the submission. A cancel or a governance transaction with an unknown signer waits for its expiry. TypeScript gets its admission deadline from a new `max_block_time_ms` in `SubmitBatch`.
+The proofs now also cover issuers. An issuer can be replaced after a mint executed, so that proof counts only if the headers' asset table has not changed since the submission. A cancel or a governance transaction with an unknown signer, or a payment by replaced signers, waits for its expiry. TypeScript gets its admission deadline from a new `max_block_time_ms` in `SubmitBatch`.
 
 Two attempts failed:
 
