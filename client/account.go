@@ -16,6 +16,12 @@ func (c *Client) GetSigners(ctx context.Context, account protocol.Address, optio
 	return protocol.DecodeSignerSet(value)
 }
 
+// GetPausedAssets returns the proven set of the assets that their issuers have paused.
+func (c *Client) GetPausedAssets(ctx context.Context, options ...Option) (protocol.AssetSet, error) {
+	assets, _, err := readSystemValue(ctx, c, protocol.KeyPausedAssets, protocol.ReadAssetSet, options)
+	return assets, err
+}
+
 // SignFor is Sign on behalf of account, which need not be derived from a key of signers.
 // A settlement ignores account, and needs enough signers of each account that it debits.
 func (c *Client) SignFor(account protocol.Address, operation protocol.Operation, signers ...protocol.Signer) (*protocol.Transaction, error) {

@@ -10,6 +10,8 @@ import (
 // Balance is a proven amount.
 type Balance struct {
 	Amount protocol.Amount
+	// IsFrozen means that the issuer blocks debits of the balance.
+	IsFrozen bool
 	// Block is the block after which the account held Amount. A proof cannot
 	// show that no later block exists: check its time if that matters.
 	Block *protocol.CertifiedHeader
@@ -30,7 +32,7 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address, asset
 		if err != nil {
 			return err
 		}
-		balance.Block = block
+		balance.Block, balance.IsFrozen = block, protocol.IsBalanceFrozen(value)
 		balance.Amount, err = protocol.DecodeBalance(value)
 		return err
 	})

@@ -34,6 +34,10 @@ const (
 	ResultKeyConsumed ResultCode = 11
 	// ResultKeyCanceled means that the idempotency key was canceled before any payment consumed it.
 	ResultKeyCanceled ResultCode = 12
+	// ResultFrozen means that the issuer has frozen a balance that the payment debits.
+	ResultFrozen ResultCode = 13
+	// ResultPaused means that the issuer has paused an asset of the payment.
+	ResultPaused ResultCode = 14
 )
 
 var resultNames = [...]string{
@@ -50,6 +54,8 @@ var resultNames = [...]string{
 	ResultInvalidParameters:   "invalid_parameters",
 	ResultKeyConsumed:         "key_consumed",
 	ResultKeyCanceled:         "key_canceled",
+	ResultFrozen:              "frozen",
+	ResultPaused:              "paused",
 }
 
 func (c ResultCode) String() string {

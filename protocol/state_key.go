@@ -28,6 +28,8 @@ const (
 	// KeyIdempotencyRange and KeySigners exist from protocol version 4.
 	KeyIdempotencyRange KeyKind = 13
 	KeySigners          KeyKind = 14
+	// KeyPausedAssets has at most one entry, an AssetSet at ComputeSystemKey, from protocol version 4.
+	KeyPausedAssets KeyKind = 15
 )
 
 func computeStateKey(kind KeyKind, identifier []byte) Hash {

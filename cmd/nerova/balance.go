@@ -20,6 +20,19 @@ type balanceRow struct {
 	Units  protocol.Amount `json:"units"`
 	Height uint64          `json:"height"`
 	TimeMs uint64          `json:"block_time_ms"`
+
+	IsFrozen bool `json:"is_frozen,omitempty"`
+	IsPaused bool `json:"is_paused,omitempty"`
+}
+
+func (r balanceRow) formatRestrictions() (text string) {
+	if r.IsFrozen {
+		text += " (balance frozen)"
+	}
+	if r.IsPaused {
+		text += " (asset paused)"
+	}
+	return text
 }
 
 func newBalanceCommand() *cobra.Command {
@@ -42,7 +55,7 @@ func newBalanceCommand() *cobra.Command {
 		return printResult(command, map[string]any{"address": address, "balances": rows}, func(w io.Writer) {
 			fmt.Fprintln(w, "ASSET\tBALANCE\tHEIGHT\tBLOCK TIME")
 			for _, row := range rows {
-				fmt.Fprintf(w, "%s\t%s\t%d\t%s\n", row.Asset, row.Amount, row.Height, formatUnixMs(row.TimeMs))
+				fmt.Fprintf(w, "%s\t%s\t%d\t%s%s\n", row.Asset, row.Amount, row.Height, formatUnixMs(row.TimeMs), row.formatRestrictions())
 			}
 		})
 	})
@@ -61,6 +74,10 @@ func readBalances(command *cobra.Command, ledger *client.Client, address protoco
 		}
 		endID = startID + 1
 	}
+	paused, err := ledger.GetPausedAssets(command.Context())
+	if err != nil {
+		return nil, err
+	}
 	rows := []balanceRow{}
 	for assetID := startID; assetID < endID; assetID++ {
 		balance, err := ledger.GetBalance(command.Context(), address, assetID)
@@ -71,6 +88,7 @@ func readBalances(command *cobra.Command, ledger *client.Client, address protoco
 			Asset: assets[assetID].Code, AssetID: assetID,
 			Amount: balance.Amount.FormatDecimal(assets[assetID].Scale), Units: balance.Amount,
 			Height: balance.Block.Header.Height, TimeMs: balance.Block.Header.TimeMs,
+			IsFrozen: balance.IsFrozen, IsPaused: paused.Contains(assetID),
 		})
 	}
 	return rows, nil

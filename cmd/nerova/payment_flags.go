@@ -30,13 +30,14 @@ func addPaymentFlags(command *cobra.Command, kind protocol.Kind) *paymentFlags {
 
 func (f *paymentFlags) buildOperation(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
 	transfer, asset, err := f.parseTransfer(command, ledger)
+	if err == nil && f.kind != protocol.KindTransfer {
+		err = checkIssuer(asset, sender)
+	}
 	switch {
 	case err != nil:
 		return nil, err
 	case f.kind == protocol.KindTransfer:
 		return f.details.attachDetails(command, transfer)
-	case sender != asset.Issuer:
-		return nil, newUsageError("the signer is account %s, but the issuer of %s is %s", sender, asset.Code, asset.Issuer)
 	case f.kind == protocol.KindMint:
 		return f.details.attachDetails(command, protocol.Mint(transfer))
 	default:
@@ -87,4 +88,11 @@ func findAsset(assets []protocol.Asset, name string) (protocol.AssetID, error) {
 		return 0, newUsageError("--%w", err)
 	}
 	return id, nil
+}
+
+func checkIssuer(asset protocol.Asset, sender protocol.Address) error {
+	if sender != asset.Issuer {
+		return newUsageError("the signer is account %s, but the issuer of %s is %s", sender, asset.Code, asset.Issuer)
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -15,8 +16,22 @@ type paymentReport struct {
 	Reference string                  `json:"reference"`
 	Key       protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
 	// Account is set only if there are no legs to show it.
-	Account    protocol.Address    `json:"account,omitzero"`
-	NewSigners *protocol.SignerSet `json:"new_signers,omitempty"`
+	Account     protocol.Address    `json:"account,omitzero"`
+	NewSigners  *protocol.SignerSet `json:"new_signers,omitempty"`
+	Restriction *restrictionReport  `json:"restriction,omitempty"`
+}
+
+type restrictionReport struct {
+	Holder  *protocol.Address `json:"holder"`
+	Asset   string            `json:"asset,omitempty"`
+	AssetID protocol.AssetID  `json:"asset_id"`
+}
+
+func (r restrictionReport) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Asset:\t%s (ID %d)\n", cmp.Or(r.Asset, "code not proven"), r.AssetID)
+	if r.Holder != nil {
+		fmt.Fprintf(w, "Holder:\t%s\n", r.Holder)
+	}
 }
 
 type legReport struct {
@@ -31,6 +46,9 @@ type legReport struct {
 // describePayment leaves the Asset and Amount of a leg empty unless assets defines its asset.
 func describePayment(decoded payment.Payment, assets map[protocol.AssetID]protocol.Asset) paymentReport {
 	report := paymentReport{Kind: decoded.Kind, Legs: []legReport{}, Reference: decoded.Reference, Key: decoded.Key, NewSigners: decoded.NewSigners}
+	if restriction := decoded.Restriction; restriction != nil {
+		report.Restriction = &restrictionReport{Holder: restriction.Holder, Asset: assets[restriction.Asset].Code, AssetID: restriction.Asset}
+	}
 	if len(decoded.Legs) == 0 {
 		report.Account = decoded.Account
 	}
@@ -68,6 +86,9 @@ func (r paymentReport) writeText(w io.Writer) {
 	}
 	if r.Account != (protocol.Address{}) {
 		fmt.Fprintf(w, "Account:\t%s\n", r.Account)
+	}
+	if r.Restriction != nil {
+		r.Restriction.writeText(w)
 	}
 	if r.NewSigners != nil {
 		writeSignerSet(w, "New signers", *r.NewSigners)

@@ -81,7 +81,9 @@ func authorizeOperation(
 type buildDraftFunc func(ledger *client.Client, signers []protocol.PublicKey) (protocol.Operation, []protocol.PublicKey, error)
 
 func setCreateAction(command *cobra.Command, build buildDraftFunc) *cobra.Command {
-	command.Args = cobra.NoArgs
+	if command.Args == nil {
+		command.Args = cobra.NoArgs
+	}
 	flags := command.Flags()
 	flags.SortFlags = false
 	signerTexts := flags.StringSlice("signer", nil, "public `key` of a signer, as 'nerova key show' prints it")

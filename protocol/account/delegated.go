@@ -1,5 +1,5 @@
 // Package account defines the formats with which protocol version 4 separates an
-// account from the keys that sign for it.
+// account from the keys that sign for it, and lets an issuer restrict payments.
 package account
 
 import (
@@ -14,6 +14,8 @@ const Version protocol.Version = 4
 const (
 	KindDelegated  protocol.Kind = 10
 	KindSetSigners protocol.Kind = 11
+	KindFreeze     protocol.Kind = 12
+	KindPause      protocol.Kind = 13
 )
 
 // Nested is an encoded operation at the end of another one.

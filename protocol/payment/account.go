@@ -15,6 +15,21 @@ func init() {
 	readers[account.SetSigners{}.Format()] = func(r *codec.Reader, _ *protocol.Address) Payment {
 		return Payment{Kind: "set_signers", NewSigners: new(account.ReadSetSigners(r).Signers)}
 	}
+	readers[account.Freeze{}.Format()] = func(r *codec.Reader, _ *protocol.Address) Payment {
+		freeze := account.ReadFreeze(r)
+		return newRestriction("freeze", freeze.IsFrozen, Restriction{Asset: freeze.Asset, Holder: &freeze.Holder})
+	}
+	readers[account.Pause{}.Format()] = func(r *codec.Reader, _ *protocol.Address) Payment {
+		pause := account.ReadPause(r)
+		return newRestriction("pause", pause.IsPaused, Restriction{Asset: pause.Asset})
+	}
+}
+
+func newRestriction(kind string, isRestricted bool, restriction Restriction) Payment {
+	if !isRestricted {
+		kind = "un" + kind
+	}
+	return Payment{Kind: kind, Restriction: &restriction}
 }
 
 func readDelegated(r *codec.Reader, sender *protocol.Address) Payment {

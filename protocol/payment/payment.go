@@ -43,6 +43,15 @@ type Payment struct {
 	Account protocol.Address
 	// NewSigners is nil unless Kind is "set_signers".
 	NewSigners *protocol.SignerSet
+	// Restriction is nil unless Kind is "freeze", "unfreeze", "pause" or "unpause".
+	Restriction *Restriction
+}
+
+// Restriction names the payments that an issuer blocks or allows.
+type Restriction struct {
+	Asset protocol.AssetID
+	// Holder is nil if the restriction covers the whole asset.
+	Holder *protocol.Address
 }
 
 // Involves reports whether any leg debits or credits the account.
@@ -50,8 +59,11 @@ func (p Payment) Involves(address protocol.Address) bool {
 	return slices.ContainsFunc(p.Legs, func(leg Leg) bool { return leg.Debits(address) || leg.Credits(address) })
 }
 
-// ListAssets returns the asset of each leg.
+// ListAssets returns the asset of each leg, or that of the restriction.
 func (p Payment) ListAssets() (assets []protocol.AssetID) {
+	if p.Restriction != nil {
+		return []protocol.AssetID{p.Restriction.Asset}
+	}
 	for _, leg := range p.Legs {
 		assets = append(assets, leg.Asset)
 	}

@@ -89,6 +89,8 @@ export interface SignerChange extends Delegation {
 export type Operation =
   | Payment
   | ({ type: "setSigners" } & SignerChange)
+  | ({ type: "freeze"; holder: string; assetId: number; isFrozen: boolean } & Delegation)
+  | ({ type: "pause"; assetId: number; isPaused: boolean } & Delegation)
   | ({ type: "cancel" } & Cancel)
   | { type: "signal"; counter: bigint; versions: SignaledVersion[] }
   | { type: "propose"; actions: Action[] }
@@ -105,6 +107,8 @@ export const OPERATION_KINDS = {
   settlement: 8,
   cancel: 9,
   setSigners: 11,
+  freeze: 12,
+  pause: 13,
 };
 
 const HAS_KEY = 1;
@@ -152,6 +156,13 @@ export function encodePayload(operation: Operation): Uint8Array {
       );
     case "setSigners":
       return encodeSignerChange(operation);
+    case "freeze":
+      return concatBytes(
+        parseAddress(operation.holder),
+        encodeRestriction(operation.assetId, operation.isFrozen),
+      );
+    case "pause":
+      return encodeRestriction(operation.assetId, operation.isPaused);
     case "signal":
       return concatBytes(
         encodeUnsigned("counter", operation.counter, 64),
@@ -174,6 +185,11 @@ function encodeSignerChange({ publicKeys, threshold, assetId }: SignerChange): U
     throw new RangeError("publicKeys repeats a key");
   const keys = publicKeys.map(encodeTypedKey).sort(Buffer.compare);
   return concatBytes(Uint8Array.of(threshold, keys.length), ...keys, encodeUnsigned("assetId", assetId, 32));
+}
+
+function encodeRestriction(assetId: number, isRestricted: boolean): Uint8Array {
+  if (typeof isRestricted !== "boolean") throw new TypeError("isFrozen or isPaused is not a boolean");
+  return concatBytes(encodeUnsigned("assetId", assetId, 32), Uint8Array.of(Number(isRestricted)));
 }
 
 function encodeMovement(payment: Payment): Uint8Array {

@@ -21,6 +21,8 @@ const RESULT_CODES = [
   "invalid_parameters",
   "key_consumed",
   "key_canceled",
+  "frozen",
+  "paused",
 ];
 
 /** The verified, final outcome of a transaction. */

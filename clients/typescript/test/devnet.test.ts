@@ -316,22 +316,35 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     });
   });
 
-  await context.test("an account pays with the threshold of its new signers only", async () => {
-    const [original, ...members] = [21, 22, 23, 24].map((fill) =>
-      createSigner(new Uint8Array(32).fill(fill)),
-    );
-    const account = deriveAddress(original!.publicKey);
-    const commitOperation = async (operation: Operation, signers: Signer[]) =>
-      (await client.submitTransaction(await client.signTransaction(operation, signers))).code;
-    assert.equal(await commitOperation({ ...transfer, to: account }, [issuer]), "succeeded");
-    const publicKeys = members.map((member) => member.publicKey);
-    assert.equal(
-      await commitOperation({ type: "setSigners", publicKeys, threshold: 2, assetId: 0 }, [original!]),
-      "succeeded",
-    );
-    await assert.rejects(commitOperation(transfer, [original!]), RefusalError);
-    assert.ok((await client.payOnce("fee", { ...transfer, account }, members.slice(1))).isPaid);
-  });
+  await context.test(
+    "an account pays with the threshold of its new signers, unless it is restricted",
+    async () => {
+      const [original, ...members] = [21, 22, 23, 24].map((fill) =>
+        createSigner(new Uint8Array(32).fill(fill)),
+      );
+      const account = deriveAddress(original!.publicKey);
+      const commitOperation = async (operation: Operation, signers: Signer[]) =>
+        (await client.submitTransaction(await client.signTransaction(operation, signers))).code;
+      assert.equal(await commitOperation({ ...transfer, to: account }, [issuer]), "succeeded");
+      const publicKeys = members.map((member) => member.publicKey);
+      assert.equal(
+        await commitOperation({ type: "setSigners", publicKeys, threshold: 2, assetId: 0 }, [original!]),
+        "succeeded",
+      );
+      await assert.rejects(commitOperation(transfer, [original!]), RefusalError);
+      for (const [restriction, expected] of [
+        [{ type: "freeze", holder: account, assetId: 0, isFrozen: true }, "frozen"],
+        [{ type: "pause", assetId: 0, isPaused: true }, "paused"],
+        [{ type: "pause", assetId: 0, isPaused: false }, "frozen"],
+      ] as const) {
+        await commitOperation(restriction, [issuer]);
+        assert.equal(await commitOperation({ ...transfer, account }, members), expected);
+      }
+      assert.equal((await client.getBalance(account, 0)).amount, transfer.amount);
+      await commitOperation({ type: "freeze", holder: account, assetId: 0, isFrozen: false }, [issuer]);
+      assert.ok((await client.payOnce("fee", { ...transfer, account }, members.slice(1))).isPaid);
+    },
+  );
 
   await context.test("a refusal after a lost response needs a proof", async (context) => {
     const silentProxy = await startProxy(context, urls[0], "SubmitBatch", () => new Promise(() => {}));

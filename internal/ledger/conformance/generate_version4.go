@@ -27,6 +27,12 @@ func generateKeyedPayment(g *generator) *protocol.Transaction {
 		return g.SignOperation(keyed.Cancel{Key: key, Asset: transfer.Asset}, DeriveAccountKey(g.drawAccountIndex()))
 	case 5:
 		return generateAccountOperation(g, keyed.Transfer{Transfer: transfer, Details: details})
+	case 6:
+		restrictions := []protocol.Operation{
+			account.Freeze{Holder: transfer.To, Asset: transfer.Asset, IsFrozen: g.drawIndex(2) == 0},
+			account.Pause{Asset: transfer.Asset, IsPaused: g.drawIndex(4) == 0},
+		}
+		return g.SignOperation(restrictions[g.drawIndex(len(restrictions))], DeriveAccountKey(g.drawIndex(AssetCount)))
 	default:
 		return g.SignOperation(keyed.Transfer{Transfer: transfer, Details: details}, DeriveAccountKey(g.drawAccountIndex()))
 	}

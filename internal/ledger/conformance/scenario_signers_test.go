@@ -17,6 +17,9 @@ func init() {
 	scenarioParts = slices.Insert(scenarioParts, 0,
 		scenarioPart{4, "replaced signers", runReplacedSigners},
 		scenarioPart{4, "invalid account operations", runInvalidAccountOperations},
+		scenarioPart{4, "freezes", runFreezes},
+		scenarioPart{4, "pauses", runPauses},
+		scenarioPart{4, "replaced signers of an issuer", runReplacedIssuerSigners},
 	)
 }
 

@@ -49,6 +49,9 @@ func newBalanceSheet(transactions protocol.Transactions) *balanceSheet {
 		for _, leg := range decoded.Legs {
 			namedKeys = append(namedKeys, nameKey(leg.From, leg.Asset), nameKey(leg.To, leg.Asset))
 		}
+		if restriction := decoded.Restriction; restriction != nil && restriction.Holder != nil {
+			namedKeys = append(namedKeys, nameKey(restriction.Holder, restriction.Asset))
+		}
 		if decoded.NewSigners != nil {
 			namedKeys = append(namedKeys, namedKey{key: protocol.ComputeSignersKey(decoded.Account), kind: protocol.KeySigners})
 		}

@@ -39,6 +39,8 @@ type Config struct {
 	// ClosesOutdatedProposals closes every open proposal with a
 	// protocol.SetParameters when a parameter changes, because it would undo the change.
 	ClosesOutdatedProposals bool `json:"closes_outdated_proposals,omitzero"`
+	// HasRestrictions makes a payment fail if its asset is paused or a debited balance is frozen.
+	HasRestrictions bool `json:"has_restrictions,omitzero"`
 	// IsInRulesDigest makes a build with another Config signal another digest.
 	IsInRulesDigest bool `json:"is_in_rules_digest,omitzero"`
 }

@@ -58,13 +58,30 @@ func (c *Context) GetAmount(keyIndex int) protocol.Amount {
 // CountKeys returns the number of the instruction's keys.
 func (c *Context) CountKeys() int { return len(c.accesses) }
 
-// DecodeValue decodes the value that a key had before the instruction, which is
-// nil if absent. An error of decode fails the execution of the block.
+// GetValue returns the value that a key had before the instruction, which is nil
+// if absent. The caller must not modify it.
+func (c *Context) GetValue(keyIndex int) []byte {
+	return c.overlay.getValue(c.accesses[keyIndex].before)
+}
+
+// CheckRestrictions returns the code of a payment that uses the balance at keyIndex,
+// if nothing else fails. Of the codes of several balances, the highest applies.
+func (c *Context) CheckRestrictions(keyIndex int, asset protocol.AssetID, isDebited bool) protocol.ResultCode {
+	switch {
+	case !c.definition.Config.HasRestrictions:
+	case c.system.PausedAssets.Contains(asset):
+		return protocol.ResultPaused
+	case isDebited && protocol.IsBalanceFrozen(c.GetValue(keyIndex)):
+		return protocol.ResultFrozen
+	}
+	return protocol.ResultSucceeded
+}
+
+// DecodeValue decodes the result of GetValue. An error of decode fails the execution of the block.
 func DecodeValue[T any](c *Context, keyIndex int, decode func([]byte) (T, error)) T {
-	access := &c.accesses[keyIndex]
-	value, err := decode(c.overlay.getValue(access.before))
+	value, err := decode(c.GetValue(keyIndex))
 	if err != nil {
-		c.err = fmt.Errorf("decode state value at key %s: %w", c.overlay.keys[access.slot], err)
+		c.err = fmt.Errorf("decode state value at key %s: %w", c.overlay.keys[c.accesses[keyIndex].slot], err)
 	}
 	return value
 }

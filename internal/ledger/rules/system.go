@@ -21,7 +21,8 @@ type System struct {
 	NextValidators *protocol.ValidatorSet
 	Parameters     protocol.Parameters
 	// Assets is indexed by protocol.AssetID.
-	Assets []protocol.Asset
+	Assets       []protocol.Asset
+	PausedAssets protocol.AssetSet
 	// Signals holds the latest signal of each of NextValidators that sent one.
 	Signals map[protocol.PublicKey]*protocol.Signal
 	// Schedule is zero unless an upgrade is scheduled.

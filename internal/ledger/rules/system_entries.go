@@ -19,6 +19,7 @@ func LoadSystem(genesis protocol.Hash, reader StateReader) (*System, error) {
 		NextValidators: loadSingleValue(loader, protocol.KeyNextValidators, protocol.ReadValidatorSet),
 		Parameters:     loadSingleValue(loader, protocol.KeyParameters, protocol.ReadParameters),
 		Schedule:       loadSingleValue(loader, protocol.KeySchedule, readSchedule),
+		PausedAssets:   loadSingleValue(loader, protocol.KeyPausedAssets, protocol.ReadAssetSet),
 		Assets:         loader.loadAssets(),
 		Proposals:      loader.loadProposals(),
 	}
@@ -121,6 +122,9 @@ func listSystemWrites(before, after *System) []trie.Entry {
 	writes.put(protocol.ComputeSystemKey(protocol.KeyParameters), after.Parameters)
 	writes.put(protocol.ComputeSystemKey(protocol.KeyAssetCount), assetCount(len(after.Assets)))
 	writes.put(protocol.ComputeSystemKey(protocol.KeyProposalIDs), proposalIDs(after.Proposals))
+	if before.PausedAssets != after.PausedAssets {
+		writes.put(protocol.ComputeSystemKey(protocol.KeyPausedAssets), after.PausedAssets)
+	}
 	if before.Validators != after.Validators {
 		writes.put(protocol.ComputeSystemKey(protocol.KeyValidators), after.Validators)
 	}

@@ -48,7 +48,8 @@ func (s *simulation) createGenesis() {
 		document.AddValidator(validator.key.PublicKey(), s.plan.powers[index], operator, "")
 	}
 	document.AddAsset(protocol.Asset{Code: "EUR", Scale: 2, Issuer: getAddress(0)}, protocol.Amount{})
-	var balances []genesis.Balance
+	document.AddAsset(protocol.Asset{Code: "USD", Scale: 2, Issuer: getAddress(issuerIndex)}, protocol.Amount{})
+	balances := []genesis.Balance{{Address: getAddress(sharedAccountIndex), Asset: restrictedAsset, Amount: protocol.NewAmount(openingBalance)}}
 	for index := range accountCount {
 		balances = append(balances, genesis.Balance{Address: getAddress(index), Amount: protocol.NewAmount(openingBalance)})
 	}

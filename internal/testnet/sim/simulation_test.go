@@ -47,7 +47,9 @@ func TestFixedSeeds(t *testing.T) {
 	}
 	require.Positive(t, summary.Counters["branch/key_already_consumed"])
 	require.Positive(t, summary.Counters["branch/key_already_canceled"])
-	require.Positive(t, summary.Counters["branch/account_unauthorized"])
+	for _, code := range []string{"unauthorized", "frozen", "paused"} {
+		require.Positive(t, summary.Counters["branch/account_"+code], code)
+	}
 	for _, expected := range behaviors {
 		require.Positive(t, summary.Counters["byzantine/"+expected.name], expected.name)
 	}

@@ -9,13 +9,17 @@ import (
 	"nerova.example/ledger/protocol/payment"
 )
 
-// sharedAccountIndex is the account whose signers change. It makes no other payments.
+// sharedAccountIndex is the account whose signers change and whose balance is frozen. It makes no other payments.
 const sharedAccountIndex = accountCount - 1
+
+// Only the shared account pays in restrictedAsset, which the account at issuerIndex issues at genesis.
+const restrictedAsset, issuerIndex = 1, 1
 
 // accountControl follows the committed operations of the shared account.
 type accountControl struct {
-	operations map[protocol.TransactionID]protocol.Operation
-	signers    protocol.SignerSet
+	operations         map[protocol.TransactionID]protocol.Operation
+	signers            protocol.SignerSet
+	isFrozen, isPaused bool
 }
 
 func newAccountControl() accountControl {
@@ -33,11 +37,17 @@ func (s *simulation) drawSigners() []*protocol.PrivateKey {
 
 // createAccountTransaction ignores the current signers, so changes race with pending payments.
 func (s *simulation) createAccountTransaction(transfer protocol.Transfer, validity time.Duration) *protocol.Transaction {
+	transfer.Asset = restrictedAsset
 	newKeys, signers := protocol.ListPublicKeys(s.drawSigners()), s.drawSigners()
 	newSigners, err := protocol.NewSignerSet(len(newKeys), newKeys...)
 	requireNoError(err)
-	operation := drawElement[protocol.Operation](s.random, transfer, account.SetSigners{Signers: newSigners})
-	transaction := s.signOperation(payment.AttachAccount(operation, getAddress(sharedAccountIndex), protocol.ListPublicKeys(signers)), validity, signers...)
+	sender, operation := getAddress(sharedAccountIndex), drawElement[protocol.Operation](s.random, transfer, transfer, account.SetSigners{Signers: newSigners})
+	if s.random.drawBool(30) {
+		sender, signers = getAddress(issuerIndex), []*protocol.PrivateKey{getAccountKeys()[issuerIndex]}
+		freeze := account.Freeze{Holder: getAddress(sharedAccountIndex), Asset: transfer.Asset, IsFrozen: s.random.drawBool(70)}
+		operation = drawElement[protocol.Operation](s.random, freeze, account.Pause{Asset: transfer.Asset, IsPaused: s.random.drawBool(50)})
+	}
+	transaction := s.signOperation(payment.AttachAccount(operation, sender, protocol.ListPublicKeys(signers)), validity, signers...)
 	s.ledger.control.operations[transaction.ID()] = operation
 	return transaction
 }
@@ -49,12 +59,34 @@ func (s *simulation) checkAccountControl(transaction *protocol.Transaction, code
 	if !isTracked {
 		return
 	}
-	members := slices.DeleteFunc(transaction.Body().Signers, func(key protocol.PublicKey) bool { return !slices.Contains(control.signers.Keys, key) })
-	if isAuthorized := len(members) >= int(control.signers.Threshold); isAuthorized == (code == protocol.ResultUnauthorized) {
-		s.reportViolation("account_control", "transaction %s has result %s with %d signers, and its account requires %s", transaction.ID(), code, len(members), control.signers)
+	if expected := control.predictResult(operation, transaction.Body().Signers); code != expected &&
+		(expected != protocol.ResultSucceeded || code != protocol.ResultInsufficientFunds) {
+		s.reportViolation("account_control", "transaction %s, a %T, has result %s, expected %s", transaction.ID(), operation, code, expected)
 	}
-	s.incrementCounter("branch/account_" + code.String())
-	if change, isChange := operation.(account.SetSigners); isChange && code == protocol.ResultSucceeded {
-		control.signers = change.Signers
+	if s.incrementCounter("branch/account_" + code.String()); code != protocol.ResultSucceeded {
+		return
+	}
+	switch operation := operation.(type) {
+	case account.SetSigners:
+		control.signers = operation.Signers
+	case account.Freeze:
+		control.isFrozen = operation.IsFrozen
+	case account.Pause:
+		control.isPaused = operation.IsPaused
+	}
+}
+
+// predictResult assumes that the funds suffice.
+func (c *accountControl) predictResult(operation protocol.Operation, signers []protocol.PublicKey) protocol.ResultCode {
+	members := slices.DeleteFunc(signers, func(key protocol.PublicKey) bool { return !slices.Contains(c.signers.Keys, key) })
+	switch kind := operation.Format().Kind; {
+	case kind != account.KindFreeze && kind != account.KindPause && len(members) < int(c.signers.Threshold):
+		return protocol.ResultUnauthorized
+	case kind == protocol.KindTransfer && c.isPaused:
+		return protocol.ResultPaused
+	case kind == protocol.KindTransfer && c.isFrozen:
+		return protocol.ResultFrozen
+	default:
+		return protocol.ResultSucceeded
 	}
 }

@@ -1,6 +1,7 @@
 package v1
 
 import (
+	"cmp"
 	"fmt"
 
 	"nerova.example/ledger/internal/ledger/rules"
@@ -17,22 +18,22 @@ const (
 // issuance is a mint or a burn: the issuer changes a balance and the supply by
 // the same amount.
 type issuance struct {
-	sender      protocol.Address
-	holder      rules.Account
-	amount      protocol.Amount
-	applyAmount func(*rules.Context, protocol.Amount) protocol.ResultCode
+	sender protocol.Address
+	holder rules.Account
+	amount protocol.Amount
+	isBurn bool
 }
 
 // NewMint returns the instruction of a mint by sender.
 func NewMint(sender protocol.Address, operation protocol.Mint) rules.Instruction {
 	holder := rules.Account{Address: operation.To, Asset: operation.Asset}
-	return &issuance{sender: sender, holder: holder, amount: operation.Amount, applyAmount: mintAmount}
+	return &issuance{sender: sender, holder: holder, amount: operation.Amount}
 }
 
 // NewBurn returns the instruction of a burn by sender.
 func NewBurn(sender protocol.Address, operation protocol.Burn) rules.Instruction {
 	holder := rules.Account{Address: sender, Asset: operation.Asset}
-	return &issuance{sender: holder.Address, holder: holder, amount: operation.Amount, applyAmount: burnAmount}
+	return &issuance{sender: holder.Address, holder: holder, amount: operation.Amount, isBurn: true}
 }
 
 func (i *issuance) AppendKeys(keys []protocol.Hash) []protocol.Hash {
@@ -47,24 +48,35 @@ func (i *issuance) DescribeKey(keyIndex int) string {
 }
 
 func (i *issuance) Admit(system *rules.System, _ [][]byte) *protocol.Refusal {
-	if i.checkIssuer(system) == protocol.ResultUnauthorized {
-		return protocol.NewRefusal(protocol.RefusalUnknownSender, "%s is not the issuer of asset %d", i.sender, i.holder.Asset)
-	}
-	return AdmitAsset(system, i.holder.Asset)
+	return AdmitIssuer(system, i.sender, i.holder.Asset)
 }
 
 func (i *issuance) Apply(context *rules.Context) protocol.ResultCode {
-	if code := i.checkIssuer(context.GetSystem()); code != protocol.ResultSucceeded {
+	code := cmp.Or(CheckIssuer(context.GetSystem(), i.sender, i.holder.Asset), context.CheckRestrictions(holderKey, i.holder.Asset, i.isBurn))
+	switch {
+	case code != protocol.ResultSucceeded:
 		return code
+	case i.isBurn:
+		return burnAmount(context, i.amount)
+	default:
+		return mintAmount(context, i.amount)
 	}
-	return i.applyAmount(context, i.amount)
 }
 
-func (i *issuance) checkIssuer(system *rules.System) protocol.ResultCode {
-	if !system.HasAsset(i.holder.Asset) {
+// AdmitIssuer refuses what CheckIssuer fails.
+func AdmitIssuer(system *rules.System, sender protocol.Address, asset protocol.AssetID) *protocol.Refusal {
+	if CheckIssuer(system, sender, asset) == protocol.ResultUnauthorized {
+		return protocol.NewRefusal(protocol.RefusalUnknownSender, "%s is not the issuer of asset %d", sender, asset)
+	}
+	return AdmitAsset(system, asset)
+}
+
+// CheckIssuer succeeds if asset is defined and sender is its issuer.
+func CheckIssuer(system *rules.System, sender protocol.Address, asset protocol.AssetID) protocol.ResultCode {
+	if !system.HasAsset(asset) {
 		return protocol.ResultUnknownAsset
 	}
-	if system.Assets[i.holder.Asset].Issuer != i.sender {
+	if system.Assets[asset].Issuer != sender {
 		return protocol.ResultUnauthorized
 	}
 	return protocol.ResultSucceeded

@@ -53,6 +53,9 @@ func (t *transfer) Apply(context *rules.Context) protocol.ResultCode {
 	if !context.GetSystem().HasAsset(t.sender.Asset) {
 		return protocol.ResultUnknownAsset
 	}
+	if code := context.CheckRestrictions(senderKey, t.sender.Asset, true); code != protocol.ResultSucceeded {
+		return code
+	}
 	balance := context.GetAmount(senderKey)
 	remainder, ok := balance.Sub(t.amount)
 	if !ok {

@@ -107,8 +107,14 @@ func (n *netting) Apply(context *rules.Context) protocol.ResultCode {
 	if slices.ContainsFunc(n.positions, func(p position) bool { return !context.GetSystem().HasAsset(p.account.Asset) }) {
 		return protocol.ResultUnknownAsset
 	}
-	// An overdraft takes precedence, so the code does not depend on the order of legs.
 	code := protocol.ResultSucceeded
+	for index, position := range n.positions {
+		code = max(code, context.CheckRestrictions(index, position.account.Asset, position.isDebited))
+	}
+	if code != protocol.ResultSucceeded {
+		return code
+	}
+	// An overdraft takes precedence, so the code does not depend on the order of legs.
 	for index, position := range n.positions {
 		position.addCredit(context.GetAmount(index))
 		balance, ok := position.credits.Sub(position.debits)

@@ -32,6 +32,8 @@ var accountFormats = []accountFormat{
 	{keyed.Settlement{}.Format(), decodeKeyedSettlement},
 	{keyed.Cancel{}.Format(), decodeCancel},
 	{account.SetSigners{}.Format(), decodeSetSigners},
+	{account.Freeze{}.Format(), decodeFreeze},
+	{account.Pause{}.Format(), decodePause},
 }
 
 func addAccountFormats(definition *rules.Definition) {

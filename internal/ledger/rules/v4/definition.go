@@ -21,6 +21,7 @@ func Define() rules.Definition {
 	definition.Config.IsInRulesDigest = true
 	definition.Config.ReschedulesOnDelayChange = true
 	definition.Config.ClosesOutdatedProposals = true
+	addRestrictions(&definition)
 	addAccountFormats(&definition)
 	definition.SetOperation(protocol.Format{Version: 4, Kind: protocol.KindPropose}, v1.DecodePropose)
 	definition.BuildHeaderExtension = buildHeaderExtension

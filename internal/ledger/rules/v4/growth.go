@@ -39,3 +39,7 @@ func predictAccountEntry(keyIndex int, values [][]byte) rules.NewEntry {
 		return rules.UnfundedEntry
 	}
 }
+
+func (*freeze) PredictEntry(int, [][]byte) rules.NewEntry { return rules.FundedEntry }
+
+func (*pause) PredictEntry(int, [][]byte) rules.NewEntry { return rules.NoEntry }

@@ -61,6 +61,10 @@ func (l *Ledger) executeCommand(height uint64, sender protocol.Address, command 
 	switch command := command.(type) {
 	case keyed.Cancel:
 		return l.cancelKey(locateKey(sender, command.Key), height)
+	case account.Freeze:
+		return l.executeAsIssuer(sender, command.Asset, func() { l.applyFreeze(command) })
+	case account.Pause:
+		return l.executeAsIssuer(sender, command.Asset, func() { l.pausedAssets[command.Asset] = command.IsPaused })
 	case account.SetSigners:
 		l.replaceSigners(sender, command.Signers)
 	}
@@ -73,6 +77,10 @@ func (l *Ledger) executePayment(version protocol.Version, kind protocol.Kind, si
 		return protocol.ResultUnknownAsset
 	case slices.ContainsFunc(postings, func(p posting) bool { return p.isSupply && l.assets[p.asset].Issuer != signer }):
 		return protocol.ResultUnauthorized
+	case slices.ContainsFunc(postings, l.isPaused):
+		return protocol.ResultPaused
+	case slices.ContainsFunc(postings, l.debitsFrozenBalance):
+		return protocol.ResultFrozen
 	case kind != settlement.Kind && slices.ContainsFunc(postings, l.exceedsBalance):
 		// Only a settlement is netted: a transfer to oneself needs the funds.
 		return protocol.ResultInsufficientFunds
@@ -124,7 +132,7 @@ func (l *Ledger) applyPostings(version protocol.Version, postings []posting) pro
 		return protocol.ResultOverflow
 	}
 	for _, p := range positions {
-		after := cell{amount: truncateToWord(p.amount), wordCount: 1}
+		after := cell{amount: truncateToWord(p.amount), wordCount: 1, isFrozen: p.before.isFrozen}
 		if version >= debitsVersion && !p.isSupply {
 			after.debits, after.wordCount = truncateToWord(p.debits), 2
 		}

@@ -19,11 +19,15 @@ import (
 // word is a big-endian 128-bit integer.
 type word [protocol.AmountSize]byte
 
+// frozenCellSize is two words and the byte 1.
+const frozenCellSize = 2*protocol.AmountSize + 1
+
 // cell is a balance or a supply.
 type cell struct {
 	amount, debits word
 	// wordCount is 0 if the cell is absent, 1 without debits and 2 with them.
 	wordCount uint8
+	isFrozen  bool
 }
 
 // openingBalance identifies its key by a prefix, which saves a third of the memory.
@@ -45,43 +49,50 @@ var systemKeys = func() (keys []protocol.Hash) {
 	for kind := protocol.KeyRules; kind <= protocol.KeyProposalIDs; kind++ {
 		keys = append(keys, protocol.ComputeSystemKey(kind))
 	}
-	return keys
+	return append(keys, protocol.ComputeSystemKey(protocol.KeyPausedAssets))
 }()
 
 // ComputeEntryDigest returns the term that a state entry adds to a Digest, which
 // is 0 unless the entry is a signer set, a balance, a supply or a key range of the same size.
 // A scan of a state cannot tell the last three apart, because their keys are hashes.
 func ComputeEntryDigest(key protocol.Hash, value []byte) Digest {
-	hasCellSize := len(value) == protocol.AmountSize || len(value) == 2*protocol.AmountSize
+	hasCellSize := len(value) == protocol.AmountSize || len(value) == 2*protocol.AmountSize || len(value) == frozenCellSize
 	if !hasCellSize && !protocol.HasSignersPrefix(&key) || slices.Contains(systemKeys, key) {
 		return 0
 	}
-	input := make([]byte, 0, protocol.HashSize+2*protocol.AmountSize)
+	input := make([]byte, 0, protocol.HashSize+frozenCellSize)
 	return Digest(xxhash.Sum64(append(append(input, key[:]...), value...)))
 }
 
 func (c cell) computeDigest(key protocol.Hash) Digest {
-	var value [2 * protocol.AmountSize]byte
+	value := [frozenCellSize]byte{frozenCellSize - 1: 1}
 	copy(value[:], c.amount[:])
 	copy(value[protocol.AmountSize:], c.debits[:])
+	if c.isFrozen {
+		return ComputeEntryDigest(key, value[:])
+	}
 	return ComputeEntryDigest(key, value[:c.wordCount*protocol.AmountSize])
 }
 
 // Ledger holds every balance, supply, key range and signer set in memory.
 type Ledger struct {
-	assets     []Asset
-	opening    []openingBalance
-	written    map[protocol.Hash]cell
-	keyRanges  map[protocol.Hash]keyRange
-	signerSets map[protocol.Address]protocol.SignerSet
-	digest     Digest
+	assets       []Asset
+	opening      []openingBalance
+	written      map[protocol.Hash]cell
+	keyRanges    map[protocol.Hash]keyRange
+	signerSets   map[protocol.Address]protocol.SignerSet
+	pausedAssets map[protocol.AssetID]bool
+	digest       Digest
 }
 
 // NewLedger returns the ledger at genesis. balances must be sorted by key.
 // fillerBalances, which may be nil, count toward the supply and the digest, but
 // are not retained, so no transaction may use them.
 func NewLedger(assets []Asset, balances, fillerBalances iter.Seq2[trie.Entry, error]) (*Ledger, error) {
-	l := &Ledger{assets: assets, written: map[protocol.Hash]cell{}, keyRanges: map[protocol.Hash]keyRange{}, signerSets: map[protocol.Address]protocol.SignerSet{}}
+	l := &Ledger{
+		assets: assets, written: map[protocol.Hash]cell{}, keyRanges: map[protocol.Hash]keyRange{},
+		signerSets: map[protocol.Address]protocol.SignerSet{}, pausedAssets: map[protocol.AssetID]bool{},
+	}
 	var totalSupply, totalBalance big.Int
 	for index, asset := range assets {
 		supply := asset.Supply.BigInt()

@@ -97,9 +97,15 @@ func drawVersion4Form(t *rapid.T, operation protocol.Operation) protocol.Operati
 	}
 }
 
-// drawAccountForm may replace operation with a change of signers, and may let any keys sign for its account.
+// drawAccountForm may replace operation with a restriction or a change of signers,
+// and may let any keys sign for its account.
 func drawAccountForm(t *rapid.T, operation protocol.Operation, signers []*protocol.PrivateKey) (protocol.Operation, []*protocol.PrivateKey) {
-	if rapid.IntRange(0, 9).Draw(t, "command") == 9 {
+	switch key, transfer := drawTransfer(t); rapid.IntRange(0, 19).Draw(t, "command") {
+	case 4, 5:
+		operation, signers = account.Freeze{Holder: transfer.To, Asset: transfer.Asset, IsFrozen: rapid.Bool().Draw(t, "isFrozen")}, []*protocol.PrivateKey{key}
+	case 6:
+		operation, signers = account.Pause{Asset: transfer.Asset, IsPaused: rapid.Bool().Draw(t, "isPaused")}, []*protocol.PrivateKey{key}
+	case 7, 8:
 		members := rapid.Permutation(keys).Draw(t, "members")[:rapid.IntRange(1, len(keys)).Draw(t, "memberCount")]
 		set, err := protocol.NewSignerSet(rapid.IntRange(1, len(members)).Draw(t, "threshold"), protocol.ListPublicKeys(members)...)
 		require.NoError(t, err)

@@ -63,6 +63,10 @@ func readOperation(r *codec.Reader, format protocol.Format, sender protocol.Addr
 		return operation{command: keyed.ReadCancel(r)}
 	case account.SetSigners{}.Format():
 		return operation{command: account.ReadSetSigners(r)}
+	case account.Freeze{}.Format():
+		return operation{command: account.ReadFreeze(r)}
+	case account.Pause{}.Format():
+		return operation{command: account.ReadPause(r)}
 	default:
 		r.Failf("unknown format %+v", format)
 		return operation{}

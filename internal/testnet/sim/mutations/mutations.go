@@ -75,4 +75,6 @@ var mutations = []mutation{
 		"return protocol.ResultKeyCanceled", "return p.payment.Apply(context)"},
 	{"replaced_key_signs_old_formats", "internal/ledger/rules/v4/authorization.go",
 		"signers.IsDefault() && !a.isDelegated", "!a.isDelegated"},
+	{"frozen_balance_pays", "internal/ledger/rules/context.go",
+		"case isDebited && protocol", "case !isDebited && protocol"},
 }
