@@ -111,7 +111,6 @@ func TestMixedReleasesRollBackBesideEveryNewFile(t *testing.T) {
 	run.restartOnReleases(1, 4)
 	run.restartOnReleases(target, 4)
 	runRelease(4, "backup", backup)
-	run.waitForBlocks(3) // A restore fences a validator whose signing record is not beyond the backup.
 	run.applyAction(scenario.Kill, target)
 	runRelease(4, "restore", backup)
 	run.restartOnReleases(target, 4, 4)

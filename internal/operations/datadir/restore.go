@@ -51,7 +51,9 @@ func Restore(ctx context.Context, backupDirectory, home string) (result Restorat
 		}
 	}
 	if err == nil {
-		err = verifier.history.RecordSkippedCertificates(keySigner, key, 1, result.Height)
+		// An intact record can end at the backup's last height, so that certificate is compared with it.
+		err = errors.Join(verifier.history.CheckOwnVote(keySigner, key, verifier.head),
+			verifier.history.RecordSkippedCertificates(keySigner, key, 1, max(result.Height, 1)-1))
 	}
 	if err == nil {
 		err = commitRestore(home)

@@ -70,6 +70,8 @@ type logVerifier struct {
 	genesis     protocol.Checkpoint
 	history     snapshot.History
 	recordCount atomic.Uint64
+	// head is the last header of the log, once it is verified.
+	head protocol.CertifiedHeader
 }
 
 func (v *logVerifier) readHeader(height uint64) (protocol.Header, error) {
@@ -126,6 +128,9 @@ func (v *logVerifier) verifyHeight(height uint64) error {
 		return fmt.Errorf("%w: its transition file is missing", blocklog.ErrCorrupt)
 	}
 	v.recordCount.Add(1)
+	if height == v.log.Height() {
+		v.head = record.CertifiedHeader
+	}
 	parent, err := v.readHeader(height - 1)
 	if err == nil && parent.ComputeHash() != record.Header.ParentHash {
 		return fmt.Errorf("parent is %s, expected %s", record.Header.ParentHash, parent.ComputeHash())

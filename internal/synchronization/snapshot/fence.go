@@ -7,17 +7,17 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// checkOwnVote does for a downloaded certificate what replay does: a signature of
+// CheckOwnVote does for a downloaded or restored certificate what replay does: a signature of
 // this key that the record lacks proves that the disk is outdated. The mark is
 // durable before the certificate is stored, because no later start reads it again.
-func (c *Client) checkOwnVote(certified protocol.CertifiedHeader) error {
-	validators := c.survey.Load().history.findGoverning(certified.Header.Height).NextValidators
-	index, isValidator := validators.FindIndex(c.config.PublicKey)
+func (h History) CheckOwnVote(keySigner *signer.Signer, key protocol.PublicKey, certified protocol.CertifiedHeader) error {
+	validators := h.findGoverning(certified.Header.Height).NextValidators
+	index, isValidator := validators.FindIndex(key)
 	if !isValidator {
 		return nil
 	}
-	if vote, hasSigned := certified.Certificate.FindVote(index); hasSigned && !c.config.Signer.Covers(vote.Ballot) {
-		return markRecordStale(c.config.Signer)
+	if vote, hasSigned := certified.Certificate.FindVote(index); hasSigned && !keySigner.Covers(vote.Ballot) {
+		return markRecordStale(keySigner)
 	}
 	return nil
 }

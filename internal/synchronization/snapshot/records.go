@@ -171,7 +171,7 @@ func (c *Client) checkRecord(record *blocklog.Record, parent *protocol.Certified
 	if header.Height == target.Header.Height && !isSameBlock(header, target.Header) {
 		return &catchup.ConflictError{First: target, Second: record.CertifiedHeader}
 	}
-	return c.checkOwnVote(record.CertifiedHeader)
+	return c.survey.Load().history.CheckOwnVote(c.config.Signer, c.config.PublicKey, record.CertifiedHeader)
 }
 
 // VerifyRecord checks the certificate of record, and its contents against its header.
