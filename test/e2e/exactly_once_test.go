@@ -70,7 +70,8 @@ func TestCommandsReturnAStoredReceiptWithoutQuorum(t *testing.T) {
 		return err != nil
 	})
 	p.requireExitCode(0, `nerova transaction submit burn.json
-		nerova receipt wait "$(nerova transaction inspect burn.json | awk '/^Transaction/ {print $2}')"`)
+		nerova receipt wait "$(nerova transaction inspect burn.json | awk '/^Transaction/ {print $2}')" --receipt burn.receipts
+		nerova receipt verify burn.receipts`)
 
 	require.NoError(t, p.network.ApplyEvent(newEvent(0, scenario.Kill, 0)))
 	require.Contains(t, p.requireExitCode(exitCodeNoAnswer, "nerova transaction submit burn.json"), "may be committed")
