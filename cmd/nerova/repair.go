@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/node/daemon"
+	"nerova.example/ledger/internal/operations/datadir"
 )
 
 func init() { registerCommand(newRepairCommand) }
@@ -20,7 +21,11 @@ func newRepairCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	home := addHomeFlag(command)
+	shouldCancel := command.Flags().Bool("cancel", false, "keep the state of a stopped node whose repair has found no peer with a state")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *shouldCancel {
+			return cancelRepair(command, *home)
+		}
 		isRunning, err := daemon.RequestRepair(command.Context(), *home)
 		if err != nil {
 			return err
@@ -34,4 +39,13 @@ func newRepairCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+func cancelRepair(command *cobra.Command, home string) error {
+	if err := datadir.CancelRepair(home); err != nil {
+		return err
+	}
+	return printResult(command, map[string]bool{"is_canceled": true}, func(w io.Writer) {
+		fmt.Fprintln(w, "The repair is canceled. Start the node.")
+	})
 }

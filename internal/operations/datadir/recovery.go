@@ -6,6 +6,7 @@ package datadir
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -71,9 +72,30 @@ func RequestSnapshot(home, reason string, obsoletePaths ...string) error {
 	return renameWithTimestamp(obsoletePaths...)
 }
 
+const repairReason = "the operator requested a repair"
+
 // RequestRepair is RequestSnapshot that also ends the stop after a divergence.
 func RequestRepair(home string) error {
-	return RequestSnapshot(home, "the operator requested a repair", config.DivergencePath(home))
+	return RequestSnapshot(home, repairReason, config.DivergencePath(home))
+}
+
+// CancelRepair lets the stopped node in home open its own state again, unless
+// the repair has begun to replace that state.
+func CancelRepair(home string) error {
+	lock, err := lockHome(home)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	switch request, err := LoadSnapshotRequest(home); {
+	case err != nil:
+		return err
+	case request == nil || request.Reason != repairReason:
+		return fmt.Errorf("%s has no pending repair that an operator requested", home)
+	case request.Height != nil:
+		return fmt.Errorf("the repair must finish, because it has begun to replace the state with that of height %d", *request.Height)
+	}
+	return RemoveSnapshotRequest(home)
 }
 
 // renameWithTimestamp durably appends the current time to the name of each path that

@@ -26,3 +26,12 @@ func FuzzLoadSnapshotRequest(f *testing.F) {
 		require.Equal(t, expected, actual)
 	})
 }
+
+func TestRepairThatHasBegunToReplaceTheStateIsNotCanceled(t *testing.T) {
+	home := t.TempDir()
+	require.NoError(t, os.WriteFile(config.GenesisPath(home), nil, 0o600))
+	require.NoError(t, RequestRepair(home))
+	require.NoError(t, SnapshotRequest{Reason: repairReason, Height: new(uint64(7))}.Save(home))
+	require.ErrorContains(t, CancelRepair(home), "must finish")
+	require.FileExists(t, config.SnapshotRequestPath(home))
+}
