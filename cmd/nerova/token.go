@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/node/daemon"
 	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/internal/operations/setup"
 	"nerova.example/ledger/internal/platform/privilege"
@@ -82,6 +83,10 @@ func newTokenCreateCommand() *cobra.Command {
 			return newUsageError("--expires-in is %s, expected 0 or more", *lifetime)
 		case *lifetime > 0:
 			grant.Expiry = time.Now().Add(*lifetime).Add(time.Second - 1).Truncate(time.Second).UTC()
+		}
+		if grant.IsRestricted() && daemon.IsRunningBeforeRelease4(command.Context(), flags.Lookup(homeFlag).Value.String()) {
+			return errors.New("nothing was changed: the running node is older than release 4 and would refuse a token with scopes or an expiry; " +
+				"upgrade it, or pass --scope submit,monitor --expires-in 0")
 		}
 		return createToken(command, path, grant, *outputPath)
 	})

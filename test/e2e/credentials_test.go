@@ -50,10 +50,13 @@ func TestLoopbackNeedsATokenWhoseScopeARollbackDoesNotWiden(t *testing.T) {
 	_, validators := foundConsortium(t, 1, 3)
 	node, transport := validators[0], &http.Transport{DisableKeepAlives: true}
 	editConfig(t, node.home, func(settings *config.Config) { settings.Upgrade.MaxSignalVersion = 3 })
+	node.runCommand(1, "token", "create", "bank")
+	node.runCommand(0, "token", "create", "--scope", "submit,monitor", "--expires-in", "0", "bank")
+	node.stop()
 	monitorToken := node.runCommand(0, "token", "create", "--scope", "monitor", "prometheus")
 	listStatusCodes := func(release int) (codes []int) {
-		node.stop()
 		node.start(release)
+		defer node.stop()
 		waitUntilCurrent("voting", node)
 		node.runCommand(0, "status")
 		for _, token := range []string{"", monitorToken} {
@@ -67,7 +70,6 @@ func TestLoopbackNeedsATokenWhoseScopeARollbackDoesNotWiden(t *testing.T) {
 	require.Equal(t, []int{401, 401, 200, 403}, listStatusCodes(latestRelease))
 	require.Equal(t, []int{401, 401, 401, 401}, listStatusCodes(3))
 
-	node.stop()
 	require.NoError(t, os.Chmod(config.KeyPath(node.home), 0o666))
 	output, err := captureCommand(t, "node", "--home", node.home)
 	require.Error(t, err)

@@ -13,6 +13,9 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
+
+	"nerova.example/ledger/internal/operations/datadir"
 )
 
 const (
@@ -94,4 +97,15 @@ func postAdministration(ctx context.Context, home, path string, arguments url.Va
 	}
 	body, err := io.ReadAll(response.Body)
 	return nil, errors.Join(errors.New(strings.TrimSpace(string(body))), err)
+}
+
+// IsRunningBeforeRelease4 reports whether a node of release 1 to 3 answers in home.
+func IsRunningBeforeRelease4(ctx context.Context, home string) bool {
+	const timeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := CallAdministration(ctx, home, storageWarningsPath, nil)
+	// No release serves that path while it loads a snapshot.
+	request, _ := datadir.LoadSnapshotRequest(home)
+	return errors.Is(err, errNotServed) && request == nil
 }

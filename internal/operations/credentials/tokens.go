@@ -25,6 +25,9 @@ type Grant struct {
 	Expiry time.Time `json:"expiry,omitzero"`
 }
 
+// IsRestricted reports whether the token lacks a scope or has an expiry.
+func (g Grant) IsRestricted() bool { return g.Scopes != AllScopes || !g.Expiry.IsZero() }
+
 // IsExpired reports whether the token is no longer valid at now.
 func (g Grant) IsExpired(now time.Time) bool { return !g.Expiry.IsZero() && !now.Before(g.Expiry) }
 
@@ -34,7 +37,7 @@ func ComputeTokenHash(token string) protocol.Hash { return sha256.Sum256([]byte(
 
 func formatLine(hash protocol.Hash, grant Grant) string {
 	line := fmt.Sprintf("%s %s", hash, grant.Client)
-	if grant.Scopes != AllScopes || !grant.Expiry.IsZero() {
+	if grant.IsRestricted() {
 		line = fmt.Sprintf("%s%s scopes=%s", restrictedPrefix, line, grant.Scopes)
 	}
 	if !grant.Expiry.IsZero() {
