@@ -136,3 +136,16 @@ func TestAwaitedIDsTakeMemoryButNoShareOfTheMempool(t *testing.T) {
 	}
 	apitest.WaitUntil(t, func() bool { return f.getChargedMemory() == 24<<10 })
 }
+
+func TestDefaultLimitsAdmitThreeBlocksOfThePeakRateAtABusyNode(t *testing.T) {
+	t.Parallel()
+	const pendingCount, batchSize = 3 * 36_000, 1000
+	f := newFixture(t, func(_ *config.API, limits *api.Limits) {
+		limits.MaxParallelism, limits.GetHeadroom = 1, func() float64 { return 1.0 / 32 }
+	})
+	call, batch := f.openStream(f.service), f.encodeTransfers(batchSize)
+	for range pendingCount / batchSize {
+		require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: batch}))
+	}
+	f.waitForPending(pendingCount)
+}
