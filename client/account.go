@@ -27,3 +27,8 @@ func (c *Client) GetPausedAssets(ctx context.Context, options ...Option) (protoc
 func (c *Client) SignFor(account protocol.Address, operation protocol.Operation, signers ...protocol.Signer) (*protocol.Transaction, error) {
 	return signOperation(c, payment.AttachAccount(operation, account, protocol.ListPublicKeys(signers)), signers)
 }
+
+// SignForValidator is Sign for a proposal, an approval or a withdrawal by the governance keys of validator.
+func (c *Client) SignForValidator(validator protocol.PublicKey, operation protocol.Operation, signers ...protocol.Signer) (*protocol.Transaction, error) {
+	return signOperation(c, payment.AttachValidator(operation, validator, protocol.ListPublicKeys(signers)), signers)
+}

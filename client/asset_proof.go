@@ -11,7 +11,7 @@ import (
 // tableProofFlag is set in the encoded ID of an AssetProof that uses the asset table.
 const tableProofFlag = 1 << 31
 
-// AssetProof proves an asset's definition, whose code and scale never change.
+// AssetProof proves an asset's definition after Block. Its code and scale never change, but its issuer can.
 type AssetProof struct {
 	ID    protocol.AssetID
 	Block protocol.CertifiedHeader

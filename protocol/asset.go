@@ -27,7 +27,7 @@ type Asset struct {
 	Code string `json:"code"`
 	// Scale is the number of decimal places of one displayed unit.
 	Scale uint8 `json:"scale"`
-	// Issuer is the only account that can mint and burn the asset.
+	// Issuer is the only account that can mint, burn, freeze and pause the asset. Governance can replace it.
 	Issuer Address `json:"issuer"`
 }
 

@@ -9,6 +9,9 @@ import (
 // MaxProposalActions bounds Propose.Actions.
 const MaxProposalActions = 256
 
+// KindDelegatedGovernance carries a Propose, Approve or Withdraw from protocol version 4.
+const KindDelegatedGovernance Kind = 14
+
 // Propose opens a governance proposal and approves it. A validator signs it.
 // The actions take effect, in order and atomically, in the transaction that
 // brings the approvals above two thirds of power.

@@ -17,8 +17,9 @@ const (
 	ActionRotateKey       ActionKind = 4
 	ActionAddAsset        ActionKind = 5
 	ActionSetParameters   ActionKind = 6
-	// ActionUpdateParameters needs protocol version 4.
+	// ActionUpdateParameters and ActionSetIssuer need protocol version 4.
 	ActionUpdateParameters ActionKind = 7
+	ActionSetIssuer        ActionKind = 8
 )
 
 // getFirstVersion returns the protocol version that introduced the kind.
@@ -51,6 +52,8 @@ func readAction(r *codec.Reader) Action {
 		return SetParameters{Parameters: ReadParameters(r)}
 	case ActionUpdateParameters:
 		return UpdateParameters{Parameters: ReadParameters(r)}
+	case ActionSetIssuer:
+		return SetIssuer{Asset: AssetID(r.Uint32()), Issuer: ReadAddress(r)}
 	default:
 		r.Failf("unknown action kind %d", kind)
 		return nil
@@ -110,6 +113,21 @@ type AddAsset struct{ Asset }
 
 // Kind implements Action.
 func (AddAsset) Kind() ActionKind { return ActionAddAsset }
+
+// SetIssuer replaces the issuer of an asset. Its supply, freezes and pause stay as they are.
+type SetIssuer struct {
+	Asset  AssetID `json:"asset"`
+	Issuer Address `json:"issuer"`
+}
+
+// Kind implements Action.
+func (SetIssuer) Kind() ActionKind { return ActionSetIssuer }
+
+// EncodeTo implements codec.Encoder.
+func (a SetIssuer) EncodeTo(w *codec.Writer) {
+	w.Uint32(uint32(a.Asset))
+	a.Issuer.EncodeTo(w)
+}
 
 // SetParameters replaces all parameters. From protocol version 4, a change of any
 // parameter closes the open proposals that have this action.

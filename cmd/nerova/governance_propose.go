@@ -12,6 +12,7 @@ import (
 
 	"nerova.example/ledger/internal/operations/governance"
 	"nerova.example/ledger/internal/operations/setup"
+	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/protocol"
 )
 
@@ -27,6 +28,7 @@ var actionFlags = []actionFlag{
 	{"set-power", "change a voting power: `VALIDATOR=POWER`", parseSetPower},
 	{"rotate-key", "replace a key with that of a descriptor file: `VALIDATOR=DESCRIPTOR`", parseRotateKey},
 	{"add-asset", "define an asset: `CODE:SCALE:ISSUER`", parseAddAsset},
+	{"set-issuer", "replace the issuer of an asset: `CODE=ADDRESS`; needs protocol version 4", parseSetIssuer},
 }
 
 type actionArgument struct {
@@ -165,4 +167,14 @@ func parseAddAsset(_ governance.State, text string) (protocol.Action, error) {
 	issuer, err := protocol.ParseRecipient(fields[2])
 	asset := protocol.Asset{Code: strings.ToUpper(fields[0]), Scale: uint8(scale), Issuer: issuer}
 	return protocol.AddAsset{Asset: asset}, cmp.Or(err, asset.Validate())
+}
+
+func parseSetIssuer(state governance.State, text string) (protocol.Action, error) {
+	code, addressText, hasAddress := strings.Cut(text, "=")
+	if !hasAddress || code == "" {
+		return nil, errors.New("expected CODE=ADDRESS")
+	}
+	asset, assetErr := csvfile.FindAsset(state.Assets, code)
+	issuer, addressErr := protocol.ParseRecipient(addressText)
+	return protocol.SetIssuer{Asset: asset, Issuer: issuer}, cmp.Or(assetErr, addressErr)
 }

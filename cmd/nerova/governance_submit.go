@@ -12,7 +12,6 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/operations/governance"
-	"nerova.example/ledger/internal/platform/keyfile"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -48,22 +47,29 @@ func newProposalOperationCommand(name, summary string, newOperation func(id prot
 
 // governanceSigner submits the governance transactions of one validator.
 type governanceSigner struct {
-	command   *cobra.Command
-	ledger    *client.Client
-	keyPath   string
-	nodeCount int
+	command  *cobra.Command
+	ledger   *client.Client
+	keyFiles []string
+	// validatorSelector is empty if the only key is the voting key.
+	validatorSelector string
+	nodeCount         int
 }
 
 func setGovernanceAction(command *cobra.Command, run func(signer *governanceSigner, arguments []string) error) {
 	signer := &governanceSigner{command: command}
-	command.Flags().StringVar(&signer.keyPath, "key", "", "key `file` of the validator (default: node.key in --home)")
+	command.Flags().StringArrayVar(&signer.keyFiles, "key", nil, "key `file` of the validator, or of each governance key (default: node.key in --home)")
+	command.Flags().StringVar(&signer.validatorSelector, "validator", "", "`VALIDATOR` whose governance keys sign; needs protocol version 4")
 	var network *networkFlags
 	network = setClientAction(command, func(ledger *client.Client, arguments []string) error {
-		if signer.keyPath == "" && network.home == "" {
+		if len(signer.keyFiles) == 0 && network.home == "" {
 			return newUsageError("name the validator's key with --home or --key")
 		}
-		signer.ledger, signer.keyPath = ledger, cmp.Or(signer.keyPath, config.KeyPath(network.home))
-		signer.nodeCount = len(network.nodes)
+		if len(signer.keyFiles) > 1 && signer.validatorSelector == "" {
+			return newUsageError("there are %d keys, expected 1 unless --validator names their validator", len(signer.keyFiles))
+		} else if len(signer.keyFiles) == 0 {
+			signer.keyFiles = []string{config.KeyPath(network.home)}
+		}
+		signer.ledger, signer.nodeCount = ledger, len(network.nodes)
 		return run(signer, arguments)
 	})
 }
@@ -110,7 +116,7 @@ type governanceResult struct {
 
 // submitOperation signs and submits operation, which concerns proposal. A new proposal has no ID yet.
 func (s *governanceSigner) submitOperation(operation protocol.Operation, before governance.State, proposal *protocol.Proposal) error {
-	receipt, err := s.commitOperation(operation)
+	receipt, err := s.commitOperation(operation, before)
 	if err != nil {
 		return err
 	}
@@ -132,12 +138,20 @@ func (s *governanceSigner) submitOperation(operation protocol.Operation, before 
 	return nil
 }
 
-func (s *governanceSigner) commitOperation(operation protocol.Operation) (*protocol.Receipt, error) {
-	key, err := keyfile.Load(s.keyPath)
+func (s *governanceSigner) signOperation(operation protocol.Operation, state governance.State) (*protocol.Transaction, error) {
+	signers, err := loadSigners(s.keyFiles)
 	if err != nil {
 		return nil, err
 	}
-	transaction, err := s.ledger.Sign(operation, key)
+	validator, err := state.ResolveKey(cmp.Or(s.validatorSelector, signers[0].PublicKey().String()))
+	if err != nil {
+		return nil, newUsageError("--validator: %w", err)
+	}
+	return s.ledger.SignForValidator(validator, operation, signers...)
+}
+
+func (s *governanceSigner) commitOperation(operation protocol.Operation, state governance.State) (*protocol.Receipt, error) {
+	transaction, err := s.signOperation(operation, state)
 	if err != nil {
 		return nil, err
 	}

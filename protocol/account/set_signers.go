@@ -9,7 +9,7 @@ import (
 type SetSigners struct {
 	Signers protocol.SignerSet `json:"signers"`
 	// Asset is any asset that the account has held or issues. Nodes refuse a
-	// change from an account without one. It does not limit the change.
+	// change from an account without one, unless it is a validator's. It does not limit the change.
 	Asset protocol.AssetID `json:"asset"`
 }
 

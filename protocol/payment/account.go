@@ -11,6 +11,7 @@ import (
 )
 
 func init() {
+	systemKinds[account.DelegatedGovernance{}.Format()] = "governance"
 	readers[account.Delegated{}.Format()] = readDelegated
 	readers[account.SetSigners{}.Format()] = func(r *codec.Reader, _ *protocol.Address) Payment {
 		return Payment{Kind: "set_signers", NewSigners: new(account.ReadSetSigners(r).Signers)}
@@ -50,4 +51,12 @@ func AttachAccount(operation protocol.Operation, sender protocol.Address, signer
 		return operation
 	}
 	return account.NewDelegated(accounts[0], operation)
+}
+
+// AttachValidator is AttachAccount for a proposal, an approval or a withdrawal by validator.
+func AttachValidator(operation protocol.Operation, validator protocol.PublicKey, signers []protocol.PublicKey) protocol.Operation {
+	if len(signers) == 1 && signers[0] == validator {
+		return operation
+	}
+	return account.NewDelegatedGovernance(validator, operation)
 }

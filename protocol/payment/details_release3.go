@@ -31,3 +31,8 @@ func DeriveKey(string, protocol.Operation, string) (protocol.IdempotencyKey, err
 func AttachAccount(operation protocol.Operation, _ protocol.Address, _ []protocol.PublicKey) protocol.Operation {
 	return operation
 }
+
+// AttachValidator returns operation, because only the voting key governs before protocol version 4.
+func AttachValidator(operation protocol.Operation, _ protocol.PublicKey, _ []protocol.PublicKey) protocol.Operation {
+	return operation
+}

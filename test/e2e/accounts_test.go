@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/platform/keyfile"
+	"nerova.example/ledger/internal/testnet/devnet"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
 )
@@ -16,7 +17,8 @@ import (
 func TestAccountsManual(t *testing.T) {
 	t.Parallel()
 	p := startPayer(t, latestRelease)
-	output := p.requireExitCode(0, "set -a\n"+extractShellBlocks(t, "accounts.md")+"export -p > variables.sh")
+	output := p.requireExitCode(0, "set -a; OTHER_HOME="+devnet.GetHomeDirectory(p.network.Directory, 1)+"\n"+
+		extractShellBlocks(t, "accounts.md")+"export -p > variables.sh")
 	require.Regexp(t, `Signers: +2 of 3`, output)
 	loadKey := func(name string) *protocol.PrivateKey {
 		key, err := keyfile.Load(p.getPath(name + ".key"))
@@ -35,17 +37,20 @@ func TestAccountsManual(t *testing.T) {
 	}{
 		{exitCodeRefused, "requires 2 of the keys", pay + "--key bank.key"},
 		{exitCodeRefused, "requires 2 of the keys", pay + "--from $BANK --key ann.key --key cleo.key"},
+		{exitCodeRefused, "requires 1 of the keys", "nerova governance propose --set-issuer EUR=$TREASURY"},
+		{exitCodeTransactionFailed, "frozen", pay + "--key treasury.key"},
+		{0, `1\.00 EUR`, "nerova mint --key issuer.key --to $TREASURY --amount 1 --asset EUR --receipt mint.receipts; nerova receipt verify mint.receipts"},
 		{exitCodeUsage, "--from", pay + "--key ann.key --key ben.key"},
 		{exitCodeUsage, "threshold is 2", "nerova account set-signers --signer $ANN --threshold 2" + current},
 		{exitCodeUsage, "requires 2 of the keys", "nerova transaction create cancel --asset EUR --from $BANK --signer $ANN --output cancel.json --idempotency-key 0123456789abcdef0123456789abcdef:0"},
-		{0, `970\.00 .*frozen`, "nerova freeze --key treasury.key --asset EUR $BANK; nerova balance $BANK"},
+		{0, `970\.00 .*frozen`, "nerova freeze --key issuer.key --asset EUR $BANK; nerova balance $BANK"},
 		{exitCodeTransactionFailed, "frozen", pay + current},
 		{exitCodeUsage, "the issuer of EUR is", "nerova unfreeze --asset EUR $BANK" + current},
 		{0, `Operation: +unfreeze\n.*\nAsset: +EUR.*\nHolder: +` + bank.String(), `nerova transaction create unfreeze --asset EUR $BANK --output unfreeze.json --signer ` +
-			loadKey("treasury").PublicKey().String() + `; nerova transaction sign --key treasury.key unfreeze.json; nerova transaction submit unfreeze.json`},
-		{0, `970\.00 .*paused`, "nerova pause --key treasury.key --asset EUR; nerova balance $BANK"},
+			loadKey("issuer").PublicKey().String() + `; nerova transaction sign --key issuer.key unfreeze.json; nerova transaction submit unfreeze.json`},
+		{0, `970\.00 .*paused`, "nerova pause --key issuer.key --asset EUR; nerova balance $BANK"},
 		{exitCodeTransactionFailed, "paused", pay + current},
-		{0, "succeeded", "nerova unpause --key treasury.key --asset EUR"},
+		{0, "succeeded", "nerova unpause --key issuer.key --asset EUR"},
 		{0, "paid by an earlier transaction", pay + "--payment-id fee-1" + current},
 		{0, "(?i)paid", payFile + current},
 		{0, "(?i)paid", payFile + " --from $BANK --key ann.key --key ben.key"},
@@ -55,6 +60,11 @@ func TestAccountsManual(t *testing.T) {
 	} {
 		require.Regexp(t, step.expectedOutput, p.requireExitCode(step.expectedCode, ". ./variables.sh; "+step.command), step.command)
 	}
+
+	mint, err := p.ledger.Sign(protocol.Mint{To: treasury, Amount: protocol.NewAmount(1)}, loadKey("treasury"))
+	require.NoError(t, err)
+	_, err = p.ledger.Submit(t.Context(), mint)
+	require.ErrorContains(t, err, "is not the issuer")
 
 	fee := client.Payment{ID: "fee-2", From: bank, Operation: protocol.Transfer{To: treasury, Amount: protocol.NewAmount(100)}}
 	result, err := p.ledger.PayOnce(t.Context(), fee, loadKey("ann"))

@@ -19,7 +19,7 @@ var versionPackages = map[int][]string{
 	1: {"internal/ledger/rules/v1"},
 	2: {"internal/ledger/rules/v2", "protocol/reference"},
 	3: {"internal/ledger/rules/v3", "protocol/settlement"},
-	4: {"internal/ledger/rules/v4", "protocol/keyed"},
+	4: {"internal/ledger/rules/v4", "protocol/keyed", "protocol/account"},
 }
 
 func TestReleaseLinksOnlyItsOwnAndEarlierVersions(t *testing.T) {

@@ -54,6 +54,7 @@ export type Action =
   | { type: "setPower"; publicKey: Uint8Array; power: bigint }
   | { type: "rotateKey"; oldKey: Uint8Array; newKey: Uint8Array }
   | ({ type: "addAsset" } & Asset)
+  | { type: "setIssuer"; assetId: number; issuer: string }
   | ({ type: "setParameters" } & NetworkParameters);
 
 export interface Delegation {
@@ -118,6 +119,7 @@ const PAYMENT_ID_DOMAIN = "nerova-payment-id-1";
 /** Returns the oldest protocol version that can carry the operation. */
 export function getFormatVersion(operation: Operation): number {
   if (OPERATION_KINDS[operation.type] >= OPERATION_KINDS.cancel) return 4;
+  if (operation.type === "propose" && operation.actions.some(({ type }) => type === "setIssuer")) return 4;
   if ("idempotencyKey" in operation && operation.idempotencyKey !== undefined) return 4;
   if ("reference" in operation && operation.reference !== undefined)
     return operation.type === "transfer" ? 2 : 4;
@@ -261,6 +263,8 @@ function encodeActionFields(action: Action): Uint8Array[] {
         encodeUnsigned("scale", action.scale, 8),
         parseRecipient(action.issuer),
       ];
+    case "setIssuer":
+      return [Uint8Array.of(8), encodeUnsigned("assetId", action.assetId, 32), parseRecipient(action.issuer)];
     case "setParameters":
       return [
         Uint8Array.of(6),

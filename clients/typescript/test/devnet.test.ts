@@ -198,7 +198,10 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     const [proposer, ...others] = network.validators.map(({ home }) =>
       loadSigner(join(home, "node.key")),
     ) as [Signer, Signer, Signer];
-    const actions = [{ type: "setPower", publicKey: others[0].publicKey, power: 2n } as const];
+    const actions = [
+      { type: "setPower", publicKey: others[0].publicKey, power: 2n } as const,
+      { type: "setIssuer", assetId: 0, issuer: deriveAddress(issuer.publicKey) } as const,
+    ];
     const proposalId = computeProposalId(
       (await settleOperation({ type: "propose", actions }, proposer)).transactionId,
     );

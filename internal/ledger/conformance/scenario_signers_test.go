@@ -20,6 +20,8 @@ func init() {
 		scenarioPart{4, "freezes", runFreezes},
 		scenarioPart{4, "pauses", runPauses},
 		scenarioPart{4, "replaced signers of an issuer", runReplacedIssuerSigners},
+		scenarioPart{4, "issuer replacement", runIssuerReplacement},
+		scenarioPart{4, "governance keys", runGovernanceKeys},
 	)
 }
 

@@ -8,6 +8,7 @@ import (
 	"nerova.example/ledger/internal/ledger/conformance"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/keyed"
 )
 
@@ -31,6 +32,7 @@ func TestAdmissionPredictsNewStateEntries(t *testing.T) {
 	newDetails := func(series byte, index uint64) keyed.Details {
 		return keyed.Details{Key: protocol.IdempotencyKey{Series: protocol.Series{series}, Index: index}}
 	}
+	setSigners := account.SetSigners{Signers: protocol.SignerSet{Threshold: 1, Keys: []protocol.PublicKey{funded.PublicKey()}}}
 	testCases := []struct {
 		transaction *protocol.Transaction
 		expected    rules.Growth
@@ -44,6 +46,11 @@ func TestAdmissionPredictsNewStateEntries(t *testing.T) {
 		{chain.SignOperation(keyed.Settlement{Settlement: newSwap(1, 1), Details: newDetails(2, 0)}, empty), rules.Growth{UnfundedCount: 1}},
 		{chain.SignOperation(keyed.Cancel{Key: newDetails(3, 0).Key}, funded), rules.Growth{FundedCount: 1}},
 		{chain.SignOperation(keyed.Cancel{Key: newDetails(4, 0).Key}, empty), rules.Growth{UnfundedCount: 1}},
+		{chain.SignOperation(setSigners, funded), rules.Growth{FundedCount: 1}},
+		{chain.SignOperation(setSigners, empty), rules.Growth{UnfundedCount: 1}},
+		{chain.SignOperation(setSigners, conformance.DeriveValidatorKey(0)), rules.Growth{UnfundedCount: 1}},
+		{chain.SignOperation(account.Freeze{Holder: conformance.DeriveAddress(13), IsFrozen: true}, funded), rules.Growth{FundedCount: 1}},
+		{chain.SignOperation(account.Pause{IsPaused: true}, funded), rules.Growth{}},
 	}
 	var transactions protocol.Transactions
 	for _, testCase := range testCases {
@@ -53,5 +60,23 @@ func TestAdmissionPredictsNewStateEntries(t *testing.T) {
 	require.NoError(t, err)
 	for index, testCase := range testCases {
 		require.Equal(t, rules.Admission{Growth: testCase.expected}, admissions[index], "transaction %d", index)
+	}
+}
+
+func TestAdmissionRefusesAccountOperationsWithoutAuthority(t *testing.T) {
+	chain, replaced, unknown := newChain(t, 4, 1), conformance.DeriveAccountKey(2), conformance.DeriveAccountKey(50)
+	setSigners := account.SetSigners{Signers: protocol.SignerSet{Threshold: 1, Keys: []protocol.PublicKey{unknown.PublicKey()}}}
+	commitBlock(t, chain, chain.SignOperation(setSigners, replaced))
+	admissions, err := chain.Registry.Admit(chain.System, chain.State, protocol.Transactions{
+		signTransfer(chain, 2, 0, 1),
+		chain.SignOperation(setSigners, unknown),
+		chain.SignOperation(account.NewDelegated(conformance.DeriveAddress(0), newTransfer(1, 1)), unknown),
+		chain.SignOperation(account.NewDelegatedGovernance(conformance.DeriveValidatorKey(0).PublicKey(), protocol.Approve{}), unknown),
+		chain.SignOperation(account.Freeze{IsFrozen: true}, unknown),
+		chain.SignOperation(account.Pause{IsPaused: true}, unknown),
+	})
+	require.NoError(t, err)
+	for _, admission := range admissions {
+		requireRefusal(t, protocol.RefusalUnknownSender, admission.Refusal)
 	}
 }

@@ -58,7 +58,7 @@ func CheckExpiry(id protocol.TransactionID, blockTimeMs uint64) error {
 // part of governance.
 func IsSystemTransaction(transaction *protocol.Transaction) bool {
 	kind := transaction.Format().Kind
-	return protocol.KindSignal <= kind && kind <= protocol.KindWithdraw
+	return protocol.KindSignal <= kind && kind <= protocol.KindWithdraw || kind == protocol.KindDelegatedGovernance
 }
 
 func decodeEnvelope(system *System, encoded []byte) (*protocol.Transaction, error) {

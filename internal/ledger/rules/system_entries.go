@@ -131,8 +131,10 @@ func listSystemWrites(before, after *System) []trie.Entry {
 	if before.NextValidators != after.NextValidators {
 		writes.put(protocol.ComputeSystemKey(protocol.KeyNextValidators), after.NextValidators)
 	}
-	for index := len(before.Assets); index < len(after.Assets); index++ {
-		writes.put(protocol.ComputeAssetKey(protocol.AssetID(index)), after.Assets[index])
+	for index, asset := range after.Assets {
+		if index >= len(before.Assets) || asset != before.Assets[index] {
+			writes.put(protocol.ComputeAssetKey(protocol.AssetID(index)), asset)
+		}
 	}
 	writes.updateSignals(before, after)
 	writes.updateProposals(before.Proposals, after.Proposals)

@@ -44,6 +44,8 @@ func (s State) describeAction(action protocol.Action) (kind, description string)
 		return "rotate_key", fmt.Sprintf("replace key %s with %s", s.describeKey(action.OldKey), action.NewKey)
 	case protocol.AddAsset:
 		return "add_asset", fmt.Sprintf("add asset %s with %d decimal places and issuer %s", action.Code, action.Scale, action.Issuer)
+	case protocol.SetIssuer:
+		return "set_issuer", fmt.Sprintf("replace the issuer of %s with %s", s.describeAsset(action.Asset), action.Issuer)
 	case protocol.SetParameters:
 		return "set_parameters", "set parameters: " + s.describeParameterChanges(action.Parameters, s.Parameters)
 	case protocol.UpdateParameters:
@@ -51,6 +53,13 @@ func (s State) describeAction(action protocol.Action) (kind, description string)
 	default:
 		panic(fmt.Sprintf("governance: action kind %d has no description", action.Kind()))
 	}
+}
+
+func (s State) describeAsset(id protocol.AssetID) string {
+	if int(id) < len(s.Assets) {
+		return fmt.Sprintf("%s (now %s)", s.Assets[id].Code, s.Assets[id].Issuer)
+	}
+	return fmt.Sprintf("asset %d (not defined now)", id)
 }
 
 func describeValidator(validator protocol.Validator) string {

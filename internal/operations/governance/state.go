@@ -78,10 +78,10 @@ func ExplainResultCode(code protocol.ResultCode) string {
 	return map[protocol.ResultCode]string{
 		protocol.ResultInvalidValidatorSet: fmt.Sprintf("a new key is already a validator, a changed key is not one, "+
 			"a power is outside 1 to 2^40, or the set would not have 1 to %d members", protocol.MaxValidators),
-		protocol.ResultInvalidAsset:      "an asset code exists already or is invalid, or the asset list is full",
+		protocol.ResultInvalidAsset:      "an asset code exists already or is invalid, the asset list is full, or the asset of a new issuer is not defined",
 		protocol.ResultInvalidParameters: "a parameter is out of range",
 		protocol.ResultUnknownProposal:   "the proposal was enacted, failed, was withdrawn or expired",
-		protocol.ResultUnauthorized:      "the signing key is no longer a validator",
+		protocol.ResultUnauthorized:      "the signing key is no longer a validator or its governance key",
 		protocol.ResultTooManyProposals:  "this validator has too many open proposals: withdraw one",
 	}[code]
 }

@@ -186,5 +186,6 @@ func describeTransaction(record *blocklog.Record, index int) string {
 // governance, which come from validators and not from the trace.
 func isValidatorOperation(transaction *protocol.Transaction) bool {
 	kind := transaction.Format().Kind
-	return kind == protocol.KindSignal || kind == protocol.KindPropose || kind == protocol.KindApprove || kind == protocol.KindWithdraw
+	return kind == protocol.KindSignal || kind == protocol.KindDelegatedGovernance ||
+		kind == protocol.KindPropose || kind == protocol.KindApprove || kind == protocol.KindWithdraw
 }

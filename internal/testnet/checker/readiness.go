@@ -46,7 +46,7 @@ func (t *readinessTally) recordSignals(record *blocklog.Record) {
 			continue
 		}
 		kind := transaction.Format().Kind
-		t.hasGovernance = t.hasGovernance || kind == protocol.KindPropose
+		t.hasGovernance = t.hasGovernance || kind == protocol.KindPropose || kind == protocol.KindDelegatedGovernance
 		if kind == protocol.KindSignal {
 			// A malformed signal decodes as one that lists no version.
 			t.signals[transaction.Signer(0)], _ = codec.Decode(transaction.Payload(), protocol.ReadSignal)

@@ -16,9 +16,10 @@ type probe struct {
 
 // modelReplay runs the chain through the ledger model.
 type modelReplay struct {
-	ledger  *model.Ledger
-	probes  map[uint64]*probe
-	summary *HistorySummary
+	ledger     *model.Ledger
+	governance *model.Governance
+	probes     map[uint64]*probe
+	summary    *HistorySummary
 }
 
 func newModelReplay(config Config, summary *HistorySummary) (*modelReplay, error) {
@@ -31,6 +32,7 @@ func newModelReplay(config Config, summary *HistorySummary) (*modelReplay, error
 		return nil, err
 	}
 	replay := &modelReplay{ledger: ledger, probes: map[uint64]*probe{}, summary: summary}
+	replay.governance = model.NewGovernance(ledger, config.Genesis.Checkpoint().NextValidators.Validators())
 	for _, account := range loadgen.ListProbedAccounts() {
 		replay.probes[account] = &probe{key: protocol.ComputeBalanceKey(loadgen.DeriveKey(account).PublicKey().Address(), 0)}
 	}
@@ -41,6 +43,9 @@ func newModelReplay(config Config, summary *HistorySummary) (*modelReplay, error
 func (m *modelReplay) replayBlock(record *blocklog.Record) {
 	for index, transaction := range record.Transactions {
 		if isValidatorOperation(transaction) {
+			if err := m.governance.ApplyResult(transaction, record.Results[index].Code); err != nil {
+				m.summary.Violations.addf(KindWrongResult, "%s: %v", describeTransaction(record, index), err)
+			}
 			continue
 		}
 		expected, err := m.ledger.ExecuteTransaction(&record.Header, transaction)

@@ -39,7 +39,7 @@ func newLedger(registry *rules.Registry, genesis protocol.Header, state rules.Me
 		registry: registry, genesisState: state, state: state, header: genesis, system: system,
 		hashes:     []protocol.Hash{system.Genesis},
 		validators: []*protocol.ValidatorSet{system.Validators, system.Validators, system.NextValidators},
-		isExecuted: map[protocol.TransactionID]bool{}, keyedPayments: map[protocol.TransactionID]*keyedPayment{}, control: newAccountControl(),
+		isExecuted: map[protocol.TransactionID]bool{}, keyedPayments: map[protocol.TransactionID]*keyedPayment{}, control: newAccountControl(system.Validators),
 	}
 	for index := range accountCount {
 		l.balanceKeys = append(l.balanceKeys, protocol.ComputeBalanceKey(getAddress(index), 0))
@@ -128,7 +128,7 @@ func (s *simulation) appendBlock(head *chain.Head, transactions protocol.Transac
 	}
 	for index, transaction := range transactions {
 		s.checkIdempotencyKey(transaction, execution.Results[index].Code)
-		s.checkAccountControl(transaction, execution.Results[index].Code)
+		s.checkAccountControl(&header, transaction, execution.Results[index].Code)
 	}
 	s.countBlockBranches(head, execution.System)
 	l.header, l.system, l.state, l.committedAt = header, execution.System, state, s.now

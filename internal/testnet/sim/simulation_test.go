@@ -47,8 +47,8 @@ func TestFixedSeeds(t *testing.T) {
 	}
 	require.Positive(t, summary.Counters["branch/key_already_consumed"])
 	require.Positive(t, summary.Counters["branch/key_already_canceled"])
-	for _, code := range []string{"unauthorized", "frozen", "paused"} {
-		require.Positive(t, summary.Counters["branch/account_"+code], code)
+	for _, branch := range []string{"unauthorized", "frozen", "paused", "under_new_issuer"} {
+		require.Positive(t, summary.Counters["branch/account_"+branch], branch)
 	}
 	for _, expected := range behaviors {
 		require.Positive(t, summary.Counters["byzantine/"+expected.name], expected.name)

@@ -69,6 +69,7 @@ func (s *simulation) scheduleWorkload() {
 			}
 		})
 	}
+	s.scheduleAt(s.plan.faultsEndAt*2/3, s.proposeIssuerChange)
 	if !slices.Equal(s.plan.powers, s.plan.changedPowers) {
 		s.scheduleAt(s.random.drawDuration(0, s.plan.faultsEndAt*3/4), s.proposeSetChange)
 	}

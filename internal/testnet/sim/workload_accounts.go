@@ -1,32 +1,38 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/storage/state/entryfile"
+	"nerova.example/ledger/internal/testnet/checker/model"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/trie"
 )
 
 // sharedAccountIndex is the account whose signers change and whose balance is frozen. It makes no other payments.
 const sharedAccountIndex = accountCount - 1
 
-// Only the shared account pays in restrictedAsset, which the account at issuerIndex issues at genesis.
-const restrictedAsset, issuerIndex = 1, 1
+// Only the shared account pays in restrictedAsset, which the account at issuerIndex issues
+// until governance names the one at successorIndex.
+const restrictedAsset, issuerIndex, successorIndex = 1, 1, 2
 
-// accountControl follows the committed operations of the shared account.
+// accountControl runs governance and the transactions in restrictedAsset through the checker's
+// model. The reference execution cannot judge them, because it runs the same rules as the nodes.
 type accountControl struct {
-	operations         map[protocol.TransactionID]protocol.Operation
-	signers            protocol.SignerSet
-	isFrozen, isPaused bool
+	ledger     *model.Ledger
+	governance *model.Governance
+	isTracked  map[protocol.TransactionID]bool
 }
 
-func newAccountControl() accountControl {
-	return accountControl{
-		operations: map[protocol.TransactionID]protocol.Operation{},
-		signers:    protocol.SignerSet{Threshold: 1, Keys: []protocol.PublicKey{getAccountKeys()[sharedAccountIndex].PublicKey()}},
-	}
+func newAccountControl(validators *protocol.ValidatorSet) accountControl {
+	supply := protocol.NewAmount(openingBalance)
+	balances := []trie.Entry{genesis.NewBalanceEntry(getAddress(sharedAccountIndex), restrictedAsset, supply)}
+	ledger, err := model.NewLedger([]model.Asset{restrictedAsset: {Issuer: getAddress(issuerIndex), Supply: supply}}, entryfile.IterateSlice(balances), nil)
+	requireNoError(err)
+	return accountControl{ledger: ledger, governance: model.NewGovernance(ledger, validators.Validators()), isTracked: map[protocol.TransactionID]bool{}}
 }
 
 // drawSigners returns the original key of the shared account, another key or both.
@@ -43,50 +49,40 @@ func (s *simulation) createAccountTransaction(transfer protocol.Transfer, validi
 	requireNoError(err)
 	sender, operation := getAddress(sharedAccountIndex), drawElement[protocol.Operation](s.random, transfer, transfer, account.SetSigners{Signers: newSigners})
 	if s.random.drawBool(30) {
-		sender, signers = getAddress(issuerIndex), []*protocol.PrivateKey{getAccountKeys()[issuerIndex]}
+		index := drawElement(s.random, issuerIndex, issuerIndex, issuerIndex, successorIndex)
+		sender, signers = getAddress(index), []*protocol.PrivateKey{getAccountKeys()[index]}
 		freeze := account.Freeze{Holder: getAddress(sharedAccountIndex), Asset: transfer.Asset, IsFrozen: s.random.drawBool(70)}
 		operation = drawElement[protocol.Operation](s.random, freeze, account.Pause{Asset: transfer.Asset, IsPaused: s.random.drawBool(50)})
 	}
 	transaction := s.signOperation(payment.AttachAccount(operation, sender, protocol.ListPublicKeys(signers)), validity, signers...)
-	s.ledger.control.operations[transaction.ID()] = operation
+	s.ledger.control.isTracked[transaction.ID()] = true
 	return transaction
 }
 
-// checkAccountControl judges a result by the earlier results of the shared account.
-func (s *simulation) checkAccountControl(transaction *protocol.Transaction, code protocol.ResultCode) {
-	control := &s.ledger.control
-	operation, isTracked := control.operations[transaction.ID()]
-	if !isTracked {
+// proposeIssuerChange has the first validator propose through the format of governance keys.
+func (s *simulation) proposeIssuerChange() {
+	if s.ledger.system.Version < account.Version {
 		return
 	}
-	if expected := control.predictResult(operation, transaction.Body().Signers); code != expected &&
-		(expected != protocol.ResultSucceeded || code != protocol.ResultInsufficientFunds) {
-		s.reportViolation("account_control", "transaction %s, a %T, has result %s, expected %s", transaction.ID(), operation, code, expected)
-	}
-	if s.incrementCounter("branch/account_" + code.String()); code != protocol.ResultSucceeded {
-		return
-	}
-	switch operation := operation.(type) {
-	case account.SetSigners:
-		control.signers = operation.Signers
-	case account.Freeze:
-		control.isFrozen = operation.IsFrozen
-	case account.Pause:
-		control.isPaused = operation.IsPaused
-	}
+	change, key := protocol.Propose{Actions: []protocol.Action{protocol.SetIssuer{Asset: restrictedAsset, Issuer: getAddress(successorIndex)}}}, s.hosts[0].key
+	proposal := s.signOperation(account.NewDelegatedGovernance(key.PublicKey(), change), longValidity, key)
+	s.submitTransaction(proposal)
+	s.approveWhenOpen(proposal.ID())
 }
 
-// predictResult assumes that the funds suffice.
-func (c *accountControl) predictResult(operation protocol.Operation, signers []protocol.PublicKey) protocol.ResultCode {
-	members := slices.DeleteFunc(signers, func(key protocol.PublicKey) bool { return !slices.Contains(c.signers.Keys, key) })
-	switch kind := operation.Format().Kind; {
-	case kind != account.KindFreeze && kind != account.KindPause && len(members) < int(c.signers.Threshold):
-		return protocol.ResultUnauthorized
-	case kind == protocol.KindTransfer && c.isPaused:
-		return protocol.ResultPaused
-	case kind == protocol.KindTransfer && c.isFrozen:
-		return protocol.ResultFrozen
-	default:
-		return protocol.ResultSucceeded
+func (s *simulation) checkAccountControl(header *protocol.Header, transaction *protocol.Transaction, code protocol.ResultCode) {
+	control := s.ledger.control
+	if err := control.governance.ApplyResult(transaction, code); err != nil {
+		s.reportViolation("account_control", "transaction %s: %v", transaction.ID(), err)
+	}
+	if !control.isTracked[transaction.ID()] {
+		return
+	}
+	if expected, err := control.ledger.ExecuteTransaction(header, transaction); err != nil || code != expected {
+		s.reportViolation("account_control", "transaction %s has result %s, expected %s (error: %v)", transaction.ID(), code, expected, err)
+	}
+	s.incrementCounter("branch/account_" + code.String())
+	if s.ledger.system.Assets[restrictedAsset].Issuer == getAddress(successorIndex) {
+		s.incrementCounter("branch/account_under_new_issuer")
 	}
 }

@@ -46,6 +46,8 @@ func (d *draft) applyAction(action protocol.Action) protocol.ResultCode {
 			d.updateValidator(action.OldKey, func(validator *protocol.Validator) { validator.PublicKey = action.NewKey })
 	case protocol.AddAsset:
 		isValid, failure = d.addAsset(action.Asset), protocol.ResultInvalidAsset
+	case protocol.SetIssuer:
+		isValid, failure = d.setIssuer(action), protocol.ResultInvalidAsset
 	case protocol.SetParameters:
 		isValid, failure = d.setParameters(action.Parameters), protocol.ResultInvalidParameters
 	case protocol.UpdateParameters:
@@ -89,6 +91,16 @@ func (d *draft) addAsset(asset protocol.Asset) (isValid bool) {
 	isDuplicate := slices.ContainsFunc(d.assets, func(existing protocol.Asset) bool { return existing.Code == asset.Code })
 	d.assets = append(d.assets, asset)
 	return !isDuplicate && len(d.assets) <= d.config.MaxAssets && asset.Validate() == nil
+}
+
+func (d *draft) setIssuer(action protocol.SetIssuer) (isValid bool) {
+	if uint64(action.Asset) >= uint64(len(d.assets)) {
+		return false
+	}
+	// The system state shares the array.
+	d.assets = slices.Clone(d.assets)
+	d.assets[action.Asset].Issuer = action.Issuer
+	return true
 }
 
 func (d *draft) setParameters(parameters protocol.Parameters) (isValid bool) {

@@ -29,9 +29,9 @@ func Define() rules.Definition {
 			{Format: protocol.Mint{}.Format(), Decode: NewDecoder(protocol.ReadMint, NewMint)},
 			{Format: protocol.Burn{}.Format(), Decode: NewDecoder(protocol.ReadBurn, NewBurn)},
 			{Format: protocol.Signal{}.Format(), Decode: newSystemDecoder(protocol.ReadSignal, applySignal)},
-			{Format: protocol.Propose{}.Format(), Decode: DecodePropose},
-			{Format: protocol.Approve{}.Format(), Decode: newSystemDecoder(protocol.ReadApprove, applyApprove)},
-			{Format: protocol.Withdraw{}.Format(), Decode: newSystemDecoder(protocol.ReadWithdraw, applyWithdraw)},
+			{Format: protocol.Propose{}.Format(), Decode: DecodeGovernance},
+			{Format: protocol.Approve{}.Format(), Decode: DecodeGovernance},
+			{Format: protocol.Withdraw{}.Format(), Decode: DecodeGovernance},
 		},
 		WriteBalance: func(w *codec.Writer, update rules.BalanceUpdate) { update.Amount.EncodeTo(w) },
 	}

@@ -8,21 +8,38 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
-// DecodePropose is the decoder of a proposal in any version. A proposal has one
-// format, that of its newest action, so no version accepts a later version's action.
-func DecodePropose(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
-	readPropose := func(r *codec.Reader) protocol.Propose {
-		propose := protocol.ReadPropose(r)
-		if r.Err() == nil && propose.Format() != transaction.Format() {
-			r.Failf("format version is %d, the actions need %d", transaction.Format().Version, propose.Format().Version)
-		}
-		return propose
-	}
-	return newSystemDecoder(readPropose, applyPropose)(r, transaction)
+// member is the validator for which a governance transaction acts.
+type member struct{ key protocol.PublicKey }
+
+// DecodeGovernance is the decoder of a proposal, an approval or a withdrawal by its signer.
+func DecodeGovernance(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+	CheckSingleSigner(r, transaction)
+	return DecodeGovernanceFor(r, transaction, transaction.Format(), transaction.Signer(0))
 }
 
-func applyPropose(context *rules.Context, transaction *protocol.Transaction, operation protocol.Propose) protocol.ResultCode {
-	config, system, proposer := context.GetConfig(), context.GetSystem(), transaction.Signer(0)
+// DecodeGovernanceFor decodes a governance payload of format as an operation of validator.
+func DecodeGovernanceFor(r *codec.Reader, transaction *protocol.Transaction, format protocol.Format, validator protocol.PublicKey) rules.Instruction {
+	switch m := (member{key: validator}); format.Kind {
+	case protocol.KindApprove:
+		return &systemInstruction[protocol.Approve]{transaction, validator, protocol.ReadApprove(r), m.applyApprove}
+	case protocol.KindWithdraw:
+		return &systemInstruction[protocol.Withdraw]{transaction, validator, protocol.ReadWithdraw(r), m.applyWithdraw}
+	default:
+		return &systemInstruction[protocol.Propose]{transaction, validator, readPropose(r, format), m.applyPropose}
+	}
+}
+
+// readPropose requires the format of the newest action, so no version accepts a later version's action.
+func readPropose(r *codec.Reader, format protocol.Format) protocol.Propose {
+	propose := protocol.ReadPropose(r)
+	if r.Err() == nil && propose.Format() != format {
+		r.Failf("format version is %d, the actions need %d", format.Version, propose.Format().Version)
+	}
+	return propose
+}
+
+func (m member) applyPropose(context *rules.Context, transaction *protocol.Transaction, operation protocol.Propose) protocol.ResultCode {
+	config, system, proposer := context.GetConfig(), context.GetSystem(), m.key
 	if context.ChargeQuota(proposer, len(operation.Actions)) > config.MaxActionsPerBlock || countProposals(system, proposer) >= config.MaxOpenProposals {
 		return protocol.ResultTooManyProposals
 	}
@@ -54,17 +71,17 @@ func countProposals(system *rules.System, proposer protocol.PublicKey) (count in
 
 // applyApprove accepts a repeated approval, which enacts a proposal that a
 // change of the validator set has brought to a quorum.
-func applyApprove(context *rules.Context, transaction *protocol.Transaction, operation protocol.Approve) protocol.ResultCode {
-	system, signer := context.GetSystem(), transaction.Signer(0)
+func (m member) applyApprove(context *rules.Context, _ *protocol.Transaction, operation protocol.Approve) protocol.ResultCode {
+	system, validator := context.GetSystem(), m.key
 	index, isOpen := system.FindProposalIndex(operation.ProposalID)
 	if !isOpen {
 		return protocol.ResultUnknownProposal
 	}
 	proposal := *system.Proposals[index]
-	isNew := !slices.Contains(proposal.Approvals, signer)
+	isNew := !slices.Contains(proposal.Approvals, validator)
 	if isNew {
-		proposal.Approvals = slices.Concat(proposal.Approvals, []protocol.PublicKey{signer})
-		proposal.ApprovedPower += getPower(system, signer)
+		proposal.Approvals = slices.Concat(proposal.Approvals, []protocol.PublicKey{validator})
+		proposal.ApprovedPower += getPower(system, validator)
 	}
 	if system.NextValidators.IsQuorum(proposal.ApprovedPower) {
 		// Actions that have become invalid close the proposal too. Otherwise any
@@ -78,18 +95,18 @@ func applyApprove(context *rules.Context, transaction *protocol.Transaction, ope
 	return protocol.ResultSucceeded
 }
 
-func applyWithdraw(context *rules.Context, transaction *protocol.Transaction, operation protocol.Withdraw) protocol.ResultCode {
-	system, signer := context.GetSystem(), transaction.Signer(0)
+func (m member) applyWithdraw(context *rules.Context, _ *protocol.Transaction, operation protocol.Withdraw) protocol.ResultCode {
+	system, validator := context.GetSystem(), m.key
 	index, isOpen := system.FindProposalIndex(operation.ProposalID)
 	if !isOpen {
 		return protocol.ResultUnknownProposal
 	}
-	if proposal := system.Proposals[index]; proposal.Proposer == signer {
+	if proposal := system.Proposals[index]; proposal.Proposer == validator {
 		closeProposal(context, index)
-	} else if approvalIndex := slices.Index(proposal.Approvals, signer); approvalIndex >= 0 {
+	} else if approvalIndex := slices.Index(proposal.Approvals, validator); approvalIndex >= 0 {
 		updated := *proposal
 		updated.Approvals = slices.Concat(proposal.Approvals[:approvalIndex], proposal.Approvals[approvalIndex+1:])
-		updated.ApprovedPower -= getPower(system, signer)
+		updated.ApprovedPower -= getPower(system, validator)
 		context.EditSystem().Proposals[index] = &updated
 	}
 	return protocol.ResultSucceeded

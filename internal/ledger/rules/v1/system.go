@@ -13,6 +13,7 @@ type systemHandler[T any] func(*rules.Context, *protocol.Transaction, T) protoco
 // the latest validator set may sign it, and it accesses only the system state.
 type systemInstruction[T any] struct {
 	transaction *protocol.Transaction
+	validator   protocol.PublicKey
 	operation   T
 	handler     systemHandler[T]
 }
@@ -20,7 +21,7 @@ type systemInstruction[T any] struct {
 func newSystemDecoder[T any](read func(*codec.Reader) T, handler systemHandler[T]) rules.Decoder {
 	return func(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
 		CheckSingleSigner(r, transaction)
-		return &systemInstruction[T]{transaction: transaction, operation: read(r), handler: handler}
+		return &systemInstruction[T]{transaction: transaction, validator: transaction.Signer(0), operation: read(r), handler: handler}
 	}
 }
 
@@ -29,14 +30,14 @@ func (s *systemInstruction[T]) AppendKeys(keys []protocol.Hash) []protocol.Hash 
 func (s *systemInstruction[T]) DescribeKey(int) string { return "" }
 
 func (s *systemInstruction[T]) Admit(system *rules.System, _ [][]byte) *protocol.Refusal {
-	if signer := s.transaction.Signer(0); getPower(system, signer) == 0 {
-		return protocol.NewRefusal(protocol.RefusalUnknownSender, "public key %s is not a validator", signer)
+	if getPower(system, s.validator) == 0 {
+		return protocol.NewRefusal(protocol.RefusalUnknownSender, "public key %s is not a validator", s.validator)
 	}
 	return nil
 }
 
 func (s *systemInstruction[T]) Apply(context *rules.Context) protocol.ResultCode {
-	if getPower(context.GetSystem(), s.transaction.Signer(0)) == 0 {
+	if getPower(context.GetSystem(), s.validator) == 0 {
 		return protocol.ResultUnauthorized
 	}
 	return s.handler(context, s.transaction, s.operation)

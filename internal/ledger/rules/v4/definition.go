@@ -5,9 +5,7 @@ import (
 	_ "embed"
 
 	"nerova.example/ledger/internal/ledger/rules"
-	v1 "nerova.example/ledger/internal/ledger/rules/v1"
 	v3 "nerova.example/ledger/internal/ledger/rules/v3"
-	"nerova.example/ledger/protocol"
 )
 
 //go:embed vectors.json
@@ -23,7 +21,7 @@ func Define() rules.Definition {
 	definition.Config.ClosesOutdatedProposals = true
 	addRestrictions(&definition)
 	addAccountFormats(&definition)
-	definition.SetOperation(protocol.Format{Version: 4, Kind: protocol.KindPropose}, v1.DecodePropose)
+	addGovernanceFormats(&definition)
 	definition.BuildHeaderExtension = buildHeaderExtension
 	return definition
 }

@@ -27,8 +27,15 @@ func (c *signerChange) AppendKeys(keys []protocol.Hash) []protocol.Hash {
 
 func (c *signerChange) DescribeKey(int) string { return c.balance.String() }
 
+// Admit also accepts the account of a validator, whose signers are its governance keys.
 func (c *signerChange) Admit(system *rules.System, values [][]byte) *protocol.Refusal {
-	return admitKnownAccount(system, c.balance, values[0])
+	refusal := admitKnownAccount(system, c.balance, values[0])
+	for index := 0; refusal != nil && index < system.NextValidators.Len(); index++ {
+		if system.NextValidators.At(index).PublicKey.Address() == c.balance.Address {
+			return nil
+		}
+	}
+	return refusal
 }
 
 func (c *signerChange) Apply(context *rules.Context) protocol.ResultCode {

@@ -18,10 +18,7 @@ const debitsVersion protocol.Version = 2
 // ExecuteTransaction applies an account's operation in the block with header. An
 // error means that no block may contain the transaction.
 func (l *Ledger) ExecuteTransaction(header *protocol.Header, transaction *protocol.Transaction) (protocol.ResultCode, error) {
-	signers := make([]protocol.Address, transaction.SignerCount())
-	for index := range signers {
-		signers[index] = transaction.Signer(index).Address()
-	}
+	signers := listSignerAddresses(transaction)
 	sender, format := signers[0], transaction.Format()
 	decoded, err := codec.Decode(transaction.Payload(), func(r *codec.Reader) operation {
 		if format == (account.Delegated{}).Format() {
@@ -46,6 +43,14 @@ func (l *Ledger) ExecuteTransaction(header *protocol.Header, transaction *protoc
 		return executeOperation(), nil
 	}
 	return l.executeWithKey(locateKey(sender, decoded.key), header.Height, executeOperation), nil
+}
+
+func listSignerAddresses(transaction *protocol.Transaction) []protocol.Address {
+	signers := make([]protocol.Address, transaction.SignerCount())
+	for index := range signers {
+		signers[index] = transaction.Signer(index).Address()
+	}
+	return signers
 }
 
 func listPayers(postings []posting) (payers []protocol.Address) {

@@ -77,4 +77,6 @@ var mutations = []mutation{
 		"signers.IsDefault() && !a.isDelegated", "!a.isDelegated"},
 	{"frozen_balance_pays", "internal/ledger/rules/context.go",
 		"case isDebited && protocol", "case !isDebited && protocol"},
+	{"former_issuer_keeps_asset", "internal/ledger/rules/v1/actions.go",
+		"d.assets[action.Asset].Issuer = action.Issuer", ""},
 }
