@@ -186,14 +186,20 @@ func TestForgottenVoteIsNotContradictedEvenAfterAnOverride(t *testing.T) {
 
 func readSigningRecord(t *testing.T, home string) signer.Record {
 	t.Helper()
+	opened := openSigner(t, home)
+	defer opened.Close()
+	return opened.Record()
+}
+
+func openSigner(t *testing.T, home string) *signer.Signer {
+	t.Helper()
 	key, err := keyfile.Load(config.KeyPath(home))
 	require.NoError(t, err)
 	document, err := genesis.Load(config.GenesisPath(home))
 	require.NoError(t, err)
 	opened, err := signer.Open(vfs.OS, config.SignerDirectory(home), config.Default().SigningMarkPath(home), key, document.Hash())
 	require.NoError(t, err)
-	defer opened.Close()
-	return opened.Record()
+	return opened
 }
 
 func TestSecondProcessWithTheSameKeySignsNothing(t *testing.T) {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -20,7 +21,7 @@ import (
 )
 
 // restoreQuorum returns a stopped network in which validators 0 to 2 have old
-// disks, and only validator 3 has committed latestHeight.
+// disks and do not detect that, as after a restore of whole images. Only validator 3 has committed latestHeight.
 func restoreQuorum(t *testing.T) (n *testNetwork, latestHeight uint64) {
 	n = startTestNetwork(t, newFastScenario(4, latestRelease))
 	n.waitForBlocks(3)
@@ -29,13 +30,16 @@ func restoreQuorum(t *testing.T) (n *testNetwork, latestHeight uint64) {
 	latestHeight = n.waitForStatus(3, func(status *nerovav1.GetStatusResponse) bool { return status.GetHeight() > savedHeight+10 }).GetHeight()
 	n.applyAction(scenario.Kill, 0, 1, 2, 3)
 	n.applyAction(scenario.RestoreDisk, 0, 1, 2)
+	for index := range 3 {
+		opened := openSigner(t, n.getHome(index))
+		require.NoError(t, errors.Join(opened.SetFence(0), opened.Close()))
+	}
 	return n, latestHeight
 }
 
 func TestBothSidesOfAForkStopWhenTheyMeet(t *testing.T) {
 	t.Parallel()
 	n, _ := restoreQuorum(t)
-	n.overrideFences(0, 1, 2)
 	n.applyAction(scenario.Start, 0, 1, 2)
 	n.waitForBlocks(5)
 	n.applyAction(scenario.Start, 3)

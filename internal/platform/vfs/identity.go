@@ -3,6 +3,7 @@ package vfs
 import (
 	"fmt"
 	"syscall"
+	"time"
 )
 
 // FileIdentity distinguishes a file from its copies. It survives writes, renames, changes of
@@ -12,21 +13,39 @@ type FileIdentity struct {
 	Inode uint64
 	// BirthTimeNs is zero if the file system does not report it.
 	BirthTimeNs uint64
+	// Generation differs between the files that reuse an inode number. It is zero unless
+	// BirthTimeNs is zero and the file system reports a generation.
+	Generation uint32
 }
 
 // Matches reports whether i and other can belong to one file.
 func (i FileIdentity) Matches(other FileIdentity) bool {
-	return i.Inode == other.Inode && (i.BirthTimeNs == other.BirthTimeNs || i.BirthTimeNs == 0 || other.BirthTimeNs == 0)
+	return i.Inode == other.Inode && isEqualOrUnknown(i.BirthTimeNs, other.BirthTimeNs) && isEqualOrUnknown(i.Generation, other.Generation)
 }
 
-func (f *osFile) GetIdentity() (FileIdentity, error) {
+func isEqualOrUnknown[T uint32 | uint64](a, b T) bool { return a == b || a == 0 || b == 0 }
+
+// FileOrigin is what the metadata of a file says about its creation.
+type FileOrigin struct {
+	FileIdentity
+	// IsBackdated means that the modification time precedes the birth time, as in a copy
+	// by tar, rsync -a or cp -a.
+	IsBackdated bool
+}
+
+func (f *osFile) GetOrigin() (origin FileOrigin, err error) {
 	info, err := f.Stat()
 	if err != nil {
-		return FileIdentity{}, err
+		return origin, err
 	}
 	status, hasInode := info.Sys().(*syscall.Stat_t)
 	if !hasInode {
-		return FileIdentity{}, fmt.Errorf("%s has no inode number", f.Name())
+		return origin, fmt.Errorf("%s has no inode number", f.Name())
 	}
-	return FileIdentity{Inode: status.Ino, BirthTimeNs: f.getBirthTimeNs()}, nil
+	if origin.Inode, origin.BirthTimeNs = status.Ino, f.getBirthTimeNs(); origin.BirthTimeNs == 0 {
+		origin.Generation = f.getGeneration()
+	}
+	// Some file systems round only the modification time down to a second.
+	origin.IsBackdated = time.Unix(0, int64(origin.BirthTimeNs)).Sub(info.ModTime()) > time.Second
+	return origin, nil
 }

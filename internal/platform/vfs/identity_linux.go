@@ -12,3 +12,13 @@ func (f *osFile) getBirthTimeNs() uint64 {
 	}
 	return uint64(status.Btime.Sec)*1e9 + uint64(status.Btime.Nsec)
 }
+
+func (f *osFile) getGeneration() (generation uint32) {
+	// Package unix lacks FS_IOC_GETVERSION, which differs from FS_IOC_GETFLAGS only in its type.
+	const getVersionRequest = unix.FS_IOC_GETFLAGS&^0xff00 | 'v'<<8
+	_ = f.callWithDescriptor(func(descriptor int) (err error) { // The result is zero after an error.
+		generation, err = unix.IoctlGetUint32(descriptor, getVersionRequest)
+		return err
+	})
+	return generation
+}

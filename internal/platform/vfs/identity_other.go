@@ -3,3 +3,5 @@
 package vfs
 
 func (*osFile) getBirthTimeNs() uint64 { return 0 }
+
+func (*osFile) getGeneration() uint32 { return 0 }

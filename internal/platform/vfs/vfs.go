@@ -78,8 +78,8 @@ type File interface {
 	Truncate(size int64) error
 	// Size returns the size in bytes.
 	Size() (int64, error)
-	// GetIdentity returns what distinguishes the file from its copies.
-	GetIdentity() (FileIdentity, error)
+	// GetOrigin returns what distinguishes the file from its copies.
+	GetOrigin() (FileOrigin, error)
 	// Advise gives a hint about length bytes at offset. Length 0 extends to the end of the file.
 	Advise(offset, length int64, advice Advice)
 }

@@ -1,10 +1,12 @@
 package signer
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,9 +28,12 @@ func copyMark(t *testing.T, destination, source vfs.FS) {
 // signAsRelease3 replaces the record with one that has no identity, and leaves the mark unchanged.
 func signAsRelease3(t *testing.T, fs vfs.FS, ballot protocol.Ballot) {
 	t.Helper()
+	require.NoError(t, vfs.WriteFileAtomically(fs, recordPath, encodeRelease3Record(ballot)))
+}
+
+func encodeRelease3Record(ballot protocol.Ballot) []byte {
 	value := codec.Encode(storedRecord{Record: Record{Ballots: []protocol.Ballot{ballot}}, publicKey: testKey.PublicKey(), genesis: testGenesis})
-	contents := slices.Concat(encodeSlot(value, vfs.FileIdentity{}, 0, minSlotSize), encodeSlot(value, vfs.FileIdentity{}, 1, minSlotSize))
-	require.NoError(t, vfs.WriteFileAtomically(fs, recordPath, contents))
+	return slices.Concat(encodeSlot(value, vfs.FileIdentity{}, 0, minSlotSize), encodeSlot(value, vfs.FileIdentity{}, 1, minSlotSize))
 }
 
 // requireDetected also requires that a crash at any operation of Open does not hide the restore.
@@ -102,22 +107,70 @@ func TestIntactRecordIsNeverStale(t *testing.T) {
 	}
 }
 
+func findDefect(t *testing.T, home string) error {
+	t.Helper()
+	signer, err := Open(vfs.OS, home+signerDirectory, home+markPath, testKey, testGenesis)
+	require.NoError(t, err)
+	require.NoError(t, signer.Close())
+	return signer.Defect()
+}
+
 func TestRenameKeepsRecordIntactAndCopyDoesNot(t *testing.T) {
 	root := t.TempDir()
 	original, renamed, copied := filepath.Join(root, "original"), filepath.Join(root, "renamed"), filepath.Join(root, "copied")
-	findDefect := func(home string) error {
-		signer, err := Open(vfs.OS, home+signerDirectory, home+markPath, testKey, testGenesis)
-		require.NoError(t, err)
-		require.NoError(t, signer.Close())
-		return signer.Defect()
-	}
 	require.NoError(t, CreateRecord(vfs.OS, original+signerDirectory, testKey.PublicKey()))
-	require.NoError(t, findDefect(original))
+	require.NoError(t, findDefect(t, original))
 	require.NoError(t, os.Rename(original, renamed))
 	require.NoError(t, os.Chmod(renamed+recordPath, 0o640))
-	require.NoError(t, findDefect(renamed))
+	require.NoError(t, findDefect(t, renamed))
 	require.NoError(t, os.CopyFS(copied, os.DirFS(renamed)))
-	require.ErrorIs(t, findDefect(copied), ErrRestored)
+	require.ErrorIs(t, findDefect(t, copied), ErrRestored)
+}
+
+func TestBackupOfRunningNodeIsDetectedWhenRestoredInPlace(t *testing.T) {
+	fs, signer := createSigner(t)
+	require.NoError(t, signBallot(signer, newPrevote(5)))
+	backup := fs.Clone()
+	require.NoError(t, errors.Join(signBallot(signer, newPrevote(6)), signer.Close()))
+	for _, path := range []string{recordPath, markPath} {
+		contents, err := vfs.ReadFile(backup, path)
+		require.NoError(t, err)
+		file, err := fs.Open(path, vfs.CreateOrTruncate)
+		require.NoError(t, err)
+		require.NoError(t, vfs.WriteDurably(file, contents, 0))
+	}
+	requireDetected(t, fs, "is now in file")
+}
+
+func TestCrashInCloseKeepsRecordIntact(t *testing.T) {
+	fs, signer := createSigner(t)
+	initialCount := fs.OperationCount()
+	require.NoError(t, signer.Close())
+	for operationCount := range fs.OperationCount() - initialCount + 1 {
+		for seed := range uint64(10) {
+			fs, signer := createSigner(t)
+			require.NoError(t, signBallot(signer, newPrevote(5)))
+			fs.FailAfter(operationCount)
+			_ = signer.Close()
+			fs.Crash(seed)
+			require.Equal(t, signer.Record(), openSigner(t, fs).Record())
+		}
+	}
+}
+
+func TestCopyThatPreservesTimesIsDetectedInRecordOfRelease3(t *testing.T) {
+	for _, age := range []time.Duration{0, time.Minute} {
+		home := t.TempDir()
+		require.NoError(t, vfs.OS.MkdirAll(home+signerDirectory))
+		require.NoError(t, os.WriteFile(home+recordPath, encodeRelease3Record(newPrevote(5)), 0o600))
+		require.NoError(t, os.Chtimes(home+recordPath, time.Time{}, time.Now().Add(-age)))
+		_, _, origin, err := (&slotFile{fs: vfs.OS, path: home + recordPath}).read()
+		require.NoError(t, err)
+		if origin.BirthTimeNs == 0 {
+			t.Skip("the file system reports no birth times")
+		}
+		require.Equal(t, age > 0, errors.Is(findDefect(t, home), ErrRestored))
+	}
 }
 
 func TestUnusableMarkIsAnErrorAndChangesNothing(t *testing.T) {

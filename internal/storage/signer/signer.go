@@ -270,13 +270,17 @@ func (s *Signer) LoadBlocks(height uint64) ([]*protocol.Block, error) {
 	return s.bodies.loadBlocks(height)
 }
 
-// Close waits for writes in progress and releases the directory.
+// Close waits for writes in progress and releases the directory. It moves the record to a new
+// file, so that a backup of the running node is detected even if it is restored in place.
 func (s *Signer) Close() error {
 	s.bodies.close()
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.isClosed {
 		return nil
+	}
+	if record := s.record.Load(); record != nil && s.recordFile.close() == nil {
+		_ = s.storeRecord(*record) // After an error, such as a full disk, the record is still durable.
 	}
 	s.isClosed = true
 	return errors.Join(s.recordFile.close(), s.markFile.close(), s.directoryLock.Close())

@@ -17,7 +17,7 @@ const (
 	sectorPayloadSize = sectorSize - 8 - checksum.Size
 	// minSlotSize keeps the two slots in separate file system blocks.
 	minSlotSize  = 4096
-	identitySize = 16
+	identitySize = 20
 )
 
 // slotFile stores one value in two slots that are overwritten alternately. Every sector of a slot
@@ -37,15 +37,15 @@ type slotFile struct {
 	sequence uint64
 }
 
-// read returns the value, the identity that was stored with it, and the identity of the file.
-func (f *slotFile) read() (value []byte, stored, actual vfs.FileIdentity, err error) {
+// read returns the value, the identity that was stored with it, and the origin of the file.
+func (f *slotFile) read() (value []byte, stored vfs.FileIdentity, actual vfs.FileOrigin, err error) {
 	file, err := f.fs.Open(f.path, vfs.ReadOnly)
 	if err != nil {
 		return nil, stored, actual, err
 	}
-	actual, identityErr := file.GetIdentity()
+	actual, originErr := file.GetOrigin()
 	contents, readErr := vfs.ReadFile(f.fs, f.path)
-	if err := errors.Join(identityErr, readErr, file.Close()); err != nil {
+	if err := errors.Join(originErr, readErr, file.Close()); err != nil {
 		return nil, stored, actual, err
 	}
 	if value, stored, err = decodeSlotFile(contents); err != nil {
@@ -80,9 +80,11 @@ func (f *slotFile) replaceFile(value []byte, slotSize int) (err error) {
 	if err := vfs.WriteFileAtomically(f.fs, f.path, contents); err != nil {
 		return err
 	}
-	if f.file, err = f.fs.Open(f.path, vfs.ReadWrite); err == nil {
-		f.identity, err = f.file.GetIdentity()
+	if f.file, err = f.fs.Open(f.path, vfs.ReadWrite); err != nil {
+		return err
 	}
+	origin, err := f.file.GetOrigin()
+	f.identity = origin.FileIdentity
 	return err
 }
 
@@ -110,6 +112,7 @@ func encodeSlot(value []byte, identity vfs.FileIdentity, sequence uint64, slotSi
 	payload.Bytes(value)
 	payload.Uint64(identity.Inode)
 	payload.Uint64(identity.BirthTimeNs)
+	payload.Uint32(identity.Generation)
 	w := make(codec.Writer, 0, slotSize)
 	for chunk := range slices.Chunk(payload[:cap(payload)], sectorPayloadSize) {
 		start := len(w)
@@ -152,7 +155,7 @@ func decodeSlot(encoded []byte) decodedSlot {
 	if value := r.Bytes(len(payload)); r.Err() == nil {
 		slot.value = value
 	}
-	if identity := (vfs.FileIdentity{Inode: r.Uint64(), BirthTimeNs: r.Uint64()}); r.Err() == nil {
+	if identity := (vfs.FileIdentity{Inode: r.Uint64(), BirthTimeNs: r.Uint64(), Generation: r.Uint32()}); r.Err() == nil {
 		slot.identity = identity
 	}
 	return slot

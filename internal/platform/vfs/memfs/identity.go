@@ -9,15 +9,15 @@ import (
 // lastInodeNumber is shared by all file systems, so that no copy gets the number of its original.
 var lastInodeNumber atomic.Uint64
 
-func (f *file) GetIdentity() (identity vfs.FileIdentity, err error) {
+func (f *file) GetOrigin() (origin vfs.FileOrigin, err error) {
 	err = f.runIfOpen("stat", func() error {
 		if f.inode.number == 0 {
 			f.inode.number = lastInodeNumber.Add(1)
 		}
-		identity.Inode = f.inode.number
+		origin.Inode = f.inode.number
 		return nil
 	})
-	return identity, err
+	return origin, err
 }
 
 // CloneImage is Clone that preserves the identity of each file, like a block-level image.
