@@ -19,7 +19,7 @@ The figures are calculated for 150 validators, 3 archives and one 1 GiB segment 
 | The archive sends sampled blocks | 2 GB a segment through each relaying validator | Takes bandwidth from votes. |
 | The archive hashes 16 sampled blocks with a nonce; validators relay | 1.5 MB/s at each archive, and 300 bytes a proof | Chosen. |
 
-Sampling misses the loss of half a segment with probability 2^-16, but almost always misses one damaged block. Three other things cover that case: there are two archives, each scrubs itself, and one that knows of damage does not answer. No sampling proves that an archive stores a block rather than fetching it from a validator on demand, so the guarantee is against one lying operator and not two.
+Uniform samples were our first choice. They miss a lost file that overlaps 5% of the validator's segment with probability 44%, so the samples now include both ends and one height from each fourteenth. That finds every loss at an end or of a seventh of the range, but almost always misses one damaged block. Three other things cover that case: there are two archives, each scrubs itself, and one that knows of damage does not answer. No sampling proves that an archive stores a block rather than fetching it from a validator on demand, so the guarantee is against one lying operator and not two.
 
 Relaying also solved attribution. The validator set already names operators, so a validator speaks only for its own, and only for a follower whose descriptor names the same one. Without the second check, one archive with seeds at two operators counted twice.
 
@@ -30,6 +30,8 @@ No setting was needed for archives. The manual of release 3 already described on
 ## Budget and reserve
 
 Fractions of the volume's size fail on a shared volume: a test network on a workstation with 5% free would refuse payments. Both figures follow the log's size plus the free space instead.
+
+The statement index first had a limit of its own, 1 GiB of free space. On a 100 MiB volume it indexed nothing, and on a large one it could take nearly all of the reserve. It now leaves half of the reserve. Leaving all of it would end statements whenever payments pause.
 
 Refusing payments only at the node that is low does not protect its reserve. Clients fail over to the validator with the largest disk, whose blocks fill all the others. Pausing for any one low validator would let one faulty validator stop payments. So every node pauses once more than a third of the power reports low space, which is the last moment at which a quorum is sure to remain. A report outlasts its session, because the first validators to run out may be gone by then.
 

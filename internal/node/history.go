@@ -48,6 +48,12 @@ func listVolumes(home string) (volumes []vfs.Volume, err error) {
 	return volumes, nil
 }
 
+// MeasureSpareSize implements statement.Source.
+func (n *Node) MeasureSpareSize(directory string) (int64, error) {
+	volume, err := vfs.GetVolume(directory)
+	return n.network.retainer.ComputeSpareSize(volume), err
+}
+
 // reserveDiskSpace returns the refusal of a new payment of size bytes, or nil.
 func (n *Node) reserveDiskSpace(size int) *protocol.Refusal {
 	reason := n.network.retainer.ReservePayment(size)

@@ -11,8 +11,6 @@ import (
 	"regexp"
 	"slices"
 
-	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
-
 	"nerova.example/ledger/protocol"
 )
 
@@ -111,9 +109,9 @@ func (x *Index) prepareWrite(writeSize uint64) error {
 	if err := os.MkdirAll(x.directory, 0o700); err != nil {
 		return err
 	}
-	usage, err := pebblevfs.Default.GetDiskUsage(x.directory)
-	if requiredSize := x.limits.minAvailableSize + writeSize; err == nil && usage.AvailBytes < requiredSize {
-		return fmt.Errorf("the disk of %s has less than %d bytes available", x.directory, requiredSize)
+	spareSize, err := x.source.MeasureSpareSize(x.directory)
+	if err == nil && spareSize <= int64(writeSize) {
+		return fmt.Errorf("the remaining space on the volume of %s is reserved for voting", x.directory)
 	}
 	return err
 }

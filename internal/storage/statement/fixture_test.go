@@ -28,6 +28,7 @@ type fixture struct {
 	network   *apitest.Network
 	directory string
 	limits    limits
+	spareSize int64
 	index     *Index
 	editPage  func(*nodeinfo.StatementPage)
 
@@ -38,10 +39,12 @@ func newFixture(t testing.TB) *fixture { return addFixture(t, apitest.NewNetwork
 
 func addFixture(t testing.TB, network *apitest.Network) *fixture {
 	return &fixture{
-		Node: network.AddNode(), t: t, network: network, directory: t.TempDir(),
+		Node: network.AddNode(), t: t, network: network, directory: t.TempDir(), spareSize: 1 << 40,
 		limits: limits{maxMemtableKeys: 1000, maxMemtableBlocks: 2, maxPageDuration: time.Minute, maxEmptyPageDuration: time.Minute},
 	}
 }
+
+func (f *fixture) MeasureSpareSize(string) (int64, error) { return f.spareSize, nil }
 
 func (f *fixture) GetEarliestHeight() uint64 { return f.prunedHeight.Load() + 1 }
 

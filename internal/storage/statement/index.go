@@ -30,13 +30,13 @@ type Source interface {
 	ReadHeader(height uint64) (protocol.CertifiedHeader, error)
 	ReadEncodedBlock(height uint64) ([]byte, error)
 	ReadResults(height uint64) ([]protocol.Result, error)
+	// MeasureSpareSize returns the bytes that may be written to directory without endangering votes.
+	MeasureSpareSize(directory string) (int64, error)
 }
 
 type limits struct {
 	// A memtable is written at either count, which bounds its memory and the work after a restart.
 	maxMemtableKeys, maxMemtableBlocks int
-	// minAvailableSize is the disk space that the index leaves to the node.
-	minAvailableSize uint64
 	// maxPageDuration ends a page that has entries, because each may need another block to be
 	// read and hashed. maxEmptyPageDuration ends any other. Both are below a client's call timeout.
 	maxPageDuration, maxEmptyPageDuration time.Duration
@@ -44,7 +44,7 @@ type limits struct {
 
 // defaultLimits gives a memtable 23 MB, or 87 s at 3,000 tx/s.
 var defaultLimits = limits{
-	maxMemtableKeys: 1 << 19, maxMemtableBlocks: 4096, minAvailableSize: 1 << 30,
+	maxMemtableKeys: 1 << 19, maxMemtableBlocks: 4096,
 	maxPageDuration: 500 * time.Millisecond, maxEmptyPageDuration: 2 * time.Second,
 }
 

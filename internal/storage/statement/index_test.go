@@ -3,7 +3,6 @@ package statement
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -147,7 +146,7 @@ func TestMergeSurvivesACrashBeforeItsInputsAreDeleted(t *testing.T) {
 
 func TestIndexWritesNothingToANearlyFullDisk(t *testing.T) {
 	f := newFixture(t)
-	f.limits.minAvailableSize = math.MaxInt64
+	f.spareSize = 0
 	f.restartIndex()
 	require.Equal(t, f.commitBlocks(5)[4:], f.readIDs(5))
 	require.Empty(t, f.listFiles())

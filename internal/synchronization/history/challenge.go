@@ -36,15 +36,23 @@ func newChallenge(log *blocklog.Log, extents []blocklog.Extent) (*challenge, err
 		if firstHeight > extent.LastHeight {
 			continue
 		}
-		c.message.LastHeight, c.message.SampledHeights = extent.LastHeight, nil
-		for range wire.MaxSampledHeights {
-			c.message.SampledHeights = append(c.message.SampledHeights, firstHeight+rand.Uint64N(extent.LastHeight-firstHeight+1))
-		}
+		c.message.LastHeight, c.message.SampledHeights = extent.LastHeight, sampleHeights(firstHeight, extent.LastHeight)
 		if c.expected, _, err = computeDigest(log, c.message); err == nil {
 			return c, nil
 		}
 	}
 	return nil, err
+}
+
+// sampleHeights returns both ends of a range and a random height from each equal part of it. An archive's
+// files start at other heights, so a lost one may overlap the range in only a few blocks at one end.
+func sampleHeights(first, last uint64) []uint64 {
+	const partCount = uint64(wire.MaxSampledHeights - 2)
+	heights, blockCount := []uint64{first}, last-first+1
+	for part := range partCount {
+		heights = append(heights, first+(part*blockCount+rand.Uint64N(blockCount))/partCount)
+	}
+	return append(heights, last)
 }
 
 // computeDigest omits the certificates, which differ between nodes. It also returns the size that it hashed.

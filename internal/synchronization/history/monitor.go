@@ -28,6 +28,8 @@ const (
 // observation is the result of one measurement. Only its allowance changes.
 type observation struct {
 	nodeinfo.Storage
+	// logDevice identifies the volume of the block log.
+	logDevice uint64
 	view      *peerView
 	ownStatus wire.StorageStatus
 	// segmentSize is the size at which the active segment is sealed.
@@ -61,7 +63,7 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 		RequiredOperatorCount: min(len(view.listOperators()), requiredOperatorCount),
 	}}
 	o.allowance.Store(blocks.computeAllowance(view.validators.Len()))
-	o.DaysLeft = EstimateDaysLeft(m.Log, blocks.Volume)
+	o.logDevice, o.DaysLeft = blocks.Device, EstimateDaysLeft(m.Log, blocks.Volume)
 	if m.isSpaceLow {
 		o.PauseReason = fmt.Sprintf("a volume of this node has %d bytes available, and %d are reserved for voting",
 			spaces[lowIndex].AvailableSize, spaces[lowIndex].computeReserve())

@@ -99,6 +99,15 @@ func (r *Retainer) ReservePayment(size int) (reason string) {
 	return observed.PauseReason
 }
 
+// ComputeSpareSize returns the bytes of volume that data which can be rebuilt may still use.
+func (r *Retainer) ComputeSpareSize(volume vfs.Volume) int64 {
+	measured := space{Volume: volume}
+	if observed := r.latest.Load(); observed.logDevice == volume.Device {
+		measured.logSize = observed.LogSize
+	}
+	return measured.computeSpareSize()
+}
+
 func (r *Retainer) updateObservation() error {
 	observed, err := r.monitor.observeStorage(r.peers)
 	if err == nil {

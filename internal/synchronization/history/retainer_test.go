@@ -239,6 +239,25 @@ func TestSpaceFollowsTheVolume(t *testing.T) {
 	require.False(t, space{vfs.Volume{TotalSize: 1000 * gigabyte, AvailableSize: gigabyte}, 0}.isLow(false), "a small log on a shared volume")
 }
 
+func TestSamplesFindEveryLostFile(t *testing.T) {
+	for _, last := range []uint64{1000, 1005, 5095} {
+		heights := sampleHeights(1000, last)
+		require.Len(t, heights, wire.MaxSampledHeights)
+		require.Equal(t, []uint64{1000, last}, []uint64{heights[0], heights[len(heights)-1]})
+		for index, height := range heights[1:] {
+			require.LessOrEqual(t, height-heights[index], (last-1000)/7+2)
+		}
+	}
+}
+
+func TestSpareSizeFollowsTheReserveOfEachVolume(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		const mebibyte, gibibyte = 1 << 20, 1 << 30
+		require.EqualValues(t, 28*mebibyte, c.validators[0].ComputeSpareSize(vfs.Volume{TotalSize: 64 * mebibyte, AvailableSize: 32 * mebibyte}))
+		require.EqualValues(t, 95*gibibyte, c.validators[0].ComputeSpareSize(vfs.Volume{Device: 1, TotalSize: 100 * gibibyte, AvailableSize: 100 * gibibyte}))
+	})
+}
+
 func TestBurstCannotExhaustTheReserve(t *testing.T) {
 	runCluster(t, func(c *cluster) {
 		n, admittedSize := c.validators[0], int64(0)

@@ -38,10 +38,13 @@ func (s space) computeSegmentSize() int64 {
 	return max(s.computeBudget(), 2*s.computeMinReserve()) / segmentsPerBudget
 }
 
+// computeSpareSize leaves half of the reserve, which neither admitted payments nor their index may use.
+func (s space) computeSpareSize() int64 { return s.AvailableSize - s.computeReserve()/2 }
+
 // computeAllowance returns the size of the payments that one of validatorCount nodes may admit until the next
 // measurement. Without it, the retries that accumulate during a pause could exhaust the reserve in one block.
 func (s space) computeAllowance(validatorCount int) int64 {
-	return (s.AvailableSize - s.computeReserve()/2) / int64(ticksUntilCommit*validatorCount)
+	return s.computeSpareSize() / int64(ticksUntilCommit*validatorCount)
 }
 
 // isLow has a hysteresis of a quarter of the reserve.
