@@ -18,6 +18,20 @@ The manual said that a fork needs more than two thirds of the power to restore o
 
 A sidecar was our first plan. The padding of a slot is better: release 3 ignores it when it reads and drops it when it writes, so a rollback leaves an unbound record instead of a mismatch. The identity omits the device number, which a reboot can change.
 
+## Restores that still passed
+
+A second trial put back a backup of a running validator in eleven ways. Five looked intact.
+
+| Restore | Cause | Change |
+|---|---|---|
+| `tar` over the home, on ext4 with 128-byte inodes | It has no birth times, and the new file reused the inode number. | The identity then holds the inode's generation. |
+| A stop, then `rsync --inplace` of the home | The file was the same since the backup. | A clean stop moves the record to a new file, as a start already did. |
+| `tar` of a home that release 3 wrote | The record has no identity. | Such a record is stale if its modification time precedes its birth time. |
+| `cp -a` of `data/` during a rollback | The same, and release 3 does not raise the mark. | The same. |
+| A kill, then `cp -r` over the home | The file was the same since the backup. | None. |
+
+The last needs a new file every second, for the record or the mark. For the record that puts two more syncs in front of a vote. For the mark it fails where the mark is a bind mount, and makes moving it to another volume look like a restore. A mark on another volume already detects this case.
+
 ## The mark is not synced before a vote
 
 A second sync would double the disk wait of each vote. The mark is written after the record is durable, so a crash can only leave it behind, which is harmless. A vote costs one more write of 49 bytes to the page cache, and a worker syncs it once a second. A torn mark counts as height 0, or a power loss on all validators could halt the network. A missing mark counts as a restore, because that is what an image of the data volume on a new machine looks like.
