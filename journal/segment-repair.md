@@ -30,4 +30,4 @@ A run of 600 cases refuted a second assumption, that no answer relies on the ind
 
 ## Scrub
 
-A saved position would be one more file that can be damaged. Each pass starts at a random position instead. The state is read one chunk per view, because a view that is held for a whole pass, 4.4 days at 400 GB, could double the page file. Pages that are in the node's cache are not read from the disk until they are evicted.
+A saved position would be one more file that can be damaged. Each pass starts at a random position instead. The state is read one chunk per view, because a view that is held for a whole pass, 4.4 days at 400 GB, could double the page file. It first read through the node's cache, and so never noticed a flipped bit in a state that fits there. It now bypasses the cache.

@@ -15,6 +15,8 @@ type pageFile struct {
 	file             vfs.File
 	path             string
 	leaves, branches *nodeCache
+	// bypassesCaches uses the caches only for empty frames, so every written node is read from file.
+	bypassesCaches bool
 
 	readPageCount    atomic.Uint64
 	writtenPageCount atomic.Uint64
@@ -67,7 +69,9 @@ func (r *nodeReader) loadNodes(nodes []pendingNode) error {
 		}
 		pending.key = pending.child.getCacheKey()
 	}
-	r.applyToCaches(nodes, (*pendingNode).isMissing, (*nodeCache).pinCached)
+	if !r.pages.bypassesCaches {
+		r.applyToCaches(nodes, (*pendingNode).isMissing, (*nodeCache).pinCached)
+	}
 	r.missing = r.missing[:0]
 	for index := range nodes {
 		if nodes[index].isMissing() {
@@ -123,7 +127,7 @@ func (r *nodeReader) verifyMissing() (firstErr error) {
 		} else {
 			pending.err, requests = r.pages.decodeRead(pending, requests[0].Err), requests[1:]
 		}
-		if pending.shouldInsert = pending.err == nil && !r.isScanning; firstErr == nil {
+		if pending.shouldInsert = pending.err == nil && !r.isScanning && !r.pages.bypassesCaches; firstErr == nil {
 			firstErr = pending.err
 		}
 	}

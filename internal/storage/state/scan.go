@@ -68,7 +68,17 @@ func (v *View) Entries() iter.Seq2[trie.Entry, error] {
 // largest leftmost subtree that does. The chunk's siblings then tell the receiver
 // the hashes of the remaining subtrees, which it requests unless it has them.
 func (v *View) ReadChunk(prefix trie.Prefix) (*trie.Chunk, error) {
-	pages, chunk := &v.store.pages, &trie.Chunk{Prefix: prefix}
+	return v.readChunk(&v.store.pages, prefix)
+}
+
+// ReadChunkFromDisk is ReadChunk that also finds the damage in pages that are cached.
+func (v *View) ReadChunkFromDisk(prefix trie.Prefix) (*trie.Chunk, error) {
+	pages := &v.store.pages
+	return v.readChunk(&pageFile{file: pages.file, path: pages.path, leaves: pages.leaves, branches: pages.branches, bypassesCaches: true}, prefix)
+}
+
+func (v *View) readChunk(pages *pageFile, prefix trie.Prefix) (*trie.Chunk, error) {
+	chunk := &trie.Chunk{Prefix: prefix}
 	reader := nodeReader{pages: pages}
 	defer reader.releaseNodes()
 	current, err := reader.findSubtree(v.root, prefix, &chunk.Siblings)

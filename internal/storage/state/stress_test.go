@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"testing"
@@ -33,6 +34,11 @@ func checkOldView(view *View, expected model, random generator) error {
 	staged.applyWrites(writes)
 	if update, err := view.Stage(writes); err != nil || update.Root() != staged.computeRoot() {
 		return fmt.Errorf("stage on height %d: wrong root or %w", view.Height(), err)
+	}
+	cached, cachedErr := view.ReadChunk(trie.Prefix{})
+	stored, storedErr := view.ReadChunkFromDisk(trie.Prefix{})
+	if err := errors.Join(cachedErr, storedErr); err != nil || !bytes.Equal(cached.Entries, stored.Entries) {
+		return fmt.Errorf("read a chunk from disk at height %d: wrong entries or %w", view.Height(), err)
 	}
 	for entry, err := range view.Entries() {
 		if err == nil && random.IntN(20) == 0 {

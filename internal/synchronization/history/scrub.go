@@ -54,7 +54,7 @@ func ScrubState(ctx context.Context, store *state.Store, reportDamage func(error
 	periodic.RunTask(ctx, scrubPause, func() {
 		for {
 			view := store.AcquireView()
-			chunk, err := view.ReadChunk(prefix)
+			chunk, err := view.ReadChunkFromDisk(prefix)
 			view.Release()
 			switch {
 			case err == nil:

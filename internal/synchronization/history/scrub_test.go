@@ -28,12 +28,13 @@ func TestStateScrubFindsDamageInEveryPart(t *testing.T) {
 	for part := range int64(5) {
 		synctest.Test(t, func(t *testing.T) {
 			fs := initial.Clone()
-			if part > 0 {
-				require.NoError(t, fs.FlipBit("/state/pages", 8*(pageCount*part/5*4096+100)))
-			}
 			store, err := state.Open(fs, "/state", state.Options{ReadOnly: true})
 			require.NoError(t, err)
 			defer store.Close()
+			loadIntoCache(t, store, entries)
+			if part > 0 {
+				require.NoError(t, fs.FlipBit("/state/pages", 8*(pageCount*part/5*4096+100)))
+			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			ScrubState(ctx, store, func(found error) { err = found })
@@ -43,5 +44,14 @@ func TestStateScrubFindsDamageInEveryPart(t *testing.T) {
 				require.NoError(t, err)
 			}
 		})
+	}
+}
+
+func loadIntoCache(t *testing.T, store *state.Store, entries []trie.Entry) {
+	view := store.AcquireView()
+	defer view.Release()
+	for group := range slices.Chunk(entries, 8) {
+		_, err := view.Get(group[0].Key)
+		require.NoError(t, err)
 	}
 }
