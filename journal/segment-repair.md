@@ -28,6 +28,12 @@ The backfill position was first a field of the log. The model test failed in its
 
 A run of 600 cases refuted a second assumption, that no answer relies on the index before a snapshot's gap. A repair there skipped the IDs of a damaged preceding segment. Once the snapshot's own segment was detached, the gap was gone and a committed ID was not found. Only the latest gap is now skipped without evidence from a segment header.
 
+## When every node is damaged
+
+The first version served nothing while it repaired the blocks that a start reads. With one flipped bit in a different block on each of four validators, all four waited for each other, although every block had three intact copies. A recovering node now sends the records that it can read. It still refuses surveys, because an offer would make peers of every release ask it for a snapshot.
+
+That version also gave up a segment once any peer had answered without the block, even a peer that merely lagged. It now requires a peer that has reached the end of the local log.
+
 ## Scrub
 
 A saved position would be one more file that can be damaged. Each pass starts at a random position instead. The state is read one chunk per view, because a view that is held for a whole pass, 4.4 days at 400 GB, could double the page file. It first read through the node's cache, and so never noticed a flipped bit in a state that fits there. It now bypasses the cache.

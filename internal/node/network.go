@@ -36,7 +36,7 @@ type network struct {
 	loop      *eventLoop
 	transport *transport.Transport
 	replica   peerHandler
-	// snapshots is nil in a Synchronizer. It and the next two are called on a connection's goroutine.
+	// snapshots and the next two are called on a connection's goroutine.
 	snapshots *snapshot.Server
 	fetcher   *snapshot.Fetcher
 	retainer  *history.Retainer
@@ -125,12 +125,8 @@ func (n *network) HandleMessage(from protocol.PublicKey, lane transport.Lane, ki
 	}
 	switch message := message.(type) {
 	case wire.SnapshotMessage:
-		if n.fetcher.HandleMessage(from, message); n.snapshots != nil {
-			n.snapshots.HandleMessage(from, message)
-		} else if query, isQuery := message.(wire.SnapshotQuery); isQuery {
-			// This node has no state. Without a refusal, each survey of the peer waits for a timeout.
-			n.Send(wire.SnapshotRefusal{RequestID: query.RequestID}, from)
-		}
+		n.fetcher.HandleMessage(from, message)
+		n.snapshots.HandleMessage(from, message)
 		return
 	case wire.ArchiveMessage:
 		n.retainer.HandleMessage(from, message)

@@ -83,6 +83,9 @@ func (s *Synchronizer) open() error {
 		History: local, Settings: s.options.Config.Sync, Sender: s.network, Logger: s.options.Logger,
 		HandleTransition: func() { s.network.updatePeers(s.GetSystem()) },
 	})
+	s.network.snapshots = snapshot.NewRecordServer(log, s.network, func(err error) {
+		s.options.Logger.Debug("refused a snapshot request", "error", err)
+	})
 	s.network.retainer, err = newRetainer(s.options, s.key.PublicKey(), history.Config{
 		Log: log, Sender: s.network, GetValidators: func() *protocol.ValidatorSet { return s.GetSystem().Validators },
 		Prune: func(belowHeight uint64) error {
@@ -103,6 +106,7 @@ func (f closerFunc) Close() error { return f() }
 func (s *Synchronizer) Run(ctx context.Context) error {
 	logger, loop := s.options.Logger, s.network.loop
 	loop.workers.Go(func() { _ = loop.run(func() {}) }) // Only Close stops it, without an error.
+	loop.workers.Go(func() { s.network.snapshots.Run(loop.lifetime) })
 	err := s.runSteps(ctx)
 	switch conflict, isConflict := errors.AsType[*catchup.ConflictError](err); {
 	case isConflict:

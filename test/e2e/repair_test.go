@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/testnet/devnet"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
@@ -120,6 +121,28 @@ func TestOnlyDamagedBlocksAreFetchedAgain(t *testing.T) {
 	require.Zero(t, network.countLogLines(returning, "snapshot"))
 	require.FileExists(t, config.EvidencePath(home)+".damaged")
 	requireVerifiedByRelease3(t, home)
+}
+
+func TestValidatorsThatAreAllDamagedRepairEachOther(t *testing.T) {
+	t.Parallel()
+	n, all := startTestNetwork(t, newFastScenario(4, latestRelease)), []int{0, 1, 2, 3}
+	n.waitForHeight(30, all...)
+	n.applyAction(scenario.Kill, all...)
+	for _, index := range all {
+		path := listBlockFiles(t, config.BlocksDirectory(n.getHome(index)))[0]
+		contents, err := os.ReadFile(path)
+		require.NoError(t, err)
+		clear(contents[len(contents)*(index+1)/5:][:len(contents)/20])
+		require.NoError(t, os.WriteFile(path, contents, 0o600))
+	}
+	n.applyAction(scenario.Start, all...)
+	for _, index := range all {
+		n.waitForLogEntries(index, "repaired the block log", 1)
+		n.waitForMode(nodeinfo.ModeVoting, index)
+		require.NotEmpty(t, n.findLogEntries(index, "recovering the data directory"))
+		require.Empty(t, n.findLogEntries(index, "cannot be repaired"))
+	}
+	n.waitForBlocks(2)
 }
 
 func TestDamagedBlocksThatPeersHavePrunedAreSkipped(t *testing.T) {

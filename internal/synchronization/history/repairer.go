@@ -110,7 +110,7 @@ func (r *Repairer) newSource(ctx context.Context, bytesPerSecond int64) blocklog
 		return err
 	})
 	return blocklog.Source{Throttle: newThrottle(ctx, bytesPerSecond), FetchRecord: func(height uint64, includesTransactions bool) (*blocklog.Record, error) {
-		if err := surveyPeers(); err != nil {
+		if err := surveyPeers(); err != nil && !errors.Is(err, snapshot.ErrNoAnswer) {
 			return nil, err
 		}
 		return r.fetcher.FetchRecord(ctx, height, includesTransactions)

@@ -83,14 +83,29 @@ func (f *Fetcher) FetchHistory(ctx context.Context, local History) (History, err
 	}
 }
 
-// FetchRecord returns the verified record of height from a peer that offered it in the last survey, or ErrNoSource.
-func (f *Fetcher) FetchRecord(ctx context.Context, height uint64, includesTransactions bool) (record *blocklog.Record, err error) {
+// FetchRecord returns the verified record of height, or ErrNoSource. After the peers that offered it
+// in the last survey it asks those that refused the survey, which are recovering themselves.
+func (f *Fetcher) FetchRecord(ctx context.Context, height uint64, includesTransactions bool) (*blocklog.Record, error) {
+	record, err := f.fetchOfferedRecord(ctx, height, includesTransactions)
+	if !errors.Is(err, ErrNoSource) {
+		return record, err
+	}
+	return f.fetchRecordFrom(ctx, height, includesTransactions, func(key protocol.PublicKey) bool { return f.survey.Load().hasRefused[key] })
+}
+
+func (f *Fetcher) fetchOfferedRecord(ctx context.Context, height uint64, includesTransactions bool) (*blocklog.Record, error) {
+	return f.fetchRecordFrom(ctx, height, includesTransactions, func(key protocol.PublicKey) bool {
+		offer := f.survey.Load().offers[key]
+		return height <= offer.Head.Header.Height && (!includesTransactions || height >= offer.EarliestHeight)
+	})
+}
+
+func (f *Fetcher) fetchRecordFrom(
+	ctx context.Context, height uint64, includesTransactions bool, isSource func(protocol.PublicKey) bool,
+) (record *blocklog.Record, err error) {
 	request := wire.RecordRequest{Height: height, IncludesTransactions: includesTransactions}
 	err = fetch[wire.Record]{
-		isSource: func(key protocol.PublicKey) bool {
-			offer := f.survey.Load().offers[key]
-			return height <= offer.Head.Header.Height && (!includesTransactions || height >= offer.EarliestHeight)
-		},
+		isSource: isSource,
 		buildRequest: func(id wire.RequestID) wire.Message {
 			request.RequestID = id
 			return request

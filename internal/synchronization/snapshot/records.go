@@ -60,7 +60,7 @@ func (c *Client) ExtendLog(ctx context.Context, height uint64) error {
 			return err
 		}
 	}
-	target, err := c.FetchRecord(ctx, height, false)
+	target, err := c.fetchOfferedRecord(ctx, height, false)
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (c *Client) findWindowStart(ctx context.Context, target protocol.Header) (u
 	nextHeight, height := c.config.Log.Height()+1, target.Height
 	for step := uint64(windowSearchStep); height > nextHeight; {
 		step = min(step, height-nextHeight)
-		record, err := c.FetchRecord(ctx, height-step, false)
+		record, err := c.fetchOfferedRecord(ctx, height-step, false)
 		switch {
 		case errors.Is(err, ErrNoSource) && step > 1:
 			step /= 2 // The sources may hold nothing before the exact start.
@@ -136,7 +136,7 @@ func (c *Client) streamRecords(
 				outcome := make(chan recordOutcome, 1)
 				pending = append(pending, outcome)
 				workers.Go(func() {
-					record, err := c.FetchRecord(ctx, next, includesTransactions)
+					record, err := c.fetchOfferedRecord(ctx, next, includesTransactions)
 					outcome <- recordOutcome{record, err}
 				})
 			}

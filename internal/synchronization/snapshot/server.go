@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/platform/periodic"
+	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -32,6 +34,8 @@ const (
 
 // Server answers the requests of Clients. It is safe for concurrent use.
 type Server struct {
+	log *blocklog.Log
+	// chain is nil if the node has no usable state.
 	chain       *chain.Chain
 	sender      Sender
 	reportError func(error)
@@ -44,8 +48,16 @@ type Server struct {
 // NewServer returns a Server, which answers once Run is called. reportError
 // receives the cause of each refused request, on any goroutine.
 func NewServer(source *chain.Chain, sender Sender, reportError func(error)) *Server {
+	s := NewRecordServer(source.Log(), sender, reportError)
+	s.chain, s.retention = source, newRetention(source)
+	return s
+}
+
+// NewRecordServer returns a Server that refuses queries and still sends the records that it can
+// read, so that nodes whose logs are all damaged repair each other.
+func NewRecordServer(log *blocklog.Log, sender Sender, reportError func(error)) *Server {
 	return &Server{
-		chain: source, sender: sender, reportError: reportError, retention: newRetention(source),
+		log: log, sender: sender, reportError: reportError, retention: newRetention(nil),
 		queries: newRequestQueue(offerBytesPerSecond), transfer: newRequestQueue(serveBytesPerSecond),
 	}
 }
@@ -108,6 +120,9 @@ func (s *Server) answerRequest(received request) (size int) {
 }
 
 func (s *Server) buildOffer(from protocol.PublicKey, query wire.SnapshotQuery) (offer wire.SnapshotOffer, size int, err error) {
+	if s.chain == nil {
+		return offer, 0, errors.New("this node has no state to offer")
+	}
 	if query.RetainHeight != nil {
 		s.retention.setLease(from, *query.RetainHeight, time.Now())
 		s.releaseExpired(time.Now())
@@ -115,8 +130,8 @@ func (s *Server) buildOffer(from protocol.PublicKey, query wire.SnapshotQuery) (
 	}
 	// In this order, the transitions cover the head and the head covers the snapshots.
 	offer = wire.SnapshotOffer{RequestID: query.RequestID, Snapshots: s.retention.listHeaders()}
-	offer.Head, offer.EarliestHeight = *s.chain.Head().CertifiedHeader, s.chain.Log().EarliestHeight()
-	offer.Transitions, err = s.chain.Log().ReadTransitions(query.AfterHeight, wire.MaxOfferTransitions)
+	offer.Head, offer.EarliestHeight = *s.chain.Head().CertifiedHeader, s.log.EarliestHeight()
+	offer.Transitions, err = s.log.ReadTransitions(query.AfterHeight, wire.MaxOfferTransitions)
 	return offer, len(codec.Encode(offer)), err
 }
 
@@ -140,9 +155,9 @@ func (s *Server) readChunk(request wire.ChunkRequest) (wire.Message, int, error)
 }
 
 func (s *Server) readRecord(request wire.RecordRequest) (wire.Message, int, error) {
-	read := s.chain.Log().ReadRecordWithoutTransactions
+	read := s.log.ReadRecordWithoutTransactions
 	if request.IncludesTransactions {
-		read = s.chain.Log().ReadRecord
+		read = s.log.ReadRecord
 	}
 	record, err := read(request.Height)
 	if err != nil {
