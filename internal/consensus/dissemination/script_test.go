@@ -173,7 +173,11 @@ func TestAssemblerScripts(t *testing.T) {
 			},
 			"proposal": func(a consensustest.Arguments) {
 				block := n.GetBlock(a.GetString("block"))
-				n.RecordEffects(assembler.AddProposal(n.Now, wire.Proposal{
+				addProposal := assembler.AddProposal
+				if a.HasKey("copy") {
+					addProposal = assembler.AddProposalCopy
+				}
+				n.RecordEffects(addProposal(n.Now, wire.Proposal{
 					Vote:   n.SignVote(a.GetString("from"), protocol.VoteProposal, 0, block.Hash),
 					Header: block.Header, Segments: []protocol.Hash{segments[a.GetString("segment")].id},
 				}))

@@ -29,7 +29,7 @@ type Peer struct {
 // Key returns the peer's public key.
 func (p *Peer) Key() protocol.PublicKey { return p.key }
 
-// IsConnected reports whether a session is open. A node is connected to itself.
+// IsConnected reports whether a session or a tunnel through relays is open. A node is connected to itself.
 func (p *Peer) IsConnected() bool { return p.isConnected }
 
 // Supports reports whether the open session with the peer has capability. For this

@@ -53,9 +53,9 @@ func findRoute(source, destination *node, members []*node, computeCost func(rela
 }
 
 // isRouteIntact reports whether every link from source through route to destination is advertised.
-func isRouteIntact(source *node, route []*node, destination *node) bool {
+func isRouteIntact(source *node, route []*node, destination *node, reachable map[*node]bool) bool {
 	for _, relay := range route {
-		if !areLinked(source, relay) {
+		if !reachable[relay] || !areLinked(source, relay) {
 			return false
 		}
 		source = relay

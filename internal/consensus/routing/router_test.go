@@ -78,6 +78,16 @@ func TestRelayThatDropsEnvelopesIsReplaced(t *testing.T) {
 	require.True(t, n.isDelivered(p[0], p[2]))
 }
 
+// Each change of the route cancels the pending echo, so such a relay would never fail one.
+func TestRelayThatKeepsWithdrawingItsLinkIsAvoided(t *testing.T) {
+	n, p := newTestNetwork(t, 5, [2]int{0, 1}, [2]int{1, 2}, [2]int{2, 3}, [2]int{3, 4}, [2]int{4, 0})
+	for index := range 6 {
+		n.setSession(p[1], p[2], index%2 == 1)
+		n.runFor(echoInterval / 2)
+	}
+	require.Len(t, p[0].byKey[p[2].self.key].route, 2)
+}
+
 // captureEnvelope returns the envelope of a message from p[0] to p[2], which does not arrive.
 func captureEnvelope(t *testing.T, p []*testProcess) (captured wire.Envelope) {
 	t.Helper()

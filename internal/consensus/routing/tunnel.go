@@ -16,7 +16,7 @@ const (
 	echoInterval = time.Second
 	// tunnelTimeout closes a tunnel through which nothing arrives.
 	tunnelTimeout = 4 * time.Second
-	// relayCost is added to a route for each relay, and again for each loss through that relay.
+	// relayCost is added to a route for each relay, and again for each of its losses and withdrawn links.
 	relayCost = 500 * time.Millisecond
 	// maxCostSpread is the range of a pseudorandom cost, which spreads the routes over equally near relays.
 	maxCostSpread = 20 * time.Millisecond
@@ -54,7 +54,11 @@ func (r *Router) updateRoutes(now time.Duration, reachable map[*node]bool) (effe
 	for _, other := range r.members {
 		var route []*node
 		if other != r.self && reachable[other] && !areLinked(r.self, other) && other.hasSession == other.canRoute {
-			route = r.chooseRoute(other, reachable)
+			isIntact := isRouteIntact(r.self, other.route, other, reachable)
+			if other.route != nil && !isIntact {
+				r.recordFailure(now, other)
+			}
+			route = r.chooseRoute(other, isIntact)
 		}
 		effects.Add(r.setRoute(now, other, route)...)
 	}
@@ -62,7 +66,7 @@ func (r *Router) updateRoutes(now time.Duration, reachable map[*node]bool) (effe
 }
 
 // chooseRoute prefers few relays, then near ones, which add the least to the length of the path.
-func (r *Router) chooseRoute(destination *node, reachable map[*node]bool) []*node {
+func (r *Router) chooseRoute(destination *node, isCurrentIntact bool) []*node {
 	computeCost := func(relay *node) time.Duration {
 		info, _ := r.config.Environment.GetPeerInfo(relay.key)
 		spread := rand.NewPCG(uint64(r.self.id^destination.id), uint64(relay.id)).Uint64() % uint64(maxCostSpread)
@@ -75,9 +79,8 @@ func (r *Router) chooseRoute(destination *node, reachable map[*node]bool) []*nod
 		return cost
 	}
 	current, best := destination.route, findRoute(r.self, destination, r.members, computeCost)
-	hasOnlyMembers := !slices.ContainsFunc(current, func(relay *node) bool { return !reachable[relay] })
 	switch {
-	case hasOnlyMembers && isRouteIntact(r.self, current, destination) && sumCosts(current) < sumCosts(best)+minCostGain:
+	case isCurrentIntact && sumCosts(current) < sumCosts(best)+minCostGain:
 		return current
 	case len(best) > wire.MaxRelayCount:
 		return nil

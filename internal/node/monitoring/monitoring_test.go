@@ -82,6 +82,15 @@ func TestMetricsSumPowerByLivenessReleaseAndSignal(t *testing.T) {
 	require.NotContains(t, sendRequest(newMux(source), "/metrics").Body.String(), "nerova_live_power")
 }
 
+func TestMetricsCountEachMissingLinkOnce(t *testing.T) {
+	source := newFakeSource(t)
+	peers := source.status.Peers
+	peers[0].MissingLinks, peers[1].MissingLinks, peers[2].Relays = []int{1}, []int{0, 2}, []protocol.PublicKey{peers[0].PublicKey}
+	actual := sendRequest(newMux(source), "/metrics").Body.String()
+	require.Contains(t, actual, "\nnerova_missing_links 3\n")
+	require.Contains(t, actual, "\nnerova_relayed_peers 1\n")
+}
+
 func TestOnlyACurrentNodeThatIsNotDrainingIsReady(t *testing.T) {
 	for _, test := range []struct {
 		mode           nodeinfo.Mode

@@ -35,10 +35,11 @@ func cutRandomLinks(s *simulation, _ []*host, duration time.Duration) {
 func (s *simulation) cutLinks(members []*host, isMissing topology, isOneWay bool, duration time.Duration) {
 	s.incrementCounter(map[bool]string{false: "fault/cut_links", true: "fault/cut_links_one_way"}[isOneWay])
 	s.linksCutUntil = max(s.linksCutUntil, s.now+duration)
-	selectHost := func(selected *host) []bool {
-		isSelected := make([]bool, len(s.hosts))
-		isSelected[selected.index] = true
-		return isSelected
+	isDestination := make([][]bool, len(s.hosts))
+	for _, source := range members {
+		isSource := make([]bool, len(s.hosts))
+		isSource[source.index], isDestination[source.index] = true, make([]bool, len(s.hosts))
+		s.blockTraffic(isSource, isDestination[source.index], duration)
 	}
 	for second := range members {
 		for first := range second {
@@ -50,10 +51,7 @@ func (s *simulation) cutLinks(members []*host, isMissing topology, isOneWay bool
 				source, destination = destination, source
 			}
 			s.writeTrace("the link from %s to %s is cut, one way: %t", source, destination, isOneWay)
-			s.blockTraffic(selectHost(source), selectHost(destination), duration)
-			if !isOneWay {
-				s.blockTraffic(selectHost(destination), selectHost(source), duration)
-			}
+			isDestination[source.index][destination.index], isDestination[destination.index][source.index] = true, !isOneWay
 		}
 	}
 }
