@@ -41,6 +41,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [overload-control](overload-control.md): block, forwarding and admission limits that end a backlog.
 - [remaining-headroom](remaining-headroom.md): what separates the results from the goals.
 - [bare-quorum](bare-quorum.md): settling when every live validator is needed.
+- [routing-around-missing-links](routing-around-missing-links.md): tunnels through other validators, fetching votes by bitmap, and what aggregating votes would need.
 - [cold-state](cold-state.md): direct I/O and the cost of a transfer on state larger than memory.
 - [block-execution](block-execution.md): parallel hashing around a serial core.
 - [signature-verification](signature-verification.md): ZIP-215 batches with decompression hints.
