@@ -24,6 +24,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [rules-digest](rules-digest.md): readiness signals hash the outcomes of frozen vectors.
 - [version-configuration](version-configuration.md): limits, ranking and formats behind the version gate.
 - [idempotency-keys](idempotency-keys.md): two bits of permanent state for a payment that may be signed again.
+- [account-control](account-control.md): replaceable signers, freezes, issuers and governance keys.
+- [signer-lookup](signer-lookup.md): a reserved key prefix and a filter, instead of a third disk read.
 - [conservation-check](conservation-check.md): withholding the vote from a block that creates money.
 - [governance-safety](governance-safety.md): proposals and confirmations that cannot halt the network or undo each other.
 - [pinned-releases](pinned-releases.md): releases from different commits, and what the compatibility guards miss.
