@@ -54,7 +54,9 @@ Each chosen part was measured without the other. The table has the p99 in second
 | All links; upgrade from release 3, then ten restarts; one run | 1.33 | 1.39 | 1.09 | 0.20 |
 | The same, built without routing | 1.35 | 1.41 | 1.04 | 0.20 |
 
-The slowest receipt took 2.75 s. Its cause is probably a batch that was forwarded on a cut link, which is sent again only after the 1.2 s of silence. The reference fleet of 150 was not run.
+The slowest receipt took 2.75 s. Its cause is probably a batch that was forwarded on a cut link, which is sent again only after the 1.2 s of silence.
+
+The reference fleet of 150 was not run. In the simulator, 150 validators with 49 killed and 10% of the links cut had a p99 of 1.41 s. The case of asia at that size exceeded the time limit of its run, 20 s after the cut and without a violation.
 
 ## Limits
 
