@@ -8,12 +8,12 @@ import (
 // warmUpPrefixDepth divides a warm-up into steps that each read the latest view.
 const warmUpPrefixDepth = 8
 
-// WarmUpCaches does ahead of the first burst what would slow it down. It loads the
-// filter of signer sets, backs the caches with physical memory, then reads the branches
-// that fit, and the leaves if all of them fit. It takes seconds, during which the store is
-// usable, and ends early after Close or a failed read. It must be called at most once.
+// WarmUpCaches does ahead of the first burst what would slow it down. It backs the
+// caches with physical memory, reads the branches that fit, and the leaves if all of
+// them fit, and then loads the filter of signer sets. It takes seconds, during which the store
+// is usable, and ends early after Close or a failed read. It must be called at most once.
 func (s *Store) WarmUpCaches() {
-	s.loadSignersFilter()
+	defer s.loadSignersFilter()
 	pageCount := s.liveSize.Load() / pageSize
 	s.pages.leaves.populateFrames(pageCount * 5 / 4) // Leaves split as the state grows.
 	s.pages.branches.populateFrames(pageCount / maxChildCount)
