@@ -124,7 +124,7 @@ func (s *Synchronizer) Run(ctx context.Context) error {
 }
 
 func newConflictAdvice(home string) error {
-	return fmt.Errorf("%s holds conflicting certificates from peers: set sync.checkpoint_height and "+
+	return fmt.Errorf("%s holds conflicting certificates from peers: set sync.checkpoint_height, sync.checkpoint_block_hash and "+
 		"sync.checkpoint_validators_hash from a trusted node, then remove the file", config.ConflictPath(home))
 }
 

@@ -98,21 +98,11 @@ func CancelRepair(home string) error {
 	return RemoveSnapshotRequest(home)
 }
 
-// renameWithTimestamp durably appends the current time to the name of each path that
-// exists. Of a directory, only the files move, so that it stays on its volume.
+// renameWithTimestamp durably appends the current time to the name of each file that exists.
 func renameWithTimestamp(paths ...string) error {
 	suffix := formatTimestampSuffix()
 	for _, path := range paths {
-		file, err := os.Stat(path)
-		switch {
-		case errors.Is(err, fs.ErrNotExist):
-			continue
-		case err == nil && file.IsDir():
-			err = moveStoreFilesAside(path, suffix)
-		case err == nil:
-			err = renameDurably(path, path+suffix)
-		}
-		if err != nil {
+		if err := renameDurably(path, path+suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

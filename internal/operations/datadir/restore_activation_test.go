@@ -64,12 +64,12 @@ func TestInterruptedRestoreEndsWithAllOldOrAllNewFiles(t *testing.T) {
 	}
 }
 
-func TestCorruptBlockLogIsMovedAsideWithoutReplacingItsLink(t *testing.T) {
-	home := writeDataFiles(t, "volume/1=corrupt")
+func TestStoreIsMovedAsideWithoutReplacingItsLink(t *testing.T) {
+	home := writeDataFiles(t, "volume/1=old")
 	link := filepath.Join(home, "data", "blocks")
 	require.NoError(t, os.Symlink("volume", link))
 
-	require.NoError(t, RequestSnapshot(home, "the block log is corrupt", link))
+	require.NoError(t, moveStoreFilesAside(link, formatTimestampSuffix()))
 
 	target, err := os.Readlink(link)
 	require.NoError(t, err)
