@@ -24,7 +24,7 @@ Release 4 read every file correctly at the first attempt.
 
 The mixed cluster, two activation tests, the readiness test and the restart of `devnet up` ran no node of the tree. The documented walkthrough ran it only as a follower. Moving them to releases 3 and 4 found one defect: the upgrade runbook failed on its own idle example network. Release 4's `upgrade check` requires a transaction, and the walkthrough had run release 2's.
 
-One wrong guess: I expected a validator to vote at once after restoring a backup that it had just written. A restore marks the signing record as stale unless the record is beyond the backup, as in release 3. With three validators that are all needed, the chain then halts. The rollback test now lets three blocks pass first.
+One wrong guess: I expected a validator to vote at once after restoring a backup that it had just written. A restore marks the signing record as stale unless the record is beyond the backup, as in release 3. With three validators that are all needed, the chain then halts. The test first avoided that by letting three blocks pass. That hid a defect, so a restore now compares the last certificate with the record, and the wait is gone.
 
 ## Old clients
 
