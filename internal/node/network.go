@@ -96,9 +96,13 @@ func (n *network) watchConfiguredNodes() {
 func (n *network) SetPeers(peers []transport.Peer) { n.transport.SetPeers(peers) }
 
 func (n *network) Send(message wire.Message, recipients ...protocol.PublicKey) {
-	kind, payload := message.Kind(), codec.Encode(message)
+	kind, payload, sendPayload := message.Kind(), codec.Encode(message), n.transport.Send
+	// Other validators cause envelopes, which must not displace this node's own votes and shards.
+	if _, isEnvelope := message.(wire.Envelope); isEnvelope {
+		sendPayload = n.transport.SendWithLowPriority
+	}
 	for _, recipient := range wire.SelectRecipients(kind, recipients, n) {
-		n.transport.Send(recipient, kind.Lane(), uint8(kind), payload)
+		sendPayload(recipient, kind.Lane(), uint8(kind), payload)
 	}
 }
 

@@ -36,7 +36,9 @@ func (b *relayBudgets) chargeEnvelope(now time.Duration, envelope wire.Envelope,
 // relayEnvelope passes on one copy of envelope, in whose path this node is at position. It stores and verifies nothing.
 func (r *Router) relayEnvelope(now time.Duration, sender *node, envelope wire.Envelope, position int) effect.List {
 	next := r.membersByID[envelope.Path[position+1]]
-	if next == nil || !next.canRoute || !sender.budgets.chargeEnvelope(now, envelope, position == 1) {
+	// No correct route passes a relay between two linked nodes, so a faulty origin cannot multiply its traffic
+	// with a long path. The first relay does not check that, because the origin sees its own links first.
+	if next == nil || !next.canRoute || (position > 1 && areLinked(sender, next)) || !sender.budgets.chargeEnvelope(now, envelope, position == 1) {
 		return nil
 	}
 	return effect.SendTo(envelope, next.key)

@@ -59,6 +59,9 @@ func (r *Router) updateRoutes(now time.Duration, reachable map[*node]bool) (effe
 				r.recordFailure(now, other)
 			}
 			route = r.chooseRoute(other, isIntact)
+		} else if other.route != nil && other.canRoute {
+			// The sequence of this envelope outdates the statuses that a relay may have withheld.
+			effects.Add(r.sendEnvelope(other, other, []wire.NodeID{r.self.id, other.id}, encodeMessage(wire.Echo{}))...)
 		}
 		effects.Add(r.setRoute(now, other, route)...)
 	}

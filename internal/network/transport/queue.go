@@ -39,6 +39,12 @@ func (q *sendQueue) pushMessage(kind uint8, payload []byte) bool {
 	return true
 }
 
+func (q *sendQueue) isHalfFull() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.byteCount >= q.maxBytes/2
+}
+
 // pushControl queues f ahead of all messages. It replaces a queued frame of the
 // same type, so a peer that pings without reading cannot grow the queue.
 func (q *sendQueue) pushControl(f frame) {

@@ -136,6 +136,15 @@ func (t *Transport) Send(to protocol.PublicKey, lane Lane, kind uint8, payload [
 	return false
 }
 
+// SendWithLowPriority is Send, but also drops the message if the lane's queue is half full.
+func (t *Transport) SendWithLowPriority(to protocol.PublicKey, lane Lane, kind uint8, payload []byte) bool {
+	if s := t.findOpenSession(to); s != nil && s.queues[lane].isHalfFull() {
+		t.counters[lane].dropped.addMessage(payload)
+		return false
+	}
+	return t.Send(to, lane, kind, payload)
+}
+
 // GetPeerInfo describes the session with a peer, or returns false if it is disconnected.
 func (t *Transport) GetPeerInfo(peer protocol.PublicKey) (PeerInfo, bool) {
 	s := t.findOpenSession(peer)

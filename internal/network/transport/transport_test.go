@@ -121,6 +121,19 @@ func TestFullLaneDropsMessagesWithoutBlockingOtherLanes(t *testing.T) {
 	waitUntil(t, func() bool { return sender.Send(receiver.publicKey, LaneBulk, 0, payload) })
 }
 
+func TestLowPriorityMessagesLeaveCapacityForOthers(t *testing.T) {
+	t.Parallel()
+	sender, receiver := startPair(t)
+	receiver.handlerLocks[LaneBulk].Lock()
+	defer receiver.handlerLocks[LaneBulk].Unlock()
+	payload := make([]byte, 1<<20)
+	for range 200 {
+		sender.SendWithLowPriority(receiver.publicKey, LaneBulk, 0, payload)
+	}
+	require.Positive(t, sender.GetStatistics()[LaneBulk].DroppedMessages)
+	require.True(t, sender.Send(receiver.publicKey, LaneBulk, 0, make([]byte, LaneBulk.MaxPayloadBytes())))
+}
+
 func TestCloseFlushesEveryLane(t *testing.T) {
 	sender, receiver := startPair(t)
 	const messageCount = 300
