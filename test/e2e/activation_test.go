@@ -33,8 +33,20 @@ func TestBuildThatReadsTheNextVersionDifferentlyIsNotReady(t *testing.T) {
 
 	run.switchRelease(4, 4)
 	run.waitForVersion(4)
-	require.Contains(t, run.waitForMode(nodeinfo.ModeUnsupportedVersion, 5).GetReason(), "rules digest mismatch")
-	run.requirePromises()
+	halted := run.waitForMode(nodeinfo.ModeUnsupportedVersion, 5)
+	require.Contains(t, halted.GetReason(), "rules digest mismatch")
+
+	// Only a faulty build can make the working tree lack the active version.
+	run.applyAction(scenario.Kill, 5)
+	run.applyAction(scenario.Start, 5)
+	run.waitForMode(nodeinfo.ModeUnsupportedVersion, 5)
+	run.waitForBlocks(5)
+	require.Equal(t, halted.GetHeight(), readStoredHeight(t, run.getHome(5)))
+	_, err := run.readUnverifiedBalance(t.Context(), 5)
+	require.ErrorContains(t, err, "rules digest mismatch")
+	run.switchRelease(4, 5)
+	requireVoting(t, run.requirePromises().Report, 4, 4, 4, 4, 4, 4)
+	require.Greater(t, uint64(len(run.readHeaders(5))), halted.GetHeight(), "the log continues from height 1, without a snapshot")
 }
 
 func TestStaleReleaseStopsAtActivationAndResumesFromItsDisk(t *testing.T) {

@@ -80,7 +80,7 @@ func (s *simulation) updateConnectedHosts() {
 		if target.connectedSince == 0 && s.isHealthy(target) && countUnreachable(target) == 0 {
 			target.connectedSince = s.now
 		}
-		if target.connectedSince != 0 && s.countDistantHosts(counts, target, maxFastHopCount) > 0 {
+		if target.connectedSince != 0 && s.countDistantHosts(counts, target, maxFastHopCount) > countUnreachable(target) {
 			s.longPathAt = s.now
 		}
 	}
