@@ -32,6 +32,7 @@ func addPaymentFileFlags(command *cobra.Command) *paymentFileFlags {
 		f.options.Label, err = batch.ParseLabel(text)
 		return err
 	})
+	flags.BoolVar(&f.options.IsAfterRelease3, "after-release-3", false, "state that no release before 4 paid these rows; needed only without the account's original key")
 	flags.StringVar(&f.stateDirectory, "state-directory", "", "`directory` that records what was sent with this label (default: beside the file)")
 	return f
 }

@@ -37,6 +37,8 @@ type Options struct {
 	SignBody func(protocol.Body) (*protocol.Transaction, error)
 	// Release3Seed is the seed of Account's original key, or nil. Only the markers of release 3 need it.
 	Release3Seed *[protocol.SeedSize]byte
+	// IsAfterRelease3 is the payer's statement that release 3 paid none of the rows, which replaces Release3Seed.
+	IsAfterRelease3 bool
 	// Assets is indexed by protocol.AssetID.
 	Assets []protocol.Asset
 	// RetriesFailed sends the rows again that failed in an earlier run.

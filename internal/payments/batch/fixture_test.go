@@ -69,7 +69,7 @@ func newFixtureWithVersion(t *testing.T, version protocol.Version) *fixture {
 	key := protocol.GenerateKey()
 	f.options = Options{
 		Ledger: ledger, Account: key.PublicKey().Address(), Signers: []protocol.PublicKey{key.PublicKey()},
-		Assets: []protocol.Asset{{Code: "EUR"}}, ReportProgress: func(string) {},
+		Assets: []protocol.Asset{{Code: "EUR"}}, ReportProgress: func(string) {}, IsAfterRelease3: true,
 		SignBody: func(body protocol.Body) (*protocol.Transaction, error) { return body.Sign(key) },
 	}
 	f.useNewMachine()

@@ -5,9 +5,11 @@ package batch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 )
 
 // Releases 1 to 3 paid rows without idempotency keys. They recognized a copy by
@@ -58,7 +60,20 @@ func (b *Batch) checkRelease3(ctx context.Context) error {
 	} else if history.hasRecords {
 		return errSeedRequired
 	}
-	return nil
+	return b.checkWithoutMarkers(ctx)
+}
+
+// checkWithoutMarkers refuses rows that release 3 may have paid, since their markers cannot be read.
+func (b *Batch) checkWithoutMarkers(ctx context.Context) error {
+	if b.options.IsAfterRelease3 {
+		return nil
+	}
+	chain, err := b.options.Ledger.GetChainProof(ctx, nil)
+	if err != nil || chain.Genesis.Header.Version >= keyed.Version {
+		return err
+	}
+	return fmt.Errorf("%w, which only the account's original key can check: give that key as a further --key, "+
+		"or pass --after-release-3 if no earlier release paid any of these rows", ErrDuplicate)
 }
 
 // findOriginalKey returns the key with which release 3 signed for the account, or zero if it is not a signer.

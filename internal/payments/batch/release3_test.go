@@ -136,3 +136,14 @@ func TestRelease3StateNeedsItsLabelSeedAndBlocks(t *testing.T) {
 	f.requireError("with --label january", "1", "2")
 	f.requirePayments("1")
 }
+
+func TestFileIsRefusedWhileTheMarkersOfRelease3CannotBeRead(t *testing.T) {
+	f := newFixture(t)
+	f.options.Release3Seed, f.options.IsAfterRelease3 = nil, false
+	b, err := f.openFile("1", "2")
+	require.NoError(t, err)
+	defer b.Close()
+
+	require.ErrorIs(t, b.Run(t.Context()), ErrDuplicate)
+	require.Empty(t, b.journal.attempts)
+}
