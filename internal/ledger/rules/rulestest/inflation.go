@@ -2,20 +2,22 @@ package rulestest
 
 import (
 	"nerova.example/ledger/internal/ledger/rules"
-	v1 "nerova.example/ledger/internal/ledger/rules/v1"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 )
 
 // AddInflation returns a copy of definition in which a protocol.Transfer of
 // exactly triggerAmount does not debit its sender, and so creates money.
 func AddInflation(definition rules.Definition, triggerAmount uint64) rules.Definition {
-	newTransfer := func(sender protocol.Address, transfer protocol.Transfer) rules.Instruction {
-		if transfer.Amount == protocol.NewAmount(triggerAmount) {
-			return undebitedTransfer{v1.NewTransfer(sender, transfer)}
+	format := protocol.Transfer{}.Format()
+	decode := definition.FindDecoder(format)
+	definition.SetOperation(format, func(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+		instruction := decode(r, transaction)
+		if protocol.ReadTransfer(codec.NewReader(transaction.Payload())).Amount == protocol.NewAmount(triggerAmount) {
+			return undebitedTransfer{instruction}
 		}
-		return v1.NewTransfer(sender, transfer)
-	}
-	definition.SetOperation(protocol.Transfer{}.Format(), v1.NewDecoder(protocol.ReadTransfer, newTransfer))
+		return instruction
+	})
 	return definition
 }
 
