@@ -50,6 +50,8 @@ The simulator checks each reply against its sender's true votes. Of its 50 fixed
 
 A command that just declares a copy intact would be run on backups too. So the source must take part: `move begin` marks it stale and prints a digest of its votes, and `move finish` accepts only a record with that digest. The digest is stored nowhere, so no backup holds it.
 
+That first code finished every copy, the source included, so two processes could hold an unfenced record. Copies cannot know of each other, so the source has to name one. A host name and path repeat in containers, and a random value in a file is copied with it. `move prepare` therefore creates an empty file in the copy and prints a digest of its identity, which the code covers. `move finish` deletes the file. The price is a third command. A block-level image taken between `prepare` and `finish` keeps the identity, and remains undetected.
+
 ## When all validators restore their blocks
 
 With their records kept, each replies with a height that nobody stores, and no handshake completes. That is right, because those blocks were acknowledged. Only the status was wrong. Continuing automatically would undo payments, so abandoning them is an explicit command that names the height. It must also delete the saved bodies: the body store ignores heights below its highest one, so the new votes would have had no durable block.

@@ -88,12 +88,16 @@ func TestRollbackAndMoveDoNotLookLikeARestore(t *testing.T) {
 	}
 
 	n.applyAction(scenario.Kill, 0)
-	code := strings.TrimSpace(n.runCommand(0, "move", "begin"))
 	home, previousHome := n.getHome(0), filepath.Join(n.Directory, "previous-home")
 	require.NoError(t, os.Rename(home, previousHome))
 	require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", previousHome, home).Run())
 	require.True(t, readSigningRecord(t, home).IsStale)
-	n.runCommand(0, "move", "finish", code)
+	code, err := captureCommand(t, "move", "begin", "--home", previousHome, strings.TrimSpace(n.runCommand(0, "move", "prepare")))
+	require.NoError(t, err, code)
+	output, err := captureCommand(t, "move", "finish", "--home", previousHome, strings.TrimSpace(code))
+	require.Error(t, err)
+	require.Contains(t, output, "does not match")
+	n.runCommand(0, "move", "finish", strings.TrimSpace(code))
 	n.applyAction(scenario.Start, 0)
 	n.waitForBlocks(3)
 	require.Empty(t, n.findLogEntries(0, "signing record"))

@@ -43,16 +43,25 @@ func AbandonBlocks(home string, lastHeight uint64) (protocol.PublicKey, error) {
 	})
 }
 
-// BeginMove retires the signing record of the stopped node in home, and returns the code for FinishMove.
-func BeginMove(home string) (code string, err error) {
+// PrepareMove returns the destination ID of the copy in home, for BeginMove.
+func PrepareMove(home string) (destinationID string, err error) {
 	_, err = editSigningRecord(home, func(opened *signer.Signer) (err error) {
-		code, err = opened.BeginMove()
+		destinationID, err = opened.PrepareMove()
+		return err
+	})
+	return destinationID, err
+}
+
+// BeginMove retires the signing record of the stopped node in home, and returns the code for FinishMove.
+func BeginMove(home, destinationID string) (code string, err error) {
+	_, err = editSigningRecord(home, func(opened *signer.Signer) (err error) {
+		code, err = opened.BeginMove(destinationID)
 		return err
 	})
 	return code, err
 }
 
-// FinishMove lets a copy of the home for which BeginMove returned code sign without a fence.
+// FinishMove lets the copy for which BeginMove returned code sign without a fence.
 func FinishMove(home, code string) (protocol.PublicKey, error) {
 	return editSigningRecord(home, func(opened *signer.Signer) error { return opened.FinishMove(code) })
 }

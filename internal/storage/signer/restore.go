@@ -1,21 +1,15 @@
 package signer
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"strings"
 
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/codec"
 )
 
 // ErrRestored is wrapped by the result of Signer.Defect.
 var ErrRestored = errors.New("signing record was copied or restored")
-
-const moveCodeSize = 8
 
 // loadedRecord is a record as Open found it.
 type loadedRecord struct {
@@ -42,43 +36,4 @@ func (r loadedRecord) detectRestore(highWater *mark, markPath string) error {
 		return fmt.Errorf("%w: its high-water mark %s is missing", ErrRestored, markPath)
 	}
 	return nil
-}
-
-// computeMoveCode covers the key, the votes and the fence, which opening a copy does not change.
-func (r storedRecord) computeMoveCode() string {
-	r.IsStale, r.IsOverridden, r.genesis = false, false, protocol.Hash{}
-	digest := sha256.Sum256(codec.Encode(r))
-	return hex.EncodeToString(digest[:moveCodeSize])
-}
-
-// BeginMove marks an intact record as stale, and returns the code with which FinishMove makes a
-// copy of it intact. The code is stored nowhere, so a backup never holds it.
-func (s *Signer) BeginMove() (code string, err error) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	record := s.getRecordOrZero()
-	if !s.HasRecord() || record.IsStale {
-		return "", fmt.Errorf("signing record %s is missing, stale or already moved", s.recordFile.path)
-	}
-	record.IsStale = true
-	return record.computeMoveCode(), s.storeRecord(record)
-}
-
-// FinishMove clears the stale flag if the record is the one for which BeginMove returned code.
-func (s *Signer) FinishMove(code string) error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	record := s.getRecordOrZero()
-	if !s.HasRecord() || !strings.EqualFold(code, record.computeMoveCode()) {
-		return fmt.Errorf("move code %q does not match signing record %s: check the code, or copy the home again", code, s.recordFile.path)
-	}
-	highWater, err := s.markFile.load(record.publicKey)
-	if err != nil {
-		return err
-	}
-	if err := (loadedRecord{storedRecord: record}).detectRestore(highWater, s.markFile.path); err != nil {
-		return err
-	}
-	record.IsStale = false
-	return s.storeRecord(record)
 }

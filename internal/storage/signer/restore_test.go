@@ -187,14 +187,19 @@ func TestMoveCodeAcceptsOnlyTheLatestRecord(t *testing.T) {
 	fs, source := createSigner(t)
 	outdated := fs.Clone()
 	require.NoError(t, signBallot(source, newPrevote(5)))
-	code, err := source.BeginMove()
+	moved := fs.Clone()
+	destinationID := prepareMove(t, moved)
+	for _, invalidID := range []string{"", prepareMove(t, outdated), "x" + destinationID[1:]} {
+		_, err := source.BeginMove(invalidID)
+		require.ErrorContains(t, err, "does not match")
+	}
+	code, err := source.BeginMove(destinationID)
 	require.NoError(t, err)
 	require.ErrorIs(t, signBallot(source, newPrevote(6)), ErrFenced)
-	_, err = source.BeginMove()
+	_, err = source.BeginMove(destinationID)
 	require.ErrorContains(t, err, "already moved")
 	require.ErrorContains(t, openSigner(t, outdated).FinishMove(code), "does not match")
 
-	moved := fs.Clone()
 	require.NoError(t, openSigner(t, moved).FinishMove(code))
 	moved.Crash(0)
 	require.NoError(t, signBallot(openSigner(t, moved), newPrevote(6)))
@@ -202,6 +207,40 @@ func TestMoveCodeAcceptsOnlyTheLatestRecord(t *testing.T) {
 	movedAgain := fs.Clone()
 	copyMark(t, movedAgain, moved)
 	require.ErrorIs(t, openSigner(t, movedAgain).FinishMove(code), ErrRestored)
+}
+
+func prepareMove(t *testing.T, fs *memfs.FS) string {
+	t.Helper()
+	destination := openSigner(t, fs)
+	destinationID, err := destination.PrepareMove()
+	require.NoError(t, err)
+	require.NoError(t, destination.Close())
+	fs.Crash(0)
+	return destinationID
+}
+
+func TestMoveCodeFinishesOneCopyOnce(t *testing.T) {
+	fs, source := createSigner(t)
+	require.NoError(t, signBallot(source, newPrevote(5)))
+	destination, otherDestination := fs.Clone(), fs.Clone()
+	prepareMove(t, otherDestination)
+	code, err := source.BeginMove(prepareMove(t, destination))
+	require.NoError(t, err)
+
+	for name, other := range map[string]*Signer{
+		"source": source, "copy of the source": openSigner(t, fs.Clone()),
+		"other destination": openSigner(t, otherDestination), "copy of the destination": openSigner(t, destination.Clone()),
+	} {
+		require.ErrorContains(t, other.FinishMove(code), "does not match", name)
+		require.ErrorIs(t, signBallot(other, newPrevote(6)), ErrFenced, name)
+	}
+	moved := openSigner(t, destination)
+	require.NoError(t, moved.FinishMove(code))
+	require.False(t, moved.Record().IsStale)
+
+	_, err = moved.BeginMove(prepareMove(t, destination.Clone()))
+	require.NoError(t, err)
+	require.ErrorContains(t, moved.FinishMove(code), "does not match", "the first code must not undo a second move")
 }
 
 func TestDiscardedVotesFreeTheirHeights(t *testing.T) {
