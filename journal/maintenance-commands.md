@@ -41,3 +41,7 @@ The test of the manual ran the runbooks under `set -e`, which hid that a pasted 
 ## Typed files
 
 Of 89 variants of `config.toml`, a network definition and a descriptor, as editors save them, 55 gave the expected result, 34 were refused and none was misread. Three messages did not name the cause: a no-break space was reported as `Â`, a quoted number by its Go field, and an empty descriptor as an invalid operator.
+
+## A repair without a source
+
+A node in a repair offers no state, so `repair` on every stopped validator deadlocked a network of intact disks. Our first answer was `repair --cancel`, which left the halt as the default. Serving the state during a repair would need it open while it is replaced. Now a repair that has changed nothing ends once every validator has refused, or after 10 s without an offer. That is safe because a diverged node has stored nothing of the disputed block: it executes the block again, and stops again if it still disagrees. A request that damage caused still waits.

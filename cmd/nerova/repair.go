@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/node/daemon"
-	"nerova.example/ledger/internal/operations/datadir"
 )
 
 func init() { registerCommand(newRepairCommand) }
@@ -17,15 +16,12 @@ func newRepairCommand() *cobra.Command {
 		Use:   "repair",
 		Short: "Replace a node's state with a verified snapshot from its peers",
 		Long: "End the stop after a divergence and load the certified state from peers, keeping the parts that match.\n" +
+			"If no peer offers a state, the node continues with its own.\n" +
 			"Install a correct release first, or the node will diverge again. Corruption is repaired without this command.",
 		Args: cobra.NoArgs,
 	}
 	home := addHomeFlag(command)
-	shouldCancel := command.Flags().Bool("cancel", false, "keep the state of a stopped node whose repair has found no peer with a state")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if *shouldCancel {
-			return cancelRepair(command, *home)
-		}
 		isRunning, err := daemon.RequestRepair(command.Context(), *home)
 		if err != nil {
 			return err
@@ -39,13 +35,4 @@ func newRepairCommand() *cobra.Command {
 		})
 	}
 	return command
-}
-
-func cancelRepair(command *cobra.Command, home string) error {
-	if err := datadir.CancelRepair(home); err != nil {
-		return err
-	}
-	return printResult(command, map[string]bool{"is_canceled": true}, func(w io.Writer) {
-		fmt.Fprintln(w, "The repair is canceled. Start the node.")
-	})
 }

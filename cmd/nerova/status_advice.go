@@ -19,7 +19,7 @@ const warningClockSkewMs = 5000
 // adviceByMode tells an operator what to do about a node that does not vote.
 var adviceByMode = map[nodeinfo.Mode]string{
 	nodeinfo.ModeStarting:           "if this lasts, look up the reason in docs/runbooks/lost-quorum.md; --peers and the log show each connection",
-	nodeinfo.ModeCatchingUp:         "wait; if the height does not rise, add a current node with 'nerova peer add'; if every node is in a repair, see 'nerova repair --help'",
+	nodeinfo.ModeCatchingUp:         "wait; if the height does not rise, add a current node with 'nerova peer add'",
 	nodeinfo.ModeFenced:             "wait for the other validators to commit that height; if they have no quorum, see 'nerova fence --help'",
 	nodeinfo.ModeDuplicateKey:       "stop all processes with this key, then start exactly one",
 	nodeinfo.ModeDiverged:           "keep the divergence report, install a correct release, then run 'nerova repair'; for conflicting certificates, contact the other operators",

@@ -28,7 +28,7 @@ const (
 // readStateHeight returns the height after which a start replays the log, or math.MaxUint64 if a
 // snapshot will replace the state.
 func readStateHeight(home string, request *datadir.SnapshotRequest) uint64 {
-	if request != nil {
+	if request != nil && !request.CanKeepState() {
 		return math.MaxUint64
 	}
 	store, err := state.Open(vfs.OS, config.StateDirectory(home), state.Options{ReadOnly: true})
@@ -99,7 +99,7 @@ func (s *Synchronizer) openClient() (*snapshot.Client, error) {
 		},
 	}
 	if s.request != nil {
-		settings.ResumeHeight = s.request.Height
+		settings.ResumeHeight, settings.HasLocalState = s.request.Height, s.request.CanKeepState()
 	}
 	client := snapshot.NewClient(settings)
 	s.client.Store(client)
@@ -133,9 +133,14 @@ func (s *Synchronizer) loadSnapshot(ctx context.Context, client *snapshot.Client
 	go periodic.RunTask(logContext, progressLogInterval, func() {
 		logger.Info("loading a snapshot", "progress", client.GetProgress().String(), "peer_count", len(client.ListConnected()))
 	})
-	if err := client.Run(ctx); err != nil {
+	switch err := client.Run(ctx); {
+	case errors.Is(err, snapshot.ErrLocalStateKept):
+		// Open compares the state with the certified headers, and a corrupt one causes a new request.
+		logger.Warn("ended the repair and kept the local state", "cause", err)
+	case err != nil:
 		return fmt.Errorf("load a snapshot: %w", err)
+	default:
+		logger.Info("loaded a snapshot", "height", s.storage.log.Height(), "earliest_height", s.storage.log.EarliestHeight())
 	}
-	logger.Info("loaded a snapshot", "height", s.storage.log.Height(), "earliest_height", s.storage.log.EarliestHeight())
 	return datadir.RemoveSnapshotRequest(s.options.Home)
 }

@@ -13,7 +13,6 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/privilege"
 	"nerova.example/ledger/internal/platform/vfs"
-	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
 
@@ -164,24 +163,17 @@ func TestRepairDoesNotHaltTheNetwork(t *testing.T) {
 	require.NoFileExists(t, config.SnapshotRequestPath(validators[0].home))
 }
 
-func TestCancelingOneRepairEndsTheDeadlockOfAll(t *testing.T) {
+func TestRepairOfEveryValidatorEndsUnattended(t *testing.T) {
 	t.Parallel()
 	network, validators := foundConsortium(t, 2, latestRelease)
 	before := settleTransfer(t, network.newClient(nil, validators[0]), protocol.Address{1})
 	for _, validator := range []*member{validators[1], validators[0]} {
 		validator.stop()
-		validator.runCommand(1, "repair", "--cancel")
 		validator.runCommand(0, "repair")
 	}
 	for _, validator := range validators {
 		validator.start(latestRelease)
-		validator.waitForStatus(func(status *nerovav1.GetStatusResponse) bool { return status.GetMode() == "catching_up" })
 	}
-
-	validators[0].runCommand(1, "repair", "--cancel")
-	validators[0].stop()
-	validators[0].runCommand(0, "repair", "--cancel")
-	validators[0].start(latestRelease)
 
 	waitUntilCurrent("voting", validators...)
 	after := settleTransfer(t, network.newClient(nil, validators[1]), protocol.Address{1})

@@ -6,7 +6,6 @@ package datadir
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -79,23 +78,9 @@ func RequestRepair(home string) error {
 	return RequestSnapshot(home, repairReason, config.DivergencePath(home))
 }
 
-// CancelRepair lets the stopped node in home open its own state again, unless
-// the repair has begun to replace that state.
-func CancelRepair(home string) error {
-	lock, err := lockHome(home)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	switch request, err := LoadSnapshotRequest(home); {
-	case err != nil:
-		return err
-	case request == nil || request.Reason != repairReason:
-		return fmt.Errorf("%s has no pending repair that an operator requested", home)
-	case request.Height != nil:
-		return fmt.Errorf("the repair must finish, because it has begun to replace the state with that of height %d", *request.Height)
-	}
-	return RemoveSnapshotRequest(home)
+// CanKeepState reports whether the request found no damage in the local state, and has not begun to replace it.
+func (r SnapshotRequest) CanKeepState() bool {
+	return r.Reason == repairReason && r.Height == nil
 }
 
 // renameWithTimestamp durably appends the current time to the name of each file that exists.

@@ -27,11 +27,17 @@ func FuzzLoadSnapshotRequest(f *testing.F) {
 	})
 }
 
-func TestRepairThatHasBegunToReplaceTheStateIsNotCanceled(t *testing.T) {
-	home := t.TempDir()
-	require.NoError(t, os.WriteFile(config.GenesisPath(home), nil, 0o600))
-	require.NoError(t, RequestRepair(home))
-	require.NoError(t, SnapshotRequest{Reason: repairReason, Height: new(uint64(7))}.Save(home))
-	require.ErrorContains(t, CancelRepair(home), "must finish")
-	require.FileExists(t, config.SnapshotRequestPath(home))
+func TestRepairKeepsOnlyAnUnchangedAndUndamagedState(t *testing.T) {
+	for _, earlier := range []*SnapshotRequest{nil, {Reason: "the state is corrupt"}, {Reason: repairReason, Height: new(uint64(7))}} {
+		home := t.TempDir()
+		require.NoError(t, os.WriteFile(config.GenesisPath(home), nil, 0o600))
+		require.NoError(t, os.MkdirAll(config.DataDirectory(home), 0o700))
+		if earlier != nil {
+			require.NoError(t, earlier.Save(home))
+		}
+		require.NoError(t, RequestRepair(home))
+		request, err := LoadSnapshotRequest(home)
+		require.NoError(t, err)
+		require.Equal(t, earlier == nil, request.CanKeepState(), earlier)
+	}
 }

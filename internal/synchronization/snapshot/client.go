@@ -14,6 +14,9 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// ErrLocalStateKept means that Config.HasLocalState is set and no peer offers a usable state. Nothing was changed.
+var ErrLocalStateKept = errors.New("no peer offers a state to replace the local one")
+
 // Config holds the components and settings of a Client.
 type Config struct {
 	Genesis protocol.Checkpoint
@@ -28,6 +31,8 @@ type Config struct {
 	Signer    *signer.Signer
 	PublicKey protocol.PublicKey
 
+	// HasLocalState means that the node can continue without a snapshot.
+	HasLocalState bool
 	// ResumeHeight is the last argument of SaveTarget in an earlier process, or nil.
 	ResumeHeight *uint64
 	// SaveTarget durably records the height of the state that is being downloaded.
@@ -42,6 +47,8 @@ type Client struct {
 	config   Config
 	progress progressTracker
 
+	// canKeepState is Config.HasLocalState until the first target is selected.
+	canKeepState bool
 	resumeHeight *uint64
 	// minRetryHeight is above each target whose sources have failed.
 	minRetryHeight uint64
@@ -53,7 +60,7 @@ type Client struct {
 
 // NewClient returns a Client that uses the peers of config.Fetcher.
 func NewClient(config Config) *Client {
-	c := &Client{Fetcher: config.Fetcher, config: config}
+	c := &Client{Fetcher: config.Fetcher, config: config, canKeepState: config.HasLocalState}
 	if height := config.ResumeHeight; height != nil && *height >= c.settings.CheckpointHeight {
 		c.resumeHeight = height
 	}
@@ -62,8 +69,8 @@ func NewClient(config Config) *Client {
 }
 
 // Run returns nil once the state and the block log are durable at a common
-// height. It waits for peers indefinitely. After any error or a crash, another
-// Client continues with the data so far.
+// height. It waits for peers indefinitely, unless it returns ErrLocalStateKept. After
+// any other error or a crash, another Client continues with the data so far.
 func (c *Client) Run(ctx context.Context) (err error) {
 	defer func() {
 		if c.importer != nil {
@@ -75,6 +82,7 @@ func (c *Client) Run(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
+		c.canKeepState = false
 		if err := c.loadTarget(ctx, target); !errors.Is(err, ErrNoSource) {
 			return err
 		}

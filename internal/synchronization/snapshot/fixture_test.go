@@ -136,11 +136,12 @@ func (send sendFunc) Send(message wire.Message, recipients ...protocol.PublicKey
 
 // receiver is the disk and the settings of a node that loads a snapshot.
 type receiver struct {
-	fs           *memfs.FS
-	key          *protocol.PrivateKey
-	settings     config.Sync
-	maxVersion   protocol.Version
-	resumeHeight *uint64
+	fs            *memfs.FS
+	key           *protocol.PrivateKey
+	settings      config.Sync
+	maxVersion    protocol.Version
+	resumeHeight  *uint64
+	hasLocalState bool
 	// peerKeys, if set, has a key for each fault.
 	peerKeys []protocol.PublicKey
 }
@@ -176,7 +177,7 @@ func (r *receiver) synchronize(t *testing.T, from source, faults ...fault) error
 		return err
 	}
 	client := NewClient(Config{
-		Genesis: from.Genesis(), MaxVersion: r.maxVersion,
+		Genesis: from.Genesis(), MaxVersion: r.maxVersion, HasLocalState: r.hasLocalState,
 		FS: r.fs, StateDirectory: "/state", Log: log, Signer: record, PublicKey: r.key.PublicKey(),
 		ResumeHeight: r.resumeHeight, SaveTarget: func(height uint64) error { r.resumeHeight = &height; return nil },
 		Fetcher: NewFetcher(FetcherConfig{

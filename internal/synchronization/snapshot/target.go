@@ -24,6 +24,8 @@ const (
 	// selectionTimeout is how long a Client waits for the network to commit the
 	// leased height, and for most sources to retain the same one.
 	selectionTimeout = 4 * time.Second
+	// unusableOfferTimeout is how long a Client that can keep its state tries offers that yield no target.
+	unusableOfferTimeout = time.Minute
 	// Intervals between two surveys, before and after the target is selected.
 	selectionInterval = 200 * time.Millisecond
 	renewalInterval   = 10 * time.Second
@@ -42,6 +44,10 @@ func (c *Client) selectTarget(ctx context.Context) (protocol.CertifiedHeader, er
 			return protocol.CertifiedHeader{}, err
 		}
 		awaitsPeers := len(result.offers) < minComparedPeers && time.Since(startedAt) < comparisonTimeout && !c.hasEveryValidatorAnswered(result)
+		// The peers may be in a repair too, and waiting for this node's state.
+		if c.canKeepState && !awaitsPeers && (len(result.offers) == 0 || time.Since(startedAt) > unusableOfferTimeout) {
+			return protocol.CertifiedHeader{}, ErrLocalStateKept
+		}
 		if len(result.offers) == 0 || awaitsPeers {
 			continue
 		}

@@ -14,15 +14,37 @@ import (
 func TestHalfOfTheValidatorsLoadSnapshotsWithoutWaitingForATimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		from, node := newCompleteSource(t, shortHistory, 0), newReceiver(t, 1)
-		refuseRequest := func(reply wire.Message) wire.Message {
-			return wire.SnapshotRefusal{RequestID: reply.(wire.SnapshotMessage).GetRequestID()}
-		}
 		for _, index := range []int{0, 2, 3} {
 			node.peerKeys = append(node.peerKeys, devnet.DeriveValidatorKey(0, index).PublicKey())
 		}
 		startedAt := time.Now()
 		require.NoError(t, node.synchronize(t, from, keepReply, keepReply, refuseRequest))
 		require.Less(t, time.Since(startedAt), minRequestTimeout)
+		node.requireEqualHead(t, from)
+	})
+}
+
+func refuseRequest(reply wire.Message) wire.Message {
+	return wire.SnapshotRefusal{RequestID: reply.(wire.SnapshotMessage).GetRequestID()}
+}
+
+func TestLocalStateIsKeptOnlyWithoutAnOffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		from, node := newCompleteSource(t, shortHistory, 0), newReceiver(t, 1)
+		node.hasLocalState = true
+		for _, index := range []int{0, 2, 3} {
+			node.peerKeys = append(node.peerKeys, devnet.DeriveValidatorKey(0, index).PublicKey())
+		}
+		startedAt := time.Now()
+		require.ErrorIs(t, node.synchronize(t, from, refuseRequest, refuseRequest, refuseRequest), ErrLocalStateKept)
+		require.Less(t, time.Since(startedAt), minRequestTimeout)
+
+		startedAt = time.Now()
+		require.ErrorIs(t, node.synchronize(t, from), ErrLocalStateKept)
+		require.Equal(t, comparisonTimeout, time.Since(startedAt))
+		require.Nil(t, node.resumeHeight)
+
+		require.NoError(t, node.synchronize(t, from, refuseRequest, refuseRequest, keepReply))
 		node.requireEqualHead(t, from)
 	})
 }
