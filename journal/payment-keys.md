@@ -53,3 +53,7 @@ The last line misses the goal of being no slower. It is the price of the cancels
 ## Batches of release 3
 
 Its attempts get keys when the journal is read, but are sent again as the same unkeyed bytes until blocks prove that they expired. Attempts without a complete claim were never signed and are dropped at once. For a pending claim, treating existing markers as the batch's own is wrong, because a simultaneous copy may have won them; the blocks still decide. Deposits that such a claim left in markers are refunded: a real kill at that step left 0.09 EUR in them, and the account could not have covered its file without it. No marker is created.
+
+## A truncated reference
+
+A file that was cut off inside its last reference paid that row under another key, and the complete file under a new name paid it again. Requiring a final line break would refuse many complete files. Leaving the reference out of the key would merge distinct debts. We chose two narrow checks. The reader refuses an unterminated reference that is shorter than the format of all others. For free text, a run that finds its first rows consumed reads the keys of every prefix of the next row's reference, at most 140. A complete file that was also sorted, or whose first row was the truncated one, passes both.

@@ -245,3 +245,16 @@ func TestParseLabel(t *testing.T) {
 		require.ErrorContains(t, err, "expected 1 to 64")
 	}
 }
+
+func TestCompleteFileDoesNotPayTheLastRowOfATruncatedCopyAgain(t *testing.T) {
+	for _, truncated := range []string{"2;Rent Ma", "2"} {
+		f := newFixture(t)
+		f.requirePaidOnce("1;Fee", truncated)
+		f.requireError(ErrEdited.Error(), "1;Fee", "2;Rent March", "3")
+		sentCount := len(f.node.ListReceived())
+		f.useNewMachine()
+		f.requireError("a truncated copy of this file may have paid line 3", "1;Fee", "2;Rent March", "3")
+		require.Len(t, f.node.ListReceived(), sentCount)
+		f.requireStatuses("consumed paid consumed", "1;Fee", "2;Rent March", truncated)
+	}
+}

@@ -43,7 +43,7 @@ func (b *Batch) selectPayableRows(ctx context.Context, includesFailed bool) (row
 	if rows, err = selectOpenRows(ctx, rows, readKeys); err != nil {
 		return nil, err
 	}
-	return rows, errors.Join(b.checkLabel(rows), b.checkFunds(rows, balances))
+	return rows, errors.Join(b.checkLabel(rows), b.checkTruncatedCopy(ctx), b.checkFunds(rows, balances))
 }
 
 func sumRows(rows []*Row) assetSums {

@@ -143,6 +143,32 @@ func TestTruncatedLastRow(t *testing.T) {
 	})
 }
 
+func TestTruncatedLastReference(t *testing.T) {
+	const rows = "to;amount;reference\n$A;1;INV-1001\n$A;2;INV-1002\n$A;3;"
+	for _, ending := range []string{"I", "INV-", "INV-100"} {
+		requireRefusals(t, []readingCase{{rows + ending, euroOptions, "line 4: the file may be truncated"}})
+	}
+	for _, ending := range []string{"INV-1003", "INV-10003", "INV-100\n", `"INV-100"`, "Rent", ""} {
+		requireAmounts(t, []readingCase{{rows + ending, euroOptions, "1.00 EUR 2.00 EUR 3.00 EUR"}})
+	}
+	requireAmounts(t, []readingCase{{"to;amount;ref\n$A;1;INV-9\n$A;2;INV-10\n$A;3;INV-1", euroOptions, "1.00 EUR 2.00 EUR 3.00 EUR"}})
+}
+
+func TestStatusAgainstPayingARow(t *testing.T) {
+	const rows = "to;amount;Payment Status\n$A;1;approved\n$B;2;"
+	for _, status := range []string{"rejected", "Cancelled", "CANCELED", "rejected by treasury", "on_hold", "not approved", "paid", "RJCT", "storniert"} { //nolint:misspell // Files have both spellings.
+		requireRefusals(t, []readingCase{{rows + status + "\n", euroOptions, `line 3: column "Payment Status" has "` + status}})
+	}
+	requireRefusals(t, []readingCase{{"to;amount;x\n$A;1;\n$B;2;void\n", euroOptions, `line 3: column "x" has "void"`}})
+	for _, status := range []string{"", "open", "pending", "unpaid", "not paid", "To be paid", "shareholder"} {
+		requireAmounts(t, []readingCase{{rows + status + "\n", euroOptions, "1.00 EUR 2.00 EUR"}})
+	}
+	requireAmounts(t, []readingCase{
+		{"to;amount;note\n$A;1;Refund of a canceled order\n", euroOptions, "1.00 EUR"},
+		{rows + "rejected\n", Options{DefaultAsset: "EUR", IgnoredColumns: []string{"payment status"}}, "1.00 EUR 2.00 EUR"},
+	})
+}
+
 func TestTotalRows(t *testing.T) {
 	const rows, amounts = "name,to,asset,amount\nx,$A,EUR,1.50\ny,$B,EUR,2\n", "1.50 EUR 2.00 EUR"
 	requireAmounts(t, []readingCase{

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // checkCellCount detects cells that an unquoted separator has shifted past the header.
@@ -56,11 +57,41 @@ type truncationDetector struct {
 
 func (d *truncationDetector) checkRecord(current record, amountIndex int, scale uint8) error {
 	isShort := amountIndex == len(current.cells)-1 && countDecimals(current.cells[amountIndex]) < max(int(scale), 1)
-	if isShort && d.hasEarlierRow && !d.hasShortAmount && !bytes.ContainsAny(current.text[len(current.text)-1:], "\r\n\"") {
+	if isShort && d.hasEarlierRow && !d.hasShortAmount && !current.isTerminated() {
 		return fmt.Errorf("the file may be truncated: it ends in the amount %q, without all decimals or a line break; "+
 			"if the amount is complete, add the line break", current.cells[amountIndex])
 	}
 	d.hasEarlierRow, d.hasShortAmount = true, d.hasShortAmount || isShort
+	return nil
+}
+
+// isTerminated reports whether a line break or a quote shows that the last cell is complete.
+func (r record) isTerminated() bool { return bytes.ContainsAny(r.text[len(r.text)-1:], "\r\n\"") }
+
+// referenceFormat recognizes a file that was cut off inside its last reference,
+// if at least two references precede that one and they differ only in their digits.
+type referenceFormat struct {
+	// template has a 0 for each digit. It is empty once two references differ in anything else.
+	template string
+	rowCount int
+}
+
+func (f *referenceFormat) checkRecord(current record, referenceIndex int, reference string) error {
+	template := strings.Map(func(character rune) rune {
+		if unicode.IsDigit(character) {
+			return '0'
+		}
+		return character
+	}, reference)
+	switch f.rowCount++; {
+	case f.rowCount == 1 || template == f.template:
+		f.template = template
+	case f.rowCount > 2 && reference != "" && strings.HasPrefix(f.template, template) && referenceIndex == len(current.cells)-1 && !current.isTerminated():
+		return fmt.Errorf("the file may be truncated: it ends in the reference %.140q, which is shorter than all others and has no line break; "+
+			"if the reference is complete, add the line break", reference)
+	default:
+		f.template = ""
+	}
 	return nil
 }
 

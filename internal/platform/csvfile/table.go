@@ -30,6 +30,7 @@ type table struct {
 
 	unknownColumns []unknownColumn
 	truncation     truncationDetector
+	references     referenceFormat
 	totals         controlTotals
 	// hasInvalidRow means that the sums are incomplete, so no total can match.
 	hasInvalidRow bool
@@ -87,6 +88,9 @@ func (t *table) readRow() (Row, error) {
 func (t *table) checkFile() (err error) {
 	for index := range t.unknownColumns {
 		err = errors.Join(err, t.unknownColumns[index].checkReadings())
+		if t.holdsPayments {
+			err = errors.Join(err, t.unknownColumns[index].checkStatuses())
+		}
 	}
 	if t.hasInvalidRow {
 		return err
@@ -102,7 +106,7 @@ func (t *table) addRow(current record) (Row, error) {
 	asset := t.options.Assets[row.Asset]
 	err = cmp.Or(row.Address.Validate(), t.checkSplitAmount(current, asset.Scale), t.truncation.checkRecord(current, t.header.indexes[columnAmount], asset.Scale))
 	if err == nil && t.holdsPayments {
-		err = validatePayment(row)
+		err = cmp.Or(validatePayment(row), t.references.checkRecord(current, t.header.indexes[columnReference], row.Reference))
 	}
 	if err != nil {
 		return row, err

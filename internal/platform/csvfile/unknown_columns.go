@@ -9,6 +9,9 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+const withheldWords = `rejected|cancell?ed|declined|denied|refused|void|voided|revoked|reversed|deleted|blocked|stopped|suspended|` +
+	`on.hold|do.not.pay|not.approved|unapproved|already.paid|rjct|canc|storniert|abgelehnt|gesperrt|annulée?|rejetée?|(cancel|rechaz|anul)ad[oa]`
+
 var (
 	// These match normalized column names.
 	currencyNamePattern = regexp.MustCompile(`currency|ccy|^curr?$|währung|devise|divisa|moneda`)
@@ -19,6 +22,15 @@ var (
 
 	debitPattern  = regexp.MustCompile(`(?i)^(d|dr|dbit|debit|s|soll)$`)
 	creditPattern = regexp.MustCompile(`(?i)^(c|cr|crdt|credit|h|haben)$`)
+
+	// statusNamePattern matches the normalized name of a column that may withhold a row.
+	statusNamePattern = regexp.MustCompile(`status|statut|stato|estado|state$|approv|decision|result|action$|freigabe`)
+	// withheldPattern matches a status that says that the row is not, or no longer, to be paid.
+	withheldPattern = regexp.MustCompile(`(?i)(^|\PL)(` + withheldWords + `|reject|cancel|hold|held|draft|failed|returned|paid|settled|bezahlt)($|\PL)`)
+	// unpaidPattern takes precedence over withheldPattern.
+	unpaidPattern = regexp.MustCompile(`(?i)^(not|not.yet|to.be|nicht).(paid|settled|bezahlt)$`)
+	// withheldCellPattern matches a cell that is such a status in a column of any name.
+	withheldCellPattern = regexp.MustCompile(`(?i)^(` + withheldWords + `)$`)
 )
 
 // unknownColumn detects that a column which the reader does not use is a second
@@ -34,6 +46,10 @@ type unknownColumn struct {
 	// counterCount cells hold the row's ordinal, counted from firstOrdinal.
 	counterCount, firstOrdinal int
 	debitCount, creditCount    int
+	holdsStatuses              bool
+	// withheldCell is the first status against paying its row, at withheldLine.
+	withheldCell string
+	withheldLine int
 	// readings is indexed by the column that the values resemble.
 	readings [columnAsset + 1]struct {
 		cellCount int
@@ -47,7 +63,8 @@ type unknownColumn struct {
 func newUnknownColumn(index int, name string, isAmountUncertain bool) unknownColumn {
 	return unknownColumn{
 		index: index, name: name, holdsCurrencies: currencyNamePattern.MatchString(normalizeName(name)),
-		holdsAmounts: isAmountUncertain || amountNamePattern.MatchString(normalizeName(name)) || !identifierNamePattern.MatchString(name),
+		holdsStatuses: statusNamePattern.MatchString(normalizeName(name)),
+		holdsAmounts:  isAmountUncertain || amountNamePattern.MatchString(normalizeName(name)) || !identifierNamePattern.MatchString(name),
 	}
 }
 
@@ -57,6 +74,9 @@ func (c *unknownColumn) addRow(cells []string, row Row, asset protocol.Asset, co
 	}
 	cell := cells[c.index]
 	c.filledCount++
+	if c.withheldLine == 0 && c.isWithheld(cell) {
+		c.withheldCell, c.withheldLine = cell, row.Line
+	}
 	addReading := func(kind column, matchesRow bool) {
 		reading := &c.readings[kind]
 		if reading.cellCount++; !matchesRow && reading.conflictLine == 0 {
@@ -86,6 +106,22 @@ func (c *unknownColumn) addRow(cells []string, row Row, asset protocol.Asset, co
 	case creditPattern.MatchString(cell):
 		c.creditCount++
 	}
+}
+
+func (c *unknownColumn) isWithheld(cell string) bool {
+	if c.holdsStatuses {
+		return withheldPattern.MatchString(cell) && !unpaidPattern.MatchString(cell)
+	}
+	return withheldCellPattern.MatchString(cell)
+}
+
+// checkStatuses is called after the last row of a file of payments.
+func (c *unknownColumn) checkStatuses() error {
+	if c.withheldLine == 0 {
+		return nil
+	}
+	return fmt.Errorf("line %d: column %.80q has %.80q, so the row may not be meant to be paid: remove such rows, or pass --ignore-column %.80[2]q to pay them",
+		c.withheldLine, c.name, c.withheldCell)
 }
 
 // checkReadings is called after the last row.
