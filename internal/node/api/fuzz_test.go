@@ -28,6 +28,7 @@ func FuzzRequest(f *testing.F) {
 	for index := range methods.Len() {
 		f.Add(uint8(index), false, batch)
 		f.Add(uint8(index), true, []byte(`{}`))
+		f.Add(uint8(index), true, []byte(`{"transaction_ids":["`+target.SignTransfers(1)[0].ID().String()+`"]}`))
 	}
 	f.Fuzz(func(t *testing.T, methodIndex uint8, isJSON bool, body []byte) {
 		method, format := methods.Get(int(methodIndex)%methods.Len()), "proto"
@@ -47,6 +48,8 @@ func FuzzRequest(f *testing.F) {
 		target.server.ServeRequest(recorder, request)
 		require.NotEqual(t, http.StatusInternalServerError, recorder.Code)
 		require.NotContains(t, recorder.Body.String(), `"code":"internal"`)
+		// Only a transaction may outlive its call.
+		require.Zero(t, target.node.CountWatched())
 		target.node.DeliverToPending(nodeinfo.Outcome{Refusal: protocol.NewRefusal(protocol.RefusalExpired, "test")})
 		require.Zero(t, target.getChargedMemory())
 	})

@@ -92,8 +92,9 @@ func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 		limits.MaxInFlight, limits.MaxMemorySize, limits.WriteTimeout = maxInFlight, 1<<30, time.Second
 	})
 	call := f.openStream(f.service)
-	require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(10)}))
-	f.waitForPending(10)
+	unsubmittedIDs := []string{f.SignTransfers(1)[0].ID().String()}
+	require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(10), TransactionIds: unsubmittedIDs}))
+	f.waitForPending(11)
 	request := &nerovav1.SettleRequest{}
 	for range requestEntryCount {
 		request.Transactions = append(request.Transactions, make([]byte, 100))
@@ -103,6 +104,7 @@ func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 	for sentCount := 0; call.Send(request) == nil; sentCount++ {
 		require.Less(t, sentCount, 15)
 	}
+	f.waitForPending(10) // The disconnection cancels the watch, and the transactions stay charged.
 	f.CommitBlock(apitest.BlockOptions{})
 	f.waitUntilMemoryIsReleased()
 

@@ -44,6 +44,7 @@ type Node struct {
 }
 
 type wait struct {
+	isWatch bool
 	// ids maps the index of each pending entry to its ID.
 	ids     map[int]protocol.TransactionID
 	deliver func([]nodeinfo.Outcome)
@@ -90,6 +91,17 @@ func (n *Node) CountPending() (count int) {
 	return count
 }
 
+// CountWatched is CountPending for the entries of Watch alone.
+func (n *Node) CountWatched() (count int) {
+	defer n.lock()()
+	for _, pending := range n.waits {
+		if pending.isWatch {
+			count += len(pending.ids)
+		}
+	}
+	return count
+}
+
 // DeliverToPending gives outcome, a dispute or a refusal, to every pending entry.
 func (n *Node) DeliverToPending(outcome nodeinfo.Outcome) {
 	defer n.lock()()
@@ -127,7 +139,7 @@ func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome)) (cance
 
 func (n *Node) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome)) (cancel func()) {
 	defer n.lock()()
-	added := &wait{ids: make(map[int]protocol.TransactionID), deliver: deliver}
+	added := &wait{ids: make(map[int]protocol.TransactionID), deliver: deliver, isWatch: true}
 	for index, id := range ids {
 		added.ids[index] = id
 	}
