@@ -58,4 +58,4 @@ The limits above give a storm half the cores, which a busy node does not have. A
 | An index hit is confirmed in the receipt cache. Opening and reading a segment file for each had cost 0.14 core | 2.16 s | |
 | The final build, with the other changes of this page and a faster block pipeline | 1.36 s | 1.15 s |
 
-A storm over more blocks than that cache holds would rebuild a tree for each entry, so loading old blocks has its own rate. That came from reading; only a unit test exercises it.
+A storm over more blocks than that cache holds would rebuild a tree for each entry, so loading old blocks has its own rate. That came from reading; only a unit test exercises it. As one node-wide bucket, it let one client cause refusals for all. A fixed share for each client would slow a lone bank that recovers a large batch. So any client may use the first half of the burst and the whole rate, and the second half serves only clients within a sixteenth of the rate.

@@ -48,11 +48,16 @@ func (n *Node) SubmitWithOptions(encoded [][]byte, deliver func([]nodeinfo.Outco
 
 // Watch is Submit for transactions that were submitted to any node.
 func (n *Node) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+	return n.WatchWithQuota(ids, deliver, nil)
+}
+
+// WatchWithQuota is Watch for the client that has quota.
+func (n *Node) WatchWithQuota(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), quota *nodeinfo.ReceiptQuota) (cancel func()) {
 	head, unavailable := n.chain.Head(), n.checkAvailability()
 	submissions := make([]submission, len(ids))
 	for index, id := range ids {
 		submissions[index] = submission{Outcome: nodeinfo.Outcome{Index: index}, id: id}
-		n.lookUpOutcome(&submissions[index], head, unavailable)
+		n.lookUpOutcome(&submissions[index], head, unavailable, quota)
 	}
 	return n.awaitOutcomes(submissions, head, deliver)
 }
@@ -79,7 +84,7 @@ func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head, options nod
 			continue
 		}
 		entry.transaction, entry.id = transaction, transaction.ID()
-		n.lookUpOutcome(entry, head, unavailable)
+		n.lookUpOutcome(entry, head, unavailable, options.ReceiptQuota)
 		if entry.isUndecided() && !rules.IsSystemTransaction(transaction) {
 			if freeCount--; freeCount < 0 && !n.pool.Contains(entry.id) {
 				entry.Refusal = overloaded
@@ -163,7 +168,7 @@ func (n *Node) awaitOutcomes(submissions []submission, head *chain.Head, deliver
 func (n *Node) resolveCommitted(ids []protocol.TransactionID) {
 	var results []protocol.Result
 	for _, id := range ids {
-		receipt, err := n.receipts.findReceipt(id)
+		receipt, err := n.receipts.findReceipt(id, nil)
 		if err != nil {
 			// Waiting longer would end in a false "expired".
 			n.waiters.refuseAll(convertToRefusal(err))

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
@@ -213,16 +212,22 @@ func TestLoadingOldBlocksIsLimitedButCachedReceiptsAreNot(t *testing.T) {
 	mint := n.signMint(time.Minute)
 	height := n.requireSuccess(n.submitBytes(mint.Bytes()))
 	require.NoError(t, n.WaitForHeight(t.Context(), height+exemptBlockCount))
-	reader := newReceiptReader(n.chain.Log())
-	reader.loadRate.SetBurst(0)
-	_, err := reader.findReceipt(mint.ID())
-	require.Equal(t, protocol.RefusalOverloaded, convertToRefusal(err).Code)
+	quota, isAllowed := nodeinfo.NewReceiptQuota(), false
+	n.receipts.allowLoad = func(_ time.Time, charged *nodeinfo.ReceiptQuota, _ int) bool {
+		require.Same(t, quota, charged)
+		return isAllowed
+	}
+	watchMint := func(deliver func([]nodeinfo.Outcome)) func() {
+		return n.WatchWithQuota([]protocol.TransactionID{mint.ID()}, deliver, quota)
+	}
+	clear(n.receipts.blocks)
+	n.requireRefusal(protocol.RefusalOverloaded, n.awaitOutcome(watchMint))
+	n.requireRefusal(protocol.RefusalOverloaded, n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() {
+		return n.SubmitWithOptions([][]byte{mint.Bytes()}, deliver, nodeinfo.SubmitOptions{ReceiptQuota: quota})
+	}))
 
-	for _, limit := range []rate.Limit{rate.Inf, 0} {
-		reader.loadRate = rate.NewLimiter(limit, 0)
-		receipt, err := reader.findReceipt(mint.ID())
-		require.NoError(t, err)
-		require.Equal(t, height, n.requireSuccess(nodeinfo.Outcome{Receipt: receipt}))
+	for _, isAllowed = range []bool{true, false} {
+		require.Equal(t, height, n.requireSuccess(n.awaitOutcome(watchMint)))
 	}
 }
 

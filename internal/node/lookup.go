@@ -16,16 +16,16 @@ const expiryToleranceMs = 2_000
 func (n *Node) FindTransaction(id protocol.TransactionID) nodeinfo.TransactionState {
 	// A transaction leaves the pool after it enters the log, so this order cannot miss it.
 	isInPool, entry := n.pool.Contains(id), submission{id: id}
-	n.lookUpOutcome(&entry, n.chain.Head(), n.checkAvailability())
+	n.lookUpOutcome(&entry, n.chain.Head(), n.checkAvailability(), nil)
 	return nodeinfo.TransactionState{Receipt: entry.Receipt, Refusal: entry.Refusal, IsPending: isInPool && entry.isUndecided()}
 }
 
 // lookUpOutcome decides an entry by its ID alone, if possible. head must have
 // been read before the call, so that the index includes every block up to it.
-func (n *Node) lookUpOutcome(entry *submission, head *chain.Head, unavailable *protocol.Refusal) {
+func (n *Node) lookUpOutcome(entry *submission, head *chain.Head, unavailable *protocol.Refusal, quota *nodeinfo.ReceiptQuota) {
 	// A transaction leaves the pool after it enters the log, so this order cannot miss it.
 	isHeld := unavailable != nil && n.pool.Contains(entry.id)
-	receipt, err := n.receipts.findReceipt(entry.id)
+	receipt, err := n.receipts.findReceipt(entry.id, quota)
 	maxExpiryMs := max(head.Header.TimeMs, n.loop.WallTimeMs()) + protocol.MaxValidityMs + expiryToleranceMs
 	switch {
 	case err != nil:

@@ -4,8 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/protocol"
 )
@@ -14,9 +13,6 @@ const (
 	// maxCachedResults bounds the results of old blocks in memory, about 60 MB. An
 	// arbitrary block is evicted beyond it.
 	maxCachedResults = 500_000
-	// One receipt can need the tree of a whole block. These bound the results that are
-	// loaded to a tenth of a core; beyond them a request is refused as overloaded.
-	loadedResultsPerSecond, loadedResultsBurst = 200_000, 4_000_000
 	// The latest exemptBlockCount blocks are always loaded, because failover needs them.
 	exemptBlockCount = 16
 )
@@ -39,15 +35,15 @@ type receiptReader struct {
 	mutex       sync.Mutex
 	blocks      map[uint64]*blockReceipts
 	resultCount int
-	loadRate    *rate.Limiter
+	allowLoad   func(now time.Time, quota *nodeinfo.ReceiptQuota, resultCount int) bool
 }
 
 func newReceiptReader(log *blocklog.Log) *receiptReader {
-	return &receiptReader{log: log, blocks: map[uint64]*blockReceipts{}, loadRate: rate.NewLimiter(loadedResultsPerSecond, loadedResultsBurst)}
+	return &receiptReader{log: log, blocks: map[uint64]*blockReceipts{}, allowLoad: nodeinfo.NewReceiptBudget().AllowLoad}
 }
 
 // findReceipt returns nil if no retained block holds the transaction.
-func (r *receiptReader) findReceipt(id protocol.TransactionID) (*protocol.Receipt, error) {
+func (r *receiptReader) findReceipt(id protocol.TransactionID, quota *nodeinfo.ReceiptQuota) (*protocol.Receipt, error) {
 	location, found, err := r.log.FindCachedTransaction(id, func(candidate blocklog.Location) bool {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -57,7 +53,7 @@ func (r *receiptReader) findReceipt(id protocol.TransactionID) (*protocol.Receip
 	if err != nil || !found {
 		return nil, err
 	}
-	block, err := r.loadBlock(location.Height)
+	block, err := r.loadBlock(location.Height, quota)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +65,7 @@ func countLoadedResults(block *protocol.CertifiedHeader) int {
 	return int(block.Header.TransactionCount) + len(block.Certificate.Signatures)
 }
 
-func (r *receiptReader) loadBlock(height uint64) (*blockReceipts, error) {
+func (r *receiptReader) loadBlock(height uint64, quota *nodeinfo.ReceiptQuota) (*blockReceipts, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if block := r.blocks[height]; block != nil {
@@ -79,7 +75,7 @@ func (r *receiptReader) loadBlock(height uint64) (*blockReceipts, error) {
 	if err != nil {
 		return nil, err
 	}
-	if height+exemptBlockCount <= r.log.Height() && !r.loadRate.AllowN(time.Now(), countLoadedResults(&header)) {
+	if height+exemptBlockCount <= r.log.Height() && !r.allowLoad(time.Now(), quota, countLoadedResults(&header)) {
 		return nil, &protocol.Refusal{Code: protocol.RefusalOverloaded, Message: "this node is reading too many old blocks", RetryAfter: time.Second}
 	}
 	results, err := r.log.ReadResults(height)

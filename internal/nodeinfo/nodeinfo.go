@@ -16,6 +16,8 @@ type SubmitOptions struct {
 	// ChargeGrowth, unless nil, may refuse a transaction for the state entries that
 	// it would create. rules.Growth defines the counts.
 	ChargeGrowth func(fundedCount, unfundedCount int) *protocol.Refusal
+	// ReceiptQuota belongs to the client. Callers without one share a quota.
+	ReceiptQuota *ReceiptQuota
 }
 
 // Outcome is the answer for one transaction of a submitted or watched batch.

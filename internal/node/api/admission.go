@@ -101,7 +101,7 @@ func (t *tracker) admitEntries(ctx context.Context, reserved reservation) error 
 	cost := subscribeEntries(t, reserved.firstTransactionIndex, reserved.transactions, transactionUsage, func(encoded [][]byte, deliver func([]nodeinfo.Outcome)) func() {
 		return t.submitTransactions(encoded, deliver, reserved.maxBlockTimeMs)
 	})
-	cost += subscribeEntries(t, reserved.firstIDIndex, reserved.ids, usage{memorySize: entrySize}, t.backend.Watch)
+	cost += subscribeEntries(t, reserved.firstIDIndex, reserved.ids, usage{memorySize: entrySize}, t.watchTransactions)
 	_ = waitForDelay(ctx, t.quota.chargeUnproductiveWork(cost)) // The entries are admitted in any case.
 	return nil
 }

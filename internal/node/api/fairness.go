@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/protocol"
 )
 
 const (
@@ -49,5 +50,19 @@ func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.O
 	}
 	pendingCount, _ := pool.GetPoolOccupancy()
 	isLight := t.quota.inFlight.getUsedCount() <= pendingCount/lightClientDivisor
-	return pool.SubmitWithOptions(encoded, deliver, nodeinfo.SubmitOptions{HasPriority: isLight, MaxBlockTimeMs: maxBlockTimeMs, ChargeGrowth: t.quota.chargeGrowth})
+	return pool.SubmitWithOptions(encoded, deliver, nodeinfo.SubmitOptions{
+		HasPriority: isLight, MaxBlockTimeMs: maxBlockTimeMs, ChargeGrowth: t.quota.chargeGrowth, ReceiptQuota: t.quota.receipts,
+	})
+}
+
+// receiptBackend is a Backend that loads receipts from a block log.
+type receiptBackend interface {
+	WatchWithQuota(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), quota *nodeinfo.ReceiptQuota) (cancel func())
+}
+
+func (t *tracker) watchTransactions(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+	if backend, loadsReceipts := t.backend.(receiptBackend); loadsReceipts {
+		return backend.WatchWithQuota(ids, deliver, t.quota.receipts)
+	}
+	return t.backend.Watch(ids, deliver)
 }

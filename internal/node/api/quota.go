@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 )
 
@@ -18,6 +19,7 @@ type quota struct {
 	inFlight, blockStreams                    allowance
 	admissionSlots, statementSlots, pageSlots *semaphore.Weighted
 	fundedGrowth, unfundedGrowth              *rate.Limiter
+	receipts                                  *nodeinfo.ReceiptQuota
 	// unproductiveRate counts microseconds of CPU time.
 	requestRate, readRate, unproductiveRate *rate.Limiter
 	getHeadroom                             func() float64
@@ -37,6 +39,7 @@ func newQuota(limits Limits, memory, connections *budget) *quota {
 		requestRate:      rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond),
 		readRate:         rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond),
 		unproductiveRate: rate.NewLimiter(rate.Limit(unproductiveMicroseconds), unproductiveMicroseconds),
+		receipts:         nodeinfo.NewReceiptQuota(),
 		getHeadroom:      limits.GetHeadroom,
 	}
 }
