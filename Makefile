@@ -26,6 +26,10 @@ build: ## Build bin/nerova, the latest release
 releases: build ## Build bin/nerova, bin/nerova-1 to -3 from releases.toml, and bin/nerova-4
 	scripts/build_releases.sh bin
 
+.PHONY: faulty-builds
+faulty-builds: build ## Build validators that misuse their turns, for test networks
+	CGO_ENABLED=0 go run ./test/e2e/faultybuild bin failed-turn slow-turn empty-turn expired-flood
+
 .PHONY: install
 install: ## Install the latest release in GOBIN
 	CGO_ENABLED=0 go install -trimpath -buildvcs=$(HAS_GIT) ./cmd/nerova

@@ -39,6 +39,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [baseline](baseline.md): the first complete version on the reference fleet.
 - [block-pipeline](block-pipeline.md): removing work between the cutoff and the receipt.
 - [forwarding](forwarding.md): why transactions missed their cutoff; credit, and nodes that lag.
+- [flow-control](flow-control.md): one capacity model for every limit, fair queues at the proposer, and the backlog of an outage.
+- [faulty-proposers](faulty-proposers.md): reports and suspensions, and the attacks that shaped them.
 - [impairments](impairments.md): the slowest requests under packet loss, slow links and slow disks.
 - [overload-control](overload-control.md): block, forwarding and admission limits that end a backlog.
 - [remaining-headroom](remaining-headroom.md): what separates the results from the goals.

@@ -30,6 +30,8 @@ const (
 	KeySigners          KeyKind = 14
 	// KeyPausedAssets has at most one entry, an AssetSet at ComputeSystemKey, from protocol version 4.
 	KeyPausedAssets KeyKind = 15
+	// KeyProposerRecord has at most one entry, at ComputeSystemKey, from protocol version 4.
+	KeyProposerRecord KeyKind = 20
 )
 
 func computeStateKey(kind KeyKind, identifier []byte) Hash {

@@ -10,6 +10,7 @@ import (
 
 func init() {
 	systemKinds[protocol.Format{Version: keyed.Version, Kind: protocol.KindPropose}] = "propose"
+	systemKinds[protocol.ProposerReport{}.Format()] = "proposer_report"
 	readers[keyed.Transfer{}.Format()] = func(r *codec.Reader, signer *protocol.Address) Payment {
 		transfer := keyed.ReadTransfer(r)
 		return addDetails(newCredit("transfer", signer, transfer.Transfer), transfer.Details)

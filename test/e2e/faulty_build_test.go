@@ -1,14 +1,8 @@
 package e2e
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
-	"os"
 	"os/exec"
-	"path/filepath"
-	"regexp"
-	"strings"
 	"sync"
 	"testing"
 
@@ -36,6 +30,13 @@ const (
 	faultInactiveFormat = "inactive-format"
 	// faultDisputedDuplicate proposes one transaction three times and disputes the first.
 	faultDisputedDuplicate = "disputed-duplicate"
+	// These four vote correctly, relay no shard and report every proposer. faultFailedTurn sends
+	// an outline but no proposal, faultSlowTurn proposes 1.2 s late, faultEmptyTurn ignores all forwarded
+	// transactions, and faultExpiredFlood forwards more than a block of expired ones to each proposer.
+	faultFailedTurn   = "failed-turn"
+	faultSlowTurn     = "slow-turn"
+	faultEmptyTurn    = "empty-turn"
+	faultExpiredFlood = "expired-flood"
 	// faultClockAhead and faultClockBehind have a clock error of four hours.
 	faultClockAhead  = "clock-ahead"
 	faultClockBehind = "clock-behind"
@@ -51,6 +52,7 @@ const (
 
 var faults = []string{
 	faultWrongResult, faultInflation, faultWrongRoot, faultWrongVersion4, faultOtherBlock, faultStaleVersion, faultConflictingVotes,
+	faultFailedTurn, faultSlowTurn, faultEmptyTurn, faultExpiredFlood,
 	faultWithheldVotes, faultInactiveFormat, faultDisputedDuplicate, faultClockAhead, faultClockBehind, faultSmallBlocks, faultSlowBlockLog,
 }
 
@@ -62,70 +64,11 @@ func prepareFaultyBuild(t *testing.T) {
 	require.NoError(t, buildFaultyRelease())
 }
 
-// buildFaultyRelease builds the latest release with testdata/faults/G.P.go added
-// to each package internal/G/P, and links it under the name of every fault.
+// buildFaultyRelease puts the binary of every fault into releaseDirectory.
 var buildFaultyRelease = sync.OnceValue(func() error {
-	overlay := sourceOverlay{}
-	additions, err := filepath.Glob("testdata/faults/*.go")
-	for _, path := range additions {
-		err = errors.Join(err, overlay.addFile(path))
+	command := exec.Command("go", append([]string{"run", "-C", "../..", "./test/e2e/faultybuild", releaseDirectory}, faults...)...)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w\n%s", command, err, output)
 	}
-	overlayPath, binaryPath := filepath.Join(releaseDirectory, "overlay.json"), filepath.Join(releaseDirectory, "faulty")
-	if err := errors.Join(err, overlay.writeFiles(overlayPath)); err != nil {
-		return err
-	}
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", binaryPath, "nerova.example/ledger/cmd/nerova").CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("build with testdata/faults: %w\n%s", err, output)
-	}
-	for _, fault := range faults {
-		err = errors.Join(err, os.Link(binaryPath, filepath.Join(releaseDirectory, fault)))
-	}
-	return err
+	return nil
 })
-
-// sourceOverlay maps absolute paths to the contents that the compiler reads instead.
-type sourceOverlay map[string]string
-
-var methodDeclaration = regexp.MustCompile(`(?m)^func \(\w+ \*\w+\) \w+`)
-
-// addFile adds a file to the package of its name. If both declare a method M,
-// the package's is renamed to MWithoutFault, so the file's wraps it.
-func (o sourceOverlay) addFile(path string) error {
-	addition, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	directory, err := filepath.Abs(filepath.Join("../../internal", strings.ReplaceAll(strings.TrimSuffix(filepath.Base(path), ".go"), ".", "/")))
-	if err != nil {
-		return err
-	}
-	// Files are initialized in the order of their names.
-	o[filepath.Join(directory, "zz_faults.go")] = string(addition)
-	sourcePaths, err := filepath.Glob(filepath.Join(directory, "*.go"))
-	for _, sourcePath := range sourcePaths {
-		source, err := os.ReadFile(sourcePath)
-		if err != nil {
-			return err
-		}
-		o[sourcePath] = string(source)
-		for _, declaration := range methodDeclaration.FindAllString(string(addition), -1) {
-			o[sourcePath] = strings.Replace(o[sourcePath], declaration+"(", declaration+"WithoutFault(", 1)
-		}
-	}
-	return err
-}
-
-// writeFiles writes the argument of `go build -overlay` to path, and the contents beside it.
-func (o sourceOverlay) writeFiles(path string) error {
-	replacements := map[string]string{}
-	for sourcePath, source := range o {
-		replacementPath := fmt.Sprintf("%s.%d", path, len(replacements))
-		replacements[sourcePath] = replacementPath
-		if err := os.WriteFile(replacementPath, []byte(source), 0o600); err != nil {
-			return err
-		}
-	}
-	data, err := json.Marshal(map[string]any{"Replace": replacements})
-	return errors.Join(err, os.WriteFile(path, data, 0o600))
-}

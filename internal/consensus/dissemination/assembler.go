@@ -170,6 +170,9 @@ func (a *Assembler) assembleProposal(proposed *Proposal) effect.List {
 	}}}
 }
 
+// GetDecodingTime returns when the last segment of the current height was decoded, or zero.
+func (a *Assembler) GetDecodingTime() time.Duration { return a.store.current.decodedAt }
+
 // CountDecoded returns the number of transactions in the proposer's decoded segments of the current height.
 func (a *Assembler) CountDecoded(proposerIndex uint16) (count int) {
 	for _, held := range a.store.current.byID {

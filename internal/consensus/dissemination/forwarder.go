@@ -39,13 +39,15 @@ type Forwarder struct {
 	sentCount, creditCount int
 	// The backlogs are the transactions withheld from the proposers of height and of the next height.
 	backlogCount, nextBacklogCount int
+	// lateCounts holds, by height, the transactions that left too late to be sure of its cutoff.
+	lateCounts map[uint64]int
 	// adoptingCounts holds the number of each follower's transactions that are being verified.
 	adoptingCounts map[*peers.Peer]int
 }
 
 // NewForwarder returns the Forwarder of the transactions in pool.
 func NewForwarder(config Config, self *peers.Peer, pool *mempool.Pool) *Forwarder {
-	return &Forwarder{config: config, self: self, pool: pool, adoptingCounts: map[*peers.Peer]int{}}
+	return &Forwarder{config: config, self: self, pool: pool, lateCounts: map[uint64]int{}, adoptingCounts: map[*peers.Peer]int{}}
 }
 
 // BeginHeight records that height is being decided.
@@ -55,11 +57,14 @@ func (f *Forwarder) BeginHeight(height uint64) {
 
 // FinishHeight queues again the pending transactions that were forwarded for the committed
 // height. It returns how many the block left behind, including the withheld ones.
-func (f *Forwarder) FinishHeight(isFullBlock bool) (leftBehindCount int) {
+// At least omittedCount of them were sent well before its cutoff.
+func (f *Forwarder) FinishHeight(isFullBlock bool) (leftBehindCount, omittedCount int) {
 	if isFullBlock {
 		f.pool.RecordFullBlock(f.height)
 	}
-	return f.pool.Requeue(0, f.height) + f.backlogCount
+	requeuedCount, lateCount := f.pool.Requeue(0, f.height), f.lateCounts[f.height]
+	delete(f.lateCounts, f.height)
+	return requeuedCount + f.backlogCount, max(0, requeuedCount-lateCount)
 }
 
 // FindTarget returns the proposer to which transactions for height are being forwarded, or nil.
@@ -137,6 +142,7 @@ func (f *Forwarder) flushBatch(now, deadline time.Duration) effect.List {
 	message := wire.Forward{Height: f.target.Height, IsLast: now >= deadline, Transactions: transactions}
 	if message.IsLast {
 		f.completed = f.target
+		f.lateCounts[f.target.Height] += len(transactions)
 	} else {
 		message.RequestedCount = uint32(max(0, 2*(f.sentCount+backlogCount)-maxCount))
 	}

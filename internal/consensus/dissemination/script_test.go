@@ -108,7 +108,8 @@ func TestForwarderScripts(t *testing.T) {
 			},
 			"pending": func(consensustest.Arguments) { n.Printf("%d pending", pool.Len()) },
 			"finish-height": func(consensustest.Arguments) {
-				n.Printf("%d left behind", f.FinishHeight(false))
+				leftBehindCount, omittedCount := f.FinishHeight(false)
+				n.Printf("%d left behind, %d omitted", leftBehindCount, omittedCount)
 				n.BeginHeight()
 			},
 		}}

@@ -43,6 +43,8 @@ type segmentSet struct {
 	usageByProposer map[uint16]segmentUsage
 	// unverified holds the decoded segments whose verification has not begun.
 	unverified []*segment
+	// decodedAt is when the last segment was decoded.
+	decodedAt time.Duration
 }
 
 func newSegmentSet(view *peers.View) *segmentSet {
@@ -177,8 +179,8 @@ func (s *segmentSet) decodeSegment(held *segment) effect.Run {
 	return effect.Run{Name: "decode segment", Work: func() error {
 		transactions, err = collector.Decode()
 		return nil
-	}, Done: func(time.Duration) effect.List {
-		held.decoding, held.err = effect.TaskDone, err
+	}, Done: func(now time.Duration) effect.List {
+		held.decoding, held.err, s.decodedAt = effect.TaskDone, err, now
 		held.transactions, held.hints = transactions.Unzip()
 		s.unverified = append(s.unverified, held)
 		return nil

@@ -155,6 +155,9 @@ func (t *Tracker) UpdateExclusions(now time.Duration) (effects effect.List) {
 	return effects
 }
 
+// HasExclusions reports whether proposers currently leave out a disputed transaction.
+func (t *Tracker) HasExclusions() bool { return len(t.excludedUntil) > 0 }
+
 func (t *Tracker) isExcluded(id protocol.TransactionID) bool {
 	_, exists := t.excludedUntil[id]
 	return exists

@@ -31,8 +31,13 @@ type measurement struct {
 }
 
 // addLowerBound keeps the highest proven count, which decays so that it follows a network that slows down.
-func (e *capacityEstimator) addLowerBound(block measurement) {
-	e.provenCount = max(e.provenCount*7/8, min(block.scaleToBudget(), 3*block.count, max(block.count, initialCapacity)))
+// The duration omits the work before the cutoff, so near saturation a block proves no more than its own size.
+func (e *capacityEstimator) addLowerBound(block measurement, isBacklogged bool) {
+	maxCount := min(3*block.count, max(block.count, initialCapacity))
+	if isBacklogged {
+		maxCount = block.count
+	}
+	e.provenCount = max(e.provenCount*7/8, min(block.scaleToBudget(), maxCount))
 	e.setCapacity(e.capacity)
 }
 
@@ -45,11 +50,11 @@ func (e *capacityEstimator) addEstimate(count int) {
 // addFailure makes the next block smaller than one of count transactions that
 // did not commit in time. The round's backlog would otherwise make it larger.
 func (e *capacityEstimator) addFailure(count int) {
-	isUnproven := count > max(e.provenCount, minCapacity)
+	mayBeTooLarge := count > max(e.provenCount/2, minCapacity)
 	e.provenCount = e.provenCount * 3 / 4
-	if isUnproven {
+	if mayBeTooLarge {
 		e.estimates = nil
-		e.setCapacity(e.capacity / 2)
+		e.setCapacity(max(e.capacity/4, min(count*3/4, e.capacity/2)))
 	}
 }
 

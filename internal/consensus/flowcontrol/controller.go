@@ -100,7 +100,7 @@ func (c *Controller) updateCapacity(commit Commit) {
 		block.budget += bareQuorumBudget
 	}
 	capacity := c.estimator.capacity
-	c.estimator.addLowerBound(block)
+	c.estimator.addLowerBound(block, c.isBacklogged)
 	if block.count >= minCapacity/2 {
 		c.estimator.addEstimate(block.computeEstimate(block.count >= capacity*9/10))
 	} else if capacity < initialCapacity && c.queueShares >= normalQueueShares {

@@ -14,8 +14,9 @@
 //     even the delay as cost, so it is a lower bound. The capacity never falls below
 //     the highest recent one, whatever a slow or faulty proposer does in between.
 //
-// A failed round halves the capacity only if this node decoded more than the proven
-// count for it. An outage, which is a height that exceeds the bound on block gaps,
+// A failed round lowers the capacity, to between a half and a quarter, only if this
+// node decoded more than half of the proven count for it.
+// An outage, which is a height that exceeds the bound on block gaps,
 // says nothing about the capacity and leaves it unchanged.
 //
 // # Limits

@@ -31,6 +31,12 @@ func ComputeCutoffLimit(blockLimit, streamedCount int) int {
 	return min(blockLimit, streamedCount+max(blockLimit/3, 2*minCapacity))
 }
 
+// GetGuaranteedCount returns what a correct first proposer of the current height takes
+// from each sender: an equal part, halved because its capacity may be lower than this node's.
+func (c *Controller) GetGuaranteedCount() int {
+	return c.GetBlockLimit(c.current.Height(), 0) / (2 * c.current.Len())
+}
+
 // GetForwardLimit bounds what this node sends to the proposer of height and round without a credit.
 func (c *Controller) GetForwardLimit(height uint64, round uint32) int {
 	blockLimit := c.GetBlockLimit(height, round)

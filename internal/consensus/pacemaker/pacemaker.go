@@ -19,6 +19,8 @@ type Height struct {
 	Current, Next *peers.View
 	State         consensus.State
 	Election      election.Schedule
+	// Proposers is from the parent's state, and may be nil.
+	Proposers     *election.Record
 	BlockInterval time.Duration
 	// ExpectedProposer is the validator to which transactions for Current were already forwarded, or nil.
 	ExpectedProposer *peers.Peer
@@ -41,6 +43,7 @@ type heightState struct {
 	current, next *peers.View
 	state         consensus.State
 	election      election.Schedule
+	proposers     *election.Record
 	blockInterval time.Duration
 	round         roundState
 	// leaderlessAt is when the round before the next leaderless round ends at the latest.
@@ -55,6 +58,7 @@ type heightState struct {
 
 // roundState holds the deadlines and choices of the current round.
 type roundState struct {
+	number uint32
 	// chooseAt is when the proposer of a later round is chosen.
 	chooseAt time.Duration
 	// proposeAt is the cutoff: the time at which the proposal is due.
@@ -63,8 +67,8 @@ type roundState struct {
 	startDelay time.Duration
 	proposer   *peers.Peer
 	// replacedAt is when proposer took over from the expected one.
-	replacedAt        time.Duration
-	resentAt, votedAt time.Duration
+	replacedAt                        time.Duration
+	resentAt, votedAt, precommittedAt time.Duration
 	// isEligible records, from chooseAt on, whose timeout opened the round.
 	isEligible []bool
 	attempt    *attempt
@@ -89,7 +93,7 @@ func New(logger *slog.Logger) *Pacemaker {
 func (p *Pacemaker) BeginHeight(now time.Duration, height Height) {
 	p.heightState = heightState{
 		current: height.Current, next: height.Next, state: height.State, election: height.Election, blockInterval: height.BlockInterval,
-		round: roundState{proposeAt: now, proposer: height.ExpectedProposer},
+		proposers: height.Proposers, round: roundState{proposeAt: now, proposer: height.ExpectedProposer},
 	}
 	maps.DeleteFunc(p.rankings, func(key rankingKey, _ *election.Ranking) bool { return key.height < p.current.Height() })
 	budgetStartsAt := now
@@ -109,7 +113,7 @@ func (p *Pacemaker) BeginHeight(now time.Duration, height Height) {
 
 // EnterRound schedules a later round of the current height.
 func (p *Pacemaker) EnterRound(now time.Duration, round uint32) effect.List {
-	p.round = roundState{chooseAt: now + timeoutGrace, proposeAt: now + collectionDelay}
+	p.round = roundState{number: round, chooseAt: now + timeoutGrace, proposeAt: now + collectionDelay}
 	if p.IsLeaderless(round) {
 		p.round.proposeAt = now + timeoutGrace
 	} else if p.IsLeaderless(round - 1) {
@@ -182,6 +186,7 @@ func (p *Pacemaker) HasProposal() bool { return p.round.hasProposal }
 // HandleOwnVote notes a vote of this node. It became due at dueAt, and was signed at now.
 func (p *Pacemaker) HandleOwnVote(now, dueAt time.Duration, voteType protocol.VoteType) (effects effect.List) {
 	if voteType == protocol.VotePrecommit {
+		p.round.precommittedAt = dueAt
 		effects.Add(effect.Observe{Stage: effect.StagePrevote, Duration: dueAt - p.round.votedAt})
 	}
 	p.round.votedAt = now

@@ -53,7 +53,15 @@ func newComponent(n *consensustest.Node) consensustest.Component {
 			n.Printf("closed at %v, decided at %v", cutoffAt, decidedAt)
 			n.BeginHeight()
 		},
-		"lag": func(consensustest.Arguments) { n.Printf("%+v", p.MeasureLag(n.Now, progress)) },
+		"lag": func(a consensustest.Arguments) {
+			progress.ReceivedAt = a.GetDuration("received")
+			n.Printf("%+v", p.MeasureLag(n.Now, progress))
+		},
+		"failed-proposer": func(a consensustest.Arguments) {
+			if accountable := p.FindFailedProposer(n.Now, a.HasKey("rejected")); accountable != nil {
+				n.Printf("%v", accountable.Key())
+			}
+		},
 	}
 	return consensustest.Component{Commands: commands, BeginHeight: func() {
 		progress = BlockProgress{}

@@ -86,11 +86,11 @@ func (p *Pacemaker) ranksWithin(liveCount int, view *peers.View, round uint32, p
 	return !p.IsLeaderless(round) && p.getRanking(view, round).IsWithinFirst(liveCount, int(proposerIndex), p.getLivenessTest(view, round))
 }
 
-// getRanking memoizes a pure function.
+// getRanking memoizes a pure function. No later block changes the suspensions at the height of view.
 func (p *Pacemaker) getRanking(view *peers.View, round uint32) *election.Ranking {
 	key := rankingKey{election: p.election, validators: view.Validators(), height: view.Height(), round: round}
 	if p.rankings[key] == nil {
-		p.rankings[key] = key.election.NewRanking(key.validators, key.height, round)
+		p.rankings[key] = key.election.NewRanking(key.validators, key.height, round, p.proposers.ListSuspended(key.validators, key.height)...)
 	}
 	return p.rankings[key]
 }

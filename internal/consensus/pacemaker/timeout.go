@@ -22,6 +22,8 @@ type BlockProgress struct {
 	IsExecuting, IsCommitting bool
 	// WasBodyMissing means that dissemination did not deliver a certified block.
 	WasBodyMissing bool
+	// ReceivedAt is when the last segment or proposal arrived.
+	ReceivedAt time.Duration
 }
 
 // ProposalProgress is one proposal of the current height.
@@ -138,6 +140,8 @@ func (p *Pacemaker) MeasureLag(now time.Duration, progress BlockProgress) peers.
 		}
 		deadline = p.round.attempt.seenAt + maxAwaitedExecution
 	}
+	// A proposer that delivers late must not make the recipients withdraw their offers.
+	deadline += max(0, progress.ReceivedAt-p.round.proposeAt-usualDeliveryDelay)
 	if now < deadline {
 		return peers.Lag{RecheckAt: deadline}
 	}

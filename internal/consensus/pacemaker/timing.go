@@ -38,6 +38,8 @@ const (
 	// no decision can precede this node's vote, maxAwaitedExecution past the outline.
 	maxExecutionLag     = 30 * time.Millisecond
 	maxAwaitedExecution = 400 * time.Millisecond
+	// usualDeliveryDelay is the time from the cutoff until a whole block has arrived. A longer one is no lag.
+	usualDeliveryDelay = 250 * time.Millisecond
 )
 
 // These relations give the maxBlockGap bound. A negative difference does not compile.

@@ -8,6 +8,7 @@ import (
 	"nerova.example/ledger/internal/consensus/flowcontrol"
 	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/consensus/reporting"
 	"nerova.example/ledger/internal/consensus/voting"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/nodeinfo"
@@ -26,10 +27,11 @@ func (r *Replica) beginHeight() {
 	registry := r.config.Chain.Registry()
 	rulesConfig, _ := registry.FindConfig(min(r.head.System.Version, protocol.Version(len(registry.Supported()))))
 	r.pacemaker.BeginHeight(now, pacemaker.Height{
-		Election: rulesConfig.Election,
-		Current:  r.current, Next: r.next, State: r.machine, BlockInterval: r.getBlockInterval(), ExpectedProposer: r.forwarder.FindTarget(height),
+		Election: rulesConfig.Election, Proposers: r.head.System.Proposers,
+		Current: r.current, Next: r.next, State: r.machine, BlockInterval: r.getBlockInterval(), ExpectedProposer: r.forwarder.FindTarget(height),
 	})
 	r.flow.BeginHeight(r.current)
+	r.reporter.BeginHeight(r.head, r.current)
 	r.forwarder.BeginHeight(height)
 	r.builder.BeginHeight(r.current, r.next, r.machine, r.head.Header.TimeMs)
 	r.assembler.BeginHeight(r.current, r.next, r.machine)
@@ -62,8 +64,10 @@ func (r *Replica) finishHeight(committed execution.Committed) {
 	r.builder.FinishHeight(results)
 	r.perform(r.tracker.UpdateExclusions(now))
 	r.table.MeasureClockSkew()
+	leftBehindCount, omittedCount := r.forwarder.FinishHeight(r.flow.IsFullBlock(len(results)))
+	r.judgeTurn(now, reporting.Turn{ExecutionDuration: committed.ExecutionDuration, IncludedCount: ownCount, OmittedCount: omittedCount})
 	measured := flowcontrol.Commit{
-		TransactionCount: len(results), OwnCount: ownCount, LeftBehindCount: r.forwarder.FinishHeight(r.flow.IsFullBlock(len(results))),
+		TransactionCount: len(results), OwnCount: ownCount, LeftBehindCount: leftBehindCount,
 		Round: head.Certificate.Round, IsLeaderless: r.isHeadLeaderless(), IsAfterOutage: r.pacemaker.HasOutage(now),
 		ExecutionDuration: committed.ExecutionDuration, TimeoutExtension: r.pacemaker.GetSlowHeightExtension(),
 	}
@@ -76,6 +80,17 @@ func (r *Replica) finishHeight(committed execution.Committed) {
 		r.perform(r.guard.SendHello(key))
 	}
 	r.deferred.replayMessages(r.handleWhileRunning)
+}
+
+// judgeTurn completes turn and passes it to the reporter, if a validator is accountable for the head.
+func (r *Replica) judgeTurn(now time.Duration, turn reporting.Turn) {
+	turn.Proposer, turn.Duration = r.pacemaker.MeasureTurn(now)
+	if !r.tracker.HasExclusions() {
+		turn.GuaranteedCount = r.flow.GetGuaranteedCount()
+	}
+	if turn.Proposer != nil {
+		r.reporter.HandleCommit(turn)
+	}
 }
 
 // recordTiming adapts the schedule to the time that the committed height took. It returns

@@ -21,6 +21,7 @@ import (
 	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/consensus/readiness"
+	"nerova.example/ledger/internal/consensus/reporting"
 	"nerova.example/ledger/internal/consensus/restart"
 	"nerova.example/ledger/internal/consensus/routing"
 	"nerova.example/ledger/internal/consensus/voting"
@@ -88,6 +89,7 @@ type Replica struct {
 	assembler *dissemination.Assembler
 	pipeline  *execution.Pipeline
 	tracker   *divergence.Tracker
+	reporter  *reporting.Reporter
 	signaler  *readiness.Signaler
 	server    *catchup.Server
 	fetcher   *catchup.Fetcher
@@ -121,6 +123,7 @@ func New(config Config, environment Environment, observer Observer) (*Replica, e
 	r.builder = dissemination.NewBuilder(shared, r.assembler)
 	r.pipeline = execution.NewPipeline(config.Chain, config.Signer, logger)
 	r.tracker = divergence.NewTracker(divergence.Config{Registry: config.Chain.Registry(), Blocks: r.pipeline, Proposals: r.assembler, Logger: logger})
+	r.reporter = reporting.NewReporter(config.Key, config.Pool, logger)
 	r.signaler = readiness.NewSignaler(config.Key, config.Nonce, versions, config.Pool)
 	r.server = catchup.NewServer(config.Chain.Log(), logger)
 	r.fetcher = catchup.NewFetcher(logger)

@@ -7,6 +7,9 @@ func (r *Replica) enterRound(round uint32) {
 	if proposerIndex, found := r.pacemaker.FindFailedAttempt(now); found && !r.tracker.HasRejection() {
 		r.flow.HandleFailedRound(r.assembler.CountDecoded(proposerIndex))
 	}
+	if proposer := r.pacemaker.FindFailedProposer(now, r.tracker.HasRejection()); proposer != nil {
+		r.reporter.HandleFailedRound(proposer)
+	}
 	// The local clock may have failed the round, which the peers must learn before the height ends.
 	r.table.MeasureClockSkew()
 	r.builder.EnterRound()
@@ -30,14 +33,15 @@ func (r *Replica) timeOut() {
 func (r *Replica) getBlockProgress() pacemaker.BlockProgress {
 	certified, _ := r.pipeline.FindCertified(r.machine.HighestCertificate())
 	progress := pacemaker.BlockProgress{
-		IsCertifiedBlockRejected: certified.Err != nil, WasBodyMissing: r.assembler.WasBodyMissing(),
-		IsExecuting: r.pipeline.IsExecuting(), IsCommitting: r.pipeline.IsCommitting(),
+		IsCertifiedBlockRejected: certified.Err != nil, WasBodyMissing: r.assembler.WasBodyMissing() || r.fetcher.HasFetched(r.current.Height()),
+		IsExecuting: r.pipeline.IsExecuting(), IsCommitting: r.pipeline.IsCommitting(), ReceivedAt: r.assembler.GetDecodingTime(),
 	}
 	for proposed := range r.assembler.Proposals {
 		vote, isChecked := proposed.Vote, proposed.IsAssemblyOver()
 		if block, found := r.pipeline.FindCandidate(vote.BlockHash); found {
 			isChecked = block.IsChecked()
 		}
+		progress.ReceivedAt = max(progress.ReceivedAt, proposed.ReceivedAt)
 		progress.Proposals = append(progress.Proposals, pacemaker.ProposalProgress{
 			Round: vote.Round, ProposerIndex: vote.ValidatorIndex, BlockHash: vote.BlockHash, IsChecked: isChecked,
 		})

@@ -22,6 +22,7 @@ func init() {
 		scenarioPart{4, "parameter updates", runParameterUpdates},
 		scenarioPart{4, "rescheduling", runRescheduling},
 		scenarioPart{4, "asset table", runAssetTable},
+		scenarioPart{4, "proposer reports", runProposerReports},
 	)
 }
 

@@ -11,8 +11,8 @@ import (
 
 // Ranking orders all validators as proposers of one round. Each rank is drawn
 // in proportion to power from the unranked validators, skipping the operator of
-// the previous rank while another remains. It depends on no block content, so
-// the next proposer is known before the current block commits.
+// the previous rank while another remains. Suspended validators then move to the
+// end. No recent block affects it, so the next proposer is known before the current block commits.
 //
 // Ranks are computed on demand, because the first live validator is almost
 // always among the first few.
@@ -21,15 +21,16 @@ type Ranking struct {
 	seed       [sha256.Size]byte
 	ranked     []int
 	unranked   []int
+	suspended  []int
 }
 
-// NewRanking returns the ranking of height and round.
-func (Schedule) NewRanking(validators *protocol.ValidatorSet, height uint64, round uint32) *Ranking {
+// NewRanking returns the ranking of height and round. suspended holds validator indexes.
+func (Schedule) NewRanking(validators *protocol.ValidatorSet, height uint64, round uint32, suspended ...int) *Ranking {
 	var w codec.Writer
 	validators.Hash().EncodeTo(&w)
 	w.Uint64(height)
 	w.Uint32(round)
-	ranking := &Ranking{validators: validators, seed: sha256.Sum256(w), unranked: make([]int, validators.Len())}
+	ranking := &Ranking{validators: validators, seed: sha256.Sum256(w), unranked: make([]int, validators.Len()), suspended: suspended}
 	for index := range ranking.unranked {
 		ranking.unranked[index] = index
 	}
@@ -42,7 +43,12 @@ func (r *Ranking) All(yield func(validatorIndex int) bool) {
 		if rank == len(r.ranked) {
 			r.drawNextRank()
 		}
-		if !yield(r.ranked[rank]) {
+		if index := r.ranked[rank]; !slices.Contains(r.suspended, index) && !yield(index) {
+			return
+		}
+	}
+	for _, index := range r.ranked {
+		if slices.Contains(r.suspended, index) && !yield(index) {
 			return
 		}
 	}

@@ -13,7 +13,8 @@ import (
 // Schedule is the round schedule and the ranking of one protocol version.
 type Schedule struct {
 	// LeaderlessPeriod is the length of a cycle of rounds, of which the last has no proposer.
-	LeaderlessPeriod uint32 `json:"leaderless_period"`
+	LeaderlessPeriod uint32          `json:"leaderless_period"`
+	Suspension       SuspensionRules `json:"suspension,omitzero"`
 }
 
 // IsLeaderless reports whether round has no proposer. In such a round each
@@ -41,12 +42,18 @@ func (s Schedule) ComputeSample() string {
 	if err != nil {
 		panic(fmt.Sprintf("election: sample validator set: %v", err))
 	}
+	record := &Record{}
+	if s.Suspension != (SuspensionRules{}) {
+		for index, member := range members {
+			record.Suspensions = append(record.Suspensions, Suspension{Proposer: member.PublicKey, StartHeight: uint64(index % 3), EndHeight: uint64(index / 2)})
+		}
+	}
 	var rankings [][]int
 	for _, height := range []uint64{1, 1 << 40} {
 		for round := range uint32(roundCount) {
 			var ranking []int
 			if !s.IsLeaderless(round) {
-				ranking = slices.Collect(s.NewRanking(validators, height, round).All)
+				ranking = slices.Collect(s.NewRanking(validators, height, round, record.ListSuspended(validators, height)...).All)
 			}
 			rankings = append(rankings, ranking)
 		}

@@ -54,11 +54,11 @@ func CheckExpiry(id protocol.TransactionID, blockTimeMs uint64) error {
 	return nil
 }
 
-// IsSystemTransaction reports whether the transaction is a readiness signal or
-// part of governance.
+// IsSystemTransaction reports whether the transaction is a readiness signal,
+// a proposer report or part of governance.
 func IsSystemTransaction(transaction *protocol.Transaction) bool {
 	kind := transaction.Format().Kind
-	return protocol.KindSignal <= kind && kind <= protocol.KindWithdraw || kind == protocol.KindDelegatedGovernance
+	return protocol.KindSignal <= kind && kind <= protocol.KindWithdraw || kind == protocol.KindDelegatedGovernance || kind == protocol.KindProposerReport
 }
 
 func decodeEnvelope(system *System, encoded []byte) (*protocol.Transaction, error) {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"nerova.example/ledger/internal/ledger/election"
 	"nerova.example/ledger/protocol"
 )
 
@@ -29,6 +30,8 @@ type System struct {
 	Schedule Schedule
 	// Proposals lists the open governance proposals, oldest first.
 	Proposals []*protocol.Proposal
+	// Proposers is nil until a validator has reported a proposer.
+	Proposers *election.Record
 }
 
 // HasAsset reports whether asset is defined.

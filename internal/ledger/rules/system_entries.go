@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"nerova.example/ledger/internal/ledger/election"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/trie"
@@ -22,6 +23,7 @@ func LoadSystem(genesis protocol.Hash, reader StateReader) (*System, error) {
 		PausedAssets:   loadSingleValue(loader, protocol.KeyPausedAssets, protocol.ReadAssetSet),
 		Assets:         loader.loadAssets(),
 		Proposals:      loader.loadProposals(),
+		Proposers:      loadSingleValue(loader, protocol.KeyProposerRecord, election.ReadRecord),
 	}
 	if loader.err == nil {
 		system.Signals = loader.loadSignals(system.NextValidators)
@@ -135,6 +137,9 @@ func listSystemWrites(before, after *System) []trie.Entry {
 		if index >= len(before.Assets) || asset != before.Assets[index] {
 			writes.put(protocol.ComputeAssetKey(protocol.AssetID(index)), asset)
 		}
+	}
+	if before.Proposers != after.Proposers {
+		writes.put(protocol.ComputeSystemKey(protocol.KeyProposerRecord), after.Proposers)
 	}
 	writes.updateSignals(before, after)
 	writes.updateProposals(before.Proposals, after.Proposals)

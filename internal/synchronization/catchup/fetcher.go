@@ -68,13 +68,14 @@ func (f *Fetcher) HandleUnavailable(sender protocol.PublicKey, height uint64) {
 
 // FinishHeight closes the download of a committed height, and reports whether it had delivered the block.
 func (f *Fetcher) FinishHeight(height uint64) (wasFetched bool) {
-	wasFetched = f.isVerified(height)
+	wasFetched = f.HasFetched(height)
 	delete(f.checked, height)
 	f.downloader.MarkCommitted(height)
 	return wasFetched
 }
 
-func (f *Fetcher) isVerified(height uint64) bool {
+// HasFetched reports whether the block at height is downloaded and its certificate verified.
+func (f *Fetcher) HasFetched(height uint64) bool {
 	return f.checked[height] != nil && f.checked[height].Certificate != nil
 }
 
@@ -86,7 +87,7 @@ func (f *Fetcher) Advance(now time.Duration, position Position) effect.List {
 	case position.Committing != nil:
 		effects.Add(f.verifyBlock(head.System.Genesis, height+1, position.Committing.System.Version, position.NextValidators)...)
 	case position.HasDecidedBlock:
-	case !f.isVerified(height):
+	case !f.HasFetched(height):
 		effects.Add(f.verifyBlock(head.System.Genesis, height, head.System.Version, position.Validators)...)
 	case child.Block.Header.ParentHash != head.Hash:
 		second := protocol.CertifiedHeader{Header: child.Block.Header, Certificate: child.Certificate.Certificate()}

@@ -182,10 +182,10 @@ func describeTransaction(record *blocklog.Record, index int) string {
 	return fmt.Sprintf("transaction %s (height %d, index %d)", record.Transactions[index].ID(), record.Header.Height, index)
 }
 
-// isValidatorOperation reports whether the transaction is a signal or
+// isValidatorOperation reports whether the transaction is a signal, a proposer report or
 // governance, which come from validators and not from the trace.
 func isValidatorOperation(transaction *protocol.Transaction) bool {
 	kind := transaction.Format().Kind
-	return kind == protocol.KindSignal || kind == protocol.KindDelegatedGovernance ||
+	return kind == protocol.KindSignal || kind == protocol.KindProposerReport || kind == protocol.KindDelegatedGovernance ||
 		kind == protocol.KindPropose || kind == protocol.KindApprove || kind == protocol.KindWithdraw
 }

@@ -43,7 +43,7 @@ var behaviors = []behavior{
 	{name: "dispute_falsely", react: disputeFalsely},
 	{name: "signal_falsely", react: signalFalsely},
 	{name: "forward_invalid_transactions", react: forwardInvalidTransactions},
-	abandonedOutline, lateProposal, totalCensorship, partialCensorship, withheldShards, wrongCopies,
+	abandonedOutline, lateProposal, totalCensorship, partialCensorship, withheldShards, wrongCopies, selectiveOffer, hiddenOffer, falseReports,
 }
 
 func (p *process) isMisbehaving() bool { return p.host.isByzantine && p.simulation.isFaultPhase() }

@@ -17,7 +17,15 @@ var (
 	partialCensorship = behavior{name: "omit_some_senders", drop: newForwardFilter(3)}
 	withheldShards    = behavior{name: "withhold_relayed_shards", replace: withholdRelayedShard}
 	wrongCopies       = behavior{name: "forward_wrongly_signed_copies", react: forwardWronglySignedCopies}
+	selectiveOffer    = behavior{name: "offer_to_some", replace: newOfferFilter(func(recipient *host) bool { return recipient.index%3 == 0 })}
+	hiddenOffer       = behavior{name: "propose_without_offer", replace: newOfferFilter(func(*host) bool { return false })}
+	falseReports      = behavior{name: "report_falsely", react: reportFalsely}
 )
+
+// canCarryProposal includes the reply to a request for missing votes.
+func canCarryProposal(message wire.Message) bool {
+	return message.Kind() == wire.KindProposal || message.Kind() == wire.KindVotes
+}
 
 // abandonOutline claims a small block, and lets the round fail.
 func abandonOutline(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
@@ -26,15 +34,15 @@ func abandonOutline(p *process, message wire.Message, recipients []protocol.Publ
 		outline.TransactionCount = 500
 		p.simulation.sendMessage(p, outline, recipients)
 	}
-	return isOutline || message.Kind() == wire.KindProposal
+	return isOutline || canCarryProposal(message)
 }
 
 func newProposalDelay(delay time.Duration) func(*process, wire.Message, []protocol.PublicKey) bool {
 	return func(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
-		if message.Kind() == wire.KindProposal {
+		if canCarryProposal(message) {
 			p.scheduleEvent(delay, func() { p.simulation.sendMessage(p, message, recipients) })
 		}
-		return message.Kind() == wire.KindProposal
+		return canCarryProposal(message)
 	}
 }
 
@@ -43,6 +51,28 @@ func newForwardFilter(period int) func(*host, wire.Message) bool {
 	return func(source *host, message wire.Message) bool {
 		return message.Kind() == wire.KindForward && source.index%period == 0
 	}
+}
+
+// newOfferFilter shows the offer to propose only to some hosts, so that the others expect a substitute.
+func newOfferFilter(seesOffer func(*host) bool) func(*process, wire.Message, []protocol.PublicKey) bool {
+	return func(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
+		status, isStatus := message.(wire.Status)
+		for index := 0; isStatus && index < len(recipients); index++ {
+			forged := status
+			if !seesOffer(p.simulation.hostsByKey[recipients[index]][0]) {
+				forged.ProposeUntil = 0
+			}
+			p.simulation.sendMessage(p, forged, recipients[index:index+1])
+		}
+		return isStatus
+	}
+}
+
+// reportFalsely reports every turn of a correct proposer, also before reports are active.
+func reportFalsely(p *process, source *host, message wire.Message) bool {
+	proposal, isProposal := message.(wire.Proposal)
+	report := protocol.ProposerReport{Height: proposal.Header.Height, Proposer: source.key.PublicKey()}
+	return isProposal && p.pool.Add(p.simulation.signOperation(report, shortValidity, p.host.key), nil) == nil
 }
 
 func withholdRelayedShard(p *process, message wire.Message, _ []protocol.PublicKey) bool {

@@ -85,7 +85,8 @@ func (s *simulation) injectRandomFault() {
 // listNextProposers returns all hosts, beginning with the best-ranked proposers of the next height.
 func (s *simulation) listNextProposers() (ranked []*host) {
 	validators := s.ledger.system.Validators
-	for index := range s.getElection().NewRanking(validators, s.ledger.header.Height+1, 0).All {
+	suspended := s.ledger.system.Proposers.ListSuspended(validators, s.ledger.header.Height+1)
+	for index := range s.getElection().NewRanking(validators, s.ledger.header.Height+1, 0, suspended...).All {
 		ranked = append(ranked, s.hostsByKey[validators.At(index).PublicKey]...)
 	}
 	return append(ranked, slices.DeleteFunc(slices.Clone(s.hosts), func(other *host) bool { return getPower(validators, other) > 0 })...)

@@ -9,7 +9,7 @@ import (
 // systemHandler executes an operation whose signer is known to be a validator.
 type systemHandler[T any] func(*rules.Context, *protocol.Transaction, T) protocol.ResultCode
 
-// systemInstruction is a signal or a governance transaction. Only a member of
+// systemInstruction is a signal, a report or a governance transaction. Only a member of
 // the latest validator set may sign it, and it accesses only the system state.
 type systemInstruction[T any] struct {
 	transaction *protocol.Transaction
@@ -18,7 +18,8 @@ type systemInstruction[T any] struct {
 	handler     systemHandler[T]
 }
 
-func newSystemDecoder[T any](read func(*codec.Reader) T, handler systemHandler[T]) rules.Decoder {
+// NewSystemDecoder returns the decoder of an operation that only a validator's voting key may sign.
+func NewSystemDecoder[T any](read func(*codec.Reader) T, handler systemHandler[T]) rules.Decoder {
 	return func(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
 		CheckSingleSigner(r, transaction)
 		return &systemInstruction[T]{transaction: transaction, validator: transaction.Signer(0), operation: read(r), handler: handler}

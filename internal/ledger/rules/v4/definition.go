@@ -22,6 +22,7 @@ func Define() rules.Definition {
 	addRestrictions(&definition)
 	addAccountFormats(&definition)
 	addGovernanceFormats(&definition)
+	addProposerReports(&definition)
 	definition.BuildHeaderExtension = buildHeaderExtension
 	return definition
 }

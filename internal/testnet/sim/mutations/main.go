@@ -47,7 +47,9 @@ func checkMutations(names []string) error {
 		if len(names) > 0 && !slices.Contains(names, m.name) {
 			continue
 		}
-		if violation, err := m.findViolation(directory, baselinePath); err != nil {
+		if testName, hasScenario := scenarioByMutation[m.name]; hasScenario {
+			failures = append(failures, m.runScenario(directory, testName))
+		} else if violation, err := m.findViolation(directory, baselinePath); err != nil {
 			fmt.Printf("%-36s FAILED\n", m.name)
 			failures = append(failures, fmt.Errorf("%s: %w", m.name, err))
 		} else {
@@ -86,18 +88,37 @@ func (m mutation) readMutatedSource(rootDirectory string) ([]byte, error) {
 	return []byte(strings.Replace(string(source), m.original, m.replacement, 1)), nil
 }
 
+// runScenario requires that the simulator's test testName fails with the mutation.
+func (m mutation) runScenario(directory, testName string) error {
+	overlayPath, err := m.writeOverlay(directory)
+	if err != nil {
+		return err
+	}
+	output, err := exec.Command("go", "test", "-vet=off", "-overlay="+overlayPath, "-run=^"+testName+"$", "./internal/testnet/sim").CombinedOutput()
+	if !strings.Contains(string(output), "--- FAIL: "+testName) {
+		return errors.Join(fmt.Errorf("%s: %s did not fail: %s", m.name, testName, output), err)
+	}
+	fmt.Printf("%-36s fails %s\n", m.name, testName)
+	return nil
+}
+
 func (m mutation) buildMutant(directory string) (binaryPath string, err error) {
+	overlayPath, err := m.writeOverlay(directory)
+	if err != nil {
+		return "", err
+	}
+	binaryPath = filepath.Join(directory, "mutant")
+	return binaryPath, buildSoak(binaryPath, overlayPath)
+}
+
+func (m mutation) writeOverlay(directory string) (overlayPath string, err error) {
 	source, err := m.readMutatedSource(".")
 	if err != nil {
 		return "", err
 	}
 	sourcePath, overlayPath := filepath.Join(directory, m.name+".go"), filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {m.path: sourcePath}})
-	if err = errors.Join(err, os.WriteFile(sourcePath, source, 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
-		return "", err
-	}
-	binaryPath = filepath.Join(directory, "mutant")
-	return binaryPath, buildSoak(binaryPath, overlayPath)
+	return overlayPath, errors.Join(err, os.WriteFile(sourcePath, source, 0o600), os.WriteFile(overlayPath, overlay, 0o600))
 }
 
 func buildSoak(binaryPath, overlayPath string) error {

@@ -3,7 +3,26 @@ package main
 // mutation is a protocol bug: the one occurrence of original in the file at path becomes replacement.
 type mutation struct{ name, path, original, replacement string }
 
+// scenarioByMutation names the test that must fail, for the mutations that need more load than a random schedule has.
+var scenarioByMutation = map[string]string{
+	"any_failure_lowers_capacity": "TestFaultyProposersDoNotShrinkTheBlocksOfOthers",
+	"first_sender_fills_block":    "TestFloodOfOneForwarderDelaysNoOther",
+	"copy_displaces_original":     "TestWronglySignedCopiesDelayNoOriginal",
+	"suspensions_ignored":         "TestFaultyProposersAreSuspended",
+	"minority_suspends_proposer":  "TestFaultyValidatorsSuspendNoCorrectOne",
+}
+
 var mutations = []mutation{
+	{"any_failure_lowers_capacity", "internal/consensus/flowcontrol/controller.go",
+		"c.estimator.addFailure(decodedCount)", "c.estimator = capacityEstimator{capacity: minCapacity}"},
+	{"first_sender_fills_block", "internal/consensus/dissemination/builder.go",
+		"flowcontrol.ComputeStreamLimit(blockLimit, cutoffAt-now)", "blockLimit"},
+	{"copy_displaces_original", "internal/consensus/dissemination/pending_block.go",
+		"if first != nil && ", "if false && "},
+	{"suspensions_ignored", "internal/consensus/replica/height.go",
+		"Proposers: r.head.System.Proposers", "Proposers: nil"},
+	{"minority_suspends_proposer", "internal/ledger/election/suspension.go",
+		"2*power > ", "4*power > "},
 	{"quorum_of_exactly_two_thirds", "protocol/validator_set.go",
 		"3*power > 2*s.totalPower", "3*power >= 2*s.totalPower"},
 	{"certificate_repeats_signer", "protocol/certificate.go",

@@ -2,10 +2,14 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"nerova.example/ledger/internal/consensus"
+	"nerova.example/ledger/internal/consensus/execution"
+	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/reference"
@@ -83,4 +87,60 @@ func (r *Replica) proposeUnchecked(transactions protocol.Transactions) protocol.
 	r.sendProposal(wire.Proposal{Header: header, Segments: []protocol.Hash{id}})
 	r.logger.Info("injected a fault", "height", r.current.Height())
 	return header.ComputeHash()
+}
+
+var misusesTurns = slices.Contains([]string{"failed-turn", "slow-turn", "empty-turn", "expired-flood"}, release.Fault)
+
+func (r *Replica) sendMessage(message wire.Message, recipients ...protocol.PublicKey) {
+	if shard, isShard := message.(wire.Shard); isShard && misusesTurns && int(shard.Header.ProposerIndex) != r.current.SelfIndex() {
+		return
+	}
+	if outline, isOutline := message.(wire.Outline); isOutline && release.Fault == "failed-turn" {
+		outline.TransactionCount = 500
+		message = outline
+	}
+	r.sendMessageWithoutFault(message, recipients...)
+}
+
+func (r *Replica) handleBuilt(built execution.Built) {
+	switch machine := r.machine; {
+	case built.Outline != nil && release.Fault == "failed-turn":
+	case built.Outline != nil && release.Fault == "slow-turn":
+		r.environment.RunAsync(func() { time.Sleep(1200 * time.Millisecond) }, func() {
+			if machine == r.machine && machine.Round() == built.Outline.Round && machine.Step() == 0 {
+				r.handleBuiltWithoutFault(built)
+			}
+		})
+	default:
+		r.handleBuiltWithoutFault(built)
+	}
+}
+
+func (r *Replica) handleForward(sender *peers.Peer, batch wire.Forward) {
+	if release.Fault != "empty-turn" {
+		r.handleForwardWithoutFault(sender, batch)
+	}
+}
+
+var expiredFlood sigverify.HintedList
+
+func (r *Replica) finishHeight(committed execution.Committed) {
+	if proposer := r.pacemaker.ChooseProposer(r.current, 0); misusesTurns && proposer != nil {
+		r.reporter.HandleFailedRound(proposer)
+	}
+	r.finishHeightWithoutFault(committed)
+	if proposer := r.pacemaker.ChooseProposer(r.current, 0); release.Fault == "expired-flood" && proposer != nil {
+		const floodCount = 40_000
+		for len(expiredFlood) < floodCount {
+			body := protocol.NewBody(r.genesis, 1, uint64(len(expiredFlood)), protocol.Transfer{Amount: protocol.NewAmount(1)}, r.table.Self().Key())
+			transaction, err := body.Sign(r.config.Key)
+			if err != nil {
+				panic(err)
+			}
+			expiredFlood = append(expiredFlood, sigverify.Hinted{Transaction: transaction})
+		}
+		for part := range slices.Chunk(expiredFlood, floodCount/4) {
+			r.sendMessage(wire.Forward{Height: r.current.Height(), Transactions: part}, proposer.Key())
+		}
+	}
 }

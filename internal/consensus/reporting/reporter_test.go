@@ -1,0 +1,52 @@
+package reporting
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/consensus/consensustest"
+	"nerova.example/ledger/internal/consensus/mempool"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+func TestScripts(t *testing.T) {
+	consensustest.RunScripts(t, "testdata", func(n *consensustest.Node) consensustest.Component {
+		pool, version := mempool.New(), protocol.Version(4)
+		r := NewReporter(n.GetKey("v0"), pool, n.Logger)
+		finishHeight := func() {
+			submitted, _ := pool.TakeUnforwarded(n.Current.Height(), 0)
+			for _, transaction := range submitted {
+				report, err := codec.Decode(transaction.Payload(), protocol.ReadProposerReport)
+				require.NoError(n.T, err)
+				n.Printf("report of %v at height %d", report.Proposer, report.Height)
+			}
+			n.BeginHeight()
+		}
+		return consensustest.Component{BeginHeight: func() {
+			head := *n.Chain.Head()
+			head.System = new(*head.System)
+			head.System.Version = version
+			r.BeginHeight(&head, n.Current)
+		}, Commands: consensustest.Commands{
+			"set-version": func(a consensustest.Arguments) {
+				version = protocol.Version(a.GetInt("version"))
+				n.BeginHeight()
+			},
+			"fail-round": func(a consensustest.Arguments) {
+				r.HandleFailedRound(n.GetPeer(a.GetString("proposer")))
+				finishHeight()
+			},
+			"commit": func(a consensustest.Arguments) {
+				for range max(1, a.GetInt("repeat")) {
+					r.HandleCommit(Turn{
+						Proposer: n.GetPeer("v1"), Duration: a.GetDuration("duration"), ExecutionDuration: a.GetDuration("execution"),
+						IncludedCount: a.GetInt("included"), OmittedCount: a.GetInt("omitted"), GuaranteedCount: 300,
+					})
+					finishHeight()
+				}
+			},
+		}}
+	})
+}

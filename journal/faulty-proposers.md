@@ -1,0 +1,59 @@
+# Suspending proposers that waste their turns
+
+## Problem
+
+A validator that votes is live, so it keeps its turns whatever it does with them. With 8 of 25 faulty, 1% of the heights begin a run of four faulty proposers. Even punctual empty blocks therefore give a p99 above 4 s.
+
+Three constraints apply. The next proposer must be known before the current block commits. A header holds no round, because a locked block may be proposed again. Faulty validators must not be able to exclude the correct ones.
+
+## Where the evidence comes from
+
+| Option | Verdict |
+|---|---|
+| The header: suspend the first rank whenever another validator proposed | Needs no new input, but sees neither late nor empty blocks. It suspends every restarting validator, and a faulty proposer can make its successor look dead by withholding a block from it |
+| The next proposer names the culprit, and voters check that | Voters measure differently, so each doubtful case fails a round |
+| Each node skips the proposers that it distrusts | Nodes then disagree on the proposer, which fails rounds too |
+| Validators submit reports as transactions (chosen) | Changes no header or message, never fails a round, and costs nothing while no turn fails |
+
+Only the last was built. A suspension starts three heights after its deciding report, because a lagging node forwards up to two heights ahead.
+
+## How many reports
+
+With more than a third, the faulty validators and one correct node with a bad link could suspend anyone, and the fleet always had such a node. With more than two thirds, one silent correct node would protect every faulty proposer. More than half leaves a sixth of the power as margin on both sides. The price is that a proposer may omit the transactions of a minority.
+
+A suspension is measured in turns, 16 at first, because a validator's turn comes once in n heights. One that waits until its record is forgotten wastes one turn in 80. Suspended validators rank last instead of leaving the ranking, and hold at most a third of the power, so no sequence of reports costs liveness.
+
+## Who is accountable
+
+We began by reporting the proposer that a node expected. Thinking through attacks, and then 60 random Byzantine schedules that counted suspensions of correct validators, changed that four times.
+
+| Attack | Change |
+|---|---|
+| The first rank shows its offer only to the second, which then stays silent while all others wait for it | Only the first rank is accountable, also for its substitute |
+| A faulty block of round 0 decodes for only some validators, and the correct proposer of round 1 builds on it | Later rounds are not judged |
+| Faulty validators send their precommits to only some nodes, so the others decide a second later | The measured time ends at the node's own precommit |
+| After a late block, nodes disagree on the next cutoff and see their transactions omitted | The next turn is excused, unless it fails |
+
+The third attack exposed an older defect. A node that downloaded the decided block judged itself as lagging, and withdrew for 30 heights: 13 of 25 did so at one height. Lag now excludes downloads and late deliveries.
+
+One case remains. If a correct first rank is absent, or a height behind, and its round goes wrong, it is suspended. Nodes cannot tell it from a faulty one that pretends to be absent. With the final code, the 60 schedules suspended faulty validators 67 times and correct ones twice; we did not trace those two.
+
+## Results in the simulator
+
+25 validators in five regions, 100 tx/s, 180 s, one seed a cell. The 8 faulty ones also withhold shards and report every correct proposer. The figure is the p99 after the first minute. Both columns have the [new limits](flow-control.md), so the difference is the suspension alone. The runs precede the last three changes above, except that the last cell was repeated after the fix of the lag.
+
+| The faulty proposers | Version 3 | Version 4 | Faulty and correct ones suspended |
+|---|---|---|---|
+| Let their round fail | 8.7 s | 4.0 s | 8, 0 |
+| Propose 1.2 s late | 2.7 s | 1.8 s | 8, 0 |
+| Omit all transactions | 4.2 s | 1.7 s | 8, 0 |
+| Do both | 8.4 s | 3.1 s | 8, 0 |
+| Offer to a third of the validators | 6.7 s | 1.4 s | 8, 0 |
+| Omit a third of the senders | 3.1 s | 3.2 s | 0, 0 |
+| Send each message to a random half | 6.9 s | 3.0 s | 8, 0 (before the fix of the lag: 2 correct) |
+
+A proposer is suspended only after it has wasted a turn, and after one minute each has had none with a probability of about 13%. One such late first turn is enough to put the p99 above 2 s.
+
+On real processes, `VALIDATORS=25 benchmarks/flow_control.sh faulty` runs two of each [faulty build](../docs/devnet.md#faulty-proposers) at 3,000 tx/s for 120 s. On [one machine](flow-control.md#real-processes), the p99 after the first minute was 10.6, 6.6 and 12.2 s with release 3, and 1.06, 1.07 and 1.50 s with release 4, which refused nothing.
+
+We planned to forward twice, to a distrusted proposer and to its successor. Adding a delay of 500 ms to the omission of a third raised the p99 by only 0.03 s, so we did not build it.

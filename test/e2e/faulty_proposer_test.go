@@ -1,0 +1,34 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFaultyProposerLosesItsTurns(t *testing.T) {
+	t.Parallel()
+	// A first suspension lasts 64 heights among four validators. An unsuspended
+	// one has no turn in quietHeightCount heights with a probability of 0.001%.
+	const faultyIndex, quietHeightCount = 3, 40
+	for _, fault := range []string{faultSlowTurn, faultEmptyTurn} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			plan := newByzantineScenario(4, latestRelease, map[int]string{faultyIndex: fault})
+			run := startCheckedRun(t, plan, writeTrace(t, newWorkload(plan.Validators, waitTimeout.Milliseconds(), 200)))
+			run.waitForBlocks(2*quietHeightCount + 10)
+			run.requirePromises()
+
+			var lastTurnHeight, longestGap uint64
+			for _, certified := range run.readHeaders(0) {
+				if header := certified.Header; header.ProposerIndex == faultyIndex {
+					lastTurnHeight = header.Height
+				} else {
+					longestGap = max(longestGap, header.Height-lastTurnHeight)
+				}
+			}
+			require.Positive(t, lastTurnHeight)
+			require.GreaterOrEqual(t, longestGap, uint64(quietHeightCount))
+		})
+	}
+}
