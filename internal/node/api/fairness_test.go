@@ -106,6 +106,7 @@ func (n boundedNode) GetPoolOccupancy() (count, limit int) { return n.CountPendi
 
 func (n boundedNode) SubmitWithOptions(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
 	options.ChargeGrowth = nil // Functions cannot be compared.
+	options.ReceiptQuota = nil // TestEachClientHasOneReceiptQuota compares it.
 	n.options <- options
 	return n.Submit(encoded, deliver)
 }
@@ -129,6 +130,38 @@ func TestOneClientCannotFillTheMempool(t *testing.T) {
 			require.Equal(t, nodeinfo.SubmitOptions{HasPriority: true, MaxBlockTimeMs: 7}, <-node.options)
 			f.waitForPending(570)
 		}
+	}
+}
+
+// quotaRecorder reports the receipt quota of each call.
+type quotaRecorder struct {
+	boundedNode
+	quotas chan *nodeinfo.ReceiptQuota
+}
+
+func (n quotaRecorder) SubmitWithOptions(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
+	n.quotas <- options.ReceiptQuota
+	return n.Submit(encoded, deliver)
+}
+
+func (n quotaRecorder) WatchWithQuota(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), quota *nodeinfo.ReceiptQuota) func() {
+	n.quotas <- quota
+	return n.Watch(ids, deliver)
+}
+
+func TestEachClientHasOneReceiptQuota(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	node := quotaRecorder{boundedNode{Node: f.node}, make(chan *nodeinfo.ReceiptQuota, 2)}
+	f.baseURL = "http://" + apitest.StartConfiguredServer(t, node, config.API{TokensFile: createCredentials(t).TokensFile}, api.NewDefaultLimits()).Address
+	var previous *nodeinfo.ReceiptQuota
+	for _, token := range []string{"first", "second"} {
+		request := &nerovav1.SettleRequest{Transactions: f.encodeTransfers(1), TransactionIds: []string{f.SignTransfers(1)[0].ID().String()}}
+		require.NoError(t, f.openStream(f.newService(token)).Send(request))
+		quota := <-node.quotas
+		require.Same(t, quota, <-node.quotas)
+		require.NotSame(t, previous, quota)
+		previous = quota
 	}
 }
 
