@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
+	"nerova.example/ledger/internal/platform/vfs/memfs"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
@@ -16,7 +18,7 @@ func listSignersKeys(group byte, count int) (keys []protocol.Hash) {
 	return keys
 }
 
-func countPresentKeys(t *testing.T, view *View, keys []protocol.Hash) (count int) {
+func countPresentKeys(t require.TestingT, view *View, keys []protocol.Hash) (count int) {
 	values, err := view.GetMany(keys)
 	require.NoError(t, err)
 	for _, value := range values {
@@ -61,4 +63,32 @@ func TestSignersFilterHidesNoKeyAndSavesReads(t *testing.T) {
 		latest.Release()
 		require.NoError(t, store.Close())
 	}
+}
+
+// Signer sets share a prefix of 32 bits, so their subtree is far deeper than any other.
+func TestSignersFilterHidesNoKeyAfterSnapshotsAndRestarts(t *testing.T) {
+	t.Parallel()
+	keys := listSignersKeys(1, 200)
+	rapid.Check(t, func(t *rapid.T) {
+		contents, _ := newBalances(100, 1)
+		options, fs := drawOptions(t), importModel(t, contents)
+		for storedCount := 0; storedCount < len(keys); {
+			store := openTestStore(t, fs, options)
+			var writes []trie.Entry
+			for _, key := range keys[storedCount:min(len(keys), 2*storedCount+rapid.IntRange(1, 100).Draw(t, "added count"))] {
+				writes = append(writes, trie.Entry{Key: key, Value: make([]byte, 530)})
+			}
+			storedCount += len(writes)
+			require.NoError(t, commitWrites(store, writes))
+			store.loadSignersFilter()
+			require.True(t, store.signersFilter.isComplete.Load())
+			require.Equal(t, storedCount, countPresentKeys(t, store.latest, keys))
+			if rapid.Bool().Draw(t, "is snapshot") {
+				fs = memfs.New()
+				_, err := synchronize(fs, store.latest, options)
+				require.NoError(t, err)
+			}
+			require.NoError(t, store.Close())
+		}
+	})
 }
