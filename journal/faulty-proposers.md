@@ -36,7 +36,19 @@ We began by reporting the proposer that a node expected. Thinking through attack
 
 The third attack exposed an older defect. A node that downloaded the decided block judged itself as lagging, and withdrew for 30 heights: 13 of 25 did so at one height. Lag now excludes downloads and late deliveries.
 
-One case remains. If a correct first rank is absent, or a height behind, and its round goes wrong, it is suspended. Nodes cannot tell it from a faulty one that pretends to be absent. With the final code, the 60 schedules suspended faulty validators 67 times and correct ones twice; we did not trace those two.
+With these changes, the 60 schedules suspended faulty validators 67 times and correct ones twice; we did not trace those two.
+
+A review then found three more ways to suspend a correct proposer.
+
+**An early outline.** The next cutoff follows from the arrival of the outline, which its proposer controls for each recipient. Sent early to all but the next proposer, it made that one seem late. Sent early to that one alone, it made it seem to omit transactions. In 12 runs of 60 s with 4, 7 and 10 validators, correct validators were suspended in 8. With this and the next change, and with vote repair, they were in none. We considered keeping the own schedule against a deviating cutoff. Then one correct proposer no longer realigns all nodes, and faulty ones can drive them apart in small steps. The schedule therefore stays as it was. The judgment and the timeout allow for any cutoff that a correct proposer can have, at the price that a faulty one may be late by one more decision time.
+
+**A first rank that returns.** A validator that missed the parent's vote is skipped, and becomes live again by prevoting its substitute's block. Slower nodes then stopped verifying that block, and the round failed. An accepted proposal now stays accepted for its round.
+
+**Many signers.** The bound on a forwarder's unverified work counted transactions. With 16 invalid signatures each, at the measured 58 µs, that is 7.4 s of CPU time at every validator. It now counts signatures, which leaves 0.46 s for one forwarder and 1.4 s for all. These figures are calculated: the simulator has no cost for signatures.
+
+The same review timed a block of 131,072 false reports from 49 of 150 validators at 2.5 s, because each copied the record. With ascending heights for each reporter it takes 0.08 s.
+
+Two cases remain. A flood that is aimed at one proposer can make its block late on slow machines. And if a correct first rank is absent, or a height behind, and its round goes wrong, it is suspended. Nodes cannot tell it from a faulty one that pretends to be absent.
 
 ## Results in the simulator
 

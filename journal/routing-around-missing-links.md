@@ -41,6 +41,7 @@ Each chosen part was measured without the other. The table has the p99 in second
 
 - The first echo only tested that the path answered. A simulated relay that passed echoes and dropped everything else kept its route, and a validator behind it stopped being current. Replies now count the envelopes received.
 - That test still failed afterwards, for another reason. A new route caused a resend of votes, which left before the route's first echo but had higher sequences. The recipient dropped the echo as a replay, so every new route seemed to fail once. Fixing the order lowered the p99 in the ring of 7 from 2.85 to 2.15 s.
+- A new route repeated only the batches for the next proposer. One that was lost on its way to the current proposer waited for that commit, which the same cut delayed past the next cutoff. Repeating both lowered the p99 in two groups with a bridge from 2.61 to 1.66 s.
 - A relay that withdrew and restored its link twice a second never failed an echo, because each change of route cancels it. A withdrawn link now counts as a failure.
 - Limiting the bytes of each neighbor did not limit a faulty origin. In a complete mesh of 8, its envelope with a path through all was relayed 6 times, and a path may have 16 relays. A relay now refuses to join two nodes that have a link, unless it is the first, which leaves one copy.
 - One neighbor's budget allowed a burst of twice a lane's send queue, so its envelopes could displace the relay's own votes. A budget for each outgoing link would have let it starve the correct tunnels instead, also on an idle link. Envelopes now enter a queue only while it is less than half full. They can still delay what follows them.

@@ -36,7 +36,9 @@ type Proposal struct {
 	// Payload is set once at least one segment has formed the proposed block.
 	Payload *Payload
 
-	assembly effect.TaskState
+	// wasAccepted outlasts the return of a better-ranked validator, as this node's endorsement does.
+	wasAccepted bool
+	assembly    effect.TaskState
 	// hasAllShards means that only local work remains before assembly.
 	hasAllShards bool
 	segmentPull  Pull
@@ -125,6 +127,7 @@ func (a *Assembler) addVariant(added *Proposal) effect.List {
 // AdvanceProposals assembles the certified proposals, and those of the current round's plausible proposers.
 func (a *Assembler) AdvanceProposals(now time.Duration) (effects effect.List) {
 	for _, proposed := range a.proposals {
+		proposed.wasAccepted = a.proposers.IsProposerChosen() && a.isAccepted(proposed)
 		if proposed.assembly == effect.TaskPending && a.isWorthAssembling(proposed.Vote) {
 			effects.Add(a.pullSegments(now, proposed)...)
 			effects.Add(a.assembleProposal(proposed)...)
@@ -239,9 +242,12 @@ func (a *Assembler) isFromAcceptedProposer(view *peers.View, round uint32, held 
 
 // isInAcceptedProposal covers an undisputed subset, which names the segments of an earlier proposer.
 func (a *Assembler) isInAcceptedProposal(held *segment) bool {
-	round := a.state.Round()
 	return slices.ContainsFunc(a.proposals, func(proposed *Proposal) bool {
-		return proposed.Vote.Round == round && proposed.requiresSegment(held.id, held.collector.Header().ProposerIndex) &&
-			a.proposers.IsAccepted(a.store.current.view, round, proposed.Vote.ValidatorIndex)
+		return proposed.requiresSegment(held.id, held.collector.Header().ProposerIndex) && a.isAccepted(proposed)
 	})
+}
+
+func (a *Assembler) isAccepted(proposed *Proposal) bool {
+	vote := proposed.Vote
+	return vote.Round == a.state.Round() && (proposed.wasAccepted || a.proposers.IsAccepted(a.store.current.view, vote.Round, vote.ValidatorIndex))
 }

@@ -7,6 +7,7 @@ import (
 	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/consensus/flowcontrol"
 	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
@@ -174,11 +175,11 @@ func (b *Builder) flushSegments(block *pendingBlock, round uint32) (effects effe
 		remainingOrigins = remainingOrigins[len(part):]
 		sent, shards := b.store.publishSegment(block.view.Height(), round, part)
 		if sent == nil {
-			releaseUnverified(origins)
+			releaseUnverified(part, origins)
 			continue
 		}
 		sent.onVerified = func(now time.Duration) {
-			releaseUnverified(origins)
+			releaseUnverified(part, origins)
 			for _, index := range sent.invalidIndexes {
 				b.banSender(now, origins[index].sender)
 			}
@@ -189,9 +190,9 @@ func (b *Builder) flushSegments(block *pendingBlock, round uint32) (effects effe
 	return effects
 }
 
-func releaseUnverified(origins []*senderQueue) {
-	for _, queue := range origins {
-		queue.unverifiedCount--
+func releaseUnverified(transactions sigverify.HintedList, origins []*senderQueue) {
+	for index, queue := range origins {
+		queue.unverifiedCount -= transactions[index].SignerCount()
 	}
 }
 

@@ -2,6 +2,7 @@ package dissemination
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/consensus/mempool"
@@ -26,6 +27,14 @@ const (
 	finalForwardInterval = 90 * time.Millisecond
 )
 
+// sentBatch is a forwarded batch, with the expected time of its arrival.
+type sentBatch struct {
+	recipient        *peers.Peer
+	transactionCount int
+	arrivesAt        time.Duration
+	isLast           bool
+}
+
 // Forwarder sends this node's pending transactions to proposers, within its limit and their credit.
 type Forwarder struct {
 	config Config
@@ -39,15 +48,15 @@ type Forwarder struct {
 	sentCount, creditCount int
 	// The backlogs are the transactions withheld from the proposers of height and of the next height.
 	backlogCount, nextBacklogCount int
-	// lateCounts holds, by height, the transactions that left too late to be sure of its cutoff.
-	lateCounts map[uint64]int
+	// sentBatches is indexed by height.
+	sentBatches map[uint64][]sentBatch
 	// adoptingCounts holds the number of each follower's transactions that are being verified.
 	adoptingCounts map[*peers.Peer]int
 }
 
 // NewForwarder returns the Forwarder of the transactions in pool.
 func NewForwarder(config Config, self *peers.Peer, pool *mempool.Pool) *Forwarder {
-	return &Forwarder{config: config, self: self, pool: pool, lateCounts: map[uint64]int{}, adoptingCounts: map[*peers.Peer]int{}}
+	return &Forwarder{config: config, self: self, pool: pool, sentBatches: map[uint64][]sentBatch{}, adoptingCounts: map[*peers.Peer]int{}}
 }
 
 // BeginHeight records that height is being decided.
@@ -57,13 +66,18 @@ func (f *Forwarder) BeginHeight(height uint64) {
 
 // FinishHeight queues again the pending transactions that were forwarded for the committed
 // height. It returns how many the block left behind, including the withheld ones.
-// At least omittedCount of them were sent well before its cutoff.
-func (f *Forwarder) FinishHeight(isFullBlock bool) (leftBehindCount, omittedCount int) {
+// At least omittedCount of them were sent well before its cutoffAt.
+func (f *Forwarder) FinishHeight(cutoffAt time.Duration, isFullBlock bool) (leftBehindCount, omittedCount int) {
 	if isFullBlock {
 		f.pool.RecordFullBlock(f.height)
 	}
-	requeuedCount, lateCount := f.pool.Requeue(0, f.height), f.lateCounts[f.height]
-	delete(f.lateCounts, f.height)
+	requeuedCount, lateCount := f.pool.Requeue(0, f.height), 0
+	for _, batch := range f.sentBatches[f.height] {
+		if batch.isLast || batch.arrivesAt > cutoffAt-finalForwardInterval/2 {
+			lateCount += batch.transactionCount
+		}
+	}
+	delete(f.sentBatches, f.height)
 	return requeuedCount + f.backlogCount, max(0, requeuedCount-lateCount)
 }
 
@@ -119,8 +133,12 @@ func (f *Forwarder) setTarget(target pacemaker.Slot) {
 	f.target, f.sentCount, f.creditCount = target, 0, 0
 }
 
-// HandleLoss forwards the transactions again if recipient is the target, because its messages may have been lost.
+// HandleLoss forwards again the transactions that were sent to recipient, because its messages may have been lost.
 func (f *Forwarder) HandleLoss(recipient *peers.Peer) {
+	// The loss also delays the commit that would queue these again, perhaps past the next cutoff.
+	if f.target.Height > f.height && slices.ContainsFunc(f.sentBatches[f.height], func(batch sentBatch) bool { return batch.recipient == recipient }) {
+		f.pool.Requeue(f.height, f.height)
+	}
 	if recipient == f.target.Proposer {
 		f.setTarget(f.target)
 	}
@@ -142,11 +160,13 @@ func (f *Forwarder) flushBatch(now, deadline time.Duration) effect.List {
 	message := wire.Forward{Height: f.target.Height, IsLast: now >= deadline, Transactions: transactions}
 	if message.IsLast {
 		f.completed = f.target
-		f.lateCounts[f.target.Height] += len(transactions)
 	} else {
 		message.RequestedCount = uint32(max(0, 2*(f.sentCount+backlogCount)-maxCount))
 	}
 	if len(transactions) > 0 || (message.IsLast && isAwaited) {
+		f.sentBatches[f.target.Height] = append(f.sentBatches[f.target.Height], sentBatch{
+			recipient: f.target.Proposer, transactionCount: len(transactions), arrivesAt: now + f.target.Proposer.RoundTrip()/2, isLast: message.IsLast,
+		})
 		return f.sendBatch(f.target.Proposer, message)
 	}
 	return nil

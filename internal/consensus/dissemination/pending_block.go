@@ -19,7 +19,7 @@ const (
 	// maxPendingSize reserves the length prefix of each segment.
 	maxPendingSize = protocol.MaxPayloadSize - 4*broadcast.MaxSegments
 	// A proposer sends segments before it has verified them, so that it and the validators
-	// verify at the same time. These counts bound the work that faulty senders can cause that way.
+	// verify at the same time. These signature counts bound the work that faulty senders can cause that way.
 	maxUnverifiedCount     = 24_000
 	maxUnverifiedPerSender = maxUnverifiedCount / 3
 )
@@ -116,7 +116,7 @@ func (b *pendingBlock) selectNext(queue *senderQueue, blockLimit int) {
 	if size := transaction.ComputeSize(); b.size+size <= maxPendingSize && b.markSelected(transaction.Transaction) {
 		load := max(1, float64(size*blockLimit)/maxPendingSize)
 		b.size, b.load, queue.load = b.size+size, b.load+load, queue.load+load
-		queue.selected = append(queue.selected, transaction)
+		queue.selected, queue.unsentCount = append(queue.selected, transaction), queue.unsentCount+transaction.SignerCount()
 	}
 }
 
@@ -139,14 +139,15 @@ func (b *pendingBlock) markSelected(transaction *protocol.Transaction) bool {
 // Short queues come first. It returns nothing until a segment of a useful size is possible.
 func (b *pendingBlock) takeSendable() (transactions sigverify.HintedList, origins []*senderQueue) {
 	count := min(b.sumQueues((*senderQueue).countSendable), maxUnverifiedCount-b.countUnverified())
-	if count == 0 || count < min(b.sumQueues(func(queue *senderQueue) int { return len(queue.selected) }), maxUnverifiedCount/4) {
+	if count <= 0 || count < min(b.sumQueues(func(queue *senderQueue) int { return queue.unsentCount }), maxUnverifiedCount/4) {
 		return nil, nil
 	}
 	transactions, origins = make(sigverify.HintedList, 0, count), make([]*senderQueue, 0, count)
 	for _, queue := range slices.SortedStableFunc(slices.Values(b.queues), func(a, b *senderQueue) int { return len(a.selected) - len(b.selected) }) {
-		taken := queue.selected[:min(queue.countSendable(), count-len(transactions))]
-		queue.selected, queue.unverifiedCount = queue.selected[len(taken):], queue.unverifiedCount+len(taken)
-		for _, transaction := range taken {
+		for count > 0 && queue.countSendable() > 0 {
+			transaction, signatureCount := queue.selected[0], queue.selected[0].SignerCount()
+			queue.selected, count = queue.selected[1:], count-signatureCount
+			queue.unsentCount, queue.unverifiedCount = queue.unsentCount-signatureCount, queue.unverifiedCount+signatureCount
 			transactions, origins = append(transactions, transaction), append(origins, queue)
 		}
 	}

@@ -56,6 +56,27 @@ func TestOneSenderCannotFillThePendingBlock(t *testing.T) {
 	}
 }
 
+func TestUnverifiedWorkOfOneSenderIsBoundedInSignatures(t *testing.T) {
+	body := protocol.NewBody(protocol.Hash{1}, 1, 0, protocol.Transfer{}, make([]protocol.PublicKey, protocol.MaxSigners)...)
+	const expectedCount = maxUnverifiedPerSender / protocol.MaxSigners
+	block, transactions := newPendingBlock(nil), make(sigverify.HintedList, 2*expectedCount)
+	for index := range transactions {
+		var err error
+		body.Nonce++
+		transactions[index].Transaction, err = body.AttachSignatures(make([]protocol.Signature, protocol.MaxSigners)...)
+		require.NoError(t, err)
+	}
+	block.addBatch(&peers.Peer{}, wire.Forward{Transactions: transactions}, 0, 4)
+	block.selectTransactions(blockLimit, blockLimit)
+	for range 2 {
+		sent, origins := block.takeSendable()
+		require.Equal(t, expectedCount, len(sent))
+		withheld, _ := block.takeSendable()
+		require.Empty(t, withheld)
+		releaseUnverified(sent, origins)
+	}
+}
+
 func TestPendingBlockIsDividedWithMaxMinFairness(t *testing.T) {
 	block, transactions := newPendingBlock(nil), buildUnsignedTransactions(t, 2000, 0)
 	for _, count := range []int{900, 700, 50, 250} {

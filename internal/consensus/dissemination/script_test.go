@@ -26,11 +26,15 @@ func (fixedLimits) GetCapacity() int                   { return 1000 }
 func (fixedLimits) GetBlockLimit(uint64, uint32) int   { return 1000 }
 func (fixedLimits) GetForwardLimit(uint64, uint32) int { return 10 }
 
-// fixedProposers accepts v1, and finds v2 plausible too.
-type fixedProposers struct{}
+// fixedProposers accepts v1 unless it isOutranked, and finds v2 plausible too.
+type fixedProposers struct{ isOutranked bool }
 
-func (fixedProposers) IsProposerChosen() bool                                { return true }
-func (fixedProposers) IsAccepted(_ *peers.View, _ uint32, index uint16) bool { return index == 1 }
+func (fixedProposers) IsProposerChosen() bool { return true }
+
+func (p fixedProposers) IsAccepted(_ *peers.View, _ uint32, index uint16) bool {
+	return index == 1 && !p.isOutranked
+}
+
 func (fixedProposers) IsPlausible(_ *peers.View, _ uint32, index uint16) bool {
 	return index == 1 || index == 2
 }
@@ -103,12 +107,13 @@ func TestForwarderScripts(t *testing.T) {
 			"credit": func(a consensustest.Arguments) {
 				f.HandleCredit(n.GetPeer(a.GetString("from")), wire.Credit{Height: a.GetHeight(), Count: uint32(a.GetInt("count"))})
 			},
+			"lose-messages": func(a consensustest.Arguments) { f.HandleLoss(n.GetPeer(a.GetString("to"))) },
 			"adopt": func(a consensustest.Arguments) {
 				n.RecordEffects(f.AdoptTransactions(n.GetPeer("f0"), buildBatch(n, a), n.Chain.Head(), n.WallTimeMs()))
 			},
 			"pending": func(consensustest.Arguments) { n.Printf("%d pending", pool.Len()) },
-			"finish-height": func(consensustest.Arguments) {
-				leftBehindCount, omittedCount := f.FinishHeight(false)
+			"finish-height": func(a consensustest.Arguments) {
+				leftBehindCount, omittedCount := f.FinishHeight(a.GetDuration("cutoff"), false)
 				n.Printf("%d left behind, %d omitted", leftBehindCount, omittedCount)
 				n.BeginHeight()
 			},
@@ -153,8 +158,10 @@ type proposedSegment struct {
 
 func TestAssemblerScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata/assembler", func(n *consensustest.Node) consensustest.Component {
-		assembler, segments := NewAssembler(newConfig(n), fixedProposers{}), map[string]proposedSegment{}
+		proposers := &fixedProposers{}
+		assembler, segments := NewAssembler(newConfig(n), proposers), map[string]proposedSegment{}
 		commands := consensustest.Commands{
+			"outrank-proposer": func(consensustest.Arguments) { proposers.isOutranked = true },
 			"segment": func(a consensustest.Arguments) {
 				proposer := a.GetString("proposer")
 				header := broadcast.SegmentHeader{Height: a.GetHeight(), ProposerIndex: n.GetIndex(proposer), Relays: []uint16{0, 2, 3}, DataShardCount: 2}

@@ -16,9 +16,9 @@ type senderQueue struct {
 	load                        float64
 	receivedCount, receivedSize int
 	creditCount                 int
-	// unverifiedCount is in segments whose signatures are being verified.
-	unverifiedCount int
-	hasLastBatch    bool
+	// These count signatures: those of selected, and those in segments that are being verified.
+	unsentCount, unverifiedCount int
+	hasLastBatch                 bool
 }
 
 func (q *senderQueue) addTransaction(transaction sigverify.Hinted) {
@@ -39,7 +39,7 @@ func (q *senderQueue) getNextList() *sigverify.HintedList {
 	return &q.waitingPayments
 }
 
-// countSendable returns how many selected transactions maxUnverifiedPerSender admits to the next segment.
+// countSendable returns how many unsent signatures maxUnverifiedPerSender admits to the next segment.
 func (q *senderQueue) countSendable() int {
-	return min(len(q.selected), maxUnverifiedPerSender-q.unverifiedCount)
+	return min(q.unsentCount, max(0, maxUnverifiedPerSender-q.unverifiedCount))
 }

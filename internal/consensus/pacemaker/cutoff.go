@@ -79,25 +79,30 @@ func (p *Pacemaker) RecordEarlyOutline(now time.Duration, sender *peers.Peer) {
 	p.earlyOutlines[sender] = earlyOutline{height: p.next.Height(), receivedAt: now}
 }
 
-// FinishHeight records the commit of the current height, and returns when its block was
-// closed and decided. Block time, less the measured offset of the proposer's clock, gives every
-// node the same cutoffAt. The arrival of the proposal bounds the error if either is wrong.
+// EstimateCutoff returns when the committed block was closed. Block time, less the measured offset of
+// the proposer's clock, gives every node the same result. The arrival of the proposal bounds the
+// error if either is wrong. A faulty proposer controls all three, so it can give each node another result.
+func (p *Pacemaker) EstimateCutoff(now time.Duration, commit Commit) time.Duration {
+	if commit.Proposer == nil {
+		return min(now-commit.BlockAge, now)
+	}
+	seenAt := commit.ProposalReceivedAt
+	if early := p.earlyOutlines[commit.Proposer]; early.height == p.current.Height() {
+		seenAt = early.receivedAt
+	} else if p.HasAttempt() {
+		seenAt = min(seenAt, p.round.attempt.seenAt)
+	}
+	return min(max(now-commit.BlockAge-commit.Proposer.ClockOffset(), seenAt-maxProposalDelay), seenAt)
+}
+
+// FinishHeight records the commit of the current height, and returns when its block was closed and decided.
 func (p *Pacemaker) FinishHeight(now time.Duration, commit Commit) (cutoffAt, decidedAt time.Duration) {
-	cutoffAt = min(now-commit.BlockAge, now)
-	if commit.Proposer != nil {
-		seenAt := commit.ProposalReceivedAt
-		if early := p.earlyOutlines[commit.Proposer]; early.height == p.current.Height() {
-			seenAt = early.receivedAt
-		} else if p.HasAttempt() {
-			seenAt = min(seenAt, p.round.attempt.seenAt)
-		}
-		cutoffAt = min(max(now-commit.BlockAge-commit.Proposer.ClockOffset(), seenAt-maxProposalDelay), seenAt)
-		if p.slowHeightCount > 0 && p.decidedAt-cutoffAt < proposalTimeout+p.GetSlowHeightExtension()-timeoutIncrement {
-			p.slowHeightCount--
-		}
+	cutoffAt = p.EstimateCutoff(now, commit)
+	if commit.Proposer != nil && p.slowHeightCount > 0 && p.decidedAt-cutoffAt < proposalTimeout+p.GetSlowHeightExtension()-timeoutIncrement {
+		p.slowHeightCount--
 	}
 	p.parent = &parentTiming{
-		cutoffAt: cutoffAt, decidedAt: p.decidedAt, firstCommitAt: p.estimateFirstCommit(commit), isLeaderless: commit.IsLeaderless,
+		cutoffAt: min(cutoffAt, p.decidedAt), decidedAt: p.decidedAt, firstCommitAt: p.estimateFirstCommit(commit), isLeaderless: commit.IsLeaderless,
 	}
 	return cutoffAt, p.decidedAt
 }

@@ -63,6 +63,8 @@ type roundState struct {
 	chooseAt time.Duration
 	// proposeAt is the cutoff: the time at which the proposal is due.
 	proposeAt time.Duration
+	// latestCutoffAt bounds the cutoff of a correct proposer of round 0, whatever the parent's proposer told it.
+	latestCutoffAt time.Duration
 	// startDelay is by how much local execution of the parent postponed proposeAt.
 	startDelay time.Duration
 	proposer   *peers.Peer
@@ -105,6 +107,7 @@ func (p *Pacemaker) BeginHeight(now time.Duration, height Height) {
 		} else {
 			p.round.proposeAt = max(parent.cutoffAt+p.blockInterval, now)
 			p.round.startDelay = p.round.proposeAt - max(parent.cutoffAt+p.blockInterval, parent.decidedAt)
+			p.round.latestCutoffAt = parent.decidedAt + p.blockInterval
 		}
 	}
 	p.leaderlessAt = budgetStartsAt + max(p.blockInterval, referenceBlockInterval) + proposerBudget + 2*p.computeScaleExtension()

@@ -49,7 +49,7 @@ func (p *Pacemaker) AdvanceTimeout(now time.Duration, progress BlockProgress) (e
 		}
 		effects.Add(effect.Wake{At: p.leaderlessAt})
 	}
-	baseDeadline := p.round.proposeAt + p.computeBaseTimeout()
+	baseDeadline := max(p.round.proposeAt, p.round.latestCutoffAt-maxCutoffError) + p.computeBaseTimeout()
 	if now < baseDeadline {
 		return append(effects, effect.Wake{At: baseDeadline})
 	}

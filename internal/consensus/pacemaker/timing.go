@@ -40,6 +40,8 @@ const (
 	maxAwaitedExecution = 400 * time.Millisecond
 	// usualDeliveryDelay is the time from the cutoff until a whole block has arrived. A longer one is no lag.
 	usualDeliveryDelay = 250 * time.Millisecond
+	// maxCutoffError is how much later than expected a proposer can close its block without failing the round.
+	maxCutoffError = proposalTimeout - usualDeliveryDelay
 )
 
 // These relations give the maxBlockGap bound. A negative difference does not compile.

@@ -21,13 +21,14 @@ func (p *Pacemaker) FindFailedProposer(now time.Duration, hasRejection bool) *pe
 }
 
 // MeasureTurn returns the validator that is accountable for a height that commits at now in
-// round 0, or nil, and the time from the scheduled cutoff until this node knew that a quorum accepted
-// the block. It ends at the own precommit, because any faulty validator can delay what follows.
-func (p *Pacemaker) MeasureTurn(now time.Duration) (accountable *peers.Peer, duration time.Duration) {
+// round 0, or nil, and the time from the cutoff until this node knew that a quorum accepted the block.
+// It starts at cutoffAt, the result of EstimateCutoff, if a correct proposer can have closed its block then.
+// It ends at the own precommit, because any faulty validator can delay what follows.
+func (p *Pacemaker) MeasureTurn(now, cutoffAt time.Duration) (accountable *peers.Peer, duration time.Duration) {
 	if p.state.CommitCertificate().Ballot().Round != 0 {
 		return nil, 0
 	}
-	return p.findAccountable(now), cmp.Or(p.round.precommittedAt, p.decidedAt) - p.round.proposeAt
+	return p.findAccountable(now), cmp.Or(p.round.precommittedAt, p.decidedAt) - max(p.round.proposeAt, min(cutoffAt, p.round.latestCutoffAt))
 }
 
 // findAccountable returns the first-ranked validator of round 0, or nil in a later round and after an

@@ -64,14 +64,16 @@ func (r *Replica) finishHeight(committed execution.Committed) {
 	r.builder.FinishHeight(results)
 	r.perform(r.tracker.UpdateExclusions(now))
 	r.table.MeasureClockSkew()
-	leftBehindCount, omittedCount := r.forwarder.FinishHeight(r.flow.IsFullBlock(len(results)))
-	r.judgeTurn(now, reporting.Turn{ExecutionDuration: committed.ExecutionDuration, IncludedCount: ownCount, OmittedCount: omittedCount})
+	commit := r.describeCommit(r.fetcher.FinishHeight(finished.Height()))
+	cutoffAt := r.pacemaker.EstimateCutoff(r.now(), commit)
+	leftBehindCount, omittedCount := r.forwarder.FinishHeight(cutoffAt, r.flow.IsFullBlock(len(results)))
+	r.judgeTurn(now, cutoffAt, reporting.Turn{ExecutionDuration: committed.ExecutionDuration, IncludedCount: ownCount, OmittedCount: omittedCount})
 	measured := flowcontrol.Commit{
 		TransactionCount: len(results), OwnCount: ownCount, LeftBehindCount: leftBehindCount,
 		Round: head.Certificate.Round, IsLeaderless: r.isHeadLeaderless(), IsAfterOutage: r.pacemaker.HasOutage(now),
 		ExecutionDuration: committed.ExecutionDuration, TimeoutExtension: r.pacemaker.GetSlowHeightExtension(),
 	}
-	measured.DecisionDuration = r.recordTiming(now, r.fetcher.FinishHeight(finished.Height()))
+	measured.DecisionDuration = r.recordTiming(now, commit)
 	r.perform(r.flow.HandleCommit(measured))
 
 	r.beginHeight()
@@ -83,8 +85,8 @@ func (r *Replica) finishHeight(committed execution.Committed) {
 }
 
 // judgeTurn completes turn and passes it to the reporter, if a validator is accountable for the head.
-func (r *Replica) judgeTurn(now time.Duration, turn reporting.Turn) {
-	turn.Proposer, turn.Duration = r.pacemaker.MeasureTurn(now)
+func (r *Replica) judgeTurn(now, cutoffAt time.Duration, turn reporting.Turn) {
+	turn.Proposer, turn.Duration = r.pacemaker.MeasureTurn(now, cutoffAt)
 	if !r.tracker.HasExclusions() {
 		turn.GuaranteedCount = r.flow.GetGuaranteedCount()
 	}
@@ -93,9 +95,7 @@ func (r *Replica) judgeTurn(now time.Duration, turn reporting.Turn) {
 	}
 }
 
-// recordTiming adapts the schedule to the time that the committed height took. It returns
-// the time from the cutoff to the decision, or zero if this node saw no proposal of the block.
-func (r *Replica) recordTiming(committedAt time.Duration, isDownloaded bool) (decisionDuration time.Duration) {
+func (r *Replica) describeCommit(isDownloaded bool) pacemaker.Commit {
 	commit := pacemaker.Commit{BlockAge: r.computeBlockAge(r.head.Header.TimeMs), IsLeaderless: r.isHeadLeaderless(), IsDownloaded: isDownloaded}
 	for proposed := range r.assembler.Proposals {
 		if proposed.Vote.BlockHash == r.head.Hash {
@@ -103,6 +103,12 @@ func (r *Replica) recordTiming(committedAt time.Duration, isDownloaded bool) (de
 			break
 		}
 	}
+	return commit
+}
+
+// recordTiming adapts the schedule to the time that the committed height took. It returns
+// the time from the cutoff to the decision, or zero if this node saw no proposal of the block.
+func (r *Replica) recordTiming(committedAt time.Duration, commit pacemaker.Commit) (decisionDuration time.Duration) {
 	cutoffAt, decidedAt := r.pacemaker.FinishHeight(r.now(), commit)
 	if commit.Proposer != nil {
 		r.observer.ObserveStage(effect.StageCommit, committedAt-cutoffAt)

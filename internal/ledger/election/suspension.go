@@ -31,7 +31,7 @@ func (r SuspensionRules) AddReport(record *Record, validators *protocol.Validato
 	_, isValidator := validators.FindIndex(report.Proposer)
 	// A turn from before the latest suspension is already accounted for.
 	if latest, _ := next.findLatest(report.Proposer); !isValidator || !r.isInWindow(report, height) ||
-		report.Height < latest.StartHeight || slices.Contains(next.Reports, report) {
+		report.Height < latest.StartHeight || next.hasReportSince(report.Reporter, report.Height) {
 		return record
 	}
 	next.Reports = r.appendReport(next.Reports, validators, height, report)
@@ -46,6 +46,11 @@ func (r SuspensionRules) AddReport(record *Record, validators *protocol.Validato
 		r.suspendProposer(&next, validators, height, report.Proposer)
 	}
 	return &next
+}
+
+// hasReportSince makes the heights of one reporter ascend, so it can cause only ReportWindow copies of the record in one block.
+func (r *Record) hasReportSince(reporter protocol.PublicKey, height uint64) bool {
+	return slices.ContainsFunc(r.Reports, func(open Report) bool { return open.Height >= height && open.Reporter == reporter })
 }
 
 func (r SuspensionRules) isInWindow(report Report, height uint64) bool {

@@ -62,6 +62,17 @@ func TestOnlyAMajorityForOneTurnSuspends(t *testing.T) {
 	require.Equal(t, expectedBytes, codec.Encode(previous), "AddReport modified its argument")
 }
 
+func TestOneReporterChangesTheRecordOncePerHeight(t *testing.T) {
+	n, changeCount := newReportedNetwork(t), uint64(0)
+	for index := range 1000 {
+		previous := n.record
+		if n.addReports(20, uint64(index%21), index%10, 1); n.record != previous {
+			changeCount++
+		}
+	}
+	require.Equal(t, suspensionRules.ReportWindow+1, changeCount)
+}
+
 func TestSuspensionsGrowAndAreForgotten(t *testing.T) {
 	n, height := newReportedNetwork(t), uint64(1)
 	for _, step := range []struct{ expectedDuration, pause uint64 }{{20, 79}, {80, 0}, {320, 0}, {320, 320}, {20, 80}, {20, 0}} {

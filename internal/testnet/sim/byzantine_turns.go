@@ -20,6 +20,8 @@ var (
 	selectiveOffer    = behavior{name: "offer_to_some", replace: newOfferFilter(func(recipient *host) bool { return recipient.index%3 == 0 })}
 	hiddenOffer       = behavior{name: "propose_without_offer", replace: newOfferFilter(func(*host) bool { return false })}
 	falseReports      = behavior{name: "report_falsely", react: reportFalsely}
+	outlineForNext    = behavior{name: "announce_early_to_next_proposer", react: newEarlyOutline(true)}
+	outlineForOthers  = behavior{name: "announce_early_to_others", react: newEarlyOutline(false)}
 )
 
 // canCarryProposal includes the reply to a request for missing votes.
@@ -106,4 +108,24 @@ func corruptSignature(original *protocol.Transaction) *protocol.Transaction {
 	corrupted, err := protocol.DecodeTransaction(encoded)
 	requireNoError(err)
 	return corrupted
+}
+
+// newEarlyOutline announces a block as soon as transactions arrive for it, either to the next proposer
+// or to all others, and proposes on time. The two sides would then expect different cutoffs at the next height.
+func newEarlyOutline(isForNextProposer bool) func(*process, *host, wire.Message) bool {
+	return func(p *process, _ *host, message wire.Message) bool {
+		s := p.simulation
+		batch, isForward := message.(wire.Forward)
+		if !isForward || batch.Height != s.ledger.header.Height+1 {
+			return false
+		}
+		validators := s.ledger.getValidators(batch.Height + 1)
+		ranking := s.getElection().NewRanking(validators, batch.Height+1, 0, s.ledger.system.Proposers.ListSuspended(validators, batch.Height+1)...)
+		nextIndex, _ := ranking.FindFirst(func(int) bool { return true })
+		recipients := slices.DeleteFunc(s.listKeys(), func(key protocol.PublicKey) bool {
+			return (key == validators.At(nextIndex).PublicKey) != isForNextProposer
+		})
+		s.sendMessage(p, wire.Outline{Height: batch.Height, Segments: []protocol.Hash{{}}}, recipients)
+		return true
+	}
 }

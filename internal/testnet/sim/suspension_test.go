@@ -37,7 +37,7 @@ func TestFaultyProposersAreSuspended(t *testing.T) {
 }
 
 func TestFaultyValidatorsSuspendNoCorrectOne(t *testing.T) {
-	for _, faulty := range []behavior{partialCensorship, selectiveOffer, {name: "send_to_subset", replace: sendToSubset}} {
+	for _, faulty := range []behavior{partialCensorship, selectiveOffer, outlineForNext, outlineForOthers, {name: "send_to_subset", replace: sendToSubset}} {
 		t.Run(faulty.name, func(t *testing.T) {
 			s := newLoadedScenario(t, 7, 4, 50*time.Second, faulty, falseReports, withheldShards, wrongCopies)
 			hasWithdrawn := map[*host]bool{}

@@ -10,7 +10,7 @@ import (
 func (b *Builder) ListQueued() protocol.Transactions {
 	b.current.selectTransactions(protocol.MaxBlockTransactions, protocol.MaxBlockTransactions)
 	sendable, origins := b.current.takeSendable()
-	releaseUnverified(origins)
+	releaseUnverified(sendable, origins)
 	queued, _ := sendable.Unzip()
 	return queued
 }
