@@ -101,7 +101,7 @@ func (s *simulation) listKeys() []protocol.PublicKey {
 }
 
 func withholdProposal(_ *process, message wire.Message, _ []protocol.PublicKey) bool {
-	return message.Kind() == wire.KindProposal
+	return canCarryProposal(message)
 }
 
 func withholdData(_ *process, message wire.Message, _ []protocol.PublicKey) bool {

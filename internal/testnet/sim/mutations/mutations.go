@@ -65,7 +65,7 @@ var mutations = []mutation{
 	{"no_fence_after_lost_disk", "internal/consensus/restart/guard.go",
 		"max(g.fenceHeight, g.maxForgottenHeight)", "0"},
 	{"copied_record_undetected", "internal/storage/signer/restore.go",
-		"!r.writtenTo.Matches(r.readFrom)", "false"},
+		"!r.writtenTo.Matches(r.readFrom.FileIdentity)", "false"},
 	{"high_water_mark_ignored", "internal/storage/signer/restore.go",
 		"step.CompareStep(highWater.step) < 0", "false"},
 	{"stale_record_replies", "internal/consensus/restart/guard.go",
