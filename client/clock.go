@@ -19,6 +19,8 @@ const (
 	// maxClockStep is the difference between wall and monotonic time that invalidates
 	// a sample. Monotonic time omits the periods in which the machine was suspended.
 	maxClockStep = 5 * time.Second
+	// maxSampleLag is how far a header may be behind the estimate before the next one is awaited.
+	maxSampleLag = 30 * time.Second
 )
 
 // blockClock estimates block time as that of a verified header plus the monotonic
@@ -127,17 +129,36 @@ func (c *Client) sampleBlockTime() (hasSample bool) {
 }
 
 func (c *Client) sampleEndpoint(e *endpoint) (hasSample bool) {
-	// Any state proof has the latest header, and only a current node returns one.
-	request := &nerovav1.GetStateRequest{Key: protocol.Hash{}.String(), MinHeight: c.GetVerifiedHeight()}
-	response, err := callWithTimeout(c.ctx, &c.config, e.service.GetState, request)
+	sample, err := c.fetchClockSample(e, c.GetVerifiedHeight())
 	if err != nil {
 		return false
 	}
+	// Either the local clock is ahead or a halt has just ended. The next header is right in both cases.
+	if estimate, _ := c.verifier.clock.estimateTime(sample.receivedAt); estimate.Sub(sample.blockTime) > maxSampleLag {
+		if next, err := c.fetchClockSample(e, sample.height+1); err == nil {
+			sample = next
+		}
+	}
+	c.verifier.clock.addSample(sample.blockTime, sample.receivedAt)
+	return true
+}
+
+type clockSample struct {
+	height                uint64
+	blockTime, receivedAt time.Time
+}
+
+func (c *Client) fetchClockSample(e *endpoint, minHeight uint64) (clockSample, error) {
+	// Any state proof has the latest header, and only a current node returns one.
+	response, err := callWithTimeout(c.ctx, &c.config, e.service.GetState, &nerovav1.GetStateRequest{Key: protocol.Hash{}.String(), MinHeight: minHeight})
+	if err != nil {
+		return clockSample{}, err
+	}
 	receivedAt := time.Now()
 	// The time of genesis is arbitrary.
-	block, err := c.verifier.verifyStateHeader(c.ctx, e, response.GetProof().GetCertifiedHeader(), max(1, request.GetMinHeight()))
-	if err == nil {
-		c.verifier.clock.addSample(time.UnixMilli(int64(block.Header.TimeMs)), receivedAt)
+	block, err := c.verifier.verifyStateHeader(c.ctx, e, response.GetProof().GetCertifiedHeader(), max(1, minHeight))
+	if err != nil {
+		return clockSample{}, err
 	}
-	return err == nil
+	return clockSample{block.Header.Height, time.UnixMilli(int64(block.Header.TimeMs)), receivedAt}, nil
 }

@@ -53,3 +53,16 @@ func TestOfflineSigningWaitsOnlyOnce(t *testing.T) {
 	}
 	require.Less(t, len(synchronizations), transactionCount, "each call waited for the timeout of its own request")
 }
+
+// A node is current as soon as a halt ends, while its latest header is still the one before the halt.
+func TestHeaderFromBeforeAHaltDoesNotSetTheClock(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.CommitBlock(apitest.BlockOptions{TimeMs: uint64(time.Now().Add(-time.Hour).UnixMilli())})
+	ledger, estimates := c.newClient(Config{HedgeDelay: time.Minute}), make(chan time.Time, 1)
+	go func() { estimates <- ledger.EstimateBlockTime(t.Context()) }()
+	apitest.WaitUntil(t, func() bool { return ledger.GetVerifiedHeight() > 0 })
+	resumedAtMs := time.Now().UnixMilli()
+	c.CommitBlock(apitest.BlockOptions{TimeMs: uint64(resumedAtMs)})
+	require.GreaterOrEqual(t, (<-estimates).UnixMilli(), resumedAtMs)
+}

@@ -45,6 +45,8 @@ A heartbeat has the node's time, but a faulty node could move it forward and obt
 
 The first version sampled only every ten minutes. Block time jumps after a halt, so each transaction signed until the next sample had already expired, and payment files kept a lower bound of their own. Every verified header now raises the estimate. That version also made each `Sign` wait 4 s on a machine whose packets are dropped; now only the first one waits.
 
+A transfer that was started during a halt of 135 s still expired at once: its node became current before the next block, and supplied the header from before the halt. That looks the same as a local clock that is ahead, so taking the later of the two times is wrong. Both clients now wait for the next header if the latest is more than 30 s behind. A client whose clock is that far ahead waits up to one block interval for a sample. If no block arrives within one call's timeout, the old header counts, because the block interval may be longer.
+
 ## Reporting a consumed key
 
 A consumed key does not say which payment consumed it. Exit code 0 could hide a reused key, and exit code 4 invites a second payment, so it has code 6. A payment ID derives the key from the contents, and only then does a consumed key count as paid. A key derived from the ID alone would stop a changed amount from being paid, but could never report "paid" after pruning.

@@ -52,6 +52,7 @@ export interface PaymentResult {
 export class Client {
   readonly #options: Required<Pick<ClientOptions, "genesisHash" | "maxStateAgeMs" | "expiryConfirmations">>;
   readonly #pool: NodePool;
+  #clockSampling?: Promise<void>;
 
   constructor(options: ClientOptions) {
     encodeBytes32("genesisHash", hexToBytes(options.genesisHash));
@@ -77,7 +78,8 @@ export class Client {
 
   /** Returns the network's current time, or the local time while no node supplies a header. */
   async estimateBlockTimeMs(): Promise<bigint> {
-    if (this.#pool.clock.estimateTimeMs() === undefined) await this.#pool.fetchAnyLatestHeader();
+    if (this.#pool.clock.estimateTimeMs() === undefined) this.#clockSampling = this.#pool.sampleBlockTime();
+    await this.#clockSampling;
     return this.#pool.clock.estimateTimeMs() ?? BigInt(Date.now());
   }
 

@@ -9,6 +9,7 @@ import { ApiError, requireValid, VerificationError } from "./errors.js";
 import { verifyStateProof } from "./state.js";
 import { TrustChain } from "./trust.js";
 
+const MAX_SAMPLE_LAG_MS = 30_000n;
 const RETRY_DELAY_MS = 250;
 const CONCURRENT_ENDPOINT_COUNT = 4;
 
@@ -81,22 +82,29 @@ export class NodePool {
   }
 
   /** Any state proof has the latest header, and only a current node returns one. */
-  async fetchLatestHeader(node: NodeConnection): Promise<Header> {
-    const { proof } = await node.callMethod("GetState", { key: "0".repeat(64), min_height: "1" });
+  async fetchLatestHeader(node: NodeConnection, minHeight = 1n): Promise<Header> {
+    const { proof } = await node.callMethod("GetState", { key: "0".repeat(64), min_height: `${minHeight}` });
     const header = await this.verifyHeader(node, decodeBase64(proof?.certified_header));
     this.clock.addSample(header.timeMs);
     return header;
   }
 
   /** Returns the first latest header that one of several endpoints supplies, or undefined. */
-  async fetchAnyLatestHeader(excludedUrl?: string): Promise<Header | undefined> {
+  async fetchAnyLatestHeader(excludedUrl?: string, minHeight?: bigint): Promise<Header | undefined> {
     const { endpoints, attemptTimeoutMs } = this.#options;
     const signal = AbortSignal.timeout(attemptTimeoutMs);
     const calls = [...endpoints.slice(this.#preferredIndex), ...endpoints.slice(0, this.#preferredIndex)]
       .filter(({ url }) => url !== excludedUrl)
       .slice(0, CONCURRENT_ENDPOINT_COUNT)
-      .map(({ url, token }) => this.fetchLatestHeader(new NodeConnection(url, token, signal)));
+      .map(({ url, token }) => this.fetchLatestHeader(new NodeConnection(url, token, signal), minHeight));
     return Promise.any(calls).catch(() => undefined);
+  }
+
+  /** An old header means that the local clock is ahead or a halt has just ended. The next is right in both cases. */
+  async sampleBlockTime(): Promise<void> {
+    const header = await this.fetchAnyLatestHeader();
+    if (header && BigInt(Date.now()) - header.timeMs > MAX_SAMPLE_LAG_MS)
+      await this.fetchAnyLatestHeader(undefined, header.height + 1n);
   }
 
   async getChain(node: NodeConnection): Promise<TrustChain> {
