@@ -398,6 +398,19 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     }
   });
 
+  await context.test("a header from before a halt does not set the clock", async (context) => {
+    let oldProof: unknown;
+    let replayCount = 0;
+    const proxy = await startProxy(context, urls[0], "GetState", (body) => {
+      if (oldProof && replayCount++ === 0) body.proof = oldProof;
+      oldProof ??= body.proof;
+    });
+    const oldTimeMs = await createClient([proxy]).estimateBlockTimeMs();
+    while ((await createClient([urls[0]]).estimateBlockTimeMs()) < oldTimeMs + 1000n) await sleep(100);
+    context.mock.method(Date, "now", () => new Date().getTime() + 600_000);
+    assert.ok((await createClient([proxy]).estimateBlockTimeMs()) > oldTimeMs + 500n);
+  });
+
   await context.test("a batch above the body limit of a proxy is split", async (context) => {
     const proxy = await startProxy(context, urls[0], "SubmitBatch", () => {});
     const transaction = await client.signTransaction({ ...transfer, reference: "x".repeat(140) }, [issuer]);
