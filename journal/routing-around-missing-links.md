@@ -62,6 +62,20 @@ The slowest receipt took 2.75 s. Its cause is probably a batch that was forwarde
 
 The reference fleet of 150 was not run. In the simulator, 150 validators with 49 killed and 10% of the links cut had a p99 of 1.41 s. The case of asia at that size exceeded the time limit of its run, 20 s after the cut and without a violation.
 
+## A storm of link states at 150 validators
+
+The first [run with faults](promise-audit.md) on the reference fleet showed what 25 validators had hidden. Whenever 49 validators returned, the median validator's consensus lane rose from 70 KB/s to 4.0 MB/s and 2,400 messages a second, link states took 38% of its event loop, and rounds failed. There were three causes.
+
+| Cause | Change |
+|---|---|
+| Every common neighbor passed each advertisement over each missing link, which grows with the cube of the set | Three do, in an order that depends on the recipient. The periodic repetition still comes from everyone, so forwarders that withhold cost time only. |
+| A node advertised every 100 ms while its sessions came up, and all others verified each signature | The interval is at least 3 ms for each member: 450 ms at 150. A second link that fails just after the first is advertised that much later. |
+| In a round that is 200 ms late nobody votes, so many working links seemed missing, and tunnels were built for them | A keepalive precedes the timeout. |
+
+With 14 of 45 routers returning over 2 s, the first two changes together lowered the link states sent from 195,062 to 54,739.
+
+My first keepalive had no answer, on the assumption that both ends time out together. The earlier keepalive ended the silence at the other end, which then sent none, so one direction still went missing.
+
 ## Limits
 
 - Each relay that drops messages costs a tunnel one to three seconds, and every tunnel learns that for itself. A relay that delays messages by less than a second keeps its route.

@@ -14,12 +14,14 @@ const (
 	// A link is missing after idleSilenceTimeout without a message, which exceeds the interval of peers.Prober.
 	idleSilenceTimeout = 2 * time.Second
 	// votingSilenceTimeout applies instead to a validator that votes at least every maxVoteInterval.
-	votingSilenceTimeout = maxVoteInterval + 200*time.Millisecond
+	votingSilenceTimeout = maxVoteInterval + keepaliveLead
+	keepaliveLead        = 200 * time.Millisecond
 	maxVoteInterval      = time.Second
 	// successorDelay is how long a process must be silent before another with its key replaces it.
 	successorDelay = echoInterval + 250*time.Millisecond
-	// repeatInterval separates the repetitions to one neighbor after another, which repair a lost advertisement.
-	repeatInterval = time.Second
+	// advertisementIntervalPerMember, times the number of members, separates a node's advertisements.
+	// However many links change, a node then verifies at most one signature in this time.
+	advertisementIntervalPerMember = 3 * time.Millisecond
 )
 
 // advertisement is the latest verified wire.LinkState of a node.
@@ -49,7 +51,7 @@ func (a *advertisement) getLatestSequence() (sequence uint64) {
 	return sequence
 }
 
-// updateOwnLinkState signs a new advertisement if one is due, and returns when the next link would time out.
+// updateOwnLinkState signs a new advertisement if one is due, and returns when the next may be.
 func (r *Router) updateOwnLinkState(now time.Duration) (nextTimeoutAt time.Duration) {
 	nextTimeoutAt = math.MaxInt64
 	var missing []wire.NodeID
@@ -64,6 +66,10 @@ func (r *Router) updateOwnLinkState(now time.Duration) (nextTimeoutAt time.Durat
 	if r.self.state != nil && r.self.successor == nil && slices.Equal(missing, r.self.state.Missing) {
 		return nextTimeoutAt
 	}
+	if now < r.nextAdvertisementAt {
+		return min(nextTimeoutAt, r.nextAdvertisementAt)
+	}
+	r.nextAdvertisementAt = now + advertisementIntervalPerMember*time.Duration(len(r.members))
 	// The wall time usually exceeds the sequences of earlier processes. Otherwise a neighbor returns their last.
 	state := &wire.LinkState{
 		Origin: r.self.id, Sequence: max(r.self.getLatestSequence()+1, r.config.Environment.WallTimeMs()),
@@ -74,6 +80,24 @@ func (r *Router) updateOwnLinkState(now time.Duration) (nextTimeoutAt time.Durat
 	return nextTimeoutAt
 }
 
+// sendKeepalives sends one message on each link that is about to time out. In a late round
+// nobody votes, and all links of a complete mesh would otherwise seem missing.
+func (r *Router) sendKeepalives(now time.Duration) (effects effect.List, nextDueAt time.Duration) {
+	nextDueAt = math.MaxInt64
+	for _, other := range r.members {
+		dueAt := other.heardAt + r.computeSilenceTimeout(other) - r.scaleDuration(keepaliveLead)
+		switch {
+		case !other.canRoute || other.keepaliveSentAt >= dueAt:
+		case now < dueAt:
+			nextDueAt = min(nextDueAt, dueAt)
+		default:
+			other.keepaliveSentAt = now
+			effects.Send(wire.LinkStates{}, other.key)
+		}
+	}
+	return effects, nextDueAt
+}
+
 func (r *Router) computeSilenceTimeout(other *node) time.Duration {
 	if r.blockInterval <= maxVoteInterval && other.peer.Status().ProposeUntil == peers.NoProposeLimit {
 		return r.scaleDuration(votingSilenceTimeout)
@@ -82,6 +106,11 @@ func (r *Router) computeSilenceTimeout(other *node) time.Duration {
 }
 
 func (r *Router) handleLinkStates(now time.Duration, sender *node, message wire.LinkStates) (effects effect.List) {
+	// A keepalive ends the silence here, so without an answer its sender would hear nothing.
+	if len(message.States) == 0 && now >= sender.keepaliveSentAt+maxVoteInterval {
+		sender.keepaliveSentAt = now
+		return effect.SendTo(wire.LinkStates{}, sender.key)
+	}
 	for _, state := range message.States {
 		origin := r.membersByID[state.Origin]
 		if origin == nil {
@@ -144,47 +173,4 @@ func (r *Router) adoptSuccessor(now time.Duration, origin *node) effect.List {
 		return nil
 	}
 	return r.adoptLinkState(now, origin, origin.source, origin.successor)
-}
-
-// sendLinkStates sends each neighbor the advertisements that it lacks: this node's
-// own, and those of the reachable members to which it has no link.
-func (r *Router) sendLinkStates(reachable map[*node]bool) (effects effect.List) {
-	for _, neighbor := range r.members {
-		if !neighbor.canRoute {
-			continue
-		}
-		origins := r.members
-		if !areLinked(r.self, neighbor) {
-			origins = []*node{r.self}
-		}
-		var states []wire.LinkState
-		for _, origin := range origins {
-			isNeeded := origin == r.self || (origin != neighbor && !areLinked(origin, neighbor) && reachable[origin])
-			if isNeeded && neighbor.knownSequences[origin] < origin.state.Sequence {
-				neighbor.knownSequences[origin], states = origin.state.Sequence, append(states, *origin.state)
-			}
-		}
-		for part := range slices.Chunk(states, wire.MaxLinkStateCount) {
-			effects.Send(wire.LinkStates{States: part}, neighbor.key)
-		}
-	}
-	return effects
-}
-
-// RepeatLinkStates sends every neighbor its advertisements again, as a stalled round does with votes.
-func (r *Router) RepeatLinkStates(now time.Duration) effect.List {
-	for _, neighbor := range r.members {
-		clear(neighbor.knownSequences)
-	}
-	return r.requestUpdate(now)
-}
-
-// repeatToNextMember returns when it is due again.
-func (r *Router) repeatToNextMember(now time.Duration) time.Duration {
-	if now >= r.repeatAt {
-		r.repeatCount++
-		clear(r.members[r.repeatCount%len(r.members)].knownSequences)
-		r.hasChanged, r.repeatAt = true, now+r.scaleDuration(repeatInterval)
-	}
-	return r.repeatAt
 }

@@ -1,6 +1,6 @@
 // Package routing carries messages between validators whose link is missing.
 //
-// Each validator advertises whom it does not hear (link_state.go). From these
+// Each validator advertises whom it does not hear (link_state.go, flooding.go). From these
 // advertisements, a sender finds a path through other validators (graph.go) and keeps
 // a tunnel over it (tunnel.go), whose envelopes only the two ends can create
 // (envelope.go). To all other components, a tunnel is a session.
@@ -78,8 +78,8 @@ type node struct {
 type link struct {
 	hasSession bool
 	// canRoute means that the session is open and has wire.CapabilityRouting.
-	canRoute bool
-	heardAt  time.Duration
+	canRoute                 bool
+	heardAt, keepaliveSentAt time.Duration
 	// knownSequences holds the latest advertisement of each origin that the node has sent or was sent.
 	knownSequences map[*node]uint64
 	budgets        relayBudgets
@@ -106,7 +106,10 @@ type Router struct {
 	// advancedAt is zero only before the first call of Advance.
 	advancedAt, updateAt, earliestUpdateAt, repeatAt time.Duration
 	repeatCount                                      int
-	envelopeSequence                                 uint64
+	// repeatRecipient gets every advertisement that it lacks in the next update, or is nil.
+	repeatRecipient     *node
+	nextAdvertisementAt time.Duration
+	envelopeSequence    uint64
 }
 
 // NewRouter returns a Router without members.
@@ -219,9 +222,10 @@ func (r *Router) postponeUpdate(updateAt time.Duration) {
 	r.updateAt, r.earliestUpdateAt, r.isPostponed = updateAt, updateAt, true
 }
 
-func (r *Router) runUpdate(now time.Duration) (effects effect.List) {
+func (r *Router) runUpdate(now time.Duration) effect.List {
 	r.isPostponed = false
-	r.updateAt = min(r.repeatToNextMember(now), max(r.updateOwnLinkState(now), now+r.scaleDuration(updateInterval)))
+	effects, nextKeepaliveAt := r.sendKeepalives(now)
+	r.updateAt = min(r.repeatToNextMember(now), max(min(nextKeepaliveAt, r.updateOwnLinkState(now)), now+r.scaleDuration(updateInterval)))
 	// The events go last: the messages that they cause get higher sequences than the echoes.
 	var events effect.List
 	for _, other := range r.members {
