@@ -48,6 +48,28 @@ A node cannot tell the backlog of an outage from the start of an overload by its
 
 The first block after an outage or a leaderless block cannot be streamed. It now has the fifth of the limit that a later round has, for [the same reason](bare-quorum.md#later-rounds-and-slow-relays).
 
+## The backlog of a failure with a bare quorum
+
+On the fleet, 49 of 150 validators were paused at 10,000 tx/s, the proposer among them. There is one run of each release.
+
+| Release | Blocks after the pause | Slowest receipt |
+|---|---|---|
+| 3 | 2,017 in round 1; 15,078; 11,117; 28,557; 12,147 | 8.3 s |
+| 4, before this section's change | 7,600 in round 1; a second failed round, then 3,343; 18,962; 30,747; 35,028 | 11.0 s |
+
+Blocks of 10,000 with spare voters had justified a capacity of 38,000. After a failure, blocks of 30,000 to 38,000 had little time to stream. Their proposals arrived after 550 to 670 ms. The slowest machines, about half as fast as the proposer, then needed about 300 ms for signatures, 350 ms for execution and 400 ms for hashing. In the second failed round, 4 of the 101 had not prevoted at the timeout. All 101 reported that correct proposer, and 87 reported another one as late.
+
+| Option | Verdict |
+|---|---|
+| Halve the capacity at the first commit by a bare quorum | Too late: the paused validators had voted at that block's parent, and the next block is already being streamed |
+| Halve the limit whenever votes at the parent are missing | In a healthy network they are in flight while the next block streams |
+| A fifth of the limit after a failed round | 7,600 is below the load, so the backlog grows |
+| Half of the capacity if votes are missing after a failed round or a bare commit; each block within the budget proves up to a quarter more (chosen) | 19,000, then at most 23,750. The fleet committed 18,962 in round 0 |
+
+Only the last was built, and it has scripted tests but no fleet run yet. By calculation, the 33,000 waiting transactions drain in three or four blocks.
+
+With a bare quorum, validators no longer report a late block, or the failure of a block that they prevoted or are executing. The cost is that faulty validators with over a quarter of the power can withhold their votes to obtain that exemption. A missing block is still reported, and so are omissions from a punctual one.
+
 ## Real processes
 
 `benchmarks/flow_control.sh` on one machine of 32 AMD EPYC cores, over loopback, with `GOMAXPROCS=2` for each validator and three cases at once. Each cell has three checked runs, which precede the correction in the first item below. Release 4 also differs in its API and elsewhere, so the overload row is not this change alone. Nothing was run on the fleet.

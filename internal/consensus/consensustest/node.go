@@ -117,6 +117,13 @@ func (n *Node) BeginHeight() {
 	}
 }
 
+// RecordVoters notes in Table that all but the last absentCount validators voted at the current height.
+func (n *Node) RecordVoters(absentCount int) {
+	for index := range n.Current.Len() - absentCount {
+		n.Table.RecordVote(n.Current.At(index), protocol.Ballot{Type: protocol.VotePrevote, Height: n.Current.Height()})
+	}
+}
+
 // WallTimeMs returns the wall time at Now.
 func (n *Node) WallTimeMs() uint64 { return GenesisTimeMs + uint64(n.Now.Milliseconds()) }
 

@@ -40,8 +40,9 @@ type Commit struct {
 
 // Controller holds the state from which the limits of one node follow.
 type Controller struct {
-	current   *peers.View
-	estimator capacityEstimator
+	current    *peers.View
+	estimator  capacityEstimator
+	bareQuorum bareQuorumLimit
 	// ownCount and totalCount are decaying sums of this node's and of all committed transactions.
 	ownCount, totalCount int
 	isBacklogged         bool
@@ -53,11 +54,21 @@ type Controller struct {
 // NewController returns a Controller with the initial limits. A start may end
 // an outage, so it counts as one. BeginHeight must precede any event.
 func NewController() *Controller {
-	return &Controller{estimator: capacityEstimator{capacity: initialCapacity}, queueShares: outageQueueShares}
+	c := &Controller{estimator: capacityEstimator{capacity: initialCapacity}, queueShares: outageQueueShares}
+	c.bareQuorum.resetCount(initialCapacity)
+	return c
 }
 
 // BeginHeight sets the validators that share the next block.
 func (c *Controller) BeginHeight(current *peers.View) { c.current = current }
+
+// EnterRound takes each round of the current height. A later round leaves a backlog
+// for the next block, which is streamed before a commit shows that voters are missing.
+func (c *Controller) EnterRound(round uint32) {
+	if round > 0 {
+		c.bareQuorum.suspectedHeight = c.current.Height() + 1
+	}
+}
 
 // HandleFailedRound takes a round that timed out with a quorum
 // online, and how many transactions this node had decoded for its block.
@@ -75,6 +86,11 @@ func (c *Controller) HandleCommit(commit Commit) effect.List {
 	case c.isStreamed(height, commit.Round):
 		c.updateQueue(commit)
 		c.updateCapacity(commit)
+	}
+	if c.current.HasBareQuorum() {
+		c.bareQuorum.suspectedHeight = c.current.Height() + 1
+	} else {
+		c.bareQuorum.resetCount(c.GetCapacity())
 	}
 	return effect.List{SetAdmissionLimit{Count: c.computeAdmissionLimit()}}
 }
@@ -98,6 +114,7 @@ func (c *Controller) updateCapacity(commit Commit) {
 	}
 	if c.current.HasBareQuorum() {
 		block.budget += bareQuorumBudget
+		c.bareQuorum.addMeasurement(block)
 	}
 	capacity := c.estimator.capacity
 	c.estimator.addLowerBound(block, c.isBacklogged)

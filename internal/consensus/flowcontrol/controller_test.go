@@ -11,7 +11,7 @@ func TestScripts(t *testing.T) {
 		c := NewController()
 		return consensustest.Component{BeginHeight: func() { c.BeginHeight(n.Current) }, Commands: consensustest.Commands{
 			"limits": func(a consensustest.Arguments) {
-				height, round := n.Current.Height(), uint32(a.GetInt("round"))
+				height, round := n.Current.Height()+uint64(a.GetInt("height-offset")), uint32(a.GetInt("round"))
 				n.Printf("block=%d forward=%d", c.GetBlockLimit(height, round), c.GetForwardLimit(height, round))
 			},
 			"proposer-limits": func(a consensustest.Arguments) {
@@ -30,6 +30,8 @@ func TestScripts(t *testing.T) {
 					n.BeginHeight()
 				}
 			},
+			"enter-round":   func(a consensustest.Arguments) { c.EnterRound(uint32(a.GetInt("round"))) },
+			"record-voters": func(a consensustest.Arguments) { n.RecordVoters(a.GetInt("absent")) },
 			"fail-round": func(a consensustest.Arguments) {
 				for range max(1, a.GetInt("repeat")) {
 					c.HandleFailedRound(a.GetInt("decoded"))

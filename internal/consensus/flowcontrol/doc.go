@@ -19,6 +19,11 @@
 // An outage, which is a height that exceeds the bound on block gaps,
 // says nothing about the capacity and leaves it unchanged.
 //
+// A bare quorum waits for its slowest member, which no block with spare voters has
+// measured. Its blocks therefore start at half of the capacity, or of initialCapacity
+// if that is higher. Each block that it decides within the budget proves up to a
+// quarter more than its own size. The capacity remains the upper bound.
+//
 // # Limits
 //
 // A node's share is the capacity times its part of recent blocks, and at least an

@@ -15,7 +15,7 @@ func (c *Controller) GetCapacity() int { return c.estimator.capacity }
 // GetBlockLimit returns what this node accepts for its block of height and round.
 func (c *Controller) GetBlockLimit(height uint64, round uint32) int {
 	if c.isStreamed(height, round) {
-		return c.GetCapacity()
+		return c.computeUsableCapacity(height)
 	}
 	return c.GetCapacity() / unstreamedDivisor
 }
@@ -75,7 +75,7 @@ func (c *Controller) computeShare(blockLimit int) int {
 
 // IsFullBlock reports whether another proposer's block of transactionCount may have been at its limit.
 func (c *Controller) IsFullBlock(transactionCount int) bool {
-	return transactionCount >= c.GetCapacity()/2
+	return transactionCount >= c.computeUsableCapacity(c.current.Height())/2
 }
 
 // CanShrink reports whether a much smaller block than one of transactionCount is possible.

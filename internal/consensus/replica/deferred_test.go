@@ -58,12 +58,14 @@ func TestOnePeerCannotOccupyTheDeferredCapacity(t *testing.T) {
 
 func TestOwnEarlyBatchReachesOwnBlock(t *testing.T) {
 	n := consensustest.NewNode(t)
-	shared := dissemination.Config{Key: n.GetKey("v0"), Limits: flowcontrol.NewController()}
+	flow := flowcontrol.NewController()
+	shared := dissemination.Config{Key: n.GetKey("v0"), Limits: flow}
 	r := &Replica{environment: fixedClock{}, table: n.Table, deferred: newDeferredMessages(n.Table.ListPeers), assembler: dissemination.NewAssembler(shared, nil)}
 	r.builder = dissemination.NewBuilder(shared, r.assembler)
 	beginHeight := func() {
 		n.BeginHeight()
 		r.current, r.next, r.machine = n.Current, n.Next, n.Machine
+		flow.BeginHeight(n.Current)
 		r.assembler.BeginHeight(n.Current, n.Next, n.Machine)
 		r.builder.BeginHeight(n.Current, n.Next, n.Machine, 0)
 		r.deferred.replayMessages(r.handleWhileRunning)

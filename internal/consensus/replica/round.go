@@ -1,14 +1,18 @@
 package replica
 
-import "nerova.example/ledger/internal/consensus/pacemaker"
+import (
+	"nerova.example/ledger/internal/consensus/pacemaker"
+	"nerova.example/ledger/protocol"
+)
 
 func (r *Replica) enterRound(round uint32) {
 	now := r.now()
+	r.flow.EnterRound(round)
 	if proposerIndex, found := r.pacemaker.FindFailedAttempt(now); found && !r.tracker.HasRejection() {
 		r.flow.HandleFailedRound(r.assembler.CountDecoded(proposerIndex))
 	}
 	if proposer := r.pacemaker.FindFailedProposer(now, r.tracker.HasRejection()); proposer != nil {
-		r.reporter.HandleFailedRound(proposer)
+		r.reporter.HandleFailedRound(proposer, r.hasPrevotedFirstRound() || r.pipeline.IsExecuting())
 	}
 	// The local clock may have failed the round, which the peers must learn before the height ends.
 	r.table.MeasureClockSkew()
@@ -16,6 +20,14 @@ func (r *Replica) enterRound(round uint32) {
 	r.assembler.EnterRound()
 	r.perform(r.pacemaker.EnterRound(now, round))
 	r.deferred.replayMessages(r.handleWhileRunning)
+}
+
+func (r *Replica) hasPrevotedFirstRound() bool {
+	if !r.current.IsValidator() {
+		return false
+	}
+	_, found := r.machine.FindVote(r.current.SelfIndex(), 0, protocol.VotePrevote)
+	return found
 }
 
 func (r *Replica) advanceProposerChoice() { r.perform(r.pacemaker.AdvanceProposer(r.now())) }

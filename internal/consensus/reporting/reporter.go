@@ -59,9 +59,13 @@ func (r *Reporter) BeginHeight(parent *chain.Head, current *peers.View) {
 }
 
 // HandleFailedRound takes a proposer that had its whole round, with a quorum online, and got no block committed.
-func (r *Reporter) HandleFailedRound(proposer *peers.Peer) {
+// isBlockDelivered means that this node prevoted the block or is still executing it. That
+// excuses the proposer if the quorum is bare, because one slow voter then fails the round.
+func (r *Reporter) HandleFailedRound(proposer *peers.Peer, isBlockDelivered bool) {
 	r.excusedHeight = r.current.Height() + 1
-	r.submitReport(proposer, "failed_round")
+	if !isBlockDelivered || !r.current.HasBareQuorum() {
+		r.submitReport(proposer, "failed_round")
+	}
 }
 
 // HandleCommit judges the committed turn of the current height.
@@ -71,6 +75,8 @@ func (r *Reporter) HandleCommit(turn Turn) {
 	isLate := turn.Duration > max(minLateDuration, 2*usualDuration)+2*turn.ExecutionDuration
 	switch {
 	case r.current.Height() == r.excusedHeight:
+	case isLate && r.current.HasBareQuorum():
+		// The slowest voter determines turn.Duration.
 	case isLate:
 		r.submitReport(turn.Proposer, "late_block")
 	case 3*turn.IncludedCount < 2*min(turn.IncludedCount+turn.OmittedCount, turn.GuaranteedCount):

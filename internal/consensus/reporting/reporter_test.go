@@ -35,11 +35,13 @@ func TestScripts(t *testing.T) {
 				n.BeginHeight()
 			},
 			"fail-round": func(a consensustest.Arguments) {
-				r.HandleFailedRound(n.GetPeer(a.GetString("proposer")))
+				n.RecordVoters(a.GetInt("absent"))
+				r.HandleFailedRound(n.GetPeer(a.GetString("proposer")), a.HasKey("delivered"))
 				finishHeight()
 			},
 			"commit": func(a consensustest.Arguments) {
 				for range max(1, a.GetInt("repeat")) {
+					n.RecordVoters(a.GetInt("absent"))
 					r.HandleCommit(Turn{
 						Proposer: n.GetPeer("v1"), Duration: a.GetDuration("duration"), ExecutionDuration: a.GetDuration("execution"),
 						IncludedCount: a.GetInt("included"), OmittedCount: a.GetInt("omitted"), GuaranteedCount: 300,
