@@ -165,3 +165,82 @@ The chain has 58 more client transactions than the original lines have receipts.
 - Sustained overload, API limits, payment files, statements, receipt files, mint and burn.
 
 The record does not show whether `expired` came from two nodes, how long a refusal was withheld, or which answers the SDK rejected.
+
+## The first fleet audit of release 4
+
+A model that had written none of the code audited commit 3569905, with releases 2 and 3 at f6bfa20 and 64012a3. The main job kept its latency and no answer was wrong. One run broke the 5 s bound, and T5, T7 and one case of T14 missed their targets.
+
+The fleet had 150 AMD EPYC virtual machines of 2 cores and five client machines of 8, in the five reference regions. Their speeds differ by up to a factor of two, and their tunnels use their own cores. Each run was made once, with the [fleet command](../docs/devnet.md#fleets) and `--accounts 10000000`.
+
+| Run | Seed | Further flags |
+|---|---|---|
+| Upgrade | 5554657201 | `--validators 150 --operators 60 --rolling-upgrade --duration 8m --rate 3000 --bursts 2 --burst-duration 60s` |
+| Faults | 1684152526 | A scenario, `--duration 240s --rate 3000 --bursts 1 --burst-duration 100s` |
+| Links | 6219709866 | A scenario, `--duration 142s --rate 3000` |
+| Pause, on release 4 and on release 3 | 6049033635 | A scenario, `--duration 36s --rate 10000` |
+
+The faults and links runs added `--keyed-share 0.5 --resign-share 0.03 --cancel-share 0.005 --resubmit-share 0.005 --settlement-share 0.01 --overdraft-share 0.001`. Each group of 49 validators held the next proposers.
+
+### Promises
+
+Besides the checker, a script without product code replayed every client's record against the trace, on its own ledger. In the faults and links runs, each validator was also asked for a balance twice a second, without the SDK or `min_height`.
+
+| Promise | Evidence from the upgrade, faults and links runs |
+|---|---|
+| One certified block per height | All receipts and summarized headers of a height have one hash. All 14,359 summarized certificates have at least 101 signers. Only the SDK and the checker verified signatures. |
+| Acknowledged transactions survive and execute once | All 4,125,942 lines were answered. No transaction has two positions, and no position two transactions. The power loss on all validators lost no receipt. |
+| At most one payment per key | 885,171 keys closed, and none of their 63,569 later payments and cancels moved money. |
+| Reads are right and current | All 96,631 answered balances equal the replay at their height. None lacked a block that a client had seen more than 3.8 s earlier. Gapless streams are the checker's verdict alone. |
+| A block within 5 s | **Broken once:** 7.0 s after height 119 of the faults run. |
+| Activation without divergence | Versions 3 and 4 activated at heights 232 and 490. No line used an inactive feature, so that refusal was not tested. |
+
+The script first reported 14 wrong results. It expected a second cancel to fail, but the specification lets it succeed. With that corrected, the same record had none.
+
+### The main job
+
+T1 was 1.41 s, with 1.42 and 1.45 s in the bursts and no failed round. Release 4 costs more CPU, as two windows of 28 s at 3,000 tx/s after the restarts show. Figures other than the p99 are medians over the machines.
+
+| | Release 3 | Release 4 |
+|---|---|---|
+| p99 | 1.335 s | 1.364 s |
+| Cores of the machine (T7, target 0.45) | 0.41 | **0.57** |
+| Cores of the node | 0.205 | 0.280 |
+| Messages sent per second on the consensus lane | 298 | 607 |
+
+The whole last phase, restarts included, took 0.66 core. By their interval, freshness probes and their replies account for 199 of the added messages. The rest were not identified. Periodic tasks such as the scrubs took 0.016 core.
+
+### Faults
+
+| Fault | tx/s | Longest block gap | Result |
+|---|---|---|---|
+| 50 paused for 20 s (T6) | 3,000 | 22.0 s | The p99 was below 2 s again 4 s after their return. No `overloaded`, but 1,375 lines ended as `unavailable`. |
+| 49 killed for 13 s (T5) | 10,000 | 2.4 s | Slowest receipt 2.8 s, and 5.9 s at their return |
+| 49 paused, 22 s after that return | 10,000 | **7.0 s** | Slowest receipt **21.6 s** |
+| 49 cut off | 10,000 | 4.8 s | Slowest receipt **14.1 s** |
+| 20 disks restored and two wiped | 3,000 | Under 1.6 s | p99 1.43 s. They voted after 26 s at the earliest, and five not within 43 s. |
+| Power loss on all | 3,000 | 10.1 s | A block 6.0 s after the 101st process started, and 0.8 s after a quorum reported `voting` |
+| Asia cut from both European regions (T14) | 3,000 | Under 1.6 s | p99 1.59 s |
+| 10% of links cut and 49 killed (T14) | 3,000 | 3.6 s | p99 **3.19 s** |
+
+The pause was then isolated, and run on both releases on the same machines. The failure fell on different heights, so the proposers differed.
+
+| 49 paused for 13 s | Release 3 | Release 4 |
+|---|---|---|
+| Slowest receipt | 8.3 s | 11.0 s |
+| Failed rounds | 1 | 2 |
+| p99 from their return | 1.71 s | 3.22 s |
+| Consensus lane of the median validator at their return | 38 KB/s | 4,054 KB/s |
+
+### Causes
+
+- **Catch-up is barely faster than the chain at 10,000 tx/s.** The killed validators needed a median of 16 s to vote after missing 13 s. Three were still catching up when the pause made them necessary for the quorum, which explains the 7.0 s gap. One still was at the partition.
+- **Link states flood the network when validators return.** Verifying them and updating routes took 38% of the event loop, and the prevote stage rose from 72 to 1,005 ms. The suspected trigger, from reading only, is that 1.2 s of silence in a late round makes every link look missing.
+- **The block after a failure can fail too.** In the isolated pause, four of the 101 remaining validators had not prevoted the backlog's block at the timeout.
+- **A dead proposer's block did not reach everyone.** In the links run, 92 validators prevoted it and nine timed out without it. That one failed round accounts for the missed p99.
+- **Redials are expensive.** A proxy accepts connections for a dead validator, and the resulting dials took 32% of the node's CPU.
+
+One guess was wrong: that a majority had reported healthy proposers. In the logs that survived, every such proposer had been paused or killed. A healthy one got at most 63 of the necessary 76 reports.
+
+### Not covered by these runs
+
+T3 was dropped for the diagnosis. The power loss erased most of the faults run's node logs. The runs had no Byzantine validator, divergence, restored quorum, follower or cold state, and did not test pruning or API budgets at their limits.
