@@ -24,15 +24,20 @@ const (
 	maxScrubBytesPerSecond = 64 << 20
 	// stateScrubBytesPerSecond counts entries, and costs about 400 random reads a second.
 	stateScrubBytesPerSecond = 1 << 20
+	// A pass over more than maxUnpacedSize bytes is spread over minPassDuration.
+	maxUnpacedSize  = 32 << 20
+	minPassDuration = 24 * time.Hour
 )
 
 // ScrubLog reads the whole log repeatedly until ctx ends. The log records the damage for a Repairer.
 func ScrubLog(ctx context.Context, log *blocklog.Log, logger *slog.Logger) {
 	periodic.RunTask(ctx, scrubPause, func() {
 		extents := log.ListExtents()
-		throttle := newThrottle(ctx, min(max(sumSizes(extents)/int64(scrubPeriod/time.Second), minScrubBytesPerSecond), maxScrubBytesPerSecond))
+		totalSize := sumSizes(extents)
+		throttle := newThrottle(ctx, min(max(totalSize/int64(scrubPeriod/time.Second), minScrubBytesPerSecond), maxScrubBytesPerSecond))
 		start := rand.IntN(len(extents) + 1)
 		for _, extent := range slices.Concat(extents[start:], extents[:start]) {
+			startedAt := time.Now()
 			transitions, err := log.VerifySegment(extent.FirstHeight, throttle)
 			if ctx.Err() != nil {
 				return
@@ -41,6 +46,9 @@ func ScrubLog(ctx context.Context, log *blocklog.Log, logger *slog.Logger) {
 			}
 			if err = errors.Join(err, restoreTransitions(log, logger, transitions)); err != nil {
 				logger.Error("cannot scrub the block log", "error", err)
+			}
+			if paceScrub(ctx, startedAt, extent.Size, totalSize) != nil {
+				return
 			}
 		}
 	})
@@ -53,12 +61,14 @@ func ScrubState(ctx context.Context, store *state.Store, reportDamage func(error
 	prefix := trie.NewPrefix(protocol.Hash{byte(rand.Uint32())}, 8)
 	periodic.RunTask(ctx, scrubPause, func() {
 		for {
-			view := store.AcquireView()
+			startedAt, view := time.Now(), store.AcquireView()
 			chunk, err := view.ReadChunkFromDisk(prefix)
 			view.Release()
 			switch {
 			case err == nil:
-				if prefix = findNextSubtree(chunk.Prefix); throttle(int64(len(chunk.Entries))) != nil || prefix.Depth == 0 {
+				prefix = findNextSubtree(chunk.Prefix)
+				readSize := int64(len(chunk.Entries))
+				if throttle(readSize) != nil || paceScrub(ctx, startedAt, readSize, store.GetStatistics().LiveSize) != nil || prefix.Depth == 0 {
 					return
 				}
 			case errors.Is(err, state.ErrCorrupt) || prefix.Depth == 0:
@@ -69,6 +79,15 @@ func ScrubState(ctx context.Context, store *state.Store, reportDamage func(error
 			}
 		}
 	})
+}
+
+// paceScrub waits until a read of readSize bytes, which began at startedAt, has taken its share of minPassDuration.
+func paceScrub(ctx context.Context, startedAt time.Time, readSize, totalSize int64) error {
+	if totalSize <= maxUnpacedSize {
+		return nil
+	}
+	share := time.Duration(float64(minPassDuration) * float64(readSize) / float64(totalSize))
+	return periodic.Sleep(ctx, share-time.Since(startedAt))
 }
 
 // findNextSubtree returns the largest subtree that starts after prefix, or the whole trie after its last key.
