@@ -61,3 +61,36 @@ Three fifths of the time is in the trie. The next step is option 2, which cut th
 A returning validator judged the network's height by the power of its peers in its own, outdated set. With 3 of 150 former members reachable it would have reported `starting` throughout, with no progress and no switch to a snapshot. Until its handshake completes, it now counts peers instead.
 
 A certificate holds only the first quorum of votes, so the returning validator's signature took up to 10 heights to appear in one. The benchmark and the tests stop another validator to prove that its votes count.
+
+## A restart at 10,000 tx/s is bound by cold memory
+
+On 150 two-core virtual machines with a state of 0.73 GB, 49 validators were killed for 13 s. They voted 9 to 27 s after their start, and a second fault in that time stopped blocks for 7 s. These are medians over about 20 s after the start, from metrics and `/proc/stat`. No CPU profile covers a start.
+
+| | Restarted | Others |
+|---|---|---|
+| Blocks committed | 30 | 18 |
+| Rules and hashing per block | 178 + 174 ms | 58 + 99 ms |
+| Cores: user, kernel, stolen by the host, idle | 0.74, 0.87, 0.17, 0.12 | 0.54, 0.44, 0.07, 0.82 |
+| Growth of resident memory | 1.88 GB | 3 MB |
+| State pages read, of 178,000 | 218,000 | 1 |
+
+A restarted validator has no idle CPU, and spends more than half of its 22 CPU seconds in the kernel. These estimates multiply the counts by costs that were measured elsewhere:
+
+| Cause | Estimate | Basis |
+|---|---|---|
+| First touch of the heap and the leaf cache | 8 to 9 s | 460,000 pages at [16.5 to 19.6 µs](memory-first-touch.md). On the development machine it took 12 µs, and 0.2 µs for memory that had just been freed. |
+| Reading and verifying cold pages | 2 s or more | 8 to 15 µs a page on the development machine, or 5 µs in key order. |
+| Blocks received twice | 0.5 s | 94 MB on the sync lane (51 to 151), where the 18 blocks that were not seen live need about 50 MB. The lane also carries pulled segments. |
+
+Our first guesses were wrong. Live shards are received (116 MB) but hardly relayed (1.5 MB sent), and those of later heights are deferred before verification. Building the conservation check's balance sheet is 3.7% of the profiles of nine validators that caught up around a pause, so the check stays.
+
+Two changes followed. Neither has been measured on the fleet, and neither removes the largest cause.
+
+- **No request times out while the next four blocks are buffered.** A node that is short of CPU reads responses late, and then asked a second peer for blocks that it could not execute yet. A stalled peer is replaced once fewer than four blocks remain.
+- **A scrub of more than 32 MiB is spread over about a day.** Periodic tasks, mostly the two scrubs, took 0.78 of 13.1 CPU seconds at 3,000 tx/s, and the scrubs began 15 s after a start. A pass over 0.5 GB of state took under ten minutes, so the cost should fall more than a hundredfold. Damage that nothing else reads is found that much later. A pause of a day between passes would either never scrub a node that restarts daily, or scrub at full speed during each catch-up.
+
+Not done:
+
+- **A small heap until the node votes.** We estimate that it saves 2 s of first touch and costs as much in garbage collection, and it moves the first touch to the first live blocks. Only a fleet run can decide.
+- **Loading the signer filter before the rest of the warm-up,** which barely advances during catch-up. It reads a leaf twice, and would save about 5 ms a block by the figures in [signer-lookup](signer-lookup.md).
+- **Keeping the leaf cache in shared memory across a restart** would remove half of the first touch and the cold reads. It is the most promising step, but the cache would no longer hold only nodes that this process verified.

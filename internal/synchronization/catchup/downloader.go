@@ -111,14 +111,28 @@ func (d *Downloader) PlanRequests(now time.Duration, firstHeight uint64) []Reque
 
 // expireRequests precedes planning, which stops at the first height without a
 // free source. Lost requests above that height would otherwise keep the source busy.
+//
+// No request times out while execution has a backlog. A node that is short of CPU
+// reads its responses late, and a second copy of a block would slow it further.
 func (d *Downloader) expireRequests(now time.Duration, firstHeight uint64) {
+	canTimeOut := !d.hasBacklog(firstHeight)
 	for height, pending := range d.downloads {
 		isInFlight := pending.block == nil && pending.current != nil
-		if height >= firstHeight && isInFlight && (now >= pending.deadline || pending.current.height < height) {
+		if height >= firstHeight && isInFlight && ((canTimeOut && now >= pending.deadline) || pending.current.height < height) {
 			pending.failRequest()
 			pending.deadline = now
 		}
 	}
+}
+
+// hasBacklog reports whether minWindowBlocks blocks from firstHeight on are buffered.
+func (d *Downloader) hasBacklog(firstHeight uint64) bool {
+	for offset := range uint64(minWindowBlocks) {
+		if d.PeekBlock(firstHeight+offset) == nil {
+			return false
+		}
+	}
+	return true
 }
 
 // selectSource returns the most reliable peer that should deliver height

@@ -73,3 +73,22 @@ func TestLostRequestsExpireAboveAHeightWithoutAFreeSource(t *testing.T) {
 	require.NotEmpty(t, requests)
 	require.EqualValues(t, missingHeight, requests[0].Height)
 }
+
+func TestRequestsDoNotTimeOutWhileExecutionHasBacklog(t *testing.T) {
+	const lateHeight = 6
+	downloader := catchup.NewDownloader()
+	// Five deliveries open the window to five blocks, from height 2 to lateHeight.
+	for height := uint64(1); height < lateHeight; height++ {
+		downloader.SetPeerRange(faultyPeer, 1, height, 0)
+		downloader.PlanRequests(0, height)
+		require.True(t, downloader.AddBlock(0, faultyPeer, wire.Block{Block: &protocol.Block{Header: protocol.Header{Height: height}}}))
+	}
+	downloader.MarkCommitted(1)
+	downloader.SetPeerRange(faultyPeer, 1, lateHeight, 0)
+	require.Equal(t, []catchup.Request{{Peer: faultyPeer, Height: lateHeight}}, downloader.PlanRequests(0, 2))
+	downloader.SetPeerRange(correctPeer, 1, lateHeight, 0)
+	require.Empty(t, downloader.PlanRequests(time.Minute, 2))
+
+	downloader.MarkCommitted(2)
+	require.Equal(t, []catchup.Request{{Peer: correctPeer, Height: lateHeight}}, downloader.PlanRequests(time.Minute, 3))
+}
