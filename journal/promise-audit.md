@@ -244,3 +244,62 @@ One guess was wrong: that a majority had reported healthy proposers. In the logs
 ### Not covered by these runs
 
 T3 was dropped for the diagnosis. The power loss erased most of the faults run's node logs. The runs had no Byzantine validator, divergence, restored quorum, follower or cold state, and did not test pruning or API budgets at their limits.
+
+## The fleet audit of release 4 after the last fixes
+
+Another model that had written none of the code repeated the faults, pause and links runs on commit b48be59. That commit bounds the traffic of link states, limits blocks under a bare quorum, spreads the scrubs, and repeats fewer block requests. No run violated a promise. T5 and one case of T14 still miss their targets, CPU use has not fallen, and the cause of the earlier 7.0 s gap remains.
+
+The fleet again had 150 virtual machines of 2 cores and five client machines of 8 (AMD EPYC where sampled), in the five reference regions. They were new machines, whose speeds differ by up to a factor of two and whose tunnels use their own cores. Every figure comes from one run, so small differences between the audits mean nothing, and the gain of each fix alone is unknown. Flags and timing were unchanged. The seeds were 1221704553 (faults), 4830953943 (pause) and 6647166874 (links). The first launch of the faults run reached the machines after its start time, and was stopped before any client had recorded a line.
+
+### Promises after the fixes
+
+The checker found no violation, and the independent replay agreed.
+
+| Promise | Evidence from the three runs |
+|---|---|
+| One certified block per height | Each of the 500 heights has one hash. All 14,432 summarized certificates have at least 101 signers. |
+| Acknowledged transactions survive and execute once | All 2,206,537 lines were answered. No transaction has two positions, and no position two transactions. The power loss on all validators lost no receipt. |
+| At most one payment per key | 885,000 keys closed, and none of their 63,865 later payments and cancels moved money. |
+| Reads are right and current | All 98,821 answered balances equal the replay at their height. None lacked a block that a client had seen more than 4.0 s earlier. Gapless streams are the checker's verdict alone. |
+| A block within 5 s | With a quorum, the longest gap was 3.9 s. After the power loss on all, a block followed 5.5 s after the 101st process started, and 0.6 s after a quorum reported `voting`. |
+| Inactive features and divergence | Not exercised: all validators ran release 4 and protocol version 4. |
+
+### Comparison
+
+| Fault | Measure | 3569905 | b48be59 | Target |
+|---|---|---|---|---|
+| 50 paused for 20 s (T6) | Time until the p99 is below 2 s | 4 s | 4 s | 8 s |
+| | Lines ended as `unavailable` | 1,375 | 673 | |
+| | Lines ended as `overloaded` | 0 | 0 | 0 |
+| 49 killed (T5) | Slowest receipt | 2.8 s | **4.7 s** | 4 s |
+| | Slowest receipt at their return | 5.9 s | 5.6 s | |
+| 49 paused, 22 s after that return (T5) | Slowest receipt | 21.6 s | **11.9 s** | 4 s |
+| | Longest block gap | 7.0 s | 3.9 s | 5 s |
+| 49 cut off (T5) | Slowest receipt | 14.1 s | **7.9 s** | 4 s |
+| Power loss on all | Block gap | 10.1 s | 9.7 s | |
+| Asia cut from both European regions (T14) | p99 | 1.59 s | 1.58 s | 2.5 s |
+| 10% of links cut and 49 killed (T14) | p99 | 3.19 s | **3.35 s** | 2.5 s |
+| | Longest block gap | 3.6 s | 3.6 s | 5 s |
+
+The release 3 column below is the first audit's control, on its machines.
+
+| 49 paused for 13 s | Release 3 | 3569905 | b48be59 |
+|---|---|---|---|
+| Slowest receipt | 8.3 s | 11.0 s | 7.5 s |
+| p99 of the run | 6.14 s | 9.45 s | 5.65 s |
+| Failed rounds at the pause | 1 | 2 | 1 |
+| Failed rounds at their return | 0 | 0 | **2** |
+| p99 from their return | 1.71 s | 3.22 s | **5.68 s** |
+| Consensus lane of the median validator at their return | 38 KB/s | 4,054 KB/s | 2,185 KB/s |
+
+Without a fault at 3,000 tx/s, the median machine took 0.62 core and its node 0.27, with 614 messages sent per second on the consensus lane. That includes keyed payments and the balance probe, so it is not T7's workload. The node's figures match the first audit's 0.28 core and 607 messages.
+
+### What remains open
+
+- **Catch-up is no faster.** The killed validators needed a median of 17 s to vote, against 16 s before. Two were still catching up when the pause made them necessary for the quorum. They voted 2.8 s into it, and an empty block followed 1 s later. Had they needed 1.1 s more, the gap would probably have exceeded 5 s again. Of the 22 restored or wiped validators, seven voted within 33 s.
+- **All three returns from a pause or partition at 10,000 tx/s failed a round.** The returning validators cannot vote yet, so the round still needs all of the other 101. In the faults run, six and then two of those had the proposal but had not prevoted at the timeout. In the pause run, two had no proposal. Each time a returning validator had the first rank. Whether that or the remaining link state traffic is the cause was not established.
+- **A dead proposer's block still does not reach everyone across missing links.** 95 validators had it and six timed out without it.
+
+The backlog's block no longer failed after any of the five failures of 49 validators. A majority reported five proposers, and each had been killed, paused or cut off at the time.
+
+T3 did not fit the audit's machine time, so neither audit measured it. The rolling upgrade was not repeated, so T1 is known only for 3569905. The first audit's other omissions apply too, except that the node logs were saved before the power loss.
