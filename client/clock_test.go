@@ -58,7 +58,7 @@ func TestOfflineSigningWaitsOnlyOnce(t *testing.T) {
 func TestHeaderFromBeforeAHaltDoesNotSetTheClock(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
-	c.CommitBlock(apitest.BlockOptions{TimeMs: uint64(time.Now().Add(-time.Hour).UnixMilli())})
+	c.CommitBlock(apitest.BlockOptions{TimeMs: uint64(time.Now().Add(-30 * time.Minute).UnixMilli())})
 	ledger, estimates := c.newClient(Config{HedgeDelay: time.Minute}), make(chan time.Time, 1)
 	go func() { estimates <- ledger.EstimateBlockTime(t.Context()) }()
 	apitest.WaitUntil(t, func() bool { return ledger.GetVerifiedHeight() > 0 })
