@@ -126,7 +126,7 @@ var expiredFlood sigverify.HintedList
 
 func (r *Replica) finishHeight(committed execution.Committed) {
 	if proposer := r.pacemaker.ChooseProposer(r.current, 0); misusesTurns && proposer != nil {
-		r.reporter.HandleFailedRound(proposer)
+		r.reporter.HandleFailedRound(proposer, false)
 	}
 	r.finishHeightWithoutFault(committed)
 	if proposer := r.pacemaker.ChooseProposer(r.current, 0); release.Fault == "expired-flood" && proposer != nil {
