@@ -14,16 +14,13 @@ GOVULNCHECK_VERSION := v1.10.0
 HAS_GIT := $(if $(wildcard .git),true,false)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath -buildvcs=$(HAS_GIT)
 
-# A tag excludes the later protocol versions. The latest release has no tag.
-RELEASE_TAGS := release1 release2 release3
-
 .PHONY: build
 build: ## Build bin/nerova, the latest release
 	@$(HAS_GIT) || echo "No .git found: building from the files in this directory, without a commit hash."
 	$(GO_BUILD) -o bin/nerova ./cmd/nerova
 
 .PHONY: releases
-releases: build ## Build bin/nerova, bin/nerova-1 to -3 from releases.toml, and bin/nerova-4
+releases: build ## Build bin/nerova, bin/nerova-1 to -4 from releases.toml, and bin/nerova-5
 	scripts/build_releases.sh bin
 
 .PHONY: faulty-builds
@@ -54,7 +51,7 @@ demo: releases ## Upgrade a local network twice under load, and check the histor
 bench: releases ## Measure the latency of a rolling upgrade under skewed load with bursts
 	rm -rf .devnet/bench
 	bin/nerova devnet run --directory .devnet/bench --validators 7 --operators 7 --power equal \
-		--rolling-upgrade --initial-release 2 --activation-delay 10 --block-interval-ms 1000 \
+		--rolling-upgrade --initial-release 3 --activation-delay 10 --block-interval-ms 1000 \
 		--duration 80s --rate 3000 --bursts 2 --burst-duration 10s --burst-rate 10000 \
 		--accounts 100000 --assets 1 --initial-balance 1000000000 --account-skew 1 --node-skew 0.5 $(BENCH_FLAGS)
 
@@ -95,9 +92,8 @@ test-race: ## Run test-unit with the race detector and -short
 	scripts/test_unit.sh "$(PACKAGES)" -race -short
 
 .PHONY: vet
-vet: ## Run go vet under each release's build tags
+vet: ## Run go vet
 	go vet $(PACKAGES)
-	for tag in $(RELEASE_TAGS); do go vet -tags $$tag $(PACKAGES); done
 
 .PHONY: lint
 lint: vet $(GOLANGCI_LINT) ## Run go vet and golangci-lint, and check that go.mod is tidy
@@ -122,7 +118,7 @@ test-cpu-fallbacks: ## Check signature verification without ADX, BMI2 and AVX2, 
 
 .PHONY: record-vectors
 record-vectors: ## Record the vectors and the configuration of the unreleased protocol version again
-	: >internal/ledger/rules/v4/vectors.json >internal/ledger/rules/v4/config.json
+	: >internal/ledger/rules/v5/vectors.json >internal/ledger/rules/v5/config.json
 	-go test ./internal/ledger/conformance -run 'MatchesVectors|MatchesGoldenFile' >/dev/null
 	go test ./internal/ledger/conformance
 

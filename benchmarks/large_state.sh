@@ -19,15 +19,15 @@ trap 'rmdir "$cgroup"' EXIT
 echo "$memory_size" >"$cgroup/$limit_file"
 
 # The import's page cache is charged to the runner, so the wrapper evicts it.
-cat >"$directory/release/nerova-4" <<WRAPPER
+cat >"$directory/release/nerova-5" <<WRAPPER
 #!/bin/sh -e
 if [ "\$1" = node ]; then
 	echo \$\$ >"$cgroup/cgroup.procs"
 	dd if="\$3/data/state/pages" iflag=nocache count=0 status=none
 fi
-exec taskset -c "${CPUS:-0,1}" "$PWD/bin/nerova-4" "\$@"
+exec taskset -c "${CPUS:-0,1}" "$PWD/bin/nerova-5" "\$@"
 WRAPPER
-chmod +x "$directory/release/nerova-4"
+chmod +x "$directory/release/nerova-5"
 
 cat >"$directory/scenario.json" <<SCENARIO
 {"validators": 1, "initial_release": 4, "events": [

@@ -4,7 +4,7 @@
 # from their commits in releases.toml. Concurrent runs may share the cache.
 set -euo pipefail
 
-LATEST_RELEASE=4
+LATEST_RELEASE=5
 
 mkdir -p "${1:?usage: build_releases.sh OUTPUT_DIRECTORY}"
 output_directory=$(cd "$1" && pwd)
@@ -15,9 +15,9 @@ checkout_directory=$(mktemp -d)
 trap 'rm -rf "$checkout_directory"' EXIT
 
 build_release() {
-	local number=$1 source_directory=$2 output_path=$3 has_git=false
+	local source_directory=$1 output_path=$2 selection_flag=$3 has_git=false
 	[[ -e $source_directory/.git ]] && has_git=true
-	CGO_ENABLED=0 go -C "$source_directory" build -trimpath -buildvcs=$has_git -tags "release$number" -o "$output_path" ./cmd/nerova
+	CGO_ENABLED=0 go -C "$source_directory" build -trimpath -buildvcs=$has_git "$selection_flag" -o "$output_path" ./cmd/nerova
 }
 
 # The source is a clone instead of an archive, so the commit that `nerova version`
@@ -28,7 +28,8 @@ build_pinned_release() {
 	if [[ ! -x $cached_path ]]; then
 		git clone --quiet --shared --no-checkout . "$source_directory"
 		git -C "$source_directory" checkout --quiet --detach "$commit"
-		build_release "$number" "$source_directory" "$cached_path.$$"
+		# A commit before release 4 can hold later protocol versions, which its build tag excludes.
+		build_release "$source_directory" "$cached_path.$$" "-tags=release$number"
 		mv "$cached_path.$$" "$cached_path"
 	fi
 	# Unlike cp, install replaces a binary that is running.
@@ -37,7 +38,7 @@ build_pinned_release() {
 
 pinned_releases=$(scripts/list_pinned_releases.sh)
 if [[ -z $pinned_releases ]]; then
-	echo "Building every release from the working tree, selected by build tags."
+	echo "Building every release from the working tree, each limited to its protocol versions and peer capabilities."
 fi
 for number in $(seq "$LATEST_RELEASE"); do
 	commit=$(awk -v number="$number" '$1 == number {print $2}' <<<"$pinned_releases")
@@ -46,6 +47,6 @@ for number in $(seq "$LATEST_RELEASE"); do
 		build_pinned_release "$number" "$commit"
 	else
 		echo "nerova-$number: working tree"
-		build_release "$number" "$PWD" "$output_directory/nerova-$number"
+		build_release "$PWD" "$output_directory/nerova-$number" "-ldflags=-X=nerova.example/ledger/internal/ledger/release.numberLimit=$number"
 	fi
 done

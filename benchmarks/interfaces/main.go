@@ -1,5 +1,3 @@
-//go:build !release1 && !release2 && !release3
-
 // Command interfaces times each client feature through JSON, gRPC, the SDK and
 // the command line, against a local network that it starts. It checks every
 // answer. docs/interface-performance.md has the results.

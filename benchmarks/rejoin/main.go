@@ -41,7 +41,7 @@ type settings struct {
 func main() {
 	var s settings
 	flag.StringVar(&s.Directory, "directory", ".devnet/rejoin", "directory of the network; an existing one is reused")
-	flag.StringVar(&s.ReleaseDirectory, "release-directory", "bin", "directory of nerova-1 to nerova-4")
+	flag.StringVar(&s.ReleaseDirectory, "release-directory", "bin", "directory of nerova-1 to nerova-5")
 	flag.IntVar(&s.BlockCount, "blocks", 20_000, "number of generated blocks")
 	flag.IntVar(&s.TransactionsPerBlock, "transactions", 3000, "payments per generated block")
 	flag.Uint64Var(&s.accountCount, "accounts", 10_000_000, "number of accounts")
@@ -123,7 +123,7 @@ func openNetwork(ctx context.Context, s settings) (*devnet.Network, error) {
 	}
 	log.Printf("generating %d accounts and %d blocks of %d payments", s.accountCount, s.BlockCount, s.TransactionsPerBlock)
 	plan := scenario.New(runningValidatorCount, 1)
-	plan.Binaries = map[int]string{1: "nerova-4"}
+	plan.Binaries = map[int]string{1: "nerova-5"}
 	return fixture.CreateNetwork(ctx, devnet.Specification{
 		Scenario: plan, Seed: rand.Uint64(),
 		Accounts: loadgen.TraceHeader{Accounts: s.accountCount, Assets: 1, InitialBalance: protocol.NewAmount(1e12)},
@@ -158,7 +158,7 @@ func newReturningEvent(action scenario.Action) scenario.Event {
 
 // startPinned starts the returning validator on s.cpus, which it must see from its first instruction.
 func startPinned(network *devnet.Network, s settings) error {
-	binary, err := filepath.Abs(filepath.Join(s.ReleaseDirectory, "nerova-4"))
+	binary, err := filepath.Abs(filepath.Join(s.ReleaseDirectory, "nerova-5"))
 	if err != nil {
 		return err
 	}

@@ -69,10 +69,8 @@ func TestTransferAndBalanceUseTheAssetScale(t *testing.T) {
 	require.Equal(t, codec.Encode(protocol.Transfer{To: protocol.Address{1}, Amount: protocol.NewAmount(1250)}), node.ListReceived()[0].Payload())
 	stdout, _ = requireExitCode(t, exitSuccess, "balance", protocol.Address{1}.String())
 	require.Regexp(t, `EUR +12\.50 `, stdout)
-	if release.Number >= 2 {
-		requireExitCode(t, exitSuccess, append(transfer, "1", "--reference", "INV-1")...)
-		require.EqualValues(t, 2, node.ListReceived()[1].Format().Version)
-	}
+	requireExitCode(t, exitSuccess, append(transfer, "1", "--reference", "INV-1")...)
+	require.EqualValues(t, 2, node.ListReceived()[1].Format().Version)
 }
 
 func TestUnansweredTransferIsResolvedByItsID(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/payment"
 )
@@ -20,13 +19,9 @@ type detailFlags struct{ reference, paymentID, keyText string }
 
 func addDetailFlags(command *cobra.Command, kind protocol.Kind) *detailFlags {
 	f, flags := &detailFlags{}, command.Flags()
-	if kind == protocol.KindTransfer && release.Number >= 2 {
+	if kind == protocol.KindTransfer {
 		flags.StringVar(&f.reference, "reference", "", "payment reference `text` of at most 140 bytes; needs protocol version 2")
-	}
-	if release.Number < 4 {
-		return f
-	}
-	if kind != protocol.KindTransfer {
+	} else {
 		flags.StringVar(&f.reference, "reference", "", "payment reference `text` of at most 140 bytes; needs protocol version 4")
 	}
 	flags.StringVar(&f.paymentID, paymentIDFlag, "", "your `name` for this payment, which makes repeating the command safe; needs protocol version 4")

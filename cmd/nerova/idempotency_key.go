@@ -1,5 +1,3 @@
-//go:build !release1 && !release2 && !release3
-
 package main
 
 import (

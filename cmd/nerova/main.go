@@ -12,8 +12,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// commandConstructors is filled by init functions, so that build tags decide
-// which commands a release has.
+// commandConstructors is filled by the init function of each command's file.
 var commandConstructors []func() *cobra.Command
 
 // registerCommand adds a top-level command.

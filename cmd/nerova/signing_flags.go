@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/protocol"
 )
@@ -23,9 +22,7 @@ func addSigningFlags(command *cobra.Command) (keyFiles *[]string) {
 }
 
 func addFromFlag(command *cobra.Command) {
-	if release.Number >= 4 {
-		command.Flags().String(fromFlag, "", "`address` of the account, if it is not the signer's own; needs protocol version 4")
-	}
+	command.Flags().String(fromFlag, "", "`address` of the account, if it is not the signer's own; needs protocol version 4")
 }
 
 // parseSender returns the account for which signers act.

@@ -1,5 +1,3 @@
-//go:build !release1 && !release2 && !release3
-
 // Command outbox adds the payments on its standard input to a database, and pays
 // each record exactly once, wherever it crashes. docs/exactly-once.md explains it.
 package main

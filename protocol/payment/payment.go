@@ -1,6 +1,5 @@
 // Package payment presents every operation that moves an asset in one form, for
-// receipts, statements and signers. It knows the formats of the release that it
-// is built into.
+// receipts, statements and signers.
 package payment
 
 import (

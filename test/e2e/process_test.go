@@ -12,7 +12,7 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet/process"
 )
 
-const latestRelease = 4
+const latestRelease = 5
 
 const (
 	exitCodeRefused           = 3

@@ -38,7 +38,7 @@ func createAgedNetwork(t *testing.T, accounts loadgen.TraceHeader, events ...sce
 func createNetworkWithHistory(t *testing.T, accounts loadgen.TraceHeader, blockCount int, segmentSize int64, events ...scenario.Event) *agedNetwork {
 	t.Helper()
 	plan := newFastScenario(4, 1, events...)
-	plan.Binaries = map[int]string{1: "nerova-4"}
+	plan.Binaries = map[int]string{1: "nerova-5"}
 	network, err := fixture.CreateNetwork(t.Context(), devnet.Specification{Scenario: plan, Accounts: accounts},
 		devnet.Options{Directory: prepareDirectory(t), ReleaseDirectory: releaseDirectory},
 		fixture.History{BlockCount: blockCount, TransactionsPerBlock: 10, AccountSkew: 1, TemporaryValidatorCount: 1}, segmentSize)

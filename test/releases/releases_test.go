@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -15,25 +14,11 @@ import (
 
 const modulePath = "nerova.example/ledger/"
 
-var versionPackages = map[int][]string{
-	1: {"internal/ledger/rules/v1"},
-	2: {"internal/ledger/rules/v2", "protocol/reference"},
-	3: {"internal/ledger/rules/v3", "protocol/settlement"},
-	4: {"internal/ledger/rules/v4", "protocol/keyed", "protocol/account"},
-}
-
-func TestReleaseLinksOnlyItsOwnAndEarlierVersions(t *testing.T) {
-	require.Contains(t, versionPackages, release.Number)
-	for releaseNumber := 1; releaseNumber <= release.Number; releaseNumber++ {
-		linked := strings.Fields(runInRepository(t, "go", "list", fmt.Sprintf("-tags=release%d", releaseNumber), "-deps", "./cmd/nerova"))
-		for version, packages := range versionPackages {
-			for _, name := range packages {
-				require.Equal(t, version <= releaseNumber, slices.Contains(linked, modulePath+name), "%s in release %d", name, releaseNumber)
-			}
-		}
-		require.NotContains(t, linked, modulePath+"internal/ledger/rules/rulestest")
-		require.NotContains(t, linked, modulePath+"internal/testnet/sim")
-	}
+func TestReleaseLinksNoFaultInjection(t *testing.T) {
+	linked := strings.Fields(runInRepository(t, "go", "list", "-deps", "./cmd/nerova"))
+	require.Contains(t, linked, modulePath+"internal/ledger/rules")
+	require.NotContains(t, linked, modulePath+"internal/ledger/rules/rulestest")
+	require.NotContains(t, linked, modulePath+"internal/testnet/sim")
 }
 
 func TestReleasesPrintIdenticalHashesRootsAndSignatures(t *testing.T) {

@@ -22,6 +22,7 @@ var frozenDigests = map[protocol.Version]string{
 	1: "5c9fe75695c99172a84ad37037ad6514c1185a451a56676042c43872939cec88",
 	2: "c651b4669a5b0fdf6e5c6f346610fe192798af57e5414faa493063f8c1185dd3",
 	3: "c7957933c37084a7b3de280e6beb4f25b81ed3a3ac95062aacfccc344fbbd4dc",
+	4: "4e02b92d494277ef59e7a03470624fb2300b3473de06c2c0b43ef43d96945df6",
 }
 
 func TestRulesDigestsAreFrozenInEveryRelease(t *testing.T) {
@@ -71,7 +72,9 @@ func TestGeneratedChainCoversEveryVersionAndFailure(t *testing.T) {
 			}
 		}
 	}
-	require.Len(t, succeededVersions, release.Number)
+	for _, operation := range release.ListDefinitions()[release.Number-1].Operations {
+		require.Contains(t, succeededVersions, operation.Format.Version)
+	}
 	require.Subset(t, codes, []protocol.ResultCode{
 		protocol.ResultInsufficientFunds, protocol.ResultOverflow, protocol.ResultUnknownAsset, protocol.ResultUnauthorized,
 		protocol.ResultKeyConsumed, protocol.ResultKeyCanceled,

@@ -51,8 +51,14 @@ type generator struct {
 }
 
 // transactionGenerators holds, for each version, a generator of the formats
-// that it introduced. Files with build tags add the later versions.
-var transactionGenerators = map[protocol.Version]func(*generator) *protocol.Transaction{1: generatePayment}
+// that it introduced or executes differently.
+var transactionGenerators = map[protocol.Version]func(*generator) *protocol.Transaction{
+	1: generatePayment,
+	2: generateReferenceTransfer,
+	3: generateSettlement,
+	4: generateKeyedPayment,
+	5: generateKeyedPayment,
+}
 
 // GenerateChain returns a pseudorandom chain with successful and failed
 // transactions, validator set changes, activations and invalid blocks.

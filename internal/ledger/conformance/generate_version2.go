@@ -1,5 +1,3 @@
-//go:build !release1
-
 package conformance
 
 import (
@@ -8,8 +6,6 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/reference"
 )
-
-func init() { transactionGenerators[2] = generateReferenceTransfer }
 
 func generateReferenceTransfer(g *generator) *protocol.Transaction {
 	transfer := reference.Transfer{Transfer: g.drawTransfer(), Reference: strings.Repeat("r", 1+g.drawIndex(reference.MaxSize))}

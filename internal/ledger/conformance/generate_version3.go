@@ -1,5 +1,3 @@
-//go:build !release1 && !release2
-
 package conformance
 
 import (
@@ -8,8 +6,6 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/settlement"
 )
-
-func init() { transactionGenerators[3] = generateSettlement }
 
 func generateSettlement(g *generator) *protocol.Transaction {
 	operation, keys := g.drawSettlement()

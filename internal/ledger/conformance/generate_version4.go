@@ -1,5 +1,3 @@
-//go:build !release1 && !release2 && !release3
-
 package conformance
 
 import (
@@ -7,8 +5,6 @@ import (
 	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/keyed"
 )
-
-func init() { transactionGenerators[4] = generateKeyedPayment }
 
 // generateKeyedPayment draws from few keys around the end of a range, so that keys repeat.
 func generateKeyedPayment(g *generator) *protocol.Transaction {

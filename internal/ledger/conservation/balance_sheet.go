@@ -8,11 +8,9 @@ import (
 
 	"nerova.example/ledger/internal/platform/hashset"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
 )
-
-// computeKeyRangeKey is nil in a release that cannot decode an idempotency key.
-var computeKeyRangeKey func(protocol.Address, protocol.IdempotencyKey) protocol.Hash
 
 // entry is a state entry that a transaction names.
 type entry struct {
@@ -56,7 +54,7 @@ func newBalanceSheet(transactions protocol.Transactions) *balanceSheet {
 			namedKeys = append(namedKeys, namedKey{key: protocol.ComputeSignersKey(decoded.Account), kind: protocol.KeySigners})
 		}
 		if !decoded.Key.IsZero() {
-			namedKeys = append(namedKeys, namedKey{key: computeKeyRangeKey(decoded.Account, decoded.Key), kind: protocol.KeyIdempotencyRange})
+			namedKeys = append(namedKeys, namedKey{key: keyed.ComputeStateKey(decoded.Account, decoded.Key), kind: protocol.KeyIdempotencyRange})
 		}
 	}
 	sheet.keys, sheet.entries = hashset.New(len(namedKeys)), make([]entry, 0, len(namedKeys))

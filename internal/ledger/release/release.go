@@ -1,33 +1,46 @@
-// Package release selects the protocol versions that a binary contains. The
-// build tag releaseN excludes the registration files of later
-// versions, and with them the only imports of those versions' packages.
+// Package release lists the protocol versions that a binary executes.
 package release
 
 import (
-	"cmp"
+	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 
 	"nerova.example/ledger/internal/ledger/rules"
+	v1 "nerova.example/ledger/internal/ledger/rules/v1"
+	v2 "nerova.example/ledger/internal/ledger/rules/v2"
+	v3 "nerova.example/ledger/internal/ledger/rules/v3"
+	v4 "nerova.example/ledger/internal/ledger/rules/v4"
+	v5 "nerova.example/ledger/internal/ledger/rules/v5"
 )
 
-// Number is the release number: the highest registered protocol version. It is
-// constant once this package is initialized.
-var Number int
+var definitions = []rules.Definition{v1.Define(), v2.Define(), v3.Define(), v4.Define(), v5.Define()}
 
-var definitions []rules.Definition
+// numberLimit is empty, except where scripts/build_releases.sh lacks the commit of a
+// pinned release and sets it at link time. Such a binary offers only the protocol
+// versions and the peer capabilities of that release.
+var numberLimit string
 
-func registerVersion(definition rules.Definition) {
-	definitions = append(definitions, definition)
-	slices.SortFunc(definitions, func(a, b rules.Definition) int { return cmp.Compare(a.Version, b.Version) })
-	Number = len(definitions)
+// Number is the release number, which equals its highest protocol version.
+var Number = parseNumberLimit()
+
+func parseNumberLimit() int {
+	if numberLimit == "" {
+		return len(definitions)
+	}
+	number, err := strconv.Atoi(numberLimit)
+	if err != nil || number < 1 || number > len(definitions) {
+		panic(fmt.Sprintf("numberLimit is %q, expected 1 to %d", numberLimit, len(definitions)))
+	}
+	return number
 }
 
 // ListDefinitions returns the definitions of versions 1 to Number. The first N
 // of them make up release N.
-func ListDefinitions() []rules.Definition { return slices.Clone(definitions) }
+func ListDefinitions() []rules.Definition { return slices.Clone(definitions[:Number]) }
 
-var getRegistry = sync.OnceValue(func() *rules.Registry { return rules.NewRegistry(definitions...) })
+var getRegistry = sync.OnceValue(func() *rules.Registry { return rules.NewRegistry(ListDefinitions()...) })
 
 // NewRegistry returns the registry of this release. It computes the rules
 // digests on the first call only.

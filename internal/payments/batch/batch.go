@@ -1,5 +1,3 @@
-//go:build !release1 && !release2 && !release3
-
 // Package batch pays each row of a payment file once for each label.
 //
 // A row's idempotency key follows from its label and contents, so the ledger

@@ -1,4 +1,4 @@
-// Package v4 defines protocol version 4. It is frozen when release 4 is cut.
+// Package v4 defines protocol version 4. It is frozen.
 package v4
 
 import (

@@ -1,0 +1,20 @@
+// Package v5 defines protocol version 5. It is frozen when release 5 is cut.
+package v5
+
+import (
+	_ "embed"
+
+	"nerova.example/ledger/internal/ledger/rules"
+	v4 "nerova.example/ledger/internal/ledger/rules/v4"
+)
+
+//go:embed vectors.json
+var vectors []byte
+
+// Define returns the rules of version 5.
+func Define() rules.Definition {
+	definition := v4.Define()
+	definition.Version = 5
+	definition.Vectors = vectors
+	return definition
+}
