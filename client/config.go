@@ -152,8 +152,8 @@ func WithOnlyEndpoint(index int) Option {
 }
 
 // WithFirstSubmission states that nobody has submitted the transaction before. If no
-// node admits it, the error is then a refusal such as "unavailable" or "overloaded"
-// instead of ErrOutcomeUnknown. Never use it for stored bytes.
+// node admits it, the error is then a refusal such as "overloaded" or "unknown_sender"
+// instead of an InconclusiveRefusalError. Never use it for stored bytes.
 func WithFirstSubmission() Option {
 	return func(options *requestOptions) { options.isFirstSubmission = true }
 }

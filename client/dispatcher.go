@@ -186,7 +186,7 @@ func (s *submission) classifyError(err error) error {
 	case !isRefusal:
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	case refusal.Code.LeavesOutcomeOpen() && !s.options.isFirstSubmission:
-		return fmt.Errorf("%w: %s", ErrOutcomeUnknown, err.Error())
+		return &InconclusiveRefusalError{Code: refusal.Code, description: err.Error()}
 	default:
 		return err
 	}

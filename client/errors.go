@@ -29,6 +29,20 @@ var (
 	ErrWrongNetwork = errors.New("node belongs to another network")
 )
 
+// InconclusiveRefusalError is the ErrOutcomeUnknown of a refused transaction that may have been
+// submitted before. The node may lack the block that executed it, and another node may hold it.
+type InconclusiveRefusalError struct {
+	Code        protocol.RefusalCode
+	description string
+}
+
+func (e *InconclusiveRefusalError) Error() string {
+	return e.description + "; the outcome of any earlier submission is unknown"
+}
+
+// Unwrap returns ErrOutcomeUnknown.
+func (*InconclusiveRefusalError) Unwrap() error { return ErrOutcomeUnknown }
+
 // maxRetryAfter bounds the delay that a node can impose.
 const maxRetryAfter = 5 * time.Second
 

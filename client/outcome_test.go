@@ -42,6 +42,33 @@ func TestPaidTransactionIsNeverReportedAsRefused(t *testing.T) {
 	}
 }
 
+func TestRefusalThatDependsOnStateIsNotFinalForAResubmission(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	paid := c.payTransfer()
+	for _, code := range []protocol.RefusalCode{
+		protocol.RefusalUnknownSender, protocol.RefusalUnknownAsset, protocol.RefusalFeatureNotActive, protocol.RefusalExpiryTooFar, "future_code",
+	} {
+		c.nodes[0].SetBehavior(newRefusingBehavior(code))
+		_, err := c.newClient(Config{}).Submit(t.Context(), paid)
+		require.ErrorIs(t, err, ErrOutcomeUnknown)
+		require.NotErrorAs(t, err, new(*protocol.Refusal))
+		var inconclusive *InconclusiveRefusalError
+		require.ErrorAs(t, err, &inconclusive)
+		require.Equal(t, code, inconclusive.Code)
+	}
+}
+
+func TestResubmissionOfAnInactiveFormatEndsAsExpired(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	transaction := c.SignTransfers(1)[0]
+	c.CommitBlock(apitest.BlockOptions{TimeMs: transaction.ID().ExpiryMs() + 1})
+	c.nodes[0].SetBehavior(newRefusingBehavior(protocol.RefusalFeatureNotActive))
+	_, err := c.newClient(Config{}).Submit(t.Context(), transaction)
+	requireRefusal(t, protocol.RefusalExpired, err)
+}
+
 func TestStoredReceiptIsReturnedWithoutQuorum(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
@@ -77,7 +104,7 @@ func TestRefusalAfterLostCopyIsReturnedBeforeTheExpiry(t *testing.T) {
 				}
 				transaction, err := body.Sign(key)
 				require.NoError(t, err)
-				results := submitAll(t.Context(), c.newClient(Config{}), protocol.Transactions{transaction})
+				results := submitAll(t.Context(), c.newClient(Config{}), protocol.Transactions{transaction}, WithFirstSubmission())
 				c.waitForPending(0, 1)
 				failNode(c.servers[0])
 				apitest.WaitUntil(t, func() bool { return len(c.nodes[1].ListReceived()) > 0 })

@@ -70,7 +70,7 @@ func (d *dispatcher) selectFinalError(s *submission) error {
 	case s.refusal != nil:
 		return s.refusal
 	case preferred.failure != nil:
-		if refusal, isRefusal := errors.AsType[*protocol.Refusal](preferred.failure); isRefusal && !refusal.Code.LeavesOutcomeOpen() {
+		if refusal, isRefusal := errors.AsType[*protocol.Refusal](preferred.failure); isRefusal && isPermanent(refusal) {
 			// The node refused the call, which says nothing about this transaction.
 			return protocol.NewRefusal(protocol.RefusalUnavailable, "%v", preferred.failure)
 		}
@@ -114,7 +114,7 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 		refusal = newBehindRefusal(answer.nodeHeight, s.minHeight)
 		d.handleUnavailability(s, e, refusal, now)
 	default:
-		d.handleFinalRefusal(s, e, refusal, now)
+		d.handleFinalRefusal(s, a.stream, refusal, now)
 	}
 	if !s.isRefusalFinal || refusal.Code == protocol.RefusalExpired {
 		s.refusal = refusal

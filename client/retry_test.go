@@ -18,7 +18,7 @@ func TestRefusalOfCurrentNodeIsReturned(t *testing.T) {
 	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay})
 	for _, code := range []protocol.RefusalCode{protocol.RefusalFeatureNotActive, protocol.RefusalUnknownSender, protocol.RefusalMalformed, "future_code"} {
 		c.nodes[0].SetBehavior(newRefusingBehavior(code))
-		_, err := ledger.Submit(t.Context(), c.SignTransfers(1)[0])
+		_, err := ledger.Submit(t.Context(), c.SignTransfers(1)[0], WithFirstSubmission())
 		requireRefusal(t, code, err)
 	}
 	require.Empty(t, c.nodes[1].ListReceived())
@@ -191,7 +191,7 @@ func TestInactiveFeatureIsReportedOnceLaterBlocksLackIt(t *testing.T) {
 		}.Sign(key)
 		require.NoError(t, err)
 		ledger := c.newClient(Config{})
-		results := submitAll(t.Context(), ledger, protocol.Transactions{transaction})
+		results := submitAll(t.Context(), ledger, protocol.Transactions{transaction}, WithFirstSubmission())
 		c.waitForPending(0, 1)
 		c.servers[0].Stop()
 		c.waitForPending(1, 1)

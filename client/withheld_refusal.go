@@ -49,7 +49,11 @@ func (s *submission) computeUncertainUntilMs() uint64 {
 }
 
 // handleFinalRefusal returns or withholds the refusal of a node at s.minHeight or later.
-func (d *dispatcher) handleFinalRefusal(s *submission, e *endpoint, refusal *protocol.Refusal, now time.Time) {
+func (d *dispatcher) handleFinalRefusal(s *submission, source *settleStream, refusal *protocol.Refusal, now time.Time) {
+	if !s.options.isFirstSubmission && refusal.Code.LeavesOutcomeOpen() && source.estimateNodeTimeMs() > s.id.ExpiryMs() {
+		// A node would refuse an inactive format forever. The wait by ID gets a final outcome.
+		s.hasUnansweredCopy, s.admissibleUntilMs = true, math.MaxUint64
+	}
 	if s.computeUncertainUntilMs() == 0 && s.expiryClaimCount == 0 {
 		d.finishSubmission(s, nil, refusal)
 		return
@@ -60,7 +64,7 @@ func (d *dispatcher) handleFinalRefusal(s *submission, e *endpoint, refusal *pro
 	}
 	if s.transaction != nil {
 		s.transaction, s.withheld = nil, &withheldRefusal{
-			transaction: s.transaction, refusal: refusal, source: e, refusedAt: now, conditions: d.listRefusalConditions(s, refusal.Code),
+			transaction: s.transaction, refusal: refusal, source: source.endpoint, refusedAt: now, conditions: d.listRefusalConditions(s, refusal.Code),
 		}
 	}
 }

@@ -22,7 +22,7 @@ func loseFirstCopy(t *testing.T, key *protocol.PrivateKey, transfer protocol.Tra
 	ledger := c.newClient(Config{})
 	transaction, err := ledger.Sign(transfer, key)
 	require.NoError(t, err)
-	results := submitAll(t.Context(), ledger, protocol.Transactions{transaction})
+	results := submitAll(t.Context(), ledger, protocol.Transactions{transaction}, WithFirstSubmission())
 	c.waitForPending(0, 1)
 	c.servers[0].Stop()
 	return c, results
@@ -88,7 +88,7 @@ func refuseFundedTransfer(t *testing.T, nodeCount int, code protocol.RefusalCode
 	ledger := c.newClient(Config{})
 	transaction, err := ledger.Sign(transfer, key)
 	require.NoError(t, err)
-	results := submitAll(t.Context(), ledger, protocol.Transactions{transaction})
+	results := submitAll(t.Context(), ledger, protocol.Transactions{transaction}, WithFirstSubmission())
 	c.waitForPending(0, 1)
 	// Selecting node 0 has cleared its substitute.
 	ledger.dispatcher.mutex.Lock()

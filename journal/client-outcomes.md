@@ -22,6 +22,14 @@ Release 3 defined a refusal as "no node holds a copy from this call". Users read
 
 The cost is that a program which treated `overloaded` as backpressure must pass the option.
 
+That list of four was still too short. A node that lags refuses a paid transfer as `unknown_sender`, and so does a current node while a key is removed, although another node holds the transfer and executes it once the key is added again. Release 5 lists the five codes that *are* final instead, so a future code is inconclusive too.
+
+| Option for a resubmission that the state refuses | Result |
+|---|---|
+| Prove the refusal, as after a lost copy | Unsound: the earlier copy has no known admission deadline, and signer sets can change back. |
+| Withhold it until the receipt or the expiry | Correct, but a caller that omits the option waits two minutes to learn of a mistyped asset. |
+| Return an unknown outcome at once, with the code | Chosen. Nodes report an inactive format before an expiry, so after the expiry both SDKs establish `expired` themselves; otherwise an outbox would resubmit forever. |
+
 ## A refusal after a lost copy
 
 Release 3 proved three refusals with state proofs, which repeated the admission rules in the client. It had no case for issuers or validators, and version 4 adds more rules. It also stored the withheld refusal in the field that `overloaded` overwrites, and then returned the wrong one.

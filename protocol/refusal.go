@@ -41,11 +41,9 @@ func (c RefusalCode) IsRetryable() bool {
 	}
 }
 
-// LeavesOutcomeOpen reports whether the code describes only the node, so that an
-// earlier submission of the refused transaction may have executed or may still execute.
-func (c RefusalCode) LeavesOutcomeOpen() bool {
-	return c == RefusalUnavailable || c == RefusalOverloaded || c == RefusalUnknown || c == RefusalPruned
-}
+// LeavesOutcomeOpen reports whether the code depends on the node or on its state, so that
+// an earlier submission of the refused transaction may have executed or may still execute.
+func (c RefusalCode) LeavesOutcomeOpen() bool { return c.IsRetryable() }
 
 // Refusal is one node's explicit rejection of a request. It is not committed,
 // and proves nothing about copies of a transaction submitted elsewhere.

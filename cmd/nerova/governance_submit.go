@@ -155,7 +155,7 @@ func (s *governanceSigner) commitOperation(operation protocol.Operation, state g
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := s.ledger.Submit(s.command.Context(), transaction)
+	receipt, err := s.ledger.Submit(s.command.Context(), transaction, client.WithFirstSubmission())
 	if _, isRefusal := errors.AsType[*protocol.Refusal](err); err != nil && !isRefusal {
 		return nil, &pendingTransactionError{id: transaction.ID(), cause: err}
 	}

@@ -27,18 +27,13 @@ func (s *submission) isUndecided() bool { return s.Receipt == nil && s.Refusal =
 // Submit admits transactions on the caller's goroutine. deliver, which must not
 // block, receives one final outcome for each index; those known at once arrive
 // before Submit returns. cancel ends the delivery but withdraws no transaction.
-func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome)) (cancel func()) {
-	return n.SubmitWithOptions(encoded, deliver, nodeinfo.SubmitOptions{})
-}
-
-// SubmitWithOptions is Submit with options.
-func (n *Node) SubmitWithOptions(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) (cancel func()) {
+func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) (cancel func()) {
 	startedAt := time.Now()
 	head, view := n.chain.AcquireView()
 	defer view.Release()
 	submissions := n.decodeSubmissions(encoded, head, options)
 	n.checkSignatures(submissions)
-	n.addToPool(submissions, head, view, options)
+	n.addToPool(submissions, head, view, n.acknowledgedHeight.Load(), options)
 	n.metrics.observeStage(stageAdmission, time.Since(startedAt))
 	return n.awaitOutcomes(submissions, head, func(outcomes []nodeinfo.Outcome) {
 		n.metrics.latency.recordReceipts(outcomes, head.Header.Height, time.Since(startedAt))
@@ -47,12 +42,7 @@ func (n *Node) SubmitWithOptions(encoded [][]byte, deliver func([]nodeinfo.Outco
 }
 
 // Watch is Submit for transactions that were submitted to any node.
-func (n *Node) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome)) (cancel func()) {
-	return n.WatchWithQuota(ids, deliver, nil)
-}
-
-// WatchWithQuota is Watch for the client that has quota.
-func (n *Node) WatchWithQuota(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), quota *nodeinfo.ReceiptQuota) (cancel func()) {
+func (n *Node) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), quota *nodeinfo.ReceiptQuota) (cancel func()) {
 	head, unavailable := n.chain.Head(), n.checkAvailability()
 	submissions := make([]submission, len(ids))
 	for index, id := range ids {
@@ -96,15 +86,19 @@ func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head, options nod
 	return submissions
 }
 
-func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules.StateReader, options nodeinfo.SubmitOptions) {
+// addToPool admits the undecided entries. Only a state at minRefusalHeight or later can refuse one.
+func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules.StateReader, minRefusalHeight uint64, options nodeinfo.SubmitOptions) {
 	entries, transactions := selectSubmissions(submissions, (*submission).isUndecided)
 	if len(entries) == 0 {
 		return
 	}
 	admissions, err := n.chain.Registry().Admit(head.System, state, transactions)
 	isRefused := func(admission rules.Admission) bool { return admission.Refusal != nil }
-	if height := n.acknowledgedHeight.Load(); height > head.Header.Height && slices.ContainsFunc(admissions, isRefused) {
-		admissions, err = n.admitAtHeight(height, transactions, options)
+	if minRefusalHeight > head.Header.Height && slices.ContainsFunc(admissions, isRefused) {
+		if err = n.WaitForHeight(n.loop.lifetime, minRefusalHeight); err == nil {
+			n.repeatAdmission(submissions, options)
+			return
+		}
 	}
 	n.stopIfCorrupt(err)
 	growth := growthCharger{charge: options.ChargeGrowth, isPending: n.pool.Contains}
@@ -120,18 +114,18 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 	}
 }
 
-// admitAtHeight repeats the admission policy once height is committed. Receipts
-// leave before that, and a refusal must not contradict one.
-func (n *Node) admitAtHeight(height uint64, transactions protocol.Transactions, options nodeinfo.SubmitOptions) ([]rules.Admission, error) {
-	if err := n.WaitForHeight(n.loop.lifetime, height); err != nil {
-		return nil, err
-	}
+// repeatAdmission decides the undecided entries by the latest block. Receipts leave before
+// their block is committed, and a refusal must contradict none, including the entry's own.
+func (n *Node) repeatAdmission(submissions []submission, options nodeinfo.SubmitOptions) {
 	head, view := n.chain.AcquireView()
 	defer view.Release()
-	if refusal := checkBlockTime(head, options); refusal != nil {
-		return nil, refusal
+	unavailable := checkBlockTime(head, options)
+	for index := range submissions {
+		if entry := &submissions[index]; entry.isUndecided() {
+			n.lookUpOutcome(entry, head, unavailable, options.ReceiptQuota)
+		}
 	}
-	return n.chain.Registry().Admit(head.System, view, transactions)
+	n.addToPool(submissions, head, view, head.Header.Height, options)
 }
 
 func checkBlockTime(head *chain.Head, options nodeinfo.SubmitOptions) *protocol.Refusal {

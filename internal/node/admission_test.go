@@ -19,6 +19,7 @@ import (
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/reference"
 )
 
@@ -35,13 +36,15 @@ type testNode struct {
 	stop    func()
 }
 
-func startTestNode(t *testing.T) *testNode {
+func startTestNode(t *testing.T) *testNode { return startTestNodeAtVersion(t, 1) }
+
+func startTestNodeAtVersion(t *testing.T, version int) *testNode {
 	home := t.TempDir()
 	n := &testNode{t: t, key: protocol.GenerateKey(), options: Options{
 		Home: home, Config: config.Default(), Registry: release.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
 	}}
 	n.options.Config.Peer.ListenAddress = "127.0.0.1:0"
-	document := genesis.New("test", uint64(time.Now().UnixMilli()), release.NewRegistry().Supported()[0])
+	document := genesis.New("test", uint64(time.Now().UnixMilli()), release.NewRegistry().Supported()[version-1])
 	document.Parameters.BlockIntervalMs = 50
 	document.AddValidator(n.key.PublicKey(), 1, "operator", "")
 	document.AddAsset(protocol.Asset{Code: "EUR", Issuer: n.key.PublicKey().Address()}, protocol.Amount{})
@@ -93,11 +96,15 @@ func (n *testNode) awaitOutcome(sendRequest func(deliver func([]nodeinfo.Outcome
 }
 
 func (n *testNode) submitBytes(encoded []byte) nodeinfo.Outcome {
-	return n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() { return n.Submit([][]byte{encoded}, deliver) })
+	return n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() {
+		return n.Submit([][]byte{encoded}, deliver, nodeinfo.SubmitOptions{})
+	})
 }
 
 func (n *testNode) watchID(id protocol.TransactionID) nodeinfo.Outcome {
-	return n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() { return n.Watch([]protocol.TransactionID{id}, deliver) })
+	return n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() {
+		return n.Watch([]protocol.TransactionID{id}, deliver, nil)
+	})
 }
 
 // requireSuccess returns the height of a verified receipt.
@@ -218,12 +225,12 @@ func TestLoadingOldBlocksIsLimitedButCachedReceiptsAreNot(t *testing.T) {
 		return isAllowed
 	}
 	watchMint := func(deliver func([]nodeinfo.Outcome)) func() {
-		return n.WatchWithQuota([]protocol.TransactionID{mint.ID()}, deliver, quota)
+		return n.Watch([]protocol.TransactionID{mint.ID()}, deliver, quota)
 	}
 	clear(n.receipts.blocks)
 	n.requireRefusal(protocol.RefusalOverloaded, n.awaitOutcome(watchMint))
 	n.requireRefusal(protocol.RefusalOverloaded, n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() {
-		return n.SubmitWithOptions([][]byte{mint.Bytes()}, deliver, nodeinfo.SubmitOptions{ReceiptQuota: quota})
+		return n.Submit([][]byte{mint.Bytes()}, deliver, nodeinfo.SubmitOptions{ReceiptQuota: quota})
 	}))
 
 	for _, isAllowed = range []bool{true, false} {
@@ -237,7 +244,7 @@ func TestLateRequestIsNotAdmitted(t *testing.T) {
 	mint := n.signMint(time.Minute)
 	submitUntil := func(maxBlockTimeMs uint64) nodeinfo.Outcome {
 		return n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() {
-			return n.SubmitWithOptions([][]byte{mint.Bytes()}, deliver, nodeinfo.SubmitOptions{MaxBlockTimeMs: maxBlockTimeMs})
+			return n.Submit([][]byte{mint.Bytes()}, deliver, nodeinfo.SubmitOptions{MaxBlockTimeMs: maxBlockTimeMs})
 		})
 	}
 	pastTimeMs := n.GetLastHeader().Header.TimeMs - 1
@@ -245,4 +252,28 @@ func TestLateRequestIsNotAdmitted(t *testing.T) {
 	require.False(t, n.pool.Contains(mint.ID()))
 	require.NoError(t, n.WaitForHeight(t.Context(), n.requireSuccess(submitUntil(mint.ID().ExpiryMs()))))
 	n.requireSuccess(submitUntil(pastTimeMs))
+}
+
+func TestResubmissionDuringTheCommitThatReplacesItsSignerGetsItsReceipt(t *testing.T) {
+	t.Parallel()
+	n := startTestNodeAtVersion(t, 4)
+	mint := n.signMint(time.Minute)
+	unfunded := n.signOperation(protocol.Transfer{To: protocol.Address{1}, Amount: protocol.NewAmount(1)}, protocol.GenerateKey(), time.Minute)
+	earlierHead := n.chain.Head()
+	submissions := n.decodeSubmissions([][]byte{mint.Bytes(), unfunded.Bytes()}, earlierHead, nodeinfo.SubmitOptions{})
+
+	height := n.requireSuccess(n.submitBytes(mint.Bytes()))
+	signers := protocol.SignerSet{Threshold: 1, Keys: []protocol.PublicKey{protocol.GenerateKey().PublicKey()}}
+	n.requireSuccess(n.submitBytes(n.signOperation(account.SetSigners{Signers: signers}, n.key, time.Minute).Bytes()))
+
+	n.addToPool(submissions, earlierHead, emptyState{}, n.GetAcknowledgedHeight(), nodeinfo.SubmitOptions{})
+	require.Equal(t, height, n.requireSuccess(submissions[0].Outcome))
+	n.requireRefusal(protocol.RefusalUnknownSender, submissions[1].Outcome)
+}
+
+// emptyState has no balances and no signer sets, like the state before the first transaction.
+type emptyState struct{}
+
+func (emptyState) GetMany(keys []protocol.Hash) ([][]byte, error) {
+	return make([][]byte, len(keys)), nil
 }

@@ -30,7 +30,7 @@ func TestUnavailableNodeReportsThatItHoldsATransaction(t *testing.T) {
 			wasAdmitted = append(wasAdmitted, outcome.WasAdmitted)
 		}
 	}
-	n.Submit([][]byte{held.Bytes(), other.Bytes()}, deliver)
-	n.Watch([]protocol.TransactionID{held.ID(), other.ID()}, deliver)
+	n.Submit([][]byte{held.Bytes(), other.Bytes()}, deliver, nodeinfo.SubmitOptions{})
+	n.Watch([]protocol.TransactionID{held.ID(), other.ID()}, deliver, nil)
 	require.Equal(t, []bool{true, false, true, false}, wasAdmitted)
 }

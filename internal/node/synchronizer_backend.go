@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/network/wire"
@@ -74,13 +75,16 @@ func refuseBatch(count int, deliver func([]nodeinfo.Outcome)) (cancel func()) {
 	return func() {}
 }
 
+// GetPoolOccupancy reports no limit, so that every transaction is refused as unavailable and none as overloaded.
+func (*Synchronizer) GetPoolOccupancy() (count, limit int) { return 0, math.MaxInt32 }
+
 // Submit refuses every transaction.
-func (*Synchronizer) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+func (*Synchronizer) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), _ nodeinfo.SubmitOptions) (cancel func()) {
 	return refuseBatch(len(encoded), deliver)
 }
 
 // Watch refuses every ID.
-func (*Synchronizer) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+func (*Synchronizer) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), _ *nodeinfo.ReceiptQuota) (cancel func()) {
 	return refuseBatch(len(ids), deliver)
 }
 

@@ -29,7 +29,7 @@ func submitMonitoredOperation(t *testing.T, connection *client.Client, operation
 	t.Helper()
 	transaction, err := connection.Sign(operation, loadgen.DeriveKey(0))
 	require.NoError(t, err)
-	return connection.Submit(t.Context(), transaction, client.WithOnlyEndpoint(0))
+	return connection.Submit(t.Context(), transaction, client.WithOnlyEndpoint(0), client.WithFirstSubmission())
 }
 
 // newMonitoredScenario runs the latest release on validator 0, and initialRelease on the three others.

@@ -11,7 +11,7 @@ import { NodePool } from "./nodes.js";
 import { deriveIdempotencyKey, type Cancel, type Operation, type Payment } from "./operations.js";
 import type { Receipt } from "./receipt.js";
 import { computeBalanceKey, decodeBalance, verifyStateProof } from "./state.js";
-import { Submission, type Outcome } from "./submission.js";
+import { Submission, type Outcome, type SubmitOptions } from "./submission.js";
 import { DEFAULT_VALIDITY_MS, signTransaction } from "./transaction.js";
 
 const MAX_BATCH_TRANSACTIONS = 10_000;
@@ -90,20 +90,20 @@ export class Client {
   }
 
   /** Returns the verified receipt, whose code may be a failure. Throws RefusalError or OutcomeUnknownError. */
-  async submitTransaction(transaction: Uint8Array): Promise<Receipt> {
-    const [outcome] = await this.submitBatch([transaction]);
+  async submitTransaction(transaction: Uint8Array, options?: SubmitOptions): Promise<Receipt> {
+    const [outcome] = await this.submitBatch([transaction], options);
     if (outcome instanceof Error) throw outcome;
     return outcome!;
   }
 
   /** Returns one outcome per transaction, in order. A batch is not atomic. */
-  async submitBatch(transactions: readonly Uint8Array[]): Promise<Outcome[]> {
+  async submitBatch(transactions: readonly Uint8Array[], options: SubmitOptions = {}): Promise<Outcome[]> {
     if (transactions.length === 0) return [];
     requireInRange("transaction count", transactions.length, 1, MAX_BATCH_TRANSACTIONS);
     const byteCount = transactions.reduce((sum, transaction) => sum + transaction.length, 0);
     requireInRange("batch size in bytes", byteCount, 1, MAX_BATCH_BYTES);
     const submissions = transactions.map(
-      (transaction) => new Submission(transaction, this.#options.expiryConfirmations),
+      (transaction) => new Submission(transaction, this.#options.expiryConfirmations, options),
     );
     return runSubmissions(this.#pool, submissions);
   }

@@ -19,6 +19,16 @@ export class OutcomeUnknownError extends Error {
   override name = "OutcomeUnknownError";
 }
 
+/** A node refused a transaction that may have been submitted before, so the outcome is still unknown. */
+export class InconclusiveRefusalError extends OutcomeUnknownError {
+  override name = "InconclusiveRefusalError";
+  readonly refusalCode: string;
+  constructor(refusal: RefusalError) {
+    super(`${refusal.message}; the outcome of any earlier submission is unknown`);
+    this.refusalCode = refusal.code;
+  }
+}
+
 /** A call ended with a Connect status other than OK, such as "unauthenticated". */
 export class ApiError extends Error {
   override name = "ApiError";

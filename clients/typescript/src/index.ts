@@ -1,6 +1,12 @@
 export type { TrustedBlock } from "./ancestry.js";
 export { Client, type Balance, type ClientOptions, type PaymentResult } from "./client.js";
-export { ApiError, OutcomeUnknownError, RefusalError, VerificationError } from "./errors.js";
+export {
+  ApiError,
+  InconclusiveRefusalError,
+  OutcomeUnknownError,
+  RefusalError,
+  VerificationError,
+} from "./errors.js";
 export { generateSeries, type KeyStatus } from "./idempotency.js";
 export { createSigner, deriveAddress, parseAddress, parseKeyFile, type Signer } from "./keys.js";
 export {
@@ -13,7 +19,7 @@ export {
   type SignerChange,
 } from "./operations.js";
 export { verifyReceipt, type Receipt } from "./receipt.js";
-export type { Outcome } from "./submission.js";
+export type { Outcome, SubmitOptions } from "./submission.js";
 export {
   computeProposalId,
   computeTransactionId,

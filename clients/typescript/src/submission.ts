@@ -1,21 +1,31 @@
 // Decides when the answers of several nodes amount to a transaction's outcome.
 import type { Refusal } from "./api.js";
 import type { Header } from "./blocks.js";
-import { OutcomeUnknownError, RefusalError } from "./errors.js";
+import { InconclusiveRefusalError, OutcomeUnknownError, RefusalError } from "./errors.js";
 import type { Receipt } from "./receipt.js";
 import { proveRefusal, type StateReader } from "./refusals.js";
-import { computeTransactionId } from "./transaction.js";
+import { computeTransactionId, getExpiryMs } from "./transaction.js";
 
 /** These describe only the node, and say nothing about an earlier submission. */
 const OPEN_OUTCOME_CODES = new Set(["unavailable", "overloaded", "unknown", "pruned"]);
+/** These describe only the bytes. Any other code depends on the state of the node that refused. */
+const STATELESS_CODES = new Set(["malformed", "oversized", "invalid_signature", "wrong_network"]);
 const UNBOUNDED_TIME_MS = 2n ** 64n;
 const CONFIRMATION_TIMEOUT_MS = 10_000;
 
 export type Outcome = Receipt | RefusalError | OutcomeUnknownError;
 
+export interface SubmitOptions {
+  /**
+   * States that nobody has submitted the transactions before, so that a refusal such as
+   * "unknown_sender" is a RefusalError. Never set it for stored bytes.
+   */
+  isFirstSubmission?: boolean;
+}
+
 export class Submission {
   readonly transactionId: string;
-  outcome: Receipt | RefusalError | undefined;
+  outcome: Outcome | undefined;
   /** For each copy that was not refused before admission, the last block time of its admission. */
   readonly #copyDeadlinesMs: bigint[] = [];
   #withheldAtMs = -Infinity;
@@ -27,6 +37,7 @@ export class Submission {
   constructor(
     readonly transaction: Uint8Array,
     private readonly expiryConfirmations: number,
+    private readonly options: SubmitOptions,
   ) {
     this.transactionId = computeTransactionId(transaction);
   }
@@ -75,7 +86,21 @@ export class Submission {
         return;
       }
     }
-    this.outcome = error;
+    if (this.options.isFirstSubmission || STATELESS_CODES.has(refusal.code)) this.outcome = error;
+    else this.outcome = await this.#classifyResubmission(error, readState);
+  }
+
+  /** Nodes report an inactive format instead of its expiry, so the client proves that expiry itself. */
+  async #classifyResubmission(error: RefusalError, readState: StateReader): Promise<Outcome> {
+    if (error.code === "feature_not_active") {
+      const { header } = await readState(new Uint8Array(32));
+      if (
+        header.timeMs > getExpiryMs(this.transactionId) &&
+        (await proveRefusal(this.transaction, error.code, { end: header }, readState))
+      )
+        return new RefusalError("expired", `its format was not active before its expiry: ${error.message}`);
+    }
+    return new InconclusiveRefusalError(error);
   }
 
   /** Whether a refusal can be returned soon, provided that no further copy is lost. */

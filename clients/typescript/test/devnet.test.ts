@@ -34,6 +34,7 @@ import {
 
 const OPENING_BALANCE = 1_000_000n;
 const PROXY_BODY_LIMIT = 1 << 20;
+const FIRST_SUBMISSION = { isFirstSubmission: true };
 
 interface Network {
   genesis_hash: string;
@@ -119,7 +120,7 @@ test("devnet", { timeout: 300_000 }, async (context) => {
   async function settleOperation(operation: Operation, ...signers: Signer[]) {
     const transaction = await signTransaction(operation, signers, { genesisHash });
     for (;;) {
-      const [outcome] = await client.submitBatch([transaction]);
+      const [outcome] = await client.submitBatch([transaction], FIRST_SUBMISSION);
       if (!(outcome instanceof Error)) {
         assert.equal(outcome?.code, "succeeded");
         return outcome;
@@ -241,7 +242,10 @@ test("devnet", { timeout: 300_000 }, async (context) => {
       body.outcomes = { refusals: [refusal, refusal] };
     });
     await assert.rejects(
-      createClient([refusingProxy], { attemptTimeoutMs: 60_000 }).submitTransaction(await signTransfer()),
+      createClient([refusingProxy], { attemptTimeoutMs: 60_000 }).submitTransaction(
+        await signTransfer(),
+        FIRST_SUBMISSION,
+      ),
       RefusalError,
     );
     const failoverClient = createClient([silentProxy, refusingProxy, urls[1]]);
@@ -300,7 +304,16 @@ test("devnet", { timeout: 300_000 }, async (context) => {
   await context.test("a paid transaction is never reported as refused", async (context) => {
     const transaction = await signTransfer();
     await client.submitTransaction(transaction);
-    for (const code of ["unavailable", "overloaded", "unknown", "pruned"]) {
+    for (const code of [
+      "unavailable",
+      "overloaded",
+      "unknown",
+      "pruned",
+      "unknown_sender",
+      "unknown_asset",
+      "feature_not_active",
+      "expiry_too_far",
+    ]) {
       const proxy = await startProxy(context, urls[0], "SubmitBatch", (body) => {
         body.outcomes = { refusals: [{ code, node_height: "1000000" }] };
       });
@@ -311,12 +324,21 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     }
   });
 
+  await context.test("a resubmission of an inactive format ends as expired", async () => {
+    const transaction = await signTransfer(BigInt(Date.now() - 10_000));
+    transaction[1] = 99; // the low byte of the format's version
+    await assert.rejects(client.submitTransaction(transaction), { code: "expired" });
+  });
+
   await context.test("a refusal after a lost response is returned before the expiry", async (context) => {
     const silentProxy = await startProxy(context, urls[0], "SubmitBatch", () => new Promise(() => {}));
     const unauthorized = await client.signTransaction({ ...transfer, type: "mint" }, [payee]);
-    await assert.rejects(createClient([silentProxy, urls[1]]).submitTransaction(unauthorized), {
-      code: "unknown_sender",
-    });
+    await assert.rejects(
+      createClient([silentProxy, urls[1]]).submitTransaction(unauthorized, FIRST_SUBMISSION),
+      {
+        code: "unknown_sender",
+      },
+    );
   });
 
   await context.test(
@@ -327,7 +349,8 @@ test("devnet", { timeout: 300_000 }, async (context) => {
       );
       const account = deriveAddress(original!.publicKey);
       const commitOperation = async (operation: Operation, signers: Signer[]) =>
-        (await client.submitTransaction(await client.signTransaction(operation, signers))).code;
+        (await client.submitTransaction(await client.signTransaction(operation, signers), FIRST_SUBMISSION))
+          .code;
       assert.equal(await commitOperation({ ...transfer, to: account }, [issuer]), "succeeded");
       const publicKeys = members.map((member) => member.publicKey);
       assert.equal(
@@ -378,6 +401,7 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     ]);
     const outcomes = await createClient([silentProxy, refusingProxy], { timeoutMs: 15_000 }).submitBatch(
       transactions,
+      FIRST_SUBMISSION,
     );
     assert.deepEqual(
       outcomes.map((outcome) => ("code" in outcome ? outcome.code : outcome.name)),

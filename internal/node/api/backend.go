@@ -19,9 +19,11 @@ type Backend interface {
 	// refusal, possibly after a dispute and possibly before Submit returns.
 	// deliver never blocks. cancel stops only the delivery; it is never called
 	// from deliver, and need not be called after the last final outcome.
-	Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome)) (cancel func())
+	Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) (cancel func())
 	// Watch is like Submit for transactions that were submitted anywhere.
-	Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome)) (cancel func())
+	Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), quota *nodeinfo.ReceiptQuota) (cancel func())
+	// GetPoolOccupancy returns the number of pending transactions and its current limit.
+	GetPoolOccupancy() (count, limit int)
 
 	GetStatus() nodeinfo.Status
 	GetSystem() *rules.System

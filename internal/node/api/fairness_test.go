@@ -104,11 +104,11 @@ type boundedNode struct {
 
 func (n boundedNode) GetPoolOccupancy() (count, limit int) { return n.CountPending(), 640 }
 
-func (n boundedNode) SubmitWithOptions(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
+func (n boundedNode) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
 	options.ChargeGrowth = nil // Functions cannot be compared.
 	options.ReceiptQuota = nil // TestEachClientHasOneReceiptQuota compares it.
 	n.options <- options
-	return n.Submit(encoded, deliver)
+	return n.Node.Submit(encoded, deliver, options)
 }
 
 func TestOneClientCannotFillTheMempool(t *testing.T) {
@@ -139,14 +139,14 @@ type quotaRecorder struct {
 	quotas chan *nodeinfo.ReceiptQuota
 }
 
-func (n quotaRecorder) SubmitWithOptions(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
+func (n quotaRecorder) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
 	n.quotas <- options.ReceiptQuota
-	return n.Submit(encoded, deliver)
+	return n.Node.Submit(encoded, deliver, options)
 }
 
-func (n quotaRecorder) WatchWithQuota(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), quota *nodeinfo.ReceiptQuota) func() {
+func (n quotaRecorder) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), quota *nodeinfo.ReceiptQuota) func() {
 	n.quotas <- quota
-	return n.Watch(ids, deliver)
+	return n.Node.Watch(ids, deliver, quota)
 }
 
 func TestEachClientHasOneReceiptQuota(t *testing.T) {
@@ -168,8 +168,8 @@ func TestEachClientHasOneReceiptQuota(t *testing.T) {
 // retainingNode counts a transaction as pending after its call has ended, as a mempool does.
 type retainingNode struct{ boundedNode }
 
-func (n retainingNode) SubmitWithOptions(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
-	n.boundedNode.SubmitWithOptions(encoded, deliver, options)
+func (n retainingNode) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
+	n.boundedNode.Submit(encoded, deliver, options)
 	return func() {}
 }
 
@@ -241,11 +241,11 @@ type blockedNode struct {
 	resume chan bool
 }
 
-func (n blockedNode) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome)) func() {
+func (n blockedNode) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
 	if <-n.resume {
 		panic("test")
 	}
-	return n.Node.Submit(encoded, deliver)
+	return n.Node.Submit(encoded, deliver, options)
 }
 
 func TestExcessIsRefusedWhileAdmissionIsBusy(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/internal/nodeinfo"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
@@ -33,7 +34,7 @@ func TestLargeBlockComesInPartsOnlyToClientsThatNeedOrRequestThem(t *testing.T) 
 		transaction, err := protocol.NewBody(f.Genesis, uint64(time.Now().Add(time.Hour).UnixMilli()), nonce, paddedOperation{}, key.PublicKey()).Sign(key)
 		require.NoError(t, err)
 		expected = append(expected, transaction)
-		f.node.Submit([][]byte{transaction.Bytes()}, nil)()
+		f.node.Submit([][]byte{transaction.Bytes()}, nil, nodeinfo.SubmitOptions{})()
 	}
 	f.CommitBlock(apitest.BlockOptions{})
 	f.CommitBlock(apitest.BlockOptions{})
@@ -71,7 +72,7 @@ func TestRepliesWithTheHeadersOfTheLargestValidatorSetFitADefaultClient(t *testi
 	f.CommitBlock(apitest.BlockOptions{NextCommittee: &committee, Writes: listAssetEntries(64)})
 	for index, transaction := range f.SignTransfers(blockCount) {
 		ids = append(ids, transaction.ID().String())
-		f.node.Submit([][]byte{transaction.Bytes()}, nil)()
+		f.node.Submit([][]byte{transaction.Bytes()}, nil, nodeinfo.SubmitOptions{})()
 		f.CommitBlock(apitest.BlockOptions{NextVersion: protocol.Version(2 + index)})
 	}
 	assets, err := service.GetAssets(t.Context(), &nerovav1.GetAssetsRequest{})

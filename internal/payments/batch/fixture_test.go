@@ -243,5 +243,5 @@ func (f *fixture) leaveUnknown(rows ...string) *protocol.Transaction {
 }
 
 func (f *fixture) admitTransaction(transaction *protocol.Transaction) {
-	f.node.Submit([][]byte{transaction.Bytes()}, func([]nodeinfo.Outcome) {})
+	f.node.Submit([][]byte{transaction.Bytes()}, func([]nodeinfo.Outcome) {}, nodeinfo.SubmitOptions{})
 }

@@ -56,7 +56,7 @@ func TestResultRowOfAnOpenOutcomeIsExact(t *testing.T) {
 	results, err := vfs.ReadFile(f.disk, f.options.Paths.Results)
 	require.NoError(t, err)
 	_, actual, _ := strings.Cut(string(results), "\n")
-	require.Equal(t, fmt.Sprintf("2,%s,EUR,7,,unknown,unknown_sender: ,%s,,,,,%s\n", recipient, transaction.ID(), decoded.Key), actual)
+	require.Equal(t, fmt.Sprintf("2,%s,EUR,7,,unknown,unknown_sender: ; the outcome of any earlier submission is unknown,%s,,,,,%s\n", recipient, transaction.ID(), decoded.Key), actual)
 }
 
 func TestSplitSortedAndMergedCopiesPayOnlyNewRows(t *testing.T) {

@@ -73,7 +73,7 @@ func (f *fixture) ReadPage(ctx context.Context, query nodeinfo.StatementQuery) (
 // commitTransfers commits a block of transfers from a new sender to the zero address.
 func (f *fixture) commitTransfers(count int) (sender protocol.Address, ids []protocol.TransactionID) {
 	for _, transaction := range f.network.SignTransfers(count) {
-		f.Submit([][]byte{transaction.Bytes()}, func([]nodeinfo.Outcome) {})
+		f.Submit([][]byte{transaction.Bytes()}, func([]nodeinfo.Outcome) {}, nodeinfo.SubmitOptions{})
 		sender, ids = transaction.Signer(0).Address(), append(ids, transaction.ID())
 	}
 	f.network.CommitBlock(apitest.BlockOptions{})

@@ -108,7 +108,7 @@ func TestPageNeverCrossesAnUnreadableBlock(t *testing.T) {
 func TestFailedTransferHasNoMovedLegs(t *testing.T) {
 	f := newFixture(t)
 	f.commitTransfers(1)
-	f.Submit([][]byte{f.network.SignTransfers(1)[0].Bytes()}, func([]nodeinfo.Outcome) {})
+	f.Submit([][]byte{f.network.SignTransfers(1)[0].Bytes()}, func([]nodeinfo.Outcome) {}, nodeinfo.SubmitOptions{})
 	f.network.CommitBlock(apitest.BlockOptions{ResultCode: protocol.ResultInsufficientFunds})
 	address := f.serveIndex()
 	page, err := f.newClient(address).GetStatement(t.Context(), client.StatementQuery{})

@@ -823,8 +823,8 @@ type Refusal struct {
 	// The number of entries after entry_index that have the same refusal. It is 0
 	// except on a Settle stream, and less than 10,000.
 	RepeatCount uint32 `protobuf:"varint,8,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
-	// For a transaction: the refusal describes only this node, so an earlier submission
-	// may have executed or may still execute. Submit the same bytes again.
+	// For a transaction: the refusal depends on this node or its state, so an earlier
+	// submission may have executed or may still execute. Submit the same bytes again.
 	IsOutcomeOpen bool `protobuf:"varint,9,opt,name=is_outcome_open,json=isOutcomeOpen,proto3" json:"is_outcome_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

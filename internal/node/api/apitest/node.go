@@ -3,6 +3,7 @@ package apitest
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"nerova.example/ledger/internal/ledger/rules"
@@ -115,7 +116,10 @@ func (n *Node) DeliverToPending(outcome nodeinfo.Outcome) {
 	}
 }
 
-func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+// GetPoolOccupancy reports a mempool that is never full.
+func (n *Node) GetPoolOccupancy() (count, limit int) { return 0, math.MaxInt32 }
+
+func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), _ nodeinfo.SubmitOptions) (cancel func()) {
 	defer n.lock()()
 	n.batchCount++
 	added := &wait{ids: make(map[int]protocol.TransactionID), deliver: deliver}
@@ -137,7 +141,7 @@ func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome)) (cance
 	return n.addWait(added)
 }
 
-func (n *Node) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome)) (cancel func()) {
+func (n *Node) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), _ *nodeinfo.ReceiptQuota) (cancel func()) {
 	defer n.lock()()
 	added := &wait{ids: make(map[int]protocol.TransactionID), deliver: deliver, isWatch: true}
 	for index, id := range ids {
