@@ -66,7 +66,7 @@ config_test='go test -count=1 ./internal/ledger/conformance -run TestConfigMatch
 wire_test='go test -count=1 ./internal/network/wire'
 
 check_guard fast "vector edited together with its hash" protocol/testdata/vectors/votes.json '1s/$/ /' \
-	"sha256sum internal/ledger/rules/v[123]/{vectors,config}.json protocol/testdata/vectors/* >internal/ledger/conformance/testdata/frozen.sha256 &&
+	"sha256sum internal/ledger/rules/v[1-4]/{vectors,config}.json protocol/testdata/vectors/* >internal/ledger/conformance/testdata/frozen.sha256 &&
 	$vectors_pass $releases_test TestReleasedVectors" 'edited or deleted'
 check_guard slow "API field renumbered" proto/nerova/v1/chain.proto 's/(string address) = 1;/\1 = 99;/' \
 	'make check-api' 'Previously present field "1"'
@@ -91,7 +91,7 @@ check_guard fast "other hash in the transaction index" internal/storage/blocklog
 check_guard fast "old signing record unreadable" internal/storage/signer/record.go 's/formatVersion = 1/formatVersion = 2/' \
 	"$releases_test TestStoredSigningRecord" 'format version is 1'
 check_guard slow "old wire version dropped" internal/network/transport/hello.go 's/(WireVersion uint16) = 1/\1 = 2/' \
-	"$cluster_test" 'node 2 has status .*release:4'
+	"$cluster_test" 'node 2 has status .*release:5'
 check_guard slow "state format that prevents a rollback" internal/storage/state/manifest.go \
 	's/(formatVersion +)= ([0-9]+)/\1= \2 + 100/; s/version != formatVersion/version > formatVersion/' \
 	"$releases_test TestStored >/dev/null && $cluster_test" 'format version is 1[0-9]{2}'

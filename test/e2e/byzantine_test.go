@@ -49,9 +49,9 @@ func TestProposalWithInactiveFormatIsRejectedByEveryRelease(t *testing.T) {
 	// Validators 3 to 6 are the upgraded 40%.
 	plan.Power.List = []uint64{3, 3, 3, 1, 1, 1, 3}
 	run := startBackgroundLoad(t, plan)
-	run.switchRelease(2, 3)
-	run.switchRelease(3, 4)
-	run.switchRelease(4, 5)
+	run.switchRelease(oldestRelease, 3)
+	run.switchRelease(previousRelease, 4)
+	run.switchRelease(latestRelease, 5)
 
 	for _, index := range []int{0, 3, 4, 5} {
 		const message = "rejected a block"
@@ -61,7 +61,7 @@ func TestProposalWithInactiveFormatIsRejectedByEveryRelease(t *testing.T) {
 	}
 
 	result := run.requirePromises()
-	requireVoting(t, result.Report, 1, 1, 1, 2, 3, 4, 1)
+	requireVoting(t, result.Report, 1, 1, 1, oldestRelease, previousRelease, latestRelease, 1)
 	require.Empty(t, result.Activations)
 }
 

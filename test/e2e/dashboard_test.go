@@ -40,11 +40,11 @@ func newMonitoredScenario(initialRelease int) *scenario.Scenario {
 }
 
 func TestDashboardFollowsARollingUpgradeAndItsOwnNodeRestart(t *testing.T) {
-	network, connection := startNetwork(t, newMonitoredScenario(3))
+	network, connection := startNetwork(t, newMonitoredScenario(previousRelease))
 	page := browsertest.OpenPage(t, network.ListEndpoints()[0])
 	page.WaitForText("#validator-legend", "4 voting")
 	page.WaitForText("#upgrade", "25% of power is ready. The threshold is 100%.")
-	page.WaitForText("#releases", "Release 4: 25%, 1 validator")
+	page.WaitForText("#releases", "Release 5: 25%, 1 validator")
 
 	require.NoError(t, network.ApplyEvent(newEvent(0, scenario.Kill, 2, 3)))
 	page.WaitForText("#notices", "connected to no more than two thirds of power")
@@ -58,11 +58,11 @@ func TestDashboardFollowsARollingUpgradeAndItsOwnNodeRestart(t *testing.T) {
 	page.CheckLayout("unreachable")
 	require.NoError(t, network.ApplyEvent(newUpgrade(0, latestRelease, 0)))
 	page.WaitForText("#mode", "voting")
-	page.WaitForText("#node-name", "release 4")
+	page.WaitForText("#node-name", "release 5")
 	require.NoError(t, network.ApplyEvent(newUpgrade(0, latestRelease, 1)))
-	page.WaitForText("#figures", "protocol version 4")
+	page.WaitForText("#figures", "protocol version 5")
 	page.WaitForText("#mode", "voting")
-	page.WaitForText("#throughput", "version 3 → 4")
+	page.WaitForText("#throughput", "version 4 → 5")
 	page.WaitForText("#upgrade", "no upgrade in progress")
 
 	const markup = `<img src=x onerror="document.title=1"><b>INV-1</b>`

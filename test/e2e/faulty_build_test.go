@@ -17,8 +17,8 @@ const (
 	faultInflation = "inflation"
 	// faultWrongRoot computes another state root for every block that writes.
 	faultWrongRoot = "wrong-root"
-	// faultWrongVersion4 encodes balances differently under protocol version 4.
-	faultWrongVersion4 = "wrong-version-4"
+	// faultWrongLatestVersion encodes balances differently under the latest protocol version.
+	faultWrongLatestVersion = "wrong-latest-version"
 	// faultOtherBlock votes for another block, and faultStaleVersion does so under the previous version.
 	faultOtherBlock   = "other-block"
 	faultStaleVersion = "stale-version"
@@ -51,7 +51,7 @@ const (
 )
 
 var faults = []string{
-	faultWrongResult, faultInflation, faultWrongRoot, faultWrongVersion4, faultOtherBlock, faultStaleVersion, faultConflictingVotes,
+	faultWrongResult, faultInflation, faultWrongRoot, faultWrongLatestVersion, faultOtherBlock, faultStaleVersion, faultConflictingVotes,
 	faultFailedTurn, faultSlowTurn, faultEmptyTurn, faultExpiredFlood,
 	faultWithheldVotes, faultInactiveFormat, faultDisputedDuplicate, faultClockAhead, faultClockBehind, faultSmallBlocks, faultSlowBlockLog,
 }

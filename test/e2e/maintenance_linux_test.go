@@ -180,14 +180,14 @@ func TestRepairOfEveryValidatorEndsUnattended(t *testing.T) {
 	require.Greater(t, after.Block.Header.Height, before.Block.Header.Height)
 }
 
-// An operator's shell has no "set -e". Both runbooks get release 3, which lacks the network's version.
+// An operator's shell has no "set -e". Both runbooks get the previous release, which lacks the network's version.
 func TestRunbooksDoNotStopTheNodeAfterAFailedCheck(t *testing.T) {
 	t.Parallel()
 	network, validators := foundConsortium(t, 4, latestRelease)
 	waitUntilAllLive(validators...)
 	require.NoError(t, os.Symlink(validators[0].home, filepath.Join(network.directory, "alpha")))
 	require.NoError(t, os.Symlink(getReleasePath(latestRelease), filepath.Join(network.directory, "nerova")))
-	require.NoError(t, os.Symlink(getReleasePath(3), filepath.Join(network.directory, "nerova-4")))
+	require.NoError(t, os.Symlink(getReleasePath(previousRelease), filepath.Join(network.directory, filepath.Base(getReleasePath(latestRelease)))))
 	const prologue = "RESTART_FLAGS=--reserve-percent=0\nstop_node() { touch changed; }\nstart_node() { touch changed; }\n"
 	for _, page := range []string{"runbooks/rollback.md", "runbooks/upgrade.md#1."} {
 		shell := exec.CommandContext(t.Context(), "bash", "-c", prologue+extractShellBlocks(t, page))

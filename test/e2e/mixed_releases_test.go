@@ -50,54 +50,54 @@ func (r mixedRun) requireVersion(expected uint32) {
 }
 
 func TestMixedReleasesUpgradeRollBackAndActivate(t *testing.T) {
-	run := startMixedRun(t, 2)
-	run.restartOnReleases(1, 3)
-	run.restartOnReleases(2, 4, 3, 4, 2, 4)
-	run.recoverOnReleases(2, 2, 4, 3, 4)
-	run.requireVersion(2)
+	run := startMixedRun(t, oldestRelease)
+	run.restartOnReleases(1, previousRelease)
+	run.restartOnReleases(2, latestRelease, previousRelease, latestRelease, oldestRelease, latestRelease)
+	run.recoverOnReleases(2, oldestRelease, latestRelease, previousRelease, latestRelease)
+	run.requireVersion(oldestRelease)
 
-	run.restartOnReleases(0, 4)
-	run.waitForVersion(3)
-	run.recoverOnReleases(2, 3)
-	run.restartOnReleases(1, 4)
-	run.requireVersion(3)
+	run.restartOnReleases(0, latestRelease)
+	run.waitForVersion(previousRelease)
+	run.recoverOnReleases(2, previousRelease)
+	run.restartOnReleases(1, latestRelease)
+	run.requireVersion(previousRelease)
 
-	run.switchRelease(4, 2)
-	run.waitForVersion(4)
+	run.switchRelease(latestRelease, 2)
+	run.waitForVersion(latestRelease)
 	run.waitForBlocks(3)
 
 	result := run.requirePromisesAfterOutage()
-	requireVoting(t, result.Report, 4, 4, 4)
+	requireVoting(t, result.Report, latestRelease, latestRelease, latestRelease)
 	require.Len(t, result.Activations, 2)
 }
 
 func TestMixedReleasesIncludeRelease1(t *testing.T) {
 	run := startMixedRun(t, 1)
 	run.restartOnReleases(1, 2)
-	run.restartOnReleases(2, 4, 1, 4)
-	run.recoverOnReleases(2, 1, 4)
+	run.restartOnReleases(2, latestRelease, 1, latestRelease)
+	run.recoverOnReleases(2, 1, latestRelease)
 	run.requireVersion(1)
 
-	run.restartOnReleases(0, 4)
+	run.restartOnReleases(0, latestRelease)
 	run.waitForVersion(2)
 	run.waitForBlocks(3)
 
-	requireVoting(t, run.requirePromisesAfterOutage().Report, 4, 2, 4)
+	requireVoting(t, run.requirePromisesAfterOutage().Report, latestRelease, 2, latestRelease)
 }
 
-// release4Files matches what release 4 adds to a home before version 4 is active.
-var release4Files = []string{"signing.mark", "data/statements/*.positions"}
+// homeFiles matches the optional files that the latest release writes before its version is active.
+var homeFiles = []string{"signing.mark", "data/statements/*.positions"}
 
 func TestMixedReleasesRollBackBesideEveryNewFile(t *testing.T) {
 	const target = 2
-	run := startMixedRun(t, 3)
+	run := startMixedRun(t, previousRelease)
 	home, backup := run.getHome(target), filepath.Join(t.TempDir(), "backup")
 	runRelease := func(release int, arguments ...string) {
 		output, err := exec.CommandContext(t.Context(), getReleasePath(release), append(arguments, "--home", home)...).CombinedOutput()
 		require.NoError(t, err, "%v: %s", arguments, output)
 	}
 	waitForNewFiles := func() {
-		for _, pattern := range release4Files {
+		for _, pattern := range homeFiles {
 			require.Eventually(t, func() bool {
 				paths, _ := filepath.Glob(filepath.Join(home, pattern)) // The patterns are valid.
 				return len(paths) > 0
@@ -105,28 +105,28 @@ func TestMixedReleasesRollBackBesideEveryNewFile(t *testing.T) {
 		}
 	}
 
-	// Release 4 rewrites config.toml, and a restore makes it write the whole state and log.
+	// The latest release rewrites config.toml, and a restore makes it write the whole state and log.
 	run.editConfig(target, enableStatements)
-	runRelease(4, "peer", "add", protocol.GenerateKey().PublicKey().String())
-	run.restartOnReleases(1, 4)
-	run.restartOnReleases(target, 4)
-	runRelease(4, "backup", backup)
+	runRelease(latestRelease, "peer", "add", protocol.GenerateKey().PublicKey().String())
+	run.restartOnReleases(1, latestRelease)
+	run.restartOnReleases(target, latestRelease)
+	runRelease(latestRelease, "backup", backup)
 	run.applyAction(scenario.Kill, target)
-	runRelease(4, "restore", backup)
-	run.restartOnReleases(target, 4, 4)
+	runRelease(latestRelease, "restore", backup)
+	run.restartOnReleases(target, latestRelease, latestRelease)
 	for _, rollBack := range []func(int, ...int){run.recoverOnReleases, run.restartOnReleases} {
 		waitForNewFiles()
-		runRelease(3, "upgrade", "check", "--blocks", "2")
-		rollBack(target, 3)
+		runRelease(previousRelease, "upgrade", "check", "--blocks", "2")
+		rollBack(target, previousRelease)
 		require.EventuallyWithT(t, func(collect *assert.CollectT) {
 			query := client.StatementQuery{Address: loadgen.DeriveKey(0).PublicKey().Address()}
 			page, err := run.client.GetStatement(t.Context(), query, client.WithOnlyEndpoint(target))
 			require.NoError(collect, err)
 			require.NotEmpty(collect, page.Entries)
 		}, waitTimeout, pollInterval)
-		run.restartOnReleases(target, 4, 4)
+		run.restartOnReleases(target, latestRelease, latestRelease)
 	}
 
-	requireVoting(t, run.requirePromisesAfterOutage().Report, 3, 4, 4)
-	runRelease(3, "verify")
+	requireVoting(t, run.requirePromisesAfterOutage().Report, previousRelease, latestRelease, latestRelease)
+	runRelease(previousRelease, "verify")
 }

@@ -16,18 +16,19 @@ import (
 	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 )
 
 const unreadableFormatMessage = "this release cannot read operation kind 1 of protocol version 4"
 
-// buildOldClients returns the source tree of release 3, with testdata/old_clients built against its SDKs.
-func buildOldClients(t *testing.T) string {
+// buildOldClients returns the source tree of a pinned release, with testdata/old_clients built against its SDKs.
+func buildOldClients(t *testing.T, release int) string {
 	prepareDirectory(t)
 	pins, err := exec.CommandContext(t.Context(), "../../scripts/list_pinned_releases.sh").Output()
 	require.NoError(t, err)
-	pin := regexp.MustCompile(`(?m)^3 (\w+)$`).FindSubmatch(pins)
+	pin := regexp.MustCompile(fmt.Sprintf(`(?m)^%d (\w+)$`, release)).FindSubmatch(pins)
 	if pin == nil {
-		t.Skip("needs release 3 from its pinned commit")
+		t.Skipf("needs release %d from its pinned commit", release)
 	}
 	source := t.TempDir()
 	output, err := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", `
@@ -60,24 +61,26 @@ func (p *payer) payRepeatedly(recipient protocol.Address, flags string) {
 	p.t.Cleanup(func() { require.ErrorIs(p.t, <-ended, context.Canceled) })
 }
 
-func TestClientsOfRelease3WorkWithTheLatestRelease(t *testing.T) {
+func TestClientsOfEarlierReleasesWorkWithTheLatestRelease(t *testing.T) {
 	t.Parallel()
-	source := buildOldClients(t)
-	manual, err := os.ReadFile(filepath.Join(source, "docs/payments.md"))
-	require.NoError(t, err)
 	for _, test := range []struct {
+		clientRelease   int
 		version         protocol.Version
 		backgroundFlags string
 		// The statement is that of the account which receives the background payments.
 		statementExitCode int
 		expectedStatement string
 	}{
-		{version: 3, backgroundFlags: "--reference $INDEX", expectedStatement: "succeeded"},
-		{version: 4, backgroundFlags: "--payment-id $INDEX", statementExitCode: exitCodeNoAnswer, expectedStatement: unreadableFormatMessage},
+		{clientRelease: 3, version: 3, backgroundFlags: "--reference $INDEX", expectedStatement: "succeeded"},
+		{clientRelease: 3, version: latestRelease, backgroundFlags: "--payment-id $INDEX", statementExitCode: exitCodeNoAnswer, expectedStatement: unreadableFormatMessage},
+		{clientRelease: 4, version: latestRelease, backgroundFlags: "--payment-id $INDEX", expectedStatement: "succeeded"},
 	} {
-		t.Run(fmt.Sprintf("protocol version %d", test.version), func(t *testing.T) {
+		t.Run(fmt.Sprintf("release %d under protocol version %d", test.clientRelease, test.version), func(t *testing.T) {
 			t.Parallel()
-			p, busyAccount := startPayer(t, 3), loadgen.DeriveKey(2).PublicKey().Address()
+			source := buildOldClients(t, test.clientRelease)
+			manual, err := os.ReadFile(filepath.Join(source, "docs/payments.md"))
+			require.NoError(t, err)
+			p, busyAccount := startPayer(t, test.clientRelease), loadgen.DeriveKey(2).PublicKey().Address()
 			network := testNetwork{Network: p.network, t: t, client: p.ledger}
 			network.editConfig(0, func(settings *config.Config) { settings.Upgrade.MaxSignalVersion = test.version })
 			network.switchRelease(latestRelease, 0, 1)
@@ -93,7 +96,7 @@ func TestClientsOfRelease3WorkWithTheLatestRelease(t *testing.T) {
 			require.Contains(t, p.requireExitCode(test.statementExitCode, "nerova statement "+busyAccount.String()), test.expectedStatement)
 
 			output := p.requireExitCode(0, fmt.Sprintf("%s/go-client %s %x %s", source, connection, loadgen.DeriveKey(0).Seed(), busyAccount))
-			require.Regexp(t, fmt.Sprintf("^transfer: succeeded 1250\nnetwork: EUR 2 250\nhighest format version in blocks: %d\nstatement: .*%s", test.version, test.expectedStatement), output)
+			require.Regexp(t, fmt.Sprintf("^transfer: succeeded 1250\nnetwork: EUR 2 250\nhighest format version in blocks: %d\nstatement: .*%s", min(test.version, keyed.Version), test.expectedStatement), output)
 
 			output = p.requireExitCode(0, fmt.Sprintf("node %s/clients/typescript/transfer.mjs %s treasury.key %s", source, connection, protocol.Address{1}))
 			require.Equal(t, "succeeded 7\n", output)

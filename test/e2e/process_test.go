@@ -8,11 +8,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
+
 	"nerova.example/ledger/internal/testnet/devnet/ports"
 	"nerova.example/ledger/internal/testnet/devnet/process"
 )
 
-const latestRelease = 5
+const (
+	latestRelease   = scenario.LatestRelease
+	previousRelease = latestRelease - 1
+	// oldestRelease is the earliest that must vote beside latestRelease.
+	oldestRelease = latestRelease - 2
+)
 
 const (
 	exitCodeRefused           = 3

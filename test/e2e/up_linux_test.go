@@ -71,7 +71,7 @@ func TestUpPrintsAWorkingTransferAndLeavesNoProcess(t *testing.T) {
 }
 
 func TestUpRestartsEachValidatorOnItsLastRelease(t *testing.T) {
-	result := runScenario(t, newFastScenario(4, 3, newUpgrade(0, 4, 1)), writeTrace(t, newWorkload(4, 1000, 50)))
+	result := runScenario(t, newFastScenario(4, previousRelease, newUpgrade(0, latestRelease, 1)), writeTrace(t, newWorkload(4, 1000, 50)))
 	first := startDevnetUp(t, result.directory)
 	require.NoError(t, first.command.Process.Signal(os.Interrupt))
 	require.NoError(t, first.command.Wait())
@@ -82,7 +82,7 @@ func TestUpRestartsEachValidatorOnItsLastRelease(t *testing.T) {
 	}
 	second := startDevnetUp(t, result.directory, "--validators", "4")
 	require.NotEqual(t, first.Validators[0].Endpoint, second.Validators[0].Endpoint)
-	for index, expectedRelease := range []int{3, 4, 3, 3} {
+	for index, expectedRelease := range []int{previousRelease, latestRelease, previousRelease, previousRelease} {
 		validator := second.Validators[index]
 		require.Equal(t, expectedRelease, validator.Release)
 		require.Equal(t, "voting", validator.Status)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,16 +14,16 @@ import (
 
 func TestRollingUpgradeSettlesEveryKindOfLine(t *testing.T) {
 	plan := newFastScenario(4, 2)
-	require.NoError(t, plan.AddRollingUpgrade(24*time.Second, 1))
-	workload := newWorkload(4, 28_000, 300)
+	require.NoError(t, plan.AddRollingUpgrade((latestRelease-2)*12*time.Second, 1))
+	workload := newWorkload(4, (latestRelease-2)*12_000+4000, 300)
 	workload.ReferenceShare, workload.SettlementShare, workload.NewAccountShare = 0.1, 0.1, 0.1
 	workload.OverdraftShare, workload.ResubmitShare = 0.1, 0.1
 	workload.KeyedShare, workload.ResignShare, workload.CancelShare = 0.3, 0.1, 0.05
 
 	result := runScenario(t, plan, writeTrace(t, workload))
 
-	requireVoting(t, result.Report, 4, 4, 4, 4)
-	require.Len(t, result.Activations, 2)
+	requireVoting(t, result.Report, slices.Repeat([]int{latestRelease}, 4)...)
+	require.Len(t, result.Activations, latestRelease-2)
 	requireLineClasses(t, result.history,
 		"transfer v1 succeeded ", "transfer v1 failed insufficient_funds",
 		"transfer v2 succeeded ",
@@ -53,7 +54,7 @@ func TestNewFormatIsRefusedWhileFortyPercentHasUpgraded(t *testing.T) {
 	const transactionsPerBlock, blockCount, loadStartMs = 3000, 10, 6000
 	plan := scenario.New(5, 2)
 	plan.ActivationDelay = fastActivationDelay
-	plan.Events = []scenario.Event{newUpgrade(0, 3, 0), newUpgrade(3000, 4, 1)}
+	plan.Events = []scenario.Event{newUpgrade(0, 3, 0), newUpgrade(3000, latestRelease, 1)}
 	lines := []string{`{"accounts": 1000, "assets": 1, "initial_balance": 1000000}`}
 	// Each node gets a settlement, of version 3, and then a keyed transfer, of version 4.
 	newFormats := []string{`"op": "settlement", "legs": [{%[1]s}, {%[1]s}]`, `"op": "transfer", %s, "keyed": true`}
@@ -68,7 +69,7 @@ func TestNewFormatIsRefusedWhileFortyPercentHasUpgraded(t *testing.T) {
 
 	result := runScenario(t, plan, writeLines(t, lines...))
 
-	requireVoting(t, result.Report, 3, 4, 2, 2, 2)
+	requireVoting(t, result.Report, 3, latestRelease, 2, 2, 2)
 	require.Empty(t, result.Activations)
 	require.Equal(t, map[string]uint64{"feature_not_active": blockCount}, result.ExpectedRefusals.Codes)
 	require.Equal(t, map[loadgen.Outcome]uint64{loadgen.OutcomeSucceeded: blockCount * (transactionsPerBlock - 1)}, result.Outcomes)
@@ -80,7 +81,7 @@ func TestLineAtANodeThatIsPausedAcrossTheActivationIsNoViolation(t *testing.T) {
 	plan.Power.List, plan.ActivationDelay = []uint64{1, 10, 10, 10}, fastActivationDelay
 	paused := scenario.Target{Validators: []int{0}}
 	plan.Events = []scenario.Event{
-		{Action: scenario.Pause, Target: paused}, newUpgrade(12_000, 4, 1, 2, 3), {AtMs: 20_000, Action: scenario.Resume, Target: paused},
+		{Action: scenario.Pause, Target: paused}, newUpgrade(12_000, latestRelease, 1, 2, 3), {AtMs: 20_000, Action: scenario.Resume, Target: paused},
 	}
 
 	result := runScenario(t, plan, writeLines(t, `{"accounts": 2, "assets": 1, "initial_balance": 1}`,

@@ -29,7 +29,8 @@ func newVersion4Scenario() *scenario.Scenario {
 // activateVersion4 returns the height at which each stale validator stopped.
 func (n *testNetwork) activateVersion4() (stopHeights []uint64) {
 	n.t.Helper()
-	n.switchRelease(4, 1, 2, 3)
+	n.switchRelease(4, 1)
+	n.switchRelease(latestRelease, 2, 3)
 	n.waitForVersion(4)
 	n.waitForBlocks(3)
 	for offset, index := range []int{staleOnRelease2, staleOnRelease3} {
@@ -47,13 +48,13 @@ func TestVersion4RollsOutUnderLoad(t *testing.T) {
 		return index % 1000, (index + 1) % 1000, 1 + index%7
 	}))
 	run.switchRelease(3, staleOnRelease3)
-	run.switchRelease(4, 0)
+	run.switchRelease(latestRelease, 0)
 	stopHeights := run.activateVersion4()
-	run.switchRelease(4, staleOnRelease2, staleOnRelease3)
+	run.switchRelease(latestRelease, staleOnRelease2, staleOnRelease3)
 
 	result := run.requirePromises()
 
-	requireVoting(t, result.Report, 4, 4, 4, 4, 4, 4)
+	requireVoting(t, result.Report, latestRelease, 4, latestRelease, latestRelease, latestRelease, latestRelease)
 	require.Len(t, result.Activations, 2)
 	for index, activation := range result.Activations {
 		require.Equal(t, stopHeights[index]+1, activation.Height)
@@ -68,15 +69,15 @@ func TestResignedPaymentsSurviveTheRolloutAndFaults(t *testing.T) {
 	// The two events put proxies in front of the validators.
 	run := startCheckedRun(t, newFastScenario(7, 2, newEvent(0, scenario.Partition, 6), newEvent(0, scenario.Heal)), writeTrace(t, workload))
 
-	// Releases 2, 3 and 4 run together, and release 4 is rolled back under versions 2 and 3.
+	// Releases 2, 3 and the latest run together, and the latest is rolled back under versions 2 and 3.
 	run.switchRelease(3, 0, 1, 2, 3)
-	run.switchRelease(4, 0, 1)
+	run.switchRelease(latestRelease, 0, 1)
 	run.waitForBlocks(2 * fastActivationDelay)
 	run.switchRelease(3, 1)
 	require.EqualValues(t, 2, run.getStatus(0).GetProtocolVersion())
 	run.switchRelease(3, 4, 5, 6)
 	run.waitForVersion(3)
-	run.switchRelease(4, 1, 2, 3, 4)
+	run.switchRelease(latestRelease, 1, 2, 3, 4)
 	run.applyAction(scenario.Kill, 2)
 	run.switchRelease(3, 2)
 	run.waitForBlocks(2 * fastActivationDelay)
@@ -95,7 +96,7 @@ func TestResignedPaymentsSurviveTheRolloutAndFaults(t *testing.T) {
 
 	require.Empty(t, result.Violations)
 	require.Positive(t, result.Checked.StateHeight)
-	requireVoting(t, result.Report, 4, 4, 4, 4, 4, 4, 4)
+	requireVoting(t, result.Report, latestRelease, latestRelease, 4, latestRelease, latestRelease, 4, 4)
 	require.Len(t, result.Activations, 2)
 	requireLineClasses(t, result.history,
 		"transfer v4 refused feature_not_active", "transfer v4 succeeded ", "settlement v4 succeeded ",
@@ -124,7 +125,8 @@ func TestEveryReleaseRefusesVersion4AlikeAtFortyPercent(t *testing.T) {
 	t.Parallel()
 	network := testNetwork{t: t}
 	network.Network, network.client = startNetwork(t, newFastScenario(5, 2))
-	network.switchRelease(4, 0, 1)
+	network.switchRelease(latestRelease, 0)
+	network.switchRelease(4, 1)
 	network.switchRelease(3, 2)
 	requireConvergence(t, network.Network)
 	network.requireEqualRefusals()

@@ -16,6 +16,8 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
 )
@@ -110,12 +112,22 @@ func commitBatch(ctx context.Context, connection *client.Client, version protoco
 	issuer := loadgen.DeriveKey(0)
 	transfer := protocol.Transfer{To: loadgen.DeriveKey(10 * height).PublicKey().Address(), Amount: protocol.NewAmount(2)}
 	leg := settlement.Leg{From: issuer.PublicKey().Address(), To: transfer.To, Asset: 1, Amount: transfer.Amount}
+	newDetails := func(series byte) keyed.Details {
+		return keyed.Details{Key: protocol.IdempotencyKey{Series: protocol.Series{series}, Index: height}, Reference: "INV-2"}
+	}
 	var group errgroup.Group
 	for _, operation := range []protocol.Operation{
 		transfer, protocol.Mint(transfer), protocol.Burn{Amount: transfer.Amount},
 		protocol.Transfer{To: transfer.To, Amount: protocol.MaxAmount()},
 		reference.Transfer{Transfer: transfer, Reference: "INV-1"},
 		settlement.Settlement{Legs: []settlement.Leg{leg, leg}},
+		keyed.Transfer{Transfer: transfer, Details: newDetails(1)},
+		keyed.Mint{Mint: protocol.Mint(transfer), Details: newDetails(2)},
+		keyed.Burn{Burn: protocol.Burn{Amount: transfer.Amount}, Details: newDetails(3)},
+		keyed.Settlement{Settlement: settlement.Settlement{Legs: []settlement.Leg{leg, leg}}, Details: newDetails(4)},
+		keyed.Cancel{Key: newDetails(5).Key},
+		account.NewDelegated(leg.From, transfer),
+		account.Freeze{Holder: loadgen.DeriveKey(1).PublicKey().Address(), IsFrozen: true},
 	} {
 		if operation.Format().Version > version {
 			continue

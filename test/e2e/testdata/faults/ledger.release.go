@@ -20,7 +20,7 @@ func init() {
 		for index := range definitions {
 			definitions[index] = rulestest.AddInflation(definitions[index], 666)
 		}
-	case "wrong-version-4":
-		definitions[3].WriteBalance = definitions[0].WriteBalance
+	case "wrong-latest-version":
+		definitions[Number-1].WriteBalance = definitions[0].WriteBalance
 	}
 }

@@ -1,4 +1,4 @@
-// This program is built in the source tree of release 3. Its arguments are an endpoint, the
+// This program is built in the source tree of a pinned release. Its arguments are an endpoint, the
 // genesis hash, the hexadecimal seed of a funded key, and an address whose statement it reads.
 package main
 

@@ -1,4 +1,4 @@
-// This program runs in the TypeScript package of release 3. Its arguments are an
+// This program runs in the TypeScript package of a pinned release. Its arguments are an
 // endpoint, the genesis hash, the key file of a funded account, and a recipient.
 import { readFileSync } from "node:fs";
 import { Client, parseKeyFile, signTransaction } from "@nerova/client";
