@@ -28,15 +28,28 @@ A second trial put back a backup of a running validator in eleven ways. Five loo
 | A stop, then `rsync --inplace` of the home | The file was the same since the backup. | A clean stop moves the record to a new file, as a start already did. |
 | `tar` of a home that release 3 wrote | The record has no identity. | Such a record is stale if its modification time precedes its birth time. |
 | `cp -a` of `data/` during a rollback | The same, and release 3 does not raise the mark. | The same. |
-| A kill, then `cp -r` over the home | The file was the same since the backup. | None. |
+| A kill, then `cp -r` over the home | The file was the same since the backup. | The step file, below. |
 
-The last needs a new file every second, for the record or the mark. For the record that puts two more syncs in front of a vote. For the mark it fails where the mark is a bind mount, and makes moving it to another volume look like a restore. A mark on another volume already detects this case.
+## A restore cannot take back a name
+
+Release 4 accepted the last row, and it forked: three of seven validators restored in place and two that lagged settled a second payment from the same money. Whatever a file holds, a restore writes the old contents into it. Only names and identities are out of its reach.
+
+| Option | Result |
+|---|---|
+| A new record file for each vote | Two more syncs in front of the vote. |
+| Rename the record itself | Release 4 would not find it after a rollback. |
+| A file named after the last vote, which holds its own identity | The first design. It cannot treat a missing file as evidence, since earlier releases write none. But `rsync` lists a directory before it copies it, and the name changes with every vote, so the backup of a large home can lack the file, and `--delete` then removes the only evidence. A home that release 4 moved would also carry a mismatching file. |
+| An empty file named after the last vote, whose identity the record holds (chosen) | Copying over the home leaves the later name. Mirroring deletes the file that the record names, whether or not the backup has one. Release 4 writes zeros in that part of the slot, so after a rollback the file is ignored. There are no contents to tear. |
+
+The rename follows the record's sync and precedes the signature's release, so a crash can only leave the name behind. `BenchmarkSign` went from a median of 153 µs to 182 µs in ten alternating runs on ext4 without a journal. The directory is synced with the mark, once a second.
 
 ## The mark is not synced before a vote
 
-A second sync would double the disk wait of each vote. The mark is written after the record is durable, so a crash can only leave it behind, which is harmless. A vote costs one more write of 49 bytes to the page cache, and a worker syncs it once a second. A torn mark counts as height 0, or a power loss on all validators could halt the network. A missing mark counts as a restore, because that is what an image of the data volume on a new machine looks like.
+A second sync would double the disk wait of each vote. The mark is written after the record is durable, so a crash can only leave it behind, which is harmless. A vote costs one more write of 49 bytes to the page cache, and a worker syncs it once a second. A torn mark counts as height 0, or a power loss on all validators could halt the network.
 
-Two orders matter. The stale flag is durable before a missing mark is created, and the mark is never lowered to a stale record. Otherwise a crash, or restoring the same image twice, would erase the evidence.
+Two orders matter. The mark is never lowered to a stale record, or restoring the same image twice would erase the evidence. An override lowers the mark before the record, or a crash between the two would look like a restore.
+
+Release 4 took a missing mark for a restore, because an image of the data volume on a new machine looks like that. So does every recreated container that keeps only `data/`: recreating two of four halted the network. Release 5 ignores a missing mark, and so misses that image. It also binds a record at the first start instead of at `init`, because operators prepare homes on one machine and copy them. The price is that such a copy, restored onto an empty disk much later, passes until the validator meets its own signature in a certificate.
 
 ## Detection alone was not enough
 

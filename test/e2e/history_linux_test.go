@@ -17,7 +17,6 @@ import (
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/vfs"
-	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
@@ -34,9 +33,7 @@ func (n *agedNetwork) moveToSmallVolume(index int, availableSize int64) {
 	}
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, errors.Join(n.Close(), unix.Unmount(directory, unix.MNT_DETACH))) })
-	require.NoError(t, errors.Join(os.CopyFS(directory, os.DirFS(original)), os.RemoveAll(config.SignerDirectory(home))))
-	// A copied signing record would count as restored.
-	require.NoError(t, signer.CreateRecord(vfs.OS, config.SignerDirectory(home), n.Genesis.Validators[index].PublicKey))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(original)))
 	volume, err := vfs.GetVolume(directory)
 	require.NoError(t, err)
 	size := volume.TotalSize - volume.AvailableSize + availableSize

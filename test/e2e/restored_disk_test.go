@@ -77,6 +77,50 @@ func TestRestoredAndLaggingValidatorsCommitNoSecondChain(t *testing.T) {
 	require.Equal(t, protocol.NewAmount(1), balance.Amount)
 }
 
+// restoreInPlace overwrites the files of directory with those of backup. With deletesOtherFiles
+// it acts like rsync --inplace --delete.
+func restoreInPlace(t *testing.T, directory, backup string, deletesOtherFiles bool) {
+	t.Helper()
+	script := `cp -r "$0"/. .`
+	if deletesOtherFiles {
+		script = `find . -type f | while read -r path; do [ -e "$0/$path" ] || rm "$path"; done && ` + script
+	}
+	command := exec.CommandContext(t.Context(), "sh", "-c", script, backup)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func TestHomesRestoredInPlaceAreStale(t *testing.T) {
+	t.Parallel()
+	n, backups := startTestNetwork(t, newFastScenario(7, latestRelease)), []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	n.applyAction(scenario.Kill, 5, 6)
+	n.applyAction(scenario.Pause, 0, 1, 2)
+	for index, backup := range backups {
+		require.NoError(t, exec.CommandContext(t.Context(), "cp", "-r", n.getHome(index)+"/.", backup).Run())
+	}
+	n.applyAction(scenario.Resume, 0, 1, 2)
+	n.waitForBlocks(3)
+	n.applyAction(scenario.Kill, 0, 1, 2, 3, 4)
+	for index, backup := range backups {
+		restoreInPlace(t, n.getHome(index), backup, index == 0)
+	}
+	n.applyAction(scenario.Start, 0, 1, 2, 5, 6)
+	n.waitForReason("signing record", 0, 1, 2)
+}
+
+// A recreated container keeps only the data directory.
+func TestValidatorsVoteAfterTheirMarksAreLost(t *testing.T) {
+	t.Parallel()
+	n := startTestNetwork(t, newFastScenario(4, latestRelease))
+	n.applyAction(scenario.Kill, 0, 1)
+	require.NoError(t, os.Remove(config.Default().SigningMarkPath(n.getHome(0))))
+	n.editConfig(1, func(settings *config.Config) { settings.SigningMark = filepath.Join(n.Directory, "other.mark") })
+	n.applyAction(scenario.Start, 0, 1)
+	n.waitForBlocks(3)
+	require.Empty(t, append(n.findLogEntries(0, "signing record"), n.findLogEntries(1, "signing record")...))
+}
+
 // Each of three validators is needed for a quorum, so one false detection would halt the network.
 func TestRollbackAndMoveDoNotLookLikeARestore(t *testing.T) {
 	t.Parallel()

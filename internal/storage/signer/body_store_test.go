@@ -41,7 +41,7 @@ func TestSaveBlockDiscardsLowerHeightsAndDuplicates(t *testing.T) {
 	require.Equal(t, []*protocol.Block{newBlock(t, 4, 0)}, loadBlocks(t, signer, 4))
 	names, err := fs.List(signerDirectory)
 	require.NoError(t, err)
-	require.Equal(t, []string{"body-0", "body-1", recordFileName}, names)
+	require.Equal(t, []string{"body-0", "body-1", recordFileName, "step-0-0-0"}, names)
 }
 
 func TestCrashAtEveryOperationKeepsBodiesOfCurrentHeight(t *testing.T) {

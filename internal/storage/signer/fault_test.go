@@ -41,6 +41,7 @@ func TestCrashAtEveryOperationKeepsReleasedBallots(t *testing.T) {
 			fs.Crash(seed * uint64(operationCount+1))
 			recovered := openSigner(t, fs)
 			require.True(t, recovered.HasRecord(), "a torn write must not need a fence")
+			require.NoError(t, recovered.Defect())
 			require.True(t, recovered.Covers(signed))
 			if isComplete || recovered.Record().GetLastBallot() != failed {
 				require.Equal(t, signer.Record(), recovered.Record())
@@ -73,6 +74,7 @@ func TestRandomFaultsNeverLoseReleasedBallot(t *testing.T) {
 				}
 				signer = openSigner(t, fs)
 				require.True(t, signer.HasRecord())
+				require.NoError(t, signer.Defect())
 				for _, ballot := range released {
 					require.True(t, signer.Covers(ballot))
 				}
@@ -83,13 +85,13 @@ func TestRandomFaultsNeverLoseReleasedBallot(t *testing.T) {
 
 func TestWriteTornAtEveryByteIsNotCorruption(t *testing.T) {
 	// The values have the largest size that the slot accepts.
-	const valueSize = (minSlotSize/sectorSize-1)*sectorPayloadSize - 4 - identitySize
+	const valueSize = (minSlotSize/sectorSize-1)*sectorPayloadSize - 4 - bindingSize
 	require.Equal(t, minSlotSize, computeSlotSize(valueSize))
 	require.Greater(t, computeSlotSize(valueSize+1), minSlotSize)
 	var values, slots [3][]byte
 	for sequence := range values {
 		values[sequence] = bytes.Repeat([]byte{byte(sequence)}, valueSize)
-		slots[sequence] = encodeSlot(values[sequence], vfs.FileIdentity{Inode: 1}, uint64(sequence), minSlotSize)
+		slots[sequence] = encodeSlot(values[sequence], fileBinding{stepFile: vfs.FileIdentity{Generation: 1}}, uint64(sequence), minSlotSize)
 	}
 	for writtenSize := range minSlotSize {
 		actual, _, err := decodeSlotFile(slices.Concat(slots[2][:writtenSize], slots[0][writtenSize:], slots[1]))
@@ -153,7 +155,7 @@ func FuzzSlotFile(f *testing.F) {
 	f.Add(uint16(0), []byte{1})
 	f.Add(uint16(minSlotSize), make([]byte, sectorSize))
 	f.Fuzz(func(t *testing.T, offset uint16, damage []byte) {
-		contents := slices.Concat(encodeSlot([]byte("old"), vfs.FileIdentity{}, 4, minSlotSize), encodeSlot([]byte("new"), vfs.FileIdentity{}, 5, minSlotSize))
+		contents := slices.Concat(encodeSlot([]byte("old"), fileBinding{}, 4, minSlotSize), encodeSlot([]byte("new"), fileBinding{}, 5, minSlotSize))
 		copy(contents[int(offset)%len(contents):], damage)
 		if value, _, err := decodeSlotFile(contents); string(value) != "new" {
 			require.ErrorIs(t, err, ErrCorrupt)

@@ -1,11 +1,13 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/platform/vfs/checksum"
@@ -47,43 +49,52 @@ func readMark(r *codec.Reader) mark {
 type markFile struct {
 	fs   vfs.FS
 	path string
-	file vfs.File
+	// file is nil if the path is not writable, and accessErr is then the cause.
+	file      vfs.File
+	accessErr error
+	// step is zero if the file is missing, or a power loss has torn it.
+	step protocol.Ballot
 }
 
-// load returns nil if the file is missing. A file that a power loss has torn holds the zero step.
-func (f *markFile) load(key protocol.PublicKey) (*mark, error) {
+// open loads the mark of key, and durably creates a missing file where that is permitted.
+func (f *markFile) open(key protocol.PublicKey) error {
 	contents, err := vfs.ReadFile(f.fs, f.path)
-	if errors.Is(err, os.ErrNotExist) {
-		// An unmounted volume is an error, not a restore.
-		_, err = f.fs.List(filepath.Dir(f.path))
-		return nil, err
-	} else if err != nil {
-		return nil, err
+	if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, os.ErrPermission) {
+		return err
 	}
 	payload, isIntact := checksum.Strip(contents)
-	stored, err := codec.Decode(payload, readMark)
-	switch {
-	case !isIntact || err != nil:
-		return &mark{publicKey: key}, nil
-	case stored.publicKey != key:
-		return nil, fmt.Errorf("%s belongs to key %s, but the node key is %s", f.path, stored.publicKey, key)
+	if stored, err := codec.Decode(payload, readMark); isIntact && err == nil {
+		if stored.publicKey != key {
+			return fmt.Errorf("%s belongs to key %s, but the node key is %s", f.path, stored.publicKey, key)
+		}
+		f.step = stored.step
 	}
-	return &stored, nil
-}
-
-// open durably creates a missing file.
-func (f *markFile) open() (err error) {
-	if f.file, err = f.fs.Open(f.path, vfs.OpenOrCreate); err != nil {
+	if f.file, err = f.fs.Open(f.path, vfs.OpenOrCreate); errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		f.accessErr = err
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return f.fs.SyncDirectory(filepath.Dir(f.path))
 }
 
 func (f *markFile) write(value mark) error {
-	w := codec.Writer(codec.Encode(value))
-	w.Uint32(checksum.Compute(w))
-	_, err := f.file.WriteAt(w, 0)
-	return err
+	if f.file != nil {
+		w := codec.Writer(codec.Encode(value))
+		w.Uint32(checksum.Compute(w))
+		if _, err := f.file.WriteAt(w, 0); err != nil {
+			return err
+		}
+	}
+	f.step = value.step
+	return nil
+}
+
+func (f *markFile) sync() error {
+	if f.file == nil {
+		return nil
+	}
+	return f.file.Sync()
 }
 
 func (f *markFile) close() error {
@@ -93,6 +104,25 @@ func (f *markFile) close() error {
 	return errors.Join(f.file.Sync(), f.file.Close())
 }
 
-// SyncMark makes the high-water mark durable, and never delays Sign. The interval between calls
-// bounds the votes that the mark lacks after a power loss.
-func (s *Signer) SyncMark() error { return s.markFile.file.Sync() }
+// writeMark stores step in the mark file and in the name of the step file. The caller holds writeMutex.
+func (s *Signer) writeMark(step protocol.Ballot) error {
+	if err := errors.Join(s.stepFile.renameTo(step), s.markFile.write(mark{s.key.PublicKey(), step})); err != nil {
+		return fmt.Errorf("store high-water mark: %w", err)
+	}
+	return nil
+}
+
+// checkMark returns ErrRestored if record is behind the mark file or the step file. The caller holds writeMutex.
+func (s *Signer) checkMark(record Record) error {
+	return cmp.Or(record.checkReaches(s.markFile.step, s.markFile.path), record.checkReaches(s.stepFile.step, s.stepFile.getPath()))
+}
+
+// SyncMark makes the mark file and the name of the step file durable, and never delays Sign. The
+// interval between calls bounds the votes that they lack after a power loss.
+func (s *Signer) SyncMark() error {
+	return errors.Join(s.markFile.sync(), s.stepFile.fs.SyncDirectory(s.stepFile.directory))
+}
+
+// MarkAccessError returns why the mark file is not written, or nil. Without it, a block-level
+// image of the data directory looks like a power loss.
+func (s *Signer) MarkAccessError() error { return s.markFile.accessErr }

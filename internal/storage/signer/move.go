@@ -30,14 +30,13 @@ func (r storedRecord) computeMoveDigest(input string) string {
 // readDestinationID returns a digest of the destination file's identity, followed by a checksum
 // with which BeginMove detects a typing error or an outdated copy.
 func (s *Signer) readDestinationID(mode vfs.OpenMode) (string, error) {
-	file, err := s.recordFile.fs.Open(s.recordFile.path+destinationSuffix, mode)
+	origin, err := readOrigin(s.recordFile.fs, s.recordFile.path+destinationSuffix, mode)
 	if err != nil {
 		return "", err
 	}
-	origin, err := file.GetOrigin()
 	record := s.getRecordOrZero()
 	identity := record.computeMoveDigest(fmt.Sprint(origin.Inode, origin.BirthTimeNs, origin.Generation))
-	return identity + record.computeMoveDigest(identity), errors.Join(err, file.Close())
+	return identity + record.computeMoveDigest(identity), nil
 }
 
 // PrepareMove returns the destination ID of this copy of a record. No other copy has the same one.
@@ -93,9 +92,5 @@ func (s *Signer) checkDestination() error {
 	if !s.HasRecord() {
 		return fmt.Errorf("signing record %s is missing or corrupt: copy the home again", s.recordFile.path)
 	}
-	highWater, err := s.markFile.load(s.key.PublicKey())
-	if err != nil {
-		return err
-	}
-	return loadedRecord{storedRecord: s.getRecordOrZero()}.detectRestore(highWater, s.markFile.path)
+	return s.checkMark(s.Record())
 }

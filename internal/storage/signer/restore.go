@@ -3,6 +3,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
@@ -11,29 +12,58 @@ import (
 // ErrRestored is wrapped by the result of Signer.Defect.
 var ErrRestored = errors.New("signing record was copied or restored")
 
+// fileBinding identifies the files that were in use when a record was written.
+type fileBinding struct {
+	// record is zero if release 1, 2 or 3 wrote the record.
+	record vfs.FileIdentity
+	// stepFile is zero if a release before 5 wrote the record.
+	stepFile vfs.FileIdentity
+}
+
 // loadedRecord is a record as Open found it.
 type loadedRecord struct {
 	storedRecord
-	// writtenTo is the file to which the record was written. Releases 1 to 3 leave it zero.
-	writtenTo vfs.FileIdentity
-	readFrom  vfs.FileOrigin
+	binding  fileBinding
+	readFrom vfs.FileOrigin
 }
 
-// detectRestore returns why the record may lack votes of its key, or nil. highWater is nil if
-// the file at markPath is missing. See journal/restored-disks.md.
-func (r loadedRecord) detectRestore(highWater *mark, markPath string) error {
-	isBound := r.writtenTo != vfs.FileIdentity{}
-	// Only Open stores a genesis hash, and it creates the mark first.
-	hadMark := isBound && r.genesis != protocol.Hash{}
-	switch step := r.getHighestStep(); {
-	case highWater != nil && step.CompareStep(highWater.step) < 0:
-		return fmt.Errorf("%w: it ends at height %d, before the last vote in %s, at height %d", ErrRestored, step.Height, markPath, highWater.step.Height)
-	case isBound && !r.writtenTo.Matches(r.readFrom.FileIdentity):
-		return fmt.Errorf("%w: it was written to file %+v and is now in file %+v", ErrRestored, r.writtenTo, r.readFrom.FileIdentity)
-	case !isBound && r.readFrom.IsBackdated:
-		return fmt.Errorf("%w: its file was created after its last modification", ErrRestored)
-	case hadMark && highWater == nil:
-		return fmt.Errorf("%w: its high-water mark %s is missing", ErrRestored, markPath)
+func readOrigin(fs vfs.FS, path string, mode vfs.OpenMode) (vfs.FileOrigin, error) {
+	file, err := fs.Open(path, mode)
+	if err != nil {
+		return vfs.FileOrigin{}, err
+	}
+	origin, err := file.GetOrigin()
+	return origin, errors.Join(err, file.Close())
+}
+
+// checkReaches returns ErrRestored if the record ends before step, which the file at path shows as signed.
+func (r Record) checkReaches(step protocol.Ballot, path string) error {
+	if last := r.getHighestStep(); last.CompareStep(step) < 0 {
+		return fmt.Errorf("%w: it ends at height %d, before the last vote in %s, at height %d", ErrRestored, last.Height, path, step.Height)
 	}
 	return nil
+}
+
+// detectRestore returns why the files of the record's directory show that it may lack votes of
+// its key, or nil. See journal/restored-disks.md.
+func (r loadedRecord) detectRestore(stepFiles []stepFile) error {
+	// Only Open stores a genesis hash, so a home can be copied before its first start.
+	wasOpened := r.genesis != protocol.Hash{}
+	isBound := wasOpened && r.binding.record != vfs.FileIdentity{}
+	isBoundStepFile := func(file stepFile) bool { return file.identity.Matches(r.binding.stepFile) }
+	switch {
+	case wasOpened && !isBound && r.readFrom.IsBackdated:
+		return fmt.Errorf("%w: its file was created after its last modification", ErrRestored)
+	case isBound && !r.binding.record.Matches(r.readFrom.FileIdentity):
+		return fmt.Errorf("%w: it was written to file %+v and is now in file %+v", ErrRestored, r.binding.record, r.readFrom.FileIdentity)
+	case isBound && r.binding.stepFile == vfs.FileIdentity{}:
+		// Release 4 created this file after the last rename, and its override may have lowered the record.
+		return nil
+	case isBound && !slices.ContainsFunc(stepFiles, isBoundStepFile):
+		return fmt.Errorf("%w: its step file was deleted or replaced", ErrRestored)
+	case len(stepFiles) == 0:
+		return nil
+	}
+	last := stepFiles[len(stepFiles)-1]
+	return r.checkReaches(last.step, last.getPath())
 }

@@ -33,7 +33,7 @@ func signAsRelease3(t *testing.T, fs vfs.FS, ballot protocol.Ballot) {
 
 func encodeRelease3Record(ballot protocol.Ballot) []byte {
 	value := codec.Encode(storedRecord{Record: Record{Ballots: []protocol.Ballot{ballot}}, publicKey: testKey.PublicKey(), genesis: testGenesis})
-	return slices.Concat(encodeSlot(value, vfs.FileIdentity{}, 0, minSlotSize), encodeSlot(value, vfs.FileIdentity{}, 1, minSlotSize))
+	return slices.Concat(encodeSlot(value, fileBinding{}, 0, minSlotSize), encodeSlot(value, fileBinding{}, 1, minSlotSize))
 }
 
 // requireDetected also requires that a crash at any operation of Open does not hide the restore.
@@ -70,10 +70,6 @@ func TestRestoreIsDetected(t *testing.T) {
 	require.NoError(t, signBallot(signer, newBallot(5, 0, protocol.VotePrecommit, 1)))
 
 	t.Run("file copy with its mark", func(t *testing.T) { requireDetected(t, fileCopy, "is now in file") })
-	t.Run("image without a mark", func(t *testing.T) {
-		require.NoError(t, image.Remove(markPath))
-		requireDetected(t, image, "is missing")
-	})
 	t.Run("image that lacks one vote, twice", func(t *testing.T) {
 		for range 2 {
 			restored := image.CloneImage()
@@ -89,21 +85,26 @@ func TestRestoreIsDetected(t *testing.T) {
 	})
 }
 
-func TestIntactRecordIsNeverStale(t *testing.T) {
-	fs := memfs.New()
-	requireIntact := func(signer *Signer) {
+// requireIntact also requires that a crash at any operation of Open leaves the record intact.
+func requireIntact(t *testing.T, fs *memfs.FS) {
+	t.Helper()
+	forEachCrashInOpen(t, fs, func(signer *Signer) {
 		require.NoError(t, signer.Defect())
 		require.NoError(t, signBallot(signer, newPrevote(100)))
-	}
+	})
+}
+
+func TestIntactRecordIsNeverStale(t *testing.T) {
+	fs := memfs.New()
 	require.NoError(t, CreateRecord(fs, signerDirectory, testKey.PublicKey()))
-	forEachCrashInOpen(t, fs, requireIntact)
+	requireIntact(t, fs)
 	// An upgrade, then a rollback and a second upgrade.
 	for _, height := range []uint64{3, 6} {
 		signAsRelease3(t, fs, newPrevote(height))
-		forEachCrashInOpen(t, fs, requireIntact)
+		requireIntact(t, fs)
 		require.NoError(t, signBallot(openSigner(t, fs), newPrevote(height+1)))
 		fs.Kill()
-		forEachCrashInOpen(t, fs, requireIntact)
+		requireIntact(t, fs)
 	}
 }
 
@@ -132,13 +133,7 @@ func TestBackupOfRunningNodeIsDetectedWhenRestoredInPlace(t *testing.T) {
 	require.NoError(t, signBallot(signer, newPrevote(5)))
 	backup := fs.Clone()
 	require.NoError(t, errors.Join(signBallot(signer, newPrevote(6)), signer.Close()))
-	for _, path := range []string{recordPath, markPath} {
-		contents, err := vfs.ReadFile(backup, path)
-		require.NoError(t, err)
-		file, err := fs.Open(path, vfs.CreateOrTruncate)
-		require.NoError(t, err)
-		require.NoError(t, vfs.WriteDurably(file, contents, 0))
-	}
+	inPlaceRestore{}.applyTo(t, fs, backup)
 	requireDetected(t, fs, "is now in file")
 }
 

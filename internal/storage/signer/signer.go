@@ -6,6 +6,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -47,6 +48,7 @@ type Signer struct {
 	writeMutex sync.Mutex
 	recordFile slotFile
 	markFile   markFile
+	stepFile   stepFile
 	isClosed   bool
 }
 
@@ -69,7 +71,7 @@ func CreateRecord(fs vfs.FS, directory string, key protocol.PublicKey) error {
 
 // Open locks directory until Close and loads its record. A missing or corrupt record is not an
 // error: HasRecord is false, and nothing is signed until SetFence or OverrideFence. A record that
-// was copied, or is behind the high-water mark in the file at markPath, is marked as stale.
+// was copied or restored, or is behind the high-water mark in the file at markPath, is marked as stale.
 func Open(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
 	if err := fs.MkdirAll(directory); err != nil {
 		return nil, err
@@ -97,25 +99,22 @@ func (s *Signer) recoverRecord() error {
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	highWater, err := s.markFile.load(s.key.PublicKey())
-	if err != nil {
-		return fmt.Errorf("read high-water mark (signing_mark): %w", err)
-	}
-	if record != nil {
-		s.defect = record.detectRestore(highWater, s.markFile.path)
-	}
-	// The stale flag must be durable before a missing mark, which may be its only cause, is created.
-	if errors.Is(s.defect, ErrRestored) {
-		record.IsStale, record.IsOverridden = true, false
-		if err := s.storeRecord(record.storedRecord); err != nil {
-			return err
-		}
-	}
-	if err := s.markFile.open(); err != nil {
+	if err := s.markFile.open(s.key.PublicKey()); err != nil {
 		return fmt.Errorf("open high-water mark (signing_mark): %w", err)
 	}
-	if record == nil || s.HasRecord() {
+	stepFiles, err := listStepFiles(s.recordFile.fs, s.bodies.directory)
+	if err != nil {
+		return err
+	}
+	if s.stepFile, err = keepLastStepFile(s.recordFile.fs, s.bodies.directory, stepFiles); err != nil {
+		return err
+	}
+	s.recordFile.binding.stepFile = s.stepFile.identity
+	if record == nil {
 		return nil
+	}
+	if s.defect = cmp.Or(record.checkReaches(s.markFile.step, s.markFile.path), record.detectRestore(stepFiles)); s.defect != nil {
+		record.IsStale, record.IsOverridden = true, false
 	}
 	// A process killed between write and fsync leaves a record that is visible but not durable.
 	return s.storeRecord(record.storedRecord)
@@ -123,7 +122,7 @@ func (s *Signer) recoverRecord() error {
 
 func (s *Signer) loadRecord() (*loadedRecord, error) {
 	path := s.recordFile.path
-	value, writtenTo, readFrom, err := s.recordFile.read()
+	value, binding, readFrom, err := s.recordFile.read()
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +135,7 @@ func (s *Signer) loadRecord() (*loadedRecord, error) {
 	case record.genesis != s.genesis && (len(record.Ballots) > 0 || record.FenceHeight > 0):
 		return nil, fmt.Errorf("signing record %s belongs to network %s, but the genesis hash is %s", path, record.genesis, s.genesis)
 	}
-	return &loadedRecord{storedRecord: record, writtenTo: writtenTo, readFrom: readFrom}, nil
+	return &loadedRecord{storedRecord: record, binding: binding, readFrom: readFrom}, nil
 }
 
 // storeRecord publishes record once it is durable. The caller holds writeMutex.
@@ -145,13 +144,20 @@ func (s *Signer) storeRecord(record storedRecord) error {
 		return fmt.Errorf("store signing record %s: %w", s.recordFile.path, os.ErrClosed)
 	}
 	record.publicKey, record.genesis = s.key.PublicKey(), s.genesis
+	// An override lowers the mark first, so that no crash leaves the record behind it.
+	step := record.getHighestStep()
+	if !record.IsStale && s.checkMark(record.Record) != nil {
+		if err := errors.Join(s.writeMark(step), s.SyncMark()); err != nil {
+			return err
+		}
+	}
 	if err := s.recordFile.write(codec.Encode(record)); err != nil {
 		return fmt.Errorf("store signing record: %w", err)
 	}
 	// The mark stays ahead of a stale record, and so detects a second restore of it.
 	if !record.IsStale {
-		if err := s.markFile.write(mark{record.publicKey, record.getHighestStep()}); err != nil {
-			return fmt.Errorf("store high-water mark: %w", err)
+		if err := s.writeMark(step); err != nil {
+			return err
 		}
 	}
 	s.record.Store(&record)

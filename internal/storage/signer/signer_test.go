@@ -83,11 +83,11 @@ func TestPrecommitRequiresItsLock(t *testing.T) {
 	}
 }
 
-func TestSignIsTwoWritesAndOneSync(t *testing.T) {
+func TestSignIsTwoWritesOneSyncAndOneRename(t *testing.T) {
 	fs, signer := createSigner(t)
 	operationCount := fs.OperationCount()
 	require.NoError(t, signBallot(signer, newBallot(1, 0, protocol.VotePrecommit, 1)))
-	require.Equal(t, 3, fs.OperationCount()-operationCount)
+	require.Equal(t, 4, fs.OperationCount()-operationCount)
 }
 
 func TestRestartInLateRoundResumesWithLock(t *testing.T) {

@@ -16,8 +16,8 @@ const (
 	sectorSize        = 512
 	sectorPayloadSize = sectorSize - 8 - checksum.Size
 	// minSlotSize keeps the two slots in separate file system blocks.
-	minSlotSize  = 4096
-	identitySize = 20
+	minSlotSize = 4096
+	bindingSize = 40
 )
 
 // slotFile stores one value in two slots that are overwritten alternately. Every sector of a slot
@@ -25,27 +25,25 @@ const (
 // unreadable slot: an interrupted write leaves an intact sector of an earlier write, and
 // corruption of a completed write does not. See journal/signing-record.md.
 //
-// The identity of the file follows the value. Releases 1 to 3 ignore it and do not write it.
+// A fileBinding follows the value. Earlier releases ignore the part that they lack, and write zeros.
 type slotFile struct {
 	fs   vfs.FS
 	path string
 	// file is nil before the first write and after a failed one. The slots' contents are then
 	// uncertain, so the next write replaces the whole file.
 	file     vfs.File
-	identity vfs.FileIdentity
+	binding  fileBinding
 	slotSize int
 	sequence uint64
 }
 
-// read returns the value, the identity that was stored with it, and the origin of the file.
-func (f *slotFile) read() (value []byte, stored vfs.FileIdentity, actual vfs.FileOrigin, err error) {
-	file, err := f.fs.Open(f.path, vfs.ReadOnly)
-	if err != nil {
+// read returns the value, the binding that was stored with it, and the origin of the file.
+func (f *slotFile) read() (value []byte, stored fileBinding, actual vfs.FileOrigin, err error) {
+	if actual, err = readOrigin(f.fs, f.path, vfs.ReadOnly); err != nil {
 		return nil, stored, actual, err
 	}
-	actual, originErr := file.GetOrigin()
-	contents, readErr := vfs.ReadFile(f.fs, f.path)
-	if err := errors.Join(originErr, readErr, file.Close()); err != nil {
+	contents, err := vfs.ReadFile(f.fs, f.path)
+	if err != nil {
 		return nil, stored, actual, err
 	}
 	if value, stored, err = decodeSlotFile(contents); err != nil {
@@ -63,7 +61,7 @@ func (f *slotFile) write(value []byte) error {
 		}
 	}
 	f.sequence++
-	err := vfs.WriteDurably(f.file, encodeSlot(value, f.identity, f.sequence, f.slotSize), int64(f.sequence%2)*int64(f.slotSize))
+	err := vfs.WriteDurably(f.file, encodeSlot(value, f.binding, f.sequence, f.slotSize), int64(f.sequence%2)*int64(f.slotSize))
 	if err != nil {
 		_ = f.close() // The write error is the cause to report.
 	}
@@ -76,7 +74,7 @@ func (f *slotFile) replaceFile(value []byte, slotSize int) (err error) {
 		return err
 	}
 	f.slotSize, f.sequence = slotSize, 1
-	contents := slices.Concat(encodeSlot(value, vfs.FileIdentity{}, 0, slotSize), encodeSlot(value, vfs.FileIdentity{}, 1, slotSize))
+	contents := slices.Concat(encodeSlot(value, fileBinding{}, 0, slotSize), encodeSlot(value, fileBinding{}, 1, slotSize))
 	if err := vfs.WriteFileAtomically(f.fs, f.path, contents); err != nil {
 		return err
 	}
@@ -84,7 +82,7 @@ func (f *slotFile) replaceFile(value []byte, slotSize int) (err error) {
 		return err
 	}
 	origin, err := f.file.GetOrigin()
-	f.identity = origin.FileIdentity
+	f.binding.record = origin.FileIdentity
 	return err
 }
 
@@ -101,18 +99,20 @@ func (f *slotFile) close() error {
 // either has stored the whole value or has left a later sector intact.
 func computeSlotSize(valueSize int) int {
 	slotSize := minSlotSize
-	for (slotSize/sectorSize-1)*sectorPayloadSize < 4+valueSize+identitySize {
+	for (slotSize/sectorSize-1)*sectorPayloadSize < 4+valueSize+bindingSize {
 		slotSize *= 2
 	}
 	return slotSize
 }
 
-func encodeSlot(value []byte, identity vfs.FileIdentity, sequence uint64, slotSize int) []byte {
+func encodeSlot(value []byte, binding fileBinding, sequence uint64, slotSize int) []byte {
 	payload := make(codec.Writer, 0, slotSize/sectorSize*sectorPayloadSize)
 	payload.Bytes(value)
-	payload.Uint64(identity.Inode)
-	payload.Uint64(identity.BirthTimeNs)
-	payload.Uint32(identity.Generation)
+	for _, identity := range []vfs.FileIdentity{binding.record, binding.stepFile} {
+		payload.Uint64(identity.Inode)
+		payload.Uint64(identity.BirthTimeNs)
+		payload.Uint32(identity.Generation)
+	}
 	w := make(codec.Writer, 0, slotSize)
 	for chunk := range slices.Chunk(payload[:cap(payload)], sectorPayloadSize) {
 		start := len(w)
@@ -127,8 +127,8 @@ type decodedSlot struct {
 	// value is nil unless all its sectors are intact and belong to the write numbered sequence.
 	value    []byte
 	sequence uint64
-	// identity is zero if it is absent or unreadable.
-	identity vfs.FileIdentity
+	// binding is zero if it is absent or unreadable.
+	binding fileBinding
 	// minSequence is the lowest sequence number of any intact sector.
 	minSequence uint64
 }
@@ -155,27 +155,29 @@ func decodeSlot(encoded []byte) decodedSlot {
 	if value := r.Bytes(len(payload)); r.Err() == nil {
 		slot.value = value
 	}
-	if identity := (vfs.FileIdentity{Inode: r.Uint64(), BirthTimeNs: r.Uint64(), Generation: r.Uint32()}); r.Err() == nil {
-		slot.identity = identity
+	readIdentity := func() vfs.FileIdentity {
+		return vfs.FileIdentity{Inode: r.Uint64(), BirthTimeNs: r.Uint64(), Generation: r.Uint32()}
+	}
+	if binding := (fileBinding{readIdentity(), readIdentity()}); r.Err() == nil {
+		slot.binding = binding
 	}
 	return slot
 }
 
-// decodeSlotFile returns a value at least as new as the last completed write and the identity of
-// the file that it was written to, or ErrCorrupt.
-func decodeSlotFile(contents []byte) ([]byte, vfs.FileIdentity, error) {
+// decodeSlotFile returns a value at least as new as the last completed write and its binding, or ErrCorrupt.
+func decodeSlotFile(contents []byte) ([]byte, fileBinding, error) {
 	if len(contents) == 0 || len(contents)%(2*minSlotSize) != 0 {
-		return nil, vfs.FileIdentity{}, fmt.Errorf("%w: size is %d bytes, expected a positive multiple of %d", ErrCorrupt, len(contents), 2*minSlotSize)
+		return nil, fileBinding{}, fmt.Errorf("%w: size is %d bytes, expected a positive multiple of %d", ErrCorrupt, len(contents), 2*minSlotSize)
 	}
 	newest, other := decodeSlot(contents[:len(contents)/2]), decodeSlot(contents[len(contents)/2:])
 	if newest.value == nil || (other.value != nil && other.sequence > newest.sequence) {
 		newest, other = other, newest
 	}
 	if newest.value == nil {
-		return nil, vfs.FileIdentity{}, fmt.Errorf("%w: neither slot is readable", ErrCorrupt)
+		return nil, fileBinding{}, fmt.Errorf("%w: neither slot is readable", ErrCorrupt)
 	}
 	if other.minSequence >= newest.sequence {
-		return nil, vfs.FileIdentity{}, fmt.Errorf("%w: write %d may have completed and is unreadable", ErrCorrupt, newest.sequence+1)
+		return nil, fileBinding{}, fmt.Errorf("%w: write %d may have completed and is unreadable", ErrCorrupt, newest.sequence+1)
 	}
-	return newest.value, cmp.Or(newest.identity, other.identity), nil
+	return newest.value, cmp.Or(newest.binding, other.binding), nil
 }
