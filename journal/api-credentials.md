@@ -15,7 +15,9 @@ Release 3 must still open the home, and must not give a restricted token more th
 | A second file for restricted tokens | Safe, but revoking a client must change two files at once. |
 | A line that starts with `#restricted` | Chosen. Release 3 reads a comment and refuses the token. |
 
-The price is that new tokens do not work during a rollback, and that release 3's `token revoke` does not see them. A restricted line with an unknown attribute permits nothing and does not stop the node, so a later release can add `accounts=` and still be rolled back.
+The price is that new tokens do not work during a rollback. A restricted line with an unknown attribute permits nothing and does not stop the node, so a later release can add `accounts=` and still be rolled back.
+
+Release 4 also accepted that release 3's `token revoke` does not see them. That was wrong: a client revoked during a rollback worked again after the next upgrade. Revoking every restricted token after a rollback would lock out all clients. Release 5 instead pairs each with a plain line that earlier releases do remove, by name or by ID. Its hash is the ID followed by 24 zero bytes, so using it needs a SHA-256 preimage. The restricted line names this dependency in a comment, because release 4 refuses a token with an unknown attribute. Release 4's own tokens get their markers at the next `token create` or `token revoke`; the node never writes the file.
 
 ## The default scope
 

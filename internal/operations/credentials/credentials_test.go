@@ -151,3 +151,40 @@ func FuzzParseTokens(f *testing.F) {
 		}
 	})
 }
+
+// revokeAsRelease3 removes what release 3 removes: the selected lines that are not comments.
+func revokeAsRelease3(text []byte, selector string) (remaining string) {
+	for line := range strings.Lines(string(text)) {
+		if fields := strings.Fields(line); line[0] == '#' || (fields[1] != selector && fields[0][:tokenIDLength] != selector) {
+			remaining += line
+		}
+	}
+	return remaining
+}
+
+func TestRevocationDuringRollbackAppliesToRestrictedTokens(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tokens")
+	hashes := map[string]protocol.Hash{"release4": ComputeTokenHash("a"), "release5": ComputeTokenHash("b")}
+	require.NoError(t, os.WriteFile(path, []byte(restrictedPrefix+hashes["release4"].String()+" release4 scopes=read # note"), 0o600))
+	require.NoError(t, RegisterGrant(path, "b", Grant{Client: "release5", Scopes: ScopeRead}))
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(text), "# note")
+	for name, hash := range hashes {
+		for _, selector := range []string{name, FormatTokenID(hash)} {
+			grants, err := ParseTokens(revokeAsRelease3(text, selector))
+			require.NoError(t, err)
+			require.NotContains(t, grants, hash, selector)
+			require.Len(t, grants, 1)
+		}
+	}
+
+	// A later edit must not restore the revoked token.
+	require.NoError(t, os.WriteFile(path, []byte(revokeAsRelease3(text, "release4")), 0o600))
+	revokedCount, err := RevokeTokens(path, "release5")
+	require.NoError(t, err)
+	require.Equal(t, 1, revokedCount)
+	entries, err := ListTokens(path)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}

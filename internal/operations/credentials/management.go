@@ -45,7 +45,7 @@ func RegisterGrant(path, token string, grant Grant) error {
 	if len(text) > 0 && text[len(text)-1] != '\n' {
 		text = append(text, '\n')
 	}
-	return vfs.WriteFileAtomically(vfs.OS, path, append(text, formatLine(ComputeTokenHash(token), grant)...))
+	return vfs.WriteFileAtomically(vfs.OS, path, addMarkers(append(text, formatLine(ComputeTokenHash(token), grant)...)))
 }
 
 // SaveToken stores token in a new file that only its owner can read.
@@ -84,26 +84,16 @@ func RevokeTokens(path, selector string) (revokedCount int, err error) {
 		return 0, err
 	}
 	var remaining []byte
-	for line := range strings.Lines(string(text)) {
-		if isSelected(line, selector) {
+	for lineText := range strings.Lines(string(text)) {
+		if line, _ := parseLine(lineText); line == nil || (selector != line.grant.Client && selector != FormatTokenID(line.hash)) {
+			remaining = append(remaining, lineText...)
+		} else if line.hash != computeMarkerHash(line.hash) {
 			revokedCount++
-		} else {
-			remaining = append(remaining, line...)
 		}
 	}
 	if revokedCount == 0 {
 		// The selector is not quoted, because it might be a token.
 		return 0, fmt.Errorf("%s has no token with that client name or ID", path)
 	}
-	return revokedCount, vfs.WriteFileAtomically(vfs.OS, path, remaining)
-}
-
-func isSelected(line, selector string) bool {
-	grants, _ := ParseTokens(line) // An invalid line holds no token.
-	for hash, grant := range grants {
-		if selector == grant.Client || selector == FormatTokenID(hash) {
-			return true
-		}
-	}
-	return false
+	return revokedCount, vfs.WriteFileAtomically(vfs.OS, path, addMarkers(remaining))
 }

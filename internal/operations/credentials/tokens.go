@@ -14,6 +14,16 @@ import (
 // read that line as a comment, so they refuse the token instead of ignoring its restriction.
 const restrictedPrefix = "#restricted "
 
+// A revocation marker is a plain line with the client name and the ID of a restricted token, and a
+// hash that no token has. `token revoke` of every release removes it. A restricted line that
+// contains markerComment is valid only while its marker exists.
+const markerComment = "#requires-marker"
+
+func computeMarkerHash(tokenHash protocol.Hash) (markerHash protocol.Hash) {
+	copy(markerHash[:tokenIDLength/2], tokenHash[:])
+	return markerHash
+}
+
 var clientNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // Grant is what a token permits.
@@ -52,22 +62,59 @@ func formatLine(hash protocol.Hash, grant Grant) string {
 func ParseTokens(text string) (map[protocol.Hash]Grant, error) {
 	grants := make(map[protocol.Hash]Grant)
 	var firstError error
-	for index, line := range strings.Split(text, "\n") {
-		line, isRestricted := strings.CutPrefix(strings.TrimSpace(line), restrictedPrefix)
-		content, _, _ := strings.Cut(line, "#")
-		fields := strings.Fields(content)
-		var hash protocol.Hash
-		hasToken := len(fields) >= 2 && hash.UnmarshalText([]byte(fields[0])) == nil && clientNamePattern.MatchString(fields[1])
-		switch {
-		case hasToken && isRestricted:
-			grants[hash] = parseRestrictions(fields[1], fields[2:])
-		case hasToken && len(fields) == 2:
-			grants[hash] = Grant{Client: fields[1], Scopes: AllScopes}
-		case len(fields) > 0 && !isRestricted && firstError == nil:
+	var lines []tokenLine
+	isMarker := map[protocol.Hash]bool{}
+	for index, lineText := range strings.Split(text, "\n") {
+		switch line, isValid := parseLine(lineText); {
+		case !isValid && firstError == nil:
 			firstError = fmt.Errorf("line %d is not a hexadecimal SHA-256 hash followed by a client name", index+1)
+		case line == nil:
+		case line.hash == computeMarkerHash(line.hash):
+			isMarker[line.hash] = true
+		default:
+			lines = append(lines, *line)
+		}
+	}
+	for _, line := range lines {
+		if !line.requiresMarker || isMarker[computeMarkerHash(line.hash)] {
+			grants[line.hash] = line.grant
 		}
 	}
 	return grants, firstError
+}
+
+// tokenLine is a token or a revocation marker.
+type tokenLine struct {
+	hash                         protocol.Hash
+	grant                        Grant
+	isRestricted, requiresMarker bool
+}
+
+// parseLine returns nil for an empty line, a comment or an invalid line.
+func parseLine(text string) (line *tokenLine, isValid bool) {
+	text, isRestricted := strings.CutPrefix(strings.TrimSpace(text), restrictedPrefix)
+	content, _, _ := strings.Cut(text, "#")
+	fields := strings.Fields(content)
+	var hash protocol.Hash
+	hasToken := len(fields) >= 2 && hash.UnmarshalText([]byte(fields[0])) == nil && clientNamePattern.MatchString(fields[1])
+	switch {
+	case hasToken && isRestricted:
+		return &tokenLine{hash, parseRestrictions(fields[1], fields[2:]), true, strings.Contains(text, markerComment)}, true
+	case hasToken && len(fields) == 2:
+		return &tokenLine{hash: hash, grant: Grant{Client: fields[1], Scopes: AllScopes}}, true
+	}
+	return nil, len(fields) == 0 || isRestricted
+}
+
+// addMarkers gives a revocation marker to each restricted token that never had one.
+func addMarkers(text []byte) (result []byte) {
+	for lineText := range strings.Lines(string(text)) {
+		if line, _ := parseLine(lineText); line != nil && line.isRestricted && !line.requiresMarker {
+			lineText = fmt.Sprintf("%s %s\n%s %s #marker\n", strings.TrimSpace(lineText), markerComment, computeMarkerHash(line.hash), line.grant.Client)
+		}
+		result = append(result, lineText...)
+	}
+	return result
 }
 
 // parseRestrictions returns a grant without scopes if an attribute is invalid or
