@@ -87,3 +87,15 @@ A peer that sends valid but tiny chunks, or leases every slot, slows a snapshot 
 ## When the network waits for the snapshot
 
 If two of four validators lost their blocks and state, blocks resumed after 26.8 s, nearly all of it in timeouts. Each waited 10 s for a third history that could not exist, 4 s for a coming height that needed its own vote, and 3 s in every survey for the other one, which ignored queries. Shorter timeouts would weaken the comparison of histories in every other case. Instead a node without a state now refuses queries, the comparison ends once every validator of the last local set and of the offered set has answered, and a halted network is asked for its last height. The same test then took 2.7 s, in one run each. The last two changes gained nothing without the refusal, on which both depend: 26.9 s.
+
+## Slow links
+
+Release 4 closed a request after 3 s plus four times the peer's latency, dropped the late reply and asked again. On a link that needed longer for the first chunk, every retry queued behind the reply that it replaced, and the download never ended.
+
+| Option | Result |
+|---|---|
+| A longer first timeout | Only moves the limit, and a stalled peer costs that long on every link. |
+| Accept late replies, and repeat at the timeout | Completes, but asks every source for every chunk, which divides a slow link by up to 16. |
+| Accept late replies, and repeat only to a peer whose own latency, open requests included, is under a quarter of the wait (chosen) | A slow local link makes all peers slow, so nothing is repeated after each source's first request. |
+
+The same peer is asked again only after a minute in which no peer delivered anything. A source that misses a survey stays a source, because a saturated link delays offers too. `TestSnapshotOverSlowLinkRepeatsFewChunks` loads 10 MB at 50 KB/s.

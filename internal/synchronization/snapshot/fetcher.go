@@ -95,7 +95,7 @@ func (f *Fetcher) FetchRecord(ctx context.Context, height uint64, includesTransa
 
 func (f *Fetcher) fetchOfferedRecord(ctx context.Context, height uint64, includesTransactions bool) (*blocklog.Record, error) {
 	return f.fetchRecordFrom(ctx, height, includesTransactions, func(key protocol.PublicKey) bool {
-		offer := f.survey.Load().offers[key]
+		offer := f.survey.Load().sources[key]
 		return height <= offer.Head.Header.Height && (!includesTransactions || height >= offer.EarliestHeight)
 	})
 }

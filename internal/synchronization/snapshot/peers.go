@@ -14,17 +14,14 @@ import (
 )
 
 const (
-	// A request times out after minRequestTimeout plus timeoutLatencyFactor times
-	// the peer's recent latency, so a slow link is not mistaken for a stall.
-	minRequestTimeout    = 3 * time.Second
-	maxRequestTimeout    = time.Minute
-	timeoutLatencyFactor = 4
+	// minRequestTimeout is the least time that a peer gets to answer.
+	minRequestTimeout = 3 * time.Second
 	// initialLatency is assumed until a peer has answered.
 	initialLatency = 100 * time.Millisecond
-	// maxAttemptsPerPeer bounds how often one peer is asked for the same data.
-	maxAttemptsPerPeer = 3
 	// suspensionDuration is how long after a failure a peer is used only if there is no other.
 	suspensionDuration = 30 * time.Second
+	// suspensionPenalty exceeds the expected delay of any peer that is not suspended.
+	suspensionPenalty = 24 * time.Hour
 )
 
 var (
@@ -44,11 +41,20 @@ type peer struct {
 	session    context.Context
 	endSession context.CancelFunc
 	// The mutex of peerSet guards the remaining fields.
-	replies        map[wire.RequestID]chan wire.SnapshotMessage
+	calls          map[wire.RequestID]*call
 	latency        time.Duration
 	suspendedUntil time.Time
 	// hasSentInvalidData excludes the peer for the rest of its session.
 	hasSentInvalidData bool
+}
+
+// estimateLatency also counts the age of the open calls. The caller holds the mutex of peerSet.
+func (p *peer) estimateLatency() time.Duration {
+	latency := p.latency
+	for _, opened := range p.calls {
+		latency = max(latency, time.Since(opened.startedAt))
+	}
+	return latency
 }
 
 // peerSet matches replies to requests and selects the peer for each request.
@@ -57,6 +63,8 @@ type peerSet struct {
 	logger *slog.Logger
 	mutex  sync.Mutex
 	peers  map[protocol.PublicKey]*peer
+	// deliveredAt is when a fetch last completed.
+	deliveredAt time.Time
 }
 
 // HandlePeerChange records the start or the end of a session.
@@ -68,7 +76,7 @@ func (s *peerSet) HandlePeerChange(key protocol.PublicKey, isConnected bool) {
 		delete(s.peers, key)
 	}
 	if isConnected {
-		added := &peer{key: key, replies: map[wire.RequestID]chan wire.SnapshotMessage{}, latency: initialLatency}
+		added := &peer{key: key, calls: map[wire.RequestID]*call{}, latency: initialLatency}
 		added.session, added.endSession = context.WithCancel(context.Background())
 		s.peers[key] = added
 	}
@@ -78,9 +86,9 @@ func (s *peerSet) HandlePeerChange(key protocol.PublicKey, isConnected bool) {
 func (s *peerSet) HandleMessage(from protocol.PublicKey, message wire.SnapshotMessage) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if sender := s.peers[from]; sender != nil {
+	if sender := s.peers[from]; sender != nil && sender.calls[message.GetRequestID()] != nil {
 		select {
-		case sender.replies[message.GetRequestID()] <- message:
+		case sender.calls[message.GetRequestID()].reply <- message:
 		default:
 		}
 	}
@@ -105,10 +113,12 @@ func (s *peerSet) listPeers() (peers []*peer) {
 
 // call is a request that awaits its reply.
 type call struct {
-	id      wire.RequestID
-	peer    *peer
-	reply   chan wire.SnapshotMessage
-	timeout time.Duration
+	id        wire.RequestID
+	peer      *peer
+	reply     chan wire.SnapshotMessage
+	startedAt time.Time
+	// timeout is nil if the call stays open until its context ends.
+	timeout <-chan time.Time
 }
 
 // openCall returns a call to the peer that selectPeer returns under the mutex, or nil.
@@ -119,78 +129,57 @@ func (s *peerSet) openCall(selectPeer func() *peer) *call {
 	if target == nil {
 		return nil
 	}
-	opened := &call{
-		id: wire.RequestID(rand.Uint64()), peer: target, reply: make(chan wire.SnapshotMessage, 1),
-		timeout: min(minRequestTimeout+timeoutLatencyFactor*target.latency, maxRequestTimeout),
-	}
-	target.replies[opened.id] = opened.reply
+	opened := &call{id: wire.RequestID(rand.Uint64()), peer: target, reply: make(chan wire.SnapshotMessage, 1), startedAt: time.Now()}
+	target.calls[opened.id] = opened
 	return opened
 }
 
 // completeCall sends request and waits for a reply of the expected type.
 func completeCall[Reply wire.SnapshotMessage](ctx context.Context, s *peerSet, opened *call, request wire.Message) (reply Reply, err error) {
-	startedAt, isAnswered, failure := time.Now(), false, errUnanswered
+	isAnswered, failure := false, errUnanswered
 	s.sender.Send(request, opened.peer.key)
 	select {
 	case message := <-opened.reply:
 		reply, isAnswered = message.(Reply)
 		failure = errRefused
-	case <-time.After(opened.timeout):
+	case <-opened.timeout:
 	case <-opened.peer.session.Done():
 	case <-ctx.Done():
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(opened.peer.replies, opened.id)
-	opened.peer.latency += (time.Since(startedAt) - opened.peer.latency) / 4
+	delete(opened.peer.calls, opened.id)
+	// The estimate rises at once, and falls only with replies that are as large as the next ones.
+	elapsed := time.Since(opened.startedAt)
+	if _, isQuery := request.(wire.SnapshotQuery); isAnswered && !isQuery {
+		opened.peer.latency += (elapsed - opened.peer.latency) / 4
+	}
+	opened.peer.latency = max(opened.peer.latency, elapsed)
+	if !isAnswered && (ctx.Err() == nil || elapsed >= minRequestTimeout) {
+		opened.peer.suspendedUntil = time.Now().Add(suspensionDuration)
+	}
 	if ctx.Err() != nil || isAnswered {
 		return reply, context.Cause(ctx)
 	}
-	opened.peer.suspendedUntil = time.Now().Add(suspensionDuration)
 	return reply, failure
 }
 
-// fetch describes one piece of data that any of several peers can supply.
-type fetch[Reply wire.SnapshotMessage] struct {
-	isSource     func(protocol.PublicKey) bool
-	buildRequest func(wire.RequestID) wire.Message
-	// accept returns an error that matches errInvalidReply if the peer is at fault.
-	accept func(Reply) error
-}
-
-// run asks one source after another. It returns ErrNoSource once all have failed.
-func (f fetch[Reply]) run(ctx context.Context, s *peerSet) error {
-	attemptCounts := map[protocol.PublicKey]int{}
-	for {
-		opened := s.openCall(func() *peer {
-			return s.selectPeer(func(key protocol.PublicKey) bool { return attemptCounts[key] < maxAttemptsPerPeer && f.isSource(key) })
-		})
-		if opened == nil {
-			return ErrNoSource
-		}
-		attemptCounts[opened.peer.key]++
-		reply, err := completeCall[Reply](ctx, s, opened, f.buildRequest(opened.id))
-		if err == nil {
-			err = f.accept(reply)
-		}
-		if errors.Is(err, errInvalidReply) {
-			s.excludePeer(opened.peer, err)
-		} else if !errors.Is(err, errUnanswered) {
-			return err
-		}
-	}
+func (s *peerSet) recordDelivery() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.deliveredAt = time.Now()
 }
 
 // selectPeer returns the source that should answer soonest, or nil. The caller holds the mutex.
-func (s *peerSet) selectPeer(isSource func(protocol.PublicKey) bool) (best *peer) {
+func (s *peerSet) selectPeer(isSource func(*peer) bool) (best *peer) {
 	var bestDelay time.Duration
 	for _, candidate := range s.peers {
-		if candidate.hasSentInvalidData || !isSource(candidate.key) {
+		if candidate.hasSentInvalidData || !isSource(candidate) {
 			continue
 		}
-		delay := candidate.latency * time.Duration(len(candidate.replies)+1)
+		delay := candidate.estimateLatency() * time.Duration(len(candidate.calls)+1)
 		if time.Now().Before(candidate.suspendedUntil) {
-			delay += maxRequestTimeout * maxChunksInFlight
+			delay += suspensionPenalty
 		}
 		if best == nil || delay < bestDelay {
 			best, bestDelay = candidate, delay

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/synchronization/catchup"
@@ -16,12 +18,17 @@ import (
 // allows one transition a day for 40 years.
 const maxTransitionCount = 1 << 14
 
+// checkpointBlockTimeout bounds the request for the block at sync.checkpoint_height.
+const checkpointBlockTimeout = 2 * minRequestTimeout
+
 // survey is the verified answer of the connected peers to one query. It is immutable.
 type survey struct {
 	// history is the union of this survey's transitions and all earlier ones.
 	history History
 	// offers omits the peers that did not answer or whose headers are not in history.
 	offers map[protocol.PublicKey]wire.SnapshotOffer
+	// sources holds offers, and the previous offer of each peer that timed out, as all may on a saturated link.
+	sources map[protocol.PublicKey]wire.SnapshotOffer
 	// hasRefused holds the peers that have no state to offer.
 	hasRefused map[protocol.PublicKey]bool
 	// networkHeight is the highest head in offers.
@@ -29,7 +36,7 @@ type survey struct {
 }
 
 func (s *survey) hasSnapshot(key protocol.PublicKey, height uint64) bool {
-	return slices.ContainsFunc(s.offers[key].Snapshots, func(certified protocol.CertifiedHeader) bool { return certified.Header.Height == height })
+	return slices.ContainsFunc(s.sources[key].Snapshots, func(certified protocol.CertifiedHeader) bool { return certified.Header.Height == height })
 }
 
 // answer is one peer's offer, verified against the transitions from that peer alone.
@@ -50,9 +57,12 @@ func (f *Fetcher) surveyPeers(ctx context.Context, leases map[protocol.PublicKey
 		group.Go(func() { answers[index] = f.queryPeer(ctx, queried, leases[queried.key]) })
 	}
 	group.Wait()
-	hasRefused := map[protocol.PublicKey]bool{}
+	hasRefused, sources := map[protocol.PublicKey]bool{}, map[protocol.PublicKey]wire.SnapshotOffer{}
 	answers = slices.DeleteFunc(answers, func(a answer) bool {
 		hasRefused[a.peer.key] = errors.Is(a.err, errRefused)
+		if offer, isSource := previous.sources[a.peer.key]; isSource && errors.Is(a.err, errUnanswered) && !hasRefused[a.peer.key] {
+			sources[a.peer.key] = offer
+		}
 		f.peerHistories[a.peer.key] = a.history
 		if errors.Is(a.err, errInvalidReply) {
 			f.excludePeer(a.peer, a.err)
@@ -63,7 +73,8 @@ func (f *Fetcher) surveyPeers(ctx context.Context, leases map[protocol.PublicKey
 	if err != nil || ctx.Err() != nil {
 		return nil, errors.Join(err, context.Cause(ctx))
 	}
-	result.hasRefused = hasRefused
+	maps.Copy(sources, result.offers)
+	result.hasRefused, result.sources = hasRefused, sources
 	f.survey.Store(result)
 	if result.history.GetLatest().Header.Height != previous.history.GetLatest().Header.Height {
 		f.handleTransition()
@@ -80,7 +91,7 @@ func (f *Fetcher) queryPeer(ctx context.Context, queried *peer, retainHeight *ui
 	for hasMore := true; hasMore; hasMore = len(result.offer.Transitions) == wire.MaxOfferTransitions {
 		opened := f.openCall(func() *peer { return queried })
 		// A stalled peer delays the whole survey, so its timeout does not grow.
-		opened.timeout = minRequestTimeout
+		opened.timeout = time.After(minRequestTimeout)
 		query := wire.SnapshotQuery{RequestID: opened.id, AfterHeight: result.history.GetLatest().Header.Height, RetainHeight: retainHeight}
 		if result.offer, result.err = completeCall[wire.SnapshotOffer](ctx, &f.peerSet, opened, query); result.err != nil {
 			return result
@@ -114,6 +125,7 @@ func (f *Fetcher) checkCheckpointBlock(ctx context.Context, queried *peer, offer
 		return nil
 	}
 	opened := f.openCall(func() *peer { return queried })
+	opened.timeout = time.After(checkpointBlockTimeout)
 	reply, err := completeCall[wire.Record](ctx, &f.peerSet, opened, wire.RecordRequest{RequestID: opened.id, Height: settings.CheckpointHeight})
 	if err != nil {
 		return err
