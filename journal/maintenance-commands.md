@@ -22,6 +22,8 @@ We ran release 3's commands as an administrator would, on one validator with a 2
 
 The price is that root cannot edit a file that the service user cannot write, such as a linked `config.toml` in `/etc`. We considered writing those as root, and did not: the service user could point the link at any file. The command refuses and names the file.
 
+Switching only the effective user was wrong for `node`, which parses network input and could have become root again. It now sets its real and saved IDs too.
+
 ## Backups
 
 The node used to write the files. Checking afterwards that the caller sees them turns a false success into an error, but gives no backup; it remains only for nodes of earlier releases. Passing a directory descriptor over the socket keeps the node's permissions and needs descriptor-relative paths in the state store. We chose a stream that the command stores. It also moves the hashing of the state out of the validator's process. We did not measure its speed; the limit of 100 MiB/s is unchanged.

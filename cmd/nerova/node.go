@@ -9,6 +9,7 @@ import (
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/node"
 	"nerova.example/ledger/internal/node/daemon"
+	"nerova.example/ledger/internal/platform/privilege"
 )
 
 func init() { registerCommand(newNodeCommand) }
@@ -23,6 +24,9 @@ func newNodeCommand() *cobra.Command {
 			"SIGHUP reads the API certificate and the tokens file again, as the node also does every second.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := privilege.DropCaller(); err != nil {
+				return err
+			}
 			settings, err := config.Load(*home)
 			if err != nil {
 				return err

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -138,6 +139,9 @@ func TestRootBacksUpAndRestoresTheHomeOfAServiceUser(t *testing.T) {
 
 	follower.start(latestRelease)
 	waitUntilCurrent("following", follower)
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", follower.process.ID()))
+	require.NoError(t, err)
+	require.Regexp(t, `Uid:(\t61234){4}\nGid:(\t61234){4}\n`, string(status), "the real and the saved IDs must change too")
 	follower.runCommand(0, "backup", privateBackup)
 	follower.stop()
 	follower.runCommand(0, "restore", privateBackup)

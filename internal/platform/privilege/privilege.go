@@ -68,7 +68,24 @@ func RunAs(identity Identity, run func() error) error {
 	if err = setEffectiveIdentity(identity); err == nil {
 		err = run()
 	}
+	if os.Getuid() == identity.UserID && identity.UserID != RootUserID {
+		return err // run has called DropCaller.
+	}
 	return errors.Join(err, setEffectiveIdentity(previous))
+}
+
+// DropCaller makes the identity of the enclosing RunAs permanent, so that the process
+// cannot become root again. Outside RunAs it does nothing.
+func DropCaller() error {
+	userID := os.Geteuid()
+	if os.Getuid() != RootUserID || userID == RootUserID {
+		return nil
+	}
+	// For root, setgid and setuid set the real, the effective and the saved ID.
+	if err := errors.Join(syscall.Seteuid(RootUserID), syscall.Setgid(os.Getegid()), syscall.Setuid(userID)); err != nil {
+		return fmt.Errorf("switch permanently to user %d: %w", userID, err)
+	}
+	return nil
 }
 
 // RunAsCaller calls run as the user who started the process. Within RunAs, it gives
