@@ -11,10 +11,20 @@ import (
 	"nerova.example/ledger/protocol/payment"
 )
 
+// The errors of PayOnce and CancelPayment for an ID whose key is consumed. Do not pay
+// under another ID before you have compared the payment with the account's statement.
+var (
+	// ErrPaymentConflict reports PaymentConflict.
+	ErrPaymentConflict = errors.New("the payment ID was paid with other contents")
+	// ErrPaymentConsumed reports PaymentConsumed. An archive node can resolve it.
+	ErrPaymentConsumed = errors.New("the payment ID was paid, but no endpoint shows with which contents")
+)
+
 // Payment is a payment that succeeds at most once, however often it is made.
 type Payment struct {
-	// ID is the payer's name for it, such as an invoice number. Another ID, operation
-	// or reference is another payment.
+	// ID is the payer's name for it, in the syntax of payment.ParseID. Of the payments
+	// of one account with one ID, at most one succeeds. The account of a settlement is
+	// its lowest debited address.
 	ID string
 	// From is the paying account. If it is zero, that is the account of the first signer.
 	From protocol.Address
@@ -24,13 +34,16 @@ type Payment struct {
 	Reference string
 }
 
-// PaymentResult is the verified result of PayOnce.
+// PaymentResult is the verified result of PayOnce or CancelPayment.
 type PaymentResult struct {
-	Key protocol.IdempotencyKey
-	// IsPaid means that this call or an earlier one paid. Otherwise the receipt has
-	// the reason, and unless that is "key_canceled", another call can still pay.
+	Resolution
+	// Account is the account to which Key belongs.
+	Account protocol.Address
+	Key     protocol.IdempotencyKey
+	// IsPaid means that Status is PaymentPaid, through this call or an earlier one.
 	IsPaid bool
-	// Receipt is that of this call's transaction. "key_consumed" means that an earlier one paid.
+	// Receipt is that of this call's transaction. If Status is PaymentOpen, it has the
+	// reason, and another call can still pay.
 	Receipt *protocol.Receipt
 }
 
@@ -40,35 +53,136 @@ func GenerateSeries() (series protocol.Series) {
 	return series
 }
 
-// PayOnce signs and submits p with an idempotency key derived from its contents.
-// After any error or crash, call it again with an equal p: nothing needs to be stored.
+// PayOnce signs and submits p with the idempotency key of its ID. After an error or a
+// crash, call it again with an equal p: nothing needs to be stored.
+// ErrPaymentConflict and ErrPaymentConsumed come with a complete result.
 func (c *Client) PayOnce(ctx context.Context, p Payment, signers ...protocol.Signer) (PaymentResult, error) {
-	key, err := payment.DeriveKey(p.ID, p.Operation, p.Reference)
+	p.From = selectAccount(p.From, signers)
+	operation, contents, err := c.PreparePayment(ctx, p)
 	if err != nil {
 		return PaymentResult{}, err
 	}
-	operation, err := payment.AttachDetails(p.Operation, key, p.Reference)
+	return c.submitAndResolve(ctx, operation, contents, signers)
+}
+
+// CancelPayment closes the ID of p. The status is then PaymentCanceled, unless a payment
+// succeeded first. For a settlement, signers must be those of its lowest debited address.
+func (c *Client) CancelPayment(ctx context.Context, p Payment, signers ...protocol.Signer) (PaymentResult, error) {
+	p.From = selectAccount(p.From, signers)
+	_, contents, err := c.PreparePayment(ctx, p)
 	if err != nil {
 		return PaymentResult{}, err
 	}
-	receipt, err := c.signAndSubmit(ctx, p.From, operation, signers)
-	if err != nil {
-		return PaymentResult{Key: key}, err
+	result, err := c.submitAndResolve(ctx, keyed.Cancel{Key: contents.Key, Asset: contents.Legs[0].Asset}, contents, signers)
+	if err == nil && result.Status == PaymentOpen {
+		err = fmt.Errorf("the result is %s", result.Receipt.Result.Code)
 	}
-	code := receipt.Result.Code
-	return PaymentResult{Key: key, IsPaid: code == protocol.ResultSucceeded || code == protocol.ResultKeyConsumed, Receipt: receipt}, nil
+	if err != nil {
+		err = fmt.Errorf("cancel payment ID %q, which belongs to account %s: %w", p.ID, contents.Account, err)
+	}
+	return result, err
+}
+
+// PreparePayment returns the operation that PayOnce would sign, and its contents.
+// Unless p is a settlement, p.From must be set.
+//
+// The clients of release 4 derived the key from the ID and the contents. If that key is
+// closed, the operation carries it instead of the key of the ID, so it cannot succeed.
+func (c *Client) PreparePayment(ctx context.Context, p Payment) (protocol.Operation, payment.Payment, error) {
+	id, err := payment.ParseID(p.ID)
+	if err != nil {
+		return nil, payment.Payment{}, err
+	}
+	operation, contents, err := p.attachKey(payment.OrderLegs(p.Operation), id.Key())
+	if err != nil {
+		return nil, contents, err
+	}
+	oldOperation, oldContents, err := p.attachKey(p.Operation, payment.DeriveRelease4Key(p.ID, p.Operation, p.Reference))
+	if err != nil {
+		return nil, contents, err
+	}
+	oldStatus, err := c.fetchKeyStatus(ctx, oldContents)
+	if err != nil || oldStatus == keyed.StatusOpen {
+		return operation, contents, err
+	}
+	if oldStatus == keyed.StatusCanceled {
+		// A cancel of the old key must not hide a payment under the new one.
+		if status, err := c.fetchKeyStatus(ctx, contents); err != nil || status == keyed.StatusConsumed {
+			return operation, contents, err
+		}
+	}
+	return oldOperation, oldContents, nil
+}
+
+func (p Payment) attachKey(operation protocol.Operation, key protocol.IdempotencyKey) (_ protocol.Operation, contents payment.Payment, err error) {
+	if operation, err = payment.AttachDetails(operation, key, p.Reference); err == nil {
+		contents, err = payment.DecodeOperation(operation, p.From)
+	}
+	if err == nil && contents.Account == (protocol.Address{}) {
+		err = errors.New("the payment's From is zero")
+	}
+	return operation, contents, err
+}
+
+// fetchKeyStatus returns errors with the meaning of those of Submit.
+func (c *Client) fetchKeyStatus(ctx context.Context, contents payment.Payment) (keyed.Status, error) {
+	status, err := c.GetKeyStatus(ctx, contents.Account, contents.Key)
+	switch _, isRefusal := errors.AsType[*protocol.Refusal](err); {
+	case isUnimplemented(err):
+		err = protocol.NewRefusal(protocol.RefusalFeatureNotActive, "a payment ID needs protocol version %d: %v", keyed.Version, err)
+	case isRefusal:
+		// Wrapped, the refusal of a read would state that the payment has not executed.
+		err = fmt.Errorf("%w: look up earlier payments: %s", ErrOutcomeUnknown, err.Error())
+	case err != nil:
+		err = fmt.Errorf("%w: look up earlier payments: %w", ErrOutcomeUnknown, err)
+	}
+	return status.Status, err
+}
+
+// submitAndResolve submits operation, which pays or cancels contents.
+func (c *Client) submitAndResolve(ctx context.Context, operation protocol.Operation, contents payment.Payment, signers []protocol.Signer) (PaymentResult, error) {
+	result := PaymentResult{Account: contents.Account, Key: contents.Key}
+	committed, err := c.signAndSubmit(ctx, contents.Account, operation, signers)
+	if err != nil {
+		return result, err
+	}
+	result.Receipt, result.Resolution = committed.Receipt, Resolution{Status: PaymentOpen, Block: committed.Receipt.Block}
+	_, isCancel := operation.(keyed.Cancel)
+	switch code := committed.Receipt.Result.Code; {
+	case code == protocol.ResultKeyCanceled || (code == protocol.ResultSucceeded && isCancel):
+		result.Status = PaymentCanceled
+	case code == protocol.ResultSucceeded:
+		result.Status, result.Consumer = PaymentPaid, &committed
+	case code == protocol.ResultKeyConsumed:
+		resolutions, err := c.resolvePayments(ctx, contents.Account, []payment.Payment{contents})
+		if err != nil {
+			result.Status = PaymentConsumed
+			return result, fmt.Errorf("%w: %s", ErrPaymentConsumed, err.Error())
+		}
+		result.Resolution = resolutions[0]
+	}
+	result.IsPaid = result.Status == PaymentPaid
+	switch result.Status {
+	case PaymentConflict:
+		return result, fmt.Errorf("%w, by transaction %s", ErrPaymentConflict, result.Consumer.Receipt.Result.ID)
+	case PaymentConsumed:
+		return result, ErrPaymentConsumed
+	default:
+		return result, nil
+	}
 }
 
 // CancelKey closes an idempotency key of the signer's account, and returns its final
 // status: keyed.StatusCanceled, or keyed.StatusConsumed if a payment succeeded first.
+// It does not stop a settlement whose first leg debits another account.
 func (c *Client) CancelKey(ctx context.Context, cancel keyed.Cancel, signers ...protocol.Signer) (keyed.Status, error) {
 	return c.CancelKeyFor(ctx, protocol.Address{}, cancel, signers...)
 }
 
 // CancelKeyFor is CancelKey on behalf of account, which is as Payment.From.
 func (c *Client) CancelKeyFor(ctx context.Context, account protocol.Address, cancel keyed.Cancel, signers ...protocol.Signer) (keyed.Status, error) {
-	receipt, err := c.signAndSubmit(ctx, account, cancel, signers)
-	switch {
+	committed, err := c.signAndSubmit(ctx, selectAccount(account, signers), cancel, signers)
+	switch receipt := committed.Receipt; {
 	case err != nil:
 		return keyed.StatusOpen, err
 	case receipt.Result.Code == protocol.ResultSucceeded:
@@ -80,19 +194,24 @@ func (c *Client) CancelKeyFor(ctx context.Context, account protocol.Address, can
 	}
 }
 
+// selectAccount replaces a zero account by that of the first signer.
+func selectAccount(account protocol.Address, signers []protocol.Signer) protocol.Address {
+	if account == (protocol.Address{}) && len(signers) > 0 {
+		return signers[0].PublicKey().Address()
+	}
+	return account
+}
+
 // signAndSubmit requires that operation has an idempotency key. The expiry of its
 // transaction says nothing about other transactions with that key.
-func (c *Client) signAndSubmit(ctx context.Context, account protocol.Address, operation protocol.Operation, signers []protocol.Signer) (*protocol.Receipt, error) {
-	if account == (protocol.Address{}) && len(signers) > 0 {
-		account = signers[0].PublicKey().Address()
-	}
+func (c *Client) signAndSubmit(ctx context.Context, account protocol.Address, operation protocol.Operation, signers []protocol.Signer) (CommittedTransaction, error) {
 	transaction, err := c.SignFor(account, operation, signers...)
 	if err != nil {
-		return nil, err
+		return CommittedTransaction{}, err
 	}
 	receipt, err := c.Submit(ctx, transaction)
 	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal && refusal.Code == protocol.RefusalExpired {
-		return nil, fmt.Errorf("%w: %s", ErrOutcomeUnknown, err.Error())
+		err = fmt.Errorf("%w: %s", ErrOutcomeUnknown, err.Error())
 	}
-	return receipt, err
+	return CommittedTransaction{Body: transaction.Body(), Receipt: receipt}, err
 }

@@ -4,8 +4,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/payments/offline"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
+)
+
+const (
+	transactionFlag   = "transaction"
+	cancelTargetUsage = "(--payment-id ID | --transaction FILE | --idempotency-key SERIES:INDEX)"
 )
 
 func init() {
@@ -15,12 +21,15 @@ func init() {
 
 func newCancelCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "cancel --key FILE --idempotency-key SERIES:INDEX",
-		Short: "Close an idempotency key, so that no payment with it can succeed",
-		Long: "Close an idempotency key, so that no payment with it can succeed. Exit code 0 proves\n" +
-			"that none has succeeded. Exit code 6 means that one succeeded first.",
-		Example: "  nerova cancel --key alice.key --idempotency-key 9f2c41d0...:0 --asset EUR",
-		Args:    cobra.NoArgs,
+		Use:   "cancel --key FILE " + cancelTargetUsage,
+		Short: "Close a payment ID or an idempotency key of an account",
+		Long: "Close a payment ID or an idempotency key of an account. Exit code 0 proves that no payment\n" +
+			"of the account with it has succeeded or ever will. Exit code 6 means that one succeeded first.\n\n" +
+			"The key of a settlement belongs to only one of its payers. Cancel a settlement with\n" +
+			"--transaction, which refuses every other account.",
+		Example: "  nerova cancel --key alice.key --payment-id rent-2027-01 --asset EUR\n" +
+			"  nerova cancel --key alice.key --transaction swap.json --asset EUR",
+		Args: cobra.NoArgs,
 	}
 	keyFiles, build := addSigningFlags(command), addCancelFlags(command)
 	setClientAction(command, func(ledger *client.Client, _ []string) error { return signAndSubmit(command, ledger, *keyFiles, build) })
@@ -29,19 +38,23 @@ func newCancelCommand() *cobra.Command {
 
 func newCancelDraftCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "cancel --signer PUBLIC_KEY --idempotency-key SERIES:INDEX --output FILE",
-		Short:   "Write an unsigned cancel of an idempotency key",
-		Example: "  nerova transaction create cancel --signer 3b6a27bc... --idempotency-key 9f2c41d0...:0 --asset EUR --output cancel.json",
+		Use:     "cancel --signer PUBLIC_KEY " + cancelTargetUsage + " --output FILE",
+		Short:   "Write an unsigned cancel of a payment ID or an idempotency key",
+		Example: "  nerova transaction create cancel --signer 3b6a27bc... --payment-id rent-2027-01 --asset EUR --output cancel.json",
 	}
 	return setAccountDraftAction(command, addCancelFlags(command))
 }
 
 func addCancelFlags(command *cobra.Command) buildOperationFunc {
-	keyText := command.Flags().String(idempotencyKeyFlag, "", "`SERIES:INDEX` to close")
-	assetName := command.Flags().String("asset", "", "`code` or ID of any asset that the account has held or issues; optional if the network has one")
-	cobra.CheckErr(command.MarkFlagRequired(idempotencyKeyFlag))
-	return func(command *cobra.Command, ledger *client.Client, _ protocol.Address) (protocol.Operation, error) {
-		key, err := parseIdempotencyKey(*keyText)
+	flags := command.Flags()
+	flags.String(paymentIDFlag, "", "payment `ID` to close")
+	flags.String(transactionFlag, "", "transaction `file` whose idempotency key to close")
+	flags.String(idempotencyKeyFlag, "", "`SERIES:INDEX` to close")
+	assetName := flags.String("asset", "", "`code` or ID of any asset that the account has held or issues; optional if the network has one")
+	command.MarkFlagsOneRequired(paymentIDFlag, transactionFlag, idempotencyKeyFlag)
+	command.MarkFlagsMutuallyExclusive(paymentIDFlag, transactionFlag, idempotencyKeyFlag)
+	return func(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
+		key, err := parseCancelTarget(command, ledger, sender)
 		if err != nil {
 			return nil, err
 		}
@@ -52,4 +65,23 @@ func addCancelFlags(command *cobra.Command) buildOperationFunc {
 		asset, err := findAsset(assets, *assetName)
 		return keyed.Cancel{Key: key, Asset: asset}, err
 	}
+}
+
+// parseCancelTarget returns the idempotency key of sender that the flags name.
+func parseCancelTarget(command *cobra.Command, ledger *client.Client, sender protocol.Address) (key protocol.IdempotencyKey, _ error) {
+	if flag := command.Flag(paymentIDFlag); flag.Changed {
+		return parsePaymentID(flag.Value.String())
+	} else if flag := command.Flag(idempotencyKeyFlag); flag.Changed {
+		return parseIdempotencyKey(flag.Value.String())
+	}
+	draft, err := offline.LoadDraft(command.Flag(transactionFlag).Value.String(), ledger.GetGenesisHash())
+	switch {
+	case err != nil:
+		return key, err
+	case draft.Payment.Key.IsZero():
+		return key, newUsageError("--transaction has no idempotency key, so it can execute until its expiry at %s", formatUnixMs(draft.Body.ExpiryMs))
+	case draft.Payment.Account != sender:
+		return key, newUsageError("only account %s can cancel --transaction, but the signer is account %s", draft.Payment.Account, sender)
+	}
+	return draft.Payment.Key, nil
 }

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/payment"
 )
@@ -31,21 +33,38 @@ func addDetailFlags(command *cobra.Command, kind protocol.Kind) *detailFlags {
 }
 
 // attachDetails rejects an empty flag, or an unset shell variable would remove the protection.
-func (f *detailFlags) attachDetails(command *cobra.Command, operation protocol.Operation) (_ protocol.Operation, err error) {
+func (f *detailFlags) attachDetails(
+	command *cobra.Command, ledger *client.Client, operation protocol.Operation, sender protocol.Address,
+) (_ protocol.Operation, err error) {
 	var key protocol.IdempotencyKey
-	if command.Flags().Changed(paymentIDFlag) {
-		if key, err = payment.DeriveKey(f.paymentID, operation, f.reference); err != nil {
-			return nil, newUsageError("--%s: %w", paymentIDFlag, err)
-		}
-	} else if command.Flags().Changed(idempotencyKeyFlag) {
+	if command.Flags().Changed(idempotencyKeyFlag) {
 		if key, err = parseIdempotencyKey(f.keyText); err != nil {
 			return nil, err
 		}
 	}
-	if operation, err = payment.AttachDetails(operation, key, f.reference); err != nil {
+	detailed, err := payment.AttachDetails(operation, key, f.reference)
+	if err != nil {
 		return nil, newUsageError("--reference: %w", err)
+	} else if !command.Flags().Changed(paymentIDFlag) {
+		return detailed, nil
 	}
-	return operation, nil
+	if key, err = parsePaymentID(f.paymentID); err != nil {
+		return nil, err
+	}
+	operation, _, err = ledger.PreparePayment(command.Context(), client.Payment{ID: f.paymentID, From: sender, Operation: operation, Reference: f.reference})
+	if errors.Is(err, client.ErrOutcomeUnknown) {
+		err = &pendingTransactionError{key: key, cause: err}
+	}
+	return operation, err
+}
+
+// parsePaymentID returns the idempotency key of the value of --payment-id.
+func parsePaymentID(text string) (protocol.IdempotencyKey, error) {
+	id, err := payment.ParseID(text)
+	if err != nil {
+		return protocol.IdempotencyKey{}, newUsageError("--%s: %w", paymentIDFlag, err)
+	}
+	return id.Key(), nil
 }
 
 func parseIdempotencyKey(text string) (key protocol.IdempotencyKey, err error) {

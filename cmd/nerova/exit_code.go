@@ -19,6 +19,7 @@ const (
 	exitTransactionFailed = 4
 	exitNoAnswer          = 5
 	exitKeyConsumed       = 6
+	exitConflict          = 7
 	exitInterrupted       = 130
 )
 
@@ -30,6 +31,7 @@ const exitCodeHelp = `Exit codes:
     4  the transaction is committed with a failure result
     5  no verified answer in time; a transaction may have executed or may still
     6  an earlier payment with the same idempotency key succeeded
+    7  the payment ID was paid with other contents
   130  interrupted`
 
 // exitError is an error with the exit code that reports it.

@@ -37,11 +37,11 @@ func (f *paymentFlags) buildOperation(command *cobra.Command, ledger *client.Cli
 	case err != nil:
 		return nil, err
 	case f.kind == protocol.KindTransfer:
-		return f.details.attachDetails(command, transfer)
+		return f.details.attachDetails(command, ledger, transfer, sender)
 	case f.kind == protocol.KindMint:
-		return f.details.attachDetails(command, protocol.Mint(transfer))
+		return f.details.attachDetails(command, ledger, protocol.Mint(transfer), sender)
 	default:
-		return f.details.attachDetails(command, protocol.Burn{Asset: transfer.Asset, Amount: transfer.Amount})
+		return f.details.attachDetails(command, ledger, protocol.Burn{Asset: transfer.Asset, Amount: transfer.Amount}, sender)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
 )
 
 func init() { registerCommand(newReceiptCommand) }
@@ -34,7 +35,7 @@ func newReceiptCommand() *cobra.Command {
 		} else if err != nil {
 			return fmt.Errorf("no executed transaction has exactly this ID: %w", err)
 		}
-		err = reportReceipt(wait, receipt, protocol.IdempotencyKey{})
+		err = reportReceipt(wait, receipt, payment.Payment{})
 		if getReceiptPath(wait) != "" {
 			if saveError := fetchAndSaveReceipt(wait, ledger, receipt); saveError != nil {
 				// Wrapped, a refusal of the block would read as one of the transaction.

@@ -29,16 +29,16 @@ func signAndSubmit(command *cobra.Command, ledger *client.Client, keyFiles []str
 	if err != nil {
 		return err
 	}
-	if !findIdempotencyKey(transaction).IsZero() {
+	if !decodeContents(transaction.Body()).Key.IsZero() {
 		// An earlier run may have paid, so a node that cannot answer leaves the outcome unknown.
 		return submitTransaction(command, ledger, transaction)
 	}
 	return submitTransaction(command, ledger, transaction, client.WithFirstSubmission())
 }
 
-func findIdempotencyKey(transaction *protocol.Transaction) protocol.IdempotencyKey {
-	decoded, _ := payment.Decode(transaction.Body()) // Nodes refuse a payload that does not decode.
-	return decoded.Key
+func decodeContents(body protocol.Body) payment.Payment {
+	decoded, _ := payment.Decode(body) // Nodes refuse a payload that does not decode.
+	return decoded
 }
 
 func submitTransaction(command *cobra.Command, ledger *client.Client, transaction *protocol.Transaction, options ...client.Option) error {
@@ -46,16 +46,24 @@ func submitTransaction(command *cobra.Command, ledger *client.Client, transactio
 		return err
 	}
 	printNotice(command, "Submitting transaction "+transaction.ID().String())
-	key := findIdempotencyKey(transaction)
+	contents := decodeContents(transaction.Body())
 	receipt, err := ledger.Submit(command.Context(), transaction, options...)
 	if err != nil {
-		return explainMissingReceipt(transaction.ID(), key, err)
+		return explainMissingReceipt(transaction.ID(), contents.Key, err)
 	}
-	// An error exit would invite a second payment.
-	if err := saveReceipt(command, ledger, client.CommittedTransaction{Body: transaction.Body(), Receipt: receipt}); err != nil {
+	committed := client.CommittedTransaction{Body: transaction.Body(), Receipt: receipt}
+	if receipt.Result.Code == protocol.ResultKeyConsumed && len(contents.Legs) > 0 && !command.Flags().Changed(idempotencyKeyFlag) {
+		return reportDuplicate(command, ledger, committed, contents)
+	}
+	saveReceiptOrWarn(command, ledger, committed)
+	return reportReceipt(command, receipt, contents)
+}
+
+// saveReceiptOrWarn returns no error, because an error exit would invite a second payment.
+func saveReceiptOrWarn(command *cobra.Command, ledger *client.Client, committed client.CommittedTransaction) {
+	if err := saveReceipt(command, ledger, committed); err != nil {
 		printWarning(command, "the transaction is committed, but --receipt was not written; use 'nerova receipt wait': "+err.Error())
 	}
-	return reportReceipt(command, receipt, key)
 }
 
 // explainMissingReceipt adds the next step to an error of a submission. key may be zero.
@@ -70,32 +78,42 @@ func explainMissingReceipt(id protocol.TransactionID, key protocol.IdempotencyKe
 	}
 }
 
-// reportReceipt prints receipt. key is zero if the transaction has none or is not at hand.
-func reportReceipt(command *cobra.Command, receipt *protocol.Receipt, key protocol.IdempotencyKey) error {
-	result := struct {
-		outcomeReport
-		Key protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
-		// Only a key that is derived from the contents shows which payment consumed it.
-		WasPaidEarlier bool   `json:"was_paid_earlier,omitempty"`
-		Receipt        []byte `json:"receipt"`
-	}{describeOutcome(receipt), key, receipt.Result.Code == protocol.ResultKeyConsumed && command.Flags().Changed(paymentIDFlag), codec.Encode(receipt)}
+// submissionReport is the result of a command that commits one transaction.
+type submissionReport struct {
+	outcomeReport
+	Key        protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
+	KeyAccount protocol.Address        `json:"idempotency_key_account,omitzero"`
+	*duplicateReport
+	Receipt []byte `json:"receipt"`
+}
+
+// printReceipt returns no error, because the exit code must report the transaction.
+// contents is zero if the transaction is not at hand, and duplicate may be nil.
+func printReceipt(command *cobra.Command, receipt *protocol.Receipt, contents payment.Payment, duplicate *duplicateReport) {
+	result := submissionReport{outcomeReport: describeOutcome(receipt), duplicateReport: duplicate, Receipt: codec.Encode(receipt)}
+	if !contents.Key.IsZero() {
+		result.Key, result.KeyAccount = contents.Key, contents.Account
+	}
 	err := printResult(command, result, func(w io.Writer) {
-		if result.WasPaidEarlier {
-			fmt.Fprintln(w, "Payment:\tpaid by an earlier transaction; this one moved nothing")
+		if duplicate != nil {
+			duplicate.writeText(w)
 		}
-		if result.writeText(w); !key.IsZero() {
-			fmt.Fprintf(w, "Idempotency key:\t%s\n", key)
+		if result.outcomeReport.writeText(w); !result.Key.IsZero() {
+			fmt.Fprintf(w, "Idempotency key:\t%s\n  of account\t%s\n", result.Key, result.KeyAccount)
+		}
+		if contents.Kind == "cancel" {
+			fmt.Fprintln(w, "Not stopped:\ta settlement whose key belongs to another of its payers; 'nerova cancel --transaction' checks that")
 		}
 		fmt.Fprintf(w, "Certificate:\t%d validator signatures verified\n", len(receipt.Block.Certificate.Signatures))
 	})
 	if err != nil {
-		// The exit code must report the transaction.
 		printWarning(command, fmt.Sprintf("the result %s was not printed: %v", result.ResultCode, err))
 	}
-	if result.WasPaidEarlier {
-		return nil
-	}
-	return convertResultCode(receipt.Result.Code, key)
+}
+
+func reportReceipt(command *cobra.Command, receipt *protocol.Receipt, contents payment.Payment) error {
+	printReceipt(command, receipt, contents, nil)
+	return convertResultCode(receipt.Result.Code, contents.Key)
 }
 
 // convertResultCode returns the error that reports a committed transaction, or nil for a success.

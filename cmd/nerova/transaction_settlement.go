@@ -21,7 +21,7 @@ func newSettlementDraftCommand() *cobra.Command {
 		Short: "Write an unsigned atomic settlement of 2 to 16 legs",
 		Long: "Write an unsigned atomic settlement of 2 to 16 legs. The file has the columns from,\n" +
 			"to, asset and amount. Give --signer for the signers of every debited account, in any order.\nIt needs protocol version 3. " +
-			"An idempotency key belongs to the first leg's payer.",
+			"A payment ID belongs to the lowest debited address, and\n--idempotency-key to the first leg's payer. Only that account can cancel the settlement.",
 		Example: "  nerova transaction create settlement --file legs.csv --signer 3b6a27bc... --signer 8f40c5ad... --output swap.json",
 	}
 	path := command.Flags().String("file", "", "CSV `file` of the legs")
@@ -35,7 +35,7 @@ func newSettlementDraftCommand() *cobra.Command {
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", *path, err)
 		}
-		detailed, err := details.attachDetails(command, operation)
+		detailed, err := details.attachDetails(command, ledger, operation, operation.Legs[0].From)
 		if err != nil {
 			return nil, nil, err
 		}

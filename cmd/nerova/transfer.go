@@ -13,8 +13,8 @@ func init() {
 	registerCommand(newBurnCommand)
 }
 
-const repetitionHelp = "With --payment-id, the same command pays at most once, however often and wherever it\n" +
-	"runs. Without it, each run is a new payment: if a run ends without an answer, get\n" +
+const repetitionHelp = "A --payment-id is paid at most once, however often and wherever the command runs. Other\n" +
+	"contents under a paid ID are a conflict.\nWithout it, each run is a new payment: if a run ends without an answer, get\n" +
 	"its outcome with 'nerova receipt wait' before running it again."
 
 func newTransferCommand() *cobra.Command {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"nerova.example/ledger/client"
@@ -26,9 +27,9 @@ type outbox struct {
 	reportStep func(r *record, step string)
 }
 
-// addPayment ignores a payment that the database already has.
+// addPayment ignores a payment that the database already has, in any letter case of id.
 func (o *outbox) addPayment(id string, transfer protocol.Transfer) error {
-	if index := slices.IndexFunc(o.database.records, func(r *record) bool { return r.ID == id }); index >= 0 {
+	if index := slices.IndexFunc(o.database.records, func(r *record) bool { return strings.EqualFold(r.ID, id) }); index >= 0 {
 		if o.database.records[index].Transfer != transfer {
 			return fmt.Errorf("payment %q exists with another recipient, asset or amount", id)
 		}

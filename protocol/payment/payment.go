@@ -103,12 +103,21 @@ func Decode(body protocol.Body) (Payment, error) {
 	if kind, isSystem := systemKinds[body.Format]; isSystem {
 		return Payment{Kind: kind}, nil
 	}
-	read := readers[body.Format]
+	return decodePayload(body.Format, body.Payload, body.Signers[0].Address())
+}
+
+// DecodeOperation is Decode for an operation of sender that is not signed yet.
+// A settlement ignores sender.
+func DecodeOperation(operation protocol.Operation, sender protocol.Address) (Payment, error) {
+	return decodePayload(operation.Format(), codec.Encode(operation), ListAuthorizingAccounts(operation, sender)[0])
+}
+
+func decodePayload(format protocol.Format, payload []byte, sender protocol.Address) (Payment, error) {
+	read := readers[format]
 	if read == nil {
-		return Payment{}, fmt.Errorf("%w kind %d of protocol version %d", ErrUnknownFormat, body.Format.Kind, body.Format.Version)
+		return Payment{}, fmt.Errorf("%w kind %d of protocol version %d", ErrUnknownFormat, format.Kind, format.Version)
 	}
-	return codec.Decode(body.Payload, func(r *codec.Reader) Payment {
-		sender := body.Signers[0].Address()
+	return codec.Decode(payload, func(r *codec.Reader) Payment {
 		decoded := read(r, &sender)
 		decoded.Account = sender
 		return decoded

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +13,8 @@ import (
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/settlement"
 )
 
 func TestExactlyOnceManualAndKeyedCommands(t *testing.T) {
@@ -53,6 +57,76 @@ func TestExactlyOnceManualAndKeyedCommands(t *testing.T) {
 	status, err := p.ledger.CancelKey(t.Context(), keyed.Cancel{Key: result.Key}, loadgen.DeriveKey(0))
 	require.NoError(t, err)
 	require.Equal(t, keyed.StatusConsumed, status)
+}
+
+func TestPaymentIDIsPaidOnceWhateverItsContents(t *testing.T) {
+	t.Parallel()
+	const exitCodeUsage, exitCodeKeyConsumed, exitCodeConflict = 2, 6, 7
+	p, treasury, recipient := startPayer(t, latestRelease), loadgen.DeriveKey(0), protocol.Address{1}
+	transfer := " transfer --key treasury.key --asset EUR --to " + recipient.String()
+	pay := "nerova" + transfer
+	p.requireExitCode(0, pay+" --amount 1 --payment-id rent")
+	require.Regexp(t, `(?s)paid by an earlier transaction.*Verified receipts: 1`,
+		p.requireExitCode(0, pay+" --amount 1 --payment-id RENT --receipt rent.receipts; nerova receipt verify rent.receipts"))
+	require.Regexp(t, `(?s)conflict.* 1\.00 EUR.* 2\.00 EUR`, p.requireExitCode(exitCodeConflict, pay+" --amount 2 --payment-id rent"))
+	p.requireExitCode(exitCodeConflict, pay+" --amount 1 --payment-id rent --reference May")
+	p.requireExitCode(exitCodeConflict, "nerova burn --key treasury.key --asset EUR --amount 1 --payment-id rent")
+	p.requireExitCode(exitCodeKeyConsumed, "nerova cancel --key treasury.key --asset EUR --payment-id rent")
+	p.requireExitCode(0, "nerova cancel --key treasury.key --asset EUR --payment-id fee")
+	require.Contains(t, p.requireExitCode(exitCodeTransactionFailed, pay+" --amount 1 --payment-id fee"), "key_canceled")
+	twoEuros := protocol.Transfer{To: recipient, Amount: protocol.NewAmount(200)}
+	result, err := p.ledger.PayOnce(t.Context(), client.Payment{ID: "Rent", Operation: twoEuros}, treasury)
+	require.ErrorIs(t, err, client.ErrPaymentConflict)
+	require.False(t, result.IsPaid)
+	require.Equal(t, "100", p.getUnits(recipient, 0))
+
+	// Release 4 derived another key, which a payment with other contents can have consumed too.
+	p.requireExitCode(0, getReleasePath(4)+transfer+" --amount 2 --payment-id Old-1")
+	require.Contains(t, p.requireExitCode(0, pay+" --amount 2 --payment-id Old-1"), "paid by an earlier transaction")
+	p.requireExitCode(0, pay+" --amount 4 --idempotency-key "+payment.DeriveRelease4Key("old-2", twoEuros, "").String())
+	p.requireExitCode(exitCodeConflict, pay+" --amount 2 --payment-id old-2")
+	require.Equal(t, "700", p.getUnits(recipient, 0))
+
+	low, high := loadgen.DeriveKey(1), loadgen.DeriveKey(2)
+	if low.PublicKey().Address().String() > high.PublicKey().Address().String() {
+		low, high = high, low
+	}
+	require.NoError(t, errors.Join(keyfile.Create(p.getPath("low.key"), low), keyfile.Create(p.getPath("high.key"), high)))
+	signSettlement := func(path, id string, payers ...*protocol.PrivateKey) {
+		rows := []string{"from,to,asset,amount"}
+		for _, payer := range payers {
+			rows = append(rows, fmt.Sprintf("%s,%s,EUR,10.00", payer.PublicKey().Address(), recipient))
+		}
+		p.requireExitCode(0, fmt.Sprintf(`SIGNERS=$(for name in low high; do nerova key show $name.key | awk '/^Public/ {print "--signer", $NF}'; done)
+			nerova transaction create settlement --output %s --payment-id %s --file %s $SIGNERS
+			for name in low high; do nerova transaction sign --key $name.key %[1]s; done`, path, id, writeLines(t, rows...)))
+	}
+	signSettlement("first.json", "trade-1", high, low)
+	signSettlement("reordered.json", "trade-1", low, high)
+	p.requireExitCode(0, "nerova transaction submit first.json")
+	require.Contains(t, p.requireExitCode(exitCodeKeyConsumed, "nerova transaction submit reordered.json"), "paid by an earlier transaction")
+	signSettlement("canceled.json", "trade-2", high, low)
+	cancel := "nerova cancel --asset EUR --transaction canceled.json --key "
+	require.Contains(t, p.requireExitCode(exitCodeUsage, cancel+"high.key"), "only account "+low.PublicKey().Address().String())
+	p.requireExitCode(0, cancel+"low.key")
+	require.Contains(t, p.requireExitCode(exitCodeTransactionFailed, "nerova transaction submit canceled.json"), "key_canceled")
+
+	trade := client.Payment{ID: "trade-3", Operation: settlement.Settlement{Legs: []settlement.Leg{
+		{From: high.PublicKey().Address(), To: recipient, Amount: twoEuros.Amount}, {From: low.PublicKey().Address(), To: recipient, Amount: twoEuros.Amount},
+	}}}
+	_, err = p.ledger.CancelPayment(t.Context(), trade, high)
+	require.ErrorContains(t, err, "belongs to account "+low.PublicKey().Address().String())
+	result, err = p.ledger.CancelPayment(t.Context(), trade, low)
+	require.NoError(t, err)
+	require.Equal(t, client.PaymentCanceled, result.Status)
+	result, err = p.ledger.PayOnce(t.Context(), trade, high, low)
+	require.NoError(t, err)
+	require.Equal(t, client.PaymentCanceled, result.Status)
+	trade.ID = "trade-4"
+	result, err = p.ledger.PayOnce(t.Context(), trade, high, low)
+	require.NoError(t, err)
+	require.True(t, result.IsPaid)
+	require.Equal(t, "3100", p.getUnits(recipient, 0))
 }
 
 func TestCommandsReturnAStoredReceiptWithoutQuorum(t *testing.T) {

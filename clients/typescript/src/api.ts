@@ -25,6 +25,12 @@ export interface Outcomes {
   expiry_proof?: string;
 }
 
+export interface EncodedBlock {
+  certified_header?: string;
+  transactions?: string;
+  results?: string;
+}
+
 interface Responses {
   GetGenesis: { checkpoint?: string };
   GetTransitions: { checkpoints?: string[] };
@@ -56,19 +62,24 @@ export class NodeConnection {
 
   /** Returns the encoded certified headers of a closed range of heights. */
   async fetchHeaders(fromHeight: bigint, toHeight: bigint): Promise<Uint8Array[]> {
+    const blocks = await this.fetchBlocks(fromHeight, toHeight, true);
+    return blocks.map((block) => decodeBase64(block.certified_header));
+  }
+
+  async fetchBlocks(fromHeight: bigint, toHeight: bigint, headersOnly = false): Promise<EncodedBlock[]> {
     const request = Buffer.from(
-      JSON.stringify({ from_height: `${fromHeight}`, to_height: `${toHeight}`, headers_only: true }),
+      JSON.stringify({ from_height: `${fromHeight}`, to_height: `${toHeight}`, headers_only: headersOnly }),
     );
     // Each message of a Connect stream follows a byte of flags and its 32-bit length.
     const envelope = Buffer.concat([Buffer.alloc(5), request]);
     envelope.writeUInt32BE(request.length, 1);
     const reader = new Reader(await this.#post("StreamBlocks", "application/connect+json", envelope));
-    for (const headers: Uint8Array[] = []; ;) {
+    for (const blocks: EncodedBlock[] = []; ;) {
       const isEnd = reader.readNumber(8) === END_OF_STREAM_FLAG;
       const message = JSON.parse(Buffer.from(reader.readFixed(reader.readNumber(32))).toString());
-      if (!isEnd) headers.push(decodeBase64(message.certified_header));
+      if (!isEnd) blocks.push(message);
       else if (message.error) throw this.#createError("StreamBlocks", message.error);
-      else return headers;
+      else return blocks;
     }
   }
 

@@ -4,11 +4,19 @@ import { decodeBase64, type NodeConnection } from "./api.js";
 import { runSubmissions } from "./batch.js";
 import type { Header } from "./blocks.js";
 import { encodeBytes32, hexToBytes } from "./encoding.js";
-import { OutcomeUnknownError, RefusalError, requireInRange, requireValid } from "./errors.js";
+import { ApiError, OutcomeUnknownError, RefusalError, requireInRange, requireValid } from "./errors.js";
 import { computeRangeKey, decodeKeyStatus, type KeyStatus } from "./idempotency.js";
 import type { Signer } from "./keys.js";
 import { NodePool } from "./nodes.js";
-import { deriveIdempotencyKey, type Cancel, type Operation, type Payment } from "./operations.js";
+import type { Cancel, Operation, Payment } from "./operations.js";
+import { attachPaymentId, type KeyedPayment } from "./payment-id.js";
+import {
+  fetchConsumer,
+  hasSameContents,
+  PaymentConflictError,
+  PaymentConsumedError,
+  type PaymentResult,
+} from "./payments.js";
 import type { Receipt } from "./receipt.js";
 import { computeBalanceKey, decodeBalance, verifyStateProof } from "./state.js";
 import { Submission, type Outcome, type SubmitOptions } from "./submission.js";
@@ -39,14 +47,6 @@ export interface Balance {
   amount: bigint;
   height: bigint;
   timeMs: bigint;
-}
-
-export interface PaymentResult {
-  idempotencyKey: string;
-  /** This call or an earlier one paid. Otherwise, unless the code is "key_canceled", another call can still pay. */
-  isPaid: boolean;
-  /** That of this call's transaction. "key_consumed" means that an earlier one paid. */
-  receipt: Receipt;
 }
 
 export class Client {
@@ -108,14 +108,41 @@ export class Client {
     return runSubmissions(this.#pool, submissions);
   }
 
-  /** Pays at most once for equal paymentId and payment. After any error or crash, call it again. */
+  /**
+   * Pays at most once for each paymentId of an account. After an error or a crash, call it again.
+   * Throws PaymentConflictError or PaymentConsumedError, besides the errors of submitTransaction.
+   */
   async payOnce(paymentId: string, payment: Payment, signers: readonly Signer[]): Promise<PaymentResult> {
-    const idempotencyKey = deriveIdempotencyKey(paymentId, payment);
-    const receipt = await this.#submitWithKey({ ...payment, idempotencyKey }, signers);
-    return { idempotencyKey, isPaid: ["succeeded", "key_consumed"].includes(receipt.code), receipt };
+    const keyed = await this.#selectKey(paymentId, payment, signers);
+    return this.#resolvePayment(keyed, await this.#submitWithKey(keyed.payment, signers), false);
   }
 
-  /** Closes an idempotency key of the signer's account. "consumed" means that a payment succeeded first. */
+  /**
+   * Closes paymentId. The status is then "canceled", unless the payment succeeded first.
+   * For a settlement, signers must be those of its lowest debited address.
+   */
+  async cancelPayment(
+    paymentId: string,
+    payment: Payment,
+    signers: readonly Signer[],
+  ): Promise<PaymentResult> {
+    const keyed = await this.#selectKey(paymentId, payment, signers);
+    const {
+      account,
+      payment: { idempotencyKey },
+    } = keyed;
+    const { assetId } = keyed.payment.type === "settlement" ? keyed.payment.legs[0]! : keyed.payment;
+    const receipt = await this.#submitWithKey({ type: "cancel", account, idempotencyKey, assetId }, signers);
+    const result = await this.#resolvePayment(keyed, receipt, true);
+    if (result.status === "open")
+      throw new Error(`cancel of payment ID ${paymentId} of account ${account} failed: ${receipt.code}`);
+    return result;
+  }
+
+  /**
+   * Closes an idempotency key of the signer's account. "consumed" means that a payment succeeded first.
+   * It does not stop a settlement whose first leg debits another account.
+   */
   async cancelKey(cancel: Cancel, signers: readonly Signer[]): Promise<"canceled" | "consumed"> {
     const { code } = await this.#submitWithKey({ ...cancel, type: "cancel" }, signers);
     if (code === "succeeded") return "canceled";
@@ -179,9 +206,47 @@ export class Client {
       const { height, timeMs, stateRoot } = await this.#verifyStateHeader(node, certified_header, minHeight);
       return statuses.map(({ proof_index = 0 }, index) => {
         const value = verifyStateProof(decodeBase64(proofs?.[proof_index]), rangeKeys[index]!, stateRoot);
-        return { status: decodeKeyStatus(value, keys[index]!), height, timeMs };
+        return { ...decodeKeyStatus(value, keys[index]!), height, timeMs };
       });
     });
+  }
+
+  /** If the key that release 4 derived is closed, the payment carries it, so it cannot succeed. */
+  async #selectKey(paymentId: string, payment: Payment, signers: readonly Signer[]): Promise<KeyedPayment> {
+    const { current, release4 } = attachPaymentId(paymentId, payment, signers);
+    const fetchStatus = async ({ account, payment }: KeyedPayment) =>
+      (await this.getKeyStatus(account, payment.idempotencyKey)).status;
+    try {
+      const oldStatus = await fetchStatus(release4);
+      // A cancel of the old key must not hide a payment under the new one.
+      const isCurrent =
+        oldStatus === "open" || (oldStatus === "canceled" && (await fetchStatus(current)) === "consumed");
+      return isCurrent ? current : release4;
+    } catch (cause) {
+      if (cause instanceof ApiError && cause.status === "unimplemented")
+        throw new RefusalError(
+          "feature_not_active",
+          `a payment ID needs protocol version 4: ${cause.message}`,
+        );
+      throw new OutcomeUnknownError(`look up earlier payments: ${cause}`, { cause });
+    }
+  }
+
+  async #resolvePayment(keyed: KeyedPayment, receipt: Receipt, isCancel: boolean): Promise<PaymentResult> {
+    const { account, payment } = keyed;
+    const unpaid = { account, idempotencyKey: payment.idempotencyKey, receipt, isPaid: false };
+    if (receipt.code === (isCancel ? "succeeded" : "key_canceled")) return { ...unpaid, status: "canceled" };
+    if (receipt.code === "succeeded")
+      return { ...unpaid, status: "paid", isPaid: true, paidReceipt: receipt };
+    if (receipt.code !== "key_consumed") return { ...unpaid, status: "open" };
+    const consumer = await this.getKeyStatus(account, payment.idempotencyKey)
+      .then(({ lastWriteHeight }) => fetchConsumer(this.#pool, keyed, lastWriteHeight))
+      .catch((cause) => {
+        throw new PaymentConsumedError(cause);
+      });
+    if (!hasSameContents(consumer.payment, payment))
+      throw new PaymentConflictError(consumer.payment, consumer.receipt);
+    return { ...unpaid, status: "paid", isPaid: true, paidReceipt: consumer.receipt };
   }
 
   async #submitWithKey(operation: Operation, signers: readonly Signer[]): Promise<Receipt> {

@@ -1,6 +1,6 @@
 // Idempotency keys and their state entries: docs/exactly-once.md.
 import { randomBytes } from "node:crypto";
-import { concatBytes, encodeUnsigned, hexToBytes } from "./encoding.js";
+import { concatBytes, encodeUnsigned, hexToBytes, Reader } from "./encoding.js";
 import { requireInRange, requireValid } from "./errors.js";
 import { computeHash, parseAddress } from "./keys.js";
 
@@ -13,6 +13,8 @@ const STATUSES = ["open", "consumed", "canceled"] as const;
 export interface KeyStatus {
   /** Final unless it is "open". "consumed" does not say which payment succeeded. */
   status: (typeof STATUSES)[number];
+  /** The last height at which a key of the same range of 256 was closed, or 0. */
+  lastWriteHeight: bigint;
   height: bigint;
   timeMs: bigint;
 }
@@ -44,10 +46,13 @@ export function computeRangeKey(address: string, key: string): Uint8Array {
 }
 
 /** Reads the two bits of key from the proven value of its range, which omits trailing zero bytes. */
-export function decodeKeyStatus(value: Uint8Array | undefined, key: string): KeyStatus["status"] {
+export function decodeKeyStatus(
+  value: Uint8Array | undefined,
+  key: string,
+): Pick<KeyStatus, "status" | "lastWriteHeight"> {
   const offset = Number(parseKey(key).index % RANGE_SIZE);
   const packed = value?.[HEIGHT_BYTES + (offset >> 2)] ?? 0;
   const status = STATUSES[(packed >> (2 * (offset & 3))) & 3];
   requireValid(status, `idempotency key ${key} has an undefined status`);
-  return status;
+  return { status, lastWriteHeight: value ? new Reader(value).readBigInt(64) : 0n };
 }

@@ -1,5 +1,5 @@
 export type { TrustedBlock } from "./ancestry.js";
-export { Client, type Balance, type ClientOptions, type PaymentResult } from "./client.js";
+export { Client, type Balance, type ClientOptions } from "./client.js";
 export {
   ApiError,
   InconclusiveRefusalError,
@@ -10,7 +10,6 @@ export {
 export { generateSeries, type KeyStatus } from "./idempotency.js";
 export { createSigner, deriveAddress, parseAddress, parseKeyFile, type Signer } from "./keys.js";
 export {
-  deriveIdempotencyKey,
   type Action,
   type Cancel,
   type Operation,
@@ -18,6 +17,8 @@ export {
   type SettlementLeg,
   type SignerChange,
 } from "./operations.js";
+export { deriveIdempotencyKey } from "./payment-id.js";
+export { PaymentConflictError, PaymentConsumedError, type PaymentResult } from "./payments.js";
 export { verifyReceipt, type Receipt } from "./receipt.js";
 export type { Outcome, SubmitOptions } from "./submission.js";
 export {

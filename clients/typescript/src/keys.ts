@@ -9,6 +9,7 @@ const DOMAINS = {
   address: 1,
   transaction: 2,
   header: 3,
+  payload: 4,
   result: 5,
   receiptsNode: 6,
   vote: 7,

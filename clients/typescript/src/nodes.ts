@@ -145,6 +145,8 @@ function isPermanentFailure(error: unknown): boolean {
   return (
     error instanceof VerificationError ||
     (error instanceof ApiError &&
-      ["unauthenticated", "permission_denied", "unimplemented", "invalid_argument"].includes(error.status))
+      ["unauthenticated", "permission_denied", "unimplemented", "invalid_argument", "not_found"].includes(
+        error.status,
+      ))
   );
 }

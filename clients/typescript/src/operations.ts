@@ -1,7 +1,5 @@
 // The payloads of docs/specification/transactions.md. Addresses are in text form.
-import { sha256 } from "@noble/hashes/sha2.js";
 import {
-  bytesToHex,
   concatBytes,
   encodeBytes,
   encodeBytes32,
@@ -112,9 +110,8 @@ export const OPERATION_KINDS = {
   pause: 13,
 };
 
-const HAS_KEY = 1;
-const HAS_REFERENCE = 2;
-const PAYMENT_ID_DOMAIN = "nerova-payment-id-1";
+export const HAS_KEY = 1;
+export const HAS_REFERENCE = 2;
 
 /** Returns the oldest protocol version that can carry the operation. */
 export function getFormatVersion(operation: Operation): number {
@@ -124,23 +121,6 @@ export function getFormatVersion(operation: Operation): number {
   if ("reference" in operation && operation.reference !== undefined)
     return operation.type === "transfer" ? 2 : 4;
   return operation.type === "settlement" ? 3 : 1;
-}
-
-/** Returns the key that Client.payOnce uses. The Go SDK and the command line derive the same one. */
-export function deriveIdempotencyKey(paymentId: string, payment: Payment): string {
-  if (!paymentId) throw new RangeError("paymentId is empty");
-  if (/^\p{White_Space}|\p{White_Space}$/u.test(paymentId))
-    throw new RangeError(`paymentId ${JSON.stringify(paymentId)} starts or ends with white space`);
-  if (payment.idempotencyKey !== undefined)
-    throw new RangeError("a payment with a paymentId cannot have an idempotencyKey");
-  const input = concatBytes(
-    encodeText("domain", PAYMENT_ID_DOMAIN),
-    encodeBytes(encodeText("paymentId", paymentId)),
-    Uint8Array.of(OPERATION_KINDS[payment.type]),
-    encodeBytes(encodeMovement(payment)),
-    encodeBytes(encodeText("reference", payment.reference ?? "")),
-  );
-  return `${bytesToHex(sha256(input).subarray(0, 16))}:0`;
 }
 
 /** Throws for an operation that a node would refuse as malformed. */
@@ -194,7 +174,8 @@ function encodeRestriction(assetId: number, isRestricted: boolean): Uint8Array {
   return concatBytes(encodeUnsigned("assetId", assetId, 32), Uint8Array.of(Number(isRestricted)));
 }
 
-function encodeMovement(payment: Payment): Uint8Array {
+/** Returns the payload without key and reference. */
+export function encodeMovement(payment: Payment): Uint8Array {
   if (payment.type === "burn") return encodeAssetAmount(payment);
   if (payment.type !== "settlement") return encodeCredit(payment);
   requireInRange("leg count", payment.legs.length, 2, 16);

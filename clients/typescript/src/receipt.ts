@@ -1,11 +1,19 @@
 // Receipts and their Merkle paths.
 import { readCertifiedHeader, type Header } from "./blocks.js";
-import { bytesToHex, decodeExactly, equalBytes, Reader } from "./encoding.js";
+import {
+  bytesToHex,
+  concatBytes,
+  decodeExactly,
+  encodeList,
+  encodeUnsigned,
+  equalBytes,
+  Reader,
+} from "./encoding.js";
 import { requireValid } from "./errors.js";
 import { computeHash } from "./keys.js";
 import type { TrustChain } from "./trust.js";
 
-const RESULT_BYTES = 49;
+export const RESULT_BYTES = 49;
 const MAX_PATH_LENGTH = 32;
 const RESULT_CODES = [
   "succeeded",
@@ -62,6 +70,26 @@ export function verifyReceipt(
   chain.verifyHeader(certified);
   const { height, timeMs } = certified.header;
   return { transactionId: actualId, code: RESULT_CODES[code] ?? `failure_${code}`, height, timeMs, encoded };
+}
+
+/** Returns the unverified receipt of the transaction at index, from all results of its block. */
+export function encodeReceipt(results: Uint8Array[], index: number, certifiedHeader: Uint8Array): Uint8Array {
+  const path: Uint8Array[] = [];
+  let level = results.map((result) => computeHash("result", result));
+  for (let position = index; level.length > 1; position >>>= 1) {
+    const sibling = level[position ^ 1];
+    if (sibling) path.push(sibling);
+    level = Array.from({ length: Math.ceil(level.length / 2) }, (_, parent) => {
+      const [left, right] = [level[2 * parent]!, level[2 * parent + 1]];
+      return right ? computeHash("receiptsNode", left, right) : left;
+    });
+  }
+  return concatBytes(
+    results[index]!,
+    encodeUnsigned("index", index, 32),
+    encodeList(path, (hash) => hash),
+    certifiedHeader,
+  );
 }
 
 function verifyPath(result: Uint8Array, index: number, path: Uint8Array[], header: Header): void {

@@ -22,7 +22,7 @@ import { encodePayload, getFormatVersion, OPERATION_KINDS, type Operation } from
 
 export const DEFAULT_VALIDITY_MS = 120_000;
 const MAX_TRANSACTION_BYTES = 131_072;
-const KIND_DELEGATED = 10;
+export const KIND_DELEGATED = 10;
 
 export interface SigningOptions {
   /** In hexadecimal. */

@@ -17,6 +17,7 @@ import { NodeConnection } from "../src/api.js";
 import { readCertifiedHeader } from "../src/blocks.js";
 import { bytesToHex, decodeExactly } from "../src/encoding.js";
 import {
+  ApiError,
   Client,
   computeProposalId,
   createSigner,
@@ -24,6 +25,8 @@ import {
   generateSeries,
   OutcomeUnknownError,
   parseKeyFile,
+  PaymentConflictError,
+  PaymentConsumedError,
   RefusalError,
   signTransaction,
   VerificationError,
@@ -31,6 +34,7 @@ import {
   type Operation,
   type Signer,
 } from "../src/index.js";
+import { attachPaymentId } from "../src/payment-id.js";
 
 const OPENING_BALANCE = 1_000_000n;
 const PROXY_BODY_LIMIT = 1 << 20;
@@ -299,6 +303,46 @@ test("devnet", { timeout: 300_000 }, async (context) => {
       assert.deepEqual([isPaid, receipt.code], [true, expected]);
     }
     assert.equal(await getPayeeBalance(), balance + 45n);
+  });
+
+  await context.test("a payment ID is paid once, whatever its contents", async (context) => {
+    const balance = await getPayeeBalance();
+    const ids = ["inv-1", "inv-2", "inv-3", "inv-4", "inv-5"];
+    const originals = await Promise.all(ids.map((id) => client.payOnce(id, transfer, [issuer])));
+    const copies = await Promise.all(ids.map((id) => client.payOnce(id.toUpperCase(), transfer, [issuer])));
+    assert.deepEqual(
+      copies.map((copy) => copy.paidReceipt?.transactionId),
+      originals.map(({ receipt }) => receipt.transactionId),
+    );
+    for (const change of [{ amount: 6n }, { reference: "May" }, { type: "mint" }] as const)
+      await assert.rejects(
+        client.payOnce("inv-1", { ...transfer, ...change }, [issuer]),
+        PaymentConflictError,
+      );
+
+    const payAsRelease4 = (id: string, amount: bigint) => {
+      const { idempotencyKey } = attachPaymentId(id, transfer, [issuer]).release4.payment;
+      return settleOperation({ ...transfer, amount, idempotencyKey }, issuer);
+    };
+    await Promise.all([payAsRelease4("old-1", 5n), payAsRelease4("old-2", 1n)]);
+    const { isPaid, receipt } = await client.payOnce("old-1", transfer, [issuer]);
+    assert.deepEqual([isPaid, receipt.code], [true, "key_consumed"]);
+    await assert.rejects(client.payOnce("old-2", transfer, [issuer]), PaymentConflictError);
+
+    const [low, high] = issuerAddress < payeeAddress ? [issuer, payee] : [payee, issuer];
+    const legs = [high, low].map(({ publicKey }) => ({ ...transfer, from: deriveAddress(publicKey) }));
+    const trade = { type: "settlement", legs } as const;
+    assert.ok((await client.payOnce("trade-1", { ...trade, account: legs[0]!.from }, [high, low])).isPaid);
+    assert.ok((await client.payOnce("trade-1", { ...trade, legs: legs.toReversed() }, [high, low])).isPaid);
+    await assert.rejects(client.cancelPayment("trade-2", trade, [high]), /unknown_sender/);
+    assert.equal((await client.cancelPayment("trade-2", trade, [low])).status, "canceled");
+    assert.equal((await client.payOnce("trade-2", trade, [high, low])).status, "canceled");
+    assert.equal(await getPayeeBalance(), balance + 36n);
+
+    context.mock.method(NodeConnection.prototype, "fetchBlocks", () =>
+      Promise.reject(new ApiError("not_found", "pruned")),
+    );
+    await assert.rejects(client.payOnce("inv-1", transfer, [issuer]), PaymentConsumedError);
   });
 
   await context.test("a paid transaction is never reported as refused", async (context) => {

@@ -22,6 +22,7 @@ import {
   type Operation,
 } from "../src/index.js";
 import { computeHash, encodeTypedKey, formatAddress, isValidSignature } from "../src/keys.js";
+import { attachPaymentId } from "../src/payment-id.js";
 import { computeBalanceKey, verifyStateProof } from "../src/state.js";
 
 const readJson = (path: string) =>
@@ -73,11 +74,17 @@ test("keys of small order have no address and are not paid", async () => {
   }
 });
 
-test("a payment ID yields the same key as in Go", () => {
+test("payment IDs", () => {
+  for (const { text, key, error } of readJson("protocol/payment/testdata/ids.json")) {
+    if (error) assert.throws(() => deriveIdempotencyKey(text), new RegExp(error), text);
+    else assert.equal(deriveIdempotencyKey(text), key, text);
+  }
   const to = formatAddress(new Uint8Array(32).with(0, 1));
-  const payment = { type: "transfer", to, assetId: 7, amount: 1250n, reference: "May" } as const;
-  assert.equal(deriveIdempotencyKey("rent", payment), "44841014eb1b7d10f0be8a658f06fde3:0");
-  assert.throws(() => deriveIdempotencyKey("rent\r", payment), /white space/);
+  const payment = { type: "transfer", account: to, to, assetId: 7, amount: 1250n, reference: "May" } as const;
+  assert.equal(
+    attachPaymentId("rent", payment, []).release4.payment.idempotencyKey,
+    "44841014eb1b7d10f0be8a658f06fde3:0",
+  );
 });
 
 test("signatures", () => {

@@ -1,0 +1,99 @@
+// Payment IDs and their idempotency keys: docs/exactly-once.md.
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, concatBytes, encodeBytes, encodeText } from "./encoding.js";
+import { deriveAddress, formatAddress, parseAddress, type Signer } from "./keys.js";
+import { encodeMovement, OPERATION_KINDS, type Payment } from "./operations.js";
+
+const MAX_ID_LENGTH = 140;
+const ID_DOMAIN = "nerova-payment-id-2";
+const RELEASE_4_ID_DOMAIN = "nerova-payment-id-1";
+
+// The parts of a value that spreadsheets convert.
+const DAY = String.raw`\d\d?`;
+const YEAR = String.raw`(19\d\d|[2-9]\d{3})`;
+const FIELD = `(${DAY}|${YEAR})`;
+const MONTH =
+  "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)";
+const TIME = String.raw`\d+:\d\d?(:\d\d?(\.\d+)?)?( ?[ap]m|z)?`;
+const DATE = [
+  `${FIELD}[-/.]${DAY}([-/.]${FIELD})?`,
+  `${DAY}[-/.]${YEAR}`,
+  `(${FIELD}[-/. ]*)?${MONTH}[-/. ]*${FIELD}([-/., ]+${FIELD})?`,
+  `${FIELD}[-/. ]*${MONTH}`,
+].join("|");
+const DATE_SYNTAX = new RegExp(`^((${DATE})([ t]${TIME})?|${TIME})$`, "i");
+const NUMBER_SYNTAX = /^\d[\d.,]*(e[+-]?\d{1,3})?%?$/i;
+const INTEGER_SYNTAX = /^(0|[1-9]\d{0,14})$/;
+
+/** A payment with the account to which its idempotency key belongs. */
+export interface KeyedPayment {
+  account: string;
+  payment: Payment & { idempotencyKey: string };
+}
+
+/** Describes why the ID has a second spelling, which would be paid again. */
+function findIdError(paymentId: string): string | undefined {
+  const advice = 'which a spreadsheet would respell: add a prefix such as "inv-"';
+  if (!paymentId) return "is empty";
+  if (paymentId.length > MAX_ID_LENGTH)
+    return `has ${paymentId.length} characters, maximum is ${MAX_ID_LENGTH}`;
+  if (paymentId !== paymentId.trim()) return "starts or ends with white space";
+  if (!/^[0-9A-Za-z]( ?[!-~])*$/.test(paymentId))
+    return "must start with a letter or a digit, and have only printable ASCII characters and single spaces";
+  if (DATE_SYNTAX.test(paymentId)) return `reads as a date or a time, ${advice}`;
+  if (NUMBER_SYNTAX.test(paymentId) && !INTEGER_SYNTAX.test(paymentId))
+    return `is a number with leading zeros, a separator, an exponent or over 15 digits, ${advice}`;
+  return undefined;
+}
+
+function hashToKey(domain: string, ...parts: Uint8Array[]): string {
+  return `${bytesToHex(sha256(concatBytes(encodeText("domain", domain), ...parts)).subarray(0, 16))}:0`;
+}
+
+/** Returns the key of paymentId, in any letter case. The Go SDK and the command line derive the same one. */
+export function deriveIdempotencyKey(paymentId: string): string {
+  const error = findIdError(paymentId);
+  if (error) throw new RangeError(`paymentId ${JSON.stringify(paymentId)} ${error}`);
+  return hashToKey(ID_DOMAIN, encodeText("paymentId", paymentId.toLowerCase()));
+}
+
+/** Returns the payment with the key of paymentId, and as the clients of release 4 signed it. */
+export function attachPaymentId(
+  paymentId: string,
+  payment: Payment,
+  signers: readonly Signer[],
+): { current: KeyedPayment; release4: KeyedPayment } {
+  const key = deriveIdempotencyKey(paymentId);
+  if (payment.idempotencyKey !== undefined)
+    throw new RangeError("a payment with a paymentId cannot have an idempotencyKey");
+  const release4Key = hashToKey(
+    RELEASE_4_ID_DOMAIN,
+    encodeBytes(encodeText("paymentId", paymentId)),
+    Uint8Array.of(OPERATION_KINDS[payment.type]),
+    encodeBytes(encodeMovement(payment)),
+    encodeBytes(encodeText("reference", payment.reference ?? "")),
+  );
+  return {
+    current: attachKey(orderLegs(payment), key, signers),
+    release4: attachKey(payment, release4Key, signers),
+  };
+}
+
+function attachKey(payment: Payment, idempotencyKey: string, [signer]: readonly Signer[]): KeyedPayment {
+  const account =
+    payment.type === "settlement"
+      ? payment.legs[0]!.from
+      : (payment.account ?? (signer && deriveAddress(signer.publicKey)));
+  if (account === undefined) throw new RangeError("signers is empty");
+  return { account: formatAddress(parseAddress(account)), payment: { ...payment, idempotencyKey } };
+}
+
+/** Puts the first leg of the lowest debited address in front, so that the key's account does not depend on the order. */
+function orderLegs(payment: Payment): Payment {
+  if (payment.type !== "settlement") return payment;
+  const first = payment.legs.toSorted((a, b) =>
+    Buffer.compare(parseAddress(a.from), parseAddress(b.from)),
+  )[0]!;
+  const legs = [first, ...payment.legs.toSpliced(payment.legs.indexOf(first), 1)];
+  return { ...payment, legs, account: payment.account && first.from };
+}

@@ -1,0 +1,145 @@
+// Finding the payment that consumed an idempotency key.
+import { decodeBase64 } from "./api.js";
+import { bytesToHex, decodeExactly, equalBytes, Reader } from "./encoding.js";
+import { requireValid } from "./errors.js";
+import { computeHash, formatAddress, parseAddress } from "./keys.js";
+import type { NodePool } from "./nodes.js";
+import { HAS_KEY, HAS_REFERENCE, OPERATION_KINDS, type Payment, type SettlementLeg } from "./operations.js";
+import type { KeyedPayment } from "./payment-id.js";
+import { encodeReceipt, RESULT_BYTES, verifyReceipt, type Receipt } from "./receipt.js";
+import { computeTransactionId, KIND_DELEGATED, readBody } from "./transaction.js";
+
+const KEYED_FORMAT_VERSION = 4;
+const MAX_BLOCK_TRANSACTIONS = 1 << 17;
+const MAX_LEGS = 16;
+const RESULT_CODE_OFFSET = 40;
+
+export interface PaymentResult {
+  /** If it is "open", receipt has the reason, and another call can still pay. */
+  status: "paid" | "canceled" | "open";
+  /** This call or an earlier one paid exactly these contents. */
+  isPaid: boolean;
+  /** The account to which idempotencyKey belongs. */
+  account: string;
+  idempotencyKey: string;
+  /** That of this call's transaction. */
+  receipt: Receipt;
+  /** That of the transaction that paid. */
+  paidReceipt?: Receipt;
+}
+
+/** The payment is not paid, because one with other contents has used its ID. */
+export class PaymentConflictError extends Error {
+  override name = "PaymentConflictError";
+  constructor(
+    readonly earlierPayment: Payment,
+    readonly earlierReceipt: Receipt,
+  ) {
+    super(`the payment ID was paid with other contents, by transaction ${earlierReceipt.transactionId}`);
+  }
+}
+
+/** The payment is either paid or in conflict. An archive node can resolve it. */
+export class PaymentConsumedError extends Error {
+  override name = "PaymentConsumedError";
+  constructor(cause: unknown) {
+    super(`the payment ID was paid, but no endpoint shows with which contents: ${cause}`, { cause });
+  }
+}
+
+/** Compares the type, the reference and, in any order, the legs. */
+export function hasSameContents(a: Payment, b: Payment): boolean {
+  const normalizeAddress = (address?: string) => address && formatAddress(parseAddress(address));
+  const describeLegs = (payment: Payment) =>
+    (payment.type === "settlement" ? payment.legs : [payment])
+      .map((leg: Partial<SettlementLeg>) =>
+        [
+          payment.type === "settlement" && normalizeAddress(leg.from),
+          payment.type !== "burn" && normalizeAddress(leg.to),
+          leg.assetId,
+          leg.amount,
+        ].join(),
+      )
+      .sort()
+      .join(";");
+  return a.type === b.type && a.reference === b.reference && describeLegs(a) === describeLegs(b);
+}
+
+/** Returns the successful payment with the account and the key of expected in the block at height. */
+export async function fetchConsumer(
+  pool: NodePool,
+  expected: KeyedPayment,
+  height: bigint,
+): Promise<{ payment: Payment; receipt: Receipt }> {
+  return pool.runWithFailover(async (node) => {
+    const [block] = await node.fetchBlocks(height, height);
+    const certifiedHeader = decodeBase64(block?.certified_header);
+    const payload = decodeBase64(block?.transactions);
+    const { payloadHash } = await pool.verifyHeader(node, certifiedHeader);
+    requireValid(
+      equalBytes(computeHash("payload", payload), payloadHash),
+      `transactions of height ${height} do not match the header`,
+    );
+    const transactions = decodeExactly(payload, (reader) =>
+      reader.readList(MAX_BLOCK_TRANSACTIONS, () => reader.readBytes()),
+    );
+    const results = decodeExactly(decodeBase64(block?.results), (reader) =>
+      reader.readList(MAX_BLOCK_TRANSACTIONS, () => reader.readFixed(RESULT_BYTES)),
+    );
+    for (const [index, transaction] of transactions.entries()) {
+      if (results[index]?.[RESULT_CODE_OFFSET] !== 0) continue;
+      const actual = decodeKeyedPayment(transaction);
+      if (
+        actual?.account !== expected.account ||
+        actual.payment.idempotencyKey !== expected.payment.idempotencyKey
+      )
+        continue;
+      const encoded = encodeReceipt(results, index, certifiedHeader);
+      return {
+        payment: actual.payment,
+        receipt: verifyReceipt(encoded, computeTransactionId(transaction), await pool.getChain(node)),
+      };
+    }
+    requireValid(
+      false,
+      `height ${height} has no successful payment with key ${expected.payment.idempotencyKey}`,
+    );
+  });
+}
+
+/** Returns undefined unless the transaction is a payment with an idempotency key. */
+function decodeKeyedPayment(transaction: Uint8Array): KeyedPayment | undefined {
+  let { formatVersion, kind, typedKeys, payload } = readBody(new Reader(transaction));
+  if (formatVersion !== KEYED_FORMAT_VERSION) return undefined;
+  const reader = new Reader(payload);
+  let account = computeHash("address", typedKeys[0]!);
+  if (kind === KIND_DELEGATED)
+    [account, formatVersion, kind] = [reader.readFixed(32), reader.readNumber(16), reader.readNumber(8)];
+  const movement = formatVersion === KEYED_FORMAT_VERSION && readMovement(reader, kind);
+  const flags = movement ? reader.readNumber(8) : 0;
+  if (!movement || !(flags & HAS_KEY)) return undefined;
+  const idempotencyKey = `${bytesToHex(reader.readFixed(16))}:${reader.readBigInt(64)}`;
+  const reference = flags & HAS_REFERENCE ? Buffer.from(reader.readBytes()).toString() : undefined;
+  return { account: formatAddress(account), payment: { ...movement, idempotencyKey, reference } };
+}
+
+function readMovement(reader: Reader, kind: number): Payment | undefined {
+  const readAddress = () => formatAddress(reader.readFixed(32));
+  const readAmount = () => ({ assetId: reader.readNumber(32), amount: reader.readBigInt(128) });
+  const readCredit = () => ({ to: readAddress(), ...readAmount() });
+  switch (kind) {
+    case OPERATION_KINDS.transfer:
+      return { type: "transfer", ...readCredit() };
+    case OPERATION_KINDS.mint:
+      return { type: "mint", ...readCredit() };
+    case OPERATION_KINDS.burn:
+      return { type: "burn", ...readAmount() };
+    case OPERATION_KINDS.settlement:
+      return {
+        type: "settlement",
+        legs: reader.readList(MAX_LEGS, () => ({ from: readAddress(), ...readCredit() })),
+      };
+    default:
+      return undefined;
+  }
+}

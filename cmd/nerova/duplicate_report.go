@@ -1,0 +1,81 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/payment"
+)
+
+// duplicateReport compares a payment that found its idempotency key consumed with the one that consumed it.
+type duplicateReport struct {
+	Status         client.PaymentStatus `json:"status"`
+	WasPaidEarlier bool                 `json:"was_paid_earlier,omitempty"`
+	Earlier        *committedReport     `json:"earlier_payment,omitempty"`
+	EarlierReceipt []byte               `json:"earlier_receipt,omitempty"`
+	// Attempted is set in a conflict.
+	Attempted *paymentReport `json:"attempted_payment,omitempty"`
+}
+
+var duplicateSummaries = map[client.PaymentStatus]string{
+	client.PaymentPaid:     "paid by an earlier transaction",
+	client.PaymentConflict: "conflict: an earlier transaction with other contents consumed the key",
+	client.PaymentConsumed: "consumed: no node in --node shows which transaction consumed the key",
+}
+
+func (r *duplicateReport) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Payment:\t%s\n", duplicateSummaries[r.Status])
+	if r.Earlier != nil {
+		r.Earlier.writeText(w)
+	}
+	fmt.Fprintln(w, "\nThis transaction moved nothing:")
+	if r.Attempted != nil {
+		r.Attempted.writeText(w)
+	}
+}
+
+// reportDuplicate reports a payment with the result key_consumed. If it is paid, --receipt
+// gets the receipt of the transaction that paid.
+func reportDuplicate(command *cobra.Command, ledger *client.Client, duplicate client.CommittedTransaction, contents payment.Payment) error {
+	resolution, err := ledger.ResolveTransaction(command.Context(), duplicate.Body)
+	if err != nil {
+		printWarning(command, err.Error())
+		resolution.Status = client.PaymentConsumed
+	}
+	report := &duplicateReport{Status: resolution.Status, WasPaidEarlier: resolution.Status == client.PaymentPaid}
+	if consumer := resolution.Consumer; consumer != nil {
+		definitions, _ := ledger.GetAssets(command.Context()) // Without them, amounts are in smallest units.
+		assets := map[protocol.AssetID]protocol.Asset{}
+		for id, asset := range definitions {
+			assets[protocol.AssetID(id)] = asset
+		}
+		report.Earlier = &committedReport{describeOutcome(consumer.Receipt), describePayment(decodeContents(consumer.Body), assets)}
+		report.EarlierReceipt = codec.Encode(consumer.Receipt)
+		if !report.WasPaidEarlier {
+			report.Attempted = new(describePayment(contents, assets))
+		}
+	}
+	saved := duplicate
+	if report.WasPaidEarlier {
+		saved = *resolution.Consumer
+	}
+	saveReceiptOrWarn(command, ledger, saved)
+	printReceipt(command, duplicate.Receipt, contents, report)
+	switch {
+	case resolution.Status == client.PaymentConflict:
+		return &exitError{code: exitConflict, cause: errors.New("conflict: this payment is not paid, because one with other contents has used its ID")}
+	case !report.WasPaidEarlier:
+		return &exitError{code: exitKeyConsumed, cause: fmt.Errorf("%w: run this command again with an archive in --node", client.ErrPaymentConsumed)}
+	case command.Flags().Changed(paymentIDFlag):
+		return nil
+	default:
+		// The key of a transaction file may not be that of a payment ID.
+		return convertResultCode(protocol.ResultKeyConsumed, contents.Key)
+	}
+}

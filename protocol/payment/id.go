@@ -1,0 +1,90 @@
+package payment
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+// MaxIDLength is the greatest number of characters of an ID.
+const MaxIDLength = 140
+
+// The prefixes of the hash inputs must never change, or an ID would be paid again.
+const (
+	idDomain         = "nerova-payment-id-2"
+	release4IDDomain = "nerova-payment-id-1"
+)
+
+// The parts of a value that spreadsheets convert, in lower case.
+const (
+	dayPattern    = `\d\d?`
+	yearPattern   = `(19\d\d|[2-9]\d{3})`
+	fieldPattern  = `(` + dayPattern + `|` + yearPattern + `)`
+	monthPattern  = `(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)`
+	timePattern   = `\d+:\d\d?(:\d\d?(\.\d+)?)?( ?[ap]m|z)?`
+	numberPattern = `\d[\d.,]*(e[+-]?\d{1,3})?%?`
+	datePattern   = `(` + fieldPattern + `[-/.]` + dayPattern + `([-/.]` + fieldPattern + `)?|` + dayPattern + `[-/.]` + yearPattern +
+		`|(` + fieldPattern + `[-/. ]*)?` + monthPattern + `[-/. ]*` + fieldPattern + `([-/., ]+` + fieldPattern + `)?` +
+		`|` + fieldPattern + `[-/. ]*` + monthPattern + `)`
+)
+
+var (
+	idSyntax      = regexp.MustCompile(`^[0-9A-Za-z]( ?[!-~])*$`)
+	integerSyntax = regexp.MustCompile(`^(0|[1-9]\d{0,14})$`)
+	numberSyntax  = regexp.MustCompile(`^` + numberPattern + `$`)
+	dateSyntax    = regexp.MustCompile(`^(` + datePattern + `([ t]` + timePattern + `)?|` + timePattern + `)$`)
+)
+
+// ID is the payer's name for one payment of an account, such as an invoice number.
+// IDs that differ only in letter case are equal. The zero value is not valid.
+type ID struct{ lowerCase string }
+
+// ParseID rejects text that has a second spelling, which would be paid again:
+// invisible characters, and values that a spreadsheet converts when it saves a file.
+func ParseID(text string) (ID, error) {
+	lowerCase := strings.ToLower(text)
+	switch {
+	case text == "":
+		return ID{}, errors.New("payment ID is empty")
+	case len(text) > MaxIDLength:
+		return ID{}, fmt.Errorf("payment ID %.40q has %d bytes, maximum is %d", text, len(text), MaxIDLength)
+	case text != strings.TrimSpace(text):
+		return ID{}, fmt.Errorf("payment ID %q starts or ends with white space", text)
+	case !idSyntax.MatchString(text):
+		return ID{}, fmt.Errorf("payment ID %+q must start with a letter or a digit, and have only printable ASCII characters and single spaces", text)
+	case dateSyntax.MatchString(lowerCase):
+		return ID{}, fmt.Errorf("payment ID %q reads as a date or a time, which a spreadsheet would respell: add a prefix such as \"inv-\"", text)
+	case numberSyntax.MatchString(lowerCase) && !integerSyntax.MatchString(lowerCase):
+		return ID{}, fmt.Errorf("payment ID %q is a number with leading zeros, a separator, an exponent or over 15 digits, "+
+			"which a spreadsheet would respell: add a prefix such as \"inv-\"", text)
+	}
+	return ID{lowerCase}, nil
+}
+
+// String returns the ID in lower case.
+func (id ID) String() string { return id.lowerCase }
+
+// Key returns the idempotency key of the payment, whatever its contents are.
+func (id ID) Key() protocol.IdempotencyKey { return hashToKey([]byte(idDomain + id.lowerCase)) }
+
+// DeriveRelease4Key returns the key with which the clients of release 4 paid operation
+// and reference under idText, whose letter case matters. operation is as in AttachDetails.
+func DeriveRelease4Key(idText string, operation protocol.Operation, reference string) protocol.IdempotencyKey {
+	w := codec.Writer(release4IDDomain)
+	w.Bytes([]byte(idText))
+	w.Uint8(uint8(operation.Format().Kind))
+	w.Bytes(codec.Encode(operation))
+	w.Bytes([]byte(reference))
+	return hashToKey(w)
+}
+
+func hashToKey(input []byte) (key protocol.IdempotencyKey) {
+	digest := sha256.Sum256(input)
+	copy(key.Series[:], digest[:])
+	return key
+}
