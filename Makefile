@@ -156,6 +156,10 @@ soak: ## Build bin/soak and simulate new seeds; SOAK_FLAGS passes options
 	$(GO_BUILD) -o bin/soak ./internal/testnet/sim/soak
 	bin/soak $(SOAK_FLAGS)
 
+.PHONY: fault-tail
+fault-tail: ## Simulate the latency of 150 validators through a fault; FAULT_TAIL_FLAGS passes options
+	go run ./internal/testnet/sim/faulttail $(FAULT_TAIL_FLAGS)
+
 .PHONY: mutations
 mutations: ## Check that the simulator catches each injected protocol bug
 	go run ./internal/testnet/sim/mutations

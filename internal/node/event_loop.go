@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"nerova.example/ledger/internal/network/effect"
 )
 
 // Queue lengths of the event loop. A full queue blocks the connection's reader,
@@ -71,9 +73,9 @@ func (l *eventLoop) WallTimeMs() uint64 { return uint64(time.Now().UnixMilli()) 
 
 func (l *eventLoop) SetTimer(deadline time.Duration) { l.timer.Reset(deadline - l.Now()) }
 
-func (l *eventLoop) RunAsync(work, done func()) {
+func (l *eventLoop) RunAsync(task effect.Run, done func(error)) {
 	l.workers.Go(func() {
-		work()
-		l.post(l.urgent, done)
+		err := task.Work()
+		l.post(l.urgent, func() { done(err) })
 	})
 }

@@ -21,8 +21,8 @@ type Environment interface {
 	// SetTimer calls Replica.Advance at the monotonic time deadline, and
 	// replaces the previous timer.
 	SetTimer(deadline time.Duration)
-	// RunAsync runs work off the event loop, then done on it.
-	RunAsync(work, done func())
+	// RunAsync runs task.Work off the event loop, then done with its result on it.
+	RunAsync(task effect.Run, done func(error))
 	// Send never blocks and may lose the message.
 	Send(message wire.Message, recipients ...protocol.PublicKey)
 	// GetPeerInfo returns the measurements of a connected peer.

@@ -19,8 +19,9 @@ type ledger struct {
 	header              protocol.Header
 	system              *rules.System
 	committedAt         time.Duration
-	// commitTimes begins with height 1.
-	commitTimes []time.Duration
+	// commitTimes and transactionCounts begin with height 1.
+	commitTimes       []time.Duration
+	transactionCounts []int
 	// hashes and validators are indexed by height. validators extends two heights beyond header.
 	hashes          []protocol.Hash
 	validators      []*protocol.ValidatorSet
@@ -132,9 +133,12 @@ func (s *simulation) appendBlock(head *chain.Head, transactions protocol.Transac
 	}
 	s.countBlockBranches(head, execution.System)
 	l.header, l.system, l.state, l.committedAt = header, execution.System, state, s.now
-	l.commitTimes = append(l.commitTimes, s.now)
+	l.commitTimes, l.transactionCounts = append(l.commitTimes, s.now), append(l.transactionCounts, len(transactions))
 	l.hashes, l.validators = append(l.hashes, head.Hash), append(l.validators, l.system.NextValidators)
 	s.checkConservation()
+	if s.observeBlock != nil {
+		s.observeBlock(head.Certificate.Round)
+	}
 }
 
 func (s *simulation) checkTransaction(header protocol.Header, transaction *protocol.Transaction) {

@@ -3,13 +3,14 @@ package sim
 import (
 	"time"
 
+	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
 
 // Now implements replica.Environment. As in the node, each process has its own origin.
-func (p *process) Now() time.Duration { return p.simulation.now - p.startedAt }
+func (p *process) Now() time.Duration { return p.simulation.now - p.startedAt + p.getSyncTime() }
 
 // WallTimeMs implements replica.Environment.
 func (p *process) WallTimeMs() uint64 {
@@ -39,10 +40,13 @@ func (p *process) updateTimer() {
 
 // RunAsync implements replica.Environment. Other events run both before work and
 // between work and done, as they do around a goroutine.
-func (p *process) RunAsync(work, done func()) {
-	p.scheduleEvent(p.drawWorkDelay(), func() {
-		work()
-		p.scheduleEvent(p.drawWorkDelay()+time.Duration(p.blockSize)*p.simulation.plan.workTimePerTransaction, done)
+func (p *process) RunAsync(task effect.Run, done func(error)) {
+	p.chargeTask(task, func() {
+		p.scheduleEvent(p.drawWorkDelay(), func() {
+			err := task.Work()
+			duration := p.drawWorkDelay() + p.takeSyncTime() + time.Duration(p.blockSize)*p.simulation.plan.workTimePerTransaction
+			p.scheduleEvent(duration, func() { done(err) })
+		})
 	})
 }
 
@@ -62,7 +66,7 @@ func (p *process) drawWorkDelay() time.Duration {
 // updateBlockSize infers from the messages which block the workers process, because their tasks are opaque.
 func (p *process) updateBlockSize(message wire.Message) {
 	if outline, isOutline := message.(wire.Outline); isOutline {
-		p.blockSize = outline.TransactionCount
+		p.blockSize, p.outlineCounts[outline.Height] = outline.TransactionCount, int(outline.TransactionCount)
 	} else if vote, _ := extractVote(message); vote.Type >= protocol.VotePrecommit {
 		p.blockSize = 0
 	}
@@ -78,9 +82,12 @@ func (p *process) Send(message wire.Message, recipients ...protocol.PublicKey) {
 		s.checkVote(p, vote)
 	}
 	p.updateBlockSize(message)
-	if p.isMisbehaving() {
+	switch syncTime := p.getSyncTime(); {
+	case p.isMisbehaving():
 		s.sendAsByzantine(p, message, recipients)
-	} else {
+	case syncTime > 0:
+		s.scheduleAfter(syncTime, func() { s.sendMessage(p, message, recipients) })
+	default:
 		s.sendMessage(p, message, recipients)
 	}
 }

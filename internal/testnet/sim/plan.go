@@ -39,6 +39,10 @@ type plan struct {
 	// Only overload scenarios set these. ingressTimePerByte limits each host's bulk lane.
 	// workTimePerTransaction slows every worker task while a block is being decided.
 	ingressTimePerByte, workTimePerTransaction time.Duration
+	// taskDiscountPercent lowers taskCosts.
+	taskDiscountPercent int
+	// isScripted omits the random payments and the upgrades.
+	isScripted bool
 }
 
 // defectScope says which validators execute one kind of transfer wrongly.

@@ -36,6 +36,13 @@ func (fs *FS) OperationCount() int {
 	return fs.operationCount
 }
 
+// SyncCount returns the number of successful syncs of files and directories so far.
+func (fs *FS) SyncCount() int {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return fs.syncCount
+}
+
 func (fs *FS) countOperation() error {
 	if fs.operationCount == fs.failureStart {
 		return ErrInjected

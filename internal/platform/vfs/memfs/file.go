@@ -126,6 +126,7 @@ func (f *file) Sync() error {
 		if err := f.fs.countOperation(); err != nil {
 			return err
 		}
+		f.fs.syncCount++
 		f.inode.unsyncedWrites = nil
 		return nil
 	})

@@ -25,6 +25,7 @@ type FS struct {
 	// generation counts process terminations. A handle of an earlier generation is closed.
 	generation     int
 	operationCount int
+	syncCount      int
 	failureStart   int
 	capacity       int64
 }
@@ -223,6 +224,7 @@ func (fs *FS) SyncDirectory(path string) error {
 		if err := fs.countOperation(); err != nil {
 			return err
 		}
+		fs.syncCount++
 		fs.persistLinks(directory)
 		return nil
 	})

@@ -10,6 +10,7 @@ import (
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/ledger/sigverify"
+	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/reference"
@@ -106,7 +107,7 @@ func (r *Replica) handleBuilt(built execution.Built) {
 	switch machine := r.machine; {
 	case built.Outline != nil && release.Fault == "failed-turn":
 	case built.Outline != nil && release.Fault == "slow-turn":
-		r.environment.RunAsync(func() { time.Sleep(1200 * time.Millisecond) }, func() {
+		r.environment.RunAsync(effect.Run{Work: func() error { time.Sleep(1200 * time.Millisecond); return nil }}, func(error) {
 			if machine == r.machine && machine.Round() == built.Outline.Round && machine.Step() == 0 {
 				r.handleBuiltWithoutFault(built)
 			}

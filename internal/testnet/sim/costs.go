@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/transport"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// TransactionWeight is how many transactions a simulated one represents in the cost
+// model. The command faulttail raises it, and scales the replica's limits to match.
+const TransactionWeight = 1
+
+// These are CPU times at a speed of 100%. journal/fault-simulation.md compares them with the reference fleet.
+const (
+	// packetCost is charged at each end, unless an earlier message of the connection is still queued.
+	packetCost  = 160 * time.Microsecond
+	messageCost = 10 * time.Microsecond
+	byteCost    = 12 * time.Nanosecond
+	// signatureCost is charged to the event loop for each new vote and link state.
+	signatureCost = 50 * time.Microsecond
+	// sessionCost covers the TLS handshakes of a session, at each end.
+	sessionCost = 5 * time.Millisecond
+)
+
+// taskCosts holds the CPU time per transaction of each effect.Run, by name. Other tasks are free.
+var taskCosts = map[string]time.Duration{
+	"verify segments": 12_800, "plan block": 500, "assemble block": 300, "save block": 400, "commit block": 1700,
+	"execute own block": 10_000, "execute outline": 10_000, "validate block": 10_000,
+}
+
+// socketThreadCount lets the sockets of one lane and direction use both cores of a reference machine.
+const socketThreadCount = 2
+
+// costModel is the state from which the CPU and disk time of one process follows.
+type costModel struct {
+	scheduler
+	eventLoop, handshakes thread
+	readers, writers      [transport.LaneCount][socketThreadCount]thread
+	// The replica verifies neither of these twice.
+	isSignatureKnown   map[protocol.Signature]bool
+	isTransactionKnown map[protocol.TransactionID]bool
+	// outlineCounts holds the transaction count of the last outline of each height.
+	outlineCounts map[uint64]int
+	// chargedSyncCount is the disk's sync count without the fsync calls of the current event.
+	chargedSyncCount int
+	// blockedUntil is when the event loop returns from its last fsync.
+	blockedUntil time.Duration
+}
+
+func newCostModel() costModel {
+	return costModel{
+		isSignatureKnown: map[protocol.Signature]bool{}, isTransactionKnown: map[protocol.TransactionID]bool{}, outlineCounts: map[uint64]int{},
+	}
+}
+
+// getSyncTime returns how long the fsync calls of the current event have taken so far.
+func (p *process) getSyncTime() time.Duration {
+	if p.host.syncDelay == 0 {
+		return 0
+	}
+	return time.Duration(p.host.disk.SyncCount()-p.chargedSyncCount) * p.host.syncDelay
+}
+
+// takeSyncTime returns getSyncTime, and resets it so that the event loop does not wait for it.
+func (p *process) takeSyncTime() time.Duration {
+	syncTime := p.getSyncTime()
+	p.chargedSyncCount = p.host.disk.SyncCount()
+	return syncTime
+}
+
+// chargeTask calls done once the cores have had the time for task.
+func (p *process) chargeTask(task effect.Run, done func()) {
+	if p.host.coreCount == 0 {
+		done()
+		return
+	}
+	transactionCount, threadCount := p.countBlockTransactions(), 1
+	if task.Transactions != nil {
+		knownCount := len(p.isTransactionKnown)
+		for _, transaction := range task.Transactions {
+			p.isTransactionKnown[transaction.ID()] = true
+		}
+		transactionCount, threadCount = len(p.isTransactionKnown)-knownCount, p.host.coreCount
+	}
+	cost := taskCosts[task.Name] * time.Duration(transactionCount*TransactionWeight*(100-p.simulation.plan.taskDiscountPercent)/threadCount) / 100
+	runningCount := threadCount
+	for range threadCount {
+		p.chargeCPU(&thread{}, cost, func() {
+			if runningCount--; runningCount == 0 {
+				done()
+			}
+		})
+	}
+}
+
+// countBlockTransactions returns the size of the block that follows the head of p.
+func (p *process) countBlockTransactions() int {
+	if committed := p.simulation.ledger.transactionCounts; p.height < uint64(len(committed)) {
+		return committed[p.height]
+	}
+	return p.outlineCounts[p.height+1]
+}
+
+// chargeSend calls done once message, of size bytes, has been written to established.
+func (p *process) chargeSend(established *link, message wire.Message, size int, done func()) {
+	lane := message.Kind().Lane()
+	p.chargeSocket(&p.writers[lane][established.remote.host.index%socketThreadCount], &established.unsentCounts[lane], size, done)
+}
+
+// chargeReceive calls done once message, of size bytes, has been read from established and verified.
+func (p *process) chargeReceive(established *link, message wire.Message, size int, done func()) {
+	if p.host.coreCount == 0 {
+		done()
+		return
+	}
+	lane := message.Kind().Lane()
+	p.chargeSocket(&p.readers[lane][established.remote.host.index%socketThreadCount], &established.unreadCounts[lane], size, func() {
+		p.chargeCPU(&p.eventLoop, messageCost+signatureCost*time.Duration(p.recordSignatures(message)), done)
+	})
+}
+
+func (p *process) chargeSocket(target *thread, queuedCount *int, size int, done func()) {
+	if p.host.coreCount == 0 {
+		done()
+		return
+	}
+	cost := messageCost + time.Duration(size)*byteCost
+	if *queuedCount++; *queuedCount == 1 {
+		cost += packetCost
+	}
+	p.chargeCPU(target, cost, func() {
+		*queuedCount--
+		done()
+	})
+}
+
+func (p *process) chargeSession() {
+	if p.host.coreCount > 0 {
+		p.chargeCPU(&p.handshakes, sessionCost, func() {})
+	}
+}
+
+// recordSignatures returns how many signatures of message are new to p.
+func (p *process) recordSignatures(message wire.Message) int {
+	knownCount := len(p.isSignatureKnown)
+	switch message := message.(type) {
+	case wire.Votes:
+		for _, vote := range message.Votes {
+			p.isSignatureKnown[vote.Signature] = true
+		}
+	case wire.LinkStates:
+		for _, state := range message.States {
+			p.isSignatureKnown[state.Signature] = true
+		}
+	default:
+		if vote, isVote := extractVote(unwrapEnvelope(message)); isVote && vote.Height > p.height {
+			p.isSignatureKnown[vote.Signature] = true
+		}
+	}
+	return len(p.isSignatureKnown) - knownCount
+}
+
+// computeWeightedSize returns the bytes that message, of size bytes, represents under TransactionWeight.
+func computeWeightedSize(message wire.Message, size int) int {
+	var transactionSize int
+	switch message := message.(type) {
+	case wire.Shard:
+		transactionSize = len(message.Data)
+	case wire.Forward:
+		transactionSize = message.Transactions.ComputeSize()
+	case wire.Block:
+		transactionSize = message.Block.Transactions.ComputeSize()
+	case wire.Body:
+		transactionSize = message.Transactions.ComputeSize()
+	case wire.Envelope:
+		if payload := unwrapEnvelope(message); payload.Kind() != message.Kind() {
+			return computeWeightedSize(payload, size)
+		}
+	}
+	return size + transactionSize*(TransactionWeight-1)
+}

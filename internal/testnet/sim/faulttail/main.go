@@ -1,0 +1,116 @@
+// Command faulttail simulates the reference fleet through one fault, and prints the
+// latency of its clients. Run it from the repository root. It first builds itself
+// again with the source overlay of overlay.go, and modifies no source file.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"nerova.example/ledger/internal/testnet/sim"
+)
+
+var (
+	fault           = flag.String("fault", string(sim.FleetPause), fmt.Sprint("one of ", sim.FleetFaults))
+	firstSeed       = flag.Uint64("first-seed", 0, "first seed; six consecutive seeds interrupt six different steps of a round")
+	seedCount       = flag.Int("count", 6, "number of consecutive seeds")
+	workerCount     = flag.Int("workers", 3, "number of concurrent runs")
+	validatorCount  = flag.Int("validators", 150, "validator count")
+	rate            = flag.Int("rate", 10_000, "transactions per second")
+	blockInterval   = flag.Duration("block-interval", time.Second, "block interval")
+	outageDuration  = flag.Duration("outage", 15*time.Second, "duration of the fault")
+	loadDuration    = flag.Duration("load", 8*time.Second, "duration of the load from the fault on")
+	failoverDelay   = flag.Duration("failover", 500*time.Millisecond, "time for which a client waits at a silent node")
+	previousPercent = flag.Int("previous-release", 0, "percentage of validators with the capabilities of the previous release")
+	discountPercent = flag.Int("discount", 0, "percentage by which the CPU time per transaction is below 26 µs")
+	hasTimeline     = flag.Bool("timeline", false, "print outlines, commits and each second's messages")
+	isTraced        = flag.Bool("trace", false, "print commits and node logs to standard error")
+)
+
+func main() {
+	flag.Parse()
+	err := validateFlags()
+	if err == nil && sim.TransactionWeight == 1 {
+		err = runWithOverlay()
+	} else if err == nil {
+		err = runSeeds()
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "faulttail:", err)
+		os.Exit(1)
+	}
+}
+
+func validateFlags() error {
+	switch {
+	case !slices.Contains(sim.FleetFaults, sim.FleetFault(*fault)):
+		return fmt.Errorf("--fault is %q, expected one of %v", *fault, sim.FleetFaults)
+	case *validatorCount < sim.MinValidatorCount:
+		return fmt.Errorf("--validators is %d, expected at least %d", *validatorCount, sim.MinValidatorCount)
+	case min(*seedCount, *workerCount, *rate) < 1:
+		return errors.New("--count, --workers and --rate must be at least 1")
+	case min(*previousPercent, *discountPercent) < 0 || max(*previousPercent, *discountPercent) > 100:
+		return errors.New("--previous-release and --discount must be from 0 to 100")
+	}
+	return nil
+}
+
+func runWithOverlay() error {
+	directory, err := os.MkdirTemp("", "faulttail")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(directory) }()
+	overlayPath, err := writeOverlay(".", directory)
+	if err != nil {
+		return err
+	}
+	command := exec.Command("go", append([]string{"run", "-overlay=" + overlayPath, "./internal/testnet/sim/faulttail"}, os.Args[1:]...)...)
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	return command.Run()
+}
+
+func runSeeds() error {
+	results := make([]sim.FleetResult, *seedCount)
+	var workers errgroup.Group
+	workers.SetLimit(*workerCount)
+	for index := range results {
+		options := sim.FleetOptions{
+			Options: sim.Options{Seed: *firstSeed + uint64(index), ValidatorCount: *validatorCount}, Fault: sim.FleetFault(*fault), Rate: *rate,
+			BlockInterval: *blockInterval, OutageDuration: *outageDuration, LoadDuration: *loadDuration, FailoverDelay: *failoverDelay,
+			PreviousReleasePercent: *previousPercent, TaskDiscountPercent: *discountPercent,
+		}
+		if *isTraced {
+			options.Trace = os.Stderr
+		}
+		workers.Go(func() error {
+			if results[index] = sim.RunFleet(options); results[index].Violation != nil {
+				return fmt.Errorf("seed %d violates %s %s", options.Seed, results[index].Violation.Property, results[index].Violation.Detail)
+			}
+			return nil
+		})
+	}
+	err := workers.Wait()
+	printResults(results)
+	return err
+}
+
+func printResults(results []sim.FleetResult) {
+	fmt.Println("seed  before_p99  fault_p99  fault_max  rounds  return_p99  return_max  rounds  block_gap  refused  cores  messages/s")
+	for index, r := range results {
+		fmt.Printf("%4d  %10.2f  %9.2f  %9.2f  %6d  %10.2f  %10.2f  %6d  %9.2f  %7d  %5.2f  %10.0f\n",
+			*firstSeed+uint64(index), r.BeforeP99.Seconds(), r.FaultP99.Seconds(), r.FaultMax.Seconds(), r.FaultRoundCount,
+			r.ReturnP99.Seconds(), r.ReturnMax.Seconds(), r.ReturnRoundCount, r.MaxBlockGap.Seconds(), r.RefusedCount, r.Cores, r.MessageRate)
+		if *hasTimeline {
+			fmt.Println(strings.Join(r.Timeline, "\n"))
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/network/wire"
+)
+
+// FleetFault is what happens to a third of the validators, the next proposers among them.
+type FleetFault string
+
+// The faults of RunFleet.
+const (
+	FleetNoFault FleetFault = "none"
+	FleetKill    FleetFault = "kill"
+	FleetPause   FleetFault = "pause"
+	FleetCut     FleetFault = "cut"
+	// FleetLinks is FleetKill with a tenth of all links cut.
+	FleetLinks FleetFault = "links"
+	// FleetSlow is FleetKill while one other validator needs 300 ms per fsync and another has half a core.
+	FleetSlow FleetFault = "slow"
+	// FleetRegions stops no validator, and cuts Asia from both European regions.
+	FleetRegions FleetFault = "regions"
+)
+
+// FleetFaults lists every FleetFault.
+var FleetFaults = []FleetFault{FleetNoFault, FleetKill, FleetPause, FleetCut, FleetLinks, FleetSlow, FleetRegions}
+
+const (
+	fleetLoadStartAt = 2 * time.Second
+	fleetWarmUpEndAt = 6500 * time.Millisecond
+	// fleetDrainDuration is how long after the load the last receipts are awaited.
+	fleetDrainDuration = 12 * time.Second
+	// redialPercent replaces connectPercent after the fault, because the dials have backed off.
+	redialPercent = 10
+)
+
+// faultOffsets are the times from an outline to the fault. The seed selects one.
+var faultOffsets = [...]time.Duration{30e6, 90e6, 400e6, 600e6, 800e6, 950e6}
+
+// FleetOptions describes one run of RunFleet.
+type FleetOptions struct {
+	Options
+	Fault FleetFault
+	// Rate is in transactions per second.
+	Rate int
+	// OutageDuration and LoadDuration run from the fault.
+	BlockInterval, OutageDuration, LoadDuration time.Duration
+	// FailoverDelay is how long a client waits at a silent node.
+	FailoverDelay time.Duration
+	// PreviousReleasePercent of the validators have only the capabilities of the previous release.
+	PreviousReleasePercent int
+	// TaskDiscountPercent lowers the CPU time per transaction.
+	TaskDiscountPercent int
+}
+
+// FleetResult holds the measurements of RunFleet. A missing receipt counts with the time until the end of the run.
+type FleetResult struct {
+	Violation *Violation
+	// The latencies cover the payments before the fault, until its end, and after it.
+	BeforeP99, FaultP99, FaultMax, ReturnP99, ReturnMax time.Duration
+	MaxBlockGap                                         time.Duration
+	FaultRoundCount, ReturnRoundCount, RefusedCount     int
+	// Cores is the median CPU use, and MessageRate the mean of the messages sent per second, from the fault on.
+	Cores, MessageRate float64
+	// Timeline has a line for each outline and commit, and for each second's messages.
+	Timeline []string
+}
+
+// fleet is a simulation of the reference fleet under the cost model.
+type fleet struct {
+	*simulation
+	FleetOptions
+	// layout draws the machines and the cut links, which therefore depend on the seed alone.
+	layout   random
+	clients  fleetClients
+	faultAt  time.Duration
+	isFailed []bool
+	measured FleetResult
+	// messageCounts covers the current second, and messageCount the time from faultAt.
+	messageCounts map[string]int
+	messageCount  int
+	lastOutline   string
+	lastCommitAt  time.Duration
+}
+
+// RunFleet measures the latency of an open loop of clients through one fault, on machines of two cores in five regions.
+func RunFleet(options FleetOptions) FleetResult {
+	powers := slices.Repeat([]uint64{10}, options.ValidatorCount)
+	f := &fleet{
+		FleetOptions: options, layout: newRandom(^options.Seed), faultAt: never / 2,
+		isFailed: make([]bool, len(powers)), messageCounts: map[string]int{},
+		simulation: newSimulation(options.Options, newRandom(options.Seed), plan{
+			validatorCount: len(powers), powers: powers, changedPowers: powers, blockInterval: options.BlockInterval, activationDelay: 5,
+			genesisVersion: release.Number - min(1, options.PreviousReleasePercent), targetVersion: release.Number, minRelease: release.Number,
+			faultsEndAt: never, isScripted: true, taskDiscountPercent: options.TaskDiscountPercent,
+		}),
+	}
+	for index, target := range f.hosts {
+		target.region, target.hardware = index%len(roundTripsMs), hardware{coreCount: 2, speedPercent: 60 + f.layout.IntN(41)}
+		if index%37 == 0 {
+			target.speedPercent = 50
+		}
+		if 100*index < options.PreviousReleasePercent*len(f.hosts) {
+			target.build.release--
+		}
+	}
+	f.observeSend, f.observeBlock = f.recordSend, f.recordBlock
+	f.startClients()
+	for f.result.Violation == nil && f.now < f.faultAt+f.LoadDuration+fleetDrainDuration && (f.now < f.faultAt+f.LoadDuration || f.clients.pendingCount > 0) {
+		f.startStoppedHosts()
+		f.maintainLinks()
+		f.checkFreshness()
+		if f.runUntil(f.now + tickInterval); f.now%time.Second == 0 {
+			f.flushMessageCounts()
+		}
+	}
+	return f.summarizeRun()
+}
+
+func (f *fleet) addTimelineEntry(format string, arguments ...any) {
+	f.measured.Timeline = append(f.measured.Timeline, fmt.Sprintf("%7.3f ", f.now.Seconds())+fmt.Sprintf(format, arguments...))
+}
+
+// recordSend schedules the fault at the first outline after the warm-up.
+func (f *fleet) recordSend(source *host, message wire.Message) {
+	f.messageCounts[getMessageName(message)]++
+	f.messageCount++
+	outline, isOutline := message.(wire.Outline)
+	if !isOutline {
+		return
+	}
+	if description := fmt.Sprintf("outline of height %d, round %d, by %s", outline.Height, outline.Round, source); description != f.lastOutline {
+		f.lastOutline = description
+		f.addTimelineEntry("%s: %d transactions", description, int(outline.TransactionCount)*TransactionWeight)
+	}
+	if f.now > fleetWarmUpEndAt && f.faultAt == never/2 {
+		f.faultAt = f.now + faultOffsets[f.Seed%uint64(len(faultOffsets))]
+		f.scheduleAt(f.faultAt, func() { f.injectFault(outline.Height, source) })
+	}
+}
+
+func (f *fleet) recordBlock(round uint32) {
+	f.addTimelineEntry(" commit of height %d, round %d", f.ledger.header.Height, round)
+	if f.now > f.faultAt+f.OutageDuration {
+		f.measured.ReturnRoundCount += int(round)
+	} else {
+		f.measured.FaultRoundCount += int(round)
+	}
+	if f.ledger.header.TransactionCount > 0 {
+		if f.now > f.faultAt {
+			f.measured.MaxBlockGap = max(f.measured.MaxBlockGap, f.now-f.lastCommitAt)
+		}
+		f.lastCommitAt = f.now
+	}
+}
+
+func (f *fleet) flushMessageCounts() {
+	means := map[string]int{}
+	for name, count := range f.messageCounts {
+		if count >= len(f.hosts) {
+			means[name] = count / len(f.hosts)
+		}
+	}
+	f.addTimelineEntry("   sent by the mean validator: %v", means)
+	clear(f.messageCounts)
+}
+
+// injectFault hits proposer, whose turn is at height, and the first-ranked validators of the following heights.
+func (f *fleet) injectFault(height uint64, proposer *host) {
+	f.addTimelineEntry("fault: %s", f.Fault)
+	f.messageCount, f.connectPercent = 0, redialPercent
+	for _, target := range f.hosts {
+		target.cpuTime = 0
+	}
+	switch f.Fault {
+	case FleetNoFault:
+		return
+	case FleetRegions:
+		f.cutLinks(f.hosts, func(first, second, _ int) bool {
+			return roundTripsMs[f.hosts[first].region][f.hosts[second].region] == 200
+		}, false, f.OutageDuration)
+		return
+	case FleetLinks:
+		f.cutLinks(f.hosts, func(int, int, int) bool { return f.layout.drawBool(10) }, false, f.OutageDuration)
+	default:
+	}
+	for failedCount, validators := 0, f.ledger.system.Validators; failedCount < (len(f.hosts)-1)/3; height++ {
+		if !f.isFailed[proposer.index] {
+			f.isFailed[proposer.index], failedCount = true, failedCount+1
+		}
+		index, _ := f.getElection().NewRanking(validators, height, 0).FindFirst(func(int) bool { return true })
+		proposer = f.hostsByKey[validators.At(index).PublicKey][0]
+	}
+	f.failHosts()
+}
+
+func (f *fleet) failHosts() {
+	var survivors []*host
+	isSurvivor, failoverDelay := make([]bool, len(f.hosts)), f.FailoverDelay
+	for index, target := range f.hosts {
+		switch {
+		case !f.isFailed[index]:
+			survivors, isSurvivor[index] = append(survivors, target), true
+		case f.Fault == FleetPause:
+			pauseProcess(f.simulation, target, f.OutageDuration)
+		case f.Fault != FleetCut:
+			f.killHost(target, f.OutageDuration)
+			failoverDelay = connectionResetDelay
+		}
+	}
+	if endsAt := f.now + f.OutageDuration; f.Fault == FleetCut {
+		f.partitions = append(f.partitions, &partition{f.isFailed, isSurvivor, endsAt, true}, &partition{isSurvivor, f.isFailed, endsAt, true})
+	}
+	if indexes := f.layout.Perm(len(survivors)); f.Fault == FleetSlow {
+		survivors[indexes[0]].syncDelay = 300 * time.Millisecond
+		survivors[indexes[1]].hardware = hardware{coreCount: 1, speedPercent: 50}
+	}
+	f.scheduleAfter(failoverDelay, f.failOverClients)
+}
+
+func (f *fleet) summarizeRun() FleetResult {
+	// A payment that is scheduled this long before an event may still wait at the event.
+	const overlap = 2 * time.Second
+	result, returnAt, elapsed := f.measured, f.faultAt+f.OutageDuration, (f.now - f.faultAt).Seconds()
+	result.Violation, result.RefusedCount = f.result.Violation, f.clients.refusedCount*TransactionWeight
+	result.BeforeP99, _ = f.measureLatency(fleetLoadStartAt+time.Second, f.faultAt-overlap)
+	result.FaultP99, result.FaultMax = f.measureLatency(f.faultAt-overlap, returnAt-overlap)
+	result.ReturnP99, result.ReturnMax = f.measureLatency(returnAt-overlap, never)
+	var cpuTimes []time.Duration
+	for _, target := range f.hosts {
+		cpuTimes = append(cpuTimes, target.cpuTime)
+	}
+	slices.Sort(cpuTimes)
+	result.Cores, result.MessageRate = cpuTimes[len(cpuTimes)/2].Seconds()/elapsed, float64(f.messageCount)/elapsed/float64(len(f.hosts))
+	return result
+}
