@@ -78,6 +78,7 @@ func ReadSettlement(r *codec.Reader) Settlement {
 type HeaderExtension struct {
 	// SettlementCount is the number of settlements that succeeded in the
 	// block, so a reader of headers can skip blocks that have none.
+	// In version 4 it omits delegated settlements.
 	SettlementCount uint32 `json:"settlement_count"`
 }
 

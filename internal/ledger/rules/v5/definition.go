@@ -16,5 +16,6 @@ func Define() rules.Definition {
 	definition := v4.Define()
 	definition.Version = 5
 	definition.Vectors = vectors
+	countDelegatedSettlements(&definition)
 	return definition
 }
