@@ -46,7 +46,21 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address, asset
 // absent, with the block after which that held. Like GetBalance, it reflects
 // everything that this client has returned.
 func (c *Client) GetState(ctx context.Context, key protocol.Hash, options ...Option) (value []byte, block *protocol.CertifiedHeader, err error) {
-	request := &nerovav1.GetStateRequest{Key: key.String(), MinHeight: c.GetVerifiedHeight()}
+	return c.fetchState(ctx, key, c.GetVerifiedHeight(), options)
+}
+
+// WaitForHeight returns once the client has verified a block at height or above, so
+// that every later read and refusal reflects it. Pass it the height of a receipt that
+// another client obtained. It fails if no node reaches height within Config.RetryTimeout.
+func (c *Client) WaitForHeight(ctx context.Context, height uint64, options ...Option) (err error) {
+	if c.GetVerifiedHeight() < height {
+		_, _, err = c.fetchState(ctx, protocol.Hash{}, height, options)
+	}
+	return err
+}
+
+func (c *Client) fetchState(ctx context.Context, key protocol.Hash, minHeight uint64, options []Option) (value []byte, block *protocol.CertifiedHeader, err error) {
+	request := &nerovav1.GetStateRequest{Key: key.String(), MinHeight: minHeight}
 	err = c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
 		response, err := callWithTimeout(ctx, &c.config, e.service.GetState, request)
 		if err == nil {
@@ -84,9 +98,12 @@ func (c *Client) GetStatus(ctx context.Context, endpointIndex int) (*nerovav1.Ge
 // protocol version. The tally carries no proof.
 func (c *Client) GetUpgradeStatus(ctx context.Context, options ...Option) (*nerovav1.GetUpgradeStatusResponse, error) {
 	var status *nerovav1.GetUpgradeStatusResponse
+	minHeight := c.GetVerifiedHeight()
 	err := c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) (err error) {
 		if status, err = callWithTimeout(ctx, &c.config, e.service.GetUpgradeStatus, &nerovav1.GetUpgradeStatusRequest{}); err != nil {
 			return err
+		} else if status.GetHeight() < minHeight {
+			return newBehindRefusal(status.GetHeight(), minHeight)
 		}
 		return c.verifier.checkGenesis(status.GetGenesisHash())
 	})

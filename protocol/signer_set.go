@@ -82,7 +82,15 @@ func (s SignerSet) String() string {
 	if s.IsDefault() {
 		return "its original key"
 	}
-	return fmt.Sprintf("%d of the keys %s", s.Threshold, s.Keys)
+	return fmt.Sprintf("%d of the keys %s", s.Threshold, s.ListChecksummedKeys())
+}
+
+// ListChecksummedKeys returns Keys in the form to show to people.
+func (s SignerSet) ListChecksummedKeys() (keys []ChecksummedKey) {
+	for _, key := range s.Keys {
+		keys = append(keys, ChecksummedKey(key))
+	}
+	return keys
 }
 
 // EncodeTo implements codec.Encoder.

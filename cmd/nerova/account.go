@@ -35,12 +35,12 @@ func newAccountShowCommand() *cobra.Command {
 			return err
 		}
 		report := struct {
-			Address protocol.Address   `json:"address"`
-			Signers protocol.SignerSet `json:"signers,omitzero"`
-		}{address, signers}
+			Address protocol.Address `json:"address"`
+			Signers signerSetReport  `json:"signers,omitzero"`
+		}{address, describeSignerSet(signers)}
 		return printResult(command, report, func(w io.Writer) {
 			fmt.Fprintf(w, "Account:\t%s\n", address)
-			writeSignerSet(w, "Signers", signers)
+			report.Signers.writeText(w, "Signers")
 		})
 	})
 	return command
@@ -48,11 +48,11 @@ func newAccountShowCommand() *cobra.Command {
 
 func newSetSignersCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "set-signers --key FILE --signer PUBLIC_KEY... --threshold COUNT",
+		Use:   "set-signers --from ADDRESS --key FILE --signer PUBLIC_KEY... --threshold COUNT",
 		Short: "Replace the signers of an account, which keeps its address",
 		Long: "Replace the signers of an account, which keeps its address. A key that is not listed\n" +
 			"loses all authority, also over transactions that it has already signed. It needs protocol version 4.",
-		Example: "  nerova account set-signers --key bank.key --signer 3b6a27bc... --signer 8f40c5ad... --signer c2e19d07... --threshold 2",
+		Example: "  nerova account set-signers --from nrv5c1e... --key bank.key --signer nrvpub3b6a... --signer nrvpub8f40... --signer nrvpubc2e1... --threshold 2",
 		Args:    cobra.ArbitraryArgs,
 	}
 	keyFiles, values := addSigningFlags(command), addSignerSetFlags(command, "signer")
@@ -61,16 +61,24 @@ func newSetSignersCommand() *cobra.Command {
 		values.keyTexts = append(values.keyTexts, arguments...)
 		return signAndSubmit(command, ledger, *keyFiles, values.buildOperation)
 	})
-	return command
+	return requireFromFlag(command)
 }
 
 func newSetSignersDraftCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "set-signers --signer PUBLIC_KEY... --new-signer PUBLIC_KEY... --threshold COUNT --output FILE",
+		Use:     "set-signers --from ADDRESS --signer PUBLIC_KEY... --new-signer PUBLIC_KEY... --threshold COUNT --output FILE",
 		Short:   "Write an unsigned replacement of an account's signers",
-		Example: "  nerova transaction create set-signers --signer 3b6a27bc... --new-signer 8f40c5ad... --threshold 1 --output signers.json",
+		Example: "  nerova transaction create set-signers --from nrv5c1e... --signer nrvpub3b6a... --new-signer nrvpub8f40... --threshold 1 --output signers.json",
 	}
-	return setAccountDraftAction(command, addSignerSetFlags(command, "new-signer").buildOperation)
+	return requireFromFlag(setAccountDraftAction(command, addSignerSetFlags(command, "new-signer").buildOperation))
+}
+
+// requireFromFlag removes the default of --from, under which a signer of a shared
+// account who omits the flag would give away the account of their own key.
+func requireFromFlag(command *cobra.Command) *cobra.Command {
+	command.Flag(fromFlag).Usage = "`address` of the account whose signers are replaced"
+	cobra.CheckErr(command.MarkFlagRequired(fromFlag))
+	return command
 }
 
 // signerSetFlags describe the new signers of an account.
@@ -90,7 +98,7 @@ func addSignerSetFlags(command *cobra.Command, keyFlag string) *signerSetFlags {
 }
 
 func (f *signerSetFlags) buildOperation(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
-	keys, err := parsePublicKeys(f.keyFlag, f.keyTexts)
+	keys, err := parsePublicKeys(f.keyFlag, f.keyTexts, protocol.ParseChecksummedKey)
 	if err != nil {
 		return nil, err
 	}

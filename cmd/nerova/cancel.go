@@ -40,7 +40,7 @@ func newCancelDraftCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "cancel --signer PUBLIC_KEY " + cancelTargetUsage + " --output FILE",
 		Short:   "Write an unsigned cancel of a payment ID or an idempotency key",
-		Example: "  nerova transaction create cancel --signer 3b6a27bc... --payment-id rent-2027-01 --asset EUR --output cancel.json",
+		Example: "  nerova transaction create cancel --signer nrvpub3b6a... --payment-id rent-2027-01 --asset EUR --output cancel.json",
 	}
 	return setAccountDraftAction(command, addCancelFlags(command))
 }

@@ -36,7 +36,7 @@ func (c restrictionCommand) newCommand() *cobra.Command {
 }
 
 func (c restrictionCommand) newDraftCommand() *cobra.Command {
-	command := c.describeCommand("--signer PUBLIC_KEY --output FILE", "  nerova transaction create "+c.name+" --signer 3b6a27bc... --output "+c.name+".json")
+	command := c.describeCommand("--signer PUBLIC_KEY --output FILE", "  nerova transaction create "+c.name+" --signer nrvpub3b6a... --output "+c.name+".json")
 	command.Short = "Write an unsigned " + c.name
 	return setAccountDraftAction(command, c.buildOperation)
 }

@@ -31,6 +31,7 @@ type networkFlags struct {
 	genesis, tokenFile, caFile, home string
 	checkpoint                       string
 	timeout                          time.Duration
+	minHeight                        uint64
 	// genesisAssets is set once a genesis file has been loaded.
 	genesisAssets []genesis.Asset
 	// isLongRunning selects the settings of a long, unattended run: no default timeout,
@@ -46,18 +47,21 @@ func setClientAction(command *cobra.Command, run func(ledger *client.Client, arg
 	network.addNodeFlags(command)
 	flags.StringVar(&network.home, "home", "", "node home `directory` that supplies --node, --genesis, --checkpoint, --ca-file and --token-file ($NEROVA_HOME)")
 	flags.DurationVar(&network.timeout, "timeout", 3*time.Minute, "longest wait for a verified answer")
+	flags.Uint64Var(&network.minHeight, "min-height", 0, "use no state older than this `height`, such as that of a receipt")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ledger, err := network.openClient()
 		if err != nil {
 			return err
 		}
 		defer ledger.Close()
-		if network.isLongRunning && !flags.Changed("timeout") {
-			return run(ledger, arguments)
+		if !network.isLongRunning || flags.Changed("timeout") {
+			ctx, cancel := context.WithTimeout(command.Context(), network.timeout)
+			defer cancel()
+			command.SetContext(ctx)
 		}
-		ctx, cancel := context.WithTimeout(command.Context(), network.timeout)
-		defer cancel()
-		command.SetContext(ctx)
+		if err := ledger.WaitForHeight(command.Context(), network.minHeight); err != nil {
+			return fmt.Errorf("wait for --min-height %d: %w", network.minHeight, err)
+		}
 		return run(ledger, arguments)
 	}
 	return network

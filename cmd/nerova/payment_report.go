@@ -15,10 +15,14 @@ type paymentReport struct {
 	Legs      []legReport             `json:"legs"`
 	Reference string                  `json:"reference"`
 	Key       protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
-	// Account is set only if there are no legs to show it.
-	Account     protocol.Address    `json:"account,omitzero"`
-	NewSigners  *protocol.SignerSet `json:"new_signers,omitempty"`
-	Restriction *restrictionReport  `json:"restriction,omitempty"`
+	controlReport
+}
+
+// controlReport describes an operation without legs, such as a change of signers. It is zero for a payment.
+type controlReport struct {
+	Account     protocol.Address   `json:"account,omitzero"`
+	NewSigners  *signerSetReport   `json:"new_signers,omitempty"`
+	Restriction *restrictionReport `json:"restriction,omitempty"`
 }
 
 type restrictionReport struct {
@@ -34,6 +38,7 @@ func (r restrictionReport) writeText(w io.Writer) {
 	}
 }
 
+// legReport always has AssetID and Units.
 type legReport struct {
 	From    *protocol.Address `json:"from"`
 	To      *protocol.Address `json:"to"`
@@ -45,7 +50,10 @@ type legReport struct {
 
 // describePayment leaves the Asset and Amount of a leg empty unless assets defines its asset.
 func describePayment(decoded payment.Payment, assets map[protocol.AssetID]protocol.Asset) paymentReport {
-	report := paymentReport{Kind: decoded.Kind, Legs: []legReport{}, Reference: decoded.Reference, Key: decoded.Key, NewSigners: decoded.NewSigners}
+	report := paymentReport{Kind: decoded.Kind, Legs: []legReport{}, Reference: decoded.Reference, Key: decoded.Key}
+	if decoded.NewSigners != nil {
+		report.NewSigners = new(describeSignerSet(*decoded.NewSigners))
+	}
 	if restriction := decoded.Restriction; restriction != nil {
 		report.Restriction = &restrictionReport{Holder: restriction.Holder, Asset: assets[restriction.Asset].Code, AssetID: restriction.Asset}
 	}
@@ -84,6 +92,10 @@ func (r paymentReport) writeText(w io.Writer) {
 	if !r.Key.IsZero() {
 		fmt.Fprintf(w, "Idempotency key:\t%s\n", r.Key)
 	}
+	r.controlReport.writeText(w)
+}
+
+func (r controlReport) writeText(w io.Writer) {
 	if r.Account != (protocol.Address{}) {
 		fmt.Fprintf(w, "Account:\t%s\n", r.Account)
 	}
@@ -91,17 +103,27 @@ func (r paymentReport) writeText(w io.Writer) {
 		r.Restriction.writeText(w)
 	}
 	if r.NewSigners != nil {
-		writeSignerSet(w, "New signers", *r.NewSigners)
+		r.NewSigners.writeText(w, "New signers")
 	}
 }
 
-func writeSignerSet(w io.Writer, heading string, signers protocol.SignerSet) {
-	if signers.IsDefault() {
-		fmt.Fprintf(w, "%s:\t%s\n", heading, signers)
+// signerSetReport is a protocol.SignerSet with the keys in the form that set-signers accepts.
+type signerSetReport struct {
+	Threshold uint8                     `json:"threshold"`
+	Keys      []protocol.ChecksummedKey `json:"keys"`
+}
+
+func describeSignerSet(signers protocol.SignerSet) signerSetReport {
+	return signerSetReport{Threshold: signers.Threshold, Keys: signers.ListChecksummedKeys()}
+}
+
+func (r signerSetReport) writeText(w io.Writer, heading string) {
+	if len(r.Keys) == 0 {
+		fmt.Fprintf(w, "%s:\t%s\n", heading, protocol.SignerSet{})
 		return
 	}
-	fmt.Fprintf(w, "%s:\t%d of %d\n", heading, signers.Threshold, len(signers.Keys))
-	for _, key := range signers.Keys {
+	fmt.Fprintf(w, "%s:\t%d of %d\n", heading, r.Threshold, len(r.Keys))
+	for _, key := range r.Keys {
 		fmt.Fprintf(w, "  key\t%s\n", key)
 	}
 }

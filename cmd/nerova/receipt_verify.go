@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,7 +23,9 @@ func newReceiptVerifyCommand() *cobra.Command {
 			"--genesis. With --json it prints one line per receipt. The exit code is 0 only if\n" +
 			"the whole file verifies and every transaction shown succeeded. After a fork,\n" +
 			"--checkpoint rejects the abandoned chain; a receipt of the disputed heights then needs\n" +
-			"--node or --home for the headers that link it to the checkpoint.",
+			"--node or --home for the headers that link it to the checkpoint.\n\n" +
+			"Each leg always has asset_id and units. It has asset and amount only if the file, a genesis\n" +
+			"file or --node proves the asset's code and decimals; otherwise a warning says so.",
 		Example: "  nerova receipt verify --genesis genesis.json rent.receipts",
 		Args:    cobra.RangeArgs(1, 2),
 	}
@@ -53,11 +54,8 @@ func newReceiptVerifyCommand() *cobra.Command {
 		defer input.Close()
 		file, err := client.OpenReceiptFile(input, genesisHash)
 		if err == nil {
-			for id, asset := range network.genesisAssets {
-				file.Assets[protocol.AssetID(id)] = cmp.Or(file.Assets[protocol.AssetID(id)], asset.Asset)
-			}
 			output := bufio.NewWriter(command.OutOrStdout())
-			err = errors.Join(printReceipts(command, output, file, selectedID, ancestry), output.Flush())
+			err = errors.Join(printReceipts(command, output, file, selectedID, ancestry, newReceiptAssets(command, network, file.Assets)), output.Flush())
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
@@ -68,7 +66,9 @@ func newReceiptVerifyCommand() *cobra.Command {
 }
 
 // printReceipts verifies every receipt, and prints all unless selectedID is set.
-func printReceipts(command *cobra.Command, output io.Writer, file *client.ReceiptFile, selectedID protocol.TransactionID, ancestry *ancestryChecker) error {
+func printReceipts(
+	command *cobra.Command, output io.Writer, file *client.ReceiptFile, selectedID protocol.TransactionID, ancestry *ancestryChecker, assets *receiptAssets,
+) error {
 	receiptCount, failedCount, consumedCount := 0, 0, 0
 	for committed, err := range file.VerifyReceipts() {
 		if err == nil {
@@ -79,7 +79,7 @@ func printReceipts(command *cobra.Command, output io.Writer, file *client.Receip
 		} else if selectedID != (protocol.TransactionID{}) && committed.Receipt.Result.ID != selectedID {
 			continue
 		}
-		if err := printCommitted(command, output, committed, file.Assets); err != nil {
+		if err := printCommitted(command, output, committed, assets); err != nil {
 			return err
 		}
 		if receiptCount++; committed.Receipt.Result.Code == protocol.ResultKeyConsumed {
@@ -101,12 +101,13 @@ func printReceipts(command *cobra.Command, output io.Writer, file *client.Receip
 	return nil
 }
 
-func printCommitted(command *cobra.Command, output io.Writer, committed client.CommittedTransaction, assets map[protocol.AssetID]protocol.Asset) error {
+func printCommitted(command *cobra.Command, output io.Writer, committed client.CommittedTransaction, assets *receiptAssets) error {
 	decoded, err := payment.Decode(committed.Body)
 	if err != nil {
 		return err
 	}
-	report := committedReport{outcomeReport: describeOutcome(committed.Receipt), paymentReport: describePayment(decoded, assets)}
+	assets.resolveAssets(decoded.ListAssets())
+	report := committedReport{outcomeReport: describeOutcome(committed.Receipt), paymentReport: describePayment(decoded, assets.proven)}
 	if isJSONOutput(command) {
 		return json.NewEncoder(output).Encode(report)
 	}

@@ -62,10 +62,16 @@ func loadSender(command *cobra.Command, keyFiles []string) (sender protocol.Addr
 	return sender, signers, err
 }
 
-func parsePublicKeys(flagName string, texts []string) ([]protocol.PublicKey, error) {
-	keys := make([]protocol.PublicKey, len(texts))
+// parsePublicKey accepts a key with or without a checksum. A key that receives authority needs one.
+func parsePublicKey(text string) (key protocol.PublicKey, err error) {
+	err = key.UnmarshalText([]byte(text))
+	return key, err
+}
+
+func parsePublicKeys(flagName string, texts []string, parseKey func(string) (protocol.PublicKey, error)) (keys []protocol.PublicKey, err error) {
+	keys = make([]protocol.PublicKey, len(texts))
 	for index, text := range texts {
-		if err := keys[index].UnmarshalText([]byte(text)); err != nil {
+		if keys[index], err = parseKey(text); err != nil {
 			return nil, newUsageError("--%s: %w", flagName, err)
 		} else if err := keys[index].Validate(); err != nil {
 			return nil, newUsageError("--%s: %w", flagName, err)

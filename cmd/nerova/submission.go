@@ -83,6 +83,7 @@ type submissionReport struct {
 	outcomeReport
 	Key        protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
 	KeyAccount protocol.Address        `json:"idempotency_key_account,omitzero"`
+	controlReport
 	*duplicateReport
 	Receipt []byte `json:"receipt"`
 }
@@ -94,6 +95,9 @@ func printReceipt(command *cobra.Command, receipt *protocol.Receipt, contents pa
 	if !contents.Key.IsZero() {
 		result.Key, result.KeyAccount = contents.Key, contents.Account
 	}
+	if contents.NewSigners != nil {
+		result.controlReport = describePayment(contents, nil).controlReport
+	}
 	err := printResult(command, result, func(w io.Writer) {
 		if duplicate != nil {
 			duplicate.writeText(w)
@@ -101,6 +105,7 @@ func printReceipt(command *cobra.Command, receipt *protocol.Receipt, contents pa
 		if result.outcomeReport.writeText(w); !result.Key.IsZero() {
 			fmt.Fprintf(w, "Idempotency key:\t%s\n  of account\t%s\n", result.Key, result.KeyAccount)
 		}
+		result.controlReport.writeText(w)
 		if contents.Kind == "cancel" {
 			fmt.Fprintln(w, "Not stopped:\ta settlement whose key belongs to another of its payers; 'nerova cancel --transaction' checks that")
 		}

@@ -108,9 +108,9 @@ func setDraftAction(command *cobra.Command, edit func(draft *offline.Draft, argu
 }
 
 type signerReport struct {
-	Address   protocol.Address   `json:"address"`
-	PublicKey protocol.PublicKey `json:"public_key"`
-	HasSigned bool               `json:"has_signed"`
+	Address   protocol.Address        `json:"address"`
+	PublicKey protocol.ChecksummedKey `json:"public_key"`
+	HasSigned bool                    `json:"has_signed"`
 }
 
 func printDraft(command *cobra.Command, draft *offline.Draft) error {
@@ -125,7 +125,7 @@ func printDraft(command *cobra.Command, draft *offline.Draft) error {
 	}{ID: id, Digest: id.Digest(), ValidFromMs: draft.GetValidFromMs(), ExpiryMs: id.ExpiryMs()}
 	report.paymentReport = describePayment(draft.Payment, draft.Assets)
 	for _, signer := range draft.Body.Signers {
-		report.Signers = append(report.Signers, signerReport{Address: signer.Address(), PublicKey: signer, HasSigned: draft.HasSignature(signer)})
+		report.Signers = append(report.Signers, signerReport{Address: signer.Address(), PublicKey: protocol.ChecksummedKey(signer), HasSigned: draft.HasSignature(signer)})
 	}
 	return printResult(command, report, func(w io.Writer) {
 		fmt.Fprintf(w, "Transaction:\t%s\nValid:\tfrom %s to %s\n", id, formatUnixMs(report.ValidFromMs), formatUnixMs(report.ExpiryMs))

@@ -33,7 +33,7 @@ func newPaymentDraftCommand(kind protocol.Kind, name, exampleRecipient string) *
 	command := &cobra.Command{
 		Use:     name + " --signer PUBLIC_KEY --output FILE",
 		Short:   "Write an unsigned " + name,
-		Example: "  nerova transaction create " + name + " --signer 3b6a27bc..." + exampleRecipient + " --amount 12.50 --asset EUR --expires 2h --output " + name + ".json",
+		Example: "  nerova transaction create " + name + " --signer nrvpub3b6a..." + exampleRecipient + " --amount 12.50 --asset EUR --expires 2h --output " + name + ".json",
 	}
 	return setAccountDraftAction(command, addPaymentFlags(command, kind).buildOperation)
 }
@@ -96,7 +96,7 @@ func setCreateAction(command *cobra.Command, build buildDraftFunc) *cobra.Comman
 		if err != nil {
 			return err
 		}
-		signers, err := parsePublicKeys("signer", *signerTexts)
+		signers, err := parsePublicKeys("signer", *signerTexts, parsePublicKey)
 		if err != nil {
 			return err
 		}

@@ -22,7 +22,7 @@ func newSettlementDraftCommand() *cobra.Command {
 		Long: "Write an unsigned atomic settlement of 2 to 16 legs. The file has the columns from,\n" +
 			"to, asset and amount. Give --signer for the signers of every debited account, in any order.\nIt needs protocol version 3. " +
 			"A payment ID belongs to the lowest debited address, and\n--idempotency-key to the first leg's payer. Only that account can cancel the settlement.",
-		Example: "  nerova transaction create settlement --file legs.csv --signer 3b6a27bc... --signer 8f40c5ad... --output swap.json",
+		Example: "  nerova transaction create settlement --file legs.csv --signer nrvpub3b6a... --signer nrvpub8f40... --output swap.json",
 	}
 	path := command.Flags().String("file", "", "CSV `file` of the legs")
 	cobra.CheckErr(command.MarkFlagRequired("file"))

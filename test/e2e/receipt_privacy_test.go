@@ -60,10 +60,14 @@ func TestReceiptAndTransactionFilesProveAssetsWithoutBalances(t *testing.T) {
 func TestReceiptFileOmitsAssetsBeforeVersion4(t *testing.T) {
 	t.Parallel()
 	p := startPayer(t, 3)
-	verify := getReleasePath(latestRelease) + " receipt verify rent-4.receipts"
+	verify := fmt.Sprintf("%s receipt verify rent-%d.receipts", getReleasePath(latestRelease), latestRelease)
 
 	require.Zero(t, countRevealedBalances(p.payWithReceipt(latestRelease)))
 
 	require.Contains(t, p.requireExitCode(0, verify), "12.50 EUR", "the home directory has the genesis file")
 	require.Contains(t, p.requireExitCode(0, fmt.Sprintf("%s --genesis %s", verify, p.network.Genesis.Hash())), "1250 smallest units of asset 0")
+
+	verify += fmt.Sprintf(" --json --genesis %s 2>&1", p.network.Genesis.Hash())
+	require.Regexp(t, `"warning":"the file does not prove the code and decimals of asset 0.*\n.*"to":"\w+","asset_id":0,"units":"1250"`, p.requireExitCode(0, verify))
+	require.Contains(t, p.requireExitCode(0, verify+" --node "+p.network.ListEndpoints()[0]), `"asset":"EUR","amount":"12.50","asset_id":0,"units":"1250"`)
 }

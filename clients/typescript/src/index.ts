@@ -8,7 +8,15 @@ export {
   VerificationError,
 } from "./errors.js";
 export { generateSeries, type KeyStatus } from "./idempotency.js";
-export { createSigner, deriveAddress, parseAddress, parseKeyFile, type Signer } from "./keys.js";
+export {
+  createSigner,
+  deriveAddress,
+  formatPublicKey,
+  parseAddress,
+  parseKeyFile,
+  parsePublicKey,
+  type Signer,
+} from "./keys.js";
 export {
   type Action,
   type Cancel,

@@ -97,13 +97,34 @@ export function parseRecipient(text: string): Uint8Array {
   return address;
 }
 
-export function parseAddress(text: string): Uint8Array {
+function parseChecksummedText(
+  name: string,
+  prefix: string,
+  formatBytes: (bytes: Uint8Array) => string,
+  text: string,
+): Uint8Array {
   const normalized = text.trim().toLowerCase();
-  if (!/^nrv[0-9a-f]{72}$/.test(normalized)) {
-    throw new RangeError(`address ${JSON.stringify(text)} is not "nrv" followed by 72 hexadecimal digits`);
+  if (!new RegExp(`^${prefix}[0-9a-f]{72}$`).test(normalized)) {
+    throw new RangeError(
+      `${name} ${JSON.stringify(text)} is not "${prefix}" followed by 72 hexadecimal digits`,
+    );
   }
-  const address = hexToBytes(normalized.slice(3, -8));
-  if (formatAddress(address) !== normalized)
-    throw new RangeError(`address ${normalized} has a wrong checksum`);
-  return address;
+  const bytes = hexToBytes(normalized.slice(prefix.length, -8));
+  if (formatBytes(bytes) !== normalized) throw new RangeError(`${name} ${normalized} has a wrong checksum`);
+  return bytes;
+}
+
+export function parseAddress(text: string): Uint8Array {
+  return parseChecksummedText("address", "nrv", formatAddress, text);
+}
+
+/** Returns the checksummed text form that `nerova key show` prints. */
+export function formatPublicKey(publicKey: Uint8Array): string {
+  const checksum = crc32(encodeBytes32("publicKey", publicKey), crc32("nrvpub"));
+  return `nrvpub${bytesToHex(publicKey)}${bytesToHex(encodeUnsigned("checksum", checksum, 32))}`;
+}
+
+/** Parses the result of formatPublicKey. Use it for every key that receives authority. */
+export function parsePublicKey(text: string): Uint8Array {
+  return parseChecksummedText("public key", "nrvpub", formatPublicKey, text);
 }

@@ -16,6 +16,7 @@ import {
   deriveAddress,
   deriveIdempotencyKey,
   parseAddress,
+  parsePublicKey,
   signTransaction,
   VerificationError,
   verifyReceipt,
@@ -60,6 +61,13 @@ test("addresses", () => {
     );
     assert.throws(() => parseAddress(`${vector.address.slice(0, -8)}00000000`), /checksum/);
   }
+});
+
+test("a public key needs its checksum", () => {
+  const digits = "5a8cf6c530cc54a52f4f55d69e4b1bca1be021e5f1d52562e26cfa6d90402795";
+  assert.equal(bytesToHex(parsePublicKey(`nrvpub${digits}5e0703f7`)), digits);
+  assert.throws(() => parsePublicKey(`nrvpub6${digits.slice(1)}5e0703f7`), /checksum/);
+  assert.throws(() => parsePublicKey(digits), /nrvpub/);
 });
 
 test("keys of small order have no address and are not paid", async () => {

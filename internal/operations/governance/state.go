@@ -86,9 +86,12 @@ func ExplainResultCode(code protocol.ResultCode) string {
 	}[code]
 }
 
-// MatchesSelector reports whether selector is the name of operator, or a prefix
-// of at least 16 digits of hexadecimalKey.
+// MatchesSelector reports whether selector is the name of operator, a prefix of
+// at least 16 digits of hexadecimalKey, or that key with a checksum.
 func MatchesSelector(selector, operator, hexadecimalKey string) bool {
+	if key, err := protocol.ParseChecksummedKey(selector); err == nil {
+		return key.String() == hexadecimalKey
+	}
 	selector = strings.ToLower(selector)
 	return selector == operator || (len(selector) >= minKeyPrefixLength && strings.HasPrefix(hexadecimalKey, selector))
 }
