@@ -40,3 +40,15 @@ A threshold alone was not enough. On volumes of 7 MB, clients kept retrying thro
 ## A full disk
 
 Pruning before the signer opens would have fixed `retained_blocks` alone. The default retention needs peers before it may delete anything. The phase that loads snapshots already had a network and no replica, so it now opens without writing, prunes, and waits for space. A running node that meets `ENOSPC` enters the same phase instead of exiting. At first the phase ended after one pruned segment, which the node filled again within a second of catching up. It now ends when pruning does.
+
+## Archives that lack the first blocks
+
+Release 4 counted an archive only if it held a node's oldest segment. In a network that had pruned by `retained_blocks` before it had archives, none ever could: a backfill needs the five minutes before each segment for its index, so it stops above the oldest block of its peers. Pruning never started, and a new archive waited for ever for block 1.
+
+| Option | Result |
+|---|---|
+| Delete the segments below the archives | They may be the last copy. |
+| Prune from the middle of the log | The format allows a gap only after a new segment's header has declared it, which needs a write. A full disk must be able to prune. |
+| Move them out of the log, and keep the files (chosen) | A rename, through the code that `archive_directory` already uses. They are no longer served. |
+
+Because moved blocks cannot be backfilled, a node must not mistake a slow archive for one that has stopped. A fixed timeout is either too short for a slow link or too long for a node whose payments are paused, so it is a quarter of the time until the volume is full.

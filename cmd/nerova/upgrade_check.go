@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/node/daemon"
+	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/operations/upgrade"
 )
@@ -23,7 +25,7 @@ func newUpgradeCheckCommand() *cobra.Command {
 		Short: "Re-execute a running node's newest blocks with this binary, and compare the results",
 		Long: "Run this with the binary that is about to replace the running one, whether newer or older.\n" +
 			"It loads the node's configuration, compares rules digests, and re-executes blocks as they commit.\n" +
-			"It also warns of missing archives. State comes as proofs over admin.sock, and the command writes nothing.",
+			"It checks the disk space and warns of missing archives. State comes as proofs over admin.sock, and the command writes nothing.",
 		Example: "  bin/nerova-2 upgrade check --home alpha",
 		Args:    cobra.NoArgs,
 	}
@@ -36,12 +38,8 @@ func newUpgradeCheckCommand() *cobra.Command {
 		if options.MinBlockCount < 1 {
 			return newUsageError("--blocks is %d, expected at least 1", options.MinBlockCount)
 		}
-		settings, configErr := config.Load(*home)
-		if configErr == nil {
-			configErr = settings.CheckDirectories(*home)
-		}
 		_, document, identityErr := datadir.LoadIdentity(*home)
-		if err := cmp.Or(configErr, identityErr); err != nil {
+		if err := cmp.Or(checkConfiguration(*home), identityErr); err != nil {
 			return fmt.Errorf("this binary would not start: %w", err)
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
@@ -56,6 +54,10 @@ func newUpgradeCheckCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("check the disk space: %w", err)
 		}
+		if err := daemon.CheckSpace(*home); err != nil {
+			writeWarnings(command.ErrOrStderr(), warnings)
+			return fmt.Errorf("this binary would refuse payments: %w", err)
+		}
 		summary.Warnings = append(summary.Warnings, warnings...)
 		return printResult(command, summary, func(w io.Writer) {
 			fmt.Fprintf(w, "Result:\trelease %d reproduces every block under protocol version %d\n", release.Number, summary.ActiveVersion)
@@ -65,4 +67,21 @@ func newUpgradeCheckCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// checkConfiguration loads the configuration of home and the files that it names.
+func checkConfiguration(home string) error {
+	settings, err := config.Load(home)
+	if err != nil {
+		return err
+	}
+	if api := settings.API; api.TLSCertificate != "" {
+		_, err = credentials.LoadCertificate(api.TLSCertificate, api.TLSKey)
+	}
+	if settings.API.TokensFile != "" {
+		text, readErr := os.ReadFile(settings.API.TokensFile)
+		_, parseErr := credentials.ParseTokens(string(text))
+		err = errors.Join(err, readErr, parseErr)
+	}
+	return errors.Join(err, settings.CheckDirectories(home))
 }

@@ -26,9 +26,14 @@ func ListStoreDirectories(home string) []string {
 	return []string{StateDirectory(home), BlocksDirectory(home), SignerDirectory(home), StatementsDirectory(home)}
 }
 
-// CheckDirectories checks the directories of a loaded configuration that a node first
-// uses long after its start. It writes nothing, and a full volume passes.
+// CheckDirectories checks the directories of a loaded configuration whose failure a node
+// would notice late or tolerate. It writes nothing, and a full volume passes.
 func (c *Config) CheckDirectories(home string) error {
+	if c.SigningMark != "" {
+		if err := vfs.CheckWritableFile(c.SigningMarkPath(home)); err != nil {
+			return fmt.Errorf("%s: signing_mark is unusable: %w", FilePath(home), err)
+		}
+	}
 	if c.History.ArchiveDirectory == "" {
 		return nil
 	}

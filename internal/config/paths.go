@@ -23,6 +23,14 @@ func StateDirectory(home string) string { return filepath.Join(DataDirectory(hom
 // BlocksDirectory returns the directory of the block log.
 func BlocksDirectory(home string) string { return filepath.Join(DataDirectory(home), "blocks") }
 
+// UnarchivedName is the last element of UnarchivedDirectory.
+const UnarchivedName = "unarchived"
+
+// UnarchivedDirectory holds the segments that left the block log although too few archives held them.
+func UnarchivedDirectory(home string) string {
+	return filepath.Join(BlocksDirectory(home), UnarchivedName)
+}
+
 // SignerDirectory returns the directory of the signing record.
 func SignerDirectory(home string) string { return filepath.Join(DataDirectory(home), "signer") }
 

@@ -29,6 +29,10 @@ type History struct {
 // IsArchive reports whether the node may neither skip nor prune a block.
 func (c *Config) IsArchive() bool { return !c.Sync.AllowSnapshots && c.History.RetainedBlocks == 0 }
 
+// CanSkipBlocksAfter reports whether a node whose blocks end at height may skip those that no peer
+// offers. An empty archive may, and backfills them if they become available.
+func (s Sync) CanSkipBlocksAfter(height uint64) bool { return s.AllowSnapshots || height == 0 }
+
 func (s Sync) validate() error {
 	if (s.CheckpointHeight == 0) != (s.CheckpointValidatorsHash == protocol.Hash{}) {
 		return errors.New("sync.checkpoint_height and sync.checkpoint_validators_hash must be set together")

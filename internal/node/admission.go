@@ -78,7 +78,7 @@ func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head, options nod
 		if entry.isUndecided() && !rules.IsSystemTransaction(transaction) {
 			if freeCount--; freeCount < 0 && !n.pool.Contains(entry.id) {
 				entry.Refusal = overloaded
-			} else if refusal := n.reserveDiskSpace(len(data)); refusal != nil && !n.pool.Contains(entry.id) {
+			} else if refusal := n.reserveDiskSpace(transaction); refusal != nil && !n.pool.Contains(entry.id) {
 				entry.Refusal = refusal
 			}
 		}

@@ -12,6 +12,9 @@ import (
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/synchronization/history"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
 )
 
 // pauseRetryDelay is the RetryAfter of a payment that is refused for lack of disk space.
@@ -21,7 +24,8 @@ const pauseRetryDelay = 5 * time.Second
 func newRetainer(options Options, key protocol.PublicKey, settings history.Config) (*history.Retainer, error) {
 	settings.Self, settings.Logger = wire.ArchiveID{PublicKey: key}, options.Logger
 	settings.Retention, settings.RetainedBlocks = nodeinfo.RetentionBudget, options.Config.History.RetainedBlocks
-	settings.ListVolumes = func() ([]vfs.Volume, error) { return listVolumes(options.Home) }
+	settings.ListVolumes = func() ([]vfs.Volume, error) { return ListVolumes(options.Home) }
+	settings.ArchiveDirectory, settings.UnarchivedDirectory = options.Config.History.ArchiveDirectory, config.UnarchivedDirectory(options.Home)
 	if settings.RetainedBlocks > 0 {
 		settings.Retention = nodeinfo.RetentionFixed
 	} else if options.Config.IsArchive() {
@@ -34,8 +38,8 @@ func newRetainer(options Options, key protocol.PublicKey, settings history.Confi
 	return history.NewRetainer(settings)
 }
 
-// listVolumes returns each volume of the data directory once, that of the block log first.
-func listVolumes(home string) (volumes []vfs.Volume, err error) {
+// ListVolumes returns each volume of the data directory once, that of the block log first.
+func ListVolumes(home string) (volumes []vfs.Volume, err error) {
 	for _, directory := range []string{config.BlocksDirectory(home), config.StateDirectory(home), config.SignerDirectory(home)} {
 		volume, err := vfs.GetVolume(directory)
 		if err != nil {
@@ -54,10 +58,19 @@ func (n *Node) MeasureSpareSize(directory string) (int64, error) {
 	return n.network.retainer.ComputeSpareSize(volume), err
 }
 
-// reserveDiskSpace returns the refusal of a new payment of size bytes, or nil.
-func (n *Node) reserveDiskSpace(size int) *protocol.Refusal {
-	reason := n.network.retainer.ReservePayment(size)
-	if reason == "" {
+// stopsTheft reports whether transaction cancels a payment, replaces signers, or freezes or pauses an asset.
+func stopsTheft(transaction *protocol.Transaction) bool {
+	format := transaction.Format()
+	if format.Kind == account.KindDelegated {
+		_, format = account.ReadDelegatedPrefix(codec.NewReader(transaction.Payload()))
+	}
+	return slices.Contains([]protocol.Kind{keyed.KindCancel, account.KindSetSigners, account.KindFreeze, account.KindPause}, format.Kind)
+}
+
+// reserveDiskSpace returns the refusal of a new transaction, or nil.
+func (n *Node) reserveDiskSpace(transaction *protocol.Transaction) *protocol.Refusal {
+	reason := n.network.retainer.ReservePayment(len(transaction.Bytes()))
+	if reason == "" || (stopsTheft(transaction) && n.network.retainer.HasEmergencySpace()) {
 		return nil
 	}
 	return &protocol.Refusal{Code: protocol.RefusalOverloaded, Message: "payments are paused for lack of disk space: " + reason, RetryAfter: pauseRetryDelay}

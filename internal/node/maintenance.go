@@ -108,15 +108,14 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 }
 
 // pruneBlocks keeps the blocks from the durable state checkpoint on, and what the receivers of a snapshot need.
-func (n *Node) pruneBlocks(belowHeight uint64) error {
+func (n *Node) pruneBlocks(belowHeight uint64, directory string) error {
 	n.maintenance.fileMutex.Lock()
 	defer n.maintenance.fileMutex.Unlock()
 	servedHeight, err := n.snapshots.FindFirstRequiredHeight()
 	if err != nil {
 		return err
 	}
-	return n.chain.Log().Prune(min(belowHeight, n.storage.state.GetStatistics().CheckpointHeight, servedHeight),
-		n.maintenance.options.Config.History.ArchiveDirectory)
+	return n.chain.Log().Prune(min(belowHeight, n.storage.state.GetStatistics().CheckpointHeight, servedHeight), directory)
 }
 
 var errStopping = errors.New("the node is stopping")

@@ -75,9 +75,7 @@ func (s *storage) openSigner(options Options, genesis protocol.Checkpoint, key *
 		return err
 	}
 	s.closers = append(s.closers, s.signer)
-	if err := s.signer.MarkAccessError(); err != nil && options.Config.SigningMark != "" {
-		return fmt.Errorf("signing_mark: %w", err)
-	} else if err != nil {
+	if err := s.signer.MarkAccessError(); err != nil {
 		options.Logger.Warn("the high-water mark is not writable, so a restored volume image is not detected; set signing_mark", "error", err)
 	}
 	if defect := s.signer.Defect(); defect != nil {

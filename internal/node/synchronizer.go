@@ -88,8 +88,8 @@ func (s *Synchronizer) open() error {
 	})
 	s.network.retainer, err = newRetainer(s.options, s.key.PublicKey(), history.Config{
 		Log: log, Sender: s.network, GetValidators: func() *protocol.ValidatorSet { return s.GetSystem().Validators },
-		Prune: func(belowHeight uint64) error {
-			return log.Prune(min(belowHeight, s.stateHeight), s.options.Config.History.ArchiveDirectory)
+		Prune: func(belowHeight uint64, directory string) error {
+			return log.Prune(min(belowHeight, s.stateHeight), directory)
 		},
 	})
 	if err != nil {

@@ -69,7 +69,7 @@ func (s *Synchronizer) runSteps(ctx context.Context) error {
 func (s *Synchronizer) waitForSpace(ctx context.Context) error {
 	errorLog, earliestHeight := rate.Sometimes{Interval: time.Minute}, s.storage.log.EarliestHeight()
 	for prunedAt := (time.Time{}); ; {
-		volumes, err := listVolumes(s.options.Home)
+		volumes, err := ListVolumes(s.options.Home)
 		if height := s.storage.log.EarliestHeight(); height != earliestHeight {
 			earliestHeight, prunedAt = height, time.Now()
 		}

@@ -102,7 +102,7 @@ func TestArchivesEndPauseOfPaymentsAndSurviveLossOfOne(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, `(?s)days without pruning.*new payments are refused.*1 of the 2 required operators`, output)
 	output, err = captureCommand(t, "upgrade", "check", "--blocks", "1", "--allow-empty-blocks", "--home", network.getHome(3))
-	require.NoError(t, err)
+	require.Equal(t, err != nil, strings.Contains(output, "would refuse payments"), "the other two volumes suffice for the pause: %s", output)
 	require.Contains(t, output, "1 of the 2 required operators")
 
 	archives[1].startFollowing()
@@ -174,4 +174,18 @@ func TestDefaultsOnFullVolumeWaitForArchives(t *testing.T) {
 	network.createFollower("archive-1", 1, "--archive").start(latestRelease)
 	network.createFollower("archive-2", 2, "--archive").start(latestRelease)
 	network.waitUntilVoting(returning)
+}
+
+func TestArchivesJoinANetworkWhoseEarlyBlocksAreLost(t *testing.T) {
+	t.Parallel()
+	network := createAgedNetwork(t, testAccounts)
+	for index := 1; index < 4; index++ {
+		network.editConfig(index, func(settings *config.Config) { settings.History.RetainedBlocks = 10 })
+	}
+	network.startWithoutLoad()
+	network.waitForStorage(func(s *nerovav1.Storage) bool { return s.GetEarliestHeight() > 1 }, 1, 2, 3)
+	network.createFollower("archive", 1, "--archive").startFollowing()
+	network.waitForStorage(func(s *nerovav1.Storage) bool {
+		return len(s.GetArchives()) == 1 && s.GetArchives()[0].GetEarliestHeight() > 1
+	}, 3)
 }

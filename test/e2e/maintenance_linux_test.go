@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"os"
@@ -14,7 +15,11 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/privilege"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/testnet/loadgen"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
+	"nerova.example/ledger/protocol/keyed"
 )
 
 // mountVolume mounts an empty volume of size, such as "64m", until the test ends.
@@ -50,18 +55,65 @@ func startBackedUpValidator(t *testing.T) (validator *member, backup string) {
 	return validators[0], backup
 }
 
+// moveStateTo restarts a validator with its state on volume, beside a file of fillerSize bytes.
+func (m *member) moveStateTo(volume string, fillerSize int64) {
+	m.tb.Helper()
+	m.stop()
+	require.NoError(m.tb, exec.Command("mv", config.StateDirectory(m.home), volume).Run())
+	require.NoError(m.tb, os.Symlink(filepath.Join(volume, "state"), config.StateDirectory(m.home)))
+	require.NoError(m.tb, os.WriteFile(filepath.Join(volume, "filler"), make([]byte, fillerSize), 0o600))
+	m.start(latestRelease)
+	waitUntilCurrent("voting", m)
+}
+
+func TestLowSpaceFailsTheUpgradeCheckAndAdmitsWhatStopsATheft(t *testing.T) {
+	t.Parallel()
+	network, validators := foundConsortium(t, 1, latestRelease)
+	volume := filepath.Join(network.directory, "volume")
+	mountVolume(t, volume, "64m")
+	validators[0].moveStateTo(volume, 57<<20)
+	output, err := captureCommand(t, "upgrade", "check", "--blocks", "1", "--allow-empty-blocks", "--home", validators[0].home)
+	require.Error(t, err)
+	require.Contains(t, output, "would refuse payments")
+
+	connection, issuer := network.newClient(nil, validators...), loadgen.DeriveKey(0)
+	for _, operation := range []protocol.Operation{
+		account.Freeze{Holder: protocol.Address{1}, IsFrozen: true}, keyed.Cancel{Key: protocol.IdempotencyKey{Series: protocol.Series{1}}},
+		account.NewDelegated(issuer.PublicKey().Address(), account.Pause{IsPaused: true}),
+	} {
+		transaction, err := connection.Sign(operation, issuer)
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		_, err = connection.Submit(ctx, transaction)
+		cancel()
+		require.NoError(t, err, "%T", operation)
+	}
+	validators[0].waitForStatus(func(status *nerovav1.GetStatusResponse) bool { return status.GetStorage().GetIsRefusingPayments() })
+}
+
+func TestBackupLeavesSpaceForANodeInAnotherSubvolume(t *testing.T) {
+	t.Parallel()
+	volume := t.TempDir()
+	const script = `truncate -s 128m "$0" && mkfs.btrfs -q --mixed "$0" && mount -o loop "$0" "$1" && btrfs subvolume create "$1/backups"`
+	if output, err := exec.Command("sh", "-c", script, filepath.Join(t.TempDir(), "image"), volume).CombinedOutput(); err != nil {
+		t.Skipf("cannot mount a Btrfs volume: %s", output)
+	}
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(volume, syscall.MNT_DETACH)) })
+	_, validators := foundConsortium(t, 1, latestRelease)
+	validators[0].moveStateTo(volume, 102<<20)
+	require.NoError(t, exec.Command("sync", "--file-system", volume).Run())
+	output, err := captureCommand(t, "backup", "--home", validators[0].home, filepath.Join(volume, "backups"))
+	require.Error(t, err)
+	require.Contains(t, output, "25.6 MiB must remain for the node")
+}
+
 func TestBackupLeavesSpaceForTheNode(t *testing.T) {
 	t.Parallel()
 	validator, _ := startBackedUpValidator(t)
 	volume, smallVolume := filepath.Join(validator.directory, "volume"), filepath.Join(validator.directory, "small")
 	mountVolume(t, volume, "64m")
 	mountVolume(t, smallVolume, "16k")
-	validator.stop()
-	require.NoError(t, exec.Command("mv", config.StateDirectory(validator.home), volume).Run())
-	require.NoError(t, os.Symlink(filepath.Join(volume, "state"), config.StateDirectory(validator.home)))
-	require.NoError(t, os.WriteFile(filepath.Join(volume, "filler"), make([]byte, 52<<20), 0o600))
-	validator.start(latestRelease)
-	waitUntilCurrent("voting", validator)
+	validator.moveStateTo(volume, 52<<20)
 
 	for _, parent := range []string{volume, smallVolume} {
 		output, err := captureCommand(t, "backup", "--home", validator.home, filepath.Join(parent, "backup"))

@@ -9,8 +9,8 @@ import (
 	"nerova.example/ledger/internal/node"
 )
 
-// serveAdministration serves profiles, metrics, backup and repair on admin.sock in the home
-// directory, to the node's own user. A failure does not keep the node from voting.
+// serveAdministration serves profiles, metrics, backup and repair on admin.sock,
+// to the node's own user. A failure does not keep the node from voting.
 func serveAdministration(options node.Options, running service, metrics http.Handler) (stop func()) {
 	mux := http.NewServeMux()
 	mux.Handle("/metrics", metrics)

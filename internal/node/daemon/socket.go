@@ -15,11 +15,13 @@ import (
 	"syscall"
 	"time"
 
+	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/operations/datadir"
 )
 
 const (
-	socketName = "admin.sock"
+	socketName       = "admin.sock"
+	descriptorPrefix = "/proc/self/fd/"
 	// maxSocketPathLength excludes the terminating zero of sockaddr_un.
 	maxSocketPathLength = len(syscall.RawSockaddrUnix{}.Path) - 1
 )
@@ -29,24 +31,36 @@ var ErrNotRunning = errors.New("no node is running")
 
 var errNotServed = errors.New("it may be loading a snapshot")
 
-// useSocketPath calls use with a name of the socket in home that fits a socket
+// useSocket calls use with the socket in home and, if that fails, with the one in the data
+// directory, where a node listens whose home is read-only.
+func useSocket[T any](home string, use func(path string) (T, error)) (T, error) {
+	result, err := useSocketPath(home, use)
+	if err != nil {
+		if fallback, fallbackErr := useSocketPath(config.DataDirectory(home), use); !errors.Is(fallbackErr, fs.ErrNotExist) {
+			return fallback, fallbackErr
+		}
+	}
+	return result, err
+}
+
+// useSocketPath calls use with a name of the socket in parent that fits a socket
 // address. Linux can name a directory of any depth by an open descriptor.
-func useSocketPath[T any](home string, use func(path string) (T, error)) (result T, err error) {
-	if path := filepath.Join(home, socketName); len(path) <= maxSocketPathLength {
+func useSocketPath[T any](parent string, use func(path string) (T, error)) (result T, err error) {
+	if path := filepath.Join(parent, socketName); len(path) <= maxSocketPathLength {
 		return use(path)
 	}
-	directory, err := os.Open(home)
+	directory, err := os.Open(parent)
 	if err != nil {
 		return result, err
 	}
 	defer directory.Close()
-	return use(fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), socketName))
+	return use(fmt.Sprintf("%s%d/%s", descriptorPrefix, directory.Fd(), socketName))
 }
 
 // listenOnSocket replaces the socket of an earlier node. The lock on the data
 // directory guarantees that no running node owns it.
 func listenOnSocket(home string) (net.Listener, error) {
-	return useSocketPath(home, func(path string) (net.Listener, error) {
+	return useSocket(home, func(path string) (net.Listener, error) {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
@@ -55,7 +69,7 @@ func listenOnSocket(home string) (net.Listener, error) {
 			return nil, err
 		}
 		// A descriptor in path may name another directory by then.
-		listener.SetUnlinkOnClose(path == filepath.Join(home, socketName))
+		listener.SetUnlinkOnClose(!strings.HasPrefix(path, descriptorPrefix))
 		if err := os.Chmod(path, 0o600); err != nil {
 			return nil, errors.Join(err, listener.Close())
 		}
@@ -76,7 +90,7 @@ func CallAdministration(ctx context.Context, home, path string, arguments url.Va
 // postAdministration returns only a successful response, whose body the caller closes.
 func postAdministration(ctx context.Context, home, path string, arguments url.Values) (*http.Response, error) {
 	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return useSocketPath(home, func(path string) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "unix", path) })
+		return useSocket(home, func(path string) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "unix", path) })
 	}}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+path+"?"+arguments.Encode(), http.NoBody)
 	if err != nil {

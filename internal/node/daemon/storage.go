@@ -32,7 +32,7 @@ func FetchStorageWarnings(ctx context.Context, home string) (warnings []string, 
 	} else if !errors.Is(err, errNotServed) {
 		return nil, err
 	}
-	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(home), blocklog.Options{ReadOnly: true, ForRepair: true})
+	log, err := openLogOfRunningNode(home)
 	if err != nil {
 		return nil, err
 	}
@@ -40,4 +40,22 @@ func FetchStorageWarnings(ctx context.Context, home string) (warnings []string, 
 	volume, err := vfs.GetVolume(config.BlocksDirectory(home))
 	return []string{fmt.Sprintf("the volume has space for %.1f days of blocks, and pruning by default needs archives of two operators "+
 		"(`nerova init --archive`); after the upgrade, `nerova status` lists them", history.EstimateDaysLeft(log, volume))}, err
+}
+
+func openLogOfRunningNode(home string) (*blocklog.Log, error) {
+	return blocklog.Open(vfs.OS, config.BlocksDirectory(home), blocklog.Options{ReadOnly: true, ForRepair: true})
+}
+
+// CheckSpace returns an error if this release would pause payments on the volumes of home.
+func CheckSpace(home string) error {
+	log, err := openLogOfRunningNode(home)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	volumes, err := node.ListVolumes(home)
+	if err != nil {
+		return err
+	}
+	return history.CheckSpace(log, volumes)
 }

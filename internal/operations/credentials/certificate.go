@@ -17,6 +17,8 @@ import (
 	"os"
 	"regexp"
 	"time"
+
+	"nerova.example/ledger/internal/platform/keyfile"
 )
 
 const (
@@ -60,12 +62,12 @@ func CreateCertificate(certificatePath, keyPath string, hosts []string) error {
 	return writeFile(certificatePath, os.O_TRUNC, 0o644, certificatePEM)
 }
 
-// LoadCertificate reads a certificate and its key. The key's group may read it,
-// as servers commonly share one TLS key that way.
+// LoadCertificate reads a certificate and its key.
 func LoadCertificate(certificatePath, keyPath string) (*tls.Certificate, error) {
-	const forbiddenPermissions = 0o026
-	if info, err := os.Stat(keyPath); err == nil && info.Mode()&forbiddenPermissions != 0 {
-		return nil, fmt.Errorf("%s has mode %04o, so other users can read or replace the key: run chmod 600 on it", keyPath, info.Mode().Perm())
+	if info, err := os.Stat(keyPath); err == nil {
+		if err := keyfile.CheckMode(info.Mode()); err != nil {
+			return nil, fmt.Errorf("key file %s: %w", keyPath, err)
+		}
 	}
 	certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
 	return &certificate, err

@@ -89,9 +89,11 @@ type backupReceiver struct {
 	decoder         *gob.Decoder
 	header          backupHeader
 	home, directory string
+	reservedSize    int64
 }
 
 func (r *backupReceiver) receiveFiles() error {
+	r.reservedSize = computeBackupReserve(r.home, r.directory, r.header.EstimatedSize)
 	if err := vfs.OS.MkdirAll(config.BlocksDirectory(r.directory)); err != nil {
 		return err
 	}
@@ -117,7 +119,7 @@ func (r *backupReceiver) receivePart(importer *state.Importer) error {
 		return fmt.Errorf("receive the backup: %w", err)
 	}
 	// The node and other programs use the volume meanwhile.
-	if err := checkSpace(r.directory, int64(len(part.Data)), computeBackupReserve(r.home, r.directory, r.header.EstimatedSize)); err != nil {
+	if err := checkSpace(r.directory, int64(len(part.Data)), r.reservedSize); err != nil {
 		return err
 	}
 	if part.BlockFileName == "" {

@@ -19,7 +19,7 @@ const (
 func computeBackupReserve(home, directory string, backupSize int64) int64 {
 	target, _ := vfs.GetVolume(directory) // checkSpace reports the error.
 	for _, path := range append(config.ListStoreDirectories(home), config.DataDirectory(home), home) {
-		if volume, err := vfs.GetVolume(path); err == nil && volume.Device == target.Device {
+		if volume, err := vfs.GetVolume(path); err == nil && volume.MayShareSpace(target) {
 			return min(volume.TotalSize/100*backupReservePercent, backupSize+backupReserveMargin)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
 )
 
@@ -28,7 +29,7 @@ const copyStepSize = 8 << 20
 func listStoreFiles(directory string) ([]string, error) {
 	names, err := vfs.OS.List(directory)
 	return slices.DeleteFunc(names, func(name string) bool {
-		return name == vfs.LostAndFoundName || name == stagedName || name == incomingName || strings.HasPrefix(name, replacedName+".")
+		return slices.Contains([]string{vfs.LostAndFoundName, config.UnarchivedName, stagedName, incomingName}, name) || strings.HasPrefix(name, replacedName+".")
 	}), err
 }
 

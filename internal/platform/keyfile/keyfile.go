@@ -20,8 +20,8 @@ const (
 	blockType     = "PRIVATE KEY"
 	byteOrderMark = "\uFEFF"
 	maxFileBytes  = 16 << 10
-	// sharedPermissions let the group or other users read or write a file.
-	sharedPermissions = 0o066
+	// publicPermissions let all users read or write a file.
+	publicPermissions = 0o006
 )
 
 // Create durably writes key to a new file that only its owner can read. It
@@ -47,7 +47,7 @@ func Create(path string, key *protocol.PrivateKey) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// Load reads the key at path, unless another user can read or write the file.
+// Load reads the key at path, unless all users can read or write the file.
 // No error contains any of the file's contents.
 func Load(path string) (*protocol.PrivateKey, error) {
 	file, err := os.Open(path)
@@ -60,13 +60,22 @@ func Load(path string) (*protocol.PrivateKey, error) {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}
 	key, err := decodeKey(contents)
-	if err == nil && info.Mode().IsRegular() && info.Mode()&sharedPermissions != 0 {
-		err = fmt.Errorf("mode is %04o, so other users can read or replace the key: run chmod 600 on it", info.Mode().Perm())
+	if err == nil {
+		err = CheckMode(info.Mode())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("key file %s: %w", path, err)
 	}
 	return key, nil
+}
+
+// CheckMode refuses a key file that all users can read or write. It allows access for the
+// group, which is how Kubernetes gives a secret or a volume to a container's user.
+func CheckMode(mode os.FileMode) error {
+	if mode.IsRegular() && mode&publicPermissions != 0 {
+		return fmt.Errorf("mode is %04o, so all users can read or replace the key: run chmod 600 on it", mode.Perm())
+	}
+	return nil
 }
 
 func decodeKey(contents []byte) (*protocol.PrivateKey, error) {

@@ -32,16 +32,18 @@ func TestCreateIsPrivateAndNeverOverwrites(t *testing.T) {
 	require.Equal(t, expected.Seed(), actual.Seed())
 }
 
-func TestLoadRefusesAFileThatOthersCanReadOrWrite(t *testing.T) {
+func TestLoadRefusesAFileThatAllUsersCanReadOrWrite(t *testing.T) {
 	_, path, _ := createKeyFile(t)
-	for _, mode := range []fs.FileMode{0o666, 0o640, 0o620, 0o604, 0o602} {
+	for _, mode := range []fs.FileMode{0o666, 0o604, 0o602} {
 		require.NoError(t, os.Chmod(path, mode))
 		_, err := Load(path)
 		require.ErrorContains(t, err, "chmod 600", mode)
 	}
-	require.NoError(t, os.Chmod(path, 0o400))
-	_, err := Load(path)
-	require.NoError(t, err)
+	for _, mode := range []fs.FileMode{0o400, 0o440, 0o660} {
+		require.NoError(t, os.Chmod(path, mode))
+		_, err := Load(path)
+		require.NoError(t, err)
+	}
 }
 
 func TestDecodeAcceptsByteOrderMarkAndCRLF(t *testing.T) {

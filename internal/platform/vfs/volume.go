@@ -19,6 +19,14 @@ type Volume struct {
 	TotalSize, AvailableSize int64
 }
 
+// MayShareSpace reports whether a write to v may reduce the space of other. Btrfs subvolumes, ZFS
+// datasets and overlays each have their own device, but report the available size of their pool.
+// The tolerance covers the writes between the two measurements.
+func (v Volume) MayShareSpace(other Volume) bool {
+	smaller, larger := min(v.AvailableSize, other.AvailableSize), max(v.AvailableSize, other.AvailableSize)
+	return v.Device == other.Device || larger-smaller <= larger/100
+}
+
 // GetVolume returns the volume that holds path, or that would hold it once created.
 func GetVolume(path string) (Volume, error) {
 	path = findExistingAncestor(path)
@@ -34,9 +42,21 @@ func GetVolume(path string) (Volume, error) {
 // CheckWritableDirectory checks that the effective user can create files in directory,
 // or can create directory if it is missing. It writes nothing.
 func CheckWritableDirectory(directory string) error {
-	path := findExistingAncestor(directory)
 	// The trailing separator makes any other type of file an error.
-	if err := unix.Faccessat(unix.AT_FDCWD, path+string(filepath.Separator), unix.W_OK|unix.X_OK, unix.AT_EACCESS); err != nil {
+	return checkAccess(findExistingAncestor(directory)+string(filepath.Separator), unix.W_OK|unix.X_OK)
+}
+
+// CheckWritableFile checks that the effective user can write the file at path, or can create it
+// in an existing directory. It writes nothing.
+func CheckWritableFile(path string) error {
+	if err := checkAccess(path, unix.R_OK|unix.W_OK); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return checkAccess(filepath.Dir(path), unix.W_OK|unix.X_OK)
+}
+
+func checkAccess(path string, mode uint32) error {
+	if err := unix.Faccessat(unix.AT_FDCWD, path, mode, unix.AT_EACCESS); err != nil {
 		return &os.PathError{Op: "write to", Path: path, Err: err}
 	}
 	return nil

@@ -62,7 +62,7 @@ func (m *Monitor) GetProgress() nodeinfo.Progress {
 // FindSnapshotReason returns why the node should load a snapshot, or "".
 func (m *Monitor) FindSnapshotReason(settings config.Sync, peers []nodeinfo.Peer, stateSize int64) string {
 	first, last := m.samples[0], m.samples[len(m.samples)-1]
-	if !settings.AllowSnapshots || last.Time-first.Time < rateWindow {
+	if !settings.CanSkipBlocksAfter(last.Height) || last.Time-first.Time < rateWindow {
 		return ""
 	}
 	if last.Height == first.Height && isPrunedByMostPeers(peers, last.Height+1) {

@@ -11,11 +11,11 @@ import (
 	"nerova.example/ledger/internal/synchronization/catchup"
 )
 
-// observeReplay samples 10 s of a replay from height 0.
+// observeReplay samples 10 s of a replay from height 1.
 func observeReplay(gap, replayRate, networkRate uint64) *catchup.Monitor {
 	var monitor catchup.Monitor
 	for second := range uint64(11) {
-		monitor.AddSample(catchup.Sample{Time: time.Duration(second) * time.Second, Height: second * replayRate, NetworkHeight: gap + second*networkRate})
+		monitor.AddSample(catchup.Sample{Time: time.Duration(second) * time.Second, Height: 1 + second*replayRate, NetworkHeight: 1 + gap + second*networkRate})
 	}
 	return &monitor
 }
@@ -46,4 +46,12 @@ func TestSnapshotIsChosenOnlyIfNeededOrClearlyFaster(t *testing.T) {
 		require.Equal(t, testCase.isExpected, reason != "", name)
 		require.Empty(t, testCase.monitor.FindSnapshotReason(config.Sync{AllowSnapshots: false}, testCase.peers, testCase.stateSize), name)
 	}
+}
+
+func TestEmptyArchiveLoadsASnapshotIfPeersHavePruned(t *testing.T) {
+	var monitor catchup.Monitor
+	for second := range 11 {
+		monitor.AddSample(catchup.Sample{Time: time.Duration(second) * time.Second, NetworkHeight: 1000})
+	}
+	require.NotEmpty(t, monitor.FindSnapshotReason(config.Sync{}, []nodeinfo.Peer{{IsConnected: true, Height: 1000, EarliestHeight: 900}}, 0))
 }

@@ -1,7 +1,7 @@
 package history
 
 import (
-	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -35,6 +35,10 @@ type observation struct {
 	// segmentSize is the size at which the active segment is sealed.
 	segmentSize int64
 	allowance   atomic.Int64
+	// hasEmergencySpace holds if it does for every volume.
+	hasEmergencySpace bool
+	// firstArchivedHeight starts the oldest segment that archives of ArchiveOperatorCount operators claim.
+	firstArchivedHeight uint64
 }
 
 // spaceMonitor derives observations from the volumes, the log and the peers, and logs their changes.
@@ -50,12 +54,9 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 		return nil, err
 	}
 	extents := m.Log.ListExtents()
-	spaces := []space{{volumes[0], sumSizes(extents)}}
-	for _, volume := range volumes[1:] {
-		spaces = append(spaces, space{Volume: volume})
-	}
-	lowIndex := slices.IndexFunc(spaces, func(s space) bool { return s.isLow(m.isSpaceLow) })
-	m.isSpaceLow = lowIndex >= 0
+	spaces := listSpaces(volumes, sumSizes(extents))
+	lowSpaceReason := describeLowSpace(spaces, m.isSpaceLow)
+	m.isSpaceLow = lowSpaceReason != ""
 	blocks, view := spaces[0], peers.computeView(m.Self.PublicKey, m.isSpaceLow, m.GetValidators())
 	o := &observation{view: view, ownStatus: wire.StorageStatus{IsSpaceLow: m.isSpaceLow}, segmentSize: blocks.computeSegmentSize(), Storage: nodeinfo.Storage{
 		Retention: m.Retention, EarliestHeight: m.Log.EarliestHeight(), DamageCount: len(m.Log.ListDamage()),
@@ -63,10 +64,10 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 		RequiredOperatorCount: min(len(view.listOperators()), requiredOperatorCount),
 	}}
 	o.allowance.Store(blocks.computeAllowance(view.validators.Len()))
+	o.hasEmergencySpace = !slices.ContainsFunc(spaces, func(s space) bool { return !s.hasEmergencySpace() })
 	o.logDevice, o.DaysLeft = blocks.Device, EstimateDaysLeft(m.Log, blocks.Volume)
 	if m.isSpaceLow {
-		o.PauseReason = fmt.Sprintf("a volume of this node has %d bytes available, and %d are reserved for voting",
-			spaces[lowIndex].AvailableSize, spaces[lowIndex].computeReserve())
+		o.PauseReason = lowSpaceReason
 	} else if view.pauseDistance > 0 {
 		o.PauseReason = "validators with more than a third of the power are low on disk space"
 	}
@@ -82,26 +83,41 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 }
 
 func (o *observation) addArchives(extents []blocklog.Extent) {
-	firstHeight, lastHeight := o.EarliestHeight, uint64(0)
-	if len(extents) > 1 {
-		firstHeight, lastHeight = extents[0].FirstHeight, extents[0].LastHeight
-	}
-	operators, isListed := map[string]bool{}, map[wire.ArchiveID]bool{}
+	var archives []wire.Archive
+	isOperator, isListed := o.view.listOperators(), map[wire.ArchiveID]bool{}
 	for _, archive := range slices.Concat(o.ownStatus.Archives, o.view.listArchives()) {
 		if !isListed[archive.ID] {
 			o.Archives = append(o.Archives, nodeinfo.Archive{
 				Operator: archive.ID.Operator, PublicKey: archive.ID.PublicKey, EarliestHeight: archive.EarliestHeight, Height: archive.Height,
 			})
 		}
-		if isListed[archive.ID] = true; claimsRange(archive, firstHeight, lastHeight) {
+		if isListed[archive.ID] = true; isOperator[archive.ID.Operator] {
+			archives = append(archives, archive)
+		}
+	}
+	// Without a sealed segment, every archive counts.
+	sealed := []blocklog.Extent{{FirstHeight: math.MaxUint64}}
+	if len(extents) > 1 {
+		sealed = extents[:len(extents)-1]
+	}
+	for _, extent := range sealed {
+		if count := countClaimingOperators(archives, extent); count > o.ArchiveOperatorCount {
+			o.ArchiveOperatorCount, o.firstArchivedHeight = count, extent.FirstHeight
+		}
+		if o.ArchiveOperatorCount >= o.RequiredOperatorCount {
+			break
+		}
+	}
+}
+
+func countClaimingOperators(archives []wire.Archive, extent blocklog.Extent) int {
+	operators := map[string]bool{}
+	for _, archive := range archives {
+		if claimsRange(archive, extent.FirstHeight, extent.LastHeight) {
 			operators[archive.ID.Operator] = true
 		}
 	}
-	for operator := range o.view.listOperators() {
-		if operators[operator] {
-			o.ArchiveOperatorCount++
-		}
-	}
+	return len(operators)
 }
 
 func claimsRange(archive wire.Archive, firstHeight, lastHeight uint64) bool {

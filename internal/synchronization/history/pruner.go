@@ -1,6 +1,9 @@
 package history
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -8,6 +11,7 @@ import (
 
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/storage/blocklog"
 )
 
 const (
@@ -15,6 +19,9 @@ const (
 	challengeLifetime = 2 * time.Minute
 	resendInterval    = 5 * time.Second
 	errorLogInterval  = time.Minute
+	// Archives get a quarter of the time until the volume is full, within these limits, to backfill one more segment.
+	minBackfillTimeout = 30 * time.Second
+	maxBackfillTimeout = 24 * time.Hour
 )
 
 // pruner removes the oldest segments as Config.Retention says.
@@ -23,6 +30,9 @@ type pruner struct {
 	// pending is the challenge for the oldest segment, or nil.
 	pending  atomic.Pointer[challenge]
 	errorLog rate.Sometimes
+	// firstArchivedHeight is that of the last observation, and has been since backfilledAt.
+	firstArchivedHeight uint64
+	backfilledAt        time.Time
 }
 
 // advance has one caller at a time.
@@ -43,7 +53,7 @@ func (p *pruner) advance(observed *observation) {
 
 func (p *pruner) pruneBelow(height uint64) error {
 	previousHeight := p.Log.EarliestHeight()
-	err := p.Prune(height)
+	err := p.Prune(height, p.ArchiveDirectory)
 	if p.Log.EarliestHeight() != previousHeight {
 		p.Logger.Info("pruned blocks", "earliest_height", p.Log.EarliestHeight())
 	}
@@ -56,12 +66,15 @@ func (p *pruner) enforceBudget(observed *observation) (err error) {
 		pending = nil
 	}
 	if pending != nil && pending.countProvenOperators() >= observed.RequiredOperatorCount {
+		if err := p.moveUnarchivedSegments(pending.message.FirstHeight); err != nil {
+			return err
+		}
 		if err := p.pruneBelow(pending.message.LastHeight + 1); err != nil {
 			return err
 		}
 	}
-	extents := p.Log.ListExtents()
-	if len(extents) < 2 || sumSizes(extents) <= observed.BudgetSize || observed.ArchiveOperatorCount < observed.RequiredOperatorCount {
+	extents := p.listPrunableExtents(observed)
+	if len(extents) < 2 {
 		p.pending.Store(nil)
 		return nil
 	}
@@ -74,6 +87,47 @@ func (p *pruner) enforceBudget(observed *observation) (err error) {
 	if time.Since(pending.sentAt) >= resendInterval {
 		p.sendChallenge(pending, observed.view)
 	}
+	return nil
+}
+
+// listPrunableExtents returns the segments from the oldest that enough archives claim, or nil if
+// none may be pruned now. Older ones stay in the log while archives may still backfill them.
+func (p *pruner) listPrunableExtents(observed *observation) []blocklog.Extent {
+	if observed.ArchiveOperatorCount < observed.RequiredOperatorCount {
+		p.firstArchivedHeight = 0
+		return nil
+	}
+	if observed.firstArchivedHeight != p.firstArchivedHeight {
+		p.firstArchivedHeight, p.backfilledAt = observed.firstArchivedHeight, time.Now()
+	}
+	extents := p.Log.ListExtents()
+	start := slices.IndexFunc(extents, func(extent blocklog.Extent) bool { return extent.FirstHeight >= observed.firstArchivedHeight })
+	if start < 0 || sumSizes(extents) <= observed.BudgetSize {
+		return nil
+	}
+	timeout := min(max(time.Duration(observed.DaysLeft/4*24*float64(time.Hour)), minBackfillTimeout), maxBackfillTimeout)
+	// A new archive claims only its newest blocks for minutes before its backfill starts.
+	if start > 0 && (time.Since(p.backfilledAt) < timeout || sumSizes(extents[start:]) < sumSizes(extents)/4) {
+		return nil
+	}
+	return extents[start:]
+}
+
+// moveUnarchivedSegments takes the segments below height out of the log, and keeps their files.
+func (p *pruner) moveUnarchivedSegments(height uint64) error {
+	getFirstHeight := func() uint64 { return p.Log.ListExtents()[0].FirstHeight }
+	firstHeight, directory := getFirstHeight(), cmp.Or(p.ArchiveDirectory, p.UnarchivedDirectory)
+	if firstHeight >= height {
+		return nil
+	}
+	if err := p.Prune(height, directory); err != nil {
+		return err
+	}
+	if remaining := getFirstHeight(); remaining < height {
+		return fmt.Errorf("block %d is still needed for recovery or for a peer's snapshot", remaining)
+	}
+	p.Logger.Warn("moved blocks that too few archives hold out of the block log; keep these files",
+		"directory", directory, "first_height", firstHeight, "last_height", height-1)
 	return nil
 }
 

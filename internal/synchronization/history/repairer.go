@@ -44,6 +44,8 @@ func NewRepairer(genesis protocol.Checkpoint, log *blocklog.Log, fetcher *snapsh
 func (r *Repairer) Run(ctx context.Context, shouldBackfill func() bool) {
 	var retryAt time.Time
 	var delay time.Duration
+	// Blocks that no node holds cause the same error for ever.
+	var loggedError string
 	periodic.RunTask(ctx, tickInterval, func() {
 		if r.logDamage(); time.Now().Before(retryAt) {
 			return
@@ -51,12 +53,15 @@ func (r *Repairer) Run(ctx context.Context, shouldBackfill func() bool) {
 		startedAt := time.Now()
 		err := errors.Join(r.transitions.repairIfDue(ctx), r.repairSegments(ctx), r.backfillSegments(ctx, shouldBackfill))
 		if err == nil || ctx.Err() != nil {
-			delay = 0
+			delay, loggedError = 0, ""
 			return
 		}
 		delay = min(2*delay+tickInterval, maxRetryDelay)
 		retryAt = time.Now().Add(delay + min(retryDelayFactor*time.Since(startedAt), maxAddedRetryDelay))
-		r.logger.Error("cannot complete the block log; `nerova peer add` connects an archive that holds the blocks", "error", err)
+		if err.Error() != loggedError {
+			loggedError = err.Error()
+			r.logger.Error("cannot complete the block log; `nerova peer add` connects an archive that holds the blocks", "error", err)
+		}
 	})
 }
 

@@ -40,9 +40,13 @@ type Config struct {
 	ListVolumes   func() ([]vfs.Volume, error)
 	GetValidators func() *protocol.ValidatorSet
 	// Prune removes those blocks below a height that neither recovery nor a peer's snapshot needs.
-	Prune  func(belowHeight uint64) error
-	Sender snapshot.Sender
-	Logger *slog.Logger
+	// It moves their files to directory, or deletes them if that is empty.
+	Prune func(belowHeight uint64, directory string) error
+	// ArchiveDirectory receives all pruned segments. If it is empty, UnarchivedDirectory receives
+	// those that too few archives hold.
+	ArchiveDirectory, UnarchivedDirectory string
+	Sender                                snapshot.Sender
+	Logger                                *slog.Logger
 }
 
 // Retainer exchanges the messages about disk space and archives, and prunes. It is safe for concurrent use.
@@ -98,6 +102,9 @@ func (r *Retainer) ReservePayment(size int) (reason string) {
 	}
 	return observed.PauseReason
 }
+
+// HasEmergencySpace reports whether an operation that stops a theft may use the reserve. It never waits.
+func (r *Retainer) HasEmergencySpace() bool { return r.latest.Load().hasEmergencySpace }
 
 // ComputeSpareSize returns the bytes of volume that data which can be rebuilt may still use.
 func (r *Retainer) ComputeSpareSize(volume vfs.Volume) int64 {

@@ -104,7 +104,7 @@ func (c *cluster) startNode(retention nodeinfo.Retention, operator string, varia
 		ListVolumes: func() ([]vfs.Volume, error) {
 			return []vfs.Volume{{TotalSize: totalSize, AvailableSize: max(totalSize-n.fs.UsedSize()-n.foreignSize.Load(), 0)}}, nil
 		},
-		GetValidators: func() *protocol.ValidatorSet { return c.set }, Prune: func(height uint64) error { return n.log.Prune(height, "") },
+		GetValidators: func() *protocol.ValidatorSet { return c.set }, Prune: n.log.Prune, UnarchivedDirectory: "/blocks/unarchived",
 		Sender: n, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(c.t, err)
@@ -182,6 +182,34 @@ func TestSecondArchiveDoesNotCount(t *testing.T) {
 	}
 }
 
+func TestArchivesCountForTheSegmentsThatTheyHold(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		startLateArchive := func(index int, earliestHeight uint64) *testNode {
+			archive := c.startNode(nodeinfo.RetentionArchive, nameOperator(index), 0)
+			require.NoError(t, archive.log.Prune(earliestHeight, ""))
+			time.Sleep(2 * tickInterval)
+			setLink(archive, c.validators[index], true)
+			return archive
+		}
+		n := c.validators[3]
+		startLateArchive(0, 10)
+		startLateArchive(1, 90)
+		c.requirePruning(false, n)
+
+		archive := startLateArchive(2, 20)
+		time.Sleep(minBackfillTimeout)
+		require.Equal(t, 2, n.GetStorage().ArchiveOperatorCount)
+		require.EqualValues(t, 1, n.log.EarliestHeight(), "the archives may still backfill")
+		time.Sleep(time.Duration(n.GetStorage().DaysLeft / 4 * 24 * float64(time.Hour)))
+		time.Sleep(settlingTime)
+		require.True(t, n.GetStorage().IsBounded)
+		require.Greater(t, n.log.EarliestHeight(), archive.log.EarliestHeight())
+		kept, err := blocklog.Open(n.fs, "/blocks/unarchived", blocklog.Options{ReadOnly: true})
+		require.NoError(t, err)
+		require.Equal(t, [2]uint64{1, archive.log.EarliestHeight() - 1}, [2]uint64{kept.EarliestHeight(), kept.Height()})
+	})
+}
+
 func TestDamagedOldestSegmentIsPruned(t *testing.T) {
 	runCluster(t, func(c *cluster) {
 		require.NoError(t, c.validators[3].fs.Remove("/blocks/00000000000000000001-0.blocks"))
@@ -217,6 +245,10 @@ func TestPaymentsPauseEverywhereOnceOverOneThirdIsLow(t *testing.T) {
 		}
 		c.validators[0].foreignSize.Store(c.validators[0].fs.UsedSize() / 8)
 		requirePause(true, c.validators[0])
+		require.True(t, c.validators[0].HasEmergencySpace())
+		c.validators[0].foreignSize.Store(c.validators[0].fs.UsedSize() / 4)
+		requirePause(true, c.validators[0])
+		require.False(t, c.validators[0].HasEmergencySpace())
 		requirePause(false, others...)
 
 		for _, peer := range c.validators[1:] {

@@ -1,6 +1,11 @@
 package history
 
-import "nerova.example/ledger/internal/platform/vfs"
+import (
+	"fmt"
+
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/blocklog"
+)
 
 const (
 	// The reserve is a tenth of the capacity within these limits. The maximum holds 80 days of empty
@@ -51,6 +56,36 @@ func (s space) computeAllowance(validatorCount int) int64 {
 func (s space) isLow(wasLow bool) bool {
 	reserve := s.computeReserve()
 	return s.AvailableSize < reserve || (wasLow && s.AvailableSize < reserve+reserve/4)
+}
+
+// hasEmergencySpace leaves the last quarter of the reserve to votes and governance.
+func (s space) hasEmergencySpace() bool { return s.AvailableSize >= s.computeReserve()/4 }
+
+// listSpaces expects the volume of the block log first.
+func listSpaces(volumes []vfs.Volume, logSize int64) []space {
+	spaces := []space{{volumes[0], logSize}}
+	for _, volume := range volumes[1:] {
+		spaces = append(spaces, space{Volume: volume})
+	}
+	return spaces
+}
+
+// describeLowSpace returns "" unless one of spaces is low.
+func describeLowSpace(spaces []space, wasLow bool) string {
+	for _, s := range spaces {
+		if s.isLow(wasLow) {
+			return fmt.Sprintf("a volume of this node has %d bytes available, and %d are reserved for voting", s.AvailableSize, s.computeReserve())
+		}
+	}
+	return ""
+}
+
+// CheckSpace returns an error if a node would pause payments on volumes, or is about to. The volume of log is first.
+func CheckSpace(log *blocklog.Log, volumes []vfs.Volume) error {
+	if reason := describeLowSpace(listSpaces(volumes, sumSizes(log.ListExtents())), true); reason != "" {
+		return fmt.Errorf("%s; payments need a quarter more than that reserve", reason)
+	}
+	return nil
 }
 
 // IsFull reports whether volume has too little space to start a node.

@@ -69,9 +69,15 @@ func TestNoBlockIsSkippedInShortGapOrOnArchiveNode(t *testing.T) {
 			require.EqualValues(t, 1, node.requireEqualHead(t, from).Log().EarliestHeight())
 		}
 		require.NoError(t, from.Log().Prune(longHistory, ""))
-		archive := newReceiver(t, 0)
-		archive.settings.AllowSnapshots = false
+		archive, emptyArchive := newReceiver(t, 0), newReceiver(t, 0)
+		archive.settings.AllowSnapshots, emptyArchive.settings.AllowSnapshots = false, false
+		shorter := newSource(t, longHistory, 0)
+		require.NoError(t, shorter.generator.ExtendTo(t.Context(), 1))
+		require.NoError(t, archive.synchronize(t, shorter, keepReply))
 		require.ErrorIs(t, archive.synchronize(t, from, keepReply), context.DeadlineExceeded)
+
+		require.NoError(t, emptyArchive.synchronize(t, from, keepReply))
+		emptyArchive.requireEqualHead(t, from)
 	})
 }
 

@@ -31,7 +31,7 @@ func (c *Client) downloadRecords(ctx context.Context, target protocol.CertifiedH
 		return c.compareWithLog(target)
 	}
 	if !settings.AllowSnapshots || target.Header.Height-log.Height() < settings.MinSnapshotGap {
-		if err := c.appendBlocks(ctx, target); !settings.AllowSnapshots || !errors.Is(err, ErrNoSource) {
+		if err := c.appendBlocks(ctx, target); !settings.CanSkipBlocksAfter(log.Height()) || !errors.Is(err, ErrNoSource) {
 			return err
 		}
 	}
