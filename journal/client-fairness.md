@@ -59,3 +59,20 @@ The limits above give a storm half the cores, which a busy node does not have. A
 | The final build, with the other changes of this page and a faster block pipeline | 1.36 s | 1.15 s |
 
 A storm over more blocks than that cache holds would rebuild a tree for each entry, so loading old blocks has its own rate. That came from reading; only a unit test exercises it. As one node-wide bucket, it let one client cause refusals for all. A fixed share for each client would slow a lone bank that recovers a large batch. So any client may use the first half of the burst and the whole rate, and the second half serves only clients within a sixteenth of the rate.
+
+## One limiter for CPU time
+
+By release 4 a client had four token buckets: calls, reads, unproductive entries and old blocks. Two failures came from the gaps between them.
+
+- A page was charged after it was built, and without a bound. 640 concurrent key lookups all passed first and were charged later, which locked their token out for 30 to over 100 s.
+- Block streams were charged to nobody. Four streams of old blocks raised the process's CPU time, the controller cut every client's rates to 1/32, and the client that caused it lost nothing.
+
+| Option | Result |
+|---|---|
+| A fifth bucket for streams, and a cap on each bucket's debt | Not built. Every client still has its own full rate, so the node's total grows with the number of tokens and only the controller bounds it. |
+| Worker slots that measure each call's time, served by least use | Not built. Go has no CPU clock per goroutine, and wall time would charge a client for a slow disk. |
+| One backlog of estimated CPU time per client; all backlogs drain at equal rates | Chosen. With half a core, a client with 64 callers of 50 ms and one with a single caller of 1 ms each got 0.2 core within 2%, and a third that needed 0.1 never waited (simulated clock). |
+
+A page now takes its slot before it waits for the debt, so only as many pages as there are slots run uncharged, and capping the debt at 2 s forgives little.
+
+One backlog for everything would let a bank's reconciliation reads delay its own payments. Submissions therefore wait only for the part of the debt that unproductive entries added. The burst is also no longer scaled by the headroom: at a busy node it had shrunk to 31 ms, so the resubmissions of one failover paused their stream.

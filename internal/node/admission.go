@@ -42,12 +42,12 @@ func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), option
 }
 
 // Watch is Submit for transactions that were submitted to any node.
-func (n *Node) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), quota *nodeinfo.ReceiptQuota) (cancel func()) {
+func (n *Node) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), allowLoad nodeinfo.BlockLoadLimit) (cancel func()) {
 	head, unavailable := n.chain.Head(), n.checkAvailability()
 	submissions := make([]submission, len(ids))
 	for index, id := range ids {
 		submissions[index] = submission{Outcome: nodeinfo.Outcome{Index: index}, id: id}
-		n.lookUpOutcome(&submissions[index], head, unavailable, quota)
+		n.lookUpOutcome(&submissions[index], head, unavailable, allowLoad)
 	}
 	return n.awaitOutcomes(submissions, head, deliver)
 }
@@ -74,7 +74,7 @@ func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head, options nod
 			continue
 		}
 		entry.transaction, entry.id = transaction, transaction.ID()
-		n.lookUpOutcome(entry, head, unavailable, options.ReceiptQuota)
+		n.lookUpOutcome(entry, head, unavailable, options.AllowBlockLoad)
 		if entry.isUndecided() && !rules.IsSystemTransaction(transaction) {
 			if freeCount--; freeCount < 0 && !n.pool.Contains(entry.id) {
 				entry.Refusal = overloaded
@@ -122,7 +122,7 @@ func (n *Node) repeatAdmission(submissions []submission, options nodeinfo.Submit
 	unavailable := checkBlockTime(head, options)
 	for index := range submissions {
 		if entry := &submissions[index]; entry.isUndecided() {
-			n.lookUpOutcome(entry, head, unavailable, options.ReceiptQuota)
+			n.lookUpOutcome(entry, head, unavailable, options.AllowBlockLoad)
 		}
 	}
 	n.addToPool(submissions, head, view, head.Header.Height, options)

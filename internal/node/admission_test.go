@@ -219,18 +219,15 @@ func TestLoadingOldBlocksIsLimitedButCachedReceiptsAreNot(t *testing.T) {
 	mint := n.signMint(time.Minute)
 	height := n.requireSuccess(n.submitBytes(mint.Bytes()))
 	require.NoError(t, n.WaitForHeight(t.Context(), height+exemptBlockCount))
-	quota, isAllowed := nodeinfo.NewReceiptQuota(), false
-	n.receipts.allowLoad = func(_ time.Time, charged *nodeinfo.ReceiptQuota, _ int) bool {
-		require.Same(t, quota, charged)
-		return isAllowed
-	}
+	isAllowed := false
+	allowLoad := func(int) bool { return isAllowed }
 	watchMint := func(deliver func([]nodeinfo.Outcome)) func() {
-		return n.Watch([]protocol.TransactionID{mint.ID()}, deliver, quota)
+		return n.Watch([]protocol.TransactionID{mint.ID()}, deliver, allowLoad)
 	}
 	clear(n.receipts.blocks)
 	n.requireRefusal(protocol.RefusalOverloaded, n.awaitOutcome(watchMint))
 	n.requireRefusal(protocol.RefusalOverloaded, n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() {
-		return n.Submit([][]byte{mint.Bytes()}, deliver, nodeinfo.SubmitOptions{ReceiptQuota: quota})
+		return n.Submit([][]byte{mint.Bytes()}, deliver, nodeinfo.SubmitOptions{AllowBlockLoad: allowLoad})
 	}))
 
 	for _, isAllowed = range []bool{true, false} {

@@ -22,10 +22,10 @@ func (n *Node) FindTransaction(id protocol.TransactionID) nodeinfo.TransactionSt
 
 // lookUpOutcome decides an entry by its ID alone, if possible. head must have
 // been read before the call, so that the index includes every block up to it.
-func (n *Node) lookUpOutcome(entry *submission, head *chain.Head, unavailable *protocol.Refusal, quota *nodeinfo.ReceiptQuota) {
+func (n *Node) lookUpOutcome(entry *submission, head *chain.Head, unavailable *protocol.Refusal, allowLoad nodeinfo.BlockLoadLimit) {
 	// A transaction leaves the pool after it enters the log, so this order cannot miss it.
 	isHeld := unavailable != nil && n.pool.Contains(entry.id)
-	receipt, err := n.receipts.findReceipt(entry.id, quota)
+	receipt, err := n.receipts.findReceipt(entry.id, allowLoad)
 	maxExpiryMs := max(head.Header.TimeMs, n.loop.WallTimeMs()) + protocol.MaxValidityMs + expiryToleranceMs
 	switch {
 	case err != nil:

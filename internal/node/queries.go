@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"nerova.example/ledger/internal/ledger/rules"
@@ -83,12 +84,12 @@ func (n *Node) ReadHeader(height uint64) (protocol.CertifiedHeader, error) {
 	if height == 0 {
 		return n.chain.Genesis().CertifiedHeader, nil
 	}
-	return refuseIfPruned(n.chain.Log().ReadHeader(height))
+	return refuseIfUnreadable(n.chain.Log().ReadHeader(height))
 }
 
 // ReadEncodedBlock returns the certified header and the transactions at height, encoded.
 func (n *Node) ReadEncodedBlock(height uint64) ([]byte, error) {
-	return refuseIfPruned(n.chain.Log().ReadEncodedBlock(height))
+	return refuseIfUnreadable(n.chain.Log().ReadEncodedBlock(height))
 }
 
 // GetEarliestHeight returns the first height whose transactions the node holds.
@@ -96,23 +97,25 @@ func (n *Node) GetEarliestHeight() uint64 { return n.chain.Log().EarliestHeight(
 
 // ReadResults returns the results of the block at height.
 func (n *Node) ReadResults(height uint64) ([]protocol.Result, error) {
-	return refuseIfPruned(n.chain.Log().ReadResults(height))
+	return refuseIfUnreadable(n.chain.Log().ReadResults(height))
 }
 
 // ReadRecord returns the block at height with its results.
 func (n *Node) ReadRecord(height uint64) (*blocklog.Record, error) {
-	return refuseIfPruned(n.chain.Log().ReadRecord(height))
+	return refuseIfUnreadable(n.chain.Log().ReadRecord(height))
 }
 
 // ReadTransitions returns up to maxCount changes of validator set or version above afterHeight.
 func (n *Node) ReadTransitions(afterHeight uint64, maxCount int) ([]protocol.Checkpoint, error) {
-	return n.chain.Log().ReadTransitions(afterHeight, maxCount)
+	return refuseIfUnreadable(n.chain.Log().ReadTransitions(afterHeight, maxCount))
 }
 
-// refuseIfPruned lets the client see the earliest height that this node holds.
-func refuseIfPruned[T any](value T, err error) (T, error) {
+// refuseIfUnreadable sends the client to another node for a block that is pruned or damaged here.
+func refuseIfUnreadable[T any](value T, err error) (T, error) {
 	if pruned, isPruned := errors.AsType[*blocklog.PrunedError](err); isPruned {
 		err = protocol.NewRefusal(protocol.RefusalPruned, "%v", pruned)
+	} else if errors.Is(err, blocklog.ErrCorrupt) {
+		err = fmt.Errorf("%w: %w", protocol.NewRefusal(protocol.RefusalUnavailable, "this node's copy of a block is damaged"), err)
 	}
 	return value, err
 }

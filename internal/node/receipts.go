@@ -35,15 +35,14 @@ type receiptReader struct {
 	mutex       sync.Mutex
 	blocks      map[uint64]*blockReceipts
 	resultCount int
-	allowLoad   func(now time.Time, quota *nodeinfo.ReceiptQuota, resultCount int) bool
 }
 
 func newReceiptReader(log *blocklog.Log) *receiptReader {
-	return &receiptReader{log: log, blocks: map[uint64]*blockReceipts{}, allowLoad: nodeinfo.NewReceiptBudget().AllowLoad}
+	return &receiptReader{log: log, blocks: map[uint64]*blockReceipts{}}
 }
 
 // findReceipt returns nil if no retained block holds the transaction.
-func (r *receiptReader) findReceipt(id protocol.TransactionID, quota *nodeinfo.ReceiptQuota) (*protocol.Receipt, error) {
+func (r *receiptReader) findReceipt(id protocol.TransactionID, allowLoad nodeinfo.BlockLoadLimit) (*protocol.Receipt, error) {
 	location, found, err := r.log.FindCachedTransaction(id, func(candidate blocklog.Location) bool {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -53,7 +52,7 @@ func (r *receiptReader) findReceipt(id protocol.TransactionID, quota *nodeinfo.R
 	if err != nil || !found {
 		return nil, err
 	}
-	block, err := r.loadBlock(location.Height, quota)
+	block, err := r.loadBlock(location.Height, allowLoad)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +64,7 @@ func countLoadedResults(block *protocol.CertifiedHeader) int {
 	return int(block.Header.TransactionCount) + len(block.Certificate.Signatures)
 }
 
-func (r *receiptReader) loadBlock(height uint64, quota *nodeinfo.ReceiptQuota) (*blockReceipts, error) {
+func (r *receiptReader) loadBlock(height uint64, allowLoad nodeinfo.BlockLoadLimit) (*blockReceipts, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if block := r.blocks[height]; block != nil {
@@ -75,7 +74,7 @@ func (r *receiptReader) loadBlock(height uint64, quota *nodeinfo.ReceiptQuota) (
 	if err != nil {
 		return nil, err
 	}
-	if height+exemptBlockCount <= r.log.Height() && !r.allowLoad(time.Now(), quota, countLoadedResults(&header)) {
+	if height+exemptBlockCount <= r.log.Height() && allowLoad != nil && !allowLoad(countLoadedResults(&header)) {
 		return nil, &protocol.Refusal{Code: protocol.RefusalOverloaded, Message: "this node is reading too many old blocks", RetryAfter: time.Second}
 	}
 	results, err := r.log.ReadResults(height)

@@ -84,7 +84,7 @@ func (*Synchronizer) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), 
 }
 
 // Watch refuses every ID.
-func (*Synchronizer) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), _ *nodeinfo.ReceiptQuota) (cancel func()) {
+func (*Synchronizer) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), _ nodeinfo.BlockLoadLimit) (cancel func()) {
 	return refuseBatch(len(ids), deliver)
 }
 

@@ -15,10 +15,13 @@ type SubmitOptions struct {
 	MaxBlockTimeMs uint64
 	// ChargeGrowth, unless nil, may refuse a transaction for the state entries that
 	// it would create. rules.Growth defines the counts.
-	ChargeGrowth func(fundedCount, unfundedCount int) *protocol.Refusal
-	// ReceiptQuota belongs to the client. Callers without one share a quota.
-	ReceiptQuota *ReceiptQuota
+	ChargeGrowth   func(fundedCount, unfundedCount int) *protocol.Refusal
+	AllowBlockLoad BlockLoadLimit
 }
+
+// BlockLoadLimit reports whether a client may have an old block with resultCount results and
+// signatures loaded for a receipt, and charges it. nil allows every load.
+type BlockLoadLimit func(resultCount int) bool
 
 // Outcome is the answer for one transaction of a submitted or watched batch.
 // Exactly one of Receipt, Refusal and IsDisputed is set.

@@ -10,13 +10,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
@@ -158,25 +156,4 @@ func TestConcurrencyLimitsAreEnforcedAndReleased(t *testing.T) {
 		cancel()
 		apitest.WaitUntil(t, func() bool { return followChain(t.Context()) == nil })
 	}
-}
-
-func TestRequestRateIsLimited(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, func(_ *config.API, limits *api.Limits) { limits.RequestsPerSecond = 1 })
-	// Requests within 2 s of the rate are delayed, so only concurrent ones are refused.
-	var group errgroup.Group
-	var servedCount atomic.Int64
-	startedAt := time.Now()
-	for range 100 {
-		group.Go(func() error {
-			_, err := f.service.GetGenesis(t.Context(), &nerovav1.GetGenesisRequest{})
-			if err == nil {
-				servedCount.Add(1)
-			}
-			return err
-		})
-	}
-	requireRefusalDetail(t, protocol.RefusalOverloaded, group.Wait())
-	require.Positive(t, servedCount.Load())
-	require.LessOrEqual(t, servedCount.Load(), 1+int64(time.Since(startedAt)/time.Second))
 }

@@ -90,7 +90,7 @@ func (t *tracker) admitEntries(ctx context.Context, reserved reservation) error 
 	if reserved.countEntries() >= minBulkEntryCount {
 		if err = t.quota.admissionSlots.Acquire(ctx, 1); err == nil {
 			defer t.quota.admissionSlots.Release(1)
-			err = waitForDelay(ctx, t.quota.getUnproductiveDelay())
+			err = waitForDelay(ctx, t.quota.cpu.getSettlementDelay())
 		}
 	}
 	if err != nil {
@@ -102,7 +102,9 @@ func (t *tracker) admitEntries(ctx context.Context, reserved reservation) error 
 		return t.submitTransactions(encoded, deliver, reserved.maxBlockTimeMs)
 	})
 	cost += subscribeEntries(t, reserved.firstIDIndex, reserved.ids, usage{memorySize: entrySize}, t.watchTransactions)
-	_ = waitForDelay(ctx, t.quota.chargeUnproductiveWork(cost)) // The entries are admitted in any case.
+	if cost > 0 {
+		_ = waitForDelay(ctx, t.quota.cpu.chargeUnproductiveWork(cost)) // The entries are admitted in any case.
+	}
 	return nil
 }
 
@@ -119,8 +121,9 @@ func subscribeEntries[T any](t *tracker, firstEntryIndex uint64, entries []T, en
 		sendSignal(t.changed)
 	}
 	t.mutex.Unlock()
-	added.cancel = subscribe(entries, func(outcomes []nodeinfo.Outcome) { t.deliverOutcomes(added, outcomes) })
+	cancel := subscribe(entries, func(outcomes []nodeinfo.Outcome) { t.deliverOutcomes(added, outcomes) })
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	added.cancel = cancel
 	return added.answerCost
 }

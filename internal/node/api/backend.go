@@ -21,7 +21,7 @@ type Backend interface {
 	// from deliver, and need not be called after the last final outcome.
 	Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) (cancel func())
 	// Watch is like Submit for transactions that were submitted anywhere.
-	Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), quota *nodeinfo.ReceiptQuota) (cancel func())
+	Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), allowLoad nodeinfo.BlockLoadLimit) (cancel func())
 	// GetPoolOccupancy returns the number of pending transactions and its current limit.
 	GetPoolOccupancy() (count, limit int)
 

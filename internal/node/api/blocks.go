@@ -72,7 +72,10 @@ func sendBlock(ctx context.Context, stream *connect.ServerStream[nerovav1.Stream
 
 // readBlock waits for the block at height, and reserves its memory.
 func (s *service) readBlock(ctx context.Context, height uint64, isHeaderOnly bool) (*nerovav1.StreamBlocksResponse, error) {
-	if err := cmp.Or(s.backend.WaitForHeight(ctx, height), ctx.Err()); err != nil {
+	if err := s.backend.WaitForHeight(ctx, height); err != nil {
+		return nil, err
+	}
+	if err := getQuota(ctx).cpu.waitAndCharge(ctx, blockMessageCost); err != nil {
 		return nil, err
 	}
 	if isHeaderOnly {
@@ -80,7 +83,7 @@ func (s *service) readBlock(ctx context.Context, height uint64, isHeaderOnly boo
 		message := describeBlock(block)
 		return message, cmp.Or(err, getCall(ctx).reserveReply(message))
 	}
-	release, err := getCall(ctx).beginPage(ctx)
+	release, err := getCall(ctx).beginPage(ctx, getQuota(ctx).pageSlots)
 	if err != nil {
 		return nil, err
 	}

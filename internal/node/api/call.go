@@ -3,9 +3,11 @@ package api
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"nerova.example/ledger/internal/operations/credentials"
@@ -21,6 +23,8 @@ type call struct {
 	abort context.CancelCauseFunc
 	// isGRPC means that the client may be unable to read more than maxGRPCReplySize.
 	isGRPC bool
+	// isProductive exempts a settlement call from callCost. It has waited for a receipt and got it.
+	isProductive atomic.Bool
 
 	// The goroutine that receives messages owns these two fields.
 	request allocation
@@ -42,12 +46,29 @@ func (c *call) finishRequest(addedCost time.Duration) (delay time.Duration) {
 	c.request.release()
 	cost := addedCost + time.Duration(max(0, c.unproductiveSize))*receivedByteCost
 	c.unproductiveSize = 0
-	return c.quota.chargeUnproductiveWork(cost)
+	if cost == 0 {
+		return 0
+	}
+	return c.quota.cpu.chargeUnproductiveWork(cost)
 }
 
-// reserveReply charges the memory of message until the next reply or the end of the call.
+func (c *call) finishCall() {
+	var cost time.Duration
+	if c.route.isSettlement && !c.isProductive.Load() {
+		cost = callCost
+	}
+	c.finishRequest(cost)
+	c.reply.release()
+}
+
+// reserveReply charges the memory of message until the next reply or the end of the call,
+// and the CPU time of a read.
 func (c *call) reserveReply(message proto.Message) error {
-	return c.reply.resize(replySizeFactor * proto.Size(message))
+	size := proto.Size(message)
+	if !c.route.isSettlement {
+		c.quota.cpu.chargeRead(time.Duration(size) * replyByteCost)
+	}
+	return c.reply.resize(replySizeFactor * size)
 }
 
 // chargeUnaryReplies is an interceptor that charges each reply to its client.
@@ -55,7 +76,9 @@ func (s *service) chargeUnaryReplies(handle connect.UnaryFunc) connect.UnaryFunc
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		c := getCall(ctx)
 		if c.route.isPage {
-			release, err := c.beginPage(ctx)
+			waitContext, cancel := limitCPUWait(ctx)
+			defer cancel()
+			release, err := c.beginPage(waitContext, c.quota.pageSlots)
 			if err != nil {
 				return nil, s.convertError(ctx, err)
 			}
@@ -66,9 +89,6 @@ func (s *service) chargeUnaryReplies(handle connect.UnaryFunc) connect.UnaryFunc
 			return nil, err
 		}
 		message := response.Any().(proto.Message)
-		if c.route.isPage && c.route.isRead {
-			c.quota.chargePage(proto.Size(message))
-		}
 		if err := c.reserveReply(message); err == nil {
 			return response, nil
 		} else if c.route.scopes != credentials.ScopeSubmit {
@@ -81,14 +101,17 @@ func (s *service) chargeUnaryReplies(handle connect.UnaryFunc) connect.UnaryFunc
 }
 
 // beginPage waits until the client may build another large reply, and reserves memory for it.
-func (c *call) beginPage(ctx context.Context) (release func(), err error) {
-	if err := c.quota.pageSlots.Acquire(ctx, 1); err != nil {
+// Its cost is known only afterwards, so slots bounds the pages that can start without debt.
+func (c *call) beginPage(ctx context.Context, slots *semaphore.Weighted) (release func(), err error) {
+	if slots.Acquire(ctx, 1) != nil {
+		return nil, context.Cause(ctx)
+	}
+	if err = c.quota.cpu.waitAndCharge(ctx, 0); err == nil {
+		err = c.reply.resize(pageReservationSize)
+	}
+	if err != nil {
+		slots.Release(1)
 		return nil, err
 	}
-	release = func() { c.quota.pageSlots.Release(1) }
-	if err := c.reply.resize(pageReservationSize); err != nil {
-		release()
-		return nil, err
-	}
-	return release, nil
+	return func() { slots.Release(1) }, nil
 }

@@ -34,10 +34,10 @@ func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.O
 	pendingCount, _ := t.backend.GetPoolOccupancy()
 	isLight := t.quota.inFlight.getUsedCount() <= pendingCount/lightClientDivisor
 	return t.backend.Submit(encoded, deliver, nodeinfo.SubmitOptions{
-		HasPriority: isLight, MaxBlockTimeMs: maxBlockTimeMs, ChargeGrowth: t.quota.chargeGrowth, ReceiptQuota: t.quota.receipts,
+		HasPriority: isLight, MaxBlockTimeMs: maxBlockTimeMs, ChargeGrowth: t.quota.chargeGrowth, AllowBlockLoad: t.quota.cpu.allowBlockLoad,
 	})
 }
 
 func (t *tracker) watchTransactions(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome)) (cancel func()) {
-	return t.backend.Watch(ids, deliver, t.quota.receipts)
+	return t.backend.Watch(ids, deliver, t.quota.cpu.allowBlockLoad)
 }

@@ -10,7 +10,6 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/node/api"
@@ -105,8 +104,7 @@ type boundedNode struct {
 func (n boundedNode) GetPoolOccupancy() (count, limit int) { return n.CountPending(), 640 }
 
 func (n boundedNode) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
-	options.ChargeGrowth = nil // Functions cannot be compared.
-	options.ReceiptQuota = nil // TestEachClientHasOneReceiptQuota compares it.
+	options.ChargeGrowth, options.AllowBlockLoad = nil, nil // Functions cannot be compared.
 	n.options <- options
 	return n.Node.Submit(encoded, deliver, options)
 }
@@ -130,38 +128,6 @@ func TestOneClientCannotFillTheMempool(t *testing.T) {
 			require.Equal(t, nodeinfo.SubmitOptions{HasPriority: true, MaxBlockTimeMs: 7}, <-node.options)
 			f.waitForPending(570)
 		}
-	}
-}
-
-// quotaRecorder reports the receipt quota of each call.
-type quotaRecorder struct {
-	boundedNode
-	quotas chan *nodeinfo.ReceiptQuota
-}
-
-func (n quotaRecorder) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
-	n.quotas <- options.ReceiptQuota
-	return n.Node.Submit(encoded, deliver, options)
-}
-
-func (n quotaRecorder) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), quota *nodeinfo.ReceiptQuota) func() {
-	n.quotas <- quota
-	return n.Node.Watch(ids, deliver, quota)
-}
-
-func TestEachClientHasOneReceiptQuota(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, nil)
-	node := quotaRecorder{boundedNode{Node: f.node}, make(chan *nodeinfo.ReceiptQuota, 2)}
-	f.baseURL = "http://" + apitest.StartConfiguredServer(t, node, config.API{TokensFile: createCredentials(t).TokensFile}, api.NewDefaultLimits()).Address
-	var previous *nodeinfo.ReceiptQuota
-	for _, token := range []string{"first", "second"} {
-		request := &nerovav1.SettleRequest{Transactions: f.encodeTransfers(1), TransactionIds: []string{f.SignTransfers(1)[0].ID().String()}}
-		require.NoError(t, f.openStream(f.newService(token)).Send(request))
-		quota := <-node.quotas
-		require.Same(t, quota, <-node.quotas)
-		require.NotSame(t, previous, quota)
-		previous = quota
 	}
 }
 
@@ -218,21 +184,6 @@ func TestCopiesOfAPendingTransactionTakeNoShareOfTheMempool(t *testing.T) {
 		require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: copies}))
 		f.waitForPending((index + 1) * copyCount)
 	}
-}
-
-func TestBusyNodeLimitsReadsButNotSubmissions(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, func(_ *config.API, limits *api.Limits) { limits.GetHeadroom = func() float64 { return 1e-9 } })
-	var group errgroup.Group
-	for range 100 {
-		group.Go(func() error {
-			_, err := f.service.GetStatus(t.Context(), &nerovav1.GetStatusRequest{})
-			return err
-		})
-		require.NoError(t, f.openStream(f.service).Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(1)}))
-	}
-	requireRefusalDetail(t, protocol.RefusalOverloaded, group.Wait())
-	f.waitForPending(100)
 }
 
 // blockedNode admits nothing until resume is closed, and panics if it receives a value.

@@ -12,7 +12,7 @@ import (
 const (
 	// targetUtilization is well below 1 because a block's work comes in bursts.
 	targetUtilization = 0.5
-	minHeadroom       = 1.0 / 32
+	minHeadroom       = 1.0 / 16
 	// headroomInterval spans a block, so that a sample includes its burst.
 	headroomInterval = time.Second
 )
@@ -46,7 +46,7 @@ func (m *headroomMeter) getHeadroom() float64 {
 	return m.headroom
 }
 
-// computeHeadroom has a gain of 2, because one client at full rates uses about half the cores.
+// computeHeadroom has a gain of 2, because clients at a headroom of 1 use about half the cores.
 func computeHeadroom(previous, utilization float64) float64 {
 	return min(max(previous+2*(targetUtilization-utilization), minHeadroom), 2*previous, 1)
 }

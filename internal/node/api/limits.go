@@ -59,14 +59,13 @@ type Limits struct {
 	// MaxInFlight bounds the transactions whose final outcome has not been sent.
 	MaxInFlight int
 	// MaxBlockStreams is low because each stream reads the disk as fast as its client allows.
-	MaxBlockStreams   int
-	RequestsPerSecond int
+	MaxBlockStreams int
 	// MaxParallelism bounds the large batches, the statement pages and the other large
 	// replies that the node works on at once, each separately. Further ones wait.
 	MaxParallelism int
-	// GetHeadroom returns the fraction, above 0 and up to 1, of the rates of reads and
-	// of unproductive entries that the node can afford now.
-	GetHeadroom func() float64
+	// GetSpareCoreCount returns the CPU seconds per second, above 0, that the node can
+	// afford now for the reads and unproductive entries of all clients.
+	GetSpareCoreCount func() float64
 	// GetMaxConnections returns the number of connections of all callers together.
 	GetMaxConnections func() int
 	// MaxUnauthenticated and MaxUnauthenticatedPerAddress bound the connections
@@ -82,16 +81,16 @@ type Limits struct {
 
 // NewDefaultLimits returns the limits of a node.
 func NewDefaultLimits() Limits {
+	meter := newHeadroomMeter()
 	return Limits{
 		MaxInFlight:   250_000, // 50,000 tx/s through a block gap of 5 s.
 		MaxMemorySize: 512 << 20, MaxBlockStreams: 16,
 		// Each of 10,000 payments a second can have its own key entry. The burst holds
 		// five files of a million rows to new accounts.
-		FundedGrowth:   GrowthRate{EntriesPerSecond: 10_000, BurstCount: 10_000_000},
-		UnfundedGrowth: GrowthRate{EntriesPerSecond: 100, BurstCount: 2_000},
-		// These two keep one client below about half of the node's CPU time.
-		RequestsPerSecond: 1500 * parallel.WorkerCount(), MaxParallelism: max(1, parallel.WorkerCount()/2),
-		GetHeadroom:       newHeadroomMeter().getHeadroom,
+		FundedGrowth:      GrowthRate{EntriesPerSecond: 10_000, BurstCount: 10_000_000},
+		UnfundedGrowth:    GrowthRate{EntriesPerSecond: 100, BurstCount: 2_000},
+		MaxParallelism:    max(1, parallel.WorkerCount()/2),
+		GetSpareCoreCount: func() float64 { return meter.getHeadroom() * targetUtilization * float64(parallel.WorkerCount()) },
 		GetMaxConnections: computeMaxConnections, MaxUnauthenticated: maxConnections / 8, MaxUnauthenticatedPerAddress: 512,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
 		// Above the block interval, so that a busy stream needs no heartbeat.

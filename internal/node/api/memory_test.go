@@ -141,7 +141,7 @@ func TestDefaultLimitsAdmitThreeBlocksOfThePeakRateAtABusyNode(t *testing.T) {
 	t.Parallel()
 	const pendingCount, batchSize = 3 * 36_000, 1000
 	f := newFixture(t, func(_ *config.API, limits *api.Limits) {
-		limits.MaxParallelism, limits.GetHeadroom = 1, func() float64 { return 1.0 / 32 }
+		limits.MaxParallelism, limits.GetSpareCoreCount = 1, func() float64 { return 1.0 / 32 }
 	})
 	call, batch := f.openStream(f.service), f.encodeTransfers(batchSize)
 	for range pendingCount / batchSize {

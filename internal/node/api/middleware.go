@@ -51,8 +51,7 @@ func (s *Server) serveCall(writer *deadlineWriter, request *http.Request, caller
 		return err
 	}
 	defer overhead.release()
-	defer c.reply.release()
-	defer c.finishRequest(0)
+	defer c.finishCall()
 
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
@@ -60,8 +59,8 @@ func (s *Server) serveCall(writer *deadlineWriter, request *http.Request, caller
 	c.abort, request = cancel, request.WithContext(context.WithValue(ctx, callKey{}, c))
 	body := newMeteredBody(request, c)
 	request.Body = body
-	if err := c.waitForRate(request); err != nil {
-		return err
+	if err := c.waitForCPU(request); err != nil {
+		return s.service.convertError(ctx, err)
 	}
 	if request.URL.Path == nerovav1connect.LedgerServiceSettleProcedure && request.ProtoMajor == 2 {
 		// A Settle stream may be idle. Only closing the body interrupts its read.
@@ -73,12 +72,12 @@ func (s *Server) serveCall(writer *deadlineWriter, request *http.Request, caller
 	return nil
 }
 
-// waitForRate waits until the client's rates admit the call, and charges the input that arrives meanwhile.
-func (c *call) waitForRate(request *http.Request) (err error) {
+// waitForCPU waits until the client's share of CPU time admits the call, and charges the input that arrives meanwhile.
+func (c *call) waitForCPU(request *http.Request) (err error) {
 	switch {
 	case !c.route.isRequestStream:
 		request.Body, err = bufferBody(request.Body, envelopeSize+maxRequestSize+1)
-	case c.quota.requestRate.Allow():
+	case c.route.isSettlement && c.quota.cpu.getSettlementDelay() == 0:
 		return nil
 	default:
 		err = c.request.resize(receiveWindowSize)
@@ -87,7 +86,12 @@ func (c *call) waitForRate(request *http.Request) (err error) {
 	if err != nil {
 		return err
 	}
-	return c.quota.waitForRate(request.Context(), c.route.isRead)
+	if c.route.isSettlement {
+		return waitForDelay(request.Context(), c.quota.cpu.getSettlementDelay())
+	}
+	ctx, cancel := limitCPUWait(request.Context())
+	defer cancel()
+	return c.quota.cpu.waitAndCharge(ctx, callCost)
 }
 
 // servePublic runs a handler whose memory no client pays for. Refusing it would

@@ -3,12 +3,10 @@ package api
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 )
 
@@ -19,28 +17,20 @@ type quota struct {
 	inFlight, blockStreams                    allowance
 	admissionSlots, statementSlots, pageSlots *semaphore.Weighted
 	fundedGrowth, unfundedGrowth              *rate.Limiter
-	receipts                                  *nodeinfo.ReceiptQuota
-	// unproductiveRate counts microseconds of CPU time.
-	requestRate, readRate, unproductiveRate *rate.Limiter
-	getHeadroom                             func() float64
+	cpu                                       *cpuAccount
 	// reservedCount is the number of transactions that are in flight but not admitted yet.
 	reservedCount atomic.Int64
 }
 
-func newQuota(limits Limits, memory, connections *budget) *quota {
-	unproductiveMicroseconds := limits.MaxParallelism * int(time.Second/time.Microsecond)
+func newQuota(limits Limits, memory, connections *budget, cpu *cpuLimiter) *quota {
 	return &quota{
 		memory: account{budget: memory}, connections: connectionAccount{account: account{budget: connections}},
 		inFlight: allowance{limit: limits.MaxInFlight}, blockStreams: allowance{limit: limits.MaxBlockStreams},
 		fundedGrowth: limits.FundedGrowth.newLimiter(), unfundedGrowth: limits.UnfundedGrowth.newLimiter(),
-		pageSlots:        semaphore.NewWeighted(int64(limits.MaxParallelism)),
-		admissionSlots:   semaphore.NewWeighted(int64(limits.MaxParallelism)),
-		statementSlots:   semaphore.NewWeighted(int64(limits.MaxParallelism)),
-		requestRate:      rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond),
-		readRate:         rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond),
-		unproductiveRate: rate.NewLimiter(rate.Limit(unproductiveMicroseconds), unproductiveMicroseconds),
-		receipts:         nodeinfo.NewReceiptQuota(),
-		getHeadroom:      limits.GetHeadroom,
+		pageSlots:      semaphore.NewWeighted(int64(limits.MaxParallelism)),
+		admissionSlots: semaphore.NewWeighted(int64(limits.MaxParallelism)),
+		statementSlots: semaphore.NewWeighted(int64(limits.MaxParallelism)),
+		cpu:            cpu.newAccount(),
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 type route struct {
 	// scopes lists those of which a token needs one.
 	scopes credentials.Scopes
-	// isRead subjects the call to the client's read rate.
-	isRead bool
+	// isSettlement means that the call submits or awaits transactions, and so waits for no read.
+	isSettlement bool
 	// isPage means that the reply can take megabytes, and milliseconds of CPU time.
 	isPage bool
 	// isRequestStream means that the client may send several messages.
@@ -25,18 +25,18 @@ type route struct {
 const httpReplySize = 256 << 10
 
 var routes = map[string]route{
-	nerovav1connect.LedgerServiceSubmitProcedure:      {scopes: credentials.ScopeSubmit},
-	nerovav1connect.LedgerServiceSubmitBatchProcedure: {scopes: credentials.ScopeSubmit},
+	nerovav1connect.LedgerServiceSubmitProcedure:      {scopes: credentials.ScopeSubmit, isSettlement: true},
+	nerovav1connect.LedgerServiceSubmitBatchProcedure: {scopes: credentials.ScopeSubmit, isSettlement: true},
 	// A Settle stream may only wait for IDs; its transactions need ScopeSubmit.
-	nerovav1connect.LedgerServiceSettleProcedure:           {scopes: credentials.ScopeRead, isRequestStream: true},
-	nerovav1connect.LedgerServiceWaitForReceiptsProcedure:  {scopes: credentials.ScopeRead},
+	nerovav1connect.LedgerServiceSettleProcedure:           {scopes: credentials.ScopeRead, isSettlement: true, isRequestStream: true},
+	nerovav1connect.LedgerServiceWaitForReceiptsProcedure:  {scopes: credentials.ScopeRead, isSettlement: true},
 	nerovav1connect.LedgerServiceStreamBlocksProcedure:     {scopes: credentials.ScopeRead},
-	nerovav1connect.LedgerServiceGetAssetsProcedure:        {scopes: credentials.ScopeRead, isRead: true, isPage: true},
-	nerovav1connect.LedgerServiceGetKeyStatusesProcedure:   {scopes: credentials.ScopeRead, isRead: true, isPage: true},
+	nerovav1connect.LedgerServiceGetAssetsProcedure:        {scopes: credentials.ScopeRead, isPage: true},
+	nerovav1connect.LedgerServiceGetKeyStatusesProcedure:   {scopes: credentials.ScopeRead, isPage: true},
 	nerovav1connect.LedgerServiceGetGenesisProcedure:       {scopes: credentials.AllScopes},
 	nerovav1connect.LedgerServiceGetTransitionsProcedure:   {scopes: credentials.AllScopes, isPage: true},
-	nerovav1connect.LedgerServiceGetStatusProcedure:        {scopes: credentials.AllScopes, isRead: true},
-	nerovav1connect.LedgerServiceGetUpgradeStatusProcedure: {scopes: credentials.AllScopes, isRead: true},
+	nerovav1connect.LedgerServiceGetStatusProcedure:        {scopes: credentials.AllScopes},
+	nerovav1connect.LedgerServiceGetUpgradeStatusProcedure: {scopes: credentials.AllScopes},
 
 	"/metrics":                {scopes: credentials.ScopeMonitor, reservedSize: httpReplySize},
 	"/dashboard/api/overview": {scopes: credentials.AllScopes, reservedSize: httpReplySize},
@@ -52,8 +52,8 @@ func findRoute(path string) route {
 	case strings.HasPrefix(path, "/grpc.reflection."):
 		return route{scopes: credentials.AllScopes, isRequestStream: true, reservedSize: receiveWindowSize}
 	case strings.HasPrefix(path, "/"+nerovav1connect.LedgerServiceName+"/"):
-		return route{scopes: credentials.ScopeRead, isRead: true}
+		return route{scopes: credentials.ScopeRead}
 	default:
-		return route{scopes: credentials.ScopeRead, isRead: true, reservedSize: httpReplySize}
+		return route{scopes: credentials.ScopeRead, reservedSize: httpReplySize}
 	}
 }

@@ -61,7 +61,8 @@ func NewServerWithLimits(backend Backend, settings config.API, limits Limits, lo
 	s := &Server{limits: limits, mux: http.NewServeMux(), connections: newConnectionLimiter(limits), errorWriter: connect.NewErrorWriter()}
 	s.publicMemory.budget = &budget{getCapacity: func() int { return publicMemorySize }}
 	memory := &budget{getCapacity: func() int { return limits.MaxMemorySize }}
-	createQuota := func() *quota { return newQuota(limits, memory, &s.connections.authenticated) }
+	cpu := &cpuLimiter{getCoreCount: limits.GetSpareCoreCount}
+	createQuota := func() *quota { return newQuota(limits, memory, &s.connections.authenticated, cpu) }
 	s.httpServer = s.newHTTPServer(logger)
 	var err error
 	if s.authenticator, err = newAuthenticator(settings.TokensFile, createQuota, logger); err != nil {

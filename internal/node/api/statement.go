@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -39,11 +40,14 @@ func (s *service) GetStatement(ctx context.Context, request *nerovav1.GetStateme
 	} else if s.statements == nil {
 		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalNotIndexed, "node keeps no statement index: see statements.enabled in its config.toml"))
 	}
-	slots := getQuota(ctx).statementSlots
-	if err := slots.Acquire(ctx, 1); err != nil {
+	waitContext, cancelWait := limitCPUWait(ctx)
+	defer cancelWait()
+	release, err := getCall(ctx).beginPage(waitContext, getQuota(ctx).statementSlots)
+	if err != nil {
 		return nil, s.convertError(ctx, err)
 	}
-	defer slots.Release(1)
+	defer release()
+	startedAt := time.Now()
 	ctx, cancel := context.WithTimeoutCause(ctx, minHeightTimeout,
 		protocol.NewRefusal(protocol.RefusalUnavailable, "no statement through height %d within %s: the node was at height %d",
 			query.MinHeight, minHeightTimeout, s.backend.GetLastHeader().Header.Height))
@@ -52,6 +56,7 @@ func (s *service) GetStatement(ctx context.Context, request *nerovav1.GetStateme
 	if err != nil {
 		return nil, s.convertError(ctx, err)
 	}
+	getQuota(ctx).cpu.chargeRead(min(time.Since(startedAt), estimateStatementCost(page)))
 	response, err := encodeStatement(page)
 	return response, s.convertError(ctx, err)
 }

@@ -73,7 +73,7 @@ func (s *service) waitForOutcomes(ctx context.Context, transactions [][]byte, he
 	reply.hasPriority = true
 	reserved, err := entries.reserveEntries(transactions, hexIDs)
 	if err == nil {
-		_ = waitForDelay(ctx, entries.quota.chargeUnproductiveWork(reserved.excessCost)) // admitEntries reports the end of ctx.
+		_ = waitForDelay(ctx, entries.quota.cpu.chargeUnproductiveWork(reserved.excessCost)) // admitEntries reports the end of ctx.
 		reserved.maxBlockTimeMs = maxBlockTimeMs
 		err = entries.admitEntries(ctx, reserved)
 	}

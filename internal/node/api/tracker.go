@@ -40,7 +40,8 @@ type subscription struct {
 	entryUsage      usage
 	// answerCost sums estimateAnswerCost over the outcomes so far.
 	answerCost time.Duration
-	cancel     func()
+	// cancel is nil until the backend has delivered the outcomes that it knew at once.
+	cancel func()
 }
 
 // tracker holds the entries of one call until their outcomes are sent. The node
@@ -116,6 +117,9 @@ func (t *tracker) deliverOutcomes(source *subscription, outcomes []nodeinfo.Outc
 		} else {
 			t.queue = append(t.queue, queued)
 		}
+	}
+	if source.cancel != nil && outcomes[0].Receipt != nil {
+		t.call.isProductive.Store(true)
 	}
 	if source.pendingCount == 0 {
 		delete(t.subscriptions, source)

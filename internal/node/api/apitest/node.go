@@ -141,7 +141,7 @@ func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), _ node
 	return n.addWait(added)
 }
 
-func (n *Node) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), _ *nodeinfo.ReceiptQuota) (cancel func()) {
+func (n *Node) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), _ nodeinfo.BlockLoadLimit) (cancel func()) {
 	defer n.lock()()
 	added := &wait{ids: make(map[int]protocol.TransactionID), deliver: deliver, isWatch: true}
 	for index, id := range ids {

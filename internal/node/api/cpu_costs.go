@@ -1,0 +1,54 @@
+package api
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/protocol"
+)
+
+// These estimate the CPU time of what a cpuAccount is charged for.
+const (
+	// callCost applies to every call that settles nothing.
+	callCost = 200 * time.Microsecond
+	// blockMessageCost applies to each header or block of a stream.
+	blockMessageCost = 50 * time.Microsecond
+	// replyByteCost applies to the replies of reads.
+	replyByteCost = 4 * time.Nanosecond
+	// loadedResultCost applies to each result of a block whose receipt tree is rebuilt.
+	loadedResultCost = 500 * time.Nanosecond
+
+	// These apply to an unproductive entry, which is answered without entering the mempool.
+	excessEntryCost      = 250 * time.Nanosecond
+	earlyRefusalCost     = time.Microsecond
+	resubmissionCost     = 10 * time.Microsecond
+	signatureRefusalCost = 60 * time.Microsecond
+	// receivedByteCost applies to the bytes of a request beyond productiveEntrySize for each entry.
+	receivedByteCost    = 10 * time.Nanosecond
+	productiveEntrySize = 512
+)
+
+func estimateAnswerCost(outcome nodeinfo.Outcome) time.Duration {
+	if outcome.Refusal == nil {
+		return resubmissionCost
+	}
+	switch outcome.Refusal.Code {
+	case protocol.RefusalInvalidSignature, protocol.RefusalUnknownSender, protocol.RefusalUnknownAsset:
+		return signatureRefusalCost
+	case protocol.RefusalExpired, protocol.RefusalUnknown:
+		return resubmissionCost
+	default:
+		return earlyRefusalCost
+	}
+}
+
+// estimateStatementCost assumes that each block of the page was loaded.
+func estimateStatementCost(page *nodeinfo.StatementPage) (cost time.Duration) {
+	var height uint64
+	for _, entry := range page.Entries {
+		if header := &entry.Receipt.Block.Header; header.Height != height {
+			height, cost = header.Height, cost+callCost+2*time.Duration(header.TransactionCount)*loadedResultCost
+		}
+	}
+	return cost
+}

@@ -1,0 +1,70 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/node/api"
+	"nerova.example/ledger/internal/node/api/apitest"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+// newBusyFixture returns a node at which a backlog of CPU time does not drain during a test.
+func newBusyFixture(t *testing.T) *fixture {
+	return newFixture(t, func(settings *config.API, limits *api.Limits) {
+		settings.TokensFile, limits.GetSpareCoreCount = createCredentials(t).TokensFile, func() float64 { return 1e-8 }
+	})
+}
+
+func TestExcessReadsAreRefusedButNeitherSubmissionsNorOtherClients(t *testing.T) {
+	t.Parallel()
+	f := newBusyFixture(t)
+	service := f.newService("first")
+	f.openStream(service)
+	group, ctx := errgroup.WithContext(t.Context())
+	for range 100 {
+		group.Go(func() (err error) {
+			for err == nil {
+				_, err = service.GetStatus(ctx, &nerovav1.GetStatusRequest{})
+			}
+			return err
+		})
+		require.NoError(t, f.openStream(service).Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(1)}))
+	}
+	requireRefusalDetail(t, protocol.RefusalOverloaded, group.Wait())
+	f.waitForPending(100)
+	_, err := f.newService("second").GetStatus(t.Context(), &nerovav1.GetStatusRequest{})
+	require.NoError(t, err)
+}
+
+func TestEveryCallThatSettlesNothingIsChargedToItsClient(t *testing.T) {
+	t.Parallel()
+	f := newBusyFixture(t)
+	service, transfers := f.newService("first"), f.encodeTransfers(2000)
+	var group errgroup.Group
+	submitTransfers := func() error {
+		_, err := service.SubmitBatch(t.Context(), &nerovav1.SubmitBatchRequest{Transactions: transfers})
+		return err
+	}
+	group.Go(submitTransfers)
+	f.waitForPending(len(transfers))
+	f.CommitBlock(apitest.BlockOptions{})
+	require.NoError(t, group.Wait())
+	f.waitUntilMemoryIsReleased()
+	require.Zero(t, f.server.GetCPUBacklog("first"))
+
+	stream, err := service.StreamBlocks(t.Context(), &nerovav1.StreamBlocksRequest{ToHeight: 1})
+	require.NoError(t, err)
+	require.True(t, stream.Receive(), stream.Err())
+	streamCost := f.server.GetCPUBacklog("first")
+	require.Greater(t, streamCost, time.Millisecond)
+
+	require.NoError(t, submitTransfers())
+	require.Greater(t, f.server.GetCPUBacklog("first"), streamCost+time.Millisecond)
+	require.Zero(t, f.server.GetCPUBacklog("second"))
+}
