@@ -49,20 +49,21 @@ func writeValidatorFigures(w io.Writer, validators []devnet.ValidatorReport) {
 }
 
 func writeRestartFigures(w io.Writer, validators []devnet.ValidatorReport) {
-	slowest := map[string]devnet.Restart{}
+	durationsMs := map[string][]int64{}
 	for _, validator := range validators {
 		for _, restart := range validator.Restarts {
 			signal := "SIGTERM"
 			if restart.WasKilled {
 				signal = "SIGKILL"
 			}
-			if restart.CommitAfterMs > slowest[signal].CommitAfterMs {
-				slowest[signal] = restart
+			if restart.FirstVoteAfterMs > 0 {
+				durationsMs[signal] = append(durationsMs[signal], restart.FirstVoteAfterMs)
 			}
 		}
 	}
-	for _, signal := range slices.Sorted(maps.Keys(slowest)) {
-		fmt.Fprintf(w, "slowest restart\tafter %s: voting in %d ms, next commit in %d ms\n", signal, slowest[signal].VotingAfterMs, slowest[signal].CommitAfterMs)
+	for _, signal := range slices.Sorted(maps.Keys(durationsMs)) {
+		sorted := slices.Sorted(slices.Values(durationsMs[signal]))
+		fmt.Fprintf(w, "launch to first vote\t%d restarts after %s: median %d ms, slowest %d ms\n", len(sorted), signal, sorted[len(sorted)/2], slices.Max(sorted))
 	}
 }
 

@@ -28,5 +28,6 @@ func TestRunWithFillerComparesWholeStateAndTimesRestarts(t *testing.T) {
 	require.Len(t, restarts, 1)
 	require.True(t, restarts[0].WasKilled)
 	require.Positive(t, restarts[0].VotingAfterMs)
+	require.GreaterOrEqual(t, restarts[0].FirstVoteAfterMs, restarts[0].VotingAfterMs)
 	require.Empty(t, result.Validators[1].Restarts)
 }

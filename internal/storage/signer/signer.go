@@ -69,6 +69,17 @@ func CreateRecord(fs vfs.FS, directory string, key protocol.PublicKey) error {
 	return errors.Join(file.write(codec.Encode(storedRecord{publicKey: key})), file.close())
 }
 
+// ReadRecord returns the record in directory, which a running node may be writing.
+func ReadRecord(fs vfs.FS, directory string) (Record, error) {
+	file := slotFile{fs: fs, path: filepath.Join(directory, recordFileName)}
+	value, _, _, err := file.read()
+	if err != nil {
+		return Record{}, err
+	}
+	record, err := codec.Decode(value, readStoredRecord)
+	return record.Record, err
+}
+
 // Open locks directory until Close and loads its record. A missing or corrupt record is not an
 // error: HasRecord is false, and nothing is signed until SetFence or OverrideFence. A record that
 // was copied or restored, or is behind the high-water mark in the file at markPath, is marked as stale.

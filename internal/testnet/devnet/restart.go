@@ -1,9 +1,20 @@
 package devnet
 
 import (
+	"context"
 	"time"
 
+	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/signer"
+	"nerova.example/ledger/internal/testnet/devnet/process"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	firstVoteInterval = 50 * time.Millisecond
+	firstVoteTimeout  = 2 * time.Minute
 )
 
 // Restart describes a start of a validator during the trace. Durations run from
@@ -13,7 +24,12 @@ type Restart struct {
 	WasKilled bool  `json:"was_killed"`
 	// VotingAfterMs ends when the node has caught up and reports that it votes.
 	VotingAfterMs int64 `json:"voting_after_ms"`
-	// CommitAfterMs ends at its next commit, and so bounds the time to its first vote.
+	// FirstVoteAfterMs ends when it has also signed a precommit.
+	FirstVoteAfterMs int64 `json:"first_vote_after_ms"`
+	// FirstVoteCPUMs and FirstVoteMemoryBytes are what the process had used by then.
+	FirstVoteCPUMs       int64  `json:"first_vote_cpu_ms"`
+	FirstVoteMemoryBytes uint64 `json:"first_vote_memory_bytes"`
+	// CommitAfterMs ends at its first commit after VotingAfterMs.
 	CommitAfterMs int64 `json:"commit_after_ms"`
 
 	launchTime   time.Time
@@ -36,6 +52,37 @@ func (m *restartMeter) recordStatus(status nodeStatus) {
 	case last.CommitAfterMs == 0 && status.height > last.votingHeight:
 		last.CommitAfterMs = elapsedMs
 	}
+}
+
+// readLastPrecommit returns the zero ballot if the signing record has none, or is being written.
+func (v *validator) readLastPrecommit() protocol.Ballot {
+	if record, err := signer.ReadRecord(vfs.OS, config.SignerDirectory(v.home)); err == nil && record.Lock != nil {
+		return record.Lock.Ballot
+	}
+	return protocol.Ballot{}
+}
+
+// watchFirstVote polls until watched is current and has signed a precommit after previous, or has ended.
+func (v *validator) watchFirstVote(watched *process.Process, previous protocol.Ballot) {
+	ctx, cancel := context.WithTimeout(context.Background(), firstVoteTimeout)
+	defer cancel()
+	repeatUntilDone(ctx, firstVoteInterval, func() {
+		precommit := v.readLastPrecommit()
+		hasVoted := precommit != previous && precommit != protocol.Ballot{}
+		if hasVoted {
+			v.pollStatus(ctx)
+		}
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		if last := &v.restarts[len(v.restarts)-1]; v.process != watched {
+			cancel()
+		} else if hasVoted && last.VotingAfterMs > 0 {
+			usage, _ := watched.ReadUsage() // It is zero where the system reports none.
+			last.FirstVoteAfterMs = time.Since(last.launchTime).Milliseconds()
+			last.FirstVoteCPUMs, last.FirstVoteMemoryBytes = int64(usage.CPUSeconds*1000), usage.PeakMemoryBytes
+			cancel()
+		}
+	})
 }
 
 func (m *restartMeter) listRestarts(startTime time.Time) (restarts []Restart) {

@@ -172,7 +172,7 @@ func (v *validator) startProcess() error {
 	if current, _ := v.getProcess(); current != nil {
 		return nil
 	}
-	launchTime := time.Now()
+	lastPrecommit, launchTime := v.readLastPrecommit(), time.Now()
 	started, err := process.Start(v.buildCommand())
 	if err != nil {
 		return fmt.Errorf("start validator %d: %w", v.index, err)
@@ -184,6 +184,7 @@ func (v *validator) startProcess() error {
 		v.usage.restartCounter()
 	})
 	go v.watchExit(started)
+	go v.watchFirstVote(started, lastPrecommit)
 	return nil
 }
 
