@@ -5,10 +5,12 @@
 #   faulty    Just under a third of the validators misuse their turns. p99 covers the time after 60 s.
 #   outage    Just under a third is down, and one more is paused from 15 s to 35 s. p99 covers the time after 43 s.
 #   overload  From 10 s to 30 s, clients offer BURST_RATE tx/s and ignore the retry delay.
+#   step      From 10 s to 30 s, the rate is BURST_RATE tx/s, and no refused line is retried.
+#   slow-disk Just under a third is down, and each fsync of one more takes FSYNC_DELAY_MS. It needs strace.
 # VALIDATORS, RATE and FAULTS override the defaults below.
 set -euo pipefail
 
-case_name=${1:?usage: flow_control.sh faulty|outage|overload RELEASE [devnet run flags]} release=${2:?RELEASE is missing}
+case_name=${1:?usage: flow_control.sh faulty|outage|overload|step|slow-disk RELEASE [devnet run flags]} release=${2:?RELEASE is missing}
 shift 2
 validator_count=${VALIDATORS:-7}
 run_directory=$(mktemp -d)
@@ -31,13 +33,30 @@ overload)
 	flags=(--duration 40s --bursts 1 --burst-duration 20s --burst-rate "${BURST_RATE:-400000}" --overload-retries -1)
 	start_second=15 end_second=30 additions='{}'
 	;;
+step)
+	flags=(--duration 40s --bursts 1 --burst-duration 20s --burst-rate "${BURST_RATE:-60000}" --overload-retries -1)
+	start_second=10 end_second=30 additions='{}'
+	;;
+slow-disk)
+	flags=(--duration 60s) start_second=5 end_second=60
+	cat >"$run_directory/slow-disk" <<-SCRIPT
+		#!/bin/sh
+		exec strace -D -f --seccomp-bpf -o /dev/null -e trace=fsync,fdatasync \\
+			-e inject=fsync,fdatasync:delay_exit=${FSYNC_DELAY_MS:-300}000 "$PWD/bin/nerova-$release" "\$@"
+	SCRIPT
+	chmod +x "$run_directory/slow-disk"
+	# shellcheck disable=SC2016
+	additions='{initial_binaries: {($minority[0] - 1 | tostring): ($directory + "/slow-disk")},
+		events: [{at_ms: 5000, action: "kill", target: {validators: $minority}}]}'
+	;;
 *)
-	echo "CASE is $case_name, expected faulty, outage or overload" >&2
+	echo "CASE is $case_name, expected faulty, outage, overload, step or slow-disk" >&2
 	exit 2
 	;;
 esac
 
-jq -n --argjson count "$validator_count" --argjson release "$release" --arg names "${FAULTS:-failed-turn slow-turn empty-turn expired-flood}" \
+jq -n --argjson count "$validator_count" --argjson release "$release" --arg directory "$run_directory" \
+	--arg names "${FAULTS:-failed-turn slow-turn empty-turn expired-flood}" \
 	"[range(\$count - ((\$count - 1) / 3 | floor); \$count)] as \$minority | (\$names | split(\" \")) as \$faults |
 	{validators: \$count, initial_release: \$release} + $additions" >"$run_directory/scenario.json"
 status=0

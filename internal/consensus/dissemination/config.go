@@ -13,11 +13,11 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// Limits is the read-only part of *flowcontrol.Controller. Its results are transaction counts.
+// Limits is the read-only part of *flowcontrol.Controller. Its results are in units.
 type Limits interface {
 	GetCapacity() int
-	GetBlockLimit(height uint64, round uint32) int
-	GetForwardLimit(height uint64, round uint32) int
+	GetBlockLimit(round uint32) int
+	GetForwardLimit() int
 }
 
 // Config holds the dependencies of the components of this package.

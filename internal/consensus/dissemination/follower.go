@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"nerova.example/ledger/internal/consensus/flowcontrol"
 	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
@@ -19,6 +21,9 @@ const (
 	// next peer if it is not committed within followerRetryHeights.
 	followerInterval     = 25 * time.Millisecond
 	followerRetryHeights = 2
+	// maxInadmissibleUnits of a follower's transactions are adopted at each height against the admission
+	// policy. The state may have changed since it admitted them, and its clients still await their receipts.
+	maxInadmissibleUnits = 64
 )
 
 // AdvanceFollower replaces Advance on a follower. It hands pending transactions to one of the upstream peers.
@@ -34,7 +39,7 @@ func (f *Forwarder) flushUpstream(upstream []*peers.Peer) effect.List {
 	if len(upstream) == 0 {
 		return nil
 	}
-	transactions, _ := f.pool.TakeUnforwarded(f.height+followerRetryHeights, f.config.Limits.GetCapacity())
+	transactions, _, _ := f.pool.TakeUnforwarded(f.height+followerRetryHeights, f.config.Limits.GetCapacity())
 	if len(transactions) == 0 {
 		return nil
 	}
@@ -42,40 +47,58 @@ func (f *Forwarder) flushUpstream(upstream []*peers.Peer) effect.List {
 	return f.sendBatch(recipient, wire.Forward{Height: FollowerHeight, Transactions: transactions})
 }
 
-// AdoptTransactions takes over a follower's transactions as if clients had
-// submitted them here. What exceeds the pool or one block per sender is dropped.
+// AdoptTransactions takes over a follower's transactions under the admission policy, as if clients had
+// submitted them here. A validator forwards its own, so it cannot spend this node's share of a block.
 func (f *Forwarder) AdoptTransactions(sender *peers.Peer, batch sigverify.HintedList, head *chain.Head, wallTimeMs uint64) effect.List {
-	if f.adoptingCounts[sender] > f.config.Limits.GetCapacity() {
+	if _, isValidator := head.System.Validators.FindIndex(sender.Key()); isValidator || f.adoptingUnits[sender] >= f.countAdoptableUnits() {
 		return nil
 	}
 	batch = slices.DeleteFunc(slices.Clone(batch), func(entry sigverify.Hinted) bool {
 		return !f.config.canInclude(head, entry.Transaction, max(wallTimeMs, head.Header.TimeMs+1))
 	})
 	transactions, hints := batch.Unzip()
-	f.adoptingCounts[sender] += len(transactions)
+	units := flowcontrol.CountUnits(transactions...)
+	f.adoptingUnits[sender] += units
+	var admissions []rules.Admission
 	var invalidIndexes []int
-	return effect.List{effect.Run{Name: "verify adopted transactions", Work: func() error {
+	return effect.List{effect.Run{Name: "verify adopted transactions", Work: func() (err error) {
 		invalidIndexes = f.config.Verifier.FindInvalid(transactions, hints)
-		return nil
+		latest, view := f.config.Chain.AcquireView()
+		defer view.Release()
+		admissions, err = f.config.Chain.Registry().Admit(latest.System, view, transactions)
+		return err
 	}, Done: func(time.Duration) effect.List {
-		f.adoptingCounts[sender] -= len(transactions)
+		f.adoptingUnits[sender] -= units
 		committedIndexes, err := f.config.Chain.Log().FindExecuted(transactions, math.MaxUint64)
 		if err != nil {
 			return effect.List{effect.Fail{Err: err}}
 		}
-		f.addToPool(batch, slices.Concat(invalidIndexes, committedIndexes))
+		f.addToPool(sender, batch, admissions, slices.Concat(invalidIndexes, committedIndexes))
 		return nil
 	}}}
 }
 
-func (f *Forwarder) addToPool(batch sigverify.HintedList, rejectedIndexes []int) {
+// countAdoptableUnits leaves a quarter of the admission limit to this node's own clients.
+func (f *Forwarder) countAdoptableUnits() int {
+	units, limit := f.pool.GetOccupancy()
+	return limit*3/4 - units
+}
+
+// addToPool drops what does not fit, which the follower sends again.
+func (f *Forwarder) addToPool(sender *peers.Peer, batch sigverify.HintedList, admissions []rules.Admission, rejectedIndexes []int) {
 	slices.Sort(rejectedIndexes)
 	for index := range batch {
 		if _, isRejected := slices.BinarySearch(rejectedIndexes, index); isRejected {
 			continue
 		}
+		if admissions[index].Refusal != nil {
+			if f.inadmissibleUnits[sender] >= maxInadmissibleUnits {
+				continue
+			}
+			f.inadmissibleUnits[sender] += flowcontrol.CountUnits(batch[index].Transaction)
+		}
 		batch[index : index+1].ReplaceWithCopies() // The pool counts only the transaction's own bytes.
-		if f.pool.Add(batch[index].Transaction, batch[index].Hints) != nil {
+		if f.countAdoptableUnits() <= 0 || f.pool.Add(batch[index].Transaction, batch[index].Hints) != nil {
 			return
 		}
 	}

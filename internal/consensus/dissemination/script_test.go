@@ -22,9 +22,9 @@ import (
 // fixedLimits makes the scripts independent of the flow controller.
 type fixedLimits struct{}
 
-func (fixedLimits) GetCapacity() int                   { return 1000 }
-func (fixedLimits) GetBlockLimit(uint64, uint32) int   { return 1000 }
-func (fixedLimits) GetForwardLimit(uint64, uint32) int { return 10 }
+func (fixedLimits) GetCapacity() int         { return 1000 }
+func (fixedLimits) GetBlockLimit(uint32) int { return 1000 }
+func (fixedLimits) GetForwardLimit() int     { return 10 }
 
 // fixedProposers accepts v1 unless it isOutranked, and finds v2 plausible too.
 type fixedProposers struct{ isOutranked bool }
@@ -43,7 +43,7 @@ func newConfig(n *consensustest.Node) Config {
 	return Config{Key: n.GetKey("v0"), Genesis: n.Genesis, Chain: n.Chain, Verifier: sigverify.New(), Limits: fixedLimits{}, Logger: n.Logger}
 }
 
-// buildBatch returns count valid transfers and, with the flag invalid, one with a wrong signature.
+// buildBatch returns count valid transfers, unfunded ones from an empty account and, with the flag invalid, one with a wrong signature.
 func buildBatch(n *consensustest.Node, a consensustest.Arguments) sigverify.HintedList {
 	var transactions protocol.Transactions
 	for range a.GetInt("count") {
@@ -55,6 +55,12 @@ func buildBatch(n *consensustest.Node, a consensustest.Arguments) sigverify.Hint
 		invalid, err := body.AttachSignatures(payer.Sign(protocol.Hash{}))
 		require.NoError(n.T, err)
 		transactions = append(transactions, invalid)
+	}
+	for nonce := range uint64(a.GetInt("unfunded")) {
+		sender := n.GetKey("f1")
+		unfunded, err := protocol.NewBody(n.Genesis, n.WallTimeMs()+10_000, nonce, protocol.Transfer{Amount: protocol.NewAmount(1)}, sender.PublicKey()).Sign(sender)
+		require.NoError(n.T, err)
+		transactions = append(transactions, unfunded)
 	}
 	return sigverify.AttachHints(transactions...)
 }
@@ -109,9 +115,10 @@ func TestForwarderScripts(t *testing.T) {
 			},
 			"lose-messages": func(a consensustest.Arguments) { f.HandleLoss(n.GetPeer(a.GetString("to"))) },
 			"adopt": func(a consensustest.Arguments) {
-				n.RecordEffects(f.AdoptTransactions(n.GetPeer("f0"), buildBatch(n, a), n.Chain.Head(), n.WallTimeMs()))
+				n.RecordEffects(f.AdoptTransactions(n.GetPeer(a.GetString("from")), buildBatch(n, a), n.Chain.Head(), n.WallTimeMs()))
 			},
-			"pending": func(consensustest.Arguments) { n.Printf("%d pending", pool.Len()) },
+			"limit-admission": func(a consensustest.Arguments) { pool.SetAdmissionLimit(a.GetInt("units")) },
+			"pending":         func(consensustest.Arguments) { n.Printf("%d pending", pool.Len()) },
 			"finish-height": func(a consensustest.Arguments) {
 				leftBehindCount, omittedCount := f.FinishHeight(a.GetDuration("cutoff"), false)
 				n.Printf("%d left behind, %d omitted", leftBehindCount, omittedCount)

@@ -14,22 +14,21 @@ type senderQueue struct {
 	waitingSystem, waitingPayments, selected sigverify.HintedList
 	// load is the part of pendingBlock.load that this sender has supplied.
 	load                        float64
-	receivedCount, receivedSize int
-	creditCount                 int
+	receivedUnits, receivedSize int
+	waitingUnits, creditUnits   int
 	// These count signatures: those of selected, and those in segments that are being verified.
 	unsentCount, unverifiedCount int
 	hasLastBatch                 bool
 }
 
-func (q *senderQueue) addTransaction(transaction sigverify.Hinted) {
+func (q *senderQueue) addTransaction(transaction sigverify.Hinted, units int) {
+	q.receivedUnits, q.waitingUnits = q.receivedUnits+units, q.waitingUnits+units
 	if rules.IsSystemTransaction(transaction.Transaction) {
 		q.waitingSystem = append(q.waitingSystem, transaction)
 	} else {
 		q.waitingPayments = append(q.waitingPayments, transaction)
 	}
 }
-
-func (q *senderQueue) countWaiting() int { return len(q.waitingSystem) + len(q.waitingPayments) }
 
 // getNextList returns the list whose first transaction is selected next.
 func (q *senderQueue) getNextList() *sigverify.HintedList {

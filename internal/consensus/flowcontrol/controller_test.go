@@ -3,17 +3,17 @@ package flowcontrol
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"nerova.example/ledger/internal/consensus/consensustest"
+	"nerova.example/ledger/protocol"
 )
 
 func TestScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata", func(n *consensustest.Node) consensustest.Component {
 		c := NewController()
 		return consensustest.Component{BeginHeight: func() { c.BeginHeight(n.Current) }, Commands: consensustest.Commands{
-			"limits": func(a consensustest.Arguments) {
-				height, round := n.Current.Height()+uint64(a.GetInt("height-offset")), uint32(a.GetInt("round"))
-				n.Printf("block=%d forward=%d", c.GetBlockLimit(height, round), c.GetForwardLimit(height, round))
-			},
+			"forward-limit": func(consensustest.Arguments) { n.Printf("forward=%d", c.GetForwardLimit()) },
 			"proposer-limits": func(a consensustest.Arguments) {
 				blockLimit, count := c.GetCapacity(), a.GetInt("count")
 				n.Printf("stream=%d cutoff=%d credit=%d", ComputeStreamLimit(blockLimit, a.GetDuration("time-left")),
@@ -22,16 +22,14 @@ func TestScripts(t *testing.T) {
 			"commit": func(a consensustest.Arguments) {
 				for range max(1, a.GetInt("repeat")) {
 					effects := c.HandleCommit(Commit{
-						TransactionCount: a.GetInt("count"), OwnCount: a.GetInt("own"), LeftBehindCount: a.GetInt("left-behind"),
-						Round: uint32(a.GetInt("round")), IsLeaderless: a.HasKey("leaderless"), IsAfterOutage: a.HasKey("outage"),
+						Units: a.GetInt("units"), OwnUnits: a.GetInt("own"), LeftBehindUnits: a.GetInt("left-behind"),
+						IsLeaderless: a.HasKey("leaderless"), IsAfterOutage: a.HasKey("outage"),
 						DecisionDuration: a.GetDuration("decision"), ExecutionDuration: a.GetDuration("execution"),
 					})
-					n.Printf("capacity=%d admission=%d", c.GetCapacity(), effects[0].(SetAdmissionLimit).Count)
+					n.Printf("capacity=%d admission=%d", c.GetCapacity(), effects[0].(SetAdmissionLimit).Units)
 					n.BeginHeight()
 				}
 			},
-			"enter-round":   func(a consensustest.Arguments) { c.EnterRound(uint32(a.GetInt("round"))) },
-			"record-voters": func(a consensustest.Arguments) { n.RecordVoters(a.GetInt("absent")) },
 			"fail-round": func(a consensustest.Arguments) {
 				for range max(1, a.GetInt("repeat")) {
 					c.HandleFailedRound(a.GetInt("decoded"))
@@ -40,4 +38,13 @@ func TestScripts(t *testing.T) {
 			},
 		}}
 	})
+}
+
+func TestUnitsCoverBytesAndSignatures(t *testing.T) {
+	for _, testCase := range []struct{ signerCount, payloadSize, expectedUnits int }{{1, 52, 1}, {1, 200, 1}, {3, 52, 3}, {1, 76_000, 297}} {
+		body := protocol.Body{Signers: make([]protocol.PublicKey, testCase.signerCount), Payload: make([]byte, testCase.payloadSize)}
+		transaction, err := body.AttachSignatures(make([]protocol.Signature, testCase.signerCount)...)
+		require.NoError(t, err)
+		require.Equal(t, testCase.expectedUnits, CountUnits(transaction))
+	}
 }

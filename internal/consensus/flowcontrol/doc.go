@@ -1,28 +1,21 @@
-// Package flowcontrol derives every limit on the flow of transactions from one
-// number, the capacity: how many transactions a block can hold and still be
-// decided within commitBudget of its cutoff. Its inputs are committed blocks and
-// this node's own measurements. No peer's claim enters it.
+// Package flowcontrol derives every limit on the flow of transactions from one number,
+// the capacity of a block. Its inputs are committed blocks and this node's own
+// measurements. No peer's claim enters it. All amounts are in units (see CountUnits).
 //
 // # Capacity
 //
-// The time to decide a block is a network delay plus a cost per transaction. Each
-// committed block therefore gives two values:
+// The time from a block's cutoff to its decision is a fixed delay plus a cost per unit.
+// The capacity bounds only the second part, to workBudget. A slow quorum therefore
+// makes blocks later, and makes them smaller only as far as smaller blocks are faster.
 //
-//   - An estimate: its count, plus what the unused budget buys at the locally
-//     measured cost. The capacity is the median of the last three estimates.
-//   - A proven count: its count, scaled in proportion to the budget. That treats
-//     even the delay as cost, so it is a lower bound. The capacity never falls below
-//     the highest recent one, whatever a slow or faulty proposer does in between.
+//   - While blocks have under a quarter of the capacity, the cost follows from the
+//     local execution time. A faulty proposer's delay has no effect on it.
+//   - For larger blocks, a filter estimates it from how the duration changes with the
+//     size. If a backlog keeps the size constant, every few blocks one has half the size.
+//   - A failed round lowers the capacity, to between a half and a quarter, if its
+//     block was larger than those that commit or than half of the capacity.
 //
-// A failed round lowers the capacity, to between a half and a quarter, only if this
-// node decoded more than half of the proven count for it.
-// An outage, which is a height that exceeds the bound on block gaps,
-// says nothing about the capacity and leaves it unchanged.
-//
-// A bare quorum waits for its slowest member, which no block with spare voters has
-// measured. Its blocks therefore start at half of the capacity, or of initialCapacity
-// if that is higher. Each block that it decides within the budget proves up to a
-// quarter more than its own size. The capacity remains the upper bound.
+// A crashed proposer and an outage say nothing about the capacity, and leave it unchanged.
 //
 // # Limits
 //
@@ -30,8 +23,7 @@
 // equal part. A node is backlogged while full blocks leave its transactions behind.
 //
 //	Limit      Value                             Purpose
-//	block      the capacity; a fifth of it if    The block is decided in time.
-//	           there is no time to stream it
+//	block      the capacity                      The block is decided in time.
 //	stream     half of the block limit 1 s       Capacity remains for the senders
 //	           before the cutoff, then rising    that come later.
 //	cutoff     a third of the block limit        Little work follows the cutoff.
@@ -39,13 +31,12 @@
 //	forward    two shares; one if backlogged     All senders together do not
 //	credit     half of the unassigned part       saturate the proposer, but one
 //	           of the block limit                busy sender can fill the block.
-//	admission  24 shares, halved by each         A burst waits, and lasting
-//	           backlogged block down to 3;       overload is refused.
-//	           at most 3 blocks
+//	admission  3 blocks; at most 24 shares if    The backlog of a burst or an
+//	           backlogged, halved from the       outage waits, and lasting
+//	           fifth such block down to 3        overload is refused.
 //
 // Within the block limit, a proposer serves the sender that has supplied the least
-// first, so a sender's flood displaces only its own transactions. The backlog of an
-// outage is no overload: the admission limit then starts six halvings higher.
+// first, so a sender's flood displaces only its own transactions.
 //
-// journal/flow-control.md has the measurements behind the model.
+// journal/block-cost-model.md has the measurements behind the model.
 package flowcontrol

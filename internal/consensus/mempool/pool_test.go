@@ -1,10 +1,13 @@
 package mempool_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/consensus/flowcontrol"
 	"nerova.example/ledger/internal/consensus/mempool"
 	"nerova.example/ledger/protocol"
 )
@@ -21,7 +24,7 @@ func signOperation(t *testing.T, operation protocol.Operation, expiryMs uint64) 
 
 func requireTaken(t *testing.T, pool *mempool.Pool, height uint64, maxCount, expectedBacklogCount int, expected ...*protocol.Transaction) {
 	t.Helper()
-	taken, backlogCount := pool.TakeUnforwarded(height, maxCount)
+	taken, _, backlogCount := pool.TakeUnforwarded(height, maxCount)
 	actual, _ := taken.Unzip()
 	require.Equal(t, append(protocol.Transactions{}, expected...), actual)
 	require.Equal(t, expectedBacklogCount, backlogCount)
@@ -53,6 +56,26 @@ func TestFullPoolStillCarriesReadinessSignals(t *testing.T) {
 	signal := signOperation(t, protocol.Signal{Counter: 1}, 1)
 	require.NoError(t, pool.Add(signal, nil))
 	requireTaken(t, pool, 1, 0, 1, signal)
+}
+
+func TestLargeSystemTransactionsCountByTheirSize(t *testing.T) {
+	pool := mempool.New()
+	pool.SetAdmissionLimit(1000)
+	action := protocol.SetParameters{Parameters: protocol.Parameters{NetworkName: strings.Repeat("a", 255)}}
+	proposal := protocol.Propose{Actions: slices.Repeat([]protocol.Action{action}, 256)}
+	var admitted protocol.Transactions
+	for range 4 {
+		admitted = append(admitted, signOperation(t, proposal, 1))
+		require.NoError(t, pool.Add(admitted[len(admitted)-1], nil))
+	}
+	require.ErrorIs(t, pool.Add(signOperation(t, proposal, 1), nil), mempool.ErrFull)
+
+	// Only the first is in the reserve, which still takes a signal.
+	signal := signOperation(t, protocol.Signal{Counter: 1, Versions: make([]protocol.VersionDigest, 8)}, 1)
+	require.NoError(t, pool.Add(signal, nil))
+	requireTaken(t, pool, 1, 0, flowcontrol.CountUnits(admitted[1:]...), admitted[0], signal)
+	pool.RemoveSettled(nil, 1)
+	require.Equal(t, 1000, pool.CountFreeSlots(false))
 }
 
 func TestPriorityIsBoundedAndPrecedesTheBacklog(t *testing.T) {

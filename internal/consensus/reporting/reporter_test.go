@@ -16,7 +16,7 @@ func TestScripts(t *testing.T) {
 		pool, version := mempool.New(), protocol.Version(4)
 		r := NewReporter(n.GetKey("v0"), pool, n.Logger)
 		finishHeight := func() {
-			submitted, _ := pool.TakeUnforwarded(n.Current.Height(), 0)
+			submitted, _, _ := pool.TakeUnforwarded(n.Current.Height(), 0)
 			for _, transaction := range submitted {
 				report, err := codec.Decode(transaction.Payload(), protocol.ReadProposerReport)
 				require.NoError(n.T, err)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,6 +55,51 @@ func TestFloodOfOneForwarderDelaysNoOther(t *testing.T) {
 			require.Less(t, load.computeP99(0), 1700*time.Millisecond)
 		})
 	}
+}
+
+// Each of the transactions has 76 kB, is validly signed and passes the admission policy.
+func TestLargeTransactionsDelayNoPayment(t *testing.T) {
+	action := protocol.SetParameters{Parameters: protocol.Parameters{NetworkName: strings.Repeat("a", 255)}}
+	proposal := protocol.Propose{Actions: slices.Repeat([]protocol.Action{action}, 256)}
+	for name, isFollowerBatch := range map[string]bool{"as_follower": true, "to_proposers": false} {
+		t.Run(name, func(t *testing.T) {
+			flood := behavior{name: name, react: func(p *process, _ *host, message wire.Message) bool {
+				if outline, _ := message.(wire.Outline); outline.Height == 8 {
+					for range 8 {
+						var batch wire.Forward
+						if !isFollowerBatch {
+							batch.Height = outline.Height + 1
+						}
+						for range 25 {
+							batch.Transactions = append(batch.Transactions, sigverify.Hinted{Transaction: p.simulation.signOperation(proposal, longValidity, p.host.key)})
+						}
+						p.simulation.sendMessage(p, batch, p.simulation.listKeys())
+					}
+				}
+				return false
+			}}
+			s := newLoadedScenario(t, 7, 4, 15*time.Second, flood)
+			load := offerLoad(s, 100)
+			load.runUntilSettled(t)
+			t.Logf("p99 %s, %d refused", load.computeP99(0), load.refusedCount)
+			require.Zero(t, load.refusedCount)
+			require.Less(t, load.computeP99(0), 3*time.Second)
+		})
+	}
+}
+
+func TestSlowQuorumKeepsItsThroughput(t *testing.T) {
+	const duration = 30 * time.Second
+	s := newLoadedScenario(t, 4, 4, duration)
+	s.scheduleAt(loadStartAt, func() {
+		s.killHost(s.hosts[3], s.plan.faultsEndAt-s.now)
+		s.addLatency(400*time.Millisecond, duration)
+	})
+	load := offerLoad(s, 3000)
+	load.runUntilSettled(t)
+	t.Logf("p99 %s, %d refused", load.computeP99(0), load.refusedCount)
+	require.Zero(t, load.refusedCount)
+	require.Less(t, load.computeP99(0), 6*time.Second)
 }
 
 func TestWronglySignedCopiesDelayNoOriginal(t *testing.T) {

@@ -27,8 +27,6 @@ var edits = []edit{
 	scaleConstant("consensus/flowcontrol", "minCapacity", "/"),
 	scaleConstant("consensus/flowcontrol", "initialCapacity", "/"),
 	scaleConstant("consensus/flowcontrol", "maxExtrapolatedCount", "/"),
-	scaleConstant("consensus/flowcontrol", "minAdmissionLimit", "/"),
-	scaleConstant("consensus/flowcontrol", "minCost", "*"),
 	scaleConstant("consensus/dissemination", "minSegmentCount", "/"),
 	scaleConstant("consensus/dissemination", "maxUnverifiedCount", "/"),
 	scaleConstant("network/broadcast", "MaxSegmentSize", "/"),
