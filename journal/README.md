@@ -82,6 +82,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [payment-batches](payment-batches.md): paying each row of a file at most once.
 - [payment-keys](payment-keys.md): payment files on idempotency keys, and forgotten labels.
 - [payment-ids](payment-ids.md): a key from the payer's name alone, and receipts that prove the contents.
+- [payment-file-ids](payment-file-ids.md): rows named by the payer, and the migration of earlier state directories.
 - [csv-ambiguity](csv-ambiguity.md): refusing CSV input that has two readings.
 - [genesis-assembly](genesis-assembly.md): one genesis hash without a trusted assembler.
 - [dashboard-and-metrics](dashboard-and-metrics.md): monitoring that does not slow the event loop.

@@ -76,11 +76,11 @@ func (b *benchmark) getKeyPath() string { return devnet.GetAccountKeyPath(b.netw
 
 // measurePaymentFile pays each row to a new account.
 func (b *benchmark) measurePaymentFile() {
-	path, contents := b.getPath("payments.csv"), []byte("to,amount,reference\n")
+	path, contents := b.getPath("payments.csv"), []byte("payment_id,to,amount,reference\n")
 	for row := range uint64(b.rowCount) {
 		var address protocol.Address
 		binary.BigEndian.PutUint64(address[:], row)
-		contents = fmt.Appendf(contents, "%s,0.01,INV-%d\n", address, row)
+		contents = fmt.Appendf(contents, "%d,%s,0.01,INV-%[1]d\n", row, address)
 	}
 	if err := os.WriteFile(path, contents, 0o600); err != nil {
 		b.fail(err)
@@ -107,7 +107,7 @@ func (b *benchmark) measurePaymentFile() {
 	}
 	var lineCount lineCounter
 	measureCommand("verify %d receipts", &lineCount, func() error { return requireEqual("receipt count", b.rowCount, int(lineCount)) },
-		"receipt", "verify", batch.NewPaths(path, "", "").Receipts)
+		"receipt", "verify", batch.NewPaths(path, "").Receipts)
 	fmt.Printf("# peak KiB of these commands: %d\n", peakKiB)
 }
 

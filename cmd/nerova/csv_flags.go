@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -14,10 +13,9 @@ var csvFlagNames = []string{"decimal-separator", "ignore-column", "expect-total"
 
 // addCSVFlags returns options that lack only the assets.
 func addCSVFlags(command *cobra.Command) *csvfile.Options {
-	options := &csvfile.Options{ReportIgnoredColumn: func(name string) { printNotice(command, fmt.Sprintf("Ignoring column %q", name)) }}
-	flags := command.Flags()
+	options, flags := &csvfile.Options{}, command.Flags()
 	flags.StringVar(&options.DecimalSeparator, "decimal-separator", "", "`character` before the decimals in the file, . or , (needed for amounts such as 1,234)")
-	flags.StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "`name` of a column whose amounts, currencies, addresses or statuses do not apply; repeatable")
+	flags.StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "`name` of a column that is not read; any other unknown column is an error; repeatable")
 	flags.StringArrayVar(&options.ExpectedTotals, "expect-total", nil, "`sum` that the file must have, such as 1234.50, or EUR=1234.50 once for each asset")
 	flags.Func("expect-rows", "`count` of rows that the file must have, without headers and totals", func(text string) error {
 		rowCount, err := strconv.Atoi(text)

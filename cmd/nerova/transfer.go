@@ -22,10 +22,9 @@ func newTransferCommand() *cobra.Command {
 		Use:   "transfer --key FILE (--to ADDRESS --amount AMOUNT | --file CSV)",
 		Short: "Pay one recipient or a CSV file, and verify the receipts",
 		Long: "Pay one recipient or a CSV file, and verify the receipts.\n\nWith --to:\n" + repetitionHelp + "\n\nWith --file:\n" +
-			"The columns are to, amount, and optionally asset and reference. Every row is\n" +
-			"validated before any is sent. A row is paid once, however the file is copied,\n" +
-			"split or merged. To pay the same rows again on purpose, give each payment its\n" +
-			"own --label. Files need protocol version 4.",
+			"The columns are payment_id, to, amount, and optionally asset and reference. Every\n" +
+			"row is validated before any is sent. The account pays each ID once, however the\n" +
+			"file is copied, split, merged or edited. Files need protocol version 4.",
 		Example: "  nerova transfer --key alice.key --to nrv5c1e... --amount 12.50 --asset EUR --receipt rent.receipts\n" +
 			"  nerova transfer --key alice.key --file payments.csv --dry-run\n" +
 			"  nerova transfer --key alice.key --file payments.csv",

@@ -16,9 +16,9 @@ type paymentFileReport struct {
 	*batch.Paths
 }
 
-func (r paymentFileReport) selectError(runError error) error {
+func (r paymentFileReport) explainRunError(runError error) error {
 	switch {
-	case errors.Is(runError, batch.ErrLabelOmitted):
+	case errors.Is(runError, batch.ErrConflict):
 		return runError
 	case runError != nil:
 		err := fmt.Errorf("%w\nrun the same command again to continue; it pays no row twice", runError)
@@ -33,18 +33,26 @@ func (r paymentFileReport) selectError(runError error) error {
 	}
 }
 
-// addClosedKeys fails the command, because a row that is identical to a paid one may
-// be a second debt. The code is exitKeyConsumed only if every other row is paid.
-func (r paymentFileReport) addClosedKeys(err error) error {
-	if r.CanceledCount > 0 {
-		err = errors.Join(err, fmt.Errorf("%d rows are canceled: they belong to a batch with a --label, or the account canceled their keys", r.CanceledCount))
+// addClosedRows fails the command if this batch cannot pay a row, because the payer may
+// have reused its ID for another debt. The code is exitKeyConsumed only if no row is unpaid.
+func (r paymentFileReport) addClosedRows(err, conflicts error) error {
+	if r.Paths != nil && r.Unpaid != "" {
+		err = errors.Join(err, fmt.Errorf("the earlier release left rows unpaid, and their old keys are now canceled: pay them with --file %s", r.Unpaid))
+	} else if r.CanceledCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%d rows are canceled: no payment can use their IDs", r.CanceledCount))
 	}
-	if r.ConsumedCount == 0 {
-		return err
+	if conflicts != nil {
+		err = errors.Join(err, &exitError{code: exitConflict, cause: conflicts})
 	}
-	consumed := fmt.Errorf("%d rows are consumed: identical rows are already paid, and this batch has no receipts of them; "+
-		"if one is a further payment, give it a new reference", r.ConsumedCount)
-	if err == nil && r.ConsumedCount+r.PaidCount == r.RowCount {
+	var consumed error
+	if r.PaidEarlierCount > 0 {
+		consumed = fmt.Errorf("%d rows are paid_earlier: another file or command paid their IDs; if one is a further payment, give it a new ID", r.PaidEarlierCount)
+	}
+	if r.ConsumedCount > 0 {
+		consumed = errors.Join(consumed, fmt.Errorf("%d rows are consumed: their IDs are paid, and no listed node shows with which contents; "+
+			"add an archive to --node", r.ConsumedCount))
+	}
+	if err == nil && consumed != nil && r.PaidCount+r.PaidEarlierCount+r.ConsumedCount == r.RowCount {
 		return &exitError{code: exitKeyConsumed, cause: consumed}
 	}
 	return errors.Join(err, consumed)
@@ -52,30 +60,31 @@ func (r paymentFileReport) addClosedKeys(err error) error {
 
 func (r paymentFileReport) writeText(w io.Writer) {
 	if len(r.Rows) > 0 {
-		fmt.Fprintln(w, "LINE\tTO\tAMOUNT\tSTATUS\tREFERENCE")
+		fmt.Fprintln(w, "LINE\tPAYMENT ID\tTO\tAMOUNT\tSTATUS\tREFERENCE")
 		for _, row := range r.Rows {
-			fmt.Fprintf(w, "%d\t%s\t%s %s\t%s\t%q\n", row.Line, row.To, row.Amount, row.Asset, row.Status, row.Reference)
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s %s\t%s\t%q\n", row.Line, row.ID, row.To, row.Amount, row.Asset, row.Status, row.Reference)
 		}
 		fmt.Fprintln(w)
 	}
-	fmt.Fprintf(w, "Rows:\t%d\nPaid now:\t%d\nPaid earlier:\t%s\nConsumed:\t%s\n", r.RowCount, r.NewlyPaidCount,
-		formatDatedCount(r.EarlierPaidCount, r.EarlierPaidBlocks), formatDatedCount(r.ConsumedCount, r.ConsumedBlocks))
-	fmt.Fprintf(w, "Canceled:\t%d\nFailed:\t%d\nUnknown:\t%d\nNot sent:\t%d\n", r.CanceledCount, r.FailedCount, r.UnknownCount, r.NotSentCount)
-	for _, total := range r.Totals {
-		fmt.Fprintf(w, "%s:\t%s paid now, %s paid earlier and %s consumed, of %s\n",
-			total.Asset, total.NewlyPaidAmount, total.EarlierPaidAmount, total.ConsumedAmount, total.Amount)
-	}
-	if r.Paths != nil {
-		fmt.Fprintf(w, "Results:\t%s\n", r.Results)
-		if r.Receipts != "" {
-			fmt.Fprintf(w, "Receipts:\t%s\n", r.Receipts)
+	fmt.Fprintf(w, "Rows:\t%d\nPaid:\t%d, of which %d in this run\n", r.RowCount, r.PaidCount, r.NewlyPaidCount)
+	writeField := func(name string, value any) {
+		if value != 0 && value != "" {
+			fmt.Fprintf(w, "%s:\t%v\n", name, value)
 		}
 	}
-}
-
-func formatDatedCount(rowCount int, blocks batch.BlockSpan) string {
-	if blocks == (batch.BlockSpan{}) {
-		return fmt.Sprint(rowCount)
+	writeField("Paid earlier", r.PaidEarlierCount)
+	writeField("Conflicts", r.ConflictCount)
+	writeField("Consumed", r.ConsumedCount)
+	writeField("Canceled", r.CanceledCount)
+	writeField("Failed", r.FailedCount)
+	writeField("Unknown", r.UnknownCount)
+	writeField("Not sent", r.NotSentCount)
+	for _, total := range r.Totals {
+		fmt.Fprintf(w, "%s:\t%s of %s paid, %s in this run\n", total.Asset, total.PaidAmount, total.Amount, total.NewlyPaidAmount)
 	}
-	return fmt.Sprintf("%d, %s", rowCount, blocks)
+	if r.Paths != nil {
+		writeField("Results", r.Results)
+		writeField("Receipts", r.Receipts)
+		writeField("Unpaid rows", r.Unpaid)
+	}
 }

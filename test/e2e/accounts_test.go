@@ -28,7 +28,7 @@ func TestAccountsManual(t *testing.T) {
 
 	const exitCodeUsage = 2
 	const pay, current = `nerova transfer --to $TREASURY --amount 10 --asset EUR `, ` --from $BANK --key dora.key --key ben.key`
-	payFile := "nerova transfer --label may --file " + writeLines(t, "to,asset,amount", treasury.String()+",EUR,5.00")
+	payFile := "nerova transfer --file " + writeLines(t, "payment_id,to,asset,amount", "rent-1,"+treasury.String()+",EUR,5.00")
 	for _, step := range []struct {
 		expectedCode            int
 		expectedOutput, command string

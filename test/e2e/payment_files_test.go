@@ -14,7 +14,11 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-const payFileCommand = "nerova transfer --key treasury.key --asset EUR --file "
+const (
+	// payLegacyFileArguments read a file without payment IDs.
+	payLegacyFileArguments = " transfer --key treasury.key --asset EUR --file "
+	payFileCommand         = "nerova transfer --key treasury.key --asset EUR --id-column reference --file "
+)
 
 // writeInvoices writes rowCount rows of the smallest unit, each with its own reference.
 func (p *payer) writeInvoices(name string, recipient protocol.Address, rowCount int) {
@@ -47,14 +51,13 @@ func TestPaymentFilesManual(t *testing.T) {
 	t.Parallel()
 	p := startPayer(t, latestRelease)
 	output := p.requireExitCode(0, extractShellBlocks(t, "payment-files.md"))
-	require.Regexp(t, `Paid now: +1\nPaid earlier: +3, (at|from) \d{4}-`, output)
-	require.Contains(t, output, "0.50 paid now, 2500.00 paid earlier")
-	require.Contains(t, output, "4 rows are consumed")
+	require.Contains(t, output, "2500.50 of 2500.50 paid, 0.50 in this run")
+	require.Contains(t, output, "4 rows are paid_earlier")
 	key, err := keyfile.Load(p.getPath("bank.key"))
 	require.NoError(t, err)
 	bank := key.PublicKey().Address()
-	require.Equal(t, "500100", p.getUnits(bank, 0))
-	require.Equal(t, "19900", p.getUnits(bank, 1))
+	require.Equal(t, "250050", p.getUnits(bank, 0))
+	require.Equal(t, "9950", p.getUnits(bank, 1))
 	require.Contains(t, p.requireExitCode(0, "nerova receipt verify payments.receipts"), "Verified receipts: 4")
 }
 
@@ -62,14 +65,11 @@ func TestKilledAndConcurrentRunsPayEachRowOnce(t *testing.T) {
 	t.Parallel()
 	const rowCount, pay = 10_000, payFileCommand + "payments.csv"
 	p, recipient := startPayer(t, latestRelease), protocol.Address{1}
-	writeFile := func(header, rowFormat string) {
-		require.NoError(t, os.WriteFile(p.getPath("payments.csv"), []byte(header+strings.Repeat(fmt.Sprintf(rowFormat, recipient), rowCount)), 0o600))
-	}
-	writeFile("to,amount\n", "%s,0.01\n")
+	p.writeInvoices("payments.csv", recipient, rowCount)
 	for recordIndex := range 5 {
 		p.killAtRecord(pay, recordIndex)
 	}
-	writeFile("Payments\r\nTo;Amount\r\n", "%s;0,01\r\n")
+	p.requireExitCode(0, `{ echo Payments; tr ',.' ';,' < payments.csv; } > saved.csv && mv saved.csv payments.csv`)
 	first, second := p.newShell(pay), p.newShell(pay)
 	require.NoError(t, first.Start())
 	require.Contains(t, []error{second.Run(), first.Wait()}, nil)
@@ -80,58 +80,66 @@ func TestKilledAndConcurrentRunsPayEachRowOnce(t *testing.T) {
 
 func TestCopiesWithoutStatePayEachRowOnce(t *testing.T) {
 	t.Parallel()
-	const rowCount, label = 2000, " --label may"
+	const rowCount = 2000
 	p, recipient := startPayer(t, latestRelease), protocol.Address{1}
 	p.writeInvoices("first.csv", recipient, rowCount)
 	p.requireExitCode(0, "{ head -n 1 first.csv; tail -n +2 first.csv | sort -r; } > second.csv")
-	first, second := p.newShell(payFileCommand+"first.csv"+label), p.newShell(payFileCommand+"second.csv"+label)
+	first, second := p.newShell(payFileCommand+"first.csv"), p.newShell(payFileCommand+"second.csv")
 	require.NoError(t, first.Start())
 	require.Error(t, errors.Join(second.Run(), first.Wait()))
-	for _, status := range []string{"paid", "consumed"} {
-		require.Equal(t, rowCount, p.countResults("first.may", status)+p.countResults("second.may", status), status)
+	for _, status := range []string{"paid", "paid_earlier"} {
+		require.Equal(t, rowCount, p.countResults("first", status)+p.countResults("second", status), status)
 	}
 
-	p.writeInvoices("part.csv", recipient, 3)
-	require.Contains(t, p.requireExitCode(6, payFileCommand+"part.csv"+label), "3 rows are consumed")
-	require.Contains(t, p.requireExitCode(1, payFileCommand+"part.csv"), "3 rows are canceled")
 	p.writeInvoices("merged.csv", recipient, rowCount+1)
-	require.Contains(t, p.requireExitCode(1, payFileCommand+"merged.csv"), "--label appears to be missing")
-	require.Regexp(t, `0\.01 EUR +consumed +"INV-1999"\n2002 .* not_sent +"INV-2000"`, p.requireExitCode(1, payFileCommand+"merged.csv --dry-run"+label))
-	require.Regexp(t, `Paid now: +1\n`, p.requireExitCode(6, payFileCommand+"merged.csv"+label))
+	require.Regexp(t, `0\.01 EUR +paid_earlier +"INV-1999"\n2002 .* not_sent +"INV-2000"`, p.requireExitCode(1, payFileCommand+"merged.csv --dry-run"))
+	require.Regexp(t, `line 2: the ID paid 0.01 EUR .* but the row has 0.02 EUR`,
+		p.requireExitCode(7, "sed 2s/0.01,/0.02,/ merged.csv > corrected.csv && "+payFileCommand+"corrected.csv"))
+	require.Contains(t, p.requireExitCode(1, "cat first.csv merged.csv > both.csv && "+payFileCommand+"both.csv"), `"INV-0" repeats that of line 2`)
+	require.Contains(t, p.requireExitCode(1, "nerova"+payLegacyFileArguments+"merged.csv"), `no column "payment_id"`)
+	require.Contains(t, p.requireExitCode(6, payFileCommand+"merged.csv"), "1, of which 1 in this run")
+	p.requireExitCode(7, "nerova transfer --key treasury.key --asset EUR --amount 5 --payment-id inv-7 --to "+recipient.String())
 	require.Equal(t, fmt.Sprint(rowCount+1), p.getUnits(recipient, 0))
 }
 
-func TestBatchesOfRelease3KeepTheirProtection(t *testing.T) {
-	t.Parallel()
-	const rowCount = 10_000
-	p, recipient := startPayer(t, latestRelease), protocol.Address{1}
-	release3Command := strings.Replace(payFileCommand, "nerova", getReleasePath(3), 1)
-	if !strings.Contains(p.requireExitCode(0, getReleasePath(3)+" transfer --help"), "--state-directory") {
-		t.Skip("needs release 3 from its pinned commit")
+// getPinnedPayCommand returns the command with which an earlier release pays a file.
+func (p *payer) getPinnedPayCommand(release int) string {
+	if !strings.Contains(p.requireExitCode(0, getReleasePath(release)+" transfer --help"), "--label") {
+		p.t.Skipf("needs release %d from its pinned commit", release)
 	}
-	p.writeInvoices("payments.csv", recipient, rowCount)
-	// Records 0 to 2 precede the signatures, and record 3 has the first receipts.
-	p.killAtRecord(release3Command+"payments.csv", 3)
-	p.writeInvoices("payments.csv", recipient, rowCount+1)
-	p.requireExitCode(0, payFileCommand+"payments.csv")
-	require.Contains(t, p.requireExitCode(0, "nerova receipt verify payments.receipts | tail"), fmt.Sprint("Verified receipts: ", rowCount+1))
+	return getReleasePath(release) + payLegacyFileArguments
+}
 
-	p.writeInvoices("paid.csv", recipient, 2)
-	p.requireExitCode(0, release3Command+"paid.csv --label may && cp -r paid.csv.may.batch older")
-	p.writeInvoices("paid.csv", recipient, 3)
-	p.requireExitCode(0, release3Command+"paid.csv --label may && mkdir other && cp paid.csv other/ && cp paid.csv copy.csv")
-	for arguments, expected := range map[string]string{
-		"copy.csv --label may":                               "shares most rows",
-		"other/paid.csv --label may":                         "another batch that contains line",
-		"other/paid.csv":                                     "another batch that contains line",
-		"paid.csv --label may --state-directory other/empty": "has no record",
-		"paid.csv --label may --state-directory older":       "older copy",
-		"paid.csv --label june --state-directory older":      "belongs to the batch with --label may",
-	} {
-		require.Contains(t, p.requireExitCode(1, payFileCommand+arguments), expected, arguments)
+func TestMigratedFileCannotBePaidByItsEarlierRelease(t *testing.T) {
+	t.Parallel()
+	const migrate = "nerova" + payLegacyFileArguments + "may.csv --state-directory "
+	for _, release := range []int{3, 4} {
+		t.Run(fmt.Sprint("release ", release), func(t *testing.T) {
+			t.Parallel()
+			p, recipient := startPayer(t, latestRelease), protocol.Address{1}
+			payEarlier := p.getPinnedPayCommand(release) + "may.csv --label may"
+			p.writeInvoices("may.csv", recipient, 2)
+			p.requireExitCode(0, payEarlier+" && cp -r may.csv.may.batch older")
+			p.writeInvoices("may.csv", recipient, 3)
+			p.requireExitCode(0, payEarlier)
+			require.Contains(t, p.requireExitCode(1, payFileCommand+"may.csv"), "--state-directory may.csv.may.batch")
+			require.Contains(t, p.requireExitCode(0, migrate+"may.csv.may.batch"), "3, of which 0 in this run")
+			if release == 3 {
+				require.Contains(t, p.requireExitCode(5, migrate+"older"), "older copy")
+			} else {
+				require.Contains(t, p.requireExitCode(6, migrate+"older"), "1 rows are paid_earlier")
+			}
+
+			p.writeInvoices("may.csv", recipient, 5)
+			for range 2 {
+				require.Contains(t, p.requireExitCode(1, migrate+"may.csv.may.batch"), "--file may.may.unpaid.csv")
+				p.requireExitCode(0, "nerova transfer --key treasury.key --file may.may.unpaid.csv")
+			}
+			require.Contains(t, p.requireExitCode(1, payEarlier), "unknown record kind")
+			p.requireExitCode(1, payEarlier+" --state-directory older")
+			require.Equal(t, "5", p.getUnits(recipient, 0))
+		})
 	}
-	require.Regexp(t, `Paid earlier: +3,`, p.requireExitCode(0, payFileCommand+"paid.csv --label may"))
-	require.Equal(t, fmt.Sprint(rowCount+4), p.getUnits(recipient, 0))
 }
 
 func TestFileIsRefusedUntilVersion4IsActive(t *testing.T) {
@@ -144,16 +152,16 @@ func TestFileIsRefusedUntilVersion4IsActive(t *testing.T) {
 
 func TestInvalidRowStopsTheFileAndReferencesStayText(t *testing.T) {
 	t.Parallel()
-	const pay = payFileCommand + "payments.csv"
+	const pay = "nerova transfer --key treasury.key --asset EUR --file payments.csv"
 	p, recipient := startPayer(t, latestRelease), protocol.Address{1}
-	contents := fmt.Sprintf("to,amount,reference\n%[1]s,1,\"=1+1\x1b[2J\nAmount: 9\"\n%[1]s,1.000,\n", recipient)
+	contents := fmt.Sprintf("payment_id,to,amount,reference\na,%[1]s,1,\"=1+1\x1b[2J\tAmount: 9\"\nb,%[1]s,1.000,\n", recipient)
 	require.NoError(t, os.WriteFile(p.getPath("payments.csv"), []byte(contents), 0o600))
-	require.Contains(t, p.requireExitCode(1, pay), `line 4: amount "1.000" is 1 with a decimal point and 1000 with a decimal comma`)
+	require.Contains(t, p.requireExitCode(1, pay), `line 3: amount "1.000" is 1 with a decimal point and 1000 with a decimal comma`)
 	p.requireExitCode(2, "nerova transfer --key treasury.key --asset EUR --amount 1 --dry-run --to "+recipient.String())
 	require.Contains(t, p.requireExitCode(1, pay+" --decimal-separator . --expect-total 1001"), "sum to 2.00, but --expect-total is 1001.00")
 	require.Equal(t, "0", p.getUnits(recipient, 0))
-	require.Contains(t, p.requireExitCode(0, pay+" --decimal-separator . && cat payments.results.csv"), `,"'=1+1`)
+	require.Contains(t, p.requireExitCode(0, pay+" --decimal-separator . && cat payments.results.csv"), `,'=1+1`)
 	for _, script := range []string{"nerova receipt verify payments.receipts", "nerova statement " + recipient.String()} {
-		require.Contains(t, p.requireExitCode(0, script), `"=1+1\x1b[2J\nAmount: 9"`)
+		require.Contains(t, p.requireExitCode(0, script), `"=1+1\x1b[2J\tAmount: 9"`)
 	}
 }

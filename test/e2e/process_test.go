@@ -59,7 +59,12 @@ func reserveAddresses(tb testing.TB) (first, second string) {
 // startNodeProcess runs a node outside a devnet.Network until the test ends.
 func startNodeProcess(tb testing.TB, releaseNumber int, home, logPath string) *process.Process {
 	tb.Helper()
-	started, err := process.Start(process.Command{Path: getReleasePath(releaseNumber), Arguments: []string{"node", "--home", home}, LogPath: logPath})
+	return startNodeBinary(tb, getReleasePath(releaseNumber), home, logPath)
+}
+
+func startNodeBinary(tb testing.TB, binaryPath, home, logPath string) *process.Process {
+	tb.Helper()
+	started, err := process.Start(process.Command{Path: binaryPath, Arguments: []string{"node", "--home", home}, LogPath: logPath})
 	require.NoError(tb, err)
 	tb.Cleanup(started.Kill)
 	return started

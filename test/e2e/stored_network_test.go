@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,16 +20,19 @@ import (
 
 // extractStoredNetwork returns a working directory with the files that
 // test/releases/writefixture/network.sh describes. No node is running.
-func extractStoredNetwork(t *testing.T) *payer {
+func extractStoredNetwork(t *testing.T, release int) *payer {
+	// The stored blocks must be in the past and the stored transactions expired. The stored tokens last a year.
+	const minAge, maxAge = 10 * time.Minute, 360 * 24 * time.Hour
 	prepareDirectory(t)
-	p := &payer{t: t, directory: releases.ExtractFixture(t, "release-3-network.zip")}
+	p := &payer{t: t, directory: releases.ExtractNetwork(t, release)}
 	p.home = p.getPath("alpha")
 	document, err := genesis.Load(config.GenesisPath(p.home))
 	require.NoError(t, err)
-	if writtenAt := time.UnixMilli(int64(document.Checkpoint().Header.TimeMs)); time.Now().Before(writtenAt) {
-		t.Skipf("a node cannot continue blocks of %s, which is after the local time", writtenAt)
+	if age := time.Since(time.UnixMilli(int64(document.Checkpoint().Header.TimeMs))); age < minAge || age > maxAge {
+		buildWithShiftedClock(t, p.getPath("nerova"), minAge-age)
+	} else {
+		require.NoError(t, os.Symlink(getReleasePath(latestRelease), p.getPath("nerova")))
 	}
-	require.NoError(t, os.Symlink(getReleasePath(latestRelease), p.getPath("nerova")))
 	p.relocateStoredNodes()
 	return p
 }
@@ -53,7 +57,7 @@ func (p *payer) relocateStoredNodes() {
 
 // startStoredNode returns the mode and reason of the node in the home name once it has expectedMode.
 func (p *payer) startStoredNode(name, expectedMode string) string {
-	startNodeProcess(p.t, latestRelease, p.getPath(name), p.getPath(name+".log"))
+	startNodeBinary(p.t, p.getPath("nerova"), p.getPath(name), p.getPath(name+".log"))
 	return p.waitForOutput("nerova status --home " + name + " | grep -E -A 1 '^Mode: +" + expectedMode + "'")
 }
 
@@ -69,10 +73,16 @@ func (p *payer) waitForOutput(script string) string {
 	return string(output)
 }
 
-func TestStoredNetworkOfRelease3Continues(t *testing.T) {
-	t.Parallel()
+func TestStoredNetworkContinues(t *testing.T) { releases.RunForEachNetwork(t, continueStoredNetwork) }
+
+func continueStoredNetwork(t *testing.T, release int) {
+	const pay = "nerova transfer --key treasury.key --file "
 	const payee = `"$(nerova key show payee.key | awk '/^Address/ {print $2}')"`
-	p := extractStoredNetwork(t)
+	p := extractStoredNetwork(t, release)
+	if release >= 4 {
+		// The extracted signing record is a copy, and alpha has the whole quorum.
+		p.requireExitCode(0, "nerova fence override --accept-double-signing-risk")
+	}
 	p.startStoredNode("alpha", "voting")
 
 	require.Contains(t, p.requireExitCode(0, "nerova balance --token-file bank.token "+payee), "130.00")
@@ -86,10 +96,19 @@ func TestStoredNetworkOfRelease3Continues(t *testing.T) {
 		extractEntries(p.waitForOutput("nerova statement --json "+payee)))
 	require.Contains(t, p.requireExitCode(0, "nerova transaction submit signed.json"), "succeeded")
 
-	// Release 3 was killed before it learned that rows 6 to 10 were paid. Only row 11 is new.
-	p.waitForOutput(`nerova upgrade status | grep -E 'Active version: +4'`)
-	p.requireExitCode(0, `echo `+payee+`,EUR,1.00,INV-11 >> payments.csv && nerova transfer --key treasury.key --file payments.csv`)
-	require.Contains(t, p.requireExitCode(0, "nerova receipt verify payments.receipts"), "Verified receipts: 11")
+	// The release was killed before it learned that rows 6 to 10 were paid. Only row 11 is new.
+	p.waitForOutput(fmt.Sprintf(`nerova upgrade status | grep -E 'Active version: +%d'`, latestRelease))
+	require.Contains(t, p.requireExitCode(0, pay+"payments.csv && nerova receipt verify payments.receipts"), "Verified receipts: 10")
+	p.requireExitCode(1, `echo `+payee+`,EUR,1.00,INV-11 >> payments.csv && `+pay+"payments.csv")
+	require.Contains(t, p.requireExitCode(0, pay+"payments.unpaid.csv"), "1, of which 1 in this run")
+	if release >= 4 {
+		const supplier = `"$(nerova key show supplier.key | awk '/^Address/ {print $2}')"`
+		p.requireExitCode(0, pay+"paid.csv && "+pay+"payroll.csv --state-directory payroll.csv.may.batch")
+		p.requireExitCode(1, pay+"payroll.csv --state-directory payroll.csv.june.batch")
+		p.requireExitCode(0, pay+"payroll.june.unpaid.csv && nerova transfer --key treasury.key --amount 5 --payment-id Fee-1 --to "+supplier)
+		require.Contains(t, p.requireExitCode(0, "nerova balance --token-file auditor.token "+supplier), "21.00")
+		defer p.requireExitCode(0, "nerova certificate activate")
+	}
 
 	p.startStoredNode("reader", "following")
 	p.waitForOutput("nerova balance --home reader " + payee + " | grep -F 131.00")
@@ -97,9 +116,10 @@ func TestStoredNetworkOfRelease3Continues(t *testing.T) {
 	require.Contains(t, p.requireExitCode(0, "nerova balance "+payee), "131.00")
 }
 
-func TestStoredNodesThatRelease3StoppedStayStopped(t *testing.T) {
-	t.Parallel()
-	p := extractStoredNetwork(t)
-	require.Contains(t, p.startStoredNode("bravo", "diverged"), "divergence.json")
-	require.Contains(t, p.startStoredNode("charlie", "diverged"), "conflicting certificates")
+func TestStoredNodesThatStoppedStayStopped(t *testing.T) {
+	releases.RunForEachNetwork(t, func(t *testing.T, release int) {
+		p := extractStoredNetwork(t, release)
+		require.Contains(t, p.startStoredNode("bravo", "diverged"), "divergence.json")
+		require.Contains(t, p.startStoredNode("charlie", "diverged"), "conflicting certificates")
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"embed"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -30,4 +31,21 @@ func ExtractFixture(t *testing.T, name string) string {
 		require.NoError(t, os.Chmod(filepath.Join(directory, file.Name), file.Mode()&fs.ModePerm))
 	}
 	return directory
+}
+
+// ExtractNetwork is ExtractFixture for the files that writefixture/network.sh describes.
+func ExtractNetwork(t *testing.T, release int) string {
+	t.Helper()
+	return ExtractFixture(t, fmt.Sprintf("release-%d-network.zip", release))
+}
+
+// RunForEachNetwork runs test in parallel for each release that has a stored network.
+func RunForEachNetwork(t *testing.T, test func(t *testing.T, release int)) {
+	t.Parallel()
+	for _, release := range []int{3, 4} {
+		t.Run(fmt.Sprint("release ", release), func(t *testing.T) {
+			t.Parallel()
+			test(t, release)
+		})
+	}
 }

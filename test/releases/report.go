@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/protocol"
 )
 
 // AssertReportContains asserts that the JSON values in actual equal those in expected,
@@ -42,6 +44,11 @@ func assertValueContains(t *testing.T, path string, expected, actual any) {
 			}
 		}
 	default:
+		// Releases before 5 printed public keys without a checksum.
+		var key protocol.PublicKey
+		if text, _ := expected.(string); key.UnmarshalText([]byte(text)) == nil && actual == protocol.ChecksummedKey(key).String() {
+			return
+		}
 		assert.Equal(t, expected, actual, path)
 	}
 }

@@ -33,9 +33,10 @@ type storedNetwork struct {
 	directory string
 }
 
-func extractNetwork(t *testing.T) storedNetwork {
-	t.Parallel()
-	return storedNetwork{t: t, directory: releases.ExtractFixture(t, "release-3-network.zip")}
+func runOnStoredNetworks(t *testing.T, test func(*testing.T, storedNetwork)) {
+	releases.RunForEachNetwork(t, func(t *testing.T, number int) {
+		test(t, storedNetwork{t: t, directory: releases.ExtractNetwork(t, number)})
+	})
 }
 
 func (n storedNetwork) readFile(path string) []byte {
@@ -62,49 +63,54 @@ func (n storedNetwork) readReports() (reports map[string]string) {
 }
 
 func TestStoredFilesGiveTheReportsOfTheirRelease(t *testing.T) {
-	network := extractNetwork(t)
-	for commandLine, expected := range network.readReports() {
-		releases.AssertReportContains(t, commandLine, expected, network.runLatestRelease(commandLine+" --json"))
-	}
+	runOnStoredNetworks(t, func(t *testing.T, network storedNetwork) {
+		for commandLine, expected := range network.readReports() {
+			releases.AssertReportContains(t, commandLine, expected, network.runLatestRelease(commandLine+" --json"))
+		}
+	})
 }
 
 func TestStoredFaultReportsKeepEveryField(t *testing.T) {
-	network := extractNetwork(t)
-	for path, value := range map[string]any{
-		"bravo/data/evidence.jsonl":  new(protocol.Evidence),
-		"bravo/data/divergence.json": new(nodeinfo.Divergence),
-		"charlie/data/conflict.json": new(catchup.ConflictError),
-		"reader/data/snapshot.json":  new(datadir.SnapshotRequest),
-	} {
-		require.NoError(t, json.Unmarshal(network.readFile(path), value))
-		encoded, err := json.Marshal(value)
-		require.NoError(t, err)
-		releases.AssertReportContains(t, path, string(network.readFile(path)), string(encoded))
-	}
+	runOnStoredNetworks(t, func(t *testing.T, network storedNetwork) {
+		for path, value := range map[string]any{
+			"bravo/data/evidence.jsonl":  new(protocol.Evidence),
+			"bravo/data/divergence.json": new(nodeinfo.Divergence),
+			"charlie/data/conflict.json": new(catchup.ConflictError),
+			"reader/data/snapshot.json":  new(datadir.SnapshotRequest),
+		} {
+			require.NoError(t, json.Unmarshal(network.readFile(path), value))
+			encoded, err := json.Marshal(value)
+			require.NoError(t, err)
+			releases.AssertReportContains(t, path, string(network.readFile(path)), string(encoded))
+		}
+	})
 }
 
 func TestStoredDescriptorsAssembleTheStoredGenesis(t *testing.T) {
-	network := extractNetwork(t)
-	network.runLatestRelease("genesis assemble --network network.toml --balances balances.csv --output second " +
-		"alpha/descriptor.toml bravo/descriptor.toml charlie/descriptor.toml")
-	for _, name := range []string{"genesis.json", "balances.entries"} {
-		assert.Equal(t, network.readFile("genesis/"+name), network.readFile("second/"+name), name)
-	}
+	runOnStoredNetworks(t, func(t *testing.T, network storedNetwork) {
+		network.runLatestRelease("genesis assemble --network network.toml --balances balances.csv --output second " +
+			"alpha/descriptor.toml bravo/descriptor.toml charlie/descriptor.toml")
+		for _, name := range []string{"genesis.json", "balances.entries"} {
+			assert.Equal(t, network.readFile("genesis/"+name), network.readFile("second/"+name), name)
+		}
+	})
 }
 
 func TestStoredBackupIsRestored(t *testing.T) {
-	network := extractNetwork(t)
-	network.runLatestRelease("restore --home bravo backup")
-	releases.AssertReportContains(t, "verify", network.readReports()["verify --home backup"], network.runLatestRelease("verify --home bravo --json"))
+	runOnStoredNetworks(t, func(t *testing.T, network storedNetwork) {
+		network.runLatestRelease("restore --home bravo backup")
+		releases.AssertReportContains(t, "verify", network.readReports()["verify --home backup"], network.runLatestRelease("verify --home bravo --json"))
+	})
 }
 
 func TestStoredTransactionFilesAreSignedAndCombined(t *testing.T) {
 	const trusted = "--genesis genesis/genesis.json"
-	network := extractNetwork(t)
-	network.runLatestRelease("transaction sign unsigned.json --key payee.key " + trusted)
-	network.runLatestRelease("transaction combine unsigned.json partial.json " + trusted)
-	expected := network.readReports()[fmt.Sprintf("transaction inspect %s signed.json", trusted)]
-	releases.AssertReportContains(t, "inspect", expected, network.runLatestRelease("transaction inspect unsigned.json --json "+trusted))
+	runOnStoredNetworks(t, func(t *testing.T, network storedNetwork) {
+		network.runLatestRelease("transaction sign unsigned.json --key payee.key " + trusted)
+		network.runLatestRelease("transaction combine unsigned.json partial.json " + trusted)
+		expected := network.readReports()[fmt.Sprintf("transaction inspect %s signed.json", trusted)]
+		releases.AssertReportContains(t, "inspect", expected, network.runLatestRelease("transaction inspect unsigned.json --json "+trusted))
+	})
 }
 
 // peerList is a discovery.Network that keeps the last list of peers.
@@ -115,17 +121,18 @@ func (*peerList) Send(wire.Message, ...protocol.PublicKey) {}
 
 // A node ignores saved addresses that it cannot read, so starting it would not show a change.
 func TestStoredPeerAddressesAreDialed(t *testing.T) {
-	network := extractNetwork(t)
-	home := filepath.Join(network.directory, "reader")
-	key, document, err := datadir.LoadIdentity(home)
-	require.NoError(t, err)
-	expected, err := setup.LoadDescriptor(filepath.Join(network.directory, "alpha", setup.DescriptorFileName))
-	require.NoError(t, err)
+	runOnStoredNetworks(t, func(t *testing.T, network storedNetwork) {
+		home := filepath.Join(network.directory, "reader")
+		key, document, err := datadir.LoadIdentity(home)
+		require.NoError(t, err)
+		expected, err := setup.LoadDescriptor(filepath.Join(network.directory, "alpha", setup.DescriptorFileName))
+		require.NoError(t, err)
 
-	var peers peerList
-	validators := document.Checkpoint().NextValidators
-	discovery.New(discovery.Config{
-		Key: key, Genesis: document.Hash(), FS: vfs.OS, Path: config.PeerAddressesPath(home), Network: &peers, Logger: slog.Default(),
-	}).SetValidators(validators, validators)
-	require.Contains(t, peers, transport.Peer{PublicKey: expected.PublicKey, Address: expected.PeerAddress})
+		var peers peerList
+		validators := document.Checkpoint().NextValidators
+		discovery.New(discovery.Config{
+			Key: key, Genesis: document.Hash(), FS: vfs.OS, Path: config.PeerAddressesPath(home), Network: &peers, Logger: slog.Default(),
+		}).SetValidators(validators, validators)
+		require.Contains(t, peers, transport.Peer{PublicKey: expected.PublicKey, Address: expected.PeerAddress})
+	})
 }

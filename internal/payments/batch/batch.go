@@ -1,10 +1,10 @@
-// Package batch pays each row of a payment file once for each label.
+// Package batch pays each row of a payment file once.
 //
-// A row's idempotency key follows from its label and contents, so the ledger
-// rejects a second payment from any file on any machine. The journal only tells
-// this batch's payments from those of others, keeps their receipts and detects an
-// edited row. The release3 files protect rows that were paid without keys.
-// journal/payment-keys.md gives the reasons.
+// A row's idempotency key follows from its payment ID alone, so the ledger rejects a
+// second payment from any file on any machine. The journal only tells this batch's
+// payments from those of others, keeps their receipts and detects a dropped ID. The
+// migration files resolve the state directories of releases 1 to 4.
+// journal/payment-file-ids.md gives the reasons.
 package batch
 
 import (
@@ -14,35 +14,58 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 )
 
-// maxIdlePassCount bounds the passes of one run in which no row gets an outcome.
-const maxIdlePassCount = 3
+const (
+	// maxIdlePassCount bounds the passes of one run in which no row gets an outcome.
+	maxIdlePassCount = 3
+	stateSuffix      = ".batch"
+)
+
+// Paths names the files of a batch.
+type Paths struct {
+	PaymentFile    string `json:"-"`
+	StateDirectory string `json:"state_directory"`
+	Results        string `json:"results_file"`
+	Receipts       string `json:"receipts_file"`
+	// Unpaid is the payment file that a migration exports.
+	Unpaid string `json:"unpaid_file,omitempty"`
+}
+
+// NewPaths returns the paths beside a payment file. A stateDirectory other than ""
+// continues the batch of a file that had another name.
+func NewPaths(paymentFile, stateDirectory string) Paths {
+	return newPaths(paymentFile, stateDirectory, "")
+}
+
+func newPaths(paymentFile, stateDirectory, stemSuffix string) Paths {
+	stem := strings.TrimSuffix(paymentFile, filepath.Ext(paymentFile)) + stemSuffix
+	return Paths{
+		PaymentFile: paymentFile, StateDirectory: filepath.Clean(cmp.Or(stateDirectory, paymentFile+stateSuffix)),
+		Results: stem + ".results.csv", Receipts: stem + ".receipts", Unpaid: stem + ".unpaid.csv",
+	}
+}
 
 // Options configure a run.
 type Options struct {
 	FS     vfs.FS
 	Paths  Paths
+	Format csvfile.Options
 	Ledger *client.Client
-	// Account pays the rows. Its Signers may differ between the runs of a batch.
+	// Account pays the rows.
 	Account protocol.Address
-	Signers []protocol.PublicKey
-	// SignBody signs as Signers. It is called concurrently.
-	SignBody func(protocol.Body) (*protocol.Transaction, error)
-	// Release3Seed is the seed of Account's original key, or nil. Only the markers of release 3 need it.
-	Release3Seed *[protocol.SeedSize]byte
-	// IsAfterRelease3 is the payer's statement that release 3 paid none of the rows, which replaces Release3Seed.
-	IsAfterRelease3 bool
-	// Assets is indexed by protocol.AssetID.
-	Assets []protocol.Asset
+	// Signers may differ between the runs of a batch. A dry run needs none.
+	Signers []protocol.Signer
 	// RetriesFailed sends the rows again that failed in an earlier run.
 	RetriesFailed bool
-	// Label is a result of ParseLabel, or "".
-	Label string
 	// IsDryRun makes the checks of a run, and sends and writes nothing.
 	IsDryRun bool
 	// ReportProgress receives a line of text about once a second.
@@ -55,44 +78,48 @@ type Batch struct {
 	lock    io.Closer
 	journal *journal
 	rows    []Row
-	// unmatched holds the paid or unknown attempts whose rows were edited or removed.
-	unmatched []*attempt
 	// startHeight was committed before this run sent anything.
 	startHeight uint64
-	// blockTimes has the time in milliseconds of heights at which keys were closed.
-	blockTimes map[uint64]uint64
-	// isSuperseded means that release 3 may have paid rows that the journal lists as unpaid.
-	isSuperseded bool
+	// exported holds the rows of Paths.Unpaid.
+	exported []*Row
+	// outputs names the files that Run has written.
+	outputs Paths
 }
 
-// Open locks and reads the state of the batch. It retains rows.
-func Open(rows []Row, options Options) (*Batch, error) {
-	directory := options.Paths.StateDirectory
-	b := &Batch{options: options, rows: rows, journal: newJournal(options), blockTimes: map[uint64]uint64{}}
-	var err error
+// Open validates the whole payment file in input, and locks and reads its state directory.
+func Open(input io.Reader, options Options) (*Batch, error) {
+	b := &Batch{options: options, journal: newJournal(options)}
+	isLegacy, err := detectLegacyState(options, b.journal)
+	if err != nil {
+		return nil, err
+	}
+	if isLegacy {
+		b.rows, err = readLegacyRows(input, options)
+	} else {
+		b.rows, err = ReadRows(input, options.Format, options.Account)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("nothing was sent, because %s is invalid:\n%w", options.Paths.PaymentFile, err)
+	}
 	if !options.IsDryRun {
-		if err = options.FS.MkdirAll(directory); err != nil {
+		if err = options.FS.MkdirAll(options.Paths.StateDirectory); err != nil {
 			return nil, err
 		}
 	}
-	switch b.lock, err = options.FS.LockDirectory(directory); {
+	switch b.lock, err = options.FS.LockDirectory(options.Paths.StateDirectory); {
 	case options.IsDryRun && errors.Is(err, fs.ErrNotExist):
+		return b, nil
 	case errors.Is(err, vfs.ErrLocked):
 		return nil, fmt.Errorf("another run is paying this file: %w", err)
 	case err != nil:
 		return nil, err
-	default:
-		if err := b.journal.loadRecords(); err != nil {
-			return nil, errors.Join(err, b.Close())
-		}
 	}
-	for index := range rows {
-		rows[index].key.Series = rows[index].deriveSeries(options.Label)
+	if err = b.journal.loadRecords(); err == nil && isLegacy != (b.journal.legacy != nil) {
+		err = errors.New("an earlier release has just begun to pay this file")
 	}
-	for _, a := range b.journal.attempts {
-		b.startHeight = max(b.startHeight, a.position.Height)
+	if err != nil {
+		return nil, errors.Join(err, b.Close())
 	}
-	b.unmatched = matchRows(rows, b.journal.attempts)
 	return b, nil
 }
 
@@ -104,29 +131,37 @@ func (b *Batch) Close() error {
 	return b.lock.Close()
 }
 
-// Run pays the rows whose keys are open, and writes the result files even if it
-// ends early. It returns nil if no row remains unknown or not sent.
+// Run pays the rows whose IDs are open, and writes the result files even if it ends
+// early. It returns nil if no row remains unknown or not sent. For the state directory
+// of an earlier release it runs the migration instead, which pays nothing.
 func (b *Batch) Run(ctx context.Context) error {
-	start, err := b.options.Ledger.GetBalance(ctx, b.options.Account, b.rows[0].transfer.Asset)
-	if err != nil {
+	run := b.payRows
+	if b.journal.legacy != nil {
+		b.prepareMigration()
+		run = b.migrate
+	}
+	b.attachAttempts()
+	for _, a := range b.journal.attempts {
+		b.startHeight = max(b.startHeight, a.position.Height)
+	}
+	if err := b.readStartHeight(ctx); err != nil {
 		return err
 	}
-	b.startHeight = max(b.startHeight, start.Block.Header.Height)
-	if b.options.IsDryRun {
-		_, err := b.selectPayableRows(ctx, b.options.RetriesFailed)
-		b.readBlockTimes(ctx)
-		return cmp.Or(b.checkUnmatched(), b.checkRelease3(ctx), err)
-	}
-	err = b.recoverAttempts(ctx, start.Block.Header.TimeMs)
-	b.isSuperseded = errors.Is(err, ErrDuplicate) || errors.Is(err, ErrOutdatedState)
-	if err == nil {
-		err = b.payRows(ctx)
-		b.readBlockTimes(ctx)
+	err := run(ctx)
+	// The results of such a file would omit a payment.
+	if droppedErr := b.checkDroppedRows(); droppedErr != nil {
+		return cmp.Or(err, droppedErr)
 	}
 	return errors.Join(err, b.writeOutputs(ctx))
 }
 
 func (b *Batch) payRows(ctx context.Context) error {
+	if err := b.recoverAttempts(ctx); err != nil {
+		return err
+	} else if b.options.IsDryRun {
+		_, err := b.selectPayableRows(ctx, b.options.RetriesFailed)
+		return err
+	}
 	for retriesFailed, idlePassCount := b.options.RetriesFailed, 0; idlePassCount < maxIdlePassCount; {
 		previousCount := b.countRemainingRows()
 		err := b.resubmitUnknown(ctx)
@@ -136,7 +171,7 @@ func (b *Batch) payRows(ctx context.Context) error {
 		remainingCount := b.countRemainingRows()
 		switch {
 		case err == nil && remainingCount == 0:
-			return b.readKeysOfRejectedRows(ctx)
+			return nil
 		case remainingCount < previousCount && (err == nil || errors.Is(err, client.ErrOutcomeUnknown)) && ctx.Err() == nil:
 			// Overloaded nodes accept a part of the file in each pass.
 		case err != nil:
@@ -148,14 +183,53 @@ func (b *Batch) payRows(ctx context.Context) error {
 	return fmt.Errorf("the transactions of %d rows expired %d times", b.countRemainingRows(), maxIdlePassCount)
 }
 
+// recoverAttempts leaves an attempt of an earlier run unknown only if this run can send it again.
+func (b *Batch) recoverAttempts(ctx context.Context) error {
+	pending, err := b.resolveAttempts(ctx, b.journal.listUnknown())
+	if err == nil && !b.options.IsDryRun {
+		err = b.waitForOutcomes(ctx, slices.DeleteFunc(pending, b.canResubmit))
+	}
+	return cmp.Or(err, b.checkDroppedRows())
+}
+
+// attachAttempts links each row and the attempt with its key.
+func (b *Batch) attachAttempts() {
+	for index := range b.rows {
+		row := &b.rows[index]
+		a := b.journal.attemptsByKey[row.key]
+		if row.attempt = a; a == nil {
+			continue
+		}
+		if a.row = row; a.status == StatusPaid && a.instruction != row.instruction {
+			row.closedKey = b.newConflict(row, a.outcome, b.formatInstruction(a.instruction))
+		}
+	}
+}
+
+// checkDroppedRows stops a file that lacks a paid ID. If the row is still there under another ID, it would be paid again.
+func (b *Batch) checkDroppedRows() error {
+	b.attachAttempts()
+	var dropped errorList
+	for _, a := range b.journal.attempts {
+		if a.row == nil && a.mayHavePaid() {
+			dropped.addError(fmt.Errorf("%s is %s: %s", cmp.Or(a.id, a.key.String()), a.status, b.formatInstruction(a.instruction)))
+		}
+	}
+	if dropped.count == 0 {
+		return nil
+	}
+	return fmt.Errorf("the file no longer contains payments that %s records:\n%w\nnothing was sent: restore these rows, or save new payments under a new file name",
+		b.options.Paths.StateDirectory, dropped.joinErrors())
+}
+
 func (b *Batch) countRemainingRows() int {
 	counts := b.countRows()
 	return counts[StatusUnknown] + counts[StatusNotSent]
 }
 
-func (b *Batch) selectRows(isSelected func(*Row) bool) (rows []*Row) {
+func (b *Batch) selectRows(statuses ...Status) (rows []*Row) {
 	for index := range b.rows {
-		if isSelected(&b.rows[index]) {
+		if slices.Contains(statuses, b.rows[index].getStatus()) {
 			rows = append(rows, &b.rows[index])
 		}
 	}
@@ -168,8 +242,4 @@ func (b *Batch) countRows() (counts [len(statusNames)]int) {
 		counts[b.rows[index].getStatus()]++
 	}
 	return counts
-}
-
-func (b *Batch) formatAmount(asset protocol.AssetID, amount protocol.Amount) string {
-	return amount.FormatDecimal(b.options.Assets[asset].Scale) + " " + b.options.Assets[asset].Code
 }

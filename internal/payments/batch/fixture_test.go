@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/csv"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -47,12 +48,14 @@ type fixture struct {
 	node    *prunedNode
 	disk    *memfs.FS
 	options Options
+	// hasIDs is false for the file of an earlier release.
+	hasIDs bool
 	// failsPayments gives every payment to recipient a failure receipt.
 	failsPayments bool
 	balances      map[protocol.Address]protocol.Amount
 	keyRanges     map[protocol.Hash]keyed.KeyRange
 	nextHeight    uint64
-	// paidRows has each successful payment to recipient, in the form that openFile takes.
+	// paidRows has each successful payment to recipient, as a row of formatFile without its ID.
 	paidRows []string
 }
 
@@ -65,13 +68,11 @@ func newFixtureWithVersion(t *testing.T, version protocol.Version) *fixture {
 	require.NoError(t, err)
 	t.Cleanup(ledger.Close)
 	key := protocol.GenerateKey()
-	f.options = Options{
-		Ledger: ledger, Account: key.PublicKey().Address(), Signers: []protocol.PublicKey{key.PublicKey()},
-		Assets: []protocol.Asset{{Code: "EUR"}}, ReportProgress: func(string) {}, IsAfterRelease3: true,
-		SignBody: func(body protocol.Body) (*protocol.Transaction, error) { return body.Sign(key) },
+	f.hasIDs, f.options = true, Options{
+		Ledger: ledger, Account: key.PublicKey().Address(), Signers: []protocol.Signer{key}, Paths: NewPaths("/files/payments.csv", ""),
+		Format: csvfile.Options{Assets: []protocol.Asset{{Code: "EUR"}}}, ReportProgress: func(string) {},
 	}
 	f.useNewMachine()
-	f.useLabel("")
 	f.CommitBlock(apitest.BlockOptions{NextVersion: version})
 	f.setBalance(10_000)
 	return f
@@ -101,8 +102,25 @@ func (f *fixture) useCopiedState(source vfs.FS, recordCount int) {
 	}
 }
 
-func (f *fixture) useLabel(label string) {
-	f.options.Label, f.options.Paths = label, NewPaths("/files/payments.csv", label, "")
+func (f *fixture) commitOperation(operation protocol.Operation) {
+	expiryMs := f.node.GetLastHeader().Header.TimeMs + uint64(validity.Milliseconds())
+	body := protocol.NewBody(f.options.Ledger.GetGenesisHash(), expiryMs, 0, operation, f.options.Signers[0].PublicKey())
+	transaction, err := protocol.SignBody(body, f.options.Signers)
+	require.NoError(f.t, err)
+	f.admitTransaction(transaction)
+	f.commitBlock()
+}
+
+func (f *fixture) writeState(key protocol.Hash, value []byte) {
+	f.CommitBlock(apitest.BlockOptions{Writes: []trie.Entry{{Key: key, Value: value}}})
+}
+
+// replaceSigners gives the account two new signers, and requires both.
+func (f *fixture) replaceSigners() {
+	f.options.Signers = []protocol.Signer{protocol.GenerateKey(), protocol.GenerateKey()}
+	set, err := protocol.NewSignerSet(2, protocol.ListPublicKeys(f.options.Signers)...)
+	require.NoError(f.t, err)
+	f.writeState(protocol.ComputeSignersKey(f.options.Account), codec.Encode(set))
 }
 
 func (f *fixture) commitBlock() {
@@ -145,15 +163,20 @@ func (f *fixture) executeTransfer(transfer payment.Payment) (protocol.ResultCode
 	return protocol.ResultSucceeded, []trie.Entry{genesis.NewBalanceEntry(from, 0, remainder), genesis.NewBalanceEntry(to, 0, f.balances[to])}
 }
 
-// openFile opens a file of rows of the form AMOUNT or AMOUNT;REFERENCE.
-func (f *fixture) openFile(rows ...string) (*Batch, error) {
-	text := bytes.NewBufferString("to;amount;reference\n")
+// formatFile takes rows of the form ID;AMOUNT or ID;AMOUNT;REFERENCE.
+func (f *fixture) formatFile(rows []string) io.Reader {
+	text := bytes.NewBufferString("to;;amount;reference\n")
+	if f.hasIDs {
+		text = bytes.NewBufferString("to;payment_id;amount;reference\n")
+	}
 	for _, row := range rows {
 		fmt.Fprintf(text, "%s;%s\n", recipient, row)
 	}
-	parsed, err := ReadRows(text, csvfile.Options{Assets: f.options.Assets}, protocol.Address{})
-	require.NoError(f.t, err)
-	return Open(parsed, f.options)
+	return text
+}
+
+func (f *fixture) openFile(rows ...string) (*Batch, error) {
+	return Open(f.formatFile(rows), f.options)
 }
 
 // payFile runs a file while blocks commit.
@@ -162,6 +185,10 @@ func (f *fixture) payFile(rows ...string) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
+	return f.runBatch(b)
+}
+
+func (f *fixture) runBatch(b *Batch) (Summary, error) {
 	defer b.Close()
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
@@ -208,7 +235,12 @@ func (f *fixture) requirePaidOnce(rows ...string) {
 func (f *fixture) requirePayments(rows ...string) {
 	f.t.Helper()
 	f.commitBlock()
-	require.Equal(f.t, slices.Sorted(slices.Values(rows)), slices.Sorted(slices.Values(f.paidRows)))
+	var expected []string
+	for _, row := range rows {
+		_, contents, _ := strings.Cut(row, ";")
+		expected = append(expected, contents)
+	}
+	require.Equal(f.t, slices.Sorted(slices.Values(expected)), slices.Sorted(slices.Values(f.paidRows)))
 }
 
 // readResultColumn returns the cells of a column, separated by spaces.

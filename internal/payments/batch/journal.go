@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,18 +13,13 @@ import (
 	"nerova.example/ledger/internal/platform/vfs/checksum"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
-	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
 )
 
-// The first byte of a record.
+// The first byte of a record. migration_journal.go has the other values.
 const (
-	recordRelease3Signed       = 1
-	recordReceipts             = 2
-	recordUnsuccessful         = 3
-	recordRelease3Claim        = 4
-	recordRelease3ClaimOutcome = 5
-	recordSigned               = 6
+	recordReceipts = 2
+	recordSigned   = 7
 )
 
 const recordSuffix = ".record"
@@ -33,29 +27,20 @@ const recordSuffix = ".record"
 // attempt is one signed transaction.
 type attempt struct {
 	instruction
-	// index is the attempt's position in the journal, and determines its nonce.
-	// A retry keeps the index and has a later expiry.
-	index    uint32
-	expiryMs uint64
-	signers  []protocol.PublicKey
-	// absentHeight is a height up to which the transaction has not succeeded.
-	absentHeight uint64
-	key          protocol.IdempotencyKey
-	// isFromRelease3 means that the transaction does not carry key.
-	isFromRelease3 bool
-	status         Status
-	// cause explains StatusUnknown. It is not stored.
-	cause error
-	// isReceiptPruned means that key is consumed, and no node shows by which transaction.
-	// It is not stored, so a later run can get the receipt from an archive.
-	isReceiptPruned bool
-	// The remaining fields are set by the receipt.
-	code        protocol.ResultCode
-	position    client.Position
-	blockTimeMs uint64
+	// outcome is stored only as a receipt. Any other is read from the ledger again in each run.
+	outcome
+	id              string
+	signers         []protocol.PublicKey
+	nonce, expiryMs uint64
+	// isUnkeyed means that release 3 signed the transaction, which does not carry the key.
+	isUnkeyed bool
+	// row has the same key. It is nil if the file has dropped that ID.
+	row *Row
 }
 
-func (a *attempt) mayHavePaid() bool { return a.status <= StatusUnknown }
+func (a *attempt) mayHavePaid() bool {
+	return a.status == StatusPaid || a.status == StatusUnknown || a.status == StatusConsumed
+}
 
 // journal is the durable state of a batch. Each record is a file of its own,
 // written atomically, so there is no torn tail to discard: any damage is
@@ -66,18 +51,21 @@ type journal struct {
 	genesis   protocol.Hash
 	account   protocol.Address
 	// signers sign the attempts of this run.
-	signers     []protocol.PublicKey
-	firstNonce  uint64
+	signers []protocol.PublicKey
+	// isReadOnly applies new records without writing them.
+	isReadOnly  bool
 	recordCount int
-	attempts    []*attempt
-	label       string
-	release3    release3History
+	// attempts has the latest attempt of each key, in the order of the first ones.
+	attempts      []*attempt
+	attemptsByKey map[protocol.IdempotencyKey]*attempt
+	// legacy is nil unless an earlier release began the journal.
+	legacy *legacyHistory
 }
 
 func newJournal(options Options) *journal {
 	return &journal{
-		fs: options.FS, directory: options.Paths.StateDirectory, genesis: options.Ledger.GetGenesisHash(),
-		account: options.Account, signers: options.Signers, label: options.Label, firstNonce: rand.Uint64(),
+		fs: options.FS, directory: options.Paths.StateDirectory, genesis: options.Ledger.GetGenesisHash(), account: options.Account,
+		signers: protocol.ListPublicKeys(options.Signers), isReadOnly: options.IsDryRun, attemptsByKey: map[protocol.IdempotencyKey]*attempt{},
 	}
 }
 
@@ -118,148 +106,102 @@ func (j *journal) readRecord(index int) ([]byte, error) {
 }
 
 func (j *journal) appendRecord(record []byte) error {
-	if err := vfs.WriteFileAtomically(j.fs, j.getRecordPath(j.recordCount), checksum.Append(record)); err != nil {
-		return err
+	if !j.isReadOnly {
+		if err := vfs.WriteFileAtomically(j.fs, j.getRecordPath(j.recordCount), checksum.Append(record)); err != nil {
+			return err
+		}
+		j.recordCount++
 	}
-	j.recordCount++
 	return j.applyRecord(record)
 }
 
-func (j *journal) applyRecord(record []byte) error {
+func (j *journal) applyRecord(record []byte) (err error) {
 	r := codec.NewReader(record)
 	switch kind := r.Uint8(); kind {
-	case recordSigned, recordRelease3Signed:
-		genesis := protocol.ReadHash(r)
-		account, signers := readSender(r, kind == recordRelease3Signed)
-		if genesis != j.genesis || account != j.account {
-			return fmt.Errorf("it belongs to account %s on network %s", account, genesis)
-		}
-		if kind == recordSigned {
-			if label := string(r.ShortBytes()); label != j.label {
-				return newLabelError(label)
-			}
-		}
-		j.applySigned(r, signers, kind == recordRelease3Signed)
+	case recordSigned:
+		err = j.applySigned(r)
 	case recordReceipts:
 		group := client.ReadReceiptGroup(r)
 		for index := 0; index < len(group) && r.Err() == nil; index++ {
-			j.findAttempt(r, group[index].Body.Nonce-j.firstNonce).applyReceipt(group[index].Receipt)
+			j.findAttempt(r, group[index].Body).applyReceipt(group[index].Receipt)
 		}
-	case recordUnsuccessful:
-		for range r.Count(MaxRowCount, 4) {
-			a := j.findAttempt(r, uint64(r.Uint32()))
-			a.status, a.cause = StatusNotSent, nil
-		}
-	case recordRelease3Claim:
-		j.release3.pendingClaim = readClaim(r)
-		if label, isKnown := j.release3.pendingClaim.findLabel(); isKnown && label != j.label {
-			return newLabelError(label)
-		}
-	case recordRelease3ClaimOutcome:
-		j.release3.applyClaimOutcome(r)
 	default:
-		r.Failf("unknown record kind %d", kind)
+		err = j.applyLegacyRecord(kind, r)
 	}
-	return r.Finish()
+	return cmp.Or(r.Finish(), err)
 }
 
-func readSender(r *codec.Reader, isFromRelease3 bool) (account protocol.Address, signers []protocol.PublicKey) {
-	if isFromRelease3 {
-		key := protocol.ReadPublicKey(r)
-		return key.Address(), []protocol.PublicKey{key}
+func (j *journal) checkOwner(genesis protocol.Hash, account protocol.Address) error {
+	if genesis != j.genesis || account != j.account {
+		return fmt.Errorf("it belongs to account %s on network %s", account, genesis)
 	}
-	return protocol.ReadAddress(r), codec.ReadList(r, protocol.MaxSigners, protocol.PublicKeySize, protocol.ReadPublicKey)
+	return nil
 }
 
-func newLabelError(label string) error {
-	owner := "without --label"
-	if label != "" {
-		owner = "with --label " + label
-	}
-	return fmt.Errorf("it belongs to the batch %s, and each label needs its own --state-directory", owner)
+func readSigners(r *codec.Reader) []protocol.PublicKey {
+	return codec.ReadList(r, protocol.MaxSigners, protocol.PublicKeySize, protocol.ReadPublicKey)
 }
 
-func (j *journal) applySigned(r *codec.Reader, signers []protocol.PublicKey, isFromRelease3 bool) {
-	j.firstNonce = r.Uint64()
-	expiryMs, absentHeight := r.Uint64(), r.Uint64()
+func (j *journal) applySigned(r *codec.Reader) error {
+	genesis, account, signers, nonce, expiryMs := protocol.ReadHash(r), protocol.ReadAddress(r), readSigners(r), r.Uint64(), r.Uint64()
 	for range r.Count(MaxRowCount, protocol.HashSize) {
-		index := r.Uint32()
-		if int(index) == len(j.attempts) {
-			j.attempts = append(j.attempts, &attempt{})
-		}
-		a := j.findAttempt(r, uint64(index))
-		previousKey := a.key
-		*a = attempt{instruction: readInstruction(r), index: index, expiryMs: expiryMs, signers: signers, absentHeight: absentHeight, status: StatusUnknown}
-		if isFromRelease3 {
-			j.release3.addAttempt(a, previousKey, j.label)
+		signed := &attempt{id: string(r.ShortBytes()), instruction: readContents(r), signers: signers, nonce: nonce, expiryMs: expiryMs}
+		signed.key, signed.status = protocol.ReadIdempotencyKey(r), StatusUnknown
+		if previous := j.attemptsByKey[signed.key]; previous != nil {
+			*previous = *signed
 		} else {
-			a.key = protocol.ReadIdempotencyKey(r)
+			j.attempts, j.attemptsByKey[signed.key] = append(j.attempts, signed), signed
 		}
 	}
+	return j.checkOwner(genesis, account)
 }
 
-// recordClaimOutcome completes the pending claim if owned holds all its markers.
-func (j *journal) recordClaimOutcome(owned []marker) error {
-	w := codec.Writer{recordRelease3ClaimOutcome}
-	codec.WriteList(&w, owned)
-	return j.appendRecord(w)
-}
-
-func (j *journal) findAttempt(r *codec.Reader, index uint64) *attempt {
-	if index >= uint64(len(j.attempts)) {
-		r.Failf("record names transaction %d of %d", index, len(j.attempts))
+func (j *journal) findAttempt(r *codec.Reader, body protocol.Body) *attempt {
+	if j.legacy != nil {
+		return j.findLegacyAttempt(r, body.Nonce-j.legacy.firstNonce)
+	}
+	decoded, err := payment.Decode(body)
+	a := j.attemptsByKey[decoded.Key]
+	if err != nil || a == nil || a.nonce != body.Nonce {
+		r.Failf("receipt of transaction %s follows no record of its signing", body.ComputeID())
 		return &attempt{}
 	}
-	return j.attempts[index]
+	return a
 }
 
 func (a *attempt) applyReceipt(receipt *protocol.Receipt) {
-	a.cause, a.code = nil, receipt.Result.Code
-	switch a.code {
+	switch receipt.Result.Code {
 	case protocol.ResultSucceeded:
-		a.status = StatusPaid
-	case protocol.ResultKeyConsumed:
-		a.status = StatusConsumed
-	case protocol.ResultKeyCanceled:
-		a.status = StatusCanceled
+		a.outcome = newOutcome(StatusPaid, receipt)
+	case protocol.ResultKeyConsumed, protocol.ResultKeyCanceled:
+		// The row's status is that of the transaction that closed the key.
+		a.outcome = outcome{status: StatusNotSent}
 	default:
-		a.status = StatusFailed
+		a.outcome = newOutcome(StatusFailed, receipt)
 	}
-	a.position, a.blockTimeMs = client.Position{Height: receipt.Block.Header.Height, Index: receipt.Index}, receipt.Block.Header.TimeMs
 }
 
 // recordAttempts durably gives each row a new transaction, before it is signed.
-func (j *journal) recordAttempts(rows []*Row, expiryMs, absentHeight uint64) ([]*attempt, error) {
-	indexes, nextIndex := make([]uint32, len(rows)), uint32(len(j.attempts))
-	for position, row := range rows {
-		if row.attempt != nil {
-			indexes[position], expiryMs = row.attempt.index, max(expiryMs, row.attempt.expiryMs+1)
-		} else {
-			indexes[position] = nextIndex
-			nextIndex++
-		}
-	}
+func (j *journal) recordAttempts(rows []*Row, nonce, expiryMs uint64) ([]*attempt, error) {
 	w := codec.Writer{recordSigned}
 	j.genesis.EncodeTo(&w)
 	j.account.EncodeTo(&w)
 	codec.WriteList(&w, j.signers)
-	w.ShortBytes([]byte(j.label))
-	w.Uint64(j.firstNonce)
+	w.Uint64(nonce)
 	w.Uint64(expiryMs)
-	w.Uint64(absentHeight)
 	w.Uint32(uint32(len(rows)))
-	for position, row := range rows {
-		w.Uint32(indexes[position])
-		row.EncodeTo(&w)
+	for _, row := range rows {
+		w.ShortBytes([]byte(row.id))
+		row.writeContents(&w)
 		row.key.EncodeTo(&w)
 	}
 	if err := j.appendRecord(w); err != nil {
 		return nil, err
 	}
 	attempts := make([]*attempt, len(rows))
-	for position, row := range rows {
-		row.attempt = j.attempts[indexes[position]]
-		attempts[position] = row.attempt
+	for index, row := range rows {
+		row.attempt = j.attemptsByKey[row.key]
+		attempts[index] = row.attempt
 	}
 	return attempts, nil
 }
@@ -284,17 +226,8 @@ func (j *journal) recordReceipts(entries []client.CommittedTransaction) error {
 	return nil
 }
 
-// recordUnsuccessful records the proof that the attempts have not succeeded and never will.
-func (j *journal) recordUnsuccessful(attempts []*attempt) error {
-	if len(attempts) == 0 {
-		return nil
-	}
-	w := codec.Writer{recordUnsuccessful}
-	w.Uint32(uint32(len(attempts)))
-	for _, a := range attempts {
-		w.Uint32(a.index)
-	}
-	return j.appendRecord(w)
+func (j *journal) listUnknown() []*attempt {
+	return slices.DeleteFunc(slices.Clone(j.attempts), func(a *attempt) bool { return a.status != StatusUnknown })
 }
 
 // readReceipts yields every recorded receipt.
@@ -314,12 +247,11 @@ func (j *journal) readReceipts() iter.Seq2[client.ReceiptGroup, error] {
 }
 
 // buildBody returns the same bytes in every run.
-func (j *journal) buildBody(a *attempt) (body protocol.Body, err error) {
-	var operation protocol.Operation = keyed.Transfer{Transfer: a.transfer, Details: keyed.Details{Key: a.key, Reference: a.reference}}
-	if a.isFromRelease3 {
-		if operation, err = payment.NewTransfer(a.transfer, a.reference); err != nil {
-			return body, err
-		}
+func (j *journal) buildBody(a *attempt) protocol.Body {
+	operation := a.buildOperation()
+	if a.isUnkeyed {
+		// Release 3 has validated the reference.
+		operation, _ = payment.NewTransfer(a.transfer, a.reference)
 	}
-	return protocol.NewBody(j.genesis, a.expiryMs, j.firstNonce+uint64(a.index), payment.AttachAccount(operation, j.account, a.signers), a.signers...), nil
+	return protocol.NewBody(j.genesis, a.expiryMs, a.nonce, payment.AttachAccount(operation, j.account, a.signers), a.signers...)
 }

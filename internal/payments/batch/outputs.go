@@ -21,16 +21,8 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// receiptsDigestName holds the hash of the receipt file that this state directory last wrote.
-const receiptsDigestName = "receipts.sha256"
-
-// HasReceipts reports whether any run has signed a row.
-func (b *Batch) HasReceipts() bool { return b.journal.recordCount > 0 }
-
-// HasResults reports whether any row was signed or has a closed key, and the file accounts for every payment.
-func (b *Batch) HasResults() bool {
-	return (b.HasReceipts() || b.countRows()[StatusNotSent] < len(b.rows)) && !b.isSuperseded && len(b.unmatched) == 0
-}
+// GetOutputs returns the paths of the files that Run has written. The others are empty.
+func (b *Batch) GetOutputs() Paths { return b.outputs }
 
 func (b *Batch) removeResults() error {
 	if err := b.options.FS.Remove(b.options.Paths.Results); errors.Is(err, fs.ErrNotExist) {
@@ -42,17 +34,29 @@ func (b *Batch) removeResults() error {
 }
 
 func (b *Batch) writeOutputs(ctx context.Context) error {
-	if !b.HasResults() {
+	paths, hasRecords := b.options.Paths, b.journal.recordCount > 0
+	if b.options.IsDryRun || (!hasRecords && b.countRows()[StatusNotSent] == len(b.rows)) {
 		return nil
 	}
-	var results errgroup.Group
-	results.Go(func() error { return b.writeFile(b.options.Paths.Results, b.writeResults) })
-	if b.HasReceipts() {
-		if err := b.writeReceipts(ctx); err != nil {
-			return errors.Join(results.Wait(), fmt.Errorf("update %s: %w", b.options.Paths.Receipts, err))
-		}
+	b.outputs.StateDirectory = paths.StateDirectory
+	var group errgroup.Group
+	startWrite := func(writtenPath *string, path string, write func() error) {
+		group.Go(func() error {
+			if err := write(); err != nil {
+				return fmt.Errorf("update %s: %w", path, err)
+			}
+			*writtenPath = path
+			return nil
+		})
 	}
-	return results.Wait()
+	startWrite(&b.outputs.Results, paths.Results, func() error { return b.writeFile(paths.Results, b.writeResults) })
+	if hasRecords {
+		startWrite(&b.outputs.Receipts, paths.Receipts, func() error { return b.writeReceipts(ctx) })
+	}
+	if len(b.exported) > 0 && group.Wait() == nil {
+		startWrite(&b.outputs.Unpaid, paths.Unpaid, func() error { return b.replaceOwnFile(paths.Unpaid, "unpaid.sha256", b.writeUnpaid) })
+	}
+	return group.Wait()
 }
 
 func (b *Batch) writeReceipts(ctx context.Context) error {
@@ -64,23 +68,27 @@ func (b *Batch) writeReceipts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	digest, digestPath := sha256.New(), filepath.Join(b.options.Paths.StateDirectory, receiptsDigestName)
-	if err := b.preserveForeignReceipts(digestPath); err != nil {
+	return b.replaceOwnFile(b.options.Paths.Receipts, "receipts.sha256", func(output io.Writer) error {
+		return client.WriteReceiptFile(output, proof, b.journal.readReceipts())
+	})
+}
+
+// replaceOwnFile is writeFile after preserveForeignFile. It keeps the file's hash as digestName in the state directory.
+func (b *Batch) replaceOwnFile(path, digestName string, write func(io.Writer) error) error {
+	digest, digestPath := sha256.New(), filepath.Join(b.options.Paths.StateDirectory, digestName)
+	if err := b.preserveForeignFile(path, digestPath); err != nil {
 		return err
 	}
-	err = b.writeFile(b.options.Paths.Receipts, func(output io.Writer) error {
-		return client.WriteReceiptFile(io.MultiWriter(output, digest), proof, b.journal.readReceipts())
-	})
-	if err != nil {
+	if err := b.writeFile(path, func(output io.Writer) error { return write(io.MultiWriter(output, digest)) }); err != nil {
 		return err
 	}
 	return vfs.WriteFileAtomically(b.options.FS, digestPath, digest.Sum(nil))
 }
 
-// preserveForeignReceipts renames a receipt file that this state directory did not
-// write. If the state was lost or restored, it may hold the only copy of a receipt.
-func (b *Batch) preserveForeignReceipts(digestPath string) error {
-	fileSystem, path := b.options.FS, b.options.Paths.Receipts
+// preserveForeignFile renames a file that this state directory did not write. It may
+// hold the user's edits or, if the state was lost or restored, the only copy of a receipt.
+func (b *Batch) preserveForeignFile(path, digestPath string) error {
+	fileSystem := b.options.FS
 	file, err := fileSystem.Open(path, vfs.ReadOnly)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -99,7 +107,7 @@ func (b *Batch) preserveForeignReceipts(digestPath string) error {
 	if err := fileSystem.Rename(path, preservedPath); err != nil {
 		return err
 	}
-	b.options.ReportProgress("Kept the previous receipt file as " + preservedPath)
+	b.options.ReportProgress("Kept the previous file as " + preservedPath)
 	return fileSystem.SyncDirectory(filepath.Dir(path))
 }
 

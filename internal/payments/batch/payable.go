@@ -6,42 +6,85 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
 )
 
-// ErrLabelOmitted means that a batch without a label has rows of a batch with one.
-var ErrLabelOmitted = errors.New("the remaining rows were not sent, because --label appears to be missing")
+// ErrConflict means that a run stopped at a conflict. The IDs may have shifted, as row
+// numbers do after an insertion, and then an open ID belongs to a row that is paid.
+var ErrConflict = errors.New("the remaining rows were not sent, because of the conflict")
 
-// selectPayableRows returns the unsent rows whose keys are open. It requires
-// that the network accepts them and the balances cover them.
-func (b *Batch) selectPayableRows(ctx context.Context, includesFailed bool) (rows []*Row, err error) {
-	rows = b.selectRows(func(row *Row) bool {
-		return row.getStatus() == StatusNotSent || (includesFailed && row.getStatus() == StatusFailed)
-	})
-	// Balances are read before keys, so a payment by a simultaneous copy is never both spent and due.
-	balances := assetSums{}
+func (b *Batch) readStartHeight(ctx context.Context) error {
+	balance, err := b.options.Ledger.GetBalance(ctx, b.options.Account, b.rows[0].transfer.Asset)
+	if err != nil {
+		return err
+	}
+	b.startHeight = max(b.startHeight, balance.Block.Header.Height)
+	if version := balance.Block.Header.NextVersion; version < keyed.Version {
+		return protocol.NewRefusal(protocol.RefusalFeatureNotActive,
+			"payment files need protocol version %d, and the network has version %d: until it is active, pay the file with release 3", keyed.Version, version)
+	}
+	return nil
+}
+
+// accountState is what decides whether the account can pay.
+type accountState struct {
+	balances     map[protocol.AssetID]*client.Balance
+	pausedAssets protocol.AssetSet
+	signers      protocol.SignerSet
+}
+
+func (b *Batch) readAccountState(ctx context.Context, rows []*Row) (*accountState, error) {
+	ledger, state := b.options.Ledger, &accountState{balances: map[protocol.AssetID]*client.Balance{}}
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReads)
+	group.Go(func() (err error) { state.pausedAssets, err = ledger.GetPausedAssets(ctx); return err })
+	group.Go(func() (err error) { state.signers, err = ledger.GetSigners(ctx, b.options.Account); return err })
 	for asset := range sumRows(rows) {
-		balance, err := b.options.Ledger.GetBalance(ctx, b.options.Account, asset)
-		if err != nil {
-			return nil, err
-		} else if version := balance.Block.Header.NextVersion; version < keyed.Version {
-			return nil, protocol.NewRefusal(protocol.RefusalFeatureNotActive,
-				"payment files need protocol version %d, and the network has version %d: until it is active, pay the file with release 3", keyed.Version, version)
-		}
-		balances[asset] = balance.Amount
+		group.Go(func() error {
+			balance, err := ledger.GetBalance(ctx, b.options.Account, asset)
+			mutex.Lock()
+			defer mutex.Unlock()
+			state.balances[asset] = balance
+			return err
+		})
 	}
-	readKeys := keyReader(b.readKeys)
-	if !b.options.IsDryRun && b.checkFunds(rows, balances) == nil {
-		if readKeys, err = b.selectKeyReader(ctx, rows, func(row *Row) protocol.IdempotencyKey { return row.key }); err != nil {
-			return nil, err
-		}
+	return state, group.Wait()
+}
+
+// selectPayableRows returns the unsent rows whose IDs are open. It requires that the account can pay them all.
+func (b *Batch) selectPayableRows(ctx context.Context, includesFailed bool) ([]*Row, error) {
+	rows := b.selectRows(StatusNotSent, StatusFailed)
+	if len(rows) == 0 {
+		return nil, nil
 	}
-	if rows, err = selectOpenRows(ctx, rows, readKeys); err != nil {
+	// Balances are read before keys, so a payment by a simultaneous copy is never both spent and due.
+	state, err := b.readAccountState(ctx, rows)
+	if err != nil {
 		return nil, err
 	}
-	return rows, errors.Join(b.checkLabel(rows), b.checkTruncatedCopy(ctx), b.checkFunds(rows, balances))
+	resolve := b.resolveSampledRows
+	if b.options.IsDryRun || b.checkAccount(rows, state) != nil {
+		resolve = b.resolveRows
+	}
+	if err := resolve(ctx, rows); err != nil {
+		return nil, err
+	}
+	rows = slices.DeleteFunc(rows, func(row *Row) bool { return row.isClosed() || (row.getStatus() == StatusFailed && !includesFailed) })
+	if len(rows) == 0 {
+		return nil, nil
+	} else if b.countRows()[StatusConflict] > 0 {
+		return nil, ErrConflict
+	} else if err := b.checkAccount(rows, state); err != nil {
+		return nil, fmt.Errorf("%d rows were not sent: %w", len(rows), err)
+	}
+	return rows, nil
 }
 
 func sumRows(rows []*Row) assetSums {
@@ -52,24 +95,23 @@ func sumRows(rows []*Row) assetSums {
 	return sums
 }
 
-func (b *Batch) checkFunds(rows []*Row, balances assetSums) error {
+func (b *Batch) checkAccount(rows []*Row, state *accountState) error {
+	var errs []error
+	if keys := b.journal.signers; len(keys) > 0 && !state.signers.Authorizes(b.options.Account, keys) {
+		errs = append(errs, protocol.NewRefusal(protocol.RefusalUnknownSender, "account %s requires %s", b.options.Account, state.signers))
+	}
 	totals := sumRows(rows)
 	for _, asset := range slices.Sorted(maps.Keys(totals)) {
-		if balances[asset].Compare(totals[asset]) < 0 {
-			return fmt.Errorf("%d rows were not sent: they need %s, and the account holds %s",
-				len(rows), b.formatAmount(asset, totals[asset]), b.formatAmount(asset, balances[asset]))
+		balance, code := state.balances[asset], b.options.Format.Assets[asset].Code
+		if state.pausedAssets.Contains(asset) {
+			errs = append(errs, fmt.Errorf("the issuer has paused %s", code))
+		}
+		if balance.IsFrozen {
+			errs = append(errs, fmt.Errorf("the account's balance of %s is frozen", code))
+		}
+		if balance.Amount.Compare(totals[asset]) < 0 {
+			errs = append(errs, fmt.Errorf("they need %s, and the account holds %s", b.formatAmount(asset, totals[asset]), b.formatAmount(asset, balance.Amount)))
 		}
 	}
-	return nil
-}
-
-// checkLabel protects the unpaid rows of a file that was begun with a label. If they
-// were paid without it, the next run with the label would pay them again.
-func (b *Batch) checkLabel(payable []*Row) error {
-	canceled := b.selectRows(func(row *Row) bool { return row.attempt == nil && row.getStatus() == StatusCanceled })
-	if b.options.Label != "" || len(canceled) == 0 || len(payable) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%w: the keys of %d rows, the first at line %d, are canceled, as a batch with a label leaves them; "+
-		"pass that label, or remove those rows", ErrLabelOmitted, len(canceled), canceled[0].line)
+	return errors.Join(errs...)
 }

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,46 +18,73 @@ const (
 	MaxRowCount = 5_000_000
 	// maxReportedErrors bounds the rows that one error message lists.
 	maxReportedErrors = 20
+	idColumnName      = "payment_id"
 )
 
-// instruction is the content by which a row is recognized in a later run.
+// instruction is the payment that a row asks for.
 type instruction struct {
+	key       protocol.IdempotencyKey
 	transfer  protocol.Transfer
 	reference string
 }
 
-func (i instruction) EncodeTo(w *codec.Writer) {
+func (i instruction) buildOperation() protocol.Operation {
+	return keyed.Transfer{Transfer: i.transfer, Details: keyed.Details{Key: i.key, Reference: i.reference}}
+}
+
+// writeContents omits the key.
+func (i instruction) writeContents(w *codec.Writer) {
 	i.transfer.EncodeTo(w)
 	w.ShortBytes([]byte(i.reference))
 }
 
-func readInstruction(r *codec.Reader) instruction {
+func readContents(r *codec.Reader) instruction {
 	return instruction{transfer: protocol.ReadTransfer(r), reference: string(r.ShortBytes())}
 }
 
 // Row is a validated row of a payment file.
 type Row struct {
 	instruction
+	// id is the payment ID as the file spells it.
+	id   string
 	line int
-	// attempt is the row's latest transaction, or nil if none was signed.
+	// attempt is this batch's latest transaction with the row's key, or nil.
 	attempt *attempt
-	key     protocol.IdempotencyKey
-	// keyStatus is read only for a row that this batch has not paid. Until then it is open.
-	keyStatus keyed.Status
-	// closedHeight is the last height at which the key can have been closed, or 0.
-	closedHeight uint64
+	// closedKey, unless it is nil, is the reason why this batch must not pay the row.
+	closedKey *outcome
 }
 
+func (r *Row) isClosed() bool { return r.closedKey != nil }
+
 // ReadRows validates a whole payment file. Its error lists the first invalid rows.
-func ReadRows(input io.Reader, options csvfile.Options, sender protocol.Address) ([]Row, error) {
+func ReadRows(input io.Reader, format csvfile.Options, sender protocol.Address) ([]Row, error) {
+	format.IDColumn = cmp.Or(format.IDColumn, idColumnName)
+	lines := map[protocol.Series]int{}
+	return readRows(input, format, sender, func(row *Row) error {
+		id, err := payment.ParseID(row.id)
+		if err != nil {
+			return err
+		}
+		row.key = id.Key()
+		if line, isRepeated := lines[row.key.Series]; isRepeated {
+			return fmt.Errorf("payment ID %q repeats that of line %d", row.id, line)
+		}
+		lines[row.key.Series] = row.line
+		return nil
+	})
+}
+
+func readRows(input io.Reader, format csvfile.Options, sender protocol.Address, assignKey func(*Row) error) ([]Row, error) {
 	var rows []Row
 	var invalid errorList
-	for parsed, err := range csvfile.ReadPayments(input, options) {
-		row := Row{line: parsed.Line, instruction: instruction{
+	for parsed, err := range csvfile.ReadPayments(input, format) {
+		row := Row{id: parsed.ID, line: parsed.Line, instruction: instruction{
 			transfer: protocol.Transfer{To: parsed.Address, Asset: parsed.Asset, Amount: parsed.Amount}, reference: parsed.Reference,
 		}}
 		if err == nil {
-			err = validateRow(row, parsed.From, sender)
+			if cause := cmp.Or(assignKey(&row), validateRow(row, parsed.From, sender)); cause != nil {
+				err = &csvfile.RowError{Line: row.line, Cause: cause}
+			}
 		}
 		if err != nil {
 			invalid.addError(err)
@@ -77,19 +105,10 @@ func ReadRows(input io.Reader, options csvfile.Options, sender protocol.Address)
 
 func validateRow(row Row, from *protocol.Address, sender protocol.Address) error {
 	if from != nil && *from != sender {
-		return &csvfile.RowError{Line: row.line, Cause: fmt.Errorf("from is %s, but the key controls %s", from, sender)}
+		return fmt.Errorf("from is %s, but the paying account is %s", from, sender)
 	}
-	if _, err := payment.NewTransfer(row.transfer, row.reference); err != nil {
-		return &csvfile.RowError{Line: row.line, Cause: err}
-	}
-	return nil
-}
-
-// assetSums cannot overflow over rows that ReadRows has accepted.
-type assetSums map[protocol.AssetID]protocol.Amount
-
-func (s assetSums) addTransfer(transfer protocol.Transfer) {
-	s[transfer.Asset], _ = s[transfer.Asset].Add(transfer.Amount)
+	_, err := payment.NewTransfer(row.transfer, row.reference)
+	return err
 }
 
 // errorList counts errors and retains the first maxReportedErrors.

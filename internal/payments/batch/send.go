@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -33,49 +33,32 @@ func (b *Batch) sendPayableRows(ctx context.Context, includesFailed bool) error 
 	if err != nil {
 		return err
 	}
-	return b.submitChunks(ctx, len(rows), func(yield func([]*attempt, error) bool) {
-		for chunk, err := range b.closeUnlabeledKeys(ctx, rows) {
-			var attempts []*attempt
-			if err == nil {
-				attempts, err = b.journal.recordAttempts(chunk, b.computeExpiry(ctx), b.options.Ledger.GetVerifiedHeight())
-			}
-			if !yield(attempts, err) {
-				return
-			}
-		}
+	return b.submitChunks(ctx, len(rows), func(start, end int) ([]*attempt, error) {
+		return b.journal.recordAttempts(rows[start:end], rand.Uint64(), b.computeExpiry(ctx))
 	})
+}
+
+func (b *Batch) canResubmit(a *attempt) bool {
+	return a.row != nil && a.row.instruction == a.instruction && slices.Equal(a.signers, b.journal.signers)
 }
 
 // resubmitUnknown sends the recorded bytes again, so a row never has two transactions that can succeed.
 func (b *Batch) resubmitUnknown(ctx context.Context) error {
-	// The bytes of other signers cannot be signed again, so those attempts must commit or expire.
-	canSign := func(a *attempt) bool { return slices.Equal(a.signers, b.options.Signers) }
-	if unsignable := slices.DeleteFunc(selectUnknown(b.journal.attempts), canSign); len(unsignable) > 0 {
-		if err := b.waitForOutcomes(ctx, unsignable); err != nil {
-			return err
-		}
-	}
-	attempts := selectUnknown(b.journal.attempts)
-	return b.submitChunks(ctx, len(attempts), splitIntoChunks(attempts))
+	attempts := b.journal.listUnknown()
+	return b.submitChunks(ctx, len(attempts), func(start, end int) ([]*attempt, error) { return attempts[start:end], nil })
 }
 
-func splitIntoChunks[T any](elements []T) iter.Seq2[[]T, error] {
-	return func(yield func([]T, error) bool) {
-		slices.Chunk(elements, chunkSize)(func(chunk []T) bool { return yield(chunk, nil) })
-	}
-}
-
-type outcome struct {
+type response struct {
 	client.CommittedTransaction
 	attempt *attempt
 	err     error
 }
 
 // pipeline keeps up to maxInFlight transactions submitted. Only the goroutine
-// of submitChunks uses it; the SDK's callbacks write to outcomes.
+// of submitChunks uses it; the SDK's callbacks write to responses.
 type pipeline struct {
 	batch         *Batch
-	outcomes      chan outcome
+	responses     chan response
 	progressDue   <-chan time.Time
 	inFlightCount int
 	unrecorded    []client.CommittedTransaction
@@ -85,68 +68,60 @@ type pipeline struct {
 	err error
 }
 
-func (b *Batch) submitChunks(ctx context.Context, maxCount int, chunks iter.Seq2[[]*attempt, error]) error {
-	if maxCount == 0 {
+func (b *Batch) submitChunks(ctx context.Context, count int, getChunk func(start, end int) ([]*attempt, error)) error {
+	if count == 0 {
 		return nil
 	}
 	// After a crash, an old result file would list paid rows as not sent.
 	if err := b.removeResults(); err != nil {
 		return err
 	}
-	p := pipeline{batch: b, outcomes: make(chan outcome, min(maxCount, maxInFlight)), progressDue: time.Tick(progressInterval)}
-	for chunk, err := range chunks {
-		if p.err = err; err == nil {
+	p := pipeline{batch: b, responses: make(chan response, min(count, maxInFlight)), progressDue: time.Tick(progressInterval)}
+	for start := 0; start < count && p.err == nil; start += chunkSize {
+		var chunk []*attempt
+		if chunk, p.err = getChunk(start, min(start+chunkSize, count)); p.err == nil {
 			p.err = p.submitAttempts(ctx, chunk)
-			p.collectOutcomes(maxInFlight - chunkSize)
-		}
-		if p.err != nil {
-			break
+			p.collectResponses(maxInFlight - chunkSize)
 		}
 	}
-	p.collectOutcomes(0)
+	p.collectResponses(0)
 	if p.recordReceipts(); p.err != nil {
 		return p.err
 	}
 	return b.waitForOutcomes(ctx, p.expired)
 }
 
-func (b *Batch) signBodies(count int, buildBody func(index int) (protocol.Body, error)) (protocol.Transactions, error) {
+func (b *Batch) signBodies(count int, buildBody func(index int) protocol.Body) (protocol.Transactions, error) {
 	transactions := make(protocol.Transactions, count)
-	return transactions, parallel.ForEachRange(count, 64, func(start, end int) error {
-		for index := start; index < end; index++ {
-			body, err := buildBody(index)
-			if err == nil {
-				transactions[index], err = b.options.SignBody(body)
-			}
-			if err != nil {
-				return err
-			}
+	return transactions, parallel.ForEachRange(count, 64, func(start, end int) (err error) {
+		for index := start; index < end && err == nil; index++ {
+			transactions[index], err = protocol.SignBody(buildBody(index), b.options.Signers)
 		}
-		return nil
+		return err
 	})
 }
 
 func (p *pipeline) submitAttempts(ctx context.Context, attempts []*attempt) error {
-	transactions, err := p.batch.signBodies(len(attempts), func(index int) (protocol.Body, error) { return p.batch.journal.buildBody(attempts[index]) })
+	transactions, err := p.batch.signBodies(len(attempts), func(index int) protocol.Body { return p.batch.journal.buildBody(attempts[index]) })
 	if err != nil {
 		return err
 	}
 	p.inFlightCount += len(attempts)
 	for index, transaction := range transactions {
 		p.batch.options.Ledger.SubmitAsync(ctx, transaction, func(receipt *protocol.Receipt, err error) {
-			p.outcomes <- outcome{client.CommittedTransaction{Body: transaction.Body(), Receipt: receipt}, attempts[index], err}
+			p.responses <- response{client.CommittedTransaction{Body: transaction.Body(), Receipt: receipt}, attempts[index], err}
 		})
 	}
 	return nil
 }
 
-// collectOutcomes returns once at most maxCount transactions are in flight.
-func (p *pipeline) collectOutcomes(maxCount int) {
+// collectResponses returns once at most maxCount transactions are in flight.
+func (p *pipeline) collectResponses(maxCount int) {
 	for p.inFlightCount > maxCount {
 		select {
-		case received := <-p.outcomes:
+		case received := <-p.responses:
 			p.inFlightCount--
-			p.applyOutcome(received)
+			p.applyResponse(received)
 		case <-p.progressDue:
 			p.recordReceipts()
 			counts := p.batch.countRows()
@@ -156,9 +131,8 @@ func (p *pipeline) collectOutcomes(maxCount int) {
 	}
 }
 
-// applyOutcome leaves a refused attempt unknown, because a refusal proves nothing.
-func (p *pipeline) applyOutcome(received outcome) {
-	received.attempt.cause = received.err
+// applyResponse leaves a refused attempt unknown, because a refusal proves nothing.
+func (p *pipeline) applyResponse(received response) {
 	switch {
 	case received.err == nil:
 		if p.unrecorded = append(p.unrecorded, received.CommittedTransaction); len(p.unrecorded) == chunkSize {
@@ -167,7 +141,7 @@ func (p *pipeline) applyOutcome(received outcome) {
 	case isExpiryClaim(received.err):
 		p.expired = append(p.expired, received.attempt)
 	default:
-		p.err = cmp.Or(p.err, received.err)
+		received.attempt.detail, p.err = received.err.Error(), cmp.Or(p.err, received.err)
 	}
 }
 
@@ -177,10 +151,6 @@ func (p *pipeline) recordReceipts() {
 }
 
 func isExpiryClaim(err error) bool {
-	return hasRefusalCode(err, protocol.RefusalExpired) || errors.Is(err, client.ErrExpiryUnconfirmed)
-}
-
-func hasRefusalCode(err error, code protocol.RefusalCode) bool {
 	refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
-	return isRefusal && refusal.Code == code
+	return (isRefusal && refusal.Code == protocol.RefusalExpired) || errors.Is(err, client.ErrExpiryUnconfirmed)
 }

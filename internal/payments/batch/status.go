@@ -1,40 +1,64 @@
 package batch
 
-import "nerova.example/ledger/protocol/keyed"
-
-// Status is what is known about a row. StatusPaid, StatusConsumed and StatusCanceled
-// are final. With any other, the key may be open, so another batch can pay the row.
-type Status uint8
-
-// The statuses. With the first two, this batch has paid the row or may have.
-const (
-	// StatusPaid has a verified receipt of success for a transaction of this batch.
-	StatusPaid Status = iota
-	// StatusUnknown means that a transaction of this batch has no verified outcome.
-	StatusUnknown
-	// StatusConsumed means that a payment with the row's key succeeded, and this batch has no receipt of it.
-	StatusConsumed
-	// StatusCanceled means that no payment with the row's key can succeed.
-	StatusCanceled
-	// StatusFailed has a verified receipt of failure: this batch moved nothing.
-	StatusFailed
-	// StatusNotSent means that no transaction of this batch can pay the row.
-	StatusNotSent
+import (
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/protocol"
 )
 
-var statusNames = [...]string{"paid", "unknown", "consumed", "canceled", "failed", "not_sent"}
+// Status is what is known about a row.
+type Status uint8
+
+// The statuses. With the first three the payment ID may be open, so the row can still be paid.
+const (
+	// StatusNotSent means that no transaction of this batch can pay the row.
+	StatusNotSent Status = iota
+	// StatusUnknown means that a transaction of this batch has no verified outcome.
+	StatusUnknown
+	// StatusFailed has a verified receipt of failure: this batch moved nothing.
+	StatusFailed
+	// StatusPaid has a verified receipt of success for a transaction of this batch.
+	StatusPaid
+	// StatusPaidEarlier is StatusPaid by a transaction that the state directory does not record.
+	StatusPaidEarlier
+	// StatusConflict means that a payment with the row's ID and other contents succeeded.
+	StatusConflict
+	// StatusConsumed means that a payment with the row's ID succeeded, and no node shows which.
+	StatusConsumed
+	// StatusCanceled means that no payment with the row's ID can succeed.
+	StatusCanceled
+)
+
+var statusNames = [...]string{"not_sent", "unknown", "failed", "paid", "paid_earlier", "conflict", "consumed", "canceled"}
 
 func (s Status) String() string { return statusNames[s] }
 
-func (r *Row) getStatus() Status {
-	switch {
-	case r.keyStatus == keyed.StatusConsumed || (r.attempt != nil && r.attempt.isReceiptPruned):
-		return StatusConsumed
-	case r.keyStatus == keyed.StatusCanceled:
-		return StatusCanceled
-	case r.attempt != nil:
-		return r.attempt.status
-	default:
-		return StatusNotSent
+// outcome is a status with its evidence.
+type outcome struct {
+	status Status
+	detail string
+	// transactionID is that of a receipt. Without one, the fields from here on are zero.
+	transactionID protocol.TransactionID
+	position      client.Position
+	blockTimeMs   uint64
+}
+
+func newOutcome(status Status, receipt *protocol.Receipt) outcome {
+	header := &receipt.Block.Header
+	return outcome{
+		status: status, detail: receipt.Result.Code.String(), transactionID: receipt.Result.ID,
+		position: client.Position{Height: header.Height, Index: receipt.Index}, blockTimeMs: header.TimeMs,
 	}
 }
+
+func (r *Row) getOutcome() outcome {
+	switch a := r.attempt; {
+	case r.closedKey != nil:
+		return *r.closedKey
+	case a != nil && (a.mayHavePaid() || a.instruction == r.instruction):
+		return a.outcome
+	default:
+		return outcome{}
+	}
+}
+
+func (r *Row) getStatus() Status { return r.getOutcome().status }

@@ -14,12 +14,17 @@ type readingCase struct {
 	expected string
 }
 
+func (c readingCase) readRows() ([]Row, error) {
+	c.options.IgnoredColumns = append(c.options.IgnoredColumns, "name", "note")
+	return readAll(c.text, c.options)
+}
+
 var euroOptions = Options{DefaultAsset: "EUR"}
 
 func requireRefusals(t *testing.T, cases []readingCase) {
 	t.Helper()
 	for _, c := range cases {
-		_, err := readAll(c.text, c.options)
+		_, err := c.readRows()
 		require.ErrorContains(t, err, c.expected, c.text)
 	}
 }
@@ -27,7 +32,7 @@ func requireRefusals(t *testing.T, cases []readingCase) {
 func requireAmounts(t *testing.T, cases []readingCase) {
 	t.Helper()
 	for _, c := range cases {
-		rows, err := readAll(c.text, c.options)
+		rows, err := c.readRows()
 		require.NoError(t, err, c.text)
 		var amounts []string
 		for _, row := range rows {
@@ -63,10 +68,6 @@ func TestAmountSplitByAComma(t *testing.T) {
 func TestEverySourceOfTheAssetMustAgree(t *testing.T) {
 	requireRefusals(t, []readingCase{
 		{"to,amount,Currency Code\n$A,5,JPY\n", euroOptions, `asset is "JPY"`},
-		{"to,amount,Währung\n$A,5,EUR\n$A,5,JPY\n", euroOptions, `line 3: column "Währung" has "JPY"`},
-		{"to,amount,\n$A,5,Kwd\n", euroOptions, "intended asset"},
-		{"to,amount,unit\n$A,5,¥\n", euroOptions, "intended asset"},
-		{"to,amount,Payout currency\n$A,5,Yen\n", euroOptions, "intended asset"},
 		{"to,asset,amount\n$A,KWD,5\n", euroOptions, `asset is KWD, but --asset is "EUR"`},
 		{"to,asset,amount\n$A,EUR,5\n", Options{DefaultAsset: "USD"}, `--asset is "USD"`},
 		{"to,Amount (KWD)\n$A,5\n", euroOptions, `has the unit "KWD"`},
@@ -82,44 +83,63 @@ func TestEverySourceOfTheAssetMustAgree(t *testing.T) {
 		{"All amounts in £\nto,amount\n$A,5\n", euroOptions, "names £"},
 		{"Amounts in cents\nto,amount\n$A,5\n", euroOptions, `says "cents"`},
 		{text: "Budget (EUR thousands)\nto,asset,amount\n$A,EUR,5\n", expected: `says "thousands"`},
-		{"to;amount;Currency no\n$A;5;392\n", euroOptions, "intended asset"},
-		{"to;amount;Devise\n$A;5;Yen\n", euroOptions, "intended asset"},
 	})
 	requireAmounts(t, []readingCase{
 		{text: "to,Amount (EUR)\n$A,5\n", expected: "5.00 EUR"},
 		{text: "to,amount_kwd\n$A,5\n", expected: "5.000 KWD"},
 		{text: "to,Amount in EUR,asset\n$A,5,eur\n", expected: "5.00 EUR"},
 		{"to,Amount [€]\n$A,€5\n$A,6.50 EUR\n", euroOptions, "5.00 EUR 6.50 EUR"},
-		{"ALL STAFF\nto,amount,unit\n$A,5,eur\n$A,5,€\n", euroOptions, "5.00 EUR 5.00 EUR"},
-		{"to,amount,name\n$A,5,BOB\n$A,6,ALICE\n", euroOptions, "5.00 EUR 6.00 EUR"},
+		{"ALL STAFF\nto,amount\n$A,5\n$A,5\n", euroOptions, "5.00 EUR 5.00 EUR"},
 		{"Bonuses in all regions, in €\nto,amount\n$A,5\n", euroOptions, "5.00 EUR"},
-		{"to,amount,name\n$A,5,Bob\n", euroOptions, "5.00 EUR"},
 	})
 }
 
-func TestSecondColumnOfAmountsOrAddresses(t *testing.T) {
+func TestEveryColumnIsKnownOrIgnored(t *testing.T) {
 	requireRefusals(t, []readingCase{
-		{"to;balance;net pay\n$A;9000;1200\n", euroOptions, `column "net pay" has "1200", which may be the intended amount`},
-		{"to;balance;x\n$A;9000;1200\n", euroOptions, "intended amount"},
-		{"to;amount;Net\n$A;9000;1200\n", euroOptions, "intended amount"},
-		{"to;amount;Auszahlung\n$A;9000;1200\n$A;9000;1200,5\n", euroOptions, "line 2: column"},
-		{"to;amount;x\n$A;9000;9000 JPY\n", euroOptions, "intended amount"},
-		{"to;amount;Auszahlung\n$A;9000;1200\n", euroOptions, "intended amount"},
-		{"to;amount;Paid\n$A;9000;1200\n", euroOptions, "intended amount"},
-		{"to;amount;KWD\n$A;9000;3000\n", euroOptions, "intended amount"},
-		{"to;amount;correction\n$A;90;-90.00\n", euroOptions, "intended amount"},
-		{"to;amount;net\n$A;90;(10.00)\n", euroOptions, "intended amount"},
-		{"to;amount;D/C\n$A;90;C\n$B;5;D\n", euroOptions, "1 rows as debits and 1 as credits"},
-		{"account;amount;beneficiary\n$A;5;$B\n", euroOptions, "intended address"},
+		{"to;amount;Approved\n$A;5;No\n", euroOptions, "pass --ignore-column 'Approved'"},
+		{"to;balance;net pay;Währung\n$A;9000;1200;JPY\n", euroOptions, "pass --ignore-column 'net pay' --ignore-column 'Währung'"},
+		{"to;amount;Bob's $(id);\x1b[2J\n", euroOptions, `--ignore-column 'Bob'\''s $(id)' --ignore-column $'\x1b[2J'`},
+		{"to;amount;\n$A;5;\n$B;6;void\n", euroOptions, `line 3: column 3 has no name and contains "void"`},
 		{"to;amount;Amount (KWD)\n$A;5;2\n", euroOptions, "same meaning"},
+		{"payment_id;to;amount\na;$A;5\n", euroOptions, "--ignore-column 'payment_id'"},
 	})
 	requireAmounts(t, []readingCase{
-		{"to;balance;name\n$A;5;Smith\n", euroOptions, "5.00 EUR"},
-		{"to;amount;employee;pay date;net pay\n$A;5;1042;05.01.2027;5,00\n", euroOptions, "5.00 EUR"},
-		{";Pos;to;amount;VendorID;Invoice No.;Kundennr;cost_center\n0;1;$A;5;7;8;9;10\n1;2;$B;6;7;8;9;10\n", euroOptions, "5.00 EUR 6.00 EUR"},
-		{"to;amount;D/C;grade\n$A;5;C;C\n$B;6;C;D\n$B;7;C;A\n", euroOptions, "5.00 EUR 6.00 EUR 7.00 EUR"},
-		{"to;amount;VAT;balance\n$A;5;0,95;7\n", Options{DefaultAsset: "EUR", IgnoredColumns: []string{"vat", "Balance"}}, "5.00 EUR"},
+		{";to;amount;VAT;balance\n0;$A;5;0,95;7\n", Options{DefaultAsset: "EUR", IgnoredColumns: []string{"vat", "Balance", ""}}, "5.00 EUR"},
 	})
+}
+
+func TestIDColumn(t *testing.T) {
+	const text = "Invoice No.;to;amount;reference\nA-1;$A;5;Rent\n"
+	for name, expected := range map[string]string{"invoice no.": "A-1", "Reference": "Rent"} {
+		rows, err := readAll(text, Options{DefaultAsset: "EUR", IDColumn: name, IgnoredColumns: []string{"Invoice No."}})
+		require.NoError(t, err)
+		require.Equal(t, []string{expected, "Rent"}, []string{rows[0].ID, rows[0].Reference})
+	}
+	options := Options{DefaultAsset: "EUR", IDColumn: "payment_id"}
+	requireRefusals(t, []readingCase{
+		{text, options, `no column "payment_id"`},
+		{text, Options{DefaultAsset: "EUR", IDColumn: "amount"}, `no column "amount" of payment IDs`},
+		{"payment_id;Payment ID;to;amount\n", options, "same meaning"},
+		{"to;amount;payment_id\n$A;5;INV-99\n$A;5;INV-10", options, "line 3: the file may be truncated"},
+	})
+}
+
+func TestFileHasOneNumberFormat(t *testing.T) {
+	requireRefusals(t, []readingCase{
+		{"to;amount\n$A;1.100,00\n$B;4.25", euroOptions, `line 3: amount "4.25" has another number format than "1.100,00" in line 2`},
+		{"to;amount\n$A;1,100,000\n$B;4,25\n", euroOptions, "another number format"},
+		{"to;amount\n$A;1,50\nTotal;1.50\n", euroOptions, "another number format"},
+	})
+	requireAmounts(t, []readingCase{{"to;amount\n$A;7\n$A;1.100,00\n$B;4,25", euroOptions, "7.00 EUR 1100.00 EUR 4.25 EUR"}})
+}
+
+func TestStrayQuotesHideNoRow(t *testing.T) {
+	requireRefusals(t, []readingCase{
+		{"to,amount,note\n$A,1,\"\n$B,2,\"\n", euroOptions, "line 2: a cell contains a line break"},
+		{"to,amount,note\r$A,1,\"\r$B,2,\"\r", euroOptions, "line 2: a cell contains a line break"},
+		{"\"May\nto,amount\n$A,1\nJune\"\nto,amount\n$B,2\n", euroOptions, "line 1: a cell contains a line break"},
+	})
+	requireAmounts(t, []readingCase{{"to,\"Amount\n(EUR)\",note\r\n\r\n$A,1,\"5\"\" disk\"\r\n", euroOptions, "1.00 EUR"}})
 }
 
 func TestRoundedReference(t *testing.T) {
@@ -134,12 +154,14 @@ func TestTruncatedLastRow(t *testing.T) {
 	requireRefusals(t, []readingCase{
 		{"to,amount\n$A,10.00\n$A,12", euroOptions, "line 3: the file may be truncated"},
 		{"to,amount\n$A,10.00\n$A,1250.7", euroOptions, "may be truncated"},
+		{"to,amount\n$A,10\n$A,12", euroOptions, "may be truncated"},
+		{"to;amount\n$A;10\n$A;4.25", euroOptions, "may be truncated"},
 		{"to,amount,reference\n$A,10,x\n$A,12", euroOptions, "may be truncated"},
 	})
 	requireAmounts(t, []readingCase{
 		{"to,amount\n$A,10.00\n$A,12\n", euroOptions, "10.00 EUR 12.00 EUR"},
 		{"to,amount\n$A,10.00\n$A,12.00", euroOptions, "10.00 EUR 12.00 EUR"},
-		{"to,amount\n$A,10\n$A,12", euroOptions, "10.00 EUR 12.00 EUR"},
+		{"to,amount\n$A,12.00", euroOptions, "12.00 EUR"},
 	})
 }
 
@@ -152,21 +174,6 @@ func TestTruncatedLastReference(t *testing.T) {
 		requireAmounts(t, []readingCase{{rows + ending, euroOptions, "1.00 EUR 2.00 EUR 3.00 EUR"}})
 	}
 	requireAmounts(t, []readingCase{{"to;amount;ref\n$A;1;INV-9\n$A;2;INV-10\n$A;3;INV-1", euroOptions, "1.00 EUR 2.00 EUR 3.00 EUR"}})
-}
-
-func TestStatusAgainstPayingARow(t *testing.T) {
-	const rows = "to;amount;Payment Status\n$A;1;approved\n$B;2;"
-	for _, status := range []string{"rejected", "Cancelled", "CANCELED", "rejected by treasury", "on_hold", "not approved", "paid", "RJCT", "storniert"} { //nolint:misspell // Files have both spellings.
-		requireRefusals(t, []readingCase{{rows + status + "\n", euroOptions, `line 3: column "Payment Status" has "` + status}})
-	}
-	requireRefusals(t, []readingCase{{"to;amount;x\n$A;1;\n$B;2;void\n", euroOptions, `line 3: column "x" has "void"`}})
-	for _, status := range []string{"", "open", "pending", "unpaid", "not paid", "To be paid", "shareholder"} {
-		requireAmounts(t, []readingCase{{rows + status + "\n", euroOptions, "1.00 EUR 2.00 EUR"}})
-	}
-	requireAmounts(t, []readingCase{
-		{"to;amount;note\n$A;1;Refund of a canceled order\n", euroOptions, "1.00 EUR"},
-		{rows + "rejected\n", Options{DefaultAsset: "EUR", IgnoredColumns: []string{"payment status"}}, "1.00 EUR 2.00 EUR"},
-	})
 }
 
 func TestTotalRows(t *testing.T) {
@@ -199,7 +206,7 @@ func TestExpectedTotalsAndRowCount(t *testing.T) {
 		{single, Options{ExpectedTotals: []string{""}}, "--expect-total is"},
 		{single, Options{ExpectedTotals: []string{"1", "22"}}, "two values"},
 		{single, Options{ExpectedTotals: []string{"EUR=22", "KWD=1"}}, "rows in KWD sum to 0.000"},
-		{single, Options{ExpectedRowCount: new(0)}, "file has 2 rows, but --expect-rows is 0"},
+		{single + "\n", Options{ExpectedRowCount: new(0)}, "file has 2 rows, but --expect-rows is 0"},
 		{mixed, Options{ExpectedTotals: []string{"22"}}, "file has 2 assets"},
 		{mixed, Options{ExpectedTotals: []string{"EUR=10"}}, "rows in KWD sum to 12.000"},
 	})

@@ -3,12 +3,15 @@ package csvfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -33,6 +36,7 @@ const (
 	columnAsset
 	columnFrom
 	columnReference
+	columnID
 )
 
 var columnsByName = map[string]column{
@@ -83,24 +87,64 @@ type header struct {
 type headerParser struct {
 	assets       assetIndex
 	ignoredNames []string
+	idName       string
 }
 
 func (p headerParser) parseHeader(cells []string) header {
 	h := header{names: slices.Clone(cells), indexes: map[column]int{}}
 	for index, name := range cells {
 		kind, unit, isKnown := parseColumnName(name, p.assets)
+		hasName := func(other string) bool { return normalizeName(other) == normalizeName(name) }
+		// Of the known columns, only the reference can also be the ID.
+		isID := p.idName != "" && hasName(p.idName) && (!isKnown || kind == columnReference)
+		if isID {
+			h.addColumn(columnID, index)
+		}
 		switch {
-		case slices.ContainsFunc(p.ignoredNames, func(ignored string) bool { return normalizeName(ignored) == normalizeName(name) }):
-		case !isKnown:
-			h.unknownIndexes = append(h.unknownIndexes, index)
-		case h.hasColumn(kind):
-			h.conflict = fmt.Errorf("columns %q and %q have the same meaning: remove one, or name it in --ignore-column", h.getName(kind), name)
-		default:
-			h.indexes[kind] = index
+		case slices.ContainsFunc(p.ignoredNames, hasName):
+		case isKnown:
+			h.addColumn(kind, index)
 			h.amountUnit += unit
+		case !isID:
+			h.unknownIndexes = append(h.unknownIndexes, index)
 		}
 	}
 	return h
+}
+
+func (h *header) addColumn(kind column, index int) {
+	if h.hasColumn(kind) {
+		h.conflict = fmt.Errorf("columns %q and %q have the same meaning: remove one, or name it in --ignore-column", h.getName(kind), h.names[index])
+	}
+	h.indexes[kind] = index
+}
+
+// checkColumns requires the column idName, and that no named column is unknown.
+func (h header) checkColumns(idName string) (err error) {
+	if idName != "" && !h.hasColumn(columnID) {
+		err = fmt.Errorf("file has no column %.80q of payment IDs: add one that gives each payment a permanent name, "+
+			"or pass --id-column with a column that does, such as the invoice number", idName)
+	}
+	var flags string
+	for _, index := range h.unknownIndexes {
+		if name := h.names[index]; name != "" {
+			flags += " --ignore-column " + quoteArgument(name)
+		}
+	}
+	if flags != "" {
+		err = errors.Join(err, fmt.Errorf("file has unknown columns; if every row applies whatever they contain, pass%s", flags))
+	}
+	return err
+}
+
+// quoteArgument returns name as one word of a POSIX shell, without control characters.
+func quoteArgument(name string) string {
+	name = strings.ReplaceAll(name, "\n", " ")
+	if strings.ContainsFunc(name, func(character rune) bool { return !strconv.IsGraphic(character) }) || !utf8.ValidString(name) {
+		escaped := strconv.Quote(name)
+		return "$'" + strings.ReplaceAll(escaped[1:len(escaped)-1], "'", `\x27`) + "'"
+	}
+	return "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
 }
 
 func (h header) hasColumn(kind column) bool {
@@ -156,6 +200,7 @@ func (p headerParser) readHeader(records recordReader) (header, error) {
 		if slices.ContainsFunc(current.cells, isAddress) && slices.ContainsFunc(current.cells, p.assets.isAmount) {
 			misplacedRow = fmt.Errorf("line %d has an address and an amount but is above the header row", current.line)
 		}
+		misplacedRow = cmp.Or(misplacedRow, current.checkSingleLine())
 		titleCells = append(titleCells, current.cells...)
 	}
 }

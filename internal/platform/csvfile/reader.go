@@ -21,21 +21,23 @@ type Options struct {
 	// DecimalSeparator is "." or ",". If it is empty, an amount whose value
 	// depends on it, such as 1,234, is an error.
 	DecimalSeparator string
-	// IgnoredColumns names columns that are neither read nor checked.
+	// IDColumn names the column of Row.ID, which the file must have unless the name is "".
+	IDColumn string
+	// IgnoredColumns names the columns that are not read. Any other unknown column is an error.
 	IgnoredColumns []string
 	// ExpectedRowCount, if not nil, is the number of rows without headers and totals.
 	ExpectedRowCount *int
 	// ExpectedTotals, if not empty, has the sum of each asset as CODE=AMOUNT. The
 	// amount alone suffices for a file with one asset.
 	ExpectedTotals []string
-	// ReportIgnoredColumn, if not nil, receives each unrecognized column name.
-	ReportIgnoredColumn func(name string)
 }
 
 // Row is one valid row.
 type Row struct {
 	// Line is the row's first line in the file, counted from 1.
 	Line int
+	// ID is the text of Options.IDColumn.
+	ID string
 	// From is nil unless the file has a column of debited accounts.
 	From *protocol.Address
 	// Address is the recipient of a payment or the holder of a balance.
@@ -55,8 +57,8 @@ type RowError struct {
 func (e *RowError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Cause) }
 func (e *RowError) Unwrap() error { return e.Cause }
 
-// ReadPayments yields the rows of a file whose amounts must be positive. Totals and
-// whole columns are checked last, so no row may be used before the sequence ends.
+// ReadPayments yields the rows of a file whose amounts must be positive. Totals
+// are checked last, so no row may be used before the sequence ends.
 func ReadPayments(input io.Reader, options Options) iter.Seq2[Row, error] {
 	return readRows(input, options, true)
 }

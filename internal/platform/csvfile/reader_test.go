@@ -39,10 +39,10 @@ func TestSavedFormsGiveTheSameRows(t *testing.T) {
 		clean, utf16, "\uFEFF" + strings.ReplaceAll(clean, "\n", "\r\n"), strings.ReplaceAll(clean, "\n", "\r"),
 		"Payments \"May\", 2027\nPayer,$A\n,,,\n\n" + clean + ",,,\n  \n",
 		"sep=;\nRecipient;Currency;AMOUNT;Payment Reference\n$A;eur;1.234,50;Müller\n$B;1;0,125",
-		"reference\tamount\tname\tto\tasset\nMüller\t1\u202f234,5\t\t$A\tEUR\n\t.12500\tBob\t$B\tKWD\n",
+		"reference\tamount\tname\tto\tasset\nMüller\t1\u202f234,5\t\t$A\tEUR\n\t,12500\tBob\t$B\tKWD\n",
 		"to, asset, amount, reference,\n$A, EUR, \"1,234.50\", Müller ,,\nto,asset,amount,reference,\n$B,KWD,0.125\n",
 	} {
-		actual, err := readAll(text, Options{})
+		actual, err := readAll(text, Options{IgnoredColumns: []string{"Name"}})
 		require.NoError(t, err, text)
 		require.Equal(t, expected, actual, text)
 	}
@@ -76,6 +76,14 @@ func TestAddressOfASmallOrderKeyIsInvalid(t *testing.T) {
 	address := protocol.PublicKey{}.Address()
 	_, err := readAll("to,asset,amount\n"+address.String()+",EUR,1\n", Options{})
 	require.EqualError(t, err, "line 2: "+address.Validate().Error())
+}
+
+func parseAmount(text string, scale uint8, decimalSeparator string) (protocol.Amount, error) {
+	number, err := (&numberFormat{option: decimalSeparator}).parseNumber(text, 1)
+	if err != nil {
+		return protocol.Amount{}, err
+	}
+	return protocol.ParseDecimal(number, scale)
 }
 
 func TestAmountsAreNeverGuessed(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"unicode"
 )
 
-// checkCellCount detects cells that an unquoted separator has shifted past the header.
+// checkCellCount detects cells that an unquoted separator has shifted past the named columns.
 func (t *table) checkCellCount(cells []string) error {
 	names, nextIndex, separator := t.header.names, t.header.indexes[columnAmount]+1, t.records.parser.Comma
 	if separator == ',' && nextIndex < len(cells) && (len(cells) > len(names) || names[nextIndex] == "") && isNumber(cells[nextIndex]) {
@@ -17,6 +17,13 @@ func (t *table) checkCellCount(cells []string) error {
 	}
 	if len(cells) > len(names) && slices.ContainsFunc(cells[len(names):], isFilled) {
 		return fmt.Errorf("row has %d cells, the header has %d: quote a value that contains %q", len(cells), len(names), separator)
+	}
+	for _, index := range t.header.unknownIndexes {
+		if index >= len(cells) {
+			break
+		} else if cells[index] != "" {
+			return fmt.Errorf("column %d has no name and contains %.40q: quote a value that contains %q, or pass --ignore-column ''", index+1, cells[index], separator)
+		}
 	}
 	return nil
 }
@@ -48,20 +55,21 @@ func (t *table) checkSplitAmount(current record, scale uint8) error {
 	return nil
 }
 
-// truncationDetector recognizes a file that was cut off inside its last amount. Many
-// complete files lack the final line break, so that row must also be the only one
-// that ends in an amount without all its decimals.
-type truncationDetector struct {
-	hasEarlierRow, hasShortAmount bool
-}
-
-func (d *truncationDetector) checkRecord(current record, amountIndex int, scale uint8) error {
-	isShort := amountIndex == len(current.cells)-1 && countDecimals(current.cells[amountIndex]) < max(int(scale), 1)
-	if isShort && d.hasEarlierRow && !d.hasShortAmount && !current.isTerminated() {
-		return fmt.Errorf("the file may be truncated: it ends in the amount %q, without all decimals or a line break; "+
-			"if the amount is complete, add the line break", current.cells[amountIndex])
+// checkLastCell rejects a file that may have been cut off inside an ID or an amount. Many complete
+// files lack the final line break, so an amount passes if it has all its decimals or a control total.
+func (t *table) checkLastCell(current record, scale uint8) error {
+	if current.isTerminated() {
+		return nil
 	}
-	d.hasEarlierRow, d.hasShortAmount = true, d.hasShortAmount || isShort
+	lastIndex := len(current.cells) - 1
+	cell := current.cells[lastIndex]
+	// Otherwise 4.25 may be the start of 4.250,00.
+	isSeparatorKnown := t.numbers.option != "" || t.numbers.exampleLine < current.line || t.records.parser.Comma == ','
+	isAmountComplete := (isSeparatorKnown && countDecimals(cell) >= max(int(scale), 1)) || len(t.options.ExpectedTotals) > 0
+	if (lastIndex == t.header.indexes[columnAmount] && !isAmountComplete) || lastIndex == t.header.indexes[columnID] {
+		return fmt.Errorf("the file may be truncated: it ends in %.140q of column %.80q without a line break; "+
+			"if that value is complete, add the line break", cell, t.header.names[lastIndex])
+	}
 	return nil
 }
 

@@ -28,10 +28,9 @@ type table struct {
 	codes         assetIndex
 	assets        assetResolver
 
-	unknownColumns []unknownColumn
-	truncation     truncationDetector
-	references     referenceFormat
-	totals         controlTotals
+	numbers    numberFormat
+	references referenceFormat
+	totals     controlTotals
 	// hasInvalidRow means that the sums are incomplete, so no total can match.
 	hasInvalidRow bool
 }
@@ -41,20 +40,12 @@ func openTable(input io.Reader, options Options, holdsPayments bool) (t *table, 
 		return nil, fmt.Errorf(`decimal separator is %q, expected "." or ","`, options.DecimalSeparator)
 	}
 	t = &table{options: options, holdsPayments: holdsPayments, codes: newAssetIndex(options.Assets), totals: newControlTotals(options.Assets)}
-	if t.records, t.header, err = (headerParser{t.codes, options.IgnoredColumns}).openRecords(input); err != nil {
+	if t.records, t.header, err = (headerParser{t.codes, options.IgnoredColumns, options.IDColumn}).openRecords(input); err != nil {
 		return nil, err
 	}
-	// In a payment file, a balance is the amount only if no other column can be.
-	isAmountUncertain := holdsPayments && strings.Contains(normalizeName(t.header.getName(columnAmount)), "balance")
-	for _, index := range t.header.unknownIndexes {
-		name := t.header.names[index]
-		t.unknownColumns = append(t.unknownColumns, newUnknownColumn(index, name, isAmountUncertain))
-		if name != "" && options.ReportIgnoredColumn != nil {
-			options.ReportIgnoredColumn(name)
-		}
-	}
+	t.numbers.option = options.DecimalSeparator
 	t.assets = assetResolver{assets: options.Assets, header: t.header, defaultName: options.DefaultAsset, cache: map[string]protocol.AssetID{}}
-	return t, t.checkTitle()
+	return t, cmp.Or(t.header.checkColumns(options.IDColumn), t.checkTitle())
 }
 
 // readRow returns io.EOF only if the file as a whole is valid.
@@ -68,6 +59,10 @@ func (t *table) readRow() (Row, error) {
 		}
 		if !slices.ContainsFunc(current.cells, isFilled) || slices.EqualFunc(current.cells, t.header.names, strings.EqualFold) {
 			continue
+		}
+		if err := current.checkSingleLine(); err != nil {
+			t.hasInvalidRow = true
+			return Row{}, err
 		}
 		var row Row
 		label := findTotalLabel(current.cells, t.header.getCell(current.cells, columnAddress))
@@ -85,17 +80,11 @@ func (t *table) readRow() (Row, error) {
 	}
 }
 
-func (t *table) checkFile() (err error) {
-	for index := range t.unknownColumns {
-		err = errors.Join(err, t.unknownColumns[index].checkReadings())
-		if t.holdsPayments {
-			err = errors.Join(err, t.unknownColumns[index].checkStatuses())
-		}
-	}
+func (t *table) checkFile() error {
 	if t.hasInvalidRow {
-		return err
+		return nil
 	}
-	return errors.Join(err, t.totals.checkTotalRows(), t.totals.checkExpectations(t.options.ExpectedRowCount, t.options.ExpectedTotals))
+	return errors.Join(t.totals.checkTotalRows(), t.totals.checkExpectations(t.options.ExpectedRowCount, t.options.ExpectedTotals))
 }
 
 func (t *table) addRow(current record) (Row, error) {
@@ -104,15 +93,12 @@ func (t *table) addRow(current record) (Row, error) {
 		return row, err
 	}
 	asset := t.options.Assets[row.Asset]
-	err = cmp.Or(row.Address.Validate(), t.checkSplitAmount(current, asset.Scale), t.truncation.checkRecord(current, t.header.indexes[columnAmount], asset.Scale))
+	err = cmp.Or(row.Address.Validate(), t.checkSplitAmount(current, asset.Scale))
 	if err == nil && t.holdsPayments {
-		err = cmp.Or(validatePayment(row), t.references.checkRecord(current, t.header.indexes[columnReference], row.Reference))
+		err = cmp.Or(validatePayment(row), t.checkLastCell(current, asset.Scale), t.references.checkRecord(current, t.header.indexes[columnReference], row.Reference))
 	}
 	if err != nil {
 		return row, err
-	}
-	for index := 0; index < len(t.unknownColumns) && t.unknownColumns[index].index < len(current.cells); index++ {
-		t.unknownColumns[index].addRow(current.cells, row, asset, t.codes, t.options.DecimalSeparator)
 	}
 	return row, t.totals.addRow(row)
 }
@@ -132,8 +118,8 @@ func validatePayment(row Row) error {
 
 func (t *table) parseRow(current record) (row Row, err error) {
 	cells := current.cells
-	// Without the copy, the reference would retain the text of the whole row.
-	row = Row{Line: current.line, Reference: strings.Clone(t.header.getCell(cells, columnReference))}
+	// Without the copies, the row would retain the text of all its cells.
+	row = Row{Line: current.line, ID: strings.Clone(t.header.getCell(cells, columnID)), Reference: strings.Clone(t.header.getCell(cells, columnReference))}
 	if row.Address, err = protocol.ParseRecipient(t.header.getCell(cells, columnAddress)); err != nil {
 		return row, err
 	}
@@ -152,7 +138,9 @@ func (t *table) parseRow(current record) (row Row, err error) {
 	if unit != "" && !isUnitOf(asset, unit) {
 		return row, fmt.Errorf("asset is %s, but the amount has the unit %q", asset.Code, unit)
 	}
-	row.Amount, err = parseAmount(number, asset.Scale, t.options.DecimalSeparator)
+	if number, err = t.numbers.parseNumber(number, current.line); err == nil {
+		row.Amount, err = protocol.ParseDecimal(number, asset.Scale)
+	}
 	return row, err
 }
 
@@ -160,7 +148,7 @@ func (t *table) parseRow(current record) (row Row, err error) {
 func (t *table) addTotalRow(current record, label []string) (err error) {
 	total := totalRow{line: current.line, isSubtotal: label[1] != ""}
 	number, _ := t.codes.cutUnit(t.header.getCell(current.cells, columnAmount))
-	if total.sum, err = parseNumber(number, t.options.DecimalSeparator); err != nil || t.hasInvalidRow {
+	if total.sum, err = t.numbers.parseNumber(number, current.line); err != nil || t.hasInvalidRow {
 		return err
 	}
 	name := t.header.getCell(current.cells, columnAsset)

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
-
-	"nerova.example/ledger/protocol"
 )
 
 const (
@@ -22,33 +20,46 @@ var (
 	groupedIntegerPattern = regexp.MustCompile(`^[1-9]([0-9]{0,2}(_[0-9]{3})*|[0-9]?(_[0-9]{2})+)_[0-9]{3}$`)
 )
 
-func parseAmount(text string, scale uint8, decimalSeparator string) (protocol.Amount, error) {
-	number, err := parseNumber(text, decimalSeparator)
-	if err != nil {
-		return protocol.Amount{}, err
+// numberFormat requires that all amounts of a file have the same decimal separator.
+type numberFormat struct {
+	// option is Options.DecimalSeparator.
+	option string
+	// example is the first amount that is valid with only one separator, at exampleLine.
+	example, separator string
+	exampleLine        int
+}
+
+func (f *numberFormat) checkSeparator(separator, text string, line int) error {
+	if f.separator == "" {
+		f.example, f.separator, f.exampleLine = text, separator, line
+	} else if f.separator != separator {
+		return fmt.Errorf("amount %q has another number format than %q in line %d: use one decimal separator, and check that the file is not truncated",
+			text, f.example, f.exampleLine)
 	}
-	return protocol.ParseDecimal(number, scale)
+	return nil
 }
 
 // parseNumber reads text with each decimal separator that is allowed, and
 // requires that the valid readings agree. Neither the scale nor other rows
 // decide: 1.234 in a currency of two decimals may be an unrounded formula result.
-func parseNumber(text, decimalSeparator string) (normalized string, err error) {
+func (f *numberFormat) parseNumber(text string, line int) (normalized string, err error) {
 	pointText, isPointValid := normalizeNumber(text, ".", ",")
 	commaText, isCommaValid := normalizeNumber(text, ",", ".")
-	isPointValid, isCommaValid = isPointValid && decimalSeparator != ",", isCommaValid && decimalSeparator != "."
+	isPointValid, isCommaValid = isPointValid && f.option != ",", isCommaValid && f.option != "."
 	var cause string
 	switch {
-	case isPointValid && isCommaValid && pointText != commaText:
+	case isPointValid && isCommaValid && pointText == commaText:
+		return pointText, nil
+	case isPointValid && isCommaValid:
 		cause = fmt.Sprintf("is %s with a decimal point and %s with a decimal comma: set --decimal-separator", pointText, commaText)
 	case isPointValid:
-		return pointText, nil
+		return pointText, f.checkSeparator(".", text, line)
 	case isCommaValid:
-		return commaText, nil
+		return commaText, f.checkSeparator(",", text, line)
 	case exponentPattern.MatchString(text):
 		cause = "has an exponent and may be rounded: save the column with all its digits"
-	case decimalSeparator != "":
-		cause = fmt.Sprintf("is not an unsigned number with the decimal separator %q", decimalSeparator)
+	case f.option != "":
+		cause = fmt.Sprintf("is not an unsigned number with the decimal separator %q", f.option)
 	default:
 		cause = "is not an unsigned number such as 1234.50"
 	}
@@ -94,9 +105,17 @@ func EscapeText(text string) string {
 	if text != "" && (!unicode.IsLetter(first) || convertedWordPattern.MatchString(text)) {
 		text = "'" + text
 	}
-	return embeddedFormulaPattern.ReplaceAllString(text, "$1'$2")
+	return EscapeFormulas(text)
 }
 
-// embeddedFormulaPattern matches what becomes a formula if the spreadsheet
+// EscapeFormulas is EscapeText without the protection of numbers and dates.
+func EscapeFormulas(text string) string {
+	if !strings.ContainsAny(text, ";\t\r\n") && strings.IndexAny(text, ` "-=+@`) != 0 {
+		return text
+	}
+	return formulaPattern.ReplaceAllString(text, "$1'$2")
+}
+
+// formulaPattern also matches what becomes a formula if the spreadsheet
 // splits cells at another separator than the comma.
-var embeddedFormulaPattern = regexp.MustCompile(`([;\t\r\n])([ "]*[-=+@])`)
+var formulaPattern = regexp.MustCompile(`(^|[;\t\r\n])([ "]*[-=+@])`)

@@ -29,6 +29,8 @@ var reportCommands = []string{
 	"receipt verify --genesis genesis/genesis.json rent.receipts",
 	"receipt verify --genesis genesis/genesis.json settlement.receipts",
 	"receipt verify --genesis genesis/genesis.json payments.receipts",
+	"receipt verify --genesis genesis/genesis.json fee.receipts",
+	"receipt verify --genesis genesis/genesis.json signers.receipts",
 	"transaction inspect --genesis genesis/genesis.json unsigned.json",
 	"transaction inspect --genesis genesis/genesis.json partial.json",
 	"transaction inspect --genesis genesis/genesis.json signed.json",

@@ -25,11 +25,14 @@ export NEROVA_HOME=alpha
 sed -i 's/^enabled = false/enabled = true/' alpha/config.toml
 nerova peer add reader/descriptor.toml
 nerova token create --output bank.token bank
+nerova token create --output auditor.token --scope read auditor
 nerova token create --output revoked.token former-client
 nerova token revoke former-client
+nerova certificate renew
 
 treasury=$(nerova key create treasury.key | get_field Address)
 payee=$(nerova key create payee.key | get_field Address)
+supplier=$(nerova key create supplier.key | get_field Address)
 printf 'address,asset,amount\n%s,EUR,1000000.00\n' "$treasury" >balances.csv
 cat >network.toml <<END
 genesis_time = $(date -u +%FT%TZ)
@@ -61,16 +64,26 @@ cp partial.json signed.json && nerova transaction sign signed.json --key payee.k
 nerova transaction submit signed.json --receipt settlement.receipts
 
 # The first run pays five rows. The second is killed after it has sent five more,
-# which follows record 6, and before it has stored their receipts in record 7.
+# which follows record 2, and before it has stored their receipts in record 3.
 echo to,asset,amount,reference >payments.csv
 append_invoices 1 5
 nerova transfer --key treasury.key --file payments.csv
 append_invoices 6 10
 "$NEROVA" transfer --key treasury.key --file payments.csv &
-until [[ -e payments.csv.batch/00000006.record ]]; do :; done
+until [[ -e payments.csv.batch/00000002.record ]]; do :; done
 sleep 0.1 && kill -KILL $!
-[[ ! -e payments.csv.batch/00000007.record ]]
+[[ ! -e payments.csv.batch/00000003.record ]]
 until nerova balance "$payee" | grep -F 130.00; do sleep 0.2; done
+
+# Identical rows are paid without a label and with one. The batch of a second label is signed and never sent.
+printf 'to,amount,reference\n%s,2.00,2027-03-05\n%s,2.00,2027-03-05\n' "$supplier" "$supplier" >paid.csv
+sed s/2.00,/3.00,/ paid.csv >payroll.csv
+nerova transfer --key treasury.key --file paid.csv
+nerova transfer --key treasury.key --file payroll.csv --label may
+nerova transfer --key treasury.key --file payroll.csv --label june --token-file auditor.token || [[ -e payroll.csv.june.batch/00000000.record ]]
+nerova transfer --key treasury.key --to "$supplier" --amount 5 --payment-id Fee-1 --receipt fee.receipts
+nerova account set-signers --key supplier.key --threshold 2 --receipt signers.receipts \
+	--signer "$(nerova key show treasury.key | get_field 'Public key')" --signer "$(nerova key show payee.key | get_field 'Public key')"
 
 nerova status --home reader --wait-for following
 stop_node "$reader_process_id"

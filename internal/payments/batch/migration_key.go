@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"regexp"
 	"slices"
@@ -8,9 +9,27 @@ import (
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 )
 
-// Everything in this file is frozen with deriveSeries.
+// This file is the key derivation of release 4, and is frozen.
+
+// newKeyAssigner returns a function that gives identical rows consecutive keys of one series.
+func newKeyAssigner(label string) func(instruction) protocol.IdempotencyKey {
+	counts := map[protocol.Series]uint64{}
+	return func(i instruction) protocol.IdempotencyKey {
+		w := append(make(codec.Writer, 0, 128), "nerova/payment-row"...)
+		w.ShortBytes([]byte(label))
+		i.reference = normalizeReference(i.reference)
+		i.writeContents(&w)
+		digest := sha256.Sum256(w)
+		series := protocol.Series(digest[:])
+		counts[series]++
+		return protocol.IdempotencyKey{Series: series, Index: counts[series] - 1}
+	}
+}
 
 var (
 	// numberPattern captures the significant digits of the integer and of the fraction.

@@ -1,0 +1,242 @@
+package batch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/platform/csvfile"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/payment"
+)
+
+// detectLegacyState reports whether an earlier release began j. It refuses any other batch of a
+// file beside the state or the results of such a release, because payment IDs would pay it anew.
+func detectLegacyState(options Options, j *journal) (bool, error) {
+	const advice = "save new payments under a new file name"
+	if j.isFromEarlierRelease() {
+		return true, nil
+	}
+	paths := options.Paths
+	names, err := options.FS.List(filepath.Dir(paths.PaymentFile))
+	for _, name := range names {
+		suffix, hasPrefix := strings.CutPrefix(name, filepath.Base(paths.PaymentFile))
+		sibling := journal{fs: options.FS, directory: paths.PaymentFile + suffix}
+		if hasPrefix && legacySuffixPattern.MatchString(suffix) && sibling.isFromEarlierRelease() {
+			return false, fmt.Errorf("nothing was sent, because an earlier release has paid this file: pass --state-directory %s to get those results, and %s",
+				sibling.directory, advice)
+		}
+	}
+	if hasLegacyResults(options.FS, paths.Results) {
+		return false, fmt.Errorf("nothing was sent, because an earlier release wrote %s, and %s has no record of that run: pass its --state-directory, and %s",
+			paths.Results, paths.StateDirectory, advice)
+	}
+	return false, err
+}
+
+// legacySuffixPattern matches the end of a state directory's name, with or without a label.
+var legacySuffixPattern = regexp.MustCompile(`^(\.[a-z0-9_-]+)?\.batch$`)
+
+// isFromEarlierRelease needs no lock, because a record never changes.
+func (j *journal) isFromEarlierRelease() bool {
+	kind := readPrefix(j.fs, j.getRecordPath(0), 1)
+	return kind != "" && (kind[0] == recordRelease3Signed || kind[0] == recordRelease4Signed)
+}
+
+func hasLegacyResults(fileSystem vfs.FS, path string) bool {
+	header := readPrefix(fileSystem, path, len(resultHeader))
+	return strings.HasPrefix(header, resultHeaderPrefix) && !strings.Contains(header, idColumnName)
+}
+
+// readPrefix returns "" for a file that cannot be read.
+func readPrefix(fileSystem vfs.FS, path string, maxSize int) string {
+	file, err := fileSystem.Open(path, vfs.ReadOnly)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	prefix, _ := io.ReadAll(io.NewSectionReader(file, 0, int64(maxSize)))
+	return string(prefix)
+}
+
+func readLegacyRows(input io.Reader, options Options) ([]Row, error) {
+	rows, err := readRows(input, options.Format, options.Account, func(*Row) error { return nil })
+	if options.Format.IDColumn != "" {
+		err = errors.New("--id-column does not apply")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w\nan earlier release wrote %s, so the file is read without payment IDs, and only to find which rows that release paid: "+
+			"save new payments under a new file name", err, options.Paths.StateDirectory)
+	}
+	return rows, nil
+}
+
+// prepareMigration gives the rows and attempts the keys, and the outputs the names, that they have in release 4.
+func (b *Batch) prepareMigration() {
+	j, label := b.journal, b.journal.legacy.label
+	if paths := b.options.Paths; label != "" {
+		b.options.Paths = newPaths(paths.PaymentFile, paths.StateDirectory, "."+label)
+	}
+	assignKey := newKeyAssigner(label)
+	for _, a := range j.attempts {
+		// An attempt that release 4 signed again still counts among the identical ones of release 3.
+		if key := assignKey(a.instruction); a.isUnkeyed {
+			a.key = key
+		}
+		j.attemptsByKey[a.key] = a
+	}
+	assignKey = newKeyAssigner(label)
+	for index := range b.rows {
+		b.rows[index].key = assignKey(b.rows[index].instruction)
+	}
+}
+
+// migrate resolves the rows, and gives those that nothing can pay any more their old keys as IDs.
+func (b *Batch) migrate(ctx context.Context) error {
+	// Without the blocks, keys still decide every attempt that has one.
+	scanErr := b.scanBlocks(ctx, b.journal.listUnknown())
+	err := b.waitForOutcomes(ctx, slices.DeleteFunc(b.journal.listUnknown(), func(a *attempt) bool { return a.isUnkeyed }))
+	b.matchIdenticalRows()
+	if err := cmp.Or(err, b.checkDroppedRows()); err != nil {
+		return err
+	} else if len(b.journal.listUnknown()) == 0 {
+		scanErr = nil
+	}
+	if err := b.resolveRows(ctx, b.selectRows(StatusNotSent, StatusFailed)); err != nil {
+		return err
+	}
+	if open := b.selectRows(StatusNotSent, StatusFailed); len(open) > 0 && !b.options.IsDryRun {
+		if err := b.checkRelease3State(ctx); err != nil {
+			for _, row := range open {
+				row.closedKey = &outcome{status: StatusUnknown, detail: err.Error()}
+			}
+			return err
+		} else if err := b.cancelRows(ctx, open); err != nil {
+			return err
+		}
+	}
+	for _, row := range b.selectRows(StatusCanceled) {
+		// Any other cancel may stand for a payment by other means, or under a label.
+		if b.journal.legacy.canceledKeys[row.key] {
+			row.id, row.closedKey.detail = row.key.String(), "exported to "+b.options.Paths.Unpaid
+			b.exported = append(b.exported, row)
+		}
+	}
+	return scanErr
+}
+
+// matchIdenticalRows takes the unpaid ones among identical rows to be those that were removed.
+func (b *Batch) matchIdenticalRows() {
+	unpaid := map[protocol.Series][]*Row{}
+	for _, row := range b.selectRows(StatusNotSent, StatusFailed) {
+		unpaid[row.key.Series] = append(unpaid[row.key.Series], row)
+	}
+	for _, a := range b.journal.attempts {
+		if rows := unpaid[a.key.Series]; a.row == nil && a.mayHavePaid() && len(rows) > 0 {
+			rows[0].key, unpaid[a.key.Series] = a.key, rows[1:]
+		}
+	}
+}
+
+// scanBlocks decides attempts from every block in which one of them can have committed.
+func (b *Batch) scanBlocks(ctx context.Context, attempts []*attempt) error {
+	if len(attempts) == 0 {
+		return nil
+	}
+	undecided, absentHeight, lastExpiryMs := map[protocol.TransactionID]*attempt{}, uint64(math.MaxUint64), findLastExpiry(attempts)
+	for _, a := range attempts {
+		undecided[b.journal.buildBody(a).ComputeID()], absentHeight = a, min(absentHeight, b.journal.legacy.absentHeights[a])
+	}
+	b.options.ReportProgress(fmt.Sprintf("Verifying the blocks from height %d until %s at the latest, for the outcome of %d transactions",
+		absentHeight+1, formatTime(lastExpiryMs), len(attempts)))
+	for block, err := range b.options.Ledger.StreamBlocks(ctx, client.BlockRange{From: absentHeight + 1}) {
+		if err != nil {
+			return fmt.Errorf("read the blocks after height %d, which decide whether %d rows are paid: %w", absentHeight, len(undecided), err)
+		}
+		var receipts []client.CommittedTransaction
+		for index, result := range block.Results {
+			if undecided[result.ID] != nil {
+				delete(undecided, result.ID)
+				receipts = append(receipts, client.CommittedTransaction{Body: block.Transactions[index].Body(), Receipt: block.BuildReceipt(index)})
+			}
+		}
+		if err := b.journal.recordReceipts(receipts); err != nil {
+			return err
+		} else if len(undecided) == 0 || block.Header.TimeMs >= lastExpiryMs {
+			break
+		}
+	}
+	// The record spares a later run these blocks, which may be pruned by then.
+	w := codec.Writer{recordUnsuccessful}
+	w.Uint32(uint32(len(undecided)))
+	for _, a := range undecided {
+		w.Uint32(uint32(a.nonce - b.journal.legacy.firstNonce))
+	}
+	return b.journal.appendRecord(w)
+}
+
+// cancelRows closes the open keys of rows. Its record also makes every earlier release refuse the state directory.
+func (b *Batch) cancelRows(ctx context.Context, rows []*Row) error {
+	j, w := b.journal, codec.Writer{recordCancels}
+	w.Uint32(uint32(len(rows)))
+	for _, row := range rows {
+		row.key.EncodeTo(&w)
+	}
+	if err := j.appendRecord(w); err != nil {
+		return err
+	}
+	b.options.ReportProgress(fmt.Sprintf("Canceling the old keys of %d unpaid rows", len(rows)))
+	for chunk := range slices.Chunk(rows, maxInFlight) {
+		expiryMs := b.computeExpiry(ctx)
+		cancels, err := b.signBodies(len(chunk), func(index int) protocol.Body {
+			// A cancel needs an asset that the account has held, as it did that of its first attempt.
+			cancel := keyed.Cancel{Key: chunk[index].key, Asset: j.attempts[0].transfer.Asset}
+			return protocol.NewBody(j.genesis, expiryMs, rand.Uint64(), payment.AttachAccount(cancel, j.account, j.signers), j.signers...)
+		})
+		if err != nil {
+			return err
+		}
+		errs := make(chan error, len(cancels))
+		for _, cancel := range cancels {
+			b.options.Ledger.SubmitAsync(ctx, cancel, func(_ *protocol.Receipt, err error) { errs <- err })
+		}
+		for range cancels {
+			err = cmp.Or(err, <-errs)
+		}
+		if err := cmp.Or(err, b.resolveRows(ctx, chunk)); err != nil {
+			return fmt.Errorf("cancel the old keys of the unpaid rows: %w", err)
+		}
+	}
+	if open := b.selectRows(StatusNotSent, StatusFailed); len(open) > 0 {
+		return fmt.Errorf("the cancels of %d old keys failed, the first for line %d", len(open), open[0].line)
+	}
+	return nil
+}
+
+// writeUnpaid writes a payment file. Its references are exact, except that none is a spreadsheet formula.
+func (b *Batch) writeUnpaid(output io.Writer) error {
+	return writeTable(output, "\uFEFF"+idColumnName+",to,asset,amount,reference\n", len(b.exported), func(index int) []string {
+		row := b.describeRow(b.exported[index])
+		// With exactly three decimals, the point could also separate thousands.
+		if _, decimals, _ := strings.Cut(row.Amount, "."); len(decimals) == 3 {
+			row.Amount += "0"
+		}
+		reference := csvfile.EscapeFormulas(row.Reference)
+		if reference != row.Reference {
+			b.options.ReportProgress(fmt.Sprintf("The reference of line %d is exported as %q, which a spreadsheet does not evaluate", row.Line, reference))
+		}
+		return []string{row.ID, row.To.String(), row.Asset, row.Amount, reference}
+	})
+}

@@ -1,0 +1,168 @@
+package batch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
+)
+
+const (
+	// sampledRowCount is the number of open IDs after which a file is taken to be new.
+	sampledRowCount    = 1024
+	minResolvedCount   = 128
+	maxConcurrentReads = 8
+	pollInterval       = time.Second
+)
+
+// resolvePayments calls apply, never concurrently, with what the ledger proves about each element.
+func resolvePayments[T interface{ buildOperation() protocol.Operation }](ctx context.Context, options Options, elements []T, apply func(T, client.Resolution)) error {
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReads)
+	// Each chunk reads the blocks that paid it, so chunks are as large as concurrency and memory allow.
+	for chunk := range slices.Chunk(elements, min(max(len(elements)/maxConcurrentReads, minResolvedCount), maxInFlight)) {
+		group.Go(func() error {
+			operations := make([]protocol.Operation, len(chunk))
+			for index, element := range chunk {
+				operations[index] = element.buildOperation()
+			}
+			resolutions, err := options.Ledger.ResolvePayments(ctx, options.Account, operations)
+			if err != nil {
+				return fmt.Errorf("read the statuses of the payment IDs: %w", err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for index, resolution := range resolutions {
+				apply(chunk[index], resolution)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// resolveAttempts decides unknown attempts, and returns those that may still get a receipt.
+func (b *Batch) resolveAttempts(ctx context.Context, attempts []*attempt) (pending []*attempt, err error) {
+	var receipts []client.CommittedTransaction
+	err = resolvePayments(ctx, b.options, attempts, func(a *attempt, resolution client.Resolution) {
+		switch consumer := resolution.Consumer; {
+		case consumer != nil && consumer.Receipt.Result.ID == b.journal.buildBody(a).ComputeID():
+			receipts = append(receipts, *consumer)
+		case consumer == nil && resolution.Status != client.PaymentCanceled && resolution.Block.Header.TimeMs <= a.expiryMs:
+			pending = append(pending, a)
+		case resolution.Status == client.PaymentConsumed:
+			a.outcome = outcome{status: StatusConsumed, detail: consumedDetail}
+		default:
+			a.outcome = outcome{status: StatusNotSent}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return pending, b.journal.recordReceipts(receipts)
+}
+
+// waitForOutcomes decides each attempt without sending it and without trusting a node.
+func (b *Batch) waitForOutcomes(ctx context.Context, attempts []*attempt) (err error) {
+	for pollCount := 0; ; pollCount++ {
+		if attempts, err = b.resolveAttempts(ctx, attempts); err != nil || len(attempts) == 0 {
+			return err
+		} else if pollCount == 0 {
+			b.options.ReportProgress(fmt.Sprintf("Waiting until %s at the latest, for the outcome of %d transactions", formatTime(findLastExpiry(attempts)), len(attempts)))
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func findLastExpiry(attempts []*attempt) (expiryMs uint64) {
+	for _, a := range attempts {
+		expiryMs = max(expiryMs, a.expiryMs)
+	}
+	return expiryMs
+}
+
+const consumedDetail = "a payment with this ID succeeded, and no listed node supplies its block: add an archive to --node"
+
+// resolveRows finds which of rows have closed keys. No row may have an unknown
+// attempt, whose own success would then count as that of another batch.
+func (b *Batch) resolveRows(ctx context.Context, rows []*Row) error {
+	return resolvePayments(ctx, b.options, rows, func(row *Row, resolution client.Resolution) {
+		switch resolution.Status {
+		case client.PaymentOpen:
+		case client.PaymentPaid:
+			row.closedKey = new(newOutcome(StatusPaidEarlier, resolution.Consumer.Receipt))
+		case client.PaymentConflict:
+			// ResolvePayments has decoded the body.
+			paid, _ := payment.Decode(resolution.Consumer.Body)
+			row.closedKey = b.newConflict(row, newOutcome(StatusPaid, resolution.Consumer.Receipt), b.formatPayment(paid))
+		case client.PaymentConsumed:
+			row.closedKey = &outcome{status: StatusConsumed, detail: consumedDetail}
+		case client.PaymentCanceled:
+			row.closedKey = &outcome{status: StatusCanceled}
+		}
+	})
+}
+
+// resolveSampledRows is resolveRows, but takes the rows that were never sent to be open if an
+// evenly spaced sample is. A wrong assumption costs only a transaction that changes nothing.
+func (b *Batch) resolveSampledRows(ctx context.Context, rows []*Row) error {
+	var sample, remainder []*Row
+	for index, row := range rows {
+		if row.attempt != nil || index%(len(rows)/sampledRowCount+1) == 0 || index == len(rows)-1 {
+			sample = append(sample, row)
+		} else {
+			remainder = append(remainder, row)
+		}
+	}
+	if err := b.resolveRows(ctx, sample); err != nil || len(remainder) == 0 || !slices.ContainsFunc(sample, (*Row).isClosed) {
+		return err
+	}
+	b.options.ReportProgress(fmt.Sprintf("Reading the statuses of %d payment IDs", len(rows)))
+	return b.resolveRows(ctx, remainder)
+}
+
+func (b *Batch) newConflict(row *Row, paid outcome, paidContents string) *outcome {
+	paid.status, paid.detail = StatusConflict, fmt.Sprintf("the ID paid %s, but the row has %s", paidContents, b.formatInstruction(row.instruction))
+	return &paid
+}
+
+// CheckConflicts returns an error that lists the first conflicting rows with both contents, or nil.
+func (b *Batch) CheckConflicts() error {
+	var conflicts errorList
+	for _, row := range b.selectRows(StatusConflict) {
+		conflicts.addError(fmt.Errorf("line %d: %s", row.line, row.closedKey.detail))
+	}
+	if conflicts.count == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d rows conflict with the payments that their IDs name:\n%w\nrestore such a row, and give a correction or a further payment a new ID",
+		conflicts.count, conflicts.joinErrors())
+}
+
+func (b *Batch) formatPayment(paid payment.Payment) string {
+	if leg := paid.Legs[0]; paid.Kind == "transfer" && int(leg.Asset) < len(b.options.Format.Assets) {
+		return b.formatInstruction(instruction{transfer: protocol.Transfer{To: *leg.To, Asset: leg.Asset, Amount: leg.Amount}, reference: paid.Reference})
+	}
+	return fmt.Sprintf("a %s with the reference %q", paid.Kind, paid.Reference)
+}
+
+func (b *Batch) formatInstruction(i instruction) string {
+	return fmt.Sprintf("%s to %s with the reference %q", b.formatAmount(i.transfer.Asset, i.transfer.Amount), i.transfer.To, i.reference)
+}
+
+func (b *Batch) formatAmount(id protocol.AssetID, amount protocol.Amount) string {
+	asset := b.options.Format.Assets[id]
+	return amount.FormatDecimal(asset.Scale) + " " + asset.Code
+}

@@ -1,0 +1,40 @@
+# Payment files on payment IDs
+
+## Problem
+
+Two designs derived a row's identity from its contents: [sampled markers](payment-batches.md), then [a key for each row](payment-keys.md). Tried as a bank would use it, the second failed in both directions.
+
+| Input | Result in release 4 |
+|---|---|
+| Next month's file with equal amounts, told apart by an ignored column or by `2027-05-03` for `2027-03-05` | `paid`, exit code 0, nothing sent |
+| A corrected amount saved under a new name; a renamed reference column; a label added or respelled | Paid twice |
+| Two files that share a row, concatenated | The shared row is paid twice |
+
+Each earlier repair had added a guess: a normal form of dates, cancels for forgotten labels, reads of every prefix of a reference, status words in five languages. Contents cannot say whether two equal rows are one debt, or two different rows are two.
+
+## Decision
+
+The payer names each payment, and the key is a hash of that name alone. A wrong name then fails visibly if it is reused, because the consuming block shows the other contents.
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| A conflict among open rows | Send nothing more | Paying the others. With row numbers as IDs, an inserted row shifts a paid row onto a new ID, and only the conflicts reveal it. |
+| Whose payment is it? | The consumer's transaction ID is one that the journal signed | Equal contents. A reused ID with equal contents would be `paid` with exit code 0, the first defect again. |
+| An interrupted row | Send the same bytes until they expire | Signing again at once. The ledger would allow it, but a failure receipt would not speak for the row. |
+| Proof that an attempt expired | Read the key again in each run | A journal record and a scan of two minutes of blocks, as before. One key has one height, so one block decides. |
+| Unknown columns | Refuse, and print the flag | Guessing. `Approved: No` passed the list of status words. |
+| A last line without a line break | Refuse if it ends in an ID, or in an amount without all its decimals in a known format | Refusing all, which would stop the many complete files that end so |
+
+A run still reads only a sample of 1,024 keys of a large new file. A conflict outside the sample is found after the other rows were sent. Shifted IDs close many keys, so the sample finds those.
+
+## Earlier state directories
+
+| Option | Assessment |
+|---|---|
+| Keep paying them under the old keys | Keeps every mechanism and defect above for as long as one directory exists. |
+| Export the unpaid rows at once | A copy that release 4 still runs pays the old key, and the export the new one. |
+| Cancel the old keys, then export | Chosen. It costs one transaction for each unpaid row, once. |
+
+A key that is already canceled is not exported: release 4 canceled the unlabeled key of every row that it paid under a label, and users cancel rows that they pay by other means. The migration therefore records which keys were open before it cancels them. Earlier releases fail on that record's kind, which also stops release 3, whose payments no cancel can block.
+
+I meant to delete the markers entirely. But a restored copy of a release 3 directory lists later payments as unpaid, and their cancels succeed. One read of the next sequence marker remains for that case. The refund of marker deposits is gone: a release 3 run that was killed inside its claim leaves one smallest unit in each of its markers, unless release 3 or 4 runs once more.
