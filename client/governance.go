@@ -31,6 +31,12 @@ func (c *Client) GetParameters(ctx context.Context, options ...Option) (protocol
 	return parameters, err
 }
 
+// GetGovernanceAccounts returns the proven accounts whose signers govern for validators with rotated keys.
+func (c *Client) GetGovernanceAccounts(ctx context.Context, options ...Option) (protocol.GovernanceAccounts, error) {
+	accounts, _, err := readSystemValue(ctx, c, protocol.KeyGovernanceAccounts, protocol.ReadGovernanceAccounts, options)
+	return accounts, err
+}
+
 // GetProposal returns an open governance proposal, or nil if none with id is open.
 func (c *Client) GetProposal(ctx context.Context, id protocol.Hash, options ...Option) (*protocol.Proposal, error) {
 	value, _, err := c.GetState(ctx, protocol.ComputeProposalKey(id), options...)

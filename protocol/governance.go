@@ -44,6 +44,8 @@ func ReadPropose(r *codec.Reader) Propose {
 	actions := codec.ReadList(r, MaxProposalActions, 1, readAction)
 	if len(actions) == 0 {
 		r.Failf("proposal has no action")
+	} else if HasBurn(actions) && slices.ContainsFunc(actions, func(action Action) bool { return action.Kind() != ActionAuthorizeBurn }) {
+		r.Failf("proposal mixes burns with other actions")
 	}
 	return Propose{Actions: actions}
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"slices"
 
 	"nerova.example/ledger/protocol/codec"
 )
@@ -20,14 +21,20 @@ const (
 	// ActionUpdateParameters and ActionSetIssuer need protocol version 4.
 	ActionUpdateParameters ActionKind = 7
 	ActionSetIssuer        ActionKind = 8
+	// ActionAuthorizeBurn needs protocol version 5.
+	ActionAuthorizeBurn ActionKind = 9
 )
 
 // getFirstVersion returns the protocol version that introduced the kind.
 func (k ActionKind) getFirstVersion() Version {
-	if k >= ActionUpdateParameters {
+	switch {
+	case k >= ActionAuthorizeBurn:
+		return 5
+	case k >= ActionUpdateParameters:
 		return 4
+	default:
+		return 1
 	}
-	return 1
 }
 
 // Action is one change in a governance proposal.
@@ -54,6 +61,8 @@ func readAction(r *codec.Reader) Action {
 		return UpdateParameters{Parameters: ReadParameters(r)}
 	case ActionSetIssuer:
 		return SetIssuer{Asset: AssetID(r.Uint32()), Issuer: ReadAddress(r)}
+	case ActionAuthorizeBurn:
+		return ReadAuthorizeBurn(r)
 	default:
 		r.Failf("unknown action kind %d", kind)
 		return nil
@@ -127,6 +136,33 @@ func (SetIssuer) Kind() ActionKind { return ActionSetIssuer }
 func (a SetIssuer) EncodeTo(w *codec.Writer) {
 	w.Uint32(uint32(a.Asset))
 	a.Issuer.EncodeTo(w)
+}
+
+// AuthorizeBurn lets an asset's issuer burn Amount of a frozen balance, once. A proposal
+// with this action has no other kind, and stays open until the issuer has used them all.
+type AuthorizeBurn struct {
+	Holder Address `json:"holder"`
+	Asset  AssetID `json:"asset"`
+	Amount Amount  `json:"amount"`
+}
+
+// Kind implements Action.
+func (AuthorizeBurn) Kind() ActionKind { return ActionAuthorizeBurn }
+
+// EncodeTo implements codec.Encoder.
+func (a AuthorizeBurn) EncodeTo(w *codec.Writer) {
+	Transfer{To: a.Holder, Asset: a.Asset, Amount: a.Amount}.EncodeTo(w)
+}
+
+// ReadAuthorizeBurn decodes an AuthorizeBurn, which has the encoding of a Transfer.
+func ReadAuthorizeBurn(r *codec.Reader) AuthorizeBurn {
+	fields := ReadTransfer(r)
+	return AuthorizeBurn{Holder: fields.To, Asset: fields.Asset, Amount: fields.Amount}
+}
+
+// HasBurn reports whether any of actions is an AuthorizeBurn.
+func HasBurn(actions []Action) bool {
+	return slices.ContainsFunc(actions, func(action Action) bool { return action.Kind() == ActionAuthorizeBurn })
 }
 
 // SetParameters replaces all parameters. From protocol version 4, a change of any

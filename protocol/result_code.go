@@ -38,6 +38,8 @@ const (
 	ResultFrozen ResultCode = 13
 	// ResultPaused means that the issuer has paused an asset of the payment.
 	ResultPaused ResultCode = 14
+	// ResultNotFrozen means that a burn of a frozen balance names one that is not frozen.
+	ResultNotFrozen ResultCode = 15
 )
 
 var resultNames = [...]string{
@@ -56,6 +58,7 @@ var resultNames = [...]string{
 	ResultKeyCanceled:         "key_canceled",
 	ResultFrozen:              "frozen",
 	ResultPaused:              "paused",
+	ResultNotFrozen:           "not_frozen",
 }
 
 func (c ResultCode) String() string {

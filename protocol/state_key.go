@@ -32,6 +32,8 @@ const (
 	KeyPausedAssets KeyKind = 15
 	// KeyProposerRecord has at most one entry, at ComputeSystemKey, from protocol version 4.
 	KeyProposerRecord KeyKind = 20
+	// KeyGovernanceAccounts has at most one entry, at ComputeSystemKey, from protocol version 5.
+	KeyGovernanceAccounts KeyKind = 21
 )
 
 func computeStateKey(kind KeyKind, identifier []byte) Hash {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
@@ -8,25 +10,42 @@ import (
 	"nerova.example/ledger/protocol/account"
 )
 
-// restrictionCommand describes a command with which an issuer sets or lifts a restriction.
-type restrictionCommand struct {
-	name, summary           string
-	hasHolder, isRestricted bool
+// issuerCommand describes a command with which an issuer controls a balance or the asset.
+type issuerCommand struct {
+	name, summary string
+	version       protocol.Version
+	hasHolder     bool
+	build         buildIssuerOperationFunc
+}
+
+type buildIssuerOperationFunc func(command *cobra.Command, ledger *client.Client, holder protocol.Address, asset protocol.AssetID) (protocol.Operation, error)
+
+func newFreezeBuilder(isFrozen bool) buildIssuerOperationFunc {
+	return func(_ *cobra.Command, _ *client.Client, holder protocol.Address, asset protocol.AssetID) (protocol.Operation, error) {
+		return account.Freeze{Holder: holder, Asset: asset, IsFrozen: isFrozen}, nil
+	}
+}
+
+func newPauseBuilder(isPaused bool) buildIssuerOperationFunc {
+	return func(_ *cobra.Command, _ *client.Client, _ protocol.Address, asset protocol.AssetID) (protocol.Operation, error) {
+		return account.Pause{Asset: asset, IsPaused: isPaused}, nil
+	}
 }
 
 func init() {
-	for _, description := range []restrictionCommand{
-		{name: "freeze", summary: "Block the payments from one balance", hasHolder: true, isRestricted: true},
-		{name: "unfreeze", summary: "Allow the payments from a frozen balance", hasHolder: true},
-		{name: "pause", summary: "Block every payment of an asset", isRestricted: true},
-		{name: "unpause", summary: "Allow the payments of a paused asset"},
+	for _, description := range []issuerCommand{
+		{name: "freeze", summary: "Block the payments from one balance", version: 4, hasHolder: true, build: newFreezeBuilder(true)},
+		{name: "unfreeze", summary: "Allow the payments from a frozen balance", version: 4, hasHolder: true, build: newFreezeBuilder(false)},
+		{name: "pause", summary: "Block every payment of an asset", version: 4, build: newPauseBuilder(true)},
+		{name: "unpause", summary: "Allow the payments of a paused asset", version: 4, build: newPauseBuilder(false)},
+		{name: "burn-frozen", summary: "Burn the amount of a frozen balance that governance has approved", version: 5, hasHolder: true, build: findApprovedBurn},
 	} {
 		registerCommand(description.newCommand)
 		laterDraftCommands = append(laterDraftCommands, description.newDraftCommand)
 	}
 }
 
-func (c restrictionCommand) newCommand() *cobra.Command {
+func (c issuerCommand) newCommand() *cobra.Command {
 	command := c.describeCommand("--key FILE", "  nerova "+c.name+" --key issuer.key")
 	keyFiles := addSigningFlags(command)
 	setClientAction(command, func(ledger *client.Client, _ []string) error {
@@ -35,16 +54,16 @@ func (c restrictionCommand) newCommand() *cobra.Command {
 	return command
 }
 
-func (c restrictionCommand) newDraftCommand() *cobra.Command {
+func (c issuerCommand) newDraftCommand() *cobra.Command {
 	command := c.describeCommand("--signer PUBLIC_KEY --output FILE", "  nerova transaction create "+c.name+" --signer nrvpub3b6a... --output "+c.name+".json")
 	command.Short = "Write an unsigned " + c.name
 	return setAccountDraftAction(command, c.buildOperation)
 }
 
-func (c restrictionCommand) describeCommand(flagUsage, example string) *cobra.Command {
+func (c issuerCommand) describeCommand(flagUsage, example string) *cobra.Command {
 	command := &cobra.Command{
 		Use: c.name + " " + flagUsage + " --asset CODE", Short: c.summary + ", as the issuer", Example: example + " --asset EUR", Args: cobra.NoArgs,
-		Long: c.summary + ". Only the asset's issuer can sign it. It needs protocol version 4.",
+		Long: fmt.Sprintf("%s. Only the asset's issuer can sign it. It needs protocol version %d.", c.summary, c.version),
 	}
 	if c.hasHolder {
 		command.Use, command.Example, command.Args = command.Use+" ADDRESS", command.Example+" nrv5c1e...", cobra.ExactArgs(1)
@@ -53,7 +72,7 @@ func (c restrictionCommand) describeCommand(flagUsage, example string) *cobra.Co
 	return command
 }
 
-func (c restrictionCommand) buildOperation(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
+func (c issuerCommand) buildOperation(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
 	assets, err := fetchAssets(command, ledger)
 	if err != nil {
 		return nil, err
@@ -62,12 +81,14 @@ func (c restrictionCommand) buildOperation(command *cobra.Command, ledger *clien
 	if err == nil {
 		err = checkIssuer(assets[asset], sender)
 	}
-	if err != nil || !c.hasHolder {
-		return account.Pause{Asset: asset, IsPaused: c.isRestricted}, err
-	}
-	holder, err := protocol.ParseAddress(command.Flags().Arg(0))
 	if err != nil {
-		return nil, newUsageError("%w", err)
+		return nil, err
 	}
-	return account.Freeze{Holder: holder, Asset: asset, IsFrozen: c.isRestricted}, nil
+	var holder protocol.Address
+	if c.hasHolder {
+		if holder, err = protocol.ParseAddress(command.Flags().Arg(0)); err != nil {
+			return nil, newUsageError("%w", err)
+		}
+	}
+	return c.build(command, ledger, holder, asset)
 }

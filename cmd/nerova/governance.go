@@ -86,9 +86,10 @@ func newGovernanceStateCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, state, func(w io.Writer) {
-			fmt.Fprintln(w, "VALIDATOR\tOPERATOR\tPOWER")
+			fmt.Fprintln(w, "VALIDATOR\tOPERATOR\tPOWER\tGOVERNANCE ACCOUNT")
 			for _, validator := range state.Validators.Validators() {
-				fmt.Fprintf(w, "%s\t%s\t%d of %d\n", validator.PublicKey, validator.Operator, validator.Power, state.Validators.TotalPower())
+				fmt.Fprintf(w, "%s\t%s\t%d of %d\t%s\n", validator.PublicKey, validator.Operator, validator.Power, state.Validators.TotalPower(),
+					state.GovernanceAccounts.FindAccount(validator.PublicKey))
 			}
 			fmt.Fprintln(w, "\nPARAMETER\tVALUE")
 			for _, parameter := range governance.ListParameters(state.Parameters) {

@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/internal/operations/setup"
 	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 )
 
 // actionFlag is a repeatable flag that adds one action to a proposal.
@@ -29,6 +30,7 @@ var actionFlags = []actionFlag{
 	{"rotate-key", "replace a key with that of a descriptor file: `VALIDATOR=DESCRIPTOR`", parseRotateKey},
 	{"add-asset", "define an asset: `CODE:SCALE:ISSUER`", parseAddAsset},
 	{"set-issuer", "replace the issuer of an asset: `CODE=ADDRESS`; needs protocol version 4", parseSetIssuer},
+	{"burn-frozen", "let the issuer burn an amount of a frozen balance: `CODE:ADDRESS=AMOUNT`; needs protocol version 5", parseAuthorizeBurn},
 }
 
 type actionArgument struct {
@@ -95,6 +97,9 @@ func parseActions(state governance.State, arguments []actionArgument, assignment
 	}
 	if len(actions) == 0 || len(actions) > protocol.MaxProposalActions {
 		return nil, fmt.Errorf("the flags give %d actions, expected 1 to %d", len(actions), protocol.MaxProposalActions)
+	}
+	if _, err := codec.Decode(codec.Encode(protocol.Propose{Actions: actions}), protocol.ReadPropose); err != nil {
+		return nil, err
 	}
 	return actions, nil
 }
@@ -177,4 +182,19 @@ func parseSetIssuer(state governance.State, text string) (protocol.Action, error
 	asset, assetErr := csvfile.FindAsset(state.Assets, code)
 	issuer, addressErr := protocol.ParseRecipient(addressText)
 	return protocol.SetIssuer{Asset: asset, Issuer: issuer}, cmp.Or(assetErr, addressErr)
+}
+
+func parseAuthorizeBurn(state governance.State, text string) (protocol.Action, error) {
+	balance, amountText, hasAmount := strings.Cut(text, "=")
+	code, addressText, hasAddress := strings.Cut(balance, ":")
+	if !hasAmount || !hasAddress || code == "" {
+		return nil, errors.New("expected CODE:ADDRESS=AMOUNT")
+	}
+	asset, assetErr := csvfile.FindAsset(state.Assets, code)
+	holder, addressErr := protocol.ParseAddress(addressText)
+	if err := cmp.Or(assetErr, addressErr); err != nil {
+		return nil, err
+	}
+	amount, err := protocol.ParseDecimal(amountText, state.Assets[asset].Scale)
+	return protocol.AuthorizeBurn{Holder: holder, Asset: asset, Amount: amount}, err
 }

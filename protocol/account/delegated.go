@@ -7,7 +7,7 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
-// Version is the protocol version that introduced this package's formats.
+// Version is the protocol version that introduced this package's formats, except BurnFrozen.
 const Version protocol.Version = 4
 
 // The kinds of this package's operations.
@@ -51,9 +51,9 @@ func NewDelegated(account protocol.Address, operation protocol.Operation) Delega
 	return Delegated{Account: account, Operation: newNested(operation)}
 }
 
-// Format implements protocol.Operation.
-func (Delegated) Format() protocol.Format {
-	return protocol.Format{Version: Version, Kind: KindDelegated}
+// Format implements protocol.Operation. Its version is at least that of the nested operation.
+func (d Delegated) Format() protocol.Format {
+	return protocol.Format{Version: max(Version, d.Operation.Format.Version), Kind: KindDelegated}
 }
 
 // EncodeTo implements codec.Encoder.

@@ -17,9 +17,9 @@ func NewDelegatedGovernance(validator protocol.PublicKey, operation protocol.Ope
 	return DelegatedGovernance{Validator: validator, Operation: newNested(operation)}
 }
 
-// Format implements protocol.Operation.
-func (DelegatedGovernance) Format() protocol.Format {
-	return protocol.Format{Version: Version, Kind: protocol.KindDelegatedGovernance}
+// Format implements protocol.Operation. Its version is at least that of the nested operation.
+func (d DelegatedGovernance) Format() protocol.Format {
+	return protocol.Format{Version: max(Version, d.Operation.Format.Version), Kind: protocol.KindDelegatedGovernance}
 }
 
 // EncodeTo implements codec.Encoder.

@@ -22,6 +22,14 @@ func init() {
 		pause := account.ReadPause(r)
 		return newRestriction("pause", pause.IsPaused, Restriction{Asset: pause.Asset})
 	}
+
+	systemKinds[protocol.Format{Version: 5, Kind: protocol.KindPropose}] = "propose"
+	systemKinds[protocol.Format{Version: 5, Kind: protocol.KindDelegatedGovernance}] = "governance"
+	readers[protocol.Format{Version: 5, Kind: account.KindDelegated}] = readDelegated
+	readers[account.BurnFrozen{}.Format()] = func(r *codec.Reader, _ *protocol.Address) Payment {
+		burn := account.ReadBurnFrozen(r)
+		return Payment{Kind: "burn_frozen", Legs: []Leg{{From: &burn.Holder, Asset: burn.Asset, Amount: burn.Amount}}}
+	}
 }
 
 func newRestriction(kind string, isRestricted bool, restriction Restriction) Payment {

@@ -30,7 +30,7 @@ func (l Leg) Credits(address protocol.Address) bool { return l.To != nil && *l.T
 
 // Payment is what a transaction moves if it succeeds.
 type Payment struct {
-	// Kind is "transfer", "mint", "burn" or "settlement", or else names an
+	// Kind is "transfer", "mint", "burn", "burn_frozen" or "settlement", or else names an
 	// operation that has no legs.
 	Kind      string
 	Legs      []Leg

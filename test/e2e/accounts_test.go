@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/testnet/devnet"
 	"nerova.example/ledger/protocol"
@@ -38,6 +40,9 @@ func TestAccountsManual(t *testing.T) {
 		{exitCodeRefused, "requires 1 of the keys", "nerova governance propose --set-issuer EUR=$TREASURY"},
 		{exitCodeTransactionFailed, "frozen", pay + "--key treasury.key"},
 		{0, `1\.00 EUR`, "nerova mint --key issuer.key --to $TREASURY --amount 1 --asset EUR --receipt mint.receipts; nerova receipt verify mint.receipts"},
+		{0, `burn_frozen.*500\.00`, "nerova statement $TREASURY"},
+		{1, "no open proposal", "nerova burn-frozen --key issuer.key --asset EUR $TREASURY"},
+		{exitCodeUsage, "mixes burns", "nerova governance propose --burn-frozen EUR:$BANK=1 --set-issuer EUR=$BANK"},
 		{exitCodeUsage, "--from", pay + "--key ann.key --key ben.key"},
 		{exitCodeUsage, "threshold is 2", "nerova account set-signers --signer $ANN --threshold 2" + current},
 		{exitCodeUsage, "requires 2 of the keys", "nerova transaction create cancel --asset EUR --from $BANK --signer $ANN --output cancel.json --idempotency-key 0123456789abcdef0123456789abcdef:0"},
@@ -71,4 +76,24 @@ func TestAccountsManual(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, keyed.StatusConsumed, status)
 	require.Equal(t, "96400", p.getUnits(bank, 0))
+}
+
+func TestGovernanceKeysStayThroughARotation(t *testing.T) {
+	t.Parallel()
+	_, founders := foundConsortium(t, 1, latestRelease)
+	founder, councilPath := founders[0], filepath.Join(t.TempDir(), "council.key")
+	council, governanceAccount := protocol.GenerateKey(), founder.PublicKey.Address().String()
+	require.NoError(t, keyfile.Create(councilPath, council))
+	setSigners := []string{"account", "set-signers", "--from", governanceAccount, "--threshold", "1", "--signer"}
+	founder.runCommand(0, append(setSigners, protocol.ChecksummedKey(council.PublicKey()).String(), "--key", config.KeyPath(founder.home))...)
+
+	successor := founder.startFollower("successor")
+	proposeAsCouncil := []string{"propose", "--validator", founder.Operator, "--key", councilPath}
+	founder.runGovernance(0, append(proposeAsCouncil, "--rotate-key", founder.Operator+"="+successor.getDescriptorPath())...)
+	waitUntilAllLive(successor)
+
+	successor.runCommand(exitCodeRefused, "governance", "propose", "--set-parameter", "activation_delay=50")
+	successor.runGovernance(0, append(proposeAsCouncil, "--set-parameter", "activation_delay=50")...)
+	successor.runCommand(0, append(setSigners, protocol.ChecksummedKey(successor.PublicKey).String(), "--key", councilPath)...)
+	successor.runGovernance(0, "propose", "--set-parameter", "activation_delay=60")
 }

@@ -22,6 +22,10 @@ export interface Credit extends AssetAmount {
   to: string;
 }
 
+export interface FrozenAmount extends AssetAmount {
+  holder: string;
+}
+
 export interface SettlementLeg extends Credit {
   from: string;
 }
@@ -53,6 +57,7 @@ export type Action =
   | { type: "rotateKey"; oldKey: Uint8Array; newKey: Uint8Array }
   | ({ type: "addAsset" } & Asset)
   | { type: "setIssuer"; assetId: number; issuer: string }
+  | ({ type: "authorizeBurn" } & FrozenAmount)
   | ({ type: "setParameters" } & NetworkParameters);
 
 export interface Delegation {
@@ -90,6 +95,7 @@ export type Operation =
   | ({ type: "setSigners" } & SignerChange)
   | ({ type: "freeze"; holder: string; assetId: number; isFrozen: boolean } & Delegation)
   | ({ type: "pause"; assetId: number; isPaused: boolean } & Delegation)
+  | ({ type: "burnFrozen"; proposalId: Uint8Array } & FrozenAmount & Delegation)
   | ({ type: "cancel" } & Cancel)
   | { type: "signal"; counter: bigint; versions: SignaledVersion[] }
   | { type: "propose"; actions: Action[] }
@@ -108,13 +114,20 @@ export const OPERATION_KINDS = {
   setSigners: 11,
   freeze: 12,
   pause: 13,
+  burnFrozen: 17,
 };
 
 export const HAS_KEY = 1;
 export const HAS_REFERENCE = 2;
 
+function isBurnAction({ type }: Action): boolean {
+  return type === "authorizeBurn";
+}
+
 /** Returns the oldest protocol version that can carry the operation. */
 export function getFormatVersion(operation: Operation): number {
+  if (operation.type === "burnFrozen") return 5;
+  if (operation.type === "propose" && operation.actions.some(isBurnAction)) return 5;
   if (OPERATION_KINDS[operation.type] >= OPERATION_KINDS.cancel) return 4;
   if (operation.type === "propose" && operation.actions.some(({ type }) => type === "setIssuer")) return 4;
   if ("idempotencyKey" in operation && operation.idempotencyKey !== undefined) return 4;
@@ -145,6 +158,8 @@ export function encodePayload(operation: Operation): Uint8Array {
       );
     case "pause":
       return encodeRestriction(operation.assetId, operation.isPaused);
+    case "burnFrozen":
+      return concatBytes(encodeBytes32("proposalId", operation.proposalId), encodeFrozenAmount(operation));
     case "signal":
       return concatBytes(
         encodeUnsigned("counter", operation.counter, 64),
@@ -152,6 +167,8 @@ export function encodePayload(operation: Operation): Uint8Array {
       );
     case "propose":
       requireInRange("action count", operation.actions.length, 1, 256);
+      if (operation.actions.some(isBurnAction) && !operation.actions.every(isBurnAction))
+        throw new RangeError("actions mixes burns with other actions");
       return encodeList(operation.actions, (action) => concatBytes(...encodeActionFields(action)));
     case "approve":
     case "withdraw":
@@ -196,6 +213,10 @@ function encodeAssetAmount({ assetId, amount }: AssetAmount): Uint8Array {
 
 function encodeCredit(credit: Credit): Uint8Array {
   return concatBytes(parseRecipient(credit.to), encodeAssetAmount(credit));
+}
+
+function encodeFrozenAmount(frozen: FrozenAmount): Uint8Array {
+  return concatBytes(parseAddress(frozen.holder), encodeAssetAmount(frozen));
 }
 
 function encodeReference(reference: string): Uint8Array {
@@ -246,6 +267,8 @@ function encodeActionFields(action: Action): Uint8Array[] {
       ];
     case "setIssuer":
       return [Uint8Array.of(8), encodeUnsigned("assetId", action.assetId, 32), parseRecipient(action.issuer)];
+    case "authorizeBurn":
+      return [Uint8Array.of(9), encodeFrozenAmount(action)];
     case "setParameters":
       return [
         Uint8Array.of(6),

@@ -31,6 +31,7 @@ const RESULT_CODES = [
   "key_canceled",
   "frozen",
   "paused",
+  "not_frozen",
 ];
 
 /** The verified, final outcome of a transaction. */

@@ -60,7 +60,7 @@ function prepareEnvelope(operation: Operation, signers: readonly Signer[]) {
     return { format, payload, orderedSigners: orderSigners(operation, signers) };
   requireInRange("signer count", signers.length, 1, 16);
   return {
-    format: encodeFormat(4, KIND_DELEGATED),
+    format: encodeFormat(Math.max(4, getFormatVersion(operation)), KIND_DELEGATED),
     payload: concatBytes(parseAddress(operation.account), format, payload),
     orderedSigners: signers,
   };

@@ -199,6 +199,22 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     assert.equal((await client.getBalance(deriveAddress(unfundedSigner.publicKey), 0)).amount, 0n);
   });
 
+  await context.test("the issuer burns a frozen balance that governance names", async () => {
+    const [proposer, ...others] = network.validators.map(({ home }) => loadSigner(join(home, "node.key")));
+    const holder = deriveAddress(createSigner(new Uint8Array(32).fill(77)).publicKey);
+    const frozen = { holder, assetId: 0, amount: 5n };
+    await settleOperation({ type: "mint", to: holder, assetId: 0, amount: 7n }, issuer);
+    await settleOperation({ type: "freeze", holder, assetId: 0, isFrozen: true }, issuer);
+    const { transactionId } = await settleOperation(
+      { type: "propose", actions: [{ type: "authorizeBurn", ...frozen }] },
+      proposer!,
+    );
+    const proposalId = computeProposalId(transactionId);
+    await Promise.all(others.map((signer) => settleOperation({ type: "approve", proposalId }, signer)));
+    await settleOperation({ type: "burnFrozen", account: issuerAddress, proposalId, ...frozen }, issuer);
+    assert.equal((await client.getBalance(holder, 0)).amount, 2n);
+  });
+
   await context.test("a new client follows a change of the validator set", async () => {
     const [proposer, ...others] = network.validators.map(({ home }) =>
       loadSigner(join(home, "node.key")),

@@ -57,7 +57,7 @@ var transactionGenerators = map[protocol.Version]func(*generator) *protocol.Tran
 	2: generateReferenceTransfer,
 	3: generateSettlement,
 	4: generateKeyedPayment,
-	5: generateKeyedPayment,
+	5: generateFrozenBurnStep,
 }
 
 // GenerateChain returns a pseudorandom chain with successful and failed

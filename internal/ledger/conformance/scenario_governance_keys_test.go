@@ -13,10 +13,7 @@ func newIssuerProposal(asset protocol.AssetID, issuerIndex int) protocol.Propose
 
 // addIssuerChange has validators 0 to 2, a quorum at genesis, replace the issuer of asset 1.
 func (s *scenario) addIssuerChange(issuerIndex int) {
-	id := s.addTransaction(protocol.ResultSucceeded, newIssuerProposal(1, issuerIndex), DeriveValidatorKey(0))
-	for index := 1; index <= 2; index++ {
-		s.addTransaction(protocol.ResultSucceeded, protocol.Approve{ProposalID: protocol.ComputeProposalID(id)}, DeriveValidatorKey(index))
-	}
+	s.addApprovedProposal(newIssuerProposal(1, issuerIndex).Actions...)
 }
 
 func runIssuerReplacement(s *scenario) {

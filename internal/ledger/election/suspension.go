@@ -22,57 +22,8 @@ type SuspensionRules struct {
 	MaxLevel     uint8  `json:"max_level"`
 }
 
-// AddReport returns the successor of record after report executes at height, or record itself if the report does not count.
-func (r SuspensionRules) AddReport(record *Record, validators *protocol.ValidatorSet, height uint64, report Report) *Record {
-	var next Record
-	if record != nil {
-		next = *record
-	}
-	_, isValidator := validators.FindIndex(report.Proposer)
-	// A turn from before the latest suspension is already accounted for.
-	if latest, _ := next.findLatest(report.Proposer); !isValidator || !r.isInWindow(report, height) ||
-		report.Height < latest.StartHeight || next.hasReportSince(report.Reporter, report.Height) {
-		return record
-	}
-	next.Reports = r.appendReport(next.Reports, validators, height, report)
-	var power uint64
-	for _, open := range next.Reports {
-		if open.ProposerReport == report.ProposerReport {
-			power += getPower(validators, open.Reporter)
-		}
-	}
-	if 2*power > validators.TotalPower() {
-		next.Reports = slices.DeleteFunc(next.Reports, func(open Report) bool { return open.Proposer == report.Proposer })
-		r.suspendProposer(&next, validators, height, report.Proposer)
-	}
-	return &next
-}
-
-// hasReportSince makes the heights of one reporter ascend, so it can cause only ReportWindow copies of the record in one block.
-func (r *Record) hasReportSince(reporter protocol.PublicKey, height uint64) bool {
-	return slices.ContainsFunc(r.Reports, func(open Report) bool { return open.Height >= height && open.Reporter == reporter })
-}
-
 func (r SuspensionRules) isInWindow(report Report, height uint64) bool {
 	return report.Height <= height && height-report.Height <= r.ReportWindow
-}
-
-// appendReport also drops the outdated reports, and the oldest of a reporter that has too many.
-func (r SuspensionRules) appendReport(reports []Report, validators *protocol.ValidatorSet, height uint64, added Report) []Report {
-	kept, ownCount := append(make([]Report, 0, len(reports)+1), added), 1
-	for _, open := range slices.Backward(reports) {
-		if !r.isInWindow(open, height) || getPower(validators, open.Reporter) == 0 {
-			continue
-		}
-		if open.Reporter == added.Reporter {
-			if ownCount++; ownCount > r.MaxOpenReports {
-				continue
-			}
-		}
-		kept = append(kept, open)
-	}
-	slices.Reverse(kept)
-	return kept
 }
 
 // suspendProposer keeps the proposer's previous suspension, which may cover the heights until the new one starts.

@@ -32,11 +32,13 @@ func newReportedNetwork(t *testing.T) *reportedNetwork {
 
 // addReports executes at height the reports of the first reporterCount validators.
 func (n *reportedNetwork) addReports(height, turnHeight uint64, proposerIndex, reporterCount int) {
+	tally := suspensionRules.NewTally(n.record, n.validators, height)
 	for index := range reporterCount {
-		n.record = suspensionRules.AddReport(n.record, n.validators, height, election.Report{
+		tally.AddReport(election.Report{
 			ProposerReport: protocol.ProposerReport{Height: turnHeight, Proposer: n.validators.At(proposerIndex).PublicKey}, Reporter: n.validators.At(index).PublicKey,
 		})
 	}
+	n.record = tally.BuildRecord()
 }
 
 func (n *reportedNetwork) listSuspended(height uint64) []int {
@@ -59,7 +61,7 @@ func TestOnlyAMajorityForOneTurnSuspends(t *testing.T) {
 	for height, expected := range map[uint64][]int{12: nil, 13: {9}, 32: {9}, 33: nil} {
 		require.Equal(t, expected, n.listSuspended(height), height)
 	}
-	require.Equal(t, expectedBytes, codec.Encode(previous), "AddReport modified its argument")
+	require.Equal(t, expectedBytes, codec.Encode(previous), "the tally modified its record")
 }
 
 func TestOneReporterChangesTheRecordOncePerHeight(t *testing.T) {

@@ -41,7 +41,12 @@ func (r *Registry) Admit(system *System, reader StateReader, transactions []*pro
 	for index, transaction := range transactions {
 		var instruction Instruction
 		if instruction, admissions[index].Refusal = r.decodeInstruction(system, transaction); admissions[index].Refusal == nil {
-			steps[index], keys = newStep(instruction, keys)
+			start := len(keys)
+			keys = instruction.AppendKeys(keys)
+			if signerReader, isSignerReader := instruction.(SignerReader); isSignerReader {
+				keys = append(keys, protocol.ComputeSignersKey(signerReader.FindSigningAccount(system)))
+			}
+			steps[index] = step{instruction: instruction, keys: keys[start:]}
 		}
 	}
 	values, err := reader.GetMany(keys)

@@ -41,6 +41,8 @@ type Config struct {
 	ClosesOutdatedProposals bool `json:"closes_outdated_proposals,omitzero"`
 	// HasRestrictions makes a payment fail if its asset is paused or a debited balance is frozen.
 	HasRestrictions bool `json:"has_restrictions,omitzero"`
+	// KeepsGovernanceAccounts lets a validator keep its governance keys when its voting key is rotated.
+	KeepsGovernanceAccounts bool `json:"keeps_governance_accounts,omitzero"`
 	// IsInRulesDigest makes a build with another Config signal another digest.
 	IsInRulesDigest bool `json:"is_in_rules_digest,omitzero"`
 }

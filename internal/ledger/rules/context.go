@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"nerova.example/ledger/internal/ledger/election"
 	"nerova.example/ledger/protocol"
 )
 
@@ -20,6 +21,7 @@ type Context struct {
 	overlay        *overlay
 	accesses       []access
 	usedQuota      map[protocol.PublicKey]int
+	reports        *election.Tally
 	err            error
 }
 
@@ -84,6 +86,19 @@ func DecodeValue[T any](c *Context, keyIndex int, decode func([]byte) (T, error)
 		c.err = fmt.Errorf("decode state value at key %s: %w", c.overlay.keys[c.accesses[keyIndex].slot], err)
 	}
 	return value
+}
+
+// ReadSigners returns the signers of account after the block's earlier transactions. Their key need
+// not be one of the instruction's, but the read is not batched. An error fails the execution of the block.
+func (c *Context) ReadSigners(account protocol.Address) (signers protocol.SignerSet) {
+	value, err := c.overlay.readValue(protocol.ComputeSignersKey(account))
+	if err == nil {
+		signers, err = protocol.DecodeSignerSet(value)
+	}
+	if err != nil {
+		c.err = fmt.Errorf("read the signers of %s: %w", account, err)
+	}
+	return signers
 }
 
 // SetBalance writes a balance in the state format of the active version.

@@ -71,6 +71,12 @@ type Instruction interface {
 	Apply(context *Context) protocol.ResultCode
 }
 
+// SignerReader is an Instruction that needs the signers of an account that the system state
+// determines. Admit receives their value after those of its keys, and Apply calls Context.ReadSigners.
+type SignerReader interface {
+	FindSigningAccount(system *System) protocol.Address
+}
+
 // SetOperation adds format to the table or replaces its decoder, without
 // affecting copies of the definition.
 func (d *Definition) SetOperation(format protocol.Format, decode Decoder) {

@@ -74,6 +74,7 @@ func (d *Definition) executeBlock(system *System, reader StateReader, input Inpu
 	for index, step := range steps {
 		results[index].Code = context.applyInstruction(index, step.instruction)
 	}
+	context.storeProposerReports()
 	context.advanceActivation(input.NextVersion)
 	if context.err != nil {
 		return nil, context.err

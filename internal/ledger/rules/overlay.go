@@ -40,6 +40,8 @@ type access struct {
 // a slot, so the serial phase of execution needs no lookup. Its slices contain
 // no pointers, so the garbage collector does not scan them.
 type overlay struct {
+	reader StateReader
+	slots  *hashset.Set
 	// keys and latest are indexed by slot.
 	keys   []protocol.Hash
 	latest []span
@@ -53,7 +55,7 @@ type overlay struct {
 
 // loadOverlay reads each distinct key of steps once, in one batch.
 func loadOverlay(reader StateReader, steps []step) (*overlay, error) {
-	o := &overlay{accessOffsets: make([]uint32, len(steps)+1)}
+	o := &overlay{reader: reader, accessOffsets: make([]uint32, len(steps)+1)}
 	for index, step := range steps {
 		o.accessOffsets[index+1] = o.accessOffsets[index] + uint32(len(step.keys))
 	}
@@ -82,7 +84,19 @@ func (o *overlay) assignSlots(steps []step) {
 			o.accesses = append(o.accesses, access{slot: slot})
 		}
 	}
-	o.keys = slots.Hashes()
+	o.slots, o.keys = slots, slots.Hashes()
+}
+
+// readValue returns the latest value of any key outside the system state.
+func (o *overlay) readValue(key protocol.Hash) ([]byte, error) {
+	if slot, hasSlot := o.slots.FindIndex(&key); hasSlot {
+		return o.getValue(o.latest[slot]), nil
+	}
+	values, err := o.reader.GetMany([]protocol.Hash{key})
+	if err != nil {
+		return nil, err
+	}
+	return values[0], nil
 }
 
 func (o *overlay) getValue(location span) []byte {

@@ -26,6 +26,8 @@ type System struct {
 	PausedAssets protocol.AssetSet
 	// Signals holds the latest signal of each of NextValidators that sent one.
 	Signals map[protocol.PublicKey]*protocol.Signal
+	// GovernanceAccounts is replaced, never modified.
+	GovernanceAccounts protocol.GovernanceAccounts
 	// Schedule is zero unless an upgrade is scheduled.
 	Schedule Schedule
 	// Proposals lists the open governance proposals, oldest first.

@@ -25,6 +25,7 @@ func LoadSystem(genesis protocol.Hash, reader StateReader) (*System, error) {
 		Proposals:      loader.loadProposals(),
 		Proposers:      loadSingleValue(loader, protocol.KeyProposerRecord, election.ReadRecord),
 	}
+	system.GovernanceAccounts = loadSingleValue(loader, protocol.KeyGovernanceAccounts, protocol.ReadGovernanceAccounts)
 	if loader.err == nil {
 		system.Signals = loader.loadSignals(system.NextValidators)
 	}
@@ -140,6 +141,9 @@ func listSystemWrites(before, after *System) []trie.Entry {
 	}
 	if before.Proposers != after.Proposers {
 		writes.put(protocol.ComputeSystemKey(protocol.KeyProposerRecord), after.Proposers)
+	}
+	if !slices.Equal(before.GovernanceAccounts, after.GovernanceAccounts) {
+		writes.put(protocol.ComputeSystemKey(protocol.KeyGovernanceAccounts), after.GovernanceAccounts)
 	}
 	writes.updateSignals(before, after)
 	writes.updateProposals(before.Proposals, after.Proposals)

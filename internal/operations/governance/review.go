@@ -46,6 +46,8 @@ func (s State) describeAction(action protocol.Action) (kind, description string)
 		return "add_asset", fmt.Sprintf("add asset %s with %d decimal places and issuer %s", action.Code, action.Scale, action.Issuer)
 	case protocol.SetIssuer:
 		return "set_issuer", fmt.Sprintf("replace the issuer of %s with %s", s.describeAsset(action.Asset), action.Issuer)
+	case protocol.AuthorizeBurn:
+		return "burn_frozen", fmt.Sprintf("let the issuer burn %s of account %s while that balance is frozen", s.describeAmount(action.Asset, action.Amount), action.Holder)
 	case protocol.SetParameters:
 		return "set_parameters", "set parameters: " + s.describeParameterChanges(action.Parameters, s.Parameters)
 	case protocol.UpdateParameters:
@@ -60,6 +62,13 @@ func (s State) describeAsset(id protocol.AssetID) string {
 		return fmt.Sprintf("%s (now %s)", s.Assets[id].Code, s.Assets[id].Issuer)
 	}
 	return fmt.Sprintf("asset %d (not defined now)", id)
+}
+
+func (s State) describeAmount(id protocol.AssetID, amount protocol.Amount) string {
+	if int(id) < len(s.Assets) {
+		return amount.FormatDecimal(s.Assets[id].Scale) + " " + s.Assets[id].Code
+	}
+	return fmt.Sprintf("%s smallest units of %s", amount, s.describeAsset(id))
 }
 
 func describeValidator(validator protocol.Validator) string {

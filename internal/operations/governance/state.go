@@ -26,6 +26,8 @@ type State struct {
 	Validators *protocol.ValidatorSet `json:"validators"`
 	Parameters protocol.Parameters    `json:"parameters"`
 	Assets     []protocol.Asset       `json:"assets"`
+	// GovernanceAccounts is set only by FetchState.
+	GovernanceAccounts protocol.GovernanceAccounts `json:"governance_accounts,omitempty"`
 }
 
 // FetchState returns the proven state.
@@ -39,6 +41,9 @@ func FetchState(ctx context.Context, ledger *client.Client) (state State, err er
 		return State{}, err
 	}
 	if state.Parameters, err = ledger.GetParameters(ctx); err != nil {
+		return State{}, err
+	}
+	if state.GovernanceAccounts, err = ledger.GetGovernanceAccounts(ctx); err != nil {
 		return State{}, err
 	}
 	state.Assets, err = ledger.GetAssets(ctx)
@@ -78,7 +83,7 @@ func ExplainResultCode(code protocol.ResultCode) string {
 	return map[protocol.ResultCode]string{
 		protocol.ResultInvalidValidatorSet: fmt.Sprintf("a new key is already a validator, a changed key is not one, "+
 			"a power is outside 1 to 2^40, or the set would not have 1 to %d members", protocol.MaxValidators),
-		protocol.ResultInvalidAsset:      "an asset code exists already or is invalid, the asset list is full, or the asset of a new issuer is not defined",
+		protocol.ResultInvalidAsset:      "an asset code exists already or is invalid, the asset list is full, or the asset of a new issuer or a burn is not defined",
 		protocol.ResultInvalidParameters: "a parameter is out of range",
 		protocol.ResultUnknownProposal:   "the proposal was enacted, failed, was withdrawn or expired",
 		protocol.ResultUnauthorized:      "the signing key is no longer a validator or its governance key",

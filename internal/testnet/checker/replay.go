@@ -32,7 +32,7 @@ func newModelReplay(config Config, summary *HistorySummary) (*modelReplay, error
 		return nil, err
 	}
 	replay := &modelReplay{ledger: ledger, probes: map[uint64]*probe{}, summary: summary}
-	replay.governance = model.NewGovernance(ledger, config.Genesis.Checkpoint().NextValidators.Validators())
+	replay.governance = model.NewGovernance(ledger, config.Genesis.Checkpoint().NextValidators.Validators(), config.Genesis.Parameters)
 	for _, account := range loadgen.ListProbedAccounts() {
 		replay.probes[account] = &probe{key: protocol.ComputeBalanceKey(loadgen.DeriveKey(account).PublicKey().Address(), 0)}
 	}
@@ -43,7 +43,7 @@ func newModelReplay(config Config, summary *HistorySummary) (*modelReplay, error
 func (m *modelReplay) replayBlock(record *blocklog.Record) {
 	for index, transaction := range record.Transactions {
 		if isValidatorOperation(transaction) {
-			if err := m.governance.ApplyResult(transaction, record.Results[index].Code); err != nil {
+			if err := m.governance.ApplyResult(&record.Header, transaction, record.Results[index].Code); err != nil {
 				m.summary.Violations.addf(KindWrongResult, "%s: %v", describeTransaction(record, index), err)
 			}
 			continue

@@ -40,7 +40,8 @@ func newLedger(registry *rules.Registry, genesis protocol.Header, state rules.Me
 		registry: registry, genesisState: state, state: state, header: genesis, system: system,
 		hashes:     []protocol.Hash{system.Genesis},
 		validators: []*protocol.ValidatorSet{system.Validators, system.Validators, system.NextValidators},
-		isExecuted: map[protocol.TransactionID]bool{}, keyedPayments: map[protocol.TransactionID]*keyedPayment{}, control: newAccountControl(system.Validators),
+		isExecuted: map[protocol.TransactionID]bool{}, keyedPayments: map[protocol.TransactionID]*keyedPayment{},
+		control: newAccountControl(system.Validators, system.Parameters),
 	}
 	for index := range accountCount {
 		l.balanceKeys = append(l.balanceKeys, protocol.ComputeBalanceKey(getAddress(index), 0))

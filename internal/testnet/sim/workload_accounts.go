@@ -27,12 +27,12 @@ type accountControl struct {
 	isTracked  map[protocol.TransactionID]bool
 }
 
-func newAccountControl(validators *protocol.ValidatorSet) accountControl {
+func newAccountControl(validators *protocol.ValidatorSet, parameters protocol.Parameters) accountControl {
 	supply := protocol.NewAmount(openingBalance)
 	balances := []trie.Entry{genesis.NewBalanceEntry(getAddress(sharedAccountIndex), restrictedAsset, supply)}
 	ledger, err := model.NewLedger([]model.Asset{restrictedAsset: {Issuer: getAddress(issuerIndex), Supply: supply}}, entryfile.IterateSlice(balances), nil)
 	requireNoError(err)
-	return accountControl{ledger: ledger, governance: model.NewGovernance(ledger, validators.Validators()), isTracked: map[protocol.TransactionID]bool{}}
+	return accountControl{ledger: ledger, governance: model.NewGovernance(ledger, validators.Validators(), parameters), isTracked: map[protocol.TransactionID]bool{}}
 }
 
 // drawSigners returns the original key of the shared account, another key or both.
@@ -72,7 +72,7 @@ func (s *simulation) proposeIssuerChange() {
 
 func (s *simulation) checkAccountControl(header *protocol.Header, transaction *protocol.Transaction, code protocol.ResultCode) {
 	control := s.ledger.control
-	if err := control.governance.ApplyResult(transaction, code); err != nil {
+	if err := control.governance.ApplyResult(header, transaction, code); err != nil {
 		s.reportViolation("account_control", "transaction %s: %v", transaction.ID(), err)
 	}
 	if !control.isTracked[transaction.ID()] {

@@ -48,6 +48,8 @@ func (d *draft) applyAction(action protocol.Action) protocol.ResultCode {
 		isValid, failure = d.addAsset(action.Asset), protocol.ResultInvalidAsset
 	case protocol.SetIssuer:
 		isValid, failure = d.setIssuer(action), protocol.ResultInvalidAsset
+	case protocol.AuthorizeBurn:
+		isValid, failure = uint64(action.Asset) < uint64(len(d.assets)), protocol.ResultInvalidAsset
 	case protocol.SetParameters:
 		isValid, failure = d.setParameters(action.Parameters), protocol.ResultInvalidParameters
 	case protocol.UpdateParameters:
@@ -117,6 +119,9 @@ func enactActions(context *rules.Context, actions []protocol.Action) protocol.Re
 	system := context.EditSystem()
 	if d.config.ClosesOutdatedProposals && d.parameters != system.Parameters {
 		system.Proposals = slices.DeleteFunc(system.Proposals, (*protocol.Proposal).ReplacesAllParameters)
+	}
+	if d.config.KeepsGovernanceAccounts {
+		updateGovernanceAccounts(context, actions)
 	}
 	system.Assets, system.Parameters = d.assets, d.parameters
 	if !slices.Equal(d.validators, system.NextValidators.Validators()) {

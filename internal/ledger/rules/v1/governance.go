@@ -44,7 +44,7 @@ func (m member) applyPropose(context *rules.Context, transaction *protocol.Trans
 		return protocol.ResultTooManyProposals
 	}
 	power := getPower(system, proposer)
-	if system.NextValidators.IsQuorum(power) {
+	if system.NextValidators.IsQuorum(power) && !protocol.HasBurn(operation.Actions) {
 		return enactActions(context, operation.Actions)
 	}
 	// Reject now what would fail after days of collecting approvals.
@@ -83,7 +83,7 @@ func (m member) applyApprove(context *rules.Context, _ *protocol.Transaction, op
 		proposal.Approvals = slices.Concat(proposal.Approvals, []protocol.PublicKey{validator})
 		proposal.ApprovedPower += getPower(system, validator)
 	}
-	if system.NextValidators.IsQuorum(proposal.ApprovedPower) {
+	if system.NextValidators.IsQuorum(proposal.ApprovedPower) && !protocol.HasBurn(proposal.Actions) {
 		// Actions that have become invalid close the proposal too. Otherwise any
 		// one approver could enact them by surprise once they are valid again.
 		closeProposal(context, index)

@@ -57,7 +57,7 @@ func (i *issuance) Apply(context *rules.Context) protocol.ResultCode {
 	case code != protocol.ResultSucceeded:
 		return code
 	case i.isBurn:
-		return burnAmount(context, i.amount)
+		return BurnAmount(context, i.amount)
 	default:
 		return mintAmount(context, i.amount)
 	}
@@ -91,7 +91,8 @@ func mintAmount(context *rules.Context, amount protocol.Amount) protocol.ResultC
 	return creditBalance(context, holderKey, amount)
 }
 
-func burnAmount(context *rules.Context, amount protocol.Amount) protocol.ResultCode {
+// BurnAmount subtracts amount from both keys of a mint or a burn, whatever the restrictions.
+func BurnAmount(context *rules.Context, amount protocol.Amount) protocol.ResultCode {
 	balance, hasBalance := context.GetAmount(holderKey).Sub(amount)
 	supply, hasSupply := context.GetAmount(supplyKey).Sub(amount)
 	if !hasBalance || !hasSupply {

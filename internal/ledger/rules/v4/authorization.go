@@ -19,6 +19,11 @@ func (o origin) requireAuthority(instruction rules.Instruction) *authorization {
 	return &authorization{instruction: instruction, origin: o}
 }
 
+// RequireAuthority returns an instruction that executes instruction only if the signers of sender signed transaction.
+func RequireAuthority(instruction rules.Instruction, transaction *protocol.Transaction, sender protocol.Address) rules.Instruction {
+	return origin{transaction: transaction, sender: sender, isDelegated: true}.requireAuthority(instruction)
+}
+
 // authorization executes an instruction only if the current signers of its accounts
 // signed. The keys of their signer sets follow the keys of the instruction.
 type authorization struct {
@@ -61,13 +66,24 @@ func (a *authorization) DescribeKey(keyIndex int) string {
 func (a *authorization) Admit(system *rules.System, values [][]byte) *protocol.Refusal {
 	firstKeyIndex := len(values) - a.countAccounts()
 	for index, value := range values[firstKeyIndex:] {
-		if signers, err := protocol.DecodeSignerSet(value); err != nil {
-			return protocol.NewRefusal(protocol.RefusalUnavailable, "decode the signers of %s: %v", a.getAccount(index), err)
-		} else if !a.isAuthorized(index, signers) {
-			return protocol.NewRefusal(protocol.RefusalUnknownSender, "the signers are unauthorized: account %s requires %s", a.getAccount(index), signers)
+		if value == nil && !a.isDelegated {
+			continue
+		}
+		if refusal := AdmitSigners(a.transaction, a.getAccount(index), value); refusal != nil {
+			return refusal
 		}
 	}
 	return a.instruction.Admit(system, values[:firstKeyIndex])
+}
+
+// AdmitSigners refuses transaction unless it has the authority of account, whose signer set has the state value.
+func AdmitSigners(transaction *protocol.Transaction, account protocol.Address, value []byte) *protocol.Refusal {
+	if signers, err := protocol.DecodeSignerSet(value); err != nil {
+		return protocol.NewRefusal(protocol.RefusalUnavailable, "decode the signers of %s: %v", account, err)
+	} else if !signers.Authorizes(account, transaction.Body().Signers) {
+		return protocol.NewRefusal(protocol.RefusalUnknownSender, "the signers are unauthorized: account %s requires %s", account, signers)
+	}
+	return nil
 }
 
 func (a *authorization) Apply(context *rules.Context) protocol.ResultCode {

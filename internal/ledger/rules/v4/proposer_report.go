@@ -16,9 +16,6 @@ func addProposerReports(definition *rules.Definition) {
 }
 
 func applyProposerReport(context *rules.Context, transaction *protocol.Transaction, operation protocol.ProposerReport) protocol.ResultCode {
-	system, report := context.GetSystem(), election.Report{ProposerReport: operation, Reporter: transaction.Signer(0)}
-	if record := context.GetConfig().Election.Suspension.AddReport(system.Proposers, system.NextValidators, context.Height, report); record != system.Proposers {
-		context.EditSystem().Proposers = record
-	}
+	context.AddProposerReport(election.Report{ProposerReport: operation, Reporter: transaction.Signer(0)})
 	return protocol.ResultSucceeded
 }

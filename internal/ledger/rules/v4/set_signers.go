@@ -1,6 +1,8 @@
 package v4
 
 import (
+	"slices"
+
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/account"
@@ -27,13 +29,21 @@ func (c *signerChange) AppendKeys(keys []protocol.Hash) []protocol.Hash {
 
 func (c *signerChange) DescribeKey(int) string { return c.balance.String() }
 
-// Admit also accepts the account of a validator, whose signers are its governance keys.
+// Admit also accepts the governance account of a validator, whose signers are its governance keys.
 func (c *signerChange) Admit(system *rules.System, values [][]byte) *protocol.Refusal {
-	refusal := admitKnownAccount(system, c.balance, values[0])
-	for index := 0; refusal != nil && index < system.NextValidators.Len(); index++ {
-		if system.NextValidators.At(index).PublicKey.Address() == c.balance.Address {
-			return nil
+	refusal, address := admitKnownAccount(system, c.balance, values[0]), c.balance.Address
+	if refusal == nil || slices.ContainsFunc(system.GovernanceAccounts, func(entry protocol.GovernanceAccount) bool { return entry.Account == address }) {
+		return nil
+	}
+	for index := range system.NextValidators.Len() {
+		key := system.NextValidators.At(index).PublicKey
+		if key.Address() != address {
+			continue
 		}
+		if account := system.GovernanceAccounts.FindAccount(key); account != address {
+			return protocol.NewRefusal(protocol.RefusalUnknownSender, "the governance keys of validator %s are the signers of account %s", key, account)
+		}
+		return nil
 	}
 	return refusal
 }

@@ -17,5 +17,7 @@ func Define() rules.Definition {
 	definition.Version = 5
 	definition.Vectors = vectors
 	countDelegatedSettlements(&definition)
+	addGovernanceFormats(&definition)
+	addFrozenBurns(&definition)
 	return definition
 }

@@ -21,7 +21,7 @@ func (l *Ledger) ExecuteTransaction(header *protocol.Header, transaction *protoc
 	signers := listSignerAddresses(transaction)
 	sender, format := signers[0], transaction.Format()
 	decoded, err := codec.Decode(transaction.Payload(), func(r *codec.Reader) operation {
-		if format == (account.Delegated{}).Format() {
+		if format.Kind == account.KindDelegated {
 			sender, format = account.ReadDelegatedPrefix(r)
 		}
 		return readOperation(r, format, sender)
@@ -34,7 +34,7 @@ func (l *Ledger) ExecuteTransaction(header *protocol.Header, transaction *protoc
 		case !l.hasAuthority(append(listPayers(decoded.postings), sender), signers):
 			return protocol.ResultUnauthorized
 		case decoded.command != nil:
-			return l.executeCommand(header.Height, sender, decoded.command)
+			return l.executeCommand(header, sender, decoded.command)
 		default:
 			return l.executePayment(header.Version, format.Kind, sender, decoded.postings)
 		}
@@ -62,14 +62,16 @@ func listPayers(postings []posting) (payers []protocol.Address) {
 	return payers
 }
 
-func (l *Ledger) executeCommand(height uint64, sender protocol.Address, command protocol.Operation) protocol.ResultCode {
+func (l *Ledger) executeCommand(header *protocol.Header, sender protocol.Address, command protocol.Operation) protocol.ResultCode {
 	switch command := command.(type) {
 	case keyed.Cancel:
-		return l.cancelKey(locateKey(sender, command.Key), height)
+		return l.cancelKey(locateKey(sender, command.Key), header.Height)
 	case account.Freeze:
 		return l.executeAsIssuer(sender, command.Asset, func() { l.applyFreeze(command) })
 	case account.Pause:
 		return l.executeAsIssuer(sender, command.Asset, func() { l.pausedAssets[command.Asset] = command.IsPaused })
+	case account.BurnFrozen:
+		return l.burnFrozenBalance(header.TimeMs, sender, command)
 	case account.SetSigners:
 		l.replaceSigners(sender, command.Signers)
 	}

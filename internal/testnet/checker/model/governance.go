@@ -1,15 +1,22 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/codec"
 )
 
+// keptAccountsVersion is the first version in which a rotation keeps the governance account.
+const keptAccountsVersion protocol.Version = 5
+
 type proposal struct {
+	proposer  protocol.PublicKey
+	expiryMs  uint64
 	actions   []protocol.Action
 	approvals map[protocol.PublicKey]bool
 }
@@ -20,11 +27,18 @@ type Governance struct {
 	ledger    *Ledger
 	powers    map[protocol.PublicKey]uint64
 	proposals map[protocol.Hash]proposal
+	// keptAccounts holds the governance accounts that rotations have kept.
+	keptAccounts       map[protocol.PublicKey]protocol.Address
+	proposalLifetimeMs uint64
 }
 
 // NewGovernance returns the governance of ledger at genesis.
-func NewGovernance(ledger *Ledger, validators []protocol.Validator) *Governance {
-	g := &Governance{ledger: ledger, powers: map[protocol.PublicKey]uint64{}, proposals: map[protocol.Hash]proposal{}}
+func NewGovernance(ledger *Ledger, validators []protocol.Validator, parameters protocol.Parameters) *Governance {
+	g := &Governance{
+		ledger: ledger, powers: map[protocol.PublicKey]uint64{}, proposals: map[protocol.Hash]proposal{},
+		keptAccounts: map[protocol.PublicKey]protocol.Address{}, proposalLifetimeMs: parameters.ProposalLifetimeMs,
+	}
+	ledger.governance = g
 	for _, validator := range validators {
 		g.powers[validator.PublicKey] = validator.Power
 	}
@@ -33,7 +47,7 @@ func NewGovernance(ledger *Ledger, validators []protocol.Validator) *Governance 
 
 // ApplyResult takes a validator's transaction with its committed result, and
 // returns an error if that result is impossible.
-func (g *Governance) ApplyResult(transaction *protocol.Transaction, code protocol.ResultCode) error {
+func (g *Governance) ApplyResult(header *protocol.Header, transaction *protocol.Transaction, code protocol.ResultCode) error {
 	r, validator, format := codec.NewReader(transaction.Payload()), transaction.Signer(0), transaction.Format()
 	if format.Kind == protocol.KindDelegatedGovernance {
 		validator, format = account.ReadGovernancePrefix(r)
@@ -41,7 +55,7 @@ func (g *Governance) ApplyResult(transaction *protocol.Transaction, code protoco
 	if format.Kind < protocol.KindPropose || format.Kind > protocol.KindWithdraw {
 		return nil
 	}
-	isAuthorized := g.powers[validator] > 0 && g.ledger.hasAuthority([]protocol.Address{validator.Address()}, listSignerAddresses(transaction))
+	isAuthorized := g.powers[validator] > 0 && g.ledger.hasAuthority([]protocol.Address{g.findAccount(validator)}, listSignerAddresses(transaction))
 	if isAuthorized == (code == protocol.ResultUnauthorized) {
 		return fmt.Errorf("result is %s, but the signers' authority for validator %s is %t", code, validator, isAuthorized)
 	} else if code != protocol.ResultSucceeded {
@@ -49,7 +63,10 @@ func (g *Governance) ApplyResult(transaction *protocol.Transaction, code protoco
 	}
 	id := protocol.ComputeProposalID(transaction.ID())
 	if format.Kind == protocol.KindPropose {
-		g.proposals[id] = proposal{actions: protocol.ReadPropose(r).Actions, approvals: map[protocol.PublicKey]bool{}}
+		g.proposals[id] = proposal{
+			proposer: validator, expiryMs: header.TimeMs + g.proposalLifetimeMs,
+			actions: protocol.ReadPropose(r).Actions, approvals: map[protocol.PublicKey]bool{},
+		}
 	} else {
 		id = protocol.ReadHash(r)
 	}
@@ -57,11 +74,47 @@ func (g *Governance) ApplyResult(transaction *protocol.Transaction, code protoco
 	if !isOpen {
 		return fmt.Errorf("result is %s, but proposal %s is not open", code, id)
 	}
-	if open.approvals[validator] = format.Kind != protocol.KindWithdraw; open.approvals[validator] && g.hasQuorum(open) {
+	open.approvals[validator] = format.Kind != protocol.KindWithdraw
+	if open.approvals[validator] && g.hasQuorum(open) && !protocol.HasBurn(open.actions) {
 		delete(g.proposals, id)
-		g.enactActions(open.actions)
+		g.enactActions(header.Version, open.actions)
+	} else if !open.approvals[open.proposer] {
+		delete(g.proposals, id)
 	}
 	return r.Finish()
+}
+
+func (g *Governance) findAccount(validator protocol.PublicKey) protocol.Address {
+	return cmp.Or(g.keptAccounts[validator], validator.Address())
+}
+
+func (g *Governance) rotateKey(version protocol.Version, rotation protocol.RotateKey) {
+	g.powers[rotation.NewKey], g.powers[rotation.OldKey] = g.powers[rotation.OldKey], 0
+	kept := g.findAccount(rotation.OldKey)
+	delete(g.keptAccounts, rotation.OldKey)
+	if version >= keptAccountsVersion && !g.ledger.hasAuthority([]protocol.Address{kept}, []protocol.Address{rotation.OldKey.Address()}) {
+		g.keptAccounts[rotation.NewKey] = kept
+	}
+}
+
+// executeAuthorizedBurn calls execute if a quorum has approved burn, and consumes that approval if it succeeds.
+func (g *Governance) executeAuthorizedBurn(timeMs uint64, burn account.BurnFrozen, execute func() protocol.ResultCode) protocol.ResultCode {
+	open, isOpen := g.proposals[burn.ProposalID]
+	if !isOpen || open.expiryMs < timeMs {
+		return protocol.ResultUnknownProposal
+	}
+	index := slices.Index(open.actions, protocol.Action(burn.AuthorizeBurn))
+	if index < 0 || !g.hasQuorum(open) {
+		return protocol.ResultUnauthorized
+	}
+	if code := execute(); code != protocol.ResultSucceeded {
+		return code
+	}
+	open.actions = slices.Delete(open.actions, index, index+1)
+	if g.proposals[burn.ProposalID] = open; len(open.actions) == 0 {
+		delete(g.proposals, burn.ProposalID)
+	}
+	return protocol.ResultSucceeded
 }
 
 func (g *Governance) hasQuorum(open proposal) bool {
@@ -74,17 +127,22 @@ func (g *Governance) hasQuorum(open proposal) bool {
 	return 3*approvedPower > 2*totalPower
 }
 
-func (g *Governance) enactActions(actions []protocol.Action) {
+func (g *Governance) enactActions(version protocol.Version, actions []protocol.Action) {
 	for _, action := range actions {
 		switch action := action.(type) {
 		case protocol.AddValidator:
 			g.powers[action.PublicKey] = action.Power
 		case protocol.RemoveValidator:
 			g.powers[action.PublicKey] = 0
+			delete(g.keptAccounts, action.PublicKey)
 		case protocol.SetPower:
 			g.powers[action.PublicKey] = action.Power
 		case protocol.RotateKey:
-			g.powers[action.NewKey], g.powers[action.OldKey] = g.powers[action.OldKey], 0
+			g.rotateKey(version, action)
+		case protocol.SetParameters:
+			g.proposalLifetimeMs = action.ProposalLifetimeMs
+		case protocol.UpdateParameters:
+			g.proposalLifetimeMs = cmp.Or(action.ProposalLifetimeMs, g.proposalLifetimeMs)
 		case protocol.AddAsset:
 			g.ledger.assets = append(g.ledger.assets, Asset{Issuer: action.Issuer})
 		case protocol.SetIssuer:
@@ -93,6 +151,7 @@ func (g *Governance) enactActions(actions []protocol.Action) {
 			}
 		}
 	}
+	maps.DeleteFunc(g.proposals, func(_ protocol.Hash, open proposal) bool { return g.powers[open.proposer] == 0 })
 	for _, open := range g.proposals {
 		maps.DeleteFunc(open.approvals, func(validator protocol.PublicKey, _ bool) bool { return g.powers[validator] == 0 })
 	}

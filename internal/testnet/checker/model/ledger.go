@@ -83,6 +83,8 @@ type Ledger struct {
 	signerSets   map[protocol.Address]protocol.SignerSet
 	pausedAssets map[protocol.AssetID]bool
 	digest       Digest
+	// governance is nil until NewGovernance.
+	governance *Governance
 }
 
 // NewLedger returns the ledger at genesis. balances must be sorted by key.

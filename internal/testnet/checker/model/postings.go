@@ -67,6 +67,8 @@ func readOperation(r *codec.Reader, format protocol.Format, sender protocol.Addr
 		return operation{command: account.ReadFreeze(r)}
 	case account.Pause{}.Format():
 		return operation{command: account.ReadPause(r)}
+	case account.BurnFrozen{}.Format():
+		return operation{command: account.ReadBurnFrozen(r)}
 	default:
 		r.Failf("unknown format %+v", format)
 		return operation{}

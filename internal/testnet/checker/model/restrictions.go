@@ -23,6 +23,20 @@ func (l *Ledger) applyFreeze(freeze account.Freeze) {
 	}
 }
 
+func (l *Ledger) burnFrozenBalance(timeMs uint64, sender protocol.Address, burn account.BurnFrozen) protocol.ResultCode {
+	if code := l.executeAsIssuer(sender, burn.Asset, func() {}); code != protocol.ResultSucceeded {
+		return code
+	} else if l.governance == nil {
+		return protocol.ResultUnknownProposal
+	}
+	return l.governance.executeAuthorizedBurn(timeMs, burn, func() protocol.ResultCode {
+		if !l.getCell(protocol.ComputeBalanceKey(burn.Holder, burn.Asset)).isFrozen {
+			return protocol.ResultNotFrozen
+		}
+		return l.applyPostings(burn.Format().Version, postBurn(burn.Holder, protocol.Burn{Asset: burn.Asset, Amount: burn.Amount}))
+	})
+}
+
 func (l *Ledger) isPaused(p posting) bool { return l.pausedAssets[p.asset] }
 
 func (l *Ledger) debitsFrozenBalance(p posting) bool {

@@ -31,7 +31,7 @@ func loadGenesisModel(t *testing.T, vectors rules.Vectors) (*Ledger, *Governance
 	}
 	ledger, err := NewLedger(assets, entryfile.IterateSlice(balances), nil)
 	require.NoError(t, err)
-	return ledger, NewGovernance(ledger, system.Validators.Validators())
+	return ledger, NewGovernance(ledger, system.Validators.Validators(), system.Parameters)
 }
 
 // The vectors hold the governance that random payments lack: new assets, issuers and validators.
@@ -41,15 +41,16 @@ func TestModelAgreesWithConformanceVectors(t *testing.T) {
 		require.NoError(t, json.Unmarshal(definition.Vectors, &vectors))
 		ledger, governance := loadGenesisModel(t, vectors)
 		for _, block := range vectors.Blocks {
+			header := &protocol.Header{Version: definition.Version, TimeMs: block.TimeMs}
 			for index, result := range block.Expected.Results {
 				transaction, err := protocol.DecodeTransaction(block.Transactions[index])
 				require.NoError(t, err)
 				expected := protocol.ResultCode(result[protocol.TransactionIDSize])
 				if rules.IsSystemTransaction(transaction) {
-					require.NoError(t, governance.ApplyResult(transaction, expected), block.Name)
+					require.NoError(t, governance.ApplyResult(header, transaction, expected), block.Name)
 					continue
 				}
-				actual, err := ledger.ExecuteTransaction(&protocol.Header{Version: definition.Version}, transaction)
+				actual, err := ledger.ExecuteTransaction(header, transaction)
 				require.NoError(t, err)
 				require.Equal(t, expected, actual, "%s, transaction %d", block.Name, index)
 			}
