@@ -38,3 +38,16 @@ A run still reads only a sample of 1,024 keys of a large new file. A conflict ou
 A key that is already canceled is not exported: release 4 canceled the unlabeled key of every row that it paid under a label, and users cancel rows that they pay by other means. The migration therefore records which keys were open before it cancels them. Earlier releases fail on that record's kind, which also stops release 3, whose payments no cancel can block.
 
 I meant to delete the markers entirely. But a restored copy of a release 3 directory lists later payments as unpaid, and their cancels succeed. One read of the next sequence marker remains for that case. The refund of marker deposits is gone: a release 3 run that was killed inside its claim leaves one smallest unit in each of its markers, unless release 3 or 4 runs once more.
+
+## Approval on several machines
+
+An account with two signers needed both keys on one machine to pay a file. A transaction is valid for only five minutes, and people do not sign and submit within five minutes.
+
+| Option | Assessment |
+|---|---|
+| One signature over the file, checked by the ledger | Smallest files, but a new transaction format for every implementation, and unusable before version 5. |
+| One signature for each row, with a planned expiry | As transaction files do. One missed window, or one failed row, needs every signer again. |
+| The signers' machines stay online and sign on request | A network service that holds a key, which an offline signer cannot run. |
+| Each row is signed for every window until the expiry | Chosen. It is safe only because the idempotency key lets one of them succeed. |
+
+Expiries are four minutes apart, so a row is sent with at least 50 s left. Eight hours cost 120 signatures, 7.7 kB, for each row and signer. Each signer also signs the file's digest, so that showing who has signed takes one verification instead of up to two million.

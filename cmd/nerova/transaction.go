@@ -113,6 +113,21 @@ type signerReport struct {
 	HasSigned bool                    `json:"has_signed"`
 }
 
+type signerReports []signerReport
+
+func describeSigners(signers []protocol.PublicKey, hasSignature func(protocol.PublicKey) bool) (reports signerReports) {
+	for _, signer := range signers {
+		reports = append(reports, signerReport{Address: signer.Address(), PublicKey: protocol.ChecksummedKey(signer), HasSigned: hasSignature(signer)})
+	}
+	return reports
+}
+
+func (r signerReports) writeText(w io.Writer) {
+	for _, signer := range r {
+		fmt.Fprintf(w, "%s\t%s\n", map[bool]string{true: "Signed by:", false: "Not signed by:"}[signer.HasSigned], signer.Address)
+	}
+}
+
 func printDraft(command *cobra.Command, draft *offline.Draft) error {
 	id := draft.Body.ComputeID()
 	report := struct {
@@ -121,17 +136,13 @@ func printDraft(command *cobra.Command, draft *offline.Draft) error {
 		ValidFromMs uint64                 `json:"valid_from_ms"`
 		ExpiryMs    uint64                 `json:"expiry_ms"`
 		paymentReport
-		Signers []signerReport `json:"signers"`
+		Signers signerReports `json:"signers"`
 	}{ID: id, Digest: id.Digest(), ValidFromMs: draft.GetValidFromMs(), ExpiryMs: id.ExpiryMs()}
 	report.paymentReport = describePayment(draft.Payment, draft.Assets)
-	for _, signer := range draft.Body.Signers {
-		report.Signers = append(report.Signers, signerReport{Address: signer.Address(), PublicKey: protocol.ChecksummedKey(signer), HasSigned: draft.HasSignature(signer)})
-	}
+	report.Signers = describeSigners(draft.Body.Signers, draft.HasSignature)
 	return printResult(command, report, func(w io.Writer) {
 		fmt.Fprintf(w, "Transaction:\t%s\nValid:\tfrom %s to %s\n", id, formatUnixMs(report.ValidFromMs), formatUnixMs(report.ExpiryMs))
 		report.writeText(w)
-		for _, signer := range report.Signers {
-			fmt.Fprintf(w, "%s\t%s\n", map[bool]string{true: "Signed by:", false: "Not signed by:"}[signer.HasSigned], signer.Address)
-		}
+		report.Signers.writeText(w)
 	})
 }

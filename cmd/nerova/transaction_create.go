@@ -92,7 +92,7 @@ func setCreateAction(command *cobra.Command, build buildDraftFunc) *cobra.Comman
 	cobra.CheckErr(command.MarkFlagRequired("signer"))
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	setClientAction(command, func(ledger *client.Client, _ []string) error {
-		expiryMs, err := parseExpiry(*expiryText, ledger.EstimateBlockTime(command.Context()))
+		expiryMs, err := parseFutureTime("expires", *expiryText, ledger.EstimateBlockTime(command.Context()))
 		if err != nil {
 			return err
 		}
@@ -127,14 +127,14 @@ func createDraft(command *cobra.Command, ledger *client.Client, body protocol.Bo
 	return printDraft(command, draft)
 }
 
-func parseExpiry(text string, now time.Time) (expiryMs uint64, err error) {
-	expiry, err := time.Parse(time.RFC3339, text)
+func parseFutureTime(flagName, text string, now time.Time) (timeMs uint64, err error) {
+	parsed, err := time.Parse(time.RFC3339, text)
 	if delay, durationError := time.ParseDuration(text); durationError == nil {
-		expiry, err = now.Add(delay), nil
+		parsed, err = now.Add(delay), nil
 	}
-	if err != nil || !expiry.After(now) {
-		return 0, newUsageError("--expires is %q, expected a duration such as 2h or a future time such as %s",
-			text, now.Add(2*time.Hour).Format(time.RFC3339))
+	if err != nil || !parsed.After(now) {
+		return 0, newUsageError("--%s is %q, expected a duration such as 2h or a future time such as %s",
+			flagName, text, now.Add(2*time.Hour).Format(time.RFC3339))
 	}
-	return uint64(expiry.UnixMilli()), nil
+	return uint64(parsed.UnixMilli()), nil
 }

@@ -12,18 +12,44 @@ import (
 	"nerova.example/ledger/internal/platform/vfs"
 )
 
+// paymentSource is a payment file and the way to read it.
+type paymentSource struct {
+	path   string
+	format *csvfile.Options
+}
+
+func addPaymentSourceFlags(command *cobra.Command) *paymentSource {
+	source, flags := &paymentSource{}, command.Flags()
+	flags.StringVar(&source.path, "file", "", "CSV `file` of payments")
+	source.format = addCSVFlags(command)
+	flags.StringVar(&source.format.IDColumn, "id-column", "", "`name` of the column of payment IDs, such as the invoice number (default: payment_id)")
+	return source
+}
+
+// openFile also adds the network's assets to format.
+func (s *paymentSource) openFile(command *cobra.Command, ledger *client.Client) (input *os.File, err error) {
+	if input, err = os.Open(s.path); err != nil {
+		return nil, err
+	}
+	if s.format.Assets, err = fetchAssets(command, ledger); err != nil {
+		return nil, errors.Join(err, input.Close())
+	}
+	return input, nil
+}
+
 type paymentFileFlags struct {
-	path, stateDirectory string
-	format               *csvfile.Options
-	options              batch.Options
+	*paymentSource
+	stateDirectory string
+	approvalPaths  []string
+	options        batch.Options
 }
 
 func addPaymentFileFlags(command *cobra.Command) *paymentFileFlags {
-	f, flags := &paymentFileFlags{}, command.Flags()
-	flags.StringVar(&f.path, "file", "", "CSV `file` of payments")
-	f.format = addCSVFlags(command)
-	flags.StringVar(&f.format.IDColumn, "id-column", "", "`name` of the column of payment IDs, such as the invoice number (default: payment_id)")
-	flags.BoolVar(&f.options.IsDryRun, "dry-run", false, "print the parsed rows, their statuses and the totals; send nothing")
+	f, flags := &paymentFileFlags{paymentSource: addPaymentSourceFlags(command)}, command.Flags()
+	flags.StringArrayVar(&f.approvalPaths, "approval", nil, "signed `file` of 'nerova approval' instead of --key and --from; repeat it for each signer's copy")
+	command.MarkFlagsMutuallyExclusive("approval", "key")
+	command.MarkFlagsMutuallyExclusive("approval", fromFlag)
+	flags.BoolVar(&f.options.IsDryRun, "dry-run", false, "print the parsed rows, their statuses and the totals; sends nothing, and needs only --from")
 	flags.BoolVar(&f.options.RetriesFailed, "retry-failed", false, "send the rows again that have a failure receipt")
 	flags.StringVar(&f.stateDirectory, "state-directory", "", "`directory` that records what was sent (default: beside the file)")
 	return f
@@ -33,19 +59,20 @@ func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client
 	options := f.options
 	options.FS, options.Ledger, options.Paths = vfs.OS, ledger, batch.NewPaths(f.path, f.stateDirectory)
 	options.ReportProgress = func(message string) { printNotice(command, message) }
-	if options.Account, options.Signers, err = loadSender(command, keyFiles); err != nil {
+	if options.Approval, err = loadApproval(f.approvalPaths, ledger.GetGenesisHash()); err != nil {
+		return err
+	} else if options.Approval != nil {
+		options.Account = options.Approval.Account
+	} else if options.Account, options.Signers, err = loadSender(command, keyFiles); err != nil {
 		return err
 	}
-	input, err := os.Open(f.path)
+	input, err := f.openFile(command, ledger)
 	if err != nil {
 		return err
 	}
 	defer input.Close()
 	options.Format = *f.format
 	options.Format.DefaultAsset = defaultAsset
-	if options.Format.Assets, err = fetchAssets(command, ledger); err != nil {
-		return err
-	}
 	payments, err := batch.Open(input, options)
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 
 	"nerova.example/ledger/internal/payments/batch"
 )
@@ -58,13 +59,24 @@ func (r paymentFileReport) addClosedRows(err, conflicts error) error {
 	return errors.Join(err, consumed)
 }
 
+// writeRowTable omits the column of statuses if the rows have none.
+func writeRowTable(w io.Writer, rows []batch.RowReport) {
+	writeLine := func(line any, id, to, amount, status, reference string) {
+		if rows[0].Status != "" {
+			amount += "\t" + status
+		}
+		fmt.Fprintf(w, "%v\t%s\t%s\t%s\t%s\n", line, id, to, amount, reference)
+	}
+	writeLine("LINE", "PAYMENT ID", "TO", "AMOUNT", "STATUS", "REFERENCE")
+	for _, row := range rows {
+		writeLine(row.Line, row.ID, row.To.String(), row.Amount+" "+row.Asset, row.Status, strconv.Quote(row.Reference))
+	}
+	fmt.Fprintln(w)
+}
+
 func (r paymentFileReport) writeText(w io.Writer) {
 	if len(r.Rows) > 0 {
-		fmt.Fprintln(w, "LINE\tPAYMENT ID\tTO\tAMOUNT\tSTATUS\tREFERENCE")
-		for _, row := range r.Rows {
-			fmt.Fprintf(w, "%d\t%s\t%s\t%s %s\t%s\t%q\n", row.Line, row.ID, row.To, row.Amount, row.Asset, row.Status, row.Reference)
-		}
-		fmt.Fprintln(w)
+		writeRowTable(w, r.Rows)
 	}
 	fmt.Fprintf(w, "Rows:\t%d\nPaid:\t%d, of which %d in this run\n", r.RowCount, r.PaidCount, r.NewlyPaidCount)
 	writeField := func(name string, value any) {

@@ -5,7 +5,7 @@ import "github.com/spf13/cobra"
 // selectTransferMode rejects the flags of the other mode. Ignoring --dry-run would pay.
 func selectTransferMode(command *cobra.Command, network *networkFlags) error {
 	hasFile := command.Flag("file").Changed
-	rejected, reason := append([]string{"dry-run", "retry-failed", "id-column", "state-directory"}, csvFlagNames...), "requires --file"
+	rejected, reason := append([]string{"dry-run", "retry-failed", "id-column", "approval", "state-directory"}, csvFlagNames...), "requires --file"
 	if hasFile {
 		rejected, reason = []string{"to", "amount", "reference", receiptFlag}, "cannot be combined with --file"
 	}
@@ -15,5 +15,9 @@ func selectTransferMode(command *cobra.Command, network *networkFlags) error {
 		}
 	}
 	network.isLongRunning = hasFile
+	if command.Flags().Changed("approval") || command.Flag("dry-run").Value.String() == "true" {
+		// Cobra checks the required flags after this function.
+		delete(command.Flag("key").Annotations, cobra.BashCompOneRequiredFlag)
+	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/platform/keyfile"
+	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 )
 
@@ -56,7 +57,7 @@ func TestPaymentFilesManual(t *testing.T) {
 	key, err := keyfile.Load(p.getPath("bank.key"))
 	require.NoError(t, err)
 	bank := key.PublicKey().Address()
-	require.Equal(t, "250050", p.getUnits(bank, 0))
+	require.Equal(t, "255050", p.getUnits(bank, 0))
 	require.Equal(t, "9950", p.getUnits(bank, 1))
 	require.Contains(t, p.requireExitCode(0, "nerova receipt verify payments.receipts"), "Verified receipts: 4")
 }
@@ -164,4 +165,32 @@ func TestInvalidRowStopsTheFileAndReferencesStayText(t *testing.T) {
 	for _, script := range []string{"nerova receipt verify payments.receipts", "nerova statement " + recipient.String()} {
 		require.Contains(t, p.requireExitCode(0, script), `"=1+1\x1b[2J\tAmount: 9"`)
 	}
+}
+
+func TestTwoApproversSignAFileWithoutANode(t *testing.T) {
+	t.Parallel()
+	const pay = "nerova transfer --asset EUR --id-column reference --file payments.csv"
+	p, recipient := startPayer(t, latestRelease), protocol.Address{1}
+	from, signers := " --from "+loadgen.DeriveKey(0).PublicKey().Address().String(), ""
+	for _, name := range []string{"ann", "ben"} {
+		key := protocol.GenerateKey()
+		require.NoError(t, keyfile.Create(p.getPath(name+".key"), key))
+		signers += " --signer " + protocol.ChecksummedKey(key.PublicKey()).String()
+	}
+	p.writeInvoices("payments.csv", recipient, 3)
+	p.requireExitCode(0, "nerova pause --key treasury.key --asset EUR")
+	require.Contains(t, p.requireExitCode(1, pay+from+" --dry-run"), "has paused EUR")
+	p.requireExitCode(0, "nerova unpause --key treasury.key --asset EUR && nerova account set-signers --key treasury.key --threshold 2"+from+signers)
+	require.Contains(t, p.requireExitCode(0, pay+from+" --dry-run"), "requires 2 of the keys")
+	require.Contains(t, p.requireExitCode(3, pay+from+" --dry-run --key ann.key"), "requires 2 of the keys")
+	require.Contains(t, p.requireExitCode(2, pay+from), `"key" not set`)
+
+	p.requireExitCode(0, "nerova approval create --asset EUR --id-column reference --file payments.csv --output ann.approval"+from+signers+" && cp ann.approval ben.approval")
+	for _, name := range []string{"ann", "ben"} {
+		sign := fmt.Sprintf("NEROVA_HOME= nerova approval sign --genesis %s --key %s.key %[2]s.approval", p.ledger.GetGenesisHash(), name)
+		require.Regexp(t, `Total: +0.03 EUR`, p.requireExitCode(0, sign))
+	}
+	require.Contains(t, p.requireExitCode(1, pay+" --approval ann.approval"), "has not signed")
+	require.Contains(t, p.requireExitCode(0, pay+" --approval ann.approval --approval ben.approval && nerova receipt verify payments.receipts"), "Verified receipts: 3")
+	require.Equal(t, "3", p.getUnits(recipient, 0))
 }

@@ -64,12 +64,21 @@ type Options struct {
 	Account protocol.Address
 	// Signers may differ between the runs of a batch. A dry run needs none.
 	Signers []protocol.Signer
+	// Approval, unless it is nil, replaces Signers.
+	Approval *Approval
 	// RetriesFailed sends the rows again that failed in an earlier run.
 	RetriesFailed bool
 	// IsDryRun makes the checks of a run, and sends and writes nothing.
 	IsDryRun bool
 	// ReportProgress receives a line of text about once a second.
 	ReportProgress func(message string)
+}
+
+func (o Options) listSignerKeys() []protocol.PublicKey {
+	if o.Approval != nil {
+		return o.Approval.Signers
+	}
+	return protocol.ListPublicKeys(o.Signers)
 }
 
 // Batch is a payment file joined with its journal.

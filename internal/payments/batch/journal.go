@@ -65,7 +65,7 @@ type journal struct {
 func newJournal(options Options) *journal {
 	return &journal{
 		fs: options.FS, directory: options.Paths.StateDirectory, genesis: options.Ledger.GetGenesisHash(), account: options.Account,
-		signers: protocol.ListPublicKeys(options.Signers), isReadOnly: options.IsDryRun, attemptsByKey: map[protocol.IdempotencyKey]*attempt{},
+		signers: options.listSignerKeys(), isReadOnly: options.IsDryRun, attemptsByKey: map[protocol.IdempotencyKey]*attempt{},
 	}
 }
 

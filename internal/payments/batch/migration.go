@@ -73,8 +73,8 @@ func readPrefix(fileSystem vfs.FS, path string, maxSize int) string {
 
 func readLegacyRows(input io.Reader, options Options) ([]Row, error) {
 	rows, err := readRows(input, options.Format, options.Account, func(*Row) error { return nil })
-	if options.Format.IDColumn != "" {
-		err = errors.New("--id-column does not apply")
+	if options.Format.IDColumn != "" || options.Approval != nil {
+		err = errors.New("--id-column and --approval do not apply")
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w\nan earlier release wrote %s, so the file is read without payment IDs, and only to find which rows that release paid: "+
@@ -200,10 +200,11 @@ func (b *Batch) cancelRows(ctx context.Context, rows []*Row) error {
 	b.options.ReportProgress(fmt.Sprintf("Canceling the old keys of %d unpaid rows", len(rows)))
 	for chunk := range slices.Chunk(rows, maxInFlight) {
 		expiryMs := b.computeExpiry(ctx)
-		cancels, err := b.signBodies(len(chunk), func(index int) protocol.Body {
+		cancels, err := signInParallel(chunk, func(row *Row) (*protocol.Transaction, error) {
 			// A cancel needs an asset that the account has held, as it did that of its first attempt.
-			cancel := keyed.Cancel{Key: chunk[index].key, Asset: j.attempts[0].transfer.Asset}
-			return protocol.NewBody(j.genesis, expiryMs, rand.Uint64(), payment.AttachAccount(cancel, j.account, j.signers), j.signers...)
+			cancel := keyed.Cancel{Key: row.key, Asset: j.attempts[0].transfer.Asset}
+			body := protocol.NewBody(j.genesis, expiryMs, rand.Uint64(), payment.AttachAccount(cancel, j.account, j.signers), j.signers...)
+			return protocol.SignBody(body, b.options.Signers)
 		})
 		if err != nil {
 			return err

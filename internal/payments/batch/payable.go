@@ -70,7 +70,7 @@ func (b *Batch) selectPayableRows(ctx context.Context, includesFailed bool) ([]*
 		return nil, err
 	}
 	resolve := b.resolveSampledRows
-	if b.options.IsDryRun || b.checkAccount(rows, state) != nil {
+	if b.options.IsDryRun || b.checkAccount(ctx, rows, state) != nil {
 		resolve = b.resolveRows
 	}
 	if err := resolve(ctx, rows); err != nil {
@@ -81,7 +81,7 @@ func (b *Batch) selectPayableRows(ctx context.Context, includesFailed bool) ([]*
 		return nil, nil
 	} else if b.countRows()[StatusConflict] > 0 {
 		return nil, ErrConflict
-	} else if err := b.checkAccount(rows, state); err != nil {
+	} else if err := b.checkAccount(ctx, rows, state); err != nil {
 		return nil, fmt.Errorf("%d rows were not sent: %w", len(rows), err)
 	}
 	return rows, nil
@@ -95,10 +95,16 @@ func sumRows(rows []*Row) assetSums {
 	return sums
 }
 
-func (b *Batch) checkAccount(rows []*Row, state *accountState) error {
+func (b *Batch) checkAccount(ctx context.Context, rows []*Row, state *accountState) error {
 	var errs []error
-	if keys := b.journal.signers; len(keys) > 0 && !state.signers.Authorizes(b.options.Account, keys) {
+	if keys := b.journal.signers; len(keys) == 0 {
+		b.options.ReportProgress(fmt.Sprintf("The account requires %s", state.signers))
+	} else if !state.signers.Authorizes(b.options.Account, keys) {
 		errs = append(errs, protocol.NewRefusal(protocol.RefusalUnknownSender, "account %s requires %s", b.options.Account, state.signers))
+	}
+	if approval := b.options.Approval; approval != nil {
+		_, err := approval.checkRows(rows, b.estimateTimeMs(ctx))
+		errs = append(errs, err)
 	}
 	totals := sumRows(rows)
 	for _, asset := range slices.Sorted(maps.Keys(totals)) {

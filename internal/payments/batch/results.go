@@ -25,7 +25,7 @@ type RowReport struct {
 	Asset     string           `json:"asset"`
 	Amount    string           `json:"amount"`
 	Reference string           `json:"reference"`
-	Status    string           `json:"status"`
+	Status    string           `json:"status,omitempty"`
 	// Key is zero if a transaction without a key may have paid the row, which no cancel could rule out.
 	Key protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
 }
@@ -39,15 +39,17 @@ func (b *Batch) ListRows() []RowReport {
 	return reports
 }
 
+func (r *Row) describeContents(asset protocol.Asset) RowReport {
+	return RowReport{Line: r.line, ID: r.id, To: r.transfer.To, Asset: asset.Code, Amount: r.transfer.Amount.FormatDecimal(asset.Scale), Reference: r.reference, Key: r.key}
+}
+
 func (b *Batch) describeRow(row *Row) RowReport {
-	asset, key := b.options.Format.Assets[row.transfer.Asset], row.key
+	report := row.describeContents(b.options.Format.Assets[row.transfer.Asset])
+	report.Status = row.getStatus().String()
 	if a := row.attempt; a != nil && a.isUnkeyed && a.mayHavePaid() {
-		key = protocol.IdempotencyKey{}
+		report.Key = protocol.IdempotencyKey{}
 	}
-	return RowReport{
-		Line: row.line, ID: row.id, To: row.transfer.To, Asset: asset.Code, Amount: row.transfer.Amount.FormatDecimal(asset.Scale),
-		Reference: row.reference, Status: row.getStatus().String(), Key: key,
-	}
+	return report
 }
 
 func (b *Batch) writeResults(output io.Writer) error {

@@ -59,8 +59,13 @@ func (r *Row) isClosed() bool { return r.closedKey != nil }
 // ReadRows validates a whole payment file. Its error lists the first invalid rows.
 func ReadRows(input io.Reader, format csvfile.Options, sender protocol.Address) ([]Row, error) {
 	format.IDColumn = cmp.Or(format.IDColumn, idColumnName)
+	return readRows(input, format, sender, newIDParser())
+}
+
+// newIDParser returns a function that gives each row the key of its ID, which must be new.
+func newIDParser() func(*Row) error {
 	lines := map[protocol.Series]int{}
-	return readRows(input, format, sender, func(row *Row) error {
+	return func(row *Row) error {
 		id, err := payment.ParseID(row.id)
 		if err != nil {
 			return err
@@ -71,7 +76,7 @@ func ReadRows(input io.Reader, format csvfile.Options, sender protocol.Address) 
 		}
 		lines[row.key.Series] = row.line
 		return nil
-	})
+	}
 }
 
 func readRows(input io.Reader, format csvfile.Options, sender protocol.Address, assignKey func(*Row) error) ([]Row, error) {

@@ -23,8 +23,12 @@ const (
 	progressInterval = time.Second
 )
 
+func (b *Batch) estimateTimeMs(ctx context.Context) uint64 {
+	return uint64(b.options.Ledger.EstimateBlockTime(ctx).UnixMilli())
+}
+
 func (b *Batch) computeExpiry(ctx context.Context) (expiryMs uint64) {
-	return uint64(b.options.Ledger.EstimateBlockTime(ctx).Add(validity).UnixMilli())
+	return b.estimateTimeMs(ctx) + uint64(validity.Milliseconds())
 }
 
 // sendPayableRows gives each payable row a new transaction and waits for the outcomes.
@@ -34,11 +38,29 @@ func (b *Batch) sendPayableRows(ctx context.Context, includesFailed bool) error 
 		return err
 	}
 	return b.submitChunks(ctx, len(rows), func(start, end int) ([]*attempt, error) {
-		return b.journal.recordAttempts(rows[start:end], rand.Uint64(), b.computeExpiry(ctx))
+		approval := b.options.Approval
+		if approval == nil {
+			return b.journal.recordAttempts(rows[start:end], rand.Uint64(), b.computeExpiry(ctx))
+		}
+		expiryMs, err := approval.checkRows(rows[start:end], b.estimateTimeMs(ctx))
+		if err != nil {
+			return nil, err
+		}
+		return b.journal.recordAttempts(rows[start:end], approval.nonce, expiryMs)
 	})
 }
 
+func (b *Batch) signAttempt(a *attempt) (*protocol.Transaction, error) {
+	if b.options.Approval != nil {
+		return b.options.Approval.buildTransaction(a)
+	}
+	return protocol.SignBody(b.journal.buildBody(a), b.options.Signers)
+}
+
 func (b *Batch) canResubmit(a *attempt) bool {
+	if approval := b.options.Approval; approval != nil && !approval.hasTransaction(a) {
+		return false
+	}
 	return a.row != nil && a.row.instruction == a.instruction && slices.Equal(a.signers, b.journal.signers)
 }
 
@@ -91,18 +113,18 @@ func (b *Batch) submitChunks(ctx context.Context, count int, getChunk func(start
 	return b.waitForOutcomes(ctx, p.expired)
 }
 
-func (b *Batch) signBodies(count int, buildBody func(index int) protocol.Body) (protocol.Transactions, error) {
-	transactions := make(protocol.Transactions, count)
-	return transactions, parallel.ForEachRange(count, 64, func(start, end int) (err error) {
+func signInParallel[T any](elements []T, sign func(T) (*protocol.Transaction, error)) (protocol.Transactions, error) {
+	transactions := make(protocol.Transactions, len(elements))
+	return transactions, parallel.ForEachRange(len(elements), 64, func(start, end int) (err error) {
 		for index := start; index < end && err == nil; index++ {
-			transactions[index], err = protocol.SignBody(buildBody(index), b.options.Signers)
+			transactions[index], err = sign(elements[index])
 		}
 		return err
 	})
 }
 
 func (p *pipeline) submitAttempts(ctx context.Context, attempts []*attempt) error {
-	transactions, err := p.batch.signBodies(len(attempts), func(index int) protocol.Body { return p.batch.journal.buildBody(attempts[index]) })
+	transactions, err := signInParallel(attempts, p.batch.signAttempt)
 	if err != nil {
 		return err
 	}

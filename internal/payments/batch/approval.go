@@ -1,0 +1,292 @@
+package batch
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/platform/parallel"
+	"nerova.example/ledger/internal/platform/vfs/checksum"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/payment"
+)
+
+const (
+	approvalMagic = "nerova-approval-1\n"
+	// maxSignatureCount bounds the signatures of one signer, which take 128 MB.
+	maxSignatureCount = 2_000_000
+	// expiryStepMs separates the expiries of a row's transactions, so that their windows overlap by a minute.
+	expiryStepMs = protocol.MaxValidityMs - 60_000
+	// minValidityMs leaves 10 s of that overlap for an estimate of block time that is too late.
+	minValidityMs = 50_000
+)
+
+// ApprovalTerms say who pays the rows of an approval, and when.
+type ApprovalTerms struct {
+	Genesis protocol.Hash
+	Account protocol.Address
+	Signers []protocol.PublicKey
+	// ValidFromMs and ExpiryMs are block times.
+	ValidFromMs, ExpiryMs uint64
+}
+
+// Approval carries the rows of a payment file between signers on different machines. A
+// transaction is valid for only five minutes, so a signer signs each row for every window
+// until the expiry. The row's idempotency key lets at most one of those transactions succeed.
+type Approval struct {
+	ApprovalTerms
+	nonce   uint64
+	rows    []Row
+	indexes map[protocol.IdempotencyKey]int
+	proof   *client.ChainProof
+	assets  map[protocol.AssetID]protocol.Asset
+	// signatures has, for each signer, one for each row of each window, and last one of the digest.
+	signatures map[protocol.PublicKey][]protocol.Signature
+}
+
+// ListAssets returns the assets that the proof of NewApproval must cover.
+func ListAssets(rows []Row) []protocol.AssetID {
+	sums := assetSums{}
+	for index := range rows {
+		sums.addTransfer(rows[index].transfer)
+	}
+	return slices.Sorted(maps.Keys(sums))
+}
+
+// NewApproval returns an unsigned approval of the result of ReadRows.
+func NewApproval(terms ApprovalTerms, rows []Row, proof *client.ChainProof) (*Approval, error) {
+	a := &Approval{ApprovalTerms: terms, nonce: rand.Uint64(), rows: rows, proof: proof, signatures: map[protocol.PublicKey][]protocol.Signature{}}
+	return a, a.verifyContents()
+}
+
+// verifyContents checks all that a signer is shown, and sets the derived fields.
+func (a *Approval) verifyContents() error {
+	if a.ValidFromMs >= a.ExpiryMs || a.ExpiryMs > math.MaxInt64 || len(a.rows) == 0 || len(a.Signers) == 0 {
+		return errors.New("an approval needs a row, a signer, and an expiry after its start")
+	} else if maxCount := uint64(maxSignatureCount / len(a.rows)); a.countWindows() > maxCount {
+		return fmt.Errorf("an approval of %d rows can be valid for at most %d minutes: split the file, or set --valid-from and --expires closer together",
+			len(a.rows), maxCount*expiryStepMs/60_000)
+	}
+	chain, err := a.proof.Verify(a.Genesis)
+	if err != nil {
+		return err
+	}
+	a.assets, a.indexes = chain.Assets, make(map[protocol.IdempotencyKey]int, len(a.rows))
+	assignKey, sums := newIDParser(), assetSums{}
+	for index := range a.rows {
+		row := &a.rows[index]
+		if err := cmp.Or(assignKey(row), row.transfer.To.Validate(), validateRow(*row, nil, a.Account)); err != nil {
+			return fmt.Errorf("line %d: %w", row.line, err)
+		} else if _, isProven := a.assets[row.transfer.Asset]; !isProven {
+			return fmt.Errorf("the chain proof lacks asset %d", row.transfer.Asset)
+		} else if _, isInRange := sums[row.transfer.Asset].Add(row.transfer.Amount); !isInRange {
+			return fmt.Errorf("the sum of asset %d exceeds 128 bits", row.transfer.Asset)
+		}
+		sums.addTransfer(row.transfer)
+		a.indexes[row.key] = index
+	}
+	return nil
+}
+
+func (a *Approval) countWindows() uint64 { return (a.ExpiryMs-a.ValidFromMs-1)/expiryStepMs + 1 }
+
+func (a *Approval) countTransactions() int { return int(a.countWindows()) * len(a.rows) }
+
+func (a *Approval) encodeContents() codec.Writer {
+	w := codec.Writer(approvalMagic)
+	a.Genesis.EncodeTo(&w)
+	a.Account.EncodeTo(&w)
+	codec.WriteList(&w, a.Signers)
+	w.Uint64(a.ValidFromMs)
+	w.Uint64(a.ExpiryMs)
+	w.Uint64(a.nonce)
+	w.Bytes(codec.Encode(a.proof))
+	w.Uint32(uint32(len(a.rows)))
+	for _, row := range a.rows {
+		w.Uint32(uint32(row.line))
+		w.ShortBytes([]byte(row.id))
+		row.writeContents(&w)
+	}
+	return w
+}
+
+func (a *Approval) computeDigest() protocol.Hash { return sha256.Sum256(a.encodeContents()) }
+
+// Encode returns the contents of the approval file.
+func (a *Approval) Encode() []byte {
+	w := a.encodeContents()
+	for _, signer := range a.Signers {
+		w.Uint32(uint32(len(a.signatures[signer])))
+		for _, signature := range a.signatures[signer] {
+			w.Fixed(signature[:])
+		}
+	}
+	return checksum.Append(w)
+}
+
+// DecodeApproval verifies the output of Encode for the network of genesis. Of each signer it
+// verifies only the signature of the digest, and leaves those of the transactions to the nodes.
+func DecodeApproval(encoded []byte, genesis protocol.Hash) (*Approval, error) {
+	contents, isValid := checksum.Strip(encoded)
+	contents, hasMagic := bytes.CutPrefix(contents, []byte(approvalMagic))
+	if !isValid || !hasMagic {
+		return nil, errors.New("not an approval file, or a damaged one")
+	}
+	r, a := codec.NewReader(contents), &Approval{signatures: map[protocol.PublicKey][]protocol.Signature{}}
+	a.ApprovalTerms = ApprovalTerms{Genesis: protocol.ReadHash(r), Account: protocol.ReadAddress(r), Signers: readSigners(r), ValidFromMs: r.Uint64(), ExpiryMs: r.Uint64()}
+	a.nonce = r.Uint64()
+	proof, err := codec.Decode(r.Bytes(len(contents)), client.ReadChainProof)
+	a.proof, a.rows = proof, codec.ReadList(r, maxSignatureCount, protocol.HashSize, func(r *codec.Reader) Row {
+		return Row{line: int(r.Uint32()), id: string(r.ShortBytes()), instruction: readContents(r)}
+	})
+	for _, signer := range a.Signers {
+		a.signatures[signer] = codec.ReadList(r, maxSignatureCount+1, protocol.SignatureSize, func(r *codec.Reader) (signature protocol.Signature) {
+			r.Fill(signature[:])
+			return signature
+		})
+	}
+	if err := cmp.Or(r.Finish(), err); err != nil {
+		return nil, err
+	} else if a.Genesis != genesis {
+		return nil, fmt.Errorf("it belongs to the network with genesis %s, expected %s", a.Genesis, genesis)
+	} else if err := a.verifyContents(); err != nil {
+		return nil, err
+	}
+	digest, count := a.computeDigest(), a.countTransactions()
+	for signer, signatures := range a.signatures {
+		if len(signatures) > 0 && (len(signatures) != count+1 || !signer.Verify(digest, signatures[count])) {
+			return nil, fmt.Errorf("the signatures of %s do not match the contents", signer.Address())
+		}
+	}
+	return a, nil
+}
+
+// buildBody returns the transaction at index. The first window is the one that expires last.
+func (a *Approval) buildBody(index int) protocol.Body {
+	operation := payment.AttachAccount(a.rows[index%len(a.rows)].buildOperation(), a.Account, a.Signers)
+	return protocol.NewBody(a.Genesis, a.ExpiryMs-uint64(index/len(a.rows))*expiryStepMs, a.nonce, operation, a.Signers...)
+}
+
+// Sign adds the signatures of key.
+func (a *Approval) Sign(key *protocol.PrivateKey) error {
+	if !slices.Contains(a.Signers, key.PublicKey()) {
+		return fmt.Errorf("account %s is not a signer of the approval", key.PublicKey().Address())
+	}
+	count := a.countTransactions()
+	signatures := make([]protocol.Signature, count+1)
+	signatures[count], a.signatures[key.PublicKey()] = key.Sign(a.computeDigest()), signatures
+	return parallel.ForEachRange(count, 64, func(start, end int) error {
+		for index := start; index < end; index++ {
+			signatures[index] = key.Sign(a.buildBody(index).ComputeID().Digest())
+		}
+		return nil
+	})
+}
+
+// MergeSignatures adds the signatures of another copy of the approval.
+func (a *Approval) MergeSignatures(other *Approval) error {
+	if actual, expected := other.computeDigest(), a.computeDigest(); actual != expected {
+		return fmt.Errorf("digest is %s, expected a copy of approval %s", actual, expected)
+	}
+	for signer, signatures := range other.signatures {
+		if len(signatures) > 0 {
+			a.signatures[signer] = signatures
+		}
+	}
+	return nil
+}
+
+// HasSignature reports whether signer has signed.
+func (a *Approval) HasSignature(signer protocol.PublicKey) bool { return len(a.signatures[signer]) > 0 }
+
+// selectExpiry returns the expiry of the window in which transactions are sent at nowMs.
+func (a *Approval) selectExpiry(nowMs uint64) (uint64, error) {
+	if nowMs >= a.ExpiryMs || nowMs+expiryStepMs+minValidityMs < a.getFirstExpiry() {
+		return 0, fmt.Errorf("the approval is valid from %s to %s, and the block time is %s", formatTime(a.ValidFromMs), formatTime(a.ExpiryMs), formatTime(nowMs))
+	}
+	window := (a.ExpiryMs - min(nowMs+minValidityMs, a.ExpiryMs)) / expiryStepMs
+	return max(a.ExpiryMs-window*expiryStepMs, a.getFirstExpiry()), nil
+}
+
+func (a *Approval) getFirstExpiry() uint64 { return a.ExpiryMs - (a.countWindows()-1)*expiryStepMs }
+
+func (a *Approval) checkSignatures() (err error) {
+	for _, signer := range a.Signers {
+		if !a.HasSignature(signer) {
+			err = errors.Join(err, fmt.Errorf("account %s has not signed the approval", signer.Address()))
+		}
+	}
+	return err
+}
+
+// checkRows is selectExpiry, and requires a new, fully signed transaction with that expiry for each of rows.
+func (a *Approval) checkRows(rows []*Row, nowMs uint64) (expiryMs uint64, err error) {
+	if expiryMs, err = a.selectExpiry(nowMs); err != nil {
+		return 0, err
+	}
+	var errs errorList
+	for _, row := range rows {
+		if !a.hasInstruction(row.instruction) {
+			errs.addError(fmt.Errorf("line %d: the approval does not have payment %s with these contents", row.line, row.id))
+		} else if sent := row.attempt; sent != nil && sent.nonce == a.nonce && sent.expiryMs >= expiryMs {
+			errs.addError(fmt.Errorf("line %d: the approval cannot send it again before %s", row.line, formatTime(sent.expiryMs)))
+		}
+	}
+	return expiryMs, errors.Join(a.checkSignatures(), errs.joinErrors())
+}
+
+func (a *Approval) hasInstruction(expected instruction) bool {
+	index, isListed := a.indexes[expected.key]
+	return isListed && a.rows[index].instruction == expected
+}
+
+func (a *Approval) hasTransaction(sent *attempt) bool {
+	hasExpiry := sent.expiryMs >= a.getFirstExpiry() && sent.expiryMs <= a.ExpiryMs && (a.ExpiryMs-sent.expiryMs)%expiryStepMs == 0
+	return hasExpiry && sent.nonce == a.nonce && a.hasInstruction(sent.instruction) && a.checkSignatures() == nil
+}
+
+// buildTransaction requires hasTransaction, which checkRows ensures for new attempts.
+func (a *Approval) buildTransaction(sent *attempt) (*protocol.Transaction, error) {
+	index := int((a.ExpiryMs-sent.expiryMs)/expiryStepMs)*len(a.rows) + a.indexes[sent.key]
+	signatures := make([]protocol.Signature, len(a.Signers))
+	for position, signer := range a.Signers {
+		signatures[position] = a.signatures[signer][index]
+	}
+	return a.buildBody(index).AttachSignatures(signatures...)
+}
+
+// ApprovalReport is what a signer approves.
+type ApprovalReport struct {
+	Digest  protocol.Hash    `json:"digest"`
+	Account protocol.Address `json:"account"`
+	// ValidFromMs is the earliest block time of any of the transactions.
+	ValidFromMs uint64      `json:"valid_from_ms"`
+	ExpiryMs    uint64      `json:"expiry_ms"`
+	Rows        []RowReport `json:"rows"`
+	// Totals is keyed by asset code.
+	Totals map[string]string `json:"totals"`
+}
+
+// Describe returns the verified contents.
+func (a *Approval) Describe() ApprovalReport {
+	report := ApprovalReport{Digest: a.computeDigest(), Account: a.Account, ExpiryMs: a.ExpiryMs, Totals: map[string]string{}}
+	report.ValidFromMs = a.getFirstExpiry() - min(a.getFirstExpiry(), protocol.MaxValidityMs)
+	sums := assetSums{}
+	for index := range a.rows {
+		row := &a.rows[index]
+		sums.addTransfer(row.transfer)
+		report.Rows = append(report.Rows, row.describeContents(a.assets[row.transfer.Asset]))
+	}
+	for id, sum := range sums {
+		report.Totals[a.assets[id].Code] = sum.FormatDecimal(a.assets[id].Scale)
+	}
+	return report
+}
