@@ -88,7 +88,7 @@ func TestCutOfEveryPathStopsBlocksWithoutAViolation(t *testing.T) {
 
 	result := runScenario(t, plan, writeTrace(t, newWorkload(3, healMs+1000, 20)))
 
-	requireVoting(t, result.Report, latestRelease, latestRelease, latestRelease)
+	requireAllVotingOnLatestRelease(t, result.Report)
 	require.Greater(t, result.LongestGapMs, int64(healMs-cutMs-2000))
 }
 

@@ -46,7 +46,7 @@ func TestBuildThatReadsTheNextVersionDifferentlyIsNotReady(t *testing.T) {
 	_, err := run.readUnverifiedBalance(t.Context(), 5)
 	require.ErrorContains(t, err, "rules digest mismatch")
 	run.switchRelease(latestRelease, 5)
-	requireVoting(t, run.requirePromises().Report, latestRelease, latestRelease, latestRelease, latestRelease, latestRelease, latestRelease)
+	requireAllVotingOnLatestRelease(t, run.requirePromises().Report)
 	require.Greater(t, uint64(len(run.readHeaders(5))), halted.GetHeight(), "the log continues from height 1, without a snapshot")
 }
 
@@ -71,7 +71,7 @@ func TestStaleReleaseStopsAtActivationAndResumesFromItsDisk(t *testing.T) {
 
 	result := run.requirePromises()
 
-	requireVoting(t, result.Report, latestRelease, latestRelease, latestRelease, latestRelease, latestRelease)
+	requireAllVotingOnLatestRelease(t, result.Report)
 	require.Equal(t, status.GetHeight()+1, result.Activations[0].Height)
 	require.Greater(t, uint64(len(run.readHeaders(stale))), status.GetHeight(), "the log continues from height 1, without a snapshot")
 }

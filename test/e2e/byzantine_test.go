@@ -70,7 +70,7 @@ func TestInvalidDisputedProposalDoesNotStopTheNextProposer(t *testing.T) {
 	t.Parallel()
 	run := startBackgroundLoad(t, newByzantineScenario(4, latestRelease, map[int]string{3: faultDisputedDuplicate}))
 	run.waitForLogEntries(3, injectionMessage, 2)
-	requireVoting(t, run.requirePromises().Report, 4, 4, 4, 4)
+	requireAllVotingOnLatestRelease(t, run.requirePromises().Report)
 }
 
 func TestConflictingVotesAreKeptAndShown(t *testing.T) {
@@ -103,7 +103,7 @@ func TestClockErrorOfHoursOnAMinorityChangesNoResult(t *testing.T) {
 	}
 	run.switchRelease(latestRelease, 3, 4)
 
-	requireVoting(t, run.requirePromises().Report, 4, 4, 4, 4, 4)
+	requireAllVotingOnLatestRelease(t, run.requirePromises().Report)
 	headers := run.readHeaders(0)
 	require.WithinDuration(t, time.Now(), time.UnixMilli(int64(headers[len(headers)-1].Header.TimeMs)), waitTimeout)
 }

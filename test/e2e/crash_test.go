@@ -31,7 +31,7 @@ func TestLostQuorumCommitsNothingAndResumesWithoutAnOperator(t *testing.T) {
 	run.applyAction(scenario.Heal)
 	run.waitForBlocks(3)
 
-	requireVoting(t, run.requirePromisesAfterOutage().Report, 4, 4, 4)
+	requireAllVotingOnLatestRelease(t, run.requirePromisesAfterOutage().Report)
 }
 
 func TestValidatorsKilledInALateRoundResume(t *testing.T) {
@@ -48,7 +48,7 @@ func TestValidatorsKilledInALateRoundResume(t *testing.T) {
 
 	result := run.requirePromisesAfterOutage()
 
-	requireVoting(t, result.Report, 4, 4, 4, 4)
+	requireAllVotingOnLatestRelease(t, result.Report)
 	// A precommit that was stored but not yet sent at the kill completes its own round after the restart.
 	committed := run.readHeaders(0)[stalled.GetHeight()].Certificate.Ballot
 	require.True(t, committed.Round >= lateRound || slices.Contains(signedBeforeKill, committed), "%+v", committed)
@@ -69,7 +69,7 @@ func TestKillsAtRandomTimesLoseNothing(t *testing.T) {
 			run.waitForBlocks(2)
 		}
 	}
-	requireVoting(t, run.requirePromisesAfterOutage().Report, 4, 4, 4, 4)
+	requireAllVotingOnLatestRelease(t, run.requirePromisesAfterOutage().Report)
 }
 
 func TestReturningValidatorCatchesUpBeforeItAnswers(t *testing.T) {

@@ -137,7 +137,7 @@ func TestDefectOnFortyPercentDelaysOnlyDisputedTransactions(t *testing.T) {
 
 	result := run.requirePromises()
 
-	requireVoting(t, result.Report, 4, 4, 4, 4, 4)
+	requireAllVotingOnLatestRelease(t, result.Report)
 	// The last blocks leave time for a transaction that missed a proposer.
 	settledUntilMs := result.Blocks[lastDisputedHeight-blockCount/3].AtMs
 	for position, record := range result.history {
@@ -204,5 +204,5 @@ func TestQueriesDuringCommitsChangeNoResult(t *testing.T) {
 		}
 	}
 
-	requireVoting(t, run.requirePromises().Report, 4, 4, 4, 4)
+	requireAllVotingOnLatestRelease(t, run.requirePromises().Report)
 }

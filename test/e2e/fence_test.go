@@ -92,7 +92,7 @@ func TestFencedThirdWaitsForTheOverride(t *testing.T) {
 	run.applyAction(scenario.Start, 2)
 	run.waitForMode(nodeinfo.ModeVoting, 3)
 
-	requireVoting(t, run.requirePromisesAfterOutage().Report, 4, 4, 4, 4)
+	requireAllVotingOnLatestRelease(t, run.requirePromisesAfterOutage().Report)
 }
 
 // The others cannot supply a quorum of replies, so this validator cannot even compute a fence.
@@ -115,7 +115,7 @@ func TestWipedValidatorWithAThirdOfPowerNeedsTheOverride(t *testing.T) {
 	run.applyAction(scenario.Start, 2)
 	run.waitForBlocks(3)
 
-	requireVoting(t, run.requirePromisesAfterOutage().Report, 4, 4, 4)
+	requireAllVotingOnLatestRelease(t, run.requirePromisesAfterOutage().Report)
 }
 
 // Their answers of height 0 would give each other a fence at height 2, and once
@@ -151,7 +151,7 @@ func TestWipedValidatorsDoNotCompleteEachOthersHandshakes(t *testing.T) {
 	}
 	run.applyAction(scenario.Start, wiped...)
 	run.waitForBlocks(3)
-	requireVoting(t, run.requirePromisesAfterOutage().Report, 4, 4, 4, 4, 4)
+	requireAllVotingOnLatestRelease(t, run.requirePromisesAfterOutage().Report)
 }
 
 // offerConflictingProposal answers the handshake with a prevote that the node has

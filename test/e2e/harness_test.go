@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -190,6 +191,12 @@ func requireVoting(t *testing.T, report *devnet.Report, releases ...int) {
 		require.Equal(t, "voting", validator.Status, "validator %d: %s", index, validator.Reason)
 		require.Equal(t, releases[index], validator.Release, "validator %d", index)
 	}
+}
+
+func requireAllVotingOnLatestRelease(t *testing.T, report *devnet.Report) {
+	t.Helper()
+	require.NotEmpty(t, report.Validators)
+	requireVoting(t, report, slices.Repeat([]int{latestRelease}, len(report.Validators))...)
 }
 
 // startNetwork returns a network in which all validators vote. It ignores the

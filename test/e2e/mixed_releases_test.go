@@ -67,7 +67,7 @@ func TestMixedReleasesUpgradeRollBackAndActivate(t *testing.T) {
 	run.waitForBlocks(3)
 
 	result := run.requirePromisesAfterOutage()
-	requireVoting(t, result.Report, latestRelease, latestRelease, latestRelease)
+	requireAllVotingOnLatestRelease(t, result.Report)
 	require.Len(t, result.Activations, 2)
 }
 

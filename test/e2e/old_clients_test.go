@@ -91,7 +91,8 @@ func TestClientsOfEarlierReleasesWorkWithTheLatestRelease(t *testing.T) {
 			require.Regexp(t, `settlement +succeeded +-1000\.00 USD`, p.requireExitCode(0, joinShellBlocks(string(manual))))
 			bank, err := keyfile.Load(p.getPath("bank.key"))
 			require.NoError(t, err)
-			require.Equal(t, "601350", p.getUnits(bank.PublicKey().Address(), 0))
+			// Only release 3's page also pays a file.
+			require.Equal(t, map[int]string{3: "601350", 4: "101250"}[test.clientRelease], p.getUnits(bank.PublicKey().Address(), 0))
 			p.requireExitCode(0, "nerova status; nerova upgrade status; nerova governance state; nerova balance "+busyAccount.String())
 			require.Contains(t, p.requireExitCode(test.statementExitCode, "nerova statement "+busyAccount.String()), test.expectedStatement)
 

@@ -41,7 +41,7 @@ func TestReceiptAndTransactionFilesProveAssetsWithoutBalances(t *testing.T) {
 
 	contents := p.payWithReceipt(latestRelease)
 	require.Zero(t, countRevealedBalances(contents))
-	require.Contains(t, p.requireExitCode(0, verify+"rent-4.receipts"), "12.50 EUR")
+	require.Contains(t, p.requireExitCode(0, fmt.Sprintf("%srent-%d.receipts", verify, latestRelease)), "12.50 EUR")
 
 	require.NoError(t, os.WriteFile(p.getPath("forged.receipts"), bytes.Replace(contents, []byte("\x03EUR\x02"), []byte("\x03EUR\x00"), 1), 0o600))
 	require.Contains(t, p.requireExitCode(1, verify+"forged.receipts"), "in the asset table")

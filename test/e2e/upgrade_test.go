@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -22,7 +21,7 @@ func TestRollingUpgradeSettlesEveryKindOfLine(t *testing.T) {
 
 	result := runScenario(t, plan, writeTrace(t, workload))
 
-	requireVoting(t, result.Report, slices.Repeat([]int{latestRelease}, 4)...)
+	requireAllVotingOnLatestRelease(t, result.Report)
 	require.Len(t, result.Activations, latestRelease-2)
 	requireLineClasses(t, result.history,
 		"transfer v1 succeeded ", "transfer v1 failed insufficient_funds",

@@ -26,6 +26,6 @@ func TestFailedWriteStopsTheValidatorUntilItIsRestarted(t *testing.T) {
 	run.waitForBlocks(3)
 	run.applyAction(scenario.Start, target)
 
-	requireVoting(t, run.requirePromises(`^crash: validator 3 `).Report, 4, 4, 4, 4)
+	requireAllVotingOnLatestRelease(t, run.requirePromises(`^crash: validator 3 `).Report)
 	require.Empty(t, run.findLogEntries(target, "signing record"), "the record covers every vote that was sent")
 }

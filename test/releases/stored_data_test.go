@@ -108,13 +108,17 @@ func TestStoredTransactionsStayValidAndIndexed(t *testing.T) {
 
 // The signer treats a record that it cannot read as missing, not as an error.
 func TestStoredSigningRecordHoldsTheLastVote(t *testing.T) {
-	forEachStoredHome(t, func(t *testing.T, _ int, home storedHome) {
+	forEachStoredHome(t, func(t *testing.T, releaseNumber int, home storedHome) {
 		key, err := keyfile.Load(config.KeyPath(home.directory))
 		require.NoError(t, err)
 		opened, err := signer.Open(vfs.OS, config.SignerDirectory(home.directory), config.Default().SigningMarkPath(home.directory), key, home.genesis.Hash())
 		require.NoError(t, err)
 		defer opened.Close()
-		require.NoError(t, opened.Defect())
+		if releaseNumber < 4 {
+			require.NoError(t, opened.Defect())
+		} else {
+			require.ErrorIs(t, opened.Defect(), signer.ErrRestored, "the record names its file, and the fixture is a copy")
+		}
 		ballots := opened.Record().Ballots
 		require.NotEmpty(t, ballots)
 		ballot := ballots[len(ballots)-1]

@@ -30,7 +30,7 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		`{"validators": 4} {}`:                    "after the JSON object",
 		`{"validators": 4, "operator": 2}`:        `unknown field "operator"`,
 		`{"validators": 4, "operators": 5}`:       "operators is 5, expected 1 to 4",
-		`{"validators": 4, "initial_release": 5}`: "initial_release is 5",
+		`{"validators": 4, "initial_release": 9}`: "initial_release is 9",
 		`{"validators": 2, "power": "even"}`:      `expected "equal", "zipf" or a list`,
 		`{"validators": 2, "power": [1]}`:         "power has 1 elements",
 		`{"validators": 2, "power": [1, 0]}`:      "power[1] is 0",
@@ -54,7 +54,7 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 }
 
 func TestRollingUpgradeLeavesTimeForEachActivation(t *testing.T) {
-	scenario := New(150, 2)
+	scenario := New(150, LatestRelease-2)
 	scenario.Operators = 60
 	require.ErrorContains(t, scenario.AddRollingUpgrade(time.Minute, 1), "needs at least 5m0s")
 	require.NoError(t, scenario.AddRollingUpgrade(8*time.Minute, 1))
@@ -64,14 +64,14 @@ func TestRollingUpgradeLeavesTimeForEachActivation(t *testing.T) {
 	previousMs := int64(0)
 	for _, event := range scenario.ListEventsInOrder() {
 		require.GreaterOrEqual(t, event.AtMs, previousMs+2000)
-		require.LessOrEqual(t, event.AtMs, int64(event.Release-2)*240_000-30_000)
+		require.LessOrEqual(t, event.AtMs, int64(event.Release-scenario.InitialRelease)*240_000-30_000)
 		previousMs = event.AtMs
 		for _, index := range scenario.ResolveTarget(event.Target) {
 			releases[index] = append(releases[index], event.Release)
 		}
 	}
 	for _, actual := range releases {
-		require.Equal(t, []int{3, 4}, actual)
+		require.Equal(t, []int{LatestRelease - 1, LatestRelease}, actual)
 	}
 }
 
