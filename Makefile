@@ -55,6 +55,11 @@ bench: releases ## Measure the latency of a rolling upgrade under skewed load wi
 		--duration 80s --rate 3000 --bursts 2 --burst-duration 10s --burst-rate 10000 \
 		--accounts 100000 --assets 1 --initial-balance 1000000000 --account-skew 1 --node-skew 0.5 $(BENCH_FLAGS)
 
+.PHONY: bench-fleet
+bench-fleet: releases faulty-builds ## Build bin/bench-fleet, which writes fault scenarios, and the validators that they need
+	$(GO_BUILD) -o bin/bench-fleet ./benchmarks/fleet
+	for name in {slow-disk,half-core}-{4,5}; do install benchmarks/fleet/slow_member.sh bin/$$name; done
+
 .PHONY: bench-rejoin
 bench-rejoin: releases ## Build bin/bench-rejoin, which measures catch-up and snapshot synchronization
 	$(GO_BUILD) -o bin/bench-rejoin ./benchmarks/rejoin

@@ -51,6 +51,17 @@ func DeriveValidatorKey(seed uint64, index int) *protocol.PrivateKey {
 	return protocol.NewKeyFromSeed(deriveSecret(seed, fmt.Sprintf("validator %d", index)))
 }
 
+// DeriveValidators returns the genesis validators of plan.
+func DeriveValidators(plan *scenario.Scenario, seed uint64) []protocol.Validator {
+	validators := make([]protocol.Validator, plan.Validators)
+	for index := range validators {
+		validators[index] = protocol.Validator{
+			PublicKey: DeriveValidatorKey(seed, index).PublicKey(), Power: plan.Power.GetValue(index), Operator: fmt.Sprintf("operator-%d", plan.GetOperator(index)),
+		}
+	}
+	return validators
+}
+
 // CreateNetwork writes genesis and the home directories of this machine's
 // validators. It starts no process.
 func CreateNetwork(ctx context.Context, specification Specification, options Options) (*Network, error) {
@@ -126,9 +137,8 @@ func (n *Network) buildGenesis() (*genesis.Document, error) {
 	}
 	document := genesis.New("devnet", uint64(genesisTime.UnixMilli()), release.NewRegistry().Supported()[plan.InitialRelease-1])
 	document.Parameters.ActivationDelay, document.Parameters.BlockIntervalMs = plan.ActivationDelay, plan.BlockIntervalMs
-	for index, location := range n.locations {
-		document.AddValidator(DeriveValidatorKey(n.manifest.Seed, index).PublicKey(), plan.Power.GetValue(index),
-			fmt.Sprintf("operator-%d", plan.GetOperator(index)), location.formatAddress(peerPortOffset))
+	for index, validator := range DeriveValidators(plan, n.manifest.Seed) {
+		document.AddValidator(validator.PublicKey, validator.Power, validator.Operator, n.locations[index].formatAddress(peerPortOffset))
 	}
 	supply, ok := accounts.InitialBalance.Mul(accounts.Accounts)
 	assetSupply, isFillerInRange := supply.Add(protocol.NewAmount(n.manifest.FillerCount))
