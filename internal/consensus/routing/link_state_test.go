@@ -78,3 +78,45 @@ func TestAdvertisementsArriveAlthoughTheirForwardersWithholdThem(t *testing.T) {
 		require.True(t, n.isDelivered(processes[0], processes[1]), "only validator %d passes on advertisements", correctIndex)
 	}
 }
+
+// In a set this large, a neighbor returns the previous process's advertisement before the next own one is due.
+func TestRestartWithAnEarlierClockGetsATunnel(t *testing.T) {
+	n, processes := newTestNetwork(t, 40, listMeshLinks(40)[1:]...)
+	restarted := n.startProcess(0, -time.Minute)
+	for _, other := range processes[2:] {
+		n.setSession(processes[0], other, false)
+		n.setSession(restarted, other, true)
+	}
+
+	n.runFor(3 * time.Second)
+
+	require.Equal(t, restarted.processKey.PublicKey().Bytes(), restarted.self.state.ProcessKey[:])
+	require.True(t, n.isDelivered(processes[1], restarted))
+}
+
+func TestSecondProcessGetsNoTunnelWhileAnAdvertisementOfTheFirstIsDelayed(t *testing.T) {
+	n, processes := newTestNetwork(t, 40, listMeshLinks(40)[1:]...)
+	duplicate := n.startProcess(0, time.Second)
+	n.setSession(duplicate, processes[1], true)
+	n.runFor(startDelay - linkDelay)
+	n.setSession(processes[0], processes[39], false)
+
+	n.runFor(4 * time.Second)
+
+	require.Equal(t, processes[0].processKey.PublicKey().Bytes(), processes[0].self.state.ProcessKey[:])
+	require.Len(t, duplicate.isConnected, 1)
+}
+
+func TestSessionsThatOpenOneByOneGetNoTunnels(t *testing.T) {
+	n, processes := newTestNetwork(t, 40, listMeshLinks(39)...)
+	clear(n.sentCounts)
+
+	for _, other := range processes[:39] {
+		n.setSession(processes[39], other, true)
+		n.runFor(linkDelay)
+	}
+	n.runFor(time.Second)
+
+	require.Zero(t, n.sentCounts[wire.KindConsensusEnvelope])
+	require.Empty(t, processes[39].self.state.Missing)
+}

@@ -67,6 +67,17 @@ func TestSilentLinkIsBypassedUntilItRecovers(t *testing.T) {
 	require.True(t, p[2].isConnected[p[0].self.key])
 }
 
+func TestUnansweredTunnelCarriesOnlyEchoes(t *testing.T) {
+	n, p := newTestNetwork(t, 3, triangle...)
+	n.interceptPacket = func(packet *testPacket) bool { return packet.message.Kind() != wire.KindConsensusEnvelope }
+	n.setSession(p[0], p[2], false)
+	clear(n.sentCounts)
+	n.runFor(echoInterval)
+
+	require.Positive(t, n.sentCounts[wire.KindConsensusEnvelope])
+	require.Empty(t, p[0].RouteMessage(wire.Hello{}, p[2].self.key))
+}
+
 func TestRelayThatDropsEnvelopesIsReplaced(t *testing.T) {
 	n, p := newTestNetwork(t, 4, ringOfFour...)
 	faulty := p[0].byKey[p[2].self.key].route[0]

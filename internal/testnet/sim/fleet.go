@@ -24,10 +24,12 @@ const (
 	FleetSlow FleetFault = "slow"
 	// FleetRegions stops no validator, and cuts Asia from both European regions.
 	FleetRegions FleetFault = "regions"
+	// FleetSplit separates two halves. Only a quarter of the links between them return, so a quorum needs relays.
+	FleetSplit FleetFault = "split"
 )
 
 // FleetFaults lists every FleetFault.
-var FleetFaults = []FleetFault{FleetNoFault, FleetKill, FleetPause, FleetCut, FleetLinks, FleetSlow, FleetRegions}
+var FleetFaults = []FleetFault{FleetNoFault, FleetKill, FleetPause, FleetCut, FleetLinks, FleetSlow, FleetRegions, FleetSplit}
 
 const (
 	fleetLoadStartAt = 2 * time.Second
@@ -183,6 +185,11 @@ func (f *fleet) injectFault(height uint64, proposer *host) {
 		f.cutLinks(f.hosts, func(first, second, _ int) bool {
 			return roundTripsMs[f.hosts[first].region][f.hosts[second].region] == 200
 		}, false, f.OutageDuration)
+		return
+	case FleetSplit:
+		isAcross := func(first, second, count int) bool { return first < count/2 && second >= count/2 }
+		f.cutLinks(f.hosts, func(first, second, count int) bool { return isAcross(first, second, count) && f.layout.drawBool(75) }, false, time.Hour)
+		f.cutLinks(f.hosts, isAcross, false, f.OutageDuration)
 		return
 	case FleetLinks:
 		f.cutLinks(f.hosts, func(int, int, int) bool { return f.layout.drawBool(10) }, false, f.OutageDuration)
