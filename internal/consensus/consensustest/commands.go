@@ -65,7 +65,7 @@ func (n *Node) connectPeers(a Arguments) {
 		n.paths[key] = transport.PeerInfo{
 			RoundTrip: a.GetDuration("round-trip"), ClockOffset: a.GetDuration("clock-offset"), Capabilities: wire.GetCapabilities(a.GetInt("release")),
 		}
-		if !n.GetPeer(name).IsConnected() {
+		if !n.GetPeer(name).IsConnected() || a.HasKey("release") {
 			n.Table.HandleSession(key, true)
 		}
 	}

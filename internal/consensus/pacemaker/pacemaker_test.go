@@ -7,6 +7,8 @@ import (
 	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/consensus/consensustest"
 	v1 "nerova.example/ledger/internal/ledger/rules/v1"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
 )
 
 func TestScripts(t *testing.T) { consensustest.RunScripts(t, "testdata", newComponent) }
@@ -19,7 +21,22 @@ func newComponent(n *consensustest.Node) consensustest.Component {
 			n.RecordEffects(p.AdvanceProposer(n.Now))
 			n.RecordEffects(p.AdvanceTimeout(n.Now, progress))
 		},
-		"advance-resend": func(consensustest.Arguments) { n.RecordEffects(p.AdvanceResend(n.Now)) },
+		"advance-resend":    func(consensustest.Arguments) { n.RecordEffects(p.AdvanceResend(n.Now)) },
+		"advance-heartbeat": func(consensustest.Arguments) { n.RecordEffects(p.AdvanceHeartbeat(n.Now)) },
+		"resend-complaint":  func(consensustest.Arguments) { n.RecordEffects(p.ResendComplaint(n.GetPeer("v1").Key())) },
+		"stall":             func(a consensustest.Arguments) { p.RecordStall(a.GetDuration("duration")) },
+		"complaint": func(a consensustest.Arguments) {
+			complaint := wire.Complaint{Height: n.Current.Height(), Round: uint32(a.GetInt("round"))}
+			n.RecordEffects(p.HandleComplaint(n.Now, n.GetPeer(a.GetString("from")), complaint))
+		},
+		"heartbeat": func(a consensustest.Arguments) {
+			p.HandleHeartbeat(n.Now, n.GetPeer(a.GetString("from")), wire.Heartbeat{Height: n.Current.Height()})
+		},
+		"outline":      func(a consensustest.Arguments) { p.RecordAttempt(n.Now, n.GetIndex(a.GetString("from"))) },
+		"must-propose": func(consensustest.Arguments) { n.Printf("must propose: %t", p.MustPropose()) },
+		"own-vote": func(a consensustest.Arguments) {
+			p.HandleOwnVote(n.Now, n.Now-a.GetDuration("sync"), protocol.VotePrevote)
+		},
 		"ranking": func(consensustest.Arguments) {
 			round := n.Machine.Round()
 			for index := range p.getRanking(n.Current, round).All {

@@ -23,6 +23,8 @@ func isEarly(message wire.Message, height uint64, round uint32) bool {
 	switch message := message.(type) {
 	case wire.Vote:
 		return message.Vote.Height > height
+	case wire.Complaint:
+		return message.Height > height
 	case wire.Dispute:
 		return message.Height > height
 	case wire.Proposal:

@@ -17,6 +17,7 @@ func (r *Replica) performRouting(effects effect.List) {
 			r.dispatchMessage(e.From, e.Message)
 		case routing.Rerouted:
 			r.perform(r.table.SendStatus(e.Key))
+			r.perform(r.prober.HandleConnection(e.Key))
 			r.resendVotes(e.Key)
 			r.forwarder.HandleLoss(r.table.RegisterPeer(e.Key))
 		default:

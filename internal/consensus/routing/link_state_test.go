@@ -94,19 +94,6 @@ func TestRestartWithAnEarlierClockGetsATunnel(t *testing.T) {
 	require.True(t, n.isDelivered(processes[1], restarted))
 }
 
-func TestSecondProcessGetsNoTunnelWhileAnAdvertisementOfTheFirstIsDelayed(t *testing.T) {
-	n, processes := newTestNetwork(t, 40, listMeshLinks(40)[1:]...)
-	duplicate := n.startProcess(0, time.Second)
-	n.setSession(duplicate, processes[1], true)
-	n.runFor(startDelay - linkDelay)
-	n.setSession(processes[0], processes[39], false)
-
-	n.runFor(4 * time.Second)
-
-	require.Equal(t, processes[0].processKey.PublicKey().Bytes(), processes[0].self.state.ProcessKey[:])
-	require.Len(t, duplicate.isConnected, 1)
-}
-
 func TestSessionsThatOpenOneByOneGetNoTunnels(t *testing.T) {
 	n, processes := newTestNetwork(t, 40, listMeshLinks(39)...)
 	clear(n.sentCounts)

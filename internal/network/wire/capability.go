@@ -14,6 +14,8 @@ const (
 	CapabilityArchives transport.Capabilities = 1 << 1
 	// CapabilityRouting means that a validator advertises its links, relays envelopes and serves the votes that it holds.
 	CapabilityRouting transport.Capabilities = 1 << 2
+	// CapabilityComplaints means that a validator complains before it times out, and sends heartbeats before it proposes.
+	CapabilityComplaints transport.Capabilities = 1 << 3
 )
 
 // firstReleases holds the release that introduced each capability.
@@ -21,6 +23,8 @@ var firstReleases = map[transport.Capabilities]int{
 	CapabilityLeases:   4,
 	CapabilityArchives: 4,
 	CapabilityRouting:  4,
+
+	CapabilityComplaints: 5,
 }
 
 // requiredCapabilities omits the kinds that every release knows.
@@ -37,6 +41,9 @@ var requiredCapabilities = map[Kind]transport.Capabilities{
 	KindEcho:              CapabilityRouting,
 	KindVoteRequest:       CapabilityRouting,
 	KindVotes:             CapabilityRouting,
+
+	KindComplaint: CapabilityComplaints,
+	KindHeartbeat: CapabilityComplaints,
 }
 
 // GetCapabilities returns the capabilities that a node of release offers to its peers.

@@ -23,6 +23,7 @@ const (
 	goldenPath = "testdata/messages.txt"
 	// lastUnnegotiatedKind is the highest kind of the releases that have no capabilities.
 	lastUnnegotiatedKind = 38
+	lastRelease4Kind     = 86
 )
 
 func listKnownKinds() []wire.Kind {
@@ -59,11 +60,13 @@ func TestMessagesMatchGoldenFile(t *testing.T) {
 }
 
 func TestEarlierReleasesGetOnlyTheKindsThatTheyKnow(t *testing.T) {
-	recipients := []protocol.PublicKey{{2}, {4}, {3}}
+	recipients := []protocol.PublicKey{{2}, {4}, {5}, {3}}
 	for _, kind := range listKnownKinds() {
 		expected := recipients
-		if kind > lastUnnegotiatedKind {
-			expected = []protocol.PublicKey{{4}}
+		if kind > lastRelease4Kind {
+			expected = []protocol.PublicKey{{5}}
+		} else if kind > lastUnnegotiatedKind {
+			expected = []protocol.PublicKey{{4}, {5}}
 		}
 		assert.Equal(t, expected, wire.SelectRecipients(kind, recipients, sessionsByRelease{}), "kind %d", kind)
 	}

@@ -47,6 +47,8 @@ func buildSamples(tb testing.TB) []wire.Message {
 			Votes: []protocol.Vote{prevote}, Certificate: &certificate,
 			Proposals: []wire.Proposal{{Vote: proposal, Header: header, Segments: []protocol.Hash{{1}}, Excluded: wire.Bitmap{5}}},
 		},
+		wire.Complaint{Height: 5, Round: 1},
+		wire.Heartbeat{Height: 5},
 		wire.Hello{Nonce: 1},
 		wire.Lease{Nonce: 1, Height: 2, DurationMs: 3},
 		wire.HelloReply{Nonce: 1, Height: 2, LastVote: &prevote},

@@ -41,6 +41,7 @@ var behaviors = []behavior{
 	{name: "echo_vote", react: echoVote},
 	{name: "propose_out_of_turn", react: proposeOutOfTurn},
 	{name: "dispute_falsely", react: disputeFalsely},
+	{name: "complain_falsely", react: complainFalsely},
 	{name: "signal_falsely", react: signalFalsely},
 	{name: "forward_invalid_transactions", react: forwardInvalidTransactions},
 	abandonedOutline, lateProposal, totalCensorship, partialCensorship, withheldShards, wrongCopies, selectiveOffer, hiddenOffer, falseReports,
@@ -272,6 +273,19 @@ func (p *process) sendFalseDispute(header protocol.Header) {
 		}
 	}
 	s.sendMessage(p, dispute, s.listKeys())
+}
+
+// complainFalsely complains to some validators about a round that has hardly begun, and poses as its proposer to the others.
+func complainFalsely(p *process, _ *host, message wire.Message) bool {
+	s := p.simulation
+	vote, isVote := extractVote(message)
+	if !isVote || !s.drawByzantineTurn() {
+		return false
+	}
+	groups, height := s.splitRecipients(s.listKeys()), vote.Height+s.random.Uint64N(2)
+	s.sendMessage(p, wire.Complaint{Height: height, Round: drawElement(s.random, 0, vote.Round, math.MaxUint32)}, groups[0])
+	s.sendMessage(p, wire.Heartbeat{Height: height}, groups[1])
+	return true
 }
 
 // signalFalsely withdraws the validator's readiness, or signals rules that no release has.

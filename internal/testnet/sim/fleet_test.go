@@ -19,6 +19,39 @@ func runSmallFleet(t *testing.T, fault FleetFault, seed uint64, previousReleaseP
 	return result
 }
 
-func TestSlowDiskDelaysAnExactQuorumByFourSyncs(t *testing.T) {
-	require.Greater(t, runSmallFleet(t, FleetSlow, 2, 0).MaxBlockGap, 4*300*time.Millisecond)
+// runAtEachStep interrupts each step of a round in a subtest.
+func runAtEachStep(t *testing.T, fault FleetFault, previousReleasePercent int, checkResult func(*testing.T, FleetResult)) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("a scenario runs on one goroutine, so the race detector adds nothing")
+	}
+	for seed, offset := range faultOffsets {
+		t.Run(offset.String(), func(t *testing.T) {
+			t.Parallel()
+			checkResult(t, runSmallFleet(t, fault, uint64(seed), previousReleasePercent))
+		})
+	}
+}
+
+func TestPausedThirdCostsOneShortRound(t *testing.T) {
+	runAtEachStep(t, FleetPause, 0, func(t *testing.T, result FleetResult) {
+		require.LessOrEqual(t, result.FaultRoundCount, 1)
+		require.Zero(t, result.ReturnRoundCount)
+		require.Less(t, result.MaxBlockGap, 2200*time.Millisecond)
+	})
+}
+
+func TestPausedThirdCostsOneRoundBesideThePreviousRelease(t *testing.T) {
+	runAtEachStep(t, FleetPause, 50, func(t *testing.T, result FleetResult) {
+		require.LessOrEqual(t, result.FaultRoundCount, 1)
+		require.Less(t, result.MaxBlockGap, 4*time.Second)
+	})
+}
+
+func TestSlowMembersOfAnExactQuorumFailNoRound(t *testing.T) {
+	runAtEachStep(t, FleetSlow, 0, func(t *testing.T, result FleetResult) {
+		require.Zero(t, result.FaultRoundCount+result.ReturnRoundCount)
+		require.Greater(t, result.MaxBlockGap, 4*300*time.Millisecond, "each block needs four syncs of the slow disk")
+		require.Less(t, result.MaxBlockGap, 4*time.Second)
+	})
 }

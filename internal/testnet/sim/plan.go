@@ -61,6 +61,9 @@ func drawPlan(r random, validatorCount int) plan {
 	if p.targetVersion >= firstRoutingRelease && r.drawBool(40) {
 		p.minRelease, p.faults = firstRoutingRelease, append(p.faults, slices.Repeat([]fault{linkCuts}, 1+len(p.faults)/4)...)
 	}
+	if p.targetVersion == release.Number && r.drawBool(40) {
+		p.minRelease = release.Number
+	}
 	p.hasLaggard = r.drawBool(20)
 	switch draw := r.IntN(100); {
 	case draw < 8:

@@ -40,7 +40,7 @@ var mutations = []mutation{
 	{"timeouts_of_a_third_not_joined", "internal/consensus/machine.go",
 		"m.validators.ExceedsOneThird", "m.validators.IsQuorum"},
 	{"votes_never_resent", "internal/consensus/replica/effects.go",
-		"r.perform(r.exchange.ResendVotes(r.current.OtherKeys()...))", ""},
+		"r.resendVotes(r.current.OtherKeys()...)", ""},
 	{"envelopes_never_relayed", "internal/consensus/routing/relay.go",
 		"next == nil ||", "true ||"},
 	{"link_states_never_passed_on", "internal/consensus/routing/flooding.go",

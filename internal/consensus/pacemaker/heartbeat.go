@@ -1,0 +1,79 @@
+package pacemaker
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+)
+
+// AdvanceHeartbeat shows that this node is alive while the others wait for its proposal. Heartbeats begin at the
+// parent's decision, because a faulty proposer of the parent can make the validators expect any later cutoff.
+func (p *Pacemaker) AdvanceHeartbeat(now time.Duration) (effects effect.List) {
+	view, startedAt := p.current, p.round.enteredAt
+	switch {
+	case !p.current.Self().Supports(wire.CapabilityComplaints) || !p.state.IsVoting():
+		return nil
+	case p.state.CommitCertificate() != nil:
+		if view, startedAt = p.next, p.decidedAt; !p.IsNextProposer() {
+			return nil
+		}
+	case p.state.Step() != 0 || p.getAwaitedProposer() != p.current.Self():
+		return nil
+	case p.round.number == 0 && p.parent != nil:
+		startedAt = p.parent.decidedAt
+	}
+	interval := p.scaleDuration(heartbeatInterval)
+	if now >= max(startedAt, p.heartbeatSentAt)+interval {
+		p.heartbeatSentAt = now
+		effects.Send(wire.Heartbeat{Height: view.Height()}, view.OtherKeys()...)
+	}
+	return append(effects, effect.Wake{At: max(startedAt, p.heartbeatSentAt) + interval})
+}
+
+// HandleHeartbeat counts the heartbeat of any validator whose block this node would prevote.
+func (p *Pacemaker) HandleHeartbeat(now time.Duration, sender *peers.Peer, heartbeat wire.Heartbeat) {
+	index, isValidator := p.current.FindIndex(sender)
+	if isValidator && heartbeat.Height == p.current.Height() && p.IsAccepted(p.current, p.state.Round(), uint16(index)) {
+		p.round.heartbeatAt = now
+	}
+}
+
+// RecordStall notes that an fsync or a lack of CPU time delayed this node's event loop by duration.
+// Whatever slows this node may slow the proposer too, so the silence timeout grows with it.
+func (p *Pacemaker) RecordStall(duration time.Duration) {
+	p.stallDuration = max(p.stallDuration, min(duration, roundTimeout))
+}
+
+// getAwaitedProposer returns the validator whose proposal is due, or nil.
+func (p *Pacemaker) getAwaitedProposer() *peers.Peer {
+	if p.HasAttempt() && p.canAllComplain() {
+		// A replacement would split the prevotes, and complaints end the round as fast.
+		if index := p.round.attempt.proposerIndex; p.IsAccepted(p.current, p.state.Round(), index) {
+			return p.current.At(int(index))
+		}
+	}
+	return p.round.proposer
+}
+
+// MustPropose reports whether the validators wait for this node's proposal in the current round.
+func (p *Pacemaker) MustPropose() bool {
+	return !p.round.hasProposal && p.getAwaitedProposer() == p.current.Self()
+}
+
+// computeSilenceDeadline returns when the awaited proposer counts as failed, or never. It does not apply
+// after rounds that may have failed because the network is slow, so that growing timeouts still end those.
+func (p *Pacemaker) computeSilenceDeadline() time.Duration {
+	if p.round.hasProposal || p.state.Step() != 0 || p.state.HighestCertificate() != nil ||
+		p.parent == nil || p.parent.isLeaderless || p.countTimeoutIncrements() > 0 {
+		return never
+	}
+	proposer := p.getAwaitedProposer()
+	if proposer == nil || proposer == p.current.Self() || proposer.IsConnected() && !proposer.Supports(wire.CapabilityComplaints) {
+		return never
+	}
+	// The proposer may begin its turn later than this node expects it.
+	heardAt := max(p.round.heartbeatAt, max(p.round.enteredAt, p.round.replacedAt)+p.scaleDuration(heartbeatInterval)+proposer.RoundTrip())
+	return max(p.GetCutoff(), heardAt+p.scaleDuration(silenceTimeout)+2*p.stallDuration)
+}
