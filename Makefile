@@ -101,7 +101,7 @@ vet: ## Run go vet
 	go vet $(PACKAGES)
 
 .PHONY: lint
-lint: vet $(GOLANGCI_LINT) ## Run go vet and golangci-lint, and check that go.mod is tidy
+lint: vet check-assembly $(GOLANGCI_LINT) ## Run go vet and golangci-lint, and check go.mod and the generated assembly
 	$(GOLANGCI_LINT) run $(PACKAGES)
 	go mod tidy -diff
 
@@ -151,6 +151,18 @@ format: $(GOLANGCI_LINT) ## Format the code and order the imports
 generate: ## Lint and format proto/, and regenerate its Go code
 	GOBIN="$(CURDIR)/.tools/protobuf" go -C tools/protobuf install tool
 	cd proto && export PATH="$(CURDIR)/.tools/protobuf:$$PATH" && buf format -w && buf lint && buf generate
+
+ASSEMBLY_PACKAGES := sha256batch
+generate_assembly = for name in $(ASSEMBLY_PACKAGES); do mkdir -p $(1)/$$name; go -C tools/assembly run . $(1)/$$name; done
+
+.PHONY: generate-assembly
+generate-assembly: ## Regenerate the AVX-512 kernels from tools/assembly
+	$(call generate_assembly,"$(CURDIR)/protocol")
+
+.PHONY: check-assembly
+check-assembly: ## Check that the generated kernels are current
+	$(call generate_assembly,"$(CURDIR)/.tools/assembly")
+	cd .tools/assembly && for file in */*; do cmp $$file ../../protocol/$$file; done
 
 .PHONY: fuzz
 fuzz: ## Run each fuzz target in PACKAGES for FUZZ_TIME

@@ -62,6 +62,7 @@ func ReadTransactions(r *codec.Reader) Transactions {
 		}
 		list = append(list, &storage[index])
 	}
+	list.completeIDs()
 	return list
 }
 

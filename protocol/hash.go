@@ -4,8 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"unsafe"
 
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/sha256batch"
 )
 
 // Domain is the first byte of every hash input. Each hashed type has its own.
@@ -40,23 +42,30 @@ const (
 // HashSize is the length of a Hash in bytes.
 const HashSize = sha256.Size
 
+// hashGroupSize messages fill the vector lanes several times, and fit a buffer on the stack.
+const hashGroupSize = 64
+
 // Hash is a SHA-256 digest. Its text form is hexadecimal.
 type Hash [HashSize]byte
 
 // ComputeHash returns SHA-256 of the domain byte followed by data.
-func ComputeHash(domain Domain, data []byte) Hash {
-	// Short inputs dominate, and a single call hashes them fastest.
-	var buffer [184]byte
-	if len(data) < len(buffer) {
-		buffer[0] = byte(domain)
-		return sha256.Sum256(buffer[:1+copy(buffer[1:], data)])
-	}
-	var digest Hash
-	hasher := sha256.New()
-	hasher.Write([]byte{byte(domain)})
-	hasher.Write(data)
-	hasher.Sum(digest[:0])
-	return digest
+func ComputeHash(domain Domain, data []byte) Hash { return sha256batch.HashMessage(byte(domain), data) }
+
+// ComputeHashes sets digests[i] to ComputeHash(domain, messages[i]). It is fastest for multiples of 16 messages.
+func ComputeHashes(domain Domain, messages [][]byte, digests []Hash) {
+	sha256batch.HashMessages(byte(domain), messages, digests)
+}
+
+// ComputeFixedHashes is ComputeHashes for len(digests) messages of equal length that fill data.
+func ComputeFixedHashes(domain Domain, data []byte, digests []Hash) {
+	sha256batch.HashFixed(byte(domain), data, digests)
+}
+
+// ComputePairHashes sets parents[i] to ComputePairHash(domain, children[2*i], children[2*i+1]).
+// parents may be a prefix of children.
+func ComputePairHashes(domain Domain, children, parents []Hash) {
+	children = children[:2*len(parents)]
+	ComputeFixedHashes(domain, unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(children))), len(children)*HashSize), parents)
 }
 
 // ComputePairHash returns the hash of left followed by right.

@@ -13,9 +13,7 @@ func NewMerkleTree(leaves []Hash) *MerkleTree {
 	levels := [][]Hash{leaves}
 	for level := leaves; len(level) > 1; {
 		parents := make([]Hash, (len(level)+1)/2)
-		for index := range len(level) / 2 {
-			parents[index] = ComputePairHash(DomainMerkleNode, level[2*index], level[2*index+1])
-		}
+		ComputePairHashes(DomainMerkleNode, level, parents[:len(level)/2])
 		if len(level)%2 == 1 {
 			parents[len(parents)-1] = level[len(level)-1]
 		}

@@ -43,17 +43,26 @@ func ReadResults(r *codec.Reader) []Result {
 // ComputeHash returns the result's leaf in the receipts tree.
 func (r Result) ComputeHash() Hash {
 	var encoded [ResultSize]byte
-	copy(encoded[:], r.ID[:])
-	encoded[TransactionIDSize] = byte(r.Code)
-	copy(encoded[TransactionIDSize+1:], r.Effects[:])
+	r.encodeInto(&encoded)
 	return ComputeHash(DomainResult, encoded[:])
+}
+
+func (r *Result) encodeInto(encoded *[ResultSize]byte) {
+	*(*TransactionID)(encoded[:]) = r.ID
+	encoded[TransactionIDSize] = byte(r.Code)
+	*(*EffectsDigest)(encoded[TransactionIDSize+1:]) = r.Effects
 }
 
 // NewReceiptsTree returns the tree whose root is Header.ReceiptsRoot.
 func NewReceiptsTree(results []Result) *MerkleTree {
 	leaves := make([]Hash, len(results))
-	for index := range results {
-		leaves[index] = results[index].ComputeHash()
+	var encoded [hashGroupSize * ResultSize]byte
+	for start := 0; start < len(results); start += hashGroupSize {
+		count := min(hashGroupSize, len(results)-start)
+		for index := range count {
+			results[start+index].encodeInto((*[ResultSize]byte)(encoded[index*ResultSize:]))
+		}
+		ComputeFixedHashes(DomainResult, encoded[:count*ResultSize], leaves[start:start+count])
 	}
 	return NewMerkleTree(leaves)
 }

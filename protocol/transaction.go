@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"nerova.example/ledger/protocol/codec"
@@ -153,11 +154,9 @@ func readSigner(r *codec.Reader) PublicKey {
 }
 
 // ComputeID returns the ID of every transaction with this body.
-func (b Body) ComputeID() TransactionID { return computeTransactionID(b.ExpiryMs, codec.Encode(b)) }
-
-func computeTransactionID(expiryMs uint64, body []byte) (id TransactionID) {
-	digest := ComputeHash(DomainTransaction, body)
-	binary.BigEndian.PutUint64(id[:], expiryMs)
+func (b Body) ComputeID() (id TransactionID) {
+	digest := ComputeHash(DomainTransaction, codec.Encode(b))
+	binary.BigEndian.PutUint64(id[:], b.ExpiryMs)
 	copy(id[8:], digest[:])
 	return id
 }
@@ -199,9 +198,50 @@ func DecodeTransaction(encoded []byte) (*Transaction, error) {
 	if err := transaction.decodeEnvelope(encoded); err != nil {
 		return nil, err
 	}
+	transaction.setDigest(ComputeHash(DomainTransaction, transaction.getBodyBytes()))
 	return transaction, nil
 }
 
+// DecodeEachTransaction is a faster DecodeTransaction for many inputs. For each, either
+// the transaction or the error is nil. The transactions share no allocation.
+func DecodeEachTransaction(encoded [][]byte) (Transactions, []error) {
+	list, decodeErrors := make(Transactions, len(encoded)), make([]error, len(encoded))
+	for index := range encoded {
+		transaction := new(Transaction)
+		if decodeErrors[index] = transaction.decodeEnvelope(encoded[index]); decodeErrors[index] == nil {
+			list[index] = transaction
+		}
+	}
+	list.completeIDs()
+	return list, decodeErrors
+}
+
+// completeIDs sets the digests after decodeEnvelope. It skips nil elements.
+func (list Transactions) completeIDs() {
+	var bodies [hashGroupSize][]byte
+	var digests [hashGroupSize]Hash
+	for group := range slices.Chunk(list, hashGroupSize) {
+		for index, transaction := range group {
+			if bodies[index] = nil; transaction != nil {
+				bodies[index] = transaction.getBodyBytes()
+			}
+		}
+		ComputeHashes(DomainTransaction, bodies[:len(group)], digests[:])
+		for index, transaction := range group {
+			if transaction != nil {
+				transaction.setDigest(digests[index])
+			}
+		}
+	}
+}
+
+func (t *Transaction) getBodyBytes() []byte {
+	return t.encoded[:len(t.encoded)-t.SignerCount()*SignatureSize]
+}
+
+func (t *Transaction) setDigest(digest Hash) { *(*Hash)(t.id[8:]) = digest }
+
+// decodeEnvelope leaves the digest of the ID zero.
 func (t *Transaction) decodeEnvelope(encoded []byte) error {
 	if len(encoded) > MaxTransactionSize {
 		return NewRefusal(RefusalOversized, "transaction has %d bytes, maximum is %d", len(encoded), MaxTransactionSize)
@@ -215,12 +255,12 @@ func (t *Transaction) decodeEnvelope(encoded []byte) error {
 		readSigner(r)
 	}
 	r.Bytes(MaxTransactionSize)
-	bodySize := len(encoded) - r.Len()
 	r.Fixed(signerCount * SignatureSize)
 	if err := r.Finish(); err != nil {
 		return NewRefusal(RefusalMalformed, "transaction envelope: %v", err)
 	}
-	t.encoded, t.id = encoded, computeTransactionID(expiryMs, encoded[:bodySize])
+	t.encoded = encoded
+	binary.BigEndian.PutUint64(t.id[:], expiryMs)
 	return nil
 }
 

@@ -1,0 +1,155 @@
+// Package sha256batch computes the SHA-256 hashes of many messages at once: in 16 lanes
+// with AVX-512, and otherwise with crypto/sha256. Every hash input is one prefix byte
+// followed by a message. journal/vector-hashing.md has the measurements.
+package sha256batch
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/bits"
+	"slices"
+	"unsafe"
+)
+
+const (
+	laneCount = 16
+	// The measured costs that select the faster path, as multiples of one block in crypto/sha256.
+	libraryCallCost, kernelCallCost, kernelBlockCost = 2, 4, 8
+	// minGroupSize is the fewest messages for which the kernel can be faster.
+	minGroupSize = (kernelCallCost + kernelBlockCost) / (libraryCallCost + 1)
+	// maxLaneLength bounds a kernel call, which cannot be preempted, at about 1 ms.
+	maxLaneLength = 256 << 10
+	// Messages share a kernel call with others of their size class: those with the same
+	// number of blocks up to exactClassCount, and above it with less than twice as many.
+	exactClassCount = 8
+	classCount      = 18
+)
+
+// usesVectors is set if the processor has the kernel's instructions and passes its self-test.
+var usesVectors = hasAVX512
+
+func init() { usesVectors = usesVectors && passesSelfTest() }
+
+// UsesVectors reports whether batches are hashed with AVX-512.
+func UsesVectors() bool { return usesVectors }
+
+// DisableVectors makes the package use only crypto/sha256. It must not run concurrently with hashing.
+func DisableVectors() { usesVectors = false }
+
+// HashMessage returns the hash of one message.
+func HashMessage(prefix byte, message []byte) (digest [sha256.Size]byte) {
+	// Short inputs dominate, and a single call hashes them fastest.
+	var buffer [184]byte
+	if len(message) < len(buffer) {
+		buffer[0] = prefix
+		return sha256.Sum256(buffer[:1+copy(buffer[1:], message)])
+	}
+	hasher := sha256.New()
+	hasher.Write([]byte{prefix})
+	hasher.Write(message)
+	hasher.Sum(digest[:0])
+	return digest
+}
+
+// HashMessages sets digests[i] to the hash of messages[i].
+func HashMessages[Digest ~[sha256.Size]byte](prefix byte, messages [][]byte, digests []Digest) {
+	if !usesVectors || len(messages) < minGroupSize {
+		for index, message := range messages {
+			digests[index] = HashMessage(prefix, message)
+		}
+		return
+	}
+	var classes [classCount]struct {
+		count   int32
+		indexes [laneCount]int32
+	}
+	for index, message := range messages {
+		if len(message) > maxLaneLength {
+			digests[index] = HashMessage(prefix, message)
+			continue
+		}
+		class := &classes[selectClass(len(message))]
+		class.indexes[class.count] = int32(index)
+		if class.count++; class.count == laneCount {
+			hashGroup(prefix, messages, digests, class.indexes[:])
+			class.count = 0
+		}
+	}
+	// In descending order, the call with unused lanes gets the shortest messages.
+	remaining := make([]int32, 0, classCount*laneCount)
+	for index := classCount - 1; index >= 0; index-- {
+		remaining = append(remaining, classes[index].indexes[:classes[index].count]...)
+	}
+	for start := 0; start < len(remaining); start += laneCount {
+		hashGroup(prefix, messages, digests, remaining[start:min(start+laneCount, len(remaining))])
+	}
+}
+
+// HashFixed is HashMessages for len(digests) messages of equal length that fill data.
+// digests may start at the address of data if a message is at least as long as a digest.
+func HashFixed[Digest ~[sha256.Size]byte](prefix byte, data []byte, digests []Digest) {
+	length := len(data) / max(len(digests), 1)
+	if length*len(digests) != len(data) {
+		panic(fmt.Sprintf("data has %d bytes, expected a multiple of the digest count %d", len(data), len(digests)))
+	}
+	var messages [laneCount][]byte
+	for start := 0; start < len(digests); start += laneCount {
+		count := min(laneCount, len(digests)-start)
+		for lane := range count {
+			messages[lane] = data[(start+lane)*length:][:length]
+		}
+		hashGroup(prefix, messages[:], digests[start:], laneIndexes[:count])
+	}
+}
+
+var laneIndexes = [laneCount]int32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
+
+// countBlocks includes the prefix and at least 9 bytes of padding.
+func countBlocks(messageLength int) int { return int(uint(messageLength+9)/sha256.BlockSize) + 1 }
+
+func selectClass(messageLength int) int {
+	blockCount := countBlocks(messageLength)
+	if blockCount <= exactClassCount {
+		return blockCount - 1
+	}
+	return exactClassCount - 1 + bits.Len(uint(blockCount/exactClassCount))
+}
+
+// hashGroup hashes the messages at up to laneCount indexes.
+func hashGroup[Digest ~[sha256.Size]byte](prefix byte, messages [][]byte, digests []Digest, indexes []int32) {
+	var outputs [laneCount]*[sha256.Size]byte
+	var inputs [laneCount]*byte
+	var lengths [laneCount]int32
+	libraryCost, maxLength := 0, 0
+	for lane, index := range indexes {
+		message := messages[index]
+		outputs[lane], inputs[lane], lengths[lane] = (*[sha256.Size]byte)(digests[index][:]), unsafe.SliceData(message), int32(len(message))
+		libraryCost, maxLength = libraryCost+libraryCallCost+countBlocks(len(message)), max(maxLength, len(message))
+	}
+	if !usesVectors || maxLength > maxLaneLength || libraryCost < kernelCallCost+kernelBlockCost*countBlocks(maxLength) {
+		for _, index := range indexes {
+			digests[index] = HashMessage(prefix, messages[index])
+		}
+		return
+	}
+	var unusedDigest [sha256.Size]byte
+	for lane := len(indexes); lane < laneCount; lane++ {
+		outputs[lane], inputs[lane] = &unusedDigest, inputs[0]
+	}
+	hashLanes(&outputs, &inputs, &lengths, prefix, countBlocks(maxLength))
+}
+
+// passesSelfTest compares the kernel with crypto/sha256 on both sides of each padding boundary.
+func passesSelfTest() bool {
+	var data [256]byte
+	for index := range data {
+		data[index] = byte(index)
+	}
+	var messages [laneCount][]byte
+	for lane, length := range [laneCount]int{0, 1, 32, 54, 55, 62, 63, 64, 118, 119, 126, 127, 128, 141, 182, 183} {
+		messages[lane] = data[lane:][:length]
+	}
+	var digests [laneCount][sha256.Size]byte
+	hashGroup(0xa5, messages[:], digests[:], laneIndexes[:])
+	return slices.EqualFunc(messages[:], digests[:], func(message []byte, digest [sha256.Size]byte) bool { return HashMessage(0xa5, message) == digest })
+}
