@@ -18,7 +18,7 @@ import (
 // The defaults of Config.
 const (
 	DefaultHedgeDelay         = 2 * time.Second
-	DefaultRetryTimeout       = 15 * time.Second
+	DefaultRetryTimeout       = 30 * time.Second
 	DefaultMaxOverloadRetries = 3
 	DefaultMaxInFlight        = 500_000
 )
@@ -44,8 +44,8 @@ type Config struct {
 	// TLS configures HTTPS; see LoadTLSConfig. A host:port endpoint uses HTTPS
 	// unless TLS is nil and the host is loopback.
 	TLS *tls.Config
-	// HedgeDelay is how long a node may be silent before its transactions are
-	// also sent to another. Nodes send a heartbeat after 1.25 s.
+	// HedgeDelay is how long a node may deliver no receipt before its transactions are also sent
+	// to another. For a silent node of release 5 or later, a quarter of it applies.
 	HedgeDelay time.Duration
 	// RetryTimeout bounds the retries of a request that no node accepts.
 	RetryTimeout time.Duration
@@ -86,8 +86,14 @@ func (c *Config) validate() error {
 // computeBackoff returns the delay before an endpoint that failed is tried again.
 func (c *Config) computeBackoff() time.Duration { return c.HedgeDelay / 4 }
 
-// computeProbeDelay returns how long a node may deliver nothing before the idle ones are probed.
-func (c *Config) computeProbeDelay() time.Duration { return c.HedgeDelay * 3 / 4 }
+// computeSilenceTimeout returns how long a node with frequent heartbeats may be silent.
+func (c *Config) computeSilenceTimeout() time.Duration { return c.HedgeDelay / 4 }
+
+// computeProbeLead returns how long before a silence timeout the client begins to probe substitutes.
+func (c *Config) computeProbeLead() time.Duration { return c.HedgeDelay / 8 }
+
+// computeTickInterval returns the resolution of hedging and retries.
+func (c *Config) computeTickInterval() time.Duration { return c.HedgeDelay / 40 }
 
 // computeCallTimeout returns the time that one endpoint has to answer a call,
 // which may include connecting.

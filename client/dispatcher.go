@@ -32,6 +32,9 @@ type submission struct {
 	// submission waits for retryAt and for a usable endpoint.
 	attempts []*attempt
 	retryAt  time.Time
+	// watch awaits the ID at a second node while the first lags. It is not among
+	// the attempts, because only its receipt counts.
+	watch *attempt
 	// These hold the first attempt, so that nothing is allocated under the mutex.
 	firstAttempt  attempt
 	attemptsArray [1]*attempt
@@ -43,6 +46,9 @@ type submission struct {
 	withheld          *withheldRefusal
 	// excluded lists the nodes that would repeat their refusal.
 	excluded []*endpoint
+	// avoided is excluded until avoidedUntil.
+	avoided      *endpoint
+	avoidedUntil time.Time
 	// consulted lists the nodes that answered "unavailable", and so have no receipt.
 	consulted []*endpoint
 	// refusal is the latest one. If isRefusalFinal, a retry cannot change it.
@@ -53,6 +59,10 @@ type submission struct {
 	// claimed that the transaction never executed, the first at expiredAt.
 	expiryClaimCount int
 	expiredAt        time.Time
+}
+
+func (s *submission) acceptsEndpoint(e *endpoint, now time.Time) bool {
+	return !slices.Contains(s.excluded, e) && (e != s.avoided || now.After(s.avoidedUntil)) && !s.hasAttemptAt(e)
 }
 
 func (s *submission) hasAttemptAt(e *endpoint) bool {
@@ -110,9 +120,18 @@ type dispatcher struct {
 	cursor int
 	// exhaustedAt is when a search last found no healthy endpoint. It saves
 	// repeating the search for every waiting submission of one tick.
-	exhaustedAt       time.Time
-	isTickArmed       bool
-	refusalCheckCount int
+	exhaustedAt time.Time
+	// suspectedAt is when a node last began to show signs of failure.
+	suspectedAt time.Time
+	// tickTimer is nil while no submission is in progress. It fires at nextTickAt.
+	tickTimer          *time.Timer
+	tickAt, nextTickAt time.Time
+	// resumedAt is when this process last resumed from a delay in which it could not receive.
+	resumedAt time.Time
+	// The budgets are renewed once per tick interval, although further ticks can be requested.
+	hedgeBudget, probeBudget int
+	budgetsRenewedAt         time.Time
+	refusalCheckCount        int
 	// shutdownError is set once the dispatcher accepts no more submissions.
 	shutdownError error
 }
@@ -121,6 +140,7 @@ func newDispatcher(ctx context.Context, config *Config, endpoints []*endpoint, v
 	return &dispatcher{
 		ctx: ctx, config: config, endpoints: endpoints, verifier: v,
 		groups: make(map[<-chan struct{}]*contextGroup), delayed: make(map[*submission]struct{}), cursor: rand.N(len(endpoints)),
+		probeBudget: probesPerTick,
 	}
 }
 
@@ -173,6 +193,9 @@ func (d *dispatcher) finishSubmission(s *submission, receipt *protocol.Receipt, 
 	for len(s.attempts) > 0 {
 		s.attempts[0].remove()
 	}
+	if s.watch != nil && s.watch.submission != nil {
+		s.watch.remove()
+	}
 	d.completions = append(d.completions, completion{s.done, receipt, s.classifyError(err)})
 }
 
@@ -207,8 +230,15 @@ func (d *dispatcher) addAttempt(s *submission, now time.Time) bool {
 	if e == nil {
 		e = d.selectReceiptSource(s, now)
 	}
-	if e == nil {
-		return false
+	if e != nil {
+		d.addAttemptAt(s, e, now)
+	}
+	return e != nil
+}
+
+func (d *dispatcher) addAttemptAt(s *submission, e *endpoint, now time.Time) {
+	if now.Equal(d.tickAt) {
+		e.movedCount++
 	}
 	if e.stream == nil {
 		d.openStream(e)
@@ -222,7 +252,6 @@ func (d *dispatcher) addAttempt(s *submission, now time.Time) bool {
 	*a = attempt{submission: s, stream: e.stream, queuedAt: now}
 	s.attempts = append(s.attempts, a)
 	e.stream.enqueueAttempt(a)
-	return true
 }
 
 // remove detaches the attempt. A later answer to it is ignored.

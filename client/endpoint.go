@@ -33,8 +33,14 @@ type endpoint struct {
 	// recoverAt is the earliest time at which a heartbeat clears failure.
 	recoverAt time.Time
 	probedAt  time.Time
+	// isProbed means that the probe of probedAt is unanswered.
+	isProbed bool
 	// warmAt ends the warm-up that follows a recovery.
 	warmAt time.Time
+	// degradedUntil ends the validity of the last evidence that other nodes answer sooner.
+	degradedUntil time.Time
+	// movedCount is the number of delayed submissions that the node has taken over in this tick interval.
+	movedCount int
 	// stallCount is the number of stalls since the node last delivered a receipt.
 	stallCount int
 	// overload is the last "overloaded" refusal, which applies until overloadedUntil.
@@ -44,54 +50,66 @@ type endpoint struct {
 	substitute *endpoint
 }
 
-func (e *endpoint) markUnhealthy(failure error, recoverAt time.Time) {
-	e.failure = failure
-	if recoverAt.After(e.recoverAt) {
-		e.recoverAt = recoverAt
+func (d *dispatcher) markUnhealthy(e *endpoint, failure error, now time.Time, backoff time.Duration) {
+	if e.failure == nil && (e.stream == nil || !e.stream.isSuspected) {
+		d.suspectedAt = now
+	}
+	if e.failure = failure; now.Add(backoff).After(e.recoverAt) {
+		e.recoverAt = now.Add(backoff)
 	}
 }
 
+func (e *endpoint) isNearerThan(other *endpoint) bool {
+	return e.roundTrip.getMinimum()+roundTripTolerance < other.roundTrip.getMinimum()
+}
+
 func (e *endpoint) defersToSubstitute(now time.Time) bool {
-	return e.substitute != nil && now.Before(e.warmAt) && e.substitute.roundTrip.getMinimum() <= e.roundTrip.getMinimum()+roundTripTolerance
+	return e.substitute != nil && now.Before(e.warmAt) && (now.Before(e.degradedUntil) || !e.isNearerThan(e.substitute))
 }
 
 // checkEndpoint reports whether e can take a transaction. If e is unhealthy, it
-// requests a heartbeat, at most once per backoff.
+// requests a heartbeat at a limited rate.
 func (d *dispatcher) checkEndpoint(e *endpoint, now time.Time) bool {
 	if e.failure == nil {
 		return !now.Before(e.overloadedUntil)
 	}
-	if !now.Before(e.recoverAt) && now.Sub(e.probedAt) >= d.config.computeBackoff() {
+	if !now.Before(e.recoverAt) && now.Sub(e.probedAt) >= d.config.computeProbeLead() {
 		d.probeEndpoint(e, now)
 	}
 	return false
 }
 
-// selectEndpoint returns the node for the next copy of s, or nil if none is usable.
+// selectEndpoint returns the node for the next copy of s, or nil if none is usable yet.
 func (d *dispatcher) selectEndpoint(s *submission, now time.Time) *endpoint {
-	isUsable := func(e *endpoint) bool {
-		return e != nil && d.checkEndpoint(e, now) && !slices.Contains(s.excluded, e) && !s.hasAttemptAt(e)
-	}
 	preferred := d.endpoints[s.options.endpointIndex]
+	// A transaction that has already waited for one node must not wait for a second.
+	firstStream := s.firstAttempt.stream
+	needsConfirmation := firstStream != nil && firstStream.isStalled && !s.options.isPinned
+	isUsable := func(e *endpoint) bool {
+		return e != nil && d.checkEndpoint(e, now) && s.acceptsEndpoint(e, now) &&
+			(e == preferred || d.canTakeOver(e, now)) && (!needsConfirmation || d.isConfirmed(e, now))
+	}
 	switch {
 	case !s.options.isPinned && preferred.defersToSubstitute(now) && isUsable(preferred.substitute):
 		return preferred.substitute
 	case isUsable(preferred):
 		preferred.substitute = nil
 		return preferred
-	case s.options.isPinned || now.Equal(d.exhaustedAt):
+	case s.options.isPinned:
 		return nil
 	case isUsable(preferred.substitute):
 		return preferred.substitute
+	case now.Equal(d.exhaustedAt):
+		return nil
 	}
 	if substitute := d.selectSubstitute(isUsable, now); substitute != nil {
 		// A second copy of one transaction is no reason to move all the others.
-		if preferred.substitute == nil || !d.checkEndpoint(preferred.substitute, now) {
+		if preferred.substitute == nil || !d.isSubstituteCandidate(preferred.substitute, now) {
 			preferred.substitute = substitute
 		}
 		return substitute
 	}
-	if !slices.ContainsFunc(d.endpoints, func(e *endpoint) bool { return d.checkEndpoint(e, now) }) {
+	if !slices.ContainsFunc(d.endpoints, func(e *endpoint) bool { return d.isSubstituteCandidate(e, now) }) {
 		d.exhaustedAt = now
 	}
 	return nil
@@ -103,54 +121,21 @@ func (d *dispatcher) selectReceiptSource(s *submission, now time.Time) *endpoint
 	if s.options.isFirstSubmission || slices.ContainsFunc(s.attempts, func(a *attempt) bool { return !a.stream.isStalled }) {
 		return nil
 	}
-	for _, e := range d.listCandidates(s.options) {
+	candidates := d.listCandidates(s.options)
+	if now.Sub(s.startedAt) < d.config.computeSilenceTimeout() && slices.ContainsFunc(candidates, func(e *endpoint) bool { return e.failure == nil }) {
+		return nil // A substitute may be confirmed soon.
+	}
+	for _, e := range candidates {
 		if e.stream != nil && e.stream.unavailability != nil && now.Sub(e.stream.receivedAt) < d.config.HedgeDelay &&
-			!slices.Contains(s.consulted, e) && !slices.Contains(s.excluded, e) && !s.hasAttemptAt(e) {
+			!slices.Contains(s.consulted, e) && s.acceptsEndpoint(e, now) {
 			return e
 		}
 	}
 	return nil
 }
 
-// selectSubstitute returns a usable node, or nil. Nodes often fail together, and an
-// idle one fails unnoticed, so those that have just answered at the current height come first.
-func (d *dispatcher) selectSubstitute(isUsable func(*endpoint) bool, now time.Time) *endpoint {
-	verifiedHeight, _ := d.verifier.history.getProgress()
-	confirmed := d.selectNearest(func(e *endpoint) bool {
-		return e.stream != nil && now.Sub(e.stream.receivedAt) < d.config.computeProbeDelay() &&
-			e.stream.nodeHeight+1 >= verifiedHeight && !now.Before(e.warmAt) && isUsable(e)
-	})
-	if confirmed != nil {
-		return confirmed
-	}
-	return d.selectNearest(isUsable)
-}
-
-// selectNearest avoids nodes in other regions, which would add their round trip to
-// every transaction. Round-robin spreads the traffic of several failed nodes.
-func (d *dispatcher) selectNearest(isUsable func(*endpoint) bool) *endpoint {
-	var nearest *endpoint
-	for offset, firstIndex := 0, d.cursor+1; offset < len(d.endpoints); offset++ {
-		index := (firstIndex + offset) % len(d.endpoints)
-		e := d.endpoints[index]
-		if isUsable(e) && (nearest == nil || e.roundTrip.getMinimum()+roundTripTolerance < nearest.roundTrip.getMinimum()) {
-			nearest, d.cursor = e, index
-		}
-	}
-	return nearest
-}
-
-// probeIdleEndpoints requests heartbeats, so that a substitute is confirmed when one is needed.
-func (d *dispatcher) probeIdleEndpoints(now time.Time) {
-	for _, e := range d.endpoints {
-		if e.failure == nil && (e.stream == nil || e.stream.attemptCount == 0) && now.Sub(e.probedAt) >= d.config.HedgeDelay/2 {
-			d.probeEndpoint(e, now)
-		}
-	}
-}
-
 func (d *dispatcher) probeEndpoint(e *endpoint, now time.Time) {
-	if e.probedAt = now; e.stream == nil {
+	if e.probedAt, e.isProbed = now, true; e.stream == nil {
 		d.openStream(e)
 	} else {
 		e.stream.requestHeartbeat()
@@ -188,6 +173,6 @@ func (d *dispatcher) reportFailure(e *endpoint, failure error) {
 	d.mutex.Lock()
 	defer d.unlock()
 	if e.failure == nil {
-		e.markUnhealthy(failure, time.Now().Add(d.config.computeBackoff()))
+		d.markUnhealthy(e, failure, time.Now(), d.config.computeBackoff())
 	}
 }

@@ -126,7 +126,7 @@ func (d *dispatcher) handleUnavailability(s *submission, e *endpoint, refusal *p
 	if !slices.Contains(s.consulted, e) {
 		s.consulted = append(s.consulted, e)
 	}
-	e.markUnhealthy(e.wrapError(refusal), now.Add(d.config.computeBackoff()))
+	d.markUnhealthy(e, e.wrapError(refusal), now, d.config.computeBackoff())
 }
 
 func newBehindRefusal(nodeHeight, verifiedHeight uint64) *protocol.Refusal {

@@ -232,7 +232,7 @@ func TestSubstituteIsTheNearestNode(t *testing.T) {
 	for index, e := range ledger.endpoints {
 		require.Less(t, e.roundTrip.getMinimum(), unknownRoundTrip)
 		if index != nearestIndex {
-			e.roundTrip.minimum = time.Minute
+			e.roundTrip.minimum.Store(int64(time.Minute))
 		}
 	}
 	c.nodes[0].SetBehavior(newRefusingBehavior(protocol.RefusalUnavailable))

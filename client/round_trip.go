@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,8 +15,9 @@ const unknownRoundTrip = time.Hour
 // roundTripMeter estimates the distance to a node as the shortest time that it has
 // taken to begin a response. It needs no traffic of its own.
 type roundTripMeter struct {
+	// mutex serializes the writes.
 	mutex   sync.Mutex
-	minimum time.Duration
+	minimum atomic.Int64
 }
 
 func (m *roundTripMeter) traceRequest(ctx context.Context) context.Context {
@@ -29,13 +31,11 @@ func (m *roundTripMeter) traceRequest(ctx context.Context) context.Context {
 		GotFirstResponseByte: func() {
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
-			m.minimum = min(cmp.Or(m.minimum, unknownRoundTrip), time.Since(sentAt))
+			m.minimum.Store(int64(min(m.getMinimum(), time.Since(sentAt))))
 		},
 	})
 }
 
 func (m *roundTripMeter) getMinimum() time.Duration {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return cmp.Or(m.minimum, unknownRoundTrip)
+	return cmp.Or(time.Duration(m.minimum.Load()), unknownRoundTrip)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -40,6 +41,8 @@ type settleStream struct {
 	handshakeDone chan struct{}
 	// block is the last header received. Only the receiving goroutine uses it.
 	block *protocol.CertifiedHeader
+	// isProcessing means that the receiving goroutine is not reading. It may wait for transitions.
+	isProcessing atomic.Bool
 
 	// The dispatcher's mutex guards the remaining fields.
 	queue          []*attempt
@@ -52,18 +55,23 @@ type settleStream struct {
 	repeatCount       uint64
 	isHeartbeatNeeded bool
 	receivedAt        time.Time
-	// nodeHeight is the height of the latest heartbeat or, if higher, receipt.
-	nodeHeight   uint64
-	overloadedAt time.Time
+	overloadedAt      time.Time
 	// heartbeatTimeMs was the node's time at heartbeatAt.
 	heartbeatAt     time.Time
 	heartbeatTimeMs uint64
-	// progressAt is when the stream last became busy or delivered a receipt.
-	progressAt             time.Time
+	// heartbeatInterval is what the node has announced, or 0.
+	heartbeatInterval     time.Duration
+	isForwardingUncertain bool
+	// A heartbeat at behindSince lacked missingHeight, which the client had verified.
+	missingHeight uint64
+	behindSince   time.Time
+	// progressAt is busyAt, when the stream last became busy, or the time of a later receipt.
+	busyAt, progressAt     time.Time
 	advanceCountAtProgress uint64
 	// unavailability is the condition that the last heartbeat showed, or nil.
 	unavailability *protocol.Refusal
-	isStalled      bool
+	// isSuspected means that the silence timeout is near.
+	isSuspected, isStalled bool
 }
 
 func (d *dispatcher) openStream(e *endpoint) {
@@ -108,10 +116,12 @@ func (s *settleStream) handleFailure(cause error) {
 	defer d.unlock()
 	now := time.Now()
 	s.endpoint.stream = nil
-	s.endpoint.markUnhealthy(s.endpoint.wrapError(cause), now.Add(d.config.computeBackoff()))
+	d.markUnhealthy(s.endpoint, s.endpoint.wrapError(cause), now, d.config.computeBackoff())
 	affected := s.removeQueuedAttempts()
 	for _, a := range s.sent {
-		a.recordUnansweredCopy()
+		if a != a.submission.watch {
+			a.recordUnansweredCopy()
+		}
 		affected = append(affected, a.submission)
 		a.remove()
 	}
@@ -122,6 +132,7 @@ func (s *settleStream) handleFailure(cause error) {
 
 func (s *settleStream) enqueueAttempt(a *attempt) {
 	if s.attemptCount == 0 {
+		s.busyAt = a.queuedAt
 		s.recordProgress(a.queuedAt)
 		s.dispatcher.busyStreamCount.Add(1)
 	}
@@ -200,7 +211,7 @@ func (s *settleStream) takeRequest(enforcesBlockTime bool) (request *nerovav1.Se
 		switch {
 		case a.submission == nil:
 			continue
-		case a.submission.transaction == nil:
+		case a.submission.transaction == nil || a == a.submission.watch:
 			request.TransactionIds = append(request.TransactionIds, a.submission.id.String())
 		case len(request.GetTransactionIds()) > 0:
 			return request, true // A request's transactions are indexed before its IDs.

@@ -10,10 +10,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// maxHeartbeatLag is the number of heights by which a healthy node's heartbeat
-// may trail the client's verified height. It allows for the time in transit.
-const maxHeartbeatLag = 2
-
 // entryAnswer is the outcome of one entry: a verified receipt, a refusal, or,
 // if both are nil, a dispute.
 type entryAnswer struct {
@@ -35,9 +31,8 @@ func (s *settleStream) receiveResponse(ctx context.Context, call settleCall) err
 		return err
 	}
 	d := s.dispatcher
-	d.mutex.Lock()
-	s.receivedAt = time.Now() // Verification may wait for transitions, and that is not silence.
-	d.unlock()
+	s.isProcessing.Store(true)
+	defer s.isProcessing.Store(false)
 	answers, err := s.verifyOutcomes(ctx, response.GetOutcomes())
 	if err != nil {
 		return err
@@ -45,6 +40,7 @@ func (s *settleStream) receiveResponse(ctx context.Context, call settleCall) err
 	d.mutex.Lock()
 	defer d.unlock()
 	now := time.Now()
+	s.receivedAt = now
 	if heartbeat := response.GetHeartbeat(); heartbeat != nil {
 		if err := s.applyHeartbeat(heartbeat, now); err != nil {
 			return err
@@ -97,9 +93,6 @@ func (s *settleStream) updateBlock(ctx context.Context, group *nerovav1.BlockRec
 
 func (s *settleStream) applyAnswers(answers []entryAnswer, now time.Time) error {
 	d := s.dispatcher
-	if s.block != nil {
-		s.nodeHeight = max(s.nodeHeight, s.block.Header.Height)
-	}
 	hasProgress := false
 	for _, answer := range answers {
 		a := s.sent[answer.entryIndex]
@@ -118,6 +111,9 @@ func (s *settleStream) applyAnswers(answers []entryAnswer, now time.Time) error 
 		default:
 			// The receipt of a hedged copy does not show that this node forwards transactions.
 			hasProgress = hasProgress || !a.isHedged
+			if attempts := a.submission.attempts; a == a.submission.watch && len(attempts) == 1 {
+				attempts[0].stream.recordProgress(now)
+			}
 			d.finishSubmission(a.submission, answer.receipt, nil)
 		}
 	}
@@ -134,34 +130,13 @@ func (s *settleStream) applyRefusal(answer entryAnswer, now time.Time) error {
 		return fmt.Errorf("refusals are repeated for %d entries, but only %d were sent", s.repeatCount, s.nextEntryIndex)
 	}
 	for offset := range uint64(answer.repeatCount) + 1 {
-		if a := s.sent[answer.entryIndex+offset]; a != nil {
+		switch a := s.sent[answer.entryIndex+offset]; a {
+		case nil:
+		case a.submission.watch:
+			a.remove()
+		default:
 			s.dispatcher.handleRefusal(a, answer, now)
 		}
-	}
-	return nil
-}
-
-func (s *settleStream) applyHeartbeat(heartbeat *nerovav1.Heartbeat, now time.Time) error {
-	d, e := s.dispatcher, s.endpoint
-	if err := d.verifier.checkGenesis(heartbeat.GetGenesisHash()); err != nil {
-		return err
-	}
-	s.nodeHeight, s.heartbeatAt, s.heartbeatTimeMs = heartbeat.GetHeight(), now, heartbeat.GetTimeMs()
-	verifiedHeight, _ := d.verifier.history.getProgress()
-	switch {
-	case heartbeat.GetUnavailableReason() != "":
-		s.unavailability = protocol.NewRefusal(protocol.RefusalUnavailable, "%s", heartbeat.GetUnavailableReason())
-	case verifiedHeight > maxHeartbeatLag && heartbeat.GetHeight() < verifiedHeight-maxHeartbeatLag:
-		s.unavailability = newBehindRefusal(heartbeat.GetHeight(), verifiedHeight)
-	default:
-		if s.unavailability = nil; e.failure != nil && !now.Before(e.recoverAt) {
-			e.failure, e.warmAt = nil, now.Add(warmUpHedgeDelays*d.config.HedgeDelay)
-		}
-		return nil
-	}
-	e.markUnhealthy(e.wrapError(s.unavailability), now)
-	for _, submission := range s.removeQueuedAttempts() {
-		d.advanceSubmission(submission, now)
 	}
 	return nil
 }

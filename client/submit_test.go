@@ -144,7 +144,7 @@ func TestSlowNetworkCausesOnlyBudgetedHedges(t *testing.T) {
 	results := submitAll(t.Context(), ledger, transactions)
 	c.waitForPending(1, 5)
 	hedgeCount := len(c.nodes[1].ListReceived())
-	tickCount := int((time.Since(startedAt)-DefaultHedgeDelay)/(DefaultHedgeDelay/ticksPerHedgeDelay)) + 1
+	tickCount := int((time.Since(startedAt)-DefaultHedgeDelay)/ledger.config.computeTickInterval()) + 1
 	require.LessOrEqual(t, hedgeCount, tickCount*hedgesPerTick)
 	c.commitBlocks(1)
 	c.requireReceipts(results, c.GenesisCommittee)

@@ -110,10 +110,9 @@ func (d *dispatcher) checkWithheldRefusal(s *submission, withheld *withheldRefus
 		s.retryAt = now.Add(d.config.computeBackoff())
 	case s.group != nil && s.expiryClaimCount == 0:
 		s.discardRefusal(d.verifier.history.getLatest().Height)
-		// The source may be faulty, so it gets the next copy only if no other node is usable.
-		s.excluded = append(s.excluded, withheld.source)
-		d.addAttempt(s, now)
-		s.excluded = s.excluded[:len(s.excluded)-1]
+		// The source may be faulty, so it gets the next copy only if no other node answers in time.
+		s.avoided, s.avoidedUntil = withheld.source, now.Add(d.config.computeSilenceTimeout())
+		d.advanceSubmission(s, now)
 	}
 }
 

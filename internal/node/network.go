@@ -41,6 +41,8 @@ type network struct {
 	fetcher   *snapshot.Fetcher
 	retainer  *history.Retainer
 	directory *discovery.Directory
+	// health is nil while a snapshot is loaded.
+	health *healthMonitor
 }
 
 func newNetwork(options Options, document *genesis.Document, loop *eventLoop) *network {
@@ -135,6 +137,9 @@ func (n *network) HandleMessage(from protocol.PublicKey, lane transport.Lane, ki
 	case wire.ArchiveMessage:
 		n.retainer.HandleMessage(from, message)
 		return
+	}
+	if n.health != nil {
+		n.health.recordMessage(n.loop.Now(), from)
 	}
 	queue := n.loop.bulk
 	if lane == transport.LaneConsensus {

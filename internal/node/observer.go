@@ -15,6 +15,7 @@ type observer struct{ *Node }
 func (o observer) HandleDecision(certified *protocol.CertifiedHeader, results *chain.Results) {
 	startedAt := time.Now()
 	o.acknowledgedHeight.Store(certified.Header.Height)
+	o.network.health.recordDecision(o.loop.Now(), certified.Header.Height)
 	o.deliveries <- func() {
 		o.waiters.resolveBlock(&blockReceipts{header: certified, results: results.List, tree: results.Tree})
 		o.ObserveStage(stageReceiptDelivery, time.Since(startedAt))
@@ -24,6 +25,7 @@ func (o observer) HandleDecision(certified *protocol.CertifiedHeader, results *c
 func (o observer) HandleCommit(head *chain.Head, executed *chain.Executed) {
 	close(*o.nextCommit.Swap(new(make(chan struct{}))))
 	block := &blockReceipts{header: head.CertifiedHeader, results: executed.Results, tree: executed.ReceiptsTree}
+	o.network.health.recordDecision(o.loop.Now(), head.Header.Height)
 	o.deliveries <- func() {
 		o.waiters.resolveBlock(block) // A waiter may have registered since HandleDecision.
 		o.refuseExpired(head)
@@ -43,6 +45,7 @@ func (o observer) HandleDisputed(ids []protocol.TransactionID) {
 }
 
 func (o observer) HandleAvailability(availability replica.Availability) {
+	o.network.health.recordAvailability(o.loop.Now(), availability)
 	previous := o.availability.Swap(&availability)
 	if previous.Mode != availability.Mode {
 		o.logger.Info("status changed", "status", availability.Mode, "reason", availability.Reason, "height", o.chain.Head().Header.Height)

@@ -75,6 +75,11 @@ func refuseBatch(count int, deliver func([]nodeinfo.Outcome)) (cancel func()) {
 	return func() {}
 }
 
+// GetHealth reports that the node is unavailable.
+func (*Synchronizer) GetHealth() nodeinfo.Health {
+	return nodeinfo.Health{UnavailableReason: newSynchronizingRefusal().Message}
+}
+
 // GetPoolOccupancy reports no limit, so that every transaction is refused as unavailable and none as overloaded.
 func (*Synchronizer) GetPoolOccupancy() (count, limit int) { return 0, math.MaxInt32 }
 

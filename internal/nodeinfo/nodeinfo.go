@@ -38,6 +38,14 @@ type Outcome struct {
 	IsDisputed bool
 }
 
+// Health tells clients whether to use a node. submission.proto describes its fields under Heartbeat.
+type Health struct {
+	// Height is that of the latest receipts.
+	Height                            uint64
+	UnavailableReason, DegradedReason string
+	IsForwardingUncertain             bool
+}
+
 // Mode states whether a node votes, or why it does not.
 type Mode string
 

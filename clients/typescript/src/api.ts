@@ -31,7 +31,14 @@ export interface EncodedBlock {
   results?: string;
 }
 
+export interface Heartbeat {
+  interval_ms?: number;
+  unavailable_reason?: string;
+  degraded_reason?: string;
+}
+
 interface Responses {
+  GetHeartbeat: { heartbeat?: Heartbeat };
   GetGenesis: { checkpoint?: string };
   GetTransitions: { checkpoints?: string[] };
   GetBalance: { proof?: { proof?: string; certified_header?: string } };

@@ -1,4 +1,5 @@
 // Failover between nodes, and the verification of their headers.
+import { setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { TrustedBlock } from "./ancestry.js";
 import { decodeBase64, NodeConnection } from "./api.js";
@@ -6,6 +7,7 @@ import { readCertifiedHeader, type Header } from "./blocks.js";
 import { BlockClock } from "./clock.js";
 import { bytesToHex, decodeExactly } from "./encoding.js";
 import { ApiError, requireValid, VerificationError } from "./errors.js";
+import { HeartbeatMonitor, type Endpoint } from "./heartbeats.js";
 import { verifyStateProof } from "./state.js";
 import { TrustChain } from "./trust.js";
 
@@ -16,7 +18,7 @@ const CONCURRENT_ENDPOINT_COUNT = 4;
 interface PoolOptions {
   genesisHash: string;
   trustedBlock?: TrustedBlock;
-  endpoints: readonly { url: string; token?: string }[];
+  endpoints: readonly Endpoint[];
   timeoutMs: number;
   attemptTimeoutMs: number;
 }
@@ -26,11 +28,13 @@ export class NodePool {
   readonly #options: PoolOptions;
   // Each endpoint has its own chain, so one that omits transitions cannot invalidate another's headers.
   readonly #chains = new Map<string, TrustChain>();
+  readonly #heartbeats: HeartbeatMonitor;
   #preferredIndex = 0;
   #verified: Header | undefined;
 
   constructor(options: PoolOptions) {
     this.#options = options;
+    this.#heartbeats = new HeartbeatMonitor(options.endpoints);
   }
 
   /** The highest block that was verified. */
@@ -51,20 +55,37 @@ export class NodePool {
     const { endpoints, timeoutMs, attemptTimeoutMs } = this.#options;
     const deadline = performance.now() + timeoutMs;
     const permanentlyFailedIndexes = new Set<number>();
-    const firstIndex = this.#preferredIndex;
-    for (let attemptCount = 0; ; attemptCount++) {
-      const index = (firstIndex + attemptCount) % endpoints.length;
-      if (attemptCount > 0 && index === firstIndex) await sleep(RETRY_DELAY_MS * (1 + Math.random()));
+    for (let attemptCount = 0, nextIndex = this.#preferredIndex; ; attemptCount++) {
+      if (attemptCount > 0 && attemptCount % endpoints.length === 0)
+        await sleep(RETRY_DELAY_MS * (1 + Math.random()));
+      const index = nextIndex;
+      nextIndex = (index + 1) % endpoints.length;
       const { url, token } = endpoints[index]!;
-      const remainingMs = Math.max(1, Math.ceil(deadline - performance.now()));
+      const attempt = new AbortController();
+      setMaxListeners(0, attempt.signal); // Each probe listens.
+      const limitMs = Math.min(attemptTimeoutMs, Math.max(1, Math.ceil(deadline - performance.now())));
+      const timer = setTimeout(
+        () => attempt.abort(new Error(`${url} did not answer within ${limitMs} ms`)),
+        limitMs,
+      );
+      if (endpoints.length > 1)
+        this.#heartbeats.waitForFailover(index, attempt.signal).then(
+          (substituteIndex) => {
+            this.#preferredIndex = nextIndex = substituteIndex;
+            attempt.abort(new Error(`${url} is silent or unhealthy`));
+          },
+          () => {}, // The attempt has ended.
+        );
       try {
-        const signal = AbortSignal.timeout(Math.min(attemptTimeoutMs, remainingMs));
-        const result = await runAttempt(new NodeConnection(url, token, signal));
+        const result = await runAttempt(new NodeConnection(url, token, attempt.signal));
         this.#preferredIndex = index;
         return result;
       } catch (error) {
         if (isPermanentFailure(error)) permanentlyFailedIndexes.add(index);
         if (permanentlyFailedIndexes.size === endpoints.length || performance.now() >= deadline) throw error;
+      } finally {
+        clearTimeout(timer);
+        attempt.abort();
       }
     }
   }

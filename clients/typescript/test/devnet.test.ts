@@ -505,6 +505,27 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     );
   });
 
+  await context.test("a failover from a paused node sends to no other silent one", async (context) => {
+    const silentUrls = [];
+    const receivedPaths: string[] = [];
+    for (let count = 0; count < 10; count++) {
+      const server = createServer((request) => receivedPaths.push(request.url!)).listen(0, "127.0.0.1");
+      await once(server, "listening");
+      context.after(() => server.close().closeAllConnections());
+      silentUrls.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+    }
+    const options = { attemptTimeoutMs: 60_000, timeoutMs: 60_000 };
+    const failoverClient = createClient([urls[0], ...silentUrls, urls[1]], options);
+    await getPayeeBalance(failoverClient);
+    process.kill(network.validators[0]!.process_id, "SIGSTOP");
+    context.after(() => process.kill(network.validators[0]!.process_id, "SIGCONT"));
+    assert.equal((await failoverClient.submitTransaction(await signTransfer())).code, "succeeded");
+    assert.deepEqual(
+      receivedPaths.filter((path) => !path.endsWith("/GetHeartbeat")),
+      [],
+    );
+  });
+
   await context.test("the client fails over from a killed node", async () => {
     process.kill(network.validators[0]!.process_id, "SIGKILL");
     assert.equal((await createClient(urls).submitTransaction(await signTransfer())).code, "succeeded");

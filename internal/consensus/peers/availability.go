@@ -20,6 +20,8 @@ type Availability struct {
 	// CurrentUntil is the monotonic time until which the head counts as current.
 	// Being a deadline, it also expires while the process is paused.
 	CurrentUntil time.Duration
+	// CertifiedHeight is the highest height whose commit certificate the node has seen.
+	CertifiedHeight uint64
 	// IsDrained means that a draining node can stop without failing a round or a client.
 	IsDrained bool
 }

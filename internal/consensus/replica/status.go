@@ -20,6 +20,9 @@ func (r *Replica) announceOffer() {
 func (r *Replica) publishAvailability() {
 	availability, effects := r.computeAvailability()
 	r.perform(effects)
+	if availability.CertifiedHeight = r.head.Header.Height; r.machine.CommitCertificate() != nil {
+		availability.CertifiedHeight = r.current.Height()
+	}
 	if r.table.IsDraining() {
 		availability.IsDrained = availability.CurrentUntil == 0 || (r.config.Pool.Len() == 0 && !r.pacemaker.IsProposer() && !r.pacemaker.IsNextProposer())
 		availability.Mode, availability.Reason = nodeinfo.ModeDraining, "the node is shutting down"

@@ -25,6 +25,8 @@ type Backend interface {
 	// GetPoolOccupancy returns the number of pending transactions and its current limit.
 	GetPoolOccupancy() (count, limit int)
 
+	// GetHealth is called for every heartbeat, and must not block.
+	GetHealth() nodeinfo.Health
 	GetStatus() nodeinfo.Status
 	GetSystem() *rules.System
 	GetGenesis() protocol.Checkpoint

@@ -75,7 +75,7 @@ type Limits struct {
 	ReadTimeout time.Duration
 	// WriteTimeout ends a call whose client does not read a response.
 	WriteTimeout time.Duration
-	// HeartbeatInterval is the longest silence of a stream with pending entries.
+	// HeartbeatInterval applies to a stream with pending entries, while there are few of those.
 	HeartbeatInterval time.Duration
 }
 
@@ -93,7 +93,6 @@ func NewDefaultLimits() Limits {
 		GetSpareCoreCount: func() float64 { return meter.getHeadroom() * targetUtilization * float64(parallel.WorkerCount()) },
 		GetMaxConnections: computeMaxConnections, MaxUnauthenticated: maxConnections / 8, MaxUnauthenticatedPerAddress: 512,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
-		// Above the block interval, so that a busy stream needs no heartbeat.
-		HeartbeatInterval: 1250 * time.Millisecond,
+		HeartbeatInterval: 150 * time.Millisecond,
 	}
 }

@@ -30,6 +30,7 @@ var routes = map[string]route{
 	// A Settle stream may only wait for IDs; its transactions need ScopeSubmit.
 	nerovav1connect.LedgerServiceSettleProcedure:           {scopes: credentials.ScopeRead, isSettlement: true, isRequestStream: true},
 	nerovav1connect.LedgerServiceWaitForReceiptsProcedure:  {scopes: credentials.ScopeRead, isSettlement: true},
+	nerovav1connect.LedgerServiceGetHeartbeatProcedure:     {scopes: credentials.ScopeRead, isSettlement: true},
 	nerovav1connect.LedgerServiceStreamBlocksProcedure:     {scopes: credentials.ScopeRead},
 	nerovav1connect.LedgerServiceGetAssetsProcedure:        {scopes: credentials.ScopeRead, isPage: true},
 	nerovav1connect.LedgerServiceGetKeyStatusesProcedure:   {scopes: credentials.ScopeRead, isPage: true},

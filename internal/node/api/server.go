@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
@@ -46,6 +47,8 @@ type service struct {
 	genesisHash string
 	// statements is nil unless the node keeps the index.
 	statements StatementReader
+	// heartbeatRecipientCount is the number of streams whose next heartbeat is scheduled.
+	heartbeatRecipientCount atomic.Int64
 }
 
 // NewServer returns a server with the default limits.

@@ -12,9 +12,6 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
-// minHeartbeatInterval bounds the rate of requested heartbeats.
-const minHeartbeatInterval = 2 * time.Millisecond
-
 type settleCall = connect.BidiStream[nerovav1.SettleRequest, nerovav1.SettleResponse]
 
 // settleStream is one Settle call. The handler's goroutine receives requests, a
@@ -25,6 +22,10 @@ type settleStream struct {
 	call    *settleCall
 	entries *tracker
 	encoder outcomeEncoder
+	// The sending goroutine owns the next two fields. heartbeatInterval is what the last heartbeat announced.
+	heartbeatInterval time.Duration
+	// heartbeatDue is nil unless a heartbeat is scheduled.
+	heartbeatDue <-chan time.Time
 
 	heartbeatRequested chan struct{}
 	// responseSent signals that the queue has shrunk.
@@ -133,22 +134,24 @@ func (s *settleStream) pauseReading(ctx context.Context, delay time.Duration) er
 // sendResponses runs until every entry of a complete request stream is answered.
 func (s *settleStream) sendResponses(ctx context.Context) error {
 	requestsDone := s.requestsDone
-	var heartbeatDue <-chan time.Time
+	defer s.unscheduleHeartbeat()
 	for err := s.sendHeartbeat(); ; {
 		queuedCount, hasPending := s.entries.getState()
 		if err != nil || (requestsDone == nil && !hasPending && queuedCount == 0) {
 			return err
 		}
-		if hasPending && heartbeatDue == nil {
-			heartbeatDue = time.After(s.service.limits.HeartbeatInterval)
+		if hasPending && s.heartbeatDue == nil {
+			s.heartbeatDue = time.After(s.heartbeatInterval)
+			s.service.heartbeatRecipientCount.Add(1)
 		}
 		select {
 		case <-s.entries.changed:
-			if queuedCount, _ := s.entries.getState(); queuedCount > 0 {
-				heartbeatDue, err = nil, s.sendOutcomes()
+			err = s.sendOutcomes()
+		case <-s.heartbeatDue:
+			s.unscheduleHeartbeat()
+			if _, hasPending := s.entries.getState(); hasPending {
+				err = s.sendHeartbeat()
 			}
-		case <-heartbeatDue:
-			heartbeatDue, err = nil, s.sendHeartbeat()
 		case <-s.heartbeatRequested:
 			err = s.sendHeartbeat()
 			time.Sleep(minHeartbeatInterval)
@@ -189,5 +192,14 @@ func (s *settleStream) sendResponse(response *nerovav1.SettleResponse) error {
 }
 
 func (s *settleStream) sendHeartbeat() error {
-	return s.call.Send(&nerovav1.SettleResponse{Heartbeat: s.service.buildHeartbeat()})
+	heartbeat := s.service.buildHeartbeat()
+	s.heartbeatInterval = time.Duration(heartbeat.GetIntervalMs()) * time.Millisecond
+	return s.call.Send(&nerovav1.SettleResponse{Heartbeat: heartbeat})
+}
+
+func (s *settleStream) unscheduleHeartbeat() {
+	if s.heartbeatDue != nil {
+		s.heartbeatDue = nil
+		s.service.heartbeatRecipientCount.Add(-1)
+	}
 }

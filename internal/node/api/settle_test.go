@@ -58,6 +58,23 @@ func TestIdleStreamOutlastsTimeoutsAndSendsHeartbeats(t *testing.T) {
 	}
 }
 
+func TestHeartbeatIntervalGrowsWithTheNumberOfWaitingStreams(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	waitForInterval := func(expectedMs uint32) {
+		apitest.WaitUntil(t, func() bool {
+			response, err := f.service.GetHeartbeat(t.Context(), &nerovav1.GetHeartbeatRequest{})
+			return err == nil && response.GetHeartbeat().GetIntervalMs() == expectedMs
+		})
+	}
+	for _, transfer := range f.encodeTransfers(796) {
+		require.NoError(t, f.openStream(f.service).Send(&nerovav1.SettleRequest{Transactions: [][]byte{transfer}}))
+	}
+	waitForInterval(200)
+	f.CommitBlock(apitest.BlockOptions{})
+	waitForInterval(150)
+}
+
 func TestInFlightLimitSpansCallsAndIsReleased(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, func(_ *config.API, limits *api.Limits) { limits.MaxInFlight = 2 })

@@ -35,7 +35,7 @@ func (s *service) GetStatement(ctx context.Context, request *nerovav1.GetStateme
 		return nil, s.convertError(ctx, err)
 	}
 	// A node that is behind would present an old statement as complete.
-	if reason := s.buildHeartbeat().GetUnavailableReason(); reason != "" {
+	if reason := s.backend.GetHealth().UnavailableReason; reason != "" {
 		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalUnavailable, "%s", reason))
 	} else if s.statements == nil {
 		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalNotIndexed, "node keeps no statement index: see statements.enabled in its config.toml"))

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"time"
 
 	"nerova.example/ledger/internal/nodeinfo"
@@ -72,19 +71,4 @@ func findOperatorAndPower(validators *protocol.ValidatorSet, key protocol.Public
 
 func convertToMilliseconds(duration time.Duration) float64 {
 	return float64(duration.Microseconds()) / 1000
-}
-
-func (s *service) buildHeartbeat() *nerovav1.Heartbeat {
-	status := s.backend.GetStatus()
-	heartbeat := &nerovav1.Heartbeat{GenesisHash: s.genesisHash, Height: status.Header.Height}
-	heartbeat.TimeMs = max(status.Header.TimeMs, uint64(time.Now().UnixMilli()))
-	switch status.Mode {
-	case nodeinfo.ModeVoting, nodeinfo.ModeFollowing, nodeinfo.ModeFenced, nodeinfo.ModeDuplicateKey:
-		if !status.IsCurrent {
-			heartbeat.UnavailableReason = "node is behind or disconnected from a quorum"
-		}
-	default:
-		heartbeat.UnavailableReason = fmt.Sprintf("node mode is %s", status.Mode)
-	}
-	return heartbeat
 }

@@ -458,8 +458,7 @@ func (x *SettleRequest) GetMaxBlockTimeMs() uint64 {
 type SettleResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes *Outcomes              `protobuf:"bytes,1,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// Set in the first response, on request, and whenever entries have been
-	// pending for 1.25 s without a response.
+	// Set in the first response, on request, and periodically while entries are pending.
 	Heartbeat     *Heartbeat `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -517,9 +516,17 @@ type Heartbeat struct {
 	// Why the node admits no transactions. Empty if it admits them.
 	UnavailableReason string `protobuf:"bytes,3,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
 	// The later of the node's clock and its last block time, in Unix milliseconds.
-	TimeMs        uint64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeMs uint64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The longest time until the next heartbeat while entries are pending. It is 0 before
+	// release 5, whose nodes send one after 1.25 s without a response.
+	IntervalMs uint32 `protobuf:"varint,5,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	// Why another node would return receipts sooner, although this one admits transactions.
+	DegradedReason string `protobuf:"bytes,6,opt,name=degraded_reason,json=degradedReason,proto3" json:"degraded_reason,omitempty"`
+	// With degraded_reason: pending transactions may not reach a proposer, so send them to
+	// another node too. Otherwise it is enough to await their IDs there.
+	IsForwardingUncertain bool `protobuf:"varint,7,opt,name=is_forwarding_uncertain,json=isForwardingUncertain,proto3" json:"is_forwarding_uncertain,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -580,6 +587,117 @@ func (x *Heartbeat) GetTimeMs() uint64 {
 	return 0
 }
 
+func (x *Heartbeat) GetIntervalMs() uint32 {
+	if x != nil {
+		return x.IntervalMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetDegradedReason() string {
+	if x != nil {
+		return x.DegradedReason
+	}
+	return ""
+}
+
+func (x *Heartbeat) GetIsForwardingUncertain() bool {
+	if x != nil {
+		return x.IsForwardingUncertain
+	}
+	return false
+}
+
+type GetHeartbeatRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node answers after this delay, at most 1.25 s. A delay of 100 ms or more
+	// exempts the call from the client's share of CPU time.
+	DelayMs       uint32 `protobuf:"varint,1,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHeartbeatRequest) Reset() {
+	*x = GetHeartbeatRequest{}
+	mi := &file_nerova_v1_submission_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHeartbeatRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHeartbeatRequest) ProtoMessage() {}
+
+func (x *GetHeartbeatRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_submission_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHeartbeatRequest.ProtoReflect.Descriptor instead.
+func (*GetHeartbeatRequest) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_submission_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetHeartbeatRequest) GetDelayMs() uint32 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+type GetHeartbeatResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Heartbeat     *Heartbeat             `protobuf:"bytes,1,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHeartbeatResponse) Reset() {
+	*x = GetHeartbeatResponse{}
+	mi := &file_nerova_v1_submission_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHeartbeatResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHeartbeatResponse) ProtoMessage() {}
+
+func (x *GetHeartbeatResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_submission_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHeartbeatResponse.ProtoReflect.Descriptor instead.
+func (*GetHeartbeatResponse) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_submission_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetHeartbeatResponse) GetHeartbeat() *Heartbeat {
+	if x != nil {
+		return x.Heartbeat
+	}
+	return nil
+}
+
 // Outcomes answers entries. Each entry gets one receipt or one refusal.
 type Outcomes struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -595,7 +713,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_nerova_v1_submission_proto_msgTypes[9]
+	mi := &file_nerova_v1_submission_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +725,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_submission_proto_msgTypes[9]
+	mi := &file_nerova_v1_submission_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +738,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_submission_proto_rawDescGZIP(), []int{9}
+	return file_nerova_v1_submission_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcomes) GetBlocks() []*BlockReceipts {
@@ -664,7 +782,7 @@ type BlockReceipts struct {
 
 func (x *BlockReceipts) Reset() {
 	*x = BlockReceipts{}
-	mi := &file_nerova_v1_submission_proto_msgTypes[10]
+	mi := &file_nerova_v1_submission_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +794,7 @@ func (x *BlockReceipts) String() string {
 func (*BlockReceipts) ProtoMessage() {}
 
 func (x *BlockReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_submission_proto_msgTypes[10]
+	mi := &file_nerova_v1_submission_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +807,7 @@ func (x *BlockReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockReceipts.ProtoReflect.Descriptor instead.
 func (*BlockReceipts) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_submission_proto_rawDescGZIP(), []int{10}
+	return file_nerova_v1_submission_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BlockReceipts) GetHeight() uint64 {
@@ -733,7 +851,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_nerova_v1_submission_proto_msgTypes[11]
+	mi := &file_nerova_v1_submission_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +863,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_submission_proto_msgTypes[11]
+	mi := &file_nerova_v1_submission_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +876,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_submission_proto_rawDescGZIP(), []int{11}
+	return file_nerova_v1_submission_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Receipt) GetEntryIndex() uint64 {
@@ -832,7 +950,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_nerova_v1_submission_proto_msgTypes[12]
+	mi := &file_nerova_v1_submission_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +962,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_submission_proto_msgTypes[12]
+	mi := &file_nerova_v1_submission_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +975,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_submission_proto_rawDescGZIP(), []int{12}
+	return file_nerova_v1_submission_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Refusal) GetEntryIndex() uint64 {
@@ -961,12 +1079,20 @@ const file_nerova_v1_submission_proto_rawDesc = "" +
 	"\x11max_block_time_ms\x18\x03 \x01(\x04R\x0emaxBlockTimeMs\"u\n" +
 	"\x0eSettleResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x01(\v2\x13.nerova.v1.OutcomesR\boutcomes\x122\n" +
-	"\theartbeat\x18\x02 \x01(\v2\x14.nerova.v1.HeartbeatR\theartbeat\"\x8e\x01\n" +
+	"\theartbeat\x18\x02 \x01(\v2\x14.nerova.v1.HeartbeatR\theartbeat\"\x90\x02\n" +
 	"\tHeartbeat\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\tR\vgenesisHash\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12-\n" +
 	"\x12unavailable_reason\x18\x03 \x01(\tR\x11unavailableReason\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\xc5\x01\n" +
+	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\x12\x1f\n" +
+	"\vinterval_ms\x18\x05 \x01(\rR\n" +
+	"intervalMs\x12'\n" +
+	"\x0fdegraded_reason\x18\x06 \x01(\tR\x0edegradedReason\x126\n" +
+	"\x17is_forwarding_uncertain\x18\a \x01(\bR\x15isForwardingUncertain\"0\n" +
+	"\x13GetHeartbeatRequest\x12\x19\n" +
+	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\"J\n" +
+	"\x14GetHeartbeatResponse\x122\n" +
+	"\theartbeat\x18\x01 \x01(\v2\x14.nerova.v1.HeartbeatR\theartbeat\"\xc5\x01\n" +
 	"\bOutcomes\x120\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x18.nerova.v1.BlockReceiptsR\x06blocks\x12.\n" +
 	"\brefusals\x18\x02 \x03(\v2\x12.nerova.v1.RefusalR\brefusals\x124\n" +
@@ -1010,7 +1136,7 @@ func file_nerova_v1_submission_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_submission_proto_rawDescData
 }
 
-var file_nerova_v1_submission_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_nerova_v1_submission_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_nerova_v1_submission_proto_goTypes = []any{
 	(*SubmitRequest)(nil),           // 0: nerova.v1.SubmitRequest
 	(*SubmitResponse)(nil),          // 1: nerova.v1.SubmitResponse
@@ -1021,24 +1147,27 @@ var file_nerova_v1_submission_proto_goTypes = []any{
 	(*SettleRequest)(nil),           // 6: nerova.v1.SettleRequest
 	(*SettleResponse)(nil),          // 7: nerova.v1.SettleResponse
 	(*Heartbeat)(nil),               // 8: nerova.v1.Heartbeat
-	(*Outcomes)(nil),                // 9: nerova.v1.Outcomes
-	(*BlockReceipts)(nil),           // 10: nerova.v1.BlockReceipts
-	(*Receipt)(nil),                 // 11: nerova.v1.Receipt
-	(*Refusal)(nil),                 // 12: nerova.v1.Refusal
+	(*GetHeartbeatRequest)(nil),     // 9: nerova.v1.GetHeartbeatRequest
+	(*GetHeartbeatResponse)(nil),    // 10: nerova.v1.GetHeartbeatResponse
+	(*Outcomes)(nil),                // 11: nerova.v1.Outcomes
+	(*BlockReceipts)(nil),           // 12: nerova.v1.BlockReceipts
+	(*Receipt)(nil),                 // 13: nerova.v1.Receipt
+	(*Refusal)(nil),                 // 14: nerova.v1.Refusal
 }
 var file_nerova_v1_submission_proto_depIdxs = []int32{
-	9,  // 0: nerova.v1.SubmitBatchResponse.outcomes:type_name -> nerova.v1.Outcomes
-	9,  // 1: nerova.v1.WaitForReceiptsResponse.outcomes:type_name -> nerova.v1.Outcomes
-	9,  // 2: nerova.v1.SettleResponse.outcomes:type_name -> nerova.v1.Outcomes
+	11, // 0: nerova.v1.SubmitBatchResponse.outcomes:type_name -> nerova.v1.Outcomes
+	11, // 1: nerova.v1.WaitForReceiptsResponse.outcomes:type_name -> nerova.v1.Outcomes
+	11, // 2: nerova.v1.SettleResponse.outcomes:type_name -> nerova.v1.Outcomes
 	8,  // 3: nerova.v1.SettleResponse.heartbeat:type_name -> nerova.v1.Heartbeat
-	10, // 4: nerova.v1.Outcomes.blocks:type_name -> nerova.v1.BlockReceipts
-	12, // 5: nerova.v1.Outcomes.refusals:type_name -> nerova.v1.Refusal
-	11, // 6: nerova.v1.BlockReceipts.receipts:type_name -> nerova.v1.Receipt
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 4: nerova.v1.GetHeartbeatResponse.heartbeat:type_name -> nerova.v1.Heartbeat
+	12, // 5: nerova.v1.Outcomes.blocks:type_name -> nerova.v1.BlockReceipts
+	14, // 6: nerova.v1.Outcomes.refusals:type_name -> nerova.v1.Refusal
+	13, // 7: nerova.v1.BlockReceipts.receipts:type_name -> nerova.v1.Receipt
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_submission_proto_init() }
@@ -1052,7 +1181,7 @@ func file_nerova_v1_submission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_submission_proto_rawDesc), len(file_nerova_v1_submission_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

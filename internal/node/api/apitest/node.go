@@ -18,6 +18,8 @@ type Behavior struct {
 	// Mode and Reason appear in the status. The default is voting.
 	Mode   nodeinfo.Mode
 	Reason string
+	// Health is reported with the height of the node, and with the unavailability that Mode implies.
+	Health nodeinfo.Health
 	// Refusal answers every submitted transaction.
 	Refusal *protocol.Refusal
 	// IsCensoring admits transactions and never forwards them.
@@ -209,6 +211,15 @@ func (n *Node) GetStatus() nodeinfo.Status {
 		IsCurrent: true, Header: n.getHeader(n.getHeight()).Header,
 		Peers: []nodeinfo.Peer{{PublicKey: n.network.committee.Set.At(2).PublicKey, IsConnected: true}},
 	}
+}
+
+func (n *Node) GetHealth() nodeinfo.Health {
+	defer n.lock()()
+	health := n.behavior.Health
+	if health.Height = uint64(n.getHeight()); cmp.Or(n.behavior.Mode, nodeinfo.ModeVoting) != nodeinfo.ModeVoting {
+		health.UnavailableReason = "node mode is " + string(n.behavior.Mode)
+	}
+	return health
 }
 
 func (n *Node) GetSystem() *rules.System {

@@ -5,12 +5,14 @@
 package nerovav1connect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
-	v1 "nerova.example/ledger/proto/nerova/v1"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+
+	v1 "nerova.example/ledger/proto/nerova/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -43,6 +45,9 @@ const (
 	// LedgerServiceWaitForReceiptsProcedure is the fully-qualified name of the LedgerService's
 	// WaitForReceipts RPC.
 	LedgerServiceWaitForReceiptsProcedure = "/nerova.v1.LedgerService/WaitForReceipts"
+	// LedgerServiceGetHeartbeatProcedure is the fully-qualified name of the LedgerService's
+	// GetHeartbeat RPC.
+	LedgerServiceGetHeartbeatProcedure = "/nerova.v1.LedgerService/GetHeartbeat"
 	// LedgerServiceGetBalanceProcedure is the fully-qualified name of the LedgerService's GetBalance
 	// RPC.
 	LedgerServiceGetBalanceProcedure = "/nerova.v1.LedgerService/GetBalance"
@@ -82,6 +87,8 @@ type LedgerServiceClient interface {
 	Settle(context.Context) (*connect.BidiStreamForClientSimple[v1.SettleRequest, v1.SettleResponse], error)
 	// WaitForReceipts waits for transactions that were submitted to any node.
 	WaitForReceipts(context.Context, *v1.WaitForReceiptsRequest) (*v1.WaitForReceiptsResponse, error)
+	// GetHeartbeat returns the heartbeat of a Settle stream to a client that has none.
+	GetHeartbeat(context.Context, *v1.GetHeartbeatRequest) (*v1.GetHeartbeatResponse, error)
 	// GetBalance returns a balance with its proof.
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	// GetAssets returns the assets with their proof.
@@ -139,6 +146,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceWaitForReceiptsProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("WaitForReceipts")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getHeartbeat: connect.NewClient[v1.GetHeartbeatRequest, v1.GetHeartbeatResponse](
+			httpClient,
+			baseURL+LedgerServiceGetHeartbeatProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetHeartbeat")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -220,6 +234,7 @@ type ledgerServiceClient struct {
 	submitBatch      *connect.Client[v1.SubmitBatchRequest, v1.SubmitBatchResponse]
 	settle           *connect.Client[v1.SettleRequest, v1.SettleResponse]
 	waitForReceipts  *connect.Client[v1.WaitForReceiptsRequest, v1.WaitForReceiptsResponse]
+	getHeartbeat     *connect.Client[v1.GetHeartbeatRequest, v1.GetHeartbeatResponse]
 	getBalance       *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
 	getAssets        *connect.Client[v1.GetAssetsRequest, v1.GetAssetsResponse]
 	getState         *connect.Client[v1.GetStateRequest, v1.GetStateResponse]
@@ -258,6 +273,15 @@ func (c *ledgerServiceClient) Settle(ctx context.Context) (*connect.BidiStreamFo
 // WaitForReceipts calls nerova.v1.LedgerService.WaitForReceipts.
 func (c *ledgerServiceClient) WaitForReceipts(ctx context.Context, req *v1.WaitForReceiptsRequest) (*v1.WaitForReceiptsResponse, error) {
 	response, err := c.waitForReceipts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetHeartbeat calls nerova.v1.LedgerService.GetHeartbeat.
+func (c *ledgerServiceClient) GetHeartbeat(ctx context.Context, req *v1.GetHeartbeatRequest) (*v1.GetHeartbeatResponse, error) {
+	response, err := c.getHeartbeat.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -360,6 +384,8 @@ type LedgerServiceHandler interface {
 	Settle(context.Context, *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error
 	// WaitForReceipts waits for transactions that were submitted to any node.
 	WaitForReceipts(context.Context, *v1.WaitForReceiptsRequest) (*v1.WaitForReceiptsResponse, error)
+	// GetHeartbeat returns the heartbeat of a Settle stream to a client that has none.
+	GetHeartbeat(context.Context, *v1.GetHeartbeatRequest) (*v1.GetHeartbeatResponse, error)
 	// GetBalance returns a balance with its proof.
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	// GetAssets returns the assets with their proof.
@@ -413,6 +439,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceWaitForReceiptsProcedure,
 		svc.WaitForReceipts,
 		connect.WithSchema(ledgerServiceMethods.ByName("WaitForReceipts")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetHeartbeatHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetHeartbeatProcedure,
+		svc.GetHeartbeat,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetHeartbeat")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -495,6 +528,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceSettleHandler.ServeHTTP(w, r)
 		case LedgerServiceWaitForReceiptsProcedure:
 			ledgerServiceWaitForReceiptsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetHeartbeatProcedure:
+			ledgerServiceGetHeartbeatHandler.ServeHTTP(w, r)
 		case LedgerServiceGetBalanceProcedure:
 			ledgerServiceGetBalanceHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAssetsProcedure:
@@ -538,6 +573,10 @@ func (UnimplementedLedgerServiceHandler) Settle(context.Context, *connect.BidiSt
 
 func (UnimplementedLedgerServiceHandler) WaitForReceipts(context.Context, *v1.WaitForReceiptsRequest) (*v1.WaitForReceiptsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.WaitForReceipts is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetHeartbeat(context.Context, *v1.GetHeartbeatRequest) (*v1.GetHeartbeatResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.GetHeartbeat is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error) {
