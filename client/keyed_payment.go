@@ -154,12 +154,12 @@ func (c *Client) submitAndResolve(ctx context.Context, operation protocol.Operat
 	case code == protocol.ResultSucceeded:
 		result.Status, result.Consumer = PaymentPaid, &committed
 	case code == protocol.ResultKeyConsumed:
-		resolutions, err := c.resolvePayments(ctx, contents.Account, []payment.Payment{contents})
+		resolution, err := c.resolvePayment(ctx, contents)
 		if err != nil {
 			result.Status = PaymentConsumed
 			return result, fmt.Errorf("%w: %s", ErrPaymentConsumed, err.Error())
 		}
-		result.Resolution = resolutions[0]
+		result.Resolution = resolution
 	}
 	result.IsPaid = result.Status == PaymentPaid
 	switch result.Status {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
@@ -48,16 +49,29 @@ type Resolution struct {
 // The state records one height for keyed.RangeSize keys of a series. That always locates
 // the consumer of a payment ID's key, but only the latest consumers of a shared range.
 func (c *Client) ResolvePayments(ctx context.Context, account protocol.Address, operations []protocol.Operation) ([]Resolution, error) {
-	payments := make([]payment.Payment, len(operations))
-	for index, operation := range operations {
-		var err error
-		if payments[index], err = payment.DecodeOperation(operation, account); err != nil {
-			return nil, fmt.Errorf("operations[%d]: %w", index, err)
-		} else if owner := payments[index].Account; owner != account {
-			return nil, fmt.Errorf("the key of operations[%d] belongs to account %s, expected %s", index, owner, account)
-		}
+	resolutions := make([]Resolution, len(operations))
+	err := c.VisitPayments(ctx, account, len(operations), func(index int) protocol.Operation { return operations[index] },
+		func(index int, resolution Resolution) { resolutions[index] = resolution })
+	if err != nil {
+		return nil, err
 	}
-	return c.resolvePayments(ctx, account, payments)
+	return resolutions, nil
+}
+
+// VisitPayments is ResolvePayments for a count whose receipts should not all be in memory.
+// It calls visit once for each index, in no fixed order, and neither function concurrently.
+func (c *Client) VisitPayments(
+	ctx context.Context, account protocol.Address, count int, getOperation func(index int) protocol.Operation, visit func(index int, resolution Resolution),
+) error {
+	return c.visitPayments(ctx, account, count, func(index int) (payment.Payment, error) {
+		decoded, err := payment.DecodeOperation(getOperation(index), account)
+		if err != nil {
+			return decoded, fmt.Errorf("operations[%d]: %w", index, err)
+		} else if decoded.Account != account {
+			return decoded, fmt.Errorf("the key of operations[%d] belongs to account %s, expected %s", index, decoded.Account, account)
+		}
+		return decoded, nil
+	}, visit)
 }
 
 // ResolveTransaction is ResolvePayments for the payment in body.
@@ -66,50 +80,75 @@ func (c *Client) ResolveTransaction(ctx context.Context, body protocol.Body) (Re
 	if err != nil {
 		return Resolution{}, err
 	}
-	resolutions, err := c.resolvePayments(ctx, decoded.Account, []payment.Payment{decoded})
-	if err != nil {
-		return Resolution{}, err
-	}
-	return resolutions[0], nil
+	return c.resolvePayment(ctx, decoded)
 }
 
-func (c *Client) resolvePayments(ctx context.Context, account protocol.Address, payments []payment.Payment) ([]Resolution, error) {
-	keys := make([]protocol.IdempotencyKey, len(payments))
-	for index := range payments {
-		keys[index] = payments[index].Key
+func (c *Client) resolvePayment(ctx context.Context, contents payment.Payment) (result Resolution, err error) {
+	err = c.visitPayments(ctx, contents.Account, 1, func(int) (payment.Payment, error) { return contents, nil },
+		func(_ int, resolution Resolution) { result = resolution })
+	return result, err
+}
+
+func (c *Client) visitPayments(
+	ctx context.Context, account protocol.Address, count int, getPayment func(index int) (payment.Payment, error), visit func(int, Resolution),
+) error {
+	keys := make([]protocol.IdempotencyKey, count)
+	for index := range keys {
+		contents, err := getPayment(index)
+		if err != nil {
+			return err
+		}
+		keys[index] = contents.Key
 	}
-	statuses, err := c.GetKeyStatuses(ctx, account, keys)
+	statuses, err := c.getKeyStatusesConcurrently(ctx, account, keys)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	resolutions, indexesByHeight := make([]Resolution, len(keys)), map[uint64][]int{}
+	indexesByHeight := map[uint64][]int{}
 	for index, status := range statuses {
-		resolutions[index].Block = status.Block
 		switch status.Status {
 		case keyed.StatusOpen:
-			resolutions[index].Status = PaymentOpen
+			visit(index, Resolution{Status: PaymentOpen, Block: status.Block})
 		case keyed.StatusCanceled:
-			resolutions[index].Status = PaymentCanceled
+			visit(index, Resolution{Status: PaymentCanceled, Block: status.Block})
 		case keyed.StatusConsumed:
-			resolutions[index].Status = PaymentConsumed
 			indexesByHeight[status.LastWriteHeight] = append(indexesByHeight[status.LastWriteHeight], index)
 		}
 	}
 	for _, height := range slices.Sorted(maps.Keys(indexesByHeight)) {
 		consumers, err := c.fetchConsumers(ctx, account, height)
 		if err != nil {
-			return nil, fmt.Errorf("read the block at height %d: %w", height, err)
+			return fmt.Errorf("read the block at height %d: %w", height, err)
 		}
 		for _, index := range indexesByHeight[height] {
+			resolution := Resolution{Status: PaymentConsumed, Block: statuses[index].Block}
 			if found, isFound := consumers[keys[index]]; isFound {
-				resolutions[index].Status, resolutions[index].Consumer = PaymentConflict, found.copyTransaction()
-				if found.contents.HasSameContents(payments[index]) {
-					resolutions[index].Status = PaymentPaid
+				resolution.Status, resolution.Consumer = PaymentConflict, found.copyTransaction()
+				if contents, err := getPayment(index); err != nil {
+					return err
+				} else if found.contents.HasSameContents(contents) {
+					resolution.Status = PaymentPaid
 				}
 			}
+			visit(index, resolution)
 		}
 	}
-	return resolutions, nil
+	return nil
+}
+
+func (c *Client) getKeyStatusesConcurrently(ctx context.Context, account protocol.Address, keys []protocol.IdempotencyKey) ([]KeyStatus, error) {
+	const maxConcurrentCalls = 8
+	statuses := make([]KeyStatus, len(keys))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentCalls)
+	for start := 0; start < len(keys); start += maxKeysPerCall {
+		group.Go(func() error {
+			page, err := c.GetKeyStatuses(ctx, account, keys[start:min(start+maxKeysPerCall, len(keys))])
+			copy(statuses[start:], page)
+			return err
+		})
+	}
+	return statuses, group.Wait()
 }
 
 // keyConsumer is the successful payment at index in block.

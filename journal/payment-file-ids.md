@@ -27,6 +27,19 @@ The payer names each payment, and the key is a hash of that name alone. A wrong 
 
 A run still reads only a sample of 1,024 keys of a large new file. A conflict outside the sample is found after the other rows were sent. Shifted IDs close many keys, so the sample finds those.
 
+## The cost of comparing contents
+
+Paying 200,000 rows took about as long as in release 4. The worst gap was a copy of a paid file, which now reads blocks: 730 MiB against 135. The first version resolved chunks of rows concurrently, each holding its receipts and reading its own blocks. I expected smaller chunks to fix that, but they only traded memory for repeated blocks, which is quadratic for a shuffled file. One run each, on 4 shared cores:
+
+| Concurrent chunks × rows | In order | Shuffled |
+|---|---|---|
+| 8 × 25,000 | 10.4 s of CPU, 729 MiB | 20.9 s, 934 MiB |
+| 8 × 4,096 | 17.5 s, 445 MiB | 58.8 s, 670 MiB |
+| 2 × 32,768 | 12.6 s, 335 MiB | 18.5 s, 348 MiB |
+| All keys first, then each block once, keeping no receipt (`VisitPayments`) | 11.6 s, 222 MiB | 12.4 s, 221 MiB |
+
+The last one reads blocks one after another, so the file in order takes 9.9 s of wall time instead of 6.5 s. It was chosen because it grows linearly in any order.
+
 ## Earlier state directories
 
 | Option | Assessment |
@@ -50,4 +63,4 @@ An account with two signers needed both keys on one machine to pay a file. A tra
 | The signers' machines stay online and sign on request | A network service that holds a key, which an offline signer cannot run. |
 | Each row is signed for every window until the expiry | Chosen. It is safe only because the idempotency key lets one of them succeed. |
 
-Expiries are four minutes apart, so a row is sent with at least 50 s left. Eight hours cost 120 signatures, 7.7 kB, for each row and signer. Each signer also signs the file's digest, so that showing who has signed takes one verification instead of up to two million.
+Expiries are four minutes apart, so a row is sent with at least 50 s left. Eight hours cost 120 signatures, 7.7 kB, for each row and signer; 1,000 rows were signed in 0.9 s on 4 cores. Each signer also signs the file's digest, so that showing who has signed takes one verification instead of up to two million.

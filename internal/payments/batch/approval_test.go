@@ -103,3 +103,12 @@ func TestChangedApprovalIsRejected(t *testing.T) {
 	_, err = NewApproval(original.ApprovalTerms, original.rows, original.proof)
 	require.ErrorContains(t, err, "can be valid for at most")
 }
+
+func FuzzDecodeApproval(f *testing.F) {
+	f.Add([]byte(approvalMagic))
+	f.Add(append([]byte(approvalMagic), bytes.Repeat([]byte{1}, 200)...))
+	f.Fuzz(func(t *testing.T, contents []byte) {
+		_, err := DecodeApproval(checksum.Append(contents), protocol.Hash{})
+		require.Error(t, err, "no chain proof has a zero genesis hash")
+	})
+}

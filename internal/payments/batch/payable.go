@@ -40,6 +40,7 @@ type accountState struct {
 }
 
 func (b *Batch) readAccountState(ctx context.Context, rows []*Row) (*accountState, error) {
+	const maxConcurrentReads = 8
 	ledger, state := b.options.Ledger, &accountState{balances: map[protocol.AssetID]*client.Balance{}}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)

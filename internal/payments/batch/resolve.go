@@ -4,10 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
@@ -16,37 +13,18 @@ import (
 
 const (
 	// sampledRowCount is the number of open IDs after which a file is taken to be new.
-	sampledRowCount    = 1024
-	minResolvedCount   = 128
-	maxConcurrentReads = 8
-	pollInterval       = time.Second
+	sampledRowCount = 1024
+	pollInterval    = time.Second
 )
 
-// resolvePayments calls apply, never concurrently, with what the ledger proves about each element.
+// resolvePayments calls apply with what the ledger proves about each element.
 func resolvePayments[T interface{ buildOperation() protocol.Operation }](ctx context.Context, options Options, elements []T, apply func(T, client.Resolution)) error {
-	var mutex sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentReads)
-	// Each chunk reads the blocks that paid it, so chunks are as large as concurrency and memory allow.
-	for chunk := range slices.Chunk(elements, min(max(len(elements)/maxConcurrentReads, minResolvedCount), maxInFlight)) {
-		group.Go(func() error {
-			operations := make([]protocol.Operation, len(chunk))
-			for index, element := range chunk {
-				operations[index] = element.buildOperation()
-			}
-			resolutions, err := options.Ledger.ResolvePayments(ctx, options.Account, operations)
-			if err != nil {
-				return fmt.Errorf("read the statuses of the payment IDs: %w", err)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			for index, resolution := range resolutions {
-				apply(chunk[index], resolution)
-			}
-			return nil
-		})
+	err := options.Ledger.VisitPayments(ctx, options.Account, len(elements), func(index int) protocol.Operation { return elements[index].buildOperation() },
+		func(index int, resolution client.Resolution) { apply(elements[index], resolution) })
+	if err != nil {
+		return fmt.Errorf("read the statuses of the payment IDs: %w", err)
 	}
-	return group.Wait()
+	return nil
 }
 
 // resolveAttempts decides unknown attempts, and returns those that may still get a receipt.
