@@ -50,9 +50,11 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, er
 		return nil, ErrStaleParent
 	}
 	input.Parent = parent.Header
-	auditor := conservation.NewAuditor(view, input.Transactions)
+	batch := view.NewBatch()
+	defer batch.Release()
+	auditor := conservation.NewAuditor(batch, input.Transactions)
 	err = parallel.RunTasks(isLarge(input), func() (err error) {
-		executed, err = c.executeAudited(parent, view, auditor, input)
+		executed, err = c.executeAudited(parent, batch, auditor, input)
 		return err
 	}, func() error {
 		auditor.Prepare()
@@ -63,7 +65,7 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, er
 
 func isLarge(input rules.Input) bool { return len(input.Transactions) >= minConcurrentCount }
 
-func (c *Chain) executeAudited(parent *Head, view *state.View, auditor *conservation.Auditor, input rules.Input) (*Executed, error) {
+func (c *Chain) executeAudited(parent *Head, batch *state.Batch, auditor *conservation.Auditor, input rules.Input) (*Executed, error) {
 	startedAt := time.Now()
 	var execution *rules.Execution
 	// The replay check uses the core that the serial phases of the rules leave idle.
@@ -80,7 +82,7 @@ func (c *Chain) executeAudited(parent *Head, view *state.View, auditor *conserva
 	executedAt := time.Now()
 	executed := &Executed{Execution: execution, Transactions: input.Transactions, RulesDuration: executedAt.Sub(startedAt)}
 	err = parallel.RunTasks(isLarge(input), func() (err error) {
-		executed.update, err = view.Stage(execution.Writes)
+		executed.update, err = batch.Stage(execution.Writes)
 		return err
 	}, func() error {
 		executed.Violation = auditor.CheckBlock(parent.System, execution)

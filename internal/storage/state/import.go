@@ -74,7 +74,7 @@ func (s *Store) importEntries(entries iter.Seq2[trie.Entry, error]) error {
 
 // commitEdit applies one step of an import, during which heights only count steps.
 func (s *Store) commitEdit(e edit) error {
-	update, err := s.latest.stageEdit(e)
+	update, err := s.latest.stageEdit(e, nil)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,14 @@ func (v *View) GetMany(keys []protocol.Hash) ([][]byte, error) {
 	v.store.pacer.beginBatch()
 	defer v.store.pacer.endBatch()
 	values := make([][]byte, len(keys))
-	if err := v.lookUpKeys(keys, func(w *walker, indexes []int32) { w.copyValues(values, indexes) }); err != nil {
+	err := v.lookUpKeys(keys, func(w *walker, indexes []int32) {
+		w.locateEntries()
+		w.copyValues()
+		for entryIndex, index := range indexes {
+			values[index] = w.entries[entryIndex].Value
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
 	return values, nil
@@ -39,61 +46,81 @@ func (v *View) Prefetch(keys []protocol.Hash) {
 	}
 }
 
-// lookUpKeys calls use for each walk, with the index in keys of each of its entries.
-func (v *View) lookUpKeys(keys []protocol.Hash, use func(w *walker, indexes []int32)) error {
+// sortPresentKeys returns, in key order, the indexes of the keys that may be present.
+func (v *View) sortPresentKeys(keys []protocol.Hash) []int32 {
 	selected := v.store.signersFilter.selectKeys(keys)
 	sorted := sortIndexes(len(selected), func(position int32) *protocol.Hash { return &keys[selected[position]] })
 	for rank, position := range sorted {
 		sorted[rank] = selected[position]
 	}
+	return sorted
+}
+
+// lookUpKeys calls use for each walk, with the index in keys of each of its entries.
+func (v *View) lookUpKeys(keys []protocol.Hash, use func(w *walker, indexes []int32)) error {
+	sorted := v.sortPresentKeys(keys)
 	return parallel.ForEachRange(len(sorted), minKeysPerWorker, func(start, end int) error {
 		entries := make([]trie.Entry, min(end-start, maxWalkKeyCount))
 		for indexes := range slices.Chunk(sorted[start:end], maxWalkKeyCount) {
 			for entryIndex, index := range indexes {
-				entries[entryIndex].Key = keys[index]
+				entries[entryIndex] = trie.Entry{Key: keys[index]}
 			}
-			if err := v.walkPaths(entries[:len(indexes)], func(w *walker) { use(w, indexes) }); err != nil {
+			w, err := v.walkPaths(entries[:len(indexes)])
+			if err != nil {
 				return err
 			}
+			use(w, indexes)
+			w.release()
 		}
 		return nil
 	})
 }
 
-func (w *walker) copyValues(values [][]byte, indexes []int32) {
-	arena := make([]byte, 0, len(indexes)*typicalValueSize)
+// locateEntries searches the walked leaves.
+func (w *walker) locateEntries() {
 	for _, walked := range w.tiers {
-		for index := range walked.nodes {
-			if index%preloadGroupSize == 0 {
-				w.preloadSearches(walked, index)
+		for index := -prefetchDistance; index < len(walked.nodes); index++ {
+			if ahead := index + prefetchDistance; ahead < len(walked.nodes) && walked.nodes[ahead].child.isLeaf() {
+				w.prefetchSearch(&walked.nodes[ahead], &w.entries[walked.visits[ahead].entryEnd-1].Key)
 			}
-			if walked.nodes[index].child.isLeaf() {
-				arena = w.searchLeaf(arena, walked.nodes[index].contents, &walked.visits[index], values, indexes)
+			if index >= 0 && walked.nodes[index].child.isLeaf() {
+				w.searchLeaf(walked.nodes[index].contents, &walked.visits[index])
 			}
 		}
 	}
 }
 
-// preloadSearches preloads a group of leaves up to where their last keys are
-// expected, given that keys are spread evenly.
-func (w *walker) preloadSearches(walked tier, start int) {
-	for index := start; index < min(start+preloadGroupSize, len(walked.nodes)); index++ {
-		if leaf := &walked.nodes[index]; leaf.child.isLeaf() {
-			nextByte := int(binary.BigEndian.Uint64(w.entries[walked.visits[index].entryEnd-1].Key[:]) << leaf.depth >> 56)
-			w.preloadBytes(leaf.contents[:min(len(leaf.contents), nextByte*len(leaf.contents)>>8+searchMargin)])
-		}
-	}
+// prefetchSearch prefetches leaf up to where key is expected, given that keys are spread evenly.
+func (w *walker) prefetchSearch(leaf *pendingNode, key *protocol.Hash) {
+	nextByte := int(binary.BigEndian.Uint64(key[:]) << leaf.depth >> 56)
+	w.preloadBytes(leaf.contents[:min(len(leaf.contents), nextByte*len(leaf.contents)>>8+searchMargin)])
 }
 
-// searchLeaf appends the found values to arena, and stores them in values.
-func (w *walker) searchLeaf(arena []byte, leaf trie.List, visited *visit, values [][]byte, indexes []int32) []byte {
-	offset, isFound := 0, false
+func (w *walker) searchLeaf(leaf trie.List, visited *visit) {
+	start, isFound := 0, false
 	for index := visited.entryStart; index < visited.entryEnd; index++ {
-		if offset, isFound = leaf.Search(offset, &w.entries[index].Key); isFound {
-			_, value, _ := leaf.ReadAt(offset)
-			arena = append(arena, value...)
-			values[indexes[index]] = slices.Clip(arena[len(arena)-len(value):])
+		start, isFound = leaf.Search(start, &w.entries[index].Key)
+		end := start
+		if isFound {
+			_, _, end = leaf.ReadAt(start)
+		}
+		w.locations[index] = location{int32(start), int32(end)}
+	}
+}
+
+// copyValues sets the value of each located entry that is present.
+func (w *walker) copyValues() {
+	arena := make([]byte, 0, len(w.entries)*typicalValueSize)
+	for _, walked := range w.tiers {
+		for nodeIndex, visited := range walked.visits {
+			leaf := &walked.nodes[nodeIndex]
+			for index := visited.entryStart; index < visited.entryEnd && leaf.child.isLeaf(); index++ {
+				if located := w.locations[index]; located.end > located.start {
+					_, value, _ := leaf.getEntries().ReadAt(int(located.start))
+					arena = append(arena, value...)
+					w.entries[index].Value = slices.Clip(arena[len(arena)-len(value):])
+				}
+			}
 		}
 	}
-	return arena
 }

@@ -1,10 +1,11 @@
 package state
 
+import "nerova.example/ledger/internal/platform/prefetch"
+
 const cacheLineSize = 64
 
-// preloader stands in for the prefetch instruction that Go lacks. A CPU cache miss
-// takes 300 to 500 ns on a virtual machine, but the processor overlaps dozens of
-// them in a short loop whose loads are independent.
+// preloader overlaps CPU cache misses, each of which takes 300 to 500 ns on a virtual
+// machine. The processor runs dozens of them at once in a short loop of independent loads.
 type preloader struct {
 	// sum keeps the compiler from removing the loads.
 	sum byte
@@ -12,10 +13,4 @@ type preloader struct {
 
 func (p *preloader) preloadValue(value byte) { p.sum += value }
 
-func (p *preloader) preloadBytes(data []byte) {
-	sum := p.sum
-	for offset := 0; offset < len(data); offset += cacheLineSize {
-		sum += data[offset]
-	}
-	p.sum = sum
-}
+func (*preloader) preloadBytes(data []byte) { prefetch.Bytes(data) }

@@ -2,10 +2,8 @@ package state
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
@@ -29,31 +27,16 @@ func (u *Update) Root() protocol.Hash { return u.root.computeHash() }
 
 // Stage computes the state after writes, which have unique keys in any order. An
 // empty value deletes its key. Stage neither modifies nor retains writes.
-func (v *View) Stage(writes []trie.Entry) (*Update, error) {
-	v.store.pacer.beginBatch()
-	defer v.store.pacer.endBatch()
-	sorted := make([]trie.Entry, 0, len(writes))
-	for _, index := range sortIndexes(len(writes), func(index int32) *protocol.Hash { return &writes[index].Key }) {
-		write := &writes[index]
-		if len(sorted) > 0 && write.Key == sorted[len(sorted)-1].Key {
-			return nil, fmt.Errorf("key %s is written twice", write.Key)
-		}
-		if len(write.Value) > trie.MaxValueSize {
-			return nil, write.Validate()
-		}
-		v.store.signersFilter.addKey(&write.Key)
-		sorted = append(sorted, *write)
-	}
-	return v.stageEdit(edit{writes: sorted, patched: make([]*patchedChild, len(sorted))})
-}
+func (v *View) Stage(writes []trie.Entry) (*Update, error) { return v.NewBatch().Stage(writes) }
 
-func (v *View) stageEdit(e edit) (*Update, error) {
+// stageEdit first patches groups, which divide the writes of e.
+func (v *View) stageEdit(e edit, groups []editGroup) (*Update, error) {
 	if e.isEmpty() {
 		return &Update{base: v, root: v.root}, nil
 	}
 	s := newStager(v, parallel.WorkerCount())
 	defer s.reader.releaseNodes()
-	if err := s.patchGroups(e); err != nil {
+	if err := s.patchGroups(groups); err != nil {
 		return nil, err
 	}
 	result, err := s.stageSubtree(v.root, e)
@@ -65,8 +48,7 @@ func (v *View) stageEdit(e edit) (*Update, error) {
 		return nil, s.packErr
 	}
 	return &Update{
-		base: v, root: root, pageCount: s.pageCount, writeCount: len(e.writes),
-		replacedLeaves: s.replacedLeaves, changedLeaves: s.changedLeaves,
+		base: v, root: root, pageCount: s.pageCount, replacedLeaves: s.replacedLeaves, changedLeaves: s.changedLeaves,
 	}, nil
 }
 
@@ -105,26 +87,24 @@ func (s *stager) mergeWorker(worker *stager) {
 	s.packErr = cmp.Or(s.packErr, worker.packErr)
 }
 
-// patchGroups fills e.patched, unless it is nil.
-func (s *stager) patchGroups(e edit) error {
-	if e.patched == nil {
-		return nil
+// patchGroups fills the patched nodes of each group, and releases its walker.
+func (s *stager) patchGroups(groups []editGroup) error {
+	workers := make([]*stager, min(len(groups), s.workerCount))
+	for index := range workers {
+		workers[index] = newStager(s.view, 1)
 	}
-	var mutex sync.Mutex
-	groups := e.appendGroups(nil, 0)
-	// Workers take one group at a time, so that they finish together.
-	var startedCount atomic.Int64
-	return parallel.ForEachRange(min(len(groups), s.workerCount), 1, func(int, int) (err error) {
-		worker := newStager(s.view, 1)
-		for number := startedCount.Add(1); number <= int64(len(groups)) && err == nil; number = startedCount.Add(1) {
-			group := &groups[number-1]
-			err = s.view.walkPaths(group.writes, func(w *walker) { worker.patchWalk(w, group.depth, group.patched) })
+	err := forEachGroup(groups, func(workerIndex int, group *editGroup) error {
+		defer group.releaseWalker()
+		err := s.view.walkGroup(group)
+		if err == nil {
+			workers[workerIndex].patchWalk(group.walker, group.depth, group.patched)
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		s.mergeWorker(worker)
 		return err
 	})
+	for _, worker := range workers {
+		s.mergeWorker(worker)
+	}
+	return err
 }
 
 func (s *stager) stageSubtree(previous subtree, e edit) (span, error) {

@@ -35,10 +35,15 @@ func (s subtree) isLeaf() bool {
 
 func (s subtree) getFirstChild() child { return s.branch.getChild(s.start) }
 
+// findFork returns the first child of the right half of the children from start to end, which fork at depth.
+func findFork(forkDepths []uint8, start, end, depth int) int {
+	// A corrupt branch may lack the fork. Any split then leads to a hash mismatch.
+	return start + 1 + max(0, bytes.IndexByte(forkDepths[start+1:end], uint8(depth)))
+}
+
 // split returns the halves of a subtree of several children.
 func (s subtree) split() (left, right subtree) {
-	// A corrupt branch may lack the fork. Any split then leads to a hash mismatch.
-	middle := s.start + 1 + max(0, bytes.IndexByte(s.branch.getForkDepths()[s.start+1:s.end], uint8(s.depth)))
+	middle := findFork(s.branch.getForkDepths(), s.start, s.end, s.depth)
 	return subtree{s.branch, childRange{s.start, middle}, min(2*s.heapIndex, topHashCount), s.depth + 1},
 		subtree{s.branch, childRange{middle, s.end}, min(2*s.heapIndex+1, topHashCount), s.depth + 1}
 }

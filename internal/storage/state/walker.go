@@ -1,9 +1,12 @@
 package state
 
 import (
+	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sync"
 
+	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
 
@@ -12,6 +15,8 @@ const (
 	maxWalkKeyCount = 256
 	// preloadGroupSize nodes are preloaded together. Their pages fit the L1 cache.
 	preloadGroupSize = 8
+	// prefetchDistance is the number of nodes by which a prefetch precedes the use.
+	prefetchDistance = 4
 )
 
 // walker loads the paths to sorted keys breadth-first. Each step is a loop over all
@@ -22,7 +27,12 @@ type walker struct {
 	entries []trie.Entry
 	// tiers[0] holds the root, and tiers[i+1] the visited children of tiers[i].
 	tiers []tier
+	// locations parallels entries after locateEntries.
+	locations [maxWalkKeyCount]location
 }
+
+// location delimits an entry in its leaf. For an absent key it is empty, where the entry would be.
+type location struct{ start, end int32 }
 
 // tier holds nodes in key order, and one visit for each.
 type tier struct {
@@ -40,13 +50,11 @@ type visit struct {
 
 var idleWalkers = sync.Pool{New: func() any { return new(walker) }}
 
-// walkPaths loads every node on the paths to the keys of entries, which are sorted,
-// and calls use while the nodes are valid.
-func (v *View) walkPaths(entries []trie.Entry, use func(*walker)) error {
+// walkPaths loads every node on the paths to the keys of entries, which are sorted.
+// The caller releases the walker.
+func (v *View) walkPaths(entries []trie.Entry) (*walker, error) {
 	v.cacheUpdate.Wait()
 	w, _ := idleWalkers.Get().(*walker)
-	defer idleWalkers.Put(w)
-	defer w.releaseNodes()
 	w.pages, w.entries, w.tiers = &v.store.pages, entries, w.tiers[:0]
 	parents := tier{
 		nodes:  []pendingNode{{child: child{reference: reference{level: 1}}, pinnedNode: pinnedNode{node: *v.root.branch}}},
@@ -57,12 +65,24 @@ func (v *View) walkPaths(entries []trie.Entry, use func(*walker)) error {
 		next := &w.tiers[len(w.tiers)-1]
 		w.findChildren(parents, next)
 		if err := w.loadNodes(next.nodes); err != nil {
-			return err
+			w.release()
+			return nil, err
 		}
 		parents = *next
 	}
-	use(w)
-	return nil
+	return w, nil
+}
+
+func (w *walker) release() {
+	w.releaseNodes()
+	w.entries = nil
+	idleWalkers.Put(w)
+}
+
+// hasReadAbove reports whether the walk has read a node that other walks at depth
+// share. They would read it again, because it enters the cache only at the release.
+func (w *walker) hasReadAbove(depth int) bool {
+	return slices.ContainsFunc(w.tiers, func(t tier) bool { return len(t.nodes) == 1 && t.nodes[0].depth < depth && t.nodes[0].shouldInsert })
 }
 
 // findChildren sets next to the children of parents that the keys lead to.
@@ -73,9 +93,9 @@ func (w *walker) findChildren(parents tier, next *tier) {
 		}
 	}
 	next.visits = next.visits[:0]
-	for index, visited := range parents.visits {
+	for index := range parents.visits {
 		if parent := &parents.nodes[index]; !parent.child.isLeaf() {
-			next.visits = w.appendVisits(next.visits, index, newSubtree(&parent.node, visited.depth), visited.entryStart, visited.entryEnd)
+			next.visits = w.appendVisits(next.visits, index, &parent.node, &parents.visits[index])
 		}
 	}
 	w.preloadChildren(parents.nodes, next.visits)
@@ -85,19 +105,39 @@ func (w *walker) findChildren(parents tier, next *tier) {
 	}
 }
 
-func (w *walker) appendVisits(visits []visit, parentIndex int, s subtree, start, end int) []visit {
-	for !s.isSingleChild() {
-		left, right := s.split()
-		middle := start + countLeftEntries(w.entries[start:end], s.depth)
-		if s = left; middle == end {
-			continue
+// appendVisits appends a visit for each child of branch that the entries of parent lead to.
+func (w *walker) appendVisits(visits []visit, parentIndex int, branch *node, parent *visit) []visit {
+	forkDepths := branch.getForkDepths()
+	for start := parent.entryStart; start < parent.entryEnd; {
+		key := &w.entries[start].Key
+		childIndex, depth := findChild(forkDepths, parent.depth, key)
+		end := parent.entryEnd
+		if !sharePrefix(key, &w.entries[end-1].Key, depth) {
+			for end = start + 1; sharePrefix(key, &w.entries[end].Key, depth); {
+				end++
+			}
 		}
-		if middle > start {
-			visits = w.appendVisits(visits, parentIndex, left, start, middle)
-		}
-		s, start = right, middle
+		visits, start = append(visits, visit{parentIndex, childIndex, depth, start, end}), end
 	}
-	return append(visits, visit{parentIndex, s.start, s.depth, start, end})
+	return visits
+}
+
+// findChild returns the index and the depth of the child on the path to key, in a
+// branch at depth. Key bits are unpredictable, so none of them decides a jump.
+func findChild(forkDepths []uint8, depth int, key *protocol.Hash) (childIndex, childDepth int) {
+	start, end := 0, len(forkDepths)
+	for ; end-start > 1; depth++ {
+		middle, mask := findFork(forkDepths, start, end, depth), -trie.GetBit(key, depth)
+		start, end = start+(middle-start)&mask, middle+(end-middle)&mask
+	}
+	return start, depth
+}
+
+func sharePrefix(a, b *protocol.Hash, depth int) bool {
+	if depth > 64 {
+		return trie.NewPrefix(*a, depth).Contains(b)
+	}
+	return bits.LeadingZeros64(binary.BigEndian.Uint64(a[:])^binary.BigEndian.Uint64(b[:])) >= depth
 }
 
 func (w *walker) preloadChildren(parents []pendingNode, visits []visit) {
