@@ -35,8 +35,8 @@ func CombineSegmentHashes(segmentHashes []byte) protocol.Hash {
 // equals that of previous, which may be nil, it copies from previousHashes.
 func AppendSegmentHashes(hashes []byte, leaf, previous List, previousHashes []byte) []byte {
 	for index := 0; index*SegmentSize < len(leaf); index++ {
-		segment := getSegment(leaf, index)
-		if bytes.Equal(segment, getSegment(previous, index)) {
+		segment := GetSegment(leaf, index)
+		if bytes.Equal(segment, GetSegment(previous, index)) {
 			hashes = append(hashes, previousHashes[index*protocol.HashSize:][:protocol.HashSize]...)
 			continue
 		}
@@ -46,7 +46,8 @@ func AppendSegmentHashes(hashes []byte, leaf, previous List, previousHashes []by
 	return hashes
 }
 
-func getSegment(leaf List, index int) []byte {
+// GetSegment returns the segment of leaf at index, which is empty beyond its end.
+func GetSegment(leaf List, index int) []byte {
 	return leaf[min(index*SegmentSize, len(leaf)):min((index+1)*SegmentSize, len(leaf))]
 }
 

@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math/bits"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -43,6 +44,14 @@ func (e Entry) Validate() error {
 		return fmt.Errorf("value of key %s has %d bytes, expected 1 to %d", e.Key, len(e.Value), MaxValueSize)
 	}
 	return nil
+}
+
+// ComputeSize returns the length of the entry in a List, or 0 for a deletion.
+func (e Entry) ComputeSize() int {
+	if len(e.Value) == 0 {
+		return 0
+	}
+	return protocol.HashSize + (bits.Len(uint(len(e.Value)))+6)/7 + len(e.Value)
 }
 
 // List is the canonical encoding of entries in increasing key order: for each,

@@ -76,6 +76,19 @@ func (b *Batch) GetMany(keys []protocol.Hash) ([][]byte, error) {
 // Stage is View.Stage, and then Release. It is fastest for writes in the order of the keys that were read.
 func (b *Batch) Stage(writes []trie.Entry) (*Update, error) {
 	defer b.Release()
+	update, err := b.stageWrites(writes)
+	if err != nil {
+		return nil, err
+	}
+	update.writeCount = len(writes)
+	if previous := b.view.staged; previous != nil {
+		update.base, update.previous = previous.base, previous
+		update.pageCount, update.writeCount = update.pageCount+previous.pageCount, update.writeCount+previous.writeCount
+	}
+	return update, nil
+}
+
+func (b *Batch) stageWrites(writes []trie.Entry) (*Update, error) {
 	v := b.view
 	if len(writes) == 0 {
 		return v.stageEdit(edit{}, nil)
@@ -94,11 +107,7 @@ func (b *Batch) Stage(writes []trie.Entry) (*Update, error) {
 	}
 	e := edit{writes: entries, patched: make([]*patchedChild, len(entries))}
 	b.adoptGroups(e.listGroups())
-	update, err := v.stageEdit(e, b.groups)
-	if err == nil {
-		update.writeCount = len(writes)
-	}
-	return update, err
+	return v.stageEdit(e, b.groups)
 }
 
 // mergeWrites returns the union of writes and the entries that were read, in key order.

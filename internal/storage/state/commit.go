@@ -95,7 +95,7 @@ func (s *Store) CommitBlocks(update *Update, blockCount int) error {
 // publishUpdate changes the leaf cache in the background, unless that is brief.
 func (s *Store) publishUpdate(height uint64, update *Update) {
 	view := &View{store: s, height: height, root: update.root}
-	if len(update.changedLeaves) > 1 {
+	if len(update.changedLeaves) > 1 || update.previous != nil {
 		view.cacheUpdate.Go(func() { s.updateLeafCache(update) })
 	} else {
 		s.updateLeafCache(update)

@@ -29,10 +29,10 @@ var errInvalidDelta = errors.New("delta does not apply to the leaf")
 
 // appendWrites appends the operations that apply sorted writes to leaf, and returns
 // the size of the result. It fails if an entry shrinks or the leaf overflows, which
-// may change the shape of the trie.
-func (d leafDelta) appendWrites(leaf trie.List, writes []trie.Entry) (_ leafDelta, size int, isEncoded bool) {
+// may change the shape of the trie. No write precedes the entry at firstOffset.
+func (d leafDelta) appendWrites(leaf trie.List, firstOffset int, writes []trie.Entry) (_ leafDelta, size int, isEncoded bool) {
 	var buffer [128]byte
-	start, end, growth := 0, 0, 0
+	start, end, growth := 0, firstOffset, 0
 	for index := range writes {
 		write, isFound := &writes[index], false
 		if start, isFound = leaf.Search(end, &write.Key); isFound {

@@ -25,7 +25,7 @@ func TestDeltasReproduceMergedLeaf(t *testing.T) {
 			slices.SortFunc(writes, trie.CompareEntries)
 			expected := trie.List(nil).AppendMerged(leaf, writes)
 			hasShrunk := slices.ContainsFunc(writes, func(write trie.Entry) bool { return len(write.Value) < len(contents[write.Key]) })
-			extended, size, isEncoded := delta.appendWrites(leaf, writes)
+			extended, size, isEncoded := delta.appendWrites(leaf, 0, writes)
 			if require.Equal(t, !hasShrunk && len(expected) <= trie.MaxLeafSize, isEncoded); !isEncoded {
 				continue
 			}

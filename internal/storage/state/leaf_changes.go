@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"nerova.example/ledger/internal/platform/parallel"
+	"nerova.example/ledger/internal/platform/prefetch"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
@@ -45,57 +47,67 @@ func (l *leafChanges) takeChanges() leafChanges {
 	return taken
 }
 
-// applyChanges skips the leaves that are no longer cached.
-func (c *nodeCache) applyChanges(batch leafChanges) {
+// applyChanges skips the leaves that are no longer cached. It changes the others
+// without the lock, while no reader can find them. leaves is zero before and after.
+func (c *nodeCache) applyChanges(batch leafChanges, leaves *[maxWalkKeyCount]pinnedNode) {
+	var taken [maxWalkKeyCount]*pinnedNode
+	c.takeLeaves(batch.changes, leaves[:])
+	for index, change := range batch.changes {
+		if ahead := index + prefetchDistance; ahead < len(batch.changes) && leaves[ahead].frame != 0 {
+			batch.changes[ahead].prefetchChangedBytes(&leaves[ahead].node)
+		}
+		leaf, size := &leaves[index], change.deltaSize+change.hashesEnd-change.hashesStart
+		if leaf.frame != 0 {
+			leaf.applyOwnDelta(batch.data[:change.deltaSize])
+			leaf.hashes = leaf.hashes[:computeSegmentHashesSize(len(leaf.contents))]
+			copy(leaf.hashes[change.hashesStart:], batch.data[change.deltaSize:size])
+			leaf.key, leaf.shouldInsert = change.key, true
+		}
+		taken[index], batch.data = leaf, batch.data[size:]
+	}
+	c.unpinNodes(taken[:len(batch.changes)])
+}
+
+// takeLeaves removes the previous leaf of each change from the index, and pins it in a frame that no reader shares.
+func (c *nodeCache) takeLeaves(changes []leafChange, leaves []pinnedNode) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.preloadChains(len(batch.changes), func(index int) *cacheKey { return &batch.changes[index].previousKey })
-	c.preloadChains(len(batch.changes), func(index int) *cacheKey { return &batch.changes[index].key })
-	for group := range slices.Chunk(batch.changes, preloadGroupSize) {
-		for index := range group {
-			c.preloadChange(&group[index])
+	c.preloadChains(len(changes), func(index int) *cacheKey { return &changes[index].previousKey })
+	for index := range changes {
+		link, leaf := c.findLink(&changes[index].previousKey), &leaves[index]
+		if *link == 0 {
+			continue
 		}
-		for index := range group {
-			change := &group[index]
-			size := change.deltaSize + change.hashesEnd - change.hashesStart
-			c.applyChange(change, batch.data[:change.deltaSize], batch.data[change.deltaSize:size])
-			batch.data = batch.data[size:]
+		leaf.frame = c.unlinkFrame(link)
+		if leaf.node = c.getNode(leaf.frame); c.getHeader(leaf.frame).pinCount > 0 {
+			shared := leaf.node
+			if leaf.frame = c.takeFrame(); leaf.frame == 0 {
+				continue
+			}
+			leaf.contents, leaf.hashes = c.getBuffers(leaf.frame)
+			leaf.fillPage(&shared)
 		}
+		c.pinFrame(leaf.frame)
 	}
 }
 
-func (c *nodeCache) preloadChange(change *leafChange) {
-	if id := *c.findLink(&change.previousKey); id != 0 {
-		page, hashes := c.getBuffers(id)
-		c.preloadBytes(hashes[change.hashesStart:change.hashesEnd])
-		c.preloadBytes(page[change.hashesStart/protocol.HashSize*trie.SegmentSize : change.hashesEnd/protocol.HashSize*trie.SegmentSize])
-	}
-}
-
-func (c *nodeCache) applyChange(change *leafChange, delta leafDelta, hashes []byte) {
-	link := c.findLink(&change.previousKey)
-	if *link == 0 {
-		return
-	}
-	leaf := pinnedNode{key: change.key, frame: c.unlinkFrame(link)}
-	if leaf.node = c.getNode(leaf.frame); c.getHeader(leaf.frame).pinCount > 0 {
-		shared := leaf.node
-		if leaf.frame = c.takeFrame(); leaf.frame == 0 {
-			return
-		}
-		leaf.contents, leaf.hashes = c.getBuffers(leaf.frame)
-		leaf.fillPage(&shared)
-	}
-	leaf.applyOwnDelta(delta)
-	leaf.hashes = leaf.hashes[:computeSegmentHashesSize(len(leaf.contents))]
-	copy(leaf.hashes[change.hashesStart:], hashes)
-	c.insertNode(&leaf)
+func (c *leafChange) prefetchChangedBytes(leaf *node) {
+	prefetch.Bytes(leaf.hashes[c.hashesStart:c.hashesEnd])
+	prefetch.Bytes(leaf.contents[c.hashesStart/protocol.HashSize*trie.SegmentSize : c.hashesEnd/protocol.HashSize*trie.SegmentSize])
 }
 
 // updateLeafCache makes the cache hold the leaves of a committed update.
 func (s *Store) updateLeafCache(update *Update) {
-	s.pages.leaves.removeKeys(update.replacedLeaves)
-	for _, batch := range update.changedLeaves {
-		s.pages.leaves.applyChanges(batch)
+	const minBatchesPerWorker = 8
+	if update.previous != nil {
+		s.updateLeafCache(update.previous)
 	}
+	s.pages.leaves.removeKeys(update.replacedLeaves)
+	_ = parallel.ForEachRange(len(update.changedLeaves), minBatchesPerWorker, func(start, end int) error {
+		leaves := new([maxWalkKeyCount]pinnedNode)
+		for _, batch := range update.changedLeaves[start:end] {
+			s.pages.leaves.applyChanges(batch, leaves)
+		}
+		return nil
+	})
 }

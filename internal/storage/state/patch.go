@@ -1,12 +1,10 @@
 package state
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/trie"
 )
 
 // patchedChild is the staged version of the node at depth on the path to a key.
@@ -29,8 +27,8 @@ type patcher struct {
 	deltas  leafDelta
 	changes leafChanges
 
-	leafBuffer   [trie.MaxLeafSize]byte
-	hashesBuffer [trie.SegmentHashesSize]byte
+	leaves   leafPatches
+	branches branchHasher
 }
 
 // patch is the progress of staging one visited node.
@@ -38,6 +36,7 @@ type patch struct {
 	result child
 	// isBlocked is set if the node, or a node below it, cannot be patched.
 	isBlocked bool
+	isChanged bool
 	// childStart and childCount delimit the patches of a branch's children.
 	childStart, childCount int
 	// growth is the change in the size of a branch's deltas.
@@ -74,9 +73,12 @@ func (s *stager) patchWalk(w *walker, minDepth int, results []*patchedChild) {
 
 func (p *patcher) patchTier(tierIndex, minDepth int) {
 	nodes, visits := p.tiers[tierIndex].nodes, p.tiers[tierIndex].visits
+	for index := range min(prefetchDistance, len(nodes)) {
+		p.prefetchNode(&nodes[index], &visits[index])
+	}
 	for index := range nodes {
-		if index%preloadGroupSize == 0 {
-			p.preloadNodes(nodes[index:min(index+preloadGroupSize, len(nodes))])
+		if ahead := index + prefetchDistance; ahead < len(nodes) {
+			p.prefetchNode(&nodes[ahead], &visits[ahead])
 		}
 		previous, visited, current := &nodes[index], &visits[index], &p.patches[index]
 		parent := &p.parentPatches[visited.parentIndex]
@@ -85,71 +87,37 @@ func (p *patcher) patchTier(tierIndex, minDepth int) {
 			current.isBlocked = true
 		case previous.child.isLeaf():
 			freeSize := maxBranchSize - len(p.tiers[tierIndex-1].nodes[visited.parentIndex].contents) - parent.growth
-			current.isBlocked = !p.patchLeaf(&current.result, previous, p.getEntries(visited), freeSize)
-		default:
+			p.patchLeaf(current, previous, visited, freeSize)
+		case current.isChanged:
 			children := p.childPatches[current.childStart:][:current.childCount]
 			current.result = p.patchBranch(previous, current.growth, children, p.tiers[tierIndex+1].visits[current.childStart:])
+		default:
+			current.result = previous.child
 		}
-		parent.isBlocked = parent.isBlocked || current.isBlocked
+		parent.isBlocked, parent.isChanged = parent.isBlocked || current.isBlocked, parent.isChanged || current.isChanged
 		parent.growth += len(current.result.delta) - len(previous.child.delta)
 		parent.childStart, parent.childCount = index-parent.childCount, parent.childCount+1
 	}
-}
-
-func (p *patcher) preloadNodes(nodes []pendingNode) {
+	p.finishLeaves()
+	p.branches.computeHashes()
 	for index := range nodes {
-		p.preloadBytes(nodes[index].hashes)
-		p.preloadBytes(nodes[index].contents)
+		if current := &p.patches[index]; current.isChanged && !current.isBlocked && !current.result.isLeaf() {
+			current.result.hash = *current.result.dirty.node.Load().getTopHash(1)
+		}
 	}
 }
 
-// patchLeaf extends the leaf's delta if that suits the freeSize bytes left in its
-// parent, and otherwise makes the leaf dirty, which empties the delta.
-func (p *patcher) patchLeaf(result *child, previous *pendingNode, writes []trie.Entry, freeSize int) (isPatched bool) {
-	deltas, size, isEncoded := append(p.deltas, previous.child.delta...).appendWrites(previous.contents, writes)
-	if !isEncoded {
-		return false
+func (p *patcher) prefetchNode(previous *pendingNode, visited *visit) {
+	if previous.child.isLeaf() {
+		p.prefetchLeaf(previous, visited)
+		return
 	}
-	delta := deltas[len(p.deltas):]
-	added := delta[len(previous.child.delta):]
-	if *result = previous.child; len(added) == 0 {
-		return true
-	}
-	leaf := node{contents: append(p.leafBuffer[:0], previous.contents...), hashes: p.hashesBuffer[:]}
-	leaf.applyOwnDelta(added)
-	hash := leaf.hashLeaf(&previous.node)
-	if !p.shouldKeepDelta(result, len(delta), freeSize-len(added)) {
-		p.recordReplacedNode(result)
-		dirty := allocateNode(leaf.contents, size, len(leaf.hashes))
-		copy(dirty.hashes, leaf.hashes)
-		p.deltas, *result = deltas[:len(p.deltas)], p.newDirtyChild(dirty, hash, 0)
-		return true
-	}
-	p.deltas, result.hash, result.delta = deltas, hash, delta
-	if previous.frame != 0 {
-		p.changes.addChange(&previous.pinnedNode, result.getCacheKey(), added, leaf.hashes)
-	} else {
-		p.recordReplacedContents(&previous.child)
-		p.pages.leaves.insertCopy(result.getCacheKey(), &leaf)
-	}
-	return true
-}
-
-// shouldKeepDelta lets a delta take at most half of the space that then remains
-// beside one more child. As a branch fills, its longest deltas thus end first,
-// which frees the most space per written page.
-func (p *patcher) shouldKeepDelta(leaf *child, deltaSize, remainingSize int) bool {
-	return leaf.pageCount == 1 && deltaSize <= min(maxDeltaSize, (remainingSize-childSize)/2) && !p.isInBacklog(leaf)
-}
-
-func (n *node) applyOwnDelta(delta leafDelta) {
-	var err error
-	if n.contents, err = delta.applyTo(n.contents); err != nil {
-		panic(fmt.Sprintf("state: staged delta %x: %v", []byte(delta), err))
-	}
+	p.preloadBytes(previous.hashes)
+	p.preloadBytes(previous.contents)
 }
 
 // patchBranch replaces the children that visits name by the results of patches.
+// The result lacks its hash.
 func (p *patcher) patchBranch(previous *pendingNode, growth int, patches []patch, visits []visit) child {
 	copiedSize := previous.locateDelta(0)
 	branch := allocateNode(previous.contents[:copiedSize], len(previous.contents)+growth, topHashesSize)
@@ -167,22 +135,8 @@ func (p *patcher) patchBranch(previous *pendingNode, growth int, patches []patch
 	branch.contents = append(branch.contents, previous.contents[copiedSize:]...)
 	p.recordReplacedNode(&previous.child)
 	copy(branch.hashes, previous.hashes)
-	return p.newDirtyChild(branch, newSubtree(branch, previous.depth).rehashPaths(visits[:len(patches)]), previous.child.level)
-}
-
-// rehashPaths updates the top hashes above the visited children.
-func (s subtree) rehashPaths(visits []visit) protocol.Hash {
-	if len(visits) == 0 || s.isSingleChild() || s.heapIndex == topHashCount {
-		return s.computeHash()
-	}
-	left, right := s.split()
-	leftCount := 0
-	for leftCount < len(visits) && visits[leftCount].childIndex < left.end {
-		leftCount++
-	}
-	hash := s.branch.getTopHash(s.heapIndex)
-	*hash = trie.ComputeNodeHash(left.rehashPaths(visits[:leftCount]), right.rehashPaths(visits[leftCount:]))
-	return *hash
+	p.branches.addBranch(branch, previous.depth, visits[:len(patches)])
+	return p.newDirtyChild(branch, protocol.Hash{}, previous.child.level)
 }
 
 // inheritDirtyChildren copies previous.dirty. Once after each checkpoint it drops

@@ -14,7 +14,9 @@ import (
 // is released, and may simply be dropped.
 type Update struct {
 	base *View
-	root subtree
+	// previous is the update on whose view this one is staged, or nil.
+	previous *Update
+	root     subtree
 	// pageCount and writeCount are what committing adds to the backlog.
 	pageCount, writeCount int
 	// After the commit, replacedLeaves leave the cache and changedLeaves change in it.
@@ -24,6 +26,13 @@ type Update struct {
 
 // Root returns the state root after the update.
 func (u *Update) Root() protocol.Hash { return u.root.computeHash() }
+
+// View returns the state after the update, on which further writes of the same block can be
+// staged. Committing their update commits this one too. The view is not released. It may be used
+// only while the committed view below it is acquired.
+func (u *Update) View() *View {
+	return &View{store: u.base.store, height: u.base.height, root: u.root, staged: u}
+}
 
 // Stage computes the state after writes, which have unique keys in any order. An
 // empty value deletes its key. Stage neither modifies nor retains writes.

@@ -15,6 +15,8 @@ type View struct {
 	store  *Store
 	height uint64
 	root   subtree
+	// staged is nil unless the view is the result of Update.View.
+	staged *Update
 	// cacheUpdate ends when the leaf cache reflects the view. Earlier reads would miss.
 	cacheUpdate sync.WaitGroup
 	// referenceCount is guarded by store.viewMutex.

@@ -13,8 +13,6 @@ import (
 const (
 	// maxWalkKeyCount bounds the keys of one walk, and so its disk reads in flight.
 	maxWalkKeyCount = 256
-	// preloadGroupSize nodes are preloaded together. Their pages fit the L1 cache.
-	preloadGroupSize = 8
 	// prefetchDistance is the number of nodes by which a prefetch precedes the use.
 	prefetchDistance = 4
 )

@@ -1,0 +1,84 @@
+package state
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/trie"
+)
+
+// drawReadKeys returns most keys of writes in their order, mixed with present and absent keys that are not written.
+func (g generator) drawReadKeys(contents model, writes []trie.Entry) (keys []protocol.Hash) {
+	existing, omittedPercent := contents.listEntries(), []int{0, 0, 1, 30}[g.IntN(4)]
+	for _, write := range writes {
+		if g.IntN(100) >= omittedPercent {
+			keys = append(keys, write.Key)
+		}
+	}
+	for range g.IntN(300) {
+		if key := []protocol.Hash{g.drawKey(), existing[g.IntN(len(existing))].Key}[g.IntN(2)]; !slices.Contains(keys, key) {
+			keys = slices.Insert(keys, g.IntN(len(keys)+1), key)
+		}
+	}
+	return keys
+}
+
+func stageThroughBatch(t *testing.T, view *View, contents model, keys []protocol.Hash, writes []trie.Entry) *Update {
+	batch := view.NewBatch()
+	values, err := batch.GetMany(keys)
+	require.NoError(t, err)
+	for index, key := range keys {
+		require.Equal(t, contents[key], values[index])
+	}
+	update, err := batch.Stage(writes)
+	require.NoError(t, err)
+	contents.applyWrites(writes)
+	return update
+}
+
+func TestBatchesOnCommittedAndStagedViewsMatchModel(t *testing.T) {
+	t.Parallel()
+	for seed := range countSeeds(12) {
+		random := newGenerator(seed)
+		contents, _ := newBalances(4000, seed)
+		options := Options{HasManualCheckpoints: true, maxChildCount: []int{4, maxChildCount}[seed%2], CacheSize: []int64{0, 1, 600 * pageSize}[seed%3]}
+		fs := importModel(t, contents)
+		store := openTestStore(t, fs, options)
+		for range 5 {
+			view, update, writes := store.latest, new(Update), []trie.Entry{}
+			for range 1 + random.IntN(3) {
+				if writes = random.drawBalanceWrites(contents, random.IntN(900)); random.IntN(6) == 0 {
+					writes = random.drawWrites(contents, 30)
+				}
+				update = stageThroughBatch(t, view, contents, random.drawReadKeys(contents, writes), writes)
+				view = update.View()
+			}
+			require.NoError(t, store.Commit(update))
+			store.latest.cacheUpdate.Wait()
+			requireContents(t, contents, store.latest, writes)
+			if random.IntN(2) == 0 {
+				require.NoError(t, store.Checkpoint())
+			}
+		}
+		require.NoError(t, store.Close())
+		requireIntact(t, fs)
+	}
+}
+
+func TestBatchReadsButDoesNotWriteARepeatedKey(t *testing.T) {
+	contents, keys := newBalances(10, 1)
+	store := openTestStore(t, importModel(t, contents), Options{})
+	write := trie.Entry{Key: keys[0], Value: []byte{1}}
+	for _, readKeys := range [][]protocol.Hash{keys, slices.Repeat(keys[:1], 2*maxWalkKeyCount)} {
+		batch := store.latest.NewBatch()
+		values, err := batch.GetMany(readKeys)
+		require.NoError(t, err)
+		require.Equal(t, contents[readKeys[9]], values[9])
+		_, err = batch.Stage([]trie.Entry{write, write})
+		require.ErrorContains(t, err, "written twice")
+		requireNoPins(t, store)
+	}
+}
