@@ -33,6 +33,9 @@ func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), option
 	defer view.Release()
 	submissions := n.decodeSubmissions(encoded, head, options)
 	n.checkSignatures(submissions)
+	if options.Sequencer != nil {
+		options.Sequencer.FinishVerification()
+	}
 	n.addToPool(submissions, head, view, n.acknowledgedHeight.Load(), options)
 	n.metrics.observeStage(stageAdmission, time.Since(startedAt))
 	return n.awaitOutcomes(submissions, head, func(outcomes []nodeinfo.Outcome) {
@@ -101,6 +104,9 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 		}
 	}
 	n.stopIfCorrupt(err)
+	if options.Sequencer != nil {
+		options.Sequencer.WaitForEarlierBatches()
+	}
 	growth := growthCharger{charge: options.ChargeGrowth, isPending: n.pool.Contains}
 	for position, entry := range entries {
 		if err != nil {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -273,4 +274,31 @@ type emptyState struct{}
 
 func (emptyState) GetMany(keys []protocol.Hash) ([][]byte, error) {
 	return make([][]byte, len(keys)), nil
+}
+
+// recordingSequencer notes at each call whether the mempool holds a transaction.
+type recordingSequencer struct {
+	isPending func() bool
+	calls     []string
+}
+
+func (s *recordingSequencer) FinishVerification() { s.calls = append(s.calls, "verified") }
+
+func (s *recordingSequencer) WaitForEarlierBatches() {
+	s.calls = append(s.calls, fmt.Sprint("waiting, is pending: ", s.isPending()))
+}
+
+func TestAdmissionWaitsForEarlierBatchesBeforeItChargesOrAdds(t *testing.T) {
+	t.Parallel()
+	n := startTestNode(t)
+	mint := n.signMint(time.Minute)
+	sequencer := &recordingSequencer{isPending: func() bool { return n.pool.Contains(mint.ID()) }}
+	chargeGrowth := func(int, int) *protocol.Refusal {
+		sequencer.calls = append(sequencer.calls, "charged")
+		return nil
+	}
+	n.requireSuccess(n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() {
+		return n.Submit([][]byte{mint.Bytes()}, deliver, nodeinfo.SubmitOptions{Sequencer: sequencer, ChargeGrowth: chargeGrowth})
+	}))
+	require.Equal(t, []string{"verified", "waiting, is pending: false", "charged"}, sequencer.calls)
 }

@@ -17,6 +17,17 @@ type SubmitOptions struct {
 	// it would create. rules.Growth defines the counts.
 	ChargeGrowth   func(fundedCount, unfundedCount int) *protocol.Refusal
 	AllowBlockLoad BlockLoadLimit
+	// Sequencer, unless nil, orders this batch among concurrent ones.
+	Sequencer AdmissionSequencer
+}
+
+// AdmissionSequencer lets the state reads of consecutive batches overlap, which may wait for the disk.
+// An admission calls each method at most once, in this order.
+type AdmissionSequencer interface {
+	// FinishVerification reports that the work that needs CPU time is done.
+	FinishVerification()
+	// WaitForEarlierBatches precedes the charging of growth and the additions to the mempool.
+	WaitForEarlierBatches()
 }
 
 // BlockLoadLimit reports whether a client may have an old block with resultCount results and

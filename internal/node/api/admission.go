@@ -85,11 +85,12 @@ func estimateTransactionSize(transactions [][]byte) int {
 }
 
 // admitEntries passes reserved to the backend, unless ctx ends first.
-func (t *tracker) admitEntries(ctx context.Context, reserved reservation) error {
+func (t *tracker) admitEntries(ctx context.Context, reserved reservation, ticket *admissionTicket) error {
+	defer ticket.FinishVerification()
 	err := ctx.Err()
 	if reserved.countEntries() >= minBulkEntryCount {
 		if err = t.quota.admissionSlots.Acquire(ctx, 1); err == nil {
-			defer t.quota.admissionSlots.Release(1)
+			ticket.releases = append(ticket.releases, func() { t.quota.admissionSlots.Release(1) })
 			err = waitForDelay(ctx, t.quota.cpu.getSettlementDelay())
 		}
 	}
@@ -98,10 +99,10 @@ func (t *tracker) admitEntries(ctx context.Context, reserved reservation) error 
 		return err
 	}
 	transactionUsage := usage{memorySize: estimateTransactionSize(reserved.transactions), transactionCount: 1}
-	cost := subscribeEntries(t, reserved.firstTransactionIndex, reserved.transactions, transactionUsage, func(encoded [][]byte, deliver func([]nodeinfo.Outcome)) func() {
-		return t.submitTransactions(encoded, deliver, reserved.maxBlockTimeMs)
+	cost := subscribeEntries(t, reserved.firstIDIndex, reserved.ids, usage{memorySize: entrySize}, t.watchTransactions)
+	cost += subscribeEntries(t, reserved.firstTransactionIndex, reserved.transactions, transactionUsage, func(encoded [][]byte, deliver func([]nodeinfo.Outcome)) func() {
+		return t.submitTransactions(encoded, deliver, reserved.maxBlockTimeMs, ticket)
 	})
-	cost += subscribeEntries(t, reserved.firstIDIndex, reserved.ids, usage{memorySize: entrySize}, t.watchTransactions)
 	if cost > 0 {
 		_ = waitForDelay(ctx, t.quota.cpu.chargeUnproductiveWork(cost)) // The entries are admitted in any case.
 	}

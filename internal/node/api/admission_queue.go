@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -9,45 +10,78 @@ import (
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 )
 
-// admissionQueue admits a stream's requests in order. If the reader admitted them,
-// load above the speed of admission would wait in the client instead of being refused.
-type admissionQueue struct {
-	service *service
-	entries *tracker
-	// worker runs while requests is not empty.
-	worker sync.WaitGroup
+// maxConcurrentAdmissions covers 300 ms of disk latency at the SDK's highest rate of requests.
+const maxConcurrentAdmissions = 64
 
-	mutex    sync.Mutex
-	requests []reservation
+// admissionTicket implements nodeinfo.AdmissionSequencer for one request.
+type admissionTicket struct {
+	// previousDone is closed once every earlier request of the stream is admitted. It is nil for the first.
+	previousDone <-chan struct{}
+	done         chan struct{}
+	// releases end the use of the client's CPU slot, and start the stream's next request.
+	releases []func()
 }
 
-func (q *admissionQueue) addRequest(ctx context.Context, reserved reservation) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.requests = append(q.requests, reserved); len(q.requests) == 1 {
-		q.worker.Go(func() {
-			for next, hasNext := reserved, true; hasNext; next, hasNext = q.removeFirst() {
-				q.admitRequest(ctx, next)
-			}
-		})
+// FinishVerification does nothing after its first call.
+func (t *admissionTicket) FinishVerification() {
+	for _, release := range slices.Backward(t.releases) {
+		release()
+	}
+	t.releases = nil
+}
+
+// WaitForEarlierBatches may also be repeated.
+func (t *admissionTicket) WaitForEarlierBatches() {
+	if t.previousDone != nil {
+		<-t.previousDone
 	}
 }
 
-func (q *admissionQueue) admitRequest(ctx context.Context, request reservation) {
+// admissionQueue admits a stream's requests. If the reader admitted them, load above the
+// speed of admission would wait in the client instead of being refused. Requests are
+// verified one at a time, read the state concurrently, and enter the mempool in order.
+type admissionQueue struct {
+	service *service
+	entries *tracker
+	workers sync.WaitGroup
+
+	mutex       sync.Mutex
+	requests    []reservation
+	isVerifying bool
+	workerCount int
+	lastDone    <-chan struct{}
+}
+
+func (q *admissionQueue) addRequest(ctx context.Context, reserved reservation) {
+	q.updateAndStartNext(ctx, func() { q.requests = append(q.requests, reserved) })
+}
+
+// updateAndStartNext runs update under the mutex, and then starts the next request if it may begin.
+func (q *admissionQueue) updateAndStartNext(ctx context.Context, update func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if update(); len(q.requests) == 0 || q.isVerifying || q.workerCount == maxConcurrentAdmissions {
+		return
+	}
+	request := q.requests[0]
+	q.requests[0] = reservation{}
+	endVerification := func() { q.updateAndStartNext(ctx, func() { q.isVerifying = false }) }
+	ticket := &admissionTicket{previousDone: q.lastDone, done: make(chan struct{}), releases: []func(){endVerification}}
+	q.requests, q.isVerifying, q.lastDone = q.requests[1:], true, ticket.done
+	q.workerCount++
+	q.workers.Go(func() {
+		q.admitRequest(ctx, request, ticket)
+		ticket.WaitForEarlierBatches()
+		close(ticket.done)
+		q.updateAndStartNext(ctx, func() { q.workerCount-- })
+	})
+}
+
+func (q *admissionQueue) admitRequest(ctx context.Context, request reservation, ticket *admissionTicket) {
 	defer func() {
 		if value := recover(); value != nil {
 			getCall(ctx).abort(q.service.reportPanic(ctx, connect.Spec{Procedure: nerovav1connect.LedgerServiceSettleProcedure}, nil, value))
 		}
 	}()
-	_ = q.entries.admitEntries(ctx, request) // It fails only if the stream is ending.
-}
-
-func (q *admissionQueue) removeFirst() (next reservation, hasNext bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.requests[0] = reservation{}
-	if q.requests = q.requests[1:]; len(q.requests) == 0 {
-		return next, false
-	}
-	return q.requests[0], true
+	_ = q.entries.admitEntries(ctx, request, ticket) // It fails only if the stream is ending.
 }

@@ -104,8 +104,7 @@ type boundedNode struct {
 func (n boundedNode) GetPoolOccupancy() (count, limit int) { return n.CountPending(), 640 }
 
 func (n boundedNode) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
-	options.ChargeGrowth, options.AllowBlockLoad = nil, nil // Functions cannot be compared.
-	n.options <- options
+	n.options <- nodeinfo.SubmitOptions{HasPriority: options.HasPriority, MaxBlockTimeMs: options.MaxBlockTimeMs}
 	return n.Node.Submit(encoded, deliver, options)
 }
 

@@ -14,8 +14,8 @@ import (
 
 type settleCall = connect.BidiStream[nerovav1.SettleRequest, nerovav1.SettleResponse]
 
-// settleStream is one Settle call. The handler's goroutine receives requests, a
-// second one admits them and a third sends responses, so admission delays neither
+// settleStream is one Settle call. The handler's goroutine receives requests, others
+// admit them and one more sends responses, so admission delays neither
 // a receipt nor the refusal of excess load.
 type settleStream struct {
 	service *service
@@ -70,7 +70,7 @@ func (s *settleStream) receiveRequests(ctx context.Context) error {
 	queue := &admissionQueue{service: s.service, entries: s.entries}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer queue.worker.Wait()
+	defer queue.workers.Wait()
 	for {
 		delay, err := s.receiveRequest(ctx, queue)
 		if err == nil {

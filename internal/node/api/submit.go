@@ -75,7 +75,7 @@ func (s *service) waitForOutcomes(ctx context.Context, transactions [][]byte, he
 	if err == nil {
 		_ = waitForDelay(ctx, entries.quota.cpu.chargeUnproductiveWork(reserved.excessCost)) // admitEntries reports the end of ctx.
 		reserved.maxBlockTimeMs = maxBlockTimeMs
-		err = entries.admitEntries(ctx, reserved)
+		err = entries.admitEntries(ctx, reserved, &admissionTicket{})
 	}
 	if err != nil {
 		return nil, s.convertError(ctx, err)

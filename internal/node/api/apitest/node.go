@@ -121,7 +121,11 @@ func (n *Node) DeliverToPending(outcome nodeinfo.Outcome) {
 // GetPoolOccupancy reports a mempool that is never full.
 func (n *Node) GetPoolOccupancy() (count, limit int) { return 0, math.MaxInt32 }
 
-func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), _ nodeinfo.SubmitOptions) (cancel func()) {
+func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) (cancel func()) {
+	if options.Sequencer != nil {
+		options.Sequencer.FinishVerification()
+		options.Sequencer.WaitForEarlierBatches()
+	}
 	defer n.lock()()
 	n.batchCount++
 	added := &wait{ids: make(map[int]protocol.TransactionID), deliver: deliver}
