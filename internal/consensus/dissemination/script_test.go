@@ -71,6 +71,8 @@ func describeValue(value any) string {
 		return fmt.Sprintf("height=%d count=%d requested=%d last=%t", value.Height, len(value.Transactions), value.RequestedCount, value.IsLast)
 	case wire.Shard:
 		return fmt.Sprintf("%d of segment %d", value.Index, value.Header.Sequence)
+	case wire.Status:
+		return fmt.Sprintf("height=%d", value.Height)
 	case wire.SegmentRequest:
 		return fmt.Sprintf("height=%d", value.Height)
 	case wire.Outline:
@@ -199,6 +201,12 @@ func TestAssemblerScripts(t *testing.T) {
 			},
 			"advance": func(a consensustest.Arguments) {
 				n.RecordEffects(slices.Concat(assembler.AdvanceProposals(n.Now), assembler.AdvanceOutline(), assembler.AdvanceSegments(n.Now, a.HasKey("executing"))))
+			},
+			"announce": func(a consensustest.Arguments) {
+				for range max(1, a.GetInt("repeat")) {
+					n.BeginHeight()
+					n.RecordEffects(assembler.AnnounceArrival(uint64(a.GetInt("network-height"))))
+				}
 			},
 			"pull-body": func(consensustest.Arguments) { n.RecordEffects(assembler.PullCertifiedBody(n.Now)) },
 			"body": func(a consensustest.Arguments) {

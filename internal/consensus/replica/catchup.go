@@ -23,6 +23,10 @@ func (r *Replica) advanceDownloads() {
 	r.perform(r.fetcher.Advance(r.now(), position))
 }
 
+// isDownloadingBlocks reports whether the network is past the current height, whose
+// block then needs neither a second copy from its segments nor signature checks.
+func (r *Replica) isDownloadingBlocks() bool { return r.table.NetworkHeight() > r.current.Height() }
+
 func (r *Replica) advanceComparison() {
 	r.perform(r.comparer.Advance(r.now(), r.computeBlockAge(r.head.Header.TimeMs)))
 }

@@ -16,6 +16,8 @@ const (
 	CapabilityRouting transport.Capabilities = 1 << 2
 	// CapabilityComplaints means that a validator complains before it times out, and sends heartbeats before it proposes.
 	CapabilityComplaints transport.Capabilities = 1 << 3
+	// CapabilityArrival means that a validator sends its status when it has nearly caught up, and needs no shards until then.
+	CapabilityArrival transport.Capabilities = 1 << 5
 )
 
 // firstReleases holds the release that introduced each capability.
@@ -25,6 +27,7 @@ var firstReleases = map[transport.Capabilities]int{
 	CapabilityRouting:  4,
 
 	CapabilityComplaints: 5,
+	CapabilityArrival:    5,
 }
 
 // requiredCapabilities omits the kinds that every release knows.

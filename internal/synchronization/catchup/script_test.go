@@ -55,7 +55,7 @@ func TestServerScripts(t *testing.T) {
 		s := NewServer(n.Chain.Log(), n.Logger)
 		return consensustest.Component{DescribeValue: describeValue, Commands: consensustest.Commands{
 			"commit":  func(a consensustest.Arguments) { commitBlock(n, a) },
-			"advance": func(consensustest.Arguments) { n.RecordEffects(s.Advance(n.Now)) },
+			"advance": func(a consensustest.Arguments) { n.RecordEffects(s.Advance(n.Now, a.HasKey("vote-needed"))) },
 			"queue":   func(consensustest.Arguments) { n.Printf("%d queued", len(s.queue)) },
 			"request-block": func(a consensustest.Arguments) {
 				for range max(1, a.GetInt("repeat")) {
