@@ -82,6 +82,8 @@ func describeValue(value any) string {
 		return fmt.Sprintf("count=%d error=%v", len(transactions), err)
 	case Closed:
 		return describeValue(value.Payload)
+	case ContentsKnown:
+		return fmt.Sprintf("count=%d", len(value.Transactions))
 	case OutlineReady:
 		return describeValue(value.Payload)
 	case Planned:
@@ -115,6 +117,7 @@ func TestForwarderScripts(t *testing.T) {
 			"credit": func(a consensustest.Arguments) {
 				f.HandleCredit(n.GetPeer(a.GetString("from")), wire.Credit{Height: a.GetHeight(), Count: uint32(a.GetInt("count"))})
 			},
+			"empty-outline": func(consensustest.Arguments) { n.RecordEffects(f.HandleContents(n.Now, ContentsKnown{})) },
 			"lose-messages": func(a consensustest.Arguments) { f.HandleLoss(n.GetPeer(a.GetString("to"))) },
 			"adopt": func(a consensustest.Arguments) {
 				n.RecordEffects(f.AdoptTransactions(n.GetPeer(a.GetString("from")), buildBatch(n, a), n.Chain.Head(), n.WallTimeMs()))
@@ -122,7 +125,7 @@ func TestForwarderScripts(t *testing.T) {
 			"limit-admission": func(a consensustest.Arguments) { pool.SetAdmissionLimit(a.GetInt("units")) },
 			"pending":         func(consensustest.Arguments) { n.Printf("%d pending", pool.Len()) },
 			"finish-height": func(a consensustest.Arguments) {
-				leftBehindCount, omittedCount := f.FinishHeight(a.GetDuration("cutoff"), false)
+				leftBehindCount, omittedCount := f.FinishHeight(a.GetDuration("cutoff"))
 				n.Printf("%d left behind, %d omitted", leftBehindCount, omittedCount)
 				n.BeginHeight()
 			},
@@ -200,7 +203,7 @@ func TestAssemblerScripts(t *testing.T) {
 				}))
 			},
 			"advance": func(a consensustest.Arguments) {
-				n.RecordEffects(slices.Concat(assembler.AdvanceProposals(n.Now), assembler.AdvanceOutline(), assembler.AdvanceSegments(n.Now, a.HasKey("executing"))))
+				n.RecordEffects(slices.Concat(assembler.AdvanceProposals(n.Now), assembler.AdvanceOutline(false), assembler.AdvanceSegments(n.Now, a.HasKey("executing"))))
 			},
 			"announce": func(a consensustest.Arguments) {
 				for range max(1, a.GetInt("repeat")) {

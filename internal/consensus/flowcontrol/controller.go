@@ -40,14 +40,15 @@ func NewController() *Controller { return &Controller{estimator: newCapacityEsti
 func (c *Controller) BeginHeight(current *peers.View) { c.current = current }
 
 // HandleFailedRound takes a round that timed out although its proposer and a
-// quorum were online, and the units that this node had decoded for its block.
-func (c *Controller) HandleFailedRound(decodedUnits int) { c.estimator.addFailure(decodedUnits) }
+// quorum were online, and the units of its block.
+func (c *Controller) HandleFailedRound(units int) { c.estimator.addFailure(units) }
 
 // HandleCommit takes the block of the current height, and sets the admission limit.
 func (c *Controller) HandleCommit(commit Commit) effect.List {
 	c.ownUnits, c.totalUnits = c.ownUnits*7/8+commit.OwnUnits, c.totalUnits*7/8+commit.Units
 	if !commit.IsLeaderless && !commit.IsAfterOutage {
-		if c.IsFullBlock(commit.Units) && commit.LeftBehindUnits > commit.OwnUnits/4 {
+		// Another proposer may have a lower capacity.
+		if isFull := commit.Units >= c.GetCapacity()/2; isFull && commit.LeftBehindUnits > commit.OwnUnits/4 {
 			c.backlogLevel = min(c.backlogLevel+1, maxBacklogLevel)
 		} else {
 			c.backlogLevel = max(c.backlogLevel-1, 0)

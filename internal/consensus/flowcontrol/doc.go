@@ -1,6 +1,6 @@
 // Package flowcontrol derives every limit on the flow of transactions from one number,
 // the capacity of a block. Its inputs are committed blocks and this node's own
-// measurements. No peer's claim enters it. All amounts are in units (see CountUnits).
+// measurements. All amounts are in units (see CountUnits).
 //
 // # Capacity
 //

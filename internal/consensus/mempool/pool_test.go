@@ -94,16 +94,15 @@ func TestPriorityIsBoundedAndPrecedesTheBacklog(t *testing.T) {
 	}
 }
 
-func TestTransactionThatMissedTwoBlocksDoesNotAwaitAThird(t *testing.T) {
-	pool, expected := mempool.New(), signOperation(t, transfer, 1)
-	require.NoError(t, pool.Add(expected, nil))
-	for height := uint64(1); height <= 2; height++ {
-		requireTaken(t, pool, height, 1, 0, expected)
-		requireTaken(t, pool, height+1, 1, 0)
-		pool.RecordFullBlock(height)
-		pool.Requeue(0, height)
+func TestOnlyOmittedTransactionsAreForwardedAgainBeforeTheCommit(t *testing.T) {
+	pool := mempool.New()
+	included, omitted, later := signOperation(t, transfer, 1), signOperation(t, transfer, 1), signOperation(t, transfer, 1)
+	for _, transaction := range (protocol.Transactions{included, omitted, later}) {
+		require.NoError(t, pool.Add(transaction, nil))
 	}
-	requireTaken(t, pool, 3, 1, 0, expected)
-	requireTaken(t, pool, 4, 1, 0, expected)
-	requireTaken(t, pool, 4, 1, 0)
+	requireTaken(t, pool, 1, 2, 1, included, omitted)
+	requireTaken(t, pool, 2, 2, 0, later)
+	require.Zero(t, pool.RequeueOmitted(1, nil, 1), "all have expired at that block time")
+	require.Equal(t, 1, pool.RequeueOmitted(1, protocol.Transactions{included}, 0))
+	requireTaken(t, pool, 2, 2, 0, omitted)
 }
