@@ -36,8 +36,9 @@ func (p *Pull) Advance(now time.Duration, view *peers.View, holders []int, reque
 	for _, request := range requests {
 		effects.Send(request, holder.Key())
 	}
+	// The answers may be queued on a saturated link, so the third and later requests wait twice as long.
+	p.nextAt = now + pullInterval<<min(p.attemptCount, 1)
 	p.attemptCount++
-	p.nextAt = now + pullInterval
 	return effects
 }
 
@@ -70,6 +71,10 @@ func (a *Assembler) pullSegments(now time.Duration, proposed *Proposal) effect.L
 	}
 	if proposed.hasAllShards = len(requests) == 0; proposed.hasAllShards {
 		return nil
+	}
+	// While shards arrive, the link is the limit, and a pull would put copies ahead of the rest.
+	if stalledAt := set.progressAt + pullInterval; set.progressAt != 0 && now < stalledAt {
+		return effect.WakeAt(max(stalledAt, proposed.segmentPull.nextAt))
 	}
 	return proposed.segmentPull.Advance(now, set.view, a.ListHolders(proposed.Vote.BlockHash), requests...)
 }

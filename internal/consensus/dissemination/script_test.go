@@ -22,9 +22,9 @@ import (
 // fixedLimits makes the scripts independent of the flow controller.
 type fixedLimits struct{}
 
-func (fixedLimits) GetCapacity() int         { return 1000 }
-func (fixedLimits) GetBlockLimit(uint32) int { return 1000 }
-func (fixedLimits) GetForwardLimit() int     { return 10 }
+func (fixedLimits) GetCapacity() int     { return 1000 }
+func (fixedLimits) GetBlockLimit() int   { return 1000 }
+func (fixedLimits) GetForwardLimit() int { return 10 }
 
 // fixedProposers accepts v1 unless it isOutranked, and finds v2 plausible too.
 type fixedProposers struct{ isOutranked bool }
@@ -184,7 +184,7 @@ func TestAssemblerScripts(t *testing.T) {
 			},
 			"shards": func(a consensustest.Arguments) {
 				for _, index := range a.GetInts("indexes") {
-					n.RecordEffects(assembler.HandleShard(wire.Shard{Shard: segments[a.GetString("segment")].shards[index]}))
+					n.RecordEffects(assembler.HandleShard(n.Now, wire.Shard{Shard: segments[a.GetString("segment")].shards[index]}))
 				}
 			},
 			"outline": func(a consensustest.Arguments) {

@@ -102,7 +102,7 @@ func (f *fixture) proposeBlock(block *chain.Executed) {
 	id, shards, err := broadcast.EncodeSegment(f.Genesis, f.GetKey("v1"), header, sigverify.AttachHints(block.Transactions...))
 	require.NoError(f.T, err)
 	f.assembler.AddProposal(f.Now, wire.Proposal{Vote: f.SignVote("v1", protocol.VoteProposal, 0, block.Hash), Header: block.Header, Segments: []protocol.Hash{id}})
-	f.completeTasks(f.assembler.HandleShard(wire.Shard{Shard: shards[0]}))
+	f.completeTasks(f.assembler.HandleShard(0, wire.Shard{Shard: shards[0]}))
 	f.completeTasks(f.assembler.AdvanceSegments(f.Now, false))
 	f.completeTasks(f.assembler.AdvanceProposals(f.Now))
 	f.pipeline.AddBlock(f.Now, block.Block())
