@@ -64,9 +64,7 @@ func parseFlags() (c *configuration, err error) {
 }
 
 func runBenchmark(c *configuration) (err error) {
-	opened := make(chan struct{})
-	close(opened)
-	go daemon.TuneRuntime(context.Background(), c.directory, opened)
+	go daemon.TuneRuntime(context.Background(), c.directory)
 	store, err := openStore(c)
 	if errors.Is(err, state.ErrNotInitialized) {
 		if err = importState(c); err == nil {

@@ -53,6 +53,7 @@ func (s *storage) open(options Options, document *genesis.Document, key *protoco
 		return err
 	}
 	s.closers = append(s.closers, s.state)
+	go s.state.WarmUpCaches()
 	stateHeight, replayStartedAt := s.state.GetStatistics().CheckpointHeight, time.Now()
 	s.chain, err = chain.Open(checkpoint, options.Registry, s.state, s.log)
 	switch {
@@ -63,7 +64,6 @@ func (s *storage) open(options Options, document *genesis.Document, key *protoco
 	case err != nil:
 		return err
 	}
-	go s.state.WarmUpCaches()
 	options.Logger.Info("opened the data directory", "block_log_seconds", logDuration.Seconds(),
 		"replayed_block_count", s.chain.Head().Header.Height-stateHeight, "replay_seconds", time.Since(replayStartedAt).Seconds())
 	return nil

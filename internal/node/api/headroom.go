@@ -2,9 +2,9 @@ package api
 
 import (
 	"sync"
-	"syscall"
 	"time"
 
+	"nerova.example/ledger/internal/platform/background"
 	"nerova.example/ledger/internal/platform/parallel"
 )
 
@@ -26,20 +26,14 @@ type headroomMeter struct {
 }
 
 func newHeadroomMeter() *headroomMeter {
-	return &headroomMeter{sampledAt: time.Now(), cpuTime: readCPUTime(), headroom: 1}
-}
-
-func readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return &headroomMeter{sampledAt: time.Now(), cpuTime: background.ReadCPUTime(), headroom: 1}
 }
 
 func (m *headroomMeter) getHeadroom() float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if elapsed := time.Since(m.sampledAt); elapsed >= headroomInterval {
-		cpuTime := readCPUTime()
+		cpuTime := background.ReadCPUTime()
 		m.headroom = computeHeadroom(m.headroom, (cpuTime-m.cpuTime).Seconds()/elapsed.Seconds()/float64(parallel.WorkerCount()))
 		m.sampledAt, m.cpuTime = m.sampledAt.Add(elapsed), cpuTime
 	}

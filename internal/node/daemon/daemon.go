@@ -42,13 +42,8 @@ func Run(ctx context.Context, options node.Options) error {
 	}
 	// SIGHUP must not end the process while no server listens for it.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
-	opened := make(chan struct{})
-	go TuneRuntime(ctx, config.StateDirectory(options.Home), opened)
-	openFirst := func(options node.Options) (*node.Node, error) {
-		defer close(opened)
-		return node.Open(options)
-	}
-	for cause := serve(ctx, options, openFirst); cause != nil; {
+	go TuneRuntime(ctx, config.StateDirectory(options.Home))
+	for cause := serve(ctx, options, node.Open); cause != nil; {
 		if isRecoverable, err := node.PrepareRecovery(options.Home, cause); err != nil || !isRecoverable {
 			return errors.Join(cause, err)
 		}

@@ -20,15 +20,13 @@ const (
 	minHeapGrowthSize    = 32 << 20
 	maxHeapGrowthSize    = 512 << 20
 	minHeapGrowthPercent = 15
+	// coldHeapGrowthPercent applies while growth would touch new pages.
+	coldHeapGrowthPercent = 50
 	// maxReservedSize is the heap of a node in a burst. The state's caches are outside it.
 	maxReservedSize = 896 << 20
-	reservationStep = 32 << 20
 	// limitDecaySize per sample keeps the memory that the next checkpoint cycle needs again.
 	limitDecaySize     = 100 << 10
 	heapSampleInterval = 100 * time.Millisecond
-	// recoveryGCPercent applies until the node is open. Reusing a small heap shortens
-	// the replay after a crash by a quarter; see journal/crash-recovery-time.md.
-	recoveryGCPercent = 200
 	// extraThreadCount lets the kernel run the event loop and the sockets at once
 	// while workers occupy every core; Go's scheduler would make them wait 10 ms.
 	extraThreadCount = 2
@@ -39,44 +37,72 @@ const (
 //
 // On a virtual machine the first write to a page can cost 20 µs, several times
 // the work done on it. So the heap is touched ahead of the first burst, and is
-// kept instead of being returned to the system between bursts. That begins once
-// opened is closed.
-func TuneRuntime(ctx context.Context, stateDirectory string, opened <-chan struct{}) {
+// kept instead of being returned to the system between bursts.
+func TuneRuntime(ctx context.Context, stateDirectory string) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(parallel.WorkerCount() + extraThreadCount)
 	}
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	debug.SetGCPercent(recoveryGCPercent)
-	defer debug.SetGCPercent(100)
-	select {
-	case <-opened:
-	case <-ctx.Done():
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	var policy heapPolicy
+	for ticks := time.Tick(heapSampleInterval); ctx.Err() == nil; <-ticks {
+		policy.updateLimit(min(3*state.GetFileSize(vfs.OS, stateDirectory), maxReservedSize))
 	}
-	debug.SetGCPercent(-1)
+}
+
+// heapPolicy sets the memory limit of the runtime.
+type heapPolicy struct {
+	limit, appliedLimit int64
+	// reservationSize is that of an object which keeps the allocator out of untouched memory, until
+	// that is populated and reservationDone is closed.
+	reservationSize int64
+	reservationDone chan struct{}
+}
+
+func (p *heapPolicy) updateLimit(reservedSize int64) {
+	select {
+	case <-p.reservationDone:
+		runtime.GC()
+		p.reservationSize, p.reservationDone, p.limit = 0, nil, 0
+	default:
+	}
+	liveSize, totalSize, overheadSize := readHeapSizes()
+	if p.reservationSize == 0 && totalSize < reservedSize*7/8 {
+		p.reservationSize, p.reservationDone = reservedSize-totalSize, make(chan struct{})
+		go populateHeap(make([]byte, p.reservationSize), p.reservationDone)
+		runtime.GC()
+		liveSize, _, overheadSize = readHeapSizes()
+	}
+	// Unlike a fixed limit, this one follows the live heap and cannot cause continuous collection.
+	if p.reservationSize > 0 {
+		growthSize := max(minHeapGrowthSize, (liveSize-p.reservationSize)*coldHeapGrowthPercent/100)
+		// The runtime aims a few percent below its limit.
+		p.limit = max(p.limit, liveSize+growthSize+overheadSize+p.reservationSize/16)
+	} else {
+		p.limit = max(reservedSize, computeHeapGoal(liveSize)+overheadSize, p.limit-limitDecaySize)
+	}
+	if max(p.limit, p.appliedLimit)-min(p.limit, p.appliedLimit) > minHeapGrowthSize/4 {
+		debug.SetMemoryLimit(p.limit)
+		p.appliedLimit = p.limit
+	}
+}
+
+func populateHeap(reservation []byte, done chan<- struct{}) {
+	defer close(done)
+	offheap.AdviseHugePages(reservation)
+	offheap.PopulatePages(reservation)
+}
+
+func readHeapSizes() (liveSize, totalSize, overheadSize int64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
+	metrics.Read(samples)
 	getSize := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
-	for ticks, limit, appliedLimit := time.Tick(heapSampleInterval), int64(0), int64(0); ctx.Err() == nil; <-ticks {
-		metrics.Read(samples)
-		liveSize, totalSize := getSize(0), getSize(1)
-		overheadSize := totalSize - getSize(2) - getSize(3) - getSize(4)
-		reservedSize := min(3*state.GetFileSize(vfs.OS, stateDirectory), maxReservedSize)
-		// Unlike a fixed limit, this one follows the live heap and cannot cause continuous collection.
-		limit = max(reservedSize, computeHeapGoal(liveSize)+overheadSize, limit-limitDecaySize)
-		if max(limit, appliedLimit)-min(limit, appliedLimit) > minHeapGrowthSize/4 {
-			debug.SetMemoryLimit(limit)
-			appliedLimit = limit
-		}
-		if totalSize < reservedSize*7/8 {
-			buffer := make([]byte, reservationStep)
-			offheap.AdviseHugePages(buffer)
-			offheap.PopulatePages(buffer)
-		}
-	}
+	return getSize(0), getSize(1), getSize(1) - getSize(2) - getSize(3) - getSize(4)
 }
 
 func computeHeapGoal(liveSize int64) int64 {

@@ -1,11 +1,8 @@
 package daemon
 
 import (
-	"runtime"
 	"runtime/debug"
-	"sync"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -16,21 +13,17 @@ func TestHeapGrowthShareFallsAsLiveHeapGrows(t *testing.T) {
 	}
 }
 
-func TestHeapPolicyBeginsAfterRecovery(t *testing.T) {
-	t.Setenv("GOGC", "")
-	t.Setenv("GOMEMLIMIT", "")
-	defer runtime.SetDefaultGOMAXPROCS()
-	initialLimit := debug.SetMemoryLimit(-1)
-	defer debug.SetMemoryLimit(initialLimit)
-	synctest.Test(t, func(t *testing.T) {
-		opened := make(chan struct{})
-		var tuner sync.WaitGroup
-		t.Cleanup(tuner.Wait)
-		tuner.Go(func() { TuneRuntime(t.Context(), t.TempDir(), opened) })
-		synctest.Wait()
-		require.Equal(t, initialLimit, debug.SetMemoryLimit(-1))
-		close(opened)
-		synctest.Wait()
-		require.Less(t, debug.SetMemoryLimit(-1), initialLimit)
-	})
+func TestHeapStaysSmallUntilItsReservationIsPopulated(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	const reservedSize = 256 << 20
+	var policy heapPolicy
+	computeGrowthSize := func() int64 {
+		policy.updateLimit(reservedSize)
+		liveSize, _, _ := readHeapSizes()
+		return debug.SetMemoryLimit(-1) - liveSize
+	}
+	require.Less(t, computeGrowthSize(), int64(reservedSize/3))
+	<-policy.reservationDone
+	require.Greater(t, computeGrowthSize(), int64(reservedSize*3/4))
+	require.Zero(t, policy.reservationSize)
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
@@ -52,7 +53,9 @@ type nodeCache struct {
 	usedCount, pinnedCount, indexedCount int
 	freeFrames                           []frameID
 	clockHand                            frameID
-	isPopulating, isClosed               bool
+	// populatedCount is zero except during populateFrames, when it limits usedCount.
+	populatedCount int
+	isClosed       bool
 	preloader
 }
 
@@ -171,7 +174,7 @@ func (c *nodeCache) takeFrame() frameID {
 		id := c.freeFrames[last]
 		c.freeFrames = c.freeFrames[:last]
 		return id
-	case c.usedCount < c.maxCount && (c.usedCount < c.capacity || c.addChunk(c.maxCount)):
+	case c.usedCount < min(c.maxCount, cmp.Or(c.populatedCount, c.maxCount)) && (c.usedCount < c.capacity || c.addChunk(c.maxCount)):
 		c.usedCount++
 		return frameID(c.usedCount)
 	case c.pinnedCount == c.usedCount:
@@ -265,18 +268,20 @@ func (c *nodeCache) freeIfUnused(id frameID) {
 	}
 }
 
-// populateFrames backs about count frames with physical memory. Calls must not overlap.
-func (c *nodeCache) populateFrames(count int64) {
+// populateFrames backs about count frames with physical memory. Meanwhile the cache uses no
+// other frames, except to reach minCount. Calls must not overlap.
+func (c *nodeCache) populateFrames(count int64, minCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isPopulating = true
+	c.populatedCount = minCount
 	for index := 0; int64(index+1)*chunkSize <= count*pageSize && !c.isClosed && (index < len(c.chunks) || c.addChunk(c.maxCount)); index++ {
 		memory := c.chunks[index].memory
 		c.mutex.Unlock()
 		offheap.PopulatePages(memory)
 		c.mutex.Lock()
+		c.populatedCount = max(minCount, (index+1)*int(c.framesPerChunk))
 	}
-	c.isPopulating = false
+	c.populatedCount = 0
 	c.freeIfClosed()
 }
 
@@ -289,7 +294,7 @@ func (c *nodeCache) close() {
 }
 
 func (c *nodeCache) freeIfClosed() {
-	if c.isClosed && c.pinnedCount == 0 && !c.isPopulating {
+	if c.isClosed && c.pinnedCount == 0 && c.populatedCount == 0 {
 		c.freeChunks()
 	}
 }

@@ -1,28 +1,42 @@
 package state
 
 import (
+	"math"
+	"sync"
+
+	"nerova.example/ledger/internal/platform/background"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
 
-// warmUpPrefixDepth divides a warm-up into steps that each read the latest view.
-const warmUpPrefixDepth = 8
+const (
+	// warmUpPrefixDepth divides a warm-up into steps that each read the latest view.
+	warmUpPrefixDepth = 8
+	// coldLeafCount leaves suffice for a block from its prefetch to its commit. Reading a leaf from
+	// the page cache again costs less than touching a new frame; see journal/memory-first-touch.md.
+	coldLeafCount = 32_768
+)
 
-// WarmUpCaches does ahead of the first burst what would slow it down. It backs the
-// caches with physical memory, reads the branches that fit, and the leaves if all of
-// them fit, and then loads the filter of signer sets. It takes seconds, during which the store
-// is usable, and ends early after Close or a failed read. It must be called at most once.
+// WarmUpCaches does ahead of the first burst what would slow it down. It backs the leaf
+// cache with physical memory, loads the filter of signer sets, and reads the branches that fit, and
+// the leaves if all of them fit. The store is usable meanwhile. It ends early after Close or a
+// failed read, and must be called at most once.
 func (s *Store) WarmUpCaches() {
-	defer s.loadSignersFilter()
-	pageCount := s.liveSize.Load() / pageSize
-	s.pages.leaves.populateFrames(pageCount * 5 / 4) // Leaves split as the state grows.
-	s.pages.branches.populateFrames(pageCount / maxChildCount)
+	var loader sync.WaitGroup
+	defer loader.Wait()
+	loader.Go(s.loadSignersFilter)
+	liveSize := s.liveSize.Load()
+	pageCount, minLeafCount, runStep := liveSize/pageSize, coldLeafCount, background.RunStep
+	if liveSize > s.options.maxBufferedSize { // Every miss then reads the disk.
+		minLeafCount, runStep = math.MaxInt, func(step func()) { step() }
+	}
+	s.pages.leaves.populateFrames(pageCount*5/4, minLeafCount) // Leaves split as the state grows.
 	shouldLoadLeaves := pageCount <= s.pages.leaves.getMaxCount()
-	for step := range 1 << warmUpPrefixDepth {
-		prefix := trie.Prefix{Bits: protocol.Hash{byte(step)}, Depth: warmUpPrefixDepth}
-		if s.pages.branches.hasFilledFrames(s.pages.branches.getMaxCount()) || s.loadPrefix(prefix, shouldLoadLeaves) != nil {
-			return
-		}
+	var err error
+	for step := 0; step < 1<<warmUpPrefixDepth && err == nil && !s.pages.branches.hasFilledFrames(s.pages.branches.getMaxCount()); step++ {
+		runStep(func() {
+			err = s.loadPrefix(trie.Prefix{Bits: protocol.Hash{byte(step)}, Depth: warmUpPrefixDepth}, shouldLoadLeaves)
+		})
 	}
 }
 
