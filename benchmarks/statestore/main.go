@@ -28,6 +28,8 @@ type configuration struct {
 	finalHeight, warmUpHeight, seed uint64
 	blockInterval                   time.Duration
 	cacheSizeMiB                    int64
+	checkpointInterval              uint64
+	keepsFormat                     bool
 	shouldCrash                     bool
 	drawTransfer                    transferGenerator
 }
@@ -53,6 +55,9 @@ func parseFlags() (c *configuration, err error) {
 	flag.Uint64Var(&c.seed, "seed", 1, "seed of the traffic")
 	flag.DurationVar(&c.blockInterval, "interval", 0, "minimum time between blocks")
 	flag.Int64Var(&c.cacheSizeMiB, "cache", 0, "cache size in MiB; 0 selects the default")
+	flag.Uint64Var(&c.checkpointInterval, "checkpoint-interval", 0,
+		"blocks per checkpoint; with transfers scaled down like the state, a small state writes as much per transfer as a large one")
+	flag.BoolVar(&c.keepsFormat, "keep-format", false, "keep the disk format of release 4")
 	flag.BoolVar(&c.shouldCrash, "crash", false, "exit without closing the store; the same command then measures recovery")
 	flag.StringVar(&c.profilePath, "profile", "", "file for a CPU profile")
 	flag.Parse()
@@ -102,7 +107,10 @@ func runBenchmark(c *configuration) (err error) {
 
 func openStore(c *configuration) (*state.Store, error) {
 	start := time.Now()
-	store, err := state.Open(vfs.OS, c.directory, state.Options{CacheSize: c.cacheSizeMiB << 20})
+	store, err := state.Open(vfs.OS, c.directory, state.Options{CacheSize: c.cacheSizeMiB << 20, HasManualCheckpoints: c.checkpointInterval > 0})
+	if err == nil && !c.keepsFormat {
+		store.UpgradeFormat()
+	}
 	if err == nil {
 		fmt.Printf("open: %v\n", time.Since(start).Round(time.Microsecond))
 	}

@@ -52,7 +52,9 @@ func commitBlocks(c *configuration, store *state.Store, finalHeight uint64, m *m
 		}
 		progress.Do(func() { log.Printf("committed height %d of %d", view.Height(), finalHeight) })
 		err := m.commitBlock(store, view, generateBlockKeys(c, view.Height()+1))
-		view.Release()
+		if view.Release(); err == nil && c.checkpointInterval > 0 && view.Height()%c.checkpointInterval == 0 {
+			err = store.Checkpoint()
+		}
 		if err != nil {
 			return err
 		}
@@ -92,6 +94,10 @@ func (m *measurement) printReport(c *configuration, statistics state.Statistics)
 		float64(end.diskReadSize-m.start.diskReadSize)/1024/transferCount,
 		float64(end.diskWriteSize-m.start.diskWriteSize)/1024/transferCount,
 		float64(statistics.WriteCallCount-m.startStatistics.WriteCallCount)/transferCount)
+	fmt.Printf("pages per transfer: %.3f read, %.3f written; %d commits stalled; %d MiB of live pages, %d MiB of cached branches\n",
+		float64(statistics.ReadPageCount-m.startStatistics.ReadPageCount)/transferCount,
+		float64(statistics.WrittenPageCount-m.startStatistics.WrittenPageCount)/transferCount,
+		statistics.StallCount-m.startStatistics.StallCount, statistics.LiveSize>>20, statistics.BranchCacheSize>>20)
 	files, err := os.ReadDir(c.directory)
 	var directorySize int64
 	for _, file := range files {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+
+	"nerova.example/ledger/protocol/codec"
 )
 
 // pageSet is a bitmap of page numbers that grows as needed.
@@ -44,6 +46,17 @@ func (s *pageSet) countPages() (pageCount int64) {
 		pageCount += int64(bits.OnesCount64(word))
 	}
 	return pageCount
+}
+
+func (s *pageSet) encodeTo(w *codec.Writer) {
+	w.Uint32(uint32(len(*s)))
+	for _, word := range *s {
+		w.Uint64(word)
+	}
+}
+
+func readPageSet(r *codec.Reader) pageSet {
+	return codec.ReadList(r, maxPageCount/64, 8, (*codec.Reader).Uint64)
 }
 
 const (
@@ -107,13 +120,13 @@ func (a *allocator) separateBranches(livePageCount, cursor uint32) {
 	a.branches = sweep{start: a.general.end, end: end, cursor: cursor}
 }
 
-func (a *allocator) allocatePages(r *reference) error {
-	isFound := !r.isLeaf() && a.branches.findFreePages(&r.extent, &a.reserved) || a.general.findFreePages(&r.extent, &a.reserved)
+func (a *allocator) allocatePages(r *extent, isLeaf bool) error {
+	isFound := !isLeaf && a.branches.findFreePages(r, &a.reserved) || a.general.findFreePages(r, &a.reserved)
 	if !isFound {
-		if a.general.end = maxPageCount; !a.general.findFreePages(&r.extent, &a.reserved) {
+		if a.general.end = maxPageCount; !a.general.findFreePages(r, &a.reserved) {
 			return fmt.Errorf("page file has reached its maximum of %d pages", a.general.end)
 		}
 	}
-	a.reserved.addPages(r.extent)
+	a.reserved.addPages(*r)
 	return nil
 }

@@ -13,7 +13,7 @@ func TestBranchesUseTheirRegionUntilItIsFull(t *testing.T) {
 	var allocated pageSet
 	for index := range 2 * targetPageCount {
 		r := reference{extent: extent{pageCount: 1}, level: uint16(index % 2)}
-		require.NoError(t, a.allocatePages(&r))
+		require.NoError(t, a.allocatePages(&r.extent, r.isLeaf()))
 		require.False(t, allocated.containsPage(r.page))
 		allocated.addPages(r.extent)
 		require.Equal(t, !r.isLeaf() && index < 2*regionSize, targetPageCount-regionSize <= r.page && r.page < targetPageCount)

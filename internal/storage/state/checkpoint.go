@@ -1,7 +1,7 @@
 package state
 
 import (
-	"errors"
+	"maps"
 	"slices"
 
 	"nerova.example/ledger/internal/platform/vfs"
@@ -28,23 +28,31 @@ func (s *Store) writeCheckpoint(view *View) error {
 	if err != nil {
 		return err
 	}
-	writer := checkpointWriter{pageWriter: pageWriter{pages: &s.pages, pacer: &s.pacer}, allocator: allocator}
-	next := &manifest{status: previous.status, height: view.height, livePages: slices.Clone(previous.livePages)}
+	// The format is read after the view was staged, so it covers the view's deltas.
+	next := &manifest{format: initialFormat, status: previous.status, height: view.height}
+	if s.hasOverlayFormat.Load() {
+		next.format = overlayFormat
+	}
+	writer := checkpointWriter{
+		pageWriter: pageWriter{pages: &s.pages, pacer: &s.pacer}, allocator: allocator,
+		writesOverlays: next.format == overlayFormat, keptBranches: map[reference]bool{},
+	}
+	maps.Copy(writer.keptBranches, previous.discardedBranches)
 	defer writer.unpinNodes()
 	root := view.root.getFirstChild()
-	// Freeing comes first, so that new branches take the cache frames of those they replace.
-	writer.markSharedPages(root)
-	if err := writer.freeSubtree(previous.root, 0, &next.livePages); err != nil {
-		return err
-	}
-	if err := writer.writeSubtree(&root); err != nil {
+	if err := writer.replaceSubtree(previous.root, &root, 0); err != nil {
 		return err
 	}
 	if err := writer.publishNodes(); err != nil {
 		return err
 	}
-	next.livePages.addSet(writer.newPages)
 	next.root, next.allocationCursor, s.branchCursor = root.reference, allocator.general.cursor, allocator.branches.cursor
+	next.pageUsage = pageUsage{slices.Clone(previous.livePages), previous.extraCounts}
+	if next.applyChanges(writer.usageChanges); next.format == overlayFormat {
+		if next.usageFile, err = previous.usageFile.storeChanges(s.fs, s.directory, &next.pageUsage, writer.usageChanges); err != nil {
+			return err
+		}
+	}
 	if err := writeManifest(s.fs, s.directory, next); err != nil {
 		return err
 	}
@@ -84,152 +92,4 @@ func (s *Store) newAllocator(durable *manifest) (*allocator, error) {
 		result.separateBranches(uint32(liveSize/pageSize), s.branchCursor)
 	}
 	return result, nil
-}
-
-// checkpointWriter writes the dirty nodes of one view, in key order.
-type checkpointWriter struct {
-	pageWriter
-	preloader
-	allocator *allocator
-	newPages  pageSet
-	// sharedPages holds the roots of the subtrees that the previous checkpoint also has.
-	sharedPages pageSet
-	// unpublished holds the dirty nodes whose pages are not synced yet.
-	unpublished []writtenNode
-}
-
-type writtenNode struct {
-	dirty *dirtyNode
-	page  uint32
-	// cache is nil unless cached is a copy of the node that is pinned there.
-	cache  *nodeCache
-	cached pinnedNode
-}
-
-// writeSubtree sets c.page, after writing the child and what is below it if it is dirty.
-func (w *checkpointWriter) writeSubtree(c *child) error {
-	unwritten := c.resolve()
-	if unwritten == nil || unwritten == emptyLeaf {
-		return nil
-	}
-	w.preloadBytes(unwritten.contents)
-	var childPages [maxChildCount]uint32
-	if !c.isLeaf() {
-		if err := w.writeChildren(unwritten, childPages[:]); err != nil {
-			return err
-		}
-	}
-	if err := w.allocator.allocatePages(&c.reference); err != nil {
-		return err
-	}
-	w.newPages.addPages(c.extent)
-	w.unpublished = append(w.unpublished, writtenNode{dirty: c.dirty, page: c.page})
-	if !c.isLeaf() || c.pageCount == 1 && len(c.delta) == 0 && !c.dirty.isReplaced.Load() {
-		unwritten = w.unpublished[len(w.unpublished)-1].pinCopy(w.pages.getCache(&c.reference), c.getCacheKey(), unwritten, childPages[:])
-	}
-	if err := w.writeNode(&c.reference, unwritten); err != nil || !w.isSyncDue() {
-		return err
-	}
-	return w.publishNodes()
-}
-
-// writeChildren sets childPages at the indexes of the branch's dirty children.
-func (w *checkpointWriter) writeChildren(branch *node, childPages []uint32) error {
-	for index := range branch.countChildren() {
-		if branch.getDirty(index) == nil {
-			continue
-		}
-		c := branch.getChild(index)
-		if err := w.writeSubtree(&c); err != nil {
-			return err
-		}
-		childPages[index] = c.page
-	}
-	return nil
-}
-
-// pinCopy returns a copy of source in which every child has a page.
-func (n *writtenNode) pinCopy(cache *nodeCache, key cacheKey, source *node, childPages []uint32) *node {
-	cache.pinEmpty([]*pinnedNode{&n.cached})
-	n.cache, n.cached.key = cache, key
-	n.cached.fillPage(source)
-	for index, dirty := range source.dirty {
-		if dirty != nil {
-			n.cached.getReference(index).setPage(childPages[index])
-		}
-	}
-	return &n.cached.node
-}
-
-// publishNodes syncs the written nodes and redirects their readers to the pages.
-// It caches them first, which removes what was cached for the pages' earlier contents.
-func (w *checkpointWriter) publishNodes() error {
-	if err := w.syncPages(); err != nil {
-		return err
-	}
-	for index := range w.unpublished {
-		w.unpublished[index].cached.shouldInsert = true
-	}
-	w.unpinNodes()
-	for _, written := range w.unpublished {
-		written.dirty.page = written.page
-		written.dirty.node.Store(nil)
-	}
-	w.unpublished = w.unpublished[:0]
-	return nil
-}
-
-func (w *checkpointWriter) unpinNodes() {
-	for index := range w.unpublished {
-		if written := &w.unpublished[index]; written.cache != nil {
-			written.cache.unpinNodes([]*pinnedNode{&written.cached})
-		}
-	}
-}
-
-func (w *checkpointWriter) markSharedPages(c child) {
-	unwritten := c.resolve()
-	if unwritten == nil {
-		w.sharedPages.addPages(c.extent)
-	}
-	if unwritten == nil || c.isLeaf() {
-		return
-	}
-	w.preloadBytes(unwritten.getReferences(childRange{0, unwritten.countChildren()}))
-	for index := range unwritten.countChildren() {
-		if unwritten.getDirty(index) == nil {
-			w.sharedPages.addPages(unwritten.getReference(index).getExtent())
-		} else {
-			w.markSharedPages(unwritten.getChild(index))
-		}
-	}
-}
-
-// freeSubtree removes from livePages the nodes of the previous checkpoint that
-// the new one does not share.
-func (w *checkpointWriter) freeSubtree(r reference, depth int, livePages *pageSet) error {
-	if r.pageCount == 0 || w.sharedPages.containsPage(r.page) {
-		return nil
-	}
-	if livePages.removePages(r.extent); r.isLeaf() {
-		return nil
-	}
-	defer w.pages.branches.removeKeys([]cacheKey{r.getCacheKey()})
-	reader := nodeReader{pages: w.pages, isScanning: true}
-	defer reader.releaseNodes()
-	branch, err := reader.loadNode(child{reference: r}, depth)
-	if errors.Is(err, ErrCorrupt) {
-		return nil // A repair has replaced this branch and recomputed livePages.
-	} else if err != nil {
-		return err
-	}
-	w.preloadBytes(branch.contents)
-	for index := range branch.countChildren() {
-		if encoded := branch.getReference(index); !w.sharedPages.containsPage(encoded.getExtent().page) {
-			if err := w.freeSubtree(encoded.decode(), newSubtree(branch, depth).getChildDepth(index), livePages); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

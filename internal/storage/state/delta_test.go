@@ -21,11 +21,13 @@ func TestDeltasReproduceMergedLeaf(t *testing.T) {
 			writes := random.drawBalanceWrites(contents, 3)
 			if random.IntN(3) == 0 {
 				writes = random.drawWrites(contents, 2)
+			} else if random.IntN(2) == 0 {
+				writes = random.drawPayments(contents, 3)
 			}
 			slices.SortFunc(writes, trie.CompareEntries)
 			expected := trie.List(nil).AppendMerged(leaf, writes)
 			hasShrunk := slices.ContainsFunc(writes, func(write trie.Entry) bool { return len(write.Value) < len(contents[write.Key]) })
-			extended, size, isEncoded := delta.appendWrites(leaf, 0, writes)
+			extended, size, isEncoded := delta.appendWrites(leaf, 0, writes, random.IntN(4) > 0)
 			if require.Equal(t, !hasShrunk && len(expected) <= trie.MaxLeafSize, isEncoded); !isEncoded {
 				continue
 			}

@@ -25,6 +25,8 @@ type history struct {
 	genesis *memfs.FS
 	blocks  [][]trie.Entry
 	roots   []protocol.Hash
+	// upgradeHeight, unless it is zero, is the height after which the format is upgraded.
+	upgradeHeight uint64
 }
 
 func newHistory(t *testing.T, seed uint64) *history {
@@ -53,6 +55,9 @@ func (h *history) replayBlocks(fs vfs.FS) (durableHeight uint64, err error) {
 		return 0, err
 	}
 	for height := store.latest.height; err == nil && height < uint64(len(h.blocks)); height++ {
+		if h.upgradeHeight > 0 && height >= h.upgradeHeight {
+			store.UpgradeFormat()
+		}
 		if err = commitWrites(store, h.blocks[height]); err == nil && height%2 == 1 {
 			err = store.Checkpoint()
 		}
@@ -121,19 +126,23 @@ func (h *history) checkPowerLosses(t *testing.T, seed uint64) {
 func TestPowerLossSoonAfterKillKeepsLastCheckpoint(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
-		h := newHistory(t, seed)
-		var durableHeight uint64
-		failAtEveryOperation(t, h.genesis, func(fs *memfs.FS) (err error) {
-			durableHeight, err = h.replayBlocks(fs)
-			return err
-		}, func(fs *memfs.FS, _ uint64) {
-			fs.Kill()
-			fs.FailAfter(4)
-			reopenedHeight, _ := h.replayBlocks(fs)
-			fs.Crash(0)
-			h.requireRecovery(t, fs, max(durableHeight, reopenedHeight))
-		})
+		newHistory(t, seed).checkPowerLossesAfterKills(t)
 	}
+}
+
+func (h *history) checkPowerLossesAfterKills(t *testing.T) {
+	t.Helper()
+	var durableHeight uint64
+	failAtEveryOperation(t, h.genesis, func(fs *memfs.FS) (err error) {
+		durableHeight, err = h.replayBlocks(fs)
+		return err
+	}, func(fs *memfs.FS, _ uint64) {
+		fs.Kill()
+		fs.FailAfter(4)
+		reopenedHeight, _ := h.replayBlocks(fs)
+		fs.Crash(0)
+		h.requireRecovery(t, fs, max(durableHeight, reopenedHeight))
+	})
 }
 
 func TestImportIsAtomic(t *testing.T) {
@@ -292,16 +301,20 @@ func FuzzDecodePages(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for level := range uint16(2) {
-			decoded := node{contents: checksum.Append(slices.Clone(data)), hashes: make([]byte, topHashesSize)}
-			err := decoded.decodePages(&child{reference: reference{level: level}}, 0)
+			contents, err := unwrapPages(checksum.Append(slices.Clone(data)), level == 0)
+			if decoded := (node{contents: contents, hashes: make([]byte, topHashesSize)}); err == nil {
+				err = decoded.verifyNode(&child{reference: reference{level: level}}, 0)
+			}
 			require.Error(t, err, "no node has the zero hash")
 		}
 	})
 }
 
 func FuzzDecodeManifest(f *testing.F) {
-	seed, _ := checksum.Strip((&manifest{height: 3, livePages: pageSet{5}}).encode())
-	f.Add(seed)
+	for _, format := range []uint32{initialFormat, overlayFormat} {
+		seed, _ := checksum.Strip((&manifest{format: format, height: 3, pageUsage: pageUsage{livePages: pageSet{5}}}).encode())
+		f.Add(seed)
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		encoded := checksum.Append(slices.Clone(data))
 		if decoded, err := decodeManifest(encoded); err == nil {

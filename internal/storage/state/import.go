@@ -24,7 +24,7 @@ func Import(fs vfs.FS, directory string, height uint64, entries iter.Seq2[trie.E
 		} else if !errors.Is(err, ErrNotInitialized) {
 			return nil, err
 		}
-		return &manifest{status: statusImportingEntries, root: emptyChild.reference}, nil
+		return &manifest{format: initialFormat, status: statusImportingEntries, root: emptyChild.reference}, nil
 	})
 	if err != nil {
 		return protocol.Hash{}, err

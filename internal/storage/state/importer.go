@@ -39,10 +39,11 @@ func OpenImporter(fs vfs.FS, directory string, options Options) (*Importer, erro
 	store, err := openForImport(fs, directory, options, func() (*manifest, error) {
 		local, err := readManifest(fs, directory)
 		if errors.Is(err, ErrNotInitialized) || errors.Is(err, ErrCorrupt) {
-			local = &manifest{root: emptyChild.reference}
+			local = &manifest{format: initialFormat, root: emptyChild.reference}
 		} else if err != nil {
 			return nil, err
 		}
+		_ = local.loadUsage(fs, directory) // It only selects the I/O mode of the scan that replaces it.
 		local.status = statusImportingChunks
 		return local, nil
 	})
@@ -58,9 +59,14 @@ func OpenImporter(fs vfs.FS, directory string, options Options) (*Importer, erro
 func (s *Store) discardCorruptSubtrees() error {
 	var corrupt []replacement
 	scanned := *s.durable.Load()
-	scanned.livePages = nil
-	err := s.pages.scanNodes(s.latest.root, trie.Prefix{}, func(prefix trie.Prefix, r reference, _ *node, err error) error {
-		scanned.livePages.addPages(r.extent)
+	// The next checkpoint writes a new image of the usage.
+	scanned.pageUsage, scanned.usageFile.imageSize, scanned.discardedBranches = pageUsage{}, 0, map[reference]bool{}
+	err := s.pages.scanNodes(s.latest.root, trie.Prefix{}, func(prefix trie.Prefix, r reference, contents *node, err error) error {
+		if err == nil || r.isLeaf() {
+			visitPages(&r, contents, func(page uint32) { scanned.changeCount(page, 1) })
+		} else {
+			scanned.discardedBranches[r] = true
+		}
 		if errors.Is(err, ErrCorrupt) && len(corrupt) < maxCorruptSubtreeCount {
 			corrupt = append(corrupt, replacement{prefix: prefix})
 			return nil
@@ -68,7 +74,7 @@ func (s *Store) discardCorruptSubtrees() error {
 		return err
 	})
 	if errors.Is(err, ErrCorrupt) {
-		corrupt = []replacement{{}}
+		corrupt, scanned.pageUsage, scanned.discardedBranches[scanned.root] = []replacement{{}}, pageUsage{}, true
 	} else if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/platform/vfs/checksum"
@@ -14,7 +15,11 @@ import (
 const (
 	manifestFileName = "manifest"
 	pageFileName     = "pages"
-	formatVersion    = 2
+
+	// initialFormat is the format of a new store, which releases 1 to 4 also open.
+	initialFormat = 2
+	// overlayFormat adds branch overlays, transfer operations in deltas, and the usage files.
+	overlayFormat = 3
 )
 
 // contentStatus tells whether a checkpoint is the state of a height.
@@ -29,26 +34,36 @@ const (
 // manifest describes a checkpoint. Replacing the manifest file is the only step
 // that changes what Open finds.
 type manifest struct {
+	format           uint32
 	status           contentStatus
 	height           uint64
 	root             reference
 	allocationCursor uint32
-	// livePages holds the pages reachable from root, so that Open scans nothing.
-	livePages pageSet
+	// pageUsage covers the pages reachable from root, so that Open scans nothing. In
+	// overlayFormat it is stored in usageFile. The next manifest takes over extraCounts.
+	pageUsage
+	usageFile usageFile
+	// discardedBranches are corrupt, so pageUsage has neither their pages nor those below.
+	discardedBranches map[reference]bool
 }
 
 func (m *manifest) encode() []byte {
-	w := make(codec.Writer, 0, 2*referenceSize+8*len(m.livePages))
-	w.Uint32(formatVersion)
+	var w codec.Writer
+	w.Uint32(m.format)
 	w.Uint8(uint8(m.status))
 	w.Uint64(m.height)
 	var root encodedReference
 	root.encode(&m.root)
 	w.Fixed(root[:])
 	w.Uint32(m.allocationCursor)
-	w.Uint32(uint32(len(m.livePages)))
-	for _, word := range m.livePages {
-		w.Uint64(word)
+	if m.format == initialFormat {
+		w = slices.Grow(w, 8*len(m.livePages)+8)
+		m.livePages.encodeTo(&w)
+	} else {
+		w.Uint8(m.usageFile.index)
+		w.Uint64(uint64(m.usageFile.imageSize))
+		w.Uint64(uint64(m.usageFile.size))
+		w.Uint32(m.usageFile.checksum)
 	}
 	return checksum.Append(w)
 }
@@ -59,15 +74,21 @@ func decodeManifest(encoded []byte) (*manifest, error) {
 		return nil, fmt.Errorf("%w: checksum does not match", ErrCorrupt)
 	}
 	r := codec.NewReader(contents)
-	if version := r.Uint32(); version != formatVersion {
-		return nil, fmt.Errorf("format version is %d, but this release reads version %d", version, formatVersion)
+	format := r.Uint32()
+	if format != initialFormat && format != overlayFormat {
+		return nil, fmt.Errorf("format version is %d, but this release reads versions %d and %d", format, initialFormat, overlayFormat)
 	}
 	decoded := &manifest{
+		format:           format,
 		status:           contentStatus(r.Uint8()),
 		height:           r.Uint64(),
 		root:             readReference(r),
 		allocationCursor: r.Uint32(),
-		livePages:        codec.ReadList(r, maxPageCount/64, 8, (*codec.Reader).Uint64),
+	}
+	if format == initialFormat {
+		decoded.livePages = readPageSet(r)
+	} else {
+		decoded.usageFile = usageFile{r.Uint8(), int64(r.Uint64()), int64(r.Uint64()), r.Uint32()}
 	}
 	if decoded.status > statusImportingChunks {
 		r.Failf("unknown status %d", decoded.status)
@@ -101,6 +122,14 @@ func readManifest(fs vfs.FS, directory string) (*manifest, error) {
 		return nil, ErrNotInitialized
 	}
 	return decoded, nil
+}
+
+// loadUsage completes a result of readManifest.
+func (m *manifest) loadUsage(fs vfs.FS, directory string) (err error) {
+	if m.format == overlayFormat {
+		m.pageUsage, err = m.usageFile.readUsage(fs, directory)
+	}
+	return err
 }
 
 func writeManifest(fs vfs.FS, directory string, m *manifest) error {

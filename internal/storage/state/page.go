@@ -21,32 +21,34 @@ func (n *node) countPages() uint8 {
 	return uint8((pageHeaderSize + len(n.contents) + pageSize - 1) / pageSize)
 }
 
-// appendPages appends the whole pages that store n. A branch ends in a checksum
-// because its hash does not cover the page numbers and deltas of its children.
-func appendPages(w codec.Writer, n *node, isLeaf bool) []byte {
-	w.Bytes(n.contents)
+// appendPages appends the whole pages that store contents. All but leaves end in a checksum,
+// because the hash of a branch does not cover the page numbers and deltas of its children.
+func appendPages(w codec.Writer, contents []byte, isLeaf bool) []byte {
+	w.Bytes(contents)
 	if w = append(w, make([]byte, -len(w)&(pageSize-1))...); !isLeaf {
 		_ = checksum.Append(w[len(w)-pageSize : len(w)-checksum.Size]) // Overwrites the end of the padding.
 	}
 	return w
 }
 
-// decodePages replaces n.contents, which holds whole pages, by the node in them,
-// and checks it against expected.
-func (n *node) decodePages(expected *child, depth int) error {
-	pages := n.contents
-	if !expected.isLeaf() {
+// unwrapPages reverses appendPages.
+func unwrapPages(pages []byte, isLeaf bool) (contents []byte, err error) {
+	if !isLeaf {
 		var isValid bool
 		if pages, isValid = checksum.Strip(pages); !isValid {
-			return errors.New("checksum does not match")
+			return nil, errors.New("checksum does not match")
 		}
 	}
 	r := codec.NewReader(pages)
 	size := len(r.Bytes(trie.MaxEntrySize))
 	if r.Err() != nil {
-		return r.Err()
+		return nil, r.Err()
 	}
-	n.contents = pages[pageHeaderSize:][:size]
+	return pages[pageHeaderSize:][:size], nil
+}
+
+// verifyNode computes the hashes of a node that was read, and checks it against expected.
+func (n *node) verifyNode(expected *child, depth int) error {
 	if expected.isLeaf() {
 		return n.restoreLeaf(expected)
 	}

@@ -56,6 +56,9 @@ type nodeReader struct {
 	selected []*pinnedNode
 	missing  []*pendingNode
 	requests []vfs.Request
+	// overlaid holds the missing branches whose first page has an overlay, and lastOverlays those overlays.
+	overlaid     []overlaidBranch
+	lastOverlays []byte
 }
 
 // loadNodes reads concurrently the nodes that are not in memory. It sets the error
@@ -83,6 +86,7 @@ func (r *nodeReader) loadNodes(nodes []pendingNode) error {
 	}
 	r.applyToCaches(nodes, func(p *pendingNode) bool { return p.isMissing() && p.child.pageCount == 1 }, (*nodeCache).pinEmpty)
 	r.readMissing()
+	r.assembleBranches()
 	return r.verifyMissing()
 }
 
@@ -101,9 +105,8 @@ func (r *nodeReader) applyToCaches(nodes []pendingNode, isSelected func(*pending
 	}
 }
 
+// readMissing sets the contents or the error of each missing node.
 func (r *nodeReader) readMissing() {
-	r.requests = r.requests[:0]
-	var pageCount uint64
 	for _, pending := range r.missing {
 		if pending.unwritten != nil {
 			continue
@@ -111,42 +114,68 @@ func (r *nodeReader) readMissing() {
 		if pending.child.pageCount > 1 {
 			pending.contents = vfs.NewAlignedBuffer(int(pending.child.pageCount) * pageSize)
 		}
-		r.requests = append(r.requests, vfs.Request{Buffer: pending.contents, Offset: int64(pending.child.page) * pageSize})
-		pageCount += uint64(pending.child.pageCount)
+		r.addRequest(pending.contents, pending.child.page)
 	}
-	r.pages.readPageCount.Add(pageCount)
-	vfs.ReadBatch(r.pages.file, r.requests)
-}
-
-func (r *nodeReader) verifyMissing() (firstErr error) {
-	requests := r.requests
+	requests := r.completeRequests()
 	for _, pending := range r.missing {
 		if pending.unwritten != nil {
 			pending.fillPage(pending.unwritten)
-			pending.err = pending.restoreLeaf(&pending.child)
-		} else {
-			pending.err, requests = r.pages.decodeRead(pending, requests[0].Err), requests[1:]
+			continue
+		}
+		if pending.contents, pending.err = r.pages.unwrapRead(&requests[0], pending.child.isLeaf()); pending.err == nil && !pending.child.isLeaf() {
+			r.beginBranch(pending, requests[0].Buffer)
+		}
+		requests[0], requests = vfs.Request{}, requests[1:]
+	}
+}
+
+func (r *nodeReader) addRequest(buffer []byte, page uint32) {
+	r.requests = append(r.requests, vfs.Request{Buffer: buffer, Offset: int64(page) * pageSize})
+}
+
+// completeRequests returns the added requests, which are valid until the next addRequest.
+func (r *nodeReader) completeRequests() (completed []vfs.Request) {
+	size := 0
+	for _, request := range r.requests {
+		size += len(request.Buffer)
+	}
+	r.pages.readPageCount.Add(uint64(size / pageSize))
+	vfs.ReadBatch(r.pages.file, r.requests)
+	completed, r.requests = r.requests, r.requests[:0]
+	return completed
+}
+
+func (r *nodeReader) verifyMissing() (firstErr error) {
+	for _, pending := range r.missing {
+		if pending.err == nil {
+			pending.err = r.pages.reportCorruption(pending.child.page, pending.verifyNode(&pending.child, pending.depth))
 		}
 		if pending.shouldInsert = pending.err == nil && !r.isScanning && !r.pages.bypassesCaches; firstErr == nil {
 			firstErr = pending.err
 		}
 	}
-	clear(r.requests)
 	return firstErr
 }
 
-func (f *pageFile) decodeRead(pending *pendingNode, err error) error {
-	if err != nil {
+func (f *pageFile) unwrapRead(request *vfs.Request, isLeaf bool) (contents []byte, err error) {
+	page := uint32(request.Offset / pageSize)
+	if err := request.Err; err != nil {
 		// A truncated file and an unreadable sector need the same repair as a wrong hash.
 		if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
-		return fmt.Errorf("read page %d of %s: %w", pending.child.page, f.path, err)
+		return nil, fmt.Errorf("read page %d of %s: %w", page, f.path, err)
 	}
-	if err := pending.decodePages(&pending.child, pending.depth); err != nil {
-		return fmt.Errorf("%w: page %d of %s: %w", ErrCorrupt, pending.child.page, f.path, err)
+	contents, err = unwrapPages(request.Buffer, isLeaf)
+	return contents, f.reportCorruption(page, err)
+}
+
+// reportCorruption returns nil if cause is nil.
+func (f *pageFile) reportCorruption(page uint32, cause error) error {
+	if cause == nil {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%w: page %d of %s: %w", ErrCorrupt, page, f.path, cause)
 }
 
 // releaseNodes invalidates every loaded node, and caches those that were read.

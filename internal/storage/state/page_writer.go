@@ -25,7 +25,7 @@ type pageWriter struct {
 	unsyncedWriteCount int
 }
 
-func (w *pageWriter) writeNode(r *reference, n *node) error {
+func (w *pageWriter) writePages(r extent, contents []byte, isLeaf bool) error {
 	size, offset := int(r.pageCount)*pageSize, int64(r.page)*pageSize
 	if len(w.buffer)+size > cap(w.buffer) || len(w.batch) == maxBatchWriteCount {
 		if err := w.flushBatch(); err != nil {
@@ -35,7 +35,7 @@ func (w *pageWriter) writeNode(r *reference, n *node) error {
 			w.buffer = vfs.NewAlignedBuffer(min(maxBatchSize, 16*max(size, cap(w.buffer))))[:0]
 		}
 	}
-	w.buffer = appendPages(w.buffer, n, r.isLeaf())
+	w.buffer = appendPages(w.buffer, contents, isLeaf)
 	if last := len(w.batch) - 1; last >= 0 && w.batch[last].Offset+int64(len(w.batch[last].Buffer)) == offset {
 		offset, size, w.batch = w.batch[last].Offset, size+len(w.batch[last].Buffer), w.batch[:last]
 	}

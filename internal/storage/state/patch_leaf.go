@@ -55,7 +55,8 @@ func (p *patcher) prefetchLeaf(leaf *pendingNode, visited *visit) {
 // lacks its hash until finishLeaves.
 func (p *patcher) patchLeaf(current *patch, previous *pendingNode, visited *visit, freeSize int) {
 	firstOffset, result := int(p.locations[visited.entryStart].start), &current.result
-	deltas, size, isEncoded := append(p.deltas, previous.child.delta...).appendWrites(previous.contents, firstOffset, p.getEntries(visited))
+	deltas, size, isEncoded := append(p.deltas, previous.child.delta...).
+		appendWrites(previous.contents, firstOffset, p.getEntries(visited), p.view.store.hasOverlayFormat.Load())
 	if current.isBlocked = !isEncoded; current.isBlocked {
 		return
 	}

@@ -61,6 +61,8 @@ type Store struct {
 	pacer     pacer
 
 	signersFilter signersFilter
+	// hasOverlayFormat applies to what is staged, and to the checkpoints that start, from now on.
+	hasOverlayFormat atomic.Bool
 
 	viewMutex sync.Mutex
 	// views holds the unreleased views by ascending height.
@@ -90,14 +92,16 @@ type Store struct {
 }
 
 // Open locks the directory and opens the store at its last durable checkpoint.
-// It reads only the manifest.
+// It reads no page.
 func Open(fs vfs.FS, directory string, options Options) (*Store, error) {
 	return openStore(fs, directory, options, func() (*manifest, error) {
 		durable, err := readManifest(fs, directory)
-		if err == nil && durable.status != statusComplete {
+		if err != nil {
+			return nil, err
+		} else if durable.status != statusComplete {
 			return nil, ErrImportIncomplete
 		}
-		return durable, err
+		return durable, durable.loadUsage(fs, directory)
 	})
 }
 
@@ -123,7 +127,8 @@ func openStore(fs vfs.FS, directory string, options Options, prepareManifest fun
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), lock.Close())
 	}
-	s.pages.leaves, s.pages.branches = newNodeCache(maxLeafHashesSize), newNodeCache(topHashesSize)
+	s.pages.leaves, s.pages.branches = newNodeCache(maxLeafHashesSize), newNodeCache(topHashesSize+branchLayoutSize)
+	s.hasOverlayFormat.Store(durable.format == overlayFormat)
 	s.setDurable(durable)
 	s.publishView(&View{store: s, height: durable.height, root: newRootSubtree(child{reference: durable.root})})
 	return s, nil
@@ -147,6 +152,10 @@ func (s *Store) openPageFile() (err error) {
 	s.pages.file.Advise(0, 0, vfs.AdviseRandom)
 	return nil
 }
+
+// UpgradeFormat switches to a format that writes far less, and that release 4 does not open.
+// It rewrites nothing, and becomes durable with the next checkpoint.
+func (s *Store) UpgradeFormat() { s.hasOverlayFormat.Store(true) }
 
 // Close checkpoints and closes the store. Reads through its views may then fail.
 func (s *Store) Close() (err error) {

@@ -60,7 +60,7 @@ func checkOldView(view *View, expected model, random generator) error {
 
 func TestOldViewsDuringSplitsMergesAndCheckpoints(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range uint64(7) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { checkConcurrentOldViews(t, seed) })
 	}
 }
@@ -76,7 +76,10 @@ func checkConcurrentOldViews(t *testing.T, seed uint64) {
 	})
 	var readers errgroup.Group
 	readers.SetLimit(6)
-	for range 40 {
+	for height := range 40 {
+		if seed >= 4 && height == 5 {
+			store.UpgradeFormat()
+		}
 		view, expected, readerRandom := store.AcquireView(), maps.Clone(contents), newGenerator(random.Uint64())
 		readers.Go(func() error { return checkOldView(view, expected, readerRandom) })
 		if random.IntN(3) == 0 {

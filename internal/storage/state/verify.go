@@ -31,20 +31,20 @@ func Verify(fs vfs.FS, directory string) (Summary, error) {
 	}
 	durable := store.durable.Load()
 	summary := Summary{Height: durable.height, Root: durable.root.hash}
-	unvisited := durable.livePages
+	unvisited := &durable.pageUsage
 	err = store.pages.scanNodes(store.latest.root, trie.Prefix{}, func(prefix trie.Prefix, r reference, contents *node, err error) error {
 		if err != nil {
 			return fmt.Errorf("subtree %s: %w", prefix, err)
 		}
-		for page := r.page; page < r.page+uint32(r.pageCount); page++ {
-			if !unvisited.containsPage(page) {
-				return fmt.Errorf("%w: page %d of subtree %s is marked free or is used twice", ErrCorrupt, page, prefix)
+		visitPages(&r, contents, func(page uint32) {
+			if unvisited.getCount(page) == 0 {
+				err = fmt.Errorf("%w: page %d of subtree %s is marked free or is used too often", ErrCorrupt, page, prefix)
+			} else if unvisited.changeCount(page, -1); unvisited.getCount(page) == 0 {
+				summary.LiveSize += pageSize
 			}
-		}
-		unvisited.removePages(r.extent)
-		summary.LiveSize += int64(r.pageCount) * pageSize
-		if !r.isLeaf() {
-			return nil
+		})
+		if err != nil || !r.isLeaf() {
+			return err
 		}
 		summary.EntrySize += int64(len(contents.getEntries()))
 		for range contents.getEntries().All() {
@@ -52,6 +52,6 @@ func Verify(fs vfs.FS, directory string) (Summary, error) {
 		}
 		return nil
 	})
-	summary.LeakedSize = unvisited.countPages() * pageSize
+	summary.LeakedSize = unvisited.livePages.countPages() * pageSize
 	return summary, errors.Join(err, store.Close())
 }

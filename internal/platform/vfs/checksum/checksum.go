@@ -14,6 +14,11 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // Compute returns the checksum of data.
 func Compute(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
 
+// Extend returns the checksum of data after the bytes whose checksum is previous.
+func Extend(previous uint32, data []byte) uint32 {
+	return crc32.Update(previous, castagnoliTable, data)
+}
+
 // Append returns data followed by its big-endian checksum.
 func Append(data []byte) []byte { return binary.BigEndian.AppendUint32(data, Compute(data)) }
 
