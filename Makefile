@@ -114,12 +114,12 @@ check-api: ## Check that proto/ does not break clients of the pinned releases
 
 .PHONY: test-arm64
 test-arm64: ## Check the vectors and signature verification on arm64 (needs qemu-aarch64)
-	CGO_ENABLED=0 GOARCH=arm64 go test -exec qemu-aarch64 -vet=off -short ./protocol ./protocol/trie ./internal/ledger/conformance ./internal/ledger/sigverify
+	CGO_ENABLED=0 GOARCH=arm64 go test -exec qemu-aarch64 -vet=off -short ./protocol ./protocol/trie ./protocol/zip215 ./internal/ledger/conformance ./internal/ledger/sigverify
 
 .PHONY: test-cpu-fallbacks
-test-cpu-fallbacks: ## Check signature verification without ADX, BMI2 and AVX2, and without assembly
-	GODEBUG=cpu.adx=off,cpu.bmi2=off,cpu.avx2=off go test -count=1 -vet=off -short ./internal/ledger/sigverify
-	go test -tags purego -vet=off -short ./internal/ledger/sigverify
+test-cpu-fallbacks: ## Check signatures and hashing without ADX, BMI2, AVX2 and AVX-512, and without assembly
+	GODEBUG=cpu.adx=off,cpu.bmi2=off,cpu.avx2=off,cpu.avx512f=off go test -count=1 -vet=off -short ./protocol/zip215 ./protocol/sha256batch
+	go test -tags purego -vet=off -short ./protocol/zip215 ./protocol/sha256batch
 
 .PHONY: record-vectors
 record-vectors: ## Record the vectors and the configuration of the unreleased protocol version again
@@ -152,7 +152,7 @@ generate: ## Lint and format proto/, and regenerate its Go code
 	GOBIN="$(CURDIR)/.tools/protobuf" go -C tools/protobuf install tool
 	cd proto && export PATH="$(CURDIR)/.tools/protobuf:$$PATH" && buf format -w && buf lint && buf generate
 
-ASSEMBLY_PACKAGES := sha256batch
+ASSEMBLY_PACKAGES := sha256batch zip215
 generate_assembly = for name in $(ASSEMBLY_PACKAGES); do mkdir -p $(1)/$$name; go -C tools/assembly run . $(1)/$$name; done
 
 .PHONY: generate-assembly

@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/zip215"
 )
 
 // ErrInvalidCertificate is wrapped by every certificate verification error.
@@ -63,13 +62,11 @@ func (c Certificate) Verify(genesis Hash, validators *ValidatorSet) (*VerifiedCe
 		return nil, err
 	}
 	digest := c.ComputeDigest(genesis)
-	batch := ed25519.NewBatchVerifierWithCapacity(len(c.Signatures))
-	batch.ForceNoPublicKeyExpansion()
-	for index := range c.Signatures {
-		entry := &c.Signatures[index]
-		batch.AddWithOptions(validators.validators[entry.ValidatorIndex].PublicKey[:], digest[:], entry.Signature[:], zip215)
+	checks := make([]zip215.Check, len(c.Signatures))
+	for index, entry := range c.Signatures {
+		checks[index] = validators.validators[entry.ValidatorIndex].PublicKey.newCheck(digest, entry.Signature)
 	}
-	if !batch.VerifyBatchOnly(nil) {
+	if !zip215.AreAllValid(checks) {
 		return nil, fmt.Errorf("%w: a signature does not sign block %s at height %d, round %d",
 			ErrInvalidCertificate, c.BlockHash, c.Height, c.Round)
 	}

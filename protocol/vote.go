@@ -103,7 +103,7 @@ func (v Vote) Verify(genesis Hash, validators *ValidatorSet) (VerifiedVote, erro
 	if int(v.ValidatorIndex) >= validators.Len() {
 		return VerifiedVote{}, fmt.Errorf("validator index %d is outside a set of %d", v.ValidatorIndex, validators.Len())
 	}
-	if !validators.At(int(v.ValidatorIndex)).PublicKey.Verify(v.ComputeDigest(genesis), v.Signature) {
+	if !validators.At(int(v.ValidatorIndex)).PublicKey.VerifyAsValidator(v.ComputeDigest(genesis), v.Signature) {
 		return VerifiedVote{}, fmt.Errorf("%s of validator %d at height %d has an invalid signature", v.Type, v.ValidatorIndex, v.Height)
 	}
 	return VerifiedVote{vote: v, validators: validators}, nil

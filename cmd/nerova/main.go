@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -21,6 +22,10 @@ func registerCommand(newCommand func() *cobra.Command) {
 }
 
 func main() {
+	if err := selectCryptography(); err != nil {
+		fmt.Fprintln(os.Stderr, "nerova:", err)
+		os.Exit(exitUsage)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal starts a graceful stop. A second one ends the process.
 	context.AfterFunc(ctx, stop)

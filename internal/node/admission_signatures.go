@@ -33,11 +33,12 @@ func (n *Node) checkSignatures(submissions []submission) {
 		return
 	}
 	defer n.signatureSlots.acquireSlot(len(entries))()
+	forwarded, forwardedTransactions := selectSubmissions(submissions, func(entry *submission) bool { return entry.isUndecided() && !n.pool.Contains(entry.id) })
+	for position, hints := range sigverify.ComputeAllHints(forwardedTransactions) {
+		forwarded[position].hints = hints
+	}
 	hints := make([]sigverify.Hints, len(entries))
 	for position, entry := range entries {
-		if entry.isUndecided() && !n.pool.Contains(entry.id) {
-			entry.hints = sigverify.ComputeHints(entry.transaction)
-		}
 		hints[position] = entry.hints
 	}
 	for _, position := range n.verifier.FindInvalid(transactions, hints) {

@@ -110,6 +110,7 @@ func Open(options Options) (*Node, error) {
 
 // Run runs the node until it fails, or until ctx ends and the node has drained.
 func (n *Node) Run(ctx context.Context) error {
+	logCryptography(n.logger)
 	n.logger.Info("node started", "height", n.chain.Head().Header.Height)
 	stopWatching := context.AfterFunc(ctx, func() {
 		n.loop.post(n.loop.urgent, n.replica.Drain)

@@ -12,6 +12,7 @@ import (
 
 var generators = map[string][]func(){
 	"sha256batch": {generateSHA256},
+	"zip215":      {generateSHA512, generateMultiplyAdd, generateSquare, generateFillBuckets, generateSumBuckets},
 }
 
 func main() {

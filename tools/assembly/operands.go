@@ -6,6 +6,7 @@ import (
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
+	"github.com/mmcloughlin/avo/x86"
 )
 
 // vectorSize is the length of a ZMM register in bytes.
@@ -23,8 +24,14 @@ func emitInto(emit instruction, sources ...Op) reg.VecVirtual {
 
 func newZeroVector() reg.VecVirtual {
 	vector := ZMM()
-	VPXORQ(vector, vector, vector)
+	clearVector(vector)
 	return vector
+}
+
+func clearVector(vector Op) {
+	xor, _ := x86.VPXORQ(vector, vector, vector) // Any vector register is valid.
+	xor.CancellingInputs = true                  // Otherwise avo reserves the register from the start of the function.
+	Instruction(xor)
 }
 
 // beginFunction declares a function that retains none of its pointer arguments.
@@ -52,6 +59,10 @@ func defineWords(name string, words ...uint64) Mem {
 		}
 	}
 	return constants[name]
+}
+
+func broadcastConstant(name string, word uint64) Op {
+	return emitInto(VPBROADCASTQ, defineWords(name, word))
 }
 
 // defineVector is defineWords for a vector that is given by the value of each byte.

@@ -183,3 +183,37 @@ func generateSHA256() {
 	}
 	endFunction()
 }
+
+var sha512 = sha2{
+	name: "sha512", wordSize: 8, roundCount: 80,
+	add: VPADDQ, addBroadcast: VPADDQ_BCST, rotate: VPRORQ, shift: VPSRLQ, broadcast: VPBROADCASTQ,
+	bigSigma0: [3]U8{28, 34, 39}, bigSigma1: [3]U8{14, 18, 41}, sigma0: [3]U8{1, 8, 7}, sigma1: [3]U8{19, 61, 6},
+}
+
+func generateSHA512() {
+	const inputSize = 96
+	beginFunction("hashChallengeLanes", "func(digests *[8][64]byte, inputs *[8]*[96]byte)", "hashChallengeLanes computes the SHA-512 hash of each input.")
+	inputs := loadPointer("inputs")
+	loadWords := func(offset int) (rows []Op) {
+		for lane := range laneCount {
+			input := GP64()
+			MOVQ(inputs.Offset(8*lane), input)
+			rows = append(rows, sha512.swapBytes(emitInto(VMOVDQU64, Mem{Base: input, Disp: offset})))
+		}
+		return transposeMatrix(rows)
+	}
+	lastWords := loadWords(inputSize - vectorSize)[4:]
+	block := slices.Concat(loadWords(0), lastWords, []Op{
+		broadcastConstant("paddingBit", 1<<63), newZeroVector(), newZeroVector(), broadcastConstant("inputBitCount", 8*inputSize),
+	})
+	state := sha512.loadInitialState()
+	sha512.runRounds(state, block)
+	for index, initial := range sha512.loadInitialState() {
+		state[index] = sha512.swapBytes(emitInto(VPADDQ, initial, state[index]))
+	}
+	digests := loadPointer("digests")
+	for lane, digest := range transposeMatrix(state) {
+		VMOVDQU64(digest, digests.Offset(lane*vectorSize))
+	}
+	endFunction()
+}

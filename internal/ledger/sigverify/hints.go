@@ -1,40 +1,47 @@
 package sigverify
 
 import (
-	field "github.com/cloudflare/circl/math/fp25519"
-
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/zip215"
 )
 
-// HintSize is the length in bytes of the hint for one signature: the x
-// coordinates of R and of the public key, each with either sign.
-const HintSize = 2 * coordinateSize
+// HintSize is the length in bytes of the hint for one signature.
+const HintSize = len(zip215.Hint{})
 
-// Hints has HintSize bytes for each signer of one transaction. Hints are
+// Hints has a zip215.Hint for each signer of one transaction. Hints are
 // untrusted: they affect the cost of a verification and never its result.
 type Hints []byte
+
+// NeedsHints reports whether hints save this process more time than their transmission
+// costs. They halve the time of the portable implementation, and the library ignores them.
+func NeedsHints() bool {
+	implementation, _ := zip215.GetImplementation()
+	return implementation == zip215.Portable
+}
 
 // ComputeHints returns the hints of transaction, at the cost of two square roots
 // for each signer. It does not verify signatures.
 func ComputeHints(transaction *protocol.Transaction) Hints {
-	hints := make(Hints, 0, transaction.SignerCount()*HintSize)
-	for index := range transaction.SignerCount() {
-		signature, key := transaction.Signature(index), transaction.Signer(index)
-		for _, encoded := range [][]byte{signature[:coordinateSize], key[:]} {
-			y, _ := splitEncoding(encoded)
-			x := recoverX(&y)
-			field.Modp(&x) // The unreduced value may differ between architectures.
-			hints = append(hints, x[:]...)
-		}
+	return ComputeAllHints(protocol.Transactions{transaction})[0]
+}
+
+// ComputeAllHints is a faster ComputeHints for many transactions.
+func ComputeAllHints(transactions protocol.Transactions) []Hints {
+	hints := make([]Hints, len(transactions))
+	list := newCheckList()
+	defer checkListPool.Put(list)
+	for index, transaction := range transactions {
+		hints[index] = make(Hints, transaction.SignerCount()*HintSize)
+		list.addTransaction(transaction, hints[index])
 	}
+	zip215.ComputeHints(list.checks)
 	return hints
 }
 
-// getSignerHints returns nil slices if h is too short for signerIndex.
-func (h Hints) getSignerHints(signerIndex int) (commitmentHint, keyHint []byte) {
+// getSignerHint returns nil if h is too short for signerIndex.
+func (h Hints) getSignerHint(signerIndex int) *zip215.Hint {
 	if len(h) < (signerIndex+1)*HintSize {
-		return nil, nil
+		return nil
 	}
-	hint := h[signerIndex*HintSize:]
-	return hint[:coordinateSize], hint[coordinateSize:HintSize]
+	return (*zip215.Hint)(h[signerIndex*HintSize:])
 }

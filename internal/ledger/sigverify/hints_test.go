@@ -3,20 +3,13 @@ package sigverify
 import (
 	"testing"
 
-	field "github.com/cloudflare/circl/math/fp25519"
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"nerova.example/ledger/protocol"
 )
-
-func computeAllHints(transactions protocol.Transactions) []Hints {
-	hints := make([]Hints, len(transactions))
-	for index, transaction := range transactions {
-		hints[index] = ComputeHints(transaction)
-	}
-	return hints
-}
 
 // drawHints returns the hints of transaction: intact, missing, truncated, extended or corrupted.
 func drawHints(t *rapid.T, transaction *protocol.Transaction) Hints {
@@ -36,43 +29,27 @@ func drawHints(t *rapid.T, transaction *protocol.Transaction) Hints {
 }
 
 // A wrong hint changes no result, so only this test notices one.
-func TestComputedHintsNeedNoSquareRoot(t *testing.T) {
-	transaction := signTransaction(t, 0, 1, 2, 3)
-	hints := ComputeHints(transaction)
-	require.Len(t, hints, 3*HintSize)
-	requireUsable := func(encoded, hint []byte) {
-		y, sign := splitEncoding(encoded)
-		require.True(t, new(affinePoint).setCoordinates(field.Elt(hint), &y, sign))
-	}
-	for index := range transaction.SignerCount() {
-		commitmentHint, keyHint := hints.getSignerHints(index)
-		signature, key := transaction.Signature(index), transaction.Signer(index)
-		requireUsable(signature[:], commitmentHint)
-		requireUsable(key[:], keyHint)
+func TestHintsAreTheEvenCoordinatesOfEachSigner(t *testing.T) {
+	transactions := protocol.Transactions{signTransaction(t, 0, 1, 2, 3), signTransaction(t, 0, 4)}
+	for index, actual := range ComputeAllHints(transactions) {
+		var expected Hints
+		for signerIndex := range transactions[index].SignerCount() {
+			signature, key := transactions[index].Signature(signerIndex), transactions[index].Signer(signerIndex)
+			for _, encoded := range [][]byte{signature[:32], key[:]} {
+				point, err := new(edwards25519.Point).SetBytes(encoded)
+				require.NoError(t, err)
+				x, _, z, _ := point.ExtendedCoordinates()
+				expected = append(expected, x.Absolute(x.Multiply(x, new(field.Element).Invert(z))).Bytes()...)
+			}
+		}
+		require.Equal(t, expected, actual)
 	}
 }
 
-// The encoding names -R, and the hint offers the R that satisfies the equation.
-func TestHintCannotOverrideSignBit(t *testing.T) {
-	var key protocol.PublicKey
-	copy(key[:], one[:]) // The identity, for which every R = [s]B is valid.
-	var generator pointSum
-	generator.addAffine(&basePoint, false)
-	signature := protocol.Signature(append(encodeSum(generator), one[:]...))
-	transactions := append(signSkewedTransactions(t, minBatchSize), attachSignature(t, 0, key, signature))
-	hints := computeAllHints(transactions)
-	require.Nil(t, newSmallVerifier().FindInvalid(transactions, hints))
-
-	transactions[minBatchSize] = flipSignatureBit(t, transactions[minBatchSize], 8*coordinateSize-1)
-	require.Equal(t, []int{minBatchSize}, newSmallVerifier().FindInvalid(transactions, hints))
-	x := (*field.Elt)(hints[minBatchSize])
-	field.Neg(x, x)
-	require.Equal(t, []int{minBatchSize}, newSmallVerifier().FindInvalid(transactions, hints))
-}
-
-func BenchmarkComputeHints(b *testing.B) {
-	transaction := signTransaction(b, 0, 1)
+func BenchmarkComputeAllHints(b *testing.B) {
+	transactions := signSkewedTransactions(b, 64)
 	for b.Loop() {
-		ComputeHints(transaction)
+		ComputeAllHints(transactions)
 	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(transactions)), "ns/signature")
 }

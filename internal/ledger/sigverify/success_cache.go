@@ -2,12 +2,13 @@ package sigverify
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"sync"
 
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/sha256batch"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	cacheSetCount = 1 << 17
 	// cacheSetSize fingerprints fill one cache line of the processor.
 	cacheSetSize = 4
+	// Hashing minFingerprintRangeSize transactions outweighs starting a goroutine.
+	minFingerprintRangeSize = 2048
 )
 
 // fingerprint identifies the full bytes of a transaction, signatures included.
@@ -45,13 +48,26 @@ func newSuccessCache(setCount int) *successCache {
 	return cache
 }
 
-// computeFingerprint hashes the signatures and the digest, which covers every other byte.
-func (c *successCache) computeFingerprint(transaction *protocol.Transaction) fingerprint {
-	digest, encoded := transaction.ID().Digest(), transaction.Bytes()
-	input := make([]byte, 0, len(c.salt)+protocol.HashSize+protocol.SignatureSize)
-	input = append(append(input, c.salt[:]...), digest[:]...)
-	hash := sha256.Sum256(append(input, encoded[len(encoded)-transaction.SignerCount()*protocol.SignatureSize:]...))
-	return fingerprint{binary.LittleEndian.Uint64(hash[:]), binary.LittleEndian.Uint64(hash[8:])}
+// computeFingerprints hashes the signatures and the digest, which covers every other byte.
+func (c *successCache) computeFingerprints(transactions protocol.Transactions, candidates []cacheMiss, start, end int) {
+	const groupSize = 32
+	var inputs [groupSize][]byte
+	var hashes [groupSize]protocol.Hash
+	buffer := make([]byte, 0, groupSize*(len(c.salt)+protocol.HashSize+protocol.SignatureSize))
+	for ; start < end; start += groupSize {
+		group := transactions[start:min(start+groupSize, end)]
+		buffer = buffer[:0]
+		for index, transaction := range group {
+			offset, digest, encoded := len(buffer), transaction.ID().Digest(), transaction.Bytes()
+			buffer = append(append(buffer, c.salt[:]...), digest[:]...)
+			buffer = append(buffer, encoded[len(encoded)-transaction.SignerCount()*protocol.SignatureSize:]...)
+			inputs[index] = buffer[offset:]
+		}
+		sha256batch.HashMessages(0, inputs[:len(group)], hashes[:])
+		for index, hash := range hashes[:len(group)] {
+			candidates[start+index] = cacheMiss{fingerprint{binary.LittleEndian.Uint64(hash[:]), binary.LittleEndian.Uint64(hash[8:])}, start + index}
+		}
+	}
 }
 
 func (c *successCache) getSet(entry fingerprint) []fingerprint {
@@ -62,9 +78,10 @@ func (c *successCache) getSet(entry fingerprint) []fingerprint {
 // have their own loop so that their memory accesses overlap.
 func (c *successCache) findMisses(transactions protocol.Transactions) []cacheMiss {
 	candidates := make([]cacheMiss, len(transactions))
-	for index, transaction := range transactions {
-		candidates[index] = cacheMiss{fingerprint: c.computeFingerprint(transaction), transactionIndex: index}
-	}
+	_ = parallel.ForEachRange(len(transactions), minFingerprintRangeSize, func(start, end int) error {
+		c.computeFingerprints(transactions, candidates, start, end)
+		return nil
+	})
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	return slices.DeleteFunc(candidates, func(candidate cacheMiss) bool {

@@ -5,15 +5,18 @@
 package sigverify
 
 import (
-	"cmp"
-	"encoding/binary"
 	"slices"
+	"sync"
 
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/zip215"
 )
 
-// maxBatchSize bounds the buffers of one call at 6 MB.
+// maxBatchSize transactions of one signer bound the checks of one call at 2.4 MB.
 const maxBatchSize = 1 << 14
+
+var workers = zip215.Workers{Count: parallel.WorkerCount(), ForEachRange: parallel.ForEachRange}
 
 // Verifier verifies transaction signatures. It is safe for concurrent use and
 // starts no background goroutine.
@@ -22,56 +25,57 @@ type Verifier struct{ successes *successCache }
 // New returns a Verifier with an empty cache.
 func New() *Verifier { return &Verifier{successes: newSuccessCache(cacheSetCount)} }
 
-// signatureCheck refers to one signature of one transaction and holds its result.
-type signatureCheck struct {
-	keyPrefix        uint64
-	transactionIndex int32
-	signerIndex      uint8
-	isValid          bool
-}
-
 // FindInvalid returns the ascending indexes of the transactions that have an
 // invalid signature, or nil if there are none. The hints are nil or parallel to
 // transactions, and an entry may be nil.
-func (v *Verifier) FindInvalid(transactions protocol.Transactions, hints []Hints) []int {
-	misses := v.successes.findMisses(transactions)
-	if len(misses) == 0 {
-		return nil
-	}
-	checks := listChecks(transactions, misses)
-	for batch := range slices.Chunk(checks, maxBatchSize) {
-		verifyBatch(transactions, hints, batch)
-	}
-
-	var invalidIndexes []int
-	for _, check := range checks {
-		if !check.isValid {
-			invalidIndexes = append(invalidIndexes, int(check.transactionIndex))
+func (v *Verifier) FindInvalid(transactions protocol.Transactions, hints []Hints) (invalidIndexes []int) {
+	for misses := range slices.Chunk(v.successes.findMisses(transactions), maxBatchSize) {
+		list := newCheckList()
+		for _, miss := range misses {
+			var transactionHints Hints
+			if hints != nil {
+				transactionHints = hints[miss.transactionIndex]
+			}
+			list.addTransaction(transactions[miss.transactionIndex], transactionHints)
 		}
+		zip215.VerifyEach(list.checks, workers)
+
+		checks, verified := list.checks, misses[:0]
+		for _, miss := range misses {
+			signerCount := transactions[miss.transactionIndex].SignerCount()
+			if slices.ContainsFunc(checks[:signerCount], func(check zip215.Check) bool { return !check.IsValid }) {
+				invalidIndexes = append(invalidIndexes, miss.transactionIndex)
+			} else {
+				verified = append(verified, miss)
+			}
+			checks = checks[signerCount:]
+		}
+		checkListPool.Put(list)
+		v.successes.add(verified)
 	}
-	slices.Sort(invalidIndexes)
-	v.successes.add(slices.DeleteFunc(misses, func(miss cacheMiss) bool {
-		_, isInvalid := slices.BinarySearch(invalidIndexes, miss.transactionIndex)
-		return isInvalid
-	}))
-	return slices.Compact(invalidIndexes)
+	return invalidIndexes
 }
 
-// listChecks returns the signatures of the missed transactions, sorted so that
-// those of one public key are adjacent and can share one term of an equation.
-func listChecks(transactions protocol.Transactions, misses []cacheMiss) []signatureCheck {
-	checks := make([]signatureCheck, 0, len(misses))
-	for _, miss := range misses {
-		transaction := transactions[miss.transactionIndex]
-		for signerIndex := range transaction.SignerCount() {
-			key := transaction.Signer(signerIndex)
-			checks = append(checks, signatureCheck{
-				keyPrefix:        binary.LittleEndian.Uint64(key[:]),
-				transactionIndex: int32(miss.transactionIndex),
-				signerIndex:      uint8(signerIndex),
-			})
-		}
+// checkList has a check for each signer of a list of transactions.
+type checkList struct{ checks []zip215.Check }
+
+var checkListPool = sync.Pool{New: func() any { return new(checkList) }}
+
+// newCheckList returns an empty list, for checkListPool after use.
+func newCheckList() *checkList {
+	list := checkListPool.Get().(*checkList)
+	clear(list.checks) // Hints retain the messages in which they arrived.
+	list.checks = list.checks[:0]
+	return list
+}
+
+func (l *checkList) addTransaction(transaction *protocol.Transaction, hints Hints) {
+	digest := [protocol.HashSize]byte(transaction.ID().Digest())
+	for signerIndex := range transaction.SignerCount() {
+		key, signature := [protocol.PublicKeySize]byte(transaction.Signer(signerIndex)), [protocol.SignatureSize]byte(transaction.Signature(signerIndex))
+		l.checks = append(l.checks, zip215.Check{})
+		check := &l.checks[len(l.checks)-1]
+		check.Reset(&key, &digest, &signature)
+		check.Hint = hints.getSignerHint(signerIndex)
 	}
-	slices.SortFunc(checks, func(a, b signatureCheck) int { return cmp.Compare(a.keyPrefix, b.keyPrefix) })
-	return checks
 }

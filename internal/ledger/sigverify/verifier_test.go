@@ -135,7 +135,8 @@ func TestCacheDistinguishesBodiesWithOneSignature(t *testing.T) {
 	verifier := newSmallVerifier()
 	valid := signTransaction(t, 0, 1)
 	require.Nil(t, verifier.FindInvalid(protocol.Transactions{valid}, nil))
-	forged := attachSignature(t, 1, valid.Signer(0), valid.Signature(0))
+	forged, err := protocol.Body{Nonce: 1, Signers: valid.Body().Signers}.AttachSignatures(valid.Signature(0))
+	require.NoError(t, err)
 	require.Equal(t, []int{0}, verifier.FindInvalid(protocol.Transactions{forged}, nil))
 }
 
@@ -153,13 +154,13 @@ func TestCacheEvictsOldestEntryOfFullSet(t *testing.T) {
 // The undecodable signatures start, interrupt and end the runs of a key.
 func TestFindInvalidResolvesDenseAndUndecodableSignatures(t *testing.T) {
 	const highestResponseBit = 511
-	transactions := signSkewedTransactions(t, 3*minDecodingRangeSize)
+	transactions := signSkewedTransactions(t, 768)
 	for index := range transactions {
 		if bits := []int{0, lowestResponseBit, highestResponseBit}; index%7 < len(bits) {
 			transactions[index] = flipSignatureBit(t, transactions[index], bits[index%7])
 		}
 	}
-	require.Equal(t, findInvalidIndividually(transactions), newSmallVerifier().FindInvalid(transactions, computeAllHints(transactions)))
+	require.Equal(t, findInvalidIndividually(transactions), newSmallVerifier().FindInvalid(transactions, ComputeAllHints(transactions)))
 }
 
 func measureFindInvalid(b *testing.B, name string, transactions protocol.Transactions, hints []Hints) {
@@ -178,8 +179,8 @@ func measureFindInvalid(b *testing.B, name string, transactions protocol.Transac
 
 func BenchmarkFindInvalid(b *testing.B) {
 	valid := signSkewedTransactions(b, 16_000)
-	hints := computeAllHints(valid)
-	for _, count := range []int{1, minBatchSize, 20, 300, 1000, 2000, 4000, 8000, 16_000} {
+	hints := ComputeAllHints(valid)
+	for _, count := range []int{1, 5, 20, 300, 1000, 2000, 4000, 8000, 16_000} {
 		measureFindInvalid(b, fmt.Sprintf("hinted/count=%d", count), valid[:count], hints[:count])
 		measureFindInvalid(b, fmt.Sprintf("plain/count=%d", count), valid[:count], nil)
 	}

@@ -1,4 +1,4 @@
-package sigverify
+package zip215
 
 import (
 	"encoding/binary"
@@ -62,14 +62,6 @@ type affinePoint struct {
 	halfSum        field.Elt // (y + x) / 2
 	halfDifference field.Elt // (y - x) / 2
 	product        field.Elt // d·x·y
-}
-
-// decode reports whether encoded is a point under the ZIP-215 rules. If hint is
-// the point's x or -x, no square root is computed. Any other hint, including
-// nil, gives the same result more slowly.
-func (p *affinePoint) decode(encoded, hint []byte) bool {
-	y, sign := splitEncoding(encoded)
-	return hint != nil && p.setCoordinates(field.Elt(hint), &y, sign) || p.setCoordinates(recoverX(&y), &y, sign)
 }
 
 // setCoordinates negates x if its lowest bit differs from sign, sets p to (x, y)
@@ -172,10 +164,39 @@ func (s *pointSum) subtractSum(other pointSum) {
 	s.addSum(&other)
 }
 
+// multiplyByPowerOfTwo computes t only in the last doubling, because no doubling reads it.
 func (s *pointSum) multiplyByPowerOfTwo(exponent uint) {
-	for range exponent {
-		s.addSum(s)
+	if !s.hasValue || exponent == 0 {
+		return
 	}
+	var a, b, c, e, f, g, h field.Elt
+	for range exponent {
+		field.Add(&e, &s.x, &s.y)
+		field.Sqr(&a, &s.x)
+		field.Sqr(&b, &s.y)
+		field.Sqr(&c, &s.z)
+		field.Sqr(&e, &e)
+		field.Add(&h, &a, &b)
+		field.Sub(&g, &a, &b)
+		field.Add(&c, &c, &c)
+		field.Sub(&e, &h, &e)
+		field.Add(&f, &c, &g)
+		field.Mul(&s.y, &g, &h)
+		field.Mul(&s.x, &e, &f)
+		field.Mul(&s.z, &f, &g)
+	}
+	field.Mul(&s.t, &e, &h)
+}
+
+// computeCoordinates returns the reduced x and y of a sum that has a value.
+func (s *pointSum) computeCoordinates() (x, y field.Elt) {
+	var inverse field.Elt
+	field.Inv(&inverse, &s.z)
+	field.Mul(&x, &s.x, &inverse)
+	field.Mul(&y, &s.y, &inverse)
+	field.Modp(&x)
+	field.Modp(&y)
+	return x, y
 }
 
 // isIdentity reports whether the sum is (0, 1), the only point with that y.

@@ -1,4 +1,4 @@
-package sigverify
+package zip215
 
 import (
 	"testing"
@@ -18,12 +18,13 @@ func drawTerm(t *rapid.T, bitCount uint, smallOrderEncodings [][32]byte) (drawn 
 	for range rapid.IntRange(0, 3).Draw(t, "multiple") {
 		point.Add(point, edwards25519.NewGeneratorPoint())
 	}
-	require.True(t, drawn.point.decode(point.Bytes(), nil))
+	drawn = decodeTerm(portableArithmetic, point.Bytes(), nil)
+	require.True(t, drawn.isDecoded)
 
-	scalar := drawEdgeElement(t, "scalar")
+	scalar := [scalarSize]byte(drawEdgeElement(t, "scalar"))
 	scalar[bitCount/8] &= 1<<(bitCount%8) - 1
 	clear(scalar[bitCount/8+1:])
-	drawn.setScalar(scalar)
+	drawn.setScalar(loadScalar(&scalar))
 	product = edwards25519.NewIdentityPoint()
 	for bit := int(bitCount) - 1; bit >= 0; bit-- {
 		if product.Double(product); scalar[bit/8]>>(bit%8)&1 == 1 {
@@ -36,7 +37,7 @@ func drawTerm(t *rapid.T, bitCount uint, smallOrderEncodings [][32]byte) (drawn 
 func TestSumTermsMatchesLibraryAtEveryWidth(t *testing.T) {
 	smallOrderEncodings := listSmallOrderEncodings()
 	rapid.Check(t, func(t *rapid.T) {
-		groups := []termGroup{{bitCount: 8 * weightSize}, {bitCount: scalarBitCount}}
+		groups := []termGroup{{bitCount: weightBitCount}, {bitCount: scalarBitCount}}
 		expected := edwards25519.NewIdentityPoint()
 		for index := range groups {
 			for range rapid.IntRange(0, 12).Draw(t, "termCount") {
@@ -45,10 +46,12 @@ func TestSumTermsMatchesLibraryAtEveryWidth(t *testing.T) {
 				expected.Add(expected, product)
 			}
 		}
-		for width := uint(minWindowWidth); width <= maxWindowWidth; width++ {
-			actual := sumTerms(groups, width)
-			require.Equal(t, expected.Bytes(), encodeSum(actual), "width %d", width)
-			require.Equal(t, expected.Equal(edwards25519.NewIdentityPoint()) == 1, actual.isIdentity())
+		for _, arithmetic := range listArithmetics() {
+			for width := uint(minWindowWidth); width <= arithmetic.maxWindowWidth; width++ {
+				actual := arithmetic.sumTerms(groups, width, rapid.IntRange(1, 3).Draw(t, "partCount"), Workers{})
+				require.Equal(t, expected.Bytes(), encodeSum(actual), "%s, width %d", arithmetic.implementation, width)
+				require.Equal(t, expected.Equal(edwards25519.NewIdentityPoint()) == 1, actual.isIdentity())
+			}
 		}
 	})
 }

@@ -1,4 +1,4 @@
-package sigverify
+package zip215
 
 import (
 	"encoding/binary"
@@ -33,12 +33,7 @@ func encodeSum(sum pointSum) []byte {
 	if !sum.hasValue {
 		return one[:]
 	}
-	var inverse, x, y field.Elt
-	field.Inv(&inverse, &sum.z)
-	field.Mul(&x, &sum.x, &inverse)
-	field.Mul(&y, &sum.y, &inverse)
-	field.Modp(&x)
-	field.Modp(&y)
+	x, y := sum.computeCoordinates()
 	y[coordinateSize-1] |= x[0] << 7
 	return y[:]
 }
@@ -75,12 +70,14 @@ func TestDecodeMatchesLibraryForEveryHint(t *testing.T) {
 			field.Neg(&negated, &x)
 			field.Add(&unreduced, &x, &modulus)
 			for _, hint := range [][]byte{nil, x[:], negated[:], unreduced[:], wrong[:], modulus[:], encoded[:]} {
-				var point affinePoint
-				require.Equal(t, err == nil, point.decode(encoded[:], hint))
-				if err == nil {
-					var sum pointSum
-					sum.addAffine(&point, false)
-					require.Equal(t, expected.Bytes(), encodeSum(sum))
+				for _, arithmetic := range listArithmetics() {
+					actual := decodeTerm(arithmetic, encoded[:], hint)
+					require.Equal(t, err == nil, actual.isDecoded)
+					if err == nil {
+						var sum pointSum
+						sum.addAffine(&actual.point, false)
+						require.Equal(t, expected.Bytes(), encodeSum(sum))
+					}
 				}
 			}
 		}

@@ -1,0 +1,7 @@
+//go:build !purego
+
+package zip215
+
+import "golang.org/x/sys/cpu"
+
+var hasIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512IFMA

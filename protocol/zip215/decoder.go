@@ -1,0 +1,88 @@
+package zip215
+
+import (
+	"bytes"
+
+	field "github.com/cloudflare/circl/math/fp25519"
+)
+
+// Hint holds the x coordinates of R and of the key, each with either sign. It is
+// untrusted: it affects the cost of a verification and never its result.
+type Hint [2 * coordinateSize]byte
+
+// negatedBasePoint has y = 4/5 and an odd x.
+var negatedBasePoint = func() (point affinePoint) {
+	y := computeRatio(4, 5)
+	point.setCoordinates(recoverX(&y), &y, 1)
+	return point
+}()
+
+// pointDecoder decodes points under the ZIP-215 rules, and computes their square roots in groups.
+// The arithmetic only proposes an x, like a hint. So the same code accepts and rejects a point on every processor.
+type pointDecoder struct {
+	arithmetic   *arithmetic
+	xs, ys       [rootLaneCount]field.Elt
+	signs        [rootLaneCount]byte
+	targets      [rootLaneCount]*term
+	pendingCount int
+}
+
+var zeroCoordinate [coordinateSize]byte
+
+// addPoint sets the point of target and isDecoded, at the latest in decodePending. If hint is
+// the point's x or -x, no square root is computed.
+func (d *pointDecoder) addPoint(target *term, encoded, hint []byte) {
+	y, sign := splitEncoding(encoded)
+	// Zeros stand for a missing hint.
+	if target.isDecoded = hint != nil && !bytes.Equal(hint, zeroCoordinate[:]) && target.point.setCoordinates(field.Elt(hint), &y, sign); target.isDecoded {
+		return
+	}
+	d.targets[d.pendingCount], d.ys[d.pendingCount], d.signs[d.pendingCount] = target, y, sign
+	if d.pendingCount++; d.pendingCount == rootLaneCount {
+		d.decodePending()
+	}
+}
+
+func (d *pointDecoder) decodePending() {
+	if d.pendingCount == 0 {
+		return
+	}
+	d.arithmetic.recoverXs(&d.xs, d.ys[:d.pendingCount])
+	for lane, target := range d.targets[:d.pendingCount] {
+		y, sign := &d.ys[lane], d.signs[lane]
+		target.isDecoded = target.point.setCoordinates(d.xs[lane], y, sign) ||
+			(d.arithmetic != portableArithmetic && target.point.setCoordinates(recoverX(y), y, sign))
+	}
+	d.pendingCount = 0
+}
+
+// ComputeHints overwrites the Hint of each check, which must not be nil. It verifies nothing.
+func ComputeHints(checks []Check) {
+	a := getArithmetic()
+	if a == nil {
+		a = portableArithmetic
+	}
+	a.computeHints(checks)
+}
+
+func (a *arithmetic) computeHints(checks []Check) {
+	var xs, ys [rootLaneCount]field.Elt
+	for len(checks) > 0 {
+		count := min(len(checks), rootLaneCount/2)
+		for index := range count {
+			ys[2*index], _ = splitEncoding(checks[index].getCommitment())
+			ys[2*index+1], _ = splitEncoding(checks[index].getKey())
+		}
+		a.recoverXs(&xs, ys[:2*count])
+		for lane := range 2 * count {
+			// The even root is the same on every processor, which keeps simulations reproducible.
+			x := &xs[lane]
+			if field.Modp(x); x[0]&1 == 1 {
+				field.Neg(x, x)
+				field.Modp(x)
+			}
+			copy(checks[lane/2].Hint[lane%2*coordinateSize:], x[:])
+		}
+		checks = checks[count:]
+	}
+}
