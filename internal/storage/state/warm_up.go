@@ -2,7 +2,6 @@ package state
 
 import (
 	"math"
-	"sync"
 
 	"nerova.example/ledger/internal/platform/background"
 	"nerova.example/ledger/protocol"
@@ -18,13 +17,11 @@ const (
 )
 
 // WarmUpCaches does ahead of the first burst what would slow it down. It backs the leaf
-// cache with physical memory, loads the filter of signer sets, and reads the branches that fit, and
-// the leaves if all of them fit. The store is usable meanwhile. It ends early after Close or a
+// cache with physical memory, reads the branches that fit, and the leaves if all of them fit, and
+// then loads the filter of signer sets. The store is usable meanwhile. It ends early after Close or a
 // failed read, and must be called at most once.
 func (s *Store) WarmUpCaches() {
-	var loader sync.WaitGroup
-	defer loader.Wait()
-	loader.Go(s.loadSignersFilter)
+	defer s.loadSignersFilter()
 	liveSize := s.liveSize.Load()
 	pageCount, minLeafCount, runStep := liveSize/pageSize, coldLeafCount, background.RunStep
 	if liveSize > s.options.maxBufferedSize { // Every miss then reads the disk.
