@@ -57,7 +57,7 @@ func (p *Prober) ComputeAvailability(now time.Duration, conditions AvailabilityC
 		return p.computeFollowerAvailability(now, conditions)
 	case availability.Mode == nodeinfo.ModeStarting:
 	case v.IsQuorum(hasKnownHeight):
-		availability.CurrentUntil = min(t.progressAt, p.quorumLevelAt) + conditions.BlockInterval + staleDelay
+		availability.CurrentUntil = min(t.progressAt, p.provenAt) + conditions.BlockInterval + staleDelay
 	case availability.Reason == "":
 		availability.Reason = "connected to no more than two thirds of power"
 	}
@@ -74,12 +74,12 @@ func (p *Prober) computeFollowerDeadline(now, headAge, maxAge time.Duration) (de
 		deadline = max(deadline, results.leasedUntil)
 		// A peer that grants no leases may itself be behind, which only the block time shows.
 		if other.isConnected && other.status.Versions != nil && !other.Supports(wire.CapabilityLeases) {
-			deadline = max(deadline, min(results.levelAt+maxAge, headExpiresAt))
+			deadline = max(deadline, min(results.confirmedAt+maxAge, headExpiresAt))
 		}
 	}
 	// A validator that has just left the set has no lease yet.
-	if p.quorumLevelAt > 0 {
-		deadline = max(deadline, p.quorumLevelAt+maxAge)
+	if p.provenAt > 0 {
+		deadline = max(deadline, p.provenAt+maxAge)
 	}
 	return min(deadline, headExpiresAt+ClockTolerance)
 }

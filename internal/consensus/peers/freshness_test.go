@@ -57,7 +57,7 @@ func (n *probedNode) commitHeight(height uint64) {
 }
 
 func (n *probedNode) sendProbe() (nonce uint64) {
-	return n.Advance(n.now)[0].(effect.Send).Message.(wire.Hello).Nonce
+	return n.Advance(n.now, time.Second)[0].(effect.Send).Message.(wire.Hello).Nonce
 }
 
 func (n *probedNode) receiveReplies(nonce, height uint64, peerIndexes ...int) {
@@ -68,7 +68,7 @@ func (n *probedNode) receiveReplies(nonce, height uint64, peerIndexes ...int) {
 
 // getRemainingTime returns how long the node stays current. headAge is by the peers' clocks.
 func (n *probedNode) getRemainingTime(headAge time.Duration) time.Duration {
-	n.Advance(n.now)
+	n.Advance(n.now, time.Second)
 	availability, _ := n.ComputeAvailability(n.now, AvailabilityConditions{
 		SigningMode: nodeinfo.ModeVoting, BlockInterval: time.Second, HeadAge: headAge + n.clockError, HasCommitted: true,
 	})
@@ -126,4 +126,34 @@ func TestFollowerOfRelease3JudgesBlockTimeByTheMedianClock(t *testing.T) {
 		require.Equal(t, 4*time.Second, n.getRemainingTime(time.Second), clockError)
 		require.Zero(t, n.getRemainingTime(6*time.Second), clockError)
 	}
+}
+
+// receiveAcknowledgements commits the current height, and delivers prevotes of the next.
+func (n *probedNode) receiveAcknowledgements(acknowledged byte, peerIndexes ...int) {
+	n.now += time.Second
+	n.commitHeight(n.table.current.height)
+	for _, index := range peerIndexes {
+		prevote := protocol.Vote{Ballot: protocol.Ballot{Height: n.table.current.height}}
+		n.HandleVote(n.now, n.getPeer(index), wire.Vote{Vote: prevote, Acknowledged: wire.Bitmap{acknowledged}})
+	}
+}
+
+func TestAcknowledgementsOfAQuorumDateTheHeadByTheOwnPrevote(t *testing.T) {
+	const all, maxForgottenHeight = 0b1111, 11
+	n := newProbedNode(t, 0, 5, 1, 2, 3)
+	n.PreparePrevote(n.now, maxForgottenHeight)
+	n.receiveAcknowledgements(all, 1, 2, 3)
+	require.Zero(t, n.getRemainingTime(0), "an earlier process may have sent the acknowledged vote")
+
+	n.PreparePrevote(n.now, maxForgottenHeight)
+	n.receiveAcknowledgements(all&^(1<<n.table.current.selfIndex), 1, 2, 3)
+	require.Zero(t, n.getRemainingTime(0), "the peers had not received the vote")
+
+	n.PreparePrevote(n.now, maxForgottenHeight)
+	n.receiveAcknowledgements(all, 1, 1, 4)
+	require.Zero(t, n.getRemainingTime(0), "repetitions and followers do not count")
+
+	n.PreparePrevote(n.now, maxForgottenHeight)
+	n.receiveAcknowledgements(all, 1, 2)
+	require.Equal(t, 4*time.Second, n.getRemainingTime(0))
 }

@@ -37,7 +37,6 @@ func (r *Replica) computeAvailability() (Availability, effect.List) {
 	if r.haltMode != "" {
 		return Availability{Mode: r.haltMode, Reason: r.haltReason}, nil
 	}
-	r.perform(r.prober.Advance(r.now()))
 	mode, reason := r.guard.GetMode(r.current)
 	return r.prober.ComputeAvailability(r.now(), peers.AvailabilityConditions{
 		SigningMode: mode, SigningReason: reason,

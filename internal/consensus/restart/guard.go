@@ -4,6 +4,7 @@ package restart
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -167,6 +168,14 @@ func (g *Guard) hasQuorumOfReplies(view *peers.View, headHeight uint64) bool {
 		height, hasReplied := g.replyHeights[view.At(index).Key()]
 		return (hasReplied && height <= headHeight) || (index == view.SelfIndex() && !g.isRecordStale)
 	})
+}
+
+// GetMaxForgottenHeight returns the highest height at which an earlier process may have voted.
+func (g *Guard) GetMaxForgottenHeight() uint64 {
+	if !g.isComplete {
+		return math.MaxUint64
+	}
+	return max(g.maxForgottenHeight, g.forgottenBallot.Height)
 }
 
 // IsComplete reports whether the handshake has ended.

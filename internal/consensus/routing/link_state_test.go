@@ -49,14 +49,10 @@ func TestFewNeighborsPassOnEachAdvertisementWhileAThirdReturns(t *testing.T) {
 	require.LessOrEqual(t, copyCount, 4*len(deliveries))
 }
 
-func TestLateRoundMakesNoLinkMissing(t *testing.T) {
-	n, processes := newTestNetwork(t, 4, listMeshLinks(4)...)
-	expected := processes[0].self.state
-
-	n.interceptPacket = func(packet *testPacket) bool { return packet.message.Kind() != wire.Hello{}.Kind() }
-	n.runFor(3 * idleSilenceTimeout)
-
-	require.Same(t, expected, processes[0].self.state)
+func TestKeepaliveOfRelease4IsAnsweredOncePerSecond(t *testing.T) {
+	n, p := newTestNetwork(t, 3, triangle...)
+	require.Len(t, p[0].HandleMessage(n.now, p[1].self.key, wire.LinkStates{}), 1)
+	require.Empty(t, p[0].HandleMessage(n.now+linkDelay, p[1].self.key, wire.LinkStates{}))
 }
 
 func TestAdvertisementsArriveAlthoughTheirForwardersWithholdThem(t *testing.T) {

@@ -73,7 +73,7 @@ func (n *testNetwork) startProcess(keyIndex int, clockError time.Duration) *test
 		Key: n.keys[keyIndex], Nonce: uint64(len(n.processes)), Capabilities: wire.GetCapabilities(routingRelease), Environment: p, Logger: slog.New(slog.DiscardHandler),
 	})
 	view := peers.NewTable(p.self.key, routingRelease, nil, p.Router).NewView(1, n.validators)
-	p.perform(p.BeginHeight(n.now, view, view, time.Second))
+	p.perform(p.BeginHeight(n.now, view, view))
 	n.processes = append(n.processes, p)
 	return p
 }

@@ -54,7 +54,7 @@ func TestCompleteMeshCostsOneMessagePerSecond(t *testing.T) {
 func TestSilentLinkIsBypassedUntilItRecovers(t *testing.T) {
 	n, p := newTestNetwork(t, 3, triangle...)
 	n.interceptPacket = func(packet *testPacket) bool { return packet.from != p[0] || packet.to != p[2] }
-	n.runFor(idleSilenceTimeout + 500*time.Millisecond)
+	n.runFor(release4SilenceTimeout + 500*time.Millisecond)
 	require.True(t, n.isDelivered(p[0], p[2]))
 
 	n.setSession(p[0], p[2], false)

@@ -121,7 +121,23 @@ func (e *Exchange) verifyNewCertificate(certificate *protocol.Certificate) (*pro
 // BroadcastVote sends message, which holds this node's vote of voteType, to the other validators.
 func (e *Exchange) BroadcastVote(voteType protocol.VoteType, message wire.Message) effect.List {
 	e.ownVotes[voteType] = message
-	return effect.SendTo(message, e.view.OtherKeys()...)
+	return e.sendVote(message, e.view.OtherKeys())
+}
+
+// sendVote omits the acknowledgements of message for the recipients that lack the capability.
+func (e *Exchange) sendVote(message wire.Message, recipients []protocol.PublicKey) (effects effect.List) {
+	vote, _ := message.(wire.Vote)
+	if len(vote.Acknowledged) == 0 {
+		return effect.SendTo(message, recipients...)
+	}
+	capable, others := e.view.SplitByCapability(wire.CapabilityAcknowledgements, recipients)
+	if len(capable) > 0 {
+		effects.Send(vote, capable...)
+	}
+	if vote.Acknowledged = nil; len(others) > 0 {
+		effects.Send(vote, others...)
+	}
+	return effects
 }
 
 // ResendVotes repeats the latest vote of each type. The timeout goes first,
@@ -129,7 +145,7 @@ func (e *Exchange) BroadcastVote(voteType protocol.VoteType, message wire.Messag
 func (e *Exchange) ResendVotes(recipients ...protocol.PublicKey) (effects effect.List) {
 	for _, voteType := range [...]protocol.VoteType{protocol.VoteTimeout, protocol.VoteProposal, protocol.VotePrevote, protocol.VotePrecommit} {
 		if message := e.ownVotes[voteType]; message != nil {
-			effects.Send(message, recipients...)
+			effects.Add(e.sendVote(message, recipients)...)
 		}
 	}
 	return effects

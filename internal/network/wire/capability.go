@@ -16,6 +16,8 @@ const (
 	CapabilityRouting transport.Capabilities = 1 << 2
 	// CapabilityComplaints means that a validator complains before it times out, and sends heartbeats before it proposes.
 	CapabilityComplaints transport.Capabilities = 1 << 3
+	// CapabilityAcknowledgements means that a validator acknowledges votes in its prevotes, and sends probes when its votes stop.
+	CapabilityAcknowledgements transport.Capabilities = 1 << 4
 	// CapabilityArrival means that a validator sends its status when it has nearly caught up, and needs no shards until then.
 	CapabilityArrival transport.Capabilities = 1 << 5
 )
@@ -26,8 +28,9 @@ var firstReleases = map[transport.Capabilities]int{
 	CapabilityArchives: 4,
 	CapabilityRouting:  4,
 
-	CapabilityComplaints: 5,
-	CapabilityArrival:    5,
+	CapabilityAcknowledgements: 5,
+	CapabilityComplaints:       5,
+	CapabilityArrival:          5,
 }
 
 // requiredCapabilities omits the kinds that every release knows.
@@ -45,8 +48,9 @@ var requiredCapabilities = map[Kind]transport.Capabilities{
 	KindVoteRequest:       CapabilityRouting,
 	KindVotes:             CapabilityRouting,
 
-	KindComplaint: CapabilityComplaints,
-	KindHeartbeat: CapabilityComplaints,
+	KindAcknowledgingVote: CapabilityAcknowledgements,
+	KindComplaint:         CapabilityComplaints,
+	KindHeartbeat:         CapabilityComplaints,
 }
 
 // GetCapabilities returns the capabilities that a node of release offers to its peers.

@@ -218,7 +218,7 @@ func (s *simulation) checkDurability(p *process, ballot protocol.Ballot) {
 	requireNoError(err)
 	bodies, err := recovered.LoadBlocks(ballot.Height)
 	requireNoError(err)
-	log, err := blocklog.Open(disk, config.BlocksDirectory(homeDirectory), logOptions)
+	log, err := blocklog.Open(disk, config.BlocksDirectory(homeDirectory), s.getLogOptions())
 	requireNoError(err)
 
 	hasBody := slices.ContainsFunc(bodies, func(block *protocol.Block) bool { return block.Header.ComputeHash() == ballot.BlockHash })

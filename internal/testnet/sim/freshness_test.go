@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/network/wire"
 )
 
 func TestDelayedValidatorStopsAnsweringAndRecovers(t *testing.T) {
@@ -26,4 +29,55 @@ func TestDelayedValidatorStopsAnsweringAndRecovers(t *testing.T) {
 			require.Equal(t, []bool{true, false, true}, actual)
 		})
 	}
+}
+
+// newIdleNetwork returns validators of the latest release after their start.
+func newIdleNetwork(t *testing.T, validatorCount int, isWideArea bool) *simulation {
+	t.Helper()
+	s := newScenario(t, validatorCount, func(p *plan) {
+		p.genesisVersion, p.targetVersion, p.isScripted, p.isWideArea = release.Number, release.Number, true, isWideArea
+	})
+	s.runTicksUntil(8 * time.Second)
+	return s
+}
+
+func (s *simulation) runTicksUntil(deadline time.Duration) {
+	for s.now < deadline {
+		s.runTick()
+	}
+}
+
+func TestOnlyVotesGoFromEveryValidatorToEveryOther(t *testing.T) {
+	// The other messages are at most ten heartbeats, an outline, a proposal and a link state.
+	const validatorCount, blockCount, maxOtherCount = 25, 10, 15
+	for name, isWideArea := range map[string]bool{"five_regions": true, "one_region": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newIdleNetwork(t, validatorCount, isWideArea)
+			counts, totalCount := map[string]int{}, 0
+			s.observeSend = func(_ *host, message wire.Message) {
+				counts[getMessageName(message)]++
+				totalCount++
+			}
+			s.runTicksUntil(s.now + blockCount*time.Second)
+
+			require.LessOrEqual(t, totalCount/(validatorCount*blockCount), 2*(validatorCount-1)+maxOtherCount, counts)
+			for _, target := range s.hosts {
+				require.True(t, target.process.replica.GetStatus().IsCurrent)
+			}
+		})
+	}
+}
+
+func TestLateRoundMakesNoLinkMissing(t *testing.T) {
+	s := newIdleNetwork(t, 7, true)
+	s.observeSend = func(_ *host, message wire.Message) {
+		advertised, _ := message.(wire.LinkStates)
+		for _, state := range advertised.States {
+			require.Empty(t, state.Missing)
+		}
+	}
+	for _, target := range s.hosts {
+		target.workStalledUntil = s.now + 6*time.Second
+	}
+	s.runTicksUntil(s.now + 6*time.Second)
 }

@@ -71,7 +71,7 @@ var mutations = []mutation{
 	{"stale_record_replies", "internal/consensus/restart/guard.go",
 		"if g.isRecordStale && !g.isComplete {", "if g.isRecordStale && !g.isComplete && len(g.config.Signer.Record().Ballots) == 0 {"},
 	{"current_without_probe", "internal/consensus/peers/availability.go",
-		"min(t.progressAt, p.quorumLevelAt)", "t.progressAt"},
+		"min(t.progressAt, p.provenAt)", "t.progressAt"},
 	{"handshake_without_catching_up", "internal/consensus/restart/guard.go",
 		"height <= headHeight", "height >= 0"},
 	{"validator_set_one_height_late", "internal/consensus/replica/height.go",
