@@ -2,12 +2,43 @@ package routing
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 )
 
-// areLinked requires both ends to advertise the link, so no validator can claim one alone.
-func areLinked(first, second *node) bool { return !first.isMissing(second) && !second.isMissing(first) }
+// memberSet holds one bit for each index of Router.members.
+type memberSet []uint64
+
+func newMemberSet(memberCount int) memberSet { return make(memberSet, (memberCount+63)/64) }
+
+func (s memberSet) contains(index int) bool { return s[index/64]&(1<<(index%64)) != 0 }
+
+func (s memberSet) setMember(index int, isMember bool) {
+	if s[index/64] &^= 1 << (index % 64); isMember {
+		s[index/64] |= 1 << (index % 64)
+	}
+}
+
+func (s memberSet) countCommon(other memberSet) (count int) {
+	for index, word := range s {
+		count += bits.OnesCount64(word & other[index])
+	}
+	return count
+}
+
+// updateLinks applies the advertisement of origin. Both ends must advertise a link, so no validator can claim one alone.
+func (r *Router) updateLinks(origin *node) {
+	for _, other := range r.members {
+		isLinked := !origin.isMissing(other) && !other.isMissing(origin)
+		origin.neighbors.setMember(other.index, isLinked)
+		other.neighbors.setMember(origin.index, isLinked)
+	}
+	r.hasChanged = true
+}
+
+// areLinked requires that first and second are members.
+func areLinked(first, second *node) bool { return first.neighbors.contains(second.index) }
 
 // findReachable returns source and those of members to which it has a path within members.
 func findReachable(source *node, members []*node) map[*node]bool {

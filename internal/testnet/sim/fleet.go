@@ -65,7 +65,9 @@ type FleetResult struct {
 	// The latencies cover the payments before the fault, until its end, and after it.
 	BeforeP99, FaultP99, FaultMax, ReturnP99, ReturnMax time.Duration
 	MaxBlockGap                                         time.Duration
-	FaultRoundCount, ReturnRoundCount, RefusedCount     int
+	// SlowDuration is the time in which the clients schedule as many payments as took more than 2 s.
+	SlowDuration                                    time.Duration
+	FaultRoundCount, ReturnRoundCount, RefusedCount int
 	// Cores is the median CPU use, and MessageRate the mean of the messages sent per second, from the fault on.
 	Cores, MessageRate float64
 	// Timeline has a line for each outline and commit, and for each second's messages.
@@ -237,6 +239,11 @@ func (f *fleet) summarizeRun() FleetResult {
 	result.BeforeP99, _ = f.measureLatency(fleetLoadStartAt+time.Second, f.faultAt-overlap)
 	result.FaultP99, result.FaultMax = f.measureLatency(f.faultAt-overlap, returnAt-overlap)
 	result.ReturnP99, result.ReturnMax = f.measureLatency(returnAt-overlap, never)
+	for _, sent := range f.clients.requests {
+		if sent.receiptAt == 0 || sent.receiptAt > sent.scheduledAt+2*time.Second {
+			result.SlowDuration += f.getRequestInterval()
+		}
+	}
 	var cpuTimes []time.Duration
 	for _, target := range f.hosts {
 		cpuTimes = append(cpuTimes, target.cpuTime)

@@ -46,7 +46,11 @@ func (f *fleet) scheduleRequest() {
 	c, added := &f.clients, &request{payment: f.createPayment(1, longValidity), scheduledAt: f.now}
 	c.requests, c.byID[added.payment.ID()], c.pendingCount = append(c.requests, added), added, c.pendingCount+1
 	f.submitRequest(added)
-	f.scheduleAfter(TransactionWeight*time.Second/time.Duration(f.Rate), f.scheduleRequest)
+	f.scheduleAfter(f.getRequestInterval(), f.scheduleRequest)
+}
+
+func (f *fleet) getRequestInterval() time.Duration {
+	return TransactionWeight * time.Second / time.Duration(f.Rate)
 }
 
 func (f *fleet) submitRequest(pending *request) {

@@ -104,11 +104,11 @@ func runSeeds() error {
 }
 
 func printResults(results []sim.FleetResult) {
-	fmt.Println("seed  before_p99  fault_p99  fault_max  rounds  return_p99  return_max  rounds  block_gap  refused  cores  messages/s")
+	fmt.Println("seed  before_p99  fault_p99  fault_max  rounds  return_p99  return_max  rounds  over_2s  block_gap  refused  cores  messages/s")
 	for index, r := range results {
-		fmt.Printf("%4d  %10.2f  %9.2f  %9.2f  %6d  %10.2f  %10.2f  %6d  %9.2f  %7d  %5.2f  %10.0f\n",
+		fmt.Printf("%4d  %10.2f  %9.2f  %9.2f  %6d  %10.2f  %10.2f  %6d  %7.2f  %9.2f  %7d  %5.2f  %10.0f\n",
 			*firstSeed+uint64(index), r.BeforeP99.Seconds(), r.FaultP99.Seconds(), r.FaultMax.Seconds(), r.FaultRoundCount,
-			r.ReturnP99.Seconds(), r.ReturnMax.Seconds(), r.ReturnRoundCount, r.MaxBlockGap.Seconds(), r.RefusedCount, r.Cores, r.MessageRate)
+			r.ReturnP99.Seconds(), r.ReturnMax.Seconds(), r.ReturnRoundCount, r.SlowDuration.Seconds(), r.MaxBlockGap.Seconds(), r.RefusedCount, r.Cores, r.MessageRate)
 		if *hasTimeline {
 			fmt.Println(strings.Join(r.Timeline, "\n"))
 		}
