@@ -10,17 +10,17 @@ import (
 )
 
 // handleExpiry acts on an expired timer. A timeout would end this node's voting, and with it the round of
-// a bare quorum. So the node only complains, until more than a third of the power agrees or the budget ends.
+// a bare quorum. So the node only complains, until requiredPower has complained or it is timeOutAt.
 // A timer that a late message has renewed signs nothing.
-func (p *Pacemaker) handleExpiry(now time.Duration) (effects effect.List) {
-	if p.current.Self().Supports(wire.CapabilityComplaints) && now < p.getBudgetEnd() {
+func (p *Pacemaker) handleExpiry(now, timeOutAt time.Duration, requiredPower uint64) (effects effect.List) {
+	if p.current.Self().Supports(wire.CapabilityComplaints) && now < timeOutAt {
 		if !p.round.hasExpired {
 			p.round.hasExpired = true
 			p.recordComplaint(p.current.SelfIndex(), p.state.Round())
 			effects = p.ResendComplaint(p.current.OtherKeys()...)
 		}
-		if !p.isComplaintSupported() {
-			return append(effects, effect.Wake{At: p.getBudgetEnd()})
+		if p.round.requiredPower = requiredPower; !p.isComplaintSupported() {
+			return append(effects, effect.Wake{At: timeOutAt})
 		}
 	}
 	p.round.hasExpired = true
@@ -60,7 +60,7 @@ func (p *Pacemaker) hasComplained(validatorIndex int, round uint32) bool {
 }
 
 func (p *Pacemaker) isComplaintSupported() bool {
-	return p.current.ExceedsOneThird(func(index int) bool { return p.hasComplained(index, p.state.Round()) })
+	return p.current.SumPower(func(index int) bool { return p.hasComplained(index, p.state.Round()) }) >= p.round.requiredPower
 }
 
 // canAllComplain reports whether no connected validator keeps the later deadlines of a release without complaints.

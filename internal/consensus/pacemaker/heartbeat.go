@@ -65,7 +65,7 @@ func (p *Pacemaker) MustPropose() bool {
 // computeSilenceDeadline returns when the awaited proposer counts as failed, or never. It does not apply
 // after rounds that may have failed because the network is slow, so that growing timeouts still end those.
 func (p *Pacemaker) computeSilenceDeadline() time.Duration {
-	if p.round.hasProposal || p.state.Step() != 0 || p.state.HighestCertificate() != nil ||
+	if !p.current.Self().Supports(wire.CapabilityComplaints) || p.round.hasProposal || p.state.Step() != 0 || p.state.HighestCertificate() != nil ||
 		p.parent == nil || p.parent.isLeaderless || p.countTimeoutIncrements() > 0 {
 		return never
 	}

@@ -155,3 +155,17 @@ func TestBlocksCommitPastARelayThatPassesOnlyEchoes(t *testing.T) {
 		})
 	}
 }
+
+func TestValidatorThatMissedTheProposersFailureVotesForItsReplacement(t *testing.T) {
+	s := newIdleNetwork(t, 4, true)
+	s.runTicksUntil(s.ledger.committedAt + 1300*time.Millisecond)
+	ranked, height := s.listNextProposers(), s.ledger.header.Height
+	s.cutLinks([]*host{ranked[0], ranked[3]}, isFirstLink, false, time.Minute)
+	s.killHost(ranked[0], time.Minute)
+
+	for s.ledger.header.Height == height {
+		s.runTick()
+	}
+
+	require.Zero(t, s.result.Counters["log/entered a later round"])
+}
