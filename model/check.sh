@@ -50,6 +50,11 @@ check_model "$missed_deadline" progress -DALWAYS_ENDORSE_EMPTY_BLOCK
 check_model "$missed_deadline" progress -DCOUNT_TIMEOUT_BEFORE_CERTIFICATE
 check_model "$deadlock" progress -DCOUNT_TIMEOUT_FOR_ONE_ROUND
 
+check_model "$no_error" progress -DLOSS_COUNT=3 -DLEGACY_COUNT=0
+check_model "$no_error" progress -DLOSS_COUNT=3 -DLEGACY_COUNT=1
+check_model "$no_error" progress -DLOSS_COUNT=3 -DLEGACY_COUNT=2
+check_model "$deadlock" progress -DLOSS_COUNT=3 -DLEGACY_COUNT=0 -DNEVER_RESEND_COMPLAINTS
+
 check_model "$no_error" progress -DSUPPORTER_COUNT=1
 check_model "$no_error" progress -DSUPPORTER_COUNT=2
 check_model "$unsupported_confirmation" progress -DSUPPORTER_COUNT=1 -DCONFIRM_WITHOUT_SUPPORT

@@ -5,6 +5,11 @@
  * message is in transit. The height must commit in the first leaderless round
  * whose preceding round had no timeout before stabilization.
  *
+ * An expired timer first sends a complaint, except on the LEGACY_COUNT validators
+ * of an earlier release. Up to LOSS_COUNT complaints are lost, and a stalled
+ * validator repeats its own. The end of the budget, at which a timer needs no
+ * support, is left out, so progress must not depend on it.
+ *
  * Block 1 confirms an upgrade that SUPPORTER_COUNT correct validators run. It
  * must not commit unless they and the faulty validator are a quorum.
  */
@@ -14,6 +19,12 @@
 #endif
 #ifndef SUPPORTER_COUNT
 #define SUPPORTER_COUNT 3
+#endif
+#ifndef LEGACY_COUNT
+#define LEGACY_COUNT 3
+#endif
+#ifndef LOSS_COUNT
+#define LOSS_COUNT 0
 #endif
 #define ROUND_COUNT 6
 #define EMPTY_BLOCK 0
@@ -44,6 +55,21 @@ byte timeoutCertificates[CORRECT_COUNT];
 /* The ballot that each validator endorsed when it entered a leaderless round. */
 byte endorsed[CORRECT_COUNT];
 hidden byte chosenBlock;
+/* The number of rounds whose timer has expired at each validator, and for which its complaint has arrived. */
+byte expiredRounds[CORRECT_COUNT];
+byte complainedRounds[CORRECT_COUNT];
+byte lossCount;
+
+#define IS_LEGACY (_pid < LEGACY_COUNT)
+#define HAS_EXPIRED (expiredRounds[_pid] > self.round)
+#define HAS_COMPLAINED(sender) (complainedRounds[sender] > self.round || HAS_TIMED_OUT(sender, self.round))
+#define IS_COMPLAINT_SUPPORTED (1 + (_pid != 0 && HAS_COMPLAINED(0)) + (_pid != 1 && HAS_COMPLAINED(1)) + \
+	(_pid != 2 && HAS_COMPLAINED(2)) >= MORE_THAN_ONE_THIRD)
+#ifdef NEVER_RESEND_COMPLAINTS
+#define MUST_COMPLAIN (!HAS_EXPIRED)
+#else
+#define MUST_COMPLAIN (complainedRounds[_pid] <= self.round)
+#endif
 
 #define CHOICE (IS_ROUND_CERTIFIED -> self.highest : endorsed[_pid])
 
@@ -59,6 +85,14 @@ inline sendTimeout() {
 	assert(self.round < deadlineRound);
 	castTimeout();
 	timeoutCertificates[_pid] = self.highest
+}
+
+inline sendComplaint() {
+	expiredRounds[_pid] = self.round + 1;
+	if
+	:: complainedRounds[_pid] = self.round + 1
+	:: lossCount < LOSS_COUNT -> lossCount++
+	fi
 }
 
 inline enterNextRound() {
@@ -94,7 +128,9 @@ inline stepSynchronously() {
 	}
 	:: d_step { IS_STABLE && CAN_PRECOMMIT && IS_VALID(BLOCK_OF(self.highest)) -> castPrecommit() }
 	:: d_step { IS_STABLE && CAN_END_ROUND -> enterNextRound() }
-	:: atomic { timeout && !isDecided && STEP < TIMEOUT -> sendTimeout() }
+	:: d_step { IS_STABLE && !isDecided && STEP < TIMEOUT && HAS_EXPIRED && IS_COMPLAINT_SUPPORTED -> sendTimeout() }
+	:: atomic { timeout && !isDecided && STEP < TIMEOUT && !IS_LEGACY && MUST_COMPLAIN -> sendComplaint() }
+	:: atomic { timeout && !isDecided && STEP < TIMEOUT && IS_LEGACY -> sendTimeout() }
 	fi
 }
 
