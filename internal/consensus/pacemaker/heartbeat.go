@@ -11,12 +11,12 @@ import (
 // AdvanceHeartbeat shows that this node is alive while the others wait for its proposal. Heartbeats begin at the
 // parent's decision, because a faulty proposer of the parent can make the validators expect any later cutoff.
 func (p *Pacemaker) AdvanceHeartbeat(now time.Duration) (effects effect.List) {
-	view, startedAt := p.current, p.round.enteredAt
+	view, startedAt, cutoffAt := p.current, p.round.enteredAt, p.GetCutoff()
 	switch {
 	case !p.current.Self().Supports(wire.CapabilityComplaints) || !p.state.IsVoting():
 		return nil
 	case p.state.CommitCertificate() != nil:
-		if view, startedAt = p.next, p.decidedAt; !p.IsNextProposer() {
+		if view, startedAt, cutoffAt = p.next, p.decidedAt, cutoffAt+p.blockInterval; !p.IsNextProposer() {
 			return nil
 		}
 	case p.state.Step() != 0 || p.getAwaitedProposer() != p.current.Self():
@@ -24,12 +24,21 @@ func (p *Pacemaker) AdvanceHeartbeat(now time.Duration) (effects effect.List) {
 	case p.round.number == 0 && p.parent != nil:
 		startedAt = p.parent.decidedAt
 	}
-	interval := p.scaleDuration(heartbeatInterval)
-	if now >= max(startedAt, p.heartbeatSentAt)+interval {
+	if now >= p.computeHeartbeatTime(startedAt, cutoffAt) {
 		p.heartbeatSentAt = now
 		effects.Send(wire.Heartbeat{Height: view.Height()}, view.OtherKeys()...)
 	}
-	return append(effects, effect.Wake{At: max(startedAt, p.heartbeatSentAt) + interval})
+	return append(effects, effect.Wake{At: p.computeHeartbeatTime(startedAt, cutoffAt)})
+}
+
+// computeHeartbeatTime keeps the broadcasts away from cutoffAt, where they would delay the outline.
+func (p *Pacemaker) computeHeartbeatTime(startedAt, cutoffAt time.Duration) time.Duration {
+	sentAt, interval := max(startedAt, p.heartbeatSentAt), p.scaleDuration(heartbeatInterval)
+	if lastBeforeCutoff := cutoffAt - interval*3/4; sentAt < lastBeforeCutoff {
+		// Few validators, if any, expect an earlier cutoff.
+		return min(sentAt+2*interval, lastBeforeCutoff)
+	}
+	return max(sentAt+interval, cutoffAt+interval/2)
 }
 
 // HandleHeartbeat counts the heartbeat of any validator whose block this node would prevote.
