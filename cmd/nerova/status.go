@@ -124,6 +124,13 @@ func (r nodeReport) writeText(w io.Writer, hasPeerTable bool) {
 		fmt.Fprintf(w, "Conflicting vote pairs:\t%d\n", status.GetEvidenceCount())
 	}
 	writeStorage(w, status.GetStorage())
+	for _, suspension := range status.GetSuspensions() {
+		name := fmt.Sprintf("%.16s (%s)", suspension.GetPublicKey(), suspension.GetOperator())
+		if suspension.GetPublicKey() == status.GetPublicKey() {
+			name = "this node"
+		}
+		fmt.Fprintf(w, "Suspended proposer:\t%s, until height %d\n", name, suspension.GetEndHeight())
+	}
 	writePeers(w, status.GetPeers(), hasPeerTable)
 	var divergence bytes.Buffer
 	if json.Indent(&divergence, []byte(status.GetDivergenceReport()), "", "  ") == nil {

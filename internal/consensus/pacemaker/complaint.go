@@ -13,9 +13,12 @@ import (
 // a bare quorum. So the node only complains, until requiredPower has complained or it is timeOutAt.
 // A timer that a late message has renewed signs nothing.
 func (p *Pacemaker) handleExpiry(now, timeOutAt time.Duration, requiredPower uint64) (effects effect.List) {
+	isFirst := !p.round.hasExpired
+	if isFirst {
+		p.round.hasExpired, p.round.expiredAt = true, now
+	}
 	if p.current.Self().Supports(wire.CapabilityComplaints) && now < timeOutAt {
-		if !p.round.hasExpired {
-			p.round.hasExpired = true
+		if isFirst {
 			p.recordComplaint(p.current.SelfIndex(), p.state.Round())
 			effects = p.ResendComplaint(p.current.OtherKeys()...)
 		}
@@ -23,7 +26,6 @@ func (p *Pacemaker) handleExpiry(now, timeOutAt time.Duration, requiredPower uin
 			return append(effects, effect.Wake{At: timeOutAt})
 		}
 	}
-	p.round.hasExpired = true
 	p.logger.Warn("round timed out", "height", p.current.Height(), "round", p.state.Round(),
 		"has_proposal", p.round.hasProposal, "has_outline", p.HasAttempt(), "step", int(p.state.Step()))
 	return append(effects, TimeOut{})

@@ -46,6 +46,7 @@ func (p *Pacemaker) HandleHeartbeat(now time.Duration, sender *peers.Peer, heart
 	index, isValidator := p.current.FindIndex(sender)
 	if isValidator && heartbeat.Height == p.current.Height() && p.IsAccepted(p.current, p.state.Round(), uint16(index)) {
 		p.round.heartbeatAt = now
+		p.traceProposer(now, index, false)
 	}
 }
 

@@ -75,7 +75,7 @@ func newComponent(n *consensustest.Node) consensustest.Component {
 			n.Printf("%+v", p.MeasureLag(n.Now, progress))
 		},
 		"failed-proposer": func(a consensustest.Arguments) {
-			if accountable := p.FindFailedProposer(n.Now, a.HasKey("rejected")); accountable != nil {
+			if accountable := p.MeasureFailedTurn(n.Now, a.HasKey("rejected")).Proposer; accountable != nil {
 				n.Printf("%v", accountable.Key())
 			}
 		},

@@ -5,39 +5,111 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
 )
 
-// FindFailedProposer returns the validator that is accountable if the current round ends at now, or nil.
-// The round had its whole timeout, or else hasRejection says that its block was invalid.
-func (p *Pacemaker) FindFailedProposer(now time.Duration, hasRejection bool) *peers.Peer {
-	timeout := proposalTimeout
-	if p.HasAttempt() {
-		timeout = roundTimeout
-	}
-	if now < p.round.proposeAt+timeout && !hasRejection {
-		return nil
-	}
-	return p.findAccountable(now)
+// Turn is what this node measured of the first-ranked validator's round 0.
+type Turn struct {
+	// Proposer is nil if nobody is accountable for the round.
+	Proposer *peers.Peer
+	// WasResponsive means that its messages arrived without a gap, or its prevote long before
+	// its proposal. No partition or delay then explains the round.
+	WasResponsive bool
+	// These run from the cutoff to the arrival of the proposal, and to the prevote certificate.
+	ProposalDelay, Duration time.Duration
 }
 
-// MeasureTurn returns the validator that is accountable for a height that commits at now in
-// round 0, or nil, and the time from the cutoff until this node knew that a quorum accepted the block.
-// It starts at cutoffAt, the result of EstimateCutoff, if a correct proposer can have closed its block then.
-// It ends at the own precommit, because any faulty validator can delay what follows.
-func (p *Pacemaker) MeasureTurn(now, cutoffAt time.Duration) (accountable *peers.Peer, duration time.Duration) {
-	if p.state.CommitCertificate().Ballot().Round != 0 {
-		return nil, 0
+// proposerTrace follows the heartbeats, the outline and the proposal of the first-ranked validator of round 0.
+type proposerTrace struct {
+	// heardAt is zero until the first of them arrives.
+	heardAt, proposalAt, prevoteAt time.Duration
+	hasGap                         bool
+}
+
+func (p *Pacemaker) traceProposer(receivedAt time.Duration, validatorIndex int, isProposal bool) {
+	trace := &p.round.trace
+	if p.round.number > 0 || trace.proposalAt != 0 || validatorIndex != p.findFirstRank() {
+		return
 	}
-	return p.findAccountable(now), cmp.Or(p.round.precommittedAt, p.decidedAt) - max(p.round.proposeAt, min(cutoffAt, p.round.latestCutoffAt))
+	trace.hasGap, trace.heardAt = !p.wasResponsive(receivedAt), max(trace.heardAt, receivedAt)
+	if isProposal {
+		trace.proposalAt = receivedAt
+	}
+}
+
+// HandlePrevote takes a prevote of the current height from its voter's own session or tunnel.
+func (p *Pacemaker) HandlePrevote(now time.Duration, prevote protocol.Vote) {
+	if trace := &p.round.trace; prevote.Round == 0 && trace.heardAt != 0 && trace.proposalAt == 0 && int(prevote.ValidatorIndex) == p.findFirstRank() {
+		trace.prevoteAt = cmp.Or(trace.prevoteAt, now)
+	}
+}
+
+func (p *Pacemaker) wasResponsive(until time.Duration) bool {
+	trace, timeout, expectedAt := p.round.trace, p.scaleDuration(silenceTimeout), p.round.proposeAt
+	if p.current.At(p.findFirstRank()).Supports(wire.CapabilityComplaints) {
+		expectedAt = p.round.enteredAt + p.scaleDuration(heartbeatInterval)
+	}
+	until = cmp.Or(trace.proposalAt, until)
+	return !trace.hasGap && until < max(trace.heardAt, expectedAt)+timeout || trace.prevoteAt != 0 && until > trace.prevoteAt+timeout
+}
+
+// MeasureFailedTurn describes the current round, which ends at now. Nobody is accountable unless hasRejection says that
+// its block was invalid, or else this node's own timer expired and a quorum, which was therefore connected, soon agreed.
+func (p *Pacemaker) MeasureFailedTurn(now time.Duration, hasRejection bool) Turn {
+	if hasRejection {
+		return Turn{Proposer: p.findAccountable(now), WasResponsive: p.round.trace.proposalAt != 0}
+	}
+	expiredAt := p.round.proposeAt + proposalTimeout
+	if p.round.hasExpired {
+		expiredAt = p.round.expiredAt
+	} else if p.HasAttempt() {
+		expiredAt = p.round.proposeAt + roundTimeout
+	}
+	if now < expiredAt || now > expiredAt+p.scaleDuration(maxRoundChangeDuration) {
+		return Turn{}
+	}
+	return Turn{Proposer: p.findAccountable(now), WasResponsive: p.wasResponsive(expiredAt)}
+}
+
+// MeasureTurn describes a height that commits at now. Its durations start at cutoffAt, the result of EstimateCutoff, if a
+// correct proposer can have closed its block then. They end by the own precommit: any faulty validator can delay what follows.
+func (p *Pacemaker) MeasureTurn(now, cutoffAt time.Duration) Turn {
+	if p.state.CommitCertificate().Ballot().Round != 0 {
+		return Turn{}
+	}
+	cutoffAt = max(p.round.proposeAt, min(cutoffAt, p.round.latestCutoffAt))
+	return Turn{
+		Proposer: p.findAccountable(now), WasResponsive: p.wasResponsive(now),
+		ProposalDelay: p.round.trace.proposalAt - cutoffAt, Duration: cmp.Or(p.round.precommittedAt, p.decidedAt) - cutoffAt,
+	}
+}
+
+// ComputeInclusionDeadline returns the expected time of arrival up to which a correct proposer, with its cutoff at cutoffAt,
+// has received a batch. The measured round trip may be outdated, so batches may have been as late as the outline was.
+func (p *Pacemaker) ComputeInclusionDeadline(cutoffAt time.Duration) time.Duration {
+	if cutoffAt = min(cutoffAt, p.round.proposeAt); p.HasAttempt() {
+		cutoffAt -= min(max(0, p.round.attempt.seenAt-cutoffAt), maxProposalDelay)
+	}
+	return cutoffAt
 }
 
 // findAccountable returns the first-ranked validator of round 0, or nil in a later round and after an
 // outage or a start. No other proposer is accountable, because the first can make its round fail:
 // by appearing live to only some validators, or by leaving a block that only some of them can use.
+// The first is not accountable if it is down, or if it left its turn to another proposer.
 func (p *Pacemaker) findAccountable(now time.Duration) *peers.Peer {
 	if p.round.number > 0 || p.parent == nil || !p.state.IsVoting() || p.HasOutage(now) {
 		return nil
 	}
-	index, _ := p.getRanking(p.current, 0).FindFirst(func(int) bool { return true })
+	index := p.findFirstRank()
+	if p.round.trace.heardAt == 0 && (p.HasAttempt() || !p.current.At(index).IsConnected() || !p.current.HasVotedAtParent(index)) {
+		return nil
+	}
 	return p.current.At(index)
+}
+
+func (p *Pacemaker) findFirstRank() int {
+	index, _ := p.getRanking(p.current, 0).FindFirst(func(int) bool { return true })
+	return index
 }

@@ -1,6 +1,8 @@
-// Package reporting judges each proposer's turn by this node's own measurements,
-// and submits a protocol.ProposerReport if it failed. One report has no effect, so
-// a wrong judgment is harmless: only more than half of the power suspends a proposer.
+// Package reporting evaluates each proposer's turn by this node's own measurements, and submits
+// a protocol.ProposerReport if it failed. More than half of the power then suspends the proposer.
+//
+// A partition, a delay or a client can make one turn of a correct proposer fail. A first
+// failure is therefore reported only if the measurements exclude those causes.
 package reporting
 
 import (
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/consensus/mempool"
+	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
@@ -21,21 +24,34 @@ const (
 	// durationWindow is the number of recent blocks whose median duration is the usual one.
 	durationWindow   = 15
 	reportValidityMs = 60_000
+	// minLateProposalDelay is the part of minLateDuration that the proposer alone determines.
+	minLateProposalDelay = 650 * time.Millisecond
+	// After a failed turn, any failure in the proposer's next probationTurnCount turns is reported. It must
+	// be at least minFailureDistance heights later, so that one incident does not count twice.
+	probationTurnCount = 4
+	minFailureDistance = 3
 )
 
 // Turn is what this node measured of a block that committed in round 0.
 type Turn struct {
-	// Proposer is the first-ranked validator, which answers also for its substitute.
-	Proposer *peers.Peer
-	// Duration runs from the expected cutoff to the prevote certificate. ExecutionDuration is local.
-	Duration, ExecutionDuration time.Duration
+	pacemaker.Turn
+	// ExecutionDuration is local.
+	ExecutionDuration time.Duration
 	// The block holds IncludedCount of this node's transactions, and lacks OmittedCount that were sent well before its cutoff.
 	IncludedCount, OmittedCount int
 	// GuaranteedCount is what a correct proposer takes from each sender even under a flood.
 	GuaranteedCount int
+	// IsIncludable reports whether the rules permitted a transaction in the block.
+	IsIncludable func(*protocol.Transaction) bool
 }
 
-// Reporter holds the measurements against which it judges a turn.
+// probation follows a failed turn of one proposer.
+type probation struct {
+	failedHeight       uint64
+	remainingTurnCount int
+}
+
+// Reporter holds the measurements against which it evaluates a turn.
 type Reporter struct {
 	key     *protocol.PrivateKey
 	pool    *mempool.Pool
@@ -44,47 +60,89 @@ type Reporter struct {
 	current *peers.View
 	// durations holds the last values of Turn.Duration.
 	durations []time.Duration
-	// excusedHeight follows a late block or a failed round, after which the validators disagree on the cutoff.
-	excusedHeight uint64
+	// unalignedHeight follows a late block or a failed round, after which the validators disagree on the cutoff.
+	unalignedHeight uint64
+	probations      map[*peers.Peer]probation
+	// suspended holds the suspended validators of the current height.
+	suspended []*peers.Peer
 }
 
 // NewReporter returns a Reporter that submits its reports to pool. BeginHeight must precede any event.
 func NewReporter(key *protocol.PrivateKey, pool *mempool.Pool, logger *slog.Logger) *Reporter {
-	return &Reporter{key: key, pool: pool, logger: logger, durations: make([]time.Duration, durationWindow)}
+	return &Reporter{key: key, pool: pool, logger: logger, durations: make([]time.Duration, durationWindow), probations: map[*peers.Peer]probation{}}
 }
 
-// BeginHeight records that the child of parent is being decided.
+// BeginHeight records that the child of parent is being decided, and logs the suspensions that begin or end.
 func (r *Reporter) BeginHeight(parent *chain.Head, current *peers.View) {
 	r.parent, r.current = parent, current
-}
-
-// HandleFailedRound takes a proposer that had its whole round, with a quorum online, and got no block committed.
-// isBlockDelivered means that this node prevoted the block or is still executing it. That
-// excuses the proposer if the quorum is bare, because one slow voter then fails the round.
-func (r *Reporter) HandleFailedRound(proposer *peers.Peer, isBlockDelivered bool) {
-	r.excusedHeight = r.current.Height() + 1
-	if !isBlockDelivered || !r.current.HasBareQuorum() {
-		r.submitReport(proposer, "failed_round")
+	previous := r.suspended
+	r.suspended = nil
+	for _, suspension := range parent.System.Proposers.ListActive(current.Validators(), current.Height()) {
+		index, _ := current.Validators().FindIndex(suspension.Proposer)
+		if r.suspended = append(r.suspended, current.At(index)); !slices.Contains(previous, current.At(index)) {
+			r.logger.Warn("a proposer is suspended", "proposer", suspension.Proposer, "operator", current.Validators().At(index).Operator,
+				"is_this_node", index == current.SelfIndex(), "end_height", suspension.EndHeight)
+		}
+	}
+	for _, proposer := range previous {
+		if !slices.Contains(r.suspended, proposer) {
+			r.logger.Info("a suspension has ended", "proposer", proposer.Key(), "height", current.Height())
+		}
 	}
 }
 
-// HandleCommit judges the committed turn of the current height.
+// HandleFailedRound takes a turn that got no block committed. isBlockDelivered means that this node prevoted the block
+// or is still executing it. The voters may then be at fault, and under a bare quorum one slow voter suffices.
+func (r *Reporter) HandleFailedRound(turn pacemaker.Turn, isBlockDelivered bool) {
+	r.unalignedHeight = r.current.Height() + 1
+	if turn.Proposer != nil && (!isBlockDelivered || !r.current.HasBareQuorum()) {
+		r.recordFailure(turn.Proposer, "failed_round", turn.WasResponsive && !isBlockDelivered)
+	}
+}
+
+// HandleCommit evaluates the committed turn of the current height.
 func (r *Reporter) HandleCommit(turn Turn) {
 	usualDuration := slices.Sorted(slices.Values(r.durations))[durationWindow/2]
-	r.durations = append(r.durations[1:], turn.Duration)
 	isLate := turn.Duration > max(minLateDuration, 2*usualDuration)+2*turn.ExecutionDuration
 	switch {
-	case r.current.Height() == r.excusedHeight:
+	case turn.Proposer == nil || r.current.Height() == r.unalignedHeight:
 	case isLate && r.current.HasBareQuorum():
 		// The slowest voter determines turn.Duration.
 	case isLate:
-		r.submitReport(turn.Proposer, "late_block")
-	case 3*turn.IncludedCount < 2*min(turn.IncludedCount+turn.OmittedCount, turn.GuaranteedCount):
-		r.submitReport(turn.Proposer, "omitted_transactions")
+		r.recordFailure(turn.Proposer, "late_block", turn.WasResponsive && turn.ProposalDelay > minLateProposalDelay+2*turn.ExecutionDuration)
+	case r.hasOmissions(turn):
+		// A proposer that clients overload takes fewer transactions from each sender, but some.
+		r.recordFailure(turn.Proposer, "omitted_transactions", turn.WasResponsive && turn.IncludedCount == 0)
+	case r.probations[turn.Proposer].remainingTurnCount > 0:
+		current := r.probations[turn.Proposer]
+		current.remainingTurnCount--
+		r.probations[turn.Proposer] = current
+	}
+	if turn.Proposer != nil {
+		r.durations = append(r.durations[1:], turn.Duration)
 	}
 	if isLate {
-		r.excusedHeight = r.current.Height() + 1
+		r.unalignedHeight = r.current.Height() + 1
 	}
+}
+
+func (r *Reporter) hasOmissions(turn Turn) bool {
+	exceedsOneThird := func(omittedCount int) bool {
+		return 3*turn.IncludedCount < 2*min(turn.IncludedCount+omittedCount, turn.GuaranteedCount)
+	}
+	return exceedsOneThird(turn.OmittedCount) &&
+		exceedsOneThird(turn.OmittedCount-r.pool.CountUnitsFunc(func(pending *protocol.Transaction) bool { return !turn.IsIncludable(pending) }))
+}
+
+// recordFailure reports proposer if isConclusive, or if it is on probation.
+func (r *Reporter) recordFailure(proposer *peers.Peer, reason string, isConclusive bool) {
+	previous, height := r.probations[proposer], r.current.Height()
+	if isConclusive || previous.remainingTurnCount > 0 && height >= previous.failedHeight+minFailureDistance {
+		r.submitReport(proposer, reason)
+	} else if previous.remainingTurnCount > 0 {
+		return
+	}
+	r.probations[proposer] = probation{failedHeight: height, remainingTurnCount: probationTurnCount}
 }
 
 func (r *Reporter) submitReport(proposer *peers.Peer, reason string) {

@@ -7,6 +7,7 @@ import (
 
 	"nerova.example/ledger/internal/consensus/consensustest"
 	"nerova.example/ledger/internal/consensus/mempool"
+	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -36,15 +37,18 @@ func TestScripts(t *testing.T) {
 			},
 			"fail-round": func(a consensustest.Arguments) {
 				n.RecordVoters(a.GetInt("absent"))
-				r.HandleFailedRound(n.GetPeer(a.GetString("proposer")), a.HasKey("delivered"))
+				r.HandleFailedRound(pacemaker.Turn{Proposer: n.GetPeer(a.GetString("proposer")), WasResponsive: !a.HasKey("silent")}, a.HasKey("delivered"))
 				finishHeight()
 			},
 			"commit": func(a consensustest.Arguments) {
 				for range max(1, a.GetInt("repeat")) {
 					n.RecordVoters(a.GetInt("absent"))
+					duration := a.GetDuration("duration")
 					r.HandleCommit(Turn{
-						Proposer: n.GetPeer("v1"), Duration: a.GetDuration("duration"), ExecutionDuration: a.GetDuration("execution"),
-						IncludedCount: a.GetInt("included"), OmittedCount: a.GetInt("omitted"), GuaranteedCount: 300,
+						Turn:              pacemaker.Turn{Proposer: n.GetPeer("v1"), WasResponsive: !a.HasKey("silent"), ProposalDelay: duration - a.GetDuration("voting"), Duration: duration},
+						ExecutionDuration: a.GetDuration("execution"),
+						IncludedCount:     a.GetInt("included"), OmittedCount: a.GetInt("omitted"), GuaranteedCount: 300,
+						IsIncludable: func(*protocol.Transaction) bool { return true },
 					})
 					finishHeight()
 				}

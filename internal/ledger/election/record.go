@@ -66,3 +66,12 @@ func (r Report) EncodeTo(w *codec.Writer) {
 func readReport(r *codec.Reader) Report {
 	return Report{ProposerReport: protocol.ReadProposerReport(r), Reporter: protocol.ReadPublicKey(r)}
 }
+
+// ListActive returns the suspension of each validator that ListSuspended returns. r may be nil.
+func (r *Record) ListActive(validators *protocol.ValidatorSet, height uint64) (active []Suspension) {
+	for _, index := range r.ListSuspended(validators, height) {
+		latest, _ := r.findLatest(validators.At(index).PublicKey)
+		active = append(active, latest)
+	}
+	return active
+}

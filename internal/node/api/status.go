@@ -30,6 +30,10 @@ func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (
 	for _, peer := range status.Peers {
 		response.Peers = append(response.Peers, encodePeer(peer, system.Validators))
 	}
+	for _, suspension := range system.Proposers.ListActive(system.Validators, status.Header.Height+1) {
+		operator, _ := findOperatorAndPower(system.Validators, suspension.Proposer)
+		response.Suspensions = append(response.Suspensions, &nerovav1.Suspension{PublicKey: suspension.Proposer.String(), Operator: operator, EndHeight: suspension.EndHeight})
+	}
 	if progress := status.Progress; progress != nil {
 		response.Reason += "; " + progress.String()
 		response.SyncProgress = &nerovav1.SyncProgress{

@@ -73,6 +73,9 @@ func (w gaugeWriter) writeNode(s *Sample) {
 	w.writeGauge("nerova_connected_peers", "Connected validators and followers.", float64(s.ConnectedPeerCount), nil)
 	w.writeGauge("nerova_relayed_peers", "Validators that this node reaches only through others.", float64(s.RelayedPeerCount), nil)
 	w.writeGauge("nerova_missing_links", "Pairs of reachable validators without a working link.", float64(s.MissingLinkCount), nil)
+	suspended := s.System.Proposers.ListSuspended(s.System.Validators, s.Header.Height+1)
+	w.writeGauge("nerova_suspended_proposers", "Validators that rank last because a majority reported their turn.", float64(len(suspended)), nil)
+	w.writeGauge("nerova_is_suspended", "1 if this node is a suspended proposer.", convertBool(slices.Contains(suspended, s.ValidatorIndex)), nil)
 	w.writeGauge("nerova_clock_skew_seconds", "Local clock minus the median of the peers' clocks.", s.ClockSkew.Seconds(), nil)
 	w.writeGauge("nerova_evidence_records", "Stored pairs of conflicting votes.", float64(s.EvidenceCount), nil)
 	var divergenceHeight uint64

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/network/wire"
 )
 
@@ -51,6 +52,63 @@ func TestFaultyValidatorsSuspendNoCorrectOne(t *testing.T) {
 			require.Positive(t, s.result.Counters["byzantine/"+falseReports.name])
 			require.Empty(t, hasWithdrawn, "correct validators withdrew their offers to propose")
 			t.Logf("%d faulty validators were suspended", countSuspended(t, s))
+		})
+	}
+}
+
+func TestOneIncidentSuspendsNoCorrectProposer(t *testing.T) {
+	partitionThrice := func(duration time.Duration) func(*simulation) {
+		return func(s *simulation) {
+			for _, startAt := range []time.Duration{10 * time.Second, 24300 * time.Millisecond, 38600 * time.Millisecond} {
+				s.scheduleAt(startAt, func() {
+					s.cutLinks(s.hosts, func(first, second, _ int) bool { return first < 3 && second >= 3 }, false, duration)
+				})
+			}
+		}
+	}
+	for name, scheduleIncident := range map[string]func(*simulation){
+		"partitions_of_1.5s": partitionThrice(1500 * time.Millisecond),
+		"partitions_of_2.5s": partitionThrice(2500 * time.Millisecond),
+		"isolated_proposer": func(s *simulation) {
+			s.scheduleAt(20*time.Second, func() {
+				s.cutLinks(s.listNextProposers(), func(first, _, _ int) bool { return first == 0 }, false, 2500*time.Millisecond)
+			})
+		},
+		// A node admits this expiry, which no block may hold for another 1.9 s.
+		"distant_expiry": func(s *simulation) {
+			for submitAt := loadStartAt; submitAt < 30*time.Second; submitAt += 50 * time.Millisecond {
+				s.scheduleAt(submitAt, func() {
+					payment := s.createPayment(1, 301900*time.Millisecond)
+					for _, target := range s.hosts {
+						requireNoError(target.process.pool.Add(payment, nil))
+					}
+				})
+			}
+		},
+		// The measured round trips stay as they were.
+		"longer_round_trip": func(s *simulation) {
+			s.dropsMessage = func(source, destination *host, message wire.Message) bool {
+				isDelayed := s.now > 10*time.Second && s.isFaultPhase() && min(source.index, destination.index) == 0
+				if isDelayed {
+					s.scheduleAfter(s.getRoundTrip(source, destination)/2+450*time.Millisecond, func() { injectMessage(source, destination, message) })
+				}
+				return isDelayed
+			}
+		},
+		"slow_substitute": func(s *simulation) {
+			s.scheduleAt(loadStartAt-time.Second, func() { s.killHost(s.hosts[0], 40*time.Second) })
+			s.observeBlock = func(uint32) {
+				if ranked := s.listNextProposers(); ranked[0].process == nil {
+					ranked[1].workStalledUntil = s.now + 1800*time.Millisecond
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLoadedScenario(t, 7, release.Number, 40*time.Second)
+			scheduleIncident(s)
+			offerLoad(s, 100).runUntilSettled(t)
+			require.Zero(t, countSuspended(t, s))
 		})
 	}
 }

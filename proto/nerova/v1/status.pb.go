@@ -97,6 +97,8 @@ type GetStatusResponse struct {
 	Power    uint64 `protobuf:"varint,31,opt,name=power,proto3" json:"power,omitempty"`
 	// The power of the validator set of the next height.
 	TotalPower uint64 `protobuf:"varint,32,opt,name=total_power,json=totalPower,proto3" json:"total_power,omitempty"`
+	// The validators that rank last as proposers at the next height.
+	Suspensions []*Suspension `protobuf:"bytes,40,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	// Absent before release 4.
 	Storage       *Storage `protobuf:"bytes,60,opt,name=storage,proto3" json:"storage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -301,11 +303,79 @@ func (x *GetStatusResponse) GetTotalPower() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetSuspensions() []*Suspension {
+	if x != nil {
+		return x.Suspensions
+	}
+	return nil
+}
+
 func (x *GetStatusResponse) GetStorage() *Storage {
 	if x != nil {
 		return x.Storage
 	}
 	return nil
+}
+
+type Suspension struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Operator  string                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	// The first height at which the validator has its usual rank again.
+	EndHeight     uint64 `protobuf:"varint,3,opt,name=end_height,json=endHeight,proto3" json:"end_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspension) Reset() {
+	*x = Suspension{}
+	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspension) ProtoMessage() {}
+
+func (x *Suspension) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
+func (*Suspension) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Suspension) GetPublicKey() string {
+	if x != nil {
+		return x.PublicKey
+	}
+	return ""
+}
+
+func (x *Suspension) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *Suspension) GetEndHeight() uint64 {
+	if x != nil {
+		return x.EndHeight
+	}
+	return 0
 }
 
 type SyncProgress struct {
@@ -327,7 +397,7 @@ type SyncProgress struct {
 
 func (x *SyncProgress) Reset() {
 	*x = SyncProgress{}
-	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	mi := &file_nerova_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +409,7 @@ func (x *SyncProgress) String() string {
 func (*SyncProgress) ProtoMessage() {}
 
 func (x *SyncProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[2]
+	mi := &file_nerova_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +422,7 @@ func (x *SyncProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncProgress.ProtoReflect.Descriptor instead.
 func (*SyncProgress) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SyncProgress) GetStage() string {
@@ -416,7 +486,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_nerova_v1_status_proto_msgTypes[3]
+	mi := &file_nerova_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +498,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[3]
+	mi := &file_nerova_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +511,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Peer) GetPublicKey() string {
@@ -529,7 +599,7 @@ type GetUpgradeStatusRequest struct {
 
 func (x *GetUpgradeStatusRequest) Reset() {
 	*x = GetUpgradeStatusRequest{}
-	mi := &file_nerova_v1_status_proto_msgTypes[4]
+	mi := &file_nerova_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +611,7 @@ func (x *GetUpgradeStatusRequest) String() string {
 func (*GetUpgradeStatusRequest) ProtoMessage() {}
 
 func (x *GetUpgradeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[4]
+	mi := &file_nerova_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +624,7 @@ func (x *GetUpgradeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 type GetUpgradeStatusResponse struct {
@@ -586,7 +656,7 @@ type GetUpgradeStatusResponse struct {
 
 func (x *GetUpgradeStatusResponse) Reset() {
 	*x = GetUpgradeStatusResponse{}
-	mi := &file_nerova_v1_status_proto_msgTypes[5]
+	mi := &file_nerova_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +668,7 @@ func (x *GetUpgradeStatusResponse) String() string {
 func (*GetUpgradeStatusResponse) ProtoMessage() {}
 
 func (x *GetUpgradeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[5]
+	mi := &file_nerova_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +681,7 @@ func (x *GetUpgradeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetUpgradeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetUpgradeStatusResponse) GetHeight() uint64 {
@@ -720,7 +790,7 @@ type OperatorReadiness struct {
 
 func (x *OperatorReadiness) Reset() {
 	*x = OperatorReadiness{}
-	mi := &file_nerova_v1_status_proto_msgTypes[6]
+	mi := &file_nerova_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +802,7 @@ func (x *OperatorReadiness) String() string {
 func (*OperatorReadiness) ProtoMessage() {}
 
 func (x *OperatorReadiness) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_status_proto_msgTypes[6]
+	mi := &file_nerova_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +815,7 @@ func (x *OperatorReadiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorReadiness.ProtoReflect.Descriptor instead.
 func (*OperatorReadiness) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OperatorReadiness) GetOperator() string {
@@ -795,7 +865,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\x1a\x17nerova/v1/storage.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xfb\x06\n" +
+	"\x10GetStatusRequest\"\xb4\a\n" +
 	"\x11GetStatusResponse\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\tR\vgenesisHash\x12!\n" +
 	"\fnetwork_name\x18\x02 \x01(\tR\vnetworkName\x12\x1d\n" +
@@ -825,8 +895,16 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\boperator\x18\x1e \x01(\tR\boperator\x12\x14\n" +
 	"\x05power\x18\x1f \x01(\x04R\x05power\x12\x1f\n" +
 	"\vtotal_power\x18  \x01(\x04R\n" +
-	"totalPower\x12,\n" +
-	"\astorage\x18< \x01(\v2\x12.nerova.v1.StorageR\astorage\"\xb9\x01\n" +
+	"totalPower\x127\n" +
+	"\vsuspensions\x18( \x03(\v2\x15.nerova.v1.SuspensionR\vsuspensions\x12,\n" +
+	"\astorage\x18< \x01(\v2\x12.nerova.v1.StorageR\astorage\"f\n" +
+	"\n" +
+	"Suspension\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\tR\boperator\x12\x1d\n" +
+	"\n" +
+	"end_height\x18\x03 \x01(\x04R\tendHeight\"\xb9\x01\n" +
 	"\fSyncProgress\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x1a\n" +
 	"\bfraction\x18\x02 \x01(\x01R\bfraction\x12*\n" +
@@ -888,27 +966,29 @@ func file_nerova_v1_status_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_status_proto_rawDescData
 }
 
-var file_nerova_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_nerova_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_nerova_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: nerova.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: nerova.v1.GetStatusResponse
-	(*SyncProgress)(nil),             // 2: nerova.v1.SyncProgress
-	(*Peer)(nil),                     // 3: nerova.v1.Peer
-	(*GetUpgradeStatusRequest)(nil),  // 4: nerova.v1.GetUpgradeStatusRequest
-	(*GetUpgradeStatusResponse)(nil), // 5: nerova.v1.GetUpgradeStatusResponse
-	(*OperatorReadiness)(nil),        // 6: nerova.v1.OperatorReadiness
-	(*Storage)(nil),                  // 7: nerova.v1.Storage
+	(*Suspension)(nil),               // 2: nerova.v1.Suspension
+	(*SyncProgress)(nil),             // 3: nerova.v1.SyncProgress
+	(*Peer)(nil),                     // 4: nerova.v1.Peer
+	(*GetUpgradeStatusRequest)(nil),  // 5: nerova.v1.GetUpgradeStatusRequest
+	(*GetUpgradeStatusResponse)(nil), // 6: nerova.v1.GetUpgradeStatusResponse
+	(*OperatorReadiness)(nil),        // 7: nerova.v1.OperatorReadiness
+	(*Storage)(nil),                  // 8: nerova.v1.Storage
 }
 var file_nerova_v1_status_proto_depIdxs = []int32{
-	3, // 0: nerova.v1.GetStatusResponse.peers:type_name -> nerova.v1.Peer
-	2, // 1: nerova.v1.GetStatusResponse.sync_progress:type_name -> nerova.v1.SyncProgress
-	7, // 2: nerova.v1.GetStatusResponse.storage:type_name -> nerova.v1.Storage
-	6, // 3: nerova.v1.GetUpgradeStatusResponse.operators:type_name -> nerova.v1.OperatorReadiness
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 0: nerova.v1.GetStatusResponse.peers:type_name -> nerova.v1.Peer
+	3, // 1: nerova.v1.GetStatusResponse.sync_progress:type_name -> nerova.v1.SyncProgress
+	2, // 2: nerova.v1.GetStatusResponse.suspensions:type_name -> nerova.v1.Suspension
+	8, // 3: nerova.v1.GetStatusResponse.storage:type_name -> nerova.v1.Storage
+	7, // 4: nerova.v1.GetUpgradeStatusResponse.operators:type_name -> nerova.v1.OperatorReadiness
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_status_proto_init() }
@@ -923,7 +1003,7 @@ func file_nerova_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_status_proto_rawDesc), len(file_nerova_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,7 @@ import (
 
 	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/consensus/execution"
+	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/ledger/rules"
@@ -127,7 +128,7 @@ var expiredFlood sigverify.HintedList
 
 func (r *Replica) finishHeight(committed execution.Committed) {
 	if proposer := r.pacemaker.ChooseProposer(r.current, 0); misusesTurns && proposer != nil {
-		r.reporter.HandleFailedRound(proposer, false)
+		r.reporter.HandleFailedRound(pacemaker.Turn{Proposer: proposer, WasResponsive: true}, false)
 	}
 	r.finishHeightWithoutFault(committed)
 	if proposer := r.pacemaker.ChooseProposer(r.current, 0); release.Fault == "expired-flood" && proposer != nil {
