@@ -169,8 +169,9 @@ func (f *ReceiptFile) verifyGroup(visited map[Position]bool) (ReceiptGroup, erro
 	if err != nil {
 		return nil, err
 	}
+	var cache protocol.PathCache
 	for _, entry := range group {
-		if err := errors.Join(entry.checkBody(), checkReceipt(entry.Receipt)); err != nil {
+		if err := errors.Join(entry.checkBody(), checkReceipt(entry.Receipt, &cache)); err != nil {
 			return nil, err
 		}
 		if visited[getPosition(entry.Receipt)] {

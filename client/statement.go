@@ -132,7 +132,7 @@ func verifyStatementEntry(message *nerovav1.StatementEntry, block *protocol.Cert
 		return entry, errors.New("statement entry has a malformed transaction")
 	}
 	entry.Body = transaction.Body()
-	if entry.Receipt, err = verifyReceipt(message.GetReceipt(), block); err != nil {
+	if entry.Receipt, err = verifyReceipt(message.GetReceipt(), block, nil); err != nil {
 		return entry, err
 	}
 	if entry.Payment, err = payment.Decode(entry.Body); entry.Receipt.Result.Code == protocol.ResultSucceeded {

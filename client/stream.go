@@ -18,11 +18,14 @@ const (
 	// batchInterval is the least mean time between a stream's requests that are not
 	// full. Up to requestBurst leave without a pause, so random arrivals at a lower
 	// rate are rarely delayed.
-	batchInterval = 15 * time.Millisecond
+	batchInterval = 5 * time.Millisecond
 	requestBurst  = 8
-	// maxRequestsPerSecond lengthens that interval once more than 37 streams are
+	// A request with at least minLargeBatchEntries counts largeBatchWeight times. At such
+	// rates a node's CPU time matters, and larger batches of signatures verify faster.
+	minLargeBatchEntries, largeBatchWeight = 32, 3
+	// maxRequestsPerSecond lengthens that interval once more than 30 streams are
 	// busy, because each packet costs far more CPU time than each transaction.
-	maxRequestsPerSecond = 2500
+	maxRequestsPerSecond = 6000
 	// admissionWindowMs is how long after it is sent a request can be admitted, in block time.
 	admissionWindowMs = 6_000
 	// A full request stays below 1 MiB, the default limit of nginx.
@@ -190,7 +193,11 @@ func (s *settleStream) sendRequests(ctx context.Context, call settleCall) {
 		}
 		if !isFull {
 			pacer.SetLimit(min(rate.Every(batchInterval), maxRequestsPerSecond/rate.Limit(max(1, s.dispatcher.busyStreamCount.Load()))))
-			time.Sleep(pacer.Reserve().Delay())
+			weight := 1
+			if len(request.GetTransactions()) >= minLargeBatchEntries {
+				weight = largeBatchWeight
+			}
+			time.Sleep(pacer.ReserveN(time.Now(), weight).Delay())
 		}
 	}
 }

@@ -51,13 +51,14 @@ func (s *settleStream) receiveResponse(ctx context.Context, call settleCall) err
 
 func (s *settleStream) verifyOutcomes(ctx context.Context, outcomes *nerovav1.Outcomes) ([]entryAnswer, error) {
 	var answers []entryAnswer
+	var cache protocol.PathCache
 	for _, group := range outcomes.GetBlocks() {
 		if err := s.updateBlock(ctx, group); err != nil {
 			return nil, err
 		}
 		answers = slices.Grow(answers, len(group.GetReceipts()))
 		for _, message := range group.GetReceipts() {
-			receipt, err := verifyReceipt(message, s.block)
+			receipt, err := verifyReceipt(message, s.block, &cache)
 			if err != nil {
 				return nil, err
 			}

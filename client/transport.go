@@ -30,6 +30,9 @@ const (
 // maxIdleConnections per node covers the concurrent calls of a pollingCall over HTTP/1.1.
 const maxIdleConnections = 128
 
+// maxHTTP2FrameSize lets a node send a response of receipts in one frame instead of 20.
+const maxHTTP2FrameSize = 512 << 10
+
 // transports holds the connections of a client.
 type transports struct {
 	// standard uses HTTP/2 if TLS negotiates it, and otherwise HTTP/1.1.
@@ -63,7 +66,9 @@ func newTransport(tlsConfig *tls.Config) *http.Transport {
 		TLSHandshakeTimeout: dialTimeout,
 		IdleConnTimeout:     idleTimeout,
 		DisableCompression:  true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout, WriteByteTimeout: pingTimeout},
+		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize: maxHTTP2FrameSize, SendPingTimeout: pingInterval, PingTimeout: pingTimeout, WriteByteTimeout: pingTimeout,
+		},
 	}
 }
 

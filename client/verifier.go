@@ -146,7 +146,7 @@ func verifyStateProof(encoded []byte, block *protocol.CertifiedHeader, key proto
 }
 
 // verifyReceipt decodes a receipt of block, which the caller has verified.
-func verifyReceipt(message *nerovav1.Receipt, block *protocol.CertifiedHeader) (*protocol.Receipt, error) {
+func verifyReceipt(message *nerovav1.Receipt, block *protocol.CertifiedHeader, cache *protocol.PathCache) (*protocol.Receipt, error) {
 	result, err := codec.Decode(message.GetResult(), protocol.ReadResult)
 	if err != nil {
 		return nil, fmt.Errorf("decode result: %w", err)
@@ -160,15 +160,15 @@ func verifyReceipt(message *nerovav1.Receipt, block *protocol.CertifiedHeader) (
 	for index := range receipt.Path {
 		receipt.Path[index] = protocol.Hash(path[index*protocol.HashSize:])
 	}
-	return receipt, checkReceipt(receipt)
+	return receipt, checkReceipt(receipt, cache)
 }
 
 // checkReceipt checks everything but the certificate of the receipt's block.
-func checkReceipt(receipt *protocol.Receipt) error {
+func checkReceipt(receipt *protocol.Receipt, cache *protocol.PathCache) error {
 	// Otherwise a retired set could certify a new transaction at one of its old heights.
 	id, timeMs := receipt.Result.ID, receipt.Block.Header.TimeMs
 	if id.ExpiryMs() < timeMs || id.ExpiryMs()-timeMs > protocol.MaxValidityMs {
 		return fmt.Errorf("transaction %s cannot execute at block time %d", id, timeMs)
 	}
-	return receipt.VerifyInclusion()
+	return receipt.VerifyInclusionWithCache(cache)
 }

@@ -46,6 +46,28 @@ func (t *MerkleTree) BuildPath(index int) []Hash {
 // VerifyMerklePath reports whether path proves that leaf is at index in the
 // list of leafCount leaves with the given root.
 func VerifyMerklePath(root, leaf Hash, index, leafCount int, path []Hash) bool {
+	return (*PathCache)(nil).verifyPath(root, leaf, index, leafCount, path)
+}
+
+// PathCache remembers the last node that was hashed at each level of a path. The paths of
+// nearby leaves share their upper nodes. The zero value is empty, and nil caches nothing.
+type PathCache [MaxMerklePathLength]struct {
+	left, right, parent Hash
+	isSet               bool
+}
+
+func (c *PathCache) computeParent(level int, left, right Hash) Hash {
+	if c == nil || level >= len(c) {
+		return ComputePairHash(DomainMerkleNode, left, right)
+	}
+	entry := &c[level]
+	if !entry.isSet || entry.left != left || entry.right != right {
+		entry.left, entry.right, entry.parent, entry.isSet = left, right, ComputePairHash(DomainMerkleNode, left, right), true
+	}
+	return entry.parent
+}
+
+func (c *PathCache) verifyPath(root, leaf Hash, index, leafCount int, path []Hash) bool {
 	if index < 0 || index >= leafCount {
 		return false
 	}
@@ -58,9 +80,9 @@ func VerifyMerklePath(root, leaf Hash, index, leafCount int, path []Hash) bool {
 			return false
 		}
 		if index%2 == 0 {
-			node = ComputePairHash(DomainMerkleNode, node, path[0])
+			node = c.computeParent(len(path)-1, node, path[0])
 		} else {
-			node = ComputePairHash(DomainMerkleNode, path[0], node)
+			node = c.computeParent(len(path)-1, path[0], node)
 		}
 		path = path[1:]
 	}

@@ -96,9 +96,12 @@ func ReadReceipt(r *codec.Reader) *Receipt {
 
 // VerifyInclusion checks that the header commits to the result. The receipt is
 // final once Block.Verify also succeeds, which is needed once per block.
-func (r *Receipt) VerifyInclusion() error {
+func (r *Receipt) VerifyInclusion() error { return r.VerifyInclusionWithCache(nil) }
+
+// VerifyInclusionWithCache is VerifyInclusion, but faster for receipts in the order of their block.
+func (r *Receipt) VerifyInclusionWithCache(cache *PathCache) error {
 	header := &r.Block.Header
-	if !VerifyMerklePath(header.ReceiptsRoot, r.Result.ComputeHash(), int(r.Index), int(header.TransactionCount), r.Path) {
+	if !cache.verifyPath(header.ReceiptsRoot, r.Result.ComputeHash(), int(r.Index), int(header.TransactionCount), r.Path) {
 		return fmt.Errorf("result of transaction %s is not at index %d of height %d", r.Result.ID, r.Index, header.Height)
 	}
 	return nil

@@ -57,21 +57,24 @@ func (n *Node) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outco
 
 // decodeSubmissions applies every check that is cheaper than a signature check.
 func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head, options nodeinfo.SubmitOptions) []submission {
-	decode := func(data []byte) (*protocol.Transaction, error) { return n.chain.Registry().Decode(head.System, data) }
 	unavailable := cmp.Or(n.checkAvailability(), checkBlockTime(head, options))
 	if err := n.chain.Registry().CheckSupport(head.System); err != nil {
 		unavailable = convertToRefusal(err)
 	}
-	if unavailable != nil {
-		// The rules of an old head prove nothing, but its receipts are final.
-		decode = protocol.DecodeTransaction
-	}
+	transactions, decodeErrors := protocol.DecodeEachTransaction(encoded)
 	overloaded, freeCount := newOverloadedRefusal(head), n.pool.CountFreeSlots(options.HasPriority)
 	submissions := make([]submission, len(encoded))
 	for index, data := range encoded {
 		entry := &submissions[index]
 		entry.Index = index
-		transaction, err := decode(data)
+		transaction, err := transactions[index], decodeErrors[index]
+		switch {
+		case unavailable != nil: // The rules of an old head prove nothing, but its receipts are final.
+		case err == nil:
+			err = n.chain.Registry().Check(head.System, transaction)
+		default: // The envelope of an inactive version is not malformed.
+			_, err = n.chain.Registry().Decode(head.System, data)
+		}
 		if err != nil {
 			entry.Refusal = cmp.Or(unavailable, convertToRefusal(err))
 			continue

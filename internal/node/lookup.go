@@ -26,14 +26,14 @@ func (n *Node) lookUpOutcome(entry *submission, head *chain.Head, unavailable *p
 	// A transaction leaves the pool after it enters the log, so this order cannot miss it.
 	isHeld := unavailable != nil && n.pool.Contains(entry.id)
 	receipt, err := n.receipts.findReceipt(entry.id, allowLoad)
-	maxExpiryMs := max(head.Header.TimeMs, n.loop.WallTimeMs()) + protocol.MaxValidityMs + expiryToleranceMs
+	isTooFarFrom := func(timeMs uint64) bool { return entry.id.ExpiryMs() > timeMs+protocol.MaxValidityMs+expiryToleranceMs }
 	switch {
 	case err != nil:
 		// A block may hold the transaction, although its receipt cannot be loaded now.
 		entry.Refusal, entry.WasAdmitted = convertToRefusal(err), true
 	case receipt != nil:
 		entry.Receipt = receipt
-	case unavailable == nil && entry.id.ExpiryMs() > maxExpiryMs:
+	case unavailable == nil && isTooFarFrom(head.Header.TimeMs) && isTooFarFrom(n.loop.WallTimeMs()):
 		entry.Refusal = protocol.NewRefusal(protocol.RefusalExpiryTooFar,
 			"expiry %d is more than %d ms ahead of the current time", entry.id.ExpiryMs(), protocol.MaxValidityMs)
 	default:

@@ -25,6 +25,7 @@ func (o observer) HandleDecision(certified *protocol.CertifiedHeader, results *c
 func (o observer) HandleCommit(head *chain.Head, executed *chain.Executed) {
 	close(*o.nextCommit.Swap(new(make(chan struct{}))))
 	block := &blockReceipts{header: head.CertifiedHeader, results: executed.Results, tree: executed.ReceiptsTree}
+	o.receipts.addLatestBlock(block)
 	o.network.health.recordDecision(o.loop.Now(), head.Header.Height)
 	o.deliveries <- func() {
 		o.waiters.resolveBlock(block) // A waiter may have registered since HandleDecision.

@@ -15,6 +15,8 @@ const (
 	maxCachedResults = 500_000
 	// The latest exemptBlockCount blocks are always loaded, because failover needs them.
 	exemptBlockCount = 16
+	// The latest retainedBlockCount blocks need no loading.
+	retainedBlockCount = 3
 )
 
 // blockReceipts builds the receipts of one committed block.
@@ -31,10 +33,11 @@ func (b *blockReceipts) buildReceipt(index int) *protocol.Receipt {
 // receiptReader finds the receipts of earlier blocks. It rebuilds one tree at a
 // time, so that a burst of resubmissions cannot occupy every core.
 type receiptReader struct {
-	log         *blocklog.Log
-	mutex       sync.Mutex
-	blocks      map[uint64]*blockReceipts
-	resultCount int
+	log *blocklog.Log
+	// loadMutex is held during disk reads, and mutex is not.
+	loadMutex, mutex sync.Mutex
+	blocks           map[uint64]*blockReceipts
+	resultCount      int
 }
 
 func newReceiptReader(log *blocklog.Log) *receiptReader {
@@ -44,9 +47,7 @@ func newReceiptReader(log *blocklog.Log) *receiptReader {
 // findReceipt returns nil if no retained block holds the transaction.
 func (r *receiptReader) findReceipt(id protocol.TransactionID, allowLoad nodeinfo.BlockLoadLimit) (*protocol.Receipt, error) {
 	location, found, err := r.log.FindCachedTransaction(id, func(candidate blocklog.Location) bool {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		block := r.blocks[candidate.Height]
+		block := r.findCachedBlock(candidate.Height)
 		return block != nil && int(candidate.Index) < len(block.results) && block.results[candidate.Index].ID == id
 	})
 	if err != nil || !found {
@@ -64,10 +65,19 @@ func countLoadedResults(block *protocol.CertifiedHeader) int {
 	return int(block.Header.TransactionCount) + len(block.Certificate.Signatures)
 }
 
-func (r *receiptReader) loadBlock(height uint64, allowLoad nodeinfo.BlockLoadLimit) (*blockReceipts, error) {
+func (r *receiptReader) findCachedBlock(height uint64) *blockReceipts {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if block := r.blocks[height]; block != nil {
+	return r.blocks[height]
+}
+
+func (r *receiptReader) loadBlock(height uint64, allowLoad nodeinfo.BlockLoadLimit) (*blockReceipts, error) {
+	if block := r.findCachedBlock(height); block != nil {
+		return block, nil
+	}
+	r.loadMutex.Lock()
+	defer r.loadMutex.Unlock()
+	if block := r.findCachedBlock(height); block != nil {
 		return block, nil
 	}
 	header, err := r.log.ReadHeader(height)
@@ -81,14 +91,37 @@ func (r *receiptReader) loadBlock(height uint64, allowLoad nodeinfo.BlockLoadLim
 	if err != nil {
 		return nil, err
 	}
-	r.resultCount += countLoadedResults(&header)
-	for evictedHeight, evicted := range r.blocks {
+	block := &blockReceipts{header: &header, results: results, tree: protocol.NewReceiptsTree(results)}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.insertBlock(block)
+	return block, nil
+}
+
+// addLatestBlock keeps the tree that execution has built, for the clients that fail over from other nodes.
+func (r *receiptReader) addLatestBlock(block *blockReceipts) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.evictBlock(block.header.Header.Height - retainedBlockCount)
+	r.insertBlock(block)
+}
+
+// insertBlock and evictBlock require the mutex.
+func (r *receiptReader) insertBlock(block *blockReceipts) {
+	r.evictBlock(block.header.Header.Height)
+	r.resultCount += countLoadedResults(block.header)
+	for height := range r.blocks {
 		if r.resultCount <= maxCachedResults {
 			break
 		}
-		r.resultCount -= countLoadedResults(evicted.header)
-		delete(r.blocks, evictedHeight)
+		r.evictBlock(height)
 	}
-	r.blocks[height] = &blockReceipts{header: &header, results: results, tree: protocol.NewReceiptsTree(results)}
-	return r.blocks[height], nil
+	r.blocks[block.header.Header.Height] = block
+}
+
+func (r *receiptReader) evictBlock(height uint64) {
+	if block := r.blocks[height]; block != nil {
+		r.resultCount -= countLoadedResults(block.header)
+		delete(r.blocks, height)
+	}
 }

@@ -53,6 +53,13 @@ func (e *outcomeEncoder) encodeOutcomes(outcomes []entryOutcome) *nerovav1.Outco
 	message := &nerovav1.Outcomes{}
 	groups := make(map[uint64]*nerovav1.BlockReceipts)
 	headers := make(map[uint64]*protocol.CertifiedHeader)
+	var receiptCount, hashCount int
+	for index := range outcomes {
+		if receipt := outcomes[index].Receipt; receipt != nil {
+			receiptCount, hashCount = receiptCount+1, hashCount+len(receipt.Path)
+		}
+	}
+	buffer := newReceiptBuffer(receiptCount, hashCount)
 	for _, outcome := range outcomes {
 		switch {
 		case outcome.Receipt != nil:
@@ -62,7 +69,7 @@ func (e *outcomeEncoder) encodeOutcomes(outcomes []entryOutcome) *nerovav1.Outco
 				group = &nerovav1.BlockReceipts{Height: height}
 				groups[height], headers[height] = group, outcome.Receipt.Block
 			}
-			group.Receipts = append(group.Receipts, e.encodeReceipt(outcome.entryIndex, outcome.Receipt))
+			group.Receipts = append(group.Receipts, e.encodeReceipt(buffer, outcome.entryIndex, outcome.Receipt))
 		case outcome.Refusal != nil:
 			e.appendRefusal(message, outcome)
 		default:
@@ -80,15 +87,28 @@ func (e *outcomeEncoder) encodeOutcomes(outcomes []entryOutcome) *nerovav1.Outco
 	return message
 }
 
-func (e *outcomeEncoder) encodeReceipt(entryIndex uint64, receipt *protocol.Receipt) *nerovav1.Receipt {
-	w := make(codec.Writer, 0, protocol.ResultSize+len(receipt.Path)*protocol.HashSize)
-	receipt.Result.EncodeTo(&w)
+// receiptBuffer is the memory of one reply's receipts.
+type receiptBuffer struct {
+	messages []nerovav1.Receipt
+	encoded  codec.Writer
+}
+
+func newReceiptBuffer(receiptCount, hashCount int) *receiptBuffer {
+	return &receiptBuffer{
+		messages: make([]nerovav1.Receipt, receiptCount),
+		encoded:  make(codec.Writer, 0, receiptCount*protocol.ResultSize+hashCount*protocol.HashSize),
+	}
+}
+
+func (e *outcomeEncoder) encodeReceipt(buffer *receiptBuffer, entryIndex uint64, receipt *protocol.Receipt) *nerovav1.Receipt {
+	start := len(buffer.encoded)
+	receipt.Result.EncodeTo(&buffer.encoded)
 	for index := range receipt.Path {
-		w.Fixed(receipt.Path[index][:])
+		buffer.encoded.Fixed(receipt.Path[index][:])
 	}
-	message := &nerovav1.Receipt{
-		EntryIndex: entryIndex, Index: receipt.Index, Result: w[:protocol.ResultSize], Path: w[protocol.ResultSize:],
-	}
+	message, encoded := &buffer.messages[0], buffer.encoded[start:]
+	buffer.messages = buffer.messages[1:]
+	message.EntryIndex, message.Index, message.Result, message.Path = entryIndex, receipt.Index, encoded[:protocol.ResultSize], encoded[protocol.ResultSize:]
 	if e.hasReadableFields {
 		message.TransactionId, message.ResultCode = receipt.Result.ID.String(), receipt.Result.Code.String()
 	}

@@ -89,7 +89,7 @@ func encodeStatement(page *nodeinfo.StatementPage) (*nerovav1.GetStatementRespon
 		HasMore: page.HasMore, NextHeight: page.NextHeight, NextIndex: page.NextIndex,
 		EarliestHeight: page.EarliestHeight, LatestHeight: page.Latest.Header.Height, LatestCertifiedHeader: codec.Encode(page.Latest),
 	}
-	encoder := outcomeEncoder{hasReadableFields: true}
+	encoder, buffer := outcomeEncoder{hasReadableFields: true}, newReceiptBuffer(len(page.Entries), 0)
 	var group *nerovav1.StatementBlock
 	var size int
 	for _, entry := range page.Entries {
@@ -106,7 +106,7 @@ func encodeStatement(page *nodeinfo.StatementPage) (*nerovav1.GetStatementRespon
 			return nil, err
 		}
 		message := &nerovav1.StatementEntry{
-			Transaction: entry.Transaction.Bytes(), Receipt: encoder.encodeReceipt(0, entry.Receipt), Kind: decoded.Kind, Reference: decoded.Reference,
+			Transaction: entry.Transaction.Bytes(), Receipt: encoder.encodeReceipt(buffer, 0, entry.Receipt), Kind: decoded.Kind, Reference: decoded.Reference,
 		}
 		if entry.Receipt.Result.Code == protocol.ResultSucceeded {
 			message.Legs = encodeLegs(decoded.Legs)
