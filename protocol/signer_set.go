@@ -121,11 +121,7 @@ func DecodeSignerSet(value []byte) (SignerSet, error) {
 const SignersKeyPrefix = "\xff\xff\xff\xff"
 
 // ComputeSignersKey returns the state key of an account's SignerSet.
-func ComputeSignersKey(account Address) Hash {
-	key := computeStateKey(KeySigners, account[:])
-	copy(key[:], SignersKeyPrefix)
-	return key
-}
+func ComputeSignersKey(account Address) Hash { return ComputeStateKey(KeySigners, account[:]) }
 
 // HasSignersPrefix reports whether key starts with SignersKeyPrefix, as one in 2^32 other keys does too.
 func HasSignersPrefix(key *Hash) bool { return string(key[:len(SignersKeyPrefix)]) == SignersKeyPrefix }

@@ -36,37 +36,62 @@ const (
 	KeyGovernanceAccounts KeyKind = 21
 )
 
-func computeStateKey(kind KeyKind, identifier []byte) Hash {
-	preimage := [1 + HashSize + 4]byte{byte(kind)}
-	return ComputeHash(DomainStateKey, append(preimage[:1], identifier...))
+// keyPreimage is a KeyKind followed by an identifier.
+type keyPreimage struct {
+	bytes [63]byte
+	size  uint8
+}
+
+func (p *keyPreimage) encode(kind KeyKind, identifier [][]byte) {
+	p.bytes[0], p.size = byte(kind), 1
+	for _, part := range identifier {
+		p.size += uint8(copy(p.bytes[p.size:][:len(part)], part))
+	}
+}
+
+func (p *keyPreimage) getBytes() []byte { return p.bytes[:p.size] }
+
+// applyPrefix turns the hash of the preimage into its key.
+func (p *keyPreimage) applyPrefix(hash *Hash) {
+	if KeyKind(p.bytes[0]) == KeySigners {
+		copy(hash[:], SignersKeyPrefix)
+	}
+}
+
+// ComputeStateKey returns the state key whose identifier is the concatenation of at most 62 bytes.
+func ComputeStateKey(kind KeyKind, identifier ...[]byte) Hash {
+	var preimage keyPreimage
+	preimage.encode(kind, identifier)
+	key := ComputeHash(DomainStateKey, preimage.getBytes())
+	preimage.applyPrefix(&key)
+	return key
+}
+
+func encodeAssetID(asset AssetID) *[4]byte {
+	var encoded [4]byte
+	binary.BigEndian.PutUint32(encoded[:], uint32(asset))
+	return &encoded
 }
 
 // ComputeBalanceKey returns the state key of a balance; see DecodeBalance.
 func ComputeBalanceKey(address Address, asset AssetID) Hash {
-	var identifier [HashSize + 4]byte
-	copy(identifier[:], address[:])
-	binary.BigEndian.PutUint32(identifier[HashSize:], uint32(asset))
-	return computeStateKey(KeyBalance, identifier[:])
+	return ComputeStateKey(KeyBalance, address[:], encodeAssetID(asset)[:])
 }
 
 // ComputeSupplyKey returns the state key of an asset's supply; see DecodeSupply.
-func ComputeSupplyKey(asset AssetID) Hash {
-	return computeStateKey(KeySupply, binary.BigEndian.AppendUint32(nil, uint32(asset)))
-}
+func ComputeSupplyKey(asset AssetID) Hash { return ComputeStateKey(KeySupply, encodeAssetID(asset)[:]) }
 
 // ComputeAssetKey returns the state key of an asset's definition; see DecodeAsset.
-func ComputeAssetKey(asset AssetID) Hash {
-	return computeStateKey(KeyAsset, binary.BigEndian.AppendUint32(nil, uint32(asset)))
-}
+func ComputeAssetKey(asset AssetID) Hash { return ComputeStateKey(KeyAsset, encodeAssetID(asset)[:]) }
 
 // ComputeSignalKey returns the state key of a validator's latest Signal.
-func ComputeSignalKey(validator PublicKey) Hash { return computeStateKey(KeySignal, validator[:]) }
+func ComputeSignalKey(validator PublicKey) Hash { return ComputeStateKey(KeySignal, validator[:]) }
 
 // ComputeProposalKey returns the state key of an open Proposal.
-func ComputeProposalKey(proposalID Hash) Hash { return computeStateKey(KeyProposal, proposalID[:]) }
+func ComputeProposalKey(proposalID Hash) Hash { return ComputeStateKey(KeyProposal, proposalID[:]) }
 
 // ComputeSystemKey returns the state key of a kind that has a single entry.
-func ComputeSystemKey(kind KeyKind) Hash { return computeStateKey(kind, nil) }
+func ComputeSystemKey(kind KeyKind) Hash { return ComputeStateKey(kind) }
 
 // DecodeBalance returns the amount in a balance's state value: its first 16
 // bytes in every protocol version. An absent (nil) value is 0.

@@ -2,6 +2,7 @@ package keyed
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"nerova.example/ledger/protocol"
@@ -49,12 +50,16 @@ type KeyRange struct {
 
 // ComputeStateKey returns the state key of the KeyRange that holds key of account.
 func ComputeStateKey(account protocol.Address, key protocol.IdempotencyKey) protocol.Hash {
-	w := make(codec.Writer, 0, 1+protocol.HashSize+len(key.Series)+8)
-	w.Uint8(uint8(protocol.KeyIdempotencyRange))
-	account.EncodeTo(&w)
-	w.Fixed(key.Series[:])
-	w.Uint64(key.Index / RangeSize)
-	return protocol.ComputeHash(protocol.DomainStateKey, w)
+	return protocol.ComputeStateKey(protocol.KeyIdempotencyRange, account[:], key.Series[:], encodeRangeIndex(key))
+}
+
+// AddStateKey adds ComputeStateKey(account, key) to keys.
+func AddStateKey(keys *protocol.KeyList, account *protocol.Address, key protocol.IdempotencyKey) {
+	keys.AddKey(protocol.KeyIdempotencyRange, account[:], key.Series[:], encodeRangeIndex(key))
+}
+
+func encodeRangeIndex(key protocol.IdempotencyKey) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, 0, 8), key.Index/RangeSize)
 }
 
 func locateStatus(index uint64) (byteIndex, shift uint64) {

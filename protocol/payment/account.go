@@ -11,14 +11,14 @@ import (
 func init() {
 	systemKinds[account.DelegatedGovernance{}.Format()] = "governance"
 	readers[account.Delegated{}.Format()] = readDelegated
-	readers[account.SetSigners{}.Format()] = func(r *codec.Reader, _ *protocol.Address) Payment {
+	readers[account.SetSigners{}.Format()] = func(_ *Decoder, r *codec.Reader) Payment {
 		return Payment{Kind: "set_signers", NewSigners: new(account.ReadSetSigners(r).Signers)}
 	}
-	readers[account.Freeze{}.Format()] = func(r *codec.Reader, _ *protocol.Address) Payment {
+	readers[account.Freeze{}.Format()] = func(_ *Decoder, r *codec.Reader) Payment {
 		freeze := account.ReadFreeze(r)
 		return newRestriction("freeze", freeze.IsFrozen, Restriction{Asset: freeze.Asset, Holder: &freeze.Holder})
 	}
-	readers[account.Pause{}.Format()] = func(r *codec.Reader, _ *protocol.Address) Payment {
+	readers[account.Pause{}.Format()] = func(_ *Decoder, r *codec.Reader) Payment {
 		pause := account.ReadPause(r)
 		return newRestriction("pause", pause.IsPaused, Restriction{Asset: pause.Asset})
 	}
@@ -26,7 +26,7 @@ func init() {
 	systemKinds[protocol.Format{Version: 5, Kind: protocol.KindPropose}] = "propose"
 	systemKinds[protocol.Format{Version: 5, Kind: protocol.KindDelegatedGovernance}] = "governance"
 	readers[protocol.Format{Version: 5, Kind: account.KindDelegated}] = readDelegated
-	readers[account.BurnFrozen{}.Format()] = func(r *codec.Reader, _ *protocol.Address) Payment {
+	readers[account.BurnFrozen{}.Format()] = func(_ *Decoder, r *codec.Reader) Payment {
 		burn := account.ReadBurnFrozen(r)
 		return Payment{Kind: "burn_frozen", Legs: []Leg{{From: &burn.Holder, Asset: burn.Asset, Amount: burn.Amount}}}
 	}
@@ -39,11 +39,11 @@ func newRestriction(kind string, isRestricted bool, restriction Restriction) Pay
 	return Payment{Kind: kind, Restriction: &restriction}
 }
 
-func readDelegated(r *codec.Reader, sender *protocol.Address) Payment {
+func readDelegated(d *Decoder, r *codec.Reader) Payment {
 	var format protocol.Format
-	*sender, format = account.ReadDelegatedPrefix(r)
+	d.sender, format = account.ReadDelegatedPrefix(r)
 	if read := readers[format]; read != nil && format.Kind != account.KindDelegated {
-		return read(r, sender)
+		return read(d, r)
 	}
 	r.Failf("kind %d of protocol version %d cannot be delegated", format.Kind, format.Version)
 	return Payment{}

@@ -69,19 +69,26 @@ func (p Payment) ListAssets() (assets []protocol.AssetID) {
 	return assets
 }
 
-// readFunc overwrites sender if the payload names another account.
-type readFunc func(r *codec.Reader, sender *protocol.Address) Payment
+// Decoder decodes transfers without allocating. Each call invalidates the previous result.
+type Decoder struct {
+	reader            codec.Reader
+	sender, recipient protocol.Address
+	legs              [1]Leg
+}
+
+// readFunc overwrites d.sender if the payload names another account.
+type readFunc func(d *Decoder, r *codec.Reader) Payment
 
 // readers is extended by the files of later protocol versions.
 var readers = map[protocol.Format]readFunc{
-	protocol.Transfer{}.Format(): func(r *codec.Reader, signer *protocol.Address) Payment {
-		return newCredit("transfer", signer, protocol.ReadTransfer(r))
+	protocol.Transfer{}.Format(): func(d *Decoder, r *codec.Reader) Payment {
+		return d.newCredit("transfer", &d.sender, protocol.ReadTransfer(r))
 	},
-	protocol.Mint{}.Format(): func(r *codec.Reader, _ *protocol.Address) Payment {
-		return newCredit("mint", nil, protocol.Transfer(protocol.ReadMint(r)))
+	protocol.Mint{}.Format(): func(d *Decoder, r *codec.Reader) Payment {
+		return d.newCredit("mint", nil, protocol.Transfer(protocol.ReadMint(r)))
 	},
-	protocol.Burn{}.Format(): func(r *codec.Reader, signer *protocol.Address) Payment {
-		return newBurn(signer, protocol.ReadBurn(r))
+	protocol.Burn{}.Format(): func(d *Decoder, r *codec.Reader) Payment {
+		return newBurn(&d.sender, protocol.ReadBurn(r))
 	},
 }
 
@@ -90,8 +97,9 @@ var systemKinds = map[protocol.Format]string{
 	{Version: 1, Kind: protocol.KindApprove}: "approve", {Version: 1, Kind: protocol.KindWithdraw}: "withdraw",
 }
 
-func newCredit(kind string, from *protocol.Address, transfer protocol.Transfer) Payment {
-	return Payment{Kind: kind, Legs: []Leg{{From: from, To: &transfer.To, Asset: transfer.Asset, Amount: transfer.Amount}}}
+func (d *Decoder) newCredit(kind string, from *protocol.Address, transfer protocol.Transfer) Payment {
+	d.recipient, d.legs[0] = transfer.To, Leg{From: from, To: &d.recipient, Asset: transfer.Asset, Amount: transfer.Amount}
+	return Payment{Kind: kind, Legs: d.legs[:]}
 }
 
 func newBurn(from *protocol.Address, burn protocol.Burn) Payment {
@@ -100,28 +108,31 @@ func newBurn(from *protocol.Address, burn protocol.Burn) Payment {
 
 // Decode interprets the payload of body, which must have a signer.
 func Decode(body protocol.Body) (Payment, error) {
-	if kind, isSystem := systemKinds[body.Format]; isSystem {
-		return Payment{Kind: kind}, nil
-	}
-	return decodePayload(body.Format, body.Payload, body.Signers[0].Address())
+	return new(Decoder).DecodePayload(body.Format, body.Payload, body.Signers[0].Address())
 }
 
 // DecodeOperation is Decode for an operation of sender that is not signed yet.
 // A settlement ignores sender.
 func DecodeOperation(operation protocol.Operation, sender protocol.Address) (Payment, error) {
-	return decodePayload(operation.Format(), codec.Encode(operation), ListAuthorizingAccounts(operation, sender)[0])
+	return new(Decoder).DecodePayload(operation.Format(), codec.Encode(operation), ListAuthorizingAccounts(operation, sender)[0])
 }
 
-func decodePayload(format protocol.Format, payload []byte, sender protocol.Address) (Payment, error) {
+// DecodePayload is Decode for a transaction whose first signer has the address signer.
+func (d *Decoder) DecodePayload(format protocol.Format, payload []byte, signer protocol.Address) (Payment, error) {
 	read := readers[format]
 	if read == nil {
+		if kind, isSystem := systemKinds[format]; isSystem {
+			return Payment{Kind: kind}, nil
+		}
 		return Payment{}, fmt.Errorf("%w kind %d of protocol version %d", ErrUnknownFormat, format.Kind, format.Version)
 	}
-	return codec.Decode(payload, func(r *codec.Reader) Payment {
-		decoded := read(r, &sender)
-		decoded.Account = sender
-		return decoded
-	})
+	d.reader, d.sender = *codec.NewReader(payload), signer
+	decoded := read(d, &d.reader)
+	if err := d.reader.Finish(); err != nil {
+		return Payment{}, err
+	}
+	decoded.Account = d.sender
+	return decoded, nil
 }
 
 // ListAuthorizingAccounts returns the accounts whose signers must sign operation:

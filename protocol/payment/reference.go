@@ -7,9 +7,9 @@ import (
 )
 
 func init() {
-	readers[reference.Transfer{}.Format()] = func(r *codec.Reader, signer *protocol.Address) Payment {
+	readers[reference.Transfer{}.Format()] = func(d *Decoder, r *codec.Reader) Payment {
 		transfer := reference.ReadTransfer(r)
-		decoded := newCredit("transfer", signer, transfer.Transfer)
+		decoded := d.newCredit("transfer", &d.sender, transfer.Transfer)
 		decoded.Reference = transfer.Reference
 		return decoded
 	}

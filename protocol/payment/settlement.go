@@ -1,13 +1,12 @@
 package payment
 
 import (
-	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/settlement"
 )
 
 func init() {
-	readers[settlement.Settlement{}.Format()] = func(r *codec.Reader, _ *protocol.Address) Payment {
+	readers[settlement.Settlement{}.Format()] = func(_ *Decoder, r *codec.Reader) Payment {
 		return newSettlement(settlement.ReadSettlement(r))
 	}
 }

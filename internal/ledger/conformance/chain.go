@@ -10,6 +10,7 @@ import (
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/trie"
 )
 
 // The genesis of every Chain. Account i issues asset i.
@@ -71,6 +72,16 @@ func NewChain(registry *rules.Registry, version protocol.Version, powers []uint6
 		chain.Vectors.GenesisState = append(chain.Vectors.GenesisState, rules.EntryVector{Key: entry.Key, Value: entry.Value})
 	}
 	chain.System, err = rules.LoadSystem(chain.Header.ComputeHash(), state)
+	return chain, err
+}
+
+// NewChainFromVectors starts a chain at the genesis of vectors.
+func NewChainFromVectors(registry *rules.Registry, vectors rules.Vectors) (chain *Chain, err error) {
+	chain = &Chain{Registry: registry, Header: protocol.ReadHeader(codec.NewReader(vectors.GenesisHeader))}
+	for _, entry := range vectors.GenesisState {
+		chain.State = append(chain.State, trie.Entry{Key: entry.Key, Value: entry.Value})
+	}
+	chain.System, err = rules.LoadSystem(chain.Header.ComputeHash(), chain.State)
 	return chain, err
 }
 

@@ -30,6 +30,7 @@ type Auditor struct {
 	reader       rules.StateReader
 	reads        []read
 	transactions protocol.Transactions
+	firstIndex   int
 	getSheet     func() *balanceSheet
 }
 
@@ -38,14 +39,14 @@ type read struct {
 	values [][]byte
 }
 
-// NewAuditor returns an auditor of transactions on the state in reader, whose
-// values must stay unchanged until CheckBlock returns.
-func NewAuditor(reader rules.StateReader, transactions protocol.Transactions) *Auditor {
+// NewAuditor returns an auditor of transactions, which start at firstIndex in their block,
+// on the state in reader. Its values must stay unchanged until CheckChanges returns.
+func NewAuditor(reader rules.StateReader, transactions protocol.Transactions, firstIndex int) *Auditor {
 	getSheet := sync.OnceValue(func() *balanceSheet { return newBalanceSheet(transactions) })
-	return &Auditor{reader: reader, transactions: transactions, getSheet: getSheet}
+	return &Auditor{reader: reader, transactions: transactions, firstIndex: firstIndex, getSheet: getSheet}
 }
 
-// Prepare does the larger part of CheckBlock, which needs only the transactions.
+// Prepare does the larger part of CheckChanges, which needs only the transactions.
 // It is optional, and may run concurrently with the other methods.
 func (a *Auditor) Prepare() { a.getSheet() }
 
@@ -56,23 +57,23 @@ func (a *Auditor) GetMany(keys []protocol.Hash) ([][]byte, error) {
 	return values, err
 }
 
-// CheckBlock returns nil if execution, which read the state only through a,
-// conserves every asset. parent is the system state before the block. It may be called once.
-func (a *Auditor) CheckBlock(parent *rules.System, execution *rules.Execution) *Violation {
+// CheckChanges returns nil if changes, whose execution read the state only through a,
+// conserve every asset. parent is the system state before the block. It may be called once.
+func (a *Auditor) CheckChanges(parent *rules.System, changes *rules.Changes) *Violation {
 	sheet := a.getSheet()
 	for _, batch := range a.reads {
 		for index := range batch.keys {
 			sheet.recordRead(&batch.keys[index], batch.values[index])
 		}
 	}
-	for index := range execution.Writes {
-		sheet.recordWrite(&execution.Writes[index].Key, execution.Writes[index].Value)
+	for index := range changes.Writes {
+		sheet.recordWrite(&changes.Writes[index].Key, changes.Writes[index].Value)
 	}
-	if execution.System != parent {
-		sheet.unrelatedWrites = removeSystemKeys(removeSystemKeys(sheet.unrelatedWrites, execution.System), parent)
+	if changes.System != parent {
+		sheet.unrelatedWrites = removeSystemKeys(removeSystemKeys(sheet.unrelatedWrites, changes.System), parent)
 	}
 	if err := sheet.checkTotals(); err != nil {
-		return &Violation{Cause: err, TransactionIndexes: findViolatingTransactions(a.transactions, execution)}
+		return &Violation{Cause: err, TransactionIndexes: a.findViolatingTransactions(changes)}
 	}
 	return nil
 }
@@ -88,15 +89,15 @@ func removeSystemKeys(keys []protocol.Hash, system *rules.System) []protocol.Has
 	})
 }
 
-func findViolatingTransactions(transactions protocol.Transactions, execution *rules.Execution) (indexes []int) {
-	for index := range transactions {
-		sheet := newBalanceSheet(transactions[index : index+1])
-		for _, effect := range execution.GetEffects(index) {
+func (a *Auditor) findViolatingTransactions(changes *rules.Changes) (indexes []int) {
+	for index := range a.transactions {
+		sheet := newBalanceSheet(a.transactions[index : index+1])
+		for _, effect := range changes.GetEffects(a.firstIndex + index) {
 			sheet.recordRead(&effect.Key, effect.Before)
 			sheet.recordWrite(&effect.Key, effect.After)
 		}
 		if sheet.checkTotals() != nil {
-			indexes = append(indexes, index)
+			indexes = append(indexes, a.firstIndex+index)
 		}
 	}
 	return indexes

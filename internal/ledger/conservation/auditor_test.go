@@ -28,7 +28,7 @@ type block struct {
 }
 
 func (b block) checkConservation() *conservation.Violation {
-	return b.auditor.CheckBlock(b.parent, b.Execution)
+	return b.auditor.CheckChanges(b.parent, &b.Changes)
 }
 
 // executeTransfers pays amounts[i] from account i to account i + 1.
@@ -40,7 +40,7 @@ func executeTransfers(tb testing.TB, registry *rules.Registry, amounts ...uint64
 		transfer := protocol.Transfer{To: conformance.DeriveAddress(index + 1), Amount: protocol.NewAmount(amount)}
 		executed.transactions = append(executed.transactions, chain.SignOperation(transfer, conformance.DeriveAccountKey(index)))
 	}
-	executed.auditor = conservation.NewAuditor(chain.State, executed.transactions)
+	executed.auditor = conservation.NewAuditor(chain.State, executed.transactions, 0)
 	executed.Execution, err = registry.Execute(chain.System, executed.auditor, chain.NewInput(executed.transactions...))
 	require.NoError(tb, err)
 	return executed
@@ -51,24 +51,17 @@ func TestEveryFormatOfEveryVersionConservesMoney(t *testing.T) {
 	generated, err := conformance.GenerateChain(registry,
 		conformance.Options{Seed: 3, LastVersion: protocol.Version(release.Number), BlocksPerVersion: 5, TransactionsPerBlock: 300})
 	require.NoError(t, err)
-	chain := &conformance.Chain{Registry: registry}
-	for _, entry := range generated.Vectors.GenesisState {
-		chain.State = append(chain.State, trie.Entry{Key: entry.Key, Value: entry.Value})
-	}
-	chain.Header = protocol.ReadHeader(codec.NewReader(generated.Vectors.GenesisHeader))
-	chain.System, err = rules.LoadSystem(chain.Header.ComputeHash(), chain.State)
+	chain, err := conformance.NewChainFromVectors(registry, generated.Vectors)
 	require.NoError(t, err)
 
 	for _, vector := range generated.Vectors.Blocks {
-		input := rules.Input{Parent: chain.Header, TimeMs: vector.TimeMs, ProposerIndex: vector.ProposerIndex, NextVersion: vector.NextVersion}
-		for _, encoded := range vector.Transactions {
-			transaction, err := protocol.DecodeTransaction(encoded)
-			require.NoError(t, err)
-			input.Transactions = append(input.Transactions, transaction)
+		input, err := vector.DecodeInput(chain.System, chain.Header)
+		if err != nil {
+			continue // The block has an inactive format.
 		}
-		auditor := conservation.NewAuditor(chain.State, input.Transactions)
+		auditor := conservation.NewAuditor(chain.State, input.Transactions, 0)
 		if execution, err := registry.Execute(chain.System, auditor, input); err == nil {
-			require.Nil(t, auditor.CheckBlock(chain.System, execution))
+			require.Nil(t, auditor.CheckChanges(chain.System, &execution.Changes))
 			_, err = chain.AppendBlock("", input)
 			require.NoError(t, err)
 		}
@@ -116,7 +109,7 @@ func BenchmarkPrepare(b *testing.B) {
 	executed := executeTransfers(b, release.NewRegistry(), slices.Repeat([]uint64{1}, transferCount)...)
 	b.ReportAllocs()
 	for b.Loop() {
-		conservation.NewAuditor(executed.state, executed.transactions).Prepare()
+		conservation.NewAuditor(executed.state, executed.transactions, 0).Prepare()
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*transferCount), "ns/transfer")
 }

@@ -14,80 +14,105 @@ import (
 
 // entry is a state entry that a transaction names.
 type entry struct {
-	kind              protocol.KeyKind
-	isRead, isWritten bool
-	asset             protocol.AssetID
-	before, after     protocol.Amount
+	kind  protocol.KeyKind
+	asset protocol.AssetID
+	// readNumber is 1 plus an index in readAmounts, or 0.
+	readNumber uint32
 }
 
-// balanceSheet holds the old and new amount of every entry that a list of transactions names.
+// balanceSheet sums the changes to the entries that a list of transactions names.
 type balanceSheet struct {
 	// entries is indexed by keys.
-	keys    *hashset.Set
-	entries []entry
+	keys        *hashset.Set
+	entries     []entry
+	readAmounts []protocol.Amount
+	// surpluses holds the change of each asset's balances, less that of its supply.
+	surpluses map[protocol.AssetID]*total
 	// unrelatedWrites lists the written keys that no transaction names or that were never read.
 	unrelatedWrites []protocol.Hash
 	err             error
 }
 
-type namedKey struct {
-	key   protocol.Hash
-	kind  protocol.KeyKind
-	asset protocol.AssetID
-}
-
 func newBalanceSheet(transactions protocol.Transactions) *balanceSheet {
-	sheet := &balanceSheet{}
-	namedKeys := make([]namedKey, 0, 3*len(transactions))
-	for _, transaction := range transactions {
-		decoded, err := payment.Decode(transaction.Body())
+	const typicalKeyCount = 2
+	sheet := &balanceSheet{entries: make([]entry, 0, typicalKeyCount*len(transactions)), surpluses: map[protocol.AssetID]*total{}}
+	var decoder payment.Decoder
+	var keyList protocol.KeyList
+	keyList.Grow(cap(sheet.entries))
+	for index, signer := range transactions.SignerAddresses() {
+		decoded, err := decoder.DecodePayload(transactions[index].Format(), transactions[index].Payload(), signer)
 		if err != nil {
 			sheet.err = err
 		}
-		for _, leg := range decoded.Legs {
-			namedKeys = append(namedKeys, nameKey(leg.From, leg.Asset), nameKey(leg.To, leg.Asset))
-		}
-		if restriction := decoded.Restriction; restriction != nil && restriction.Holder != nil {
-			namedKeys = append(namedKeys, nameKey(restriction.Holder, restriction.Asset))
-		}
-		if decoded.NewSigners != nil {
-			namedKeys = append(namedKeys, namedKey{key: protocol.ComputeSignersKey(decoded.Account), kind: protocol.KeySigners})
-		}
-		if !decoded.Key.IsZero() {
-			namedKeys = append(namedKeys, namedKey{key: keyed.ComputeStateKey(decoded.Account, decoded.Key), kind: protocol.KeyIdempotencyRange})
+		sheet.nameEntries(&keyList, &decoded)
+	}
+	keys, named := keyList.ComputeKeys(), sheet.entries
+	sheet.keys, sheet.entries = hashset.NewIn(keys), named[:0]
+	for index := range keys {
+		if _, isAdded := sheet.keys.Insert(&keys[index]); isAdded {
+			sheet.entries = append(sheet.entries, named[index])
 		}
 	}
-	sheet.keys, sheet.entries = hashset.New(len(namedKeys)), make([]entry, 0, len(namedKeys))
-	for index, named := range namedKeys {
-		if _, isAdded := sheet.keys.Insert(&namedKeys[index].key); isAdded {
-			sheet.entries = append(sheet.entries, entry{kind: named.kind, asset: named.asset})
-		}
-	}
+	sheet.readAmounts = make([]protocol.Amount, 0, len(sheet.entries))
 	return sheet
 }
 
-// nameKey returns one side of a leg: a balance, or the supply if address is nil.
-func nameKey(address *protocol.Address, asset protocol.AssetID) namedKey {
-	if address == nil {
-		return namedKey{key: protocol.ComputeSupplyKey(asset), kind: protocol.KeySupply, asset: asset}
+// nameEntries appends an entry, and adds its key, for everything that decoded may write.
+func (s *balanceSheet) nameEntries(keys *protocol.KeyList, decoded *payment.Payment) {
+	for _, leg := range decoded.Legs {
+		s.nameAmount(keys, leg.From, leg.Asset)
+		s.nameAmount(keys, leg.To, leg.Asset)
 	}
-	return namedKey{key: protocol.ComputeBalanceKey(*address, asset), kind: protocol.KeyBalance, asset: asset}
+	if restriction := decoded.Restriction; restriction != nil && restriction.Holder != nil {
+		s.nameAmount(keys, restriction.Holder, restriction.Asset)
+	}
+	if decoded.NewSigners != nil {
+		keys.AddSignersKey(&decoded.Account)
+		s.entries = append(s.entries, entry{kind: protocol.KeySigners})
+	}
+	if !decoded.Key.IsZero() {
+		keyed.AddStateKey(keys, &decoded.Account, decoded.Key)
+		s.entries = append(s.entries, entry{kind: protocol.KeyIdempotencyRange})
+	}
+}
+
+// nameAmount names one side of a leg: a balance, or the supply if address is nil.
+func (s *balanceSheet) nameAmount(keys *protocol.KeyList, address *protocol.Address, asset protocol.AssetID) {
+	if address == nil {
+		keys.AddSupplyKey(asset)
+		s.entries = append(s.entries, entry{kind: protocol.KeySupply, asset: asset})
+	} else {
+		keys.AddBalanceKey(address, asset)
+		s.entries = append(s.entries, entry{kind: protocol.KeyBalance, asset: asset})
+	}
 }
 
 func (s *balanceSheet) recordRead(key *protocol.Hash, value []byte) {
 	if index, isNamed := s.keys.FindIndex(key); isNamed {
 		entry := &s.entries[index]
-		entry.isRead, entry.before = true, s.decodeAmount(entry.kind, value)
+		s.readAmounts = append(s.readAmounts, s.decodeAmount(entry.kind, value))
+		entry.readNumber = uint32(len(s.readAmounts))
 	}
 }
 
 func (s *balanceSheet) recordWrite(key *protocol.Hash, value []byte) {
-	if index, isNamed := s.keys.FindIndex(key); isNamed && s.entries[index].isRead {
-		entry := &s.entries[index]
-		entry.isWritten, entry.after = true, s.decodeAmount(entry.kind, value)
-	} else {
+	index, isNamed := s.keys.FindIndex(key)
+	if !isNamed || s.entries[index].readNumber == 0 {
 		s.unrelatedWrites = append(s.unrelatedWrites, *key)
+		return
 	}
+	entry := s.entries[index]
+	before, after, surplus := &s.readAmounts[entry.readNumber-1], s.decodeAmount(entry.kind, value), s.surpluses[entry.asset]
+	if surplus == nil {
+		surplus = new(total)
+		s.surpluses[entry.asset] = surplus
+	}
+	if entry.kind == protocol.KeySupply {
+		surplus.addDifference(*before, after)
+	} else {
+		surplus.addDifference(after, *before)
+	}
+	*before = after
 }
 
 func (s *balanceSheet) decodeAmount(kind protocol.KeyKind, value []byte) protocol.Amount {
@@ -122,24 +147,8 @@ func (s *balanceSheet) checkTotals() error {
 	if len(s.unrelatedWrites) > 0 {
 		return errors.Join(s.err, fmt.Errorf("execution writes state key %s, which none of its transactions reads", s.unrelatedWrites[0]))
 	}
-	surpluses := map[protocol.AssetID]*total{}
-	for _, entry := range s.entries {
-		if !entry.isWritten {
-			continue
-		}
-		surplus := surpluses[entry.asset]
-		if surplus == nil {
-			surplus = new(total)
-			surpluses[entry.asset] = surplus
-		}
-		if entry.kind == protocol.KeySupply {
-			surplus.addDifference(entry.before, entry.after)
-		} else {
-			surplus.addDifference(entry.after, entry.before)
-		}
-	}
-	for _, asset := range slices.Sorted(maps.Keys(surpluses)) {
-		if surplus := *surpluses[asset]; surplus.carry < 0 {
+	for _, asset := range slices.Sorted(maps.Keys(s.surpluses)) {
+		if surplus := *s.surpluses[asset]; surplus.carry < 0 {
 			return fmt.Errorf("execution destroys units of asset %d: its balances change by less than its supply", asset)
 		} else if surplus != (total{}) {
 			return fmt.Errorf("execution creates units of asset %d: its balances change by more than its supply", asset)

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"slices"
 
 	"nerova.example/ledger/protocol"
 )
@@ -37,17 +38,19 @@ type Admission struct {
 func (r *Registry) Admit(system *System, reader StateReader, transactions []*protocol.Transaction) ([]Admission, error) {
 	admissions := make([]Admission, len(transactions))
 	steps := make([]step, len(transactions))
-	keys := make([]protocol.Hash, 0, typicalKeyCount*len(transactions))
-	for index, transaction := range transactions {
-		var instruction Instruction
-		if instruction, admissions[index].Refusal = r.decodeInstruction(system, transaction); admissions[index].Refusal == nil {
-			start := len(keys)
-			keys = instruction.AppendKeys(keys)
-			if signerReader, isSignerReader := instruction.(SignerReader); isSignerReader {
-				keys = append(keys, protocol.ComputeSignersKey(signerReader.FindSigningAccount(system)))
-			}
-			steps[index] = step{instruction: instruction, keys: keys[start:]}
+	definition, err := r.findDefinition(system)
+	if err != nil {
+		return slices.Repeat([]Admission{{Refusal: protocol.NewRefusal(protocol.RefusalUnavailable, "%v", err)}}, len(transactions)), nil
+	}
+	definition.decodeSteps(system, transactions, func(index int, decoded step, refusal *protocol.Refusal) {
+		if signerReader, isSignerReader := decoded.instruction.(SignerReader); isSignerReader {
+			decoded.keys = append(decoded.keys, protocol.ComputeSignersKey(signerReader.FindSigningAccount(system)))
 		}
+		steps[index], admissions[index].Refusal = decoded, refusal
+	})
+	keys := make([]protocol.Hash, 0, typicalKeyCount*len(transactions))
+	for _, step := range steps {
+		keys = append(keys, step.keys...)
 	}
 	values, err := reader.GetMany(keys)
 	if err != nil {

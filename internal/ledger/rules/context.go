@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"nerova.example/ledger/internal/ledger/election"
@@ -13,11 +14,13 @@ import (
 // unless the instruction succeeds.
 type Context struct {
 	Height uint64
-	TimeMs uint64
 
-	definition *Definition
-	// system equals parent until the first EditSystem.
+	timeMs      uint64
+	hasReadTime bool
+	definition  *Definition
+	// system equals parent until the first EditSystem. It is shared, and so immutable, unless ownsSystem.
 	parent, system *System
+	ownsSystem     bool
 	overlay        *overlay
 	accesses       []access
 	usedQuota      map[protocol.PublicKey]int
@@ -28,6 +31,12 @@ type Context struct {
 // GetConfig returns the configuration of the active version.
 func (c *Context) GetConfig() Config { return c.definition.Config }
 
+// ReadTimeMs returns the block time, on which the execution depends from then on.
+func (c *Context) ReadTimeMs() uint64 {
+	c.hasReadTime = true
+	return c.timeMs
+}
+
 // GetSystem returns the system state after the block's earlier transactions.
 // The caller must not modify it.
 func (c *Context) GetSystem() *System { return c.system }
@@ -36,8 +45,8 @@ func (c *Context) GetSystem() *System { return c.system }
 // are never rolled back, whatever the result of the instruction.
 // The caller replaces a signal or proposal instead of modifying it.
 func (c *Context) EditSystem() *System {
-	if c.system == c.parent {
-		c.system = c.parent.clone()
+	if !c.ownsSystem {
+		c.system, c.ownsSystem = c.system.clone(), true
 	}
 	return c.system
 }
@@ -120,11 +129,30 @@ func (c *Context) beginBlock() {
 	if c.parent.Validators.Hash() != c.parent.NextValidators.Hash() {
 		c.EditSystem().Validators = c.parent.NextValidators
 	}
-	isExpired := func(proposal *protocol.Proposal) bool { return proposal.ExpiryMs < c.TimeMs }
+	isExpired := func(proposal *protocol.Proposal) bool { return proposal.ExpiryMs < c.timeMs }
 	if slices.ContainsFunc(c.parent.Proposals, isExpired) {
 		system := c.EditSystem()
 		system.Proposals = slices.DeleteFunc(system.Proposals, isExpired)
 	}
+}
+
+// fork returns a context that continues c without modifying it.
+func (c *Context) fork() *Context {
+	forked := *c
+	forked.ownsSystem, forked.usedQuota = false, maps.Clone(c.usedQuota)
+	return &forked
+}
+
+// applySteps returns the result code of each step.
+func (c *Context) applySteps(steps []step, loaded *overlay) ([]protocol.Result, error) {
+	results := make([]protocol.Result, len(steps))
+	c.overlay = loaded
+	for index, step := range steps {
+		results[index].Code = c.applyInstruction(index, step.instruction)
+	}
+	c.storeProposerReports()
+	c.reports, loaded.reader, loaded.slots = nil, nil, nil
+	return results, c.err
 }
 
 func (c *Context) applyInstruction(index int, instruction Instruction) protocol.ResultCode {

@@ -50,15 +50,15 @@ type Operation struct {
 }
 
 // Decoder reads the payload of transaction from r and checks its list of
-// signers. It reports errors through r.
-type Decoder func(r *codec.Reader, transaction *protocol.Transaction) Instruction
+// signers, the first of which has the address signer. It reports errors through r.
+type Decoder func(r *codec.Reader, transaction *protocol.Transaction, signer protocol.Address) Instruction
 
 // Instruction is a decoded, well-formed transaction. It is immutable: several
 // executions may share it.
 type Instruction interface {
-	// AppendKeys appends the distinct keys outside the system state that the
+	// AddKeys adds the distinct keys outside the system state that the
 	// instruction accesses. Admit and Apply refer to them by index.
-	AppendKeys(keys []protocol.Hash) []protocol.Hash
+	AddKeys(keys *protocol.KeyList)
 	// DescribeKey names the key at keyIndex, for divergence reports.
 	DescribeKey(keyIndex int) string
 	// Admit applies the admission policy to the values of those keys. It is not

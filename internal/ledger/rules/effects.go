@@ -20,24 +20,23 @@ type Effect struct {
 // keeps one divergent transaction from changing the digests of all later
 // transactions on the same account.
 func ComputeEffectsDigest(effects []Effect) protocol.EffectsDigest {
-	return hashEffects(new(codec.Writer), effects)
+	var w codec.Writer
+	for _, effect := range effects {
+		encodeEffect(&w, &effect.Key, effect.Before, effect.After)
+	}
+	hash := protocol.ComputeHash(protocol.DomainEffects, w)
+	return protocol.EffectsDigest(hash[:])
 }
 
-// hashEffects overwrites w, which lets a loop reuse one buffer.
-func hashEffects(w *codec.Writer, effects []Effect) protocol.EffectsDigest {
-	*w = (*w)[:0]
-	for _, effect := range effects {
-		effect.Key.EncodeTo(w)
-		for offset := 0; offset < max(len(effect.Before), len(effect.After)); offset += protocol.AmountSize {
-			if difference, _ := readWord(effect.After, offset).Sub(readWord(effect.Before, offset)); !difference.IsZero() {
-				w.Uint8(uint8(1 + offset/protocol.AmountSize))
-				difference.EncodeTo(w)
-			}
+func encodeEffect(w *codec.Writer, key *protocol.Hash, before, after []byte) {
+	w.Fixed(key[:])
+	for offset := 0; offset < max(len(before), len(after)); offset += protocol.AmountSize {
+		if difference, _ := readWord(after, offset).Sub(readWord(before, offset)); !difference.IsZero() {
+			w.Uint8(uint8(1 + offset/protocol.AmountSize))
+			difference.EncodeTo(w)
 		}
-		w.Uint8(0)
 	}
-	hash := protocol.ComputeHash(protocol.DomainEffects, *w)
-	return protocol.EffectsDigest(hash[:])
+	w.Uint8(0)
 }
 
 // readWord returns the 16 bytes at offset of value padded with zeros.
@@ -53,7 +52,7 @@ func readWord(value []byte, offset int) protocol.Amount {
 // DescribeKey names a key that the transaction accesses, for divergence reports.
 func (r *Registry) DescribeKey(system *System, transaction *protocol.Transaction, key protocol.Hash) string {
 	if instruction, refusal := r.decodeInstruction(system, transaction); refusal == nil {
-		if keyIndex := slices.Index(instruction.AppendKeys(nil), key); keyIndex >= 0 {
+		if keyIndex := slices.Index(ListKeys(instruction), key); keyIndex >= 0 {
 			return instruction.DescribeKey(keyIndex)
 		}
 	}
@@ -66,7 +65,9 @@ type Account struct {
 	Asset   protocol.AssetID
 }
 
-// ComputeKey returns the state key of the balance.
-func (a Account) ComputeKey() protocol.Hash { return protocol.ComputeBalanceKey(a.Address, a.Asset) }
+// AddKey adds the state key of the balance.
+func (a *Account) AddKey(keys *protocol.KeyList) { keys.AddBalanceKey(&a.Address, a.Asset) }
 
-func (a Account) String() string { return fmt.Sprintf("balance of %s in asset %d", a.Address, a.Asset) }
+func (a *Account) String() string {
+	return fmt.Sprintf("balance of %s in asset %d", a.Address, a.Asset)
+}

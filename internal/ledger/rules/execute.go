@@ -3,11 +3,9 @@ package rules
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/trie"
 )
 
@@ -28,22 +26,34 @@ type Input struct {
 	Transactions protocol.Transactions
 }
 
+// Changes is what consecutive transactions of a block do to the state.
+type Changes struct {
+	// Writes has unique keys. A nil value deletes its key.
+	Writes []trie.Entry
+	// System is the system state after Writes. It is the parent's itself if they do not change it.
+	System *System
+
+	prefix *Prefix
+}
+
+// GetEffects returns the writes of the transaction at index in the block.
+func (c *Changes) GetEffects(index int) []Effect {
+	part := c.prefix
+	for index < part.start {
+		part = part.previous
+	}
+	return part.overlay.appendEffects(nil, index-part.start)
+}
+
 // Execution is the outcome of a valid block.
 type Execution struct {
 	// Header lacks StateRoot, which the caller computes from Writes.
 	Header       protocol.Header
 	Results      []protocol.Result
 	ReceiptsTree *protocol.MerkleTree
-	// Writes has unique keys. A nil value deletes its key.
-	Writes []trie.Entry
-	// System is the argument of Execute itself if the block did not change it.
-	System *System
-
-	overlay *overlay
+	// Changes omits the writes that Prefix.Extend has returned.
+	Changes
 }
-
-// GetEffects returns the writes of the transaction at index.
-func (e *Execution) GetEffects(index int) []Effect { return e.overlay.appendEffects(nil, index) }
 
 // Execute validates and executes a block. system and reader hold the state
 // after input.Parent, and are not modified. The caller checks transaction
@@ -57,61 +67,51 @@ func (r *Registry) Execute(system *System, reader StateReader, input Input) (*Ex
 }
 
 func (d *Definition) executeBlock(system *System, reader StateReader, input Input) (*Execution, error) {
-	if input.Parent.NextVersion != system.Version || input.Parent.NextValidatorsHash != system.Validators.Hash() {
-		return nil, fmt.Errorf("system state does not belong to the parent at height %d", input.Parent.Height)
-	}
-	context := &Context{Height: input.Parent.Height + 1, TimeMs: input.TimeMs, definition: d, parent: system, system: system}
-	steps, err := d.decodeBlock(system, input)
+	empty, err := d.beginBlock(system, input.Parent, input.TimeMs)
 	if err != nil {
-		return nil, fmt.Errorf("%w at height %d: %w", ErrInvalidBlock, context.Height, err)
-	}
-	if context.overlay, err = loadOverlay(reader, steps); err != nil {
 		return nil, err
 	}
+	return empty.Finish(reader, input)
+}
 
-	results := make([]protocol.Result, len(steps))
-	context.beginBlock()
-	for index, step := range steps {
-		results[index].Code = context.applyInstruction(index, step.instruction)
+// Finish is Execute for a block that starts with the transactions of p, and at whose
+// time p is valid. reader holds the state after p.
+func (p *Prefix) Finish(reader StateReader, input Input) (*Execution, error) {
+	d, parent := p.context.definition, p.context.parent
+	if !p.IsValidAt(input.TimeMs) {
+		return nil, fmt.Errorf("prefix of time %d is not valid at block time %d", p.context.timeMs, input.TimeMs)
+	} else if err := input.checkFields(&d.Config, parent); err != nil {
+		return nil, p.wrapInvalidBlock(err)
 	}
-	context.storeProposerReports()
-	context.advanceActivation(input.NextVersion)
-	if context.err != nil {
-		return nil, context.err
+	var execution *Execution
+	var payloadHash protocol.Hash
+	// The payload hash is serial, so it uses a core that the other serial phases leave idle.
+	err := parallel.RunTasks(len(input.Transactions) >= minChunkSize, func() error {
+		whole, changes, err := p.extendAt(input.TimeMs, reader, input.Transactions[p.Len():])
+		if err == nil {
+			execution = whole.buildExecution(input, changes)
+		}
+		return err
+	}, func() error {
+		payloadHash = input.Transactions.ComputeHash()
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
-
-	execution := &Execution{
-		Results: results, System: context.system, overlay: context.overlay,
-		Writes: append(context.overlay.listWrites(), listSystemWrites(system, context.system)...),
-	}
-	d.completeExecution(execution, system, input)
+	execution.Header.PayloadHash = payloadHash
 	return execution, nil
 }
 
-// decodeBlock applies every validity rule. None of them reads a balance.
-func (d *Definition) decodeBlock(system *System, input Input) ([]step, error) {
-	if err := input.checkFields(&d.Config, system); err != nil {
-		return nil, err
-	}
-	steps := make([]step, len(input.Transactions))
-	return steps, parallel.ForEachRange(len(steps), minChunkSize, func(start, end int) error {
-		var reader codec.Reader
-		var keys []protocol.Hash
-		for index := start; index < end; index++ {
-			transaction := input.Transactions[index]
-			if prepared := d.findPreparation(system, transaction); prepared != nil {
-				steps[index] = prepared.step
-			} else if instruction, refusal := d.decodeInstruction(&reader, system, transaction); refusal == nil {
-				steps[index], keys = newStep(instruction, slices.Grow(keys, typicalKeyCount*(end-index)))
-			} else {
-				return fmt.Errorf("transaction %d: %w", index, refusal)
-			}
-			if err := CheckExpiry(transaction.ID(), input.TimeMs); err != nil {
-				return fmt.Errorf("transaction %d: %w", index, err)
-			}
-		}
-		return nil
-	})
+// buildExecution ends the block of p, whose last part made changes.
+func (p *Prefix) buildExecution(input Input, changes *Changes) *Execution {
+	context := p.context
+	context.advanceActivation(input.NextVersion)
+	changes.Writes, changes.System = append(changes.Writes, listSystemWrites(context.parent, context.system)...), context.system
+	results, leaves := p.joinResults()
+	execution := &Execution{Results: results, ReceiptsTree: protocol.NewMerkleTree(leaves), Changes: *changes}
+	execution.Header = context.definition.buildHeader(context.parent, input, execution)
+	return execution
 }
 
 func (input Input) checkFields(config *Config, system *System) error {
@@ -136,45 +136,12 @@ func (input Input) checkFields(config *Config, system *System) error {
 	return nil
 }
 
-// completeResults adds IDs and effects digests to the results and returns their hashes.
-func (e *Execution) completeResults(transactions protocol.Transactions) []protocol.Hash {
-	leaves := make([]protocol.Hash, len(e.Results))
-	_ = parallel.ForEachRange(len(leaves), minChunkSize, func(start, end int) error {
-		var effects []Effect
-		var buffer codec.Writer
-		for index := start; index < end; index++ {
-			effects = e.overlay.appendEffects(effects[:0], index)
-			result := &e.Results[index]
-			result.ID, result.Effects = transactions[index].ID(), hashEffects(&buffer, effects)
-			leaves[index] = result.ComputeHash()
-		}
-		return nil
-	})
-	return leaves
-}
-
-// completeExecution adds the header and the receipts tree. The payload hash and
-// the tree are each serial and cost about the same, so a large block computes them concurrently.
-func (d *Definition) completeExecution(execution *Execution, system *System, input Input) {
-	leaves := execution.completeResults(input.Transactions)
-	var payloadHash protocol.Hash
-	_ = parallel.RunTasks(len(leaves) >= minChunkSize, func() error {
-		payloadHash = input.Transactions.ComputeHash()
-		return nil
-	}, func() error {
-		execution.ReceiptsTree = protocol.NewMerkleTree(leaves)
-		execution.Header = d.buildHeader(system, input, execution)
-		return nil
-	})
-	execution.Header.PayloadHash, execution.Header.ReceiptsRoot = payloadHash, execution.ReceiptsTree.Root()
-}
-
 func (d *Definition) buildHeader(system *System, input Input, execution *Execution) protocol.Header {
 	header := protocol.Header{
 		Version: system.Version, NextVersion: input.NextVersion, Height: input.Parent.Height + 1, TimeMs: input.TimeMs,
 		ParentHash: input.Parent.ComputeHash(), ProposerIndex: input.ProposerIndex,
-		TransactionCount: uint32(len(input.Transactions)),
-		ValidatorsHash:   system.Validators.Hash(), NextValidatorsHash: system.NextValidators.Hash(),
+		TransactionCount: uint32(len(input.Transactions)), ReceiptsRoot: execution.ReceiptsTree.Root(),
+		ValidatorsHash: system.Validators.Hash(), NextValidatorsHash: system.NextValidators.Hash(),
 	}
 	if d.BuildHeaderExtension != nil {
 		header.Extension = d.BuildHeaderExtension(system, input, execution)

@@ -36,7 +36,7 @@ func (r *Registry) AppendKeys(keys []protocol.Hash, system *System, transaction 
 	if refusal != nil {
 		return keys
 	}
-	return instruction.AppendKeys(keys)
+	return append(keys, ListKeys(instruction)...)
 }
 
 // CheckExpiry returns a *protocol.Refusal unless a block with time blockTimeMs
@@ -84,11 +84,13 @@ func (r *Registry) decodeInstruction(system *System, transaction *protocol.Trans
 	if prepared := definition.findPreparation(system, transaction); prepared != nil {
 		return prepared.instruction, nil
 	}
-	return definition.decodeInstruction(new(codec.Reader), system, transaction)
+	return definition.decodeInstruction(new(codec.Reader), system, transaction, transaction.Signer(0).Address())
 }
 
 // decodeInstruction overwrites reader, which lets a loop allocate only one.
-func (d *Definition) decodeInstruction(reader *codec.Reader, system *System, transaction *protocol.Transaction) (Instruction, *protocol.Refusal) {
+func (d *Definition) decodeInstruction(
+	reader *codec.Reader, system *System, transaction *protocol.Transaction, signer protocol.Address,
+) (Instruction, *protocol.Refusal) {
 	format := transaction.Format()
 	if refusal := system.checkActive(format.Version); refusal != nil {
 		return nil, refusal
@@ -103,7 +105,7 @@ func (d *Definition) decodeInstruction(reader *codec.Reader, system *System, tra
 			"protocol version %d introduces no transaction of kind %d", format.Version, format.Kind)
 	}
 	*reader = *codec.NewReader(transaction.Payload())
-	instruction := decode(reader, transaction)
+	instruction := decode(reader, transaction, signer)
 	if err := reader.Finish(); err != nil {
 		return nil, protocol.NewRefusal(protocol.RefusalMalformed, "transaction of kind %d: %v", format.Kind, err)
 	}

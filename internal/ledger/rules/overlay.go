@@ -15,18 +15,6 @@ const (
 	typicalValueSize = 2 * protocol.AmountSize
 )
 
-// step is an instruction with its keys.
-type step struct {
-	instruction Instruction
-	keys        []protocol.Hash
-}
-
-// newStep stores the instruction's keys at the end of buffer, which it returns.
-func newStep(instruction Instruction, buffer []protocol.Hash) (step, []protocol.Hash) {
-	extended := instruction.AppendKeys(buffer)
-	return step{instruction: instruction, keys: extended[len(buffer):]}, extended
-}
-
 // span locates a value in the arena. An empty span is no value.
 type span struct{ start, end uint32 }
 
@@ -148,6 +136,14 @@ func (o *overlay) appendEffects(effects []Effect, transactionIndex int) []Effect
 		}
 	}
 	return effects
+}
+
+func (o *overlay) encodeEffects(w *codec.Writer, transactionIndex int) {
+	for _, access := range o.getAccesses(transactionIndex) {
+		if o.isWritten(access.after) {
+			encodeEffect(w, &o.keys[access.slot], o.getValue(access.before), o.getValue(access.after))
+		}
+	}
 }
 
 func (o *overlay) listWrites() []trie.Entry {

@@ -1,9 +1,17 @@
 package rules
 
 import (
+	"slices"
+
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
+
+// step is an instruction with its keys.
+type step struct {
+	instruction Instruction
+	keys        []protocol.Hash
+}
 
 // preparation is a transaction's step, with everything else on which decoding depends.
 type preparation struct {
@@ -26,14 +34,33 @@ func (r *Registry) Prepare(system *System, transactions protocol.Transactions) [
 	}
 	scope := &preparationScope{definition: definition, genesis: system.Genesis}
 	preparations := make([]preparation, len(transactions))
-	keys := make([]protocol.Hash, 0, typicalKeyCount*len(transactions))
+	return definition.decodeSteps(system, transactions, func(index int, decoded step, refusal *protocol.Refusal) {
+		if refusal == nil {
+			preparations[index] = preparation{step: decoded, scope: scope}
+			transactions[index].Attachment().Store(&preparations[index])
+		}
+	})
+}
+
+// decodeSteps calls use once for each transaction, with its step or its refusal, and returns the keys of all steps.
+func (d *Definition) decodeSteps(system *System, transactions protocol.Transactions, use func(int, step, *protocol.Refusal)) []protocol.Hash {
 	var reader codec.Reader
-	for index, transaction := range transactions {
-		if instruction, refusal := definition.decodeInstruction(&reader, system, transaction); refusal == nil {
-			prepared := &preparations[index]
-			prepared.scope = scope
-			prepared.step, keys = newStep(instruction, keys)
-			transaction.Attachment().Store(prepared)
+	var keyList protocol.KeyList
+	keyList.Grow(typicalKeyCount * len(transactions))
+	instructions, keyOffsets := make([]Instruction, len(transactions)), make([]int32, len(transactions)+1)
+	for index, signer := range transactions.SignerAddresses() {
+		if instruction, refusal := d.decodeInstruction(&reader, system, transactions[index], signer); refusal != nil {
+			use(index, step{}, refusal)
+		} else {
+			instruction.AddKeys(&keyList)
+			instructions[index] = instruction
+		}
+		keyOffsets[index+1] = int32(keyList.Len())
+	}
+	keys := keyList.ComputeKeys()
+	for index, instruction := range instructions {
+		if instruction != nil {
+			use(index, step{instruction: instruction, keys: slices.Clip(keys[keyOffsets[index]:keyOffsets[index+1]])}, nil)
 		}
 	}
 	return keys
@@ -42,8 +69,15 @@ func (r *Registry) Prepare(system *System, transactions protocol.Transactions) [
 // findPreparation returns nil unless Prepare accepted transaction under d on the network of system.
 func (d *Definition) findPreparation(system *System, transaction *protocol.Transaction) *preparation {
 	prepared, _ := transaction.Attachment().Load().(*preparation)
-	if prepared == nil || *prepared.scope != (preparationScope{definition: d, genesis: system.Genesis}) {
+	if prepared == nil || prepared.scope.definition != d || prepared.scope.genesis != system.Genesis {
 		return nil
 	}
 	return prepared
+}
+
+// ListKeys returns the keys of instruction.
+func ListKeys(instruction Instruction) []protocol.Hash {
+	var keys protocol.KeyList
+	instruction.AddKeys(&keys)
+	return keys.ComputeKeys()
 }

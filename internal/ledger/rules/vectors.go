@@ -122,14 +122,23 @@ func (v *Vectors) loadGenesis() (*vectorChain, error) {
 	return chain, err
 }
 
-func (c *vectorChain) executeBlock(definition *Definition, block BlockVector, outcome *Outcome) error {
-	input := Input{Parent: c.header, TimeMs: block.TimeMs, ProposerIndex: block.ProposerIndex, NextVersion: block.NextVersion}
-	for _, encoded := range block.Transactions {
-		transaction, err := decodeEnvelope(c.system, encoded)
+// DecodeInput returns b as a child of parent, after which the system state is system.
+func (b BlockVector) DecodeInput(system *System, parent protocol.Header) (Input, error) {
+	input := Input{Parent: parent, TimeMs: b.TimeMs, ProposerIndex: b.ProposerIndex, NextVersion: b.NextVersion}
+	for _, encoded := range b.Transactions {
+		transaction, err := decodeEnvelope(system, encoded)
 		if err != nil {
-			return err
+			return Input{}, err
 		}
 		input.Transactions = append(input.Transactions, transaction)
+	}
+	return input, nil
+}
+
+func (c *vectorChain) executeBlock(definition *Definition, block BlockVector, outcome *Outcome) error {
+	input, err := block.DecodeInput(c.system, c.header)
+	if err != nil {
+		return err
 	}
 	execution, err := definition.executeBlock(c.system, c.state, input)
 	if err != nil {

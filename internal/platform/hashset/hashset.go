@@ -22,8 +22,12 @@ type Set struct {
 }
 
 // New returns an empty set. Inserting more than capacity distinct hashes panics.
-func New(capacity int) *Set {
-	return &Set{hashes: make([]protocol.Hash, 0, capacity), table: make([]uint32, 2<<bits.Len(uint(capacity)))}
+func New(capacity int) *Set { return NewIn(make([]protocol.Hash, capacity)) }
+
+// NewIn is New with a capacity of len(storage), which it overwrites from the start.
+// The caller may still insert the elements of storage, in order.
+func NewIn(storage []protocol.Hash) *Set {
+	return &Set{hashes: storage[:0:len(storage)], table: make([]uint32, 2<<bits.Len(uint(len(storage))))}
 }
 
 // Insert returns the index of hash in Hashes, and whether this call added it.

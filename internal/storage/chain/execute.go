@@ -52,7 +52,7 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, er
 	input.Parent = parent.Header
 	batch := view.NewBatch()
 	defer batch.Release()
-	auditor := conservation.NewAuditor(batch, input.Transactions)
+	auditor := conservation.NewAuditor(batch, input.Transactions, 0)
 	err = parallel.RunTasks(isLarge(input), func() (err error) {
 		executed, err = c.executeAudited(parent, batch, auditor, input)
 		return err
@@ -85,7 +85,7 @@ func (c *Chain) executeAudited(parent *Head, batch *state.Batch, auditor *conser
 		executed.update, err = batch.Stage(execution.Writes)
 		return err
 	}, func() error {
-		executed.Violation = auditor.CheckBlock(parent.System, execution)
+		executed.Violation = auditor.CheckChanges(parent.System, &execution.Changes)
 		return nil
 	})
 	if err != nil {

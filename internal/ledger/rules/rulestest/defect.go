@@ -24,14 +24,14 @@ func NewDefectiveRegistry(triggerAmount uint64, definitions ...rules.Definition)
 func AddDefect(definition rules.Definition, triggerAmount uint64) rules.Definition {
 	format := protocol.Transfer{}.Format()
 	decode := definition.FindDecoder(format)
-	definition.SetOperation(format, func(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
-		instruction := decode(r, transaction)
+	definition.SetOperation(format, func(r *codec.Reader, transaction *protocol.Transaction, signer protocol.Address) rules.Instruction {
+		instruction := decode(r, transaction, signer)
 		transfer, err := codec.Decode(transaction.Payload(), protocol.ReadTransfer)
 		if err != nil || transfer.Amount != protocol.NewAmount(triggerAmount) {
 			return instruction
 		}
 		transfer.Amount, _ = transfer.Amount.Add(protocol.NewAmount(1))
-		return decode(codec.NewReader(codec.Encode(transfer)), transaction)
+		return decode(codec.NewReader(codec.Encode(transfer)), transaction, signer)
 	})
 	return definition
 }

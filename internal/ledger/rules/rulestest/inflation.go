@@ -11,8 +11,8 @@ import (
 func AddInflation(definition rules.Definition, triggerAmount uint64) rules.Definition {
 	format := protocol.Transfer{}.Format()
 	decode := definition.FindDecoder(format)
-	definition.SetOperation(format, func(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
-		instruction := decode(r, transaction)
+	definition.SetOperation(format, func(r *codec.Reader, transaction *protocol.Transaction, signer protocol.Address) rules.Instruction {
+		instruction := decode(r, transaction, signer)
 		if protocol.ReadTransfer(codec.NewReader(transaction.Payload())).Amount == protocol.NewAmount(triggerAmount) {
 			return undebitedTransfer{instruction}
 		}

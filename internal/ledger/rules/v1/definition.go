@@ -39,9 +39,9 @@ func Define() rules.Definition {
 
 // NewDecoder returns the decoder of an operation that has exactly one signer.
 func NewDecoder[T any](read func(*codec.Reader) T, newInstruction func(sender protocol.Address, operation T) rules.Instruction) rules.Decoder {
-	return func(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+	return func(r *codec.Reader, transaction *protocol.Transaction, signer protocol.Address) rules.Instruction {
 		CheckSingleSigner(r, transaction)
-		return newInstruction(transaction.Signer(0).Address(), read(r))
+		return newInstruction(signer, read(r))
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 type member struct{ key protocol.PublicKey }
 
 // DecodeGovernance is the decoder of a proposal, an approval or a withdrawal by its signer.
-func DecodeGovernance(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+func DecodeGovernance(r *codec.Reader, transaction *protocol.Transaction, _ protocol.Address) rules.Instruction {
 	CheckSingleSigner(r, transaction)
 	return DecodeGovernanceFor(r, transaction, transaction.Format(), transaction.Signer(0))
 }
@@ -54,7 +54,7 @@ func (m member) applyPropose(context *rules.Context, transaction *protocol.Trans
 	system = context.EditSystem()
 	system.Proposals = append(system.Proposals, &protocol.Proposal{
 		ID: protocol.ComputeProposalID(transaction.ID()), Proposer: proposer,
-		ExpiryMs: context.TimeMs + system.Parameters.ProposalLifetimeMs, Actions: operation.Actions,
+		ExpiryMs: context.ReadTimeMs() + system.Parameters.ProposalLifetimeMs, Actions: operation.Actions,
 		Approvals: []protocol.PublicKey{proposer}, ApprovedPower: power,
 	})
 	return protocol.ResultSucceeded

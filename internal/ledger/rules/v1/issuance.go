@@ -36,8 +36,9 @@ func NewBurn(sender protocol.Address, operation protocol.Burn) rules.Instruction
 	return &issuance{sender: holder.Address, holder: holder, amount: operation.Amount, isBurn: true}
 }
 
-func (i *issuance) AppendKeys(keys []protocol.Hash) []protocol.Hash {
-	return append(keys, i.holder.ComputeKey(), protocol.ComputeSupplyKey(i.holder.Asset))
+func (i *issuance) AddKeys(keys *protocol.KeyList) {
+	i.holder.AddKey(keys)
+	keys.AddSupplyKey(i.holder.Asset)
 }
 
 func (i *issuance) DescribeKey(keyIndex int) string {

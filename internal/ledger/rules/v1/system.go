@@ -20,13 +20,13 @@ type systemInstruction[T any] struct {
 
 // NewSystemDecoder returns the decoder of an operation that only a validator's voting key may sign.
 func NewSystemDecoder[T any](read func(*codec.Reader) T, handler systemHandler[T]) rules.Decoder {
-	return func(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+	return func(r *codec.Reader, transaction *protocol.Transaction, _ protocol.Address) rules.Instruction {
 		CheckSingleSigner(r, transaction)
 		return &systemInstruction[T]{transaction: transaction, validator: transaction.Signer(0), operation: read(r), handler: handler}
 	}
 }
 
-func (s *systemInstruction[T]) AppendKeys(keys []protocol.Hash) []protocol.Hash { return keys }
+func (s *systemInstruction[T]) AddKeys(*protocol.KeyList) {}
 
 func (s *systemInstruction[T]) DescribeKey(int) string { return "" }
 

@@ -25,11 +25,10 @@ func NewTransfer(sender protocol.Address, operation protocol.Transfer) rules.Ins
 	}
 }
 
-func (t *transfer) AppendKeys(keys []protocol.Hash) []protocol.Hash {
-	if t.sender == t.recipient {
-		return append(keys, t.sender.ComputeKey())
+func (t *transfer) AddKeys(keys *protocol.KeyList) {
+	if t.sender.AddKey(keys); t.sender != t.recipient {
+		t.recipient.AddKey(keys)
 	}
-	return append(keys, t.sender.ComputeKey(), t.recipient.ComputeKey())
 }
 
 func (t *transfer) DescribeKey(keyIndex int) string {

@@ -39,7 +39,7 @@ func (p *position) addDebit(amount protocol.Amount) {
 // appearance, the debited account of a leg before the credited one.
 type netting struct{ positions []position }
 
-func decodeSettlement(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+func decodeSettlement(r *codec.Reader, transaction *protocol.Transaction, _ protocol.Address) rules.Instruction {
 	operation := settlement.ReadSettlement(r)
 	CheckSigners(r, transaction, operation.ListSigners())
 	return NewSettlement(operation)
@@ -78,11 +78,10 @@ func (n *netting) findOrAddPosition(account rules.Account) *position {
 	return &n.positions[len(n.positions)-1]
 }
 
-func (n *netting) AppendKeys(keys []protocol.Hash) []protocol.Hash {
+func (n *netting) AddKeys(keys *protocol.KeyList) {
 	for _, position := range n.positions {
-		keys = append(keys, position.account.ComputeKey())
+		position.account.AddKey(keys)
 	}
-	return keys
 }
 
 func (n *netting) DescribeKey(keyIndex int) string { return n.positions[keyIndex].account.String() }

@@ -43,14 +43,14 @@ func addAccountFormats(definition *rules.Definition) {
 	definition.SetOperation(account.Delegated{}.Format(), decodeDelegated)
 }
 
-func (f accountFormat) decodeDirect(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+func (f accountFormat) decodeDirect(r *codec.Reader, transaction *protocol.Transaction, signer protocol.Address) rules.Instruction {
 	if f.format.Kind != settlement.Kind {
 		v1.CheckSingleSigner(r, transaction)
 	}
-	return f.decode(r, origin{transaction: transaction, sender: transaction.Signer(0).Address()})
+	return f.decode(r, origin{transaction: transaction, sender: signer})
 }
 
-func decodeDelegated(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+func decodeDelegated(r *codec.Reader, transaction *protocol.Transaction, _ protocol.Address) rules.Instruction {
 	sender, format := account.ReadDelegatedPrefix(r)
 	index := slices.IndexFunc(accountFormats, func(entry accountFormat) bool { return entry.format == format })
 	if index < 0 {

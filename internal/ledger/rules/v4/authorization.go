@@ -48,16 +48,15 @@ func (a *authorization) isAuthorized(accountIndex int, signers protocol.SignerSe
 	return signers.IsDefault() && !a.isDelegated || signers.Authorizes(a.getAccount(accountIndex), a.transaction.Body().Signers)
 }
 
-func (a *authorization) AppendKeys(keys []protocol.Hash) []protocol.Hash {
-	keys = a.instruction.AppendKeys(keys)
+func (a *authorization) AddKeys(keys *protocol.KeyList) {
+	a.instruction.AddKeys(keys)
 	for index := range a.countAccounts() {
-		keys = append(keys, protocol.ComputeSignersKey(a.getAccount(index)))
+		keys.AddSignersKey(new(a.getAccount(index)))
 	}
-	return keys
 }
 
 func (a *authorization) DescribeKey(keyIndex int) string {
-	if accountIndex := keyIndex - len(a.instruction.AppendKeys(nil)); accountIndex >= 0 {
+	if accountIndex := keyIndex - len(rules.ListKeys(a.instruction)); accountIndex >= 0 {
 		return fmt.Sprintf("signers of %s", a.getAccount(accountIndex))
 	}
 	return a.instruction.DescribeKey(keyIndex)

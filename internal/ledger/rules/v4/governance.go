@@ -26,12 +26,12 @@ func addGovernanceFormats(definition *rules.Definition) {
 	definition.SetOperation(account.DelegatedGovernance{}.Format(), decodeDelegatedGovernance)
 }
 
-func decodeGovernance(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
-	from := origin{transaction: transaction, sender: transaction.Signer(0).Address()}
-	return from.requireAuthority(v1.DecodeGovernance(r, transaction))
+func decodeGovernance(r *codec.Reader, transaction *protocol.Transaction, signer protocol.Address) rules.Instruction {
+	from := origin{transaction: transaction, sender: signer}
+	return from.requireAuthority(v1.DecodeGovernance(r, transaction, signer))
 }
 
-func decodeDelegatedGovernance(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+func decodeDelegatedGovernance(r *codec.Reader, transaction *protocol.Transaction, _ protocol.Address) rules.Instruction {
 	instruction, validator := DecodeDelegatedGovernance(r, transaction, ListGovernanceFormats())
 	return RequireAuthority(instruction, transaction, validator.Address())
 }

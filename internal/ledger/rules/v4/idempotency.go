@@ -16,8 +16,6 @@ type accountKey struct {
 	key     protocol.IdempotencyKey
 }
 
-func (k accountKey) computeStateKey() protocol.Hash { return keyed.ComputeStateKey(k.account, k.key) }
-
 func (k accountKey) String() string { return fmt.Sprintf("idempotency key %s of %s", k.key, k.account) }
 
 // closeIfOpen gives an open key the status, and returns the status that the key had.
@@ -47,12 +45,13 @@ func attachKey(payment *authorization, key protocol.IdempotencyKey) rules.Instru
 	return &keyedPayment{payment: payment, accountKey: accountKey{account: payment.sender, key: key}}
 }
 
-func (p *keyedPayment) AppendKeys(keys []protocol.Hash) []protocol.Hash {
-	return append(p.payment.AppendKeys(keys), p.computeStateKey())
+func (p *keyedPayment) AddKeys(keys *protocol.KeyList) {
+	p.payment.AddKeys(keys)
+	keyed.AddStateKey(keys, &p.account, p.key)
 }
 
 func (p *keyedPayment) DescribeKey(keyIndex int) string {
-	if keyIndex < len(p.payment.AppendKeys(nil)) {
+	if keyIndex < len(rules.ListKeys(p.payment)) {
 		return p.payment.DescribeKey(keyIndex)
 	}
 	return p.String()
@@ -89,8 +88,9 @@ func decodeCancel(r *codec.Reader, from origin) rules.Instruction {
 	})
 }
 
-func (c *cancel) AppendKeys(keys []protocol.Hash) []protocol.Hash {
-	return append(keys, c.balance.ComputeKey(), c.computeStateKey())
+func (c *cancel) AddKeys(keys *protocol.KeyList) {
+	c.balance.AddKey(keys)
+	keyed.AddStateKey(keys, &c.account, c.key)
 }
 
 func (c *cancel) DescribeKey(keyIndex int) string {

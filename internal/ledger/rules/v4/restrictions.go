@@ -32,8 +32,8 @@ func decodeFreeze(r *codec.Reader, from origin) rules.Instruction {
 	return from.requireAuthority(&freeze{sender: from.sender, balance: balance, isFrozen: operation.IsFrozen})
 }
 
-func (f *freeze) AppendKeys(keys []protocol.Hash) []protocol.Hash {
-	return append(keys, f.balance.ComputeKey())
+func (f *freeze) AddKeys(keys *protocol.KeyList) {
+	f.balance.AddKey(keys)
 }
 
 func (f *freeze) DescribeKey(int) string { return f.balance.String() }
@@ -64,7 +64,7 @@ func decodePause(r *codec.Reader, from origin) rules.Instruction {
 	return from.requireAuthority(&pause{sender: from.sender, Pause: account.ReadPause(r)})
 }
 
-func (*pause) AppendKeys(keys []protocol.Hash) []protocol.Hash { return keys }
+func (*pause) AddKeys(*protocol.KeyList) {}
 
 func (*pause) DescribeKey(int) string { return "" }
 

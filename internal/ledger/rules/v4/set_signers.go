@@ -23,8 +23,8 @@ func decodeSetSigners(r *codec.Reader, from origin) rules.Instruction {
 	return from.requireAuthority(&signerChange{balance: rules.Account{Address: from.sender, Asset: operation.Asset}, signers: operation.Signers})
 }
 
-func (c *signerChange) AppendKeys(keys []protocol.Hash) []protocol.Hash {
-	return append(keys, c.balance.ComputeKey())
+func (c *signerChange) AddKeys(keys *protocol.KeyList) {
+	c.balance.AddKey(keys)
 }
 
 func (c *signerChange) DescribeKey(int) string { return c.balance.String() }

@@ -12,11 +12,11 @@ import (
 )
 
 func addFrozenBurns(definition *rules.Definition) {
-	definition.SetOperation(account.BurnFrozen{}.Format(), func(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+	definition.SetOperation(account.BurnFrozen{}.Format(), func(r *codec.Reader, transaction *protocol.Transaction, signer protocol.Address) rules.Instruction {
 		v1.CheckSingleSigner(r, transaction)
-		return decodeFrozenBurn(r, transaction, transaction.Signer(0).Address())
+		return decodeFrozenBurn(r, transaction, signer)
 	})
-	definition.SetOperation(protocol.Format{Version: 5, Kind: account.KindDelegated}, func(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+	definition.SetOperation(protocol.Format{Version: 5, Kind: account.KindDelegated}, func(r *codec.Reader, transaction *protocol.Transaction, _ protocol.Address) rules.Instruction {
 		sender, format := account.ReadDelegatedPrefix(r)
 		if format != (account.BurnFrozen{}).Format() {
 			r.Failf("format version 5 cannot delegate kind %d of protocol version %d", format.Kind, format.Version)

@@ -22,12 +22,12 @@ func addGovernanceFormats(definition *rules.Definition) {
 	definition.SetOperation(protocol.Format{Version: 5, Kind: protocol.KindDelegatedGovernance}, newDelegatedGovernanceDecoder(newFormats))
 }
 
-func decodeGovernance(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
-	return &governance{Instruction: v1.DecodeGovernance(r, transaction), transaction: transaction, validator: transaction.Signer(0)}
+func decodeGovernance(r *codec.Reader, transaction *protocol.Transaction, signer protocol.Address) rules.Instruction {
+	return &governance{Instruction: v1.DecodeGovernance(r, transaction, signer), transaction: transaction, validator: transaction.Signer(0)}
 }
 
 func newDelegatedGovernanceDecoder(formats []protocol.Format) rules.Decoder {
-	return func(r *codec.Reader, transaction *protocol.Transaction) rules.Instruction {
+	return func(r *codec.Reader, transaction *protocol.Transaction, _ protocol.Address) rules.Instruction {
 		instruction, validator := v4.DecodeDelegatedGovernance(r, transaction, formats)
 		return &governance{Instruction: instruction, transaction: transaction, validator: validator}
 	}
