@@ -155,15 +155,15 @@ func TestInvalidRowStopsTheFileAndReferencesStayText(t *testing.T) {
 	t.Parallel()
 	const pay = "nerova transfer --key treasury.key --asset EUR --file payments.csv"
 	p, recipient := startPayer(t, latestRelease), protocol.Address{1}
-	contents := fmt.Sprintf("payment_id,to,amount,reference\na,%[1]s,1,\"=1+1\x1b[2J\tAmount: 9\"\nb,%[1]s,1.000,\n", recipient)
+	contents := fmt.Sprintf("payment_id,to,amount,reference\na,%[1]s,1,\"=1+1\x1b[2J\tAmount: 9,00\"\nb,%[1]s,1.000,\n", recipient)
 	require.NoError(t, os.WriteFile(p.getPath("payments.csv"), []byte(contents), 0o600))
 	require.Contains(t, p.requireExitCode(1, pay), `line 3: amount "1.000" is 1 with a decimal point and 1000 with a decimal comma`)
 	p.requireExitCode(2, "nerova transfer --key treasury.key --asset EUR --amount 1 --dry-run --to "+recipient.String())
 	require.Contains(t, p.requireExitCode(1, pay+" --decimal-separator . --expect-total 1001"), "sum to 2.00, but --expect-total is 1001.00")
 	require.Equal(t, "0", p.getUnits(recipient, 0))
-	require.Contains(t, p.requireExitCode(0, pay+" --decimal-separator . && cat payments.results.csv"), `,'=1+1`)
+	require.Contains(t, p.requireExitCode(0, pay+" --decimal-separator . && cat payments.results.csv"), `,"'=1+1`)
 	for _, script := range []string{"nerova receipt verify payments.receipts", "nerova statement " + recipient.String()} {
-		require.Contains(t, p.requireExitCode(0, script), `"=1+1\x1b[2J\tAmount: 9"`)
+		require.Contains(t, p.requireExitCode(0, script), `"=1+1\x1b[2J\tAmount: 9,00"`)
 	}
 }
 

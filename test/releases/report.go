@@ -3,6 +3,7 @@ package releases
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -11,6 +12,9 @@ import (
 
 	"nerova.example/ledger/protocol"
 )
+
+// checksummedKeyPaths matches the fields to which release 5 added a checksum. Each needs an upgrade step in CHANGELOG.md.
+var checksummedKeyPaths = regexp.MustCompile(`(^key show .*\]|inspect.*\.signers\[\d+\])\.public_key$|\.new_signers\.keys\[\d+\]$`)
 
 // AssertReportContains asserts that the JSON values in actual equal those in expected,
 // except for additional fields of objects. name identifies the report in a failure.
@@ -44,10 +48,10 @@ func assertValueContains(t *testing.T, path string, expected, actual any) {
 			}
 		}
 	default:
-		// Releases before 5 printed public keys without a checksum.
-		var key protocol.PublicKey
-		if text, _ := expected.(string); key.UnmarshalText([]byte(text)) == nil && actual == protocol.ChecksummedKey(key).String() {
-			return
+		if text, isText := expected.(string); isText && checksummedKeyPaths.MatchString(path) {
+			var key protocol.PublicKey
+			require.NoError(t, key.UnmarshalText([]byte(text)), path)
+			expected = protocol.ChecksummedKey(key).String()
 		}
 		assert.Equal(t, expected, actual, path)
 	}

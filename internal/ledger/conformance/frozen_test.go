@@ -72,9 +72,7 @@ func TestGeneratedChainCoversEveryVersionAndFailure(t *testing.T) {
 			}
 		}
 	}
-	for _, operation := range release.ListDefinitions()[release.Number-1].Operations {
-		require.Contains(t, succeededVersions, operation.Format.Version)
-	}
+	require.Len(t, succeededVersions, release.Number)
 	require.Subset(t, codes, []protocol.ResultCode{
 		protocol.ResultInsufficientFunds, protocol.ResultOverflow, protocol.ResultUnknownAsset, protocol.ResultUnauthorized,
 		protocol.ResultKeyConsumed, protocol.ResultKeyCanceled,

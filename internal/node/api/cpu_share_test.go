@@ -68,3 +68,22 @@ func TestEveryCallThatSettlesNothingIsChargedToItsClient(t *testing.T) {
 	require.Greater(t, f.server.GetCPUBacklog("first"), streamCost+time.Millisecond)
 	require.Zero(t, f.server.GetCPUBacklog("second"))
 }
+
+func TestOpenBlockStreamWaitsForTheDebtOfItsClient(t *testing.T) {
+	t.Parallel()
+	f := newBusyFixture(t)
+	service := f.newService("first")
+	f.CommitBlock(apitest.BlockOptions{})
+	stream, err := service.StreamBlocks(t.Context(), &nerovav1.StreamBlocksRequest{FromHeight: 1})
+	require.NoError(t, err)
+	require.True(t, stream.Receive(), stream.Err())
+	for f.server.GetCPUBacklog("first") < api.CPUBurst {
+		_, err = service.GetStatus(t.Context(), &nerovav1.GetStatusRequest{})
+		require.NoError(t, err)
+	}
+	committedAt := time.Now()
+	f.CommitBlock(apitest.BlockOptions{})
+	require.True(t, stream.Receive(), stream.Err())
+	// A slow machine only lengthens the wait.
+	require.Greater(t, time.Since(committedAt), time.Second)
+}

@@ -17,3 +17,5 @@ func (s *Server) GetCPUBacklog(clientName string) time.Duration {
 	defer account.limiter.mutex.Unlock()
 	return account.backlog
 }
+
+const CPUBurst = cpuBurst

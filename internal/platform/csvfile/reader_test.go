@@ -110,7 +110,7 @@ func TestAmountsAreNeverGuessed(t *testing.T) {
 
 func TestEscapeText(t *testing.T) {
 	for text, expected := range map[string]string{
-		"": "", "INV-1": "INV-1", "=1+1": "'=1+1", "@SUM(A1)": "'@SUM(A1)", "007": "'007", "MAR-1": "'MAR-1", "a;=1": "a;'=1",
+		"": "", "INV-1": "INV-1", "=1+1": "'=1+1", "@SUM(A1)": "'@SUM(A1)", "007": "'007", "MAR-1": "'MAR-1", "a;=1": "a;'=1", "a\n=1": "a\n'=1",
 	} {
 		require.Equal(t, expected, EscapeText(text))
 	}
