@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/protocol"
 )
 
 type readingCase struct {
@@ -163,6 +165,21 @@ func TestTruncatedLastRow(t *testing.T) {
 		{"to,amount\n$A,10.00\n$A,12.00", euroOptions, "10.00 EUR 12.00 EUR"},
 		{"to,amount\n$A,12.00", euroOptions, "12.00 EUR"},
 	})
+}
+
+func TestTruncatedLastAsset(t *testing.T) {
+	assets := make([]protocol.Asset, 11)
+	assets[0].Code, assets[1].Code = "EUR", "EURC"
+	for ending, isRefused := range map[string]bool{"eur": true, "1": true, "EUR\n": false, "EURC": false, "10": false} {
+		text := "to,amount,asset\n" + protocol.Address{1}.String() + ",5," + ending
+		for _, err := range ReadPayments(strings.NewReader(text), Options{Assets: assets}) {
+			if isRefused {
+				require.ErrorContains(t, err, "may be truncated", ending)
+			} else {
+				require.NoError(t, err, ending)
+			}
+		}
+	}
 }
 
 func TestTruncatedLastReference(t *testing.T) {

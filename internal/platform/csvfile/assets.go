@@ -127,3 +127,14 @@ func (r *assetResolver) resolveCell(cell string) (protocol.AssetID, error) {
 	r.cache[strings.Clone(name)] = id
 	return id, nil
 }
+
+// isPrefixOfName reports whether a longer asset code or ID starts with cell.
+func (r *assetResolver) isPrefixOfName(cell string) bool {
+	isPrefixOf := func(name string) bool { return len(name) > len(cell) && strings.EqualFold(name[:len(cell)], cell) }
+	for id, asset := range r.assets {
+		if isPrefixOf(asset.Code) || isPrefixOf(strconv.Itoa(id)) {
+			return true
+		}
+	}
+	return false
+}

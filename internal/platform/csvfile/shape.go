@@ -55,7 +55,7 @@ func (t *table) checkSplitAmount(current record, scale uint8) error {
 	return nil
 }
 
-// checkLastCell rejects a file that may have been cut off inside an ID or an amount. Many complete
+// checkLastCell rejects a file that may have been cut off inside an ID, an asset or an amount. Many complete
 // files lack the final line break, so an amount passes if it has all its decimals or a control total.
 func (t *table) checkLastCell(current record, scale uint8) error {
 	if current.isTerminated() {
@@ -66,7 +66,8 @@ func (t *table) checkLastCell(current record, scale uint8) error {
 	// Otherwise 4.25 may be the start of 4.250,00.
 	isSeparatorKnown := t.numbers.option != "" || t.numbers.exampleLine < current.line || t.records.parser.Comma == ','
 	isAmountComplete := (isSeparatorKnown && countDecimals(cell) >= max(int(scale), 1)) || len(t.options.ExpectedTotals) > 0
-	if (lastIndex == t.header.indexes[columnAmount] && !isAmountComplete) || lastIndex == t.header.indexes[columnID] {
+	isAssetPrefix := lastIndex == t.header.indexes[columnAsset] && t.assets.isPrefixOfName(cell)
+	if (lastIndex == t.header.indexes[columnAmount] && !isAmountComplete) || isAssetPrefix || lastIndex == t.header.indexes[columnID] {
 		return fmt.Errorf("the file may be truncated: it ends in %.140q of column %.80q without a line break; "+
 			"if that value is complete, add the line break", cell, t.header.names[lastIndex])
 	}
