@@ -69,7 +69,7 @@ func (c *Client) PayOnce(ctx context.Context, p Payment, signers ...protocol.Sig
 // succeeded first. For a settlement, signers must be those of its lowest debited address.
 func (c *Client) CancelPayment(ctx context.Context, p Payment, signers ...protocol.Signer) (PaymentResult, error) {
 	p.From = selectAccount(p.From, signers)
-	_, contents, err := c.PreparePayment(ctx, p)
+	_, contents, err := c.selectKey(ctx, p, true)
 	if err != nil {
 		return PaymentResult{}, err
 	}
@@ -89,6 +89,11 @@ func (c *Client) CancelPayment(ctx context.Context, p Payment, signers ...protoc
 // The clients of release 4 derived the key from the ID and the contents. If that key is
 // closed, the operation carries it instead of the key of the ID, so it cannot succeed.
 func (c *Client) PreparePayment(ctx context.Context, p Payment) (protocol.Operation, payment.Payment, error) {
+	return c.selectKey(ctx, p, false)
+}
+
+// selectKey ignores a canceled key of release 4 if isCancel, because it closes the ID only for these contents.
+func (c *Client) selectKey(ctx context.Context, p Payment, isCancel bool) (protocol.Operation, payment.Payment, error) {
 	id, err := payment.ParseID(p.ID)
 	if err != nil {
 		return nil, payment.Payment{}, err
@@ -102,7 +107,7 @@ func (c *Client) PreparePayment(ctx context.Context, p Payment) (protocol.Operat
 		return nil, contents, err
 	}
 	oldStatus, err := c.fetchKeyStatus(ctx, oldContents)
-	if err != nil || oldStatus == keyed.StatusOpen {
+	if err != nil || oldStatus == keyed.StatusOpen || (oldStatus == keyed.StatusCanceled && isCancel) {
 		return operation, contents, err
 	}
 	if oldStatus == keyed.StatusCanceled {

@@ -11,7 +11,7 @@ import (
 
 const (
 	transactionFlag   = "transaction"
-	cancelTargetUsage = "(--payment-id ID | --transaction FILE | --idempotency-key SERIES:INDEX)"
+	cancelTargetUsage = "(--from ADDRESS --payment-id ID | --transaction FILE | --idempotency-key SERIES:INDEX)"
 )
 
 func init() {
@@ -24,10 +24,11 @@ func newCancelCommand() *cobra.Command {
 		Use:   "cancel --key FILE " + cancelTargetUsage,
 		Short: "Close a payment ID or an idempotency key of an account",
 		Long: "Close a payment ID or an idempotency key of an account. Exit code 0 proves that no payment\n" +
-			"of the account with it has succeeded or ever will. Exit code 6 means that one succeeded first.\n\n" +
+			"of the account with it has succeeded or ever will. Exit code 6 means that one succeeded first.\n" +
+			"--payment-id does not see what a client of release 4 paid, which derived another key.\n\n" +
 			"The key of a settlement belongs to only one of its payers. Cancel a settlement with\n" +
 			"--transaction, which refuses every other account.",
-		Example: "  nerova cancel --key alice.key --payment-id rent-2027-01 --asset EUR\n" +
+		Example: "  nerova cancel --from nrv5c1e... --key alice.key --payment-id rent-2027-01 --asset EUR\n" +
 			"  nerova cancel --key alice.key --transaction swap.json --asset EUR",
 		Args: cobra.NoArgs,
 	}
@@ -40,7 +41,7 @@ func newCancelDraftCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "cancel --signer PUBLIC_KEY " + cancelTargetUsage + " --output FILE",
 		Short:   "Write an unsigned cancel of a payment ID or an idempotency key",
-		Example: "  nerova transaction create cancel --signer nrvpub3b6a... --payment-id rent-2027-01 --asset EUR --output cancel.json",
+		Example: "  nerova transaction create cancel --from nrv5c1e... --signer nrvpub3b6a... --payment-id rent-2027-01 --asset EUR --output cancel.json",
 	}
 	return setAccountDraftAction(command, addCancelFlags(command))
 }
@@ -70,6 +71,10 @@ func addCancelFlags(command *cobra.Command) buildOperationFunc {
 // parseCancelTarget returns the idempotency key of sender that the flags name.
 func parseCancelTarget(command *cobra.Command, ledger *client.Client, sender protocol.Address) (key protocol.IdempotencyKey, _ error) {
 	if flag := command.Flag(paymentIDFlag); flag.Changed {
+		// Otherwise a signer of a shared account could close the ID of their own account, and take the payment to be stopped.
+		if !command.Flags().Changed(fromFlag) {
+			return key, newUsageError("--%s requires --%s, the account that would pay it", paymentIDFlag, fromFlag)
+		}
 		return parsePaymentID(flag.Value.String())
 	} else if flag := command.Flag(idempotencyKeyFlag); flag.Changed {
 		return parseIdempotencyKey(flag.Value.String())

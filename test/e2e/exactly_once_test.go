@@ -71,8 +71,11 @@ func TestPaymentIDIsPaidOnceWhateverItsContents(t *testing.T) {
 	require.Regexp(t, `(?s)conflict.* 1\.00 EUR.* 2\.00 EUR`, p.requireExitCode(exitCodeConflict, pay+" --amount 2 --payment-id rent"))
 	p.requireExitCode(exitCodeConflict, pay+" --amount 1 --payment-id rent --reference May")
 	p.requireExitCode(exitCodeConflict, "nerova burn --key treasury.key --asset EUR --amount 1 --payment-id rent")
-	p.requireExitCode(exitCodeKeyConsumed, "nerova cancel --key treasury.key --asset EUR --payment-id rent")
-	p.requireExitCode(0, "nerova cancel --key treasury.key --asset EUR --payment-id fee")
+	const cancelID = "nerova cancel --key treasury.key --asset EUR --payment-id "
+	fromTreasury := " --from " + treasury.PublicKey().Address().String()
+	require.Contains(t, p.requireExitCode(exitCodeUsage, cancelID+"fee"), "requires --from")
+	p.requireExitCode(exitCodeKeyConsumed, cancelID+"rent"+fromTreasury)
+	p.requireExitCode(0, cancelID+"fee"+fromTreasury)
 	require.Contains(t, p.requireExitCode(exitCodeTransactionFailed, pay+" --amount 1 --payment-id fee"), "key_canceled")
 	twoEuros := protocol.Transfer{To: recipient, Amount: protocol.NewAmount(200)}
 	result, err := p.ledger.PayOnce(t.Context(), client.Payment{ID: "Rent", Operation: twoEuros}, treasury)
@@ -85,6 +88,13 @@ func TestPaymentIDIsPaidOnceWhateverItsContents(t *testing.T) {
 	require.Contains(t, p.requireExitCode(0, pay+" --amount 2 --payment-id Old-1"), "paid by an earlier transaction")
 	p.requireExitCode(0, pay+" --amount 4 --idempotency-key "+payment.DeriveRelease4Key("old-2", twoEuros, "").String())
 	p.requireExitCode(exitCodeConflict, pay+" --amount 2 --payment-id old-2")
+	require.Contains(t, p.requireExitCode(exitCodeKeyConsumed, "nerova transfer --key treasury.key --file "+
+		writeLines(t, "payment_id,to,asset,amount", "Old-1,"+recipient.String()+",EUR,2.00")), "paid_earlier")
+	// A canceled key of release 4 leaves the ID open for other contents, until CancelPayment closes it.
+	p.requireExitCode(0, "nerova cancel --key treasury.key --asset EUR --idempotency-key "+payment.DeriveRelease4Key("old-3", twoEuros, "").String())
+	_, err = p.ledger.CancelPayment(t.Context(), client.Payment{ID: "old-3", Operation: twoEuros}, treasury)
+	require.NoError(t, err)
+	require.Contains(t, p.requireExitCode(exitCodeTransactionFailed, pay+" --amount 3 --payment-id old-3"), "key_canceled")
 	require.Equal(t, "700", p.getUnits(recipient, 0))
 
 	low, high := loadgen.DeriveKey(1), loadgen.DeriveKey(2)

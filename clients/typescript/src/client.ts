@@ -113,7 +113,7 @@ export class Client {
    * Throws PaymentConflictError or PaymentConsumedError, besides the errors of submitTransaction.
    */
   async payOnce(paymentId: string, payment: Payment, signers: readonly Signer[]): Promise<PaymentResult> {
-    const keyed = await this.#selectKey(paymentId, payment, signers);
+    const keyed = await this.#selectKey(paymentId, payment, signers, false);
     return this.#resolvePayment(keyed, await this.#submitWithKey(keyed.payment, signers), false);
   }
 
@@ -126,7 +126,7 @@ export class Client {
     payment: Payment,
     signers: readonly Signer[],
   ): Promise<PaymentResult> {
-    const keyed = await this.#selectKey(paymentId, payment, signers);
+    const keyed = await this.#selectKey(paymentId, payment, signers, true);
     const {
       account,
       payment: { idempotencyKey },
@@ -212,15 +212,21 @@ export class Client {
   }
 
   /** If the key that release 4 derived is closed, the payment carries it, so it cannot succeed. */
-  async #selectKey(paymentId: string, payment: Payment, signers: readonly Signer[]): Promise<KeyedPayment> {
+  async #selectKey(
+    paymentId: string,
+    payment: Payment,
+    signers: readonly Signer[],
+    isCancel: boolean,
+  ): Promise<KeyedPayment> {
     const { current, release4 } = attachPaymentId(paymentId, payment, signers);
     const fetchStatus = async ({ account, payment }: KeyedPayment) =>
       (await this.getKeyStatus(account, payment.idempotencyKey)).status;
     try {
       const oldStatus = await fetchStatus(release4);
-      // A cancel of the old key must not hide a payment under the new one.
+      // A cancel of the old key must neither hide a payment under the new one nor leave it open.
       const isCurrent =
-        oldStatus === "open" || (oldStatus === "canceled" && (await fetchStatus(current)) === "consumed");
+        oldStatus === "open" ||
+        (oldStatus === "canceled" && (isCancel || (await fetchStatus(current)) === "consumed"));
       return isCurrent ? current : release4;
     } catch (cause) {
       if (cause instanceof ApiError && cause.status === "unimplemented")

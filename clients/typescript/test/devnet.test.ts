@@ -344,6 +344,10 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     const { isPaid, receipt } = await client.payOnce("old-1", transfer, [issuer]);
     assert.deepEqual([isPaid, receipt.code], [true, "key_consumed"]);
     await assert.rejects(client.payOnce("old-2", transfer, [issuer]), PaymentConflictError);
+    const { idempotencyKey } = attachPaymentId("old-3", transfer, [issuer]).release4.payment;
+    await client.cancelKey({ idempotencyKey, assetId: 0 }, [issuer]);
+    await client.cancelPayment("old-3", transfer, [issuer]);
+    assert.equal((await client.payOnce("OLD-3", transfer, [issuer])).status, "canceled");
 
     const [low, high] = issuerAddress < payeeAddress ? [issuer, payee] : [payee, issuer];
     const legs = [high, low].map(({ publicKey }) => ({ ...transfer, from: deriveAddress(publicKey) }));

@@ -28,6 +28,7 @@ const (
 	// maxIdlePassCount bounds the passes of one run in which no row gets an outcome.
 	maxIdlePassCount = 3
 	stateSuffix      = ".batch"
+	resultsSuffix    = ".results.csv"
 )
 
 // Paths names the files of a batch.
@@ -50,7 +51,7 @@ func newPaths(paymentFile, stateDirectory, stemSuffix string) Paths {
 	stem := strings.TrimSuffix(paymentFile, filepath.Ext(paymentFile)) + stemSuffix
 	return Paths{
 		PaymentFile: paymentFile, StateDirectory: filepath.Clean(cmp.Or(stateDirectory, paymentFile+stateSuffix)),
-		Results: stem + ".results.csv", Receipts: stem + ".receipts", Unpaid: stem + ".unpaid.csv",
+		Results: stem + resultsSuffix, Receipts: stem + ".receipts", Unpaid: stem + ".unpaid.csv",
 	}
 }
 

@@ -88,6 +88,24 @@ func TestPaidRowsOutsideTheSampleAreRejectedByTheLedger(t *testing.T) {
 	f.requirePayments(rows...)
 }
 
+func TestIDThatRelease4PaidOrCanceledIsNotPaidByAFile(t *testing.T) {
+	// Rows 1 and 2 of the larger file are outside the sample.
+	for _, rowCount := range []int{4, 2 * sampledRowCount} {
+		f, rows := newFixture(t), make([]string, rowCount)
+		transfer := protocol.Transfer{To: recipient, Amount: protocol.NewAmount(1)}
+		f.commitOperation(instruction{key: payment.DeriveRelease4Key("Inv-1", transfer, "x"), transfer: transfer, reference: "x"}.buildOperation())
+		f.commitOperation(keyed.Cancel{Key: payment.DeriveRelease4Key("Inv-2", transfer, "x")})
+		for index := range rows {
+			rows[index] = fmt.Sprintf("Inv-%d;1;x", index)
+		}
+		for range 2 {
+			summary := f.requireRun(rows...)
+			require.Equal(t, []int{rowCount - 2, 1, 1}, []int{summary.PaidCount, summary.PaidEarlierCount, summary.CanceledCount})
+		}
+		f.requirePayments(rows[1:]...)
+	}
+}
+
 func TestSimultaneousCopiesPayOnce(t *testing.T) {
 	f := newFixture(t)
 	rows, done := []string{"a;1", "b;2", "c;2"}, make(chan error, 2)

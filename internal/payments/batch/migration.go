@@ -31,23 +31,34 @@ func detectLegacyState(options Options, j *journal) (bool, error) {
 	}
 	paths := options.Paths
 	names, err := options.FS.List(filepath.Dir(paths.PaymentFile))
-	for _, name := range names {
-		suffix, hasPrefix := strings.CutPrefix(name, filepath.Base(paths.PaymentFile))
-		sibling := journal{fs: options.FS, directory: paths.PaymentFile + suffix}
-		if hasPrefix && legacySuffixPattern.MatchString(suffix) && sibling.isFromEarlierRelease() {
+	for _, directory := range selectLabeledPaths(names, paths.PaymentFile+stateSuffix, stateSuffix) {
+		if (&journal{fs: options.FS, directory: directory}).isFromEarlierRelease() {
 			return false, fmt.Errorf("nothing was sent, because an earlier release has paid this file: pass --state-directory %s to get those results, and %s",
-				sibling.directory, advice)
+				directory, advice)
 		}
 	}
-	if hasLegacyResults(options.FS, paths.Results) {
-		return false, fmt.Errorf("nothing was sent, because an earlier release wrote %s, and %s has no record of that run: pass its --state-directory, and %s",
-			paths.Results, paths.StateDirectory, advice)
+	for _, path := range selectLabeledPaths(names, paths.Results, resultsSuffix) {
+		if hasLegacyResults(options.FS, path) {
+			return false, fmt.Errorf("nothing was sent, because %s has the results of an earlier release, and %s has no record of that run: "+
+				"pass its --state-directory, and %s", path, paths.StateDirectory, advice)
+		}
 	}
 	return false, err
 }
 
-// legacySuffixPattern matches the end of a state directory's name, with or without a label.
-var legacySuffixPattern = regexp.MustCompile(`^(\.[a-z0-9_-]+)?\.batch$`)
+// selectLabeledPaths returns those of names, the entries beside path, that equal it except for a label before suffix.
+func selectLabeledPaths(names []string, path, suffix string) (paths []string) {
+	directory, stem := filepath.Split(strings.TrimSuffix(path, suffix))
+	for _, name := range names {
+		rest, hasStem := strings.CutPrefix(name, stem)
+		if label, hasSuffix := strings.CutSuffix(rest, suffix); hasStem && hasSuffix && labelPattern.MatchString(label) {
+			paths = append(paths, directory+name)
+		}
+	}
+	return paths
+}
+
+var labelPattern = regexp.MustCompile(`^(\.[a-z0-9_-]+)?$`)
 
 // isFromEarlierRelease needs no lock, because a record never changes.
 func (j *journal) isFromEarlierRelease() bool {
@@ -103,7 +114,7 @@ func (b *Batch) prepareMigration() {
 	}
 }
 
-// migrate resolves the rows, and gives those that nothing can pay any more their old keys as IDs.
+// migrate resolves the rows, and exports those that nothing can pay any more.
 func (b *Batch) migrate(ctx context.Context) error {
 	// Without the blocks, keys still decide every attempt that has one.
 	scanErr := b.scanBlocks(ctx, b.journal.listUnknown())
@@ -130,7 +141,7 @@ func (b *Batch) migrate(ctx context.Context) error {
 	for _, row := range b.selectRows(StatusCanceled) {
 		// Any other cancel may stand for a payment by other means, or under a label.
 		if b.journal.legacy.canceledKeys[row.key] {
-			row.id, row.closedKey.detail = row.key.String(), "exported to "+b.options.Paths.Unpaid
+			row.closedKey.detail = "exported to " + b.options.Paths.Unpaid
 			b.exported = append(b.exported, row)
 		}
 	}
@@ -226,7 +237,7 @@ func (b *Batch) cancelRows(ctx context.Context, rows []*Row) error {
 	return nil
 }
 
-// writeUnpaid writes a payment file. Its references are exact, except that none is a spreadsheet formula.
+// writeUnpaid writes a payment file whose IDs are the old keys. Its references are exact, except that none is a spreadsheet formula.
 func (b *Batch) writeUnpaid(output io.Writer) error {
 	return writeTable(output, "\uFEFF"+idColumnName+",to,asset,amount,reference\n", len(b.exported), func(index int) []string {
 		row := b.describeRow(b.exported[index])
@@ -238,6 +249,6 @@ func (b *Batch) writeUnpaid(output io.Writer) error {
 		if reference != row.Reference {
 			b.options.ReportProgress(fmt.Sprintf("The reference of line %d is exported as %q, which a spreadsheet does not evaluate", row.Line, reference))
 		}
-		return []string{row.ID, row.To.String(), row.Asset, row.Amount, reference}
+		return []string{row.Key.String(), row.To.String(), row.Asset, row.Amount, reference}
 	})
 }

@@ -120,7 +120,9 @@ func TestMigrationExportsOnlyTheRowsThatItCanceled(t *testing.T) {
 	require.Equal(t, 1, f.requireRun(rows...).NotSentCount)
 	f.options.IsDryRun = false
 	f.requireStatuses("paid_earlier canceled canceled", rows...)
-	require.Equal(t, "  "+parsed[2].key.String(), f.readResultColumn("payment_id"))
+	exported, err := vfs.ReadFile(f.disk, f.options.Paths.Unpaid)
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprintf("\uFEFFpayment_id,to,asset,amount,reference\n%s,%s,EUR,3,\n", parsed[2].key, recipient), string(exported))
 	f.payExportedRows()
 	f.commitOperation(parsed[2].buildOperation()) // A copy that release 4 still pays.
 	f.requirePayments(";1", ";3")
@@ -171,8 +173,18 @@ func TestFileOfAnEarlierReleaseIsNotPaidAnewWithIDs(t *testing.T) {
 			f.requireError(directory, "a;1")
 		}
 		require.NoError(t, f.disk.RemoveAll(directory))
-		require.NoError(t, vfs.WriteFileAtomically(f.disk, f.options.Paths.Results, []byte(resultHeaderPrefix+",run,idempotency_key\n")))
+		resultsPath := strings.NewReplacer(".csv", "", stateSuffix, ".results.csv").Replace(directory)
+		require.NoError(t, vfs.WriteFileAtomically(f.disk, resultsPath, []byte(resultHeaderPrefix+",run,idempotency_key\n")))
 		f.requireError("has no record of that run", "a;1")
 		require.Empty(t, f.node.ListReceived())
 	}
+}
+
+func TestMigratedFileWithItsStateElsewhereIsNotPaidAnewWithIDs(t *testing.T) {
+	f := newFixture(t)
+	f.options.Paths.StateDirectory = "/state"
+	f.admitTransaction(f.writeLegacyState(4, ";1")[0])
+	f.requirePaidOnce(";1")
+	f.hasIDs, f.options.Paths = true, NewPaths("/files/payments.csv", "")
+	f.requireError("has no record of that run", "a;1")
 }

@@ -18,8 +18,8 @@ const (
 )
 
 // resolvePayments calls apply with what the ledger proves about each element.
-func resolvePayments[T interface{ buildOperation() protocol.Operation }](ctx context.Context, options Options, elements []T, apply func(T, client.Resolution)) error {
-	err := options.Ledger.VisitPayments(ctx, options.Account, len(elements), func(index int) protocol.Operation { return elements[index].buildOperation() },
+func resolvePayments[T any](ctx context.Context, options Options, elements []T, buildOperation func(T) protocol.Operation, apply func(T, client.Resolution)) error {
+	err := options.Ledger.VisitPayments(ctx, options.Account, len(elements), func(index int) protocol.Operation { return buildOperation(elements[index]) },
 		func(index int, resolution client.Resolution) { apply(elements[index], resolution) })
 	if err != nil {
 		return fmt.Errorf("read the statuses of the payment IDs: %w", err)
@@ -30,7 +30,7 @@ func resolvePayments[T interface{ buildOperation() protocol.Operation }](ctx con
 // resolveAttempts decides unknown attempts, and returns those that may still get a receipt.
 func (b *Batch) resolveAttempts(ctx context.Context, attempts []*attempt) (pending []*attempt, err error) {
 	var receipts []client.CommittedTransaction
-	err = resolvePayments(ctx, b.options, attempts, func(a *attempt, resolution client.Resolution) {
+	err = resolvePayments(ctx, b.options, attempts, (*attempt).buildOperation, func(a *attempt, resolution client.Resolution) {
 		switch consumer := resolution.Consumer; {
 		case consumer != nil && consumer.Receipt.Result.ID == b.journal.buildBody(a).ComputeID():
 			receipts = append(receipts, *consumer)
@@ -76,7 +76,23 @@ const consumedDetail = "a payment with this ID succeeded, and no listed node sup
 // resolveRows finds which of rows have closed keys. No row may have an unknown
 // attempt, whose own success would then count as that of another batch.
 func (b *Batch) resolveRows(ctx context.Context, rows []*Row) error {
-	return resolvePayments(ctx, b.options, rows, func(row *Row, resolution client.Resolution) {
+	if err := b.resolveKeys(ctx, rows, (*Row).buildOperation); err != nil {
+		return err
+	}
+	return b.resolveRelease4IDs(ctx, rows)
+}
+
+// resolveRelease4IDs finds the open rows that release 4 paid or canceled as single payments. The
+// ledger would accept such a row under its new key, so a sample does not suffice.
+func (b *Batch) resolveRelease4IDs(ctx context.Context, rows []*Row) error {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row *Row) bool { return row.isClosed() || row.id == "" })
+	return b.resolveKeys(ctx, rows, func(row *Row) protocol.Operation {
+		return instruction{payment.DeriveRelease4Key(row.id, row.transfer, row.reference), row.transfer, row.reference}.buildOperation()
+	})
+}
+
+func (b *Batch) resolveKeys(ctx context.Context, rows []*Row, buildOperation func(*Row) protocol.Operation) error {
+	return resolvePayments(ctx, b.options, rows, buildOperation, func(row *Row, resolution client.Resolution) {
 		switch resolution.Status {
 		case client.PaymentOpen:
 		case client.PaymentPaid:

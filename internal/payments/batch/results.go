@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 
 	"nerova.example/ledger/internal/platform/csvfile"
@@ -12,14 +13,15 @@ import (
 
 const (
 	// resultHeaderPrefix starts the result files of every release. The byte order mark makes spreadsheets read UTF-8.
-	resultHeaderPrefix = "\uFEFFline,to,asset,amount,reference,status,detail,transaction_id,height,index,block_time"
-	resultHeader       = resultHeaderPrefix + ",run,idempotency_key,payment_id\n"
+	resultHeaderPrefix    = "\uFEFFline,to,asset,amount,reference,status,detail,transaction_id,height,index,block_time"
+	release4ResultColumns = resultHeaderPrefix + ",run,idempotency_key"
+	resultHeader          = release4ResultColumns + "," + idColumnName + "\n"
 )
 
 // RowReport is a row as it was parsed, with its status.
 type RowReport struct {
 	Line int `json:"line"`
-	// ID is empty in a migration, unless it has exported the row.
+	// ID is empty in a migration.
 	ID        string           `json:"payment_id"`
 	To        protocol.Address `json:"to"`
 	Asset     string           `json:"asset"`
@@ -53,7 +55,13 @@ func (b *Batch) describeRow(row *Row) RowReport {
 }
 
 func (b *Batch) writeResults(output io.Writer) error {
-	return writeTable(output, resultHeader, len(b.rows), func(index int) []string { return b.formatResult(&b.rows[index]) })
+	header := resultHeader
+	if b.journal.legacy != nil {
+		// hasLegacyResults must still recognize the file after a migration.
+		header = release4ResultColumns + "\n"
+	}
+	columnCount := strings.Count(header, ",") + 1
+	return writeTable(output, header, len(b.rows), func(index int) []string { return b.formatResult(&b.rows[index])[:columnCount] })
 }
 
 func writeTable(output io.Writer, header string, rowCount int, formatRow func(index int) []string) error {

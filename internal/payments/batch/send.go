@@ -38,15 +38,18 @@ func (b *Batch) sendPayableRows(ctx context.Context, includesFailed bool) error 
 		return err
 	}
 	return b.submitChunks(ctx, len(rows), func(start, end int) ([]*attempt, error) {
-		approval := b.options.Approval
-		if approval == nil {
-			return b.journal.recordAttempts(rows[start:end], rand.Uint64(), b.computeExpiry(ctx))
+		if err := b.resolveRelease4IDs(ctx, rows[start:end]); err != nil {
+			return nil, err
 		}
-		expiryMs, err := approval.checkRows(rows[start:end], b.estimateTimeMs(ctx))
+		chunk, approval := slices.DeleteFunc(rows[start:end], (*Row).isClosed), b.options.Approval
+		if approval == nil {
+			return b.journal.recordAttempts(chunk, rand.Uint64(), b.computeExpiry(ctx))
+		}
+		expiryMs, err := approval.checkRows(chunk, b.estimateTimeMs(ctx))
 		if err != nil {
 			return nil, err
 		}
-		return b.journal.recordAttempts(rows[start:end], approval.nonce, expiryMs)
+		return b.journal.recordAttempts(chunk, approval.nonce, expiryMs)
 	})
 }
 
