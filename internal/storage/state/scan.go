@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 
 	"nerova.example/ledger/protocol/trie"
 )
@@ -15,33 +16,86 @@ var errScanStopped = errors.New("scan stopped")
 // If it returns nil after an error, the scan skips that subtree.
 type scanFunc func(prefix trie.Prefix, r reference, contents *node, err error) error
 
+// scanGroupSize branches have about as many children as one batch of reads holds.
+const scanGroupSize = 4
+
 // scanNodes visits the nodes of a subtree in preorder. It adds nothing to the
 // caches, so serving a snapshot does not evict the working set.
 func (f *pageFile) scanNodes(s subtree, prefix trie.Prefix, visit scanFunc) error {
-	children := make([]pendingNode, s.end-s.start)
-	for index := range children {
-		children[index].child, children[index].depth = s.branch.getChild(s.start+index), s.getChildDepth(s.start+index)
-	}
+	children := appendChildren(nil, s)
 	reader := nodeReader{pages: f, isScanning: true}
 	defer reader.releaseNodes()
 	_ = reader.loadNodes(children) // visit receives the error of each node.
 	return f.scanChildren(s, children, prefix, visit)
 }
 
+func appendChildren(children []pendingNode, s subtree) []pendingNode {
+	children = slices.Grow(children, s.end-s.start)
+	for index := s.start; index < s.end; index++ {
+		children = append(children, pendingNode{child: s.branch.getChild(index), depth: s.getChildDepth(index)})
+	}
+	return children
+}
+
+func appendChildPrefixes(prefixes []trie.Prefix, s subtree, prefix trie.Prefix) []trie.Prefix {
+	if s.isSingleChild() {
+		return append(prefixes, prefix)
+	}
+	left, right := s.split()
+	return appendChildPrefixes(appendChildPrefixes(prefixes, left, prefix.AppendBit(0)), right, prefix.AppendBit(1))
+}
+
+// getSubtree returns no children for a leaf or an unreadable branch.
+func (p *pendingNode) getSubtree() subtree {
+	if p.err != nil || p.child.isLeaf() {
+		return subtree{}
+	}
+	return newSubtree(&p.node, p.depth)
+}
+
+// scanGroup holds the children of consecutive siblings.
+type scanGroup struct {
+	reader   nodeReader
+	children []pendingNode
+	loader   sync.WaitGroup
+}
+
+func (g *scanGroup) startLoading(pages *pageFile, parents []pendingNode) {
+	g.reader = nodeReader{pages: pages, isScanning: true}
+	for index := range parents {
+		g.children = appendChildren(g.children, parents[index].getSubtree())
+	}
+	if len(g.children) > 0 {
+		g.loader.Go(func() { _ = g.reader.loadNodes(g.children) })
+	}
+}
+
+// scanChildren reads all grandchildren at once, about 10 MB, so that a scan waits for the disk
+// once where it would wait for each child.
 func (f *pageFile) scanChildren(s subtree, children []pendingNode, prefix trie.Prefix, visit scanFunc) error {
-	if !s.isSingleChild() {
-		left, right := s.split()
-		middle := right.start - s.start
-		if err := f.scanChildren(left, children[:middle], prefix.AppendBit(0), visit); err != nil {
+	groups := make([]scanGroup, (len(children)+scanGroupSize-1)/scanGroupSize)
+	for index := range groups {
+		groups[index].startLoading(f, children[index*scanGroupSize:min((index+1)*scanGroupSize, len(children))])
+	}
+	defer func() {
+		for index := range groups {
+			groups[index].loader.Wait()
+			groups[index].reader.releaseNodes()
+		}
+	}()
+	for index, childPrefix := range appendChildPrefixes(make([]trie.Prefix, 0, len(children)), s, prefix) {
+		loaded, group := &children[index], &groups[index/scanGroupSize]
+		err := visit(childPrefix, loaded.child.reference, &loaded.node, loaded.err)
+		if below := loaded.getSubtree(); err == nil && below.end > 0 {
+			group.loader.Wait()
+			err = f.scanChildren(below, group.children[:below.end], childPrefix, visit)
+			group.children = group.children[below.end:]
+		}
+		if err != nil {
 			return err
 		}
-		return f.scanChildren(right, children[middle:], prefix.AppendBit(1), visit)
 	}
-	loaded := &children[0]
-	if err := visit(prefix, loaded.child.reference, &loaded.node, loaded.err); err != nil || loaded.err != nil || loaded.child.isLeaf() {
-		return err
-	}
-	return f.scanNodes(newSubtree(&loaded.node, s.depth), prefix, visit)
+	return nil
 }
 
 // Entries iterates over every entry in key order. An error ends the iteration.
