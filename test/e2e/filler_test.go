@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"encoding/json"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +32,23 @@ func TestRunWithFillerComparesWholeStateAndTimesRestarts(t *testing.T) {
 	require.Positive(t, restarts[0].VotingAfterMs)
 	require.GreaterOrEqual(t, restarts[0].FirstVoteAfterMs, restarts[0].VotingAfterMs)
 	require.Empty(t, result.Validators[1].Restarts)
+}
+
+func TestRunContinuesOnAStateInAnotherDirectory(t *testing.T) {
+	t.Parallel()
+	directory, volume := prepareDirectory(t), t.TempDir()
+	runTrace := func(flags ...string) (report devnet.Report) {
+		command := newCommand(t, append([]string{
+			"devnet", "run", "--json", "--directory", directory, "--validators", "1", "--accounts", "100", "--rate", "100", "--duration", "1s", "--block-interval-ms", "250",
+		}, flags...)...)
+		command.Stdout = nil
+		output, err := command.Output()
+		require.NoError(t, errors.Join(err, json.Unmarshal(output, &report)), "%s", output)
+		require.Positive(t, report.Latency.Count)
+		return report
+	}
+	first := runTrace("--filler-balances", "20000", "--state-directory", volume, "--skip-state-scan")
+	require.Zero(t, first.Checked.StateHeight)
+	require.Greater(t, state.GetFileSize(vfs.OS, volume), int64(20_000*49))
+	require.Greater(t, runTrace("--continue").Checked.StateHeight, first.Validators[0].Height)
 }

@@ -6,7 +6,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"nerova.example/ledger/internal/config"
@@ -101,6 +104,9 @@ func (n *Network) createFiles(ctx context.Context) (err error) {
 	if n.manifest.BalancesPath, err = PrepareBalances(ctx, cmp.Or(n.options.CacheDirectory, n.Directory), n.manifest.Accounts); err != nil {
 		return err
 	}
+	if err := n.linkStateDirectories(); err != nil {
+		return err
+	}
 	if err := n.Genesis.Seal(n.importGenesisState); err != nil {
 		return fmt.Errorf("genesis: %w", err)
 	}
@@ -113,6 +119,22 @@ func (n *Network) createFiles(ctx context.Context) (err error) {
 		return err
 	}
 	return n.saveManifest() // Last, so that its presence means that all files are complete.
+}
+
+func (n *Network) linkStateDirectories() error {
+	template := n.options.StateDirectory
+	if template == "" {
+		return nil
+	} else if len(n.validators) > 1 && !strings.Contains(template, "{index}") {
+		return fmt.Errorf("state directory %s must contain {index}, because this machine has %d validators", template, len(n.validators))
+	}
+	for _, v := range n.validators {
+		target, err := filepath.Abs(strings.ReplaceAll(template, "{index}", strconv.Itoa(v.index)))
+		if err := cmp.Or(err, vfs.OS.MkdirAll(target), vfs.OS.MkdirAll(config.DataDirectory(v.home)), os.Symlink(target, config.StateDirectory(v.home))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (n *Network) checkScenarioBinaries() error {

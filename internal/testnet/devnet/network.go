@@ -30,6 +30,8 @@ type Options struct {
 	ReleaseDirectory string
 	// CacheDirectory holds the opening balances. It defaults to Directory.
 	CacheDirectory string
+	// StateDirectory, if set, holds the state of each validator of a new network, with {index} replaced.
+	StateDirectory string
 	// NodeArguments and NodeEnvironment are added to every node process, with
 	// {index} and {home} replaced by the validator's values.
 	NodeArguments, NodeEnvironment []string

@@ -13,6 +13,9 @@ import (
 	"nerova.example/ledger/internal/testnet/checker"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/trie"
 )
 
 // Default limits of the waits at the end of a run.
@@ -36,6 +39,10 @@ type RunOptions struct {
 	Seed     uint64
 	// FillerCount is described at Specification.
 	FillerCount uint64
+	// ContinuesNetwork runs on the network in Directory instead of a new one.
+	ContinuesNetwork bool
+	// SkipsStateScan omits the comparison of whole states with the ledger model.
+	SkipsStateScan bool
 	// DrainTimeout bounds the wait for answers after the last line of the trace.
 	DrainTimeout time.Duration
 	// ConvergenceTimeout bounds the following wait for validators to catch up.
@@ -76,10 +83,14 @@ func newRunner(options RunOptions) *runner {
 	return &runner{RunOptions: options, summary: Summary{MachineCount: 1, Seed: options.Seed, DurationMs: options.Trace.DurationMs}}
 }
 
-// Run runs the trace and the scenario on a new network on this machine, and
+// Run runs the trace and the scenario on this machine, and
 // writes history.jsonl and report.json. Violations are not an error.
 func Run(ctx context.Context, options RunOptions) (*Report, error) {
-	network, err := CreateNetwork(ctx, options.buildSpecification(), options.Options)
+	openNetwork := CreateNetwork
+	if options.ContinuesNetwork {
+		openNetwork = continueNetwork
+	}
+	network, err := openNetwork(ctx, options.buildSpecification(), options.Options)
 	if err != nil {
 		return nil, err
 	}
@@ -233,7 +244,7 @@ func (r *runner) summarizeValidators() {
 func (r *runner) buildNodeInput(v *validator) checker.NodeInput {
 	input := checker.NodeInput{Index: v.index, Home: v.home, Genesis: r.network.Genesis, FromHeight: r.firstSummarizedHeight}
 	if v.index == 0 || v.index == r.Scenario.Validators-1 {
-		input.ScanState, input.FromHeight = true, 0
+		input.ScanState, input.FromHeight = !r.SkipsStateScan, 0
 	}
 	return input
 }
@@ -242,6 +253,9 @@ func (r *runner) buildNodeInput(v *validator) checker.NodeInput {
 func (r *runner) enableModel(config *checker.Config) {
 	config.BalancesPath = r.network.manifest.BalancesPath
 	config.FillerBalances = mergeFiller(r.network.manifest.FillerCount, entryfile.IterateSlice(nil))
+	if r.SkipsStateScan { // Only their sum matters then, and billions of them take minutes to generate.
+		config.FillerBalances = entryfile.IterateSlice([]trie.Entry{{Value: codec.Encode(protocol.NewAmount(r.network.manifest.FillerCount))}})
+	}
 }
 
 func (r *runner) checkStoppedNetwork(ctx context.Context) error {
