@@ -32,11 +32,12 @@ var (
 	blockCount    = flag.Int("blocks", 40, "number of measured blocks")
 	warmUpCount   = flag.Int("warm-up", 300_000, "number of transfers before the measured blocks")
 	isUniform     = flag.Bool("uniform", false, "draw accounts uniformly instead of by Zipf's law")
+	lateCount     = flag.Int("late", 0, "number of last segments that are executed one at a time, after all others together")
 	profilePath   = flag.String("cpuprofile", "", "`file` for a CPU profile")
 )
 
 func main() {
-	if flag.Parse(); *directory == "" || min(*accountCount, *blockCount, *segmentCount) < 1 || *transferCount < *segmentCount {
+	if flag.Parse(); *directory == "" || min(*accountCount, *blockCount, *segmentCount, *lateCount+1) < 1 || *transferCount < *segmentCount {
 		log.Fatal("-directory is required, counts must be positive, and -transfers must be at least -segments")
 	}
 	if err := runBenchmark(); err != nil {
@@ -108,7 +109,7 @@ func (p *phase) measure(work func()) {
 	p.cpuTime, p.allocatedSize = p.cpuTime+endCPUTime-startCPUTime, p.allocatedSize+endSize-startSize
 }
 
-type measurement struct{ total, generation, prefetch, execution, commit phase }
+type measurement struct{ total, generation, prefetch, early, execution, commit phase }
 
 func (m *measurement) commitBlock(network *network) (err error) {
 	var segments []protocol.Transactions
@@ -124,6 +125,11 @@ func (m *measurement) commitBlock(network *network) (err error) {
 	})
 	parent := network.Head()
 	input := rules.Input{TimeMs: parent.Header.TimeMs + 1000, NextVersion: parent.System.Version, Transactions: slices.Concat(segments...)}
+	m.early.measure(func() {
+		for start, end := 0, max(1, len(segments)-*lateCount); end < len(segments); start, end = end, end+1 {
+			network.ExecuteAhead(parent, input.TimeMs, slices.Concat(segments[start:end]...), start == 0)
+		}
+	})
 	var executed *chain.Executed
 	if m.execution.measure(func() { executed, err = network.Execute(parent, input) }); err != nil {
 		return err
@@ -136,9 +142,9 @@ func (m *measurement) commitBlock(network *network) (err error) {
 
 func (m *measurement) printReport(lastHash protocol.Hash) {
 	count := float64(*blockCount * *transferCount)
-	for index, p := range []phase{m.prefetch, m.execution, m.commit} {
+	for index, p := range []phase{m.prefetch, m.early, m.execution, m.commit} {
 		slices.Sort(p.wallTimes)
-		fmt.Printf("%s %.1f ms, %.2f µs, %.0f B; ", []string{"prefetch", "execution", "commit"}[index],
+		fmt.Printf("%s %.1f ms, %.2f µs, %.0f B; ", []string{"prefetch", "early", "execution", "commit"}[index],
 			p.wallTimes[len(p.wallTimes)/2].Seconds()*1e3, p.cpuTime.Seconds()*1e6/count, float64(p.allocatedSize)/count)
 	}
 	fmt.Printf("total %.2f µs of CPU per transfer; last block %.8s\n", (m.total.cpuTime-m.generation.cpuTime).Seconds()*1e6/count, lastHash)

@@ -7,7 +7,6 @@ package dissemination
 import (
 	"log/slog"
 
-	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
@@ -29,9 +28,4 @@ type Config struct {
 	Verifier *sigverify.Verifier
 	Limits   Limits
 	Logger   *slog.Logger
-}
-
-// canInclude reports whether the rules allow transaction in a child of parent with time timeMs.
-func (c *Config) canInclude(parent *chain.Head, transaction *protocol.Transaction, timeMs uint64) bool {
-	return c.Chain.Registry().Check(parent.System, transaction) == nil && rules.CheckExpiry(transaction.ID(), timeMs) == nil
 }

@@ -54,7 +54,7 @@ func (f *Forwarder) AdoptTransactions(sender *peers.Peer, batch sigverify.Hinted
 		return nil
 	}
 	batch = slices.DeleteFunc(slices.Clone(batch), func(entry sigverify.Hinted) bool {
-		return !f.config.canInclude(head, entry.Transaction, max(wallTimeMs, head.Header.TimeMs+1))
+		return !f.config.Chain.CanInclude(head, max(wallTimeMs, head.Header.TimeMs+1), entry.Transaction)
 	})
 	transactions, hints := batch.Unzip()
 	units := flowcontrol.CountUnits(transactions...)

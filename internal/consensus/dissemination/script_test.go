@@ -84,6 +84,9 @@ func describeValue(value any) string {
 		return describeValue(value.Payload)
 	case ContentsKnown:
 		return fmt.Sprintf("count=%d", len(value.Transactions))
+	case PrefixExtended:
+		transactions, _ := value.Payload.AssembleTransactions()
+		return fmt.Sprintf("count=%d first=%t", len(transactions), value.IsFirst)
 	case OutlineReady:
 		return describeValue(value.Payload)
 	case Planned:
@@ -211,7 +214,8 @@ func TestAssemblerScripts(t *testing.T) {
 					n.RecordEffects(assembler.AnnounceArrival(uint64(a.GetInt("network-height"))))
 				}
 			},
-			"pull-body": func(consensustest.Arguments) { n.RecordEffects(assembler.PullCertifiedBody(n.Now)) },
+			"advance-prefix": func(consensustest.Arguments) { n.RecordEffects(assembler.AdvancePrefix(n.Now, 0)) },
+			"pull-body":      func(consensustest.Arguments) { n.RecordEffects(assembler.PullCertifiedBody(n.Now)) },
 			"body": func(a consensustest.Arguments) {
 				n.RecordEffects(assembler.HandleBody(wire.Body{Block: n.GetBlock(a.GetString("block")).Block()}))
 			},

@@ -22,8 +22,10 @@ const (
 	// StageSignatures and StagePrefetch are measured per segment.
 	StageSignatures Stage = "signatures"
 	StagePrefetch   Stage = "prefetch"
-	StageExecution  Stage = "execution"
-	StageHashing    Stage = "hashing"
+	// StageEarlyExecution is the execution and hashing of segments before their block is complete.
+	StageEarlyExecution Stage = "early_execution"
+	StageExecution      Stage = "execution"
+	StageHashing        Stage = "hashing"
 	// StageVoteSync is the fsync of the signing record.
 	StageVoteSync Stage = "vote_fsync"
 	// StagePrevote and StagePrecommit run from the own vote until its certificate.

@@ -34,6 +34,7 @@ type Chain struct {
 	head  *Head
 
 	latestResults atomic.Pointer[Results]
+	latestPrefix  atomic.Pointer[prefix]
 }
 
 // Open resumes from the store's checkpoint and replays the later blocks of log,
@@ -101,6 +102,7 @@ func (c *Chain) advanceHead(executed *Executed, certified protocol.CertifiedHead
 		return nil, fmt.Errorf("apply height %d to the state: %w", executed.Header.Height, err)
 	}
 	executed.update = nil
+	c.latestPrefix.Store(nil)
 	c.head = &Head{CertifiedHeader: &certified, Hash: executed.Hash, System: executed.System}
 	return c.head, nil
 }

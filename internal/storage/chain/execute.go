@@ -28,6 +28,13 @@ type Executed struct {
 	*rules.Execution
 	Transactions protocol.Transactions
 	Hash         protocol.Hash
+	stagedChanges
+	// EarlyCount transactions were executed by ExecuteAhead, and not again.
+	EarlyCount int
+}
+
+// stagedChanges is the uncommitted state after some transactions.
+type stagedChanges struct {
 	// Violation is nil unless the execution creates or destroys money, which forbids a vote for the block.
 	Violation *conservation.Violation
 	// RulesDuration and HashingDuration are reported as metrics.
@@ -50,50 +57,60 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, er
 		return nil, ErrStaleParent
 	}
 	input.Parent = parent.Header
-	batch := view.NewBatch()
-	defer batch.Release()
-	auditor := conservation.NewAuditor(batch, input.Transactions, 0)
-	err = parallel.RunTasks(isLarge(input), func() (err error) {
-		executed, err = c.executeAudited(parent, batch, auditor, input)
+	start := c.latestPrefix.Load().findUsable(parent, input)
+	if start == nil {
+		if start, err = c.newEmptyPrefix(parent, view, input.TimeMs); err != nil {
+			return nil, err
+		}
+	}
+	executed = &Executed{Transactions: input.Transactions, EarlyCount: start.execution.Len()}
+	// The replay check uses a core that the serial phases of the rules leave idle.
+	err = parallel.RunTasks(isLarge(input.Transactions), func() error {
+		return c.checkReplayProtection(input, executed.EarlyCount)
+	}, func() (err error) {
+		executed.stagedChanges, err = start.stageChanges(input.Transactions[executed.EarlyCount:], func(reader rules.StateReader) (_ *rules.Changes, err error) {
+			if executed.Execution, err = start.execution.Finish(reader, input); err != nil {
+				return nil, err
+			}
+			c.latestResults.Store(&Results{List: executed.Results, Tree: executed.ReceiptsTree})
+			return &executed.Changes, nil
+		})
 		return err
-	}, func() error {
+	})
+	if err != nil {
+		return nil, err
+	}
+	executed.Header.StateRoot = executed.update.Root()
+	executed.Hash = executed.Header.ComputeHash()
+	return executed, nil
+}
+
+func isLarge(transactions protocol.Transactions) bool { return len(transactions) >= minConcurrentCount }
+
+// stageChanges calls execute, which executes transactions after p, and then stages and audits the changes.
+func (p *prefix) stageChanges(transactions protocol.Transactions, execute func(rules.StateReader) (*rules.Changes, error)) (staged stagedChanges, err error) {
+	startedAt, batch := time.Now(), p.view.NewBatch()
+	defer batch.Release()
+	auditor := conservation.NewAuditor(batch, transactions, p.execution.Len())
+	executeAndStage := func() error {
+		changes, err := execute(auditor)
+		if staged.RulesDuration = time.Since(startedAt); err != nil {
+			return err
+		}
+		return parallel.RunTasks(isLarge(transactions), func() (err error) {
+			staged.update, err = batch.Stage(changes.Writes)
+			return err
+		}, func() error {
+			staged.Violation = auditor.CheckChanges(p.parent.System, changes)
+			return nil
+		})
+	}
+	err = parallel.RunTasks(isLarge(transactions), executeAndStage, func() error {
 		auditor.Prepare()
 		return nil
 	})
-	return executed, err
-}
-
-func isLarge(input rules.Input) bool { return len(input.Transactions) >= minConcurrentCount }
-
-func (c *Chain) executeAudited(parent *Head, batch *state.Batch, auditor *conservation.Auditor, input rules.Input) (*Executed, error) {
-	startedAt := time.Now()
-	var execution *rules.Execution
-	// The replay check uses the core that the serial phases of the rules leave idle.
-	err := parallel.RunTasks(isLarge(input), func() error {
-		return c.checkReplayProtection(input, parent.Header.Height+1)
-	}, func() (err error) {
-		execution, err = c.registry.Execute(parent.System, auditor, input)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	c.latestResults.Store(&Results{List: execution.Results, Tree: execution.ReceiptsTree})
-	executedAt := time.Now()
-	executed := &Executed{Execution: execution, Transactions: input.Transactions, RulesDuration: executedAt.Sub(startedAt)}
-	err = parallel.RunTasks(isLarge(input), func() (err error) {
-		executed.update, err = batch.Stage(execution.Writes)
-		return err
-	}, func() error {
-		executed.Violation = auditor.CheckChanges(parent.System, &execution.Changes)
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	execution.Header.StateRoot = executed.update.Root()
-	executed.Hash, executed.HashingDuration = execution.Header.ComputeHash(), time.Since(executedAt)
-	return executed, nil
+	staged.HashingDuration = time.Since(startedAt) - staged.RulesDuration
+	return staged, err
 }
 
 // Results is a block's results with their Merkle tree.
@@ -129,10 +146,10 @@ func (c *Chain) Validate(parent *Head, block *protocol.Block) (*Executed, error)
 	return executed, err
 }
 
-// checkReplayProtection ignores index entries from height onward, which exist
+// checkReplayProtection ignores index entries above the parent, which exist
 // when a block is replayed after a crash. It checks expiry first, because only
-// unexpired IDs are indexed in memory.
-func (c *Chain) checkReplayProtection(input rules.Input, height uint64) error {
+// unexpired IDs are indexed in memory. The first eligibleCount have passed FindEligible.
+func (c *Chain) checkReplayProtection(input rules.Input, eligibleCount int) error {
 	digests := hashset.New(len(input.Transactions))
 	for _, transaction := range input.Transactions {
 		if err := rules.CheckExpiry(transaction.ID(), input.TimeMs); err != nil {
@@ -142,9 +159,9 @@ func (c *Chain) checkReplayProtection(input rules.Input, height uint64) error {
 			return fmt.Errorf("%w: transaction %s occurs twice", rules.ErrInvalidBlock, transaction.ID())
 		}
 	}
-	executed, err := c.log.FindExecuted(input.Transactions, height)
+	executed, err := c.log.FindExecuted(input.Transactions[eligibleCount:], input.Parent.Height+1)
 	if len(executed) > 0 {
-		return fmt.Errorf("%w: transaction %s is already committed", rules.ErrInvalidBlock, input.Transactions[executed[0]].ID())
+		return fmt.Errorf("%w: transaction %s is already committed", rules.ErrInvalidBlock, input.Transactions[eligibleCount+executed[0]].ID())
 	}
 	return err
 }

@@ -82,7 +82,7 @@ func (b *Batch) Stage(writes []trie.Entry) (*Update, error) {
 	}
 	update.writeCount = len(writes)
 	if previous := b.view.staged; previous != nil {
-		update.base, update.previous = previous.base, previous
+		update.base, update.previous = previous.base, b.view
 		update.pageCount, update.writeCount = update.pageCount+previous.pageCount, update.writeCount+previous.writeCount
 	}
 	return update, nil

@@ -82,3 +82,17 @@ func TestBatchReadsButDoesNotWriteARepeatedKey(t *testing.T) {
 		requireNoPins(t, store)
 	}
 }
+
+func TestStagedViewsReadNoLeafTwice(t *testing.T) {
+	contents, keys := newBalances(20_000, 1)
+	store, random := openTestStore(t, importModel(t, contents), Options{HasManualCheckpoints: true}), newGenerator(1)
+	view, update := store.latest, stageThroughBatch(t, store.latest, contents, keys, nil)
+	expectedCount := store.GetStatistics().ReadPageCount
+	for range 4 {
+		update = stageThroughBatch(t, view, contents, keys, random.drawBalanceWrites(contents, 100))
+		view = update.View()
+	}
+	require.NoError(t, store.Commit(update))
+	stageThroughBatch(t, store.latest, contents, keys, nil)
+	require.Equal(t, expectedCount, store.GetStatistics().ReadPageCount)
+}

@@ -25,6 +25,15 @@ type leafChange struct {
 	deltaSize, hashesStart, hashesEnd uint16
 }
 
+func (c *leafChange) getDataSize() uint16 { return c.deltaSize + c.hashesEnd - c.hashesStart }
+
+// applyTo changes leaf in place. data starts with the data of c.
+func (c *leafChange) applyTo(leaf *node, data []byte) {
+	leaf.applyOwnDelta(data[:c.deltaSize])
+	leaf.hashes = leaf.hashes[:computeSegmentHashesSize(len(leaf.contents))]
+	copy(leaf.hashes[c.hashesStart:], data[c.deltaSize:c.getDataSize()])
+}
+
 func (l *leafChanges) addChange(previous *pinnedNode, key cacheKey, delta leafDelta, hashes []byte) {
 	isEqualAt := func(offset int) bool {
 		return offset < len(previous.hashes) && bytes.Equal(hashes[offset:][:protocol.HashSize], previous.hashes[offset:][:protocol.HashSize])
@@ -56,14 +65,12 @@ func (c *nodeCache) applyChanges(batch leafChanges, leaves *[maxWalkKeyCount]pin
 		if ahead := index + prefetchDistance; ahead < len(batch.changes) && leaves[ahead].frame != 0 {
 			batch.changes[ahead].prefetchChangedBytes(&leaves[ahead].node)
 		}
-		leaf, size := &leaves[index], change.deltaSize+change.hashesEnd-change.hashesStart
+		leaf := &leaves[index]
 		if leaf.frame != 0 {
-			leaf.applyOwnDelta(batch.data[:change.deltaSize])
-			leaf.hashes = leaf.hashes[:computeSegmentHashesSize(len(leaf.contents))]
-			copy(leaf.hashes[change.hashesStart:], batch.data[change.deltaSize:size])
+			change.applyTo(&leaf.node, batch.data)
 			leaf.key, leaf.shouldInsert = change.key, true
 		}
-		taken[index], batch.data = leaf, batch.data[size:]
+		taken[index], batch.data = leaf, batch.data[change.getDataSize():]
 	}
 	c.unpinNodes(taken[:len(batch.changes)])
 }
@@ -100,7 +107,7 @@ func (c *leafChange) prefetchChangedBytes(leaf *node) {
 func (s *Store) updateLeafCache(update *Update) {
 	const minBatchesPerWorker = 8
 	if update.previous != nil {
-		s.updateLeafCache(update.previous)
+		s.updateLeafCache(update.previous.staged)
 	}
 	s.pages.leaves.removeKeys(update.replacedLeaves)
 	_ = parallel.ForEachRange(len(update.changedLeaves), minBatchesPerWorker, func(start, end int) error {

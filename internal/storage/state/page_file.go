@@ -51,11 +51,14 @@ type nodeReader struct {
 	pages *pageFile
 	// isScanning keeps read nodes out of the caches.
 	isScanning bool
-	batches    [][]pendingNode
+	// staged is nil unless the nodes belong to an uncommitted update.
+	staged  *changeIndex
+	batches [][]pendingNode
 
-	selected []*pinnedNode
-	missing  []*pendingNode
-	requests []vfs.Request
+	committed []pinnedNode
+	selected  []*pinnedNode
+	missing   []*pendingNode
+	requests  []vfs.Request
 	// overlaid holds the missing branches whose first page has an overlay, and lastOverlays those overlays.
 	overlaid     []overlaidBranch
 	lastOverlays []byte
@@ -74,6 +77,9 @@ func (r *nodeReader) loadNodes(nodes []pendingNode) error {
 	}
 	if !r.pages.bypassesCaches {
 		r.applyToCaches(nodes, (*pendingNode).isMissing, (*nodeCache).pinCached)
+	}
+	if r.staged != nil {
+		r.restoreStagedLeaves(nodes)
 	}
 	r.missing = r.missing[:0]
 	for index := range nodes {

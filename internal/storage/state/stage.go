@@ -14,8 +14,8 @@ import (
 // is released, and may simply be dropped.
 type Update struct {
 	base *View
-	// previous is the update on whose view this one is staged, or nil.
-	previous *Update
+	// previous is the uncommitted view on which the update is staged, or nil.
+	previous *View
 	root     subtree
 	// pageCount and writeCount are what committing adds to the backlog.
 	pageCount, writeCount int
@@ -31,7 +31,11 @@ func (u *Update) Root() protocol.Hash { return u.root.computeHash() }
 // staged. Committing their update commits this one too. The view is not released. It may be used
 // only while the committed view below it is acquired.
 func (u *Update) View() *View {
-	return &View{store: u.base.store, height: u.base.height, root: u.root, staged: u}
+	var earlierChanges *changeIndex
+	if u.previous != nil {
+		earlierChanges = u.previous.stagedChanges
+	}
+	return &View{store: u.base.store, height: u.base.height, root: u.root, staged: u, stagedChanges: newChangeIndex(earlierChanges, u.changedLeaves)}
 }
 
 // Stage computes the state after writes, which have unique keys in any order. An
@@ -77,7 +81,7 @@ func newStager(view *View, workerCount int) *stager {
 	store := view.store
 	return &stager{
 		packer: packer{
-			reader: nodeReader{pages: &store.pages}, maxChildCount: store.options.maxChildCount,
+			reader: nodeReader{pages: &store.pages, staged: view.stagedChanges}, maxChildCount: store.options.maxChildCount,
 			height: view.height + 1, checkpointHeight: store.durable.Load().height,
 		},
 		view:              view,

@@ -15,8 +15,9 @@ type View struct {
 	store  *Store
 	height uint64
 	root   subtree
-	// staged is nil unless the view is the result of Update.View.
-	staged *Update
+	// staged and stagedChanges are nil unless the view is the result of Update.View.
+	staged        *Update
+	stagedChanges *changeIndex
 	// cacheUpdate ends when the leaf cache reflects the view. Earlier reads would miss.
 	cacheUpdate sync.WaitGroup
 	// referenceCount is guarded by store.viewMutex.

@@ -53,7 +53,7 @@ var idleWalkers = sync.Pool{New: func() any { return new(walker) }}
 func (v *View) walkPaths(entries []trie.Entry) (*walker, error) {
 	v.cacheUpdate.Wait()
 	w, _ := idleWalkers.Get().(*walker)
-	w.pages, w.entries, w.tiers = &v.store.pages, entries, w.tiers[:0]
+	w.pages, w.staged, w.entries, w.tiers = &v.store.pages, v.stagedChanges, entries, w.tiers[:0]
 	parents := tier{
 		nodes:  []pendingNode{{child: child{reference: reference{level: 1}}, pinnedNode: pinnedNode{node: *v.root.branch}}},
 		visits: []visit{{entryEnd: len(entries)}},
@@ -73,7 +73,7 @@ func (v *View) walkPaths(entries []trie.Entry) (*walker, error) {
 
 func (w *walker) release() {
 	w.releaseNodes()
-	w.entries = nil
+	w.staged, w.entries = nil, nil
 	idleWalkers.Put(w)
 }
 

@@ -1,0 +1,115 @@
+package chain
+
+import (
+	"slices"
+
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/protocol"
+)
+
+// prefix is the expected start of a block, executed and staged before the block is known.
+// It is a cache: Execute gives the same result without it.
+type prefix struct {
+	// previous is nil in the empty prefix. transactions follow those of previous.
+	previous     *prefix
+	parent       *Head
+	transactions protocol.Transactions
+
+	// The remaining fields may be read once done is closed. execution is nil after a failure.
+	done      chan struct{}
+	execution *rules.Prefix
+	view      *state.View
+}
+
+func (c *Chain) newEmptyPrefix(parent *Head, view *state.View, timeMs uint64) (empty *prefix, err error) {
+	empty = &prefix{parent: parent, view: view, done: make(chan struct{})}
+	close(empty.done)
+	empty.execution, err = c.registry.BeginBlock(parent.System, parent.Header, timeMs)
+	return empty, err
+}
+
+// ExecuteAhead speeds up the execution of a child of parent that starts with the eligible ones
+// of transactions and has a time near timeMs. Unless isFirst, they follow those of the previous
+// call, which must have returned. It ignores errors, which Execute reports.
+func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.Transactions, isFirst bool) {
+	head, view := c.AcquireView()
+	defer view.Release()
+	previous := c.latestPrefix.Load()
+	if isFirst {
+		previous, _ = c.newEmptyPrefix(parent, view, timeMs)
+	}
+	if head != parent || previous == nil || previous.parent != parent || previous.execution == nil {
+		return
+	}
+	positions, err := c.FindEligible(parent, timeMs, transactions)
+	next := &prefix{previous: previous, parent: parent, transactions: make(protocol.Transactions, len(positions)), done: make(chan struct{})}
+	defer close(next.done)
+	for index, position := range positions {
+		next.transactions[index] = transactions[position]
+	}
+	if !c.publishPrefix(next) || err != nil {
+		return
+	}
+	var extended *rules.Prefix
+	staged, err := previous.stageChanges(next.transactions, func(reader rules.StateReader) (changes *rules.Changes, err error) {
+		extended, changes, err = previous.execution.Extend(reader, next.transactions)
+		return changes, err
+	})
+	if err == nil && staged.Violation == nil {
+		next.execution, next.view = extended, staged.update.View()
+	}
+}
+
+// publishPrefix refuses the prefix of an earlier height, which could replace that of the current one.
+func (c *Chain) publishPrefix(published *prefix) (isPublished bool) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if c.head == published.parent {
+		c.latestPrefix.Store(published)
+	}
+	return c.head == published.parent
+}
+
+// FindEligible returns the positions of the transactions that a child of parent with time timeMs may hold.
+func (c *Chain) FindEligible(parent *Head, timeMs uint64, transactions protocol.Transactions) ([]int, error) {
+	valid, positions := make(protocol.Transactions, 0, len(transactions)), make([]int, 0, len(transactions))
+	for position, transaction := range transactions {
+		if c.CanInclude(parent, timeMs, transaction) {
+			valid, positions = append(valid, transaction), append(positions, position)
+		}
+	}
+	committed, err := c.log.FindExecuted(valid, parent.Header.Height+1)
+	for _, index := range committed {
+		positions[index] = -1
+	}
+	return slices.DeleteFunc(positions, func(position int) bool { return position < 0 }), err
+}
+
+// CanInclude is the part of FindEligible that needs no lookup in the block log.
+func (c *Chain) CanInclude(parent *Head, timeMs uint64, transaction *protocol.Transaction) bool {
+	return c.registry.Check(parent.System, transaction) == nil && rules.CheckExpiry(transaction.ID(), timeMs) == nil
+}
+
+// findUsable returns the longest of p and its predecessors with which input starts, or nil.
+// It waits for a running execution only if input has its transactions. p may be nil.
+func (p *prefix) findUsable(parent *Head, input rules.Input) *prefix {
+	if p == nil || p.parent != parent {
+		return nil
+	}
+	usable := p.previous.findUsable(parent, input)
+	if usable != p.previous || usable != nil && !startsWith(input.Transactions[usable.execution.Len():], p.transactions) {
+		return usable
+	}
+	if <-p.done; p.execution == nil || !p.execution.IsValidAt(input.TimeMs) {
+		return usable
+	}
+	return p
+}
+
+// startsWith ignores signatures, on which no result depends.
+func startsWith(transactions, start protocol.Transactions) bool {
+	return slices.EqualFunc(transactions[:min(len(start), len(transactions))], start, func(a, b *protocol.Transaction) bool {
+		return a == b || a.ID() == b.ID()
+	})
+}
