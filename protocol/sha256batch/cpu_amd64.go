@@ -2,6 +2,13 @@
 
 package sha256batch
 
-import "golang.org/x/sys/cpu"
+import (
+	"github.com/klauspost/cpuid/v2"
+	"golang.org/x/sys/cpu"
+)
 
-var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasBMI2
+var (
+	hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasBMI2
+	// Package cpu follows GODEBUG, but does not report this feature.
+	hasSHAExtensions = cpuid.CPU.Has(cpuid.SHA)
+)

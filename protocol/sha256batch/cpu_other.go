@@ -2,7 +2,9 @@
 
 package sha256batch
 
-const hasAVX512 = false
+const hasAVX512, hasSHAExtensions = false, false
+
+func hashShort(*[32]byte, *byte, int, byte) { panic("hashShort requires AVX-512") }
 
 func hashLanes(*[laneCount]*[32]byte, *[laneCount]*byte, *[laneCount]int32, byte, int) {
 	panic("hashLanes requires AVX-512")

@@ -9,3 +9,8 @@ package sha256batch
 //
 //go:noescape
 func hashLanes(digests *[16]*[32]byte, messages *[16]*byte, lengths *[16]int32, prefix byte, blockCount int)
+
+// hashShort hashes prefix followed by message, and pads them in registers. It reads no byte outside message.
+//
+//go:noescape
+func hashShort(digest *[32]byte, message *byte, length int, prefix byte)

@@ -2315,3 +2315,240 @@ DATA sha256RoundConstants<>+488(SB)/8, $0x00000000a4506ceb
 DATA sha256RoundConstants<>+496(SB)/8, $0x00000000bef9a3f7
 DATA sha256RoundConstants<>+504(SB)/8, $0x00000000c67178f2
 GLOBL sha256RoundConstants<>(SB), RODATA|NOPTR, $512
+
+// func hashShort(digest *[32]byte, message *byte, length int, prefix byte)
+// Requires: AVX, AVX512BW, AVX512VL, BMI2, CMOV, SHA
+TEXT ·hashShort(SB), $0-25
+	VMOVDQU initialABEF<>+0(SB), X1
+	VMOVDQU initialCDGH<>+0(SB), X2
+	VMOVDQU sha256ByteSwap<>+0(SB), X6
+	MOVBLZX prefix+24(FP), AX
+	VMOVD   AX, X7
+	MOVQ    message+8(FP), AX
+	MOVQ    length+16(FP), CX
+	DECQ    AX
+	INCQ    CX
+	MOVQ    $-2, DX
+	IMUL3Q  $0x08, CX, BX
+	VMOVD   BX, X8
+	VPSLLDQ $0x0c, X8, X8
+
+nextBlock:
+	// paddingMask has the bit of the byte after the message, if that is in this block.
+	XORQ       DI, DI
+	MOVQ       $+1, BX
+	SHLXQ      CX, BX, BX
+	CMPQ       CX, $0x40
+	CMOVQCC    DI, BX
+	LEAQ       -1(BX), SI
+	ANDQ       DX, SI
+	TESTQ      CX, CX
+	CMOVQMI    DI, SI
+	KMOVQ      SI, K1
+	KMOVQ      BX, K2
+	VMOVDQU8.Z (AX), K1, X9
+	VMOVDQU8   paddingBytes<>+0(SB), K2, X9
+	VPOR       X7, X9, X9
+	VPSHUFB    X6, X9, X9
+	KSHIFTRQ   $0x10, K1, K1
+	KSHIFTRQ   $0x10, K2, K2
+	VMOVDQU8.Z 16(AX), K1, X10
+	VMOVDQU8   paddingBytes<>+0(SB), K2, X10
+	VPSHUFB    X6, X10, X10
+	KSHIFTRQ   $0x10, K1, K1
+	KSHIFTRQ   $0x10, K2, K2
+	VMOVDQU8.Z 32(AX), K1, X11
+	VMOVDQU8   paddingBytes<>+0(SB), K2, X11
+	VPSHUFB    X6, X11, X11
+	KSHIFTRQ   $0x10, K1, K1
+	KSHIFTRQ   $0x10, K2, K2
+	VMOVDQU8.Z 48(AX), K1, X12
+	VMOVDQU8   paddingBytes<>+0(SB), K2, X12
+	VPSHUFB    X6, X12, X12
+	KSHIFTRQ   $0x10, K1, K1
+	KSHIFTRQ   $0x10, K2, K2
+	CMPQ       CX, $0x38
+	JGE        rounds
+	VPOR       X8, X12, X12
+
+rounds:
+	VMOVDQA     X1, X3
+	VMOVDQA     X2, X4
+	VPADDD      packedRoundConstants<>+0(SB), X9, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X10, X9
+	VPALIGNR    $0x04, X11, X12, X5
+	VPADDD      X5, X9, X9
+	SHA256MSG2  X12, X9
+	VPADDD      packedRoundConstants<>+16(SB), X10, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X11, X10
+	VPALIGNR    $0x04, X12, X9, X5
+	VPADDD      X5, X10, X10
+	SHA256MSG2  X9, X10
+	VPADDD      packedRoundConstants<>+32(SB), X11, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X12, X11
+	VPALIGNR    $0x04, X9, X10, X5
+	VPADDD      X5, X11, X11
+	SHA256MSG2  X10, X11
+	VPADDD      packedRoundConstants<>+48(SB), X12, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X9, X12
+	VPALIGNR    $0x04, X10, X11, X5
+	VPADDD      X5, X12, X12
+	SHA256MSG2  X11, X12
+	VPADDD      packedRoundConstants<>+64(SB), X9, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X10, X9
+	VPALIGNR    $0x04, X11, X12, X5
+	VPADDD      X5, X9, X9
+	SHA256MSG2  X12, X9
+	VPADDD      packedRoundConstants<>+80(SB), X10, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X11, X10
+	VPALIGNR    $0x04, X12, X9, X5
+	VPADDD      X5, X10, X10
+	SHA256MSG2  X9, X10
+	VPADDD      packedRoundConstants<>+96(SB), X11, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X12, X11
+	VPALIGNR    $0x04, X9, X10, X5
+	VPADDD      X5, X11, X11
+	SHA256MSG2  X10, X11
+	VPADDD      packedRoundConstants<>+112(SB), X12, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X9, X12
+	VPALIGNR    $0x04, X10, X11, X5
+	VPADDD      X5, X12, X12
+	SHA256MSG2  X11, X12
+	VPADDD      packedRoundConstants<>+128(SB), X9, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X10, X9
+	VPALIGNR    $0x04, X11, X12, X5
+	VPADDD      X5, X9, X9
+	SHA256MSG2  X12, X9
+	VPADDD      packedRoundConstants<>+144(SB), X10, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X11, X10
+	VPALIGNR    $0x04, X12, X9, X5
+	VPADDD      X5, X10, X10
+	SHA256MSG2  X9, X10
+	VPADDD      packedRoundConstants<>+160(SB), X11, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X12, X11
+	VPALIGNR    $0x04, X9, X10, X5
+	VPADDD      X5, X11, X11
+	SHA256MSG2  X10, X11
+	VPADDD      packedRoundConstants<>+176(SB), X12, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X9, X12
+	VPALIGNR    $0x04, X10, X11, X5
+	VPADDD      X5, X12, X12
+	SHA256MSG2  X11, X12
+	VPADDD      packedRoundConstants<>+192(SB), X9, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	VPADDD      packedRoundConstants<>+208(SB), X10, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	VPADDD      packedRoundConstants<>+224(SB), X11, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	VPADDD      packedRoundConstants<>+240(SB), X12, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSRLDQ     $0x08, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	VPADDD      X3, X1, X1
+	VPADDD      X4, X2, X2
+	VPXOR       X7, X7, X7
+	MOVQ        $-1, DX
+	ADDQ        $0x40, AX
+	SUBQ        $0x40, CX
+	CMPQ        CX, $-8
+	JGE         nextBlock
+	MOVQ        digest+0(FP), AX
+	VPUNPCKHQDQ X1, X2, X5
+	VPSHUFB     byteReversal<>+0(SB), X5, X5
+	VMOVDQU     X5, (AX)
+	VPUNPCKLQDQ X1, X2, X5
+	VPSHUFB     byteReversal<>+0(SB), X5, X5
+	VMOVDQU     X5, 16(AX)
+	RET
+
+DATA initialABEF<>+0(SB)/8, $0x510e527f9b05688c
+DATA initialABEF<>+8(SB)/8, $0x6a09e667bb67ae85
+GLOBL initialABEF<>(SB), RODATA|NOPTR, $16
+
+DATA initialCDGH<>+0(SB)/8, $0x1f83d9ab5be0cd19
+DATA initialCDGH<>+8(SB)/8, $0x3c6ef372a54ff53a
+GLOBL initialCDGH<>(SB), RODATA|NOPTR, $16
+
+DATA paddingBytes<>+0(SB)/8, $0x8080808080808080
+DATA paddingBytes<>+8(SB)/8, $0x8080808080808080
+GLOBL paddingBytes<>(SB), RODATA|NOPTR, $16
+
+DATA packedRoundConstants<>+0(SB)/8, $0x71374491428a2f98
+DATA packedRoundConstants<>+8(SB)/8, $0xe9b5dba5b5c0fbcf
+DATA packedRoundConstants<>+16(SB)/8, $0x59f111f13956c25b
+DATA packedRoundConstants<>+24(SB)/8, $0xab1c5ed5923f82a4
+DATA packedRoundConstants<>+32(SB)/8, $0x12835b01d807aa98
+DATA packedRoundConstants<>+40(SB)/8, $0x550c7dc3243185be
+DATA packedRoundConstants<>+48(SB)/8, $0x80deb1fe72be5d74
+DATA packedRoundConstants<>+56(SB)/8, $0xc19bf1749bdc06a7
+DATA packedRoundConstants<>+64(SB)/8, $0xefbe4786e49b69c1
+DATA packedRoundConstants<>+72(SB)/8, $0x240ca1cc0fc19dc6
+DATA packedRoundConstants<>+80(SB)/8, $0x4a7484aa2de92c6f
+DATA packedRoundConstants<>+88(SB)/8, $0x76f988da5cb0a9dc
+DATA packedRoundConstants<>+96(SB)/8, $0xa831c66d983e5152
+DATA packedRoundConstants<>+104(SB)/8, $0xbf597fc7b00327c8
+DATA packedRoundConstants<>+112(SB)/8, $0xd5a79147c6e00bf3
+DATA packedRoundConstants<>+120(SB)/8, $0x1429296706ca6351
+DATA packedRoundConstants<>+128(SB)/8, $0x2e1b213827b70a85
+DATA packedRoundConstants<>+136(SB)/8, $0x53380d134d2c6dfc
+DATA packedRoundConstants<>+144(SB)/8, $0x766a0abb650a7354
+DATA packedRoundConstants<>+152(SB)/8, $0x92722c8581c2c92e
+DATA packedRoundConstants<>+160(SB)/8, $0xa81a664ba2bfe8a1
+DATA packedRoundConstants<>+168(SB)/8, $0xc76c51a3c24b8b70
+DATA packedRoundConstants<>+176(SB)/8, $0xd6990624d192e819
+DATA packedRoundConstants<>+184(SB)/8, $0x106aa070f40e3585
+DATA packedRoundConstants<>+192(SB)/8, $0x1e376c0819a4c116
+DATA packedRoundConstants<>+200(SB)/8, $0x34b0bcb52748774c
+DATA packedRoundConstants<>+208(SB)/8, $0x4ed8aa4a391c0cb3
+DATA packedRoundConstants<>+216(SB)/8, $0x682e6ff35b9cca4f
+DATA packedRoundConstants<>+224(SB)/8, $0x78a5636f748f82ee
+DATA packedRoundConstants<>+232(SB)/8, $0x8cc7020884c87814
+DATA packedRoundConstants<>+240(SB)/8, $0xa4506ceb90befffa
+DATA packedRoundConstants<>+248(SB)/8, $0xc67178f2bef9a3f7
+GLOBL packedRoundConstants<>(SB), RODATA|NOPTR, $256
+
+DATA byteReversal<>+0(SB)/8, $0x08090a0b0c0d0e0f
+DATA byteReversal<>+8(SB)/8, $0x0001020304050607
+GLOBL byteReversal<>(SB), RODATA|NOPTR, $16

@@ -13,10 +13,8 @@ import (
 
 const (
 	laneCount = 16
-	// The measured costs that select the faster path, as multiples of one block in crypto/sha256.
-	libraryCallCost, kernelCallCost, kernelBlockCost = 2, 4, 8
-	// minGroupSize is the fewest messages for which the kernel can be faster.
-	minGroupSize = (kernelCallCost + kernelBlockCost) / (libraryCallCost + 1)
+	// Above maxShortLength, the fixed cost of a call of crypto/sha256 is below a tenth of its time.
+	maxShortLength = 1024
 	// maxLaneLength bounds a kernel call, which cannot be preempted, at about 1 ms.
 	maxLaneLength = 256 << 10
 	// Messages share a kernel call with others of their size class: those with the same
@@ -25,7 +23,15 @@ const (
 	classCount      = 18
 )
 
-// usesVectors is set if the processor has the kernel's instructions and passes its self-test.
+// The lanes are faster than single hashes if on average minUsedLaneCount of them hold a message.
+var minUsedLaneCount = func() int {
+	if hasSHAExtensions {
+		return 9
+	}
+	return 3
+}()
+
+// usesVectors is set if the processor has the kernels' instructions and passes their self-test.
 var usesVectors = hasAVX512
 
 func init() { usesVectors = usesVectors && passesSelfTest() }
@@ -38,6 +44,14 @@ func DisableVectors() { usesVectors = false }
 
 // HashMessage returns the hash of one message.
 func HashMessage(prefix byte, message []byte) (digest [sha256.Size]byte) {
+	if !usesVectors || !hasSHAExtensions || len(message) == 0 || len(message) > maxShortLength {
+		return hashWithLibrary(prefix, message)
+	}
+	hashShort(&digest, &message[0], len(message), prefix)
+	return digest
+}
+
+func hashWithLibrary(prefix byte, message []byte) (digest [sha256.Size]byte) {
 	// Short inputs dominate, and a single call hashes them fastest.
 	var buffer [184]byte
 	if len(message) < len(buffer) {
@@ -53,7 +67,7 @@ func HashMessage(prefix byte, message []byte) (digest [sha256.Size]byte) {
 
 // HashMessages sets digests[i] to the hash of messages[i].
 func HashMessages[Digest ~[sha256.Size]byte](prefix byte, messages [][]byte, digests []Digest) {
-	if !usesVectors || len(messages) < minGroupSize {
+	if !usesVectors || len(messages) < minUsedLaneCount {
 		for index, message := range messages {
 			digests[index] = HashMessage(prefix, message)
 		}
@@ -120,13 +134,13 @@ func hashGroup[Digest ~[sha256.Size]byte](prefix byte, messages [][]byte, digest
 	var outputs [laneCount]*[sha256.Size]byte
 	var inputs [laneCount]*byte
 	var lengths [laneCount]int32
-	libraryCost, maxLength := 0, 0
+	totalBlockCount, maxLength := 0, 0
 	for lane, index := range indexes {
 		message := messages[index]
 		outputs[lane], inputs[lane], lengths[lane] = (*[sha256.Size]byte)(digests[index][:]), unsafe.SliceData(message), int32(len(message))
-		libraryCost, maxLength = libraryCost+libraryCallCost+countBlocks(len(message)), max(maxLength, len(message))
+		totalBlockCount, maxLength = totalBlockCount+countBlocks(len(message)), max(maxLength, len(message))
 	}
-	if !usesVectors || maxLength > maxLaneLength || libraryCost < kernelCallCost+kernelBlockCost*countBlocks(maxLength) {
+	if !usesVectors || maxLength > maxLaneLength || totalBlockCount < minUsedLaneCount*countBlocks(maxLength) {
 		for _, index := range indexes {
 			digests[index] = HashMessage(prefix, messages[index])
 		}
@@ -139,7 +153,7 @@ func hashGroup[Digest ~[sha256.Size]byte](prefix byte, messages [][]byte, digest
 	hashLanes(&outputs, &inputs, &lengths, prefix, countBlocks(maxLength))
 }
 
-// passesSelfTest compares the kernel with crypto/sha256 on both sides of each padding boundary.
+// passesSelfTest compares the kernels with crypto/sha256 on both sides of each padding boundary.
 func passesSelfTest() bool {
 	var data [256]byte
 	for index := range data {
@@ -151,5 +165,7 @@ func passesSelfTest() bool {
 	}
 	var digests [laneCount][sha256.Size]byte
 	hashGroup(0xa5, messages[:], digests[:], laneIndexes[:])
-	return slices.EqualFunc(messages[:], digests[:], func(message []byte, digest [sha256.Size]byte) bool { return HashMessage(0xa5, message) == digest })
+	return slices.EqualFunc(messages[:], digests[:], func(message []byte, digest [sha256.Size]byte) bool {
+		return hashWithLibrary(0xa5, message) == digest && HashMessage(0xa5, message) == digest
+	})
 }

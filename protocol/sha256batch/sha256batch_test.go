@@ -25,6 +25,9 @@ func requireLibraryHashes(t *testing.T, prefix byte, messages [][]byte) {
 	actual := make([]digest, len(messages))
 	HashMessages(prefix, messages, actual)
 	require.Equal(t, computeExpected(prefix, messages), actual)
+	for index, message := range messages {
+		require.Equal(t, actual[index], HashMessage(prefix, message), "length %d", len(message))
+	}
 }
 
 func TestSelfTestPassesWithAVX512(t *testing.T) { require.Equal(t, hasAVX512, UsesVectors()) }
@@ -38,6 +41,7 @@ func TestEveryLengthAndCountMatchesLibrary(t *testing.T) {
 		actual := make([]digest, len(messages))
 		HashFixed(byte(length), data, actual)
 		require.Equal(t, computeExpected(byte(length), messages), actual, "length %d", length)
+		require.Equal(t, actual[0], HashMessage(byte(length), messages[0]), "length %d", length)
 	}
 	for _, length := range []int{0, maxLaneLength, maxLaneLength + 1} {
 		requireLibraryHashes(t, 1, slices.Repeat([][]byte{make([]byte, length)}, laneCount))
@@ -75,6 +79,11 @@ func BenchmarkHashMessages(b *testing.B) {
 	defer func(original bool) { usesVectors = original }(usesVectors)
 	for _, length := range []int{49, 64, 141, 500, 16 << 10} {
 		messages, digests := slices.Collect(slices.Chunk(make([]byte, 64*length), length)), make([]digest, 64)
+		b.Run(fmt.Sprintf("length=%d/single", length), func(b *testing.B) {
+			for b.Loop() {
+				HashMessage(1, messages[0])
+			}
+		})
 		for _, usesVectors = range slices.Compact([]bool{false, hasAVX512}) {
 			b.Run(fmt.Sprintf("length=%d/vectors=%t", length, usesVectors), func(b *testing.B) {
 				for b.Loop() {

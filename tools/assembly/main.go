@@ -11,7 +11,7 @@ import (
 )
 
 var generators = map[string][]func(){
-	"sha256batch": {generateSHA256},
+	"sha256batch": {generateSHA256, generateShortSHA256},
 	"zip215":      {generateSHA512, generateMultiplyAdd, generateSquare, generateFillBuckets, generateSumBuckets},
 }
 

@@ -30,10 +30,9 @@ var sha256 = sha2{
 	bigSigma0: [3]U8{2, 13, 22}, bigSigma1: [3]U8{6, 11, 25}, sigma0: [3]U8{7, 18, 3}, sigma1: [3]U8{17, 19, 10},
 }
 
-// defineRoots defines one word of the fractional part of a root of each of the first count primes.
-func (h sha2) defineRoots(name string, degree, count int) Mem {
+// computeRoots returns one word of the fractional part of a root of each of the first count primes.
+func (h sha2) computeRoots(degree, count int) (words []uint64) {
 	bitCount := 8 * h.wordSize
-	var words []uint64
 	for prime := big.NewInt(2); len(words) < count; prime.Add(prime, big.NewInt(1)) {
 		if !prime.ProbablyPrime(0) {
 			continue
@@ -46,19 +45,23 @@ func (h sha2) defineRoots(name string, degree, count int) Mem {
 		}
 		words = append(words, root.Mod(root, new(big.Int).Lsh(big.NewInt(1), uint(bitCount))).Uint64())
 	}
-	return defineWords(h.name+name, words...)
+	return words
 }
 
 func (h sha2) loadInitialState() (state []Op) {
 	for index := range 8 {
-		state = append(state, emitInto(h.broadcast, h.defineRoots("InitialState", 2, 8).Offset(8*index)))
+		state = append(state, emitInto(h.broadcast, defineWords(h.name+"InitialState", h.computeRoots(2, 8)...).Offset(8*index)))
 	}
 	return state
 }
 
 // swapBytes converts between big-endian and little-endian words.
 func (h sha2) swapBytes(vector Op) Op {
-	return emitInto(VPSHUFB, defineVector(h.name+"ByteSwap", func(index int) int { return index%16 ^ (h.wordSize - 1) }), vector)
+	return emitInto(VPSHUFB, h.defineByteSwap(), vector)
+}
+
+func (h sha2) defineByteSwap() Mem {
+	return defineVector(h.name+"ByteSwap", func(index int) int { return index%16 ^ (h.wordSize - 1) })
 }
 
 // computeSigma combines two rotations of word with a third rotation or a shift.
@@ -70,7 +73,7 @@ func (h sha2) computeSigma(word Op, distances [3]U8, third instruction) Op {
 
 // runRounds overwrites state by the working variables after the last round, and destroys block.
 func (h sha2) runRounds(state, block []Op) {
-	roundConstants := h.defineRoots("RoundConstants", 3, h.roundCount)
+	roundConstants := defineWords(h.name+"RoundConstants", h.computeRoots(3, h.roundCount)...)
 	addTo := func(sum, addend Op) { h.add(addend, sum, sum) }
 	combineBits := func(table U8, words []Op) Op {
 		result := emitInto(VMOVDQA64, words[0])
