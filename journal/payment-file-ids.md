@@ -52,6 +52,22 @@ A key that is already canceled is not exported: release 4 canceled the unlabeled
 
 I meant to delete the markers entirely. But a restored copy of a release 3 directory lists later payments as unpaid, and their cancels succeed. One read of the next sequence marker remains for that case. The refund of marker deposits is gone: a release 3 run that was killed inside its claim leaves one smallest unit in each of its markers, unless release 3 or 4 runs once more.
 
+## What a second trial found
+
+With the real binaries of releases 3 and 4, three inputs were still paid twice, and two cancels exited with 0 for an ID that could still be paid.
+
+| Input | Cause | Change |
+|---|---|---|
+| Release 4 pays `--payment-id X`, then a file has the row `X` | Only single payments read release 4's key. | A file reads it for every row that it sends. |
+| `--label may` with a state directory elsewhere, then the same file with IDs | Only unlabeled results counted as evidence. | Labeled results count too. |
+| A migration from a state directory elsewhere, then the same file with IDs | The migration replaced the old results, the only evidence beside the file. | Its results keep release 4's columns. |
+| `CancelPayment` after release 4's key was canceled | It canceled that key again, which covers only the same contents. | It closes the ID's own key. |
+| A signer of a shared account runs `cancel --payment-id` without `--from` | It closed the ID of their own account. | `--from` is required. |
+
+Sampling release 4's keys would cost almost nothing, but unlike a missed new key, the ledger does not reject a missed old one. Each chunk is read while the earlier ones commit. In three alternating runs of 100,000 rows on a busy machine, the median rose from 4.1 s to 5.0 s, and the command's CPU time from 6.4 s to 8.2 s.
+
+Payment IDs were expected to halve the code. They removed about a fifth of `batch`, counting the migration, and little of `csvfile`. That package mostly reads number formats, currencies, titles and total rows, none of which served to identify a row.
+
 ## Approval on several machines
 
 An account with two signers needed both keys on one machine to pay a file. A transaction is valid for only five minutes, and people do not sign and submit within five minutes.
