@@ -48,6 +48,7 @@ type Approval struct {
 	indexes map[protocol.IdempotencyKey]int
 	proof   *client.ChainProof
 	assets  map[protocol.AssetID]protocol.Asset
+	sums    assetSums
 	// signatures has, for each signer, one for each row of each window, and last one of the digest.
 	signatures map[protocol.PublicKey][]protocol.Signature
 }
@@ -80,17 +81,18 @@ func (a *Approval) verifyContents() error {
 		return err
 	}
 	a.assets, a.indexes = chain.Assets, make(map[protocol.IdempotencyKey]int, len(a.rows))
-	assignKey, sums := newIDParser(), assetSums{}
+	a.sums = assetSums{}
+	assignKey := newIDParser()
 	for index := range a.rows {
 		row := &a.rows[index]
 		if err := cmp.Or(assignKey(row), row.transfer.To.Validate(), validateRow(*row, nil, a.Account)); err != nil {
 			return fmt.Errorf("line %d: %w", row.line, err)
 		} else if _, isProven := a.assets[row.transfer.Asset]; !isProven {
 			return fmt.Errorf("the chain proof lacks asset %d", row.transfer.Asset)
-		} else if _, isInRange := sums[row.transfer.Asset].Add(row.transfer.Amount); !isInRange {
+		} else if _, isInRange := a.sums[row.transfer.Asset].Add(row.transfer.Amount); !isInRange {
 			return fmt.Errorf("the sum of asset %d exceeds 128 bits", row.transfer.Asset)
 		}
-		sums.addTransfer(row.transfer)
+		a.sums.addTransfer(row.transfer)
 		a.indexes[row.key] = index
 	}
 	return nil
@@ -279,13 +281,10 @@ type ApprovalReport struct {
 func (a *Approval) Describe() ApprovalReport {
 	report := ApprovalReport{Digest: a.computeDigest(), Account: a.Account, ExpiryMs: a.ExpiryMs, Totals: map[string]string{}}
 	report.ValidFromMs = a.getFirstExpiry() - min(a.getFirstExpiry(), protocol.MaxValidityMs)
-	sums := assetSums{}
-	for index := range a.rows {
-		row := &a.rows[index]
-		sums.addTransfer(row.transfer)
+	for _, row := range a.rows {
 		report.Rows = append(report.Rows, row.describeContents(a.assets[row.transfer.Asset]))
 	}
-	for id, sum := range sums {
+	for id, sum := range a.sums {
 		report.Totals[a.assets[id].Code] = sum.FormatDecimal(a.assets[id].Scale)
 	}
 	return report

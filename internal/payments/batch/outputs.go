@@ -112,14 +112,8 @@ func (b *Batch) preserveForeignFile(path, digestPath string) error {
 }
 
 func (b *Batch) writeFile(path string, write func(io.Writer) error) error {
-	reader, writer := io.Pipe()
-	finished := make(chan struct{})
-	go func() {
-		defer close(finished)
-		buffered := bufio.NewWriterSize(writer, 1<<20)
-		writer.CloseWithError(errors.Join(write(buffered), buffered.Flush()))
-	}()
-	err := errors.Join(vfs.WriteStreamAtomically(b.options.FS, path, reader), reader.Close())
-	<-finished
-	return err
+	return vfs.WriteOutputAtomically(b.options.FS, path, func(output io.Writer) error {
+		buffered := bufio.NewWriterSize(output, 1<<20)
+		return errors.Join(write(buffered), buffered.Flush())
+	})
 }

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -65,10 +66,7 @@ func (b *Batch) waitForOutcomes(ctx context.Context, attempts []*attempt) (err e
 }
 
 func findLastExpiry(attempts []*attempt) (expiryMs uint64) {
-	for _, a := range attempts {
-		expiryMs = max(expiryMs, a.expiryMs)
-	}
-	return expiryMs
+	return slices.MaxFunc(attempts, func(a, b *attempt) int { return cmp.Compare(a.expiryMs, b.expiryMs) }).expiryMs
 }
 
 const consumedDetail = "a payment with this ID succeeded, and no listed node supplies its block: add an archive to --node"
@@ -98,7 +96,7 @@ func (b *Batch) resolveKeys(ctx context.Context, rows []*Row, buildOperation fun
 		case client.PaymentPaid:
 			row.closedKey = new(newOutcome(StatusPaidEarlier, resolution.Consumer.Receipt))
 		case client.PaymentConflict:
-			// ResolvePayments has decoded the body.
+			// VisitPayments has decoded the body.
 			paid, _ := payment.Decode(resolution.Consumer.Body)
 			row.closedKey = b.newConflict(row, newOutcome(StatusPaid, resolution.Consumer.Receipt), b.formatPayment(paid))
 		case client.PaymentConsumed:

@@ -3,7 +3,6 @@ package csvfile
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -199,17 +198,14 @@ func (p headerParser) readHeader(records recordReader) (header, error) {
 		}
 		if slices.ContainsFunc(current.cells, isAddress) && slices.ContainsFunc(current.cells, p.assets.isAmount) {
 			misplacedRow = fmt.Errorf("line %d has an address and an amount but is above the header row", current.line)
+		} else if err := current.checkSingleLine(); err != nil && misplacedRow == nil {
+			misplacedRow = &RowError{Line: current.line, Cause: err}
 		}
-		misplacedRow = cmp.Or(misplacedRow, current.checkSingleLine())
 		titleCells = append(titleCells, current.cells...)
 	}
 }
 
 func isAddress(cell string) bool {
-	// The length check spares most cells the cost of formatting an error.
-	if len(cell) < 2*protocol.HashSize {
-		return false
-	}
 	_, err := protocol.ParseAddress(cell)
 	return err == nil
 }

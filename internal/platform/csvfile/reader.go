@@ -34,7 +34,7 @@ type Options struct {
 
 // Row is one valid row.
 type Row struct {
-	// Line is the row's first line in the file, counted from 1.
+	// Line is counted from 1.
 	Line int
 	// ID is the text of Options.IDColumn.
 	ID string

@@ -26,7 +26,7 @@ type record struct {
 // checkSingleLine rejects a line break inside a cell, with which two stray quotes would hide a row.
 func (r record) checkSingleLine() error {
 	if bytes.ContainsAny(bytes.Trim(r.text, "\r\n"), "\r\n") {
-		return &RowError{Line: r.line, Cause: errors.New("a cell contains a line break: remove it, or the stray quote before it")}
+		return errors.New("a cell contains a line break: remove it, or the stray quote before it")
 	}
 	return nil
 }

@@ -60,13 +60,9 @@ func (t *table) readRow() (Row, error) {
 		if !slices.ContainsFunc(current.cells, isFilled) || slices.EqualFunc(current.cells, t.header.names, strings.EqualFold) {
 			continue
 		}
-		if err := current.checkSingleLine(); err != nil {
-			t.hasInvalidRow = true
-			return Row{}, err
-		}
 		var row Row
 		label := findTotalLabel(current.cells, t.header.getCell(current.cells, columnAddress))
-		if err = t.checkCellCount(current.cells); err == nil && label != nil {
+		if err = cmp.Or(current.checkSingleLine(), t.checkCellCount(current.cells)); err == nil && label != nil {
 			err = t.addTotalRow(current, label)
 		} else if err == nil {
 			row, err = t.addRow(current)

@@ -23,11 +23,19 @@ func WriteFileAtomically(fs FS, path string, data []byte) error {
 
 // WriteStreamAtomically is WriteFileAtomically for contents too large to hold in memory.
 func WriteStreamAtomically(fs FS, path string, contents io.Reader) error {
+	return WriteOutputAtomically(fs, path, func(output io.Writer) error {
+		_, err := io.Copy(output, contents)
+		return err
+	})
+}
+
+// WriteOutputAtomically is WriteFileAtomically for the output of write, which is not buffered.
+func WriteOutputAtomically(fs FS, path string, write func(io.Writer) error) error {
 	file, path, err := createReplacement(fs, path)
 	if err != nil {
 		return err
 	}
-	if _, err = io.Copy(io.NewOffsetWriter(file, 0), contents); err == nil {
+	if err = write(io.NewOffsetWriter(file, 0)); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
