@@ -97,7 +97,7 @@ func (b *benchmark) measureConnectedClients() {
 		for err == nil && response.GetOutcomes() == nil {
 			response, err = streams[index].Receive()
 		}
-		return cmp.Or(err, rpcDriver{benchmark: b}.verifyOutcomes(transfer, response.GetOutcomes()))
+		return cmp.Or(err, rpcDriver{benchmark: b}.verifyOutcomes(transfer, response.GetOutcomes(), 0))
 	})
 	fmt.Printf("# resident memory of the node: %d MiB\n", b.readNodeUsage().ResidentMemory()>>20)
 }

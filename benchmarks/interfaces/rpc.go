@@ -78,10 +78,30 @@ func (d rpcDriver) submitOne(transaction *protocol.Transaction) error {
 
 func (d rpcDriver) submitMany(transactions protocol.Transactions) error {
 	response, err := d.service.SubmitBatch(d.ctx, &nerovav1.SubmitBatchRequest{Transactions: listEncodings(transactions)})
-	return cmp.Or(err, d.verifyOutcomes(transactions, response.GetOutcomes()))
+	var answer batchResponse = response
+	for err == nil {
+		pendingIndexes := answer.GetPendingEntryIndexes()
+		if err := d.verifyOutcomes(transactions, answer.GetOutcomes(), len(pendingIndexes)); err != nil || len(pendingIndexes) == 0 {
+			return err
+		}
+		// The receipts of these entries did not fit the reply.
+		var pending protocol.Transactions
+		request := &nerovav1.WaitForReceiptsRequest{}
+		for _, index := range pendingIndexes {
+			pending, request.TransactionIds = append(pending, transactions[index]), append(request.TransactionIds, transactions[index].ID().String())
+		}
+		transactions = pending
+		answer, err = d.service.WaitForReceipts(d.ctx, request)
+	}
+	return err
 }
 
-func (d rpcDriver) verifyOutcomes(transactions protocol.Transactions, outcomes *nerovav1.Outcomes) error {
+type batchResponse interface {
+	GetOutcomes() *nerovav1.Outcomes
+	GetPendingEntryIndexes() []uint64
+}
+
+func (d rpcDriver) verifyOutcomes(transactions protocol.Transactions, outcomes *nerovav1.Outcomes, pendingCount int) error {
 	receiptCount := 0
 	for _, group := range outcomes.GetBlocks() {
 		block, err := d.decodeBlock(group.GetCertifiedHeader())
@@ -95,7 +115,7 @@ func (d rpcDriver) verifyOutcomes(transactions protocol.Transactions, outcomes *
 	if refusals := outcomes.GetRefusals(); len(refusals) > 0 {
 		return protocol.NewRefusal(protocol.RefusalCode(refusals[0].GetCode()), "%s", refusals[0].GetMessage())
 	}
-	return requireEqual("receipt count", len(transactions), receiptCount)
+	return requireEqual("receipt count", len(transactions)-pendingCount, receiptCount)
 }
 
 func (d rpcDriver) readBlocks(fromHeight, toHeight uint64) (transactionCount int, err error) {

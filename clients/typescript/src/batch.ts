@@ -1,10 +1,10 @@
 // Sends submissions to one node after another until each has its outcome.
 import { decodeBase64, type BlockReceipts, type NodeConnection, type Outcomes } from "./api.js";
-import type { CertifiedHeader, Header } from "./blocks.js";
-import { concatBytes, encodeUnsigned, equalBytes } from "./encoding.js";
+import type { Header } from "./blocks.js";
+import { concatBytes, encodeUnsigned } from "./encoding.js";
 import { ApiError, requireValid } from "./errors.js";
 import type { NodePool } from "./nodes.js";
-import { verifyReceipt } from "./receipt.js";
+import { RESULT_BYTES, verifyInclusion } from "./receipt.js";
 import type { Outcome, Submission } from "./submission.js";
 import { getExpiryMs } from "./transaction.js";
 
@@ -99,22 +99,24 @@ async function recordReceipts(
   submissions: Submission[],
 ): Promise<void> {
   const encodedHeader = decodeBase64(block.certified_header);
-  const { hash } = await pool.verifyHeader(node, encodedHeader);
-  // The certificate is verified once per block, not once per receipt.
-  const verifyHeader = ({ header }: CertifiedHeader) =>
-    requireValid(equalBytes(header.hash, hash), "receipt does not contain the verified header");
+  const header = await pool.verifyHeader(node, encodedHeader);
   for (const entry of block.receipts ?? []) {
     const submission = submissions[Number(entry.entry_index ?? 0)];
     requireValid(submission, `receipt has unknown entry_index ${Number(entry.entry_index)}`);
     const path = decodeBase64(entry.path);
+    const result = decodeBase64(entry.result);
+    requireValid(
+      result.length === RESULT_BYTES,
+      `result has ${result.length} bytes, expected ${RESULT_BYTES}`,
+    );
     const encoded = concatBytes(
-      decodeBase64(entry.result),
+      result,
       encodeUnsigned("index", entry.index ?? 0, 32),
       encodeUnsigned("path length", path.length / 32, 32),
       path,
       encodedHeader,
     );
-    const receipt = verifyReceipt(encoded, submission.transactionId, { verifyHeader });
+    const receipt = verifyInclusion(encoded, submission.transactionId, header);
     // Otherwise a retired set could certify a new transaction at one of its old heights.
     const validityMs = getExpiryMs(receipt.transactionId) - receipt.timeMs;
     requireValid(

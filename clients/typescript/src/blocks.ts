@@ -14,6 +14,7 @@ export interface CertifiedHeader {
   header: Header;
   /** Absent at height 0. */
   certificate?: ReturnType<typeof readCertificate>;
+  encoding: Uint8Array;
 }
 
 /** What a verifier trusts about a range of heights. */
@@ -76,8 +77,11 @@ function readCertificate(reader: Reader) {
 }
 
 export function readCertifiedHeader(reader: Reader): CertifiedHeader {
-  const header = readHeader(reader);
-  return header.height === 0n ? { header } : { header, certificate: readCertificate(reader) };
+  const [fields, encoding] = reader.readWithEncoding(() => {
+    const header = readHeader(reader);
+    return header.height === 0n ? { header } : { header, certificate: readCertificate(reader) };
+  });
+  return { ...fields, encoding };
 }
 
 export function matchesContext(header: Header, context: TrustContext): boolean {

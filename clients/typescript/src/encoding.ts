@@ -62,7 +62,7 @@ export class Reader {
   }
 
   readNumber(bitCount: 8 | 16 | 32): number {
-    return Number(bytesToNumberBE(this.readFixed(bitCount / 8)));
+    return this.readFixed(bitCount / 8).reduce((value, byte) => value * 256 + byte, 0);
   }
 
   readBigInt(bitCount: 64 | 128): bigint {

@@ -11,6 +11,7 @@ const MAX_INTERVAL_MS = 1_250;
 const RESPONSE_TIMEOUT_MS = 300;
 /** A call may need a new connection: one round trip each for TCP, TLS and the request. */
 const ROUND_TRIPS_PER_CALL = 3;
+const CALL_TIMEOUT_MS = 2_500;
 const PROBE_INTERVAL_MS = 100;
 const PROBES_PER_INTERVAL = 4;
 
@@ -19,23 +20,48 @@ export interface Endpoint {
   token?: string;
 }
 
+type FailoverListener = (substituteIndex: number) => void;
+
 export class HeartbeatMonitor {
   /** The shortest time that each endpoint has taken to answer. */
   readonly #roundTripsMs: (number | undefined)[] = [];
+  /** The concurrent calls at one endpoint share its heartbeats. */
+  readonly #watches = new Map<number, { controller: AbortController; listeners: Set<FailoverListener> }>();
 
   constructor(private readonly endpoints: readonly Endpoint[]) {}
 
-  /** Resolves to the index of a healthy endpoint once the one at `index` is not. Rejects when signal aborts. */
-  async waitForFailover(index: number, signal: AbortSignal): Promise<number> {
+  /** Calls listener once the endpoint at `index` is unhealthy and another is healthy. Returns a function that cancels that. */
+  watchEndpoint(index: number, listener: FailoverListener): () => void {
+    const { controller, listeners } = this.#watches.get(index) ?? this.#startWatch(index);
+    listeners.add(listener);
+    return () => {
+      listeners.delete(listener);
+      if (listeners.size === 0) controller.abort();
+    };
+  }
+
+  #startWatch(index: number) {
+    const watch = { controller: new AbortController(), listeners: new Set<FailoverListener>() };
+    const { signal } = watch.controller;
+    this.#watches.set(index, watch);
+    signal.addEventListener("abort", () => this.#watches.delete(index));
+    this.#waitForFailover(index, signal).then(
+      (substituteIndex) => {
+        watch.controller.abort();
+        for (const listener of watch.listeners) listener(substituteIndex);
+      },
+      () => {}, // The last call has ended.
+    );
+    return watch;
+  }
+
+  async #waitForFailover(index: number, signal: AbortSignal): Promise<number> {
     await sleep(START_DELAY_MS, undefined, { signal });
     for (let intervalMs = MIN_INTERVAL_MS; ;) {
       const timeoutMs =
         intervalMs + RESPONSE_TIMEOUT_MS + ROUND_TRIPS_PER_CALL * (this.#roundTripsMs[index] ?? 0);
       const [heartbeat] = await Promise.all([
-        Promise.race([
-          this.#fetchHeartbeat(index, intervalMs, signal),
-          sleep(timeoutMs, undefined, { signal }),
-        ]),
+        Promise.race([this.#fetchHeartbeat(index, intervalMs), sleep(timeoutMs, undefined, { signal })]),
         sleep(intervalMs, undefined, { signal }),
       ]);
       intervalMs = Math.min(Math.max(heartbeat?.interval_ms ?? 0, MIN_INTERVAL_MS), MAX_INTERVAL_MS);
@@ -52,9 +78,7 @@ export class HeartbeatMonitor {
     const confirmedIndex = new Promise<number>((resolve) => (confirmIndex = resolve));
     for (let count = 1; count <= otherCount; count++) {
       const index = (failedIndex + 1 + ((firstOffset + count) % otherCount)) % this.endpoints.length;
-      void this.#fetchHeartbeat(index, 0, signal).then(
-        (heartbeat) => isHealthy(heartbeat) && confirmIndex(index),
-      );
+      void this.#fetchHeartbeat(index, 0).then((heartbeat) => isHealthy(heartbeat) && confirmIndex(index));
       if (count % PROBES_PER_INTERVAL !== 0 && count < otherCount) continue;
       const timeoutMs = count < otherCount ? PROBE_INTERVAL_MS : ROUND_TRIPS_PER_CALL * RESPONSE_TIMEOUT_MS;
       const substituteIndex = await Promise.race([confirmedIndex, sleep(timeoutMs, undefined, { signal })]);
@@ -64,8 +88,10 @@ export class HeartbeatMonitor {
   }
 
   /** Returns undefined after a failure. A node before release 5 lacks the call, which shows that it is alive. */
-  async #fetchHeartbeat(index: number, delayMs: number, signal: AbortSignal): Promise<Heartbeat | undefined> {
+  async #fetchHeartbeat(index: number, delayMs: number): Promise<Heartbeat | undefined> {
     const { url, token } = this.endpoints[index]!;
+    // The end of a watch does not abort the call, because that would close its connection.
+    const signal = AbortSignal.timeout(CALL_TIMEOUT_MS);
     const startMs = performance.now();
     let heartbeat: Heartbeat | undefined;
     try {

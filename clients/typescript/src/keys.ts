@@ -1,8 +1,7 @@
 // Hashes, signatures and addresses.
-import { createPrivateKey } from "node:crypto";
+import { createPrivateKey, createPublicKey, hash, sign, verify } from "node:crypto";
 import { crc32 } from "node:zlib";
 import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
-import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, encodeBytes32, encodeUnsigned, hexToBytes } from "./encoding.js";
 
 const DOMAINS = {
@@ -24,7 +23,7 @@ const DOMAINS = {
 const KEY_TYPE_ED25519 = 1;
 
 export function computeHash(domain: keyof typeof DOMAINS, ...parts: Uint8Array[]): Uint8Array {
-  return sha256(concatBytes(Uint8Array.of(DOMAINS[domain]), ...parts));
+  return new Uint8Array(hash("sha256", Buffer.concat([Uint8Array.of(DOMAINS[domain]), ...parts]), "buffer"));
 }
 
 /** An Ed25519 key. Signing may be asynchronous, for a hardware module or another party. */
@@ -35,7 +34,16 @@ export interface Signer {
 
 /** Creates a signer from a 32-byte RFC 8032 seed. */
 export function createSigner(seed: Uint8Array): Signer {
-  return { publicKey: ed25519.getPublicKey(seed), signDigest: (digest) => ed25519.sign(digest, seed) };
+  const publicKey = ed25519.getPublicKey(seed);
+  const key = createPrivateKey({
+    format: "jwk",
+    key: { ...encodeJsonWebKey(publicKey), d: Buffer.from(seed).toString("base64url") },
+  });
+  return { publicKey, signDigest: (digest) => new Uint8Array(sign(null, digest, key)) };
+}
+
+function encodeJsonWebKey(publicKey: Uint8Array) {
+  return { kty: "OKP", crv: "Ed25519", x: Buffer.from(publicKey).toString("base64url") };
 }
 
 /** Creates a signer from the content of a key file, which is PKCS #8 in PEM. */
@@ -46,9 +54,15 @@ export function parseKeyFile(pem: string): Signer {
   return createSigner(Buffer.from(key.export({ format: "jwk" }).d!, "base64url"));
 }
 
-/** Verifies under ZIP-215. node:crypto omits the cofactor and would reject some valid certificates. */
+/**
+ * Verifies under ZIP-215. node:crypto is much faster, but omits the cofactor,
+ * so it accepts only a subset of the valid signatures.
+ */
 export function isValidSignature(publicKey: Uint8Array, digest: Uint8Array, signature: Uint8Array): boolean {
-  return ed25519.verify(signature, digest, publicKey, { zip215: true });
+  const key = createPublicKey({ format: "jwk", key: encodeJsonWebKey(publicKey) });
+  return (
+    verify(null, digest, key, signature) || ed25519.verify(signature, digest, publicKey, { zip215: true })
+  );
 }
 
 export function encodeTypedKey(publicKey: Uint8Array): Uint8Array {

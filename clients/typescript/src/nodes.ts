@@ -1,5 +1,4 @@
 // Failover between nodes, and the verification of their headers.
-import { setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { TrustedBlock } from "./ancestry.js";
 import { decodeBase64, NodeConnection } from "./api.js";
@@ -62,20 +61,16 @@ export class NodePool {
       nextIndex = (index + 1) % endpoints.length;
       const { url, token } = endpoints[index]!;
       const attempt = new AbortController();
-      setMaxListeners(0, attempt.signal); // Each probe listens.
       const limitMs = Math.min(attemptTimeoutMs, Math.max(1, Math.ceil(deadline - performance.now())));
       const timer = setTimeout(
         () => attempt.abort(new Error(`${url} did not answer within ${limitMs} ms`)),
         limitMs,
       );
-      if (endpoints.length > 1)
-        this.#heartbeats.waitForFailover(index, attempt.signal).then(
-          (substituteIndex) => {
-            this.#preferredIndex = nextIndex = substituteIndex;
-            attempt.abort(new Error(`${url} is silent or unhealthy`));
-          },
-          () => {}, // The attempt has ended.
-        );
+      const failOver = (substituteIndex: number) => {
+        this.#preferredIndex = nextIndex = substituteIndex;
+        attempt.abort(new Error(`${url} is silent or unhealthy`));
+      };
+      const stopWatching = endpoints.length > 1 ? this.#heartbeats.watchEndpoint(index, failOver) : undefined;
       try {
         const result = await runAttempt(new NodeConnection(url, token, attempt.signal));
         this.#preferredIndex = index;
@@ -85,7 +80,7 @@ export class NodePool {
         if (permanentlyFailedIndexes.size === endpoints.length || performance.now() >= deadline) throw error;
       } finally {
         clearTimeout(timer);
-        attempt.abort();
+        stopWatching?.();
       }
     }
   }

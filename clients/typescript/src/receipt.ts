@@ -54,12 +54,26 @@ export function verifyReceipt(
   transactionId: string,
   chain: Pick<TrustChain, "verifyHeader">,
 ): Receipt {
-  const { result, index, path, certified } = decodeExactly(encoded, (reader) => ({
+  const certified = decodeExactly(encoded, (reader) => {
+    readInclusionProof(reader);
+    return readCertifiedHeader(reader);
+  });
+  const receipt = verifyInclusion(encoded, transactionId, certified.header);
+  chain.verifyHeader(certified);
+  return receipt;
+}
+
+function readInclusionProof(reader: Reader) {
+  return {
     result: reader.readFixed(RESULT_BYTES),
     index: reader.readNumber(32),
     path: reader.readList(MAX_PATH_LENGTH, () => reader.readFixed(32)),
-    certified: readCertifiedHeader(reader),
-  }));
+  };
+}
+
+/** Is verifyReceipt for a receipt that ends with header, which the caller has verified. */
+export function verifyInclusion(encoded: Uint8Array, transactionId: string, header: Header): Receipt {
+  const { result, index, path } = readInclusionProof(new Reader(encoded));
   const resultReader = new Reader(result);
   const actualId = bytesToHex(resultReader.readFixed(40));
   const code = resultReader.readNumber(8);
@@ -67,9 +81,8 @@ export function verifyReceipt(
     actualId === transactionId.toLowerCase(),
     `receipt is for transaction ${actualId}, expected ${transactionId}`,
   );
-  verifyPath(result, index, path, certified.header);
-  chain.verifyHeader(certified);
-  const { height, timeMs } = certified.header;
+  verifyPath(result, index, path, header);
+  const { height, timeMs } = header;
   return { transactionId: actualId, code: RESULT_CODES[code] ?? `failure_${code}`, height, timeMs, encoded };
 }
 

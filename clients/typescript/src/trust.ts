@@ -12,6 +12,8 @@ import {
 import { bytesToHex, decodeExactly, equalBytes, type Reader } from "./encoding.js";
 import { requireValid } from "./errors.js";
 
+const MAX_CACHED_HEADERS = 8;
+
 type Checkpoint = ReturnType<typeof readCheckpoint>;
 
 function readCheckpoint(reader: Reader) {
@@ -27,6 +29,8 @@ function readCheckpoint(reader: Reader) {
 export class TrustChain {
   readonly #genesis: Checkpoint;
   readonly #transitions: Checkpoint[] = [];
+  /** The encodings of the latest certified headers that verified under the present transitions. */
+  #verifiedEncodings: Buffer[] = [];
   /** Undefined without a trusted block. */
   readonly ancestry?: Ancestry;
 
@@ -56,6 +60,7 @@ export class TrustChain {
     );
     verifyCertifiedHeader(checkpoint, this.#getContext(header.height));
     this.#transitions.push(checkpoint);
+    this.#verifiedEncodings = [];
   }
 
   needsTransitions(header: Header): boolean {
@@ -63,7 +68,13 @@ export class TrustChain {
   }
 
   verifyHeader(certified: CertifiedHeader): void {
-    verifyCertifiedHeader(certified, this.#getContext(certified.header.height));
+    if (!this.#verifiedEncodings.some((encoding) => encoding.equals(certified.encoding))) {
+      verifyCertifiedHeader(certified, this.#getContext(certified.header.height));
+      this.#verifiedEncodings = [Buffer.from(certified.encoding), ...this.#verifiedEncodings].slice(
+        0,
+        MAX_CACHED_HEADERS,
+      );
+    }
     this.ancestry?.checkHeader(certified.header);
   }
 
