@@ -96,7 +96,7 @@ func (t *trial) sendShards(id segmentID, transactions protocol.Transactions) {
 		relays, dataShardCount := broadcast.SelectRelays(t.peerIndexes, rand.Uint64(), size)
 		header.Relays, header.DataShardCount = relays, uint16(dataShardCount)
 	}
-	_, shards, err := broadcast.EncodeSegment(genesis, t.key, header, hinted)
+	_, shards, err := broadcast.EncodeSegment(genesis, t.key, header, broadcast.FormatPlain.EncodePayload(hinted))
 	for index, shard := range mustSucceed(shards, err) {
 		if isCoded {
 			t.send(kindShard, shard, header.Relays[index])

@@ -9,6 +9,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/network/discovery"
 	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
@@ -28,14 +29,15 @@ type peerHandler interface {
 
 // network connects the replica and the peer directory to the transport.
 type network struct {
-	home      string
-	release   int
-	settings  config.Peer
-	addresses map[protocol.PublicKey]string
-	logger    *slog.Logger
-	loop      *eventLoop
-	transport *transport.Transport
-	replica   peerHandler
+	home       string
+	release    int
+	needsHints bool
+	settings   config.Peer
+	addresses  map[protocol.PublicKey]string
+	logger     *slog.Logger
+	loop       *eventLoop
+	transport  *transport.Transport
+	replica    peerHandler
 	// snapshots and the next two are called on a connection's goroutine.
 	snapshots *snapshot.Server
 	fetcher   *snapshot.Fetcher
@@ -46,7 +48,7 @@ type network struct {
 }
 
 func newNetwork(options Options, document *genesis.Document, loop *eventLoop) *network {
-	n := &network{home: options.Home, release: options.Release, settings: options.Config.Peer, addresses: map[protocol.PublicKey]string{}, logger: options.Logger, loop: loop}
+	n := &network{home: options.Home, release: options.Release, needsHints: sigverify.NeedsHints(), settings: options.Config.Peer, addresses: map[protocol.PublicKey]string{}, logger: options.Logger, loop: loop}
 	for _, validator := range document.Validators {
 		n.addresses[validator.PublicKey] = validator.PeerAddress
 	}
@@ -60,7 +62,7 @@ func (n *network) start(key *protocol.PrivateKey, target peerHandler, system *ru
 	}
 	n.replica = target
 	n.transport, err = transport.New(transport.Config{
-		Key: key, Genesis: system.Genesis, Capabilities: wire.GetCapabilities(n.release), Listener: listener, Logger: n.logger, Handler: n,
+		Key: key, Genesis: system.Genesis, Capabilities: wire.GetOfferedCapabilities(n.release, n.needsHints), Listener: listener, Logger: n.logger, Handler: n,
 	})
 	if err != nil {
 		return err

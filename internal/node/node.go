@@ -90,7 +90,7 @@ func Open(options Options) (*Node, error) {
 	n.network.health = newHealthMonitor(key.PublicKey(), n.chain.Head().Header.Height)
 	n.replica, err = replica.New(replica.Config{
 		Key: key, Chain: n.chain, Signer: storage.signer, Pool: n.pool, Verifier: n.verifier,
-		FS: vfs.OS, Home: options.Home, Release: options.Release,
+		FS: vfs.OS, Home: options.Home, Release: options.Release, NeedsHints: n.network.needsHints,
 		CheckpointHeight: options.Config.Sync.CheckpointHeight, CheckpointValidatorsHash: options.Config.Sync.CheckpointValidatorsHash,
 		CheckpointBlockHash: options.Config.Sync.CheckpointBlockHash,
 		MaxSignalVersion:    options.Config.Upgrade.MaxSignalVersion, Nonce: rand.Uint64(), Logger: options.Logger,

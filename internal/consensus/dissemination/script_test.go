@@ -101,7 +101,7 @@ func TestForwarderScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata/forwarder", func(n *consensustest.Node) consensustest.Component {
 		pool := mempool.New()
 		f := NewForwarder(newConfig(n), n.Table.Self(), pool)
-		return consensustest.Component{DescribeValue: describeValue, BeginHeight: func() { f.BeginHeight(n.Current.Height()) }, Commands: consensustest.Commands{
+		return consensustest.Component{DescribeValue: describeValue, BeginHeight: func() { f.BeginHeight(n.Current) }, Commands: consensustest.Commands{
 			"submit": func(a consensustest.Arguments) {
 				for _, entry := range buildBatch(n, a) {
 					require.NoError(n.T, pool.Add(entry.Transaction, entry.Hints))
@@ -181,7 +181,7 @@ func TestAssemblerScripts(t *testing.T) {
 				proposer := a.GetString("proposer")
 				header := broadcast.SegmentHeader{Height: a.GetHeight(), ProposerIndex: n.GetIndex(proposer), Relays: []uint16{0, 2, 3}, DataShardCount: 2}
 				transactions := append(sigverify.AttachHints(n.GetBlock(a.GetString("block")).Transactions...), buildBatch(n, a)...)
-				id, shards, err := broadcast.EncodeSegment(n.Genesis, n.GetKey(cmp.Or(a.GetString("signer"), proposer)), header, transactions)
+				id, shards, err := broadcast.EncodeSegment(n.Genesis, n.GetKey(cmp.Or(a.GetString("signer"), proposer)), header, broadcast.FormatPacked.EncodePayload(transactions))
 				require.NoError(n.T, err)
 				segments[a.GetString("name")] = proposedSegment{id, shards}
 			},

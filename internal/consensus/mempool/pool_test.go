@@ -106,3 +106,16 @@ func TestOnlyOmittedTransactionsAreForwardedAgainBeforeTheCommit(t *testing.T) {
 	require.Equal(t, 1, pool.RequeueOmitted(1, protocol.Transactions{included}, 0))
 	requireTaken(t, pool, 2, 2, 0, omitted)
 }
+
+func TestTransactionThatMissedTwoBlocksDoesNotAwaitAThird(t *testing.T) {
+	pool, expected := mempool.New(), signOperation(t, transfer, 1)
+	require.NoError(t, pool.Add(expected, nil))
+	for height := uint64(1); height <= 2; height++ {
+		requireTaken(t, pool, height, 1, 0, expected)
+		requireTaken(t, pool, height+1, 1, 0)
+		pool.RequeueOmitted(height, nil, 0)
+	}
+	requireTaken(t, pool, 3, 1, 0, expected)
+	requireTaken(t, pool, 4, 1, 0, expected)
+	requireTaken(t, pool, 4, 1, 0)
+}

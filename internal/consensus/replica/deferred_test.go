@@ -77,7 +77,9 @@ func TestOwnEarlyBatchReachesOwnBlock(t *testing.T) {
 	require.Zero(t, r.deferred.totalBulkSize)
 
 	beginHeight()
-	r.builder.Advance(0, 0, n.WallTimeMs())
+	encoding := r.builder.Advance(0, 0, n.WallTimeMs())[0].(effect.Run)
+	require.NoError(t, encoding.Work())
+	encoding.Done(0)
 	require.Equal(t, effect.Prefetch{Transactions: protocol.Transactions{transaction}}, r.assembler.AdvanceSegments(0, false)[0])
 }
 

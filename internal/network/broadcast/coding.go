@@ -8,9 +8,7 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
-	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/protocol"
-	"nerova.example/ledger/protocol/codec"
 )
 
 // ErrInconsistentShards means that shards with valid Merkle paths do not decode
@@ -39,11 +37,9 @@ func getEncoder(header *SegmentHeader) (reedsolomon.Encoder, error) {
 }
 
 // EncodeSegment returns the ID and the signed shards of a segment. It sets the
-// header's Size, Root, PayloadHash and Signature; the caller sets the rest.
-func EncodeSegment(
-	genesis protocol.Hash, key *protocol.PrivateKey, header SegmentHeader, transactions sigverify.HintedList,
-) (id protocol.Hash, shards []*Shard, err error) {
-	header.Size = uint32(transactions.ComputeSize())
+// header's sizes, Root, PayloadHash and Signature; the caller sets the rest.
+func EncodeSegment(genesis protocol.Hash, key *protocol.PrivateKey, header SegmentHeader, payload Payload) (id protocol.Hash, shards []*Shard, err error) {
+	header.Size, header.UnpackedSize = uint32(len(payload.Data)), payload.unpackedSize
 	if err := header.checkLimits(); err != nil {
 		return id, nil, err
 	}
@@ -53,10 +49,9 @@ func EncodeSegment(
 	}
 	shardSize := header.ComputeShardSize()
 	codeword := make([]byte, len(header.Relays)*shardSize)
-	// The code is systematic: the payload is written in place as the first shards.
-	payload := codec.Writer(codeword[:0])
-	transactions.EncodeTo(&payload)
-	header.PayloadHash = protocol.ComputeHash(protocol.DomainPayload, payload)
+	// The code is systematic: the payload is the first shards.
+	copy(codeword, payload.Data)
+	header.PayloadHash = protocol.ComputeHash(protocol.DomainPayload, payload.Data)
 	shardData := slices.Collect(slices.Chunk(codeword, shardSize))
 	if err := encoder.Encode(shardData); err != nil {
 		return id, nil, fmt.Errorf("encode segment of %d bytes: %w", header.Size, err)
@@ -69,9 +64,7 @@ func signShards(
 	genesis protocol.Hash, key *protocol.PrivateKey, header SegmentHeader, shardData [][]byte,
 ) (protocol.Hash, []*Shard) {
 	leaves := make([]protocol.Hash, len(shardData))
-	for index, data := range shardData {
-		leaves[index] = protocol.ComputeHash(protocol.DomainShard, data)
-	}
+	protocol.ComputeHashes(protocol.DomainShard, shardData, leaves)
 	tree := protocol.NewMerkleTree(leaves)
 	header.Root = tree.Root()
 	id := header.ComputeID(genesis)

@@ -1,7 +1,6 @@
 package broadcast
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -36,8 +35,12 @@ func createTransactions(t require.TestingT, count, payloadSize int) sigverify.Hi
 }
 
 func encodeShards(t require.TestingT, dataShardCount, relayCount int, transactions sigverify.HintedList) []*Shard {
+	return encodePayloadShards(t, dataShardCount, relayCount, FormatPlain.EncodePayload(transactions))
+}
+
+func encodePayloadShards(t require.TestingT, dataShardCount, relayCount int, payload Payload) []*Shard {
 	header := SegmentHeader{Height: 7, DataShardCount: uint16(dataShardCount), Relays: listIndexes(relayCount)}
-	_, shards, err := EncodeSegment(testGenesis, testKey, header, transactions)
+	_, shards, err := EncodeSegment(testGenesis, testKey, header, payload)
 	require.NoError(t, err)
 	return shards
 }
@@ -160,13 +163,13 @@ func TestHeaderLimitsApplyToEncodingAndDecoding(t *testing.T) {
 		"data shard count is 2": {Size: 4, DataShardCount: 2, Relays: []uint16{0}},
 		"validator 3 is":        {Size: 4, DataShardCount: 1, Relays: []uint16{3, 3}},
 	} {
-		_, _, err := EncodeSegment(testGenesis, testKey, header, nil)
+		_, _, err := EncodeSegment(testGenesis, testKey, header, FormatPlain.EncodePayload(nil))
 		require.ErrorContains(t, err, expected)
 		_, err = codec.Decode(codec.Encode(&Shard{Header: header}), ReadShard)
 		require.ErrorContains(t, err, expected)
 	}
 	header := SegmentHeader{DataShardCount: 1, Relays: []uint16{0}}
-	_, _, err := EncodeSegment(testGenesis, testKey, header, createTransactions(t, 64, MaxSegmentSize/64))
+	_, _, err := EncodeSegment(testGenesis, testKey, header, FormatPlain.EncodePayload(createTransactions(t, 64, MaxSegmentSize/64)))
 	require.ErrorContains(t, err, "segment size")
 }
 
@@ -185,23 +188,4 @@ func FuzzReadShard(f *testing.F) {
 			require.Equal(t, shard.Header.PayloadHash, protocol.ComputeHash(protocol.DomainPayload, codec.Encode(transactions)))
 		}
 	})
-}
-
-func BenchmarkSegment(b *testing.B) {
-	for _, count := range []int{1, 700, 3000, 19_000} {
-		transactions := createTransactions(b, count, 52)
-		relays, dataShardCount := SelectRelays(listIndexes(149), 0, transactions.ComputeSize())
-		shards := encodeShards(b, dataShardCount, len(relays), transactions)
-		b.Run(fmt.Sprintf("encode/count=%d", count), func(b *testing.B) {
-			for b.Loop() {
-				encodeShards(b, dataShardCount, len(relays), transactions)
-			}
-		})
-		b.Run(fmt.Sprintf("decode/count=%d", count), func(b *testing.B) {
-			for b.Loop() {
-				_, err := decodeShards(shards[len(shards)-dataShardCount:]...)
-				require.NoError(b, err)
-			}
-		})
-	}
 }

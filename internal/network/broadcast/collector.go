@@ -64,9 +64,20 @@ func (c *Collector) Decode() (sigverify.HintedList, error) {
 	if hash := protocol.ComputeHash(protocol.DomainPayload, payload); hash != c.header.PayloadHash {
 		return nil, fmt.Errorf("%w: payload hash is %s, expected %s", ErrInconsistentShards, hash, c.header.PayloadHash)
 	}
-	transactions, err := codec.Decode(payload, sigverify.ReadHintedList)
+	transactions, err := decodePayload(&c.header, payload)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInconsistentShards, err)
 	}
 	return transactions, nil
+}
+
+func decodePayload(header *SegmentHeader, payload []byte) (sigverify.HintedList, error) {
+	if !header.IsPacked() {
+		return codec.Decode(payload, sigverify.ReadHintedList)
+	}
+	transactions, err := UnpackTransactions(payload)
+	if size := FormatPacked.ComputeListSize(transactions); err == nil && size != header.GetListSize() {
+		err = fmt.Errorf("unpacked size is %d bytes, expected %d", size, header.UnpackedSize)
+	}
+	return transactions, err
 }

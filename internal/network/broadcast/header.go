@@ -6,6 +6,7 @@
 package broadcast
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -20,6 +21,8 @@ const (
 	MaxSegments = 64
 	// MaxRelays bounds the number of shards of one segment.
 	MaxRelays = 64
+	// maxPackingOverhead bounds what packing adds to a short list. Hints add less than its size.
+	maxPackingOverhead = 64
 )
 
 // SegmentHeader is the proposer's signed commitment to one segment. Every shard
@@ -30,8 +33,10 @@ type SegmentHeader struct {
 	ProposerIndex uint16
 	// Sequence is the index of the segment in its block, below MaxSegments.
 	Sequence uint16
-	// Size is the length of the encoded transaction list in bytes.
+	// Size is the length of the Payload in bytes.
 	Size uint32
+	// UnpackedSize is the length of a packed segment's transaction list without hints, or zero in FormatPlain.
+	UnpackedSize uint32
 	// DataShardCount is the number of shards that recover the segment.
 	DataShardCount uint16
 	// Relays holds, for each shard, the index of the validator that relays it.
@@ -67,7 +72,16 @@ func (h *SegmentHeader) encodeUnsignedTo(w *codec.Writer) {
 	}
 	h.Root.EncodeTo(w)
 	h.PayloadHash.EncodeTo(w)
+	if h.IsPacked() {
+		w.Uint32(h.UnpackedSize)
+	}
 }
+
+// IsPacked reports whether the segment has a Format other than FormatPlain.
+func (h *SegmentHeader) IsPacked() bool { return h.UnpackedSize != 0 }
+
+// GetListSize returns the bytes that the segment counts toward the size limit of its block.
+func (h *SegmentHeader) GetListSize() int { return int(cmp.Or(h.UnpackedSize, h.Size)) }
 
 // EncodeTo implements codec.Encoder.
 func (h *SegmentHeader) EncodeTo(w *codec.Writer) {
@@ -75,8 +89,8 @@ func (h *SegmentHeader) EncodeTo(w *codec.Writer) {
 	w.Fixed(h.Signature[:])
 }
 
-// ReadSegmentHeader decodes a header and checks its limits, but not its signature.
-func ReadSegmentHeader(r *codec.Reader) SegmentHeader {
+// readSegmentHeader decodes a header and checks its limits, but not its signature.
+func readSegmentHeader(r *codec.Reader, isPacked bool) SegmentHeader {
 	header := SegmentHeader{
 		Height:         r.Uint64(),
 		Round:          r.Uint32(),
@@ -87,6 +101,11 @@ func ReadSegmentHeader(r *codec.Reader) SegmentHeader {
 		Relays:         codec.ReadList(r, MaxRelays, 2, (*codec.Reader).Uint16),
 		Root:           protocol.ReadHash(r),
 		PayloadHash:    protocol.ReadHash(r),
+	}
+	if isPacked {
+		if header.UnpackedSize = r.Uint32(); header.UnpackedSize == 0 {
+			r.Failf("unpacked size is 0, expected at least 1")
+		}
 	}
 	r.Fill(header.Signature[:])
 	if err := header.checkLimits(); err != nil {
@@ -99,8 +118,10 @@ func (h *SegmentHeader) checkLimits() error {
 	switch {
 	case h.Sequence >= MaxSegments:
 		return fmt.Errorf("segment sequence is %d, expected less than %d", h.Sequence, MaxSegments)
-	case h.Size == 0 || h.Size > MaxSegmentSize:
-		return fmt.Errorf("segment size is %d bytes, expected 1 to %d", h.Size, MaxSegmentSize)
+	case h.GetListSize() > MaxSegmentSize:
+		return fmt.Errorf("segment size is %d bytes, expected at most %d", h.GetListSize(), MaxSegmentSize)
+	case h.Size == 0 || int(h.Size) > 2*h.GetListSize()+maxPackingOverhead:
+		return fmt.Errorf("payload has %d bytes for a list of %d", h.Size, h.GetListSize())
 	case len(h.Relays) == 0 || len(h.Relays) > MaxRelays:
 		return fmt.Errorf("relay count is %d, expected 1 to %d", len(h.Relays), MaxRelays)
 	case h.DataShardCount == 0 || int(h.DataShardCount) > len(h.Relays):

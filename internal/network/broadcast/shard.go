@@ -24,9 +24,14 @@ func (s *Shard) EncodeTo(w *codec.Writer) {
 
 // ReadShard decodes a shard and checks its limits and Merkle path. The caller
 // verifies the header's signature. Data aliases the input.
-func ReadShard(r *codec.Reader) *Shard {
+func ReadShard(r *codec.Reader) *Shard { return readShard(r, false) }
+
+// ReadPackedShard is ReadShard for a packed segment.
+func ReadPackedShard(r *codec.Reader) *Shard { return readShard(r, true) }
+
+func readShard(r *codec.Reader, isPacked bool) *Shard {
 	shard := &Shard{
-		Header: ReadSegmentHeader(r),
+		Header: readSegmentHeader(r, isPacked),
 		Index:  r.Uint16(),
 		Path:   codec.ReadList(r, protocol.MaxMerklePathLength, protocol.HashSize, protocol.ReadHash),
 	}

@@ -20,6 +20,10 @@ const (
 	CapabilityAcknowledgements transport.Capabilities = 1 << 4
 	// CapabilityArrival means that a validator sends its status when it has nearly caught up, and needs no shards until then.
 	CapabilityArrival transport.Capabilities = 1 << 5
+	// CapabilityPacking means that a node reads compressed batches and segments.
+	CapabilityPacking transport.Capabilities = 1 << 6
+	// CapabilityNoHints means that a node verifies signatures nearly as fast without hints. That depends on its processor.
+	CapabilityNoHints transport.Capabilities = 1 << 7
 )
 
 // firstReleases holds the release that introduced each capability.
@@ -31,6 +35,8 @@ var firstReleases = map[transport.Capabilities]int{
 	CapabilityAcknowledgements: 5,
 	CapabilityComplaints:       5,
 	CapabilityArrival:          5,
+	CapabilityPacking:          5,
+	CapabilityNoHints:          5,
 }
 
 // requiredCapabilities omits the kinds that every release knows.
@@ -51,9 +57,20 @@ var requiredCapabilities = map[Kind]transport.Capabilities{
 	KindAcknowledgingVote: CapabilityAcknowledgements,
 	KindComplaint:         CapabilityComplaints,
 	KindHeartbeat:         CapabilityComplaints,
+
+	KindPackedForward: CapabilityPacking,
+	KindPackedShard:   CapabilityPacking,
 }
 
-// GetCapabilities returns the capabilities that a node of release offers to its peers.
+// GetOfferedCapabilities returns what a node of release offers to its peers.
+func GetOfferedCapabilities(release int, needsHints bool) transport.Capabilities {
+	if needsHints {
+		return GetCapabilities(release) &^ CapabilityNoHints
+	}
+	return GetCapabilities(release)
+}
+
+// GetCapabilities returns the capabilities that release implements.
 func GetCapabilities(release int) transport.Capabilities {
 	var offered transport.Capabilities
 	for capability, firstRelease := range firstReleases {

@@ -16,21 +16,41 @@ type Forward struct {
 	// RequestedCount is the Credit that the sender asks for.
 	RequestedCount uint32
 	Transactions   sigverify.HintedList
+	// Packed, unless it is nil, is Transactions in a packed broadcast.Format, and is sent in their place.
+	Packed []byte
 }
 
 // Kind implements Message.
-func (Forward) Kind() Kind { return KindForward }
+func (m Forward) Kind() Kind {
+	if m.Packed != nil {
+		return KindPackedForward
+	}
+	return KindForward
+}
 
 // EncodeTo implements Message.
 func (m Forward) EncodeTo(w *codec.Writer) {
 	w.Uint64(m.Height)
 	w.Bool(m.IsLast)
 	w.Uint32(m.RequestedCount)
-	m.Transactions.EncodeTo(w)
+	if m.Packed != nil {
+		w.Fixed(m.Packed)
+	} else {
+		m.Transactions.EncodeTo(w)
+	}
 }
 
 func readForward(r *codec.Reader) Message {
 	return Forward{Height: r.Uint64(), IsLast: r.Bool(), RequestedCount: r.Uint32(), Transactions: sigverify.ReadHintedList(r)}
+}
+
+func readPackedForward(r *codec.Reader) Message {
+	message := Forward{Height: r.Uint64(), IsLast: r.Bool(), RequestedCount: r.Uint32(), Packed: r.Fixed(r.Len())}
+	var err error
+	if message.Transactions, err = broadcast.UnpackTransactions(message.Packed); err != nil {
+		r.Failf("%v", err)
+	}
+	return message
 }
 
 // Credit lets its recipient forward Count more transactions to the proposer of Height.
@@ -54,9 +74,16 @@ func readCredit(r *codec.Reader) Message { return Credit{Height: r.Uint64(), Cou
 type Shard struct{ *broadcast.Shard }
 
 // Kind implements Message.
-func (Shard) Kind() Kind { return KindShard }
+func (m Shard) Kind() Kind {
+	if m.Header.IsPacked() {
+		return KindPackedShard
+	}
+	return KindShard
+}
 
 func readShard(r *codec.Reader) Message { return Shard{broadcast.ReadShard(r)} }
+
+func readPackedShard(r *codec.Reader) Message { return Shard{broadcast.ReadPackedShard(r)} }
 
 // Reference names a block or a segment of a height.
 type Reference struct {

@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"encoding/hex"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,15 +21,25 @@ func buildSamples(tb testing.TB) []wire.Message {
 	transaction, err := protocol.NewBody(protocol.Hash{}, 1, 2, protocol.Transfer{Amount: protocol.NewAmount(3)}, key.PublicKey()).Sign(key)
 	require.NoError(tb, err)
 	transactions := protocol.Transactions{transaction}
-	hinted := sigverify.AttachHints(transaction)
+	// A hint may have either sign, so the sample does not compute it.
+	hints, err := hex.DecodeString("e28ea3d14b2ba4d87a04ef141d6fd62808b913d051b0a95cdb05cd893a09045c935ab5202bc60559790f6699b7625e615e3ad06a0d9e4f59098b18803c074d3b")
+	require.NoError(tb, err)
+	hinted := sigverify.HintedList{{Transaction: transaction, Hints: hints}}
 	header := protocol.Header{Version: 1, Height: 5, TransactionCount: 1, PayloadHash: transactions.ComputeHash()}
 	block := &protocol.Block{Header: header, Transactions: transactions}
 	prevote := protocol.Vote{Ballot: protocol.Ballot{Version: 1, Height: 5, Type: protocol.VotePrevote, BlockHash: header.ComputeHash()}}
 	proposal := prevote
 	proposal.Type = protocol.VoteProposal
 	certificate := protocol.Certificate{Ballot: prevote.Ballot, Signatures: []protocol.CertificateSignature{{ValidatorIndex: 2}}}
-	_, shards, err := broadcast.EncodeSegment(protocol.Hash{}, key, broadcast.SegmentHeader{DataShardCount: 1, Relays: []uint16{1, 2}}, hinted)
+	_, shards, err := broadcast.EncodeSegment(protocol.Hash{}, key, broadcast.SegmentHeader{DataShardCount: 1, Relays: []uint16{1, 2}}, broadcast.FormatPlain.EncodePayload(hinted))
 	require.NoError(tb, err)
+	// The compressor's output depends on the architecture, so this is a block of one literal.
+	list := codec.Encode(transactions)
+	packed := append([]byte{0, 0, 0, 0, byte(len(list) + 4), byte(len(list)), 1, 60 << 2, byte(len(list) - 1)}, list...)
+	packedShard := &broadcast.Shard{Data: packed, Header: broadcast.SegmentHeader{
+		Size: uint32(len(packed)), UnpackedSize: uint32(len(list)), DataShardCount: 1, Relays: []uint16{1},
+		Root: protocol.NewMerkleTree([]protocol.Hash{protocol.ComputeHash(protocol.DomainShard, packed)}).Root(),
+	}}
 	reference := wire.Reference{Height: 5, Hash: protocol.Hash{9}}
 	validators, err := protocol.NewValidatorSet([]protocol.Validator{{PublicKey: key.PublicKey(), Power: 1, Operator: "a"}})
 	require.NoError(tb, err)
@@ -59,6 +70,8 @@ func buildSamples(tb testing.TB) []wire.Message {
 		wire.Dispute{Reference: reference, StateRoot: protocol.Hash{1}, Causes: wire.Bitmap{1}, Dependents: wire.Bitmap{2}},
 		wire.Outline{Height: 5, Round: 1, TimeMs: 2, NextVersion: 3, TransactionCount: 4, Segments: []protocol.Hash{{1}}, Excluded: wire.Bitmap{5}},
 		wire.Forward{Height: 5, IsLast: true, RequestedCount: 3, Transactions: hinted},
+		wire.Forward{Height: 5, IsLast: true, RequestedCount: 3, Transactions: sigverify.HintedList{{Transaction: transaction}}, Packed: packed},
+		wire.Shard{Shard: packedShard},
 		wire.Credit{Height: 5, Count: 2},
 		wire.Shard{Shard: shards[1]},
 		wire.SegmentRequest{Reference: reference},

@@ -110,7 +110,7 @@ func withholdData(_ *process, message wire.Message, _ []protocol.PublicKey) bool
 	if envelope, isEnvelope := message.(wire.Envelope); isEnvelope {
 		return envelope.PayloadKind != wire.KindEcho
 	}
-	return slices.Contains([]wire.Kind{wire.KindShard, wire.KindBody, wire.KindBlock, wire.KindResults, wire.KindHelloReply}, message.Kind())
+	return slices.Contains([]wire.Kind{wire.KindShard, wire.KindBody, wire.KindBlock, wire.KindResults, wire.KindHelloReply}, getPlainKind(message))
 }
 
 func sendToSubset(p *process, message wire.Message, recipients []protocol.PublicKey) bool {

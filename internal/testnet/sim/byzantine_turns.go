@@ -51,7 +51,7 @@ func newProposalDelay(delay time.Duration) func(*process, wire.Message, []protoc
 // newForwardFilter drops the batches of the hosts whose index is a multiple of period.
 func newForwardFilter(period int) func(*host, wire.Message) bool {
 	return func(source *host, message wire.Message) bool {
-		return message.Kind() == wire.KindForward && source.index%period == 0
+		return getPlainKind(message) == wire.KindForward && source.index%period == 0
 	}
 }
 

@@ -170,7 +170,10 @@ func computeWeightedSize(message wire.Message, size int) int {
 	case wire.Shard:
 		transactionSize = len(message.Data)
 	case wire.Forward:
-		transactionSize = message.Transactions.ComputeSize()
+		// A batch of a few simulated transactions compresses less than the transfers that it represents.
+		if transactionSize = message.Transactions.ComputeSize(); message.Packed != nil {
+			transactionSize = len(message.Packed) * 2 / 3
+		}
 	case wire.Block:
 		transactionSize = message.Block.Transactions.ComputeSize()
 	case wire.Body:

@@ -92,13 +92,22 @@ func (p *process) Send(message wire.Message, recipients ...protocol.PublicKey) {
 	}
 }
 
+// needsHints gives one host an older processor in every other random schedule.
+func (p *process) needsHints() bool {
+	return p.host.index == 0 && p.simulation.options.Seed%2 == 1 && !p.simulation.plan.isScripted
+}
+
+func (p *process) getCapabilities() transport.Capabilities {
+	return wire.GetOfferedCapabilities(p.build.release, p.needsHints())
+}
+
 // GetPeerInfo implements replica.Environment.
 func (p *process) GetPeerInfo(peer protocol.PublicKey) (transport.PeerInfo, bool) {
 	for _, remote := range p.simulation.hostsByKey[peer] {
 		if established := p.links[remote.index]; established != nil {
 			return transport.PeerInfo{
 				RoundTrip: p.simulation.getRoundTrip(p.host, remote), ClockOffset: remote.getClockOffset() - p.host.getClockOffset(),
-				Capabilities: wire.GetCapabilities(p.build.release) & wire.GetCapabilities(established.remote.build.release),
+				Capabilities: p.getCapabilities() & established.remote.getCapabilities(),
 			}, true
 		}
 	}

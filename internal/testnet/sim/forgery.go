@@ -119,10 +119,14 @@ func (s *simulation) createInvalidPayload() protocol.Transactions {
 // they decode for only some recipients.
 func (p *process) sendForgedSegment(block *protocol.Block, round uint32, recipients []protocol.PublicKey) protocol.Hash {
 	s := p.simulation
+	format := broadcast.FormatPlain
+	if p.getCapabilities().Contains(wire.CapabilityPacking) {
+		format = drawElement(s.random, format, broadcast.FormatPackedWithHints, broadcast.FormatPacked)
+	}
 	id, shards, err := broadcast.EncodeSegment(s.ledger.system.Genesis, p.host.key, broadcast.SegmentHeader{
 		Height: block.Header.Height, Round: round, ProposerIndex: block.Header.ProposerIndex,
 		DataShardCount: 2, Relays: []uint16{0, 1, 2, 3, protocol.MaxValidators},
-	}, sigverify.AttachHints(block.Transactions...))
+	}, format.EncodePayload(sigverify.AttachHints(block.Transactions...)))
 	requireNoError(err)
 	if s.random.drawBool(25) {
 		s.incrementCounter("byzantine/inconsistent_shards")

@@ -89,7 +89,7 @@ func TestProposerFailureAfterSlowHeightsKeepsTheBound(t *testing.T) {
 					stopped = source
 					s.scheduleAfter(10*time.Millisecond, func() { stopProposer(s, source) })
 				}
-				return message.Kind() == wire.KindShard
+				return getPlainKind(message) == wire.KindShard
 			}
 			runScenario(t, s)
 			require.NotNil(t, stopped)
