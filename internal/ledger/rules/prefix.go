@@ -90,21 +90,22 @@ func (p *Prefix) wrapInvalidBlock(err error) error {
 	return fmt.Errorf("%w at height %d: %w", ErrInvalidBlock, p.context.Height, err)
 }
 
-// decodeTransactions applies the validity rules of transactions. None of them reads a balance.
+// decodeTransactions applies the validity rules of transactions, none of which reads a balance.
+// Its error is that of the first invalid transaction, which releases compare.
 func (p *Prefix) decodeTransactions(transactions protocol.Transactions) ([]step, error) {
-	steps := make([]step, len(transactions))
-	if err := parallel.ForEachRange(len(steps), minChunkSize, func(start, end int) error {
-		return p.context.definition.findSteps(p.context.parent, transactions[start:end], p.start+start, steps[start:end])
-	}); err != nil {
-		return nil, err
-	}
+	var expiryErr error
 	for index, transaction := range transactions {
 		expiryMs := transaction.ID().ExpiryMs()
 		if p.restrictTime(expiryMs-min(expiryMs, protocol.MaxValidityMs), expiryMs); !p.IsValidAt(p.context.timeMs) {
-			return nil, fmt.Errorf("transaction %d: %w", p.start+index, CheckExpiry(transaction.ID(), p.context.timeMs))
+			expiryErr = fmt.Errorf("transaction %d: %w", p.start+index, CheckExpiry(transaction.ID(), p.context.timeMs))
+			transactions = transactions[:index+1]
+			break
 		}
 	}
-	return steps, nil
+	steps := make([]step, len(transactions))
+	return steps, cmp.Or(parallel.ForEachRange(len(steps), minChunkSize, func(start, end int) error {
+		return p.context.definition.findSteps(p.context.parent, transactions[start:end], p.start+start, steps[start:end])
+	}), expiryErr)
 }
 
 // findSteps fills steps, and decodes from the first transaction that is not prepared.
