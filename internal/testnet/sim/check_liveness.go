@@ -34,10 +34,11 @@ func (s *simulation) checkLiveness() {
 		s.updateOnlineStatus(target)
 	}
 	quorumSince, hasQuorum := s.findQuorumStart(func(member *host) time.Duration { return member.onlineSince })
-	if !hasQuorum {
+	if !hasQuorum || !s.canObtainLastBlock() {
+		s.quorumMissingAt = s.now
 		return
 	}
-	gap, bound := s.now-max(quorumSince, s.ledger.committedAt), maxByzantineBlockGap
+	gap, bound := s.now-max(quorumSince, s.quorumMissingAt, s.ledger.committedAt), maxByzantineBlockGap
 	if (len(s.plan.behaviors) == 0 || s.ledger.committedAt > s.plan.faultsEndAt) && s.longPathAt <= s.now-gap {
 		s.result.MaxBlockGap, bound = max(s.result.MaxBlockGap, gap), maxBlockGap
 	}
@@ -49,8 +50,24 @@ func (s *simulation) checkLiveness() {
 	if len(s.plan.behaviors) > 0 {
 		quorumSince = max(quorumSince, s.plan.faultsEndAt)
 	}
-	s.checkSettlement(quorumSince, maxSettlementDelay)
+	s.checkSettlement(max(quorumSince, s.quorumMissingAt), maxSettlementDelay)
 	s.checkByzantineSettlement()
+}
+
+// canObtainLastBlock reports whether the online hosts hold the last block, or are a quorum
+// of its validator set. After a change of the set, a quorum of the next height may be neither.
+func (s *simulation) canObtainLastBlock() bool {
+	validators := s.ledger.getValidators(s.ledger.header.Height)
+	var power uint64
+	for _, member := range s.hosts {
+		if member.onlineSince == 0 {
+			continue
+		}
+		if power += getPower(validators, member); member.process.height == s.ledger.header.Height || 3*power > 2*validators.TotalPower() {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *simulation) checkSettlement(quorumSince, maxDelay time.Duration) {
