@@ -7,6 +7,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [deterministic-replica](deterministic-replica.md): one event loop that the node and the simulator share.
 - [replica-components](replica-components.md): splitting that loop into components without changing a message.
 - [round-changes](round-changes.md): timeout votes instead of nil votes and timeout certificates.
+- [complaints](complaints.md): suspecting a proposer early without leaving the round.
+- [fault-simulation](fault-simulation.md): a cost model that reproduces the fleet's slow receipts.
 - [restart-fence](restart-fence.md): bounding the votes that an old or empty disk has forgotten.
 - [restored-disks](restored-disks.md): how an old signing record detects itself.
 - [fork-checkpoints](fork-checkpoints.md): rejecting the receipts of an abandoned chain.

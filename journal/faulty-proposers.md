@@ -69,3 +69,16 @@ A proposer is suspended only after it has wasted a turn, and after one minute ea
 On real processes, `VALIDATORS=25 benchmarks/flow_control.sh faulty` runs two of each [faulty build](../docs/devnet.md#faulty-proposers) at 3,000 tx/s for 120 s. On [one machine](flow-control.md#real-processes), the p99 after the first minute was 10.6, 6.6 and 12.2 s with release 3, and 1.06, 1.07 and 1.50 s with release 4, which refused nothing.
 
 We planned to forward twice, to a distrusted proposer and to its successor. Adding a delay of 500 ms to the omission of a third raised the p99 by only 0.03 s, so we did not build it.
+
+## Reports that one incident cannot provoke
+
+In the simulator, with seven correct validators, each of four causes suspended one: a client's expiry of 301.9 s, which nodes admit and blocks may not yet hold; partitions of 2.5 s; 450 ms more delay at one validator; and a slow substitute for a stopped one.
+
+| Option | Verdict |
+|---|---|
+| Delete `late_block` and `omitted_transactions` | Punctual empty blocks then keep the p99 at 4.2 s, as in the table above |
+| Acknowledge each batch, and report only acknowledged omissions | A faulty proposer acknowledges nothing |
+| Report a first failure only if the heartbeats had no gap, and otherwise the second | Proposers without heartbeats got two turns, and the p99 of the suspension test rose from 1.4 s to between 2.2 and 5.7 s in three of five cases |
+| Also accept other evidence that no delay can produce (chosen) | A prevote that precedes its sender's proposal, and an invalid block. The test's p99 is 1.35 to 1.39 s in all five |
+
+A proposer that stays silent for its turn cannot be told from one behind a partition, so it gets a second chance. Clearing that after one good turn would let it waste half of its turns, so it takes four. Transactions that the block could not hold are not counted, batches are taken to have been as late as the outline was, and the first rank answers only for a round in which it acted or nobody did. The four scenarios now suspend nobody.

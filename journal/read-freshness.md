@@ -26,3 +26,17 @@ A follower has no quorum to ask, and an answer only shows that it is level with 
 ## Checks
 
 The simulator compares every node that is current with the true commit times. With the old rule, a validator whose messages arrive at half their rate violates the bound after 13 s. None of the 50 fixed seeds found that, so the scenario is scripted.
+
+## Votes as probes
+
+On the reference fleet, the probes doubled the consensus messages, from 298 to 607 per validator and second, and the CPU use rose from 0.41 to 0.57 core. Each packet costs there, whatever its size.
+
+| Option | Result |
+|---|---|
+| Probe less often | Takes the slack before the proof expires. |
+| Commit to the parent's voters in the header | Needs a protocol version. |
+| A bitmap of the parent's voters in each prevote (chosen) | 19 bytes for 150 validators. It differs from our first, wrong idea in that the peer vouches for the order: it had this node's vote before it left the height. |
+
+The bitmap is unsigned, so it counts only from its voter's session or tunnel. An earlier process may have sent the acknowledged vote, so heights up to the handshake's bound date nothing. A validator still probes when it has not voted for 1.1 s, or its proof is 2.75 s old at 1 s blocks, which covers stalls and earlier releases. That probe also replaced the router's keepalive. The transport's idle ping remains, but needs 1.5 s of silence.
+
+In the [fault simulation](fault-simulation.md) at 3,000 tx/s, messages fell from 682 to 397 per second and CPU use from 0.43 to 0.33 core, heartbeats included. One fleet run, with cheaper transfers as well, took 0.35 core.

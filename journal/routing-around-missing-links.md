@@ -76,6 +76,19 @@ With 14 of 45 routers returning over 2 s, the first two changes together lowered
 
 My first keepalive had no answer, on the assumption that both ends time out together. The earlier keepalive ended the silence at the other end, which then sent none, so one direction still went missing.
 
+## Routing only over proven paths
+
+Link states change at different times, so failed validators seemed reachable for a second, and returning ones seemed to lack most links. Both got tunnels, with every vote sent again on each new route, just when every survivor was needed. A tunnel now carries only echoes until it is answered. In the [fault simulation](fault-simulation.md), the mean validator's envelopes in the two seconds after a pause of 49 fell from 727 to 314 (one seed).
+
+| Hold-down for returning validators | Verdict |
+|---|---|
+| Each node gives a newly reachable validator no route for 2 s | The delays add up along a path, so a partition that heals through relays would exceed 5 s. Not built |
+| Each node advertises its new links together, 12 ms per member after the first (chosen) | One delay, at both ends at once. Two halves of 150 that could rejoin only through relays committed 2.3 s after the heal (one seed) |
+
+Choosing the forwarders of link states searched two sorted lists for each triple of validators. That took 72% of a simulated return's CPU time, all on the event loop. The graph is now kept in bit sets.
+
+Two older defects surfaced. A process in a set of about 40 or more adopted its predecessor's link state, because its own next one was not yet due. And a node that adopted a successor kept the former neighbor as its source, so the new process never learned which sequence to exceed.
+
 ## Limits
 
 - Each relay that drops messages costs a tunnel one to three seconds, and every tunnel learns that for itself. A relay that delays messages by less than a second keeps its route.

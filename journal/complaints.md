@@ -1,0 +1,40 @@
+# Complaints and heartbeats
+
+## Problem
+
+A validator that has timed out signs nothing more in that round. With 49 of 150 down, one early timer thus fails the round for all. Timeouts had to be long, and a paused proposer cost up to 1.7 s before the round change began.
+
+All figures are from the [fault simulation](fault-simulation.md) of 150 validators, and are ranges over six seeds.
+
+## Design
+
+An expired timer sends an unsigned complaint, and the timeout follows once others agree. That is only a further condition on when a timeout is signed, so the voting rules and their proofs are unchanged, and the pacemaker holds all of it.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who signs on a third of complaints | Everyone | Only a validator whose own timer is still expired. A late proposal can then save the round, and the others follow signed timeouts anyway |
+| When heartbeats begin | At the cutoff. A faulty parent can make the others expect an earlier one, and so fail a correct proposer | At the parent's decision. A proposer that dies early is then suspected at the cutoff itself |
+| Silence timeout | 250 ms with heartbeats every 120 ms, which tolerates a stall of only 130 ms. The proposal's fsync runs on the event loop | 350 ms, plus twice the longest recent local stall. A validator with a slow disk withdraws as a proposer |
+| The next proposer | Fixed when the round opens, which a late complaint would split | Forwarding starts at once, and the choice may change for 120 ms. The cutoff follows at 230 ms |
+| Waiting for slow voters | Only if at most 2% of the power is missing | Once half has prevoted. A later round needs the same validators |
+| A leaderless commit by 4 s | A fixed end of round 1 at 3 s. With a 300 ms disk in the quorum, round 1 commits at about that time | 3 s, or 4 s once half has prevoted |
+
+## Results
+
+| Pause of 49 at 10,000 tx/s | Slowest receipt | Longest block gap |
+|---|---|---|
+| Release 4 | 7.3 to 9.6 s | 2.4 to 3.3 s |
+| With complaints, heartbeats and proven routes | 5.1 to 6.5 s | 1.6 to 1.9 s |
+| Also with acknowledged votes and the new flow control | 3.0 to 4.0 s | 2.4 to 2.9 s |
+
+The last row's gap is longer because its round 1 takes the whole backlog. We did not measure complaints without the change to routing. On the reference fleet, with cheaper transfers as well, one run gave 3.3 s at the pause and 2.6 s at the return, and no round failed at a return.
+
+## What failed
+
+**A third of complaints was too few for silence.** When Asia lost its links to Europe, 40% of the power heard no Asian proposer. Release 4 failed no round there, because vote repair fetched the proposal. The first version failed rounds in four of six seeds, three in one, with receipts of up to 7.0 s instead of 2.5 s. Silence now needs more than half, and no round fails.
+
+**Complaints prolonged a round that could not succeed.** With a tenth of the links cut and 49 killed, eight validators never saw the first rank's session close, and refused its replacement's block. The round waited for them, and the gap was 4.75 s. A validator now also accepts a block that more than a third has prevoted, and that seed's gap is 1.55 s.
+
+**Heartbeats delayed the outline.** One that fell on the cutoff added about 15 ms to the p99 without faults. The last one now leaves 75 ms earlier.
+
+**The model check** shows a deadlock if lost complaints are not repeated. We expected another if timeouts did not count as support, but four validators show none: two timeouts already make the others join.
