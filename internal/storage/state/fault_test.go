@@ -302,8 +302,12 @@ func FuzzDecodePages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for level := range uint16(2) {
 			contents, err := unwrapPages(checksum.Append(slices.Clone(data)), level == 0)
-			if decoded := (node{contents: contents, hashes: make([]byte, topHashesSize)}); err == nil {
-				err = decoded.verifyNode(&child{reference: reference{level: level}}, 0)
+			var v verifier
+			decoded := pendingNode{child: child{reference: reference{level: level}}}
+			decoded.node = node{contents: contents, hashes: make([]byte, topHashesSize)}
+			if err = cmp.Or(err, v.addNode(&decoded)); err == nil {
+				v.computeHashes()
+				err = decoded.checkHash()
 			}
 			require.Error(t, err, "no node has the zero hash")
 		}

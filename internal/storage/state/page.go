@@ -1,9 +1,10 @@
 package state
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"nerova.example/ledger/internal/platform/vfs/checksum"
 	"nerova.example/ledger/protocol"
@@ -47,27 +48,53 @@ func unwrapPages(pages []byte, isLeaf bool) (contents []byte, err error) {
 	return pages[pageHeaderSize:][:size], nil
 }
 
-// verifyNode computes the hashes of a node that was read, and checks it against expected.
-func (n *node) verifyNode(expected *child, depth int) error {
-	if expected.isLeaf() {
-		return n.restoreLeaf(expected)
-	}
-	if err := n.validateBranch(); err != nil {
-		return err
-	}
-	n.hashes = n.hashes[:topHashesSize]
-	return expected.checkHash(n.hashBranch(depth, nil))
+// verifier hashes many nodes that were read at once.
+type verifier struct {
+	leaves   leafHasher
+	branches branchHasher
 }
 
-// restoreLeaf applies the delta of expected in place and checks the result.
-func (n *node) restoreLeaf(expected *child) (err error) {
-	n.contents, err = expected.delta.applyTo(n.contents)
-	return cmp.Or(err, expected.checkHash(n.hashLeaf(emptyLeaf)))
+var idleVerifiers = sync.Pool{New: func() any { return new(verifier) }}
+
+// allChildren makes a branchHasher compute every top hash.
+var allChildren = func() (visits [maxChildCount]visit) {
+	for index := range visits {
+		visits[index].childIndex = index
+	}
+	return visits
+}()
+
+// addNode applies the delta of a leaf in place. After computeHashes, checkHash may be called.
+func (v *verifier) addNode(p *pendingNode) (err error) {
+	if !p.child.isLeaf() {
+		if err = p.validateBranch(); err == nil {
+			p.hashes = p.hashes[:topHashesSize]
+			v.branches.addBranch(&p.node, p.depth, allChildren[:p.countChildren()])
+		}
+	} else if p.contents, err = p.child.delta.applyTo(p.contents); err == nil {
+		size := computeSegmentHashesSize(len(p.contents))
+		p.hashes = slices.Grow(p.hashes[:0], size+protocol.HashSize)[:size]
+		v.leaves.addLeaf(&p.node, nil, window{0, len(p.contents)}, p.getComputedHash())
+	}
+	return err
 }
 
-func (r *reference) checkHash(actual protocol.Hash) error {
-	if actual != r.hash {
-		return fmt.Errorf("hash is %s, expected %s", actual, r.hash)
+func (v *verifier) computeHashes() {
+	v.leaves.computeHashes()
+	v.branches.computeHashes()
+}
+
+// getComputedHash returns where a verifier stores the node's hash. A leaf's follows its segment hashes.
+func (p *pendingNode) getComputedHash() *protocol.Hash {
+	if p.child.isLeaf() {
+		return (*protocol.Hash)(p.hashes[len(p.hashes):][:protocol.HashSize])
+	}
+	return p.getTopHash(1)
+}
+
+func (p *pendingNode) checkHash() error {
+	if actual := *p.getComputedHash(); actual != p.child.hash {
+		return fmt.Errorf("hash is %s, expected %s", actual, p.child.hash)
 	}
 	return nil
 }

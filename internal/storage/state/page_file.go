@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"nerova.example/ledger/internal/platform/prefetch"
 	"nerova.example/ledger/internal/platform/vfs"
 )
 
@@ -151,10 +152,27 @@ func (r *nodeReader) completeRequests() (completed []vfs.Request) {
 	return completed
 }
 
+// verifyGroupSize pages stay in the L2 cache from their first access until they are hashed.
+const verifyGroupSize = 32
+
 func (r *nodeReader) verifyMissing() (firstErr error) {
+	v, _ := idleVerifiers.Get().(*verifier)
+	defer idleVerifiers.Put(v)
+	for index, pending := range r.missing {
+		if index+1 < len(r.missing) {
+			prefetch.Bytes(r.missing[index+1].contents)
+		}
+		if pending.err == nil {
+			pending.err = r.pages.reportCorruption(pending.child.page, v.addNode(pending))
+		}
+		if index%verifyGroupSize == verifyGroupSize-1 {
+			v.computeHashes()
+		}
+	}
+	v.computeHashes()
 	for _, pending := range r.missing {
 		if pending.err == nil {
-			pending.err = r.pages.reportCorruption(pending.child.page, pending.verifyNode(&pending.child, pending.depth))
+			pending.err = r.pages.reportCorruption(pending.child.page, pending.checkHash())
 		}
 		if pending.shouldInsert = pending.err == nil && !r.isScanning && !r.pages.bypassesCaches; firstErr == nil {
 			firstErr = pending.err
