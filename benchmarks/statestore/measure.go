@@ -65,13 +65,15 @@ func commitBlocks(c *configuration, store *state.Store, finalHeight uint64, m *m
 func (m *measurement) commitBlock(store *state.Store, view *state.View, keys []protocol.Hash) error {
 	start := time.Now()
 	view.Prefetch(keys)
-	values, err := view.GetMany(keys)
+	batch := view.NewBatch()
+	defer batch.Release()
+	values, err := batch.GetMany(keys)
 	if err != nil {
 		return err
 	}
 	writes := buildWrites(keys, values)
 	stageStart := time.Now()
-	update, err := view.Stage(writes)
+	update, err := batch.Stage(writes)
 	if err != nil {
 		return err
 	}
@@ -94,10 +96,10 @@ func (m *measurement) printReport(c *configuration, statistics state.Statistics)
 		float64(end.diskReadSize-m.start.diskReadSize)/1024/transferCount,
 		float64(end.diskWriteSize-m.start.diskWriteSize)/1024/transferCount,
 		float64(statistics.WriteCallCount-m.startStatistics.WriteCallCount)/transferCount)
-	fmt.Printf("pages per transfer: %.3f read, %.3f written; %d commits stalled; %d MiB of live pages, %d MiB of cached branches\n",
+	fmt.Printf("pages per transfer: %.3f read, %.3f written; %d commits stalled; %d MiB of live pages\n",
 		float64(statistics.ReadPageCount-m.startStatistics.ReadPageCount)/transferCount,
 		float64(statistics.WrittenPageCount-m.startStatistics.WrittenPageCount)/transferCount,
-		statistics.StallCount-m.startStatistics.StallCount, statistics.LiveSize>>20, statistics.BranchCacheSize>>20)
+		statistics.StallCount-m.startStatistics.StallCount, statistics.LiveSize>>20)
 	files, err := os.ReadDir(c.directory)
 	var directorySize int64
 	for _, file := range files {

@@ -85,16 +85,21 @@ func (w *checkpointWriter) replaceBranch(stored *node, c *child, unwritten *node
 	w.preloadBytes(stored.contents)
 	w.preloadBytes(unwritten.contents)
 	var childPages [maxChildCount]uint32
+	kept := compareChildren(stored, unwritten)
 	for index := range unwritten.countChildren() {
-		if previous := stored.getReference(index); unwritten.getDirty(index) != nil || *unwritten.getReference(index) != *previous {
-			changed := unwritten.getChild(index)
-			if err := w.replaceSubtree(previous.decode(), &changed, newSubtree(stored, depth).getChildDepth(index)); err != nil {
-				return err
-			}
-			childPages[index] = changed.page
+		if kept[index] == unchanged && unwritten.getDirty(index) == nil {
+			continue
 		}
+		previous, changed := stored.getChild(index), unwritten.getChild(index)
+		if err := w.replaceSubtree(previous.reference, &changed, newSubtree(stored, depth).getChildDepth(index)); err != nil {
+			return err
+		}
+		// Only now is the page of a dirty child known.
+		var written encodedReference
+		written.encode(&changed.reference)
+		childPages[index], kept[index] = changed.page, compareChild(stored.getReference(index), &written, previous.delta, changed.delta)
 	}
-	return w.writeBranch(c, unwritten, childPages[:], stored)
+	return w.writeBranch(c, unwritten, childPages[:], stored, &kept)
 }
 
 // writeSubtree sets c.page, after writing the child and what is below it if it is dirty.
@@ -116,7 +121,7 @@ func (w *checkpointWriter) writeSubtree(c *child) error {
 			childPages[index] = changed.page
 		}
 	}
-	return w.writeBranch(c, unwritten, childPages[:], nil)
+	return w.writeBranch(c, unwritten, childPages[:], nil, nil)
 }
 
 func (w *checkpointWriter) writeLeaf(c *child, leaf *node) error {
@@ -131,15 +136,15 @@ func (w *checkpointWriter) writeLeaf(c *child, leaf *node) error {
 	return w.publishIfDue()
 }
 
-// writeBranch writes an overlay on stored, which may be nil, or else a base page.
-func (w *checkpointWriter) writeBranch(c *child, unwritten *node, childPages []uint32, stored *node) (err error) {
+// writeBranch writes the overlay kept on stored, which may be nil, or else a base page.
+func (w *checkpointWriter) writeBranch(c *child, unwritten *node, childPages []uint32, stored *node, kept *keptSizes) (err error) {
 	written := writtenNode{dirty: c.dirty}
 	branch := written.pinCopy(w.pages.branches, unwritten, childPages)
 	layout := branch.getLayout()
 	var overlay []byte
 	if stored != nil && w.writesOverlays {
 		*layout = *stored.getLayout()
-		overlay = layout.addOverlay(w.overlayBuffer[:0], branch, getOverlayID(&c.hash), compareChildren(stored, branch))
+		overlay = layout.addOverlay(w.overlayBuffer[:0], branch, getOverlayID(&c.hash), *kept)
 	}
 	if overlay != nil {
 		for index, previous := layout.overlayCount-1, stored.getLayout(); index < previous.overlayCount; index++ {

@@ -34,6 +34,8 @@ var errInvalidOverlay = errors.New("overlay does not apply to the branch")
 // unchanged. A child that keeps any also keeps its page.
 type keptSizes [maxChildCount]uint8
 
+var noChanges = keptSizes(bytes.Repeat([]byte{unchanged}, maxChildCount))
+
 // overlayInfo locates an overlay, and tells enough about it to merge it without reading it.
 type overlayInfo struct {
 	// id starts the hash that the overlay gives its branch. It is unique within the page.
@@ -54,21 +56,41 @@ func (n *node) getLayout() *branchLayout {
 
 func getOverlayID(hash *protocol.Hash) uint32 { return binary.BigEndian.Uint32(hash[:]) }
 
+// comparisonGroupSize children are compared at once, because most are equal.
+const comparisonGroupSize = 8
+
 // compareChildren describes the overlay that turns previous into next, which has the same fork depths.
-func compareChildren(previous, next *node) (kept keptSizes) {
-	previousDeltas, nextDeltas := previous.contents[previous.locateDelta(0):], next.contents[next.locateDelta(0):]
-	nextSizes := next.getDeltaSizes()
-	for index, previousSize := range previous.getDeltaSizes() {
-		previousDelta, nextDelta := previousDeltas[:previousSize], nextDeltas[:nextSizes[index]]
-		previousDeltas, nextDeltas = previousDeltas[len(previousDelta):], nextDeltas[len(nextDelta):]
-		switch before, after := previous.getReference(index), next.getReference(index); {
-		case *before == *after && bytes.Equal(previousDelta, nextDelta):
-			kept[index] = unchanged
-		case bytes.Equal(before[pageOffset:], after[pageOffset:]) && bytes.HasPrefix(nextDelta, previousDelta):
-			kept[index] = min(previousSize, unchanged-1)
+func compareChildren(previous, next *node) keptSizes {
+	kept, childCount := noChanges, next.countChildren()
+	previousOffset, nextOffset := previous.locateDelta(0), next.locateDelta(0)
+	previousSizes, nextSizes := previous.getDeltaSizes(), next.getDeltaSizes()
+	for start := 0; start < childCount; start += comparisonGroupSize {
+		group, size := childRange{start, min(start+comparisonGroupSize, childCount)}, 0
+		for _, deltaSize := range nextSizes[start:group.end] {
+			size += int(deltaSize)
+		}
+		if bytes.Equal(previous.getReferences(group), next.getReferences(group)) && bytes.Equal(previousSizes[start:group.end], nextSizes[start:group.end]) &&
+			bytes.Equal(previous.contents[previousOffset:][:size], next.contents[nextOffset:][:size]) {
+			previousOffset, nextOffset = previousOffset+size, nextOffset+size
+			continue
+		}
+		for index := start; index < group.end; index++ {
+			previousDelta, nextDelta := previous.contents[previousOffset:][:previousSizes[index]], next.contents[nextOffset:][:nextSizes[index]]
+			previousOffset, nextOffset = previousOffset+len(previousDelta), nextOffset+len(nextDelta)
+			kept[index] = compareChild(previous.getReference(index), next.getReference(index), previousDelta, nextDelta)
 		}
 	}
 	return kept
+}
+
+func compareChild(previous, next *encodedReference, previousDelta, nextDelta []byte) (keptSize uint8) {
+	switch {
+	case *previous == *next && bytes.Equal(previousDelta, nextDelta):
+		return unchanged
+	case bytes.Equal(previous[pageOffset:], next[pageOffset:]) && bytes.HasPrefix(nextDelta, previousDelta):
+		return uint8(min(len(previousDelta), unchanged-1))
+	}
+	return 0
 }
 
 // addOverlay records the change that kept describes, and returns the overlay that
