@@ -18,9 +18,9 @@ const (
 	maxChildCount = 72
 
 	// topHashCount is the length of a branch's array of inner hashes, which holds
-	// five levels in heap order from index 1. Lower levels are recomputed, which
-	// costs about one more hash per update and saves a fifth of the memory.
-	topHashCount  = 32
+	// four levels in heap order from index 1. Lower levels are recomputed, which is
+	// as fast as copying a fifth level and lets the branches of 400 GB fit 10 GiB.
+	topHashCount  = 16
 	topHashesSize = topHashCount * protocol.HashSize
 )
 

@@ -15,8 +15,8 @@ const (
 	importCacheSize = 32 << 20
 
 	// The branch cache holds the branches of one checkpoint, and one more for every
-	// livePagesPerBranch pages. That keeps it near 2% of the size of the entries.
-	livePagesPerBranch = 96
+	// livePagesPerBranch pages. That keeps it near 2.5% of the size of the entries.
+	livePagesPerBranch = 66
 )
 
 func (s *Store) setCacheLimits() {

@@ -21,17 +21,6 @@ const (
 	stallPercent    = 150
 )
 
-// coldReplayLiveSize is the live size above which updates rarely share a branch.
-// Replay then reads a page for each page written, and a longer interval saves no write.
-const coldReplayLiveSize = 32 << 30
-
-func computeCheckpointPageCount(liveSize int64) int {
-	if liveSize > coldReplayLiveSize {
-		return checkpointPageCount / 2
-	}
-	return checkpointPageCount
-}
-
 // computeCheckpointWriteCount is lower where replaying a write reads the disk.
 func computeCheckpointWriteCount(liveSize int64) int {
 	if liveSize > largeStateSize {
@@ -45,7 +34,7 @@ type backlog struct{ pageCount, writeCount, blockCount int }
 
 // computePercent returns the highest of the counts, as a percentage of its limit.
 func (b backlog) computePercent(liveSize int64) int {
-	return max(100*b.pageCount/computeCheckpointPageCount(liveSize),
+	return max(100*b.pageCount/checkpointPageCount,
 		100*b.writeCount/computeCheckpointWriteCount(liveSize),
 		min(100, 100*b.blockCount/checkpointBlockCount)) // Empty blocks never wait.
 }

@@ -227,7 +227,7 @@ func TestCommitWaitsForCheckpointOnlyWithFullBacklog(t *testing.T) {
 		store.backlog.pageCount = checkpointPageCount
 		require.NoError(t, commitWrites(store, nil))
 
-		store.liveSize.Store(coldReplayLiveSize + 1) // Halves the limit.
+		store.backlog.pageCount = 2 * checkpointPageCount
 		commitResult := make(chan error, 1)
 		go func() { commitResult <- commitWrites(store, nil) }()
 		synctest.Wait()
