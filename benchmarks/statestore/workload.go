@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	valueSize = 16
-	maxAmount = 100_000_000
+	valueSize      = 16
+	maxAmount      = 100_000_000
+	openingBalance = 1_000_000 * maxAmount
 	// groupSize accounts share one interval of the key space. Keys are random within
 	// it, so leaves vary as with hashed keys, yet sorting needs only one group.
 	groupSize = 5000
@@ -38,7 +39,7 @@ func deriveKey(index, accountCount uint64) (key protocol.Hash) {
 // generateEntries streams the initial state in key order.
 func generateEntries(accountCount uint64, reportProgress func(entryCount uint64)) iter.Seq2[trie.Entry, error] {
 	return func(yield func(trie.Entry, error) bool) {
-		value := make([]byte, valueSize)
+		value := binary.BigEndian.AppendUint64(make([]byte, valueSize-8), openingBalance)
 		var group []trie.Entry
 		for start := uint64(0); start < accountCount; start += groupSize {
 			reportProgress(start)
@@ -105,9 +106,12 @@ func buildWrites(keys []protocol.Hash, values [][]byte) []trie.Entry {
 	for index, key := range keys {
 		value, amount := newValues[index][:], 1+binary.BigEndian.Uint64(key[8:])%maxAmount
 		copy(value, values[index])
-		for end := valueSize; end <= valueSize*(1+index%2); end += valueSize {
-			binary.BigEndian.PutUint64(value[end-8:], binary.BigEndian.Uint64(value[end-8:])+amount)
+		balance, debits := value[valueSize-8:], value[2*valueSize-8:]
+		if index%2 == 0 && amount <= binary.BigEndian.Uint64(balance) {
+			binary.BigEndian.PutUint64(debits, binary.BigEndian.Uint64(debits)+amount)
+			amount = -amount
 		}
+		binary.BigEndian.PutUint64(balance, binary.BigEndian.Uint64(balance)+amount)
 		writes[index] = trie.Entry{Key: key, Value: value}
 	}
 	return writes
