@@ -13,6 +13,9 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// stateFormatVersion is the first protocol version that no release without state format 3 executes.
+const stateFormatVersion = 5
+
 // Head is the last committed block and the system state after it. It is immutable.
 type Head struct {
 	*protocol.CertifiedHeader
@@ -70,8 +73,15 @@ func (c *Chain) loadHead() error {
 	if err != nil {
 		return fmt.Errorf("load the system state at height %d: %w", view.Height(), err)
 	}
-	c.head = &Head{CertifiedHeader: &certified, Hash: certified.Header.ComputeHash(), System: system}
+	c.setHead(&Head{CertifiedHeader: &certified, Hash: certified.Header.ComputeHash(), System: system})
 	return nil
+}
+
+// setHead upgrades the store's format once no earlier release can continue the chain.
+func (c *Chain) setHead(head *Head) {
+	if c.head = head; head.Header.Version >= stateFormatVersion {
+		c.store.UpgradeFormat()
+	}
 }
 
 // Commit makes executed, a child of the head, durable and then the head.
@@ -103,7 +113,7 @@ func (c *Chain) advanceHead(executed *Executed, certified protocol.CertifiedHead
 	}
 	executed.update = nil
 	c.latestPrefix.Store(nil)
-	c.head = &Head{CertifiedHeader: &certified, Hash: executed.Hash, System: executed.System}
+	c.setHead(&Head{CertifiedHeader: &certified, Hash: executed.Hash, System: executed.System})
 	return c.head, nil
 }
 

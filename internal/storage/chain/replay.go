@@ -49,7 +49,8 @@ func (c *Chain) replayBlocks() error {
 	if err == nil && update.Root() != head.Header.StateRoot {
 		err = fmt.Errorf("%w: local state root %s, header %s", ErrResultMismatch, update.Root(), head.Header.StateRoot)
 	} else if err == nil {
-		c.head, err = head, c.store.CommitBlocks(update, int(head.Header.Height-view.Height()))
+		c.setHead(head)
+		err = c.store.CommitBlocks(update, int(head.Header.Height-view.Height()))
 	}
 	if err != nil {
 		return fmt.Errorf("replay heights %d to %d: %w", view.Height()+1, head.Header.Height, err)
