@@ -14,14 +14,14 @@ const (
 	// importCacheSize bounds each cache during an import, which revisits few nodes.
 	importCacheSize = 32 << 20
 
-	// The branch cache holds the branches of one checkpoint, and one more for every
+	// The branch cache holds half of the pages of a checkpoint, and one more for every
 	// livePagesPerBranch pages. That keeps it near 2.5% of the size of the entries.
 	livePagesPerBranch = 66
 )
 
 func (s *Store) setCacheLimits() {
 	liveSize := s.liveSize.Load()
-	leafSize, branchSize := int64(smallStateCacheSize), checkpointPageCount*pageSize+liveSize/livePagesPerBranch
+	leafSize, branchSize := int64(smallStateCacheSize), checkpointPageCount/2*pageSize+liveSize/livePagesPerBranch
 	if s.options.isImporting {
 		leafSize, branchSize = importCacheSize, importCacheSize
 	} else if liveSize > largeStateSize {

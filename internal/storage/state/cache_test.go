@@ -51,8 +51,8 @@ func TestCachesLeaveOneGibibyteOfTheMemoryTarget(t *testing.T) {
 	for entrySize, liveSize := range map[int64]int64{3e9: 4.4e9, 40e9: 68e9, 400e9: 580e9} {
 		store.liveSize.Store(liveSize)
 		store.setCacheLimits()
-		cacheSize := store.pages.leaves.maxCount*(pageSize+maxLeafHashesSize) + store.pages.branches.maxCount*(pageSize+topHashesSize)
-		require.Less(t, int64(cacheSize), 1<<30+entrySize/50)
+		cacheSize := store.pages.leaves.maxCount*(pageSize+maxLeafHashesSize) + store.pages.branches.maxCount*(pageSize+topHashesSize+branchLayoutSize)
+		require.Less(t, int64(cacheSize), 1<<30+entrySize/40)
 	}
 }
 
