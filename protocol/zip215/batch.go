@@ -11,21 +11,18 @@ const (
 func (a *arithmetic) verifyBatch(checks []Check, workers Workers) {
 	system := a.loadSystem(checks, workers)
 	defer systemPool.Put(system)
-	for index := range checks {
-		checks[index].IsValid = false
-	}
-	if count := len(system.equations); count > 0 {
-		search := bisection{checks: checks, system: system}
-		search.resolveRange(0, count, system.computeResidual(0, count))
-	}
+	search := bisection{checks: checks, system: system}
+	search.resolveRange(0, len(checks), system.computeResidual(0, len(checks)))
 }
 
 // acceptsAll reports whether 1 to maxBatchSize checks all decode and satisfy their equations.
 func (a *arithmetic) acceptsAll(checks []Check) bool {
 	system := a.loadSystem(checks, Workers{})
 	defer systemPool.Put(system)
-	if len(system.equations) < len(checks) {
-		return false
+	for index := range checks {
+		if !system.isDecoded(index) {
+			return false
+		}
 	}
 	residual := system.computeResidual(0, len(checks))
 	return residual.isIdentity()
@@ -43,14 +40,13 @@ type bisection struct {
 // residual. It halves a failed range, and obtains the residual of the second
 // half by a subtraction.
 func (b *bisection) resolveRange(start, end int, residual pointSum) {
-	equations := b.system.equations[start:end]
 	switch {
 	case residual.isIdentity():
-		for index := range equations {
-			b.checks[equations[index].checkIndex].IsValid = true
+		for index := start; index < end; index++ {
+			b.checks[index].IsValid = b.system.isDecoded(index)
 		}
-	case len(equations) <= b.system.arithmetic.minBatchSize || b.areInvalidDense(end):
-		b.resolveIndividually(equations)
+	case end-start <= b.system.arithmetic.minBatchSize || b.areInvalidDense(end):
+		b.resolveIndividually(start, end)
 	default:
 		middle := (start + end) / 2
 		firstResidual := b.system.computeResidual(start, middle)
@@ -61,20 +57,19 @@ func (b *bisection) resolveRange(start, end int, residual pointSum) {
 }
 
 // areInvalidDense counts the unresolved equations before end as valid, so a
-// sender who sorts a few invalid signatures first cannot disable the bisection.
+// sender who puts a few invalid signatures first cannot disable the bisection.
 func (b *bisection) areInvalidDense(end int) bool {
 	return b.invalidCount >= minDenseInvalidCount && b.invalidCount*b.system.arithmetic.denseInvalidPeriod > end
 }
 
-func (b *bisection) resolveIndividually(equations []equation) {
-	b.system.workers.runRanges(len(equations), minIndividualRangeSize, func(start, end int) {
-		for index := start; index < end; index++ {
-			check := &b.checks[equations[index].checkIndex]
-			check.IsValid = check.Verify()
+func (b *bisection) resolveIndividually(start, end int) {
+	b.system.workers.runRanges(end-start, minIndividualRangeSize, func(firstOffset, endOffset int) {
+		for index := start + firstOffset; index < start+endOffset; index++ {
+			b.checks[index].IsValid = b.system.isDecoded(index) && b.checks[index].Verify()
 		}
 	})
-	for index := range equations {
-		if !b.checks[equations[index].checkIndex].IsValid {
+	for index := start; index < end; index++ {
+		if !b.checks[index].IsValid && b.system.isDecoded(index) {
 			b.invalidCount++
 		}
 	}

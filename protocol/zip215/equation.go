@@ -28,64 +28,78 @@ const (
 // The weight is random and drawn after the signatures are fixed, so the errors of
 // invalid equations cancel in a sum with a probability of at most 2^-127.
 type equation struct {
-	challenge            [8]uint64 // k
-	response             scalar    // s
-	weight               [2]uint64 // z
-	keyIndex, checkIndex int32
-	// startsKeyRun is set unless the check before it has the same key.
-	startsKeyRun bool
+	challenge [8]uint64 // k
+	response  scalar    // s
+	weight    [2]uint64 // z
 }
 
-// equationSystem holds the equations of one batch. Its buffers are reused.
+// keyLinks connects the equations that share one term of A. That term costs twice as
+// much as a commitment, because its scalar is twice as long.
+type keyLinks struct {
+	// first is the equation that decodes the key.
+	first int16
+	// previous is -1 in the first equation, and next is maxBatchSize in the last.
+	previous, next int16
+}
+
+// equationSystem holds the equation of each check of a batch. Its buffers are reused.
 type equationSystem struct {
 	arithmetic *arithmetic
 	workers    Workers
-	// order has the index of each check in its lowest bits, and a prefix of its key above them.
-	order     []uint64
-	equations []equation
+	equations  []equation
+	links      []keyLinks
 	// commitments has [z]R for each equation.
 	commitments []term
-	// keys has one term for each run of adjacent equations with the same A. It
-	// costs twice as much as a commitment, because its scalar is twice as long.
+	// keys has A at the index of its first equation.
 	keys []term
-	// keyStarts has the first equation of each key, and then the number of equations.
-	keyStarts []int
+
+	// latestByKey and the range buffers serve one call each.
+	latestByKey []int16
+	rangeStarts []int16
+	rangeKeys   []term
 }
 
-// systemPool saves the allocation of 430 bytes for each signature.
+// systemPool saves the allocation of 560 bytes for each signature.
 var systemPool = sync.Pool{New: func() any { return new(equationSystem) }}
 
 func resizeBuffer[T any](buffer []T, length int) []T { return slices.Grow(buffer[:0], length)[:length] }
 
-// loadSystem returns the equations of up to maxBatchSize checks, for systemPool after use. It omits
-// a check whose key or signature cannot be decoded, which is invalid without failing the batch.
+// loadSystem returns the equations of 1 to maxBatchSize checks, for systemPool after use.
 func (a *arithmetic) loadSystem(checks []Check, workers Workers) *equationSystem {
 	s, count := systemPool.Get().(*equationSystem), len(checks)
 	s.arithmetic, s.workers = a, workers
-	s.order, s.equations = resizeBuffer(s.order, count), resizeBuffer(s.equations, count)
+	s.equations, s.links = resizeBuffer(s.equations, count), resizeBuffer(s.links, count)
 	s.commitments, s.keys = resizeBuffer(s.commitments, count), resizeBuffer(s.keys, count)
-	for index := range checks {
-		s.order[index] = binary.LittleEndian.Uint64(checks[index].getKey())*maxBatchSize + uint64(index)
-	}
-	slices.Sort(s.order)
+	s.linkEqualKeys(checks)
 	workers.runRanges(count, minDecodingRangeSize, func(start, end int) {
 		s.decodeRange(checks, start, end)
-		s.hashChallenges(checks, s.equations[start:end])
+		s.hashChallenges(checks[start:end], s.equations[start:end])
 	})
-	s.removeUndecoded()
 	return s
 }
 
-// decodeRange stores the equation and the terms of the checks in order[start:end] at the same indexes.
+// linkEqualKeys uses a hash table without probing, because a collision only adds a term.
+func (s *equationSystem) linkEqualKeys(checks []Check) {
+	const slotsPerCheck = 8
+	s.latestByKey = resizeBuffer(s.latestByKey, slotsPerCheck*len(checks))
+	clear(s.latestByKey)
+	for index := range int16(len(checks)) {
+		key := checks[index].getKey()
+		latest := &s.latestByKey[uint64(binary.LittleEndian.Uint32(key))*uint64(len(s.latestByKey))>>32]
+		s.links[index] = keyLinks{first: index, previous: -1, next: maxBatchSize}
+		if previous := *latest - 1; previous >= 0 && bytes.Equal(key, checks[previous].getKey()) {
+			s.links[index].first, s.links[index].previous, s.links[previous].next = s.links[previous].first, previous, index
+		}
+		*latest = index + 1
+	}
+}
+
 func (s *equationSystem) decodeRange(checks []Check, start, end int) {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	weights, decoder := rand.NewChaCha8(seed), pointDecoder{arithmetic: s.arithmetic}
-	var previousKey []byte
 	for index := start; index < end; index++ {
-		equation := &s.equations[index]
-		equation.checkIndex = int32(s.order[index] % maxBatchSize)
-		check := &checks[equation.checkIndex]
+		check, equation := &checks[index], &s.equations[index]
 		var commitmentHint, keyHint []byte
 		if check.Hint != nil {
 			commitmentHint, keyHint = check.Hint[:coordinateSize], check.Hint[coordinateSize:]
@@ -94,9 +108,8 @@ func (s *equationSystem) decodeRange(checks []Check, start, end int) {
 		equation.weight = [2]uint64{weights.Uint64(), weights.Uint64() >> (128 - weightBitCount)}
 		s.commitments[index].setScalar(scalar{equation.weight[0], equation.weight[1]})
 		decoder.addPoint(&s.commitments[index], check.getCommitment(), commitmentHint)
-		if equation.startsKeyRun = !bytes.Equal(check.getKey(), previousKey); equation.startsKeyRun {
-			previousKey = check.getKey()
-			decoder.addPoint(&s.keys[index], previousKey, keyHint)
+		if s.links[index].previous < 0 {
+			decoder.addPoint(&s.keys[index], check.getKey(), keyHint)
 		}
 	}
 	decoder.decodePending()
@@ -106,67 +119,69 @@ func (s *equationSystem) decodeRange(checks []Check, start, end int) {
 func (s *equationSystem) hashChallenges(checks []Check, equations []equation) {
 	var inputs [laneCount]*[challengeInputSize]byte
 	var digests [laneCount][sha512.Size]byte
-	for group := range slices.Chunk(equations, laneCount) {
-		for lane := range group {
-			inputs[lane] = &checks[group[lane].checkIndex].challengeInput
+	for start := 0; start < len(checks); start += laneCount {
+		count := min(laneCount, len(checks)-start)
+		for lane := range count {
+			inputs[lane] = &checks[start+lane].challengeInput
 		}
-		s.arithmetic.hashChallenges(&digests, inputs[:len(group)])
-		for lane := range group {
-			group[lane].challenge = loadChallenge(&digests[lane])
+		s.arithmetic.hashChallenges(&digests, inputs[:count])
+		for lane := range count {
+			equations[start+lane].challenge = loadChallenge(&digests[lane])
 		}
 	}
 }
 
-// removeUndecoded also moves the keys together.
-func (s *equationSystem) removeUndecoded() {
-	s.keyStarts = s.keyStarts[:0]
-	count, runStart, retainedRunStart := 0, 0, -1
-	for index := range s.equations {
-		equation := &s.equations[index]
-		if equation.startsKeyRun {
-			runStart = index
+// isDecoded is false if the key or the signature at index cannot be decoded. That check is
+// invalid, and no sum contains its equation, so it does not fail the batch.
+func (s *equationSystem) isDecoded(index int) bool {
+	return s.commitments[index].isDecoded && s.keys[s.links[index].first].isDecoded && s.equations[index].response.isReduced()
+}
+
+// computeKeyTerms returns the terms of A for the equations in [start, end), and the sum of their z·s.
+func (s *equationSystem) computeKeyTerms(start, end int) (_ []term, responseSum wideSum) {
+	s.rangeStarts = s.rangeStarts[:0]
+	for index := start; index < end; index++ {
+		if int(s.links[index].previous) < start {
+			s.rangeStarts = append(s.rangeStarts, int16(index))
 		}
-		if !s.keys[runStart].isDecoded || !s.commitments[index].isDecoded || !equation.response.isReduced() {
-			continue
-		}
-		if runStart != retainedRunStart {
-			s.keys[len(s.keyStarts)] = s.keys[runStart]
-			s.keyStarts, retainedRunStart = append(s.keyStarts, count), runStart
-		}
-		if equation.keyIndex = int32(len(s.keyStarts) - 1); count < index {
-			s.equations[count], s.commitments[count] = *equation, s.commitments[index]
-		}
-		count++
 	}
-	s.equations, s.commitments, s.keys = s.equations[:count], s.commitments[:count], s.keys[:len(s.keyStarts)]
-	s.keyStarts = append(s.keyStarts, count)
+	s.rangeKeys = resizeBuffer(s.rangeKeys, len(s.rangeStarts))
+	var sumMutex sync.Mutex
+	s.workers.runRanges(len(s.rangeKeys), minKeyRangeSize, func(keyStart, keyEnd int) {
+		var partialSum wideSum
+		for keyIndex := keyStart; keyIndex < keyEnd; keyIndex++ {
+			s.sumEquationsOfKey(int(s.rangeStarts[keyIndex]), end, &s.rangeKeys[keyIndex], &partialSum)
+		}
+		reduced := partialSum.reduce()
+		sumMutex.Lock()
+		defer sumMutex.Unlock()
+		responseSum.addProduct(reduced[:], 1)
+	})
+	return s.rangeKeys, responseSum
+}
+
+// sumEquationsOfKey follows the links from index to end.
+func (s *equationSystem) sumEquationsOfKey(index, end int, key *term, responseSum *wideSum) {
+	key.point = s.keys[s.links[index].first].point
+	var challengeSum wideSum
+	for ; index < end; index = int(s.links[index].next) {
+		if equation := &s.equations[index]; s.isDecoded(index) {
+			challengeSum.addProduct(equation.challenge[:], equation.weight[:]...)
+			responseSum.addProduct(equation.response[:], equation.weight[:]...)
+		} else {
+			// The coordinates of a term with the scalar 0 do not reach the sum.
+			s.commitments[index].setScalar(scalar{})
+		}
+	}
+	key.setScalar(challengeSum.reduce())
 }
 
 // computeResidual returns the sum of the left sides of the equations in the
-// non-empty range [start, end), which is the identity if all are satisfied.
+// range [start, end), which is the identity if all are satisfied.
 func (s *equationSystem) computeResidual(start, end int) pointSum {
-	firstKeyIndex := int(s.equations[start].keyIndex)
-	keys, keyStarts := s.keys[firstKeyIndex:s.equations[end-1].keyIndex+1], s.keyStarts[firstKeyIndex:]
-	var baseSum wideSum
-	var baseMutex sync.Mutex
-	s.workers.runRanges(len(keys), minKeyRangeSize, func(keyStart, keyEnd int) {
-		var responseSum wideSum
-		for keyIndex := keyStart; keyIndex < keyEnd; keyIndex++ {
-			var challengeSum wideSum
-			for index := max(start, keyStarts[keyIndex]); index < min(end, keyStarts[keyIndex+1]); index++ {
-				equation := &s.equations[index]
-				challengeSum.addProduct(equation.challenge[:], equation.weight[:]...)
-				responseSum.addProduct(equation.response[:], equation.weight[:]...)
-			}
-			keys[keyIndex].setScalar(challengeSum.reduce())
-		}
-		reduced := responseSum.reduce()
-		baseMutex.Lock()
-		defer baseMutex.Unlock()
-		baseSum.addProduct(reduced[:], 1)
-	})
+	keys, responseSum := s.computeKeyTerms(start, end)
 	base := term{point: negatedBasePoint}
-	base.setScalar(baseSum.reduce())
+	base.setScalar(responseSum.reduce())
 	residual := s.arithmetic.computeSum([]termGroup{
 		{terms: s.commitments[start:end], bitCount: weightBitCount},
 		{terms: keys, bitCount: scalarBitCount},

@@ -123,12 +123,26 @@ func TestEveryRangeOfValidSignaturesHasZeroResidual(t *testing.T) {
 	checks := signChecks(200, 70)
 	for _, a := range listArithmetics() {
 		system := a.loadSystem(checks, Workers{})
-		require.Len(t, system.keys, 70)
+		keys, _ := system.computeKeyTerms(0, len(checks))
+		require.Less(t, len(keys), len(checks)/2, "equal keys share a term")
 		for start, end := 0, len(checks); start < end; start, end = start+7, end-11 {
 			residual := system.computeResidual(start, end)
 			require.True(t, residual.isIdentity(), "equations %d to %d", start, end)
 		}
 	}
+}
+
+func TestUndecodableChecksDoNotFailTheSum(t *testing.T) {
+	checks, notAPoint := signChecks(30, 5), [coordinateSize]byte{2}
+	copy(checks[0].getCommitment(), notAPoint[:])
+	copy(checks[7].getKey(), notAPoint[:])
+	copy(checks[8].getKey(), notAPoint[:])
+	checks[29].response[scalarSize-1] = 0xff
+	for _, a := range listArithmetics() {
+		residual := a.loadSystem(checks, Workers{}).computeResidual(0, len(checks))
+		require.True(t, residual.isIdentity())
+	}
+	requireInvalidIndexes(t, checks, 0, 7, 8, 29)
 }
 
 func TestWorkersDivideALargeSystem(t *testing.T) {

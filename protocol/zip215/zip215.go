@@ -16,7 +16,7 @@ const (
 	digestSize = 32
 	// challengeInputSize is the length of R, the key and the digest.
 	challengeInputSize = 2*coordinateSize + digestSize
-	// maxBatchSize bounds the buffers of one call at 7 MB.
+	// maxBatchSize bounds the buffers of one call at 9 MB.
 	maxBatchSize = 1 << 14
 )
 

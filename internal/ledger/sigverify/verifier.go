@@ -43,7 +43,7 @@ func (v *Verifier) FindInvalid(transactions protocol.Transactions, hints []Hints
 		checks, verified := list.checks, misses[:0]
 		for _, miss := range misses {
 			signerCount := transactions[miss.transactionIndex].SignerCount()
-			if slices.ContainsFunc(checks[:signerCount], func(check zip215.Check) bool { return !check.IsValid }) {
+			if hasInvalid(checks[:signerCount]) {
 				invalidIndexes = append(invalidIndexes, miss.transactionIndex)
 			} else {
 				verified = append(verified, miss)
@@ -54,6 +54,16 @@ func (v *Verifier) FindInvalid(transactions protocol.Transactions, hints []Hints
 		v.successes.add(verified)
 	}
 	return invalidIndexes
+}
+
+// hasInvalid avoids slices.ContainsFunc, which would copy each check.
+func hasInvalid(checks []zip215.Check) bool {
+	for index := range checks {
+		if !checks[index].IsValid {
+			return true
+		}
+	}
+	return false
 }
 
 // checkList has a check for each signer of a list of transactions.
