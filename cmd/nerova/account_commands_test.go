@@ -87,3 +87,20 @@ func TestMinHeightSkipsALaggingNode(t *testing.T) {
 	}
 	require.Empty(t, lagging.ListReceived())
 }
+
+func TestEncryptedKeyRequiresItsPassphrase(t *testing.T) {
+	keyPath, passphrasePath := filepath.Join(t.TempDir(), "bank.key"), filepath.Join(t.TempDir(), "passphrase")
+	t.Setenv(passphraseFileVariable, passphrasePath)
+	setPassphrases := func(text string) { require.NoError(t, os.WriteFile(passphrasePath, []byte(text), 0o600)) }
+	setPassphrases("\n")
+	requireExitCode(t, exitFailure, "key", "create", "--encrypt", keyPath)
+	require.NoFileExists(t, keyPath)
+
+	setPassphrases("first passphrase\n")
+	stdout, _ := requireExitCode(t, exitSuccess, "key", "create", "--encrypt", keyPath)
+	setPassphrases("second passphrase\r\nfirst passphrase\r\n")
+	require.Contains(t, stdout, readKeyFields(t, keyPath)["address"])
+	setPassphrases("second passphrase")
+	_, stderr := requireExitCode(t, exitFailure, "key", "show", keyPath)
+	require.Contains(t, stderr, "incorrect passphrase")
+}

@@ -11,7 +11,6 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/payments/batch"
-	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 )
@@ -107,10 +106,10 @@ func newApprovalSignCommand() *cobra.Command {
 		Short:   "Add a signer's signatures to an approval file, offline",
 		Example: "  nerova approval sign --genesis genesis.json --key ann.key payments.approval",
 	}
-	keyFile := command.Flags().String("key", "", "key `file` of a signer")
+	keyFile := command.Flags().String("key", "", "key `file` or exec:PROGRAM of a signer")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
 	return setApprovalAction(command, func(approval *batch.Approval, path string) error {
-		key, err := keyfile.Load(*keyFile)
+		key, err := loadSigner(command.Context(), *keyFile)
 		if err == nil {
 			err = approval.Sign(key)
 		}

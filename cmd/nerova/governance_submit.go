@@ -57,7 +57,7 @@ type governanceSigner struct {
 
 func setGovernanceAction(command *cobra.Command, run func(signer *governanceSigner, arguments []string) error) {
 	signer := &governanceSigner{command: command}
-	command.Flags().StringArrayVar(&signer.keyFiles, "key", nil, "key `file` of the validator, or of each governance key (default: node.key in --home)")
+	command.Flags().StringArrayVar(&signer.keyFiles, "key", nil, "key `file` or exec:PROGRAM of the validator, or of each governance key (default: node.key in --home)")
 	command.Flags().StringVar(&signer.validatorSelector, "validator", "", "`VALIDATOR` whose governance keys sign; needs protocol version 4")
 	var network *networkFlags
 	network = setClientAction(command, func(ledger *client.Client, arguments []string) error {
@@ -139,7 +139,7 @@ func (s *governanceSigner) submitOperation(operation protocol.Operation, before 
 }
 
 func (s *governanceSigner) signOperation(operation protocol.Operation, state governance.State) (*protocol.Transaction, error) {
-	signers, err := loadSigners(s.keyFiles)
+	signers, err := loadSigners(s.command.Context(), s.keyFiles)
 	if err != nil {
 		return nil, err
 	}

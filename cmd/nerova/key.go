@@ -18,22 +18,28 @@ func init() { registerCommand(newKeyCommand) }
 
 func newKeyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "key", Short: "Create and inspect account keys"}
-	command.AddCommand(&cobra.Command{
-		Use:   "create FILE",
-		Short: "Write a new private key to FILE, which must not exist, and print its address",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := keyfile.Create(arguments[0], protocol.GenerateKey()); err != nil {
-				return err
-			}
-			return showKey(command, arguments[0])
-		},
-	}, newKeyShowCommand())
+	command.AddCommand(newKeyCreateCommand(), newKeyShowCommand())
+	return command
+}
+
+func newKeyCreateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "create FILE", Short: "Write a new private key to FILE, which must not exist, and print its address", Args: cobra.ExactArgs(1)}
+	isEncrypted := command.Flags().Bool("encrypt", false, "encrypt the file with a passphrase from the terminal or $"+passphraseFileVariable)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		key, createFile := protocol.GenerateKey(), keyfile.Create
+		if *isEncrypted {
+			createFile = createEncryptedKey
+		}
+		if err := createFile(arguments[0], key); err != nil {
+			return err
+		}
+		return printPublicKey(command, key.PublicKey())
+	}
 	return command
 }
 
 func newKeyShowCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show FILE", Short: "Print the address and the public key of a key file", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "show FILE", Short: "Print the address and the public key of a key file or of exec:PROGRAM", Args: cobra.ExactArgs(1)}
 	isPublic := command.Flags().Bool("public", false, "FILE is a PEM public key, as a hardware signer exports it")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if !*isPublic {
@@ -49,7 +55,7 @@ func newKeyShowCommand() *cobra.Command {
 }
 
 func showKey(command *cobra.Command, path string) error {
-	key, err := keyfile.Load(path)
+	key, err := loadSigner(command.Context(), path)
 	if err != nil {
 		return err
 	}

@@ -1,11 +1,11 @@
 package main
 
 import (
+	"context"
 	"slices"
 
 	"github.com/spf13/cobra"
 
-	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/protocol"
 )
 
@@ -14,7 +14,7 @@ const fromFlag = "from"
 // addSigningFlags adds the flags of signAndSubmit.
 func addSigningFlags(command *cobra.Command) (keyFiles *[]string) {
 	command.Flags().SortFlags = false
-	keyFiles = command.Flags().StringArray("key", nil, "key `file` of a signer; repeat it if the account needs several")
+	keyFiles = command.Flags().StringArray("key", nil, "key `file` or exec:PROGRAM of a signer; repeat it if the account needs several")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
 	addFromFlag(command)
 	addReceiptFlag(command)
@@ -41,9 +41,9 @@ func parseSender(command *cobra.Command, signers []protocol.PublicKey) (protocol
 }
 
 // loadSigners resolves the values of --key.
-func loadSigners(keyFiles []string) (signers []protocol.Signer, err error) {
+func loadSigners(ctx context.Context, keyFiles []string) (signers []protocol.Signer, err error) {
 	for _, path := range keyFiles {
-		key, err := keyfile.Load(path)
+		key, err := loadSigner(ctx, path)
 		if err != nil {
 			return nil, err
 		} else if slices.Contains(protocol.ListPublicKeys(signers), key.PublicKey()) {
@@ -56,7 +56,7 @@ func loadSigners(keyFiles []string) (signers []protocol.Signer, err error) {
 
 // loadSender resolves --from and --key.
 func loadSender(command *cobra.Command, keyFiles []string) (sender protocol.Address, signers []protocol.Signer, err error) {
-	if signers, err = loadSigners(keyFiles); err == nil {
+	if signers, err = loadSigners(command.Context(), keyFiles); err == nil {
 		sender, err = parseSender(command, protocol.ListPublicKeys(signers))
 	}
 	return sender, signers, err

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/payments/offline"
-	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/protocol"
 )
 
@@ -40,19 +39,19 @@ func newTransactionSignCommand() *cobra.Command {
 		Example: "  nerova transaction sign --genesis genesis.json --key vault.key payment.json",
 		Args:    cobra.ExactArgs(1),
 	}
-	keyFile := command.Flags().String("key", "", "key `file` of a signer")
+	keyFile := command.Flags().String("key", "", "key `file` or exec:PROGRAM of a signer")
 	signatureText := command.Flags().String("signature", "", "`hexadecimal` Ed25519 signature of the 32-byte digest, made elsewhere")
 	command.MarkFlagsOneRequired("key", "signature")
 	command.MarkFlagsMutuallyExclusive("key", "signature")
 	return setDraftAction(command, func(draft *offline.Draft, arguments []string) error {
-		if err := addSignature(draft, *keyFile, *signatureText); err != nil {
+		if err := addSignature(command, draft, *keyFile, *signatureText); err != nil {
 			return err
 		}
 		return draft.Save(arguments[0])
 	})
 }
 
-func addSignature(draft *offline.Draft, keyFile, signatureText string) error {
+func addSignature(command *cobra.Command, draft *offline.Draft, keyFile, signatureText string) error {
 	if keyFile == "" {
 		var signature protocol.Signature
 		if err := signature.UnmarshalText([]byte(signatureText)); err != nil {
@@ -60,7 +59,7 @@ func addSignature(draft *offline.Draft, keyFile, signatureText string) error {
 		}
 		return draft.AddSignature(signature)
 	}
-	key, err := keyfile.Load(keyFile)
+	key, err := loadSigner(command.Context(), keyFile)
 	if err != nil {
 		return err
 	}

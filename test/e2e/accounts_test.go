@@ -17,8 +17,9 @@ import (
 func TestAccountsManual(t *testing.T) {
 	t.Parallel()
 	p := startPayer(t, latestRelease)
+	tokenScript, _ := p.prepareTokenKey()
 	output := p.requireExitCode(0, "set -a; OTHER_HOME="+devnet.GetHomeDirectory(p.network.Directory, 1)+"\n"+
-		extractShellBlocks(t, "accounts.md")+"export -p > variables.sh")
+		tokenScript+extractShellBlocks(t, "accounts.md")+"export -p > variables.sh")
 	require.Regexp(t, `Signers: +2 of 3`, output)
 	loadKey := func(name string) *protocol.PrivateKey {
 		key, err := keyfile.Load(p.getPath(name + ".key"))
@@ -29,7 +30,7 @@ func TestAccountsManual(t *testing.T) {
 	require.Equal(t, "97000", p.getUnits(bank, 0))
 
 	const exitCodeUsage = 2
-	const pay, current = `nerova transfer --to $TREASURY --amount 10 --asset EUR `, ` --from $BANK --key dora.key --key ben.key`
+	const pay, current = `nerova transfer --to $TREASURY --amount 10 --asset EUR `, ` --from $BANK --key dora.key --key $TOKEN_KEY`
 	payFile := "nerova transfer --file " + writeLines(t, "payment_id,to,asset,amount", "rent-1,"+treasury.String()+",EUR,5.00")
 	for _, step := range []struct {
 		expectedCode            int
@@ -43,7 +44,7 @@ func TestAccountsManual(t *testing.T) {
 		{0, `burn_frozen.*500\.00`, "nerova statement $TREASURY"},
 		{1, "no open proposal", "nerova burn-frozen --key issuer.key --asset EUR $TREASURY"},
 		{exitCodeUsage, "mixes burns", "nerova governance propose --burn-frozen EUR:$BANK=1 --set-issuer EUR=$BANK"},
-		{exitCodeUsage, "--from", pay + "--key ann.key --key ben.key"},
+		{exitCodeUsage, "--from", pay + "--key ann.key --key $TOKEN_KEY"},
 		{exitCodeUsage, "threshold is 2", "nerova account set-signers --signer $ANN --threshold 2" + current},
 		{exitCodeUsage, "requires 2 of the keys", "nerova transaction create cancel --asset EUR --from $BANK --signer $ANN --output cancel.json --idempotency-key 0123456789abcdef0123456789abcdef:0"},
 		{0, `970\.00 .*frozen`, "nerova freeze --key issuer.key --asset EUR $BANK; nerova balance $BANK"},
@@ -56,10 +57,10 @@ func TestAccountsManual(t *testing.T) {
 		{0, "succeeded", "nerova unpause --key issuer.key --asset EUR"},
 		{0, "paid by an earlier transaction", pay + "--payment-id fee-1" + current},
 		{0, "(?i)paid", payFile + current},
-		{0, "(?i)paid", payFile + " --from $BANK --key ann.key --key ben.key"},
+		{0, "(?i)paid", payFile + " --from $BANK --key ann.key --key $TOKEN_KEY"},
 		{0, `(?s)10\.00.*20\.00.*5\.00`, "nerova statement $BANK"},
 		{0, `(?s)Account: +` + bank.String() + `\nNew signers: +1 of 1.*succeeded`, `nerova transaction create set-signers --from $BANK --signer $ANN,$BEN --new-signer $ANN --threshold 1 --output signers.json
-			for name in ann ben; do nerova transaction sign --key $name.key signers.json; done; nerova transaction submit signers.json`},
+			for key in ann.key $TOKEN_KEY; do nerova transaction sign --key $key signers.json; done; nerova transaction submit signers.json`},
 	} {
 		require.Regexp(t, step.expectedOutput, p.requireExitCode(step.expectedCode, ". ./variables.sh; "+step.command), step.command)
 	}

@@ -178,19 +178,25 @@ func (a *Approval) buildBody(index int) protocol.Body {
 }
 
 // Sign adds the signatures of key.
-func (a *Approval) Sign(key *protocol.PrivateKey) error {
+func (a *Approval) Sign(key protocol.Signer) (err error) {
 	if !slices.Contains(a.Signers, key.PublicKey()) {
 		return fmt.Errorf("account %s is not a signer of the approval", key.PublicKey().Address())
 	}
 	count := a.countTransactions()
 	signatures := make([]protocol.Signature, count+1)
-	signatures[count], a.signatures[key.PublicKey()] = key.Sign(a.computeDigest()), signatures
-	return parallel.ForEachRange(count, 64, func(start, end int) error {
-		for index := start; index < end; index++ {
-			signatures[index] = key.Sign(a.buildBody(index).ComputeID().Digest())
+	if signatures[count], err = key.SignDigest(a.computeDigest()); err != nil {
+		return err
+	}
+	err = parallel.ForEachRange(count, 64, func(start, end int) (err error) {
+		for index := start; index < end && err == nil; index++ {
+			signatures[index], err = key.SignDigest(a.buildBody(index).ComputeID().Digest())
 		}
-		return nil
+		return err
 	})
+	if err == nil {
+		a.signatures[key.PublicKey()] = signatures
+	}
+	return err
 }
 
 // MergeSignatures adds the signatures of another copy of the approval.

@@ -106,12 +106,15 @@ func (d *Draft) Encode() ([]byte, error) {
 }
 
 // Sign adds the signature of key.
-func (d *Draft) Sign(key *protocol.PrivateKey) error {
+func (d *Draft) Sign(key protocol.Signer) error {
 	if !slices.Contains(d.Body.Signers, key.PublicKey()) {
 		return fmt.Errorf("account %s is not a signer of the transaction", key.PublicKey().Address())
 	}
-	d.signatures[key.PublicKey()] = key.Sign(d.Body.ComputeID().Digest())
-	return nil
+	signature, err := key.SignDigest(d.Body.ComputeID().Digest())
+	if err == nil {
+		d.signatures[key.PublicKey()] = signature
+	}
+	return err
 }
 
 // AddSignature adds a signature of the transaction's digest by any of its signers.

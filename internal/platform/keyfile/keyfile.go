@@ -1,5 +1,5 @@
 // Package keyfile stores an Ed25519 private key as a PKCS #8 PEM file, the
-// format of `openssl genpkey -algorithm ed25519`.
+// format of `openssl genpkey -algorithm ed25519`, optionally encrypted with age.
 package keyfile
 
 import (
@@ -27,17 +27,26 @@ const (
 // Create durably writes key to a new file that only its owner can read. It
 // never overwrites: if path exists, the error wraps fs.ErrExist.
 func Create(path string, key *protocol.PrivateKey) error {
+	contents, err := encodeKey(key)
+	if err != nil {
+		return err
+	}
+	return createFile(path, contents)
+}
+
+func encodeKey(key *protocol.PrivateKey) ([]byte, error) {
 	seed := key.Seed()
 	encoded, err := x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
-	if err != nil {
-		return fmt.Errorf("encode key: %w", err)
-	}
+	return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: encoded}), err
+}
+
+func createFile(path string, contents []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return fmt.Errorf("create key file: %w", err)
 	}
-	err = errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: encoded}), file.Sync(), file.Close())
-	if err != nil {
+	_, err = file.Write(contents)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("write key file: %w", errors.Join(err, os.Remove(path)))
 	}
 	directory, err := os.Open(filepath.Dir(path))
@@ -50,6 +59,13 @@ func Create(path string, key *protocol.PrivateKey) error {
 // Load reads the key at path, unless all users can read or write the file.
 // No error contains any of the file's contents.
 func Load(path string) (*protocol.PrivateKey, error) {
+	return LoadWithPassphrases(path, func(string) ([]string, error) {
+		return nil, errors.New("the key is encrypted, expected a plaintext key")
+	})
+}
+
+// LoadWithPassphrases is Load for a file that may be encrypted.
+func LoadWithPassphrases(path string, readPassphrases PassphraseSource) (*protocol.PrivateKey, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
@@ -58,6 +74,9 @@ func Load(path string) (*protocol.PrivateKey, error) {
 	info, statErr := file.Stat()
 	if err := errors.Join(err, statErr, file.Close()); err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
+	}
+	if contents, err = decryptContents(path, contents, readPassphrases); err != nil {
+		return nil, fmt.Errorf("key file %s: %w", path, err)
 	}
 	key, err := decodeKey(contents)
 	if err == nil {
