@@ -34,7 +34,10 @@ func TestRulesAreDeterministic(t *testing.T) {
 func TestProtocolIsDeterministic(t *testing.T) {
 	violations := findViolations(t, ruleChecks, "nerova.example/ledger/protocol/...")
 	isKeyGeneration := regexp.MustCompile(`^protocol/key\.go:\d+: use of crypto/rand\.Read$`).MatchString
-	require.Empty(t, slices.DeleteFunc(violations, isKeyGeneration))
+	violations = slices.DeleteFunc(violations, isKeyGeneration)
+	// The random weights of a signature batch change its result with a probability of at most 2^-127.
+	require.Len(t, violations, 1)
+	require.Regexp(t, `^zip215/equation\.go:\d+: use of crypto/rand\.Read$`, violations[0])
 }
 
 func TestConsensusAndReplicaUseOnlyInjectedEnvironment(t *testing.T) {
