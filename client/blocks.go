@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -53,6 +54,13 @@ type Block struct {
 // BuildReceipt returns the receipt of Transactions[index].
 func (b *Block) BuildReceipt(index int) *protocol.Receipt {
 	return &protocol.Receipt{Result: b.Results[index], Index: uint32(index), Path: b.receiptsTree.BuildPath(index), Block: b.CertifiedHeader}
+}
+
+// copyTransaction returns a value that does not retain the block's body.
+func (b *Block) copyTransaction(index int) *CommittedTransaction {
+	body := b.Transactions[index].Body()
+	body.Payload = slices.Clone(body.Payload)
+	return &CommittedTransaction{Body: body, Receipt: b.BuildReceipt(index)}
 }
 
 // StreamBlocks yields each block of blockRange exactly once, in order, also

@@ -123,7 +123,7 @@ func (c *Client) visitPayments(
 		for _, index := range indexesByHeight[height] {
 			resolution := Resolution{Status: PaymentConsumed, Block: statuses[index].Block}
 			if found, isFound := consumers[keys[index]]; isFound {
-				resolution.Status, resolution.Consumer = PaymentConflict, found.copyTransaction()
+				resolution.Status, resolution.Consumer = PaymentConflict, found.block.copyTransaction(found.index)
 				if contents, err := getPayment(index); err != nil {
 					return err
 				} else if found.contents.HasSameContents(contents) {
@@ -156,13 +156,6 @@ type keyConsumer struct {
 	block    *Block
 	index    int
 	contents payment.Payment
-}
-
-// copyTransaction returns a value that does not retain the block's body.
-func (k keyConsumer) copyTransaction() *CommittedTransaction {
-	body := k.block.Transactions[k.index].Body()
-	body.Payload = slices.Clone(body.Payload)
-	return &CommittedTransaction{Body: body, Receipt: k.block.BuildReceipt(k.index)}
 }
 
 // fetchConsumers returns the payments that consumed keys of account at height. It

@@ -20,26 +20,8 @@ type Balance struct {
 // GetBalance returns the balance of an account, which is 0 before its first
 // credit. It reflects every receipt and block that this client has returned.
 func (c *Client) GetBalance(ctx context.Context, address protocol.Address, asset protocol.AssetID, options ...Option) (*Balance, error) {
-	request := &nerovav1.GetBalanceRequest{Address: address.String(), AssetId: uint32(asset), MinHeight: c.GetVerifiedHeight()}
-	var balance Balance
-	err := c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
-		response, err := callWithTimeout(ctx, &c.config, e.service.GetBalance, request)
-		if err != nil {
-			return err
-		}
-		key := protocol.ComputeBalanceKey(address, asset)
-		value, block, err := c.verifier.verifyState(ctx, e, response.GetProof(), key, request.GetMinHeight())
-		if err != nil {
-			return err
-		}
-		balance.Block, balance.IsFrozen = block, protocol.IsBalanceFrozen(value)
-		balance.Amount, err = protocol.DecodeBalance(value)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &balance, nil
+	balance, _, err := c.GetBalanceProof(ctx, address, asset, options...)
+	return balance, err
 }
 
 // GetState returns the proven value of a state key, or nil if it is proven

@@ -12,6 +12,8 @@ import (
 	"nerova.example/ledger/protocol/payment"
 )
 
+const maxStatementPageSize = 1000
+
 // Position identifies a transaction by its height and its index in the block.
 type Position struct {
 	Height uint64 `json:"height"`
@@ -35,6 +37,8 @@ type StatementQuery struct {
 	ToHeight uint64
 	// PageSize bounds the entries. 0 selects 100; a node returns at most 1,000.
 	PageSize uint32
+	// Reference, unless empty, selects the entries with exactly this reference.
+	Reference string
 }
 
 // StatementEntry is a verified transaction that names the account. The result
@@ -61,7 +65,7 @@ type StatementPage struct {
 
 // GetStatement returns a page from a node whose statement index covers the
 // requested heights, or an error if none does. Each entry is proven, but the
-// absence of further entries is only the node's claim.
+// absence of further entries is only the node's claim: Reconcile checks it.
 func (c *Client) GetStatement(ctx context.Context, query StatementQuery, options ...Option) (*StatementPage, error) {
 	// Nodes of releases 1 to 3 shorten a range unless from_height and min_height name its ends.
 	query.From = cmp.Or(query.From, Position{Height: 1})
@@ -69,7 +73,7 @@ func (c *Client) GetStatement(ctx context.Context, query StatementQuery, options
 		query.ToHeight = 0
 	}
 	request := &nerovav1.GetStatementRequest{
-		Address: query.Address.String(), FromHeight: query.From.Height, FromIndex: query.From.Index,
+		Address: query.Address.String(), FromHeight: query.From.Height, FromIndex: query.From.Index, Reference: query.Reference,
 		ToHeight: query.ToHeight, PageSize: query.PageSize, MinHeight: cmp.Or(query.ToHeight, c.GetVerifiedHeight()),
 	}
 	var page *StatementPage
@@ -104,7 +108,11 @@ func (c *Client) verifyStatement(ctx context.Context, e *endpoint, query Stateme
 			if position.isBefore(page.Next) || (query.ToHeight != 0 && position.Height > query.ToHeight) || !entry.Payment.Involves(query.Address) {
 				return nil, fmt.Errorf("statement entry at height %d, index %d is repeated, out of order or outside the query", position.Height, position.Index)
 			}
-			page.Entries, page.Next = append(page.Entries, entry), Position{Height: position.Height, Index: position.Index + 1}
+			// Nodes before release 5 do not filter.
+			if query.Reference == "" || entry.Payment.Reference == query.Reference {
+				page.Entries = append(page.Entries, entry)
+			}
+			page.Next = Position{Height: position.Height, Index: position.Index + 1}
 		}
 	}
 	if header := response.GetLatestCertifiedHeader(); len(header) > 0 {
@@ -131,12 +139,18 @@ func verifyStatementEntry(message *nerovav1.StatementEntry, block *protocol.Cert
 	if err != nil {
 		return entry, errors.New("statement entry has a malformed transaction")
 	}
-	entry.Body = transaction.Body()
-	if entry.Receipt, err = verifyReceipt(message.GetReceipt(), block, nil); err != nil {
+	committed := CommittedTransaction{Body: transaction.Body()}
+	if committed.Receipt, err = verifyReceipt(message.GetReceipt(), block, nil); err != nil {
 		return entry, err
 	}
+	entry, err = newStatementEntry(committed)
+	return entry, errors.Join(entry.checkBody(), err)
+}
+
+func newStatementEntry(committed CommittedTransaction) (entry StatementEntry, err error) {
+	entry.CommittedTransaction = committed
 	if entry.Payment, err = payment.Decode(entry.Body); entry.Receipt.Result.Code == protocol.ResultSucceeded {
 		entry.MovedLegs = entry.Payment.Legs
 	}
-	return entry, errors.Join(entry.checkBody(), err)
+	return entry, err
 }

@@ -29,13 +29,14 @@ func newStatementCommand() *cobra.Command {
 		Short: "List an account's transactions, oldest first, each with a verified receipt",
 		Long: "List an account's transactions, oldest first, each with a verified receipt. It needs\n" +
 			"a node with statements.enabled that holds the requested heights, and fails if no\n" +
-			"listed node does. That no entry is omitted is that node's claim.",
+			"listed node does. That no entry is omitted is that node's claim: 'nerova reconcile' checks it.",
 		Example: "  nerova statement nrv5c1e...\n  nerova statement nrv5c1e... --from 1207:16 --limit 1000 --json",
 		Args:    cobra.ExactArgs(1),
 	}
 	var query client.StatementQuery
 	from := command.Flags().String("from", "1", "first `position`, as HEIGHT or HEIGHT:INDEX")
 	command.Flags().Uint64Var(&query.ToHeight, "to-height", 0, "last `height` (default: the latest)")
+	command.Flags().StringVar(&query.Reference, "reference", "", "list only the transactions whose reference is exactly this `text`")
 	limit := command.Flags().Int("limit", 100, "maximum `count` of transactions")
 	var network *networkFlags
 	network = setClientAction(command, func(ledger *client.Client, arguments []string) (err error) {
@@ -80,14 +81,19 @@ func verifyLatestHeight(ctx context.Context, ledger *client.Client, address prot
 	group.Wait()
 }
 
-func readStatement(command *cobra.Command, ledger *client.Client, query client.StatementQuery, limit int) (*statementReport, error) {
-	assetList, err := ledger.GetAssets(command.Context())
-	if err != nil {
-		return nil, err
-	}
+func fetchAssetsByID(ctx context.Context, ledger *client.Client) (map[protocol.AssetID]protocol.Asset, error) {
+	assetList, err := ledger.GetAssets(ctx)
 	assets := map[protocol.AssetID]protocol.Asset{}
 	for id, asset := range assetList {
 		assets[protocol.AssetID(id)] = asset
+	}
+	return assets, err
+}
+
+func readStatement(command *cobra.Command, ledger *client.Client, query client.StatementQuery, limit int) (*statementReport, error) {
+	assets, err := fetchAssetsByID(command.Context(), ledger)
+	if err != nil {
+		return nil, err
 	}
 	report := &statementReport{Address: query.Address, From: formatPosition(query.From), Entries: []statementEntryReport{}, HasMore: true}
 	for report.HasMore && len(report.Entries) < limit {

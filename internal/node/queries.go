@@ -100,6 +100,16 @@ func (n *Node) ReadResults(height uint64) ([]protocol.Result, error) {
 	return refuseIfUnreadable(n.chain.Log().ReadResults(height))
 }
 
+// ReadTransactionBytes returns an unverified part of the encoded transactions at height.
+func (n *Node) ReadTransactionBytes(height uint64, offset, size int) ([]byte, error) {
+	return refuseIfUnreadable(n.chain.Log().ReadTransactionBytes(height, offset, size))
+}
+
+// ReadResultRange returns an unverified part of the results at height.
+func (n *Node) ReadResultRange(height uint64, firstIndex, count int) ([]protocol.Result, error) {
+	return refuseIfUnreadable(n.chain.Log().ReadResultRange(height, firstIndex, count))
+}
+
 // ReadRecord returns the block at height with its results.
 func (n *Node) ReadRecord(height uint64) (*blocklog.Record, error) {
 	return refuseIfUnreadable(n.chain.Log().ReadRecord(height))

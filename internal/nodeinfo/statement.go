@@ -9,6 +9,8 @@ type StatementQuery struct {
 	FromHeight, ToHeight uint64
 	FromIndex            uint32
 	MaxEntryCount        int
+	// Reference, unless empty, selects the transactions with exactly this reference.
+	Reference string
 	// MinHeight is the height for which the query waits.
 	MinHeight uint64
 }

@@ -56,7 +56,11 @@ func (s *service) GetStatement(ctx context.Context, request *nerovav1.GetStateme
 	if err != nil {
 		return nil, s.convertError(ctx, err)
 	}
-	getQuota(ctx).cpu.chargeRead(min(time.Since(startedAt), estimateStatementCost(page)))
+	cost := time.Since(startedAt)
+	if query.Reference == "" { // Otherwise the page lacks most of the entries that were read.
+		cost = min(cost, estimateStatementCost(page))
+	}
+	getQuota(ctx).cpu.chargeRead(cost)
 	response, err := encodeStatement(page)
 	return response, s.convertError(ctx, err)
 }
@@ -64,7 +68,7 @@ func (s *service) GetStatement(ctx context.Context, request *nerovav1.GetStateme
 func decodeStatementQuery(request *nerovav1.GetStatementRequest) (nodeinfo.StatementQuery, error) {
 	address, err := protocol.ParseAddress(request.GetAddress())
 	query := nodeinfo.StatementQuery{
-		Address: address, FromHeight: max(request.GetFromHeight(), 1), FromIndex: request.GetFromIndex(),
+		Address: address, FromHeight: max(request.GetFromHeight(), 1), FromIndex: request.GetFromIndex(), Reference: request.GetReference(),
 		ToHeight:      cmp.Or(request.GetToHeight(), math.MaxUint64),
 		MaxEntryCount: int(min(cmp.Or(request.GetPageSize(), defaultStatementPageSize), maxStatementPageSize)),
 	}

@@ -20,14 +20,22 @@ type catalog struct {
 
 // findScanner returns the part that covers height, or nil, and its last height.
 func (c *catalog) findScanner(height uint64) (scan scanFunc, lastHeight uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if index := c.searchTables(height); index < len(c.tables) && c.tables[index].contains(height) {
-		return c.tables[index].scanKeys, c.tables[index].last
-	} else if recent := c.recent; recent.contains(height) {
+	if t, recent := c.findTable(height); t != nil {
+		return t.scanKeys, t.last
+	} else if recent.contains(height) {
 		return recent.scanKeys, recent.last
 	}
 	return nil, 0
+}
+
+// findTable returns the table that covers height, or nil, and the memtable.
+func (c *catalog) findTable(height uint64) (*table, memtable) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if index := c.searchTables(height); index < len(c.tables) && c.tables[index].contains(height) {
+		return c.tables[index], c.recent
+	}
+	return nil, c.recent
 }
 
 // searchTables returns the index of the first table that ends at or above height.

@@ -72,9 +72,9 @@ func (x *Index) verifyTable(t *table) error {
 	return nil
 }
 
-func (x *Index) createTable(heights heightRange, lastHash protocol.Hash, keys iter.Seq2[positionKey, error]) error {
+func (x *Index) createTable(heights heightRange, lastHash protocol.Hash, keys iter.Seq2[positionKey, error], findLayout func(height uint64) layout) error {
 	t := newTable(x.directory, heights, lastHash)
-	if err := t.writeKeys(keys); err != nil {
+	if err := t.writeKeys(keys, findLayout); err != nil {
 		return fmt.Errorf("write %s: %w", t.path, err)
 	}
 	x.catalog.insertTable(t)

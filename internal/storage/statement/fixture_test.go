@@ -19,6 +19,7 @@ import (
 	"nerova.example/ledger/internal/node/api/apitest"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 )
 
 // fixture is a Source with injectable faults, and a StatementReader that can modify pages.
@@ -32,7 +33,7 @@ type fixture struct {
 	index     *Index
 	editPage  func(*nodeinfo.StatementPage)
 
-	prunedHeight, unreadableHeight, acknowledgedHeight atomic.Uint64
+	prunedHeight, unreadableHeight, acknowledgedHeight, blockReadCount atomic.Uint64
 }
 
 func newFixture(t testing.TB) *fixture { return addFixture(t, apitest.NewNetwork(t, 4)) }
@@ -55,7 +56,25 @@ func (f *fixture) ReadEncodedBlock(height uint64) ([]byte, error) {
 	if height < f.GetEarliestHeight() || height == f.unreadableHeight.Load() || height > f.GetLastHeader().Header.Height {
 		return nil, fs.ErrNotExist
 	}
+	f.blockReadCount.Add(1)
 	return f.Node.ReadEncodedBlock(height)
+}
+
+// ReadTransactionBytes returns damaged bytes at unreadableHeight, which only a checksum reveals.
+func (f *fixture) ReadTransactionBytes(height uint64, offset, size int) ([]byte, error) {
+	encoded, err := f.Node.ReadEncodedBlock(height)
+	r := codec.NewReader(encoded)
+	protocol.ReadCertifiedHeader(r)
+	part := r.Fixed(offset + size)[offset:]
+	if height == f.unreadableHeight.Load() {
+		part[size-1]++
+	}
+	return part, err
+}
+
+func (f *fixture) ReadResultRange(height uint64, firstIndex, count int) ([]protocol.Result, error) {
+	results, err := f.ReadResults(height)
+	return results[firstIndex:][:count], err
 }
 
 func (f *fixture) ReadPage(ctx context.Context, query nodeinfo.StatementQuery) (*nodeinfo.StatementPage, error) {

@@ -13,11 +13,13 @@ func FuzzReadEntry(f *testing.F) {
 		f.Add(key[:])
 		f.Add(key[:len(key)-1])
 	}
-	blocks := newBlockCache(source)
+	reader := entryReader{source: source, layouts: layoutReader{catalog: new(catalog)}}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var key positionKey
 		copy(key[:], data)
-		if entry, err := blocks.readEntry(t.Context(), key); err == nil {
+		if height, _ := decodeKey(key); height > 1 {
+			return
+		} else if entry, err := reader.readEntry(key); err == nil {
 			require.Equal(t, ids[entry.Receipt.Index], entry.Transaction.ID())
 			require.Equal(t, entry.Transaction.ID(), entry.Receipt.Result.ID)
 		}

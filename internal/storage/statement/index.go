@@ -1,6 +1,6 @@
 // Package statement indexes committed transactions by account.
 //
-// The index stores only positions, in immutable tables that each cover a range
+// The index stores positions and block layouts, in immutable tables that each cover a range
 // of heights, and in a memtable for the latest heights. A height that none of
 // them covers is a gap, whether a crash, a restore, a backfill or a damaged file
 // caused it. A query never crosses a gap, and gaps are indexed from the block log.
@@ -30,6 +30,9 @@ type Source interface {
 	ReadHeader(height uint64) (protocol.CertifiedHeader, error)
 	ReadEncodedBlock(height uint64) ([]byte, error)
 	ReadResults(height uint64) ([]protocol.Result, error)
+	// These two read a part of a block without verifying it.
+	ReadTransactionBytes(height uint64, offset, size int) ([]byte, error)
+	ReadResultRange(height uint64, firstIndex, count int) ([]protocol.Result, error)
 	// MeasureSpareSize returns the bytes that may be written to directory without endangering votes.
 	MeasureSpareSize(directory string) (int64, error)
 }
@@ -37,8 +40,8 @@ type Source interface {
 type limits struct {
 	// A memtable is written at either count, which bounds its memory and the work after a restart.
 	maxMemtableKeys, maxMemtableBlocks int
-	// maxPageDuration ends a page that has entries, because each may need another block to be
-	// read and hashed. maxEmptyPageDuration ends any other. Both are below a client's call timeout.
+	// maxPageDuration ends a page that has entries, because each may need a disk read.
+	// maxEmptyPageDuration ends any other. Both are below a client's call timeout.
 	maxPageDuration, maxEmptyPageDuration time.Duration
 }
 
@@ -55,7 +58,6 @@ type Index struct {
 	limits    limits
 	logger    *slog.Logger
 	catalog   catalog
-	blocks    *blockCache
 	// flushedHeight divides the heights between the two writers: followChain
 	// indexes those above it, and maintainTables the others.
 	flushedHeight atomic.Uint64
@@ -69,7 +71,7 @@ func Start(directory string, source Source, logger *slog.Logger) (*Index, error)
 }
 
 func startWithLimits(directory string, source Source, logger *slog.Logger, limits limits) (*Index, error) {
-	x := &Index{directory: directory, source: source, limits: limits, logger: logger, blocks: newBlockCache(source)}
+	x := &Index{directory: directory, source: source, limits: limits, logger: logger}
 	x.flushedHeight.Store(source.GetLastHeader().Header.Height)
 	stored, err := x.scanDirectory()
 	if err != nil {
@@ -122,7 +124,7 @@ func (x *Index) flushMemtable(m *memtable) error {
 	if err := x.prepareWrite(0); err != nil {
 		return err
 	}
-	return x.createTable(m.heightRange, m.lastHash, m.yieldSortedKeys)
+	return x.createTable(m.heightRange, m.lastHash, m.yieldSortedKeys, m.findLayout)
 }
 
 func waitForDelay(ctx context.Context, delay time.Duration) {

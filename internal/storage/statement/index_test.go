@@ -110,7 +110,7 @@ func TestFlippedBitNeverChangesTheKeysOfATable(t *testing.T) {
 	}
 	expected, err := readKeys()
 	require.NoError(t, err)
-	require.Len(t, expected, 5)
+	require.Len(t, expected, 7)
 	contents, err := os.ReadFile(tables[0].path)
 	require.NoError(t, err)
 	file, err := os.OpenFile(tables[0].path, os.O_WRONLY, 0)

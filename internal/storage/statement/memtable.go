@@ -12,21 +12,27 @@ import (
 type memtable struct {
 	heightRange
 	lastHash protocol.Hash
-	// blocks holds the sorted keys of each height, in the order of addBlock.
-	blocks   [][]positionKey
-	keyCount int
+	// blocks and layouts hold the sorted keys and the layout of each height, in the order of addBlock.
+	blocks       [][]positionKey
+	layouts      []layout
+	isDescending bool
+	keyCount     int
 }
 
 // addBlock reads height, which must be adjacent to the range unless m is empty.
 func (m *memtable) addBlock(source Source, height uint64) error {
-	block, transactions, err := readBlock(source, height)
+	block, blockLayout, err := readBlock(source, height)
 	if err != nil {
 		return err
 	}
-	keys, err := listKeys(height, transactions)
+	keys, err := listKeys(height, block.Transactions)
 	if err != nil {
 		return err
 	}
+	if len(keys) > 0 {
+		keys = append(keys, encodeLayoutKey(height))
+	}
+	m.layouts, m.isDescending = append(m.layouts, blockLayout), height < m.first
 	if len(m.blocks) == 0 || height < m.first {
 		m.first = height
 	}
@@ -35,6 +41,17 @@ func (m *memtable) addBlock(source Source, height uint64) error {
 	}
 	m.blocks, m.keyCount = append(m.blocks, keys), m.keyCount+len(keys)
 	return nil
+}
+
+func (m *memtable) findLayout(height uint64) layout {
+	switch {
+	case len(m.layouts) == 0 || !m.contains(height):
+		return nil
+	case m.isDescending:
+		return m.layouts[m.last-height]
+	default:
+		return m.layouts[height-m.first]
+	}
 }
 
 // scanKeys yields one account's keys from lowerBound through upperBound. It

@@ -25,13 +25,15 @@ func (x *Index) mergeTables(ctx context.Context) error {
 	newest := inputs[len(inputs)-1]
 	// The output omits pruned heights, but must overlap every input to replace it.
 	heights := heightRange{min(max(inputs[0].first, x.source.GetEarliestHeight()), inputs[0].last), newest.last}
+	layouts := layoutReader{catalog: &x.catalog}
+	defer layouts.closeTable()
 	err := x.createTable(heights, newest.lastHash, func(yield func(positionKey, error) bool) {
 		for key, err := range mergeKeys(inputs) {
 			if height, _ := decodeKey(key); (err != nil || heights.contains(height)) && !yield(key, cmp.Or(err, ctx.Err())) {
 				return
 			}
 		}
-	})
+	}, layouts.findLayout)
 	if err != nil {
 		return x.discardIfDamaged(err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
 )
 
 const pollInterval = 2 * time.Millisecond
@@ -21,6 +22,8 @@ func (x *Index) ReadPage(ctx context.Context, query nodeinfo.StatementQuery) (*n
 	}
 	query.ToHeight = min(query.ToHeight, page.Latest.Header.Height)
 	reader := pageReader{index: x, query: query, page: page, startTime: time.Now()}
+	reader.entries = entryReader{source: x.source, layouts: layoutReader{catalog: &x.catalog}}
+	defer reader.entries.layouts.closeTable()
 	for page.NextHeight <= query.ToHeight && !page.HasMore {
 		if err := reader.advancePosition(ctx); err != nil {
 			return nil, err
@@ -34,6 +37,7 @@ type pageReader struct {
 	index     *Index
 	query     nodeinfo.StatementQuery
 	page      *nodeinfo.StatementPage
+	entries   entryReader
 	startTime time.Time
 }
 
@@ -46,7 +50,7 @@ func (r *pageReader) advancePosition(ctx context.Context) error {
 	}
 	switch scan, lastHeight := r.index.catalog.findScanner(page.NextHeight); {
 	case scan != nil:
-		return r.index.discardIfDamaged(r.appendEntries(ctx, scan, min(lastHeight, r.query.ToHeight)))
+		return r.index.discardIfDamaged(r.appendEntries(scan, min(lastHeight, r.query.ToHeight)))
 	case !r.isPastDeadline():
 		waitForDelay(ctx, pollInterval)
 		return ctx.Err()
@@ -58,22 +62,27 @@ func (r *pageReader) advancePosition(ctx context.Context) error {
 	}
 }
 
-func (r *pageReader) appendEntries(ctx context.Context, scan scanFunc, lastHeight uint64) error {
+func (r *pageReader) appendEntries(scan scanFunc, lastHeight uint64) error {
 	page, address := r.page, r.query.Address
+	hasAdvanced := len(page.Entries) > 0
 	for key, err := range scan(encodeKey(address, page.NextHeight, page.NextIndex), encodeKey(address, lastHeight, math.MaxUint32)) {
 		if err != nil {
 			return err
 		}
-		if page.HasMore = len(page.Entries) == r.query.MaxEntryCount || (len(page.Entries) > 0 && r.isPastDeadline()); page.HasMore {
-			page.NextHeight, page.NextIndex = decodeKey(key)
+		height, index := decodeKey(key)
+		if index == layoutIndex {
+			continue
+		} else if page.HasMore = len(page.Entries) == r.query.MaxEntryCount || (hasAdvanced && r.isPastDeadline()); page.HasMore {
+			page.NextHeight, page.NextIndex = height, index
 			return nil
 		}
-		entry, err := r.index.blocks.readEntry(ctx, key)
+		entry, err := r.entries.readEntry(key)
 		if err != nil {
 			return err
+		} else if r.query.Reference == "" || hasReference(entry.Transaction, r.query.Reference) {
+			page.Entries = append(page.Entries, entry)
 		}
-		page.Entries = append(page.Entries, entry)
-		page.NextHeight, page.NextIndex = entry.Receipt.Block.Header.Height, entry.Receipt.Index+1
+		page.NextHeight, page.NextIndex, hasAdvanced = height, index+1, true
 	}
 	page.NextHeight, page.NextIndex = lastHeight+1, 0
 	page.HasMore = lastHeight < r.query.ToHeight && r.isPastDeadline()
@@ -85,4 +94,9 @@ func (r *pageReader) isPastDeadline() bool {
 		return time.Since(r.startTime) >= r.index.limits.maxEmptyPageDuration
 	}
 	return time.Since(r.startTime) >= r.index.limits.maxPageDuration
+}
+
+func hasReference(transaction *protocol.Transaction, reference string) bool {
+	decoded, _ := payment.Decode(transaction.Body()) // It was decoded when it was indexed.
+	return decoded.Reference == reference
 }

@@ -49,7 +49,7 @@ func (t *table) encodeDescriptor() []byte {
 
 // writeKeys creates the file from keys in increasing order. The directory is
 // not synced: a table that a crash loses is a gap, which is indexed again.
-func (t *table) writeKeys(keys iter.Seq2[positionKey, error]) error {
+func (t *table) writeKeys(keys iter.Seq2[positionKey, error], findLayout func(height uint64) layout) error {
 	temporaryPath := t.path + temporarySuffix
 	file, err := pebblevfs.Default.Create(temporaryPath, pebblevfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -59,7 +59,7 @@ func (t *table) writeKeys(keys iter.Seq2[positionKey, error]) error {
 	file = pebblevfs.NewSyncingFile(file, pebblevfs.SyncingFileOptions{BytesPerSync: 1 << 20})
 	// Version 6 is the first format whose footer has a checksum.
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev6, IndexBlockSize: 64 << 10})
-	if err := errors.Join(t.copyKeys(writer, keys), writer.Close()); err != nil {
+	if err := errors.Join(t.copyKeys(writer, keys, findLayout), writer.Close()); err != nil {
 		return errors.Join(err, os.Remove(temporaryPath))
 	}
 	metadata, err := writer.Metadata()
@@ -70,15 +70,19 @@ func (t *table) writeKeys(keys iter.Seq2[positionKey, error]) error {
 	return os.Rename(temporaryPath, t.path)
 }
 
-func (t *table) copyKeys(writer *sstable.Writer, keys iter.Seq2[positionKey, error]) error {
+func (t *table) copyKeys(writer *sstable.Writer, keys iter.Seq2[positionKey, error], findLayout func(height uint64) layout) error {
 	if err := writer.Set(descriptorKey[:], t.encodeDescriptor()); err != nil {
 		return err
 	}
 	for key, err := range keys {
-		if err == nil {
-			err = writer.Set(key[:], nil)
-		}
 		if err != nil {
+			return err
+		}
+		var value layout
+		if height, index := decodeKey(key); index == layoutIndex {
+			value = findLayout(height)
+		}
+		if err := writer.Set(key[:], value); err != nil {
 			return err
 		}
 	}
@@ -96,45 +100,76 @@ func (e *damageError) Error() string { return fmt.Sprintf("%s: %v", e.table.path
 // scanKeys yields the keys from lowerBound through upperBound, and then any error.
 func (t *table) scanKeys(lowerBound, upperBound positionKey) iter.Seq2[positionKey, error] {
 	return func(yield func(positionKey, error) bool) {
-		file, err := pebblevfs.Default.Open(t.path)
-		if err == nil {
-			err = t.scanFile(file, lowerBound, func(key positionKey) bool { return compareKeys(key, upperBound) <= 0 && yield(key, nil) })
-		} else if !errors.Is(err, os.ErrNotExist) && !errors.Is(err, os.ErrPermission) {
-			// An exhausted resource, such as file descriptors, is no damage.
+		cursor, err := t.openCursor()
+		if err != nil {
 			yield(positionKey{}, err)
 			return
 		}
-		if err != nil {
+		defer cursor.closeFile()
+		if err := cursor.visitKeys(lowerBound, func(key positionKey) bool { return compareKeys(key, upperBound) <= 0 && yield(key, nil) }); err != nil {
 			yield(positionKey{}, &damageError{table: t, cause: err})
 		}
 	}
 }
 
-// scanFile closes file. It returns nil once visit has returned false.
-func (t *table) scanFile(file pebblevfs.File, lowerBound positionKey, visit func(positionKey) bool) error {
+// tableCursor is an open table whose descriptor is verified.
+type tableCursor struct {
+	reader  *sstable.Reader
+	entries sstable.Iterator
+}
+
+func (t *table) openCursor() (cursor *tableCursor, err error) {
+	file, err := pebblevfs.Default.Open(t.path)
+	if err == nil {
+		cursor, err = t.newCursor(file)
+	} else if !errors.Is(err, os.ErrNotExist) && !errors.Is(err, os.ErrPermission) {
+		return nil, err // An exhausted resource, such as file descriptors, is no damage.
+	}
+	if err != nil {
+		return nil, &damageError{table: t, cause: err}
+	}
+	return cursor, nil
+}
+
+// newCursor closes file if it fails.
+func (t *table) newCursor(file pebblevfs.File) (*tableCursor, error) {
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
-		return errors.Join(err, file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
 	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
 	if err != nil {
-		return errors.Join(err, file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
-	defer reader.Close()
 	entries, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	if err != nil {
-		return err
+		return nil, errors.Join(err, reader.Close())
 	}
-	defer entries.Close()
 	if entry := entries.First(); entry == nil || !bytes.Equal(entry.InPlaceValue(), t.encodeDescriptor()) {
-		return errors.Join(fmt.Errorf("the table does not describe heights %d to %d ending with block %s", t.first, t.last, t.lastHash), entries.Error())
+		return nil, errors.Join(fmt.Errorf("the table does not describe heights %d to %d ending with block %s", t.first, t.last, t.lastHash), entries.Close(), reader.Close())
 	}
-	for entry := entries.SeekGE(lowerBound[:], 0); entry != nil; entry = entries.Next() {
+	return &tableCursor{reader, entries}, nil
+}
+
+// closeFile ignores errors, because the file was only read.
+func (c *tableCursor) closeFile() { _, _ = c.entries.Close(), c.reader.Close() }
+
+// findValue returns nil if key is absent or unreadable.
+func (c *tableCursor) findValue(key positionKey) []byte {
+	if entry := c.entries.SeekGE(key[:], 0); entry != nil && bytes.Equal(entry.K.UserKey, key[:]) {
+		return bytes.Clone(entry.InPlaceValue())
+	}
+	return nil
+}
+
+// visitKeys returns nil once visit has returned false.
+func (c *tableCursor) visitKeys(lowerBound positionKey, visit func(positionKey) bool) error {
+	for entry := c.entries.SeekGE(lowerBound[:], 0); entry != nil; entry = c.entries.Next() {
 		if len(entry.K.UserKey) != len(positionKey{}) {
 			return fmt.Errorf("a key has %d bytes, expected %d", len(entry.K.UserKey), len(positionKey{}))
 		} else if !visit(positionKey(entry.K.UserKey)) {
 			return nil
 		}
 	}
-	return entries.Error()
+	return c.entries.Error()
 }

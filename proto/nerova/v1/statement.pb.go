@@ -34,7 +34,9 @@ type GetStatementRequest struct {
 	// The maximum number of entries. 0 selects 100; more than 1,000 selects 1,000.
 	PageSize uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// As in GetBalanceRequest.
-	MinHeight     uint64 `protobuf:"varint,6,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MinHeight uint64 `protobuf:"varint,6,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	// Unless empty, selects the entries with exactly this reference. Releases before 5 lack this field.
+	Reference     string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *GetStatementRequest) GetMinHeight() uint64 {
 		return x.MinHeight
 	}
 	return 0
+}
+
+func (x *GetStatementRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
 }
 
 type GetStatementResponse struct {
@@ -453,7 +462,7 @@ var File_nerova_v1_statement_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_statement_proto_rawDesc = "" +
 	"\n" +
-	"\x19nerova/v1/statement.proto\x12\tnerova.v1\x1a\x1anerova/v1/submission.proto\"\xc8\x01\n" +
+	"\x19nerova/v1/statement.proto\x12\tnerova.v1\x1a\x1anerova/v1/submission.proto\"\xe6\x01\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vfrom_height\x18\x02 \x01(\x04R\n" +
@@ -463,7 +472,8 @@ const file_nerova_v1_statement_proto_rawDesc = "" +
 	"\tto_height\x18\x04 \x01(\x04R\btoHeight\x12\x1b\n" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x06 \x01(\x04R\tminHeight\"\xaa\x02\n" +
+	"min_height\x18\x06 \x01(\x04R\tminHeight\x12\x1c\n" +
+	"\treference\x18\a \x01(\tR\treference\"\xaa\x02\n" +
 	"\x14GetStatementResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.nerova.v1.StatementBlockR\x06blocks\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12'\n" +

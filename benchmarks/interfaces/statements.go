@@ -1,0 +1,70 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/platform/periodic"
+	"nerova.example/ledger/protocol"
+)
+
+const (
+	statementLoadRate = 3000
+	// statementBlockCount exceeds a memtable, so most entries come from a table.
+	statementBlockCount = 100
+)
+
+func getCustomerAddress(index int) (address protocol.Address) {
+	binary.LittleEndian.PutUint32(address[:], uint32(index+1))
+	return address
+}
+
+// measureStatements pays each customer once a second, so that every entry of a statement is in another block.
+func (b *benchmark) measureStatements() {
+	ctx, stopLoad := context.WithCancel(b.ctx)
+	defer stopLoad()
+	go periodic.RunTask(ctx, time.Second, func() {
+		for _, transaction := range b.signTransactions(statementLoadRate, func(index int) (*protocol.Transaction, error) {
+			return b.ledger.Sign(protocol.Transfer{To: getCustomerAddress(index), Amount: protocol.NewAmount(1)}, b.keys[index%accountCount])
+		}) {
+			b.ledger.SubmitAsync(ctx, transaction, func(_ *protocol.Receipt, err error) {
+				if err != nil && ctx.Err() == nil {
+					b.fail(err)
+				}
+			})
+		}
+	})
+	select {
+	case <-time.After((statementBlockCount + 10) * time.Second):
+	case <-ctx.Done():
+	}
+	for _, d := range []namedDriver{{b.newGRPCDriver(heavyClient), "gRPC", 300}, {sdkDriver{b}, "SDK", 300}} {
+		b.measureCalls("100 entries of 100 blocks", d.name, schedule{callCount: d.readCount}, func(index int) error {
+			entryCount, err := d.readStatement(getCustomerAddress(index*7), statementBlockCount)
+			return cmp.Or(err, requireEqual("entry count", statementBlockCount, entryCount))
+		})
+	}
+	for _, customerCount := range []int{1, 1_000_000} {
+		b.measureCredits(customerCount)
+	}
+}
+
+func (b *benchmark) measureCredits(customerCount int) {
+	query := client.CreditQuery{Accounts: map[protocol.Address]bool{}}
+	for index := range customerCount {
+		query.Accounts[getCustomerAddress(index)] = true
+	}
+	b.measureCalls(fmt.Sprintf("credits of %d in 100 blocks", customerCount), "SDK", schedule{callCount: 3}, func(int) error {
+		remainingCount := statementBlockCount * min(customerCount, statementLoadRate)
+		for batch, err := range b.ledger.StreamCredits(b.ctx, query) {
+			if remainingCount -= len(batch.Credits); err != nil || remainingCount <= 0 {
+				return err
+			}
+		}
+		return requireEqual("remaining credit count", 0, remainingCount)
+	})
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/protocol"
+)
+
+func init() { registerCommand(newCreditsCommand) }
+
+func newCreditsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "credits [ADDRESS...]",
+		Short: "Follow the verified credits of any number of accounts, as JSON lines",
+		Long: "Follow the verified credits of any number of accounts. Each line is a JSON object with a list\n" +
+			"\"credits\", which may be empty, and \"next\", the value of --from that resumes after it.",
+		Example: "  nerova credits nrv5c1e... --from 1207\n  nerova credits --accounts-file customers.txt --from 1207",
+	}
+	var query client.CreditQuery
+	flags := command.Flags()
+	accountsPath := flags.String("accounts-file", "", "`file` with one address on each line")
+	from := flags.String("from", "1", "first `position`, as HEIGHT or HEIGHT:INDEX")
+	flags.Uint64Var(&query.ToHeight, "to-height", 0, "last `height` (default: follow the chain)")
+	flags.BoolVar(&query.UsesIndex, "use-index", false, "read one account's statement instead of whole blocks; a node can then omit a credit")
+	network := setClientAction(command, func(ledger *client.Client, arguments []string) (err error) {
+		if query.From, err = parsePosition(*from); err != nil {
+			return err
+		} else if query.Accounts, err = loadAccounts(arguments, *accountsPath); err != nil {
+			return newUsageError("%w", err)
+		} else if len(query.Accounts) == 0 {
+			return newUsageError("there is no account, expected ADDRESS or --accounts-file")
+		}
+		assets := map[protocol.AssetID]protocol.Asset{}
+		for batch, err := range ledger.StreamCredits(command.Context(), query) {
+			if err == nil {
+				err = printCredits(command, ledger, batch, assets)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	network.isLongRunning = true
+	return command
+}
+
+func loadAccounts(texts []string, path string) (map[protocol.Address]bool, error) {
+	if path != "" {
+		contents, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		texts = append(strings.Fields(strings.TrimPrefix(string(contents), "\uFEFF")), texts...)
+	}
+	accounts := make(map[protocol.Address]bool, len(texts))
+	for index, text := range texts {
+		address, err := protocol.ParseAddress(text)
+		if err != nil {
+			return nil, fmt.Errorf("account %d: %w", index+1, err)
+		}
+		accounts[address] = true
+	}
+	return accounts, nil
+}
+
+// printCredits extends assets if the batch names one that it lacks.
+func printCredits(command *cobra.Command, ledger *client.Client, batch client.CreditBatch, assets map[protocol.AssetID]protocol.Asset) error {
+	credits := []committedReport{}
+	for _, entry := range batch.Credits {
+		if entry.Payment.Legs = entry.MovedLegs; int(slices.Max(entry.Payment.ListAssets())) >= len(assets) {
+			current, err := fetchAssetsByID(command.Context(), ledger)
+			if err != nil {
+				return err
+			}
+			maps.Copy(assets, current)
+		}
+		credits = append(credits, committedReport{describeOutcome(entry.Receipt), describePayment(entry.Payment, assets)})
+	}
+	return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"credits": credits, "next": formatPosition(batch.Next)})
+}

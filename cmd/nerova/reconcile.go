@@ -1,0 +1,113 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/payments/reconciliation"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/protocol"
+)
+
+func init() { registerCommand(newReconcileCommand) }
+
+func newReconcileCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "reconcile ADDRESS --asset CODE --proof-directory DIRECTORY",
+		Short: "Check the statement of a period against proven balances, and export it as CSV",
+		Long: "Check the statement of a period against proven balances, and export it as CSV. Each run\n" +
+			"stores a proof of the current balance, which opens later periods. A TIME is a date, which\n" +
+			"means midnight UTC, or has a zone, as in 2027-01-08T17:00:00+01:00.",
+		Example: "  nerova reconcile nrv5c1e... --asset EUR --proof-directory proofs --since 2027-01-07 --until 2027-01-08 --csv day.csv",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := command.Flags()
+	assetName := flags.String("asset", "", "asset `code`")
+	proofDirectory := flags.String("proof-directory", "", "`directory` that keeps balance proofs between runs")
+	since := flags.String("since", "", "first `TIME` of the period (default: genesis)")
+	until := flags.String("until", "", "first `TIME` after the period (default: now)")
+	csvPath := flags.String("csv", "", "write the period's debits and credits to this `file`")
+	savesOnly := flags.Bool("save-only", false, "only store a proof of the current balance")
+	for _, name := range []string{"asset", "proof-directory"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	for _, name := range []string{"since", "until", "csv"} {
+		command.MarkFlagsMutuallyExclusive("save-only", name)
+	}
+	network := setClientAction(command, func(ledger *client.Client, arguments []string) (err error) {
+		account := reconciliation.Account{Ledger: ledger, ProofDirectory: *proofDirectory}
+		var period reconciliation.Period
+		if account.Address, err = protocol.ParseAddress(arguments[0]); err != nil {
+			return newUsageError("%w", err)
+		} else if period.StartMs, err = parseTimeMs("since", *since); err != nil {
+			return err
+		} else if period.EndMs, err = parseTimeMs("until", *until); err != nil {
+			return err
+		}
+		assets, err := fetchAssets(command, ledger)
+		if err != nil {
+			return err
+		} else if account.AssetID, err = findAsset(assets, *assetName); err != nil {
+			return err
+		} else if account.Asset = assets[account.AssetID]; *savesOnly {
+			return saveBalanceProof(command, account)
+		}
+		return reconcilePeriod(command, account, period, *csvPath)
+	})
+	network.isLongRunning = true
+	return command
+}
+
+// parseTimeMs returns 0 for an empty text.
+func parseTimeMs(flagName, text string) (uint64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	for _, layout := range []string{time.DateOnly, time.RFC3339, "2006-01-02T15:04Z07:00"} {
+		if parsed, err := time.Parse(layout, strings.ToUpper(strings.Replace(text, " ", "T", 1))); err == nil && parsed.UnixMilli() > 0 {
+			return uint64(parsed.UnixMilli()), nil
+		}
+	}
+	return 0, newUsageError("--%s is %q, expected a date after 1970 such as 2027-01-08, or a time with a zone such as 2027-01-08T17:00:00+01:00", flagName, text)
+}
+
+func saveBalanceProof(command *cobra.Command, account reconciliation.Account) error {
+	balance, err := account.SaveProof(command.Context())
+	if err != nil {
+		return err
+	}
+	amount, header := balance.Amount.FormatDecimal(account.Asset.Scale), balance.Block.Header
+	return printResult(command, map[string]any{"amount": amount, "height": header.Height, "time_ms": header.TimeMs}, func(w io.Writer) {
+		fmt.Fprintf(w, "Stored:\t%s %s at height %d (%s)\n", amount, account.Asset.Code, header.Height, formatUnixMs(header.TimeMs))
+	})
+}
+
+func reconcilePeriod(command *cobra.Command, account reconciliation.Account, period reconciliation.Period, csvPath string) (err error) {
+	var report *reconciliation.Report
+	writeCSV := func(output io.Writer) (err error) {
+		report, err = account.ReconcilePeriod(command.Context(), period, output)
+		return err
+	}
+	if csvPath == "" {
+		err = writeCSV(io.Discard)
+	} else {
+		err = vfs.WriteOutputAtomically(vfs.OS, csvPath, writeCSV)
+	}
+	if err != nil {
+		return err
+	}
+	return printResult(command, report, func(w io.Writer) {
+		fmt.Fprintf(w, "Period:\t%s until %s\nAsset:\t%s\nOpening balance:\t%s\nCredits:\t%s\nDebits:\t%s\nClosing balance:\t%s\nMovements:\t%d\n",
+			report.Since, report.Until, account.Asset.Code, report.Opening, report.Credits, report.Debits, report.Closing, report.MovementCount)
+		opening := fmt.Sprintf("the balance at height %d", report.OpeningProofHeight)
+		if report.OpeningProofHeight == 0 {
+			opening = "an assumed balance of zero at genesis"
+		}
+		fmt.Fprintf(w, "Checked between:\t%s and the balance at height %d\n", opening, report.ClosingProofHeight)
+	})
+}

@@ -1,0 +1,124 @@
+// Package reconciliation produces the statement of one balance for a period of time, and
+// checks it against balance proofs that it stores before and after that period.
+package reconciliation
+
+import (
+	"cmp"
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"strconv"
+	"time"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/platform/csvfile"
+	"nerova.example/ledger/protocol"
+)
+
+// Account is one balance, and the directory of its proofs.
+type Account struct {
+	Ledger         *client.Client
+	Address        protocol.Address
+	AssetID        protocol.AssetID
+	Asset          protocol.Asset
+	ProofDirectory string
+}
+
+// Period covers the block times from StartMs up to, and excluding, EndMs. An EndMs of 0 includes the latest block.
+type Period struct{ StartMs, EndMs uint64 }
+
+// Report sums up a period. Amounts have the asset's decimal places.
+type Report struct {
+	Since         string `json:"since"`
+	Until         string `json:"until"`
+	Opening       string `json:"opening_balance"`
+	Credits       string `json:"credits"`
+	Debits        string `json:"debits"`
+	Closing       string `json:"closing_balance"`
+	MovementCount int    `json:"movement_count"`
+	// The movements were checked between the balances at these heights. Height 0 has no proof: its balance is assumed to be zero.
+	OpeningProofHeight uint64 `json:"opening_proof_height"`
+	ClosingProofHeight uint64 `json:"closing_proof_height"`
+}
+
+// ReconcilePeriod stores a proof of the current balance, and writes the movements of period
+// to output as CSV. After an error, output must be discarded.
+func (a Account) ReconcilePeriod(ctx context.Context, period Period, output io.Writer) (*Report, error) {
+	current, err := a.SaveProof(ctx)
+	if err != nil {
+		return nil, err
+	}
+	latestMs := current.Block.Header.TimeMs
+	if period.EndMs = cmp.Or(period.EndMs, latestMs+1); period.EndMs > latestMs+1 || period.StartMs >= period.EndMs {
+		return nil, fmt.Errorf("the period from %s until %s is empty or has not ended: the latest block has time %s",
+			formatTime(period.StartMs), formatTime(period.EndMs), formatTime(latestMs))
+	}
+	query, err := a.loadProofs(ctx, period)
+	if err != nil {
+		return nil, err
+	}
+	report, err := a.writeMovements(ctx, query, period, csv.NewWriter(output))
+	if err != nil && query.Opening.Block == nil {
+		err = errors.Join(err, fmt.Errorf("%s has no proof from before the period, so the check started at genesis with a balance of zero", a.ProofDirectory))
+	}
+	return report, err
+}
+
+func (a Account) writeMovements(ctx context.Context, query client.ReconciliationQuery, period Period, table *csv.Writer) (*Report, error) {
+	report := &Report{Since: formatTime(period.StartMs), Until: formatTime(period.EndMs), ClosingProofHeight: query.Closing.Block.Header.Height}
+	if query.Opening.Block != nil {
+		report.OpeningProofHeight = query.Opening.Block.Header.Height
+	}
+	if err := table.Write([]string{"time", "height", "index", "transaction_id", "operation", "counterparty", "asset", "amount", "balance", "reference", "idempotency_key"}); err != nil {
+		return nil, err
+	}
+	opening, credits, debits := query.Opening.Amount.BigInt(), new(big.Int), new(big.Int)
+	closing := opening
+	err := a.Ledger.Reconcile(ctx, query, func(movement client.Movement) error {
+		switch timeMs := movement.Entry.Receipt.Block.Header.TimeMs; {
+		case timeMs < period.StartMs:
+			opening, closing = movement.Balance, movement.Balance
+			return nil
+		case timeMs >= period.EndMs:
+			return nil
+		case movement.Amount.Sign() > 0:
+			credits.Add(credits, movement.Amount)
+		default:
+			debits.Sub(debits, movement.Amount)
+		}
+		closing = movement.Balance
+		report.MovementCount++
+		return table.Write(a.formatRow(movement))
+	})
+	table.Flush()
+	report.Opening, report.Credits, report.Debits, report.Closing = a.formatAmount(opening), a.formatAmount(credits), a.formatAmount(debits), a.formatAmount(closing)
+	return report, errors.Join(err, table.Error())
+}
+
+func (a Account) formatRow(movement client.Movement) []string {
+	var counterparty, key string
+	receipt, contents := movement.Entry.Receipt, movement.Entry.Payment
+	if movement.Counterparty != nil {
+		counterparty = movement.Counterparty.String()
+	}
+	if !contents.Key.IsZero() {
+		key = contents.Key.String()
+	}
+	return []string{
+		formatTime(receipt.Block.Header.TimeMs), strconv.FormatUint(receipt.Block.Header.Height, 10), strconv.Itoa(int(receipt.Index)), receipt.Result.ID.String(),
+		contents.Kind, counterparty, csvfile.EscapeText(a.Asset.Code), a.formatAmount(movement.Amount), a.formatAmount(movement.Balance), csvfile.EscapeText(contents.Reference), key,
+	}
+}
+
+// formatAmount accepts negative values, and sums beyond the range of a protocol.Amount.
+func (a Account) formatAmount(units *big.Int) string {
+	divisor := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(a.Asset.Scale)), nil)
+	return new(big.Rat).SetFrac(units, divisor).FloatString(int(a.Asset.Scale))
+}
+
+func formatTime(timeMs uint64) string {
+	return time.UnixMilli(int64(timeMs)).UTC().Format("2006-01-02T15:04:05.000Z")
+}

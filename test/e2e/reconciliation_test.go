@@ -1,0 +1,87 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"nerova.example/ledger/internal/config"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
+	"nerova.example/ledger/protocol"
+)
+
+// startOmittingNode returns the URL of a proxy that removes the entries with reference from statements.
+func (p *payer) startOmittingNode(reference string) string {
+	settings, err := config.Load(p.home)
+	require.NoError(p.t, err)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: settings.API.ListenAddress})
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if response.Request.URL.Path != nerovav1connect.LedgerServiceGetStatementProcedure || response.StatusCode != http.StatusOK {
+			return nil
+		}
+		defer response.Body.Close()
+		var page nerovav1.GetStatementResponse
+		if encoded, err := io.ReadAll(response.Body); err != nil {
+			return err
+		} else if err := proto.Unmarshal(encoded, &page); err != nil {
+			return err
+		}
+		for _, block := range page.GetBlocks() {
+			block.Entries = slices.DeleteFunc(block.GetEntries(), func(entry *nerovav1.StatementEntry) bool { return entry.GetReference() == reference })
+		}
+		encoded, err := proto.Marshal(&page)
+		response.Body = io.NopCloser(bytes.NewReader(encoded))
+		response.Header.Del("Content-Length")
+		return err
+	}
+	server := httptest.NewServer(proxy)
+	p.t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestReconciliationManual(t *testing.T) {
+	t.Parallel()
+	p := startPayer(t, latestRelease)
+	output := p.requireExitCode(0, fmt.Sprintf(`set -a; FAULTY_NODE=%s OTHER=%s
+		BANK=$(nerova key create bank.key | awk '/^Address/ {print $2}')
+		nerova transfer --key treasury.key --to $BANK --amount 7 --asset EUR
+		%s export -p > variables.sh`, p.startOmittingNode("INV-1"), protocol.Address{1}, extractShellBlocks(t, "reconciliation.md")))
+	const daySummary = `Opening balance: +7\.00\nCredits: +155\.50\nDebits: +0\.00\nClosing balance: +162\.50\nMovements: +2\n`
+	require.Regexp(t, daySummary, output)
+	require.Regexp(t, `the statement is incomplete: .* from 700 to 4250 units, but the closing balance is 16250\nAn entry is missing`, output)
+
+	const reconcile = "nerova reconcile $BANK --asset EUR --proof-directory "
+	const listReferences = ` | grep -o '"reference":"[^"]*"' | tr -d '\n"'`
+	for _, step := range []struct {
+		expectedCode            int
+		expectedOutput, command string
+	}{
+		{0, `^time,.*\n.*,EUR,120\.00,127\.00,INV-1,\n.*,EUR,35\.50,162\.50,INV-2,\n$`, "cat day.csv"},
+		{0, `^TIME.*\n.*"INV-2".*\n\n`, "nerova statement $BANK --reference INV-2"},
+		{exitCodeTransactionFailed, "insufficient_funds", "nerova transfer --key treasury.key --to $BANK --amount 900000 --asset EUR --reference FAILED"},
+		{0, "succeeded", "nerova transfer --key bank.key --to $OTHER --amount 0.50 --asset EUR --reference =1+1"},
+		{0, `Debits: +0\.50\nClosing balance: +162\.00(?s:.*),-0\.50,162\.00,'=1\+1,`, reconcile + "proofs --since $UNTIL --csv next.csv; cat next.csv"},
+		{0, daySummary + ".*assumed balance of zero", reconcile + "empty --since $SINCE --until $UNTIL"},
+		{0, "incomplete", reconcile + "proofs --since $SINCE --node $FAULTY_NODE --csv faulty.csv || test ! -e faulty.csv"},
+		{1, "has not ended", reconcile + "proofs --until 2999-01-01"},
+		{2, "a time with a zone", reconcile + "proofs --since 2027-01-08T17:00:00"},
+		{1, "another account, asset or time", `set -- proofs/*; cp $2 $1;` + reconcile + "proofs --since $SINCE"},
+		{0, "^reference:reference:INV-1reference:INV-2$", "cat credits.jsonl" + listReferences},
+		{0, "^" + strings.Repeat("reference:INV-2", 2) + "$", `NEXT=$(grep INV-1 credits.jsonl | sed 's/.*"next":"//; s/".*//')
+			HEIGHT=$(nerova balance $BANK --asset EUR | awk '/^EUR/ {print $3 + 3}')
+			for flag in false true; do nerova credits $BANK --from $NEXT --to-height $HEIGHT --use-index=$flag; done` + listReferences},
+	} {
+		require.Regexp(t, step.expectedOutput, p.requireExitCode(step.expectedCode, ". ./variables.sh; "+step.command), step.command)
+	}
+}
