@@ -20,9 +20,9 @@ const (
 	// rate are rarely delayed.
 	batchInterval = 5 * time.Millisecond
 	requestBurst  = 8
-	// A request with at least minLargeBatchEntries counts largeBatchWeight times. At such
-	// rates a node's CPU time matters, and larger batches of signatures verify faster.
-	minLargeBatchEntries, largeBatchWeight = 32, 3
+	// A request counts once for each entry, up to maxRequestWeight. A busy stream thus sends
+	// fewer requests, each of which costs the node as much as about 30 transactions.
+	maxRequestWeight = 3
 	// maxRequestsPerSecond lengthens that interval once more than 30 streams are
 	// busy, because each packet costs far more CPU time than each transaction.
 	maxRequestsPerSecond = 6000
@@ -193,10 +193,7 @@ func (s *settleStream) sendRequests(ctx context.Context, call settleCall) {
 		}
 		if !isFull {
 			pacer.SetLimit(min(rate.Every(batchInterval), maxRequestsPerSecond/rate.Limit(max(1, s.dispatcher.busyStreamCount.Load()))))
-			weight := 1
-			if len(request.GetTransactions()) >= minLargeBatchEntries {
-				weight = largeBatchWeight
-			}
+			weight := min(max(len(request.GetTransactions())+len(request.GetTransactionIds()), 1), maxRequestWeight)
 			time.Sleep(pacer.ReserveN(time.Now(), weight).Delay())
 		}
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"sync"
 
 	"nerova.example/ledger/internal/nodeinfo"
@@ -76,15 +77,44 @@ func (w *waiters) unlinkWaiter(id protocol.TransactionID, entry *waiter) {
 	entry.previous, entry.next = nil, nil
 }
 
+// idFilter is a bit set over the last two bytes of IDs. nil may contain every ID.
+type idFilter [1 << 16 / 64]uint64
+
+func computeFilterBit(id *protocol.TransactionID) (wordIndex uint16, mask uint64) {
+	bitIndex := binary.LittleEndian.Uint16(id[len(id)-2:])
+	return bitIndex / 64, 1 << (bitIndex % 64)
+}
+
+func (f *idFilter) mayContain(id *protocol.TransactionID) bool {
+	wordIndex, mask := computeFilterBit(id)
+	return f == nil || f[wordIndex]&mask != 0
+}
+
+// buildFilter saves most of lookupCount map lookups if few IDs are awaited, and otherwise returns nil.
+func (w *waiters) buildFilter(lookupCount int) *idFilter {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if 4*len(w.byID) >= lookupCount {
+		return nil
+	}
+	filter := new(idFilter)
+	for id := range w.byID {
+		wordIndex, mask := computeFilterBit(&id)
+		filter[wordIndex] |= mask
+	}
+	return filter
+}
+
 // resolveBlock delivers in parts. The first results have waited longest, and
 // their receipts are sent while the later ones are built.
 func (w *waiters) resolveBlock(block *blockReceipts) {
 	const receiptsPerDelivery = 512
+	filter := w.buildFilter(len(block.results))
 	for index := 0; index < len(block.results); {
 		w.deliverAfter(func() {
 			for count := 0; index < len(block.results) && count < receiptsPerDelivery; index++ {
-				if id := block.results[index].ID; w.byID[id] != nil {
-					w.collectOutcome(id, nodeinfo.Outcome{Receipt: block.buildReceipt(index)})
+				if id := &block.results[index].ID; filter.mayContain(id) && w.byID[*id] != nil {
+					w.collectOutcome(*id, nodeinfo.Outcome{Receipt: block.buildReceipt(index)})
 					count++
 				}
 			}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -64,4 +65,22 @@ func TestCancellationOfRepeatedIDsTakesLinearTime(t *testing.T) {
 	cancels[1]()
 	require.Equal(t, []int{0, entryCount, 0}, deliveredCounts)
 	require.Empty(t, w.byID)
+}
+
+// BenchmarkResolveBlock delivers one validator's share of a block of 50,000 transactions.
+func BenchmarkResolveBlock(b *testing.B) {
+	results, random := make([]protocol.Result, 50_000), rand.NewChaCha8([32]byte{})
+	var ids []protocol.TransactionID
+	for index := range results {
+		if _, _ = random.Read(results[index].ID[:]); index%150 == 0 {
+			ids = append(ids, results[index].ID)
+		}
+	}
+	w, block := newWaiters(), &blockReceipts{results: results, tree: protocol.NewReceiptsTree(results)}
+	for b.Loop() {
+		receiptCount := 0
+		w.add(ids, make([]int, len(ids)), func(outcomes []nodeinfo.Outcome) { receiptCount += len(outcomes) })
+		w.resolveBlock(block)
+		require.Equal(b, len(ids), receiptCount)
+	}
 }
