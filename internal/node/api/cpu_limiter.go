@@ -97,12 +97,9 @@ func (a *cpuAccount) chargeUnproductiveWork(cost time.Duration) (delay time.Dura
 
 func (a *cpuAccount) getSettlementDelay() time.Duration { return a.chargeUnproductiveWork(0) }
 
-// isExhausted reports whether expensive work that cannot wait must be refused.
-func (a *cpuAccount) isExhausted() bool { return a.getSettlementDelay() > maxCPUDelay/2 }
-
-// allowBlockLoad is a nodeinfo.BlockLoadLimit.
+// allowBlockLoad is a nodeinfo.BlockLoadLimit. A load cannot wait, so it is refused before the debt reaches its bound.
 func (a *cpuAccount) allowBlockLoad(resultCount int) bool {
-	if a.isExhausted() {
+	if a.getSettlementDelay() > maxCPUDelay/2 {
 		return false
 	}
 	a.chargeUnproductiveWork(time.Duration(resultCount) * loadedResultCost)

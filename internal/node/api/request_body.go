@@ -70,9 +70,6 @@ func (b *meteredBody) reserveNext() error {
 		addedSize = int(min(b.contentLength, maxRequestSize+1))
 	}
 	size := requestSizeFactor * min(previousSize+addedSize, maxRequestSize)
-	if isSettling := b.call.request.hasPriority && b.reservedSize > 0; size > maxSmallSize && !isSettling && b.call.quota.cpu.isExhausted() {
-		return newRefusalError(errCPUShareExhausted)
-	}
 	if err := b.call.request.resize(size); err != nil {
 		return err
 	}
