@@ -38,7 +38,11 @@ func (s *Store) writeCheckpoint(view *View) error {
 		writesOverlays: next.format == overlayFormat, keptBranches: map[reference]bool{},
 	}
 	maps.Copy(writer.keptBranches, previous.discardedBranches)
-	defer writer.unpinNodes()
+	writer.isAsynchronous = !s.options.HasManualCheckpoints && s.liveSize.Load() > s.options.maxBufferedSize
+	defer func() {
+		_ = writer.waitForWrites(0) // Writes remain only after another error.
+		writer.unpinNodes()
+	}()
 	root := view.root.getFirstChild()
 	if err := writer.replaceSubtree(previous.root, &root, 0); err != nil {
 		return err

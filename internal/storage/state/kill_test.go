@@ -32,6 +32,9 @@ func TestKillDuringDirectWritesKeepsLastCheckpoint(t *testing.T) {
 		store, err := Open(vfs.OS, directory, Options{CacheSize: 1, maxBufferedSize: 1, maxChildCount: 20})
 		require.NoError(t, err)
 		for {
+			if store.latest.height >= 10 {
+				store.UpgradeFormat()
+			}
 			require.NoError(t, commitWrites(store, newBalancesAtHeight(entryCount, store.latest.height+1).listEntries()))
 			fmt.Println(store.GetStatistics().CheckpointHeight) // Ends the child if the parent has exited.
 			require.NoError(t, store.Checkpoint())

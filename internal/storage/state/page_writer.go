@@ -1,6 +1,10 @@
 package state
 
-import "nerova.example/ledger/internal/platform/vfs"
+import (
+	"cmp"
+
+	"nerova.example/ledger/internal/platform/vfs"
+)
 
 const (
 	// A batch of writes ends at either limit. It is shallower than a batch of
@@ -11,12 +15,19 @@ const (
 	// queue short, so the fsync of a vote never waits behind a whole checkpoint.
 	maxUnsyncedSize       = 8 << 20
 	maxUnsyncedWriteCount = 512
+	// An urgent checkpoint has this many batches in flight, and syncs after that many times
+	// the writes. A network volume needs the depth, or commits would wait for it.
+	urgentBatchCount = 6
 )
 
 // pageWriter batches writes, and coalesces those of consecutive pages.
 type pageWriter struct {
 	pages *pageFile
 	pacer *pacer
+	// isAsynchronous lets batches be written while the next one is prepared.
+	isAsynchronous bool
+	inFlight       []*startedBatch
+	idleBuffers    [][]byte
 	// batch divides buffer, which is aligned for direct I/O.
 	buffer []byte
 	batch  []vfs.Request
@@ -25,13 +36,20 @@ type pageWriter struct {
 	unsyncedWriteCount int
 }
 
+type startedBatch struct {
+	buffer []byte
+	result chan error
+}
+
 func (w *pageWriter) writePages(r extent, contents []byte, isLeaf bool) error {
 	size, offset := int(r.pageCount)*pageSize, int64(r.page)*pageSize
 	if len(w.buffer)+size > cap(w.buffer) || len(w.batch) == maxBatchWriteCount {
 		if err := w.flushBatch(); err != nil {
 			return err
 		}
-		if cap(w.buffer) < maxBatchSize { // Most checkpoints of a small state need few pages.
+		if w.isAsynchronous && w.buffer == nil {
+			w.buffer = vfs.NewAlignedBuffer(maxBatchSize)[:0]
+		} else if cap(w.buffer) < maxBatchSize { // Most checkpoints of a small state need few pages.
 			w.buffer = vfs.NewAlignedBuffer(min(maxBatchSize, 16*max(size, cap(w.buffer))))[:0]
 		}
 	}
@@ -48,23 +66,49 @@ func (w *pageWriter) flushBatch() error {
 		return nil
 	}
 	w.pacer.waitForBatches()
-	if err := vfs.WriteBatch(w.pages.file, w.batch); err != nil {
-		return err
-	}
 	w.pages.writtenPageCount.Add(uint64(len(w.buffer) / pageSize))
 	w.pages.writeCallCount.Add(uint64(len(w.batch)))
 	w.unsyncedSize += len(w.buffer)
 	w.unsyncedWriteCount += len(w.batch)
-	w.buffer, w.batch = w.buffer[:0], w.batch[:0]
+	requests := w.batch
+	if w.buffer, w.batch = w.buffer[:0], nil; !w.isAsynchronous {
+		return vfs.WriteBatch(w.pages.file, requests)
+	}
+	started := &startedBatch{buffer: w.buffer, result: make(chan error, 1)}
+	w.buffer = nil
+	if err := w.waitForWrites(w.getMaxBatchCount() - 1); err != nil {
+		return err
+	}
+	w.inFlight = append(w.inFlight, started)
+	go func() { started.result <- vfs.WriteBatch(w.pages.file, requests) }()
+	if last := len(w.idleBuffers) - 1; last >= 0 {
+		w.buffer, w.idleBuffers = w.idleBuffers[last], w.idleBuffers[:last]
+	}
 	return nil
 }
 
+// waitForWrites returns when at most maxCount batches are in flight.
+func (w *pageWriter) waitForWrites(maxCount int) (err error) {
+	for ; len(w.inFlight) > maxCount; w.inFlight = w.inFlight[1:] {
+		err = cmp.Or(err, <-w.inFlight[0].result)
+		w.idleBuffers = append(w.idleBuffers, w.inFlight[0].buffer)
+	}
+	return err
+}
+
+func (w *pageWriter) getMaxBatchCount() int {
+	if w.isAsynchronous && w.pacer.isCheckpointUrgent.Load() {
+		return urgentBatchCount
+	}
+	return 1
+}
+
 func (w *pageWriter) isSyncDue() bool {
-	return w.unsyncedSize >= maxUnsyncedSize || w.unsyncedWriteCount >= maxUnsyncedWriteCount
+	return w.unsyncedSize >= maxUnsyncedSize || w.unsyncedWriteCount >= w.getMaxBatchCount()*maxUnsyncedWriteCount
 }
 
 func (w *pageWriter) syncPages() error {
-	if err := w.flushBatch(); err != nil || w.unsyncedSize == 0 {
+	if err := cmp.Or(w.flushBatch(), w.waitForWrites(0)); err != nil || w.unsyncedSize == 0 {
 		return err
 	}
 	w.unsyncedSize, w.unsyncedWriteCount = 0, 0

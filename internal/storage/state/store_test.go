@@ -186,6 +186,9 @@ func checkConcurrentReaders(t *testing.T, options Options, buildContents func(he
 	require.NoError(t, err)
 	store, err := Open(vfs.OS, directory, options)
 	require.NoError(t, err)
+	if options.branchCacheSize > 0 {
+		store.UpgradeFormat() // Evicted branches are then assembled from overlays.
+	}
 	var readers errgroup.Group
 	for range 2 {
 		readers.Go(func() error {

@@ -1,0 +1,54 @@
+package state
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/platform/vfs/memfs"
+)
+
+// writeScatteredPages writes like a checkpoint, one request for each page.
+func writeScatteredPages(store *Store, pageCount uint32) (err error) {
+	writer := pageWriter{pages: &store.pages, pacer: &store.pacer, isAsynchronous: true}
+	defer func() { _ = writer.waitForWrites(0) }()
+	for index := uint32(0); index < pageCount && err == nil; index++ {
+		if err = writer.writePages(extent{2 * index, 1}, nil, true); err == nil && (writer.isSyncDue() || index == pageCount-1) {
+			err = writer.syncPages()
+		}
+	}
+	return err
+}
+
+// The clock is simulated, so only waits for the volume count.
+func TestOnlyAnUrgentCheckpointHasSeveralBatchesInFlight(t *testing.T) {
+	const batchCount = 4 * urgentBatchCount
+	contents, _ := newBalances(1, 1)
+	synctest.Test(t, func(t *testing.T) {
+		store := openTestStore(t, &slowVolume{FS: importModel(t, contents)}, Options{maxBufferedSize: 1})
+		countRoundTrips := func() int {
+			startedAt := time.Now()
+			require.NoError(t, writeScatteredPages(store, batchCount*maxBatchWriteCount))
+			return int(time.Since(startedAt) / slowReadLatency)
+		}
+		require.GreaterOrEqual(t, countRoundTrips(), batchCount)
+		store.pacer.isCheckpointUrgent.Store(true)
+		require.LessOrEqual(t, countRoundTrips(), batchCount/4)
+	})
+}
+
+func TestFailedAsynchronousWriteIsReportedBeforeTheSync(t *testing.T) {
+	const pageCount = 3 * maxBatchWriteCount
+	contents, _ := newBalances(1, 1)
+	for freePageCount := int64(0); freePageCount < 2*pageCount-2; freePageCount += maxBatchWriteCount - 1 {
+		fs := importModel(t, contents)
+		store := openTestStore(t, fs, Options{maxBufferedSize: 1})
+		store.pacer.isCheckpointUrgent.Store(freePageCount%2 == 0)
+		fs.SetCapacity(fs.UsedSize() + freePageCount*pageSize)
+		require.Error(t, writeScatteredPages(store, pageCount))
+		fs.SetCapacity(memfs.Unlimited)
+		require.NoError(t, writeScatteredPages(store, pageCount))
+	}
+}
