@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"syscall"
 	"testing"
@@ -267,4 +268,89 @@ func FuzzApplyOverlay(f *testing.F) {
 			require.LessOrEqual(t, len(branch.contents), maxBranchSize)
 		}
 	})
+}
+
+// Few distinct hashes, pages and delta bytes make children that differ in only one of them.
+func TestOverlaysReproduceEveryByteOfTheBranch(t *testing.T) {
+	random, children := newGenerator(1), make([]child, 20)
+	previous := encodeBranch(children)
+	base, layout := previous, branchLayout{}
+	var overlays [maxOverlayCount][]byte
+	for range 5000 {
+		switch changed := &children[random.IntN(len(children))]; random.IntN(5) {
+		case 0:
+			changed.hash[0] ^= 1
+		case 1:
+			changed.page ^= 1
+		case 2:
+			changed.delta = nil
+		default:
+			changed.delta = append(changed.delta, byte(random.IntN(2)))
+		}
+		next := encodeBranch(children)
+		if overlay := layout.addOverlay(nil, next, 0, compareChildren(previous, next)); overlay != nil {
+			overlays[layout.overlayCount-1] = overlay[overlayHeaderSize:]
+		} else {
+			base, layout = next, branchLayout{}
+		}
+		actual := node{contents: slices.Clone(base.contents)}
+		for index := range layout.overlayCount {
+			require.NoError(t, actual.applyOverlay(overlays[index], &layout.overlays[index].kept))
+		}
+		require.Equal(t, next.contents, actual.contents)
+		previous = next
+	}
+}
+
+// Large values make the checkpoint publish branches before its end.
+func TestOverlaysOfAFailedCheckpointStayReadable(t *testing.T) {
+	t.Parallel()
+	random := newGenerator(1)
+	contents, keys := newBalances(12_000, 1)
+	largeValues := model{}
+	for index := range 2 * maxUnsyncedSize / trie.MaxValueSize {
+		key := protocol.Hash{0xff, 0xff, byte(index)}
+		contents[key], largeValues[key] = random.drawBytes(trie.MaxLeafSize), make([]byte, trie.MaxValueSize)
+	}
+	fs := importModel(t, contents)
+	store := openTestStore(t, fs, Options{branchCacheSize: 1, HasManualCheckpoints: true})
+	store.UpgradeFormat()
+	writes := append(random.drawTransfers(contents, keys, 10), largeValues.listEntries()...)
+	require.NoError(t, commitWrites(store, writes))
+	contents.applyWrites(writes)
+	fs.SetCapacity(fs.UsedSize() + maxUnsyncedSize*3/2)
+	require.ErrorIs(t, store.Checkpoint(), syscall.ENOSPC)
+	requireContents(t, contents, store.latest, nil)
+}
+
+func TestRepairOfABranchThatBecomesReadableAgainKeepsSharedOverlayPages(t *testing.T) {
+	random := newGenerator(1)
+	contents, keys := newBalances(3000, 1)
+	fs := importModel(t, model{})
+	source := openTestStore(t, fs, Options{maxChildCount: 20, maxChunkPageCount: 1})
+	source.UpgradeFormat()
+	require.NoError(t, errors.Join(commitWrites(source, contents.listEntries()), source.Checkpoint(),
+		commitWrites(source, random.drawTransfers(contents, keys, 10)), source.Checkpoint()))
+	for page := range int64(len(readTestFile(t, fs, testPagePath)) / pageSize) {
+		damaged := fs.Clone()
+		require.NoError(t, damaged.FlipBit(testPagePath, 8*(page*pageSize+100)))
+		importer, err := OpenImporter(damaged, testDirectory, Options{maxChildCount: 20})
+		require.NoError(t, err)
+		require.NoError(t, damaged.FlipBit(testPagePath, 8*(page*pageSize+100)))
+		_, err = transferChunks(importer, source.latest, math.MaxInt)
+		require.NoError(t, errors.Join(err, importer.Finish()))
+		require.Equal(t, source.latest.Root(), requireIntact(t, damaged).Root)
+	}
+}
+
+func TestInitialFormatHasNothingThatRelease4Refuses(t *testing.T) {
+	contents, keys := newBalances(700, 1)
+	store := openTestStore(t, importModel(t, contents), Options{})
+	require.NoError(t, commitWrites(store, newGenerator(1).drawTransfers(contents, keys, 1)))
+	root := store.latest.root.getFirstChild()
+	branch := root.resolve()
+	require.NotEqualValues(t, transferMarker, branch.contents[branch.locateDelta(0)])
+	require.NoError(t, store.Checkpoint())
+	require.EqualValues(t, initialFormat, store.durable.Load().format)
+	require.Equal(t, [maxOverlayCount + 1]int{1}, countLayouts(t, store))
 }
