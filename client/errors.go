@@ -82,7 +82,7 @@ func isPermanent(err error) bool {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	code := connect.CodeOf(err)
 	return isUntrusted || code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied || isUnimplemented(err) ||
-		errors.Is(err, ErrAbandonedBlock) || errors.Is(err, ErrAncestryUnknown) ||
+		errors.Is(err, ErrAbandonedBlock) || errors.Is(err, ErrAncestryUnknown) || errors.Is(err, errUnprovenState) ||
 		errors.Is(err, ErrWrongNetwork) || errors.Is(err, ErrConflictingCertificates)
 }
 

@@ -100,7 +100,7 @@ func (c *Client) fetchKeyRanges(ctx context.Context, e *endpoint, account protoc
 	}
 	ranges := make([]provenRange, len(response.GetProofs()))
 	for index, proof := range response.GetProofs() {
-		value, err := verifyStateProof(proof, block, keyed.ComputeStateKey(account, keys[index]))
+		value, err := c.verifier.verifyStateProof(proof, block, keyed.ComputeStateKey(account, keys[index]))
 		if err == nil {
 			ranges[index].KeyRange, err = keyed.DecodeKeyRange(value)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
@@ -87,6 +88,9 @@ func (c *Client) GetStatement(ctx context.Context, query StatementQuery, options
 		page, err = c.verifyStatement(ctx, e, query, response)
 		return err
 	})
+	if err == nil && query.Reference != "" { // Nodes before release 5 do not filter.
+		page.Entries = slices.DeleteFunc(page.Entries, func(entry StatementEntry) bool { return entry.Payment.Reference != query.Reference })
+	}
 	return page, err
 }
 
@@ -108,10 +112,7 @@ func (c *Client) verifyStatement(ctx context.Context, e *endpoint, query Stateme
 			if position.isBefore(page.Next) || (query.ToHeight != 0 && position.Height > query.ToHeight) || !entry.Payment.Involves(query.Address) {
 				return nil, fmt.Errorf("statement entry at height %d, index %d is repeated, out of order or outside the query", position.Height, position.Index)
 			}
-			// Nodes before release 5 do not filter.
-			if query.Reference == "" || entry.Payment.Reference == query.Reference {
-				page.Entries = append(page.Entries, entry)
-			}
+			page.Entries = append(page.Entries, entry)
 			page.Next = Position{Height: position.Height, Index: position.Index + 1}
 		}
 	}
@@ -139,18 +140,12 @@ func verifyStatementEntry(message *nerovav1.StatementEntry, block *protocol.Cert
 	if err != nil {
 		return entry, errors.New("statement entry has a malformed transaction")
 	}
-	committed := CommittedTransaction{Body: transaction.Body()}
-	if committed.Receipt, err = verifyReceipt(message.GetReceipt(), block, nil); err != nil {
+	entry.Body = transaction.Body()
+	if entry.Receipt, err = verifyReceipt(message.GetReceipt(), block, nil); err != nil {
 		return entry, err
 	}
-	entry, err = newStatementEntry(committed)
-	return entry, errors.Join(entry.checkBody(), err)
-}
-
-func newStatementEntry(committed CommittedTransaction) (entry StatementEntry, err error) {
-	entry.CommittedTransaction = committed
 	if entry.Payment, err = payment.Decode(entry.Body); entry.Receipt.Result.Code == protocol.ResultSucceeded {
 		entry.MovedLegs = entry.Payment.Legs
 	}
-	return entry, err
+	return entry, errors.Join(entry.checkBody(), err)
 }

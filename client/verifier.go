@@ -124,7 +124,7 @@ func (v *verifier) verifyState(
 	if err != nil {
 		return nil, nil, err
 	}
-	value, err := verifyStateProof(message.GetProof(), block, key)
+	value, err := v.verifyStateProof(message.GetProof(), block, key)
 	return value, block, err
 }
 
@@ -136,13 +136,23 @@ func (v *verifier) verifyStateHeader(ctx context.Context, source *endpoint, enco
 	return block, err
 }
 
+var errUnprovenState = errors.New("the node sent a bare value, as it does if the token is limited to accounts; --trust-node-state or Config.TrustsNodeState accepts it")
+
 // verifyStateProof returns the value of key after block, which the caller has verified.
-func verifyStateProof(encoded []byte, block *protocol.CertifiedHeader, key protocol.Hash) ([]byte, error) {
+func (v *verifier) verifyStateProof(encoded []byte, block *protocol.CertifiedHeader, key protocol.Hash) ([]byte, error) {
 	proof, err := codec.Decode(encoded, trie.ReadProof)
 	if err != nil {
 		return nil, fmt.Errorf("decode state proof: %w", err)
 	}
-	return proof.Verify(block.Header.StateRoot, key)
+	value, err := proof.Verify(block.Header.StateRoot, key)
+	if isRedacted := err != nil && len(proof.Siblings) == 0 && proof.Leaf.Validate() == nil; !isRedacted {
+		return value, err
+	} else if key == (protocol.Hash{}) {
+		return nil, nil // No entry has this key, which serves to fetch a header.
+	} else if !v.config.TrustsNodeState {
+		return nil, fmt.Errorf("%w: %w", trie.ErrInvalidProof, errUnprovenState)
+	}
+	return proof.Leaf.FindValue(&key), nil
 }
 
 // verifyReceipt decodes a receipt of block, which the caller has verified.

@@ -32,6 +32,7 @@ type networkFlags struct {
 	checkpoint                       string
 	timeout                          time.Duration
 	minHeight                        uint64
+	trustsNodeState                  bool
 	// genesisAssets is set once a genesis file has been loaded.
 	genesisAssets []genesis.Asset
 	// isLongRunning selects the settings of a long, unattended run: no default timeout,
@@ -48,6 +49,7 @@ func setClientAction(command *cobra.Command, run func(ledger *client.Client, arg
 	flags.StringVar(&network.home, "home", "", "node home `directory` that supplies --node, --genesis, --checkpoint, --ca-file and --token-file ($NEROVA_HOME)")
 	flags.DurationVar(&network.timeout, "timeout", 3*time.Minute, "longest wait for a verified answer")
 	flags.Uint64Var(&network.minHeight, "min-height", 0, "use no state older than this `height`, such as that of a receipt")
+	flags.BoolVar(&network.trustsNodeState, "trust-node-state", false, "accept balances, signers and key statuses without proofs, which a token limited to accounts never gets")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ledger, err := network.openClient()
 		if err != nil {
@@ -83,7 +85,7 @@ func (f *networkFlags) openClient() (*client.Client, error) {
 	if len(f.nodes) == 0 || f.genesis == "" {
 		return nil, newUsageError("name the network with --node and --genesis, or with --home")
 	}
-	settings := client.Config{Endpoints: f.nodes, RetryTimeout: commandRetryTimeout}
+	settings := client.Config{Endpoints: f.nodes, RetryTimeout: commandRetryTimeout, TrustsNodeState: f.trustsNodeState}
 	if f.isLongRunning {
 		settings.RetryTimeout, settings.MaxOverloadRetries = client.DefaultRetryTimeout, math.MaxInt
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -31,7 +32,7 @@ func newTokenCommand() *cobra.Command {
 		return printResult(revoke, map[string]int{"revoked_count": count}, func(w io.Writer) { fmt.Fprintf(w, "Revoked tokens:\t%d\n", count) })
 	})
 
-	list := &cobra.Command{Use: "list", Short: "Print the client, ID, scopes and expiry of each token", Args: cobra.NoArgs}
+	list := &cobra.Command{Use: "list", Short: "Print the client, ID, scopes, expiry and accounts of each token", Args: cobra.NoArgs}
 	setTokenAction(list, func(path string, _ []string) error { return listTokens(list, path) })
 
 	command := &cobra.Command{
@@ -73,6 +74,7 @@ func newTokenCreateCommand() *cobra.Command {
 	outputPath := flags.String("output", "", "write the token to this new `file`, of mode 0600, instead of printing it")
 	scopeNames := flags.StringSlice("scope", []string{"submit"}, "permitted `scopes`: submit, read or monitor")
 	lifetime := flags.Duration("expires-in", defaultTokenLifetime, "lifetime of the token; with 0 it never expires")
+	accounts := flags.StringSlice("account", nil, "limit the token to these `addresses`, and hide every other account from it")
 	setTokenAction(command, func(path string, arguments []string) error {
 		scopes, err := credentials.ParseScopes(strings.Join(*scopeNames, ","))
 		grant := credentials.Grant{Client: arguments[0], Scopes: scopes}
@@ -83,6 +85,11 @@ func newTokenCreateCommand() *cobra.Command {
 			return newUsageError("--expires-in is %s, expected 0 or more", *lifetime)
 		case *lifetime > 0:
 			grant.Expiry = time.Now().Add(*lifetime).Add(time.Second - 1).Truncate(time.Second).UTC()
+		}
+		if flags.Changed("account") {
+			if grant.Accounts, err = credentials.ParseAccountLimit(*accounts); err != nil {
+				return newUsageError("--account: %w", err)
+			}
 		}
 		if grant.IsRestricted() && daemon.IsRunningBeforeRelease4(command.Context(), flags.Lookup(homeFlag).Value.String()) {
 			return errors.New("nothing was changed: the running node is older than release 4 and would refuse a token with scopes or an expiry; " +
@@ -135,9 +142,9 @@ func listTokens(command *cobra.Command, path string) error {
 		return err
 	}
 	return errors.Join(err, printResult(command, entries, func(w io.Writer) {
-		fmt.Fprintln(w, "CLIENT\tID\tSCOPES\tEXPIRY")
+		fmt.Fprintln(w, "CLIENT\tID\tSCOPES\tEXPIRY\tACCOUNTS")
 		for _, entry := range entries {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", entry.Client, entry.ID, entry.Scopes, formatTokenExpiry(entry.Grant))
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", entry.Client, entry.ID, entry.Scopes, formatTokenExpiry(entry.Grant), cmp.Or(entry.Accounts.String(), "all"))
 		}
 	}))
 }

@@ -28,6 +28,9 @@ func (t *tracker) reserveEntries(transactions [][]byte, hexIDs []string) (reserv
 	if count > maxBatchEntries {
 		return reserved, protocol.NewRefusal(protocol.RefusalOversized, "request has %d entries, maximum is %d", count, maxBatchEntries)
 	}
+	if err := t.call.checkTransactions(transactions); err != nil {
+		return reserved, err
+	}
 	ids := make([]protocol.TransactionID, len(hexIDs))
 	for index, text := range hexIDs {
 		if err := ids[index].UnmarshalText([]byte(text)); err != nil {

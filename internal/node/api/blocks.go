@@ -26,6 +26,8 @@ func (s *service) StreamBlocks(
 	firstHeight, lastHeight := max(request.GetFromHeight(), 1), cmp.Or(request.GetToHeight(), math.MaxUint64)
 	if lastHeight < firstHeight {
 		return newRefusalError(protocol.NewRefusal(protocol.RefusalMalformed, "to_height %d is below from_height %d", lastHeight, firstHeight))
+	} else if getCall(ctx).isLimited() && !request.GetHeadersOnly() {
+		return newLimitError("whole blocks")
 	}
 	maxMessageSize := int(request.GetMaxMessageSize())
 	switch {

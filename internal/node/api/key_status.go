@@ -20,7 +20,8 @@ const (
 
 // keyLookup is a parsed GetKeyStatusesRequest.
 type keyLookup struct {
-	keys []protocol.IdempotencyKey
+	address protocol.Address
+	keys    []protocol.IdempotencyKey
 	// stateKeys are those of the distinct ranges, in order of first use.
 	stateKeys []protocol.Hash
 	// rangeIndexes has each key's index in stateKeys.
@@ -32,6 +33,7 @@ func parseKeyLookup(request *nerovav1.GetKeyStatusesRequest) (lookup keyLookup, 
 	if err != nil {
 		return lookup, protocol.NewRefusal(protocol.RefusalMalformed, "%v", err)
 	}
+	lookup.address = address
 	if count := len(request.GetIdempotencyKeys()); count == 0 || count > maxKeyStatusCount {
 		return lookup, protocol.NewRefusal(protocol.RefusalMalformed, "idempotency_keys has %d keys, expected 1 to %d", count, maxKeyStatusCount)
 	}
@@ -50,7 +52,7 @@ func parseKeyLookup(request *nerovav1.GetKeyStatusesRequest) (lookup keyLookup, 
 }
 
 // encodeResponse takes the statuses from the verified proofs, as proveKey does.
-func (l keyLookup) encodeResponse(proofs []*trie.Proof, block *protocol.CertifiedHeader) (*nerovav1.GetKeyStatusesResponse, error) {
+func (l keyLookup) encodeResponse(caller *credential, proofs []*trie.Proof, block *protocol.CertifiedHeader) (*nerovav1.GetKeyStatusesResponse, error) {
 	response := &nerovav1.GetKeyStatusesResponse{Height: block.Header.Height, TimeMs: block.Header.TimeMs, CertifiedHeader: codec.Encode(block)}
 	var ranges []keyed.KeyRange
 	proofsSize := 0
@@ -68,7 +70,7 @@ func (l keyLookup) encodeResponse(proofs []*trie.Proof, block *protocol.Certifie
 			if err != nil {
 				return nil, err
 			}
-			ranges, response.Proofs = append(ranges, keyRange), append(response.Proofs, codec.Encode(proofs[rangeIndex]))
+			ranges, response.Proofs = append(ranges, keyRange), append(response.Proofs, caller.encodeProof(proofs[rangeIndex], l.stateKeys[rangeIndex]))
 			proofsSize += len(response.GetProofs()[rangeIndex])
 		}
 		response.Statuses = append(response.Statuses, &nerovav1.KeyStatus{
@@ -84,6 +86,8 @@ func (s *service) GetKeyStatuses(ctx context.Context, request *nerovav1.GetKeySt
 	lookup, refusal := parseKeyLookup(request)
 	if refusal != nil {
 		return nil, newRefusalError(refusal)
+	} else if err := getCall(ctx).checkAccount(lookup.address); err != nil {
+		return nil, err
 	}
 	ctx, cancel := limitHeightWait(ctx, request.GetMinHeight())
 	defer cancel()
@@ -91,6 +95,6 @@ func (s *service) GetKeyStatuses(ctx context.Context, request *nerovav1.GetKeySt
 	if err != nil {
 		return nil, s.convertError(ctx, err)
 	}
-	response, err := lookup.encodeResponse(proofs, block)
+	response, err := lookup.encodeResponse(getCall(ctx).credential, proofs, block)
 	return response, s.convertError(ctx, err)
 }

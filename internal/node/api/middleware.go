@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -41,7 +42,7 @@ func (s *Server) serveCall(writer *deadlineWriter, request *http.Request, caller
 		credential: caller, route: findRoute(request.URL.Path), isGRPC: hasContentType(request, "application/grpc"),
 		request: allocation{account: memory}, reply: allocation{account: memory},
 	}
-	if err := caller.checkScopes(c.route.scopes); err != nil {
+	if err := cmp.Or(caller.checkScopes(c.route.scopes), caller.checkPath(request.URL.Path)); err != nil {
 		return err
 	} else if s.ctx.Err() != nil {
 		return newRefusalError(protocol.NewRefusal(protocol.RefusalUnavailable, "node is shutting down"))

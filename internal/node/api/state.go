@@ -34,7 +34,7 @@ func (s *service) proveKey(ctx context.Context, key protocol.Hash, minHeight uin
 	value, err := proof.Verify(block.Header.StateRoot, key)
 	return provenValue{
 		value: value, height: block.Header.Height,
-		proof: &nerovav1.StateProof{Proof: codec.Encode(proof), CertifiedHeader: codec.Encode(block)},
+		proof: &nerovav1.StateProof{Proof: getCall(ctx).encodeProof(proof, key), CertifiedHeader: codec.Encode(block)},
 	}, s.convertError(ctx, err)
 }
 
@@ -43,6 +43,8 @@ func (s *service) GetBalance(ctx context.Context, request *nerovav1.GetBalanceRe
 	address, err := protocol.ParseAddress(request.GetAddress())
 	if err != nil {
 		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalMalformed, "%v", err))
+	} else if err := getCall(ctx).checkAccount(address); err != nil {
+		return nil, err
 	}
 	key := protocol.ComputeBalanceKey(address, protocol.AssetID(request.GetAssetId()))
 	proven, err := s.proveKey(ctx, key, request.GetMinHeight())
@@ -61,6 +63,8 @@ func (s *service) GetState(ctx context.Context, request *nerovav1.GetStateReques
 	var key protocol.Hash
 	if err := key.UnmarshalText([]byte(request.GetKey())); err != nil {
 		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalMalformed, "key: %v", err))
+	} else if err := s.checkStateKey(ctx, key); err != nil {
+		return nil, err
 	}
 	proven, err := s.proveKey(ctx, key, request.GetMinHeight())
 	if err != nil {

@@ -33,6 +33,8 @@ func (s *service) GetStatement(ctx context.Context, request *nerovav1.GetStateme
 	query, err := decodeStatementQuery(request)
 	if err != nil {
 		return nil, s.convertError(ctx, err)
+	} else if err := getCall(ctx).checkAccount(query.Address); err != nil {
+		return nil, err
 	}
 	// A node that is behind would present an old statement as complete.
 	if reason := s.backend.GetHealth().UnavailableReason; reason != "" {

@@ -41,7 +41,9 @@ func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (
 			BlocksPerSecond: progress.BlocksPerSecond, BytesPerSecond: progress.BytesPerSecond,
 		}
 	}
-	if status.Divergence != nil {
+	if getCall(ctx).isLimited() {
+		response.Reason = "" // Like a divergence report, it may name a transaction or a balance.
+	} else if status.Divergence != nil {
 		report, err := json.Marshal(status.Divergence)
 		if err != nil {
 			return nil, s.convertError(ctx, err)

@@ -33,10 +33,14 @@ type Grant struct {
 	Scopes Scopes `json:"scopes"`
 	// Expiry is in UTC, or zero if the token never expires.
 	Expiry time.Time `json:"expiry,omitzero"`
+	// Accounts is an unknown attribute to release 4, which therefore denies the token everything.
+	Accounts AccountLimit `json:"accounts,omitzero"`
 }
 
-// IsRestricted reports whether the token lacks a scope or has an expiry.
-func (g Grant) IsRestricted() bool { return g.Scopes != AllScopes || !g.Expiry.IsZero() }
+// IsRestricted reports whether the token lacks a scope, or has an expiry or an account limit.
+func (g Grant) IsRestricted() bool {
+	return g.Scopes != AllScopes || !g.Expiry.IsZero() || !g.Accounts.IsZero()
+}
 
 // IsExpired reports whether the token is no longer valid at now.
 func (g Grant) IsExpired(now time.Time) bool { return !g.Expiry.IsZero() && !now.Before(g.Expiry) }
@@ -52,6 +56,9 @@ func formatLine(hash protocol.Hash, grant Grant) string {
 	}
 	if !grant.Expiry.IsZero() {
 		line += " expiry=" + grant.Expiry.UTC().Format(time.RFC3339)
+	}
+	if !grant.Accounts.IsZero() {
+		line += " accounts=" + grant.Accounts.String()
 	}
 	return line + "\n"
 }
@@ -129,6 +136,8 @@ func parseRestrictions(clientName string, attributes []string) Grant {
 		case "expiry":
 			grant.Expiry, err = time.Parse(time.RFC3339, value)
 			grant.Expiry = grant.Expiry.UTC()
+		case "accounts":
+			grant.Accounts, err = ParseAccountLimit(strings.Split(value, ","))
 		default:
 			return Grant{Client: clientName}
 		}

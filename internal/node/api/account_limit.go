@@ -1,0 +1,115 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/trie"
+)
+
+// limitedPaths are the only paths that a token with an account limit may call. Add
+// one only if its handler applies the limit or discloses nothing about accounts.
+var limitedPaths = []string{
+	nerovav1connect.LedgerServiceSubmitProcedure, nerovav1connect.LedgerServiceSubmitBatchProcedure, nerovav1connect.LedgerServiceSettleProcedure,
+	nerovav1connect.LedgerServiceWaitForReceiptsProcedure, nerovav1connect.LedgerServiceGetHeartbeatProcedure,
+	nerovav1connect.LedgerServiceGetBalanceProcedure, nerovav1connect.LedgerServiceGetAssetsProcedure, nerovav1connect.LedgerServiceGetStateProcedure,
+	nerovav1connect.LedgerServiceGetKeyStatusesProcedure, nerovav1connect.LedgerServiceGetStatementProcedure, nerovav1connect.LedgerServiceStreamBlocksProcedure,
+	nerovav1connect.LedgerServiceGetGenesisProcedure, nerovav1connect.LedgerServiceGetTransitionsProcedure,
+	nerovav1connect.LedgerServiceGetStatusProcedure, nerovav1connect.LedgerServiceGetUpgradeStatusProcedure,
+}
+
+// getPublicStateKeys includes the zero key, which clients read to obtain the latest header.
+var getPublicStateKeys = sync.OnceValue(func() map[protocol.Hash]bool {
+	keys := map[protocol.Hash]bool{{}: true}
+	for _, kind := range []protocol.KeyKind{
+		protocol.KeyRules, protocol.KeySchedule, protocol.KeyParameters, protocol.KeyValidators, protocol.KeyNextValidators, protocol.KeyAssetCount, protocol.KeyPausedAssets,
+	} {
+		keys[protocol.ComputeSystemKey(kind)] = true
+	}
+	for asset := range protocol.AssetID(protocol.MaxAssets) {
+		keys[protocol.ComputeAssetKey(asset)] = true
+	}
+	return keys
+})
+
+func (c *credential) isLimited() bool { return !c.Accounts.IsZero() }
+
+func newLimitError(subject string) error {
+	return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("token is limited to its accounts, which excludes %s", subject))
+}
+
+func (c *credential) checkPath(path string) error {
+	if c.isLimited() && !slices.Contains(limitedPaths, path) {
+		return newLimitError("this call")
+	}
+	return nil
+}
+
+func (c *credential) checkAccount(address protocol.Address) error {
+	if !c.Accounts.Permits(address) {
+		return newLimitError("account " + address.String())
+	}
+	return nil
+}
+
+// checkTransactions precedes admission, whose refusals disclose the signers and the balances of each debited account.
+func (c *credential) checkTransactions(transactions [][]byte) error {
+	if !c.isLimited() {
+		return nil
+	}
+	isExcluded := func(leg payment.Leg) bool { return leg.From != nil && !c.Accounts.Permits(*leg.From) }
+	for index, encoded := range transactions {
+		transaction, err := protocol.DecodeTransaction(encoded)
+		if err != nil {
+			continue // Admission refuses it without reading the state.
+		}
+		decoded, err := payment.Decode(transaction.Body())
+		if err != nil || decoded.Account == (protocol.Address{}) || !c.Accounts.Permits(decoded.Account) || slices.ContainsFunc(decoded.Legs, isExcluded) {
+			return newLimitError(fmt.Sprintf("transaction %d of the request", index))
+		}
+	}
+	return nil
+}
+
+// checkStateKey derives each key of the token's accounts, because a key does not reveal its account.
+func (s *service) checkStateKey(ctx context.Context, key protocol.Hash) error {
+	c := getCall(ctx)
+	if !c.isLimited() || getPublicStateKeys()[key] {
+		return nil
+	}
+	defer func(startTime time.Time) { c.quota.cpu.chargeRead(time.Since(startTime)) }(time.Now())
+	assetCount := protocol.AssetID(len(s.backend.GetSystem().Assets))
+	for _, address := range c.Accounts.ListAddresses() {
+		if key == protocol.ComputeSignersKey(address) {
+			return nil
+		}
+		for asset := range assetCount {
+			if key == protocol.ComputeBalanceKey(address, asset) {
+				return nil
+			}
+		}
+	}
+	return newLimitError("state key " + key.String())
+}
+
+// encodeProof gives a limited token only the entry of key, which proves nothing. A leaf
+// holds other accounts' balances, and the hash of a sibling lets anyone test a guess of them.
+func (c *credential) encodeProof(proof *trie.Proof, key protocol.Hash) []byte {
+	if !c.isLimited() {
+		return codec.Encode(proof)
+	}
+	var redacted trie.Proof
+	if value := proof.Leaf.FindValue(&key); value != nil {
+		redacted.Leaf = redacted.Leaf.Append(trie.Entry{Key: key, Value: value})
+	}
+	return codec.Encode(&redacted)
+}

@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/platform/keyfile"
+	"nerova.example/ledger/internal/testnet/loadgen"
+	"nerova.example/ledger/protocol"
+)
+
+func TestLimitedTokenServesOnlyItsAccountsAlsoAfterARollback(t *testing.T) {
+	t.Parallel()
+	// The second validator stays on release 4, so that the first can roll back.
+	_, founders := foundConsortium(t, 2, 4)
+	node, key, directory := founders[0], loadgen.DeriveKey(1), t.TempDir()
+	node.restartWithStatements(latestRelease, "voting")
+	tokenPath, keyPath := filepath.Join(directory, "token"), filepath.Join(directory, "key")
+	require.NoError(t, keyfile.Create(keyPath, key))
+	own, other := key.PublicKey().Address().String(), protocol.Address{1}.String()
+	node.runCommand(2, "token", "create", "bank", "--account", "")
+	node.runCommand(0, "token", "create", "bank", "--account", own, "--output", tokenPath)
+	require.Contains(t, node.runCommand(0, "token", "list"), own)
+
+	variables := map[string]string{
+		"OWN": own, "OTHER": other, "KEY": keyPath, "DIRECTORY": directory, "SIGNER": protocol.ChecksummedKey(key.PublicKey()).String(),
+		"FILE": writeLines(t, "payment_id,to,asset,amount", "rent,"+other+",X0,5"),
+	}
+	runLimited := func(expectedCode int, command string) string {
+		t.Helper()
+		return node.runCommand(expectedCode, append(strings.Fields(os.Expand(command, func(name string) string { return variables[name] })), "--token-file", tokenPath)...)
+	}
+	for _, step := range []struct {
+		expectedCode            int
+		expectedOutput, command string
+	}{
+		{1, "^$", "balance $OWN"},
+		{0, "1000000", "reconcile $OWN --asset X0 --proof-directory $DIRECTORY --save-only --trust-node-state"},
+		{0, "succeeded", "transfer --key $KEY --to $OTHER --amount 1 --asset X0 --min-height 1 --receipt $DIRECTORY/receipts"},
+		{0, "succeeded", "transfer --key $KEY --to $OTHER --amount 2 --asset X0 --payment-id fee --trust-node-state"},
+		{6, "", "transfer --key $KEY --to $OTHER --amount 2 --asset X0 --payment-id fee --trust-node-state"},
+		{0, "(?i)paid", "transfer --key $KEY --file $FILE --trust-node-state"},
+		{0, "succeeded", "account set-signers --from $OWN --key $KEY --signer $SIGNER --threshold 1 --trust-node-state"},
+		{0, "-5 X0", "statement $OWN"},
+		{0, `"next":"3:0"`, "credits $OWN --use-index --to-height 2"},
+		{0, "999992", "balance $OWN --trust-node-state"},
+		{1, "^$", "balance $OTHER --trust-node-state"},
+		{1, "^$", "statement $OTHER"},
+		{1, "^$", "credits $OWN --to-height 2"},
+	} {
+		require.Regexp(t, step.expectedOutput, runLimited(step.expectedCode, step.command), step.command)
+	}
+
+	node.restartWithStatements(4, "voting")
+	for _, command := range []string{"balance $OTHER", "statement $OWN"} {
+		require.Empty(t, runLimited(1, command))
+	}
+}
