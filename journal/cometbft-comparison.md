@@ -46,3 +46,22 @@ An earlier measurement of a tuned CometBFT on 4 shared cores had p99 1.15 s at 3
 We expected vote gossip to saturate these machines near 2,000 tx/s, and a ratio of ten. That was wrong. With eight peers chosen by region and a tree for transactions, CometBFT commits 2.4 blocks a second, and at 3,000 tx/s its latency is lower than ours because it does not wait for a 1 s interval. Its limit at a p99 of 2 s lies between 5,000 and 6,500 tx/s. It does less work per transfer: its application is in memory, and it has no state commitment, receipt proof or client verification.
 
 A second variant (6 peers, 5 ms sleeps, no commit timeout) made 3.2 empty blocks a second, but no transaction was answered. We suspected the settings. The cause was in the benchmark. The summaries show that no validator executed or refused anything, although each proposes from its own mempool, so no transaction had arrived. That run was launched on each machine as soon as the previous one ended. A client ends at its last answer, and validators 8 s after the last step, so the new clients had connected to the old validators. Clients now connect 4 s before the start and log a lost connection.
+
+## Moving to v0.40.1
+
+v0.40.1 is newer than v1.0.1, and adds a mempool in the application that gossips batches, and a QUIC transport. Commit b8e5c1f builds the last benchmark on v1.0.1; both use the ledger's vector verifier.
+
+A batch goes to every peer, so the fanout limit no longer applies, and each node would hash eight copies of each transaction. The application decides what to gossip, so the leaves of the gossip tree now send only their own clients' transactions.
+
+Ten validators and the client in one process with GOMAXPROCS=4, on a shared Xeon at load averages of 15 to 45, one run each of `--peers 8 --topology flat --rate 200,2000 --duration 8s`:
+
+| Variant | Cores at 200 tx/s | Cores at 2,000 | p99 at 2,000 (ms) |
+|---|---|---|---|
+| v1.0.1, tree | 1.87 | 2.91 | 300 |
+| v0.40.1, `flood`, tree | 1.64 | 2.68 | 338 |
+| `app`, every node relays | 1.62 | 2.54 | 280 |
+| `app`, inner nodes relay (default) | 1.57 | 2.30 | 264 |
+| The same with a fanout of 4 | 1.57 | 2.25 | 267 |
+| The default with `--libp2p` | 3.23 | 2.93, overloaded | 1,880 |
+
+The libp2p run coincided with the highest load, but its CPU time at 200 tx/s is twice that of TCP for a third of the blocks.

@@ -59,18 +59,25 @@ func newApplication(startTime time.Time, sendOutcome func(uint64, outcomeCode)) 
 	}
 }
 
-// CheckTx admits a transaction before its signature is verified. ABCI presents
+// CheckTx serves the mempool type "flood".
+func (a *application) CheckTx(_ context.Context, request *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	if _, isValid := a.admitTransfer(request.Tx); !isValid {
+		return &abci.ResponseCheckTx{Code: uint32(codeInvalid)}, nil
+	}
+	return &abci.ResponseCheckTx{}, nil
+}
+
+// admitTransfer accepts a transaction before its signature is verified. ABCI presents
 // transactions one at a time, so this is what lets CometBFT use batch verification.
-func (a *application) CheckTx(_ context.Context, request *abci.CheckTxRequest) (*abci.CheckTxResponse, error) {
-	transaction, isValid := decodeTransfer(request.Tx)
-	if !isValid {
-		return &abci.CheckTxResponse{Code: uint32(codeInvalid)}, nil
+func (a *application) admitTransfer(encoded []byte) (*protocol.Transaction, bool) {
+	transaction, isValid := decodeTransfer(encoded)
+	if isValid {
+		select {
+		case a.unverified <- transaction:
+		default:
+		}
 	}
-	select {
-	case a.unverified <- transaction:
-	default:
-	}
-	return &abci.CheckTxResponse{}, nil
+	return transaction, isValid
 }
 
 func decodeTransfer(encoded []byte) (transaction *protocol.Transaction, isValid bool) {
@@ -93,7 +100,7 @@ func (a *application) verifyInBackground(ctx context.Context) {
 }
 
 // FinalizeBlock answers clients at once, without waiting for Commit.
-func (a *application) FinalizeBlock(_ context.Context, request *abci.FinalizeBlockRequest) (*abci.FinalizeBlockResponse, error) {
+func (a *application) FinalizeBlock(_ context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	results := make([]*abci.ExecTxResult, len(request.Txs))
@@ -123,7 +130,7 @@ func (a *application) FinalizeBlock(_ context.Context, request *abci.FinalizeBlo
 		AtMs: time.Since(a.startTime).Milliseconds(), ExecutedCount: len(a.executed),
 		CPUMs: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Milliseconds(), ParentRound: int(request.DecidedLastCommit.Round),
 	})
-	return &abci.FinalizeBlockResponse{TxResults: results}, nil
+	return &abci.ResponseFinalizeBlock{TxResults: results}, nil
 }
 
 func (a *application) executeTransfer(transaction *protocol.Transaction) outcomeCode {

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cometbft/cometbft/config"
 	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/internal/testnet/devnet"
@@ -67,6 +68,8 @@ func (b *benchmark) validate() error {
 		return fmt.Errorf("--machine-index is %d, expected 0 to %d", b.fleet.MachineIndex, machineCount-1)
 	case b.Settings.Topology != topologyRegional && b.Settings.Topology != topologyFlat:
 		return fmt.Errorf("--topology is %q, expected regional or flat", b.Settings.Topology)
+	case b.Settings.MempoolType != config.MempoolTypeApp && b.Settings.MempoolType != config.MempoolTypeFlood:
+		return fmt.Errorf("--mempool is %q, expected app or flood", b.Settings.MempoolType)
 	case b.Settings.PeerCount < 2:
 		return fmt.Errorf("--peers is %d, expected at least 2", b.Settings.PeerCount)
 	case time.Until(b.fleet.StartTime) < 0:

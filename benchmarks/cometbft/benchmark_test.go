@@ -30,7 +30,7 @@ func TestApplicationRejectsReplayForgeryAndOverdraft(t *testing.T) {
 	forged[len(forged)-2] ^= 1
 	var actual []outcomeCode
 	app := newApplication(time.Now(), func(_ uint64, code outcomeCode) { actual = append(actual, code) })
-	_, err := app.FinalizeBlock(t.Context(), &abci.FinalizeBlockRequest{
+	_, err := app.FinalizeBlock(t.Context(), &abci.RequestFinalizeBlock{
 		Txs: [][]byte{valid, valid, forged, signTransfer(3, 0, 1, 1), signTransfer(4, 1, 0, 2*openingBalance)},
 	})
 	require.NoError(t, err)

@@ -54,10 +54,22 @@ func (s *submissionServer) readSubmissions(ctx context.Context, connection net.C
 			return
 		}
 		s.submitters.Store(transaction.Nonce(), writer)
-		if _, err := pool.CheckTx(encoded, ""); err != nil {
+		if err := insertTransaction(pool, encoded); err != nil {
 			s.sendOutcome(transaction.Nonce(), codeNotAdmitted)
 		}
 	}
+}
+
+func insertTransaction(pool mempool.Mempool, encoded []byte) error {
+	if applicationPool, isApplicationPool := pool.(*mempool.AppMempool); isApplicationPool {
+		return applicationPool.InsertTx(encoded) // Its CheckTx would start a goroutine for each.
+	}
+	return pool.CheckTx(encoded, nil, mempool.TxInfo{})
+}
+
+func (s *submissionServer) hasSubmitter(nonce uint64) bool {
+	_, isFound := s.submitters.Load(nonce)
+	return isFound
 }
 
 func (s *submissionServer) sendOutcome(nonce uint64, code outcomeCode) {

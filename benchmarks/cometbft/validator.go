@@ -2,16 +2,17 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"net"
 	"os"
 	"strings"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/lp2p"
 	"github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/proxy"
@@ -36,12 +37,23 @@ func (b *benchmark) runValidator(ctx context.Context, home string) ([]blockRecor
 	nodeConfig := b.Settings.buildConfig(home)
 	nodeConfig.P2P.AddrBook = "addresses.json"
 	nodeConfig.P2P.ListenAddress = "tcp://" + b.formatAddress(listenHost, index, peerPortOffset)
-	b.configurePeers(nodeConfig.P2P, index)
+	peers, mempoolPeers := buildTopology(listValidators(b.fleet.Machines), b.Settings)
+	if err := b.configurePeers(nodeConfig.P2P, index, peers[index], mempoolPeers[index]); err != nil {
+		return nil, err
+	}
 	server := &submissionServer{}
 	app := newApplication(b.fleet.StartTime, server.sendOutcome)
+	var handler abci.Application = app
+	if b.Settings.MempoolType == config.MempoolTypeApp {
+		// A batch goes to all peers, so only the inner nodes of the gossip tree relay.
+		isRelay := b.Settings.MempoolFanout == 0 || len(mempoolPeers[index]) > 1
+		handler = &applicationMempool{application: app, maxPendingCount: b.Settings.MempoolSize, shouldGossip: func(nonce uint64) bool {
+			return isRelay || server.hasSubmitter(nonce)
+		}}
+	}
 	key := b.deriveKey(index)
-	validator, err := node.NewNode(ctx, nodeConfig, types.NewMockPVWithParams(key, false, false), &p2p.NodeKey{PrivKey: key},
-		proxy.NewUnsyncLocalClientCreator(app), b.buildGenesis, config.DefaultDBProvider,
+	validator, err := node.NewNodeWithContext(ctx, nodeConfig, types.NewMockPVWithParams(key, false, false), &p2p.NodeKey{PrivKey: key},
+		proxy.NewConnSyncLocalClientCreator(handler), b.buildGenesis, config.DefaultDBProvider,
 		node.DefaultMetricsProvider(nodeConfig.Instrumentation), log.NewFilter(log.NewTMLogger(os.Stderr), log.AllowError()))
 	if err != nil {
 		return nil, fmt.Errorf("create validator %d: %w", index, err)
@@ -69,23 +81,29 @@ func (b *benchmark) deriveKey(validatorIndex int) ed25519.PrivKey {
 	return ed25519.GenPrivKeyFromSecret(fmt.Appendf(nil, "%d/%d", b.Seed, validatorIndex))
 }
 
-func (b *benchmark) configurePeers(c *config.P2PConfig, index int) {
+func (b *benchmark) configurePeers(c *config.P2PConfig, index int, peers, mempoolPeers []int) error {
 	validators := listValidators(b.fleet.Machines)
-	peers, mempoolPeers := buildTopology(validators, b.Settings)
 	deriveID := func(peer int) string { return string(p2p.PubKeyToID(b.deriveKey(peer).PubKey())) }
 	var addresses, mempoolIDs []string
-	for _, peer := range peers[index] {
-		addresses = append(addresses, deriveID(peer)+"@"+b.formatAddress(validators[peer].Host, peer, peerPortOffset))
+	for _, peer := range peers {
+		address := b.formatAddress(validators[peer].Host, peer, peerPortOffset)
+		libp2pID, err := lp2p.IDFromPrivateKey(b.deriveKey(peer))
+		if err != nil {
+			return err
+		}
+		addresses = append(addresses, deriveID(peer)+"@"+address)
+		c.LibP2PConfig.BootstrapPeers = append(c.LibP2PConfig.BootstrapPeers, config.LibP2PBootstrapPeer{Host: address, ID: libp2pID.String(), Persistent: true})
 	}
-	for _, peer := range mempoolPeers[index] {
+	for _, peer := range mempoolPeers {
 		mempoolIDs = append(mempoolIDs, deriveID(peer))
 	}
 	c.PersistentPeers, c.UnconditionalPeerIDs = strings.Join(addresses, ","), strings.Join(mempoolIDs, ",")
 	c.ExternalAddress = b.formatAddress(validators[index].Host, index, peerPortOffset)
 	c.MaxNumInboundPeers = len(validators)
+	return nil
 }
 
-func (b *benchmark) buildGenesis() (node.ChecksummedGenesisDoc, error) {
+func (b *benchmark) buildGenesis() (*types.GenesisDoc, error) {
 	genesis := &types.GenesisDoc{
 		ChainID: fmt.Sprintf("bench-%d", b.fleet.StartTime.Unix()),
 		// A node sleeps until the genesis time, so it must be in the past.
@@ -97,6 +115,5 @@ func (b *benchmark) buildGenesis() (node.ChecksummedGenesisDoc, error) {
 	for index := range listValidators(b.fleet.Machines) {
 		genesis.Validators = append(genesis.Validators, types.GenesisValidator{PubKey: b.deriveKey(index).PubKey(), Power: 1})
 	}
-	checksum := sha256.Sum256([]byte(genesis.ChainID))
-	return node.ChecksummedGenesisDoc{GenesisDoc: genesis, Sha256Checksum: checksum[:]}, genesis.ValidateAndComplete()
+	return genesis, genesis.ValidateAndComplete()
 }

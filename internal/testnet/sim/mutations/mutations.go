@@ -28,7 +28,7 @@ var mutations = []mutation{
 	{"certificate_repeats_signer", "protocol/certificate.go",
 		"index <= previousIndex", "index < previousIndex"},
 	{"certificate_signatures_unchecked", "protocol/certificate.go",
-		"!zip215.AreAllValid(checks)", "false"},
+		"!zip215.AreAllValid(checks)", "!zip215.AreAllValid(checks) && false"},
 	{"vote_signature_unchecked", "protocol/vote.go",
 		"v.Signature) {", "v.Signature) && false {"},
 	{"lock_ignored", "internal/consensus/machine.go",
