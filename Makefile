@@ -58,7 +58,7 @@ bench: releases ## Measure the latency of a rolling upgrade under skewed load wi
 .PHONY: bench-fleet
 bench-fleet: releases faulty-builds ## Build bin/bench-fleet, which writes fault scenarios, and the validators that they need
 	$(GO_BUILD) -o bin/bench-fleet ./benchmarks/fleet
-	for name in {slow-disk,half-core}-{4,5}; do install benchmarks/fleet/slow_member.sh bin/$$name; done
+	for name in {slow-disk,half-core,cold}-{4,5}; do install benchmarks/fleet/limited_node.sh bin/$$name; done
 
 .PHONY: bench-rejoin
 bench-rejoin: releases ## Build bin/bench-rejoin, which measures catch-up and snapshot synchronization
