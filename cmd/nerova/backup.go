@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/node/daemon"
+	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/privilege"
 	"nerova.example/ledger/internal/platform/vfs"
 )
@@ -24,11 +25,20 @@ func newBackupCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	home := addHomeFlag(command)
+	backup, flags := datadir.Backup{Progress: newProgressReporter(command)}, command.Flags()
+	flags.StringVar(&backup.BaseDirectory, "base", "", "`directory` of an earlier backup on the same file system, whose unchanged files are linked instead of copied")
+	flags.BoolVar(&backup.ReusesState, "reuse-state", false, "also link the state of --base; a restored node executes the blocks since")
+	flags.BoolVar(&backup.IsStateOnly, "state-only", false, "copy only the blocks that a node needs to start")
+	command.MarkFlagsMutuallyExclusive("reuse-state", "state-only")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := config.ValidatePath("DIRECTORY", arguments[0]); err != nil {
 			return newUsageError("%w", err)
 		}
-		height, err := fetchBackup(command.Context(), *home, arguments[0])
+		if backup.ReusesState && backup.BaseDirectory == "" {
+			return newUsageError("--reuse-state requires --base")
+		}
+		backup.Home, backup.Directory = *home, arguments[0]
+		height, err := fetchBackup(command.Context(), backup)
 		if err != nil {
 			return err
 		}
@@ -39,11 +49,11 @@ func newBackupCommand() *cobra.Command {
 	return command
 }
 
-// fetchBackup writes as the home's owner, unless only the caller may write to directory.
-func fetchBackup(ctx context.Context, home, directory string) (uint64, error) {
-	fetch := func(directory string) (uint64, error) { return daemon.FetchBackup(ctx, home, directory) }
-	if vfs.CheckWritableDirectory(directory) != nil {
-		return privilege.LoadAsCaller(fetch, directory)
+// fetchBackup writes as the home's owner, unless only the caller may write to the directory.
+func fetchBackup(ctx context.Context, backup datadir.Backup) (uint64, error) {
+	fetch := func(string) (uint64, error) { return daemon.FetchBackup(ctx, backup) }
+	if vfs.CheckWritableDirectory(backup.Directory) != nil {
+		return privilege.LoadAsCaller(fetch, backup.Directory)
 	}
-	return fetch(directory)
+	return fetch(backup.Directory)
 }

@@ -24,6 +24,8 @@ func TestBackupDeletesItsFilesWhenItsTerminalCloses(t *testing.T) {
 	listener, err := net.Listen("unix", "admin.sock")
 	require.NoError(t, err)
 	sendHeaderAndHangUp := func(w http.ResponseWriter, request *http.Request) {
+		_, err := io.ReadAll(request.Body) // The server notices a closed connection only afterwards.
+		assert.NoError(t, err)
 		assert.NoError(t, gob.NewEncoder(w).Encode(struct{ StateHeight uint64 }{1}))
 		assert.NoError(t, http.NewResponseController(w).Flush())
 		assert.EventuallyWithT(t, func(t *assert.CollectT) { assert.DirExists(t, "backup/data/state") }, time.Minute, time.Millisecond)

@@ -17,8 +17,10 @@ func newRestoreCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	home := addHomeFlag(command)
+	options := datadir.RestoreOptions{Progress: newProgressReporter(command)}
+	command.Flags().BoolVar(&options.DeletesState, "delete-state", false, "delete the previous state once the backup is verified, so that the volume need not hold both")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		result, err := datadir.Restore(command.Context(), arguments[0], *home)
+		result, err := datadir.Restore(command.Context(), arguments[0], *home, options)
 		if err != nil {
 			return err
 		}

@@ -3,8 +3,10 @@ package main
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/operations/datadir"
 )
@@ -19,13 +21,26 @@ func newVerifyDataCommand() *cobra.Command {
 	}
 	home := addHomeFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		summary, err := datadir.Verify(command.Context(), *home)
+		summary, err := datadir.VerifyWithProgress(command.Context(), *home, newProgressReporter(command))
 		if err != nil {
 			return err
 		}
 		return printDataSummary(command, summary)
 	}
 	return command
+}
+
+// newProgressReporter prints nothing for a command that ends soon.
+func newProgressReporter(command *cobra.Command) datadir.ProgressFunc {
+	const interval = 10 * time.Second
+	startedAt, printer := time.Now(), rate.Sometimes{Interval: interval}
+	return func(stage string, fraction float64) {
+		if elapsed := time.Since(startedAt); elapsed >= interval {
+			printer.Do(func() {
+				printNotice(command, fmt.Sprintf("%s: %.1f%%, %s elapsed", stage, 100*fraction, elapsed.Round(time.Second)))
+			})
+		}
+	}
 }
 
 func printDataSummary(command *cobra.Command, summary datadir.Summary) error {

@@ -32,7 +32,7 @@ type maintenance struct {
 	options Options
 	// progress is nil unless the node is catching up.
 	progress atomic.Pointer[nodeinfo.Progress]
-	// fileMutex keeps pruning and Close from running during a backup.
+	// fileMutex keeps Close from running during a backup.
 	fileMutex sync.Mutex
 }
 
@@ -109,8 +109,6 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 
 // pruneBlocks keeps the blocks from the durable state checkpoint on, and what the receivers of a snapshot need.
 func (n *Node) pruneBlocks(belowHeight uint64, directory string) error {
-	n.maintenance.fileMutex.Lock()
-	defer n.maintenance.fileMutex.Unlock()
 	servedHeight, err := n.snapshots.FindFirstRequiredHeight()
 	if err != nil {
 		return err
@@ -120,14 +118,14 @@ func (n *Node) pruneBlocks(belowHeight uint64, directory string) error {
 
 var errStopping = errors.New("the node is stopping")
 
-// SendBackup writes the state and the blocks to output while the node runs. It closes
+// SendBackup answers a request of datadir.Backup while the node runs. It closes
 // output when the node stops, so that a slow reader cannot delay that.
-func (n *Node) SendBackup(ctx context.Context, output *io.PipeWriter) error {
+func (n *Node) SendBackup(ctx context.Context, request io.Reader, output *io.PipeWriter) error {
 	n.maintenance.fileMutex.Lock()
 	defer n.maintenance.fileMutex.Unlock()
 	if n.loop.lifetime.Err() != nil {
 		return errStopping
 	}
 	defer context.AfterFunc(n.loop.lifetime, func() { output.CloseWithError(errStopping) })()
-	return datadir.SendBackup(ctx, n.maintenance.options.Home, n.chain, n.storage.state.GetStatistics().LiveSize, output)
+	return datadir.SendBackup(ctx, n.maintenance.options.Home, n.chain, n.storage.state.GetStatistics().LiveSize, request, output)
 }

@@ -30,7 +30,7 @@ func registerBackup(mux *http.ServeMux, running *node.Node) {
 	mux.HandleFunc("POST "+backupStreamPath, func(w http.ResponseWriter, request *http.Request) {
 		reader, writer := io.Pipe()
 		defer reader.Close()
-		go func() { writer.CloseWithError(running.SendBackup(request.Context(), writer)) }()
+		go func() { writer.CloseWithError(running.SendBackup(request.Context(), request.Body, writer)) }()
 		w.Header().Set("Trailer", errorTrailer)
 		var err error
 		for err == nil {
@@ -44,18 +44,26 @@ func registerBackup(mux *http.ServeMux, running *node.Node) {
 	})
 }
 
-// FetchBackup writes a backup of the node that runs in home to directory, and returns
-// the height of its state. The calling process writes the files, so directory means
-// what it means to the caller, and a write error cannot reach the node.
-func FetchBackup(ctx context.Context, home, directory string) (uint64, error) {
-	response, err := postAdministration(ctx, home, backupStreamPath, nil)
-	if errors.Is(err, errNotServed) {
-		return requestBackupFromEarlierRelease(ctx, home, directory)
-	} else if err != nil {
-		return 0, err
+// FetchBackup writes a backup of a running node, and returns the height of the node's
+// state. The calling process writes the files, so the directory means what it
+// means to the caller, and a write error cannot reach the node.
+func FetchBackup(ctx context.Context, backup datadir.Backup) (uint64, error) {
+	response := &http.Response{Body: http.NoBody}
+	defer func() { _ = response.Body.Close() }()
+	height, err := backup.Receive(func(request io.Reader) (io.Reader, error) {
+		_ = response.Body.Close()
+		next, err := postAdministration(ctx, backup.Home, backupStreamPath, nil, request)
+		if err != nil {
+			return nil, err
+		}
+		response = next
+		return response.Body, nil
+	})
+	if errors.Is(err, errNotServed) && backup.IsFull() {
+		return requestBackupFromEarlierRelease(ctx, backup.Home, backup.Directory)
+	} else if errors.Is(err, errNotServed) && IsRunningBeforeRelease4(ctx, backup.Home) {
+		return 0, datadir.ErrOnlyFullBackups
 	}
-	defer response.Body.Close()
-	height, err := datadir.ReceiveBackup(response.Body, home, directory)
 	if cause := response.Trailer.Get(errorTrailer); err != nil && cause != "" {
 		err = fmt.Errorf("%w; the node reports: %s", err, cause)
 	} else if errors.Is(err, io.ErrUnexpectedEOF) {

@@ -79,7 +79,7 @@ func listenOnSocket(home string) (net.Listener, error) {
 
 // CallAdministration posts a request to the node that runs in home, and returns the body of its response.
 func CallAdministration(ctx context.Context, home, path string, arguments url.Values) ([]byte, error) {
-	response, err := postAdministration(ctx, home, path, arguments)
+	response, err := postAdministration(ctx, home, path, arguments, http.NoBody)
 	if err != nil {
 		return nil, err
 	}
@@ -88,11 +88,11 @@ func CallAdministration(ctx context.Context, home, path string, arguments url.Va
 }
 
 // postAdministration returns only a successful response, whose body the caller closes.
-func postAdministration(ctx context.Context, home, path string, arguments url.Values) (*http.Response, error) {
+func postAdministration(ctx context.Context, home, path string, arguments url.Values, input io.Reader) (*http.Response, error) {
 	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return useSocket(home, func(path string) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "unix", path) })
 	}}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+path+"?"+arguments.Encode(), http.NoBody)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+path+"?"+arguments.Encode(), input)
 	if err != nil {
 		return nil, err
 	}

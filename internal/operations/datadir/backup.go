@@ -1,34 +1,17 @@
 package datadir
 
 import (
-	"encoding/gob"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
-	"nerova.example/ledger/internal/storage/state"
-	"nerova.example/ledger/protocol/codec"
-	"nerova.example/ledger/protocol/trie"
 )
 
-// ReceiveBackup stores the stream that the node in home sends with SendBackup, and
-// returns the state's height. directory must be empty or missing, and is so again after
-// an error. The copy has the layout of a home directory, without the key and the signing
-// record: a restored record would be outdated. genesis.json is written last.
-func ReceiveBackup(stream io.Reader, home, directory string) (uint64, error) {
-	receiver := backupReceiver{decoder: gob.NewDecoder(stream), home: home, directory: directory}
-	if err := receiver.decoder.Decode(&receiver.header); err != nil {
-		return 0, fmt.Errorf("receive the backup: %w", err)
-	}
-	return receiver.header.StateHeight, fillBackupDirectory(home, directory, receiver.header.EstimatedSize, receiver.receiveFiles)
-}
-
-// SuperviseBackup gives the guarantees of ReceiveBackup to a backup that the node in
+// SuperviseBackup gives the guarantees of Backup.Receive to a backup that the node in
 // home writes itself during writeFiles, as releases 1 to 3 do.
 func SuperviseBackup(home, directory string, writeFiles func() error) error {
 	blocksSize, blocksErr := measureStore(config.BlocksDirectory(home))
@@ -83,55 +66,4 @@ func resolveLinks(path string) string {
 		return resolved
 	}
 	return filepath.Join(resolveLinks(filepath.Dir(path)), filepath.Base(path))
-}
-
-type backupReceiver struct {
-	decoder         *gob.Decoder
-	header          backupHeader
-	home, directory string
-	reservedSize    int64
-}
-
-func (r *backupReceiver) receiveFiles() error {
-	r.reservedSize = computeBackupReserve(r.home, r.directory, r.header.EstimatedSize)
-	if err := vfs.OS.MkdirAll(config.BlocksDirectory(r.directory)); err != nil {
-		return err
-	}
-	importer, err := state.OpenImporter(vfs.OS, config.StateDirectory(r.directory), state.Options{})
-	if err != nil {
-		return err
-	}
-	defer importer.Close()
-	for importer.SetTarget(r.header.StateHeight, r.header.StateRoot); !importer.IsComplete(); {
-		if err := r.receivePart(importer); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(importer.Finish(), vfs.OS.SyncDirectory(config.BlocksDirectory(r.directory))); err != nil {
-		return err
-	}
-	return vfs.WriteFileAtomically(vfs.OS, config.GenesisPath(r.directory), r.header.Genesis)
-}
-
-func (r *backupReceiver) receivePart(importer *state.Importer) error {
-	var part backupPart
-	if err := r.decoder.Decode(&part); err != nil {
-		return fmt.Errorf("receive the backup: %w", err)
-	}
-	// The node and other programs use the volume meanwhile.
-	if err := checkSpace(r.directory, int64(len(part.Data)), r.reservedSize); err != nil {
-		return err
-	}
-	if part.BlockFileName == "" {
-		chunk, err := codec.Decode(part.Data, trie.ReadChunk)
-		if err != nil {
-			return err
-		}
-		return importer.AddChunk(chunk)
-	}
-	file, err := vfs.OS.Open(filepath.Join(config.BlocksDirectory(r.directory), filepath.Base(part.BlockFileName)), vfs.OpenOrCreate)
-	if err != nil {
-		return err
-	}
-	return errors.Join(vfs.WriteDurably(file, part.Data, part.Offset), file.Close())
 }

@@ -37,11 +37,14 @@ func TestBackupOfSeveralChunksIsCompleteOrAbsent(t *testing.T) {
 	require.NoError(t, sendSubtree(view, trie.Prefix{}, func(part backupPart) error { return encoder.Encode(part) }))
 
 	backup := filepath.Join(t.TempDir(), "backup")
-	_, err = ReceiveBackup(bytes.NewReader(stream.Bytes()[:stream.Len()-1]), home, backup)
+	receiveStream := func(stream []byte) (uint64, error) {
+		return Backup{Home: home, Directory: backup}.Receive(func(io.Reader) (io.Reader, error) { return bytes.NewReader(stream), nil })
+	}
+	_, err = receiveStream(stream.Bytes()[:stream.Len()-1])
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	require.NoDirExists(t, backup)
 
-	height, err := ReceiveBackup(&stream, home, backup)
+	height, err := receiveStream(stream.Bytes())
 	require.NoError(t, err)
 	actual, err := state.Verify(vfs.OS, config.StateDirectory(backup))
 	require.NoError(t, err)

@@ -18,6 +18,15 @@ import (
 
 const minHeightsPerWorker = 64
 
+// ProgressFunc, unless nil, receives the completed fraction of each stage, often and from any goroutine.
+type ProgressFunc func(stage string, fraction float64)
+
+func (p ProgressFunc) report(stage string, fraction float64) {
+	if p != nil {
+		p(stage, fraction)
+	}
+}
+
 // Summary describes a verified data directory.
 type Summary struct {
 	Height    uint64        `json:"height"`
@@ -37,24 +46,37 @@ type Summary struct {
 // checks them against the certificates from genesis on. It executes no
 // transaction and writes nothing.
 func Verify(ctx context.Context, home string) (Summary, error) {
-	return new(logVerifier).verifyHome(ctx, home)
+	return VerifyWithProgress(ctx, home, nil)
+}
+
+// VerifyWithProgress is Verify that reports to progress.
+func VerifyWithProgress(ctx context.Context, home string, progress ProgressFunc) (Summary, error) {
+	return (&logVerifier{progress: progress}).verifyHome(ctx, home)
+}
+
+func (v *logVerifier) openLog(genesisPath, home string) error {
+	document, err := genesis.Load(genesisPath)
+	if err != nil {
+		return err
+	}
+	v.genesis = document.Checkpoint()
+	v.log, err = blocklog.Open(vfs.OS, config.BlocksDirectory(home), blocklog.Options{ReadOnly: true})
+	return err
 }
 
 func (v *logVerifier) verifyHome(ctx context.Context, home string) (Summary, error) {
-	document, err := genesis.Load(config.GenesisPath(home))
-	if err != nil {
+	if err := v.openLog(config.GenesisPath(home), home); err != nil {
 		return Summary{}, err
 	}
-	stored, err := state.Verify(vfs.OS, config.StateDirectory(home))
+	log := v.log
+	defer log.Close()
+	stored, err := state.VerifyWithProgress(vfs.OS, config.StateDirectory(home), func(fraction float64) error {
+		v.progress.report("verifying the state", fraction)
+		return ctx.Err()
+	})
 	if err != nil {
 		return Summary{}, explainLock(err)
 	}
-	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(home), blocklog.Options{ReadOnly: true})
-	if err != nil {
-		return Summary{}, err
-	}
-	defer log.Close()
-	v.log, v.genesis = log, document.Checkpoint()
 	if err := errors.Join(v.verifyLog(ctx), v.verifyStateRoot(stored)); err != nil {
 		return Summary{}, err
 	}
@@ -70,6 +92,7 @@ type logVerifier struct {
 	genesis     protocol.Checkpoint
 	history     snapshot.History
 	recordCount atomic.Uint64
+	progress    ProgressFunc
 	// head is the last header of the log, once it is verified.
 	head protocol.CertifiedHeader
 }
@@ -109,6 +132,7 @@ func (v *logVerifier) verifyLog(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
+	v.progress.report("verifying the transaction index", 0)
 	return v.log.VerifyChecksums()
 }
 
@@ -127,7 +151,7 @@ func (v *logVerifier) verifyHeight(height uint64) error {
 	if record.Header.IsTransition() && !v.history.HasTransition(height) {
 		return fmt.Errorf("%w: its transition file is missing", blocklog.ErrCorrupt)
 	}
-	v.recordCount.Add(1)
+	v.progress.report("verifying blocks", min(float64(v.recordCount.Add(1))/float64(v.log.Height()+2-v.log.EarliestHeight()), 1))
 	if height == v.log.Height() {
 		v.head = record.CertifiedHeader
 	}

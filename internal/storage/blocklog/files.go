@@ -2,31 +2,35 @@ package blocklog
 
 import "path/filepath"
 
-// ForEachFile calls visit for each file, with the size of the prefix that holds
-// the blocks committed before the call. Copies of those prefixes form a valid log.
-// Append continues meanwhile; Prune and Close wait.
-func (l *Log) ForEachFile(visit func(path string, size int64) error) error {
+// File is the prefix of one of the log's files that holds committed blocks.
+type File struct {
+	Path string
+	Size int64
+}
+
+// UseFiles calls use with the files that Prune(fromHeight) would keep. Copies of them form a
+// valid log. Append continues meanwhile; Prune, repairs and Close wait.
+func (l *Log) UseFiles(fromHeight uint64, use func([]File) error) error {
 	l.pruneMutex.Lock()
 	defer l.pruneMutex.Unlock()
 	v := l.view.Load()
-	var paths []string
-	for _, name := range v.names {
-		paths = append(paths, l.getSegmentPath(name))
+	requiredHeight, err := l.findFirstRequiredHeight(v)
+	if err != nil {
+		return err
+	}
+	var files []File
+	for _, name := range v.names[max(v.findSegmentIndex(min(fromHeight, requiredHeight)), 0):] {
+		files = append(files, File{Path: l.getSegmentPath(name)})
 	}
 	for _, height := range v.transitionHeights {
-		paths = append(paths, filepath.Join(l.directory, formatTransitionName(height)))
+		files = append(files, File{Path: filepath.Join(l.directory, formatTransitionName(height))})
 	}
-	for _, path := range paths {
-		size, err := readSegmentFile(l.fs, path, segmentFile.Size)
-		if err != nil {
-			return err
-		}
-		if path == v.active.path {
-			size = v.active.computeEndOffset()
-		}
-		if err := visit(path, size); err != nil {
+	for index := range files {
+		if file := &files[index]; file.Path == v.active.path {
+			file.Size = v.active.computeEndOffset()
+		} else if file.Size, err = readSegmentFile(l.fs, file.Path, segmentFile.Size); err != nil {
 			return err
 		}
 	}
-	return nil
+	return use(files)
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -25,6 +26,11 @@ type Summary struct {
 // Verify reads every page of a closed store and checks it against the root and the
 // manifest. The caller must compare Summary.Root with a certified header.
 func Verify(fs vfs.FS, directory string) (Summary, error) {
+	return VerifyWithProgress(fs, directory, func(float64) error { return nil })
+}
+
+// VerifyWithProgress is Verify that reports the verified fraction of the key space, and ends at an error of reportProgress.
+func VerifyWithProgress(fs vfs.FS, directory string, reportProgress func(fraction float64) error) (Summary, error) {
 	store, err := Open(fs, directory, Options{ReadOnly: true})
 	if err != nil {
 		return Summary{}, err
@@ -43,8 +49,10 @@ func Verify(fs vfs.FS, directory string) (Summary, error) {
 				summary.LiveSize += pageSize
 			}
 		})
-		if err != nil || !r.isLeaf() {
+		if err != nil {
 			return err
+		} else if !r.isLeaf() {
+			return reportProgress(float64(binary.BigEndian.Uint32(prefix.Bits[:])) / (1 << 32))
 		}
 		summary.EntrySize += int64(len(contents.getEntries()))
 		for range contents.getEntries().All() {

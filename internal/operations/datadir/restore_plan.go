@@ -1,0 +1,195 @@
+package datadir
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/platform/privilege"
+	"nerova.example/ledger/internal/platform/vfs"
+)
+
+// A restore leaves restoreReservePercent of each volume free, or maxRestoreReserve
+// if that is less, so that the node can start.
+const (
+	restoreReservePercent = 5
+	maxRestoreReserve     = 1 << 30
+)
+
+// restorePlan lists the files that a restore stages.
+type restorePlan struct {
+	RestoreOptions
+	backupDirectory, home string
+	files                 []restoredFile
+}
+
+type restoredFile struct {
+	sourcePath string
+	// store is the directory of home that receives the file.
+	store string
+	size  int64
+	// isLinked means that store holds an equal file, which needs no second copy.
+	isLinked bool
+}
+
+func (f restoredFile) getPath(subdirectory string) string {
+	return filepath.Join(f.store, subdirectory, filepath.Base(f.sourcePath))
+}
+
+func (p *restorePlan) addFiles(ctx context.Context) error {
+	sources := listRestoredStores(p.backupDirectory)
+	for storeIndex, store := range listRestoredStores(p.home) {
+		names, err := listStoreFiles(sources[storeIndex])
+		if err != nil {
+			return err
+		}
+		for index, name := range names {
+			file := restoredFile{sourcePath: filepath.Join(sources[storeIndex], name), store: store}
+			source, err := os.Stat(file.sourcePath)
+			if err != nil {
+				return err
+			}
+			// The node appends to the last segment, which must not change the previous files.
+			if file.size = source.Size(); isSegmentName(name) && slices.ContainsFunc(names[index+1:], isSegmentName) {
+				p.Progress.report("comparing blocks", float64(index)/float64(len(names)))
+				file.isLinked = compareFiles(ctx, file.sourcePath, file.getPath(""), file.size) == nil
+			}
+			p.files = append(p.files, file)
+		}
+	}
+	return ctx.Err()
+}
+
+func isSegmentName(name string) bool { return filepath.Ext(name) == ".blocks" }
+
+var errFilesDiffer = errors.New("files differ")
+
+// compareFiles returns nil if the file at otherPath equals the one at path, which has size bytes.
+func compareFiles(ctx context.Context, path, otherPath string, size int64) error {
+	var files [2]vfs.File
+	for index, path := range []string{path, otherPath} {
+		file, err := vfs.OS.Open(path, vfs.ReadOnly)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		files[index] = file
+	}
+	if otherSize, err := files[1].Size(); err != nil || otherSize != size {
+		return errFilesDiffer
+	}
+	return readInSteps(files[0], size, func(data []byte, offset int64) error {
+		if other, err := vfs.ReadRange(files[1], offset, int64(len(data))); err != nil || !bytes.Equal(data, other) {
+			return errFilesDiffer
+		}
+		return ctx.Err()
+	})
+}
+
+// sumCopiedSize covers the files of stores.
+func (p *restorePlan) sumCopiedSize(stores ...string) (size int64) {
+	for _, file := range p.files {
+		if !file.isLinked && slices.Contains(stores, file.store) {
+			size += file.size
+		}
+	}
+	return size
+}
+
+// makeRoom checks that the copies fit their volumes, and then deletes the state if it may.
+func (p *restorePlan) makeRoom(ctx context.Context) error {
+	stateDirectory, sizeByDevice := config.StateDirectory(p.home), map[uint64]int64{}
+	for _, store := range listRestoredStores(p.home) {
+		volume, err := vfs.GetVolume(store)
+		if err != nil {
+			return err
+		}
+		if sizeByDevice[volume.Device] += p.sumCopiedSize(store); p.DeletesState && store == stateDirectory {
+			deletedSize, _ := measureStore(store) // A missing directory frees nothing.
+			sizeByDevice[volume.Device] -= deletedSize
+		}
+		if err := checkSpace(store, sizeByDevice[volume.Device], min(volume.TotalSize/100*restoreReservePercent, maxRestoreReserve)); err != nil {
+			return fmt.Errorf("%w; the previous blocks are kept, and without --delete-state the previous state too", err)
+		}
+	}
+	if !p.DeletesState || !pathExists(stateDirectory) {
+		return nil
+	}
+	if resolveLinks(stateDirectory) == resolveLinks(config.StateDirectory(p.backupDirectory)) {
+		return fmt.Errorf("%s is the state of the backup itself", stateDirectory)
+	}
+	if _, err := privilege.LoadAsCaller(func(path string) (Summary, error) { return VerifyWithProgress(ctx, path, p.Progress) }, p.backupDirectory); err != nil {
+		return fmt.Errorf("verify backup %s: %w", p.backupDirectory, err)
+	}
+	// The manifest is the first name, so a node that starts after a crash finds no state.
+	names, err := listStoreFiles(stateDirectory)
+	for index := 0; index < len(names) && err == nil; index++ {
+		err = errors.Join(os.Remove(filepath.Join(stateDirectory, names[index])), vfs.OS.SyncDirectory(stateDirectory))
+	}
+	return err
+}
+
+// stageFiles puts each store into a subdirectory of its destination. Symbolic links
+// join those into the staging home.
+func (p *restorePlan) stageFiles(ctx context.Context) error {
+	home, err := filepath.Abs(p.home)
+	if err != nil {
+		return err
+	}
+	staging, stores := getStagingHome(home), listRestoredStores(home)
+	err = vfs.OS.MkdirAll(config.DataDirectory(staging))
+	for index, link := range listRestoredStores(staging) {
+		if staged := filepath.Join(stores[index], stagedName); err == nil {
+			err = errors.Join(os.Symlink(staged, link), vfs.OS.MkdirAll(staged))
+		}
+	}
+	if err == nil {
+		err = p.copyFiles(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	for _, store := range stores {
+		err = errors.Join(err, vfs.OS.SyncDirectory(filepath.Join(store, stagedName)))
+	}
+	return errors.Join(err, os.Symlink(config.GenesisPath(home), config.GenesisPath(staging)))
+}
+
+func (p *restorePlan) copyFiles(ctx context.Context) (err error) {
+	copiedSize, totalSize := 0, p.sumCopiedSize(listRestoredStores(p.home)...)
+	for _, file := range p.files {
+		if file.isLinked {
+			err = os.Link(file.getPath(""), file.getPath(stagedName))
+		} else {
+			err = file.copyToStore(func(size int) error {
+				copiedSize += size
+				p.Progress.report("copying files", float64(copiedSize)/float64(totalSize))
+				return ctx.Err()
+			})
+		}
+		if err != nil {
+			return fmt.Errorf("copy %s: %w", file.sourcePath, err)
+		}
+	}
+	return nil
+}
+
+func (f restoredFile) copyToStore(recordStep func(size int) error) error {
+	source, err := privilege.LoadAsCaller(func(path string) (vfs.File, error) { return vfs.OS.Open(path, vfs.ReadOnly) }, f.sourcePath)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	destination, err := vfs.OS.Open(f.getPath(stagedName), vfs.CreateOrTruncate)
+	if err != nil {
+		return err
+	}
+	return errors.Join(readInSteps(source, f.size, func(data []byte, offset int64) error {
+		return errors.Join(recordStep(len(data)), vfs.WriteDurably(destination, data, offset))
+	}), destination.Close())
+}
