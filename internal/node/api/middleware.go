@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
 )
@@ -124,6 +126,11 @@ func (s *Server) writeRefusal(w http.ResponseWriter, request *http.Request, err 
 	// Closing an HTTP/1.1 connection with unread input would reset it before the client reads the refusal.
 	if request.ProtoMajor == 1 && request.Header.Get("Expect") == "" {
 		_, _ = io.CopyN(io.Discard, request.Body, maxRequestSize)
+	}
+	if connect.CodeOf(err) == connect.CodeResourceExhausted {
+		// A client that ignores the retry delay would repeat the call at once.
+		_ = request.Body.Close() // It only discards input.
+		_ = waitForDelay(request.Context(), overloadRetryDelay)
 	}
 	_ = s.errorWriter.Write(w, request, err) // A failure means that the client is gone.
 }

@@ -111,7 +111,8 @@ func (s *settleStream) receiveRequest(ctx context.Context, queue *admissionQueue
 func (s *settleStream) pauseReading(ctx context.Context, delay time.Duration) error {
 	isQueueFull := func() bool {
 		queuedCount, _ := s.entries.getState()
-		return queuedCount >= maxQueuedOutcomes
+		// The transactions that await admission may all become outcomes at once.
+		return queuedCount > 0 && queuedCount+int(s.entries.quota.reservedCount.Load()) >= maxQueuedOutcomes
 	}
 	if delay <= 0 && !isQueueFull() {
 		return nil
