@@ -51,6 +51,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [cold-state](cold-state.md): direct I/O and the cost of a transfer on state larger than memory.
 - [block-execution](block-execution.md): parallel hashing around a serial core.
 - [signature-verification](signature-verification.md): ZIP-215 batches with decompression hints.
+- [vector-signatures](vector-signatures.md): AVX-512 IFMA under one algorithm, so that different processors agree.
+- [vector-hashing](vector-hashing.md): SHA-256 in 16 lanes, padded in registers.
 - [memory-first-touch](memory-first-touch.md): populating the heap before a burst needs it.
 
 ## Network

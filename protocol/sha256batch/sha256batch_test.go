@@ -81,8 +81,11 @@ func BenchmarkHashMessages(b *testing.B) {
 		messages, digests := slices.Collect(slices.Chunk(make([]byte, 64*length), length)), make([]digest, 64)
 		b.Run(fmt.Sprintf("length=%d/single", length), func(b *testing.B) {
 			for b.Loop() {
-				HashMessage(1, messages[0])
+				for _, message := range messages {
+					HashMessage(1, message)
+				}
 			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(messages)), "ns/message")
 		})
 		for _, usesVectors = range slices.Compact([]bool{false, hasAVX512}) {
 			b.Run(fmt.Sprintf("length=%d/vectors=%t", length, usesVectors), func(b *testing.B) {

@@ -13,7 +13,7 @@ const HintSize = len(zip215.Hint{})
 type Hints []byte
 
 // NeedsHints reports whether hints save this process more time than their transmission
-// costs. They halve the time of the portable implementation, and the library ignores them.
+// costs. They more than halve the time of the portable implementation, and the library ignores them.
 func NeedsHints() bool {
 	implementation, _ := zip215.GetImplementation()
 	return implementation == zip215.Portable
