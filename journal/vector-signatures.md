@@ -48,7 +48,7 @@ Whole calls of `sigverify` with skewed senders, measured in the same way with `B
 
 The benchmark's invalid signatures are adjacent. Release 4 scattered them by sorting, so the middle columns overstate the gain.
 
-Without AVX-512, on an otherwise idle AMD EPYC, medians of six alternating runs. Releases 3 and 4 have the same verifier.
+Without AVX-512, on an otherwise idle AMD EPYC, medians of six alternating runs of commit 3bec31c, which still sorted by key. Releases 3 and 4 have the same verifier.
 
 | Transactions in a call | 5 | 20 | 300 | 4,000 | 16,000 |
 |---|---|---|---|---|---|
