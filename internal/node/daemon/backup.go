@@ -52,7 +52,7 @@ func FetchBackup(ctx context.Context, backup datadir.Backup) (uint64, error) {
 	defer func() { _ = response.Body.Close() }()
 	height, err := backup.Receive(func(request io.Reader) (io.Reader, error) {
 		_ = response.Body.Close()
-		next, err := postAdministration(ctx, backup.Home, backupStreamPath, nil, request)
+		next, err := postAdministration(ctx, backup.Home, backupStreamPath, nil, request) //nolint:bodyclose // The next call or the deferred one closes it.
 		if err != nil {
 			return nil, err
 		}

@@ -24,6 +24,8 @@ const (
 	coldHeapGrowthPercent = 50
 	// maxReservedSize is the heap of a node in a burst. The state's caches are outside it.
 	maxReservedSize = 896 << 20
+	// The runtime clears, and so touches, all of an object if any of its pages was used before.
+	reservationObjectSize = 8 << 20
 	// limitDecaySize per sample keeps the memory that the next checkpoint cycle needs again.
 	limitDecaySize     = 100 << 10
 	heapSampleInterval = 100 * time.Millisecond
@@ -55,7 +57,7 @@ func TuneRuntime(ctx context.Context, stateDirectory string) {
 // heapPolicy sets the memory limit of the runtime.
 type heapPolicy struct {
 	limit, appliedLimit int64
-	// reservationSize is that of an object which keeps the allocator out of untouched memory, until
+	// reservationSize is that of the objects which keep the allocator out of untouched memory, until
 	// that is populated and reservationDone is closed.
 	reservationSize int64
 	reservationDone chan struct{}
@@ -70,8 +72,7 @@ func (p *heapPolicy) updateLimit(reservedSize int64) {
 	}
 	liveSize, totalSize, overheadSize := readHeapSizes()
 	if p.reservationSize == 0 && totalSize < reservedSize*7/8 {
-		p.reservationSize, p.reservationDone = reservedSize-totalSize, make(chan struct{})
-		go populateHeap(make([]byte, p.reservationSize), p.reservationDone)
+		p.startReservation(reservedSize - totalSize)
 		runtime.GC()
 		liveSize, _, overheadSize = readHeapSizes()
 	}
@@ -89,10 +90,20 @@ func (p *heapPolicy) updateLimit(reservedSize int64) {
 	}
 }
 
-func populateHeap(reservation []byte, done chan<- struct{}) {
-	defer close(done)
-	offheap.AdviseHugePages(reservation)
-	offheap.PopulatePages(reservation)
+func (p *heapPolicy) startReservation(size int64) {
+	var objects [][]byte
+	for ; p.reservationSize < size; p.reservationSize += reservationObjectSize {
+		objects = append(objects, make([]byte, reservationObjectSize))
+		offheap.AdviseHugePages(objects[len(objects)-1])
+	}
+	done := make(chan struct{})
+	p.reservationDone = done
+	go func() {
+		defer close(done)
+		for _, object := range objects {
+			offheap.PopulatePages(object)
+		}
+	}()
 }
 
 func readHeapSizes() (liveSize, totalSize, overheadSize int64) {
