@@ -6,9 +6,16 @@ import { ApiError, requireValid } from "./errors.js";
 const MAX_RESPONSE_BYTES = 64 << 20;
 const END_OF_STREAM_FLAG = 2;
 
+export interface ReceiptMessage {
+  entry_index?: string;
+  result?: string;
+  index?: number;
+  path?: string;
+}
+
 export interface BlockReceipts {
   certified_header?: string;
-  receipts?: { entry_index?: string; result?: string; index?: number; path?: string }[];
+  receipts?: ReceiptMessage[];
 }
 
 export interface Refusal {
@@ -45,6 +52,14 @@ interface Responses {
   GetState: Responses["GetBalance"];
   GetKeyStatuses: { statuses?: { proof_index?: number }[]; proofs?: string[]; certified_header?: string };
   SubmitBatch: { outcomes?: Outcomes };
+  WaitForReceipts: Responses["SubmitBatch"];
+  GetStatement: {
+    blocks?: { certified_header?: string; entries?: { transaction?: string; receipt: ReceiptMessage }[] }[];
+    has_more?: boolean;
+    next_height?: string;
+    next_index?: number;
+    latest_certified_header?: string;
+  };
 }
 
 export function decodeBase64(text = ""): Uint8Array {

@@ -1,10 +1,9 @@
 // Sends submissions to one node after another until each has its outcome.
 import { decodeBase64, type BlockReceipts, type NodeConnection, type Outcomes } from "./api.js";
 import type { Header } from "./blocks.js";
-import { concatBytes, encodeUnsigned } from "./encoding.js";
 import { ApiError, requireValid } from "./errors.js";
 import type { NodePool } from "./nodes.js";
-import { RESULT_BYTES, verifyInclusion } from "./receipt.js";
+import { verifyReceiptMessage } from "./receipt.js";
 import type { Outcome, Submission } from "./submission.js";
 import { getExpiryMs } from "./transaction.js";
 
@@ -13,7 +12,6 @@ const MAX_REQUEST_BYTES = 750_000;
 const MAX_REQUEST_ENTRIES = 2048;
 /** How long after it is sent a request can be admitted, in block time. */
 const ADMISSION_WINDOW_MS = 6_000n;
-const MAX_VALIDITY_MS = 300_000n;
 
 export async function runSubmissions(pool: NodePool, submissions: Submission[]): Promise<Outcome[]> {
   return (
@@ -103,27 +101,7 @@ async function recordReceipts(
   for (const entry of block.receipts ?? []) {
     const submission = submissions[Number(entry.entry_index ?? 0)];
     requireValid(submission, `receipt has unknown entry_index ${Number(entry.entry_index)}`);
-    const path = decodeBase64(entry.path);
-    const result = decodeBase64(entry.result);
-    requireValid(
-      result.length === RESULT_BYTES,
-      `result has ${result.length} bytes, expected ${RESULT_BYTES}`,
-    );
-    const encoded = concatBytes(
-      result,
-      encodeUnsigned("index", entry.index ?? 0, 32),
-      encodeUnsigned("path length", path.length / 32, 32),
-      path,
-      encodedHeader,
-    );
-    const receipt = verifyInclusion(encoded, submission.transactionId, header);
-    // Otherwise a retired set could certify a new transaction at one of its old heights.
-    const validityMs = getExpiryMs(receipt.transactionId) - receipt.timeMs;
-    requireValid(
-      validityMs >= 0n && validityMs <= MAX_VALIDITY_MS,
-      `transaction cannot execute at block time ${receipt.timeMs}`,
-    );
-    submission.outcome = receipt;
+    submission.outcome = verifyReceiptMessage(entry, encodedHeader, header, submission.transactionId);
   }
 }
 

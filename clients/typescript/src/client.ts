@@ -6,7 +6,8 @@ import type { Header } from "./blocks.js";
 import { encodeBytes32, hexToBytes } from "./encoding.js";
 import { ApiError, OutcomeUnknownError, RefusalError, requireInRange, requireValid } from "./errors.js";
 import { computeRangeKey, decodeKeyStatus, type KeyStatus } from "./idempotency.js";
-import type { Signer } from "./keys.js";
+import { formatAddress, parseAddress, type Signer } from "./keys.js";
+import { waitForReceipt } from "./lookup.js";
 import { NodePool } from "./nodes.js";
 import type { Cancel, Operation, Payment } from "./operations.js";
 import { attachPaymentId, type KeyedPayment } from "./payment-id.js";
@@ -17,8 +18,10 @@ import {
   PaymentConsumedError,
   type PaymentResult,
 } from "./payments.js";
-import type { Receipt } from "./receipt.js";
+import { encodeReceiptFile, type CommittedTransaction } from "./receipt-file.js";
+import { splitReceipt, type Receipt } from "./receipt.js";
 import { computeBalanceKey, decodeBalance, verifyStateProof } from "./state.js";
+import { fetchStatement, type StatementPage, type StatementQuery } from "./statement.js";
 import { Submission, type Outcome, type SubmitOptions } from "./submission.js";
 import { DEFAULT_VALIDITY_MS, signTransaction } from "./transaction.js";
 
@@ -41,6 +44,11 @@ export interface ClientOptions {
   expiryConfirmations?: number;
   /** The greatest accepted age of the header of a balance or a key status. 60 s by default. */
   maxStateAgeMs?: number;
+  /**
+   * Accepts balances and key statuses without a proof, so a faulty node can falsify them. Set it
+   * only with a token that is limited to accounts. See journal/limited-tokens.md.
+   */
+  trustsNodeState?: boolean;
 }
 
 export interface Balance {
@@ -50,7 +58,9 @@ export interface Balance {
 }
 
 export class Client {
-  readonly #options: Required<Pick<ClientOptions, "genesisHash" | "maxStateAgeMs" | "expiryConfirmations">>;
+  readonly #options: Required<
+    Pick<ClientOptions, "genesisHash" | "maxStateAgeMs" | "expiryConfirmations" | "trustsNodeState">
+  >;
   readonly #pool: NodePool;
   #clockSampling?: Promise<void>;
 
@@ -68,12 +78,20 @@ export class Client {
       timeoutMs = 180_000,
       attemptTimeoutMs = 5_000,
       maxStateAgeMs = 60_000,
+      trustsNodeState = false,
       expiryConfirmations = Math.min(2, distinctCount),
     } = options;
     requireInRange("expiryConfirmations", expiryConfirmations, 1, distinctCount);
     const trustedBlock = options.trustedBlock && validateTrustedBlock(options.trustedBlock);
-    this.#options = { genesisHash, maxStateAgeMs, expiryConfirmations };
-    this.#pool = new NodePool({ genesisHash, trustedBlock, endpoints, timeoutMs, attemptTimeoutMs });
+    this.#options = { genesisHash, maxStateAgeMs, expiryConfirmations, trustsNodeState };
+    this.#pool = new NodePool({
+      genesisHash,
+      trustedBlock,
+      trustsNodeState,
+      endpoints,
+      timeoutMs,
+      attemptTimeoutMs,
+    });
   }
 
   /** Returns the network's current time, or the local time while no node supplies a header. */
@@ -150,6 +168,26 @@ export class Client {
     throw new Error(`cancel of idempotency key ${cancel.idempotencyKey} failed: ${code}`);
   }
 
+  /** Returns the receipt of a transaction that anyone has submitted. Throws OutcomeUnknownError without one. */
+  async waitForReceipt(transactionId: string): Promise<Receipt> {
+    return waitForReceipt(this.#pool, transactionId);
+  }
+
+  /** Returns a page of verified entries. That none is omitted is the node's claim. */
+  async getStatement(query: StatementQuery): Promise<StatementPage> {
+    const address = formatAddress(parseAddress(query.address));
+    return this.#pool.runWithFailover((node) => fetchStatement(this.#pool, node, { ...query, address }));
+  }
+
+  /** Returns the contents of a file that `nerova receipt verify` checks without a node. */
+  async exportReceipts(entries: readonly CommittedTransaction[]): Promise<Uint8Array> {
+    return this.#pool.runWithFailover(async (node) => {
+      for (const { receipt } of entries)
+        await this.#pool.verifyHeader(node, splitReceipt(receipt.encoded).certifiedHeader);
+      return encodeReceiptFile(entries, await this.#pool.getChain(node));
+    });
+  }
+
   /** Returns a proven balance at minHeight or later, and no older than any earlier result of this client. */
   async getBalance(address: string, assetId: number, minHeight = 0n): Promise<Balance> {
     const key = computeBalanceKey(address, assetId);
@@ -166,7 +204,9 @@ export class Client {
         minHeight,
       );
       return {
-        amount: decodeBalance(verifyStateProof(decodeBase64(proof?.proof), key, stateRoot)),
+        amount: decodeBalance(
+          verifyStateProof(decodeBase64(proof?.proof), key, stateRoot, this.#options.trustsNodeState),
+        ),
         height,
         timeMs,
       };
@@ -205,7 +245,12 @@ export class Client {
       );
       const { height, timeMs, stateRoot } = await this.#verifyStateHeader(node, certified_header, minHeight);
       return statuses.map(({ proof_index = 0 }, index) => {
-        const value = verifyStateProof(decodeBase64(proofs?.[proof_index]), rangeKeys[index]!, stateRoot);
+        const value = verifyStateProof(
+          decodeBase64(proofs?.[proof_index]),
+          rangeKeys[index]!,
+          stateRoot,
+          this.#options.trustsNodeState,
+        );
         return { ...decodeKeyStatus(value, keys[index]!), height, timeMs };
       });
     });

@@ -1,5 +1,6 @@
 export type { TrustedBlock } from "./ancestry.js";
 export { Client, type Balance, type ClientOptions } from "./client.js";
+export { decodeTransaction, type DecodedTransaction } from "./decoding.js";
 export {
   ApiError,
   InconclusiveRefusalError,
@@ -27,7 +28,9 @@ export {
 } from "./operations.js";
 export { deriveIdempotencyKey } from "./payment-id.js";
 export { PaymentConflictError, PaymentConsumedError, type PaymentResult } from "./payments.js";
+export { encodeReceiptFile, type CommittedTransaction } from "./receipt-file.js";
 export { verifyReceipt, type Receipt } from "./receipt.js";
+export type { Leg, Position, StatementEntry, StatementPage, StatementQuery } from "./statement.js";
 export type { Outcome, SubmitOptions } from "./submission.js";
 export {
   computeProposalId,

@@ -29,7 +29,8 @@ export function computeHash(domain: keyof typeof DOMAINS, ...parts: Uint8Array[]
 /** An Ed25519 key. Signing may be asynchronous, for a hardware module or another party. */
 export interface Signer {
   readonly publicKey: Uint8Array;
-  signDigest(digest: Uint8Array): Uint8Array | Promise<Uint8Array>;
+  /** A co-signer passes body to decodeTransaction, and signs the digest that it derives. */
+  signDigest(digest: Uint8Array, body?: Uint8Array): Uint8Array | Promise<Uint8Array>;
 }
 
 /** Creates a signer from a 32-byte RFC 8032 seed. */

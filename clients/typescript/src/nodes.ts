@@ -18,6 +18,7 @@ interface PoolOptions {
   genesisHash: string;
   trustedBlock?: TrustedBlock;
   endpoints: readonly Endpoint[];
+  trustsNodeState?: boolean;
   timeoutMs: number;
   attemptTimeoutMs: number;
 }
@@ -94,7 +95,15 @@ export class NodePool {
       header.height >= minHeight,
       `state is at height ${header.height}, expected at least ${minHeight}`,
     );
-    return { value: verifyStateProof(decodeBase64(proof?.proof), key, header.stateRoot), header };
+    return {
+      value: verifyStateProof(
+        decodeBase64(proof?.proof),
+        key,
+        header.stateRoot,
+        this.#options.trustsNodeState,
+      ),
+      header,
+    };
   }
 
   /** Any state proof has the latest header, and only a current node returns one. */
@@ -161,8 +170,13 @@ function isPermanentFailure(error: unknown): boolean {
   return (
     error instanceof VerificationError ||
     (error instanceof ApiError &&
-      ["unauthenticated", "permission_denied", "unimplemented", "invalid_argument", "not_found"].includes(
-        error.status,
-      ))
+      [
+        "unauthenticated",
+        "permission_denied",
+        "unimplemented",
+        "invalid_argument",
+        "not_found",
+        "failed_precondition",
+      ].includes(error.status))
   );
 }

@@ -1,17 +1,16 @@
 // Finding the payment that consumed an idempotency key.
 import { decodeBase64 } from "./api.js";
-import { bytesToHex, decodeExactly, equalBytes, Reader } from "./encoding.js";
+import { decodeTransaction } from "./decoding.js";
+import { decodeExactly, equalBytes, Reader } from "./encoding.js";
 import { requireValid } from "./errors.js";
 import { computeHash, formatAddress, parseAddress } from "./keys.js";
 import type { NodePool } from "./nodes.js";
-import { HAS_KEY, HAS_REFERENCE, OPERATION_KINDS, type Payment, type SettlementLeg } from "./operations.js";
+import type { Payment, SettlementLeg } from "./operations.js";
 import type { KeyedPayment } from "./payment-id.js";
 import { encodeReceipt, RESULT_BYTES, verifyReceipt, type Receipt } from "./receipt.js";
-import { computeTransactionId, KIND_DELEGATED, readBody } from "./transaction.js";
 
 const KEYED_FORMAT_VERSION = 4;
 const MAX_BLOCK_TRANSACTIONS = 1 << 17;
-const MAX_LEGS = 16;
 const RESULT_CODE_OFFSET = 40;
 
 export interface PaymentResult {
@@ -88,16 +87,15 @@ export async function fetchConsumer(
     );
     for (const [index, transaction] of transactions.entries()) {
       if (results[index]?.[RESULT_CODE_OFFSET] !== 0) continue;
-      const actual = decodeKeyedPayment(transaction);
-      if (
-        actual?.account !== expected.account ||
-        actual.payment.idempotencyKey !== expected.payment.idempotencyKey
-      )
+      if (new Reader(transaction).readNumber(16) !== KEYED_FORMAT_VERSION) continue;
+      const { account, operation, transactionId } = decodeTransaction(transaction);
+      if (account !== expected.account || !operation || operation.type === "cancel") continue;
+      if (!("idempotencyKey" in operation) || operation.idempotencyKey !== expected.payment.idempotencyKey)
         continue;
       const encoded = encodeReceipt(results, index, certifiedHeader);
       return {
-        payment: actual.payment,
-        receipt: verifyReceipt(encoded, computeTransactionId(transaction), await pool.getChain(node)),
+        payment: operation,
+        receipt: verifyReceipt(encoded, transactionId, await pool.getChain(node)),
       };
     }
     requireValid(
@@ -105,41 +103,4 @@ export async function fetchConsumer(
       `height ${height} has no successful payment with key ${expected.payment.idempotencyKey}`,
     );
   });
-}
-
-/** Returns undefined unless the transaction is a payment with an idempotency key. */
-function decodeKeyedPayment(transaction: Uint8Array): KeyedPayment | undefined {
-  let { formatVersion, kind, typedKeys, payload } = readBody(new Reader(transaction));
-  if (formatVersion !== KEYED_FORMAT_VERSION) return undefined;
-  const reader = new Reader(payload);
-  let account = computeHash("address", typedKeys[0]!);
-  if (kind === KIND_DELEGATED)
-    [account, formatVersion, kind] = [reader.readFixed(32), reader.readNumber(16), reader.readNumber(8)];
-  const movement = formatVersion === KEYED_FORMAT_VERSION && readMovement(reader, kind);
-  const flags = movement ? reader.readNumber(8) : 0;
-  if (!movement || !(flags & HAS_KEY)) return undefined;
-  const idempotencyKey = `${bytesToHex(reader.readFixed(16))}:${reader.readBigInt(64)}`;
-  const reference = flags & HAS_REFERENCE ? Buffer.from(reader.readBytes()).toString() : undefined;
-  return { account: formatAddress(account), payment: { ...movement, idempotencyKey, reference } };
-}
-
-function readMovement(reader: Reader, kind: number): Payment | undefined {
-  const readAddress = () => formatAddress(reader.readFixed(32));
-  const readAmount = () => ({ assetId: reader.readNumber(32), amount: reader.readBigInt(128) });
-  const readCredit = () => ({ to: readAddress(), ...readAmount() });
-  switch (kind) {
-    case OPERATION_KINDS.transfer:
-      return { type: "transfer", ...readCredit() };
-    case OPERATION_KINDS.mint:
-      return { type: "mint", ...readCredit() };
-    case OPERATION_KINDS.burn:
-      return { type: "burn", ...readAmount() };
-    case OPERATION_KINDS.settlement:
-      return {
-        type: "settlement",
-        legs: reader.readList(MAX_LEGS, () => ({ from: readAddress(), ...readCredit() })),
-      };
-    default:
-      return undefined;
-  }
 }

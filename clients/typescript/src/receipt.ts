@@ -1,4 +1,5 @@
 // Receipts and their Merkle paths.
+import { decodeBase64, type ReceiptMessage } from "./api.js";
 import { readCertifiedHeader, type Header } from "./blocks.js";
 import {
   bytesToHex,
@@ -11,10 +12,12 @@ import {
 } from "./encoding.js";
 import { requireValid } from "./errors.js";
 import { computeHash } from "./keys.js";
+import { getExpiryMs } from "./transaction.js";
 import type { TrustChain } from "./trust.js";
 
 export const RESULT_BYTES = 49;
 const MAX_PATH_LENGTH = 32;
+const MAX_VALIDITY_MS = 300_000n;
 const RESULT_CODES = [
   "succeeded",
   "insufficient_funds",
@@ -84,6 +87,39 @@ export function verifyInclusion(encoded: Uint8Array, transactionId: string, head
   verifyPath(result, index, path, header);
   const { height, timeMs } = header;
   return { transactionId: actualId, code: RESULT_CODES[code] ?? `failure_${code}`, height, timeMs, encoded };
+}
+
+/** Is verifyInclusion for the API's form of a receipt. */
+export function verifyReceiptMessage(
+  entry: ReceiptMessage,
+  encodedHeader: Uint8Array,
+  header: Header,
+  transactionId: string,
+): Receipt {
+  const path = decodeBase64(entry.path);
+  const result = decodeBase64(entry.result);
+  requireValid(result.length === RESULT_BYTES, `result has ${result.length} bytes, expected ${RESULT_BYTES}`);
+  const encoded = concatBytes(
+    result,
+    encodeUnsigned("index", entry.index ?? 0, 32),
+    encodeUnsigned("path length", path.length / 32, 32),
+    path,
+    encodedHeader,
+  );
+  const receipt = verifyInclusion(encoded, transactionId, header);
+  // Otherwise a retired set could certify a new transaction at one of its old heights.
+  const validityMs = getExpiryMs(receipt.transactionId) - receipt.timeMs;
+  requireValid(
+    validityMs >= 0n && validityMs <= MAX_VALIDITY_MS,
+    `transaction cannot execute at block time ${receipt.timeMs}`,
+  );
+  return receipt;
+}
+
+export function splitReceipt(encoded: Uint8Array) {
+  const reader = new Reader(encoded);
+  const [, inclusionProof] = reader.readWithEncoding(() => readInclusionProof(reader));
+  return { inclusionProof, certifiedHeader: encoded.subarray(inclusionProof.length) };
 }
 
 /** Returns the unverified receipt of the transaction at index, from all results of its block. */

@@ -28,6 +28,7 @@ export function verifyStateProof(
   proof: Uint8Array,
   key: Uint8Array,
   stateRoot: Uint8Array,
+  trustsNodeState = false,
 ): Uint8Array | undefined {
   const { siblings, leaf } = decodeExactly(proof, (reader) => ({
     siblings: reader.readList(MAX_SIBLINGS, () => reader.readFixed(32)),
@@ -40,7 +41,10 @@ export function verifyStateProof(
         : computeHash("stateNode", node, sibling),
     computeLeafHash(leaf),
   );
-  requireValid(equalBytes(actualRoot, stateRoot), "state proof does not lead to state_root");
+  requireValid(
+    equalBytes(actualRoot, stateRoot) || (trustsNodeState && siblings.length === 0),
+    `state proof does not lead to state_root${siblings.length === 0 ? "; a token limited to accounts needs trustsNodeState" : ""}`,
+  );
   return findValue(leaf, key);
 }
 

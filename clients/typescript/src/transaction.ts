@@ -50,7 +50,10 @@ export async function signTransaction(
     encodeBytes(payload),
   );
   const digest = computeHash("transaction", body);
-  return concatBytes(body, ...(await Promise.all(orderedSigners.map((signer) => signer.signDigest(digest)))));
+  return concatBytes(
+    body,
+    ...(await Promise.all(orderedSigners.map((signer) => signer.signDigest(digest, body)))),
+  );
 }
 
 function prepareEnvelope(operation: Operation, signers: readonly Signer[]) {

@@ -9,7 +9,7 @@ import {
   type Header,
   type TrustContext,
 } from "./blocks.js";
-import { bytesToHex, decodeExactly, equalBytes, type Reader } from "./encoding.js";
+import { bytesToHex, concatBytes, decodeExactly, encodeList, equalBytes, type Reader } from "./encoding.js";
 import { requireValid } from "./errors.js";
 
 const MAX_CACHED_HEADERS = 8;
@@ -17,12 +17,15 @@ const MAX_CACHED_HEADERS = 8;
 type Checkpoint = ReturnType<typeof readCheckpoint>;
 
 function readCheckpoint(reader: Reader) {
-  const checkpoint = { ...readCertifiedHeader(reader), validatorSet: readValidatorSet(reader) };
+  const [checkpoint, checkpointEncoding] = reader.readWithEncoding(() => ({
+    ...readCertifiedHeader(reader),
+    validatorSet: readValidatorSet(reader),
+  }));
   requireValid(
     equalBytes(checkpoint.validatorSet.hash, checkpoint.header.nextValidatorsHash),
     `checkpoint at height ${checkpoint.header.height} has a set that does not match next_validators_hash`,
   );
-  return checkpoint;
+  return { ...checkpoint, checkpointEncoding };
 }
 
 /** The verified checkpoints of one network. It needs no network access. */
@@ -61,6 +64,14 @@ export class TrustChain {
     verifyCertifiedHeader(checkpoint, this.#getContext(header.height));
     this.#transitions.push(checkpoint);
     this.#verifiedEncodings = [];
+  }
+
+  /** Returns the genesis checkpoint followed by the list of transitions. */
+  encodeCheckpoints(): Uint8Array {
+    return concatBytes(
+      this.#genesis.checkpointEncoding,
+      encodeList(this.#transitions, (checkpoint) => checkpoint.checkpointEncoding),
+    );
   }
 
   needsTransitions(header: Header): boolean {

@@ -1,8 +1,8 @@
 // Runs the client against four validator processes. `make build` builds their binary.
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, symlinkSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
@@ -46,12 +46,19 @@ interface Network {
   accounts: { key_path: string }[];
 }
 
+const BINARY_PATH = join(import.meta.dirname, "../../../../bin/nerova");
+
 async function startNetwork(context: TestContext): Promise<Network> {
   const directory = mkdtempSync(join(tmpdir(), "nerova-"));
   const flags = `--json --initial-release 1 --activation-delay 5 --block-interval-ms 100 --initial-balance ${OPENING_BALANCE}`;
   // The latest release starts a chain of version 1, and then activates the later versions by itself.
   const binary = join(directory, "nerova-1");
-  symlinkSync(join(import.meta.dirname, "../../../../bin/nerova"), binary);
+  // The launcher also enables the statement index of validator 1.
+  const configPath = join(directory, "network/validator-1/config.toml");
+  const launcher = `#!/bin/sh
+case "$*" in node*validator-1*) sed -i.bak '/^.statements/,/^enabled/s/= false/= true/' "${configPath}";; esac
+exec "${BINARY_PATH}" "$@"`;
+  writeFileSync(binary, launcher, { mode: 0o700 });
   const runner = spawn(
     binary,
     [
@@ -497,6 +504,39 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     while ((await createClient([urls[0]]).estimateBlockTimeMs()) < oldTimeMs + 1000n) await sleep(100);
     context.mock.method(Date, "now", () => new Date().getTime() + 600_000);
     assert.ok((await createClient([proxy]).estimateBlockTimeMs()) > oldTimeMs + 500n);
+  });
+
+  await context.test("an outbox looks up, lists and exports its payments", async (context) => {
+    const address = deriveAddress(createSigner(new Uint8Array(32).fill(201)).publicKey);
+    const transactions = await Promise.all(
+      [1n, 2n ** 100n, 3n].map((amount, index) =>
+        client.signTransaction({ ...transfer, to: address, amount, reference: `INV-${index}` }, [issuer]),
+      ),
+    );
+    for (const transaction of transactions) await client.submitTransaction(transaction);
+    const first = await client.getStatement({ address: address.toUpperCase(), pageSize: 2 });
+    const second = await client.getStatement({ address, from: first.next });
+    const entries = [...first.entries, ...second.entries];
+    assert.deepEqual([first.hasMore, second.hasMore], [true, false]);
+    assert.deepEqual(
+      entries.map(({ movedLegs }) => movedLegs[0]?.amount),
+      [1n, undefined, 3n],
+    );
+    assert.deepEqual((await client.getStatement({ address, reference: "INV-2" })).entries, second.entries);
+    const proxy = await startProxy(context, urls[1], "GetStatement", (body) =>
+      body.blocks.push(body.blocks[0]),
+    );
+    await assert.rejects(createClient([proxy]).getStatement({ address }), /repeated/);
+    await assert.rejects(createClient([urls[0]]).getStatement({ address }), /not_indexed/);
+
+    const { transactionId, height } = entries[0]!.receipt;
+    assert.equal((await createClient([urls[0]]).waitForReceipt(transactionId)).height, height);
+    await assert.rejects(client.waitForReceipt("00".repeat(40)), OutcomeUnknownError);
+
+    const path = join(network.validators[0]!.home, "outbox.receipts");
+    writeFileSync(path, await createClient(urls).exportReceipts([entries[0]!, entries[2]!]));
+    const output = execFileSync(BINARY_PATH, ["receipt", "verify", "--genesis", genesisHash, path]);
+    assert.match(output.toString(), /INV-0.*INV-2/s);
   });
 
   await context.test("a batch above the body limit of a proxy is split", async (context) => {

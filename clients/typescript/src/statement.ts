@@ -1,0 +1,131 @@
+// Pages of an account's transactions.
+import { decodeBase64, type NodeConnection } from "./api.js";
+import { decodeTransaction, type DecodedTransaction } from "./decoding.js";
+import { requireValid } from "./errors.js";
+import type { NodePool } from "./nodes.js";
+import type { AssetAmount, Operation } from "./operations.js";
+import { verifyReceiptMessage, type Receipt } from "./receipt.js";
+
+/** A block's height and a transaction's index in that block. */
+export interface Position {
+  height: bigint;
+  index: number;
+}
+
+export interface StatementQuery {
+  address: string;
+  /** By default the start of the chain. */
+  from?: Position;
+  /** By default the latest height. */
+  toHeight?: bigint;
+  /** 100 by default. A node returns at most 1,000 entries. */
+  pageSize?: number;
+  /** Selects the entries with exactly this reference. */
+  reference?: string;
+}
+
+/** A mint has no `from`, and a burn has no `to`. */
+export interface Leg extends AssetAmount {
+  from?: string;
+  to?: string;
+}
+
+export interface StatementEntry {
+  transaction: Uint8Array;
+  receipt: Receipt;
+  /** What the transaction requested, whatever its result. */
+  operation: Operation;
+  /** Empty unless the transaction succeeded. */
+  movedLegs: Leg[];
+}
+
+export interface StatementPage {
+  entries: StatementEntry[];
+  /** The `from` of the next page, or of a later poll. */
+  next: Position;
+  /** It can be set on a page without entries. */
+  hasMore: boolean;
+}
+
+function isBefore(a: Position, b: Position): boolean {
+  return a.height < b.height || (a.height === b.height && a.index < b.index);
+}
+
+function listLegs({ account, operation }: DecodedTransaction): Leg[] {
+  if (operation?.type === "settlement") return operation.legs;
+  if (!operation || !("amount" in operation)) return [];
+  const { assetId, amount } = operation;
+  switch (operation.type) {
+    case "transfer":
+      return [{ from: account, to: operation.to, assetId, amount }];
+    case "mint":
+      return [{ to: operation.to, assetId, amount }];
+    case "burn":
+      return [{ from: account, assetId, amount }];
+    case "burnFrozen":
+      return [{ from: operation.holder, assetId, amount }];
+  }
+}
+
+export async function fetchStatement(
+  pool: NodePool,
+  node: NodeConnection,
+  query: StatementQuery,
+): Promise<StatementPage> {
+  const { address, from = { height: 1n, index: 0 }, toHeight, reference } = query;
+  const minHeight = toHeight || pool.verifiedHeight;
+  const response = await node.callMethod("GetStatement", {
+    address,
+    from_height: `${from.height}`,
+    from_index: from.index,
+    to_height: `${toHeight ?? 0}`,
+    min_height: `${minHeight}`,
+    page_size: query.pageSize,
+    reference,
+  });
+  const latest = await pool.verifyHeader(node, decodeBase64(response.latest_certified_header));
+  requireValid(
+    latest.height >= minHeight,
+    `statement ends at height ${latest.height}, expected at least ${minHeight}`,
+  );
+  const end = { height: (toHeight || latest.height) + 1n, index: 0 };
+  const page: StatementPage = { entries: [], next: from, hasMore: response.has_more ?? false };
+  for (const block of response.blocks ?? []) {
+    const encodedHeader = decodeBase64(block.certified_header);
+    const header = await pool.verifyHeader(node, encodedHeader);
+    for (const entry of block.entries ?? []) {
+      const transaction = decodeBase64(entry.transaction);
+      const decoded = decodeTransaction(transaction);
+      const { operation, transactionId } = decoded;
+      const receipt = verifyReceiptMessage(entry.receipt, encodedHeader, header, transactionId);
+      const [position, legs] = [
+        { height: header.height, index: entry.receipt.index ?? 0 },
+        listLegs(decoded),
+      ];
+      requireValid(operation, `this release cannot read the operation of transaction ${transactionId}`);
+      requireValid(
+        !isBefore(position, page.next) &&
+          isBefore(position, end) &&
+          legs.some((leg) => leg.from === address || leg.to === address),
+        `statement entry at height ${position.height}, index ${position.index} is repeated, out of order or outside the query`,
+      );
+      if (!reference || ("reference" in operation && operation.reference === reference))
+        page.entries.push({
+          transaction,
+          receipt,
+          operation,
+          movedLegs: receipt.code === "succeeded" ? legs : [],
+        });
+      page.next = { ...position, index: position.index + 1 };
+    }
+  }
+  // Beyond the verified height, one false response could skip the entries of future blocks.
+  const claimed = { height: BigInt(response.next_height ?? 0), index: Number(response.next_index ?? 0) };
+  const next = page.hasMore && isBefore(claimed, end) ? claimed : end;
+  if (isBefore(page.next, next)) page.next = next;
+  requireValid(
+    !page.hasMore || isBefore(from, page.next),
+    "statement page does not advance although has_more is set",
+  );
+  return page;
+}
