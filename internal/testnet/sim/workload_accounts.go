@@ -82,6 +82,9 @@ func (s *simulation) checkAccountControl(header *protocol.Header, transaction *p
 		s.reportViolation("account_control", "transaction %s has result %s, expected %s (error: %v)", transaction.ID(), code, expected, err)
 	}
 	s.incrementCounter("branch/account_" + code.String())
+	if transaction.Format() == (account.BurnFrozen{}).Format() {
+		s.incrementCounter("branch/frozen_burn_" + code.String())
+	}
 	if s.ledger.system.Assets[restrictedAsset].Issuer == getAddress(successorIndex) {
 		s.incrementCounter("branch/account_under_new_issuer")
 	}
