@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/protocol"
@@ -44,13 +46,25 @@ func (b *benchmark) measureStatements() {
 	}
 	for _, d := range []namedDriver{{b.newGRPCDriver(heavyClient), "gRPC", 300}, {sdkDriver{b}, "SDK", 300}} {
 		b.measureCalls("100 entries of 100 blocks", d.name, schedule{callCount: d.readCount}, func(index int) error {
-			entryCount, err := d.readStatement(getCustomerAddress(index*7), statementBlockCount)
-			return cmp.Or(err, requireEqual("entry count", statementBlockCount, entryCount))
+			return readSparseStatement(d, 7*index)
 		})
 	}
+	b.measureCalls("10,000 entries, 4 pages at once", "SDK", schedule{callCount: 10}, func(callIndex int) error {
+		var group errgroup.Group
+		group.SetLimit(4)
+		for index := range 100 {
+			group.Go(func() error { return readSparseStatement(sdkDriver{b}, 100*callIndex+index) })
+		}
+		return group.Wait()
+	})
 	for _, customerCount := range []int{1, 1_000_000} {
 		b.measureCredits(customerCount)
 	}
+}
+
+func readSparseStatement(d driver, customerIndex int) error {
+	entryCount, err := d.readStatement(getCustomerAddress(customerIndex), statementBlockCount)
+	return cmp.Or(err, requireEqual("entry count", statementBlockCount, entryCount))
 }
 
 func (b *benchmark) measureCredits(customerCount int) {

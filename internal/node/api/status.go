@@ -41,9 +41,8 @@ func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (
 			BlocksPerSecond: progress.BlocksPerSecond, BytesPerSecond: progress.BytesPerSecond,
 		}
 	}
-	if getCall(ctx).isLimited() {
-		response.Reason = "" // Like a divergence report, it may name a transaction or a balance.
-	} else if status.Divergence != nil {
+	// A divergence report names transactions and balances.
+	if status.Divergence != nil && !getCall(ctx).isLimited() {
 		report, err := json.Marshal(status.Divergence)
 		if err != nil {
 			return nil, s.convertError(ctx, err)
