@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
@@ -71,11 +70,15 @@ func (d *Definition) executeBlock(system *System, reader StateReader, input Inpu
 	if err != nil {
 		return nil, err
 	}
-	return empty.Finish(reader, input)
+	execution, err := empty.Finish(reader, input)
+	if err == nil {
+		execution.Header.PayloadHash = input.Transactions.ComputeHash()
+	}
+	return execution, err
 }
 
 // Finish is Execute for a block that starts with the transactions of p, and at whose
-// time p is valid. reader holds the state after p.
+// time p is valid. reader holds the state after p. The header also lacks PayloadHash.
 func (p *Prefix) Finish(reader StateReader, input Input) (*Execution, error) {
 	d, parent := p.context.definition, p.context.parent
 	if !p.IsValidAt(input.TimeMs) {
@@ -83,24 +86,11 @@ func (p *Prefix) Finish(reader StateReader, input Input) (*Execution, error) {
 	} else if err := input.checkFields(&d.Config, parent); err != nil {
 		return nil, p.wrapInvalidBlock(err)
 	}
-	var execution *Execution
-	var payloadHash protocol.Hash
-	// The payload hash is serial, so it uses a core that the other serial phases leave idle.
-	err := parallel.RunTasks(len(input.Transactions) >= minChunkSize, func() error {
-		whole, changes, err := p.extendAt(input.TimeMs, reader, input.Transactions[p.Len():])
-		if err == nil {
-			execution = whole.buildExecution(input, changes)
-		}
-		return err
-	}, func() error {
-		payloadHash = input.Transactions.ComputeHash()
-		return nil
-	})
+	whole, changes, err := p.extendAt(input.TimeMs, reader, input.Transactions[p.Len():])
 	if err != nil {
 		return nil, err
 	}
-	execution.Header.PayloadHash = payloadHash
-	return execution, nil
+	return whole.buildExecution(input, changes), nil
 }
 
 // buildExecution ends the block of p, whose last part made changes.

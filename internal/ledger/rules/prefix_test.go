@@ -32,6 +32,7 @@ func executeInParts(t *testing.T, chain *conformance.Chain, input rules.Input, e
 	execution, err := valid.Finish(validState, input)
 	if err == nil {
 		execution.Header.StateRoot = validState.ApplyWrites(execution.Writes).ComputeRoot()
+		execution.Header.PayloadHash = input.Transactions.ComputeHash()
 	}
 	return execution, valid.Len(), err
 }

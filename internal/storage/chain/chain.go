@@ -38,6 +38,7 @@ type Chain struct {
 
 	latestResults atomic.Pointer[Results]
 	latestPrefix  atomic.Pointer[prefix]
+	latestPayload atomic.Pointer[hashedPayload]
 }
 
 // Open resumes from the store's checkpoint and replays the later blocks of log,

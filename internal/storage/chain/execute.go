@@ -57,6 +57,27 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, er
 		return nil, ErrStaleParent
 	}
 	input.Parent = parent.Header
+	var payloadHash protocol.Hash
+	// The serial tasks use the cores that the rules, or the wait for ExecuteAhead, leave idle.
+	err = parallel.RunTasks(isLarge(input.Transactions), func() error {
+		payloadHash = c.computePayloadHash(input.Transactions)
+		return nil
+	}, func() (err error) {
+		executed, err = c.executeRemainder(parent, view, input)
+		return err
+	}, func() error {
+		return checkDistinct(input.Transactions)
+	})
+	if err != nil {
+		return nil, err
+	}
+	executed.Header.PayloadHash, executed.Header.StateRoot = payloadHash, executed.update.Root()
+	executed.Hash = executed.Header.ComputeHash()
+	return executed, nil
+}
+
+// executeRemainder executes the transactions of input that ExecuteAhead has not.
+func (c *Chain) executeRemainder(parent *Head, view *state.View, input rules.Input) (executed *Executed, err error) {
 	start := c.latestPrefix.Load().findUsable(parent, input)
 	if start == nil {
 		if start, err = c.newEmptyPrefix(parent, view, input.TimeMs); err != nil {
@@ -64,11 +85,11 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, er
 		}
 	}
 	executed = &Executed{Transactions: input.Transactions, EarlyCount: start.execution.Len()}
-	// The replay check uses a core that the serial phases of the rules leave idle.
-	err = parallel.RunTasks(isLarge(input.Transactions), func() error {
-		return c.checkReplayProtection(input, executed.EarlyCount)
+	remainder := input.Transactions[executed.EarlyCount:]
+	return executed, parallel.RunTasks(isLarge(remainder), func() error {
+		return c.checkUncommitted(remainder, input)
 	}, func() (err error) {
-		executed.stagedChanges, err = start.stageChanges(input.Transactions[executed.EarlyCount:], func(reader rules.StateReader) (_ *rules.Changes, err error) {
+		executed.stagedChanges, err = start.stageChanges(remainder, func(reader rules.StateReader) (_ *rules.Changes, err error) {
 			if executed.Execution, err = start.execution.Finish(reader, input); err != nil {
 				return nil, err
 			}
@@ -77,12 +98,6 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, er
 		})
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	executed.Header.StateRoot = executed.update.Root()
-	executed.Hash = executed.Header.ComputeHash()
-	return executed, nil
 }
 
 func isLarge(transactions protocol.Transactions) bool { return len(transactions) >= minConcurrentCount }
@@ -146,22 +161,28 @@ func (c *Chain) Validate(parent *Head, block *protocol.Block) (*Executed, error)
 	return executed, err
 }
 
-// checkReplayProtection ignores index entries above the parent, which exist
-// when a block is replayed after a crash. It checks expiry first, because only
-// unexpired IDs are indexed in memory. The first eligibleCount have passed FindEligible.
-func (c *Chain) checkReplayProtection(input rules.Input, eligibleCount int) error {
-	digests := hashset.New(len(input.Transactions))
-	for _, transaction := range input.Transactions {
-		if err := rules.CheckExpiry(transaction.ID(), input.TimeMs); err != nil {
-			return fmt.Errorf("%w: transaction %s: %w", rules.ErrInvalidBlock, transaction.ID(), err)
-		}
+func checkDistinct(transactions protocol.Transactions) error {
+	digests := hashset.New(len(transactions))
+	for _, transaction := range transactions {
 		if _, isAdded := digests.Insert(new(transaction.ID().Digest())); !isAdded {
 			return fmt.Errorf("%w: transaction %s occurs twice", rules.ErrInvalidBlock, transaction.ID())
 		}
 	}
-	executed, err := c.log.FindExecuted(input.Transactions[eligibleCount:], input.Parent.Height+1)
+	return nil
+}
+
+// checkUncommitted ignores index entries above the parent of input, which exist
+// when a block is replayed after a crash. It checks expiry first, because only
+// unexpired IDs are indexed in memory.
+func (c *Chain) checkUncommitted(transactions protocol.Transactions, input rules.Input) error {
+	for _, transaction := range transactions {
+		if err := rules.CheckExpiry(transaction.ID(), input.TimeMs); err != nil {
+			return fmt.Errorf("%w: transaction %s: %w", rules.ErrInvalidBlock, transaction.ID(), err)
+		}
+	}
+	executed, err := c.log.FindExecuted(transactions, input.Parent.Height+1)
 	if len(executed) > 0 {
-		return fmt.Errorf("%w: transaction %s is already committed", rules.ErrInvalidBlock, input.Transactions[eligibleCount+executed[0]].ID())
+		return fmt.Errorf("%w: transaction %s is already committed", rules.ErrInvalidBlock, transactions[executed[0]].ID())
 	}
 	return err
 }
