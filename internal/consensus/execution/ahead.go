@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"time"
 
 	"nerova.example/ledger/internal/network/effect"
@@ -11,7 +12,7 @@ const minLeadTime = 30 * time.Millisecond
 
 // GetLeadTime returns how long before the cutoff execution should begin. Each part of a block
 // hashes the upper trie again, so an earlier start costs CPU time; see journal/early-execution.md.
-func (p *Pipeline) GetLeadTime() time.Duration { return max(minLeadTime, p.parentExecutionDuration) }
+func (p *Pipeline) GetLeadTime() time.Duration { return max(minLeadTime, p.parentExecutionDuration/2) }
 
 // CanExecuteAhead reports whether the current height has no block yet, and nothing is being executed.
 func (p *Pipeline) CanExecuteAhead() bool {
@@ -22,16 +23,24 @@ func (p *Pipeline) CanExecuteAhead() bool {
 // only the last segment remains after the cutoff. It requires CanExecuteAhead.
 func (p *Pipeline) ExecuteAhead(startedAt time.Duration, timeMs uint64, isFirst bool, assemble func() (protocol.Transactions, error)) effect.List {
 	h := p.current
-	if h.isExecutingAhead = true; isFirst {
-		h.earlyDuration = 0
-	}
+	h.isExecutingAhead = true
+	executedCount := 0
 	return effect.List{effect.Run{Name: "execute ahead", Work: func() error {
 		if transactions, err := assemble(); err == nil {
-			p.chain.ExecuteAhead(h.parent, timeMs, transactions, isFirst)
+			executedCount = p.chain.ExecuteAhead(h.parent, timeMs, transactions, isFirst)
 		}
 		return nil
 	}, Done: func(now time.Duration) effect.List {
-		h.isExecutingAhead, h.earlyDuration = false, h.earlyDuration+now-startedAt
+		h.isExecutingAhead = false
+		h.recordPart(executedCount, now-startedAt)
 		return effect.List{effect.Observe{Stage: effect.StageEarlyExecution, Duration: now - startedAt}}
 	}}}
+}
+
+// recordPart keeps the fastest part. A sum would count each part's fixed cost, and so make flow control shrink blocks.
+func (h *heightState) recordPart(transactionCount int, duration time.Duration) {
+	if transactionCount > 0 {
+		each := duration / time.Duration(transactionCount)
+		h.minTransactionDuration = min(each, cmp.Or(h.minTransactionDuration, each))
+	}
 }

@@ -26,6 +26,9 @@ type balanceSheet struct {
 	keys        *hashset.Set
 	entries     []entry
 	readAmounts []protocol.Amount
+	// lastIndex is the last result of findIndex. hasSignersPrefix is set if any key has that prefix.
+	lastIndex        uint32
+	hasSignersPrefix bool
 	// surpluses holds the change of each asset's balances, less that of its supply.
 	surpluses map[protocol.AssetID]*total
 	// unrelatedWrites lists the written keys that no transaction names or that were never read.
@@ -48,9 +51,10 @@ func newBalanceSheet(transactions protocol.Transactions) *balanceSheet {
 	}
 	keys, named := keyList.ComputeKeys(), sheet.entries
 	sheet.keys, sheet.entries = hashset.NewIn(keys), named[:0]
-	for index := range keys {
-		if _, isAdded := sheet.keys.Insert(&keys[index]); isAdded {
-			sheet.entries = append(sheet.entries, named[index])
+	for position, index := range sheet.keys.InsertAll(keys) {
+		if int(index) == len(sheet.entries) {
+			sheet.entries = append(sheet.entries, named[position])
+			sheet.hasSignersPrefix = sheet.hasSignersPrefix || protocol.HasSignersPrefix(&keys[index])
 		}
 	}
 	sheet.readAmounts = make([]protocol.Amount, 0, len(sheet.entries))
@@ -87,8 +91,21 @@ func (s *balanceSheet) nameAmount(keys *protocol.KeyList, address *protocol.Addr
 	}
 }
 
+// findIndex rarely needs the hash table, because reads and writes mostly follow the order of the transactions.
+func (s *balanceSheet) findIndex(key *protocol.Hash) (index uint32, isNamed bool) {
+	if keys := s.keys.Hashes(); int(s.lastIndex)+1 < len(keys) && keys[s.lastIndex+1] == *key {
+		index, isNamed = s.lastIndex+1, true
+	} else if s.hasSignersPrefix || !protocol.HasSignersPrefix(key) {
+		index, isNamed = s.keys.FindIndex(key)
+	}
+	if isNamed {
+		s.lastIndex = index
+	}
+	return index, isNamed
+}
+
 func (s *balanceSheet) recordRead(key *protocol.Hash, value []byte) {
-	if index, isNamed := s.keys.FindIndex(key); isNamed {
+	if index, isNamed := s.findIndex(key); isNamed {
 		entry := &s.entries[index]
 		s.readAmounts = append(s.readAmounts, s.decodeAmount(entry.kind, value))
 		entry.readNumber = uint32(len(s.readAmounts))
@@ -96,7 +113,7 @@ func (s *balanceSheet) recordRead(key *protocol.Hash, value []byte) {
 }
 
 func (s *balanceSheet) recordWrite(key *protocol.Hash, value []byte) {
-	index, isNamed := s.keys.FindIndex(key)
+	index, isNamed := s.findIndex(key)
 	if !isNamed || s.entries[index].readNumber == 0 {
 		s.unrelatedWrites = append(s.unrelatedWrites, *key)
 		return

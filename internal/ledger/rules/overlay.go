@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"nerova.example/ledger/internal/platform/hashset"
+	"nerova.example/ledger/internal/platform/prefetch"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/trie"
@@ -14,6 +15,9 @@ const (
 	typicalKeyCount  = 3
 	typicalValueSize = 2 * protocol.AmountSize
 )
+
+// prefetchDistance values are loaded ahead, because a reader stores them in another order.
+const prefetchDistance = 16
 
 // span locates a value in the arena. An empty span is no value.
 type span struct{ start, end uint32 }
@@ -55,6 +59,7 @@ func loadOverlay(reader StateReader, steps []step) (*overlay, error) {
 	o.arena = make(codec.Writer, 0, typicalValueSize*(len(o.keys)+len(o.accesses)))
 	o.latest = make([]span, len(o.keys))
 	for slot := range o.keys {
+		prefetch.Bytes(values[min(slot+prefetchDistance, len(values)-1)])
 		o.latest[slot] = o.storeValue(values[slot])
 	}
 	o.writtenOffset = uint32(len(o.arena))
@@ -64,15 +69,15 @@ func loadOverlay(reader StateReader, steps []step) (*overlay, error) {
 // assignSlots numbers the distinct keys in order of first use.
 func (o *overlay) assignSlots(steps []step) {
 	accessCount := o.accessOffsets[len(steps)]
-	o.accesses = make([]access, 0, accessCount)
-	slots := hashset.New(int(accessCount))
+	keys := make([]protocol.Hash, 0, accessCount)
 	for _, step := range steps {
-		for index := range step.keys {
-			slot, _ := slots.Insert(&step.keys[index])
-			o.accesses = append(o.accesses, access{slot: slot})
-		}
+		keys = append(keys, step.keys...)
 	}
-	o.slots, o.keys = slots, slots.Hashes()
+	o.slots, o.accesses = hashset.NewIn(keys), make([]access, accessCount)
+	for index, slot := range o.slots.InsertAll(keys) {
+		o.accesses[index].slot = slot
+	}
+	o.keys = o.slots.Hashes()
 }
 
 // readValue returns the latest value of any key outside the system state.

@@ -162,10 +162,13 @@ func (c *Chain) Validate(parent *Head, block *protocol.Block) (*Executed, error)
 }
 
 func checkDistinct(transactions protocol.Transactions) error {
-	digests := hashset.New(len(transactions))
-	for _, transaction := range transactions {
-		if _, isAdded := digests.Insert(new(transaction.ID().Digest())); !isAdded {
-			return fmt.Errorf("%w: transaction %s occurs twice", rules.ErrInvalidBlock, transaction.ID())
+	digests := make([]protocol.Hash, len(transactions))
+	for position, transaction := range transactions {
+		digests[position] = transaction.ID().Digest()
+	}
+	for position, index := range hashset.NewIn(digests).InsertAll(digests) {
+		if int(index) != position {
+			return fmt.Errorf("%w: transaction %s occurs twice", rules.ErrInvalidBlock, transactions[position].ID())
 		}
 	}
 	return nil

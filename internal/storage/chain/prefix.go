@@ -32,7 +32,7 @@ func (c *Chain) newEmptyPrefix(parent *Head, view *state.View, timeMs uint64) (e
 // ExecuteAhead speeds up the execution of a child of parent that starts with the eligible ones
 // of transactions and has a time near timeMs. Unless isFirst, they follow those of the previous
 // call, which must have returned. It ignores errors, which Execute reports.
-func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.Transactions, isFirst bool) {
+func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.Transactions, isFirst bool) (executedCount int) {
 	head, view := c.AcquireView()
 	defer view.Release()
 	previous := c.latestPrefix.Load()
@@ -40,7 +40,7 @@ func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.
 		previous, _ = c.newEmptyPrefix(parent, view, timeMs)
 	}
 	if head != parent || previous == nil || previous.parent != parent || previous.execution == nil {
-		return
+		return 0
 	}
 	positions, err := c.FindEligible(parent, timeMs, transactions)
 	next := &prefix{previous: previous, parent: parent, transactions: make(protocol.Transactions, len(positions)), done: make(chan struct{})}
@@ -49,16 +49,18 @@ func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.
 		next.transactions[index] = transactions[position]
 	}
 	if !c.publishPrefix(next) || err != nil {
-		return
+		return 0
 	}
 	var extended *rules.Prefix
 	staged, err := previous.stageChanges(next.transactions, func(reader rules.StateReader) (changes *rules.Changes, err error) {
 		extended, changes, err = previous.execution.Extend(reader, next.transactions)
 		return changes, err
 	})
-	if err == nil && staged.Violation == nil {
-		next.execution, next.view = extended, staged.update.View()
+	if err != nil || staged.Violation != nil {
+		return 0
 	}
+	next.execution, next.view = extended, staged.update.View()
+	return len(next.transactions)
 }
 
 // publishPrefix refuses the prefix of an earlier height, which could replace that of the current one.
