@@ -10,6 +10,8 @@ import (
 // Balance is a proven amount.
 type Balance struct {
 	Amount protocol.Amount
+	// Exists is false until the balance is first credited or frozen.
+	Exists bool
 	// IsFrozen means that the issuer blocks debits of the balance.
 	IsFrozen bool
 	// Block is the block after which the account held Amount. A proof cannot

@@ -42,11 +42,7 @@ func (c *Client) verifyBalance(ctx context.Context, e *endpoint, proof BalancePr
 	if err != nil {
 		return nil, err
 	}
-	amount, err := protocol.DecodeBalance(value)
-	if err != nil {
-		return nil, err
-	}
-	return &Balance{Amount: amount, IsFrozen: protocol.IsBalanceFrozen(value), Block: block}, nil
+	return decodeBalance(value, block)
 }
 
 // VerifyBalanceProof returns the balance that a stored proof proves.

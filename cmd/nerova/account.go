@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -117,10 +118,6 @@ func findHeldAsset(command *cobra.Command, ledger *client.Client, address protoc
 	if index := slices.IndexFunc(assets, func(asset protocol.Asset) bool { return asset.Issuer == address }); index >= 0 {
 		return protocol.AssetID(index), nil
 	}
-	for id := range protocol.AssetID(len(assets)) {
-		if value, _, err := ledger.GetState(command.Context(), protocol.ComputeBalanceKey(address, id)); value != nil || err != nil {
-			return id, err
-		}
-	}
-	return 0, err
+	balances, balancesErr := ledger.GetBalances(command.Context(), address, 0, len(assets))
+	return protocol.AssetID(max(0, slices.IndexFunc(balances, func(balance *client.Balance) bool { return balance.Exists }))), cmp.Or(err, balancesErr)
 }

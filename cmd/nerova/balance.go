@@ -78,12 +78,13 @@ func readBalances(command *cobra.Command, ledger *client.Client, address protoco
 	if err != nil {
 		return nil, err
 	}
+	balances, err := ledger.GetBalances(command.Context(), address, startID, int(endID-startID))
+	if err != nil {
+		return nil, err
+	}
 	rows := []balanceRow{}
-	for assetID := startID; assetID < endID; assetID++ {
-		balance, err := ledger.GetBalance(command.Context(), address, assetID)
-		if err != nil {
-			return nil, err
-		}
+	for index, balance := range balances {
+		assetID := startID + protocol.AssetID(index)
 		rows = append(rows, balanceRow{
 			Asset: assets[assetID].Code, AssetID: assetID,
 			Amount: balance.Amount.FormatDecimal(assets[assetID].Scale), Units: balance.Amount,

@@ -23,7 +23,7 @@ var limitedPaths = []string{
 	nerovav1connect.LedgerServiceWaitForReceiptsProcedure, nerovav1connect.LedgerServiceGetHeartbeatProcedure,
 	nerovav1connect.LedgerServiceGetBalanceProcedure, nerovav1connect.LedgerServiceGetAssetsProcedure, nerovav1connect.LedgerServiceGetStateProcedure,
 	nerovav1connect.LedgerServiceGetKeyStatusesProcedure, nerovav1connect.LedgerServiceGetStatementProcedure, nerovav1connect.LedgerServiceStreamBlocksProcedure,
-	nerovav1connect.LedgerServiceGetGenesisProcedure, nerovav1connect.LedgerServiceGetTransitionsProcedure,
+	nerovav1connect.LedgerServiceGetBalancesProcedure, nerovav1connect.LedgerServiceGetGenesisProcedure, nerovav1connect.LedgerServiceGetTransitionsProcedure,
 	nerovav1connect.LedgerServiceGetStatusProcedure, nerovav1connect.LedgerServiceGetUpgradeStatusProcedure,
 }
 
@@ -32,6 +32,7 @@ var getPublicStateKeys = sync.OnceValue(func() map[protocol.Hash]bool {
 	keys := map[protocol.Hash]bool{{}: true}
 	for _, kind := range []protocol.KeyKind{
 		protocol.KeyRules, protocol.KeySchedule, protocol.KeyParameters, protocol.KeyValidators, protocol.KeyNextValidators, protocol.KeyAssetCount, protocol.KeyPausedAssets,
+		protocol.KeyGovernanceAccounts,
 	} {
 		keys[protocol.ComputeSystemKey(kind)] = true
 	}

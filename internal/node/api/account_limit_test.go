@@ -47,6 +47,7 @@ func TestProofsOfALimitedTokenOmitOtherBalances(t *testing.T) {
 		}
 		service, ctx := f.newService(token), t.Context()
 		addReply(service.GetBalance(ctx, &nerovav1.GetBalanceRequest{Address: own.String()}))
+		addReply(service.GetBalances(ctx, &nerovav1.GetBalancesRequest{Address: own.String(), AssetCount: 2}))
 		addReply(service.GetAssets(ctx, &nerovav1.GetAssetsRequest{}))
 		addReply(service.GetKeyStatuses(ctx, newKeyStatusRequest(own)))
 		for _, key := range []protocol.Hash{{}, protocol.ComputeSignersKey(own), protocol.ComputeAssetKey(7)} {
@@ -68,6 +69,7 @@ func TestLimitedTokenIsDeniedOtherAccounts(t *testing.T) {
 		require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err), err)
 	}
 	requireDenied(service.GetBalance(ctx, &nerovav1.GetBalanceRequest{Address: other.String()}))
+	requireDenied(service.GetBalances(ctx, &nerovav1.GetBalancesRequest{Address: other.String(), AssetCount: 2}))
 	requireDenied(service.GetStatement(ctx, &nerovav1.GetStatementRequest{Address: other.String()}))
 	requireDenied(service.GetKeyStatuses(ctx, newKeyStatusRequest(other)))
 	for _, key := range []protocol.Hash{protocol.ComputeSignersKey(other), protocol.ComputeBalanceKey(other, 0), protocol.ComputeSupplyKey(0), protocol.ComputeSystemKey(protocol.KeyProposalIDs)} {

@@ -8,15 +8,9 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
-	"nerova.example/ledger/protocol/trie"
 )
 
-const (
-	maxKeyStatusCount = 128
-	// maxKeyProofsSize holds maxKeyStatusCount ordinary proofs of about 5 KB. The
-	// proof of an absent range is larger if it ends at a large system entry.
-	maxKeyProofsSize = 1 << 20
-)
+const maxKeyStatusCount = 128
 
 // keyLookup is a parsed GetKeyStatusesRequest.
 type keyLookup struct {
@@ -51,31 +45,21 @@ func parseKeyLookup(request *nerovav1.GetKeyStatusesRequest) (lookup keyLookup, 
 	return lookup, nil
 }
 
-// encodeResponse takes the statuses from the verified proofs, as proveKey does.
-func (l keyLookup) encodeResponse(caller *credential, proofs []*trie.Proof, block *protocol.CertifiedHeader) (*nerovav1.GetKeyStatusesResponse, error) {
-	response := &nerovav1.GetKeyStatusesResponse{Height: block.Header.Height, TimeMs: block.Header.TimeMs, CertifiedHeader: codec.Encode(block)}
-	var ranges []keyed.KeyRange
-	proofsSize := 0
+func (l keyLookup) encodeResponse(proven provenValues) (*nerovav1.GetKeyStatusesResponse, error) {
+	header := proven.block.Header
+	response := &nerovav1.GetKeyStatusesResponse{Proofs: proven.proofs, Height: header.Height, TimeMs: header.TimeMs, CertifiedHeader: codec.Encode(proven.block)}
 	for index, key := range l.keys {
 		rangeIndex := l.rangeIndexes[index]
-		if rangeIndex == len(ranges) {
-			if proofsSize > maxKeyProofsSize {
-				break
-			}
-			value, err := proofs[rangeIndex].Verify(block.Header.StateRoot, l.stateKeys[rangeIndex])
-			if err != nil {
-				return nil, err
-			}
-			keyRange, err := keyed.DecodeKeyRange(value)
-			if err != nil {
-				return nil, err
-			}
-			ranges, response.Proofs = append(ranges, keyRange), append(response.Proofs, caller.encodeProof(proofs[rangeIndex], l.stateKeys[rangeIndex]))
-			proofsSize += len(response.GetProofs()[rangeIndex])
+		if rangeIndex == len(proven.values) {
+			break
+		}
+		keyRange, err := keyed.DecodeKeyRange(proven.values[rangeIndex])
+		if err != nil {
+			return nil, err
 		}
 		response.Statuses = append(response.Statuses, &nerovav1.KeyStatus{
-			IdempotencyKey: key.String(), Status: ranges[rangeIndex].GetStatus(key.Index).String(),
-			ProofIndex: uint32(rangeIndex), LastWriteHeight: ranges[rangeIndex].LastWriteHeight,
+			IdempotencyKey: key.String(), Status: keyRange.GetStatus(key.Index).String(),
+			ProofIndex: uint32(rangeIndex), LastWriteHeight: keyRange.LastWriteHeight,
 		})
 	}
 	return response, nil
@@ -89,12 +73,10 @@ func (s *service) GetKeyStatuses(ctx context.Context, request *nerovav1.GetKeySt
 	} else if err := getCall(ctx).checkAccount(lookup.address); err != nil {
 		return nil, err
 	}
-	ctx, cancel := limitHeightWait(ctx, request.GetMinHeight())
-	defer cancel()
-	proofs, block, err := s.backend.ProveKeys(ctx, lookup.stateKeys, request.GetMinHeight())
+	proven, err := s.proveKeys(ctx, lookup.stateKeys, request.GetMinHeight())
 	if err != nil {
-		return nil, s.convertError(ctx, err)
+		return nil, err
 	}
-	response, err := lookup.encodeResponse(getCall(ctx).credential, proofs, block)
+	response, err := lookup.encodeResponse(proven)
 	return response, s.convertError(ctx, err)
 }

@@ -33,6 +33,7 @@ var routes = map[string]route{
 	nerovav1connect.LedgerServiceGetHeartbeatProcedure:     {scopes: credentials.ScopeRead, isSettlement: true},
 	nerovav1connect.LedgerServiceStreamBlocksProcedure:     {scopes: credentials.ScopeRead},
 	nerovav1connect.LedgerServiceGetAssetsProcedure:        {scopes: credentials.ScopeRead, isPage: true},
+	nerovav1connect.LedgerServiceGetBalancesProcedure:      {scopes: credentials.ScopeRead, isPage: true},
 	nerovav1connect.LedgerServiceGetKeyStatusesProcedure:   {scopes: credentials.ScopeRead, isPage: true},
 	nerovav1connect.LedgerServiceGetGenesisProcedure:       {scopes: credentials.AllScopes},
 	nerovav1connect.LedgerServiceGetTransitionsProcedure:   {scopes: credentials.AllScopes, isPage: true},

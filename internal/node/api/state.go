@@ -38,6 +38,30 @@ func (s *service) proveKey(ctx context.Context, key protocol.Hash, minHeight uin
 	}, s.convertError(ctx, err)
 }
 
+// maxProofsSize holds 200 ordinary proofs. That of an absent key is larger if it ends at a large system entry.
+const maxProofsSize = 1 << 20
+
+// provenValues holds state values, nil if absent, with their encoded proofs under one block.
+type provenValues struct {
+	values, proofs [][]byte
+	block          *protocol.CertifiedHeader
+}
+
+// proveKeys is proveKey for as many of keys as fit maxProofsSize, and at least one.
+func (s *service) proveKeys(ctx context.Context, keys []protocol.Hash, minHeight uint64) (provenValues, error) {
+	ctx, cancel := limitHeightWait(ctx, minHeight)
+	defer cancel()
+	proofs, block, err := s.backend.ProveKeys(ctx, keys, minHeight)
+	proven := provenValues{block: block}
+	for index, size := 0, 0; err == nil && index < len(keys) && size <= maxProofsSize; index++ {
+		var value []byte
+		value, err = proofs[index].Verify(block.Header.StateRoot, keys[index])
+		proven.values, proven.proofs = append(proven.values, value), append(proven.proofs, getCall(ctx).encodeProof(proofs[index], keys[index]))
+		size += len(proven.proofs[index])
+	}
+	return proven, s.convertError(ctx, err)
+}
+
 // GetBalance implements nerovav1connect.LedgerServiceHandler.
 func (s *service) GetBalance(ctx context.Context, request *nerovav1.GetBalanceRequest) (*nerovav1.GetBalanceResponse, error) {
 	address, err := protocol.ParseAddress(request.GetAddress())
@@ -56,6 +80,40 @@ func (s *service) GetBalance(ctx context.Context, request *nerovav1.GetBalanceRe
 		return nil, s.convertError(ctx, err)
 	}
 	return &nerovav1.GetBalanceResponse{Amount: amount.String(), Height: proven.height, Proof: proven.proof}, nil
+}
+
+const maxBalanceCount = 256
+
+// GetBalances implements nerovav1connect.LedgerServiceHandler.
+func (s *service) GetBalances(ctx context.Context, request *nerovav1.GetBalancesRequest) (*nerovav1.GetBalancesResponse, error) {
+	address, err := protocol.ParseAddress(request.GetAddress())
+	if err != nil {
+		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalMalformed, "%v", err))
+	} else if err := getCall(ctx).checkAccount(address); err != nil {
+		return nil, err
+	}
+	firstID, count := request.GetFirstAssetId(), request.GetAssetCount()
+	if count == 0 || count > maxBalanceCount || firstID > protocol.MaxAssets-count {
+		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalMalformed,
+			"asset_count is %d from asset %d, expected 1 to %d assets below %d", count, firstID, maxBalanceCount, protocol.MaxAssets))
+	}
+	var keyList protocol.KeyList
+	for offset := range count {
+		keyList.AddBalanceKey(&address, protocol.AssetID(firstID+offset))
+	}
+	proven, err := s.proveKeys(ctx, keyList.ComputeKeys(), request.GetMinHeight())
+	if err != nil {
+		return nil, err
+	}
+	response := &nerovav1.GetBalancesResponse{Proofs: proven.proofs, Height: proven.block.Header.Height, CertifiedHeader: codec.Encode(proven.block)}
+	for _, value := range proven.values {
+		amount, err := protocol.DecodeBalance(value)
+		if err != nil {
+			return nil, s.convertError(ctx, err)
+		}
+		response.Amounts = append(response.Amounts, amount.String())
+	}
+	return response, nil
 }
 
 // GetState implements nerovav1connect.LedgerServiceHandler.

@@ -198,6 +198,148 @@ func (x *GetBalanceResponse) GetProof() *StateProof {
 	return nil
 }
 
+type GetBalancesRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Address      string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	FirstAssetId uint32                 `protobuf:"varint,2,opt,name=first_asset_id,json=firstAssetId,proto3" json:"first_asset_id,omitempty"`
+	// From 1 to 256.
+	AssetCount uint32 `protobuf:"varint,3,opt,name=asset_count,json=assetCount,proto3" json:"asset_count,omitempty"`
+	// As in GetBalanceRequest.
+	MinHeight     uint64 `protobuf:"varint,4,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBalancesRequest) Reset() {
+	*x = GetBalancesRequest{}
+	mi := &file_nerova_v1_chain_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBalancesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBalancesRequest) ProtoMessage() {}
+
+func (x *GetBalancesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_chain_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBalancesRequest.ProtoReflect.Descriptor instead.
+func (*GetBalancesRequest) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetBalancesRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *GetBalancesRequest) GetFirstAssetId() uint32 {
+	if x != nil {
+		return x.FirstAssetId
+	}
+	return 0
+}
+
+func (x *GetBalancesRequest) GetAssetCount() uint32 {
+	if x != nil {
+		return x.AssetCount
+	}
+	return 0
+}
+
+func (x *GetBalancesRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+type GetBalancesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each asset from first_asset_id on, as in GetBalanceResponse. The list
+	// ends early, after at least one asset, once the proofs exceed 1 MiB.
+	Amounts []string `protobuf:"bytes,1,rep,name=amounts,proto3" json:"amounts,omitempty"`
+	// The trie Proof of each amount under the header's state root.
+	Proofs [][]byte `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Height uint64   `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// A CertifiedHeader.
+	CertifiedHeader []byte `protobuf:"bytes,4,opt,name=certified_header,json=certifiedHeader,proto3" json:"certified_header,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GetBalancesResponse) Reset() {
+	*x = GetBalancesResponse{}
+	mi := &file_nerova_v1_chain_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBalancesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBalancesResponse) ProtoMessage() {}
+
+func (x *GetBalancesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_chain_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBalancesResponse.ProtoReflect.Descriptor instead.
+func (*GetBalancesResponse) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetBalancesResponse) GetAmounts() []string {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
+func (x *GetBalancesResponse) GetProofs() [][]byte {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
+func (x *GetBalancesResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetBalancesResponse) GetCertifiedHeader() []byte {
+	if x != nil {
+		return x.CertifiedHeader
+	}
+	return nil
+}
+
 type GetStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A state key in hexadecimal.
@@ -210,7 +352,7 @@ type GetStateRequest struct {
 
 func (x *GetStateRequest) Reset() {
 	*x = GetStateRequest{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[3]
+	mi := &file_nerova_v1_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +364,7 @@ func (x *GetStateRequest) String() string {
 func (*GetStateRequest) ProtoMessage() {}
 
 func (x *GetStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[3]
+	mi := &file_nerova_v1_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +377,7 @@ func (x *GetStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateRequest.ProtoReflect.Descriptor instead.
 func (*GetStateRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{3}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetStateRequest) GetKey() string {
@@ -264,7 +406,7 @@ type GetStateResponse struct {
 
 func (x *GetStateResponse) Reset() {
 	*x = GetStateResponse{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[4]
+	mi := &file_nerova_v1_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +418,7 @@ func (x *GetStateResponse) String() string {
 func (*GetStateResponse) ProtoMessage() {}
 
 func (x *GetStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[4]
+	mi := &file_nerova_v1_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +431,7 @@ func (x *GetStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateResponse.ProtoReflect.Descriptor instead.
 func (*GetStateResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{4}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetStateResponse) GetValue() []byte {
@@ -326,7 +468,7 @@ type GetAssetsRequest struct {
 
 func (x *GetAssetsRequest) Reset() {
 	*x = GetAssetsRequest{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[5]
+	mi := &file_nerova_v1_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +480,7 @@ func (x *GetAssetsRequest) String() string {
 func (*GetAssetsRequest) ProtoMessage() {}
 
 func (x *GetAssetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[5]
+	mi := &file_nerova_v1_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +493,7 @@ func (x *GetAssetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAssetsRequest.ProtoReflect.Descriptor instead.
 func (*GetAssetsRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetAssetsRequest) GetFirstAssetId() uint32 {
@@ -389,7 +531,7 @@ type GetAssetsResponse struct {
 
 func (x *GetAssetsResponse) Reset() {
 	*x = GetAssetsResponse{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[6]
+	mi := &file_nerova_v1_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +543,7 @@ func (x *GetAssetsResponse) String() string {
 func (*GetAssetsResponse) ProtoMessage() {}
 
 func (x *GetAssetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[6]
+	mi := &file_nerova_v1_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +556,7 @@ func (x *GetAssetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAssetsResponse.ProtoReflect.Descriptor instead.
 func (*GetAssetsResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetAssetsResponse) GetAssets() []*Asset {
@@ -451,7 +593,7 @@ type AssetTable struct {
 
 func (x *AssetTable) Reset() {
 	*x = AssetTable{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[7]
+	mi := &file_nerova_v1_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +605,7 @@ func (x *AssetTable) String() string {
 func (*AssetTable) ProtoMessage() {}
 
 func (x *AssetTable) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[7]
+	mi := &file_nerova_v1_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +618,7 @@ func (x *AssetTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetTable.ProtoReflect.Descriptor instead.
 func (*AssetTable) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AssetTable) GetAssets() []byte {
@@ -507,7 +649,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[8]
+	mi := &file_nerova_v1_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +661,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[8]
+	mi := &file_nerova_v1_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +674,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{8}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Asset) GetAssetId() uint32 {
@@ -586,7 +728,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[9]
+	mi := &file_nerova_v1_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +740,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[9]
+	mi := &file_nerova_v1_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +753,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{9}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -664,7 +806,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[10]
+	mi := &file_nerova_v1_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +818,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[10]
+	mi := &file_nerova_v1_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +831,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{10}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamBlocksResponse) GetHeight() uint64 {
@@ -763,7 +905,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[11]
+	mi := &file_nerova_v1_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +917,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[11]
+	mi := &file_nerova_v1_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +930,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{11}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{13}
 }
 
 type GetGenesisResponse struct {
@@ -802,7 +944,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[12]
+	mi := &file_nerova_v1_chain_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +956,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[12]
+	mi := &file_nerova_v1_chain_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +969,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{12}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetGenesisResponse) GetGenesisHash() string {
@@ -853,7 +995,7 @@ type GetTransitionsRequest struct {
 
 func (x *GetTransitionsRequest) Reset() {
 	*x = GetTransitionsRequest{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[13]
+	mi := &file_nerova_v1_chain_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +1007,7 @@ func (x *GetTransitionsRequest) String() string {
 func (*GetTransitionsRequest) ProtoMessage() {}
 
 func (x *GetTransitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[13]
+	mi := &file_nerova_v1_chain_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1020,7 @@ func (x *GetTransitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionsRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionsRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{13}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetTransitionsRequest) GetAfterHeight() uint64 {
@@ -899,7 +1041,7 @@ type GetTransitionsResponse struct {
 
 func (x *GetTransitionsResponse) Reset() {
 	*x = GetTransitionsResponse{}
-	mi := &file_nerova_v1_chain_proto_msgTypes[14]
+	mi := &file_nerova_v1_chain_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1053,7 @@ func (x *GetTransitionsResponse) String() string {
 func (*GetTransitionsResponse) ProtoMessage() {}
 
 func (x *GetTransitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_chain_proto_msgTypes[14]
+	mi := &file_nerova_v1_chain_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1066,7 @@ func (x *GetTransitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionsResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionsResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{14}
+	return file_nerova_v1_chain_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetTransitionsResponse) GetCheckpoints() [][]byte {
@@ -958,7 +1100,19 @@ const file_nerova_v1_chain_proto_rawDesc = "" +
 	"\x12GetBalanceResponse\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\tR\x06amount\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12+\n" +
-	"\x05proof\x18\x03 \x01(\v2\x15.nerova.v1.StateProofR\x05proof\"B\n" +
+	"\x05proof\x18\x03 \x01(\v2\x15.nerova.v1.StateProofR\x05proof\"\x94\x01\n" +
+	"\x12GetBalancesRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12$\n" +
+	"\x0efirst_asset_id\x18\x02 \x01(\rR\ffirstAssetId\x12\x1f\n" +
+	"\vasset_count\x18\x03 \x01(\rR\n" +
+	"assetCount\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x04 \x01(\x04R\tminHeight\"\x8a\x01\n" +
+	"\x13GetBalancesResponse\x12\x18\n" +
+	"\aamounts\x18\x01 \x03(\tR\aamounts\x12\x16\n" +
+	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12)\n" +
+	"\x10certified_header\x18\x04 \x01(\fR\x0fcertifiedHeader\"B\n" +
 	"\x0fGetStateRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -1027,36 +1181,38 @@ func file_nerova_v1_chain_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_chain_proto_rawDescData
 }
 
-var file_nerova_v1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_nerova_v1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_nerova_v1_chain_proto_goTypes = []any{
 	(*StateProof)(nil),             // 0: nerova.v1.StateProof
 	(*GetBalanceRequest)(nil),      // 1: nerova.v1.GetBalanceRequest
 	(*GetBalanceResponse)(nil),     // 2: nerova.v1.GetBalanceResponse
-	(*GetStateRequest)(nil),        // 3: nerova.v1.GetStateRequest
-	(*GetStateResponse)(nil),       // 4: nerova.v1.GetStateResponse
-	(*GetAssetsRequest)(nil),       // 5: nerova.v1.GetAssetsRequest
-	(*GetAssetsResponse)(nil),      // 6: nerova.v1.GetAssetsResponse
-	(*AssetTable)(nil),             // 7: nerova.v1.AssetTable
-	(*Asset)(nil),                  // 8: nerova.v1.Asset
-	(*StreamBlocksRequest)(nil),    // 9: nerova.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),   // 10: nerova.v1.StreamBlocksResponse
-	(*GetGenesisRequest)(nil),      // 11: nerova.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),     // 12: nerova.v1.GetGenesisResponse
-	(*GetTransitionsRequest)(nil),  // 13: nerova.v1.GetTransitionsRequest
-	(*GetTransitionsResponse)(nil), // 14: nerova.v1.GetTransitionsResponse
+	(*GetBalancesRequest)(nil),     // 3: nerova.v1.GetBalancesRequest
+	(*GetBalancesResponse)(nil),    // 4: nerova.v1.GetBalancesResponse
+	(*GetStateRequest)(nil),        // 5: nerova.v1.GetStateRequest
+	(*GetStateResponse)(nil),       // 6: nerova.v1.GetStateResponse
+	(*GetAssetsRequest)(nil),       // 7: nerova.v1.GetAssetsRequest
+	(*GetAssetsResponse)(nil),      // 8: nerova.v1.GetAssetsResponse
+	(*AssetTable)(nil),             // 9: nerova.v1.AssetTable
+	(*Asset)(nil),                  // 10: nerova.v1.Asset
+	(*StreamBlocksRequest)(nil),    // 11: nerova.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),   // 12: nerova.v1.StreamBlocksResponse
+	(*GetGenesisRequest)(nil),      // 13: nerova.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),     // 14: nerova.v1.GetGenesisResponse
+	(*GetTransitionsRequest)(nil),  // 15: nerova.v1.GetTransitionsRequest
+	(*GetTransitionsResponse)(nil), // 16: nerova.v1.GetTransitionsResponse
 }
 var file_nerova_v1_chain_proto_depIdxs = []int32{
-	0, // 0: nerova.v1.GetBalanceResponse.proof:type_name -> nerova.v1.StateProof
-	0, // 1: nerova.v1.GetStateResponse.proof:type_name -> nerova.v1.StateProof
-	8, // 2: nerova.v1.GetAssetsResponse.assets:type_name -> nerova.v1.Asset
-	0, // 3: nerova.v1.GetAssetsResponse.end_proof:type_name -> nerova.v1.StateProof
-	7, // 4: nerova.v1.GetAssetsResponse.table:type_name -> nerova.v1.AssetTable
-	0, // 5: nerova.v1.Asset.proof:type_name -> nerova.v1.StateProof
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0,  // 0: nerova.v1.GetBalanceResponse.proof:type_name -> nerova.v1.StateProof
+	0,  // 1: nerova.v1.GetStateResponse.proof:type_name -> nerova.v1.StateProof
+	10, // 2: nerova.v1.GetAssetsResponse.assets:type_name -> nerova.v1.Asset
+	0,  // 3: nerova.v1.GetAssetsResponse.end_proof:type_name -> nerova.v1.StateProof
+	9,  // 4: nerova.v1.GetAssetsResponse.table:type_name -> nerova.v1.AssetTable
+	0,  // 5: nerova.v1.Asset.proof:type_name -> nerova.v1.StateProof
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_chain_proto_init() }
@@ -1070,7 +1226,7 @@ func file_nerova_v1_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_chain_proto_rawDesc), len(file_nerova_v1_chain_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

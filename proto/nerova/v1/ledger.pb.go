@@ -24,7 +24,8 @@ var File_nerova_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x15nerova/v1/chain.proto\x1a\x1bnerova/v1/idempotency.proto\x1a\x19nerova/v1/statement.proto\x1a\x16nerova/v1/status.proto\x1a\x1anerova/v1/submission.proto2\xe5\t\n" +
+	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x15nerova/v1/chain.proto\x1a\x1bnerova/v1/idempotency.proto\x1a\x19nerova/v1/statement.proto\x1a\x16nerova/v1/status.proto\x1a\x1anerova/v1/submission.proto2\xb8\n" +
+	"\n" +
 	"\rLedgerService\x12B\n" +
 	"\x06Submit\x12\x18.nerova.v1.SubmitRequest\x1a\x19.nerova.v1.SubmitResponse\"\x03\x90\x02\x02\x12Q\n" +
 	"\vSubmitBatch\x12\x1d.nerova.v1.SubmitBatchRequest\x1a\x1e.nerova.v1.SubmitBatchResponse\"\x03\x90\x02\x02\x12A\n" +
@@ -32,7 +33,8 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\x0fWaitForReceipts\x12!.nerova.v1.WaitForReceiptsRequest\x1a\".nerova.v1.WaitForReceiptsResponse\"\x03\x90\x02\x01\x12T\n" +
 	"\fGetHeartbeat\x12\x1e.nerova.v1.GetHeartbeatRequest\x1a\x1f.nerova.v1.GetHeartbeatResponse\"\x03\x90\x02\x01\x12N\n" +
 	"\n" +
-	"GetBalance\x12\x1c.nerova.v1.GetBalanceRequest\x1a\x1d.nerova.v1.GetBalanceResponse\"\x03\x90\x02\x01\x12K\n" +
+	"GetBalance\x12\x1c.nerova.v1.GetBalanceRequest\x1a\x1d.nerova.v1.GetBalanceResponse\"\x03\x90\x02\x01\x12Q\n" +
+	"\vGetBalances\x12\x1d.nerova.v1.GetBalancesRequest\x1a\x1e.nerova.v1.GetBalancesResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\tGetAssets\x12\x1b.nerova.v1.GetAssetsRequest\x1a\x1c.nerova.v1.GetAssetsResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\bGetState\x12\x1a.nerova.v1.GetStateRequest\x1a\x1b.nerova.v1.GetStateResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\x0eGetKeyStatuses\x12 .nerova.v1.GetKeyStatusesRequest\x1a!.nerova.v1.GetKeyStatusesResponse\"\x03\x90\x02\x01\x12Q\n" +
@@ -51,30 +53,32 @@ var file_nerova_v1_ledger_proto_goTypes = []any{
 	(*WaitForReceiptsRequest)(nil),   // 3: nerova.v1.WaitForReceiptsRequest
 	(*GetHeartbeatRequest)(nil),      // 4: nerova.v1.GetHeartbeatRequest
 	(*GetBalanceRequest)(nil),        // 5: nerova.v1.GetBalanceRequest
-	(*GetAssetsRequest)(nil),         // 6: nerova.v1.GetAssetsRequest
-	(*GetStateRequest)(nil),          // 7: nerova.v1.GetStateRequest
-	(*GetKeyStatusesRequest)(nil),    // 8: nerova.v1.GetKeyStatusesRequest
-	(*StreamBlocksRequest)(nil),      // 9: nerova.v1.StreamBlocksRequest
-	(*GetStatementRequest)(nil),      // 10: nerova.v1.GetStatementRequest
-	(*GetGenesisRequest)(nil),        // 11: nerova.v1.GetGenesisRequest
-	(*GetTransitionsRequest)(nil),    // 12: nerova.v1.GetTransitionsRequest
-	(*GetStatusRequest)(nil),         // 13: nerova.v1.GetStatusRequest
-	(*GetUpgradeStatusRequest)(nil),  // 14: nerova.v1.GetUpgradeStatusRequest
-	(*SubmitResponse)(nil),           // 15: nerova.v1.SubmitResponse
-	(*SubmitBatchResponse)(nil),      // 16: nerova.v1.SubmitBatchResponse
-	(*SettleResponse)(nil),           // 17: nerova.v1.SettleResponse
-	(*WaitForReceiptsResponse)(nil),  // 18: nerova.v1.WaitForReceiptsResponse
-	(*GetHeartbeatResponse)(nil),     // 19: nerova.v1.GetHeartbeatResponse
-	(*GetBalanceResponse)(nil),       // 20: nerova.v1.GetBalanceResponse
-	(*GetAssetsResponse)(nil),        // 21: nerova.v1.GetAssetsResponse
-	(*GetStateResponse)(nil),         // 22: nerova.v1.GetStateResponse
-	(*GetKeyStatusesResponse)(nil),   // 23: nerova.v1.GetKeyStatusesResponse
-	(*StreamBlocksResponse)(nil),     // 24: nerova.v1.StreamBlocksResponse
-	(*GetStatementResponse)(nil),     // 25: nerova.v1.GetStatementResponse
-	(*GetGenesisResponse)(nil),       // 26: nerova.v1.GetGenesisResponse
-	(*GetTransitionsResponse)(nil),   // 27: nerova.v1.GetTransitionsResponse
-	(*GetStatusResponse)(nil),        // 28: nerova.v1.GetStatusResponse
-	(*GetUpgradeStatusResponse)(nil), // 29: nerova.v1.GetUpgradeStatusResponse
+	(*GetBalancesRequest)(nil),       // 6: nerova.v1.GetBalancesRequest
+	(*GetAssetsRequest)(nil),         // 7: nerova.v1.GetAssetsRequest
+	(*GetStateRequest)(nil),          // 8: nerova.v1.GetStateRequest
+	(*GetKeyStatusesRequest)(nil),    // 9: nerova.v1.GetKeyStatusesRequest
+	(*StreamBlocksRequest)(nil),      // 10: nerova.v1.StreamBlocksRequest
+	(*GetStatementRequest)(nil),      // 11: nerova.v1.GetStatementRequest
+	(*GetGenesisRequest)(nil),        // 12: nerova.v1.GetGenesisRequest
+	(*GetTransitionsRequest)(nil),    // 13: nerova.v1.GetTransitionsRequest
+	(*GetStatusRequest)(nil),         // 14: nerova.v1.GetStatusRequest
+	(*GetUpgradeStatusRequest)(nil),  // 15: nerova.v1.GetUpgradeStatusRequest
+	(*SubmitResponse)(nil),           // 16: nerova.v1.SubmitResponse
+	(*SubmitBatchResponse)(nil),      // 17: nerova.v1.SubmitBatchResponse
+	(*SettleResponse)(nil),           // 18: nerova.v1.SettleResponse
+	(*WaitForReceiptsResponse)(nil),  // 19: nerova.v1.WaitForReceiptsResponse
+	(*GetHeartbeatResponse)(nil),     // 20: nerova.v1.GetHeartbeatResponse
+	(*GetBalanceResponse)(nil),       // 21: nerova.v1.GetBalanceResponse
+	(*GetBalancesResponse)(nil),      // 22: nerova.v1.GetBalancesResponse
+	(*GetAssetsResponse)(nil),        // 23: nerova.v1.GetAssetsResponse
+	(*GetStateResponse)(nil),         // 24: nerova.v1.GetStateResponse
+	(*GetKeyStatusesResponse)(nil),   // 25: nerova.v1.GetKeyStatusesResponse
+	(*StreamBlocksResponse)(nil),     // 26: nerova.v1.StreamBlocksResponse
+	(*GetStatementResponse)(nil),     // 27: nerova.v1.GetStatementResponse
+	(*GetGenesisResponse)(nil),       // 28: nerova.v1.GetGenesisResponse
+	(*GetTransitionsResponse)(nil),   // 29: nerova.v1.GetTransitionsResponse
+	(*GetStatusResponse)(nil),        // 30: nerova.v1.GetStatusResponse
+	(*GetUpgradeStatusResponse)(nil), // 31: nerova.v1.GetUpgradeStatusResponse
 }
 var file_nerova_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: nerova.v1.LedgerService.Submit:input_type -> nerova.v1.SubmitRequest
@@ -83,32 +87,34 @@ var file_nerova_v1_ledger_proto_depIdxs = []int32{
 	3,  // 3: nerova.v1.LedgerService.WaitForReceipts:input_type -> nerova.v1.WaitForReceiptsRequest
 	4,  // 4: nerova.v1.LedgerService.GetHeartbeat:input_type -> nerova.v1.GetHeartbeatRequest
 	5,  // 5: nerova.v1.LedgerService.GetBalance:input_type -> nerova.v1.GetBalanceRequest
-	6,  // 6: nerova.v1.LedgerService.GetAssets:input_type -> nerova.v1.GetAssetsRequest
-	7,  // 7: nerova.v1.LedgerService.GetState:input_type -> nerova.v1.GetStateRequest
-	8,  // 8: nerova.v1.LedgerService.GetKeyStatuses:input_type -> nerova.v1.GetKeyStatusesRequest
-	9,  // 9: nerova.v1.LedgerService.StreamBlocks:input_type -> nerova.v1.StreamBlocksRequest
-	10, // 10: nerova.v1.LedgerService.GetStatement:input_type -> nerova.v1.GetStatementRequest
-	11, // 11: nerova.v1.LedgerService.GetGenesis:input_type -> nerova.v1.GetGenesisRequest
-	12, // 12: nerova.v1.LedgerService.GetTransitions:input_type -> nerova.v1.GetTransitionsRequest
-	13, // 13: nerova.v1.LedgerService.GetStatus:input_type -> nerova.v1.GetStatusRequest
-	14, // 14: nerova.v1.LedgerService.GetUpgradeStatus:input_type -> nerova.v1.GetUpgradeStatusRequest
-	15, // 15: nerova.v1.LedgerService.Submit:output_type -> nerova.v1.SubmitResponse
-	16, // 16: nerova.v1.LedgerService.SubmitBatch:output_type -> nerova.v1.SubmitBatchResponse
-	17, // 17: nerova.v1.LedgerService.Settle:output_type -> nerova.v1.SettleResponse
-	18, // 18: nerova.v1.LedgerService.WaitForReceipts:output_type -> nerova.v1.WaitForReceiptsResponse
-	19, // 19: nerova.v1.LedgerService.GetHeartbeat:output_type -> nerova.v1.GetHeartbeatResponse
-	20, // 20: nerova.v1.LedgerService.GetBalance:output_type -> nerova.v1.GetBalanceResponse
-	21, // 21: nerova.v1.LedgerService.GetAssets:output_type -> nerova.v1.GetAssetsResponse
-	22, // 22: nerova.v1.LedgerService.GetState:output_type -> nerova.v1.GetStateResponse
-	23, // 23: nerova.v1.LedgerService.GetKeyStatuses:output_type -> nerova.v1.GetKeyStatusesResponse
-	24, // 24: nerova.v1.LedgerService.StreamBlocks:output_type -> nerova.v1.StreamBlocksResponse
-	25, // 25: nerova.v1.LedgerService.GetStatement:output_type -> nerova.v1.GetStatementResponse
-	26, // 26: nerova.v1.LedgerService.GetGenesis:output_type -> nerova.v1.GetGenesisResponse
-	27, // 27: nerova.v1.LedgerService.GetTransitions:output_type -> nerova.v1.GetTransitionsResponse
-	28, // 28: nerova.v1.LedgerService.GetStatus:output_type -> nerova.v1.GetStatusResponse
-	29, // 29: nerova.v1.LedgerService.GetUpgradeStatus:output_type -> nerova.v1.GetUpgradeStatusResponse
-	15, // [15:30] is the sub-list for method output_type
-	0,  // [0:15] is the sub-list for method input_type
+	6,  // 6: nerova.v1.LedgerService.GetBalances:input_type -> nerova.v1.GetBalancesRequest
+	7,  // 7: nerova.v1.LedgerService.GetAssets:input_type -> nerova.v1.GetAssetsRequest
+	8,  // 8: nerova.v1.LedgerService.GetState:input_type -> nerova.v1.GetStateRequest
+	9,  // 9: nerova.v1.LedgerService.GetKeyStatuses:input_type -> nerova.v1.GetKeyStatusesRequest
+	10, // 10: nerova.v1.LedgerService.StreamBlocks:input_type -> nerova.v1.StreamBlocksRequest
+	11, // 11: nerova.v1.LedgerService.GetStatement:input_type -> nerova.v1.GetStatementRequest
+	12, // 12: nerova.v1.LedgerService.GetGenesis:input_type -> nerova.v1.GetGenesisRequest
+	13, // 13: nerova.v1.LedgerService.GetTransitions:input_type -> nerova.v1.GetTransitionsRequest
+	14, // 14: nerova.v1.LedgerService.GetStatus:input_type -> nerova.v1.GetStatusRequest
+	15, // 15: nerova.v1.LedgerService.GetUpgradeStatus:input_type -> nerova.v1.GetUpgradeStatusRequest
+	16, // 16: nerova.v1.LedgerService.Submit:output_type -> nerova.v1.SubmitResponse
+	17, // 17: nerova.v1.LedgerService.SubmitBatch:output_type -> nerova.v1.SubmitBatchResponse
+	18, // 18: nerova.v1.LedgerService.Settle:output_type -> nerova.v1.SettleResponse
+	19, // 19: nerova.v1.LedgerService.WaitForReceipts:output_type -> nerova.v1.WaitForReceiptsResponse
+	20, // 20: nerova.v1.LedgerService.GetHeartbeat:output_type -> nerova.v1.GetHeartbeatResponse
+	21, // 21: nerova.v1.LedgerService.GetBalance:output_type -> nerova.v1.GetBalanceResponse
+	22, // 22: nerova.v1.LedgerService.GetBalances:output_type -> nerova.v1.GetBalancesResponse
+	23, // 23: nerova.v1.LedgerService.GetAssets:output_type -> nerova.v1.GetAssetsResponse
+	24, // 24: nerova.v1.LedgerService.GetState:output_type -> nerova.v1.GetStateResponse
+	25, // 25: nerova.v1.LedgerService.GetKeyStatuses:output_type -> nerova.v1.GetKeyStatusesResponse
+	26, // 26: nerova.v1.LedgerService.StreamBlocks:output_type -> nerova.v1.StreamBlocksResponse
+	27, // 27: nerova.v1.LedgerService.GetStatement:output_type -> nerova.v1.GetStatementResponse
+	28, // 28: nerova.v1.LedgerService.GetGenesis:output_type -> nerova.v1.GetGenesisResponse
+	29, // 29: nerova.v1.LedgerService.GetTransitions:output_type -> nerova.v1.GetTransitionsResponse
+	30, // 30: nerova.v1.LedgerService.GetStatus:output_type -> nerova.v1.GetStatusResponse
+	31, // 31: nerova.v1.LedgerService.GetUpgradeStatus:output_type -> nerova.v1.GetUpgradeStatusResponse
+	16, // [16:32] is the sub-list for method output_type
+	0,  // [0:16] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

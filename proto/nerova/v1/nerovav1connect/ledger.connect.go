@@ -49,6 +49,9 @@ const (
 	// LedgerServiceGetBalanceProcedure is the fully-qualified name of the LedgerService's GetBalance
 	// RPC.
 	LedgerServiceGetBalanceProcedure = "/nerova.v1.LedgerService/GetBalance"
+	// LedgerServiceGetBalancesProcedure is the fully-qualified name of the LedgerService's GetBalances
+	// RPC.
+	LedgerServiceGetBalancesProcedure = "/nerova.v1.LedgerService/GetBalances"
 	// LedgerServiceGetAssetsProcedure is the fully-qualified name of the LedgerService's GetAssets RPC.
 	LedgerServiceGetAssetsProcedure = "/nerova.v1.LedgerService/GetAssets"
 	// LedgerServiceGetStateProcedure is the fully-qualified name of the LedgerService's GetState RPC.
@@ -89,6 +92,8 @@ type LedgerServiceClient interface {
 	GetHeartbeat(context.Context, *v1.GetHeartbeatRequest) (*v1.GetHeartbeatResponse, error)
 	// GetBalance returns a balance with its proof.
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
+	// GetBalances returns an account's balances of consecutive assets with their proofs.
+	GetBalances(context.Context, *v1.GetBalancesRequest) (*v1.GetBalancesResponse, error)
 	// GetAssets returns the assets with their proof.
 	GetAssets(context.Context, *v1.GetAssetsRequest) (*v1.GetAssetsResponse, error)
 	// GetState returns any state value, such as the validator set or a proposal, with its proof.
@@ -158,6 +163,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetBalanceProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetBalance")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getBalances: connect.NewClient[v1.GetBalancesRequest, v1.GetBalancesResponse](
+			httpClient,
+			baseURL+LedgerServiceGetBalancesProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetBalances")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -234,6 +246,7 @@ type ledgerServiceClient struct {
 	waitForReceipts  *connect.Client[v1.WaitForReceiptsRequest, v1.WaitForReceiptsResponse]
 	getHeartbeat     *connect.Client[v1.GetHeartbeatRequest, v1.GetHeartbeatResponse]
 	getBalance       *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
+	getBalances      *connect.Client[v1.GetBalancesRequest, v1.GetBalancesResponse]
 	getAssets        *connect.Client[v1.GetAssetsRequest, v1.GetAssetsResponse]
 	getState         *connect.Client[v1.GetStateRequest, v1.GetStateResponse]
 	getKeyStatuses   *connect.Client[v1.GetKeyStatusesRequest, v1.GetKeyStatusesResponse]
@@ -289,6 +302,15 @@ func (c *ledgerServiceClient) GetHeartbeat(ctx context.Context, req *v1.GetHeart
 // GetBalance calls nerova.v1.LedgerService.GetBalance.
 func (c *ledgerServiceClient) GetBalance(ctx context.Context, req *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error) {
 	response, err := c.getBalance.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetBalances calls nerova.v1.LedgerService.GetBalances.
+func (c *ledgerServiceClient) GetBalances(ctx context.Context, req *v1.GetBalancesRequest) (*v1.GetBalancesResponse, error) {
+	response, err := c.getBalances.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -386,6 +408,8 @@ type LedgerServiceHandler interface {
 	GetHeartbeat(context.Context, *v1.GetHeartbeatRequest) (*v1.GetHeartbeatResponse, error)
 	// GetBalance returns a balance with its proof.
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
+	// GetBalances returns an account's balances of consecutive assets with their proofs.
+	GetBalances(context.Context, *v1.GetBalancesRequest) (*v1.GetBalancesResponse, error)
 	// GetAssets returns the assets with their proof.
 	GetAssets(context.Context, *v1.GetAssetsRequest) (*v1.GetAssetsResponse, error)
 	// GetState returns any state value, such as the validator set or a proposal, with its proof.
@@ -451,6 +475,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetBalanceProcedure,
 		svc.GetBalance,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetBalance")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetBalancesHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetBalancesProcedure,
+		svc.GetBalances,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetBalances")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -530,6 +561,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetHeartbeatHandler.ServeHTTP(w, r)
 		case LedgerServiceGetBalanceProcedure:
 			ledgerServiceGetBalanceHandler.ServeHTTP(w, r)
+		case LedgerServiceGetBalancesProcedure:
+			ledgerServiceGetBalancesHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAssetsProcedure:
 			ledgerServiceGetAssetsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStateProcedure:
@@ -579,6 +612,10 @@ func (UnimplementedLedgerServiceHandler) GetHeartbeat(context.Context, *v1.GetHe
 
 func (UnimplementedLedgerServiceHandler) GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.GetBalance is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetBalances(context.Context, *v1.GetBalancesRequest) (*v1.GetBalancesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nerova.v1.LedgerService.GetBalances is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetAssets(context.Context, *v1.GetAssetsRequest) (*v1.GetAssetsResponse, error) {

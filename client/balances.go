@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+// maxBalancesPerCall is the API's limit for GetBalances.
+const maxBalancesPerCall = 256
+
+// GetBalances is GetBalance for count assets from firstAsset on. It makes one call
+// for each 256, so a later balance may belong to a later block.
+func (c *Client) GetBalances(ctx context.Context, address protocol.Address, firstAsset protocol.AssetID, count int, options ...Option) ([]*Balance, error) {
+	var balances []*Balance
+	for len(balances) < count {
+		nextAsset, pageSize := firstAsset+protocol.AssetID(len(balances)), min(count-len(balances), maxBalancesPerCall)
+		err := c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
+			fetched, err := c.fetchBalances(ctx, e, address, nextAsset, pageSize)
+			if isUnimplemented(err) {
+				fetched, err = c.fetchEachBalance(ctx, address, nextAsset, pageSize, options)
+			}
+			balances = append(balances, fetched...)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return balances, nil
+}
+
+// fetchBalances returns 1 to count balances.
+func (c *Client) fetchBalances(ctx context.Context, e *endpoint, address protocol.Address, firstAsset protocol.AssetID, count int) ([]*Balance, error) {
+	request := &nerovav1.GetBalancesRequest{Address: address.String(), FirstAssetId: uint32(firstAsset), AssetCount: uint32(count), MinHeight: c.GetVerifiedHeight()}
+	response, err := callWithTimeout(ctx, &c.config, e.service.GetBalances, request)
+	if err != nil {
+		return nil, err
+	}
+	balances := make([]*Balance, len(response.GetProofs()))
+	if len(balances) == 0 || len(balances) > count {
+		return nil, fmt.Errorf("response has %d proofs, expected 1 to %d", len(balances), count)
+	}
+	block, err := c.verifier.verifyStateHeader(ctx, e, response.GetCertifiedHeader(), request.GetMinHeight())
+	if err != nil {
+		return nil, err
+	}
+	for index, proof := range response.GetProofs() {
+		value, err := c.verifier.verifyStateProof(proof, block, protocol.ComputeBalanceKey(address, firstAsset+protocol.AssetID(index)))
+		if err == nil {
+			balances[index], err = decodeBalance(value, block)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("verify the balance of asset %d: %w", int(firstAsset)+index, err)
+		}
+	}
+	return balances, nil
+}
+
+// fetchEachBalance replaces fetchBalances at a node before release 5.
+func (c *Client) fetchEachBalance(ctx context.Context, address protocol.Address, firstAsset protocol.AssetID, count int, options []Option) (balances []*Balance, err error) {
+	balances = make([]*Balance, count)
+	for index := range balances {
+		if balances[index], err = c.GetBalance(ctx, address, firstAsset+protocol.AssetID(index), options...); err != nil {
+			return nil, err
+		}
+	}
+	return balances, nil
+}
+
+func decodeBalance(value []byte, block *protocol.CertifiedHeader) (*Balance, error) {
+	amount, err := protocol.DecodeBalance(value)
+	if err != nil {
+		return nil, err
+	}
+	return &Balance{Amount: amount, Exists: value != nil, IsFrozen: protocol.IsBalanceFrozen(value), Block: block}, nil
+}
