@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var sizeClasses = []int{200, 150_000, 600_000, MaxSegmentSize}
+var sizeClasses = []int{1, 80 << 10, 320 << 10, 1 << 20, MaxSegmentSize}
 
 func listIndexes(count int) []uint16 {
 	indexes := make([]uint16, count)
