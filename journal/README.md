@@ -73,6 +73,9 @@ One entry for each design decision: the problem, the options with their numbers,
 - [transaction-index](transaction-index.md): exact replay protection in 20 bytes for each ID.
 - [signing-record](signing-record.md): one sync for each vote, distinguishing torn writes from damage.
 - [statement-index](statement-index.md): indexing positions instead of receipts.
+- [reconciliation](reconciliation.md): stored balance proofs detect an omitted entry.
+- [external-signers](external-signers.md): one child process signs for a whole command.
+- [limited-tokens](limited-tokens.md): privacy costs a participant its state proofs.
 - [statement-coverage](statement-coverage.md): one immutable table per range of heights, so that no statement crosses a gap.
 
 ## Clients and operators

@@ -18,9 +18,10 @@ func TestAccountsManual(t *testing.T) {
 	t.Parallel()
 	p := startPayer(t, latestRelease)
 	tokenScript, _ := p.prepareTokenKey()
-	output := p.requireExitCode(0, "set -a; OTHER_HOME="+devnet.GetHomeDirectory(p.network.Directory, 1)+"\n"+
+	output := p.requireExitCode(0, "set -a; FAULTY_NODE="+p.startOmittingNode("INV-20")+" OTHER_HOME="+devnet.GetHomeDirectory(p.network.Directory, 1)+"\n"+
 		tokenScript+extractShellBlocks(t, "accounts.md")+"export -p > variables.sh")
 	require.Regexp(t, `Signers: +2 of 3`, output)
+	require.Regexp(t, `(?s)statement is incomplete.*Opening balance: +1000\.00.*Closing balance: +970\.00`, output)
 	loadKey := func(name string) *protocol.PrivateKey {
 		key, err := keyfile.Load(p.getPath(name + ".key"))
 		require.NoError(t, err)

@@ -25,8 +25,8 @@ func TestApprovedBurnOfAFrozenBalanceSucceedsOnce(t *testing.T) {
 		s.submitTransaction(proposal)
 		s.scheduleAfter(5*time.Second, func() { s.approveWhenOpen(proposal.ID()) })
 		// These race with the approvals, and with the freezes and pauses of the workload.
-		for delay := range time.Duration(15) {
-			s.scheduleAfter(delay*time.Second, func() {
+		for delay := time.Duration(0); delay < 15*time.Second; delay += time.Second {
+			s.scheduleAfter(delay, func() {
 				submitAsIssuer(account.Pause{Asset: restrictedAsset})
 				submitAsIssuer(account.Freeze{Holder: burn.Holder, Asset: restrictedAsset, IsFrozen: true})
 				submitAsIssuer(burn)
