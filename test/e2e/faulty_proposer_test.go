@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
 func TestFaultyProposerLosesItsTurns(t *testing.T) {
@@ -16,6 +18,8 @@ func TestFaultyProposerLosesItsTurns(t *testing.T) {
 			t.Parallel()
 			plan := newByzantineScenario(4, latestRelease, map[int]string{faultyIndex: fault})
 			run := startCheckedRun(t, plan, writeTrace(t, newWorkload(plan.Validators, waitTimeout.Milliseconds(), 200)))
+			status := run.waitForStatus(0, func(status *nerovav1.GetStatusResponse) bool { return len(status.GetSuspensions()) > 0 })
+			require.Equal(t, run.getStatus(faultyIndex).GetPublicKey(), status.GetSuspensions()[0].GetPublicKey())
 			run.waitForBlocks(2*quietHeightCount + 10)
 			run.requirePromises()
 

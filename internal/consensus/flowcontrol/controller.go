@@ -27,6 +27,8 @@ type Commit struct {
 type Controller struct {
 	current   *peers.View
 	estimator capacityEstimator
+	// roundLimit bounds the block of a later round, and is zero in round 0.
+	roundLimit int
 	// ownUnits and totalUnits are decaying sums of this node's and of all committed transactions.
 	ownUnits, totalUnits int
 	// backlogLevel rises with each full block that leaves this node's transactions behind, and falls with any other.
@@ -37,7 +39,13 @@ type Controller struct {
 func NewController() *Controller { return &Controller{estimator: newCapacityEstimator()} }
 
 // BeginHeight sets the validators that share the next block.
-func (c *Controller) BeginHeight(current *peers.View) { c.current = current }
+func (c *Controller) BeginHeight(current *peers.View) { c.current, c.roundLimit = current, 0 }
+
+// EnterRound takes the time from the cutoff of a later round until it must have committed.
+func (c *Controller) EnterRound(timeLeft time.Duration) {
+	workTime := min(timeLeft, time.Minute) - laterRoundDelay
+	c.roundLimit = max(initialCapacity/5, int(initialCapacity*workTime/unstreamedWorkTime))
+}
 
 // HandleFailedRound takes a round that timed out although its proposer and a
 // quorum were online, and the units of its block.

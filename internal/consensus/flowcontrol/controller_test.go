@@ -2,6 +2,7 @@ package flowcontrol
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,5 +47,16 @@ func TestUnitsCoverBytesAndSignatures(t *testing.T) {
 		transaction, err := body.AttachSignatures(make([]protocol.Signature, testCase.signerCount)...)
 		require.NoError(t, err)
 		require.Equal(t, testCase.expectedUnits, CountUnits(transaction))
+	}
+}
+
+func TestShortenedRoundLowersTheBlockLimitUntilTheNextHeight(t *testing.T) {
+	c := NewController()
+	full := c.GetBlockLimit()
+	for timeLeft, expected := range map[time.Duration]int{time.Hour: full, 1150 * time.Millisecond: full / 2, 0: full / 5} {
+		c.EnterRound(timeLeft)
+		require.InDelta(t, expected, c.GetBlockLimit(), 1, timeLeft)
+		c.BeginHeight(nil)
+		require.Equal(t, full, c.GetBlockLimit())
 	}
 }

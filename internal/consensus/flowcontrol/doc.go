@@ -23,7 +23,8 @@
 // equal part. A node is backlogged while full blocks leave its transactions behind.
 //
 //	Limit      Value                             Purpose
-//	block      the capacity                      The block is decided in time.
+//	block      the capacity; in round 1, what    The block is decided in time.
+//	           fits before its deadline
 //	stream     half of the block limit 1 s       Capacity remains for the senders
 //	           before the cutoff, then rising    that come later.
 //	cutoff     a third of the block limit        Little work follows the cutoff.

@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"nerova.example/ledger/internal/ledger/election"
+
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/ledger/rules"
@@ -137,4 +139,12 @@ func TestBlockedEventLoopIsReportedAndGetsOneQuery(t *testing.T) {
 		require.EqualValues(t, 1, source.queryCount.Load())
 		time.Sleep(source.delay)
 	})
+}
+
+func TestMetricsShowSuspendedProposers(t *testing.T) {
+	source := newFakeSource(t)
+	source.system.Proposers = &election.Record{Suspensions: []election.Suspension{{Proposer: source.status.PublicKey, EndHeight: 1 << 20}}}
+	actual := sendRequest(newMux(source), "/metrics").Body.String()
+	require.Contains(t, actual, "\nnerova_suspended_proposers 1\n")
+	require.Contains(t, actual, "\nnerova_is_suspended 1\n")
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,14 +12,17 @@ import (
 )
 
 func TestDelayedValidatorStopsAnsweringAndRecovers(t *testing.T) {
-	for _, clockStep := range []time.Duration{0, -time.Hour, time.Hour} {
-		t.Run(clockStep.String(), func(t *testing.T) {
+	for _, test := range []struct {
+		release   int
+		clockStep time.Duration
+	}{{2, 0}, {2, -time.Hour}, {2, time.Hour}, {release.Number, 0}} {
+		t.Run(fmt.Sprintf("release_%d_clock_step_%s", test.release, test.clockStep), func(t *testing.T) {
 			const startAt, duration = 35 * time.Second, 40 * time.Second
-			s := newScenario(t, 4, func(p *plan) { p.faultsEndAt = 100 * time.Second })
+			s := newScenario(t, 4, func(p *plan) { p.targetVersion, p.faultsEndAt = test.release, 100*time.Second })
 			delayed := s.hosts[0]
 			s.scheduleAt(startAt-5*time.Second, func() {
 				stepClock(s, delayed, s.plan.faultsEndAt-startAt)
-				delayed.clockStep = clockStep
+				delayed.clockStep = test.clockStep
 			})
 			s.scheduleAt(startAt, func() { growInboundDelay(s, delayed, duration) })
 			var actual []bool

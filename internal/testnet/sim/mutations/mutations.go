@@ -5,11 +5,12 @@ type mutation struct{ name, path, original, replacement string }
 
 // scenarioByMutation names the test that must fail, for the mutations that need more load than a random schedule has.
 var scenarioByMutation = map[string]string{
-	"any_failure_lowers_capacity": "TestFaultyProposersDoNotShrinkTheBlocksOfOthers",
-	"first_sender_fills_block":    "TestFloodOfOneForwarderDelaysNoOther",
-	"copy_displaces_original":     "TestWronglySignedCopiesDelayNoOriginal",
-	"suspensions_ignored":         "TestFaultyProposersAreSuspended",
-	"minority_suspends_proposer":  "TestFaultyValidatorsSuspendNoCorrectOne",
+	"acknowledgement_not_required": "TestDelayedValidatorStopsAnsweringAndRecovers",
+	"any_failure_lowers_capacity":  "TestFaultyProposersDoNotShrinkTheBlocksOfOthers",
+	"first_sender_fills_block":     "TestFloodOfOneForwarderDelaysNoOther",
+	"copy_displaces_original":      "TestWronglySignedCopiesDelayNoOriginal",
+	"suspensions_ignored":          "TestFaultyProposersAreSuspended",
+	"minority_suspends_proposer":   "TestFaultyValidatorsSuspendNoCorrectOne",
 }
 
 var mutations = []mutation{
@@ -41,6 +42,8 @@ var mutations = []mutation{
 		"m.validators.ExceedsOneThird", "m.validators.IsQuorum"},
 	{"votes_never_resent", "internal/consensus/replica/effects.go",
 		"r.resendVotes(r.current.OtherKeys()...)", ""},
+	{"acknowledgement_not_required", "internal/consensus/peers/freshness.go",
+		" || !message.Acknowledged.Contains(v.selfIndex)", ""},
 	{"envelopes_never_relayed", "internal/consensus/routing/relay.go",
 		"next == nil ||", "true ||"},
 	{"link_states_never_passed_on", "internal/consensus/routing/flooding.go",
