@@ -55,7 +55,11 @@ func TestLimitedTokenServesOnlyItsAccountsAlsoAfterARollback(t *testing.T) {
 		require.Regexp(t, step.expectedOutput, runLimited(step.expectedCode, step.command), step.command)
 	}
 
-	node.restartWithStatements(4, "voting")
+	// The first restart writes the entries to a table with layouts, which release 4 then reads.
+	for _, release := range []int{latestRelease, 4} {
+		node.restartWithStatements(release, "voting")
+		require.Equal(t, 3, strings.Count(node.readStatement(release, 0, protocol.Address{1}), " X0"))
+	}
 	for _, command := range []string{"balance $OTHER", "statement $OWN"} {
 		require.Empty(t, runLimited(1, command))
 	}

@@ -428,6 +428,8 @@ test("devnet", { timeout: 300_000 }, async (context) => {
         await commitOperation({ type: "setSigners", publicKeys, threshold: 2, assetId: 0 }, [original!]),
         "succeeded",
       );
+      // A receipt can precede the state that admission uses. A read waits for that state.
+      await client.getBalance(account, 0);
       await assert.rejects(commitOperation(transfer, [original!]), RefusalError);
       for (const [restriction, expected] of [
         [{ type: "freeze", holder: account, assetId: 0, isFrozen: true }, "frozen"],
