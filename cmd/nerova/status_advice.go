@@ -54,6 +54,11 @@ func writeDiagnosis(w io.Writer, status *nerovav1.GetStatusResponse) {
 
 func writeLiveness(w io.Writer, liveness *upgrade.Liveness) {
 	fmt.Fprintf(w, "Live power:\t%d of %d; %d required\n", liveness.LivePower, liveness.TotalPower, liveness.QuorumPower)
+	if len(liveness.CriticalOperators) > 0 {
+		fmt.Fprintf(w, "Spare power:\t%d; the network halts if one of these operators fails: %s\n", liveness.SparePower, formatOperators(liveness.CriticalOperators))
+	} else {
+		fmt.Fprintf(w, "Spare power:\t%d\n", liveness.SparePower)
+	}
 	if len(liveness.NotLive) > 0 {
 		fmt.Fprintf(w, "Not live:\t%s\n", formatOperators(liveness.NotLive))
 	}

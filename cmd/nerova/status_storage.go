@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 
+	"nerova.example/ledger/internal/nodeinfo"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
@@ -15,13 +16,17 @@ func writeStorage(w io.Writer, storage *nerovav1.Storage) {
 	if storage == nil {
 		return
 	}
-	const gigabyte = 1e9
-	fmt.Fprintf(w, "Block log:\t%.3f GB from height %d; retention is %s\n",
-		float64(storage.GetBlockLogBytes())/gigabyte, storage.GetEarliestHeight(), storage.GetRetention())
-	fmt.Fprintf(w, "Disk space:\t%.3f GB available, for %.1f days without pruning\n", float64(storage.GetAvailableBytes())/gigabyte, storage.GetDaysLeft())
-	for _, archive := range storage.GetArchives() {
-		fmt.Fprintf(w, "Archive:\t%.16s of operator %s, heights %d to %d\n",
-			archive.GetPublicKey(), archive.GetOperator(), archive.GetEarliestHeight(), archive.GetHeight())
+	decoded := nodeinfo.Storage{
+		Retention: nodeinfo.Retention(storage.GetRetention()), EarliestHeight: storage.GetEarliestHeight(),
+		LogSize: int64(storage.GetBlockLogBytes()), AvailableSize: int64(storage.GetAvailableBytes()), DaysLeft: storage.GetDaysLeft(),
+	}
+	for _, message := range storage.GetArchives() {
+		archive := nodeinfo.Archive{Operator: message.GetOperator(), EarliestHeight: message.GetEarliestHeight(), Height: message.GetHeight()}
+		_ = archive.PublicKey.UnmarshalText([]byte(message.GetPublicKey())) // An invalid key is printed as zeros.
+		decoded.Archives = append(decoded.Archives, archive)
+	}
+	for _, field := range decoded.ListFields() {
+		fmt.Fprintf(w, "%s:\t%s\n", field.Name, field.Value)
 	}
 	writeWarnings(w, storage.GetWarnings())
 }

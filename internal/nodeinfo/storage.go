@@ -45,6 +45,25 @@ type Storage struct {
 	DamageCount int
 }
 
+// Field is a line of a report for operators.
+type Field struct {
+	Name  string `json:"name"`
+	Value string `json:"value"`
+}
+
+// ListFields returns what `nerova status` and the dashboard show besides the warnings.
+func (s *Storage) ListFields() []Field {
+	const gigabyte = 1e9
+	fields := []Field{
+		{"Block log", fmt.Sprintf("%.3f GB from height %d; retention is %s", float64(s.LogSize)/gigabyte, s.EarliestHeight, s.Retention)},
+		{"Disk space", fmt.Sprintf("%.3f GB available, for %.1f days without pruning", float64(s.AvailableSize)/gigabyte, s.DaysLeft)},
+	}
+	for _, archive := range s.Archives {
+		fields = append(fields, Field{"Archive", fmt.Sprintf("%.16s of operator %s, heights %d to %d", archive.PublicKey, archive.Operator, archive.EarliestHeight, archive.Height)})
+	}
+	return fields
+}
+
 // ListWarnings returns what an operator must act on.
 func (s *Storage) ListWarnings() (warnings []string) {
 	if s.PauseReason != "" {

@@ -18,6 +18,7 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/reference"
 )
@@ -49,6 +50,7 @@ func TestDashboardFollowsARollingUpgradeAndItsOwnNodeRestart(t *testing.T) {
 	require.NoError(t, network.ApplyEvent(newEvent(0, scenario.Kill, 2, 3)))
 	page.WaitForText("#notices", "connected to no more than two thirds of power")
 	page.WaitForText("#validator-legend", "2 offline")
+	page.WaitForText("#figures", " missing")
 	page.CheckLayout("lost-quorum")
 	require.NoError(t, network.ApplyEvent(newUpgrade(0, latestRelease, 2, 3)))
 	page.WaitForText("#upgrade", "75% of power is ready")
@@ -64,6 +66,7 @@ func TestDashboardFollowsARollingUpgradeAndItsOwnNodeRestart(t *testing.T) {
 	page.WaitForText("#mode", "voting")
 	page.WaitForText("#throughput", "version 4 → 5")
 	page.WaitForText("#upgrade", "no upgrade in progress")
+	page.WaitForText("#upgrade", "Protocol version 5 became active after height")
 
 	const markup = `<img src=x onerror="document.title=1"><b>INV-1</b>`
 	transfer := keyed.Transfer{
@@ -95,6 +98,31 @@ func TestDashboardFollowsARollingUpgradeAndItsOwnNodeRestart(t *testing.T) {
 		page.SubmitText("#query", query)
 		page.WaitForText("#search-result", expected)
 	}
+	checkAccountControls(t, page, connection)
+}
+
+// checkAccountControls restricts the issuer's own account, and looks up that account and each transaction.
+func checkAccountControls(t *testing.T, page *browsertest.Page, connection *client.Client) {
+	issuer := loadgen.DeriveKey(0).PublicKey().Address()
+	signers := protocol.SignerSet{Threshold: 1, Keys: []protocol.PublicKey{protocol.GenerateKey().PublicKey()}}
+	signerText := signers.ListChecksummedKeys()[0].String()
+	page.SetWidth(390)
+	for _, step := range []struct {
+		operation                    protocol.Operation
+		transactionText, accountText string
+	}{
+		{account.Freeze{Holder: issuer, IsFrozen: true}, "Holder\n" + issuer.String(), "balance frozen"},
+		{account.Pause{IsPaused: true}, "pause\nAccount\n" + issuer.String() + "\nAsset", "asset paused"},
+		{account.SetSigners{Signers: signers}, "New signers\n1 of these keys", signerText},
+	} {
+		receipt, err := submitMonitoredOperation(t, connection, step.operation)
+		require.NoError(t, err)
+		page.SubmitText("#query", receipt.Result.ID.String())
+		page.WaitForText("#search-result", step.transactionText)
+		page.SubmitText("#query", issuer.String())
+		page.WaitForText("#search-result", step.accountText)
+	}
+	page.CheckLayout("restricted-account")
 }
 
 // waitForResponse returns the body once url answers with expectedStatus and every expected text.

@@ -4,10 +4,14 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"embed"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"nerova.example/ledger/internal/node/monitoring"
@@ -46,6 +50,8 @@ type Config struct {
 type server struct {
 	Config
 	blocks blockCache
+	// pageVersion identifies the static files, so that an open tab notices an upgrade.
+	pageVersion string
 	// workSlot admits one request at a time that decodes a block or verifies evidence.
 	workSlot chan struct{}
 }
@@ -53,14 +59,38 @@ type server struct {
 // Register adds the static files, which hold no data, to public, and the JSON
 // endpoints to authenticated. A browser cannot send a token when it loads a page.
 func Register(public, authenticated *http.ServeMux, config Config) {
-	s := &server{Config: config, workSlot: make(chan struct{}, 1)}
+	s := &server{Config: config, pageVersion: computePageVersion(), workSlot: make(chan struct{}, 1)}
 	public.HandleFunc("GET /{$}", func(w http.ResponseWriter, request *http.Request) { serveFile(w, request, "index.html") })
+	public.HandleFunc("GET /dashboard/version.js", func(w http.ResponseWriter, _ *http.Request) {
+		setSecurityHeaders(w.Header())
+		w.Header().Set("Content-Type", "text/javascript")
+		fmt.Fprintf(w, "export const PAGE_VERSION = %q;\n", s.pageVersion)
+	})
 	public.HandleFunc("GET /dashboard/{name}", func(w http.ResponseWriter, request *http.Request) {
 		serveFile(w, request, request.PathValue("name"))
 	})
 	authenticated.Handle("GET /dashboard/api/overview", s.newJSONHandler(s.getOverview))
 	authenticated.Handle("GET /dashboard/api/evidence", s.newJSONHandler(s.getEvidence))
 	authenticated.Handle("GET /dashboard/api/search", s.newJSONHandler(s.searchLedger))
+}
+
+func computePageVersion() string {
+	hasher := sha256.New()
+	entries, _ := staticFiles.ReadDir("static") // Reading embedded files does not fail.
+	for _, entry := range entries {
+		contents, _ := staticFiles.ReadFile("static/" + entry.Name())
+		hasher.Write(contents)
+	}
+	return hex.EncodeToString(hasher.Sum(nil)[:8])
+}
+
+// checkPage refuses the scripts of earlier releases, which would misreport what they do
+// not know. They compare no versions, but they show the message of an error.
+func checkPage(request *http.Request) error {
+	if request.Header.Get("Sec-Fetch-Site") == "same-origin" && !request.URL.Query().Has("page") {
+		return newInputError("the node has been upgraded: reload this page")
+	}
+	return nil
 }
 
 func setSecurityHeaders(header http.Header) {
@@ -87,7 +117,7 @@ func (s *server) newJSONHandler(respond func(*http.Request, *monitoring.Sample) 
 		w.Header().Set("Content-Type", "application/json")
 		var response any
 		sample, err := s.Sampler.ReadSample(request.Context())
-		if err == nil {
+		if err = cmp.Or(checkPage(request), err); err == nil {
 			response, err = respond(request, sample)
 		}
 		if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal && refusal.Code == protocol.RefusalMalformed {

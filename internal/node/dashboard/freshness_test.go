@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/node/api/apitest"
 	"nerova.example/ledger/internal/node/dashboard/browsertest"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
@@ -19,6 +21,9 @@ type faultyServer struct {
 	url           string
 	isHanging     atomic.Bool
 	failureStatus atomic.Int32
+	// isUpgraded makes the data come from another release until the page is loaded again.
+	isUpgraded atomic.Bool
+	stop       func()
 }
 
 func startFaultyServer(t *testing.T, sources Config) *faultyServer {
@@ -32,12 +37,17 @@ func startFaultyServer(t *testing.T, sources Config) *faultyServer {
 			}
 		} else if status := s.failureStatus.Load(); status != 0 {
 			w.WriteHeader(int(status))
+		} else if request.URL.Path != "/" && s.isUpgraded.Load() {
+			fmt.Fprint(w, `{"page_version": "other"}`)
 		} else {
+			if request.URL.Path == "/" {
+				s.isUpgraded.Store(false)
+			}
 			mux.ServeHTTP(w, request)
 		}
 	}))
 	t.Cleanup(server.Close)
-	s.url = server.URL
+	s.url, s.stop = server.URL, server.Close
 	return s
 }
 
@@ -109,4 +119,18 @@ func TestLatestBlocksKeepTheirScrollPositionAndAnnounceAPause(t *testing.T) {
 	require.Equal(t, 100, page.MustEval(`() => document.querySelector("#blocks .table").scrollLeft`).Int())
 	page.MustEval(`() => document.querySelector("#blocks a").focus({ focusVisible: true })`)
 	page.WaitForText("#blocks", "paused while a link is selected")
+}
+
+func TestOpenTabReloadsAfterAnUpgradeAndExplainsAStoppedNode(t *testing.T) {
+	_, server, page := openSearchPage(t)
+	server.isUpgraded.Store(true)
+	apitest.WaitUntil(t, func() bool { return !server.isUpgraded.Load() })
+	page.WaitForText("#search-result", "succeeded")
+	page.WaitForText("#mode", "voting")
+	earlierReleaseRequest := `async () => (await (await fetch("dashboard/api/overview?after=0")).json()).message`
+	require.Contains(t, page.MustEval(earlierReleaseRequest).Str(), "reload this page")
+
+	server.stop()
+	page.SubmitText("#query", "7")
+	page.WaitForText("#search-result", "the connection to the node failed")
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 
+	"nerova.example/ledger/internal/operations/upgrade"
+
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/node/monitoring"
 	"nerova.example/ledger/internal/nodeinfo"
@@ -13,6 +15,7 @@ import (
 )
 
 type overview struct {
+	PageVersion     string                 `json:"page_version"`
 	Genesis         protocol.Hash          `json:"genesis"`
 	Parameters      protocol.Parameters    `json:"parameters"`
 	ProtocolVersion protocol.Version       `json:"protocol_version"`
@@ -23,6 +26,10 @@ type overview struct {
 	Validators      []monitoring.Validator `json:"validators"`
 	Divergence      *nodeinfo.Divergence   `json:"divergence"`
 	EvidenceCount   int                    `json:"evidence_count"`
+	// Liveness is nil unless Node.HasLiveness.
+	Liveness         *upgrade.Liveness `json:"liveness"`
+	SuspendedIndexes []int             `json:"suspended_indexes"`
+	Storage          *storageSummary   `json:"storage"`
 	// Blocks holds the recent blocks above the requested height, oldest first.
 	Blocks      []blockSummary `json:"blocks"`
 	BlocksError string         `json:"blocks_error,omitempty"`
@@ -39,6 +46,12 @@ type nodeSummary struct {
 	PeerCount    int           `json:"peer_count"`
 	PendingCount int           `json:"pending_count"`
 	ClockSkewMs  int64         `json:"clock_skew_ms"`
+}
+
+type storageSummary struct {
+	Fields             []nodeinfo.Field `json:"fields"`
+	Warnings           []string         `json:"warnings"`
+	IsRefusingPayments bool             `json:"is_refusing_payments"`
 }
 
 type upgradeSummary struct {
@@ -58,7 +71,7 @@ func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (
 	}
 	system, readiness := sample.System, sample.Readiness
 	response := overview{
-		Genesis: system.Genesis, Parameters: system.Parameters, ProtocolVersion: system.Version,
+		PageVersion: s.pageVersion, Genesis: system.Genesis, Parameters: system.Parameters, ProtocolVersion: system.Version,
 		Height: sample.Header.Height, NetworkHeight: sample.NetworkHeight,
 		Node: nodeSummary{
 			Release: sample.Release, Mode: sample.Mode, Reason: sample.Reason, IsReady: sample.IsReady(), HasLiveness: sample.HasLiveness,
@@ -71,10 +84,17 @@ func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (
 				system.ClassifySignal(sample.PublicKey, readiness.VersionDigest) != rules.SignalMismatched,
 		},
 		Validators: sample.Validators, Divergence: sample.Divergence, EvidenceCount: sample.EvidenceCount,
+		SuspendedIndexes: system.Proposers.ListSuspended(system.Validators, sample.Header.Height+1),
 	}
 	// A current node lacks the votes of a quorum when it has just started, not because validators failed.
 	if sample.IsCurrent && !system.Validators.IsQuorum(sample.LivePower) {
 		response.Node.HasLiveness, response.Validators = false, markLivenessUnknown(sample.Validators)
+	}
+	if response.Node.HasLiveness {
+		response.Liveness = computeLiveness(sample)
+	}
+	if storage := sample.Storage; storage != nil {
+		response.Storage = &storageSummary{Fields: storage.ListFields(), Warnings: storage.ListWarnings(), IsRefusingPayments: storage.PauseReason != ""}
 	}
 	if sample.Progress != nil {
 		response.Node.Progress = sample.Progress.String()
@@ -86,6 +106,18 @@ func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (
 		}
 	}
 	return response, nil
+}
+
+func computeLiveness(sample *monitoring.Sample) *upgrade.Liveness {
+	var live, notLive []protocol.Validator
+	for _, validator := range sample.Validators {
+		if validator.Liveness == monitoring.LivenessVoting {
+			live = append(live, validator.Validator)
+		} else {
+			notLive = append(notLive, validator.Validator)
+		}
+	}
+	return upgrade.ComputeLiveness(live, notLive, sample.System.Validators.TotalPower())
 }
 
 func markLivenessUnknown(validators []monitoring.Validator) []monitoring.Validator {

@@ -21,8 +21,9 @@ const (
 	maxListedAssets       = 256
 )
 
-// searchResult has exactly one field set.
+// searchResult has exactly one of its pointers set.
 type searchResult struct {
+	PageVersion string             `json:"page_version"`
 	Block       *blockDetail       `json:"block,omitempty"`
 	Transaction *transactionDetail `json:"transaction,omitempty"`
 	Account     *accountDetail     `json:"account,omitempty"`
@@ -50,6 +51,25 @@ type transactionDetail struct {
 	Reference string                  `json:"reference,omitempty"`
 	Key       protocol.IdempotencyKey `json:"idempotency_key,omitzero"`
 	Legs      []legDetail             `json:"legs,omitempty"`
+	// Account is set for an operation of an account that has no legs.
+	Account     protocol.Address   `json:"account,omitzero"`
+	Restriction *restrictionDetail `json:"restriction,omitempty"`
+	NewSigners  *signersDetail     `json:"new_signers,omitempty"`
+}
+
+type restrictionDetail struct {
+	Asset  string            `json:"asset"`
+	Holder *protocol.Address `json:"holder,omitempty"`
+}
+
+// signersDetail has no keys for an account that its original key controls.
+type signersDetail struct {
+	Threshold uint8                     `json:"threshold"`
+	Keys      []protocol.ChecksummedKey `json:"keys"`
+}
+
+func describeSigners(signers protocol.SignerSet) *signersDetail {
+	return &signersDetail{Threshold: signers.Threshold, Keys: signers.ListChecksummedKeys()}
 }
 
 // assetAmount holds decimal text, because a JavaScript number has only 53 bits.
@@ -68,11 +88,14 @@ type accountDetail struct {
 	Address    protocol.Address `json:"address"`
 	Balances   []balanceDetail  `json:"balances"`
 	AssetCount int              `json:"asset_count"`
+	Signers    *signersDetail   `json:"signers"`
 }
 
 type balanceDetail struct {
 	assetAmount
-	Height uint64 `json:"height"`
+	Height   uint64 `json:"height"`
+	IsFrozen bool   `json:"is_frozen"`
+	IsPaused bool   `json:"is_paused"`
 }
 
 // runExclusively keeps the expensive requests of all viewers on one core.
@@ -95,6 +118,7 @@ func (s *server) searchLedger(request *http.Request, sample *monitoring.Sample) 
 }
 
 func (s *server) runQuery(ctx context.Context, query string, sample *monitoring.Sample) (result searchResult, err error) {
+	result.PageVersion = s.pageVersion
 	var id protocol.TransactionID
 	// The page prints heights with commas.
 	heightText, indexText, _ := strings.Cut(strings.ReplaceAll(query, ",", ""), ":")
@@ -106,7 +130,7 @@ func (s *server) runQuery(ctx context.Context, query string, sample *monitoring.
 	case heightErr == nil && indexErr == nil:
 		result.Block, err = s.findBlock(height, int(firstIndex), sample.System)
 	case strings.HasPrefix(query, "nrv"):
-		result.Account, err = s.findAccount(ctx, query, sample.System.Assets)
+		result.Account, err = s.findAccount(ctx, query, sample.System)
 	default:
 		err = newInputError("%.100q is not a height, an address or a transaction ID of %d hexadecimal digits", query, 2*len(id))
 	}
@@ -186,6 +210,18 @@ func describeTransaction(record *blocklog.Record, index int, system *rules.Syste
 	} else if result.Code != protocol.ResultSucceeded {
 		transaction.Message = "the transaction failed and changed nothing"
 	}
+	if len(decoded.Legs) == 0 {
+		transaction.Account = decoded.Account
+	}
+	if decoded.NewSigners != nil {
+		transaction.NewSigners = describeSigners(*decoded.NewSigners)
+	}
+	if restriction := decoded.Restriction; restriction != nil {
+		transaction.Restriction = &restrictionDetail{Asset: "undefined asset " + strconv.Itoa(int(restriction.Asset)), Holder: restriction.Holder}
+		if system.HasAsset(restriction.Asset) {
+			transaction.Restriction.Asset = system.Assets[restriction.Asset].Code
+		}
+	}
 	for _, leg := range decoded.Legs {
 		// A failed transaction can name an asset that does not exist.
 		asset := protocol.Asset{Code: "base units of asset " + strconv.Itoa(int(leg.Asset))}
@@ -197,26 +233,39 @@ func describeTransaction(record *blocklog.Record, index int, system *rules.Syste
 	return transaction, nil
 }
 
-func (s *server) findAccount(ctx context.Context, text string, assets []protocol.Asset) (*accountDetail, error) {
+func (s *server) findAccount(ctx context.Context, text string, system *rules.System) (*accountDetail, error) {
 	address, err := protocol.ParseAddress(text)
 	if err != nil {
 		return nil, newInputError("%v", err)
 	}
-	account := &accountDetail{Address: address, AssetCount: len(assets)}
-	for assetID, asset := range assets[:min(len(assets), maxListedAssets)] {
-		key := protocol.ComputeBalanceKey(address, protocol.AssetID(assetID))
-		proof, block, err := s.Ledger.ProveKey(ctx, key, 0)
-		if err != nil {
-			return nil, err
-		}
-		value, proofErr := proof.Verify(block.Header.StateRoot, key)
+	value, _, err := s.readValue(ctx, protocol.ComputeSignersKey(address))
+	signers, decodeErr := protocol.DecodeSignerSet(value)
+	if err := cmp.Or(err, decodeErr); err != nil {
+		return nil, err
+	}
+	account := &accountDetail{Address: address, AssetCount: len(system.Assets), Signers: describeSigners(signers)}
+	for assetID := range protocol.AssetID(min(len(system.Assets), maxListedAssets)) {
+		value, height, err := s.readValue(ctx, protocol.ComputeBalanceKey(address, assetID))
 		amount, decodeErr := protocol.DecodeBalance(value)
-		if err := errors.Join(proofErr, decodeErr); err != nil {
+		if err := cmp.Or(err, decodeErr); err != nil {
 			return nil, err
 		}
-		account.Balances = append(account.Balances, balanceDetail{formatAmount(amount, asset), block.Header.Height})
+		account.Balances = append(account.Balances, balanceDetail{
+			assetAmount: formatAmount(amount, system.Assets[assetID]), Height: height,
+			IsFrozen: protocol.IsBalanceFrozen(value), IsPaused: system.PausedAssets.Contains(assetID),
+		})
 	}
 	return account, nil
+}
+
+// readValue takes the value from a verified proof, so that damaged state gives an error.
+func (s *server) readValue(ctx context.Context, key protocol.Hash) (value []byte, height uint64, err error) {
+	proof, block, err := s.Ledger.ProveKey(ctx, key, 0)
+	if err != nil {
+		return nil, 0, err
+	}
+	value, err = proof.Verify(block.Header.StateRoot, key)
+	return value, block.Header.Height, err
 }
 
 func formatAmount(amount protocol.Amount, asset protocol.Asset) assetAmount {

@@ -19,6 +19,25 @@ type Liveness struct {
 	QuorumPower uint64                     `json:"quorum_power"`
 	LivePower   uint64                     `json:"live_power"`
 	NotLive     []governance.OperatorPower `json:"not_live"`
+	// SparePower is how much more power may fail before the network halts.
+	SparePower uint64 `json:"spare_power"`
+	// CriticalOperators each have more live power than that. There are none without a quorum.
+	CriticalOperators []governance.OperatorPower `json:"critical_operators"`
+}
+
+// ComputeLiveness sums the validators of a set of totalPower.
+func ComputeLiveness(live, notLive []protocol.Validator, totalPower uint64) *Liveness {
+	liveness := &Liveness{TotalPower: totalPower, QuorumPower: governance.ComputeQuorumPower(totalPower), NotLive: governance.SumOperatorPower(notLive)}
+	for _, validator := range live {
+		liveness.LivePower += validator.Power
+	}
+	if liveness.LivePower >= liveness.QuorumPower {
+		liveness.SparePower = liveness.LivePower - liveness.QuorumPower
+		liveness.CriticalOperators = slices.DeleteFunc(governance.SumOperatorPower(live), func(operator governance.OperatorPower) bool {
+			return operator.Power <= liveness.SparePower
+		})
+	}
+	return liveness
 }
 
 // MeasureLiveness returns nil for a follower, which receives no votes.
@@ -26,17 +45,15 @@ func MeasureLiveness(status *nerovav1.GetStatusResponse) *Liveness {
 	if status.GetPower() == 0 {
 		return nil
 	}
-	liveness := &Liveness{TotalPower: status.GetTotalPower(), QuorumPower: governance.ComputeQuorumPower(status.GetTotalPower())}
-	var notLive []protocol.Validator
-	for _, validator := range listNodes(status) {
-		if validator.GetIsLive() {
-			liveness.LivePower += validator.GetPower()
-		} else if validator.GetPower() > 0 {
-			notLive = append(notLive, protocol.Validator{Operator: validator.GetOperator(), Power: validator.GetPower()})
+	var live, notLive []protocol.Validator
+	for _, node := range listNodes(status) {
+		if validator := (protocol.Validator{Operator: node.GetOperator(), Power: node.GetPower()}); node.GetIsLive() {
+			live = append(live, validator)
+		} else if validator.Power > 0 {
+			notLive = append(notLive, validator)
 		}
 	}
-	liveness.NotLive = governance.SumOperatorPower(notLive)
-	return liveness
+	return ComputeLiveness(live, notLive, status.GetTotalPower())
 }
 
 // listNodes returns the peers at their indexes, and then the reporting node.

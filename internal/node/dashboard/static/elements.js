@@ -31,6 +31,10 @@ function updateChildren(parent, template) {
     return;
   }
   next.forEach((node, index) => {
+    // A replaced button would lose the keyboard focus.
+    if (node.tagName === "BUTTON" && node.value === current[index].value) {
+      for (const { name, value } of node.attributes) current[index].setAttribute(name, value);
+    }
     if (node.cloneNode().isEqualNode(current[index].cloneNode())) updateChildren(current[index], node);
     else current[index].replaceWith(node);
   });
@@ -55,10 +59,12 @@ export const createLegend = (entries) =>
   createElement("div", { class: "legend" },
     entries.map(({ label, color }) => createElement("span", {}, createElement("i", { class: `swatch ${color}` }), label)));
 
-/** Omits the fields whose value is undefined. */
-export const createFields = (fields) =>
+export const createFields = (fields) => createFieldList(Object.entries(fields));
+
+/** Omits the entries whose value is undefined. */
+export const createFieldList = (entries) =>
   createElement("dl", {},
-    Object.entries(fields).map(([name, value]) => value !== undefined && [createElement("dt", {}, name), createElement("dd", {}, value)]));
+    entries.map(([name, value]) => value !== undefined && [createElement("dt", {}, name), createElement("dd", {}, value)]));
 
 /** Each column is [title, function from row to content, optional class]. */
 export function createTable(rows, columns) {

@@ -1,13 +1,13 @@
 // Polls the node. Each request is independent of the last, so the page outlives a restart.
 
-import { AuthenticationError, fetchJSON, getToken, setToken } from "./api.js";
+import { AuthenticationError, fetchCompatibleJSON, fetchJSON, getToken, setToken } from "./api.js";
 import { renderBlocks, renderCharts } from "./blocks.js";
 import { getElement, setChildren } from "./elements.js";
 import { renderDivergence, renderEvidence } from "./faults.js";
 import { formatDateTime } from "./format.js";
 import { clearSearch, runSearch } from "./search.js";
 import { renderMode, renderStatus } from "./status.js";
-import { renderValidators } from "./validators.js";
+import { renderUpgrade, renderValidators, toggleValidator } from "./validators.js";
 
 const POLL_INTERVAL_MS = 1000;
 const MAX_DATA_AGE_MS = 4000;
@@ -17,7 +17,7 @@ const state = { overview: null, blocks: [], evidence: [], updatedAtMs: 0, error:
 
 async function loadOverview() {
   const lastHeight = state.blocks.at(-1)?.height ?? 0;
-  const overview = await fetchJSON("overview", { after: lastHeight });
+  const overview = await fetchCompatibleJSON("overview", { after: lastHeight });
   // The address now serves another network, or a node that was restored from a backup.
   if (overview.genesis !== state.overview?.genesis || overview.height < lastHeight) state.blocks = [];
   const added = overview.blocks ?? [];
@@ -34,6 +34,7 @@ function renderOverview() {
   renderStatus(overview, blocks);
   renderDivergence(overview);
   renderEvidence(overview, evidence);
+  renderUpgrade(overview, blocks);
   renderValidators(overview);
   renderCharts(blocks);
   renderBlocks(blocks);
@@ -108,6 +109,11 @@ getElement("search-form").addEventListener("submit", (event) => {
   event.preventDefault();
   history.pushState(null, "", `#${encodeURIComponent(getElement("query").value.trim())}`);
   runSearch();
+});
+
+getElement("operators").addEventListener("click", (event) => {
+  const button = event.target.closest("button");
+  if (button) toggleValidator(state.overview, button.value);
 });
 
 document.addEventListener("visibilitychange", renderPage);

@@ -1,6 +1,6 @@
 // Look-up of a block, a transaction or an account. The query is the URL fragment, so a result has a link.
 
-import { fetchJSON } from "./api.js";
+import { fetchCompatibleJSON } from "./api.js";
 import {
   createBadge, createCode, createElement, createExactText, createFields, createHeading, createNote, createSearchLink, createTable, getElement, setChildren,
 } from "./elements.js";
@@ -42,7 +42,7 @@ async function refreshResult(searchNumber, previous) {
   }
   const staleTimer = setTimeout(markStale, STALE_DELAY_MS);
   const { description, isFinal } = await loadResult().catch((error) => (
-    { description: ["Look-up failed", createElement("p", { class: "critical" }, error.message)] }));
+    { description: ["Look-up failed", createElement("p", { class: "critical" }, error.message), createNote("The look-up is repeated every 2 s.")] }));
   clearTimeout(staleTimer);
   if (!isLatest()) return;
   renderResult(description);
@@ -55,7 +55,7 @@ function renderResult([title, ...content], badge) {
 }
 
 async function loadResult() {
-  const { block, transaction, account } = await fetchJSON("search", { query: getQuery() });
+  const { block, transaction, account } = await fetchCompatibleJSON("search", { query: getQuery() });
   return {
     description: block ? describeBlock(block) : transaction ? describeTransaction(transaction) : describeAccount(account),
     isFinal: Boolean(block ?? transaction?.height),
@@ -63,6 +63,14 @@ async function loadResult() {
 }
 
 const createHashLink = (text) => (text ? createSearchLink(text, createCode(abbreviateHash(text))) : "–");
+
+const createAddressLink = (address) => createSearchLink(address, createCode(address));
+
+const describeSigners = ({ threshold, keys }) =>
+  (keys ? [`${threshold} of these keys:`, keys.map((key) => createElement("p", {}, createCode(key)))] : "the account’s original key");
+
+const describeRestrictions = ({ is_frozen: isFrozen, is_paused: isPaused }) =>
+  (isFrozen || isPaused ? [isFrozen && createBadge("balance frozen", "critical"), " ", isPaused && createBadge("asset paused", "critical")] : "none");
 
 function createStatusBadge({ status, height }) {
   if (status === "key_consumed") return createBadge("key consumed by an earlier payment", "accent");
@@ -114,6 +122,10 @@ function describeTransaction(transaction) {
       Result: [createStatusBadge(transaction), " ", transaction.message],
       Block: height && [createSearchLink(height, formatNumber(height)), `, index ${transaction.index}, ${formatDateTime(transaction.time_ms)}`],
       Kind: transaction.kind,
+      Account: transaction.account && createAddressLink(transaction.account),
+      Asset: transaction.restriction?.asset,
+      Holder: transaction.restriction?.holder && createAddressLink(transaction.restriction.holder),
+      [transaction.status === "succeeded" ? "New signers" : "Requested signers"]: transaction.new_signers && describeSigners(transaction.new_signers),
       Reference: transaction.reference && createExactText(transaction.reference),
       "Idempotency key": transaction.idempotency_key && createCode(transaction.idempotency_key),
     }),
@@ -125,12 +137,13 @@ function describeTransaction(transaction) {
   ];
 }
 
-function describeAccount({ address, balances, asset_count: assetCount }) {
+function describeAccount({ address, balances, signers, asset_count: assetCount }) {
   return [
     "Account",
-    createFields({ Address: createCode(address) }),
+    createFields({ Address: createCode(address), Signers: describeSigners(signers) }),
     createTable(balances ?? [], [
-      ["Asset", (balance) => balance.asset], ["At height", (balance) => formatNumber(balance.height)], ["Balance", formatAmount, "numeric"],
+      ["Asset", (balance) => balance.asset], ["Restrictions", describeRestrictions],
+      ["At height", (balance) => formatNumber(balance.height)], ["Balance", formatAmount, "numeric"],
     ]),
     assetCount > balances?.length && createNote(`These are the first ${balances.length} of ${assetCount} assets. “nerova balance” reads the others.`),
   ];

@@ -1,11 +1,11 @@
 // The header, the notices that say why the node is not voting, and the key figures.
 
 import { computeRate } from "./blocks.js";
-import { createElement, createNote, getElement, setChildren } from "./elements.js";
+import { createElement, createFieldList, createHeading, createNote, getElement, setChildren } from "./elements.js";
 import { escapeInvisible, formatCode, formatCount, formatDuration, formatNumber, formatPercent } from "./format.js";
-import { sumPower } from "./validators.js";
 
 const MAX_CLOCK_SKEW_MS = 1000;
+const MAX_LISTED_OPERATORS = 10;
 const AVERAGED_BLOCK_COUNT = 10;
 
 const MODES = {
@@ -27,12 +27,12 @@ export function renderMode(text, color) {
 }
 
 export function renderStatus(overview, blocks) {
-  const { node, upgrade } = overview;
+  const { node, upgrade, storage, liveness } = overview;
   const self = overview.validators.find((validator) => validator.is_self);
   const { color, advice } = MODES[node.mode] ?? { color: "warning" };
   const isStalled = color === "good" && !node.is_ready;
   const stopText = upgrade.scheduled_height > 0 && !upgrade.is_supported && `stops after height ${formatNumber(upgrade.scheduled_height)}`;
-  const fault = color === "good" && (isStalled ? "no recent block" : stopText);
+  const fault = color === "good" && (isStalled ? "no recent block" : stopText || (storage?.is_refusing_payments && "refusing payments"));
   renderMode(fault || formatCode(node.mode), fault ? "critical" : color);
   setChildren("network-name", escapeInvisible(overview.parameters.network_name));
   setChildren("node-name", `${self ? `Validator ${self.index} of ${self.operator}` : "Follower"} · release ${node.release}`);
@@ -44,10 +44,22 @@ export function renderStatus(overview, blocks) {
       "Check which validators are offline, and this node’s own connectivity."),
     stopText && createNotice("critical", `This node ${stopText}: it lacks the scheduled rules of protocol version ${upgrade.version}`,
       "Install a release that supports them before that height."),
+    storage?.warnings && createNotice(storage.is_refusing_payments ? "critical" : "warning",
+      storage.is_refusing_payments ? "This node refuses new payments" : "Storage needs attention", ...storage.warnings),
+    liveness?.critical_operators?.length > 0 && createQuorumNotice(liveness),
     Math.abs(node.clock_skew_ms) > MAX_CLOCK_SKEW_MS && createNotice("warning",
       `The clock is ${formatDuration(Math.abs(node.clock_skew_ms))} ${node.clock_skew_ms > 0 ? "ahead of" : "behind"} the peers’ median`),
     overview.blocks_error && createNotice("critical", `Recent blocks cannot be read: ${overview.blocks_error}`));
   renderFigures(overview, blocks);
+  getElement("storage").hidden = !storage;
+  setChildren("storage", createHeading("Storage"), createFieldList((storage?.fields ?? []).map(({ name, value }) => [name, value])));
+}
+
+function createQuorumNotice({ spare_power: sparePower, critical_operators: operators }) {
+  const names = operators.slice(0, MAX_LISTED_OPERATORS).map(({ operator }) => operator).join(", ");
+  const omittedCount = operators.length - MAX_LISTED_OPERATORS;
+  return createNotice("warning", "The failure of one more operator can halt the network",
+    `The spare power is ${formatNumber(sparePower)}. Each of these operators has more: ${names}${omittedCount > 0 ? ` and ${omittedCount} more` : ""}.`);
 }
 
 function createNotice(color, title, ...lines) {
@@ -59,12 +71,14 @@ function createFigure(label, value, detail, color = "") {
   return createElement("div", { class: "panel" }, createNote(label), createElement("strong", { class: color }, value), createNote(detail));
 }
 
-function createLivePowerFigure({ node, validators }) {
-  if (!node.has_liveness) return createFigure("Live power", "–", node.mode === "voting" ? "unknown until votes are seen" : "known only while voting");
-  const voting = validators.filter((validator) => validator.liveness === "voting");
-  const [power, totalPower] = [sumPower(voting), sumPower(validators)];
-  const color = 3 * power <= 2 * totalPower ? "critical" : 4 * power < 3 * totalPower ? "warning" : "";
-  return createFigure("Live power", formatPercent(power, totalPower), `${voting.length} of ${validators.length} voting · quorum > ⅔`, color);
+function createLivePowerFigure({ node, validators, liveness }) {
+  if (!liveness) return createFigure("Live power", "–", node.mode === "voting" ? "unknown until votes are seen" : "known only while voting");
+  const votingCount = validators.filter((validator) => validator.liveness === "voting").length;
+  const { live_power: power, total_power: totalPower, quorum_power: quorumPower, spare_power: sparePower } = liveness;
+  const margin = power < quorumPower ? `${formatNumber(quorumPower - power)} missing` : `${formatNumber(sparePower)} spare`;
+  return createFigure("Live power", formatPercent(power, totalPower),
+    `${votingCount} of ${validators.length} voting · power ${formatNumber(power)}, ${formatNumber(quorumPower)} required, ${margin}`,
+    power < quorumPower ? "critical" : liveness.critical_operators?.length > 0 ? "warning" : "");
 }
 
 function renderFigures(overview, blocks) {

@@ -1,13 +1,16 @@
 // Upgrade readiness, power by release, and the validators of each operator.
 
-import { createBadge, createElement, createHeading, createLegend, createNote, getElement, setChildren } from "./elements.js";
-import { formatCount, formatDuration, formatNumber, formatPercent } from "./format.js";
+import { createBadge, createCode, createElement, createFields, createHeading, createLegend, createNote, getElement, setChildren } from "./elements.js";
+import { formatCount, formatDateTime, formatDuration, formatNumber, formatPercent } from "./format.js";
 
 // At most three adjacent releases run at once.
 const RELEASE_COLOR_COUNT = 3;
 const MIN_DENSE_VALIDATOR_COUNT = 30;
+const MAX_LISTED_LINKS = 20;
 const LIVENESS_LABELS = { voting: "voting", connected: "connected, not voting", offline: "offline", unknown: "votes not observed" };
 const SIGNAL_LABELS = { ready: "ready", missing: "not ready", mismatched: "other rules digest" };
+
+let selectedKey;
 
 export const sumPower = (validators) => validators.reduce((sum, validator) => sum + validator.power, 0);
 
@@ -16,10 +19,17 @@ const getReleaseColor = (release) => (release ? `release-color-${release % RELEA
 const formatRelease = (release) => (release ? `Release ${release}` : "Unknown release");
 
 export function renderValidators(overview) {
-  renderUpgrade(overview);
   renderReleases(overview.validators);
   renderLegend(overview);
   renderOperators(overview);
+  renderDetails(overview);
+  renderMissingLinks(overview.validators);
+}
+
+/** Shows the details of a validator, or hides them if they are shown. */
+export function toggleValidator(overview, publicKey) {
+  selectedKey = selectedKey === publicKey ? undefined : publicKey;
+  renderValidators(overview);
 }
 
 function createMeter(segments, totalPower, thresholdPower) {
@@ -29,24 +39,27 @@ function createMeter(segments, totalPower, thresholdPower) {
     thresholdPower && createElement("div", { class: "threshold", style: { left: toLength(thresholdPower) } }));
 }
 
-function createScheduleBadge({ upgrade, height, parameters, node }) {
+function createScheduleBadge({ upgrade, height, parameters, node, protocol_version: version }) {
   if (upgrade.scheduled_height) {
     const remainingMs = Math.max(upgrade.scheduled_height - height, 1) * parameters.block_interval_ms;
     const estimate = node.is_ready ? `in about ${formatDuration(remainingMs)}` : "time unknown";
     return createBadge(`scheduled after height ${formatNumber(upgrade.scheduled_height)}, ${estimate}`, node.is_ready && upgrade.is_supported ? "good" : "warning");
   }
-  if (upgrade.ready_power === 0) return createBadge("no upgrade in progress", "muted");
+  if (upgrade.ready_power === 0) return createBadge(`version ${version} is active, no upgrade in progress`, "muted");
   return createBadge(`${formatPercent(upgrade.required_power - upgrade.ready_power, upgrade.total_power)} of power missing`, "accent");
 }
 
-function renderUpgrade(overview) {
+export function renderUpgrade(overview, blocks) {
   const { version, ready_power: readyPower, required_power: requiredPower, total_power: totalPower } = overview.upgrade;
   if (overview.node.mode === "catching_up") {
     setChildren("upgrade", createHeading("Readiness for the next protocol version"), createNote("Unknown until the node has caught up."));
     return;
   }
   const mismatchedPower = sumPower(overview.validators.filter((validator) => validator.signal === "mismatched"));
+  const activation = blocks.findLast((block) => block.next_protocol_version !== block.protocol_version);
   setChildren("upgrade",
+    activation && createElement("strong", { class: "good" },
+      `Protocol version ${activation.next_protocol_version} became active after height ${formatNumber(activation.height)}, at ${formatDateTime(activation.time_ms)}.`),
     createHeading(`Readiness for protocol version ${version}`, createScheduleBadge(overview)),
     createMeter([{ power: readyPower, color: "good" }], totalPower, requiredPower),
     createNote(`${formatPercent(readyPower, totalPower)} of power is ready. The threshold is ${formatPercent(requiredPower, totalPower)}. `,
@@ -72,21 +85,44 @@ function renderLegend({ validators, upgrade }) {
   };
   const missingLinkCount = validators.flatMap((validator) => validator.missing_links ?? []).length / 2;
   setChildren("validator-legend",
-    missingLinkCount > 0 && createElement("strong", {}, `${formatCount(missingLinkCount, "missing link")}; point at a validator to list its own`),
-    createElement("span", {}, "Numbers are releases"),
+    missingLinkCount > 0 && createElement("strong", {}, formatCount(missingLinkCount, "missing link")),
+    createElement("span", {}, "Numbers are releases; select one for details"),
     Object.entries(LIVENESS_LABELS).map(([liveness, label]) => createEntry(liveness, label)),
     createEntry("ready", `ready for version ${upgrade.version}`), createEntry("mismatched", "with another rules digest"));
 }
 
-function createValidator({ index, release, liveness, signal, power, public_key: publicKey, missing_links: missingLinks }, nextVersion) {
-  const title = [
-    `Validator ${index}: ${LIVENESS_LABELS[liveness]}`, `${formatRelease(release)}, power ${formatNumber(power)}`,
-    `Version ${nextVersion}: ${SIGNAL_LABELS[signal]}`, missingLinks && `No link to validator ${missingLinks.join(", ")}`, publicKey,
-  ].filter(Boolean).join("\n");
-  return createElement("span", { class: `validator ${getReleaseColor(release)} ${liveness} ${signal}`, role: "img", title }, release || "?");
+const formatValidator = ({ index, operator }) => `validator ${index} of ${operator}`;
+
+function createValidator(validator) {
+  const { release, liveness, signal, public_key: publicKey } = validator;
+  const label = `${formatValidator(validator)}: ${LIVENESS_LABELS[liveness]}`;
+  return createElement("button", {
+    class: `validator ${getReleaseColor(release)} ${liveness} ${signal}`, value: publicKey,
+    title: label, "aria-label": label, "aria-controls": "validator-details", "aria-pressed": publicKey === selectedKey,
+  }, release || "?");
 }
 
-function renderOperators({ validators, upgrade }) {
+function renderDetails({ validators, upgrade, suspended_indexes: suspendedIndexes }) {
+  const validator = validators.find((candidate) => candidate.public_key === selectedKey);
+  setChildren("validator-details", validator && createFields({
+    Validator: `${validator.index} of ${validator.operator}`,
+    Status: [LIVENESS_LABELS[validator.liveness], suspendedIndexes?.includes(validator.index) && ", suspended as a proposer"],
+    Release: validator.release || "unknown",
+    Power: formatNumber(validator.power),
+    [`Version ${upgrade.version}`]: SIGNAL_LABELS[validator.signal],
+    "No link to": validator.missing_links?.map((index) => formatValidator(validators[index])).join(", "),
+    "Public key": createCode(validator.public_key),
+  }));
+}
+
+function renderMissingLinks(validators) {
+  const links = validators.flatMap((first) => (first.missing_links ?? []).filter((index) => index > first.index).map((index) => [first, validators[index]]));
+  setChildren("missing-links",
+    links.slice(0, MAX_LISTED_LINKS).map((ends) => createElement("p", { class: "warning" }, `No link between ${ends.map(formatValidator).join(" and ")}`)),
+    links.length > MAX_LISTED_LINKS && createNote(`${formatCount(links.length - MAX_LISTED_LINKS, "more link")}: select a validator to list its own.`));
+}
+
+function renderOperators({ validators }) {
   const totalPower = sumPower(validators);
   const operators = [...Map.groupBy(validators, (validator) => validator.operator)]
     .sort(([first], [second]) => first.localeCompare(second, "en", { numeric: true }));
@@ -95,6 +131,6 @@ function renderOperators({ validators, upgrade }) {
     createElement("div", { class: members.some((member) => member.is_self) ? "operator self" : "operator" },
       createElement("strong", { title: name }, name),
       createElement("div", { class: "members" },
-        members.map((member) => createValidator(member, upgrade.version)),
+        members.map(createValidator),
         createElement("small", { class: "muted" }, formatPercent(sumPower(members), totalPower))))));
 }
