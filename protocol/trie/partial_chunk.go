@@ -32,34 +32,6 @@ type Subtree struct {
 	Entries List
 }
 
-// OmitLeaves removes the entries of those leaves of a valid chunk that are in
-// known, and returns their indexes in known.
-func (c *Chunk) OmitLeaves(known []KnownLeaf) (omittedIndexes []int) {
-	if len(known) == 0 {
-		return nil
-	}
-	indexes := make(map[Prefix]int, len(known))
-	for index, leaf := range known {
-		indexes[leaf.Prefix] = index
-	}
-	var remaining List
-	var visitSubtree func(prefix Prefix, entries List)
-	visitSubtree = func(prefix Prefix, entries List) {
-		if !entries.FitsLeaf() {
-			left, right := entries.Split(prefix.Depth)
-			visitSubtree(prefix.AppendBit(0), left)
-			visitSubtree(prefix.AppendBit(1), right)
-		} else if index, isKnown := indexes[prefix]; isKnown && known[index].Hash == ComputeLeafHash(entries) {
-			omittedIndexes = append(omittedIndexes, index)
-		} else {
-			remaining = append(remaining, entries...)
-		}
-	}
-	visitSubtree(c.Prefix, c.Entries)
-	c.Entries = remaining
-	return omittedIndexes
-}
-
 // VerifyPartial is Verify for a chunk without the entries of omitted, which are
 // trusted, disjoint and in key order. It returns the subtrees between those leaves.
 func (c *Chunk) VerifyPartial(root protocol.Hash, omitted []KnownLeaf) ([]Subtree, error) {

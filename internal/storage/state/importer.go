@@ -106,20 +106,13 @@ func (i *Importer) ListLeaves(prefix trie.Prefix, maxCount int) ([]trie.KnownLea
 	if err != nil || len(siblings) < prefix.Depth {
 		return nil, err
 	}
-	return reader.appendLeaves(nil, found, prefix, maxCount)
-}
-
-func (r *nodeReader) appendLeaves(leaves []trie.KnownLeaf, s subtree, prefix trie.Prefix, maxCount int) ([]trie.KnownLeaf, error) {
-	if s.isLeaf() {
-		if hash := s.computeHash(); hash != emptyChild.hash {
+	var leaves []trie.KnownLeaf
+	_, err = reader.visitLeaves(found, prefix, func(leaf subtree, prefix trie.Prefix) bool {
+		if hash := leaf.computeHash(); hash != emptyChild.hash {
 			leaves = append(leaves, trie.KnownLeaf{Prefix: prefix, Hash: hash})
 		}
-		return leaves, nil
-	}
-	halves, err := r.loadHalves(s)
-	for bit := 0; bit < len(halves) && err == nil && len(leaves) < maxCount; bit++ {
-		leaves, err = r.appendLeaves(leaves, halves[bit], prefix.AppendBit(bit), maxCount)
-	}
+		return len(leaves) < maxCount
+	})
 	return leaves, err
 }
 

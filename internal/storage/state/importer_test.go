@@ -28,12 +28,12 @@ func transferChunks(importer *Importer, source *View, maxCount int) (chunkCount 
 
 func transferChunk(importer *Importer, source *View, prefix trie.Prefix) error {
 	known, listErr := importer.ListLeaves(prefix, 20)
-	chunk, readErr := source.ReadChunk(prefix)
+	chunk, omittedIndexes, readErr := source.ReadPartialChunk(prefix, known)
 	if err := errors.Join(listErr, readErr); err != nil {
 		return err
 	}
 	var omitted []trie.KnownLeaf
-	for _, index := range chunk.OmitLeaves(known) {
+	for _, index := range omittedIndexes {
 		omitted = append(omitted, known[index])
 	}
 	subtrees, err := chunk.VerifyPartial(source.Root(), omitted)

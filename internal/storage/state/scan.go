@@ -16,8 +16,8 @@ var errScanStopped = errors.New("scan stopped")
 // If it returns nil after an error, the scan skips that subtree.
 type scanFunc func(prefix trie.Prefix, r reference, contents *node, err error) error
 
-// scanGroupSize branches have about as many children as one batch of reads holds.
-const scanGroupSize = 4
+// scanGroupSize branches have at most as many children as loadNodes takes.
+const scanGroupSize = maxWalkKeyCount / maxChildCount
 
 // scanNodes visits the nodes of a subtree in preorder. It adds nothing to the
 // caches, so serving a snapshot does not evict the working set.
@@ -122,16 +122,35 @@ func (v *View) Entries() iter.Seq2[trie.Entry, error] {
 // largest leftmost subtree that does. The chunk's siblings then tell the receiver
 // the hashes of the remaining subtrees, which it requests unless it has them.
 func (v *View) ReadChunk(prefix trie.Prefix) (*trie.Chunk, error) {
-	return v.readChunk(&v.store.pages, prefix)
+	chunk, _, err := v.ReadPartialChunk(prefix, nil)
+	return chunk, err
+}
+
+// ReadPartialChunk is ReadChunk that neither reads nor includes the leaves that are in known. It
+// returns their indexes there, in key order.
+func (v *View) ReadPartialChunk(prefix trie.Prefix, known []trie.KnownLeaf) (chunk *trie.Chunk, omittedIndexes []int, err error) {
+	indexes := make(map[trie.KnownLeaf]int, len(known))
+	for index, leaf := range known {
+		indexes[leaf] = index
+	}
+	chunk, err = v.readChunk(&v.store.pages, prefix, func(leaf trie.KnownLeaf) bool {
+		index, isKnown := indexes[leaf]
+		if isKnown {
+			omittedIndexes = append(omittedIndexes, index)
+		}
+		return isKnown
+	})
+	return chunk, omittedIndexes, err
 }
 
 // ReadChunkFromDisk is ReadChunk that also finds the damage in pages that are cached.
 func (v *View) ReadChunkFromDisk(prefix trie.Prefix) (*trie.Chunk, error) {
 	pages := &v.store.pages
-	return v.readChunk(&pageFile{file: pages.file, path: pages.path, leaves: pages.leaves, branches: pages.branches, bypassesCaches: true}, prefix)
+	return v.readChunk(&pageFile{file: pages.file, path: pages.path, leaves: pages.leaves, branches: pages.branches, bypassesCaches: true},
+		prefix, func(trie.KnownLeaf) bool { return false })
 }
 
-func (v *View) readChunk(pages *pageFile, prefix trie.Prefix) (*trie.Chunk, error) {
+func (v *View) readChunk(pages *pageFile, prefix trie.Prefix, omitLeaf func(trie.KnownLeaf) bool) (*trie.Chunk, error) {
 	chunk := &trie.Chunk{Prefix: prefix}
 	reader := nodeReader{pages: pages}
 	defer reader.releaseNodes()
@@ -148,7 +167,6 @@ func (v *View) readChunk(pages *pageFile, prefix trie.Prefix) (*trie.Chunk, erro
 			return nil, err
 		}
 		if pageCount <= v.store.options.maxChunkPageCount {
-			chunk.Entries = make(trie.List, 0, pageCount*pageSize)
 			break
 		}
 		halves, err := reader.loadHalves(current)
@@ -158,15 +176,39 @@ func (v *View) readChunk(pages *pageFile, prefix trie.Prefix) (*trie.Chunk, erro
 		current, chunk.Prefix = halves[0], chunk.Prefix.AppendBit(0)
 		chunk.Siblings = append(chunk.Siblings, halves[1].computeHash())
 	}
-	if err := pages.scanNodes(current, chunk.Prefix, func(_ trie.Prefix, r reference, contents *node, err error) error {
-		if err == nil && r.isLeaf() {
-			chunk.Entries = append(chunk.Entries, contents.getEntries()...)
+	var leaves []pendingNode
+	if _, err := reader.visitLeaves(current, chunk.Prefix, func(leaf subtree, prefix trie.Prefix) bool {
+		if !omitLeaf(trie.KnownLeaf{Prefix: prefix, Hash: leaf.computeHash()}) {
+			leaves = append(leaves, pendingNode{child: leaf.getFirstChild(), depth: leaf.depth})
 		}
-		return err
+		return true
 	}); err != nil {
 		return nil, err
 	}
+	reader.isScanning = true
+	for batch := range slices.Chunk(leaves, maxWalkKeyCount) {
+		if err := reader.loadNodes(batch); err != nil {
+			return nil, err
+		}
+	}
+	chunk.Entries = make(trie.List, 0, len(leaves)*pageSize)
+	for index := range leaves {
+		chunk.Entries = append(chunk.Entries, leaves[index].getEntries()...)
+	}
 	return chunk, nil
+}
+
+// visitLeaves calls visit in key order until it returns false. It reads only branches.
+func (r *nodeReader) visitLeaves(s subtree, prefix trie.Prefix, visit func(subtree, trie.Prefix) bool) (shouldContinue bool, err error) {
+	if s.isLeaf() {
+		return visit(s, prefix), nil
+	}
+	halves, err := r.loadHalves(s)
+	shouldContinue = err == nil
+	for bit := 0; bit < len(halves) && shouldContinue; bit++ {
+		shouldContinue, err = r.visitLeaves(halves[bit], prefix.AppendBit(bit), visit)
+	}
+	return shouldContinue, err
 }
 
 // countLeafPages counts the pages of a subtree's leaves, and stops above maxCount.

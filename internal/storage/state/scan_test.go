@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/platform/vfs/memfs"
+	"nerova.example/ledger/internal/storage/state/entryfile"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/trie"
 )
 
 const slowReadLatency = 10 * time.Millisecond
@@ -50,4 +55,37 @@ func TestScanOfASlowVolumeKeepsManyReadsInFlight(t *testing.T) {
 		require.EqualValues(t, 150_000, summary.EntryCount)
 		require.Greater(t, float64(volume.readSize.Load())/time.Since(startedAt).Seconds(), 200e6)
 	})
+}
+
+func TestPartialChunkReadsNoKnownLeaf(t *testing.T) {
+	contents, _ := newBalances(5000, 1)
+	fs := importModel(t, contents)
+	importer, err := OpenImporter(fs.Clone(), testDirectory, Options{})
+	require.NoError(t, err)
+	defer importer.Close()
+	known, err := importer.ListLeaves(trie.Prefix{}, 1000)
+	require.NoError(t, err)
+	source := openTestStore(t, fs, Options{})
+	chunk, omittedIndexes, err := source.latest.ReadPartialChunk(trie.Prefix{}, known[1:])
+	require.NoError(t, err)
+	require.Len(t, omittedIndexes, len(known)-1)
+	_, err = chunk.VerifyPartial(source.latest.Root(), known[1:])
+	require.NoError(t, err)
+	require.Less(t, int(source.GetStatistics().ReadPageCount), len(known)/8)
+}
+
+func TestScanOfFullBranches(t *testing.T) {
+	var entries []trie.Entry
+	for branch := range byte(8) {
+		for leaf := range maxChildCount {
+			key := protocol.Hash{branch<<5 | byte(leaf*32/maxChildCount), byte(leaf * 32 * 256 / maxChildCount)}
+			entries = append(entries, trie.Entry{Key: key, Value: bytes.Repeat([]byte{1}, 3000)})
+		}
+	}
+	fs := memfs.New()
+	_, err := Import(fs, testDirectory, 0, entryfile.IterateSlice(entries))
+	require.NoError(t, err)
+	summary, err := Verify(fs, testDirectory)
+	require.NoError(t, err)
+	require.EqualValues(t, len(entries), summary.EntryCount)
 }

@@ -25,6 +25,8 @@ const (
 	offerBytesPerSecond = 4 << 20
 	// minReplyCost is charged for a smaller reply, which also bounds the request rate.
 	minReplyCost = 16 << 10
+	// omittedLeafCost covers reading the branch of a leaf that the requester holds.
+	omittedLeafCost = 128
 	// burstSize is the part of a budget that can be saved up.
 	burstSize = 4 << 20
 	// Requests beyond these limits of a queue are dropped, and time out at their sender.
@@ -142,13 +144,12 @@ func (s *Server) readChunk(request wire.ChunkRequest) (wire.Message, int, error)
 	if view == nil {
 		return nil, 0, fmt.Errorf("the state at height %d is not retained", request.Height)
 	}
-	chunk, err := view.ReadChunk(request.Prefix)
+	chunk, omittedIndexes, err := view.ReadPartialChunk(request.Prefix, request.Known)
 	if err != nil {
 		return nil, 0, err
 	}
-	// The throttle also counts the omitted leaves, which were read and hashed.
-	reply, size := wire.Chunk{RequestID: request.RequestID, Chunk: chunk}, len(chunk.Entries)
-	for _, index := range chunk.OmitLeaves(request.Known) {
+	reply, size := wire.Chunk{RequestID: request.RequestID, Chunk: chunk}, len(chunk.Entries)+len(omittedIndexes)*omittedLeafCost
+	for _, index := range omittedIndexes {
 		reply.Omitted.Add(index)
 	}
 	return reply, size, nil
