@@ -42,31 +42,48 @@ func (s *storage) open(options Options, document *genesis.Document, key *protoco
 	if err := s.openSigner(options, checkpoint, key); err != nil {
 		return err
 	}
-	if err := errors.Join(checkReports(options, document.Hash()), s.openLog(options.Home, blocklog.Options{})); err != nil {
+	reportsErr := checkReports(options, document.Hash())
+	var chainErr error
+	var replayedCount uint64
+	var replayDuration time.Duration
+	s.log, err = blocklog.OpenAndRead(vfs.OS, config.BlocksDirectory(options.Home), blocklog.Options{}, func(log *blocklog.Log) {
+		if reportsErr == nil {
+			replayStartedAt := time.Now()
+			replayedCount, chainErr = s.openChain(options, document, log)
+			replayDuration = time.Since(replayStartedAt)
+		}
+	})
+	if err == nil {
+		s.closers = append(s.closers, s.log)
+	}
+	if err := errors.Join(reportsErr, cmp.Or(err, chainErr)); err != nil {
 		return err
 	}
-	logDuration := time.Since(startedAt)
+	options.Logger.Info("opened the data directory", "block_log_seconds", (time.Since(startedAt) - replayDuration).Seconds(),
+		"replayed_block_count", replayedCount, "replay_seconds", replayDuration.Seconds())
+	return nil
+}
+
+func (s *storage) openChain(options Options, document *genesis.Document, log *blocklog.Log) (replayedCount uint64, err error) {
 	if request, err := datadir.LoadSnapshotRequest(options.Home); err != nil || request != nil {
-		return cmp.Or(err, errSnapshotNeeded)
+		return 0, cmp.Or(err, errSnapshotNeeded)
 	}
-	if s.state, err = s.openState(options, document); err != nil {
-		return err
+	if s.state, err = openState(options, document, log); err != nil {
+		return 0, err
 	}
 	s.closers = append(s.closers, s.state)
 	go s.state.WarmUpCaches()
-	stateHeight, replayStartedAt := s.state.GetStatistics().CheckpointHeight, time.Now()
-	s.chain, err = chain.Open(checkpoint, options.Registry, s.state, s.log)
+	stateHeight := s.state.GetStatistics().CheckpointHeight
+	s.chain, err = chain.Open(document.Checkpoint(), options.Registry, s.state, log)
 	switch {
 	case errors.Is(err, blocklog.ErrNotCommitted):
-		return fmt.Errorf("%w: it ends before the state: %w", blocklog.ErrCorrupt, err)
+		return 0, fmt.Errorf("%w: it ends before the state: %w", blocklog.ErrCorrupt, err)
 	case errors.Is(err, blocklog.ErrPruned):
-		return fmt.Errorf("%w: the block log does not continue the state: %w", errSnapshotNeeded, err)
+		return 0, fmt.Errorf("%w: the block log does not continue the state: %w", errSnapshotNeeded, err)
 	case err != nil:
-		return err
+		return 0, err
 	}
-	options.Logger.Info("opened the data directory", "block_log_seconds", logDuration.Seconds(),
-		"replayed_block_count", s.chain.Head().Header.Height-stateHeight, "replay_seconds", time.Since(replayStartedAt).Seconds())
-	return nil
+	return s.chain.Head().Header.Height - stateHeight, nil
 }
 
 func (s *storage) openSigner(options Options, genesis protocol.Checkpoint, key *protocol.PrivateKey) (err error) {
@@ -100,14 +117,14 @@ func (s *storage) openLog(home string, options blocklog.Options) (err error) {
 }
 
 // openState opens the state store, and first imports the genesis state into an empty one.
-func (s *storage) openState(options Options, document *genesis.Document) (*state.Store, error) {
+func openState(options Options, document *genesis.Document, log *blocklog.Log) (*state.Store, error) {
 	directory := config.StateDirectory(options.Home)
 	store, err := state.Open(vfs.OS, directory, state.Options{})
 	if !errors.Is(err, state.ErrNotInitialized) {
 		return store, err
 	}
-	if settings := options.Config.Sync; s.log.EarliestHeight() > 1 || (settings.AllowSnapshots && s.log.Height() > settings.MinSnapshotGap) {
-		return nil, fmt.Errorf("%w: the state is missing at height %d", errSnapshotNeeded, s.log.Height())
+	if settings := options.Config.Sync; log.EarliestHeight() > 1 || (settings.AllowSnapshots && log.Height() > settings.MinSnapshotGap) {
+		return nil, fmt.Errorf("%w: the state is missing at height %d", errSnapshotNeeded, log.Height())
 	}
 	if err := importGenesisState(directory, document, options.Config.GenesisBalances); err != nil {
 		return nil, err

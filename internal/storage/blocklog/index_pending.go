@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 )
 
@@ -127,6 +128,7 @@ func (l *Log) rebuildIndex(v *view) (*pendingIndex, error) {
 			return false, nil
 		}
 		results, err := l.readEncodedResults(at)
+		l.adviseBackwardScan(at)
 		for resultIndex := range results.getCount() {
 			if id := results.getID(resultIndex); computeBucketNumber(id.ExpiryMs()) >= last.firstPendingBucket {
 				index.insertID(id, Location{record.height, resultIndex})
@@ -135,4 +137,26 @@ func (l *Log) rebuildIndex(v *view) (*pendingIndex, error) {
 		return true, err
 	})
 	return index, err
+}
+
+// adviseBackwardScan starts to read the results of an earlier block, and evicts those at the
+// position. The scan then reuses a few pages of the page cache instead of touching new ones.
+func (l *Log) adviseBackwardScan(at position) {
+	const readAheadCount, minSize = 8, 32 << 10
+	if at.getSummary().sections[sectionResults].size < minSize {
+		return
+	}
+	file, err := l.fs.Open(at.segment.path, vfs.ReadOnly)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	adviseResults := func(record *summary, advice vfs.Advice) {
+		if size := record.sections[sectionResults].size; size >= minSize {
+			file.Advise(record.computeSectionOffset(sectionResults), int64(size), advice)
+		}
+	}
+	if adviseResults(at.getSummary(), vfs.AdviseDontNeed); at.recordIndex >= readAheadCount {
+		adviseResults(&at.segment.summaries[at.recordIndex-readAheadCount], vfs.AdviseWillNeed)
+	}
 }

@@ -101,6 +101,12 @@ type Log struct {
 // Open opens or creates the log and locks directory until Close. It discards a torn final record.
 // Other damage is reported as ErrCorrupt: by Open if recovery reads it, otherwise by the first read.
 func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
+	return OpenAndRead(fs, directory, options, nil)
+}
+
+// OpenAndRead is Open that calls read while it rebuilds the transaction index, which takes a second
+// at 10,000 transactions a block. read may use the log only to read by height.
+func OpenAndRead(fs vfs.FS, directory string, options Options, read func(*Log)) (*Log, error) {
 	l := &Log{fs: fs, directory: directory, options: options.withDefaults()}
 	l.view.Store(newView())
 	var err error
@@ -112,7 +118,7 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	if err == nil && options.ForRepair {
 		l.writeErr, err = errNotRecovered, l.loadForRepair()
 	} else if err == nil {
-		l.discardedTailSize, err = l.loadDirectory()
+		l.discardedTailSize, err = l.loadDirectory(read)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open block log: %w", err), l.Close())

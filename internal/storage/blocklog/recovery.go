@@ -6,13 +6,14 @@ import (
 	"errors"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"nerova.example/ledger/internal/platform/vfs"
 )
 
 // loadDirectory derives all state from the files. It reads the newest segment's record prefixes
 // and the results of the replay-protection window, however long the log is.
-func (l *Log) loadDirectory() (discardedSize int64, err error) {
+func (l *Log) loadDirectory(read func(*Log)) (discardedSize int64, err error) {
 	v := newView()
 	if v.names, err = listFiles(l, parseSegmentName); err != nil {
 		return 0, err
@@ -25,6 +26,12 @@ func (l *Log) loadDirectory() (discardedSize int64, err error) {
 	// A transition is written before its record, so listing after the scan misses none.
 	if v.transitionHeights, err = l.listTransitions(v.getHeight()); err != nil {
 		return 0, err
+	}
+	if read != nil {
+		l.view.Store(v)
+		var reader sync.WaitGroup
+		defer reader.Wait()
+		reader.Go(func() { read(l) })
 	}
 	index, err := l.rebuildIndex(v)
 	if err != nil {

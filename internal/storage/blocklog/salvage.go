@@ -187,7 +187,7 @@ func (l *Log) Recover() (err error) {
 	if !errors.Is(l.writeErr, errNotRecovered) {
 		return l.writeErr
 	}
-	if l.discardedTailSize, err = l.loadDirectory(); err == nil {
+	if l.discardedTailSize, err = l.loadDirectory(nil); err == nil {
 		l.writeErr = nil
 	}
 	return err

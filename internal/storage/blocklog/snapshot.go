@@ -41,7 +41,7 @@ func (l *Log) InstallSnapshot(transitions []protocol.Checkpoint, window iter.Seq
 	}
 	err := l.activateSegment(active, next)
 	if err == nil {
-		_, err = l.loadDirectory()
+		_, err = l.loadDirectory(nil)
 	}
 	if err != nil {
 		l.writeErr = fmt.Errorf("install snapshot: %w", err)
