@@ -9,6 +9,7 @@ import (
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/platform/memorybudget"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
@@ -63,6 +64,9 @@ func (n *Node) decodeSubmissions(encoded [][]byte, head *chain.Head, options nod
 	}
 	transactions, decodeErrors := protocol.DecodeEachTransaction(encoded)
 	overloaded, freeCount := newOverloadedRefusal(head), n.pool.CountFreeSlots(options.HasPriority)
+	if memorybudget.IsExceeded() {
+		freeCount = 0
+	}
 	submissions := make([]submission, len(encoded))
 	for index, data := range encoded {
 		entry := &submissions[index]

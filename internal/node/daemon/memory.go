@@ -6,8 +6,12 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"nerova.example/ledger/internal/platform/memorybudget"
 	"nerova.example/ledger/internal/platform/offheap"
 	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/internal/platform/vfs"
@@ -20,6 +24,8 @@ const (
 	minHeapGrowthSize    = 32 << 20
 	maxHeapGrowthSize    = 512 << 20
 	minHeapGrowthPercent = 15
+	// With less room than minBudgetGrowthPercent, collections take so much time that the node sheds load.
+	minBudgetGrowthPercent = 20
 	// coldHeapGrowthPercent applies while growth would touch new pages.
 	coldHeapGrowthPercent = 50
 	// maxReservedSize is the heap of a node in a burst. The state's caches are outside it.
@@ -48,9 +54,9 @@ func TuneRuntime(ctx context.Context, stateDirectory string) {
 		return
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	var policy heapPolicy
+	policy := heapPolicy{collector: rate.Sometimes{Interval: time.Second}}
 	for ticks := time.Tick(heapSampleInterval); ctx.Err() == nil; <-ticks {
-		policy.updateLimit(min(3*state.GetFileSize(vfs.OS, stateDirectory), maxReservedSize))
+		policy.updateLimit(min(3*state.GetFileSize(vfs.OS, stateDirectory), maxReservedSize), memorybudget.ComputeHeapSize())
 	}
 }
 
@@ -61,9 +67,17 @@ type heapPolicy struct {
 	// that is populated and reservationDone is closed.
 	reservationSize int64
 	reservationDone chan struct{}
+	// isOverBudget ends the population early.
+	isOverBudget atomic.Bool
+	// collector keeps the live size current while refusals leave little to allocate.
+	collector rate.Sometimes
 }
 
-func (p *heapPolicy) updateLimit(reservedSize int64) {
+// updateLimit exceeds budgetSize only by as much as the live heap does.
+func (p *heapPolicy) updateLimit(reservedSize, budgetSize int64) {
+	if reservedSize = min(reservedSize, budgetSize); memorybudget.IsExceeded() {
+		p.collector.Do(runtime.GC)
+	}
 	select {
 	case <-p.reservationDone:
 		runtime.GC()
@@ -84,6 +98,9 @@ func (p *heapPolicy) updateLimit(reservedSize int64) {
 	} else {
 		p.limit = max(reservedSize, computeHeapGoal(liveSize)+overheadSize, p.limit-limitDecaySize)
 	}
+	p.isOverBudget.Store(p.limit > budgetSize)
+	p.limit = min(p.limit, max(budgetSize, liveSize+liveSize/16+overheadSize))
+	memorybudget.SetExceeded((liveSize-p.reservationSize)*(100+minBudgetGrowthPercent)/100+overheadSize > budgetSize)
 	if max(p.limit, p.appliedLimit)-min(p.limit, p.appliedLimit) > minHeapGrowthSize/4 {
 		debug.SetMemoryLimit(p.limit)
 		p.appliedLimit = p.limit
@@ -101,7 +118,9 @@ func (p *heapPolicy) startReservation(size int64) {
 	go func() {
 		defer close(done)
 		for _, object := range objects {
-			offheap.PopulatePages(object)
+			if !p.isOverBudget.Load() {
+				offheap.PopulatePages(object)
+			}
 		}
 	}()
 }

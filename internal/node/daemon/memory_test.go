@@ -1,10 +1,13 @@
 package daemon
 
 import (
+	"runtime"
 	"runtime/debug"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/platform/memorybudget"
 )
 
 func TestHeapGrowthShareFallsAsLiveHeapGrows(t *testing.T) {
@@ -18,7 +21,7 @@ func TestHeapStaysSmallUntilItsReservationIsPopulated(t *testing.T) {
 	const reservedSize = 256 << 20
 	var policy heapPolicy
 	computeGrowthSize := func() int64 {
-		policy.updateLimit(reservedSize)
+		policy.updateLimit(reservedSize, 1<<40)
 		liveSize, _, _ := readHeapSizes()
 		return debug.SetMemoryLimit(-1) - liveSize
 	}
@@ -26,4 +29,21 @@ func TestHeapStaysSmallUntilItsReservationIsPopulated(t *testing.T) {
 	<-policy.reservationDone
 	require.Greater(t, computeGrowthSize(), int64(reservedSize*3/4))
 	require.Zero(t, policy.reservationSize)
+}
+
+func TestHeapStaysWithinItsBudgetOrShedsLoad(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	const budgetSize = 512 << 20
+	var policy heapPolicy
+	for _, step := range []struct {
+		liveMiB    int
+		isExceeded bool
+	}{{300, false}, {440, true}, {100, false}} {
+		live := make([]byte, step.liveMiB<<20)
+		runtime.GC()
+		policy.updateLimit(0, budgetSize)
+		require.LessOrEqual(t, debug.SetMemoryLimit(-1), int64(budgetSize))
+		require.Equal(t, step.isExceeded, memorybudget.IsExceeded(), "%d MiB", step.liveMiB)
+		runtime.KeepAlive(live)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/platform/memorybudget"
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/protocol"
 )
@@ -48,7 +49,8 @@ func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.
 	for index, position := range positions {
 		next.transactions[index] = transactions[position]
 	}
-	if !c.publishPrefix(next) || err != nil {
+	// Each part keeps its own copies of the branches that it changes.
+	if !c.publishPrefix(next) || err != nil || memorybudget.IsExceeded() {
 		return 0
 	}
 	var extended *rules.Prefix

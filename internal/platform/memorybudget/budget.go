@@ -1,0 +1,44 @@
+// Package memorybudget derives the size of the Go heap from the memory limit of the process, and
+// tells work that can be refused or skipped when the heap has outgrown it.
+package memorybudget
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"nerova.example/ledger/internal/platform/offheap"
+)
+
+const (
+	// systemSize is left for the program's text, socket buffers and the page cache of the block log.
+	// Without it the kernel evicts the text, and the process all but stops.
+	systemSize = 224 << 20
+	// minHeapSize holds a node's usual load, which a lower limit must not refuse.
+	minHeapSize = 512 << 20
+)
+
+var readLimit = sync.OnceValue(func() int64 {
+	limit := uint64(math.MaxInt64)
+	for _, readSize := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem} {
+		if size, err := readSize(); err == nil {
+			limit = min(limit, size)
+		}
+	}
+	return int64(limit)
+})
+
+// ComputeHeapSize returns what the caches outside the heap leave of the cgroup's or the machine's memory.
+func ComputeHeapSize() int64 {
+	return max(readLimit()-offheap.GetMappedSize()-systemSize, minHeapSize)
+}
+
+var isExceeded atomic.Bool
+
+// SetExceeded sets the result of IsExceeded.
+func SetExceeded(value bool) { isExceeded.Store(value) }
+
+// IsExceeded reports whether the live heap leaves the garbage collector too little of ComputeHeapSize.
+func IsExceeded() bool { return isExceeded.Load() }
