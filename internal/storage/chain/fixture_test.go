@@ -18,7 +18,7 @@ import (
 
 const stateDirectory, blocksDirectory = "/state", "/blocks"
 
-// fixture is a chain of one validator on an in-memory disk.
+// fixture is a chain on an in-memory disk.
 type fixture struct {
 	*Chain
 	t  testing.TB
@@ -34,11 +34,15 @@ func newFixture(t testing.TB) *fixture { return newFixtureAtVersion(t, 1) }
 func newFixtureAtVersion(t testing.TB, version protocol.Version, extraEntries ...trie.Entry) *fixture {
 	reference, err := conformance.NewChain(release.NewRegistry(), version, []uint64{1}, 2)
 	require.NoError(t, err)
+	return newFixtureFromReference(t, reference, extraEntries...)
+}
+
+func newFixtureFromReference(t testing.TB, reference *conformance.Chain, extraEntries ...trie.Entry) *fixture {
 	f := &fixture{t: t, fs: memfs.New(), reference: reference}
 	f.checkpoint.Header, f.checkpoint.NextValidators = reference.Header, reference.System.Validators
 	entries := reference.State.ApplyWrites(extraEntries)
 	f.checkpoint.Header.StateRoot = entries.ComputeRoot()
-	_, err = state.Import(f.fs, stateDirectory, 0, entryfile.IterateSlice(entries))
+	_, err := state.Import(f.fs, stateDirectory, 0, entryfile.IterateSlice(entries))
 	require.NoError(t, err)
 	require.NoError(t, f.reopenAfterPowerLoss(release.NewRegistry()))
 	return f
@@ -79,10 +83,17 @@ func (f *fixture) validateBlock(block *protocol.Block) *Executed {
 func (f *fixture) certifyBlock(executed *Executed, voteType protocol.VoteType) *protocol.VerifiedCertificate {
 	system := f.Head().System
 	ballot := protocol.Ballot{Version: system.Version, Height: executed.Header.Height, Type: voteType, BlockHash: executed.Hash}
-	vote := protocol.Vote{Ballot: ballot, Signature: conformance.DeriveValidatorKey(0).Sign(ballot.ComputeDigest(system.Genesis))}
-	verified, err := vote.Verify(system.Genesis, system.Validators)
-	require.NoError(f.t, err)
-	certificate, err := protocol.BuildCertificate(system.Validators, []protocol.VerifiedVote{verified})
+	var votes []protocol.VerifiedVote
+	for keyIndex := 0; len(votes) < system.Validators.Len(); keyIndex++ {
+		key := conformance.DeriveValidatorKey(keyIndex)
+		if index, isValidator := system.Validators.FindIndex(key.PublicKey()); isValidator {
+			vote := protocol.Vote{Ballot: ballot, ValidatorIndex: uint16(index), Signature: key.Sign(ballot.ComputeDigest(system.Genesis))}
+			verified, err := vote.Verify(system.Genesis, system.Validators)
+			require.NoError(f.t, err)
+			votes = append(votes, verified)
+		}
+	}
+	certificate, err := protocol.BuildCertificate(system.Validators, votes)
 	require.NoError(f.t, err)
 	return certificate
 }
