@@ -63,10 +63,11 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, er
 		payloadHash = c.computePayloadHash(input.Transactions)
 		return nil
 	}, func() (err error) {
-		executed, err = c.executeRemainder(parent, view, input)
+		// The rules require distinct IDs. Otherwise they can fail with an error that stops the node.
+		if err = checkDistinct(input.Transactions); err == nil {
+			executed, err = c.executeRemainder(parent, view, input)
+		}
 		return err
-	}, func() error {
-		return checkDistinct(input.Transactions)
 	})
 	if err != nil {
 		return nil, err

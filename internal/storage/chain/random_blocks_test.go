@@ -136,6 +136,16 @@ func (g *blockGenerator) executeSegments(f *fixture, input rules.Input, committe
 	}
 }
 
+// offerRepeatedTransactions requires ErrInvalidBlock, because any other error stops a validator.
+func (g *blockGenerator) offerRepeatedTransactions(f *fixture, input rules.Input, committed protocol.Transactions) {
+	if repeated := drawElement(g, nil, committed, input.Transactions); len(repeated) > 0 {
+		input.Transactions = slices.Concat(input.Transactions, repeated[g.IntN(len(repeated)):])
+		g.executeSegments(f, input, committed)
+		_, err := f.Execute(f.Head(), input)
+		require.ErrorIs(f.t, err, rules.ErrInvalidBlock)
+	}
+}
+
 // The reference executes each block whole on an in-memory state. The chain activates version 5 after height 30.
 func TestRandomBlocksMatchPlainExecution(t *testing.T) {
 	for seed := range *chainSeedCount {
@@ -160,6 +170,7 @@ func checkRandomBlocks(t *testing.T, seed uint64) {
 	earlyCount := 0
 	for range 80 {
 		input := g.drawInput(t)
+		g.offerRepeatedTransactions(f, input, committed)
 		g.executeSegments(f, input, committed)
 		_, err := reference.AppendBlock("", input)
 		require.NoError(t, err)
