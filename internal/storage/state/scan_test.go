@@ -85,7 +85,13 @@ func TestScanOfFullBranches(t *testing.T) {
 	fs := memfs.New()
 	_, err := Import(fs, testDirectory, 0, entryfile.IterateSlice(entries))
 	require.NoError(t, err)
-	summary, err := Verify(fs, testDirectory)
+	view := openTestStore(t, fs, Options{}).latest
+	_, err = view.Get(entries[0].Key) // An empty cache accepts a batch of any size.
 	require.NoError(t, err)
-	require.EqualValues(t, len(entries), summary.EntryCount)
+	for entry, err := range view.Entries() {
+		require.NoError(t, err)
+		require.Equal(t, entries[0], entry)
+		entries = entries[1:]
+	}
+	require.Empty(t, entries)
 }
