@@ -35,6 +35,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [release-4-compatibility](release-4-compatibility.md): a fixture of a whole network, old clients, and tests that had stopped testing the tree.
 - [upgrade-check](upgrade-check.md): a new binary executes live blocks on state proofs.
 - [maintenance-commands](maintenance-commands.md): running as the home's owner, streamed backups, and restores within each volume.
+- [large-backups](large-backups.md): incremental backups, restores without a second copy, and scans that read ahead.
 
 ## Latency and throughput
 
@@ -53,7 +54,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [signature-verification](signature-verification.md): ZIP-215 batches with decompression hints.
 - [vector-signatures](vector-signatures.md): AVX-512 IFMA under one algorithm, so that different processors agree.
 - [vector-hashing](vector-hashing.md): SHA-256 in 16 lanes, padded in registers.
-- [memory-first-touch](memory-first-touch.md): populating the heap before a burst needs it.
+- [memory-first-touch](memory-first-touch.md): populating memory before a burst needs it, but not before a restarted validator votes.
+- [memory-budget](memory-budget.md): keeping the heap within the cgroup, and shedding load near it.
 
 ## Network
 

@@ -46,3 +46,37 @@ A validator with 10 million accounts holds 1.5 GiB from its first seconds instea
 ## After the caches left the heap
 
 [leaf-deltas.md](leaf-deltas.md) moved the state caches to mapped memory, which the store populates itself, so the floor fell to 896 MiB. The live heap now rises and falls with each checkpoint. The limit followed it down, and `madvise` took 1% of the CPU to return memory that was needed again seconds later. The limit therefore falls by at most 1 MB/s. That change was not measured alone.
+
+## A restart must not touch it all
+
+Population suits a node that starts idle. One that restarts at 10,000 tx/s has no idle CPU, so the thread of the lowest priority never got ahead, and the node itself touched 1.7 GB before its first vote: the heap up to its floor without one collection, and a frame for every leaf.
+
+| Option | Verdict |
+|---|---|
+| Keep the leaf cache in shared memory across restarts | Not built. By the profile below it saves about a quarter of the CPU time, and none of the heap's. Containers allow 64 MB of it by default, the systemd unit removes it, it gets no huge pages by default, and the cache would hold nodes that this process has not verified. |
+| Start the warm-up after the first vote | Not built. It wastes time on hardware where a touch is cheap, and moves the whole cost into the first live blocks. |
+| Grow only into populated memory, and pace the population by load (chosen) | Reading and verifying a leaf from the page cache costs about 5 µs, and a new frame 17 µs. Until memory is populated, the cache evicts at 32,768 leaves and the heap grows by half between collections. |
+
+Each step of 2 MiB is followed by a pause of up to eight times its duration. Cheap memory is thus populated within seconds even under load, and expensive memory takes about 30 s. Nothing has to detect which machine it is.
+
+The development machine touches a page in 0.6 µs, so `experiments/firsttouch` charges 17 µs for each new resident page. A validator on 2 cores with 10 million accounts replayed 9 blocks of 10,000 transfers and fetched 17, always from the same disk. Other work shared the machine.
+
+| Variant | Seconds | CPU seconds | Resident MB |
+|---|---|---|---|
+| Before, which also lacks later gains in execution | 6.5 | 12.2 | 1,514 |
+| The small heap alone | 5.9 | 10.0 | 1,084 |
+| The small cache, and a heap that may triple | 5.5 | 9.3 | 922 |
+| Both (kept) | 5.4, 5.5 | 9.3, 9.3 | 727, 745 |
+| Both, with 16,384 leaves | 6.1, 5.4 | 10.0, 9.4 | 832, 666 |
+| Both, with 65,536 leaves | 5.2, 5.5 | 9.1, 9.4 | 924, 875 |
+| Both, with pauses of 30 times a step | 5.6 | 9.2 | 679 |
+
+The optimum is flat: below about 900 MB, misses and collections cost what the touches save. We had expected twice the gain.
+
+Five more of these starts took 7.0 to 7.9 s and 1.5 to 1.9 GB, whatever the variant, and so did the slowest validators on the fleet. The reservation was one object of 878 MB, and the runtime clears all of an object if any of its pages was used before. It is now many objects of 8 MiB.
+
+On 150 validators at 10,000 tx/s, with 49 killed for 13 s, the median time from launch to first precommit fell from 10.7 s on release 4 to 7.7 s, and resident memory by then from 1.8 to 1.0 GB. That was one run each, before the fix above, and it includes faster execution.
+
+Replaying blocks while the transaction index is rebuilt shortened the opening from 1.44 to 1.22 s in one pair of runs. With the emulated cost both cores are busy, and three pairs showed no clear gain. The rebuild also evicts the 135 MB of results that it reads, which the emulation cannot measure.
+
+What remains, in CPU time: first touch 38%, loading and verifying leaves 17%, patching and hashing the trie 12%. Hashing once for several fetched blocks would remove most of the third, and the branch copies that are half of the live heap. It needs a replica that commits heights without a state for each.
