@@ -61,7 +61,7 @@ func (b *Batch) GetMany(keys []protocol.Hash) ([][]byte, error) {
 		for index, entry := range group.writes {
 			values[sorted[group.start+index]] = entry.Value
 		}
-		if group.start+len(group.writes) > maxPinnedCount || group.walker.hasReadAbove(group.depth) {
+		if group.start+len(group.writes) > maxPinnedCount {
 			group.releaseWalker()
 		}
 		return nil

@@ -213,6 +213,18 @@ func (c *nodeCache) unpinNodes(nodes []*pinnedNode) {
 	c.freeIfClosed()
 }
 
+// insertPinned inserts marked nodes at once, so that other readers find them. They stay pinned.
+func (c *nodeCache) insertPinned(nodes []*pinnedNode) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.preloadChains(len(nodes), func(index int) *cacheKey { return &nodes[index].key })
+	for _, pinned := range nodes {
+		if pinned.shouldInsert = false; !c.isClosed {
+			c.insertNode(pinned)
+		}
+	}
+}
+
 // insertNode removes the previous node of the key even if the new one has no frame,
 // because a reused page may hold a branch with the same hash and other children.
 func (c *nodeCache) insertNode(pinned *pinnedNode) {

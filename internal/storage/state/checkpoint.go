@@ -38,7 +38,7 @@ func (s *Store) writeCheckpoint(view *View) error {
 		writesOverlays: next.format == overlayFormat, keptBranches: map[reference]bool{},
 	}
 	maps.Copy(writer.keptBranches, previous.discardedBranches)
-	writer.isAsynchronous = !s.options.HasManualCheckpoints && s.liveSize.Load() > s.options.maxBufferedSize
+	writer.isAsynchronous = !s.options.HasManualCheckpoints && s.pages.isDirect.Load()
 	defer func() {
 		_ = writer.waitForWrites(0) // Writes remain only after another error.
 		writer.unpinNodes()
@@ -74,6 +74,7 @@ func (s *Store) setDurable(durable *manifest) {
 	// and reclaiming the page cache costs more than its few hits save.
 	if s.liveSize.Load() > s.options.maxBufferedSize {
 		vfs.EnableDirectIO(s.pages.file)
+		s.pages.isDirect.Store(true)
 	}
 }
 

@@ -18,6 +18,9 @@ type pageFile struct {
 	leaves, branches *nodeCache
 	// bypassesCaches uses the caches only for empty frames, so every written node is read from file.
 	bypassesCaches bool
+	// isDirect is set once file bypasses the page cache, which until then shares concurrent reads.
+	isDirect atomic.Bool
+	reads    readsInFlight
 
 	readPageCount    atomic.Uint64
 	writtenPageCount atomic.Uint64
@@ -39,12 +42,14 @@ type pendingNode struct {
 	// unwritten is the result of child.resolve.
 	unwritten *node
 	err       error
+	// isRead is set once the node has its contents or its error, even without a frame.
+	isClaimed, isRead bool
 }
 
 // isOnHeap reports whether the node is used where Stage built it.
 func (p *pendingNode) isOnHeap() bool { return p.unwritten != nil && len(p.child.delta) == 0 }
 
-func (p *pendingNode) isMissing() bool { return p.frame == 0 && !p.isOnHeap() }
+func (p *pendingNode) isMissing() bool { return p.frame == 0 && !p.isRead && !p.isOnHeap() }
 
 // nodeReader loads verified nodes for one goroutine. They, and the deltas of their
 // children, are valid until releaseNodes.
@@ -56,10 +61,10 @@ type nodeReader struct {
 	staged  *changeIndex
 	batches [][]pendingNode
 
-	committed []pinnedNode
-	selected  []*pinnedNode
-	missing   []*pendingNode
-	requests  []vfs.Request
+	committed        []pinnedNode
+	selected         []*pinnedNode
+	claimed, missing []*pendingNode
+	requests         []vfs.Request
 	// overlaid holds the missing branches whose first page has an overlay, and lastOverlays those overlays.
 	overlaid     []overlaidBranch
 	lastOverlays []byte
@@ -82,19 +87,39 @@ func (r *nodeReader) loadNodes(nodes []pendingNode) error {
 	if r.staged != nil {
 		r.restoreStagedLeaves(nodes)
 	}
-	r.missing = r.missing[:0]
+	if r.cachesReads() && r.pages.isDirect.Load() {
+		r.loadShared(nodes)
+	}
+	r.loadSelected(nodes, (*pendingNode).isMissing)
 	for index := range nodes {
-		if nodes[index].isMissing() {
-			r.missing = append(r.missing, &nodes[index])
+		if err := nodes[index].err; err != nil {
+			return err
 		}
 	}
-	if len(r.missing) == 0 {
-		return nil
+	return nil
+}
+
+func (r *nodeReader) cachesReads() bool { return !r.isScanning && !r.pages.bypassesCaches }
+
+func appendSelected(selected []*pendingNode, nodes []pendingNode, isSelected func(*pendingNode) bool) []*pendingNode {
+	for index := range nodes {
+		if isSelected(&nodes[index]) {
+			selected = append(selected, &nodes[index])
+		}
 	}
-	r.applyToCaches(nodes, func(p *pendingNode) bool { return p.isMissing() && p.child.pageCount == 1 }, (*nodeCache).pinEmpty)
+	return selected
+}
+
+// loadSelected reads, verifies and caches missing nodes.
+func (r *nodeReader) loadSelected(nodes []pendingNode, isSelected func(*pendingNode) bool) {
+	if r.missing = appendSelected(r.missing[:0], nodes, isSelected); len(r.missing) == 0 {
+		return
+	}
+	r.applyToCaches(nodes, func(p *pendingNode) bool { return isSelected(p) && p.child.pageCount == 1 }, (*nodeCache).pinEmpty)
 	r.readMissing()
 	r.assembleBranches()
-	return r.verifyMissing()
+	r.verifyMissing()
+	r.applyToCaches(nodes, func(p *pendingNode) bool { return p.shouldInsert }, (*nodeCache).insertPinned)
 }
 
 // applyToCaches calls operation once for each cache with its selected nodes.
@@ -155,7 +180,7 @@ func (r *nodeReader) completeRequests() (completed []vfs.Request) {
 // verifyGroupSize pages stay in the L2 cache from their first access until they are hashed.
 const verifyGroupSize = 32
 
-func (r *nodeReader) verifyMissing() (firstErr error) {
+func (r *nodeReader) verifyMissing() {
 	v, _ := idleVerifiers.Get().(*verifier)
 	defer idleVerifiers.Put(v)
 	for index, pending := range r.missing {
@@ -174,11 +199,8 @@ func (r *nodeReader) verifyMissing() (firstErr error) {
 		if pending.err == nil {
 			pending.err = r.pages.reportCorruption(pending.child.page, pending.checkHash())
 		}
-		if pending.shouldInsert = pending.err == nil && !r.isScanning && !r.pages.bypassesCaches; firstErr == nil {
-			firstErr = pending.err
-		}
+		pending.isRead, pending.shouldInsert = true, pending.err == nil && r.cachesReads()
 	}
-	return firstErr
 }
 
 func (f *pageFile) unwrapRead(request *vfs.Request, isLeaf bool) (contents []byte, err error) {
@@ -202,7 +224,7 @@ func (f *pageFile) reportCorruption(page uint32, cause error) error {
 	return fmt.Errorf("%w: page %d of %s: %w", ErrCorrupt, page, f.path, cause)
 }
 
-// releaseNodes invalidates every loaded node, and caches those that were read.
+// releaseNodes invalidates every loaded node.
 func (r *nodeReader) releaseNodes() {
 	for _, nodes := range r.batches {
 		r.applyToCaches(nodes, func(p *pendingNode) bool { return p.frame != 0 }, (*nodeCache).unpinNodes)

@@ -77,12 +77,6 @@ func (w *walker) release() {
 	idleWalkers.Put(w)
 }
 
-// hasReadAbove reports whether the walk has read a node that other walks at depth
-// share. They would read it again, because it enters the cache only at the release.
-func (w *walker) hasReadAbove(depth int) bool {
-	return slices.ContainsFunc(w.tiers, func(t tier) bool { return len(t.nodes) == 1 && t.nodes[0].depth < depth && t.nodes[0].shouldInsert })
-}
-
 // findChildren sets next to the children of parents that the keys lead to.
 func (w *walker) findChildren(parents tier, next *tier) {
 	for index := range parents.nodes {
