@@ -13,7 +13,7 @@ import (
 const (
 	aioQueueDepth = 256
 	// maxAIOQueueCount bounds the concurrent batches of a process. Further ones wait.
-	maxAIOQueueCount = 16
+	maxAIOQueueCount = 48
 	aioRead          = 0
 	aioWrite         = 1
 )
@@ -41,15 +41,12 @@ type aioQueue struct {
 	events   [aioQueueDepth]aioEvent
 }
 
-// idleAIOQueues holds nil for a queue that is not set up yet. Queues last until
-// the process ends, because destroying one waits for the kernel's RCU grace period.
-var idleAIOQueues = func() chan *aioQueue {
-	queues := make(chan *aioQueue, maxAIOQueueCount)
-	for range maxAIOQueueCount {
-		queues <- nil
-	}
-	return queues
-}()
+var (
+	runningBatches = make(chan struct{}, maxAIOQueueCount)
+	// Queues are set up when none is idle. They last until the process ends, because
+	// destroying one waits for the kernel's RCU grace period.
+	idleAIOQueues = make(chan *aioQueue, maxAIOQueueCount)
+)
 
 func (f *osFile) EnableDirectIO() {
 	f.isDirect.Store(f.isDirect.Load() || nil == f.callWithDescriptor(func(descriptor int) error {
@@ -64,13 +61,17 @@ func (f *osFile) TransferAsynchronously(requests []Request, isWrite bool) (isCom
 	if len(requests) < 2 || !f.isDirect.Load() {
 		return false
 	}
-	queue := <-idleAIOQueues
-	defer func() { idleAIOQueues <- queue }()
-	if queue == nil {
+	runningBatches <- struct{}{}
+	defer func() { <-runningBatches }()
+	var queue *aioQueue
+	select {
+	case queue = <-idleAIOQueues:
+	default:
 		if queue = newAIOQueue(); queue == nil {
 			return false
 		}
 	}
+	defer func() { idleAIOQueues <- queue }()
 	_ = f.callWithDescriptor(func(descriptor int) error {
 		template := aioControlBlock{operation: aioRead, descriptor: uint32(descriptor)}
 		if isWrite {

@@ -1,9 +1,13 @@
 package state
 
 import (
+	"context"
 	"math"
 
+	"golang.org/x/sync/errgroup"
+
 	"nerova.example/ledger/internal/platform/background"
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
@@ -11,6 +15,8 @@ import (
 const (
 	// warmUpPrefixDepth divides a warm-up into steps that each read the latest view.
 	warmUpPrefixDepth = 8
+	// A step has only the children of one branch in flight, so a large state runs several, on up to half of the cores.
+	warmUpSizePerWorker = 32 << 30
 	// coldLeafCount leaves suffice for a block from its prefetch to its commit. Reading a leaf from
 	// the page cache again costs less than touching a new frame; see journal/memory-first-touch.md.
 	coldLeafCount = 32_768
@@ -29,12 +35,17 @@ func (s *Store) WarmUpCaches() {
 	}
 	s.pages.leaves.populateFrames(pageCount*5/4, minLeafCount) // Leaves split as the state grows.
 	shouldLoadLeaves := pageCount <= s.pages.leaves.getMaxCount()
-	var err error
-	for step := 0; step < 1<<warmUpPrefixDepth && err == nil && !s.pages.branches.hasFilledFrames(s.pages.branches.getMaxCount()); step++ {
-		runStep(func() {
-			err = s.loadPrefix(trie.Prefix{Bits: protocol.Hash{byte(step)}, Depth: warmUpPrefixDepth}, shouldLoadLeaves)
+	steps, ctx := errgroup.WithContext(context.Background())
+	steps.SetLimit(max(1, min(int(liveSize/warmUpSizePerWorker), parallel.WorkerCount()/2)))
+	for step := 0; step < 1<<warmUpPrefixDepth && ctx.Err() == nil && !s.pages.branches.hasFilledFrames(s.pages.branches.getMaxCount()); step++ {
+		steps.Go(func() (err error) {
+			runStep(func() {
+				err = s.loadPrefix(trie.Prefix{Bits: protocol.Hash{byte(step)}, Depth: warmUpPrefixDepth}, shouldLoadLeaves)
+			})
+			return err
 		})
 	}
+	_ = steps.Wait() // The read that needs the node reports the error.
 }
 
 func (s *Store) loadPrefix(prefix trie.Prefix, shouldLoadLeaves bool) error {
