@@ -35,6 +35,8 @@ The last row's gap is longer because its round 1 takes the whole backlog. We did
 
 **Complaints prolonged a round that could not succeed.** With a tenth of the links cut and 49 killed, eight validators never saw the first rank's session close, and refused its replacement's block. The round waited for them, and the gap was 4.75 s. A validator now also accepts a block that more than a third has prevoted, and that seed's gap is 1.55 s.
 
+**Beside release 4, round 1 took too large a block.** With half of the validators lacking complaints, a proposer that fails after its outline still costs 1.7 s, which leaves round 1 a second. It took 31,000 transactions and failed, for a gap of 4.5 to 5.6 s on two commits. Its limit now follows the remaining time, and that seed's gap is 3.4 s.
+
 **Heartbeats delayed the outline.** One that fell on the cutoff added about 15 ms to the p99 without faults. The last one now leaves 75 ms earlier.
 
 **The model check** shows a deadlock if lost complaints are not repeated. We expected another if timeouts did not count as support, but four validators show none: two timeouts already make the others join.

@@ -82,3 +82,5 @@ In the simulator, with seven correct validators, each of four causes suspended o
 | Also accept other evidence that no delay can produce (chosen) | A prevote that precedes its sender's proposal, and an invalid block. The test's p99 is 1.35 to 1.39 s in all five |
 
 A proposer that stays silent for its turn cannot be told from one behind a partition, so it gets a second chance. Clearing that after one good turn would let it waste half of its turns, so it takes four. Transactions that the block could not hold are not counted, batches are taken to have been as late as the outline was, and the first rank answers only for a round in which it acted or nobody did. The four scenarios now suspend nobody.
+
+Real processes then showed a fifth cause. With 8 of 25 faulty at 1,000 tx/s, the relays of a small segment were sometimes all faulty. They prevoted, and so became the holders from which the others pulled it in vain. Four rounds of correct proposers failed, three of those were suspended, and the p99 after the first minute was 3.0 and 3.6 s in two runs. The second pull now goes to the proposer, and a block whose data is still missing is no conclusive failure. One further run had a p99 of 1.02 s and suspended only faulty validators.

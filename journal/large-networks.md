@@ -32,3 +32,17 @@ At that size a silent peer stays connected for 32 s instead of 8 s; proposer sel
 ## Result
 
 With these timers, and the replica's resends and timeouts scaled too, 500 validators of 30 operators upgraded twice at 1,000 tx/s with 2 s blocks: no violation, no failed round, p99 2.52 s. That run used 49 machines of 8 cores in one region, not the 150 of 2 cores on which the first attempt never committed a block, so it does not show which change was needed.
+
+## Direct votes once the probes are gone
+
+In the [fault simulation](fault-simulation.md), with 1 s blocks, 3,000 tx/s and one seed each, 150 validators send 397 messages a second. 400 validators send about 870, use 0.57 of their two cores at 13 µs a transaction, and have a p99 of 1.49 s. Extrapolated, 1,000 would need about 1.2 cores. The simulator cannot check that: it had taken 22 GB and nine minutes before their sessions were open.
+
+Collectors, which gather votes and return a certificate, were not built. Direct votes now do three more jobs, and each needs a replacement first:
+
+| Job | Why a certificate does not do it |
+|---|---|
+| Proof that a node is current | The acknowledgements are unsigned, so a collector cannot carry them. A probe every 2.75 s would cost as many messages as the votes did |
+| Who may propose and relay | A certificate names only the fastest two thirds, and differs between collectors |
+| Detection of missing links | Every link would be silent |
+
+Collecting only the precommits keeps all three and halves the votes. It is the first step to try.

@@ -76,7 +76,12 @@ func (a *Assembler) pullSegments(now time.Duration, proposed *Proposal) effect.L
 	if stalledAt := set.progressAt + pullInterval; set.progressAt != 0 && now < stalledAt {
 		return effect.WakeAt(max(stalledAt, proposed.segmentPull.nextAt))
 	}
-	return proposed.segmentPull.Advance(now, set.view, a.ListHolders(proposed.Vote.BlockHash), requests...)
+	holders := a.ListHolders(proposed.Vote.BlockHash)
+	// Relays that withhold their shards are the first to prevote, so they may be nearly all other holders.
+	if proposerIndex := int(proposed.Vote.ValidatorIndex); proposed.segmentPull.attemptCount == 1 && slices.Contains(holders, proposerIndex) {
+		holders = []int{proposerIndex}
+	}
+	return proposed.segmentPull.Advance(now, set.view, holders, requests...)
 }
 
 // FindCompleteSegment returns the shards of a segment of the current height, or nil if too few have arrived.

@@ -92,7 +92,7 @@ func (r *Reporter) BeginHeight(parent *chain.Head, current *peers.View) {
 }
 
 // HandleFailedRound takes a turn that got no block committed. isBlockDelivered means that this node prevoted the block
-// or is still executing it. The voters may then be at fault, and under a bare quorum one slow voter suffices.
+// or is still receiving or executing it. Relays or voters may then be at fault, and under a bare quorum one slow voter suffices.
 func (r *Reporter) HandleFailedRound(turn pacemaker.Turn, isBlockDelivered bool) {
 	r.unalignedHeight = r.current.Height() + 1
 	if turn.Proposer != nil && (!isBlockDelivered || !r.current.HasBareQuorum()) {

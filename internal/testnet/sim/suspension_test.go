@@ -112,3 +112,13 @@ func TestOneIncidentSuspendsNoCorrectProposer(t *testing.T) {
 		})
 	}
 }
+
+func TestSegmentThatEveryRelayWithholdsFailsNoRound(t *testing.T) {
+	s := newLoadedScenario(t, 13, release.Number, 10*time.Second)
+	s.dropsMessage = func(source, _ *host, message wire.Message) bool {
+		shard, isShard := message.(wire.Shard)
+		return isShard && s.ledger.system.Validators.At(int(shard.Header.ProposerIndex)).PublicKey != source.key.PublicKey()
+	}
+	offerLoad(s, 50).runUntilSettled(t)
+	require.Zero(t, s.result.Counters["log/entered a later round"])
+}
