@@ -37,6 +37,8 @@ The last row's gap is longer because its round 1 takes the whole backlog. We did
 
 **Beside release 4, round 1 took too large a block.** With half of the validators lacking complaints, a proposer that fails after its outline still costs 1.7 s, which leaves round 1 a second. It took 31,000 transactions and failed, for a gap of 4.5 to 5.6 s on two commits. Its limit now follows the remaining time, and that seed's gap is 3.4 s.
 
+**A live proposer timed out under overload.** At 60,000 tx/s on the reference fleet, four rounds of about 35 ended without an outline, at the usual timeout and each after a parent of 68,000 to 106,000 transactions. One proposer had sent its heartbeats throughout, and was suspended for it. Heartbeats now extend the round as an outline does, and a missing outline is no conclusive failure. The gain was not measured.
+
 **Heartbeats delayed the outline.** One that fell on the cutoff added about 15 ms to the p99 without faults. The last one now leaves 75 ms earlier.
 
 **The model check** shows a deadlock if lost complaints are not repeated. We expected another if timeouts did not count as support, but four validators show none: two timeouts already make the others join.

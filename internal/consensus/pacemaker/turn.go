@@ -69,7 +69,8 @@ func (p *Pacemaker) MeasureFailedTurn(now time.Duration, hasRejection bool) Turn
 	if now < expiredAt || now > expiredAt+p.scaleDuration(maxRoundChangeDuration) {
 		return Turn{}
 	}
-	return Turn{Proposer: p.findAccountable(now), WasResponsive: p.wasResponsive(expiredAt)}
+	// Without an outline, the proposer may still be executing a large parent.
+	return Turn{Proposer: p.findAccountable(now), WasResponsive: p.HasAttempt() && p.wasResponsive(expiredAt)}
 }
 
 // MeasureTurn describes a height that commits at now. Its durations start at cutoffAt, the result of EstimateCutoff, if a
