@@ -39,7 +39,7 @@ type fixture struct {
 func TestScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata", func(n *consensustest.Node) consensustest.Component {
 		f := &fixture{Node: n, pipeline: execution.NewPipeline(n.Chain, nil, n.Logger)}
-		f.assembler = dissemination.NewAssembler(dissemination.Config{Genesis: n.Genesis, Verifier: sigverify.New(), Logger: n.Logger}, anyProposer{})
+		f.assembler = dissemination.NewAssembler(dissemination.Config{Genesis: n.Genesis, Chain: n.Chain, Verifier: sigverify.New(), Logger: n.Logger}, anyProposer{})
 		f.tracker = NewTracker(Config{Registry: n.Chain.Registry(), Blocks: f.pipeline, Proposals: f.assembler, Logger: n.Logger})
 		return consensustest.Component{Commands: f.listCommands(), DescribeValue: describeValue, BeginHeight: func() {
 			f.assembler.BeginHeight(n.Current, n.Next, n.Machine)
