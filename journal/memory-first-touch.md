@@ -73,6 +73,10 @@ The development machine touches a page in 0.6 µs, so `experiments/firsttouch` c
 
 The optimum is flat: below about 900 MB, misses and collections cost what the touches save. We had expected twice the gain.
 
+A fixed limit does not suit every load. A block of 60,000 transfers needs more than 32,768 leaves at once, and a node that stays busy populates for a minute. On the fleet, one that started at that rate read eleven times its state and lagged for 46 s. Growing by a frame for every eight evictions, and while two thirds were pinned, cost the restart above 0.5 to 0.8 s. The cache now grows when every frame is pinned, and drops the limit once it has evicted three times its full size, which costs about as much as touching it.
+
+A checkpoint every 12 blocks instead of about 18 would shorten the replay. Two pairs of benchmark runs could not tell its cost from noise, and it writes more, so the interval stayed.
+
 Five more of these starts took 7.0 to 7.9 s and 1.5 to 1.9 GB, whatever the variant, and so did the slowest validators on the fleet. The reservation was one object of 878 MB, and the runtime clears all of an object if any of its pages was used before. It is now many objects of 8 MiB.
 
 On 150 validators at 10,000 tx/s, with 49 killed for 13 s, the median time from launch to first precommit fell from 10.7 s on release 4 to 7.7 s, and resident memory by then from 1.8 to 1.0 GB. That was one run each, before the fix above, and it includes faster execution.

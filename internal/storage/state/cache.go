@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
@@ -55,6 +54,7 @@ type nodeCache struct {
 	clockHand                            frameID
 	// populatedCount is zero except during populateFrames, when it limits usedCount.
 	populatedCount int
+	evictedCount   int
 	isClosed       bool
 	preloader
 }
@@ -165,6 +165,13 @@ func (c *nodeCache) pinFrame(id frameID) {
 	header.isRecent = true
 }
 
+// shouldGrow touches unpopulated frames only if all others are pinned, or once misses have cost
+// about as much as touching every frame. See journal/memory-first-touch.md.
+func (c *nodeCache) shouldGrow() bool {
+	const missesPerTouch = 3
+	return c.populatedCount == 0 || c.usedCount < c.populatedCount || c.usedCount == c.pinnedCount || c.evictedCount > missesPerTouch*c.maxCount
+}
+
 // takeFrame returns a frame that is neither indexed nor pinned, or zero.
 func (c *nodeCache) takeFrame() frameID {
 	switch last := len(c.freeFrames) - 1; {
@@ -174,7 +181,7 @@ func (c *nodeCache) takeFrame() frameID {
 		id := c.freeFrames[last]
 		c.freeFrames = c.freeFrames[:last]
 		return id
-	case c.usedCount < min(c.maxCount, cmp.Or(c.populatedCount, c.maxCount)) && (c.usedCount < c.capacity || c.addChunk(c.maxCount)):
+	case c.usedCount < c.maxCount && c.shouldGrow() && (c.usedCount < c.capacity || c.addChunk(c.maxCount)):
 		c.usedCount++
 		return frameID(c.usedCount)
 	case c.pinnedCount == c.usedCount:
@@ -184,6 +191,7 @@ func (c *nodeCache) takeFrame() frameID {
 		c.clockHand = c.clockHand%frameID(c.usedCount) + 1
 		header := c.getHeader(c.clockHand)
 		if header.pinCount == 0 && !header.isRecent {
+			c.evictedCount++
 			return c.unlinkFrame(c.findLink(&header.key))
 		}
 		header.isRecent = false
@@ -280,7 +288,7 @@ func (c *nodeCache) freeIfUnused(id frameID) {
 	}
 }
 
-// populateFrames backs about count frames with physical memory. Meanwhile the cache uses no
+// populateFrames backs about count frames with physical memory. Meanwhile the cache avoids
 // other frames, except to reach minCount. Calls must not overlap.
 func (c *nodeCache) populateFrames(count int64, minCount int) {
 	c.mutex.Lock()

@@ -3,6 +3,7 @@ package state
 import (
 	"context"
 	"math"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,11 +30,16 @@ const (
 func (s *Store) WarmUpCaches() {
 	defer s.loadSignersFilter()
 	liveSize := s.liveSize.Load()
-	pageCount, minLeafCount, runStep := liveSize/pageSize, coldLeafCount, background.RunStep
-	if liveSize > s.options.maxBufferedSize { // Every miss then reads the disk.
-		minLeafCount, runStep = math.MaxInt, func(step func()) { step() }
+	pageCount, runStep := liveSize/pageSize, background.RunStep
+	frameCount := pageCount * 5 / 4 // Leaves split as the state grows.
+	if liveSize <= s.options.maxBufferedSize {
+		s.pages.leaves.populateFrames(frameCount, coldLeafCount)
+	} else { // Every miss reads the disk, so nothing waits for the population.
+		runStep = func(step func()) { step() }
+		var populator sync.WaitGroup
+		defer populator.Wait()
+		populator.Go(func() { s.pages.leaves.populateFrames(frameCount, math.MaxInt) })
 	}
-	s.pages.leaves.populateFrames(pageCount*5/4, minLeafCount) // Leaves split as the state grows.
 	shouldLoadLeaves := pageCount <= s.pages.leaves.getMaxCount()
 	steps, ctx := errgroup.WithContext(context.Background())
 	steps.SetLimit(max(1, min(int(liveSize/warmUpSizePerWorker), parallel.WorkerCount()/2)))
