@@ -62,6 +62,8 @@ The first fleet run at 20,000 cold tx/s collapsed. Its nodes read 3.4 to 3.9 pag
 | Before | 3.4 | 10.7 s; 11% refused |
 | Shared reads | 1.8 | 0.88 s; 1.78 s |
 
+**Four machines of two cores then still did not hold 20,000 tx/s** on 12.3 GB: they committed about 13,000. One lost half of its CPU time to its host, so every quorum needed the other three. They spent 85 to 120 µs per committed transfer, about two thirds in the store: 17% in `Stage`, 13% submitting reads, 8% each in verification and checkpoints, and the rest in lookups and the cache. Their backlog also evicted prefetched leaves, for 2.5 to 2.8 reads per transfer. The next step is to change cached branches in place, as leaves are; copying and collecting them takes an estimated 13%.
+
 A late checkpoint also keeps six batches of writes in flight instead of one, and a large state warms up on several cores. The first was checked only against a simulated volume, and the second was not measured.
 
 ## Limits

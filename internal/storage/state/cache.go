@@ -239,7 +239,7 @@ func (c *nodeCache) insertNode(pinned *pinnedNode) {
 	if c.removeKey(&pinned.key); pinned.frame == 0 {
 		return
 	}
-	if c.indexedCount++; 2*c.indexedCount > len(c.buckets) {
+	if c.indexedCount++; 4*c.indexedCount > len(c.buckets) {
 		c.buckets = make([]frameID, 2*len(c.buckets))
 		for id := frameID(1); int(id) <= c.usedCount; id++ {
 			if c.getHeader(id).isIndexed {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 )
@@ -10,20 +11,23 @@ import (
 type readsInFlight struct {
 	mutex sync.Mutex
 	// claims holds for each key a channel that is closed once its node is cached or has failed.
-	claims map[cacheKey]chan struct{}
+	claims map[uint64]chan struct{}
 }
+
+// getClaimKey is short, to keep the map in the CPU cache. A collision only delays a read.
+func (p *pendingNode) getClaimKey() uint64 { return binary.LittleEndian.Uint64(p.key.hash[:]) }
 
 // claimNodes splits missing into the nodes that the caller must read, and the claims of others.
 func (f *readsInFlight) claimNodes(missing []*pendingNode, claim chan struct{}) (claimed []*pendingNode, others []chan struct{}) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.claims == nil {
-		f.claims = map[cacheKey]chan struct{}{}
+		f.claims = map[uint64]chan struct{}{}
 	}
 	claimed = missing[:0]
 	for _, pending := range missing {
-		if other := f.claims[pending.key]; other == nil {
-			f.claims[pending.key], claimed = claim, append(claimed, pending)
+		if other := f.claims[pending.getClaimKey()]; other == nil {
+			f.claims[pending.getClaimKey()], claimed = claim, append(claimed, pending)
 		} else if !slices.Contains(others, other) {
 			others = append(others, other)
 		}
@@ -35,7 +39,7 @@ func (f *readsInFlight) releaseClaim(claimed []*pendingNode, claim chan struct{}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, pending := range claimed {
-		delete(f.claims, pending.key)
+		delete(f.claims, pending.getClaimKey())
 	}
 	close(claim)
 }
