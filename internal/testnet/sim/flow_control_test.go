@@ -15,11 +15,17 @@ import (
 
 // Version 3 suspends no proposer, so only the limits protect these networks.
 func TestFaultyProposersDoNotShrinkTheBlocksOfOthers(t *testing.T) {
-	load := offerLoad(newLoadedScenario(t, 7, 3, 30*time.Second, abandonedOutline), 2000)
-	load.runUntilSettled(t)
-	t.Logf("p99 %s, %d refused", load.computeP99(0), load.refusedCount)
-	require.Zero(t, load.refusedCount)
-	require.Less(t, load.computeP99(0), 2*maxBlockGap)
+	// Only a round that fails after its proposal reaches the capacity estimator.
+	withheldBlock := behavior{name: "withhold_block", replace: withholdData}
+	for _, faulty := range []behavior{abandonedOutline, withheldBlock} {
+		t.Run(faulty.name, func(t *testing.T) {
+			load := offerLoad(newLoadedScenario(t, 7, 3, 30*time.Second, faulty), 2000)
+			load.runUntilSettled(t)
+			t.Logf("p99 %s, %d refused", load.computeP99(0), load.refusedCount)
+			require.Zero(t, load.refusedCount)
+			require.Less(t, load.computeP99(0), 2*maxBlockGap)
+		})
+	}
 }
 
 // newFlood forwards more than a block of the same payments to each next proposer, ahead of the correct senders.
