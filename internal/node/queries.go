@@ -100,14 +100,9 @@ func (n *Node) ReadResults(height uint64) ([]protocol.Result, error) {
 	return refuseIfUnreadable(n.chain.Log().ReadResults(height))
 }
 
-// ReadTransactionBytes returns an unverified part of the encoded transactions at height.
-func (n *Node) ReadTransactionBytes(height uint64, offset, size int) ([]byte, error) {
-	return refuseIfUnreadable(n.chain.Log().ReadTransactionBytes(height, offset, size))
-}
-
-// ReadResultRange returns an unverified part of the results at height.
-func (n *Node) ReadResultRange(height uint64, firstIndex, count int) ([]protocol.Result, error) {
-	return refuseIfUnreadable(n.chain.Log().ReadResultRange(height, firstIndex, count))
+// ReadBlockPart returns a part of the block at height, which the caller must verify.
+func (n *Node) ReadBlockPart(height uint64, selected blocklog.PartRange) (*blocklog.BlockPart, error) {
+	return refuseIfUnreadable(n.chain.Log().ReadBlockPart(height, selected))
 }
 
 // ReadRecord returns the block at height with its results.

@@ -6,6 +6,7 @@ import (
 
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/platform/vfs/checksum"
+	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -15,16 +16,16 @@ type entryReader struct {
 	source  Source
 	layouts layoutReader
 
-	block      *protocol.CertifiedHeader
+	height     uint64
 	layout     layout
 	groupsTree *protocol.MerkleTree
 	group      *group
 }
 
 type group struct {
+	*blocklog.BlockPart
 	index        int
 	transactions [][]byte
-	results      []protocol.Result
 	tree         *protocol.MerkleTree
 	// path leads from the root of tree to the receipts root.
 	path []protocol.Hash
@@ -32,16 +33,9 @@ type group struct {
 
 func (r *entryReader) readEntry(key positionKey) (entry nodeinfo.StatementEntry, err error) {
 	height, index := decodeKey(key)
-	if r.block == nil || r.block.Header.Height != height {
-		block, err := r.source.ReadHeader(height)
-		if err != nil {
-			return entry, err
-		}
-		r.block = &block
+	if r.height != height {
+		r.height = height
 		r.setLayout(r.layouts.findLayout(height))
-	}
-	if count := r.block.Header.TransactionCount; index >= count {
-		return entry, fmt.Errorf("the statement index names index %d of height %d, which has %d transactions", index, height, count)
 	}
 	groupIndex, offset := int(index/groupSize), int(index%groupSize)
 	if r.group == nil || r.group.index != groupIndex {
@@ -49,9 +43,13 @@ func (r *entryReader) readEntry(key positionKey) (entry nodeinfo.StatementEntry,
 			return entry, err
 		}
 	}
-	entry.Receipt = &protocol.Receipt{Result: r.group.results[offset], Index: index, Path: append(r.group.tree.BuildPath(offset), r.group.path...), Block: r.block}
-	// Without the copy, a page would retain one whole group per entry.
-	entry.Transaction, err = protocol.DecodeTransaction(bytes.Clone(r.group.transactions[offset]))
+	g := r.group
+	if offset >= len(g.Results) {
+		return entry, fmt.Errorf("the statement index names index %d of height %d, which has %d transactions", index, height, g.Block.Header.TransactionCount)
+	}
+	// Without the two copies, a page would retain one whole group per entry.
+	entry.Receipt = &protocol.Receipt{Result: g.Results[offset], Index: index, Path: append(g.tree.BuildPath(offset), g.path...), Block: new(g.Block)}
+	entry.Transaction, err = protocol.DecodeTransaction(bytes.Clone(g.transactions[offset]))
 	return entry, err
 }
 
@@ -63,7 +61,7 @@ func (r *entryReader) loadGroup(groupIndex int) (*group, error) {
 	if loaded, err := r.readGroup(groupIndex); err == nil {
 		return loaded, nil
 	}
-	_, computed, err := readBlock(r.source, r.block.Header.Height)
+	_, computed, err := readBlock(r.source, r.height)
 	if err != nil {
 		return nil, err
 	}
@@ -72,25 +70,20 @@ func (r *entryReader) loadGroup(groupIndex int) (*group, error) {
 }
 
 func (r *entryReader) readGroup(groupIndex int) (*group, error) {
-	header, groupCount := &r.block.Header, len(r.layout)/encodedGroupSize
+	groupCount := len(r.layout) / encodedGroupSize
 	if groupIndex >= groupCount {
-		return nil, fmt.Errorf("the layout of height %d lacks group %d", header.Height, groupIndex)
+		return nil, fmt.Errorf("the layout of height %d lacks group %d", r.height, groupIndex)
 	}
 	startOffset, endOffset, expectedChecksum := r.layout.locateGroup(groupIndex)
-	encoded, err := r.source.ReadTransactionBytes(header.Height, startOffset, endOffset-startOffset)
+	part, err := r.source.ReadBlockPart(r.height, blocklog.PartRange{StartOffset: startOffset, EndOffset: endOffset, FirstResultIndex: groupIndex * groupSize, MaxResultCount: groupSize})
 	if err != nil {
 		return nil, err
 	}
-	firstIndex := groupIndex * groupSize
-	results, err := r.source.ReadResultRange(header.Height, firstIndex, min(groupSize, int(header.TransactionCount)-firstIndex))
-	if err != nil {
-		return nil, err
+	g := &group{part, groupIndex, make([][]byte, len(part.Results)), protocol.NewReceiptsTree(part.Results), r.groupsTree.BuildPath(groupIndex)}
+	if checksum.Compute(part.TransactionBytes) != expectedChecksum || !protocol.VerifyMerklePath(part.Block.Header.ReceiptsRoot, g.tree.Root(), groupIndex, groupCount, g.path) {
+		return nil, fmt.Errorf("group %d of height %d does not match its checksum or the receipts root", groupIndex, r.height)
 	}
-	g := &group{groupIndex, make([][]byte, len(results)), results, protocol.NewReceiptsTree(results), r.groupsTree.BuildPath(groupIndex)}
-	if checksum.Compute(encoded) != expectedChecksum || !protocol.VerifyMerklePath(header.ReceiptsRoot, g.tree.Root(), groupIndex, groupCount, g.path) {
-		return nil, fmt.Errorf("group %d of height %d does not match its checksum or the receipts root", groupIndex, header.Height)
-	}
-	reader := codec.NewReader(encoded)
+	reader := codec.NewReader(part.TransactionBytes)
 	for index := range g.transactions {
 		g.transactions[index] = reader.Bytes(protocol.MaxTransactionSize)
 	}

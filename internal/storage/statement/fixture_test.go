@@ -2,6 +2,7 @@ package statement
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -18,6 +19,7 @@ import (
 	"nerova.example/ledger/internal/node/api"
 	"nerova.example/ledger/internal/node/api/apitest"
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -60,21 +62,18 @@ func (f *fixture) ReadEncodedBlock(height uint64) ([]byte, error) {
 	return f.Node.ReadEncodedBlock(height)
 }
 
-// ReadTransactionBytes returns damaged bytes at unreadableHeight, which only a checksum reveals.
-func (f *fixture) ReadTransactionBytes(height uint64, offset, size int) ([]byte, error) {
-	encoded, err := f.Node.ReadEncodedBlock(height)
-	r := codec.NewReader(encoded)
-	protocol.ReadCertifiedHeader(r)
-	part := r.Fixed(offset + size)[offset:]
-	if height == f.unreadableHeight.Load() {
-		part[size-1]++
+// ReadBlockPart returns damaged bytes at unreadableHeight, which only a checksum reveals.
+func (f *fixture) ReadBlockPart(height uint64, selected blocklog.PartRange) (*blocklog.BlockPart, error) {
+	encoded, blockErr := f.Node.ReadEncodedBlock(height)
+	results, resultsErr := f.ReadResults(height)
+	r, results := codec.NewReader(encoded), results[selected.FirstResultIndex:]
+	part := &blocklog.BlockPart{
+		Block: protocol.ReadCertifiedHeader(r), TransactionBytes: r.Fixed(selected.EndOffset)[selected.StartOffset:], Results: results[:min(len(results), selected.MaxResultCount)],
 	}
-	return part, err
-}
-
-func (f *fixture) ReadResultRange(height uint64, firstIndex, count int) ([]protocol.Result, error) {
-	results, err := f.ReadResults(height)
-	return results[firstIndex:][:count], err
+	if height == f.unreadableHeight.Load() {
+		part.TransactionBytes[len(part.TransactionBytes)-1]++
+	}
+	return part, errors.Join(blockErr, resultsErr)
 }
 
 func (f *fixture) ReadPage(ctx context.Context, query nodeinfo.StatementQuery) (*nodeinfo.StatementPage, error) {

@@ -17,9 +17,7 @@ func FuzzReadEntry(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var key positionKey
 		copy(key[:], data)
-		if height, _ := decodeKey(key); height > 1 {
-			return
-		} else if entry, err := reader.readEntry(key); err == nil {
+		if entry, err := reader.readEntry(key); err == nil {
 			require.Equal(t, ids[entry.Receipt.Index], entry.Transaction.ID())
 			require.Equal(t, entry.Transaction.ID(), entry.Receipt.Result.ID)
 		}

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/protocol"
 )
 
@@ -30,9 +31,7 @@ type Source interface {
 	ReadHeader(height uint64) (protocol.CertifiedHeader, error)
 	ReadEncodedBlock(height uint64) ([]byte, error)
 	ReadResults(height uint64) ([]protocol.Result, error)
-	// These two read a part of a block without verifying it.
-	ReadTransactionBytes(height uint64, offset, size int) ([]byte, error)
-	ReadResultRange(height uint64, firstIndex, count int) ([]protocol.Result, error)
+	ReadBlockPart(height uint64, selected blocklog.PartRange) (*blocklog.BlockPart, error)
 	// MeasureSpareSize returns the bytes that may be written to directory without endangering votes.
 	MeasureSpareSize(directory string) (int64, error)
 }

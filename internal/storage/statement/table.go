@@ -57,8 +57,8 @@ func (t *table) writeKeys(keys iter.Seq2[positionKey, error], findLayout func(he
 	}
 	// Gigabytes of dirty pages would delay the fsync of a vote.
 	file = pebblevfs.NewSyncingFile(file, pebblevfs.SyncingFileOptions{BytesPerSync: 1 << 20})
-	// Version 6 is the first format whose footer has a checksum.
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev6, IndexBlockSize: 64 << 10})
+	// Version 6 is the first format whose footer has a checksum. Each seek of a layout reads an index block.
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev6, IndexBlockSize: 8 << 10})
 	if err := errors.Join(t.copyKeys(writer, keys, findLayout), writer.Close()); err != nil {
 		return errors.Join(err, os.Remove(temporaryPath))
 	}
