@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -44,16 +43,12 @@ func (b *benchmark) measureStatements() {
 	case <-time.After((statementBlockCount + 10) * time.Second):
 	case <-ctx.Done():
 	}
-	for _, d := range []namedDriver{{b.newGRPCDriver(heavyClient), "gRPC", 300}, {sdkDriver{b}, "SDK", 300}} {
-		b.measureCalls("100 entries of 100 blocks", d.name, schedule{callCount: d.readCount}, func(index int) error {
-			return readSparseStatement(d, 7*index)
-		})
-	}
+	b.measureCalls("100 entries of 100 blocks", "SDK", schedule{callCount: 300}, func(index int) error { return b.readSparseStatement(7 * index) })
 	b.measureCalls("10,000 entries, 4 pages at once", "SDK", schedule{callCount: 10}, func(callIndex int) error {
 		var group errgroup.Group
 		group.SetLimit(4)
 		for index := range 100 {
-			group.Go(func() error { return readSparseStatement(sdkDriver{b}, 100*callIndex+index) })
+			group.Go(func() error { return b.readSparseStatement(100*callIndex + index) })
 		}
 		return group.Wait()
 	})
@@ -62,9 +57,17 @@ func (b *benchmark) measureStatements() {
 	}
 }
 
-func readSparseStatement(d driver, customerIndex int) error {
-	entryCount, err := d.readStatement(getCustomerAddress(customerIndex), statementBlockCount)
-	return cmp.Or(err, requireEqual("entry count", statementBlockCount, entryCount))
+// readSparseStatement continues a page that a slow disk has ended early.
+func (b *benchmark) readSparseStatement(customerIndex int) error {
+	query := client.StatementQuery{Address: getCustomerAddress(customerIndex), PageSize: statementBlockCount}
+	for hasMore := true; hasMore && query.PageSize > 0; {
+		page, err := b.ledger.GetStatement(b.ctx, query)
+		if err != nil {
+			return err
+		}
+		query.From, query.PageSize, hasMore = page.Next, query.PageSize-uint32(len(page.Entries)), page.HasMore
+	}
+	return requireEqual("missing entry count", 0, query.PageSize)
 }
 
 func (b *benchmark) measureCredits(customerCount int) {
