@@ -33,6 +33,8 @@ type Controller struct {
 	ownUnits, totalUnits int
 	// backlogLevel rises with each full block that leaves this node's transactions behind, and falls with any other.
 	backlogLevel int
+	// hasWaiting means that the last block left them behind, full or not: a saturated link makes blocks small.
+	hasWaiting bool
 }
 
 // NewController returns a Controller with the initial limits. BeginHeight must precede any event.
@@ -55,14 +57,15 @@ func (c *Controller) HandleFailedRound(units int) { c.estimator.addFailure(units
 func (c *Controller) HandleCommit(commit Commit) effect.List {
 	c.ownUnits, c.totalUnits = c.ownUnits*7/8+commit.OwnUnits, c.totalUnits*7/8+commit.Units
 	if !commit.IsLeaderless && !commit.IsAfterOutage {
+		c.hasWaiting = commit.LeftBehindUnits > commit.OwnUnits/4
 		// Another proposer may have a lower capacity.
-		if isFull := commit.Units >= c.GetCapacity()/2; isFull && commit.LeftBehindUnits > commit.OwnUnits/4 {
+		if isFull := commit.Units >= c.GetCapacity()/2; isFull && c.hasWaiting {
 			c.backlogLevel = min(c.backlogLevel+1, maxBacklogLevel)
 		} else {
 			c.backlogLevel = max(c.backlogLevel-1, 0)
 		}
 		if commit.DecisionDuration > 0 {
-			c.estimator.addBlock(measurement{commit.Units, commit.DecisionDuration, commit.ExecutionDuration}, c.backlogLevel > 0)
+			c.estimator.addBlock(measurement{commit.Units, commit.DecisionDuration, commit.ExecutionDuration}, c.hasWaiting || c.backlogLevel > 0)
 		}
 	}
 	return effect.List{SetAdmissionLimit{Units: c.computeAdmissionLimit()}}

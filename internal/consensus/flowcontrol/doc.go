@@ -13,7 +13,7 @@
 //   - For larger blocks, a filter estimates it from how the duration changes with the
 //     size. If a backlog keeps the size constant, every few blocks one has half the size.
 //   - A failed round lowers the capacity, at most to an eighth and not far below
-//     the recent blocks, if its block was larger than those or than half of the capacity.
+//     the recent fast blocks, if its block was larger than those or than half of the capacity.
 //
 // A crashed proposer and an outage say nothing about the capacity, and leave it unchanged.
 //
