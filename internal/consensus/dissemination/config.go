@@ -6,6 +6,7 @@ package dissemination
 
 import (
 	"log/slog"
+	"time"
 
 	"nerova.example/ledger/internal/ledger/sigverify"
 	"nerova.example/ledger/internal/storage/chain"
@@ -15,7 +16,7 @@ import (
 // Limits is the read-only part of *flowcontrol.Controller. Its results are in units.
 type Limits interface {
 	GetCapacity() int
-	GetBlockLimit() int
+	GetBlockLimit(streamingTime time.Duration) int
 	GetForwardLimit() int
 }
 

@@ -50,13 +50,23 @@ func TestUnitsCoverBytesAndSignatures(t *testing.T) {
 	}
 }
 
+func TestBlockLimitFollowsTheTimeToStream(t *testing.T) {
+	c := NewController()
+	c.estimator.resetCapacity(100_000)
+	for streamingTime, expected := range map[time.Duration]int{-time.Second: 25_000, 400 * time.Millisecond: 50_000, time.Hour: 100_000} {
+		require.Equal(t, expected, c.GetBlockLimit(streamingTime))
+	}
+	c.estimator.committedUnits = 60_000
+	require.Equal(t, 75_000, c.GetBlockLimit(0))
+}
+
 func TestShortenedRoundLowersTheBlockLimitUntilTheNextHeight(t *testing.T) {
 	c := NewController()
-	full := c.GetBlockLimit()
+	full := c.GetBlockLimit(0)
 	for timeLeft, expected := range map[time.Duration]int{time.Hour: full, 1150 * time.Millisecond: full / 2, 0: full / 5} {
 		c.EnterRound(timeLeft)
-		require.InDelta(t, expected, c.GetBlockLimit(), 1, timeLeft)
+		require.InDelta(t, expected, c.GetBlockLimit(0), 1, timeLeft)
 		c.BeginHeight(nil)
-		require.Equal(t, full, c.GetBlockLimit())
+		require.Equal(t, full, c.GetBlockLimit(0))
 	}
 }

@@ -23,8 +23,8 @@
 // equal part. A node is backlogged while full blocks leave its transactions behind.
 //
 //	Limit      Value                             Purpose
-//	block      the capacity; in round 1, what    The block is decided in time.
-//	           fits before its deadline
+//	block      the capacity; less with little    The block is decided in time.
+//	           time to stream or to vote
 //	stream     half of the block limit 1 s       Capacity remains for the senders
 //	           before the cutoff, then rising    that come later.
 //	cutoff     a third of the block limit        Little work follows the cutoff.
