@@ -18,3 +18,7 @@ We expected a queue that grows under lag. The heap profiles showed none. They he
 The budget is at least 512 MiB, so a limit that is too low for the caches does not refuse every payment. A node that refuses allocates little, so it collects once a second to notice that the heap has shrunk.
 
 Blocks that other nodes propose are not refused. A node with much less memory than the others can still exceed its limit.
+
+## Result
+
+The same run no longer halted. It committed about 13,000 of the 20,000 tx/s, and background collection took 3 to 6% of the CPU time in its 20th to 30th second.

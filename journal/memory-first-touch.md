@@ -84,3 +84,5 @@ On 150 validators at 10,000 tx/s, with 49 killed for 13 s, the median time from 
 Replaying blocks while the transaction index is rebuilt shortened the opening from 1.44 to 1.22 s in one pair of runs. With the emulated cost both cores are busy, and three pairs showed no clear gain. The rebuild also evicts the 135 MB of results that it reads, which the emulation cannot measure.
 
 What remains, in CPU time: first touch 38%, loading and verifying leaves 17%, patching and hashing the trie 12%. Hashing once for several fetched blocks would remove most of the third, and the branch copies that are half of the live heap. It needs a replica that commits heights without a state for each.
+
+That profile has one peer. On the fleet, in the first two seconds after 22 restarted validators had opened their data, TLS handshakes took 14% of the CPU time and the population 16%. Rounds failed for 17 s in that run, so its times to the first vote, 10.0 s at the median, do not measure the restart alone.
