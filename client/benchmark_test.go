@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/node/api"
@@ -89,4 +91,43 @@ func submitAtRate(b *testing.B, ledger *Client, transactions protocol.Transactio
 	b.ReportMetric(float64(len(transactions))/time.Since(startedAt).Seconds(), "tx/s")
 	pending.Wait()
 	require.Zero(b, failureCount.Load())
+}
+
+// BenchmarkFailover pauses a third of the nodes, among them the only node that each of 200
+// separate clients has used, and reports how long their next transfers take with 10 ms blocks.
+func BenchmarkFailover(b *testing.B) {
+	const nodeCount, pausedCount, clientCount = 30, 10, 200
+	c := newCluster(b, 0)
+	for range nodeCount {
+		c.nodes = append(c.nodes, c.AddNode())
+		c.servers = append(c.servers, apitest.StartConfiguredServer(b, c.nodes[len(c.nodes)-1], config.API{}, api.NewDefaultLimits()))
+	}
+	c.StartCommitting(testBlockInterval, apitest.BlockOptions{})
+	clients, latencies := make([]*Client, clientCount), make([]time.Duration, clientCount)
+	submitFromEachClient := func() {
+		var group errgroup.Group
+		for index, transaction := range c.SignTransfers(clientCount) {
+			time.Sleep(4 * time.Millisecond)
+			group.Go(func() error {
+				startedAt := time.Now()
+				_, err := clients[index].Submit(b.Context(), transaction, WithEndpoint(index%pausedCount))
+				latencies[index] = time.Since(startedAt)
+				return err
+			})
+		}
+		require.NoError(b, group.Wait())
+	}
+	for index := range clients {
+		clients[index] = c.newClient(Config{})
+	}
+	submitFromEachClient()
+	for index := range pausedCount {
+		c.nodes[index].SetBehavior(apitest.Behavior{IsCensoring: true})
+		c.servers[index].IsPaused.Store(true)
+	}
+	submitFromEachClient()
+	slices.Sort(latencies)
+	b.ReportMetric(float64(latencies[clientCount/2].Milliseconds()), "median-ms")
+	b.ReportMetric(float64(latencies[clientCount-1].Milliseconds()), "slowest-ms")
+	b.ReportMetric(0, "ns/op")
 }
