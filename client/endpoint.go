@@ -39,6 +39,8 @@ type endpoint struct {
 	warmAt time.Time
 	// degradedUntil ends the validity of the last evidence that other nodes answer sooner.
 	degradedUntil time.Time
+	// backloggedUntil follows the last time that a transaction became overdue at the node.
+	backloggedUntil time.Time
 	// movedCount is the number of delayed submissions that the node has taken over in this tick interval.
 	movedCount int
 	// stallCount is the number of stalls since the node last delivered a receipt.
@@ -63,8 +65,16 @@ func (e *endpoint) isNearerThan(other *endpoint) bool {
 	return e.roundTrip.getMinimum()+roundTripTolerance < other.roundTrip.getMinimum()
 }
 
+func (e *endpoint) countAttempts() int {
+	if e.stream == nil {
+		return 0
+	}
+	return e.stream.attemptCount
+}
+
 func (e *endpoint) defersToSubstitute(now time.Time) bool {
-	return e.substitute != nil && now.Before(e.warmAt) && (now.Before(e.degradedUntil) || !e.isNearerThan(e.substitute))
+	return e.substitute != nil && (now.Before(e.warmAt) || now.Before(e.backloggedUntil)) &&
+		(now.Before(e.degradedUntil) || !e.isNearerThan(e.substitute))
 }
 
 // checkEndpoint reports whether e can take a transaction. If e is unhealthy, it

@@ -131,3 +131,33 @@ func TestBacklogOfAnOutageIsSpreadOverTheNodesThatRecover(t *testing.T) {
 	c.commitBlocks(1)
 	c.requireReceipts(results, c.GenesisCommittee)
 }
+
+func TestNewTransactionsLeaveABacklogForTheLeastLoadedNode(t *testing.T) {
+	t.Parallel()
+	d, now := newCluster(t, 4).newClient(Config{}).dispatcher, time.Now()
+	for index, attemptCount := range []int{8 * minBacklogCount, 3 * minBacklogCount, minBacklogCount, 0} {
+		e := d.endpoints[index]
+		e.stream = &settleStream{dispatcher: d, endpoint: e, attemptCount: attemptCount, receivedAt: now, progressAt: now}
+		e.roundTrip.minimum.Store(int64(time.Millisecond))
+	}
+	d.endpoints[3].roundTrip.minimum.Store(int64(time.Second))
+	backlogged := d.endpoints[0].stream
+	backlogged.sent, backlogged.nextEntryIndex = map[uint64]*attempt{0: {submission: &submission{}, queuedAt: now.Add(-DefaultHedgeDelay)}}, 1
+
+	d.checkStream(backlogged, now)
+	require.Same(t, d.endpoints[2], d.selectEndpoint(&submission{}, now))
+	require.Same(t, d.endpoints[0], d.selectEndpoint(&submission{}, now.Add(time.Second)))
+}
+
+func TestLargeBacklogRefusesNothingWhileANodeIsUsable(t *testing.T) {
+	t.Parallel()
+	d, now := newCluster(t, 2).newClient(Config{MaxOverloadRetries: 1}).dispatcher, time.Now()
+	for range backlogPerOverloadRetry {
+		d.delayed[&submission{}] = struct{}{}
+	}
+	for _, e := range d.endpoints {
+		require.False(t, d.exceedsOverloadBacklog(&submission{}, now))
+		e.overloadedUntil = now.Add(time.Second)
+	}
+	require.True(t, d.exceedsOverloadBacklog(&submission{}, now))
+}

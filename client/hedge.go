@@ -103,6 +103,7 @@ func (d *dispatcher) checkStream(stream *settleStream, now time.Time) {
 		d.coverDegradedStream(stream, now)
 		if a := stream.takeOverdueAttempt(now.Add(-d.config.HedgeDelay)); a != nil {
 			d.delayed[a.submission] = struct{}{}
+			d.relieveBacklog(stream.endpoint, now)
 		}
 		return
 	}

@@ -47,14 +47,15 @@ func (d *dispatcher) retryOrFinish(s *submission, now time.Time) {
 }
 
 // exceedsOverloadBacklog reports whether s must not join the submissions that wait
-// for an overloaded node. They are all sent when its delay ends, so without a bound
+// while no node is usable. They are all sent when a delay ends, so without a bound
 // the retries would multiply the load.
 func (d *dispatcher) exceedsOverloadBacklog(s *submission, now time.Time) bool {
 	if s.hasUnansweredCopy || len(d.delayed)/backlogPerOverloadRetry < d.config.MaxOverloadRetries {
 		return false
 	}
 	_, isWaiting := d.delayed[s]
-	return !isWaiting && now.Before(d.endpoints[s.options.endpointIndex].overloadedUntil)
+	return !isWaiting && now.Before(d.endpoints[s.options.endpointIndex].overloadedUntil) &&
+		!slices.ContainsFunc(d.listCandidates(s.options), func(e *endpoint) bool { return d.checkEndpoint(e, now) })
 }
 
 // canRecover reports whether any endpoint may take s later.

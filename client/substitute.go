@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 )
 
@@ -14,6 +15,8 @@ const (
 	// maxMovedPerTick spreads the backlog of an outage, all of which would otherwise
 	// go to the first node that recovers.
 	maxMovedPerTick = 512
+	// minBacklogCount keeps a client with little traffic at its preferred node.
+	minBacklogCount = 256
 )
 
 func (d *dispatcher) isConfirmed(e *endpoint, now time.Time) bool {
@@ -55,16 +58,22 @@ func (d *dispatcher) selectConfirmed(isUsable func(*endpoint) bool, now time.Tim
 		d.probeBudget--
 		d.probeEndpoint(candidate, now)
 	}
+	// Soon after a failure, a nearer node's answer is worth up to one round trip of the farther one.
+	if confirmed != nil && now.Sub(d.suspectedAt) < min(confirmed.roundTrip.getMinimum(), d.config.computeProbeLead()) &&
+		slices.ContainsFunc(d.endpoints, func(e *endpoint) bool { return e.isProbed && e.isNearerThan(confirmed) && isUsable(e) }) {
+		return nil
+	}
 	return confirmed
 }
 
 // selectNearest avoids nodes in other regions, which would add their round trip to
-// every transaction. Round-robin spreads the traffic of several failed nodes.
+// every transaction. Among equally near ones it takes the least loaded, in round-robin order.
 func (d *dispatcher) selectNearest(isUsable func(*endpoint) bool) *endpoint {
 	var nearest *endpoint
 	for offset, firstIndex := 0, d.cursor+1; offset < len(d.endpoints); offset++ {
 		index := (firstIndex + offset) % len(d.endpoints)
-		if e := d.endpoints[index]; (nearest == nil || e.isNearerThan(nearest)) && isUsable(e) {
+		e := d.endpoints[index]
+		if (nearest == nil || e.isNearerThan(nearest) || (!nearest.isNearerThan(e) && 2*e.countAttempts() < nearest.countAttempts())) && isUsable(e) {
 			nearest, d.cursor = e, index
 		}
 	}
@@ -99,6 +108,26 @@ func (d *dispatcher) assignUnusedSubstitute(e *endpoint, now time.Time) {
 		isUsed[other.substitute] = true
 	}
 	e.substitute = d.selectWarmSubstitute(func(other *endpoint) bool { return !isUsed[other] && d.checkEndpoint(other, now) }, now)
+}
+
+// relieveBacklog moves the new transactions of a node with overdue ones to an equally near node
+// with under half as many. A full block serves all nodes equally, so a longer queue means a longer wait.
+func (d *dispatcher) relieveBacklog(e *endpoint, now time.Time) {
+	if e.countAttempts() < minBacklogCount {
+		return
+	}
+	target := d.selectWarmSubstitute(func(other *endpoint) bool {
+		return 2*other.countAttempts() < e.countAttempts() && !e.isNearerThan(other) && d.checkEndpoint(other, now)
+	}, now)
+	if target == nil {
+		return
+	}
+	e.backloggedUntil = now.Add(d.config.computeBackoff())
+	for _, source := range d.endpoints {
+		if source == e || source.substitute == e {
+			source.substitute = target
+		}
+	}
 }
 
 // coverDegradedStream awaits the receipts of the stream's transactions at a second node. That node
