@@ -2,6 +2,9 @@ package zip215
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
 
 	field "github.com/cloudflare/circl/math/fp25519"
 )
@@ -62,27 +65,54 @@ func ComputeHints(checks []Check) {
 	if a == nil {
 		a = portableArithmetic
 	}
-	a.computeHints(checks)
+	a.computeHints(checks, &recentKeyHints)
 }
 
-func (a *arithmetic) computeHints(checks []Check) {
-	var xs, ys [rootLaneCount]field.Elt
-	for len(checks) > 0 {
-		count := min(len(checks), rootLaneCount/2)
-		for index := range count {
-			ys[2*index], _ = splitEncoding(checks[index].getCommitment())
-			ys[2*index+1], _ = splitEncoding(checks[index].getKey())
+// keyHint is the x coordinate of a recently seen key. Few accounts send most payments.
+type keyHint struct{ key, x [coordinateSize]byte }
+
+// keyHintCache is direct-mapped: a miss replaces the slot's entry.
+type keyHintCache [1 << 14]atomic.Pointer[keyHint]
+
+var recentKeyHints keyHintCache
+
+func (c *keyHintCache) findSlot(key []byte) *atomic.Pointer[keyHint] {
+	return &c[int(binary.LittleEndian.Uint16(key))%len(c)]
+}
+
+// rootRequest asks for the x coordinate of an encoded point.
+type rootRequest struct {
+	encoded, x []byte
+	isKey      bool
+}
+
+func (a *arithmetic) computeHints(checks []Check, cache *keyHintCache) {
+	requests := make([]rootRequest, 0, 2*len(checks))
+	for index := range checks {
+		check := &checks[index]
+		requests = append(requests, rootRequest{encoded: check.getCommitment(), x: check.Hint[:coordinateSize]})
+		if cached := cache.findSlot(check.getKey()).Load(); cached != nil && cached.key == [coordinateSize]byte(check.getKey()) {
+			copy(check.Hint[coordinateSize:], cached.x[:])
+		} else {
+			requests = append(requests, rootRequest{encoded: check.getKey(), x: check.Hint[coordinateSize:], isKey: true})
 		}
-		a.recoverXs(&xs, ys[:2*count])
-		for lane := range 2 * count {
+	}
+	var xs, ys [rootLaneCount]field.Elt
+	for group := range slices.Chunk(requests, rootLaneCount) {
+		for lane, request := range group {
+			ys[lane], _ = splitEncoding(request.encoded)
+		}
+		a.recoverXs(&xs, ys[:len(group)])
+		for lane, request := range group {
 			// The even root is the same on every processor, which keeps simulations reproducible.
 			x := &xs[lane]
 			if field.Modp(x); x[0]&1 == 1 {
 				field.Neg(x, x)
 				field.Modp(x)
 			}
-			copy(checks[lane/2].Hint[lane%2*coordinateSize:], x[:])
+			if copy(request.x, x[:]); request.isKey {
+				cache.findSlot(request.encoded).Store(&keyHint{key: [coordinateSize]byte(request.encoded), x: *x})
+			}
 		}
-		checks = checks[count:]
 	}
 }

@@ -54,8 +54,19 @@ func attachHints(a *arithmetic, checks []Check) []Check {
 	for index := range checks {
 		checks[index].Hint = new(Hint)
 	}
-	a.computeHints(checks)
+	a.computeHints(checks, new(keyHintCache))
 	return checks
+}
+
+func TestCachedKeyHintsEqualComputedOnes(t *testing.T) {
+	// Some of 500 keys share a slot.
+	expected, cache := attachHints(portableArithmetic, signChecks(1000, 500)), new(keyHintCache)
+	for _, check := range expected {
+		actual := []Check{check}
+		actual[0].Hint = new(Hint)
+		portableArithmetic.computeHints(actual, cache)
+		require.Equal(t, check.Hint, actual[0].Hint)
+	}
 }
 
 // requireInvalidIndexes runs every path of every implementation.
