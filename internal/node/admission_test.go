@@ -225,7 +225,9 @@ func TestLoadingOldBlocksIsLimitedButCachedReceiptsAreNot(t *testing.T) {
 	watchMint := func(deliver func([]nodeinfo.Outcome)) func() {
 		return n.Watch([]protocol.TransactionID{mint.ID()}, deliver, allowLoad)
 	}
-	clear(n.receipts.blocks)
+	n.receipts.mutex.Lock()
+	n.receipts.evictBlock(height)
+	n.receipts.mutex.Unlock()
 	n.requireRefusal(protocol.RefusalOverloaded, n.awaitOutcome(watchMint))
 	n.requireRefusal(protocol.RefusalOverloaded, n.awaitOutcome(func(deliver func([]nodeinfo.Outcome)) func() {
 		return n.Submit([][]byte{mint.Bytes()}, deliver, nodeinfo.SubmitOptions{AllowBlockLoad: allowLoad})
