@@ -84,6 +84,8 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Clients and operators
 
 - [client-streams-and-failover](client-streams-and-failover.md): batching, hedging, and when a refusal is final.
+- [client-failover](client-failover.md): heartbeats, confirmed substitutes, degraded nodes and backlogs.
+- [serving-cost](serving-cost.md): concurrent admission, and the CPU time and delays of serving a transfer.
 - [client-outcomes](client-outcomes.md): refusals, unknown outcomes, block time and consumed keys.
 - [client-proxies](client-proxies.md): unary calls behind a proxy that carries no stream.
 - [client-fairness](client-fairness.md): limits that keep one client from taking a whole node.

@@ -76,3 +76,5 @@ By release 4 a client had four token buckets: calls, reads, unproductive entries
 A page now takes its slot before it waits for the debt, so only as many pages as there are slots run uncharged, and capping the debt at 2 s forgives little.
 
 One backlog for everything would let a bank's reconciliation reads delay its own payments. Submissions therefore wait only for the part of the debt that unproductive entries added. The burst is also no longer scaled by the headroom: at a busy node it had shrunk to 31 ms, so the resubmissions of one failover paused their stream.
+
+The first version refused the large requests of a client in debt at once, as release 4 did. A loop of resubmissions then repeated about 1,450 calls a second and occupied most of the node's two cores. Such requests now wait, and a call that exceeds a budget is refused only after its retry delay. In three alternating runs, that storm cost 1.0 core instead of release 4's 1.9, and 25 to 30 of its calls a second were served instead of 2.

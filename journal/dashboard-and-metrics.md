@@ -40,3 +40,7 @@ Probes need no token, and `GetStatus` blocks while the event loop does. Calling 
 ## Not tested
 
 The page was seen with 4 and 14 real validators. The 150-validator layout, the divergence report and the evidence table are tested against a fake node. The systemd unit passes `systemd-analyze verify` with an exposure level of 1.4, and its filter allows all 54 system calls that `strace` saw in a start, a backup and a stop. It has not been started under systemd. `govulncheck` could not reach its database.
+
+## Tabs that outlive an upgrade
+
+Old scripts misreported payments of a newer format. Comparing release numbers would miss a patched build, so the page compares a hash of its files with one in each reply, and reloads at most every 10 s, in case a load balancer mixes releases. Release 4's scripts compare nothing, but they show an error's message. The node therefore refuses a browser's request that lacks the hash, and asks for a reload.
