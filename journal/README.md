@@ -27,6 +27,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [version-configuration](version-configuration.md): limits, ranking and formats behind the version gate.
 - [idempotency-keys](idempotency-keys.md): two bits of permanent state for a payment that may be signed again.
 - [account-control](account-control.md): replaceable signers, freezes, issuers and governance keys.
+- [version-5-recovery](version-5-recovery.md): burning a frozen balance, and governance keys that survive a rotation.
 - [signer-lookup](signer-lookup.md): a reserved key prefix and a filter, instead of a third disk read.
 - [conservation-check](conservation-check.md): withholding the vote from a block that creates money.
 - [governance-safety](governance-safety.md): proposals and confirmations that cannot halt the network or undo each other.
@@ -51,6 +52,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [routing-around-missing-links](routing-around-missing-links.md): tunnels through other validators, fetching votes by bitmap, and what aggregating votes would need.
 - [cold-state](cold-state.md): direct I/O and the cost of a transfer on state larger than memory.
 - [block-execution](block-execution.md): parallel hashing around a serial core.
+- [batched-execution](batched-execution.md): one walk for each key, and every short hash in a batch.
+- [early-execution](early-execution.md): executing and hashing segments before the block is known.
 - [signature-verification](signature-verification.md): ZIP-215 batches with decompression hints.
 - [vector-signatures](vector-signatures.md): AVX-512 IFMA under one algorithm, so that different processors agree.
 - [vector-hashing](vector-hashing.md): SHA-256 in 16 lanes, padded in registers.
@@ -95,6 +98,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [payment-keys](payment-keys.md): payment files on idempotency keys, and forgotten labels.
 - [payment-ids](payment-ids.md): a key from the payer's name alone, and receipts that prove the contents.
 - [payment-file-ids](payment-file-ids.md): rows named by the payer, and the migration of earlier state directories.
+- [typed-keys](typed-keys.md): a checksum for public keys, and reads that follow a receipt.
 - [csv-ambiguity](csv-ambiguity.md): refusing CSV input that has two readings.
 - [genesis-assembly](genesis-assembly.md): one genesis hash without a trusted assembler.
 - [dashboard-and-metrics](dashboard-and-metrics.md): monitoring that does not slow the event loop.

@@ -84,3 +84,7 @@ In the simulator, with seven correct validators, each of four causes suspended o
 A proposer that stays silent for its turn cannot be told from one behind a partition, so it gets a second chance. Clearing that after one good turn would let it waste half of its turns, so it takes four. Transactions that the block could not hold are not counted, batches are taken to have been as late as the outline was, and the first rank answers only for a round in which it acted or nobody did. The four scenarios now suspend nobody.
 
 Real processes then showed a fifth cause. With 8 of 25 faulty at 1,000 tx/s, the relays of a small segment were sometimes all faulty. They prevoted, and so became the holders from which the others pulled it in vain. Four rounds of correct proposers failed, three of those were suspended, and the p99 after the first minute was 3.0 and 3.6 s in two runs. The second pull now goes to the proposer, and a block whose data is still missing is no conclusive failure. One further run had a p99 of 1.02 s and suspended only faulty validators.
+
+## The cost of a report
+
+Each report copied and scanned the whole record. A third of 1,000 validators can put 21,645 valid reports in one block, which took 2.95 s. A limit for each block would have needed a new protocol version. `election.Tally` instead indexes the record by reporter once per block and writes it back at the end, with identical results: `go test ./internal/ledger/election -bench Tally` takes 7 ms for those reports. A test compares it with the specification's steps over 5,000 random blocks.
