@@ -11,7 +11,7 @@ import (
 // Execute imitates a defect of the trie: every result is right, but any write gives another root.
 func (c *Chain) Execute(parent *Head, input rules.Input) (*Executed, error) {
 	executed, err := c.ExecuteWithoutFault(parent, input)
-	if err == nil && release.Fault == "wrong-root" && len(executed.Writes) > 0 {
+	if err == nil && release.Fault == "wrong-root" && len(executed.Writes)+executed.EarlyCount > 0 {
 		executed.Header.StateRoot[0]++
 		executed.Hash = executed.Header.ComputeHash()
 	}
