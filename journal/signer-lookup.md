@@ -23,7 +23,7 @@ The hashed key read nearly every leaf of this small state. In a large one it rea
 
 ## What remains
 
-`BenchmarkBlock` in `internal/storage/chain` executes 30,000 plain transfers on a cached state. These are medians of seven runs of one build at both versions, on one core of a heavily loaded machine. Single runs differ by up to a quarter.
+A benchmark, since replaced by `benchmarks/execution`, executed 30,000 plain transfers on a cached state. These are medians of seven runs of one build at both versions, on one core of a heavily loaded machine. Single runs differ by up to a quarter.
 
 | Stage | Version 3 | Version 4 |
 |---|---|---|
