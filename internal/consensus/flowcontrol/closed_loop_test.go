@@ -37,7 +37,7 @@ func (n *modeledNetwork) runLoad(unitsPerSecond, roundCount int) (result loopRes
 		duration := n.fixedDelay + time.Duration(units)*n.cost + time.Duration(n.random.IntN(200))*time.Millisecond
 		period = max(time.Second, min(duration, n.timeout))
 		if elapsed += period; duration > n.timeout {
-			n.estimator.addFailure(units)
+			n.estimator.addFailure(units, false)
 			result.failedRoundCount++
 			continue
 		}

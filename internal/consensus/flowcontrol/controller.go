@@ -35,6 +35,8 @@ type Controller struct {
 	backlogLevel int
 	// hasWaiting means that the last block left them behind, full or not: a saturated link makes blocks small.
 	hasWaiting bool
+	// hadBareQuorum means that the last measured block needed nearly every live validator.
+	hadBareQuorum bool
 }
 
 // NewController returns a Controller with the initial limits. BeginHeight must precede any event.
@@ -51,13 +53,21 @@ func (c *Controller) EnterRound(timeLeft time.Duration) {
 
 // HandleFailedRound takes a round that timed out although its proposer and a
 // quorum were online, and the units of its block.
-func (c *Controller) HandleFailedRound(units int) { c.estimator.addFailure(units) }
+func (c *Controller) HandleFailedRound(units int) {
+	isBare := c.current.HasBareQuorum()
+	if isBare && !c.hadBareQuorum {
+		// Blocks that had spare voters say nothing about the slowest validator.
+		c.estimator.timelyUnits = 0
+	}
+	c.estimator.addFailure(units, isBare)
+}
 
 // HandleCommit takes the block of the current height, and sets the admission limit.
 func (c *Controller) HandleCommit(commit Commit) effect.List {
 	c.ownUnits, c.totalUnits = c.ownUnits*7/8+commit.OwnUnits, c.totalUnits*7/8+commit.Units
 	if !commit.IsLeaderless && !commit.IsAfterOutage {
 		c.hasWaiting = commit.LeftBehindUnits > commit.OwnUnits/4
+		c.hadBareQuorum = c.current.HasBareQuorum()
 		// Another proposer may have a lower capacity.
 		if isFull := commit.Units >= c.GetCapacity()/2; isFull && c.hasWaiting {
 			c.backlogLevel = min(c.backlogLevel+1, maxBacklogLevel)

@@ -70,3 +70,19 @@ func TestShortenedRoundLowersTheBlockLimitUntilTheNextHeight(t *testing.T) {
 		require.Equal(t, full, c.GetBlockLimit(0))
 	}
 }
+
+func TestFirstFailureOfABareQuorumIgnoresTheBlocksWithSpareVoters(t *testing.T) {
+	n, c := consensustest.NewNode(t), NewController()
+	for range 10 {
+		n.RecordVoters(0)
+		n.BeginHeight()
+		c.BeginHeight(n.Current)
+		c.HandleCommit(Commit{Units: 10_000, DecisionDuration: 300 * time.Millisecond, ExecutionDuration: 30 * time.Millisecond})
+	}
+	c.HandleFailedRound(8000)
+	require.GreaterOrEqual(t, c.GetCapacity(), initialCapacity)
+
+	n.Table.RecordRound(1)
+	c.HandleFailedRound(8000)
+	require.Equal(t, 2000, c.GetCapacity())
+}

@@ -14,6 +14,7 @@
 //     size. If a backlog keeps the size constant, every few blocks one has half the size.
 //   - A failed round lowers the capacity, at most to an eighth and not far below
 //     the recent fast blocks, if its block was larger than those or than half of the capacity.
+//     Under a bare quorum it may fall further, and blocks with spare voters do not count.
 //
 // A crashed proposer and an outage say nothing about the capacity, and leave it unchanged.
 //

@@ -44,6 +44,8 @@ type costModel struct {
 	isTransactionKnown map[protocol.TransactionID]bool
 	// outlineCounts holds the transaction count of the last outline of each height.
 	outlineCounts map[uint64]int
+	// ownOutlineCount is that of this process's own outline, until it is executed.
+	ownOutlineCount int
 	// chargedSyncCount is the disk's sync count without the fsync calls of the current event.
 	chargedSyncCount int
 	// blockedUntil is when the event loop returns from its last fsync.
@@ -85,7 +87,12 @@ func (p *process) chargeTask(task effect.Run, done func()) {
 		}
 		transactionCount, threadCount = len(p.isTransactionKnown)-knownCount, p.host.coreCount
 	}
+	if task.Name == "execute own block" {
+		// The empty block of a leaderless round has no outline.
+		transactionCount, p.ownOutlineCount = p.ownOutlineCount, 0
+	}
 	cost := taskCosts[task.Name] * time.Duration(transactionCount*TransactionWeight*(100-p.simulation.plan.taskDiscountPercent)/threadCount) / 100
+	cost *= time.Duration(1 + p.host.taskPenalty)
 	runningCount := threadCount
 	for range threadCount {
 		p.chargeCPU(&thread{}, cost, func() {

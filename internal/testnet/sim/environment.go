@@ -81,6 +81,9 @@ func (p *process) Send(message wire.Message, recipients ...protocol.PublicKey) {
 	if vote, isVote := extractVote(message); isVote {
 		s.checkVote(p, vote)
 	}
+	if outline, isOutline := message.(wire.Outline); isOutline {
+		p.ownOutlineCount = int(outline.TransactionCount)
+	}
 	p.updateBlockSize(message)
 	switch syncTime := p.getSyncTime(); {
 	case p.isMisbehaving():

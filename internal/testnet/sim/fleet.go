@@ -22,6 +22,8 @@ const (
 	FleetLinks FleetFault = "links"
 	// FleetSlow is FleetKill while one other validator needs 300 ms per fsync and another has half a core.
 	FleetSlow FleetFault = "slow"
+	// FleetStraggler is FleetPause while one other validator needs 15 times as long for each transaction.
+	FleetStraggler FleetFault = "straggler"
 	// FleetRegions stops no validator, and cuts Asia from both European regions.
 	FleetRegions FleetFault = "regions"
 	// FleetSplit separates two halves. Only a quarter of the links between them return, so a quorum needs relays.
@@ -29,7 +31,7 @@ const (
 )
 
 // FleetFaults lists every FleetFault.
-var FleetFaults = []FleetFault{FleetNoFault, FleetKill, FleetPause, FleetCut, FleetLinks, FleetSlow, FleetRegions, FleetSplit}
+var FleetFaults = []FleetFault{FleetNoFault, FleetKill, FleetPause, FleetCut, FleetLinks, FleetSlow, FleetStraggler, FleetRegions, FleetSplit}
 
 const (
 	fleetLoadStartAt = 2 * time.Second
@@ -214,7 +216,7 @@ func (f *fleet) failHosts() {
 		switch {
 		case !f.isFailed[index]:
 			survivors, isSurvivor[index] = append(survivors, target), true
-		case f.Fault == FleetPause:
+		case f.Fault == FleetPause || f.Fault == FleetStraggler:
 			pauseProcess(f.simulation, target, f.OutageDuration)
 		case f.Fault != FleetCut:
 			f.killHost(target, f.OutageDuration)
@@ -227,6 +229,8 @@ func (f *fleet) failHosts() {
 	if indexes := f.layout.Perm(len(survivors)); f.Fault == FleetSlow {
 		survivors[indexes[0]].syncDelay = 300 * time.Millisecond
 		survivors[indexes[1]].hardware = hardware{coreCount: 1, speedPercent: 50}
+	} else if f.Fault == FleetStraggler {
+		survivors[indexes[0]].taskPenalty = 14
 	}
 	f.scheduleAfter(failoverDelay, f.failOverClients)
 }
