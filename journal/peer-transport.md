@@ -70,3 +70,7 @@ Buffers are pooled and held only while they contain data, and a writer goroutine
 ## Slow start after idle
 
 After 1 s of idleness CUBIC's congestion window fell from 1,644 segments to 51, while BBR's stayed at 428 (`TCP_INFO`, MTU 1,500). The sysctl that disables this is not per socket, but the algorithm is, so sockets request BBR. BBR also paces its bursts; whether it is a net gain at 200 ms remains to be measured.
+
+## Dials to stopped peers
+
+With 49 of 150 validators killed behind proxies, dials took 45% of the survivors' CPU time on the reference fleet. A proxy accepts the connection, so each retry began three TLS handshakes, about 300 a second in all. Some machines of that run had lost half of their CPU time to other guests, and rounds that needed them failed, once for 6.3 s. A retry now opens the other lanes only after the first handshake, and peers whose host refuses or closes the connection share 16 dials a second. A peer that starts dials everyone itself, so that delays no restart. Unanswered dials keep their rate, because they end a partition.

@@ -37,6 +37,6 @@ On the reference fleet, the probes doubled the consensus messages, from 298 to 6
 | Commit to the parent's voters in the header | Needs a protocol version. |
 | A bitmap of the parent's voters in each prevote (chosen) | 19 bytes for 150 validators. It differs from our first, wrong idea in that the peer vouches for the order: it had this node's vote before it left the height. |
 
-The bitmap is unsigned, so it counts only from its voter's session or tunnel. An earlier process may have sent the acknowledged vote, so heights up to the handshake's bound date nothing. A validator still probes when it has not voted for 1.1 s, or its proof is 2.75 s old at 1 s blocks, which covers stalls and earlier releases. That probe also replaced the router's keepalive. The transport's idle ping remains, but needs 1.5 s of silence.
+The bitmap is unsigned, so it counts only from its voter's session or tunnel. An earlier process may have sent the acknowledged vote, so heights up to the handshake's bound date nothing. A validator still probes when its proof is 2.75 s old at 1 s blocks, which covers stalls and earlier releases. At first that probe also followed 1.1 s without a vote, in place of the router's keepalive. Its replies then loaded the slowest voter of every late round, and lagging validators cost all others 600 messages a second in the simulation. A silent validator now sends only its status, and one that is catching up does not probe. The transport's idle ping remains, but needs 1.5 s of silence.
 
 In the [fault simulation](fault-simulation.md) at 3,000 tx/s, messages fell from 682 to 397 per second and CPU use from 0.43 to 0.33 core, heartbeats included. One fleet run, with cheaper transfers as well, took 0.35 core.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 )
 
 const (
@@ -70,6 +71,9 @@ func (t *Transport) runCandidate(c *candidate) {
 	t.mutex.Lock()
 	c.peer.removeCandidate(c)
 	isAuthenticated := c.isAuthenticated
+	if err := context.Cause(c.ctx); c.isOutbound {
+		c.peer.isStopped = !isAuthenticated && (isClosedByPeer(err) || errors.Is(err, syscall.ECONNREFUSED))
+	}
 	t.mutex.Unlock()
 
 	switch p, err := c.peer, context.Cause(c.ctx); {

@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 )
 
 const (
@@ -18,18 +20,28 @@ const (
 	maxDialsPerTick = 160
 	// Peers that never finish negotiating must not stop all dials to the others.
 	minDialsPerTick = 8
+	// maxStoppedDialsPerTick limits the dials to stopped peers, which dial this node when they
+	// start. Behind a proxy each costs half a TLS handshake, just when the quorum needs every core.
+	maxStoppedDialsPerTick = 4
 )
 
 // startDueDials requires t.mutex. Random map order shares the limit among peers.
 func (t *Transport) startDueDials() {
 	remainingCount := max(minDialsPerTick, maxDialsPerTick/t.timeScale-t.countNegotiations())
+	var due, stopped []*peerState
 	for _, p := range t.peers {
-		if remainingCount > 0 && t.isDialDue(p) {
-			remainingCount--
-			c, address, isRetry := t.startCandidate(p, generateID(), true), p.address, p.hasDialed
-			p.dialDelayTicks, p.hasDialed = redialTicks, true
-			t.goroutines.Go(func() { t.dialLanes(c, address, isRetry) })
+		if t.isDialDue(p) && p.isStopped {
+			stopped = append(stopped, p)
+		} else if t.isDialDue(p) {
+			due = append(due, p)
 		}
+	}
+	slices.SortFunc(stopped, func(a, b *peerState) int { return cmp.Compare(a.dialedAt, b.dialedAt) })
+	due = append(due, stopped[:min(len(stopped), maxStoppedDialsPerTick)]...)
+	for _, p := range due[:min(len(due), remainingCount)] {
+		c, address, isRetry := t.startCandidate(p, generateID(), true), p.address, p.hasDialed
+		p.dialDelayTicks, p.hasDialed, p.dialedAt = redialTicks, true, getTimestamp()
+		t.goroutines.Go(func() { t.dialLanes(c, address, isRetry) })
 	}
 }
 
@@ -52,8 +64,8 @@ func (t *Transport) isDialDue(p *peerState) bool {
 	return p.address != "" && p.dialDelayTicks == 0 && (s == nil || s.liveness.stalledTicks.Load() > 0)
 }
 
-// dialLanes opens all lanes concurrently. A retry waits for the first TCP
-// connection before it opens the others, so an unreachable peer costs one SYN.
+// dialLanes opens all lanes concurrently. A retry waits for the first TLS
+// handshake before it opens the others, so an unreachable peer costs one connection.
 func (t *Transport) dialLanes(c *candidate, address string, isRetry bool) {
 	address, err := t.selectAddress(c, address)
 	if err != nil {
@@ -84,7 +96,6 @@ func (t *Transport) dialLane(c *candidate, address string, lane Lane, connected 
 		return err
 	}
 	closeOnCancel(c.ctx, conn)
-	close(connected)
 	buffered, err := newSocket(conn, t.getTimeScale())
 	if err != nil {
 		return err
@@ -95,6 +106,7 @@ func (t *Transport) dialLane(c *candidate, address string, lane Lane, connected 
 	if err := t.authenticateListener(c, dialed, address); err != nil {
 		return fmt.Errorf("TLS handshake with %s: %w", address, err)
 	}
+	close(connected)
 	if err := t.exchangeHellos(dialed, c.sessionID, lane); err != nil {
 		return err
 	}

@@ -168,7 +168,7 @@ func (t *Transport) receiveVerdict(s *session) error {
 // installSession requires t.mutex.
 func (t *Transport) installSession(p *peerState, s *session) {
 	t.sessions[p.key] = s
-	p.dialDelayTicks, p.hasDialed = 0, false
+	p.dialDelayTicks, p.hasDialed, p.isStopped = 0, false, false
 	t.goroutines.Go(func() { t.serveSession(s) })
 }
 

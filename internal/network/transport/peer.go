@@ -36,6 +36,9 @@ type peerState struct {
 	candidates     []*candidate // oldest first
 	dialDelayTicks int64
 	hasDialed      bool // since the latest session was installed
+	dialedAt       timestamp
+	// isStopped means that the host refused or closed the last dial before the peer was authenticated.
+	isStopped bool
 }
 
 func newPeerState(ctx context.Context, key protocol.PublicKey) *peerState {

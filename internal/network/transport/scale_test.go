@@ -30,3 +30,46 @@ func TestLargeNetworkCountsUnansweredDialsAgainstTheLimit(t *testing.T) {
 	node.startDueDials()
 	require.LessOrEqual(t, node.countNegotiations(), initialCount+minDialsPerTick)
 }
+
+func TestStoppedPeersAreDialedFewAtATimeInTurn(t *testing.T) {
+	t.Parallel()
+	node, closed := startNode(t), listenOnLoopback(t)
+	go func() {
+		for conn, err := closed.Accept(); err == nil; conn, err = closed.Accept() {
+			_ = conn.Close()
+		}
+	}()
+	peers := make([]Peer, 10*maxStoppedDialsPerTick)
+	for index := range peers {
+		peers[index] = Peer{PublicKey: protocol.GenerateKey().PublicKey(), Address: closed.Addr().String()}
+	}
+	node.SetPeers(peers)
+
+	waitUntil(t, func() bool {
+		node.mutex.Lock()
+		defer node.mutex.Unlock()
+		for _, p := range node.peers {
+			if !p.isStopped {
+				return false
+			}
+		}
+		return true
+	})
+
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	startedAt := getTimestamp()
+	for tickCount := 1; tickCount <= 10; tickCount++ {
+		for _, p := range node.peers {
+			p.dialDelayTicks = 0
+		}
+		node.startDueDials()
+		dialedCount := 0
+		for _, p := range node.peers {
+			if p.dialedAt >= startedAt {
+				dialedCount++
+			}
+		}
+		require.Equal(t, tickCount*maxStoppedDialsPerTick, dialedCount)
+	}
+}

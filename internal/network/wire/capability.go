@@ -16,7 +16,7 @@ const (
 	CapabilityRouting transport.Capabilities = 1 << 2
 	// CapabilityComplaints means that a validator complains before it times out, and sends heartbeats before it proposes.
 	CapabilityComplaints transport.Capabilities = 1 << 3
-	// CapabilityAcknowledgements means that a validator acknowledges votes in its prevotes, and sends probes when its votes stop.
+	// CapabilityAcknowledgements means that a validator acknowledges votes in its prevotes, and sends its status when its votes stop.
 	CapabilityAcknowledgements transport.Capabilities = 1 << 4
 	// CapabilityArrival means that a validator sends its status when it has nearly caught up, and needs no shards until then.
 	CapabilityArrival transport.Capabilities = 1 << 5
