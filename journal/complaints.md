@@ -41,6 +41,8 @@ The last row's gap is longer because its round 1 takes the whole backlog. We did
 
 **One very slow validator stopped payments for 12.5 s.** On the reference fleet, 49 were cut off at 10,000 tx/s while one of the other 101 could execute only about 6,000. For three heights, 100 validators prevoted and waited for it. The blocks shrank too slowly, because the limits on shrinking came from blocks with spare voters. A bare quorum now discards those. With 40 validators and `--fault straggler`, the longest gap between nonempty blocks fell from between 3.7 and 9.2 s to between 3.7 and 5.9 s. One height still commits empty. Starting every later round with a small block would avoid that, and delay the backlog of every ordinary failure by a block.
 
+**Timeouts rose only after an outline.** A shifted schedule of the slow-worker scenario committed 12 empty blocks in a row, because no proposer got as far as its outline. An empty block without any outline now raises them too, unless it follows an outage.
+
 **Heartbeats delayed the outline.** One that fell on the cutoff added about 15 ms to the p99 without faults. The last one now leaves 75 ms earlier.
 
 **The model check** shows a deadlock if lost complaints are not repeated. We expected another if timeouts did not count as support, but four validators show none: two timeouts already make the others join.

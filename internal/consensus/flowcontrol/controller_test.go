@@ -33,6 +33,7 @@ func TestScripts(t *testing.T) {
 			},
 			"fail-round": func(a consensustest.Arguments) {
 				for range max(1, a.GetInt("repeat")) {
+					n.RecordVoters(0)
 					c.HandleFailedRound(a.GetInt("decoded"))
 				}
 				n.Printf("capacity=%d", c.GetCapacity())

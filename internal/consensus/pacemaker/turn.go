@@ -16,8 +16,8 @@ type Turn struct {
 	// WasResponsive means that its messages arrived without a gap, or its prevote long before
 	// its proposal. No partition or delay then explains the round.
 	WasResponsive bool
-	// These run from the cutoff to the arrival of the proposal, and to the prevote certificate.
-	ProposalDelay, Duration time.Duration
+	// These run from the cutoff to the arrival of the proposal, to the own prevote, and to the prevote certificate.
+	ProposalDelay, PrevoteDelay, Duration time.Duration
 }
 
 // proposerTrace follows the heartbeats, the outline and the proposal of the first-ranked validator of round 0.
@@ -82,6 +82,7 @@ func (p *Pacemaker) MeasureTurn(now, cutoffAt time.Duration) Turn {
 	cutoffAt = max(p.round.proposeAt, min(cutoffAt, p.round.latestCutoffAt))
 	return Turn{
 		Proposer: p.findAccountable(now), WasResponsive: p.wasResponsive(now),
+		PrevoteDelay:  cmp.Or(p.round.prevotedAt, p.decidedAt) - cutoffAt,
 		ProposalDelay: p.round.trace.proposalAt - cutoffAt, Duration: cmp.Or(p.round.precommittedAt, p.decidedAt) - cutoffAt,
 	}
 }

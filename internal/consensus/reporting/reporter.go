@@ -106,8 +106,8 @@ func (r *Reporter) HandleCommit(turn Turn) {
 	isLate := turn.Duration > max(minLateDuration, 2*usualDuration)+2*turn.ExecutionDuration
 	switch {
 	case turn.Proposer == nil || r.current.Height() == r.unalignedHeight:
-	case isLate && r.current.HasBareQuorum():
-		// The slowest voter determines turn.Duration.
+	case isLate && (r.current.HasBareQuorum() || turn.PrevoteDelay <= minLateProposalDelay):
+		// The other voters, or the paths to them, determine turn.Duration.
 	case isLate:
 		r.recordFailure(turn.Proposer, "late_block", turn.WasResponsive && turn.ProposalDelay > minLateProposalDelay+2*turn.ExecutionDuration)
 	case r.hasOmissions(turn):

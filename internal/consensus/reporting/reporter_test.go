@@ -45,7 +45,7 @@ func TestScripts(t *testing.T) {
 					n.RecordVoters(a.GetInt("absent"))
 					duration := a.GetDuration("duration")
 					r.HandleCommit(Turn{
-						Turn:              pacemaker.Turn{Proposer: n.GetPeer("v1"), WasResponsive: !a.HasKey("silent"), ProposalDelay: duration - a.GetDuration("voting"), Duration: duration},
+						Turn:              pacemaker.Turn{Proposer: n.GetPeer("v1"), WasResponsive: !a.HasKey("silent"), ProposalDelay: duration - a.GetDuration("voting"), PrevoteDelay: duration, Duration: duration},
 						ExecutionDuration: a.GetDuration("execution"),
 						IncludedCount:     a.GetInt("included"), OmittedCount: a.GetInt("omitted"), GuaranteedCount: 300,
 						IsIncludable: func(*protocol.Transaction) bool { return true },
