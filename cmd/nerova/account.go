@@ -13,11 +13,6 @@ import (
 	"nerova.example/ledger/protocol/account"
 )
 
-func init() {
-	registerCommand(newAccountCommand)
-	laterDraftCommands = append(laterDraftCommands, newSetSignersDraftCommand)
-}
-
 func newAccountCommand() *cobra.Command {
 	command := &cobra.Command{Use: "account", Short: "Show and replace the keys that sign for an account"}
 	command.AddCommand(newAccountShowCommand(), newSetSignersCommand())

@@ -15,8 +15,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func init() { registerCommand(newApprovalCommand) }
-
 func newApprovalCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "approval",

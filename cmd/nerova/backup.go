@@ -14,8 +14,6 @@ import (
 	"nerova.example/ledger/internal/platform/vfs"
 )
 
-func init() { registerCommand(newBackupCommand) }
-
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup DIRECTORY",

@@ -10,8 +10,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func init() { registerCommand(newBalanceCommand) }
-
 type balanceRow struct {
 	Asset   string           `json:"asset"`
 	AssetID protocol.AssetID `json:"asset_id"`

@@ -14,11 +14,6 @@ const (
 	cancelTargetUsage = "(--from ADDRESS --payment-id ID | --transaction FILE | --idempotency-key SERIES:INDEX)"
 )
 
-func init() {
-	registerCommand(newCancelCommand)
-	laterDraftCommands = append(laterDraftCommands, newCancelDraftCommand)
-}
-
 func newCancelCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cancel --key FILE " + cancelTargetUsage,

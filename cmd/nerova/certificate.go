@@ -12,8 +12,6 @@ import (
 	"nerova.example/ledger/internal/operations/setup"
 )
 
-func init() { registerCommand(newCertificateCommand) }
-
 func newCertificateCommand() *cobra.Command {
 	renew := &cobra.Command{
 		Use:   "renew",

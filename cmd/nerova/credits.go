@@ -14,8 +14,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func init() { registerCommand(newCreditsCommand) }
-
 func newCreditsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "credits [ADDRESS...]",

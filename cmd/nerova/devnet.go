@@ -12,8 +12,6 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet"
 )
 
-func init() { registerCommand(newDevnetCommand) }
-
 func newDevnetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "devnet", Short: "Run test networks of real validator processes"}
 	command.AddCommand(newDevnetUpCommand(), newDevnetRunCommand(), newDevnetGenerateCommand(), newDevnetPrepareCommand(), newDevnetMergeCommand())

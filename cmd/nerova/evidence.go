@@ -11,8 +11,6 @@ import (
 	"nerova.example/ledger/internal/nodeinfo"
 )
 
-func init() { registerCommand(newEvidenceCommand) }
-
 func newEvidenceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "evidence",

@@ -10,8 +10,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func init() { registerCommand(newFenceCommand) }
-
 const (
 	acceptRiskFlag = "accept-double-signing-risk"
 	abandonFlag    = "abandon-blocks-after"

@@ -32,17 +32,12 @@ func newPauseBuilder(isPaused bool) buildIssuerOperationFunc {
 	}
 }
 
-func init() {
-	for _, description := range []issuerCommand{
-		{name: "freeze", summary: "Block the payments from one balance", version: 4, hasHolder: true, build: newFreezeBuilder(true)},
-		{name: "unfreeze", summary: "Allow the payments from a frozen balance", version: 4, hasHolder: true, build: newFreezeBuilder(false)},
-		{name: "pause", summary: "Block every payment of an asset", version: 4, build: newPauseBuilder(true)},
-		{name: "unpause", summary: "Allow the payments of a paused asset", version: 4, build: newPauseBuilder(false)},
-		{name: "burn-frozen", summary: "Burn the amount of a frozen balance that governance has approved", version: 5, hasHolder: true, build: findApprovedBurn},
-	} {
-		registerCommand(description.newCommand)
-		laterDraftCommands = append(laterDraftCommands, description.newDraftCommand)
-	}
+var issuerCommands = []issuerCommand{
+	{name: "freeze", summary: "Block the payments from one balance", version: 4, hasHolder: true, build: newFreezeBuilder(true)},
+	{name: "unfreeze", summary: "Allow the payments from a frozen balance", version: 4, hasHolder: true, build: newFreezeBuilder(false)},
+	{name: "pause", summary: "Block every payment of an asset", version: 4, build: newPauseBuilder(true)},
+	{name: "unpause", summary: "Allow the payments of a paused asset", version: 4, build: newPauseBuilder(false)},
+	{name: "burn-frozen", summary: "Burn the amount of a frozen balance that governance has approved", version: 5, hasHolder: true, build: findApprovedBurn},
 }
 
 func (c issuerCommand) newCommand() *cobra.Command {

@@ -16,8 +16,6 @@ import (
 
 const genesisProgressInterval = 2 * time.Second
 
-func init() { registerCommand(newGenesisCommand) }
-
 func newGenesisCommand() *cobra.Command {
 	command := &cobra.Command{Use: "genesis", Short: "Assemble, inspect and install the genesis of a network"}
 	command.AddCommand(newGenesisAssembleCommand(), newGenesisInstallCommand(), &cobra.Command{

@@ -16,8 +16,6 @@ import (
 
 const proposalLookupTimeout = 5 * time.Second
 
-func init() { registerCommand(newGovernanceCommand) }
-
 func newGovernanceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "governance",

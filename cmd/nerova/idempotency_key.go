@@ -10,8 +10,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func init() { registerCommand(newIdempotencyKeyCommand) }
-
 func newIdempotencyKeyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "idempotency-key", Short: "Create idempotency keys and prove their statuses"}
 	command.AddCommand(newKeyStatusCommand(), &cobra.Command{

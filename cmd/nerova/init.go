@@ -13,11 +13,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func init() {
-	registerCommand(newInitCommand)
-	registerCommand(newDescriptorCommand)
-}
-
 const operatorFlagUsage = "`name` of the organization: lower-case letters, digits, '.', '_' and '-'"
 
 func newInitCommand() *cobra.Command {

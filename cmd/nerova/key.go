@@ -14,8 +14,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func init() { registerCommand(newKeyCommand) }
-
 func newKeyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "key", Short: "Create and inspect account keys"}
 	command.AddCommand(newKeyCreateCommand(), newKeyShowCommand())

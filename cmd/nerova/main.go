@@ -13,14 +13,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// commandConstructors is filled by the init function of each command's file.
-var commandConstructors []func() *cobra.Command
-
-// registerCommand adds a top-level command.
-func registerCommand(newCommand func() *cobra.Command) {
-	commandConstructors = append(commandConstructors, newCommand)
-}
-
 func main() {
 	if err := selectCryptography(); err != nil {
 		fmt.Fprintln(os.Stderr, "nerova:", err)
@@ -67,8 +59,17 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentPreRun = cancelOnHangup
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
-	for _, newCommand := range commandConstructors {
-		root.AddCommand(newCommand())
+	root.AddCommand(
+		newTransferCommand(), newMintCommand(), newBurnCommand(), newCancelCommand(), newApprovalCommand(), newTransactionCommand(),
+		newBalanceCommand(), newStatementCommand(), newReconcileCommand(), newCreditsCommand(), newReceiptCommand(), newIdempotencyKeyCommand(),
+		newKeyCommand(), newAccountCommand(), newGovernanceCommand(),
+		newInitCommand(), newDescriptorCommand(), newGenesisCommand(), newPeerCommand(), newTokenCommand(), newCertificateCommand(),
+		newNodeCommand(), newStatusCommand(), newUpgradeCommand(), newEvidenceCommand(), newFenceCommand(),
+		newBackupCommand(), newRestoreCommand(), newMoveCommand(), newRepairCommand(), newVerifyDataCommand(),
+		newDevnetCommand(), newVectorsCommand(), newVersionCommand(),
+	)
+	for _, description := range issuerCommands {
+		root.AddCommand(description.newCommand())
 	}
 	for _, command := range root.Commands() {
 		assignHomeOwner(command)

@@ -9,8 +9,6 @@ import (
 	"nerova.example/ledger/internal/operations/datadir"
 )
 
-func init() { registerCommand(newMoveCommand) }
-
 func newMoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "move",

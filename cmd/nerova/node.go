@@ -12,8 +12,6 @@ import (
 	"nerova.example/ledger/internal/platform/privilege"
 )
 
-func init() { registerCommand(newNodeCommand) }
-
 func newNodeCommand() *cobra.Command {
 	var home *string
 	command := &cobra.Command{

@@ -13,8 +13,6 @@ import (
 	"nerova.example/ledger/internal/platform/privilege"
 )
 
-func init() { registerCommand(newPeerCommand) }
-
 func newPeerCommand() *cobra.Command {
 	list := &cobra.Command{Use: "list", Short: "Print the configured nodes", Args: cobra.NoArgs}
 	home := addHomeFlag(list)

@@ -11,8 +11,6 @@ import (
 	"nerova.example/ledger/protocol/payment"
 )
 
-func init() { registerCommand(newReceiptCommand) }
-
 func newReceiptCommand() *cobra.Command {
 	wait := &cobra.Command{
 		Use:     "wait TRANSACTION_ID",

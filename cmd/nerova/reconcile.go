@@ -14,8 +14,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func init() { registerCommand(newReconcileCommand) }
-
 func newReconcileCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reconcile ADDRESS --asset CODE --proof-directory DIRECTORY",

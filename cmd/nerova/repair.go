@@ -9,8 +9,6 @@ import (
 	"nerova.example/ledger/internal/node/daemon"
 )
 
-func init() { registerCommand(newRepairCommand) }
-
 func newRepairCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "repair",

@@ -6,8 +6,6 @@ import (
 	"nerova.example/ledger/internal/operations/datadir"
 )
 
-func init() { registerCommand(newRestoreCommand) }
-
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore DIRECTORY",

@@ -14,8 +14,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func init() { registerCommand(newStatementCommand) }
-
 const (
 	// maxStatementLimit bounds the entries that one run holds in memory.
 	maxStatementLimit = 100_000

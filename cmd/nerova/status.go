@@ -16,8 +16,6 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
-func init() { registerCommand(newStatusCommand) }
-
 type nodeReport struct {
 	Node   string                                   `json:"node"`
 	Status jsonMessage[*nerovav1.GetStatusResponse] `json:"status,omitzero"`

@@ -20,8 +20,6 @@ import (
 
 const defaultTokenLifetime = 365 * 24 * time.Hour
 
-func init() { registerCommand(newTokenCommand) }
-
 func newTokenCommand() *cobra.Command {
 	revoke := &cobra.Command{Use: "revoke CLIENT|ID", Short: "Revoke every token of a client, or one token", Args: cobra.ExactArgs(1)}
 	setTokenAction(revoke, func(path string, arguments []string) error {

@@ -10,8 +10,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func init() { registerCommand(newTransactionCommand) }
-
 func newTransactionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "transaction",

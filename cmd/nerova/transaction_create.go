@@ -13,18 +13,16 @@ import (
 	"nerova.example/ledger/protocol/payment"
 )
 
-// laterDraftCommands holds the subcommands of protocol versions above 1.
-var laterDraftCommands []func() *cobra.Command
-
 func newTransactionCreateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "create", Short: "Write an unsigned transaction file"}
 	command.AddCommand(
 		newPaymentDraftCommand(protocol.KindTransfer, "transfer", " --to nrv5c1e..."),
 		newPaymentDraftCommand(protocol.KindMint, "mint", " --to nrv5c1e..."),
 		newPaymentDraftCommand(protocol.KindBurn, "burn", ""),
+		newSettlementDraftCommand(), newCancelDraftCommand(), newSetSignersDraftCommand(),
 	)
-	for _, newCommand := range laterDraftCommands {
-		command.AddCommand(newCommand())
+	for _, description := range issuerCommands {
+		command.AddCommand(description.newDraftCommand())
 	}
 	return command
 }

@@ -13,8 +13,6 @@ import (
 	"nerova.example/ledger/protocol/settlement"
 )
 
-func init() { laterDraftCommands = append(laterDraftCommands, newSettlementDraftCommand) }
-
 func newSettlementDraftCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "settlement --file CSV --signer PUBLIC_KEY... --output FILE",

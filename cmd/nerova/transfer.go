@@ -7,12 +7,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func init() {
-	registerCommand(newTransferCommand)
-	registerCommand(newMintCommand)
-	registerCommand(newBurnCommand)
-}
-
 const repetitionHelp = "A --payment-id is paid at most once, however often and wherever the command runs. Other\n" +
 	"contents under a paid ID are a conflict.\nWithout it, each run is a new payment: if a run ends without an answer, get\n" +
 	"its outcome with 'nerova receipt wait' before running it again."

@@ -10,8 +10,6 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
-func init() { registerCommand(newUpgradeCommand) }
-
 func newUpgradeCommand() *cobra.Command {
 	statusCommand := &cobra.Command{
 		Use:   "status",

@@ -12,8 +12,6 @@ import (
 	"nerova.example/ledger/internal/ledger/rules"
 )
 
-func init() { registerCommand(newVectorsCommand) }
-
 func newVectorsCommand() *cobra.Command {
 	var inputPath string
 	var options conformance.Options

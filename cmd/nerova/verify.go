@@ -11,8 +11,6 @@ import (
 	"nerova.example/ledger/internal/operations/datadir"
 )
 
-func init() { registerCommand(newVerifyDataCommand) }
-
 func newVerifyDataCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify",

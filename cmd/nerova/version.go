@@ -12,8 +12,6 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func init() { registerCommand(newVersionCommand) }
-
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",

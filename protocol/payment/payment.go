@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/reference"
 )
 
 // ErrUnknownFormat means that a payload may be valid although Decode cannot read it.
@@ -76,36 +77,6 @@ type Decoder struct {
 	legs              [1]Leg
 }
 
-// readFunc overwrites d.sender if the payload names another account.
-type readFunc func(d *Decoder, r *codec.Reader) Payment
-
-// readers is extended by the files of later protocol versions.
-var readers = map[protocol.Format]readFunc{
-	protocol.Transfer{}.Format(): func(d *Decoder, r *codec.Reader) Payment {
-		return d.newCredit("transfer", &d.sender, protocol.ReadTransfer(r))
-	},
-	protocol.Mint{}.Format(): func(d *Decoder, r *codec.Reader) Payment {
-		return d.newCredit("mint", nil, protocol.Transfer(protocol.ReadMint(r)))
-	},
-	protocol.Burn{}.Format(): func(d *Decoder, r *codec.Reader) Payment {
-		return newBurn(&d.sender, protocol.ReadBurn(r))
-	},
-}
-
-var systemKinds = map[protocol.Format]string{
-	{Version: 1, Kind: protocol.KindSignal}: "signal", {Version: 1, Kind: protocol.KindPropose}: "propose",
-	{Version: 1, Kind: protocol.KindApprove}: "approve", {Version: 1, Kind: protocol.KindWithdraw}: "withdraw",
-}
-
-func (d *Decoder) newCredit(kind string, from *protocol.Address, transfer protocol.Transfer) Payment {
-	d.recipient, d.legs[0] = transfer.To, Leg{From: from, To: &d.recipient, Asset: transfer.Asset, Amount: transfer.Amount}
-	return Payment{Kind: kind, Legs: d.legs[:]}
-}
-
-func newBurn(from *protocol.Address, burn protocol.Burn) Payment {
-	return Payment{Kind: "burn", Legs: []Leg{{From: from, Asset: burn.Asset, Amount: burn.Amount}}}
-}
-
 // Decode interprets the payload of body, which must have a signer.
 func Decode(body protocol.Body) (Payment, error) {
 	return new(Decoder).DecodePayload(body.Format, body.Payload, body.Signers[0].Address())
@@ -119,7 +90,7 @@ func DecodeOperation(operation protocol.Operation, sender protocol.Address) (Pay
 
 // DecodePayload is Decode for a transaction whose first signer has the address signer.
 func (d *Decoder) DecodePayload(format protocol.Format, payload []byte, signer protocol.Address) (Payment, error) {
-	read := readers[format]
+	read := findReader(format)
 	if read == nil {
 		if kind, isSystem := systemKinds[format]; isSystem {
 			return Payment{Kind: kind}, nil
@@ -146,10 +117,10 @@ func ListAuthorizingAccounts(operation protocol.Operation, sender protocol.Addre
 	return []protocol.Address{sender}
 }
 
-// NewTransfer returns the oldest operation that can carry reference, which may be empty.
-func NewTransfer(transfer protocol.Transfer, reference string) (protocol.Operation, error) {
-	if reference == "" {
+// NewTransfer returns the oldest operation that can carry referenceText, which may be empty.
+func NewTransfer(transfer protocol.Transfer, referenceText string) (protocol.Operation, error) {
+	if referenceText == "" {
 		return transfer, nil
 	}
-	return attachReference(transfer, reference)
+	return reference.Transfer{Transfer: transfer, Reference: referenceText}, reference.Validate(referenceText)
 }

@@ -1,6 +1,8 @@
 package payment
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +14,7 @@ import (
 func FuzzDecode(f *testing.F) {
 	signer := protocol.NewKeyFromSeed([32]byte{1}).PublicKey()
 	transfer := codec.Encode(protocol.Transfer{To: protocol.Address{1}, Amount: protocol.NewAmount(5)})
-	for format := range readers {
+	for _, format := range slices.AppendSeq(slices.Clone(delegatedFormats), maps.Keys(readers)) {
 		f.Add(uint16(format.Version), uint8(format.Kind), transfer)
 	}
 	f.Fuzz(func(t *testing.T, version uint16, kind uint8, payload []byte) {
@@ -22,7 +24,8 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		_, isSystem := systemKinds[format]
-		require.Equal(t, isSystem, len(decoded.Legs) == 0)
+		hasNoLegs := isSystem || decoded.Kind == "cancel" || decoded.NewSigners != nil || decoded.Restriction != nil
+		require.Equal(t, hasNoLegs, len(decoded.Legs) == 0)
 		for _, leg := range decoded.Legs {
 			require.True(t, leg.From != nil || leg.To != nil)
 			require.NotZero(t, leg.Amount)

@@ -1,8 +1,6 @@
 package conformance
 
 import (
-	"slices"
-
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/protocol"
@@ -11,19 +9,6 @@ import (
 	"nerova.example/ledger/protocol/reference"
 	"nerova.example/ledger/protocol/settlement"
 )
-
-// These parts run before any other, while the genesis validators and balances are intact.
-func init() {
-	scenarioParts = slices.Insert(scenarioParts, 0,
-		scenarioPart{4, "replaced signers", runReplacedSigners},
-		scenarioPart{4, "invalid account operations", runInvalidAccountOperations},
-		scenarioPart{4, "freezes", runFreezes},
-		scenarioPart{4, "pauses", runPauses},
-		scenarioPart{4, "replaced signers of an issuer", runReplacedIssuerSigners},
-		scenarioPart{4, "issuer replacement", runIssuerReplacement},
-		scenarioPart{4, "governance keys", runGovernanceKeys},
-	)
-}
 
 // No other part uses these accounts. The keys from firstCosigner have no account.
 const sharedAccount, counterparty, unfundedAccount, firstCosigner = 33, 34, 90, 100

@@ -23,9 +23,22 @@ type scenarioPart struct {
 	run          func(*scenario)
 }
 
-// A new version appends to scenarioParts from its own file. To change a result,
+// The order of scenarioParts is part of the frozen vectors. To change a result,
 // it repeats the name of the part that it replaces.
 var scenarioParts = []scenarioPart{
+	// These parts need the validators and the balances of the genesis.
+	{5, "settlement count", runSettlementCount},
+	{5, "frozen burns", runFrozenBurns},
+	{5, "invalid frozen burns", runInvalidFrozenBurns},
+	{5, "governance accounts", runGovernanceAccounts},
+	{4, "replaced signers", runReplacedSigners},
+	{4, "invalid account operations", runInvalidAccountOperations},
+	{4, "freezes", runFreezes},
+	{4, "pauses", runPauses},
+	{4, "replaced signers of an issuer", runReplacedIssuerSigners},
+	{4, "issuer replacement", runIssuerReplacement},
+	{4, "governance keys", runGovernanceKeys},
+
 	{1, "transfers", runTransfers},
 	{1, "issuance", runIssuance},
 	{1, "invalid transactions", runInvalidTransactions},
@@ -38,6 +51,14 @@ var scenarioParts = []scenarioPart{
 	{1, "proposal lifecycle", runProposalLifecycle},
 	{1, "validator changes", runValidatorChanges},
 	{1, "single validator quorum", runSingleValidatorQuorum},
+	{4, "idempotency keys", runIdempotencyKeys},
+	{4, "cancellation", runCancellation},
+	{4, "keyed issuance and settlements", runKeyedIssuanceAndSettlements},
+	{4, "invalid keyed payments", runInvalidKeyedPayments},
+	{4, "parameter updates", runParameterUpdates},
+	{4, "rescheduling", runRescheduling},
+	{4, "asset table", runAssetTable},
+	{4, "proposer reports", runProposerReports},
 }
 
 func selectScenarioParts(version protocol.Version) (selected []scenarioPart) {

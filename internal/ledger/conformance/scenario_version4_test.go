@@ -13,19 +13,6 @@ import (
 	"nerova.example/ledger/protocol/settlement"
 )
 
-func init() {
-	scenarioParts = append(scenarioParts,
-		scenarioPart{4, "idempotency keys", runIdempotencyKeys},
-		scenarioPart{4, "cancellation", runCancellation},
-		scenarioPart{4, "keyed issuance and settlements", runKeyedIssuanceAndSettlements},
-		scenarioPart{4, "invalid keyed payments", runInvalidKeyedPayments},
-		scenarioPart{4, "parameter updates", runParameterUpdates},
-		scenarioPart{4, "rescheduling", runRescheduling},
-		scenarioPart{4, "asset table", runAssetTable},
-		scenarioPart{4, "proposer reports", runProposerReports},
-	)
-}
-
 // The earlier parts leave the opening balances of these accounts unchanged.
 const keyedPayer, keyedPayee, otherKeyedPayer = 36, 37, 38
 

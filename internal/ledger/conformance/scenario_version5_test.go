@@ -1,8 +1,6 @@
 package conformance
 
 import (
-	"slices"
-
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/ledger/rules"
@@ -13,16 +11,6 @@ import (
 	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/settlement"
 )
-
-// The inserted parts run while the genesis validators and balances are intact.
-func init() {
-	scenarioParts = slices.Insert(scenarioParts, 0,
-		scenarioPart{5, "settlement count", runSettlementCount},
-		scenarioPart{5, "frozen burns", runFrozenBurns},
-		scenarioPart{5, "invalid frozen burns", runInvalidFrozenBurns},
-		scenarioPart{5, "governance accounts", runGovernanceAccounts},
-	)
-}
 
 func runSettlementCount(s *scenario) {
 	const firstIndex, secondIndex = 30, 31
