@@ -17,7 +17,9 @@ func listShardRecipients(view *peers.View, proposerIndex uint16) []protocol.Publ
 	for _, key := range view.OtherKeys() {
 		index, _ := view.Validators().FindIndex(key)
 		validator := view.At(index)
-		isBehind := validator.Supports(wire.CapabilityArrival) && validator.Status().Height+maxShardLag < headHeight
+		// The height is unknown from the start of a session or a tunnel until its first status.
+		status := validator.Status()
+		isBehind := validator.Supports(wire.CapabilityArrival) && status.Versions != nil && status.Height+maxShardLag < headHeight
 		if index != int(proposerIndex) && !isBehind {
 			recipients = append(recipients, key)
 		}

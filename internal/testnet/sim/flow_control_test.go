@@ -20,15 +20,12 @@ func TestFaultyProposersDoNotShrinkTheBlocksOfOthers(t *testing.T) {
 	for _, faulty := range []behavior{abandonedOutline, withheldBlock} {
 		t.Run(faulty.name, func(t *testing.T) {
 			load := offerLoad(newLoadedScenario(t, 7, 3, 30*time.Second, faulty), 2000)
-			load.runUntilSettled(t)
-			t.Logf("p99 %s, %d refused", load.computeP99(0), load.refusedCount)
-			require.Zero(t, load.refusedCount)
-			require.Less(t, load.computeP99(0), 2*maxBlockGap)
+			load.requireSettlement(t, 2*maxBlockGap)
 		})
 	}
 }
 
-// newFlood forwards more than a block of the same payments to each next proposer, ahead of the correct senders.
+// newFlood forwards floodCount of the same payments to each next proposer, ahead of the correct senders.
 func newFlood(name string, validity time.Duration) behavior {
 	const floodCount = 40_000
 	var flood sigverify.HintedList
@@ -55,12 +52,26 @@ func TestFloodOfOneForwarderDelaysNoOther(t *testing.T) {
 		t.Run(faulty.name, func(t *testing.T) {
 			load := offerLoad(newLoadedScenario(t, 7, 3, 7*time.Second, faulty), 3000)
 			load.entryHosts = load.entryHosts[:1]
-			load.runUntilSettled(t)
-			t.Logf("p99 %s, %d refused", load.computeP99(0), load.refusedCount)
-			require.Zero(t, load.refusedCount)
-			require.Less(t, load.computeP99(0), 1700*time.Millisecond)
+			load.requireSettlement(t, 1700*time.Millisecond)
 		})
 	}
+}
+
+func TestFloodOfMoreThanABlockDisplacesNoPayment(t *testing.T) {
+	s := newLoadedScenario(t, 7, 3, 7*time.Second, newFlood("not_yet_valid", time.Hour))
+	// Slow execution keeps the capacity below the flood. The simulated link has one queue for all senders, so it must not saturate.
+	s.plan.workTimePerTransaction, s.plan.ingressTimePerByte = 25*time.Microsecond, 10*time.Nanosecond
+	load := offerLoad(s, 2000)
+	load.entryHosts = load.entryHosts[:1]
+	load.requireSettlement(t, 1700*time.Millisecond)
+}
+
+func (l *offeredLoad) requireSettlement(t *testing.T, maxP99 time.Duration) {
+	t.Helper()
+	l.runUntilSettled(t)
+	t.Logf("p99 %s, %d refused", l.computeP99(0), l.refusedCount)
+	require.Zero(t, l.refusedCount)
+	require.Less(t, l.computeP99(0), maxP99)
 }
 
 // Each of the transactions has 76 kB, is validly signed and passes the admission policy.
@@ -86,10 +97,7 @@ func TestLargeTransactionsDelayNoPayment(t *testing.T) {
 			}}
 			s := newLoadedScenario(t, 7, 4, 15*time.Second, flood)
 			load := offerLoad(s, 100)
-			load.runUntilSettled(t)
-			t.Logf("p99 %s, %d refused", load.computeP99(0), load.refusedCount)
-			require.Zero(t, load.refusedCount)
-			require.Less(t, load.computeP99(0), 3*time.Second)
+			load.requireSettlement(t, 3*time.Second)
 		})
 	}
 }
@@ -102,10 +110,7 @@ func TestSlowQuorumKeepsItsThroughput(t *testing.T) {
 		s.addLatency(400*time.Millisecond, duration)
 	})
 	load := offerLoad(s, 3000)
-	load.runUntilSettled(t)
-	t.Logf("p99 %s, %d refused", load.computeP99(0), load.refusedCount)
-	require.Zero(t, load.refusedCount)
-	require.Less(t, load.computeP99(0), 6*time.Second)
+	load.requireSettlement(t, 6*time.Second)
 }
 
 func TestWronglySignedCopiesDelayNoOriginal(t *testing.T) {
