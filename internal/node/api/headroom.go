@@ -2,9 +2,9 @@ package api
 
 import (
 	"sync"
+	"syscall"
 	"time"
 
-	"nerova.example/ledger/internal/platform/background"
 	"nerova.example/ledger/internal/platform/parallel"
 )
 
@@ -26,14 +26,14 @@ type headroomMeter struct {
 }
 
 func newHeadroomMeter() *headroomMeter {
-	return &headroomMeter{sampledAt: time.Now(), cpuTime: background.ReadCPUTime(), headroom: 1}
+	return &headroomMeter{sampledAt: time.Now(), cpuTime: readCPUTime(), headroom: 1}
 }
 
 func (m *headroomMeter) getHeadroom() float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if elapsed := time.Since(m.sampledAt); elapsed >= headroomInterval {
-		cpuTime := background.ReadCPUTime()
+		cpuTime := readCPUTime()
 		m.headroom = computeHeadroom(m.headroom, (cpuTime-m.cpuTime).Seconds()/elapsed.Seconds()/float64(parallel.WorkerCount()))
 		m.sampledAt, m.cpuTime = m.sampledAt.Add(elapsed), cpuTime
 	}
@@ -43,4 +43,11 @@ func (m *headroomMeter) getHeadroom() float64 {
 // computeHeadroom has a gain of 2, because clients at a headroom of 1 use about half the cores.
 func computeHeadroom(previous, utilization float64) float64 {
 	return min(max(previous+2*(targetUtilization-utilization), minHeadroom), 2*previous, 1)
+}
+
+// readCPUTime returns the user and system time of the process.
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -1,62 +1,62 @@
-// Package background paces work that nobody waits for by the CPU load of the rest of the process.
+// Package background runs work that nobody waits for while the rest of the process is idle.
 // A low thread priority would suspend such work inside locks, the kernel's included.
+// journal/slow-validator.md has the measurements.
 package background
 
 import (
+	"runtime/metrics"
 	"sync"
-	"syscall"
 	"time"
 
 	"nerova.example/ledger/internal/platform/parallel"
 )
 
 const (
-	// maxPauseFactor leaves background work a ninth of one core while other work occupies all.
-	maxPauseFactor = 8
-	// sampleInterval spans several ticks of the kernel's CPU accounting.
-	sampleInterval = 100 * time.Millisecond
-	// Shorter pauses accumulate, because a sleep lasts at least a millisecond.
-	minPause = 2 * time.Millisecond
+	// maxPauseFactor leaves background work 3% of one core in a process that is never idle.
+	maxPauseFactor = 32
+	// Steps shorter than sampleInterval share one pause.
+	sampleInterval = 2 * time.Millisecond
+	// maxWorkDuration bounds a step's duration, which includes any time for which the process was suspended.
+	maxWorkDuration = 100 * time.Millisecond
 )
 
 var pacer struct {
-	mutex     sync.Mutex
-	sampledAt time.Time
-	// cpuTime is the process's at sampledAt, plus the duration of the steps since.
-	cpuTime time.Duration
-	// utilization is the share of the usable cores that other work took in the last sample.
-	utilization float64
-	pause       time.Duration
+	mutex sync.Mutex
+	// workDuration is that of the steps since the last pause.
+	workDuration time.Duration
 }
 
-// ReadCPUTime returns the user and system time of the process.
-func ReadCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+// IsProcessBusy reports whether goroutines other than the caller demand at least half of the cores
+// at this instant. Unlike CPU time, demand does not fall when a hypervisor or a quota withholds the cores.
+func IsProcessBusy() bool {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(samples)
+	otherCount := int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) - 1
+	return 2*otherCount >= parallel.WorkerCount()
 }
 
-// RunStep calls step, which should take a few milliseconds, and then pauses in proportion to its
-// duration and to the load. The steps of all callers run one at a time, and must not nest.
+// RunStep calls step, which should take a few milliseconds, and then pauses while the process
+// is busy. The steps of all callers run one at a time, and must not nest.
 func RunStep(step func()) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	startedAt := time.Now()
 	step()
-	duration := time.Since(startedAt)
-	pacer.cpuTime += duration
-	if elapsed := time.Since(pacer.sampledAt); elapsed >= sampleInterval {
-		cpuTime := ReadCPUTime()
-		pacer.utilization = (cpuTime - pacer.cpuTime).Seconds() / elapsed.Seconds() / float64(parallel.WorkerCount())
-		pacer.sampledAt, pacer.cpuTime = time.Now(), cpuTime
-	}
-	if pacer.pause += computePause(duration, pacer.utilization); pacer.pause >= minPause {
-		time.Sleep(pacer.pause)
-		pacer.pause = 0
+	if pacer.workDuration += time.Since(startedAt); pacer.workDuration >= sampleInterval {
+		waitUntilIdle(min(pacer.workDuration, maxWorkDuration), IsProcessBusy)
+		pacer.workDuration = 0
 	}
 }
 
-// computePause bounds the duration, which includes any time for which the process was suspended.
-func computePause(duration time.Duration, utilization float64) time.Duration {
-	return time.Duration(float64(min(duration, sampleInterval)) * maxPauseFactor * min(max(utilization, 0), 1))
+// waitUntilIdle requires a busy process to stay idle for workDuration, so that a
+// long step does not begin in a short gap, such as an fsync.
+func waitUntilIdle(workDuration time.Duration, isBusy func() bool) {
+	var idleAt time.Time
+	for startedAt := time.Now(); time.Since(startedAt) < maxPauseFactor*workDuration; time.Sleep(sampleInterval) {
+		if isBusy() {
+			idleAt = time.Now().Add(workDuration)
+		} else if !time.Now().Before(idleAt) {
+			return
+		}
+	}
 }

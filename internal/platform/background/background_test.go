@@ -1,15 +1,48 @@
 package background
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/platform/parallel"
 )
 
-func TestPauseFollowsTheLoad(t *testing.T) {
-	for utilization, expectedMs := range map[float64]int64{-0.1: 0, 0: 0, 0.5: 40, 1: 80, 1.2: 80} {
-		require.Equal(t, expectedMs, computePause(10*time.Millisecond, utilization).Milliseconds())
+func TestPauseLastsUntilTheProcessIsIdle(t *testing.T) {
+	for name, test := range map[string]struct {
+		isBusy     func(elapsedMs int64) bool
+		expectedMs int64
+	}{
+		"idle":             {func(int64) bool { return false }, 0},
+		"one burst":        {func(elapsedMs int64) bool { return elapsedMs <= 50 }, 60},
+		"short gaps":       {func(elapsedMs int64) bool { return elapsedMs%8 == 0 }, 320},
+		"permanently busy": {func(int64) bool { return true }, 320},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			startedAt := time.Now()
+			waitUntilIdle(10*time.Millisecond, func() bool { return test.isBusy(time.Since(startedAt).Milliseconds()) })
+			require.Equal(t, test.expectedMs, time.Since(startedAt).Milliseconds(), name)
+		})
 	}
-	require.Less(t, computePause(time.Hour, 1), time.Second, "the process was suspended during the step")
+}
+
+func TestProcessIsBusyOnlyWhileOtherGoroutinesDemandCores(t *testing.T) {
+	var isStopped atomic.Bool
+	var workers sync.WaitGroup
+	for range 8 * parallel.WorkerCount() {
+		workers.Go(func() {
+			for !isStopped.Load() {
+				continue
+			}
+		})
+	}
+	wasBusy := IsProcessBusy()
+	isStopped.Store(true)
+	workers.Wait()
+	require.True(t, wasBusy)
+	require.Eventually(t, func() bool { return !IsProcessBusy() }, time.Minute, time.Millisecond)
 }
