@@ -7,23 +7,26 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/platform/background"
 )
 
 // Queue lengths of the event loop. A full queue blocks the connection's reader,
 // which slows the sender through TCP.
 const (
 	urgentQueueLength = 4096
+	syncQueueLength   = 16
 	bulkQueueLength   = 64
 )
 
 // eventLoop serializes all calls of the replica. Consensus messages and finished
-// work go before transactions and blocks, so client load cannot delay a vote.
+// work go before transactions and blocks, so client load cannot delay a vote. Downloaded
+// blocks have their own queue, so that live shards cannot delay a node that is behind.
 type eventLoop struct {
-	startedAt    time.Time
-	timer        *time.Timer
-	urgent, bulk chan func()
-	workers      sync.WaitGroup
-	lifetime     context.Context
+	startedAt          time.Time
+	timer              *time.Timer
+	urgent, sync, bulk chan func()
+	workers            sync.WaitGroup
+	lifetime           context.Context
 	// stop ends run with the given error.
 	stop context.CancelCauseFunc
 }
@@ -31,7 +34,7 @@ type eventLoop struct {
 func newEventLoop() *eventLoop {
 	loop := &eventLoop{
 		startedAt: time.Now(), timer: time.NewTimer(0),
-		urgent: make(chan func(), urgentQueueLength), bulk: make(chan func(), bulkQueueLength),
+		urgent: make(chan func(), urgentQueueLength), sync: make(chan func(), syncQueueLength), bulk: make(chan func(), bulkQueueLength),
 	}
 	loop.lifetime, loop.stop = context.WithCancelCause(context.Background())
 	return loop
@@ -43,11 +46,10 @@ func (l *eventLoop) run(handleTimer func()) error {
 		select {
 		case event := <-l.urgent:
 			event()
+		case event := <-l.sync:
+			l.runAfterUrgent(event)
 		case event := <-l.bulk:
-			for range len(l.urgent) {
-				(<-l.urgent)()
-			}
-			event()
+			l.runAfterUrgent(event)
 		case <-l.timer.C:
 			handleTimer()
 		case <-l.lifetime.Done():
@@ -59,6 +61,13 @@ func (l *eventLoop) run(handleTimer func()) error {
 	return nil
 }
 
+func (l *eventLoop) runAfterUrgent(event func()) {
+	for range len(l.urgent) {
+		(<-l.urgent)()
+	}
+	event()
+}
+
 // post queues event, or drops it if the loop has stopped.
 func (l *eventLoop) post(queue chan func(), event func()) {
 	select {
@@ -66,6 +75,8 @@ func (l *eventLoop) post(queue chan func(), event func()) {
 	case <-l.lifetime.Done():
 	}
 }
+
+func (l *eventLoop) IsBusy() bool { return len(l.sync) > 0 || background.IsProcessBusy() }
 
 func (l *eventLoop) Now() time.Duration { return time.Since(l.startedAt) }
 

@@ -80,7 +80,7 @@ func (n *Node) registerStatistics() {
 	m.registerGauge("nerova_earliest_height", "First block that the node retains.", nil, func() int64 { return int64(n.GetEarliestHeight()) })
 	m.registerGauge("nerova_mempool_free_slots", "Transactions that the node would admit before it refuses as overloaded.", nil,
 		func() int64 { return int64(max(n.pool.CountFreeSlots(false), 0)) })
-	for name, queue := range map[string]chan func(){"urgent": n.loop.urgent, "bulk": n.loop.bulk} {
+	for name, queue := range map[string]chan func(){"urgent": n.loop.urgent, "sync": n.loop.sync, "bulk": n.loop.bulk} {
 		m.registerGauge("nerova_event_queue_length", "Events that wait for the event loop.", prometheus.Labels{"queue": name},
 			func() int64 { return int64(len(queue)) })
 	}

@@ -143,11 +143,8 @@ func (n *network) HandleMessage(from protocol.PublicKey, lane transport.Lane, ki
 	if n.health != nil {
 		n.health.recordMessage(n.loop.Now(), from)
 	}
-	queue := n.loop.bulk
-	if lane == transport.LaneConsensus {
-		queue = n.loop.urgent
-	}
-	n.loop.post(queue, func() { n.replica.HandleMessage(from, message) })
+	queues := [transport.LaneCount]chan func(){transport.LaneConsensus: n.loop.urgent, transport.LaneSync: n.loop.sync, transport.LaneBulk: n.loop.bulk}
+	n.loop.post(queues[lane], func() { n.replica.HandleMessage(from, message) })
 }
 
 func (n *network) HandlePeerChange(peer protocol.PublicKey, isConnected bool) {

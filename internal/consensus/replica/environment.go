@@ -23,6 +23,8 @@ type Environment interface {
 	SetTimer(deadline time.Duration)
 	// RunAsync runs task.Work off the event loop, then done with its result on it.
 	RunAsync(task effect.Run, done func(error))
+	// IsBusy reports whether received messages may be waiting for CPU time at this instant.
+	IsBusy() bool
 	// Send never blocks and may lose the message.
 	Send(message wire.Message, recipients ...protocol.PublicKey)
 	// GetPeerInfo returns the measurements of a connected peer.

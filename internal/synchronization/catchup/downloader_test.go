@@ -17,10 +17,12 @@ var (
 	firstBlock              = wire.Block{Block: &protocol.Block{Header: protocol.Header{Height: 1}}}
 )
 
+func isNeverBusy() bool { return false }
+
 // newDownloader returns a downloader that has asked the faulty, nearer peer for height 1.
 func newDownloader(t *testing.T) *catchup.Downloader {
 	t.Helper()
-	downloader := catchup.NewDownloader()
+	downloader := catchup.NewDownloader(isNeverBusy)
 	downloader.SetPeerRange(faultyPeer, 1, math.MaxUint64, time.Millisecond)
 	downloader.SetPeerRange(correctPeer, 1, 1, 200*time.Millisecond)
 	require.Contains(t, downloader.PlanRequests(0, 1), catchup.Request{Peer: faultyPeer, Height: 1})
@@ -53,7 +55,7 @@ func TestDisconnectionDoesNotWaitForTimeout(t *testing.T) {
 }
 
 func TestLostRequestsExpireAboveAHeightWithoutAFreeSource(t *testing.T) {
-	downloader := catchup.NewDownloader()
+	downloader := catchup.NewDownloader(isNeverBusy)
 	downloader.SetPeerRange(correctPeer, 1, 100, 200*time.Millisecond)
 	// These deliveries open the window beyond MaxRequestsPerPeer.
 	const missingHeight = 2 * catchup.MaxRequestsPerPeer
@@ -76,7 +78,7 @@ func TestLostRequestsExpireAboveAHeightWithoutAFreeSource(t *testing.T) {
 
 func TestRequestsDoNotTimeOutWhileExecutionHasBacklog(t *testing.T) {
 	const lateHeight = 6
-	downloader := catchup.NewDownloader()
+	downloader := catchup.NewDownloader(isNeverBusy)
 	// Five deliveries open the window to five blocks, from height 2 to lateHeight.
 	for height := uint64(1); height < lateHeight; height++ {
 		downloader.SetPeerRange(faultyPeer, 1, height, 0)
@@ -91,4 +93,15 @@ func TestRequestsDoNotTimeOutWhileExecutionHasBacklog(t *testing.T) {
 
 	downloader.MarkCommitted(2)
 	require.Equal(t, []catchup.Request{{Peer: correctPeer, Height: lateHeight}}, downloader.PlanRequests(time.Minute, 3))
+}
+
+func TestBusyNodePostponesTimeouts(t *testing.T) {
+	isBusy := true
+	downloader := catchup.NewDownloader(func() bool { return isBusy })
+	downloader.SetPeerRange(correctPeer, 1, 1, 0)
+	require.Len(t, downloader.PlanRequests(0, 1), 1)
+	require.Empty(t, downloader.PlanRequests(10*time.Second, 1), "the response may be unread")
+	require.Len(t, downloader.PlanRequests(11*time.Second, 1), 1, "the postponement is bounded")
+	isBusy = false
+	require.Len(t, downloader.PlanRequests(12*time.Second, 1), 1)
 }

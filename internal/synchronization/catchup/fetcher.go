@@ -43,9 +43,9 @@ type Fetcher struct {
 	checked map[uint64]*Fetched
 }
 
-// NewFetcher returns a Fetcher without peers.
-func NewFetcher(logger *slog.Logger) *Fetcher {
-	return &Fetcher{downloader: NewDownloader(), logger: logger, checked: map[uint64]*Fetched{}}
+// NewFetcher returns a Fetcher without peers. NewDownloader describes isBusy.
+func NewFetcher(isBusy func() bool, logger *slog.Logger) *Fetcher {
+	return &Fetcher{downloader: NewDownloader(isBusy), logger: logger, checked: map[uint64]*Fetched{}}
 }
 
 // HandleStatus records the heights that a peer claims to hold.

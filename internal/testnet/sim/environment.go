@@ -12,6 +12,9 @@ import (
 // Now implements replica.Environment. As in the node, each process has its own origin.
 func (p *process) Now() time.Duration { return p.simulation.now - p.startedAt + p.getSyncTime() }
 
+// IsBusy implements replica.Environment. The simulator reads and decodes messages in no time.
+func (p *process) IsBusy() bool { return false }
+
 // WallTimeMs implements replica.Environment.
 func (p *process) WallTimeMs() uint64 {
 	return uint64(int64(p.simulation.getTrueTimeMs()) + p.host.getClockOffset().Milliseconds())
