@@ -21,7 +21,7 @@ The client could infer that setting from the response or the token. Both come fr
 
 - I expected a receipt's effects digest to leak the recipient's balance to a search. It does not, because it hashes differences.
 - Admission names an account's signers when it refuses. So the limit applies before admission, and to every debited account of a settlement.
-- A divergence report holds values, and is removed from the status.
+- A divergence report holds values, and is removed from the status. The status's reason, which refusals and heartbeats repeat, still quoted the report's error, and that can name a transaction or an account. It now names only the height and the file.
 - Paths are denied unless listed, so a new call is closed by default. The dashboard is not listed.
 - Waiting for an ID stays open, because failover uses it and a result does not name its accounts. An ID with a random nonce cannot be guessed.
 - The rate limit on new balances still reveals whether a recipient is new. Charging every transfer would hide that, and cap a participant's whole rate.

@@ -58,6 +58,7 @@ func TestDivergedValidatorStopsReportsAndServesNoBalance(t *testing.T) {
 	run := startCheckedRun(t, plan, writeDefectiveTrace(t, period))
 
 	report := run.waitForDivergence(target, hasBothValues)
+	require.NotContains(t, run.waitForMode(nodeinfo.ModeDiverged, target).GetReason(), report.Error, "a limited token can read the reason")
 	// The stop and its report outlast a crash, also with a correct binary.
 	run.applyAction(scenario.Kill, target)
 	require.NoError(t, run.ApplyEvent(newUpgrade(0, latestRelease, target)))

@@ -31,8 +31,14 @@ func (r *Replica) sendDispute(dispute wire.Dispute) {
 }
 
 func (r *Replica) stopDiverged(block execution.Candidate) {
-	r.halt(nodeinfo.ModeDiverged, fmt.Sprintf("committed block %s at height %d: %v", block.Hash, r.current.Height(), block.Err))
+	r.logger.Error("cannot reproduce a committed block", "height", r.current.Height(), "block", block.Hash, "error", block.Err)
+	r.haltDivergedAt(r.current.Height())
 	r.perform(r.tracker.UpdateReport(block))
+}
+
+// haltDivergedAt omits the block's error, which can name transactions and accounts, because every token can read the reason.
+func (r *Replica) haltDivergedAt(height uint64) {
+	r.halt(nodeinfo.ModeDiverged, fmt.Sprintf("the local result differed from the committed block at height %d; see %s", height, config.DivergencePath(r.config.Home)))
 }
 
 func (r *Replica) saveReport(data []byte) {
@@ -49,13 +55,12 @@ func (r *Replica) saveEvidence(data []byte) {
 
 // loadDivergence restores the evidence, and keeps a diverged node stopped across restarts.
 func (r *Replica) loadDivergence() error {
-	path := config.DivergencePath(r.config.Home)
-	report, err := readOptionalJSON[nodeinfo.Divergence](r.config.FS, path)
+	report, err := readOptionalJSON[nodeinfo.Divergence](r.config.FS, config.DivergencePath(r.config.Home))
 	if err != nil {
 		return err
 	}
 	if report != nil {
-		r.halt(nodeinfo.ModeDiverged, fmt.Sprintf("the local result differed from the committed block at height %d; see %s", report.Height, path))
+		r.haltDivergedAt(report.Height)
 	}
 	evidence, err := vfs.ReadFile(r.config.FS, config.EvidencePath(r.config.Home))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
