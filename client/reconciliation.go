@@ -88,10 +88,8 @@ func (c *Client) Reconcile(ctx context.Context, query ReconciliationQuery, visit
 		if err != nil {
 			return err
 		}
-		for _, movement := range query.listMovements(page.Entries) {
-			sum.Add(sum, movement.Amount)
-			movement.Balance = new(big.Int).Set(sum)
-			if err := visit(movement); err != nil {
+		for index := range page.Entries {
+			if err := query.visitEntry(&page.Entries[index], sum, visit); err != nil {
 				return err
 			}
 		}
@@ -106,15 +104,27 @@ func (c *Client) Reconcile(ctx context.Context, query ReconciliationQuery, visit
 	return nil
 }
 
-func (q ReconciliationQuery) listMovements(entries []StatementEntry) (movements []Movement) {
-	for index := range entries {
-		for _, leg := range entries[index].MovedLegs {
-			if leg.Asset == q.Asset && leg.Debits(q.Address) {
-				movements = append(movements, Movement{Entry: &entries[index], Counterparty: leg.To, Amount: new(big.Int).Neg(leg.Amount.BigInt())})
-			}
-			if leg.Asset == q.Asset && leg.Credits(q.Address) {
-				movements = append(movements, Movement{Entry: &entries[index], Counterparty: leg.From, Amount: leg.Amount.BigInt()})
-			}
+// visitEntry adds the movements of entry to balance, which may be negative only between the legs of a settlement.
+func (q ReconciliationQuery) visitEntry(entry *StatementEntry, balance *big.Int, visit func(Movement) error) error {
+	for _, movement := range q.listMovements(entry) {
+		movement.Balance = new(big.Int).Set(balance.Add(balance, movement.Amount))
+		if err := visit(movement); err != nil {
+			return err
+		}
+	}
+	if balance.Sign() < 0 {
+		return fmt.Errorf("%w: the entries through height %d lead to a balance of %s units", ErrIncompleteStatement, entry.Receipt.Block.Header.Height, balance)
+	}
+	return nil
+}
+
+func (q ReconciliationQuery) listMovements(entry *StatementEntry) (movements []Movement) {
+	for _, leg := range entry.MovedLegs {
+		if leg.Asset == q.Asset && leg.Debits(q.Address) {
+			movements = append(movements, Movement{Entry: entry, Counterparty: leg.To, Amount: new(big.Int).Neg(leg.Amount.BigInt())})
+		}
+		if leg.Asset == q.Asset && leg.Credits(q.Address) {
+			movements = append(movements, Movement{Entry: entry, Counterparty: leg.From, Amount: leg.Amount.BigInt()})
 		}
 	}
 	return movements

@@ -17,6 +17,8 @@ Only the last was built.
 
 The first idea was to open a day with the previous run's closing proof. That fails, because a run happens after midnight, so its proof lies inside the next day. The client therefore keeps every proof, selects the nearest one on each side of the period, and derives the period's balances from the entries in between. This also needs no search from time to height. The price is that a daily run reads two days of entries.
 
+The first version compared only the final sum, so it accepted a statement whose running balance fell to -138.00 between an omitted credit and an equal omitted debit. The balance is now checked after each entry. It may be negative between the legs of a settlement, which are netted.
+
 ## Credits
 
 A stream of credits reads whole blocks by default, because that is complete by proof and its cost does not depend on the number of accounts. A filter on the node would save bandwidth and lose that proof. Polling one account's statement is a switch, for limited tokens and slow links.

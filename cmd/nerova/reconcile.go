@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/payments/reconciliation"
@@ -27,8 +28,8 @@ func newReconcileCommand() *cobra.Command {
 	flags := command.Flags()
 	assetName := flags.String("asset", "", "asset `code`")
 	proofDirectory := flags.String("proof-directory", "", "`directory` that keeps balance proofs between runs")
-	since := flags.String("since", "", "first `TIME` of the period (default: genesis)")
-	until := flags.String("until", "", "first `TIME` after the period (default: now)")
+	flags.String("since", "", "first `TIME` of the period (default: genesis)")
+	flags.String("until", "", "first `TIME` after the period (default: now)")
 	csvPath := flags.String("csv", "", "write the period's debits and credits to this `file`")
 	savesOnly := flags.Bool("save-only", false, "only store a proof of the current balance")
 	for _, name := range []string{"asset", "proof-directory"} {
@@ -42,9 +43,9 @@ func newReconcileCommand() *cobra.Command {
 		var period reconciliation.Period
 		if account.Address, err = protocol.ParseAddress(arguments[0]); err != nil {
 			return newUsageError("%w", err)
-		} else if period.StartMs, err = parseTimeMs("since", *since); err != nil {
+		} else if period.StartMs, err = parseTimeMs(flags.Lookup("since")); err != nil {
 			return err
-		} else if period.EndMs, err = parseTimeMs("until", *until); err != nil {
+		} else if period.EndMs, err = parseTimeMs(flags.Lookup("until")); err != nil {
 			return err
 		}
 		assets, err := fetchAssets(command, ledger)
@@ -61,17 +62,18 @@ func newReconcileCommand() *cobra.Command {
 	return command
 }
 
-// parseTimeMs returns 0 for an empty text.
-func parseTimeMs(flagName, text string) (uint64, error) {
-	if text == "" {
+// parseTimeMs returns 0 if flag is absent.
+func parseTimeMs(flag *pflag.Flag) (uint64, error) {
+	if !flag.Changed {
 		return 0, nil
 	}
+	text := flag.Value.String()
 	for _, layout := range []string{time.DateOnly, time.RFC3339, "2006-01-02T15:04Z07:00"} {
 		if parsed, err := time.Parse(layout, strings.ToUpper(strings.Replace(text, " ", "T", 1))); err == nil && parsed.UnixMilli() > 0 {
 			return uint64(parsed.UnixMilli()), nil
 		}
 	}
-	return 0, newUsageError("--%s is %q, expected a date after 1970 such as 2027-01-08, or a time with a zone such as 2027-01-08T17:00:00+01:00", flagName, text)
+	return 0, newUsageError("--%s is %q, expected a date after 1970 such as 2027-01-08, or a time with a zone such as 2027-01-08T17:00:00+01:00", flag.Name, text)
 }
 
 func saveBalanceProof(command *cobra.Command, account reconciliation.Account) error {
@@ -93,6 +95,8 @@ func reconcilePeriod(command *cobra.Command, account reconciliation.Account, per
 	}
 	if csvPath == "" {
 		err = writeCSV(io.Discard)
+	} else if err = reconciliation.CheckOutputPath(csvPath); err != nil {
+		return newUsageError("--csv: %w", err)
 	} else {
 		err = vfs.WriteOutputAtomically(vfs.OS, csvPath, writeCSV)
 	}

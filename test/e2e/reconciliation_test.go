@@ -67,13 +67,16 @@ func TestReconciliationManual(t *testing.T) {
 		expectedCode            int
 		expectedOutput, command string
 	}{
-		{0, `^time,.*\n.*,EUR,120\.00,127\.00,INV-1,\n.*,EUR,35\.50,162\.50,INV-2,\n$`, "cat day.csv"},
+		{0, `^\x{FEFF}time,.*\n.*,EUR,120\.00,127\.00,INV-1,\n.*,EUR,35\.50,162\.50,INV-2,\n$`, "cat day.csv"},
 		{0, `^TIME.*\n.*"INV-2".*\n\n`, "nerova statement $BANK --reference INV-2"},
 		{exitCodeTransactionFailed, "insufficient_funds", "nerova transfer --key treasury.key --to $BANK --amount 900000 --asset EUR --reference FAILED"},
 		{0, "succeeded", "nerova transfer --key bank.key --to $OTHER --amount 0.50 --asset EUR --reference =1+1"},
 		{0, `Debits: +0\.50\nClosing balance: +162\.00(?s:.*),-0\.50,162\.00,'=1\+1,`, reconcile + "proofs --since $UNTIL --csv next.csv; cat next.csv"},
 		{0, daySummary + ".*assumed balance of zero", reconcile + "empty --since $SINCE --until $UNTIL"},
 		{0, "incomplete", reconcile + "proofs --since $SINCE --node $FAULTY_NODE --csv faulty.csv || test ! -e faulty.csv"},
+		{0, daySummary, reconcile + "proofs --since $SINCE --until $UNTIL --csv day.csv"},
+		{2, "not an exported statement", reconcile + "proofs --csv bank.key"},
+		{2, "expected a date", reconcile + "proofs --since ''"},
 		{1, "has not ended", reconcile + "proofs --until 2999-01-01"},
 		{2, "a time with a zone", reconcile + "proofs --since 2027-01-08T17:00:00"},
 		{1, "another account, asset or time", `set -- proofs/*; cp $2 $1;` + reconcile + "proofs --since $SINCE"},
@@ -81,6 +84,14 @@ func TestReconciliationManual(t *testing.T) {
 		{0, "^" + strings.Repeat("reference:INV-2", 2) + "$", `NEXT=$(grep INV-1 credits.jsonl | sed 's/.*"next":"//; s/".*//')
 			HEIGHT=$(nerova balance $BANK --asset EUR | awk '/^EUR/ {print $3 + 3}')
 			for flag in false true; do nerova credits $BANK --from $NEXT --to-height $HEIGHT --use-index=$flag; done` + listReferences},
+		// The node omits a credit and an equal debit, so the entries add up.
+		{1, "incomplete: .* a balance of -13800 units", reconcile + `pair --save-only
+			sleep 1; SINCE=$(date -u +%FT%TZ); sleep 1
+			nerova transfer --key treasury.key --to $BANK --amount 200 --asset EUR --reference INV-1
+			nerova transfer --key bank.key --to $OTHER --amount 300 --asset EUR
+			nerova transfer --key treasury.key --to $BANK --amount 200 --asset EUR --reference INV-3
+			nerova transfer --key bank.key --to $OTHER --amount 200 --asset EUR --reference INV-1
+			` + reconcile + "pair --since $SINCE --node $FAULTY_NODE"},
 	} {
 		require.Regexp(t, step.expectedOutput, p.requireExitCode(step.expectedCode, ". ./variables.sh; "+step.command), step.command)
 	}

@@ -9,7 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/big"
+	"os"
 	"strconv"
 	"time"
 
@@ -17,6 +19,9 @@ import (
 	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/protocol"
 )
+
+// csvHeader starts with a byte order mark, without which Excel does not read references as UTF-8.
+const csvHeader = "\uFEFFtime,height,index,transaction_id,operation,counterparty,asset,amount,balance,reference,idempotency_key\n"
 
 // Account is one balance, and the directory of its proofs.
 type Account struct {
@@ -44,6 +49,29 @@ type Report struct {
 	ClosingProofHeight uint64 `json:"closing_proof_height"`
 }
 
+// CheckOutputPath refuses to replace any file but an empty one or an earlier output of ReconcilePeriod.
+func CheckOutputPath(path string) error {
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%s is not a regular file", path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	prefix, err := io.ReadAll(io.LimitReader(file, int64(len(csvHeader))))
+	if err == nil && len(prefix) > 0 && string(prefix) != csvHeader {
+		return fmt.Errorf("%s exists and is not an exported statement", path)
+	}
+	return err
+}
+
 // ReconcilePeriod stores a proof of the current balance, and writes the movements of period
 // to output as CSV. After an error, output must be discarded.
 func (a Account) ReconcilePeriod(ctx context.Context, period Period, output io.Writer) (*Report, error) {
@@ -60,6 +88,9 @@ func (a Account) ReconcilePeriod(ctx context.Context, period Period, output io.W
 	if err != nil {
 		return nil, err
 	}
+	if _, err := io.WriteString(output, csvHeader); err != nil {
+		return nil, err
+	}
 	report, err := a.writeMovements(ctx, query, period, csv.NewWriter(output))
 	if err != nil && query.Opening.Block == nil {
 		err = errors.Join(err, fmt.Errorf("%s has no proof from before the period, so the check started at genesis with a balance of zero", a.ProofDirectory))
@@ -71,9 +102,6 @@ func (a Account) writeMovements(ctx context.Context, query client.Reconciliation
 	report := &Report{Since: formatTime(period.StartMs), Until: formatTime(period.EndMs), ClosingProofHeight: query.Closing.Block.Header.Height}
 	if query.Opening.Block != nil {
 		report.OpeningProofHeight = query.Opening.Block.Header.Height
-	}
-	if err := table.Write([]string{"time", "height", "index", "transaction_id", "operation", "counterparty", "asset", "amount", "balance", "reference", "idempotency_key"}); err != nil {
-		return nil, err
 	}
 	opening, credits, debits := query.Opening.Amount.BigInt(), new(big.Int), new(big.Int)
 	closing := opening
