@@ -4,9 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -51,23 +51,34 @@ func newCreditsCommand() *cobra.Command {
 	return command
 }
 
-func loadAccounts(texts []string, path string) (map[protocol.Address]bool, error) {
-	if path != "" {
-		contents, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		texts = append(strings.Fields(strings.TrimPrefix(string(contents), "\uFEFF")), texts...)
+func loadAccounts(arguments []string, path string) (map[protocol.Address]bool, error) {
+	accounts := map[protocol.Address]bool{}
+	if err := addAccounts(accounts, arguments); err != nil || path == "" {
+		return accounts, err
 	}
-	accounts := make(map[protocol.Address]bool, len(texts))
-	for index, text := range texts {
+	text, err := readTextFile(path)
+	if err != nil {
+		return nil, err
+	}
+	// A spreadsheet may quote its cells, and end each row with empty ones.
+	isSeparator := func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`",;`, r) }
+	for index, line := range strings.Split(text, "\n") {
+		if err := addAccounts(accounts, strings.FieldsFunc(line, isSeparator)); err != nil {
+			return nil, fmt.Errorf("line %d of %s must hold only addresses: %w", index+1, path, err)
+		}
+	}
+	return accounts, nil
+}
+
+func addAccounts(accounts map[protocol.Address]bool, texts []string) error {
+	for _, text := range texts {
 		address, err := protocol.ParseAddress(text)
 		if err != nil {
-			return nil, fmt.Errorf("account %d: %w", index+1, err)
+			return err
 		}
 		accounts[address] = true
 	}
-	return accounts, nil
+	return nil
 }
 
 // printCredits extends assets if the batch names one that it lacks.

@@ -37,8 +37,8 @@ func createEncryptedKey(path string, key *protocol.PrivateKey) error {
 // readPassphrases returns the lines of the passphrase file, or else the passphrase that is typed at every prompt.
 func readPassphrases(prompts ...string) (passphrases []string, err error) {
 	if path := os.Getenv(passphraseFileVariable); path != "" {
-		text, err := os.ReadFile(path)
-		if passphrases = strings.FieldsFunc(string(text), func(r rune) bool { return r == '\r' || r == '\n' }); err == nil && len(passphrases) == 0 {
+		text, err := readTextFile(path)
+		if passphrases = strings.FieldsFunc(text, func(r rune) bool { return r == '\r' || r == '\n' }); err == nil && len(passphrases) == 0 {
 			err = fmt.Errorf("passphrase file %s is empty", path)
 		}
 		return passphrases, err

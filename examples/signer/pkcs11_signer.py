@@ -22,7 +22,7 @@ def serve_signatures(options):
     library.load(options.module)
     slots = [slot for slot in library.getSlotList(tokenPresent=True) if library.getTokenInfo(slot).label.strip() == options.token]
     session = library.openSession(select_single(slots, f"tokens with label {options.token!r}"))
-    session.login(options.pin_file.read_text().rstrip("\r\n") if options.pin_file else getpass.getpass(f"PIN of {options.token}: "))
+    session.login(options.pin_file.read_text("utf-8-sig").rstrip("\r\n") if options.pin_file else getpass.getpass(f"PIN of {options.token}: "))
     public_key, private_key = (
         select_single(
             session.findObjects([(PyKCS11.CKA_CLASS, key_class), (PyKCS11.CKA_KEY_TYPE, PyKCS11.CKK_EC_EDWARDS), (PyKCS11.CKA_LABEL, options.key)]),
