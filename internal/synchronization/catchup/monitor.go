@@ -69,7 +69,7 @@ func (m *Monitor) FindSnapshotReason(settings config.Sync, peers []nodeinfo.Peer
 		return fmt.Sprintf("peers have pruned block %d", last.Height+1)
 	}
 	// A validator is fenced after skipping blocks, so it replays if the network is waiting for it.
-	if last.NetworkHeight-last.Height < settings.MinSnapshotGap || last.NetworkHeight <= first.NetworkHeight {
+	if !settings.AllowSnapshots || last.NetworkHeight-last.Height < settings.MinSnapshotGap || last.NetworkHeight <= first.NetworkHeight {
 		return ""
 	}
 	progress := m.GetProgress()

@@ -48,10 +48,11 @@ func TestSnapshotIsChosenOnlyIfNeededOrClearlyFaster(t *testing.T) {
 	}
 }
 
-func TestEmptyArchiveLoadsASnapshotIfPeersHavePruned(t *testing.T) {
+func TestEmptyArchiveLoadsASnapshotOnlyIfPeersHavePruned(t *testing.T) {
 	var monitor catchup.Monitor
 	for second := range 11 {
-		monitor.AddSample(catchup.Sample{Time: time.Duration(second) * time.Second, NetworkHeight: 1000})
+		monitor.AddSample(catchup.Sample{Time: time.Duration(second) * time.Second, NetworkHeight: 1000 + uint64(second)})
 	}
 	require.NotEmpty(t, monitor.FindSnapshotReason(config.Sync{}, []nodeinfo.Peer{{IsConnected: true, Height: 1000, EarliestHeight: 900}}, 0))
+	require.Empty(t, monitor.FindSnapshotReason(config.Sync{}, []nodeinfo.Peer{{IsConnected: true, Height: 1000, EarliestHeight: 1}}, 0))
 }
