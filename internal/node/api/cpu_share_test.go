@@ -10,6 +10,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/node/api"
 	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/internal/nodeinfo"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
@@ -86,4 +87,39 @@ func TestOpenBlockStreamWaitsForTheDebtOfItsClient(t *testing.T) {
 	require.True(t, stream.Receive(), stream.Err())
 	// A slow machine only lengthens the wait.
 	require.Greater(t, time.Since(committedAt), time.Second)
+}
+
+// loadLimitRecorder reports the BlockLoadLimit of each call.
+type loadLimitRecorder struct {
+	*apitest.Node
+	limits chan nodeinfo.BlockLoadLimit
+}
+
+func (n loadLimitRecorder) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), options nodeinfo.SubmitOptions) func() {
+	n.limits <- options.AllowBlockLoad
+	return n.Node.Submit(encoded, deliver, options)
+}
+
+func (n loadLimitRecorder) Watch(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome), allowLoad nodeinfo.BlockLoadLimit) func() {
+	n.limits <- allowLoad
+	return n.Node.Watch(ids, deliver, allowLoad)
+}
+
+func TestEachClientHasOneBudgetForLoadingOldBlocks(t *testing.T) {
+	t.Parallel()
+	f, limits := newFixture(t, nil), api.NewDefaultLimits()
+	limits.GetSpareCoreCount = func() float64 { return 1e-8 }
+	node := loadLimitRecorder{f.node, make(chan nodeinfo.BlockLoadLimit, 2)}
+	server := apitest.StartConfiguredServer(t, node, config.API{TokensFile: createCredentials(t).TokensFile}, limits)
+	f.baseURL = "http://" + server.Address
+	for _, token := range []string{"first", "second"} {
+		require.Zero(t, server.GetCPUBacklog(token))
+		request := &nerovav1.SettleRequest{Transactions: f.encodeTransfers(1), TransactionIds: []string{f.SignTransfers(1)[0].ID().String()}}
+		require.NoError(t, f.openStream(f.newService(token)).Send(request))
+		for _, allowLoad := range []nodeinfo.BlockLoadLimit{<-node.limits, <-node.limits} {
+			initialBacklog := server.GetCPUBacklog(token)
+			require.True(t, allowLoad(1000))
+			require.Greater(t, server.GetCPUBacklog(token), initialBacklog)
+		}
+	}
 }

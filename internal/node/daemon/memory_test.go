@@ -3,7 +3,9 @@ package daemon
 import (
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,5 +47,22 @@ func TestHeapStaysWithinItsBudgetOrShedsLoad(t *testing.T) {
 		require.LessOrEqual(t, debug.SetMemoryLimit(-1), int64(budgetSize))
 		require.Equal(t, step.isExceeded, memorybudget.IsExceeded(), "%d MiB", step.liveMiB)
 		runtime.KeepAlive(live)
+	}
+}
+
+func TestHeapPolicyAppliesUnlessTheEnvironmentOverridesIt(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "")
+	defer runtime.SetDefaultGOMAXPROCS()
+	initialLimit := debug.SetMemoryLimit(-1)
+	defer debug.SetMemoryLimit(initialLimit)
+	for _, percent := range []string{"100", ""} {
+		t.Setenv("GOGC", percent)
+		synctest.Test(t, func(t *testing.T) {
+			var tuner sync.WaitGroup
+			t.Cleanup(tuner.Wait)
+			tuner.Go(func() { TuneRuntime(t.Context(), t.TempDir()) })
+			synctest.Wait()
+			require.Equal(t, percent == "", debug.SetMemoryLimit(-1) < initialLimit)
+		})
 	}
 }

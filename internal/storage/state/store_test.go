@@ -227,10 +227,11 @@ func TestCommitWaitsForCheckpointOnlyWithFullBacklog(t *testing.T) {
 		store := openTestStore(t, importModel(t, model{}), Options{})
 		runningCheckpoint := make(chan error, 1)
 		store.checkpointResult = runningCheckpoint
-		store.backlog.pageCount = checkpointPageCount
+		const stallPageCount = checkpointPageCount * 3 / 2
+		store.backlog.pageCount = stallPageCount - 1
 		require.NoError(t, commitWrites(store, nil))
 
-		store.backlog.pageCount = 2 * checkpointPageCount
+		store.backlog.pageCount = stallPageCount
 		commitResult := make(chan error, 1)
 		go func() { commitResult <- commitWrites(store, nil) }()
 		synctest.Wait()
