@@ -100,10 +100,10 @@ func (d *dispatcher) checkStream(stream *settleStream, now time.Time) {
 	}
 	stall := d.diagnoseStall(stream, now)
 	if stream.isStalled = stall != nil; !stream.isStalled {
-		d.coverDegradedStream(stream, now)
+		d.hedgeDegradedStream(stream, now)
 		if a := stream.takeOverdueAttempt(now.Add(-d.config.HedgeDelay)); a != nil {
 			d.delayed[a.submission] = struct{}{}
-			d.relieveBacklog(stream.endpoint, now)
+			d.redirectFromBacklog(stream.endpoint, now)
 		}
 		return
 	}

@@ -110,9 +110,9 @@ func (d *dispatcher) assignUnusedSubstitute(e *endpoint, now time.Time) {
 	e.substitute = d.selectWarmSubstitute(func(other *endpoint) bool { return !isUsed[other] && d.checkEndpoint(other, now) }, now)
 }
 
-// relieveBacklog moves the new transactions of a node with overdue ones to an equally near node
+// redirectFromBacklog moves the new transactions of a node with overdue ones to an equally near node
 // with under half as many. A full block serves all nodes equally, so a longer queue means a longer wait.
-func (d *dispatcher) relieveBacklog(e *endpoint, now time.Time) {
+func (d *dispatcher) redirectFromBacklog(e *endpoint, now time.Time) {
 	if e.countAttempts() < minBacklogCount {
 		return
 	}
@@ -130,9 +130,9 @@ func (d *dispatcher) relieveBacklog(e *endpoint, now time.Time) {
 	}
 }
 
-// coverDegradedStream awaits the receipts of the stream's transactions at a second node. That node
+// hedgeDegradedStream awaits the receipts of the stream's transactions at a second node. That node
 // gets their bytes only if the first may not forward them, because copies burden the proposer.
-func (d *dispatcher) coverDegradedStream(stream *settleStream, now time.Time) {
+func (d *dispatcher) hedgeDegradedStream(stream *settleStream, now time.Time) {
 	if stream.attemptCount == 0 || !now.Before(stream.endpoint.degradedUntil) {
 		return
 	}

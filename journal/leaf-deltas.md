@@ -12,7 +12,7 @@ Four validators of two cores held 5,000 uniform transfers/s on cold state, again
 | Deltas in branches, flushed by the checkpoint | Not built. Blocks staged during the checkpoint still refer to the old page, so a branch that is always dirty never sees the flush. |
 | **Deltas in branches, flushed by `Stage`** | The leaf is in memory anyway, and the checkpoint stays as it was. Every clean node can be rebuilt from its page and its parent, so the caches own nothing and a pin lasts one call. Only dirty nodes stay on the heap. |
 | Deltas as keys and values | Not built: 49 to 65 bytes per change, against about 8 for byte differences. |
-| SHA-256 in 16 AVX-512 lanes | A prototype hashed 2.8 to 3.5 times faster than `crypto/sha256`. Discarded, because the project maintains no assembly. |
+| SHA-256 in 16 AVX-512 lanes | A prototype hashed 2.8 to 3.5 times faster than `crypto/sha256`. Discarded then, because the project had no assembly; release 5 added it. |
 | Check a leaf's checksum instead of its hash | Not built. It would save up to 7 µs per cold transfer, but a read would no longer be proven against the root. |
 
 Go has no prefetch instruction. Lookups and `Stage` therefore share one breadth-first walk of 256 keys, in which short loops of independent loads overlap the cache misses.

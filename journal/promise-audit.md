@@ -88,7 +88,7 @@ Another model that had written none of the code wrote 45 traces and scenarios fr
 
 ## On the reference fleet
 
-150 validators on releases 9f9014f, 477e5bf and the code of dc32ad4 ran for 20 minutes at 3,000 tx/s with two bursts of 10,000 and a full rolling upgrade. The auditor's scenario added random kills, pauses, rollbacks, nine restores and four wipes. The machines supplied real partitions and power losses that dropped unsynced writes: eight on single validators, one on 50 and one on all 150.
+150 validators on releases 9f9014f, 477e5bf and the code of dc32ad4 ran for 20 minutes at 3,000 tx/s with two bursts of 10,000 and a full rolling upgrade. The audit's scenario added random kills, pauses, rollbacks, nine restores and four wipes. The machines supplied real partitions and power losses that dropped unsynced writes: eight on single validators, one on 50 and one on all 150.
 
 The checker compared 4,440,590 history lines, 21,456 reads and the state at height 1,184, and found no promise violated and no line unanswered. It still failed the run as incomplete: one machine was withdrawn by its host, so only 149 of 150 chains were compared.
 

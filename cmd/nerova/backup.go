@@ -49,9 +49,9 @@ func newBackupCommand() *cobra.Command {
 
 // fetchBackup writes as the home's owner, unless only the caller may write to the directory.
 func fetchBackup(ctx context.Context, backup datadir.Backup) (uint64, error) {
-	fetch := func(string) (uint64, error) { return daemon.FetchBackup(ctx, backup) }
+	writeBackup := func(string) (uint64, error) { return daemon.FetchBackup(ctx, backup) }
 	if vfs.CheckWritableDirectory(backup.Directory) != nil {
-		return privilege.LoadAsCaller(fetch, backup.Directory)
+		return privilege.LoadAsCaller(writeBackup, backup.Directory)
 	}
-	return fetch(backup.Directory)
+	return writeBackup(backup.Directory)
 }

@@ -58,8 +58,8 @@ func (n *Node) MeasureSpareSize(directory string) (int64, error) {
 	return n.network.retainer.ComputeSpareSize(volume), err
 }
 
-// stopsTheft reports whether transaction cancels a payment, replaces signers, or freezes or pauses an asset.
-func stopsTheft(transaction *protocol.Transaction) bool {
+// isEmergencyOperation reports whether transaction cancels a payment, replaces signers, or freezes or pauses an asset.
+func isEmergencyOperation(transaction *protocol.Transaction) bool {
 	format := transaction.Format()
 	if format.Kind == account.KindDelegated {
 		_, format = account.ReadDelegatedPrefix(codec.NewReader(transaction.Payload()))
@@ -70,7 +70,7 @@ func stopsTheft(transaction *protocol.Transaction) bool {
 // reserveDiskSpace returns the refusal of a new transaction, or nil.
 func (n *Node) reserveDiskSpace(transaction *protocol.Transaction) *protocol.Refusal {
 	reason := n.network.retainer.ReservePayment(len(transaction.Bytes()))
-	if reason == "" || (stopsTheft(transaction) && n.network.retainer.HasEmergencySpace()) {
+	if reason == "" || (isEmergencyOperation(transaction) && n.network.retainer.HasEmergencySpace()) {
 		return nil
 	}
 	return &protocol.Refusal{Code: protocol.RefusalOverloaded, Message: "payments are paused for lack of disk space: " + reason, RetryAfter: pauseRetryDelay}

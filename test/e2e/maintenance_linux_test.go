@@ -66,7 +66,7 @@ func (m *member) moveStateTo(volume string, fillerSize int64) {
 	waitUntilCurrent("voting", m)
 }
 
-func TestLowSpaceFailsTheUpgradeCheckAndAdmitsWhatStopsATheft(t *testing.T) {
+func TestLowSpaceFailsTheUpgradeCheckAndAdmitsEmergencyOperations(t *testing.T) {
 	t.Parallel()
 	network, validators := foundConsortium(t, 1, latestRelease)
 	volume := filepath.Join(network.directory, "volume")

@@ -44,7 +44,7 @@ func Restore(ctx context.Context, backupDirectory, home string, options RestoreO
 	if err := privilege.RunAsCaller(func() error { return plan.addFiles(ctx) }); err != nil {
 		return result, err
 	}
-	if err := plan.makeRoom(ctx); err != nil {
+	if err := plan.ensureDiskSpace(ctx); err != nil {
 		return result, err
 	}
 	missingStores := slices.DeleteFunc(listRestoredStores(home), pathExists)

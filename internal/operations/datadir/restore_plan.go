@@ -101,8 +101,8 @@ func (p *restorePlan) sumCopiedSize(stores ...string) (size int64) {
 	return size
 }
 
-// makeRoom checks that the copies fit their volumes, and then deletes the state if it may.
-func (p *restorePlan) makeRoom(ctx context.Context) error {
+// ensureDiskSpace checks that the copies fit their volumes, and then deletes the state if it may.
+func (p *restorePlan) ensureDiskSpace(ctx context.Context) error {
 	stateDirectory, sizeByDevice := config.StateDirectory(p.home), map[uint64]int64{}
 	for _, store := range listRestoredStores(p.home) {
 		volume, err := vfs.GetVolume(store)
