@@ -122,3 +122,23 @@ func TestSegmentThatEveryRelayWithholdsFailsNoRound(t *testing.T) {
 	offerLoad(s, 50).runUntilSettled(t)
 	require.Zero(t, s.result.Counters["log/entered a later round"])
 }
+
+// A slow disk makes a correct validator pause its offer to propose, which a faulty one never does.
+func TestFaultyValidatorGetsNoMonopolyWhileAllOthersLag(t *testing.T) {
+	for _, faulty := range []behavior{totalCensorship, abandonedOutline} {
+		t.Run(faulty.name, func(t *testing.T) {
+			s := newLoadedScenario(t, 4, release.Number, 30*time.Second, faulty)
+			s.scheduleAt(loadStartAt, func() {
+				for _, target := range s.hosts {
+					if !target.isByzantine {
+						target.syncDelay = 110 * time.Millisecond
+					}
+				}
+			})
+			load := offerLoad(s, 50)
+			load.runUntilSettled(t)
+			t.Logf("p99 %s", load.computeP99(0))
+			require.Less(t, load.computeP99(0), 2*maxBlockGap)
+		})
+	}
+}
