@@ -48,7 +48,8 @@ def check_keys(receipts):
     """Check what even a part of the history shows: the receipts of one key agree on how it was closed."""
     closing_codes = {}
     for record in receipts:
-        if "payment_line" not in record:
+        # A successful resubmission may be a payment or a cancel.
+        if "payment_line" not in record or record["op"] == "resubmit" and "code" not in record:
             continue
         previous, code = closing_codes.get(record["payment_line"]), record.get("code")
         check_condition(code or record["op"] == "cancel" or not previous, "double_payment", record["line"])
