@@ -46,14 +46,15 @@ func TestVotesForAnotherBlockNeverEnterACertificate(t *testing.T) {
 func TestProposalWithInactiveFormatIsRejectedByEveryRelease(t *testing.T) {
 	t.Parallel()
 	plan := newByzantineScenario(7, 1, map[int]string{6: faultInactiveFormat})
-	// Validators 3 to 6 are the upgraded 40%.
-	plan.Power.List = []uint64{3, 3, 3, 1, 1, 1, 3}
+	// Validators 2 to 6 are the upgraded 40%.
+	plan.Power.List = []uint64{6, 6, 1, 1, 1, 1, 4}
 	run := startBackgroundLoad(t, plan)
+	run.switchRelease(2, 2)
 	run.switchRelease(oldestRelease, 3)
 	run.switchRelease(previousRelease, 4)
 	run.switchRelease(latestRelease, 5)
 
-	for _, index := range []int{0, 3, 4, 5} {
+	for _, index := range []int{0, 2, 3, 4, 5} {
 		const message = "rejected a block"
 		for _, entry := range run.waitForLogEntries(index, message, len(run.findLogEntries(index, message))+1) {
 			require.Contains(t, entry.Error, string(protocol.RefusalFeatureNotActive))
@@ -61,7 +62,7 @@ func TestProposalWithInactiveFormatIsRejectedByEveryRelease(t *testing.T) {
 	}
 
 	result := run.requirePromises()
-	requireVoting(t, result.Report, 1, 1, 1, oldestRelease, previousRelease, latestRelease, 1)
+	requireVoting(t, result.Report, 1, 1, 2, oldestRelease, previousRelease, latestRelease, 1)
 	require.Empty(t, result.Activations)
 }
 
