@@ -21,6 +21,18 @@ Every part copies and hashes the upper trie again. Five equal parts cost 50 to 6
 
 About 2 µs per transfer went to reading from disk the leaves that an earlier part had changed, because the cache holds only committed leaves. A staged view now rebuilds them from the cached leaf and an index of the changes.
 
+## Overlapping heights
+
+Offered 60,000 tx/s, the reference fleet committed 41,500. Each height ran in series: about 200 ms for the parent's commit, 700 ms for execution and 340 ms for votes. Execution of the next height now starts on the executed parent, while that collects votes and commits. The work is discarded if another block wins.
+
+A local network has no delay, and the machine was too loaded for a comparison of CPU-bound runs. Both builds therefore slept in those proportions: 100 µs per executed transaction, 30 µs per committed one, and 150 ms per vote. Each cell is one run of 35 s with four validators. It shows the effect on the schedule, and not on a node whose cores are saturated.
+
+| Offered | In series | Overlapped |
+|---|---|---|
+| 6,500 tx/s | p99 2.9 s | p99 1.6 s |
+| 8,000 tx/s | 15% refused | p99 2.0 s |
+| 9,000 tx/s | 24% refused | p99 3.2 s |
+
 ## What flow control sees
 
 Flow control limits a block by how long the last ones took to execute. That duration no longer exists as one measurement. These are failures in 30 seeds of two simulator tests, for each way to estimate it:

@@ -5,10 +5,13 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/protocol"
 )
 
-// PrefixExtended reports further verified segments with which the current height's block is expected to start.
+// PrefixExtended reports further verified segments with which the child of Parent is expected to start.
 type PrefixExtended struct {
+	Parent  *chain.Head
 	Payload Payload
 	// IsFirst is set unless the segments follow those of the previous report.
 	IsFirst bool
@@ -16,24 +19,29 @@ type PrefixExtended struct {
 
 // reportedPrefix is the segments of one proposer that PrefixExtended has reported.
 type reportedPrefix struct {
+	parentHash                  protocol.Hash
 	proposerIndex, segmentCount uint16
 }
 
 // AdvancePrefix reports the next segments of an accepted proposer, in their order, from startAt on.
-func (a *Assembler) AdvancePrefix(now, startAt time.Duration) effect.List {
-	set := a.store.current
+// parent is the head or a block of the current height.
+func (a *Assembler) AdvancePrefix(now, startAt time.Duration, parent *chain.Head) effect.List {
+	set, round := a.store.current, a.state.Round()
+	if parent.Header.Height == set.view.Height() {
+		set, round = a.store.next, 0
+	}
 	if len(set.ordered) > 0 && now < startAt {
 		return effect.WakeAt(startAt)
 	}
 	isAccepted := func(proposerIndex uint16) bool {
-		return a.proposers.IsAccepted(set.view, a.state.Round(), proposerIndex)
+		return a.proposers.IsAccepted(set.view, round, proposerIndex)
 	}
-	if set.prefix.segmentCount == 0 || !isAccepted(set.prefix.proposerIndex) {
+	if set.prefix.segmentCount == 0 || set.prefix.parentHash != parent.Hash || !isAccepted(set.prefix.proposerIndex) {
 		index := slices.IndexFunc(set.ordered, func(held *segment) bool { return held.isVerified && isAccepted(held.collector.Header().ProposerIndex) })
 		if index < 0 {
 			return nil
 		}
-		set.prefix = reportedPrefix{proposerIndex: set.ordered[index].collector.Header().ProposerIndex}
+		set.prefix = reportedPrefix{parentHash: parent.Hash, proposerIndex: set.ordered[index].collector.Header().ProposerIndex}
 	}
 	isFirst := set.prefix.segmentCount == 0
 	var segments []*segment
@@ -48,7 +56,7 @@ func (a *Assembler) AdvancePrefix(now, startAt time.Duration) effect.List {
 	if len(segments) == 0 {
 		return nil
 	}
-	return effect.List{PrefixExtended{Payload: newValidPayload(segments), IsFirst: isFirst}}
+	return effect.List{PrefixExtended{Parent: parent, Payload: newValidPayload(segments), IsFirst: isFirst}}
 }
 
 func (p reportedPrefix) isContinuedBy(held *segment) bool {

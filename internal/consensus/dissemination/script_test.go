@@ -214,7 +214,7 @@ func TestAssemblerScripts(t *testing.T) {
 					n.RecordEffects(assembler.AnnounceArrival(uint64(a.GetInt("network-height"))))
 				}
 			},
-			"advance-prefix": func(consensustest.Arguments) { n.RecordEffects(assembler.AdvancePrefix(n.Now, 0)) },
+			"advance-prefix": func(consensustest.Arguments) { n.RecordEffects(assembler.AdvancePrefix(n.Now, 0, n.Chain.Head())) },
 			"pull-body":      func(consensustest.Arguments) { n.RecordEffects(assembler.PullCertifiedBody(n.Now)) },
 			"body": func(a consensustest.Arguments) {
 				n.RecordEffects(assembler.HandleBody(wire.Body{Block: n.GetBlock(a.GetString("block")).Block()}))

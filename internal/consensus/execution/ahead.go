@@ -5,42 +5,65 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
 
 const minLeadTime = 30 * time.Millisecond
 
+// earlyExecution is the progress of ExecuteAhead, which continues across a commit.
+type earlyExecution struct {
+	isRunning bool
+	// minTransactionDuration is the least time per transaction of any executed part, or zero.
+	minTransactionDuration time.Duration
+}
+
 // GetLeadTime returns how long before the cutoff execution should begin. Each part of a block
 // hashes the upper trie again, so an earlier start costs CPU time; see journal/early-execution.md.
 func (p *Pipeline) GetLeadTime() time.Duration { return max(minLeadTime, p.parentExecutionDuration/2) }
 
-// CanExecuteAhead reports whether the current height has no block yet, and nothing is being executed.
-func (p *Pipeline) CanExecuteAhead() bool {
-	return !p.current.isExecutingAhead && len(p.current.candidates) == 0 && !p.IsExecuting()
+// FindEarlyParent returns the block on which ExecuteAhead can run now, or nil. That is the head
+// until the height has a candidate, and then the expected winner once no vote waits for it.
+func (p *Pipeline) FindEarlyParent() *chain.Head {
+	h := p.current
+	if p.early.isRunning || p.IsExecuting() {
+		return nil
+	} else if len(h.candidates) == 0 {
+		return h.parent
+	}
+	expected := h.candidates[len(h.candidates)-1]
+	if certificate := h.state.LeadingCertificate(); certificate != nil {
+		expected = p.findCandidate(certificate.Ballot().BlockHash)
+	}
+	if expected == nil || !expected.IsReproduced() || expected.saving == effect.TaskRunning {
+		return nil
+	}
+	return expected.Executed.NewPendingHead()
 }
 
 // ExecuteAhead is chain.Chain.ExecuteAhead for the transactions that assemble returns, so that
-// only the last segment remains after the cutoff. It requires CanExecuteAhead.
-func (p *Pipeline) ExecuteAhead(startedAt time.Duration, timeMs uint64, isFirst bool, assemble func() (protocol.Transactions, error)) effect.List {
-	h := p.current
-	h.isExecutingAhead = true
-	executedCount := 0
+// only the last segment remains after the cutoff. parent is the result of FindEarlyParent.
+func (p *Pipeline) ExecuteAhead(startedAt time.Duration, wallTimeMs uint64, parent *chain.Head, isFirst bool, assemble func() (protocol.Transactions, error)) effect.List {
+	if p.early.isRunning = true; isFirst {
+		p.early.minTransactionDuration = 0
+	}
+	executedCount, timeMs := 0, max(wallTimeMs, parent.Header.TimeMs+parent.System.Parameters.BlockIntervalMs)
 	return effect.List{effect.Run{Name: "execute ahead", Work: func() error {
 		if transactions, err := assemble(); err == nil {
-			executedCount = p.chain.ExecuteAhead(h.parent, timeMs, transactions, isFirst)
+			executedCount = p.chain.ExecuteAhead(parent, timeMs, transactions, isFirst)
 		}
 		return nil
 	}, Done: func(now time.Duration) effect.List {
-		h.isExecutingAhead = false
-		h.recordPart(executedCount, now-startedAt)
+		p.early.isRunning = false
+		p.early.recordPart(executedCount, now-startedAt)
 		return effect.List{effect.Observe{Stage: effect.StageEarlyExecution, Duration: now - startedAt}}
 	}}}
 }
 
 // recordPart keeps the fastest part. A sum would count each part's fixed cost, and so make flow control shrink blocks.
-func (h *heightState) recordPart(transactionCount int, duration time.Duration) {
+func (e *earlyExecution) recordPart(transactionCount int, duration time.Duration) {
 	if transactionCount > 0 {
 		each := duration / time.Duration(transactionCount)
-		h.minTransactionDuration = min(each, cmp.Or(h.minTransactionDuration, each))
+		e.minTransactionDuration = min(each, cmp.Or(e.minTransactionDuration, each))
 	}
 }

@@ -22,6 +22,8 @@ type Head struct {
 	Hash protocol.Hash
 	// System governs the next height.
 	System *rules.System
+	// uncommitted is nil except in a result of NewPendingHead.
+	uncommitted *uncommittedBlock
 }
 
 // Chain is the committed history of one node. Commit has one caller at a time;
@@ -113,7 +115,10 @@ func (c *Chain) advanceHead(executed *Executed, certified protocol.CertifiedHead
 		return nil, fmt.Errorf("apply height %d to the state: %w", executed.Header.Height, err)
 	}
 	executed.update = nil
-	c.latestPrefix.Store(nil)
+	executed.uncommitted.Store(nil)
+	if latest := c.latestPrefix.Load(); latest != nil && latest.parent.Hash != executed.Hash {
+		c.latestPrefix.Store(nil)
+	}
 	c.setHead(&Head{CertifiedHeader: &certified, Hash: executed.Hash, System: executed.System})
 	return c.head, nil
 }

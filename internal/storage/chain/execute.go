@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"nerova.example/ledger/internal/ledger/conservation"
@@ -30,7 +31,8 @@ type Executed struct {
 	Hash         protocol.Hash
 	stagedChanges
 	// EarlyCount transactions were executed by ExecuteAhead, and not again.
-	EarlyCount int
+	EarlyCount  int
+	uncommitted atomic.Pointer[uncommittedBlock]
 }
 
 // stagedChanges is the uncommitted state after some transactions.
@@ -58,13 +60,14 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, er
 	}
 	input.Parent = parent.Header
 	var payloadHash protocol.Hash
+	var digests *hashset.Set
 	// The serial tasks use the cores that the rules, or the wait for ExecuteAhead, leave idle.
 	err = parallel.RunTasks(isLarge(input.Transactions), func() error {
 		payloadHash = c.computePayloadHash(input.Transactions)
 		return nil
 	}, func() (err error) {
 		// The rules require distinct IDs. Otherwise they can fail with an error that stops the node.
-		if err = checkDistinct(input.Transactions); err == nil {
+		if digests, err = collectDigests(input.Transactions); err == nil {
 			executed, err = c.executeRemainder(parent, view, input)
 		}
 		return err
@@ -74,6 +77,7 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, er
 	}
 	executed.Header.PayloadHash, executed.Header.StateRoot = payloadHash, executed.update.Root()
 	executed.Hash = executed.Header.ComputeHash()
+	executed.uncommitted.Store(&uncommittedBlock{update: executed.update, digests: digests})
 	return executed, nil
 }
 
@@ -162,17 +166,19 @@ func (c *Chain) Validate(parent *Head, block *protocol.Block) (*Executed, error)
 	return executed, err
 }
 
-func checkDistinct(transactions protocol.Transactions) error {
+// collectDigests fails if a transaction is repeated.
+func collectDigests(transactions protocol.Transactions) (*hashset.Set, error) {
 	digests := make([]protocol.Hash, len(transactions))
 	for position, transaction := range transactions {
 		digests[position] = transaction.ID().Digest()
 	}
-	for position, index := range hashset.NewIn(digests).InsertAll(digests) {
+	set := hashset.NewIn(digests)
+	for position, index := range set.InsertAll(digests) {
 		if int(index) != position {
-			return fmt.Errorf("%w: transaction %s occurs twice", rules.ErrInvalidBlock, transactions[position].ID())
+			return nil, fmt.Errorf("%w: transaction %s occurs twice", rules.ErrInvalidBlock, transactions[position].ID())
 		}
 	}
-	return nil
+	return set, nil
 }
 
 // checkUncommitted ignores index entries above the parent of input, which exist

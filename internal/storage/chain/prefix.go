@@ -32,15 +32,20 @@ func (c *Chain) newEmptyPrefix(parent *Head, view *state.View, timeMs uint64) (e
 
 // ExecuteAhead speeds up the execution of a child of parent that starts with the eligible ones
 // of transactions and has a time near timeMs. Unless isFirst, they follow those of the previous
-// call, which must have returned. It ignores errors, which Execute reports.
+// call, which must have returned. parent may be a pending head. Errors are left to Execute.
 func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.Transactions, isFirst bool) (executedCount int) {
 	head, view := c.AcquireView()
 	defer view.Release()
-	previous := c.latestPrefix.Load()
-	if isFirst {
-		previous, _ = c.newEmptyPrefix(parent, view, timeMs)
+	if !head.canBecome(parent) {
+		return 0
 	}
-	if head != parent || previous == nil || previous.parent != parent || previous.execution == nil {
+	previous := c.latestPrefix.Load()
+	if isFirst && parent.Hash == head.Hash {
+		previous, _ = c.newEmptyPrefix(parent, view, timeMs)
+	} else if isFirst {
+		previous, _ = c.newEmptyPrefix(parent, parent.uncommitted.update.NextView(), timeMs)
+	}
+	if previous == nil || previous.parent.Hash != parent.Hash || previous.execution == nil {
 		return 0
 	}
 	positions, err := c.FindEligible(parent, timeMs, transactions)
@@ -69,10 +74,10 @@ func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.
 func (c *Chain) publishPrefix(published *prefix) (isPublished bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	if c.head == published.parent {
+	if c.head.canBecome(published.parent) {
 		c.latestPrefix.Store(published)
 	}
-	return c.head == published.parent
+	return c.head.canBecome(published.parent)
 }
 
 // FindEligible returns the positions of the transactions that a child of parent with time timeMs may hold.
@@ -87,7 +92,8 @@ func (c *Chain) FindEligible(parent *Head, timeMs uint64, transactions protocol.
 	for _, index := range committed {
 		positions[index] = -1
 	}
-	return slices.DeleteFunc(positions, func(position int) bool { return position < 0 }), err
+	positions = slices.DeleteFunc(positions, func(position int) bool { return position < 0 })
+	return parent.uncommitted.removeIncluded(transactions, positions), err
 }
 
 // CanInclude is the part of FindEligible that needs no lookup in the block log.
@@ -98,7 +104,7 @@ func (c *Chain) CanInclude(parent *Head, timeMs uint64, transaction *protocol.Tr
 // findUsable returns the longest of p and its predecessors with which input starts, or nil.
 // It waits for a running execution only if input has its transactions. p may be nil.
 func (p *prefix) findUsable(parent *Head, input rules.Input) *prefix {
-	if p == nil || p.parent != parent {
+	if p == nil || p.parent.Hash != parent.Hash {
 		return nil
 	}
 	usable := p.previous.findUsable(parent, input)

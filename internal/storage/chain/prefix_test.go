@@ -94,3 +94,31 @@ func TestExecutionsMayOverlapAnExecutionAhead(t *testing.T) {
 		f.commitExecuted(executed)
 	}
 }
+
+func TestExecutionContinuesOnAParentThatCommitsLater(t *testing.T) {
+	f := newFixture(t)
+	transfers := f.signTransfers(600, 300, 200, 100)
+	parent := f.validateBlock(f.buildBlock(transfers[0]))
+	pending := parent.NewPendingHead()
+	require.Equal(t, 1, f.ExecuteAhead(pending, parent.Header.TimeMs+1, transfers[:2], true), "the parent holds the first transfer")
+	f.commitExecuted(parent)
+	f.ExecuteAhead(pending, parent.Header.TimeMs+1, transfers[2:3], false)
+	f.ExecuteAhead(f.Head(), parent.Header.TimeMs+1, transfers[3:], false)
+
+	_, err := f.Execute(f.Head(), f.reference.NewInput(transfers...))
+	require.ErrorContains(t, err, "already committed")
+	child := f.validateBlock(f.buildBlock(transfers[1:]...))
+	require.Equal(t, 3, child.EarlyCount)
+	f.commitExecuted(child)
+}
+
+func TestExecutionOnAParentThatLosesIsDiscarded(t *testing.T) {
+	f := newFixture(t)
+	transfers := f.signTransfers(900, 1, 300)
+	loser, err := f.Execute(f.Head(), f.reference.NewInput(transfers[0]))
+	require.NoError(t, err)
+	f.ExecuteAhead(loser.NewPendingHead(), loser.Header.TimeMs+1, transfers[2:], true)
+	f.commitBlock(transfers[1])
+	require.Zero(t, f.ExecuteAhead(loser.NewPendingHead(), loser.Header.TimeMs+1, transfers[2:], true))
+	require.Zero(t, f.validateBlock(f.buildBlock(transfers[2])).EarlyCount)
+}

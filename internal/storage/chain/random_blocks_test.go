@@ -25,6 +25,7 @@ type blockGenerator struct {
 	*rand.Rand
 	*conformance.Chain
 	validatorKeys, accountKeys []*protocol.PrivateKey
+	uncommittedParent          *Executed
 }
 
 func drawElement[T any](g *blockGenerator, elements ...T) T { return elements[g.IntN(len(elements))] }
@@ -124,6 +125,7 @@ func (g *blockGenerator) drawInput(t *testing.T) rules.Input {
 }
 
 // executeSegments executes ahead a list that may have a transaction more or less than input, at a time that may differ.
+// It commits uncommittedParent before, between or after the segments.
 func (g *blockGenerator) executeSegments(f *fixture, input rules.Input, committed protocol.Transactions) {
 	expected, timeMs := slices.Clone(input.Transactions), input.TimeMs-1+g.Uint64N(3)
 	if index := g.IntN(4*len(expected) + 1); index < len(expected) {
@@ -131,9 +133,30 @@ func (g *blockGenerator) executeSegments(f *fixture, input rules.Input, committe
 	}
 	for isFirst := true; len(expected) > 0 && g.IntN(8) > 0; isFirst = false {
 		count := g.IntN(len(expected) + 1)
-		f.ExecuteAhead(f.Head(), timeMs, expected[:count], isFirst)
+		if g.uncommittedParent != nil && g.IntN(4) > 0 {
+			f.ExecuteAhead(g.uncommittedParent.NewPendingHead(), timeMs, expected[:count], isFirst)
+		} else {
+			g.commitParent(f)
+			f.ExecuteAhead(f.Head(), timeMs, expected[:count], isFirst)
+		}
 		expected = expected[count:]
 	}
+	g.commitParent(f)
+}
+
+func (g *blockGenerator) commitParent(f *fixture) {
+	if g.uncommittedParent == nil {
+		return
+	}
+	f.commitExecuted(g.uncommittedParent)
+	g.uncommittedParent = nil
+	switch g.IntN(12) {
+	case 0:
+		require.NoError(f.t, f.reopenAfterPowerLoss(release.NewRegistry()))
+	case 1, 2:
+		require.NoError(f.t, f.store.Checkpoint())
+	}
+	require.Equal(f.t, g.System.ListEntries(), f.Head().System.ListEntries())
 }
 
 // offerRepeatedTransactions requires ErrInvalidBlock, because any other error stops a validator.
@@ -176,15 +199,7 @@ func checkRandomBlocks(t *testing.T, seed uint64) {
 		require.NoError(t, err)
 		executed := f.validateBlock(&protocol.Block{Header: reference.Header, Transactions: input.Transactions})
 		require.Nil(t, executed.Violation)
-		f.commitExecuted(executed)
-		committed, earlyCount = input.Transactions, earlyCount+executed.EarlyCount
-		switch g.IntN(12) {
-		case 0:
-			require.NoError(t, f.reopenAfterPowerLoss(release.NewRegistry()))
-		case 1, 2:
-			require.NoError(t, f.store.Checkpoint())
-		}
-		require.Equal(t, reference.System.ListEntries(), f.Head().System.ListEntries())
+		g.uncommittedParent, committed, earlyCount = executed, input.Transactions, earlyCount+executed.EarlyCount
 	}
 	require.Positive(t, earlyCount)
 	require.EqualValues(t, 5, reference.System.Version)

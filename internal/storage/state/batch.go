@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
@@ -80,7 +81,7 @@ func (b *Batch) Stage(writes []trie.Entry) (*Update, error) {
 	if err != nil {
 		return nil, err
 	}
-	update.writeCount = len(writes)
+	update.writeCount, update.committed = len(writes), new(atomic.Pointer[View])
 	if previous := b.view.staged; previous != nil {
 		update.base, update.previous = previous.base, b.view
 		update.pageCount, update.writeCount = update.pageCount+previous.pageCount, update.writeCount+previous.writeCount

@@ -2,8 +2,10 @@ package state
 
 import (
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/protocol"
@@ -95,4 +97,36 @@ func TestStagedViewsReadNoLeafTwice(t *testing.T) {
 	require.NoError(t, store.Commit(update))
 	stageThroughBatch(t, store.latest, contents, keys, nil)
 	require.Equal(t, expectedCount, store.GetStatistics().ReadPageCount)
+}
+
+func TestNextHeightIsStagedWhileItsParentCommits(t *testing.T) {
+	t.Parallel()
+	for seed := range countSeeds(6) {
+		contents, _ := newBalances(4000, seed)
+		fs, random := importModel(t, contents), newGenerator(seed)
+		store := openTestStore(t, fs, Options{HasManualCheckpoints: true, maxChildCount: []int{4, 0}[seed%2], CacheSize: []int64{0, 1, 40 * pageSize}[seed%3]})
+		stagePart := func(view *View) *Update {
+			writes := random.drawBalanceWrites(contents, 1+random.IntN(400))
+			return stageThroughBatch(t, view, contents, random.drawReadKeys(contents, writes), writes)
+		}
+		parent := stagePart(store.latest)
+		for height := range 8 {
+			held := store.AcquireView()
+			child := stagePart(parent.NextView())
+			require.ErrorContains(t, store.Commit(child), "not on the latest view")
+			var committer sync.WaitGroup
+			committer.Go(func() {
+				if assert.NoError(t, store.Commit(parent)); height%3 != 0 {
+					assert.NoError(t, store.Checkpoint())
+				}
+			})
+			child = stagePart(child.View())
+			committer.Wait()
+			parent = stagePart(child.View())
+			held.Release()
+		}
+		require.NoError(t, store.Commit(parent))
+		require.NoError(t, store.Close())
+		require.Equal(t, contents.computeRoot(), requireIntact(t, fs).Root)
+	}
 }

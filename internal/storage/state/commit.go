@@ -52,7 +52,7 @@ func (s *Store) Commit(update *Update) error { return s.CommitBlocks(update, 1) 
 func (s *Store) CommitBlocks(update *Update, blockCount int) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	if update.base != s.latest {
+	if update.base.height != s.latest.height || update.base.root != s.latest.root {
 		return fmt.Errorf("update is staged on height %d, not on the latest view at height %d", update.base.height, s.latest.height)
 	}
 	s.backlog.pageCount += update.pageCount
@@ -88,6 +88,9 @@ func (s *Store) publishUpdate(height uint64, update *Update) {
 		view.cacheUpdate.Go(func() { s.updateLeafCache(update) })
 	} else {
 		s.updateLeafCache(update)
+	}
+	if update.committed != nil {
+		update.committed.Store(view)
 	}
 	s.publishView(view)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
@@ -17,6 +18,8 @@ type Update struct {
 	// previous is the uncommitted view on which the update is staged, or nil.
 	previous *View
 	root     subtree
+	// committed receives the view that Commit publishes.
+	committed *atomic.Pointer[View]
 	// pageCount and writeCount are what committing adds to the backlog.
 	pageCount, writeCount int
 	// After the commit, replacedLeaves leave the cache and changedLeaves change in it.
@@ -36,6 +39,22 @@ func (u *Update) View() *View {
 		earlierChanges = u.previous.stagedChanges
 	}
 	return &View{store: u.base.store, height: u.base.height, root: u.root, staged: u, stagedChanges: newChangeIndex(earlierChanges, u.changedLeaves)}
+}
+
+// NextView returns the state of the next height, as if the update were committed. An update that
+// is staged on it can be committed after this one. The view is used like that of View.
+func (u *Update) NextView() *View {
+	changes := u.indexAllChanges()
+	changes.committed = u.committed
+	return &View{store: u.base.store, height: u.base.height + 1, root: u.root, stagedChanges: changes}
+}
+
+// indexAllChanges omits the changes of earlier heights.
+func (u *Update) indexAllChanges() *changeIndex {
+	if u.previous == nil {
+		return newChangeIndex(nil, u.changedLeaves)
+	}
+	return newChangeIndex(u.previous.staged.indexAllChanges(), u.changedLeaves)
 }
 
 // Stage computes the state after writes, which have unique keys in any order. An

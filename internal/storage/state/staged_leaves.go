@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"nerova.example/ledger/internal/platform/hashset"
 	"nerova.example/ledger/internal/platform/prefetch"
@@ -15,6 +16,8 @@ type changeIndex struct {
 	// changes is indexed by hashes.
 	hashes  *hashset.Set
 	changes []indexedChange
+	// committed is nil unless the changes end a height. Once it holds a view, the cache follows them.
+	committed *atomic.Pointer[View]
 }
 
 type indexedChange struct {
@@ -40,9 +43,20 @@ func newChangeIndex(previous *changeIndex, batches []leafChanges) *changeIndex {
 	return x
 }
 
-// findCommittedKey returns the key that a leaf had before the indexed changes. x may be nil.
-func (x *changeIndex) findCommittedKey(key cacheKey) cacheKey {
+func (x *changeIndex) isCommitted() bool { return x.committed != nil && x.committed.Load() != nil }
+
+// waitForCache returns once the cache reflects the indexed changes that are committed. x may be nil.
+func (x *changeIndex) waitForCache() {
 	for ; x != nil; x = x.previous {
+		if x.isCommitted() {
+			x.committed.Load().cacheUpdate.Wait()
+		}
+	}
+}
+
+// findCommittedKey returns the key that a leaf had before the uncommitted changes.
+func (x *changeIndex) findCommittedKey(key cacheKey) cacheKey {
+	for ; x != nil && !x.isCommitted(); x = x.previous {
 		if index, isChanged := x.hashes.FindIndex(&key.hash); isChanged {
 			key = x.changes[index].previousKey
 		}
@@ -50,18 +64,18 @@ func (x *changeIndex) findCommittedKey(key cacheKey) cacheKey {
 	return key
 }
 
-// applyChanges turns the leaf of findCommittedKey(key) into that of key.
-func (x *changeIndex) applyChanges(leaf *node, key *cacheKey) {
-	if x == nil {
+// applyChanges turns the leaf of committedKey, a result of findCommittedKey(key), into that of key.
+func (x *changeIndex) applyChanges(leaf *node, committedKey, key *cacheKey) {
+	if *key == *committedKey {
 		return
 	}
 	index, isChanged := x.hashes.FindIndex(&key.hash)
 	if !isChanged {
-		x.previous.applyChanges(leaf, key)
+		x.previous.applyChanges(leaf, committedKey, key)
 		return
 	}
 	change := x.changes[index]
-	x.previous.applyChanges(leaf, &change.previousKey)
+	x.previous.applyChanges(leaf, committedKey, &change.previousKey)
 	change.applyTo(leaf, change.data)
 }
 
@@ -93,7 +107,7 @@ func (r *nodeReader) restoreStagedLeaves(nodes []pendingNode) {
 	for index, target := range targets[:cachedCount] {
 		prefetch.Bytes(sources[min(index+1, cachedCount-1)].contents)
 		target.fillPage(&sources[index].node)
-		r.staged.applyChanges(&target.node, &target.key)
+		r.staged.applyChanges(&target.node, &sources[index].key, &target.key)
 	}
 	cache.unpinNodes(sources[:cachedCount])
 }

@@ -52,6 +52,7 @@ var idleWalkers = sync.Pool{New: func() any { return new(walker) }}
 // The caller releases the walker.
 func (v *View) walkPaths(entries []trie.Entry) (*walker, error) {
 	v.cacheUpdate.Wait()
+	v.stagedChanges.waitForCache()
 	w, _ := idleWalkers.Get().(*walker)
 	w.pages, w.staged, w.entries, w.tiers = &v.store.pages, v.stagedChanges, entries, w.tiers[:0]
 	parents := tier{

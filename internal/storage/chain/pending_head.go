@@ -1,0 +1,41 @@
+package chain
+
+import (
+	"slices"
+
+	"nerova.example/ledger/internal/platform/hashset"
+	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/protocol"
+)
+
+// uncommittedBlock replaces the state store and the block log until they hold an executed block.
+type uncommittedBlock struct {
+	update  *state.Update
+	digests *hashset.Set
+}
+
+// NewPendingHead returns the head after a commit of e, without a certificate, or nil
+// if e is committed. It is valid only as the parent in ExecuteAhead.
+func (e *Executed) NewPendingHead() *Head {
+	uncommitted := e.uncommitted.Load()
+	if uncommitted == nil {
+		return nil
+	}
+	return &Head{CertifiedHeader: &protocol.CertifiedHeader{Header: e.Header}, Hash: e.Hash, System: e.System, uncommitted: uncommitted}
+}
+
+// canBecome reports whether other is h, or a pending child of it.
+func (h *Head) canBecome(other *Head) bool {
+	return other.Hash == h.Hash || other.uncommitted != nil && other.Header.ParentHash == h.Hash
+}
+
+// removeIncluded returns positions without those of the transactions that the block holds. b may be nil.
+func (b *uncommittedBlock) removeIncluded(transactions protocol.Transactions, positions []int) []int {
+	if b == nil {
+		return positions
+	}
+	return slices.DeleteFunc(positions, func(position int) bool {
+		_, isIncluded := b.digests.FindIndex(new(transactions[position].ID().Digest()))
+		return isIncluded
+	})
+}
