@@ -136,6 +136,16 @@ and one with a defective member cannot commit a block that this member rejects.
 | b011387 | 104,000 small | 0 | 4.70 s |
 | b011387 | 102 at 150 validators | 0 | 3.70 s |
 
+## False violations beside release 5
+
+The first 10,000 or so schedules of release 5 reported four violations, all caused by the simulator:
+
+| Cause | Change |
+|---|---|
+| A planned power loss fired late, and kept its downtime of over 20 s after the fault phase (two schedules) | The downtime ends with the fault phase |
+| After a change of the set, the online hosts were a quorum of the next height but could not obtain its parent | They must hold the parent or be its quorum, and the bounds run from then |
+| The delays of a partition and of a slow link added up, and held a lane for seconds after both had ended | The longer one applies |
+
 ## Injected bugs
 
 In the first full run of `make mutations` all 23 bugs were caught: 18 within 40 seeds, the slowest at
