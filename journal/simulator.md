@@ -166,3 +166,13 @@ exceeds 5 s. The block limit is estimated from execution time alone, so forwards
 for seconds, and each empty height adds 500 ms to both timeouts although blocks could still
 shrink. The model's single queue per host is harsher than TCP. The scenario also passes
 without the forwarding limit and without halving failed blocks, so it pins neither.
+
+## Open: an upgrade postponed five times
+
+Seed 161742473616587 at 0c0432c misses the recovery deadline by one version.
+Four validators must all have voted at the parent of the due height. One that
+receives the commit before it has voted skips its votes, which happened at 14 of
+89 heights, among them 45, 65, 85, 105 and 125: one per postponement of 20
+blocks. Blocks kept committing. Accepting a vote at either of the last two
+heights would make it rare. That changes when upgrades activate, so it was not
+done minutes before the release.
