@@ -93,7 +93,7 @@ check_guard fast "old signing record unreadable" internal/storage/signer/record.
 check_guard slow "old wire version dropped" internal/network/transport/hello.go 's/(WireVersion uint16) = 1/\1 = 2/' \
 	"$cluster_test" 'node 2 has status .*release:5'
 check_guard slow "state format that prevents a rollback" internal/storage/state/manifest.go \
-	's/(formatVersion +)= ([0-9]+)/\1= \2 + 100/; s/version != formatVersion/version > formatVersion/' \
+	's/w.Uint32\(m.format/& + 100/; s/format := r.Uint32\(\)/& % 100/' \
 	"$releases_test TestStored >/dev/null && $cluster_test" 'format version is 1[0-9]{2}'
 check_guard fast "asset limit doubled" protocol/asset.go 's/MaxAssets += /&2 * /' \
 	"$config_test" '\+ +"max_assets"'
