@@ -67,6 +67,7 @@ func (b *Block) copyTransaction(index int) *CommittedTransaction {
 // across failover. It waits for heights that are not committed yet. An error
 // ends the sequence.
 func (c *Client) StreamBlocks(ctx context.Context, blockRange BlockRange, options ...Option) iter.Seq2[*Block, error] {
+	options = append(slices.Clip(options), tolerateSilence) // The stream has its own timeout between blocks.
 	return func(yield func(*Block, error) bool) {
 		stream := blockStream{client: c, remaining: blockRange, yield: yield, timeout: c.config.computeCallTimeout()}
 		stream.remaining.From = max(blockRange.From, 1)

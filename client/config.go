@@ -149,6 +149,8 @@ type requestOptions struct {
 	isFirstSubmission bool
 	handleDispute     func()
 	handleRefusal     func(*protocol.Refusal)
+	// toleratesSilence keeps a read at a silent node until the call's own timeout.
+	toleratesSilence bool
 }
 
 // WithEndpoint tries Config.Endpoints[index] first, unless it is known to be unhealthy.
@@ -179,6 +181,8 @@ func WithDisputeHandler(handle func()) Option {
 func WithRefusalHandler(handle func(*protocol.Refusal)) Option {
 	return func(options *requestOptions) { options.handleRefusal = handle }
 }
+
+func tolerateSilence(options *requestOptions) { options.toleratesSilence = true }
 
 func (c *Config) resolveOptions(options []Option) (requestOptions, error) {
 	var resolved requestOptions

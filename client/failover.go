@@ -61,7 +61,8 @@ func (c *Client) callWithFailover(ctx context.Context, options []Option, call fu
 		} else if contextErr != nil {
 			return contextErr
 		}
-		lastFailure = err
+		// No other node could answer, so a silent one gets the full timeout from now on.
+		lastFailure, resolved.toleratesSilence = err, true
 		// A halted network is no reason to end a block stream.
 		if errors.Is(err, errNoBlock) {
 			deadline = time.Now().Add(c.config.RetryTimeout)
@@ -82,8 +83,14 @@ func (c *Client) callEachEndpoint(ctx context.Context, options requestOptions, c
 		return err
 	}
 	var failure error
-	for _, e := range c.dispatcher.orderCandidates(options) {
-		err := call(ctx, e)
+	candidates := c.dispatcher.orderCandidates(options)
+	for index, e := range candidates {
+		var err error
+		if alternatives := candidates[index+1:]; len(alternatives) == 0 || options.toleratesSilence {
+			err = call(ctx, e)
+		} else {
+			err = c.dispatcher.callUnlessSilent(ctx, e, alternatives, call)
+		}
 		if err == nil || c.checkContext(ctx) != nil {
 			return err
 		}

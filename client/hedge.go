@@ -80,6 +80,10 @@ func (d *dispatcher) beginTick(now time.Time) {
 	if d.tickAt = now; now.Sub(d.nextTickAt) > d.config.computeProbeLead() {
 		d.resumedAt = now
 	}
+	d.renewBudgets(now)
+}
+
+func (d *dispatcher) renewBudgets(now time.Time) {
 	if now.Sub(d.budgetsRenewedAt) >= d.config.computeTickInterval() {
 		d.budgetsRenewedAt, d.hedgeBudget, d.probeBudget = now, hedgesPerTick, probesPerTick
 		for _, e := range d.endpoints {

@@ -54,6 +54,12 @@ Twelve local validators, built with blocks of at most 3,000, got 3,600 tx/s for 
 
 One shared queue would give about 5.8 s (calculated). The median rises because the wait is now shared.
 
+## Reads
+
+A read waited 4 s, its call timeout, at a paused node. A shorter timeout would cancel large statement pages, and a second copy of each slow read would double the load of a busy node. A read that takes 250 ms now starts the same probes as a submission, and leaves only a silent node for which a substitute is confirmed. On loopback, a connected client's read at a paused node takes 0.57 s, and a new client's 1.0 s.
+
+A large response on a slow link can delay the heartbeat behind it. So only the first pass over the nodes leaves early, or the only archive might never finish an answer.
+
 ## Wrong guesses
 
 Waiting for a confirmed substitute changed every path that had assumed an immediate one. A resubmission went to an unavailable node for its stored receipts; a copy returned to the node that had just sent a false refusal; a far node won because it answered first; and a large backlog was refused as `overloaded`. Existing tests found the first three, and reading found the fourth.
