@@ -38,6 +38,7 @@ func StartConfiguredServer(t testing.TB, backend api.Backend, settings config.AP
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	reservePort(t, listener)
 	server := &Server{Server: apiServer, Address: listener.Addr().String()}
 	result := make(chan error, 1)
 	go func() { result <- apiServer.Serve(pausableListener{listener, &server.IsPaused}) }()
@@ -50,6 +51,17 @@ func StartConfiguredServer(t testing.TB, backend api.Backend, settings config.AP
 	})
 	t.Cleanup(server.Stop)
 	return server
+}
+
+// reservePort keeps one connection to listener open until the test ends. After Stop, the
+// port then refuses connections, and the kernel assigns it to no other test's server.
+func reservePort(t testing.TB, listener net.Listener) {
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = dialed.Close() })
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = accepted.Close() })
 }
 
 // WaitUntil fails the test unless condition becomes true within a generous timeout.
