@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,6 +45,8 @@ type peer struct {
 	calls          map[wire.RequestID]*call
 	latency        time.Duration
 	suspendedUntil time.Time
+	// canceledCalls are the last requests whose replies may still arrive but are no longer needed.
+	canceledCalls []*call
 	// hasSentInvalidData excludes the peer for the rest of its session.
 	hasSentInvalidData bool
 }
@@ -57,13 +60,19 @@ func (p *peer) estimateLatency() time.Duration {
 	return latency
 }
 
+func (p *peer) recordCancellation(canceled *call) {
+	if p.canceledCalls = append(p.canceledCalls, canceled); len(p.canceledCalls) > maxChunksInFlight {
+		p.canceledCalls = p.canceledCalls[1:]
+	}
+}
+
 // peerSet matches replies to requests and selects the peer for each request.
 type peerSet struct {
 	sender Sender
 	logger *slog.Logger
 	mutex  sync.Mutex
 	peers  map[protocol.PublicKey]*peer
-	// deliveredAt is when a fetch last completed.
+	// deliveredAt is when a fetch last completed or the reply to a canceled request arrived.
 	deliveredAt time.Time
 }
 
@@ -86,11 +95,19 @@ func (s *peerSet) HandlePeerChange(key protocol.PublicKey, isConnected bool) {
 func (s *peerSet) HandleMessage(from protocol.PublicKey, message wire.SnapshotMessage) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if sender := s.peers[from]; sender != nil && sender.calls[message.GetRequestID()] != nil {
+	sender := s.peers[from]
+	if sender == nil {
+		return
+	}
+	if opened := sender.calls[message.GetRequestID()]; opened != nil {
 		select {
-		case sender.calls[message.GetRequestID()].reply <- message:
+		case opened.reply <- message:
 		default:
 		}
+	} else if index := slices.IndexFunc(sender.canceledCalls, func(c *call) bool { return c.id == message.GetRequestID() }); index >= 0 {
+		sender.latency = max(sender.latency, time.Since(sender.canceledCalls[index].startedAt))
+		// The link is not idle: the replies to the open requests may be queued behind this one.
+		sender.canceledCalls, s.deliveredAt = slices.Delete(sender.canceledCalls, index, index+1), time.Now()
 	}
 }
 
@@ -149,6 +166,9 @@ func completeCall[Reply wire.SnapshotMessage](ctx context.Context, s *peerSet, o
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(opened.peer.calls, opened.id)
+	if !isAnswered && ctx.Err() != nil {
+		opened.peer.recordCancellation(opened)
+	}
 	// The estimate rises at once, and falls only with replies that are as large as the next ones.
 	elapsed := time.Since(opened.startedAt)
 	if _, isQuery := request.(wire.SnapshotQuery); isAnswered && !isQuery {
