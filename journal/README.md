@@ -43,6 +43,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [baseline](baseline.md): the first complete version on the reference fleet.
 - [block-pipeline](block-pipeline.md): removing work between the cutoff and the receipt.
 - [forwarding](forwarding.md): why transactions missed their cutoff; credit, and nodes that lag.
+- [block-cost-model](block-cost-model.md): a capacity that ignores fixed delay, forwarding again at the outline, and validators that return.
 - [flow-control](flow-control.md): one capacity model for every limit, fair queues at the proposer, and the backlog of an outage.
 - [faulty-proposers](faulty-proposers.md): reports and suspensions, and the attacks that shaped them.
 - [impairments](impairments.md): the slowest requests under packet loss, slow links and slow disks.
@@ -65,6 +66,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [dissemination-alternatives](dissemination-alternatives.md): whole blocks, segments and batches; direct and relayed votes.
 - [peer-transport](peer-transport.md): sessions of three TCP connections, and recovery from outages.
 - [large-networks](large-networks.md): transport timers that scale with the number of peers.
+- [segment-packing](segment-packing.md): compressed segments without hints, and when to stream them.
 - [relay-sampling](relay-sampling.md): the number of relays and shards for a segment.
 - [peer-resource-limits](peer-resource-limits.md): the verification time and memory that one faulty validator can occupy.
 - [peer-addresses](peer-addresses.md): signed address records, pulled for disconnected peers.
