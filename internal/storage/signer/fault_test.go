@@ -83,6 +83,20 @@ func TestRandomFaultsNeverLoseReleasedBallot(t *testing.T) {
 	})
 }
 
+// A failed ballot may be on the disk, so signing an earlier one lowers the record.
+func TestInterruptedLoweringNeverLeavesTheMarkAhead(t *testing.T) {
+	for operationCounts := range 6 * 6 * 6 * 6 {
+		fs, signer := createSigner(t)
+		for _, voteType := range []protocol.VoteType{3, 2, 1, 1} {
+			fs.FailAfter(operationCounts % 6)
+			operationCounts /= 6
+			_ = signBallot(signer, newBallot(1, 0, voteType, 0)) // Most calls fail.
+		}
+		fs.Crash(0)
+		require.NoError(t, openSigner(t, fs).Defect())
+	}
+}
+
 func TestWriteTornAtEveryByteIsNotCorruption(t *testing.T) {
 	// The values have the largest size that the slot accepts.
 	const valueSize = (minSlotSize/sectorSize-1)*sectorPayloadSize - 4 - bindingSize

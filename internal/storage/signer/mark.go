@@ -112,6 +112,19 @@ func (s *Signer) writeMark(step protocol.Ballot) error {
 	return nil
 }
 
+// lowerMark durably moves a mark that is ahead of record back to it, so that no crash
+// leaves the stored record behind the mark. The caller holds writeMutex.
+func (s *Signer) lowerMark(record Record) (err error) {
+	if s.checkMark(record) != nil {
+		s.needsMarkSync, err = true, s.writeMark(record.getHighestStep())
+	}
+	if s.needsMarkSync && err == nil {
+		err = s.SyncMark()
+		s.needsMarkSync = err != nil
+	}
+	return err
+}
+
 // checkMark returns ErrRestored if record is behind the mark file or the step file. The caller holds writeMutex.
 func (s *Signer) checkMark(record Record) error {
 	return cmp.Or(record.checkReaches(s.markFile.step, s.markFile.path), record.checkReaches(s.stepFile.step, s.stepFile.getPath()))

@@ -49,7 +49,9 @@ type Signer struct {
 	recordFile slotFile
 	markFile   markFile
 	stepFile   stepFile
-	isClosed   bool
+	// needsMarkSync means that the mark was lowered, and a power loss could still undo that.
+	needsMarkSync bool
+	isClosed      bool
 }
 
 // CreateRecord stores the record of a key that has never signed. Call it only when the key is
@@ -155,10 +157,8 @@ func (s *Signer) storeRecord(record storedRecord) error {
 		return fmt.Errorf("store signing record %s: %w", s.recordFile.path, os.ErrClosed)
 	}
 	record.publicKey, record.genesis = s.key.PublicKey(), s.genesis
-	// An override lowers the mark first, so that no crash leaves the record behind it.
-	step := record.getHighestStep()
-	if !record.IsStale && s.checkMark(record.Record) != nil {
-		if err := errors.Join(s.writeMark(step), s.SyncMark()); err != nil {
+	if !record.IsStale {
+		if err := s.lowerMark(record.Record); err != nil {
 			return err
 		}
 	}
@@ -167,7 +167,7 @@ func (s *Signer) storeRecord(record storedRecord) error {
 	}
 	// The mark stays ahead of a stale record, and so detects a second restore of it.
 	if !record.IsStale {
-		if err := s.writeMark(step); err != nil {
+		if err := s.writeMark(record.getHighestStep()); err != nil {
 			return err
 		}
 	}
