@@ -59,6 +59,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [vector-signatures](vector-signatures.md): AVX-512 IFMA under one algorithm, so that different processors agree.
 - [vector-hashing](vector-hashing.md): SHA-256 in 16 lanes, padded in registers.
 - [memory-first-touch](memory-first-touch.md): populating memory before a burst needs it, but not before a restarted validator votes.
+- [slow-validator](slow-validator.md): background work and download timeouts on a machine that is short of CPU.
 - [memory-budget](memory-budget.md): keeping the heap within the cgroup, and shedding load near it.
 
 ## Network

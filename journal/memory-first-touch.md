@@ -57,7 +57,7 @@ Population suits a node that starts idle. One that restarts at 10,000 tx/s has n
 | Start the warm-up after the first vote | Not built. It wastes time on hardware where a touch is cheap, and moves the whole cost into the first live blocks. |
 | Grow only into populated memory, and pace the population by load (chosen) | Reading and verifying a leaf from the page cache costs about 5 µs, and a new frame 17 µs. Until memory is populated, the cache evicts at 32,768 leaves and the heap grows by half between collections. |
 
-Each step of 2 MiB is followed by a pause of up to eight times its duration. Cheap memory is thus populated within seconds even under load, and expensive memory takes about 30 s. Nothing has to detect which machine it is.
+Each step of 2 MiB is followed by a pause of up to eight times its duration. Cheap memory is thus populated within seconds even under load, and expensive memory takes about 30 s. Nothing has to detect which machine it is. [slow-validator](slow-validator.md) later replaced this pause.
 
 The development machine touches a page in 0.6 µs, so `experiments/firsttouch` charges 17 µs for each new resident page. A validator on 2 cores with 10 million accounts replayed 9 blocks of 10,000 transfers and fetched 17, always from the same disk. Other work shared the machine.
 
