@@ -21,6 +21,10 @@ func TestRefusalOfCurrentNodeIsReturned(t *testing.T) {
 		_, err := ledger.Submit(t.Context(), c.SignTransfers(1)[0], WithFirstSubmission())
 		requireRefusal(t, code, err)
 	}
+	// This refusal depends only on the bytes, so it is also final for a resubmission.
+	c.nodes[0].SetBehavior(newRefusingBehavior(protocol.RefusalMalformed))
+	_, err := ledger.Submit(t.Context(), c.SignTransfers(1)[0])
+	requireRefusal(t, protocol.RefusalMalformed, err)
 	require.Empty(t, c.nodes[1].ListReceived())
 }
 

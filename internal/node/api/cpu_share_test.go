@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,17 +28,25 @@ func TestExcessReadsAreRefusedButNeitherSubmissionsNorOtherClients(t *testing.T)
 	f := newBusyFixture(t)
 	service := f.newService("first")
 	f.openStream(service)
+	startedAt := time.Now()
 	group, ctx := errgroup.WithContext(t.Context())
+	var servedCount atomic.Int64
 	for range 100 {
 		group.Go(func() (err error) {
 			for err == nil {
-				_, err = service.GetStatus(ctx, &nerovav1.GetStatusRequest{})
+				if _, err = service.GetStatus(ctx, &nerovav1.GetStatusRequest{}); err == nil {
+					servedCount.Add(1)
+				}
 			}
 			return err
 		})
 		require.NoError(t, f.openStream(service).Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(1)}))
 	}
 	requireRefusalDetail(t, protocol.RefusalOverloaded, group.Wait())
+	// After its burst, the client waits for the whole debt before each call.
+	const burstCount = int64(api.CPUBurst / api.CallCost)
+	require.Positive(t, servedCount.Load())
+	require.LessOrEqual(t, servedCount.Load(), burstCount+1+int64(time.Since(startedAt)/time.Second))
 	f.waitForPending(100)
 	_, err := f.newService("second").GetStatus(t.Context(), &nerovav1.GetStatusRequest{})
 	require.NoError(t, err)
@@ -68,6 +77,28 @@ func TestEveryCallThatSettlesNothingIsChargedToItsClient(t *testing.T) {
 	require.NoError(t, submitTransfers())
 	require.Greater(t, f.server.GetCPUBacklog("first"), streamCost+time.Millisecond)
 	require.Zero(t, f.server.GetCPUBacklog("second"))
+}
+
+func TestLargeRequestOfAClientInDebtIsDelayedButAnswered(t *testing.T) {
+	t.Parallel()
+	f := newBusyFixture(t)
+	transfers, chargedAt := f.encodeTransfers(2000), time.Now()
+	delay := f.server.ExhaustCPUShare("first")
+	f.StartCommitting(50*time.Millisecond, apitest.BlockOptions{})
+	response, err := f.newService("first").SubmitBatch(t.Context(), &nerovav1.SubmitBatchRequest{Transactions: transfers})
+	require.NoError(t, err)
+	require.Empty(t, response.GetOutcomes().GetRefusals())
+	require.Len(t, f.node.ListReceived(), len(transfers))
+	require.Greater(t, time.Since(chargedAt), max(delay, time.Second))
+}
+
+func TestCallOverItsBudgetIsRefusedOnlyAfterTheRetryDelay(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(_ *config.API, limits *api.Limits) { limits.MaxMemorySize = 1 })
+	sentAt := time.Now()
+	_, err := f.service.GetStatus(t.Context(), &nerovav1.GetStatusRequest{})
+	requireRefusalDetail(t, protocol.RefusalOverloaded, err)
+	require.GreaterOrEqual(t, time.Since(sentAt), 250*time.Millisecond)
 }
 
 func TestOpenBlockStreamWaitsForTheDebtOfItsClient(t *testing.T) {

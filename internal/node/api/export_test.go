@@ -19,3 +19,11 @@ func (s *Server) GetCPUBacklog(clientName string) time.Duration {
 }
 
 const CPUBurst = cpuBurst
+
+// CallCost is the least CPU time that a read is charged.
+const CallCost = callCost
+
+// ExhaustCPUShare gives a client the largest debt, and returns the delay of its next batch.
+func (s *Server) ExhaustCPUShare(clientName string) time.Duration {
+	return s.authenticator.listQuotas()[clientName].cpu.chargeUnproductiveWork(time.Hour)
+}
