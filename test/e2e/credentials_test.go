@@ -76,26 +76,48 @@ func TestLoopbackNeedsATokenWhoseScopeARollbackDoesNotWiden(t *testing.T) {
 	require.Contains(t, output, "mode is 0666")
 }
 
+// createFollowerWithTLS returns a running validator and its follower, which is not started.
+func createFollowerWithTLS(t *testing.T) (validator, follower *member) {
+	_, validators := foundConsortium(t, 1, latestRelease)
+	follower = validators[0].createMember("follower", "operator-0", "--api-host", "localhost", "--seed", validators[0].getDescriptorPath())
+	follower.installGenesis()
+	return validators[0], follower
+}
+
+func (m *member) newTLSTransport(certificateName string) *http.Transport {
+	trusted, err := client.LoadTLSConfig(filepath.Join(m.home, certificateName))
+	require.NoError(m.tb, err)
+	return &http.Transport{TLSClientConfig: trusted, DisableKeepAlives: true}
+}
+
+// fetchMetricsOfNodeWithCredentials runs a node that has a certificate and an expiring token.
+func fetchMetricsOfNodeWithCredentials(t *testing.T) string {
+	validator, node := createFollowerWithTLS(t)
+	defer validator.stop()
+	validator.runCommand(0, "peer", "add", node.PublicKey.String())
+	token := node.runCommand(0, "token", "create", "--scope", "monitor", "prometheus")
+	node.start(latestRelease)
+	defer node.stop()
+	baseURL, transport := "https://"+node.apiAddress, node.newTLSTransport("api.crt")
+	waitUntilServing(t, transport, baseURL)
+	statusCode, metrics := sendHTTPRequest(transport, baseURL+"/metrics", token)
+	require.Equal(t, http.StatusOK, statusCode, metrics)
+	return metrics
+}
+
 func TestCertificateIsRenewedWithoutARestart(t *testing.T) {
 	t.Parallel()
-	_, validators := foundConsortium(t, 1, latestRelease)
-	node := validators[0].createMember("follower", "operator-0", "--api-host", "localhost", "--seed", validators[0].getDescriptorPath())
-	node.installGenesis()
+	validator, node := createFollowerWithTLS(t)
 	node.start(latestRelease)
-	newTransport := func(fileName string) *http.Transport {
-		trusted, err := client.LoadTLSConfig(filepath.Join(node.home, fileName))
-		require.NoError(t, err)
-		return &http.Transport{TLSClientConfig: trusted, DisableKeepAlives: true}
-	}
-	baseURL, previous := "https://"+node.apiAddress, newTransport("api.crt")
+	baseURL, previous := "https://"+node.apiAddress, node.newTLSTransport("api.crt")
 	waitUntil(t, func() bool {
 		_, body := sendHTTPRequest(previous, baseURL+healthCheckPath, "")
 		return strings.Contains(body, "NOT_SERVING")
 	})
-	validators[0].runCommand(0, "peer", "add", node.PublicKey.String())
+	validator.runCommand(0, "peer", "add", node.PublicKey.String())
 
 	node.runCommand(0, "certificate", "renew")
-	next := newTransport("api.crt.next")
+	next := node.newTLSTransport("api.crt.next")
 	waitUntilServing(t, previous, baseURL)
 	node.runCommand(0, "certificate", "activate")
 	require.NoError(t, syscall.Kill(node.process.ID(), syscall.SIGHUP))

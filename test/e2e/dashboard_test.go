@@ -171,8 +171,7 @@ func TestMetricsAndProbesReportTrafficAndALostQuorum(t *testing.T) {
 	require.NoError(t, err)
 	manual, err := os.ReadFile("../../docs/monitoring.md")
 	require.NoError(t, err)
-	// A devnet has no credentials. The API's own tests check the names of their metrics.
-	metrics += " nerova_api_certificate_expiry_timestamp_seconds nerova_api_token_expiry_timestamp_seconds"
+	metrics += fetchMetricsOfNodeWithCredentials(t) // A devnet has no credentials.
 	require.Subset(t, listMetricNames(metrics), listMetricNames(string(alerts)+string(manual)))
 	require.Subset(t, listMetricNames(string(manual)), listMetricNames(metrics))
 
