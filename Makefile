@@ -181,6 +181,11 @@ fault-tail: ## Simulate the latency of 150 validators through a fault; FAULT_TAI
 mutations: ## Check that the simulator catches each injected protocol bug
 	go run ./internal/testnet/sim/mutations
 
+.PHONY: mutations-quick
+mutations-quick: ## Check the injected bugs that the simulator catches within seconds
+	go run ./internal/testnet/sim/mutations quorum_of_exactly_two_thirds lock_ignored vote_sent_before_fsync \
+		gate_on_version_of_binary transaction_signatures_unchecked first_sender_fills_block
+
 .PHONY: model
 model: ## Check the Spin models of consensus and the restart fence (needs spin and gcc)
 	model/check.sh

@@ -49,4 +49,4 @@ only read. No arm64 processor was available.
 | The migration test compares the exported file | Stricter. It checks every byte instead of one column |
 | Six of seven retargeted mutations | Still detected |
 | `any_failure_lowers_capacity` | It survived, because an abandoned outline no longer counts as a failed block. An added proposer that withholds its block detects it: p99 25.5 s against 8.0 s |
-| `first_sender_fills_block` | It survives, because a flood of 40,000 no longer delays anybody. At 50,000 it gives a p99 of 2.80 s, but the product's 1.705 s also exceeds the limit of 1.7 s. At 100,000, release 4 fails too. The test is unchanged |
+| `first_sender_fills_block` | It survives, because a flood of 40,000 no longer delays anybody. At 50,000 it gives a p99 of 2.80 s, but the product's 1.705 s also exceeds the limit of 1.7 s. At 100,000, release 4 fails too. The test is unchanged, and `TestFloodOfMoreThanABlockDisplacesNoPayment` now detects the mutation |

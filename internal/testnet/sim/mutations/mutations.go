@@ -7,7 +7,7 @@ type mutation struct{ name, path, original, replacement string }
 var scenarioByMutation = map[string]string{
 	"acknowledgement_not_required": "TestDelayedValidatorStopsAnsweringAndRecovers",
 	"any_failure_lowers_capacity":  "TestFaultyProposersDoNotShrinkTheBlocksOfOthers",
-	"first_sender_fills_block":     "TestFloodOfOneForwarderDelaysNoOther",
+	"first_sender_fills_block":     "TestFloodOfMoreThanABlockDisplacesNoPayment",
 	"copy_displaces_original":      "TestWronglySignedCopiesDelayNoOriginal",
 	"suspensions_ignored":          "TestFaultyProposersAreSuspended",
 	"minority_suspends_proposer":   "TestFaultyValidatorsSuspendNoCorrectOne",
