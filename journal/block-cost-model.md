@@ -40,7 +40,7 @@ Small blocks measure no remote cost, and a faulty proposer controls their durati
 | The execution time | 5 of 16 seeds failed on the slow link below |
 | The same less 8,000 units, at least half (chosen) | 1 or 2 of 16 |
 
-With the second, four local validators with `GOMAXPROCS=2` took a step from 3,000 to 60,000 tx/s with no refusal and a p99 of 1.63 s.
+With the second, four local validators with `GOMAXPROCS=2` took a step from 3,000 to 60,000 tx/s with no refusal and a p99 of 1.63 s. The final code refused none either, but had a p99 of 6.9 s on a machine with a load average over 50. A repetition of both at a load average of 80 overloaded both, so a regression is not excluded.
 
 ## One block limit, and what it cost
 
