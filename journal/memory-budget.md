@@ -17,8 +17,40 @@ We expected a queue that grows under lag. The heap profiles showed none. They he
 
 The budget is at least 512 MiB, so a limit that is too low for the caches does not refuse every payment. A node that refuses allocates little, so it collects once a second to notice that the heap has shrunk.
 
-Blocks that other nodes propose are not refused. A node with much less memory than the others can still exceed its limit.
-
 ## Result
 
-The same run no longer halted. It committed about 13,000 of the 20,000 tx/s, and background collection took 3 to 6% of the CPU time in its 20th to 30th second.
+The same run no longer halted in its first minutes. It committed about 13,000 of the 20,000 tx/s, and background collection took 3 to 6% of the CPU time in its 20th to 30th second.
+
+## Executions had no bound
+
+After 677 s of that run the kernel killed two validators, 3 s apart, at 2.39 GB of anonymous memory. Blocks had up to 44,000 transfers. Each of the last three heights failed two rounds and committed an empty block. No heap profile of that moment exists, so the cause is inferred from the logs and a reproduction.
+
+A failed round does not end its execution. The next round starts another beside it, and each finished one keeps its copied branches until the height commits. Refusing payments does not help, because the pools are already full. So the first option above was rejected too early: one consumer does dominate when rounds fail.
+
+Two guesses were wrong. Huge pages did not inflate the heap: on the survivors, resident memory matched the runtime's own count plus the caches. Recent blocks keep no old views, because the rules drop their reader.
+
+| Option | Verdict |
+|---|---|
+| Refuse a block that does not fit | A quorum may commit it, and the node must then execute it anyway. |
+| Keep one candidate and run one execution | Nodes with spare memory would wait and execute twice for nothing. |
+| Give executions a quarter of the heap's budget (chosen) | It changes nothing until the estimates exceed that quarter. |
+
+An execution estimates its bytes from its key count and the size of the state, and waits until the running ones leave that much. If its height commits meanwhile, it ends. If earlier candidates leave too little, their updates are discarded, and one that wins after all is executed again at its commit. Execution ahead never waits or discards; it is skipped. An empty block reserves nothing.
+
+We executed six blocks of 35,000 transfers to new accounts on one parent, with 130 million balances (8.2 GiB), on two cores of a busy machine, with `GOGC=10`. The limit was given to the budget, and no cgroup enforced it. Each cell is one run, and includes 72 MB of input.
+
+| Peak live heap; peak resident memory | All six at once | One after another |
+|---|---|---|
+| Before | 2,184 MB; 2.62 GB | 972 MB; 1.75 GB |
+| Limit of 2.45 GB | 364 MB; 1.16 GB | 364 MB; 1.15 GB |
+| Limit of 8 GiB | 1,576 MB; 2.19 GB | 991 MB; 1.76 GB |
+
+So waiting alone saves about 1,200 MB, and discarding another 600 MB. The runs took 8 to 12 s, in no consistent order.
+
+The nodes that await a checkpoint are the other large consumer. While the budget is exceeded, a checkpoint now starts at half of the usual backlog, and commits wait there for a running one. That gain was not measured.
+
+## What remains
+
+- The four-machine run has not been repeated with these bounds.
+- One block that exceeds the quarter runs alone, but it runs. Block limits do not depend on memory, so a node with much less than the others can still exceed its limit.
+- Candidates' bodies and results, prefetches and catch-up buffers are outside the quarter, and the caches do not shrink.

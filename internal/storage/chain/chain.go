@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/storage/state"
@@ -35,8 +37,13 @@ type Chain struct {
 	log      *blocklog.Log
 
 	// mutex makes the head and the store's latest view change together.
-	mutex sync.RWMutex
-	head  *Head
+	mutex    sync.RWMutex
+	head     *Head
+	retained retainedUpdates
+
+	// executions holds the weight of each running execution, as its share of computeBudget.
+	executions    *semaphore.Weighted
+	computeBudget func() int64
 
 	latestResults atomic.Pointer[Results]
 	latestPrefix  atomic.Pointer[prefix]
@@ -47,7 +54,10 @@ type Chain struct {
 // which is the store's write-ahead log. If this release lacks the rules of such
 // a block, the head stays below the log's height and CheckSupport says why.
 func Open(genesis protocol.Checkpoint, registry *rules.Registry, store *state.Store, log *blocklog.Log) (*Chain, error) {
-	chain := &Chain{genesis: genesis, registry: registry, store: store, log: log}
+	chain := &Chain{
+		genesis: genesis, registry: registry, store: store, log: log,
+		executions: semaphore.NewWeighted(totalWeight), computeBudget: computeExecutionBudget,
+	}
 	if err := chain.loadHead(); err != nil {
 		return nil, err
 	}
@@ -94,6 +104,10 @@ func (c *Chain) Commit(executed *Executed, certificate *protocol.VerifiedCertifi
 		executed.Header.ParentHash != parent.Hash {
 		panic(fmt.Sprintf("chain: %+v does not commit block %s on parent %s", ballot, executed.Hash, parent.Hash))
 	}
+	update, err := c.restoreUpdate(parent, executed)
+	if err != nil {
+		return nil, fmt.Errorf("execute height %d again: %w", executed.Header.Height, err)
+	}
 	record := &blocklog.Record{
 		CertifiedHeader: protocol.CertifiedHeader{Header: executed.Header, Certificate: certificate.Certificate()},
 		Transactions:    executed.Transactions,
@@ -105,16 +119,26 @@ func (c *Chain) Commit(executed *Executed, certificate *protocol.VerifiedCertifi
 	if err := c.log.Append(record); err != nil {
 		return nil, fmt.Errorf("append height %d to the block log: %w", executed.Header.Height, err)
 	}
-	return c.advanceHead(executed, record.CertifiedHeader)
+	return c.advanceHead(executed, update, record.CertifiedHeader)
 }
 
-func (c *Chain) advanceHead(executed *Executed, certified protocol.CertifiedHeader) (*Head, error) {
+// restoreUpdate returns the update of executed, and executes the block again if that was discarded.
+func (c *Chain) restoreUpdate(parent *Head, executed *Executed) (_ *state.Update, err error) {
+	for ; err == nil; executed, err = c.Validate(parent, executed.Block()) {
+		if uncommitted := executed.uncommitted.Load(); uncommitted != nil {
+			return uncommitted.update, nil
+		}
+	}
+	return nil, err
+}
+
+func (c *Chain) advanceHead(executed *Executed, update *state.Update, certified protocol.CertifiedHeader) (*Head, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.store.Commit(executed.update); err != nil {
+	if err := c.store.Commit(update); err != nil {
 		return nil, fmt.Errorf("apply height %d to the state: %w", executed.Header.Height, err)
 	}
-	executed.update = nil
+	c.retained = retainedUpdates{}
 	executed.uncommitted.Store(nil)
 	if latest := c.latestPrefix.Load(); latest != nil && latest.parent.Hash != executed.Hash {
 		c.latestPrefix.Store(nil)

@@ -61,6 +61,8 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, er
 	input.Parent = parent.Header
 	var payloadHash protocol.Hash
 	var digests *hashset.Set
+	reserved := &reservation{chain: c}
+	defer reserved.release()
 	// The serial tasks use the cores that the rules, or the wait for ExecuteAhead, leave idle.
 	err = parallel.RunTasks(isLarge(input.Transactions), func() error {
 		payloadHash = c.computePayloadHash(input.Transactions)
@@ -68,7 +70,7 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, er
 	}, func() (err error) {
 		// The rules require distinct IDs. Otherwise they can fail with an error that stops the node.
 		if digests, err = collectDigests(input.Transactions); err == nil {
-			executed, err = c.executeRemainder(parent, view, input)
+			executed, err = c.executeRemainder(reserved, parent, view, input)
 		}
 		return err
 	})
@@ -78,11 +80,13 @@ func (c *Chain) Execute(parent *Head, input rules.Input) (executed *Executed, er
 	executed.Header.PayloadHash, executed.Header.StateRoot = payloadHash, executed.update.Root()
 	executed.Hash = executed.Header.ComputeHash()
 	executed.uncommitted.Store(&uncommittedBlock{update: executed.update, digests: digests})
+	executed.update = nil
+	c.retainUpdate(executed, reserved.updateSize)
 	return executed, nil
 }
 
 // executeRemainder executes the transactions of input that ExecuteAhead has not.
-func (c *Chain) executeRemainder(parent *Head, view *state.View, input rules.Input) (executed *Executed, err error) {
+func (c *Chain) executeRemainder(reserved *reservation, parent *Head, view *state.View, input rules.Input) (executed *Executed, err error) {
 	start := c.latestPrefix.Load().findUsable(parent, input)
 	if start == nil {
 		if start, err = c.newEmptyPrefix(parent, view, input.TimeMs); err != nil {
@@ -94,7 +98,7 @@ func (c *Chain) executeRemainder(parent *Head, view *state.View, input rules.Inp
 	return executed, parallel.RunTasks(isLarge(remainder), func() error {
 		return c.checkUncommitted(remainder, input)
 	}, func() (err error) {
-		executed.stagedChanges, err = start.stageChanges(remainder, func(reader rules.StateReader) (_ *rules.Changes, err error) {
+		executed.stagedChanges, err = start.stageChanges(reserved, remainder, func(reader rules.StateReader) (_ *rules.Changes, err error) {
 			if executed.Execution, err = start.execution.Finish(reader, input); err != nil {
 				return nil, err
 			}
@@ -108,10 +112,13 @@ func (c *Chain) executeRemainder(parent *Head, view *state.View, input rules.Inp
 func isLarge(transactions protocol.Transactions) bool { return len(transactions) >= minConcurrentCount }
 
 // stageChanges calls execute, which executes transactions after p, and then stages and audits the changes.
-func (p *prefix) stageChanges(transactions protocol.Transactions, execute func(rules.StateReader) (*rules.Changes, error)) (staged stagedChanges, err error) {
+func (p *prefix) stageChanges(
+	reserved *reservation, transactions protocol.Transactions, execute func(rules.StateReader) (*rules.Changes, error),
+) (staged stagedChanges, err error) {
 	startedAt, batch := time.Now(), p.view.NewBatch()
 	defer batch.Release()
-	auditor := conservation.NewAuditor(batch, transactions, p.execution.Len())
+	reserved.start, reserved.batch, reserved.updateSize = p, batch, p.getUpdateSize()
+	auditor := conservation.NewAuditor(reserved, transactions, p.execution.Len())
 	executeAndStage := func() error {
 		changes, err := execute(auditor)
 		if staged.RulesDuration = time.Since(startedAt); err != nil {

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"nerova.example/ledger/internal/platform/hashset"
 	"nerova.example/ledger/internal/storage/state"
@@ -12,10 +13,12 @@ import (
 type uncommittedBlock struct {
 	update  *state.Update
 	digests *hashset.Set
+	// isDiscarded means that another update of the block may be committed, so nothing can be staged on this one.
+	isDiscarded atomic.Bool
 }
 
 // NewPendingHead returns the head after a commit of e, without a certificate, or nil
-// if e is committed. It is valid only as the parent in ExecuteAhead.
+// if e is committed or its update is discarded. It is valid only as the parent in ExecuteAhead.
 func (e *Executed) NewPendingHead() *Head {
 	uncommitted := e.uncommitted.Load()
 	if uncommitted == nil {
@@ -26,6 +29,9 @@ func (e *Executed) NewPendingHead() *Head {
 
 // canBecome reports whether other is h, or a pending child of it.
 func (h *Head) canBecome(other *Head) bool {
+	if other.uncommitted != nil && other.uncommitted.isDiscarded.Load() {
+		return false
+	}
 	return other.Hash == h.Hash || other.uncommitted != nil && other.Header.ParentHash == h.Hash
 }
 

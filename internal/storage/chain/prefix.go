@@ -2,6 +2,7 @@ package chain
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/platform/memorybudget"
@@ -16,6 +17,8 @@ type prefix struct {
 	previous     *prefix
 	parent       *Head
 	transactions protocol.Transactions
+	// updateSize estimates the bytes that view holds, and is zero until that is set.
+	updateSize atomic.Int64
 
 	// The remaining fields may be read once done is closed. execution is nil after a failure.
 	done      chan struct{}
@@ -59,7 +62,9 @@ func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.
 		return 0
 	}
 	var extended *rules.Prefix
-	staged, err := previous.stageChanges(next.transactions, func(reader rules.StateReader) (changes *rules.Changes, err error) {
+	reserved := &reservation{chain: c, isAhead: true}
+	defer reserved.release()
+	staged, err := previous.stageChanges(reserved, next.transactions, func(reader rules.StateReader) (changes *rules.Changes, err error) {
 		extended, changes, err = previous.execution.Extend(reader, next.transactions)
 		return changes, err
 	})
@@ -67,7 +72,16 @@ func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.
 		return 0
 	}
 	next.execution, next.view = extended, staged.update.View()
+	next.updateSize.Store(reserved.updateSize)
 	return len(next.transactions)
+}
+
+// getUpdateSize returns the updateSize of the last executed part. p may be nil.
+func (p *prefix) getUpdateSize() int64 {
+	if p == nil {
+		return 0
+	}
+	return max(p.updateSize.Load(), p.previous.getUpdateSize())
 }
 
 // publishPrefix refuses the prefix of an earlier height, which could replace that of the current one.

@@ -1,6 +1,9 @@
 package state
 
-import "cmp"
+import (
+	"cmp"
+	"math"
+)
 
 const (
 	// maxLeafHashesSize holds the segment hashes of one page, in whole CPU cache lines.
@@ -18,6 +21,16 @@ const (
 	// livePagesPerBranch pages. That keeps it near 2.5% of the size of the entries.
 	livePagesPerBranch = 66
 )
+
+// EstimateUpdateSize returns the bytes of the branches that an Update copies for keyCount random keys.
+func (s *Store) EstimateUpdateSize(keyCount int) int64 {
+	const meanChildCount, copySize = 48, pageSize + topHashesSize + 512
+	copyCount := 0.0
+	for count := float64(s.liveSize.Load()/pageSize) / meanChildCount; count >= 1; count /= meanChildCount {
+		copyCount -= count * math.Expm1(-float64(keyCount)/count)
+	}
+	return int64(copyCount) * copySize
+}
 
 func (s *Store) setCacheLimits() {
 	liveSize := s.liveSize.Load()

@@ -3,6 +3,8 @@ package state
 import (
 	"fmt"
 	"math/rand/v2"
+
+	"nerova.example/ledger/internal/platform/memorybudget"
 )
 
 // A checkpoint starts before the commits since the start of the previous one exceed
@@ -61,6 +63,9 @@ func (s *Store) CommitBlocks(update *Update, blockCount int) error {
 	backlogPercent := s.backlog.computePercent(s.liveSize.Load())
 	if backlogPercent >= urgentPercent {
 		s.pacer.isCheckpointUrgent.Store(true)
+		if memorybudget.IsExceeded() { // Only a checkpoint frees the backlog's nodes.
+			backlogPercent = stallPercent
+		}
 	}
 	if len(s.checkpointResult) > 0 {
 		s.waitForCheckpoint()

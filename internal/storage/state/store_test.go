@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"pgregory.net/rapid"
 
+	"nerova.example/ledger/internal/platform/memorybudget"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/platform/vfs/memfs"
 	"nerova.example/ledger/internal/storage/state/entryfile"
@@ -223,11 +224,20 @@ func checkConcurrentReaders(t *testing.T, options Options, buildContents func(he
 }
 
 func TestCommitWaitsForCheckpointOnlyWithFullBacklog(t *testing.T) {
+	checkCommitStallsAt(t, checkpointPageCount*3/2)
+}
+
+func TestCommitWaitsAtHalfTheBacklogWhileTheMemoryBudgetIsExceeded(t *testing.T) {
+	memorybudget.SetExceeded(true)
+	defer memorybudget.SetExceeded(false)
+	checkCommitStallsAt(t, checkpointPageCount/2)
+}
+
+func checkCommitStallsAt(t *testing.T, stallPageCount int) {
 	synctest.Test(t, func(t *testing.T) {
 		store := openTestStore(t, importModel(t, model{}), Options{})
 		runningCheckpoint := make(chan error, 1)
 		store.checkpointResult = runningCheckpoint
-		const stallPageCount = checkpointPageCount * 3 / 2
 		store.backlog.pageCount = stallPageCount - 1
 		require.NoError(t, commitWrites(store, nil))
 
