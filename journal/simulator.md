@@ -136,6 +136,13 @@ and one with a defective member cannot commit a block that this member rejects.
 | b011387 | 104,000 small | 0 | 4.70 s |
 | b011387 | 102 at 150 validators | 0 | 3.70 s |
 
+The run of b011387 took 57 minutes on three 8-core machines. Its seeds were 32,000 from 40500000, 34,000
+from 40600000 and 38,000 from 40700000, and at 150 validators 34 each from 41500000, 41600000 and 41700000.
+The small schedules had 5,372,216 heights and the large ones 5,169. In the small ones every fault occurred at
+least 8,000 times, and every Byzantine action at least 20,000 times. They held 145,789 activations, 33,396
+validator set changes and 1,227 released locks. The rarest branch, a commit first seen during recovery,
+occurred 154 times.
+
 ## False violations beside release 5
 
 The first 10,000 or so schedules of release 5 reported four violations, all caused by the simulator:
