@@ -67,6 +67,8 @@ type heapPolicy struct {
 	// that is populated and reservationDone is closed.
 	reservationSize int64
 	reservationDone chan struct{}
+	// lastReservedSize prevents the repetition of a reservation that fits in free memory, and so maps none.
+	lastReservedSize int64
 	// isOverBudget ends the population early.
 	isOverBudget atomic.Bool
 	// collector keeps the live size current while refusals leave little to allocate.
@@ -85,7 +87,8 @@ func (p *heapPolicy) updateLimit(reservedSize, budgetSize int64) {
 	default:
 	}
 	liveSize, totalSize, overheadSize := readHeapSizes()
-	if p.reservationSize == 0 && totalSize < reservedSize*7/8 {
+	if p.reservationSize == 0 && max(totalSize, p.lastReservedSize) < reservedSize*7/8 {
+		p.lastReservedSize = reservedSize
 		p.startReservation(reservedSize - totalSize)
 		runtime.GC()
 		liveSize, _, overheadSize = readHeapSizes()

@@ -21,15 +21,29 @@ func TestHeapGrowthShareFallsAsLiveHeapGrows(t *testing.T) {
 func TestHeapStaysSmallUntilItsReservationIsPopulated(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
 	const reservedSize = 256 << 20
+	_, mappedSize, _ := readHeapSizes() // Only the size beyond what earlier tests have mapped is reserved.
 	var policy heapPolicy
 	computeGrowthSize := func() int64 {
-		policy.updateLimit(reservedSize, 1<<40)
+		policy.updateLimit(mappedSize+reservedSize, 1<<40)
 		liveSize, _, _ := readHeapSizes()
 		return debug.SetMemoryLimit(-1) - liveSize
 	}
 	require.Less(t, computeGrowthSize(), int64(reservedSize/3))
 	<-policy.reservationDone
 	require.Greater(t, computeGrowthSize(), int64(reservedSize*3/4))
+	require.Zero(t, policy.reservationSize)
+}
+
+func TestReservationThatFitsInFreeMemoryIsNotRepeated(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	runtime.KeepAlive(make([]byte, 128<<20))
+	runtime.GC()
+	_, mappedSize, _ := readHeapSizes()
+	var policy heapPolicy
+	policy.updateLimit(mappedSize*5/4, 1<<40)
+	require.Positive(t, policy.reservationSize)
+	<-policy.reservationDone
+	policy.updateLimit(mappedSize*5/4, 1<<40)
 	require.Zero(t, policy.reservationSize)
 }
 
