@@ -151,7 +151,7 @@ The first 10,000 or so schedules of release 5 reported four violations, all caus
 |---|---|
 | A planned power loss fired late, and kept its downtime of over 20 s after the fault phase (two schedules) | The downtime ends with the fault phase |
 | After a change of the set, the online hosts were a quorum of the next height but could not obtain its parent | They must hold the parent or be its quorum, and the bounds run from then |
-| The delays of a partition and of a slow link added up, and held a lane for seconds after both had ended | The longer one applies |
+| The delays of a partition and of a slow link added up, and held a lane for seconds after both had ended | They still add up, but only until the later fault ends. Applying only the longer one was tried first, and shortened the delay more than necessary |
 
 ## Injected bugs
 

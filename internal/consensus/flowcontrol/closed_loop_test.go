@@ -85,7 +85,7 @@ func TestOverloadKeepsTheThroughput(t *testing.T) {
 			network.runLoad(10*peak, 10)
 			result, description := network.runLoad(10*peak, 300), fmt.Sprint(name, ", seed ", seed)
 			require.Greater(t, result.unitsPerSecond, peak*9/10, description)
-			require.LessOrEqual(t, result.failedRoundCount, 1, description)
+			require.Zero(t, result.failedRoundCount, description)
 		}
 	}
 }

@@ -80,8 +80,9 @@ func TestFirstFailureOfABareQuorumIgnoresTheBlocksWithSpareVoters(t *testing.T) 
 		c.BeginHeight(n.Current)
 		c.HandleCommit(Commit{Units: 10_000, DecisionDuration: 300 * time.Millisecond, ExecutionDuration: 30 * time.Millisecond})
 	}
+	previousCapacity := c.GetCapacity()
 	c.HandleFailedRound(8000)
-	require.GreaterOrEqual(t, c.GetCapacity(), initialCapacity)
+	require.Equal(t, previousCapacity, c.GetCapacity())
 
 	n.Table.RecordRound(1)
 	c.HandleFailedRound(8000)

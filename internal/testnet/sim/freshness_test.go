@@ -83,5 +83,9 @@ func TestLateRoundMakesNoLinkMissing(t *testing.T) {
 	for _, target := range s.hosts {
 		target.workStalledUntil = s.now + 6*time.Second
 	}
-	s.runTicksUntil(s.now + 6*time.Second)
+	var longestGap time.Duration
+	for endsAt := s.now + 6*time.Second; s.now < endsAt; s.runTick() {
+		longestGap = max(longestGap, s.now-s.ledger.committedAt)
+	}
+	require.Greater(t, longestGap, 2*time.Second, "no round was late")
 }

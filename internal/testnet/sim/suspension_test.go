@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -95,19 +96,31 @@ func TestOneIncidentSuspendsNoCorrectProposer(t *testing.T) {
 				return isDelayed
 			}
 		},
-		"slow_substitute": func(s *simulation) {
-			s.scheduleAt(loadStartAt-time.Second, func() { s.killHost(s.hosts[0], 40*time.Second) })
-			s.observeBlock = func(uint32) {
-				if ranked := s.listNextProposers(); ranked[0].process == nil {
-					ranked[1].workStalledUntil = s.now + 1800*time.Millisecond
-				}
-			}
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newLoadedScenario(t, 7, release.Number, 40*time.Second)
 			scheduleIncident(s)
 			offerLoad(s, 100).runUntilSettled(t)
+			require.Zero(t, countSuspended(t, s))
+		})
+	}
+}
+
+func TestSlowSubstituteGetsNoProposerSuspended(t *testing.T) {
+	for _, killOffset := range []time.Duration{-time.Second, 3 * time.Second} {
+		t.Run(killOffset.String(), func(t *testing.T) {
+			s := newLoadedScenario(t, 7, release.Number, 40*time.Second)
+			killed := s.hosts[0]
+			s.scheduleAt(loadStartAt+killOffset, func() { s.killHost(killed, 40*time.Second) })
+			s.observeBlock = func(uint32) {
+				if ranked := s.listNextProposers(); ranked[0].process == nil {
+					ranked[1].workStalledUntil = s.now + 1800*time.Millisecond
+				}
+			}
+			load := offerLoad(s, 100)
+			// A pool is volatile, and these clients do not resubmit an admitted payment.
+			load.entryHosts = slices.DeleteFunc(load.entryHosts, func(entry *host) bool { return entry == killed })
+			load.runUntilSettled(t)
 			require.Zero(t, countSuspended(t, s))
 		})
 	}
