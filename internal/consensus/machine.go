@@ -243,7 +243,7 @@ func (m *Machine) applyTimeoutRules() {
 }
 
 // applyVotingRules still prevotes once the height is decided, because peers
-// judge by that vote whether this validator can propose the next block.
+// infer from that vote whether this validator can propose the next block.
 func (m *Machine) applyVotingRules() {
 	if !m.isVoting {
 		return

@@ -22,7 +22,7 @@ func (s sessionCapabilities) GetPeerInfo(key protocol.PublicKey) (transport.Peer
 	return transport.PeerInfo{Capabilities: s[key]}, true
 }
 
-func TestFormatSuitsTheLeastCapableConnectedValidator(t *testing.T) {
+func TestFormatIsSupportedByTheLeastCapableConnectedValidator(t *testing.T) {
 	n := consensustest.NewNode(t)
 	for expected, capabilities := range map[broadcast.Format]transport.Capabilities{
 		broadcast.FormatPlain:           wire.GetCapabilities(4),

@@ -33,8 +33,8 @@ type Controller struct {
 	ownUnits, totalUnits int
 	// backlogLevel rises with each full block that leaves this node's transactions behind, and falls with any other.
 	backlogLevel int
-	// hasWaiting means that the last block left them behind, full or not: a saturated link makes blocks small.
-	hasWaiting bool
+	// hasBacklog means that the last block left them behind, full or not: a saturated link makes blocks small.
+	hasBacklog bool
 	// hadBareQuorum means that the last measured block needed nearly every live validator.
 	hadBareQuorum bool
 }
@@ -66,16 +66,16 @@ func (c *Controller) HandleFailedRound(units int) {
 func (c *Controller) HandleCommit(commit Commit) effect.List {
 	c.ownUnits, c.totalUnits = c.ownUnits*7/8+commit.OwnUnits, c.totalUnits*7/8+commit.Units
 	if !commit.IsLeaderless && !commit.IsAfterOutage {
-		c.hasWaiting = commit.LeftBehindUnits > commit.OwnUnits/4
+		c.hasBacklog = commit.LeftBehindUnits > commit.OwnUnits/4
 		c.hadBareQuorum = c.current.HasBareQuorum()
 		// Another proposer may have a lower capacity.
-		if isFull := commit.Units >= c.GetCapacity()/2; isFull && c.hasWaiting {
+		if isFull := commit.Units >= c.GetCapacity()/2; isFull && c.hasBacklog {
 			c.backlogLevel = min(c.backlogLevel+1, maxBacklogLevel)
 		} else {
 			c.backlogLevel = max(c.backlogLevel-1, 0)
 		}
 		if commit.DecisionDuration > 0 {
-			c.estimator.addBlock(measurement{commit.Units, commit.DecisionDuration, commit.ExecutionDuration}, c.hasWaiting || c.backlogLevel > 0)
+			c.estimator.addBlock(measurement{commit.Units, commit.DecisionDuration, commit.ExecutionDuration}, c.hasBacklog || c.backlogLevel > 0)
 		}
 	}
 	return effect.List{SetAdmissionLimit{Units: c.computeAdmissionLimit()}}

@@ -7,8 +7,8 @@ const (
 	durationNoise = 0.15
 	// A duration that misses the prediction by more than outlierDeviations is mostly a change of the fixed delay.
 	outlierDeviations = 2
-	// These are standard deviations relative to the cost: of a guess, and of the change in one block.
-	guessDeviation = 1.0
+	// These are standard deviations relative to the cost: of the prior, and of the change in one block.
+	priorDeviation = 1.0
 	driftDeviation = 0.1
 )
 
@@ -22,9 +22,9 @@ type costFilter struct {
 	lastDuration     time.Duration
 }
 
-// setGuess replaces the estimate by the cost at which capacity units take workBudget.
-func (f *costFilter) setGuess(capacity int) {
-	f.cost, f.relativeVariance = workBudget.Seconds()/float64(capacity), guessDeviation*guessDeviation
+// setPrior replaces the estimate by the cost at which capacity units take workBudget.
+func (f *costFilter) setPrior(capacity int) {
+	f.cost, f.relativeVariance = workBudget.Seconds()/float64(capacity), priorDeviation*priorDeviation
 }
 
 // addBlock moves the cost as far as the size of the block differs from that of its predecessor.
@@ -38,5 +38,5 @@ func (f *costFilter) addBlock(units int, duration time.Duration) {
 	factor := min(max(1+f.relativeVariance*predictedChange*residual/residualVariance, 0.5), 2)
 	variance := f.relativeVariance*(1-predictionVariance/residualVariance) + driftDeviation*driftDeviation
 	// A cost that changes by much may not have reached its value, because the step is bounded.
-	f.cost, f.relativeVariance = f.cost*factor, min(max(variance, 4*(1-factor)*(1-factor)), guessDeviation*guessDeviation)
+	f.cost, f.relativeVariance = f.cost*factor, min(max(variance, 4*(1-factor)*(1-factor)), priorDeviation*priorDeviation)
 }

@@ -84,6 +84,6 @@ func (p *Pacemaker) computeSilenceDeadline() time.Duration {
 		return never
 	}
 	// The proposer may begin its turn later than this node expects it.
-	heardAt := max(p.round.heartbeatAt, max(p.round.enteredAt, p.round.replacedAt)+p.scaleDuration(heartbeatInterval)+proposer.RoundTrip())
-	return max(p.GetCutoff(), heardAt+p.scaleDuration(silenceTimeout)+2*p.stallDuration)
+	lastMessageAt := max(p.round.heartbeatAt, max(p.round.enteredAt, p.round.replacedAt)+p.scaleDuration(heartbeatInterval)+proposer.RoundTrip())
+	return max(p.GetCutoff(), lastMessageAt+p.scaleDuration(silenceTimeout)+2*p.stallDuration)
 }

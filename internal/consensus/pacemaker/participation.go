@@ -47,11 +47,11 @@ func (p *Pacemaker) computeParticipationEnd(validatorIndex int) time.Duration {
 	case validatorIndex == p.current.SelfIndex():
 		return unlimited
 	}
-	heardAt := p.round.proposeAt
+	lastMessageAt := p.round.proposeAt
 	if validator.Status().Height+1 >= p.current.Height() {
-		heardAt = max(heardAt, validator.HeardAt())
+		lastMessageAt = max(lastMessageAt, validator.LastMessageAt())
 	}
-	return heardAt + 2*p.computeResendInterval() + validator.RoundTrip()
+	return lastMessageAt + 2*p.computeResendInterval() + validator.RoundTrip()
 }
 
 // findNextSilence returns the first time after now at which a silent validator stops counting, at most deadline.

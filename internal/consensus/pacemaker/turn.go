@@ -22,9 +22,9 @@ type Turn struct {
 
 // proposerTrace follows the heartbeats, the outline and the proposal of the first-ranked validator of round 0.
 type proposerTrace struct {
-	// heardAt is zero until the first of them arrives.
-	heardAt, proposalAt, prevoteAt time.Duration
-	hasGap                         bool
+	// lastMessageAt is zero until the first of them arrives.
+	lastMessageAt, proposalAt, prevoteAt time.Duration
+	hasGap                               bool
 }
 
 func (p *Pacemaker) traceProposer(receivedAt time.Duration, validatorIndex int, isProposal bool) {
@@ -32,7 +32,7 @@ func (p *Pacemaker) traceProposer(receivedAt time.Duration, validatorIndex int, 
 	if p.round.number > 0 || trace.proposalAt != 0 || validatorIndex != p.findFirstRank() {
 		return
 	}
-	trace.hasGap, trace.heardAt = !p.wasResponsive(receivedAt), max(trace.heardAt, receivedAt)
+	trace.hasGap, trace.lastMessageAt = !p.wasResponsive(receivedAt), max(trace.lastMessageAt, receivedAt)
 	if isProposal {
 		trace.proposalAt = receivedAt
 	}
@@ -40,7 +40,7 @@ func (p *Pacemaker) traceProposer(receivedAt time.Duration, validatorIndex int, 
 
 // HandlePrevote takes a prevote of the current height from its voter's own session or tunnel.
 func (p *Pacemaker) HandlePrevote(now time.Duration, prevote protocol.Vote) {
-	if trace := &p.round.trace; prevote.Round == 0 && trace.heardAt != 0 && trace.proposalAt == 0 && int(prevote.ValidatorIndex) == p.findFirstRank() {
+	if trace := &p.round.trace; prevote.Round == 0 && trace.lastMessageAt != 0 && trace.proposalAt == 0 && int(prevote.ValidatorIndex) == p.findFirstRank() {
 		trace.prevoteAt = cmp.Or(trace.prevoteAt, now)
 	}
 }
@@ -51,7 +51,7 @@ func (p *Pacemaker) wasResponsive(until time.Duration) bool {
 		expectedAt = p.round.enteredAt + p.scaleDuration(heartbeatInterval)
 	}
 	until = cmp.Or(trace.proposalAt, until)
-	return !trace.hasGap && until < max(trace.heardAt, expectedAt)+timeout || trace.prevoteAt != 0 && until > trace.prevoteAt+timeout
+	return !trace.hasGap && until < max(trace.lastMessageAt, expectedAt)+timeout || trace.prevoteAt != 0 && until > trace.prevoteAt+timeout
 }
 
 // MeasureFailedTurn describes the current round, which ends at now. Nobody is accountable unless hasRejection says that
@@ -105,7 +105,7 @@ func (p *Pacemaker) findAccountable(now time.Duration) *peers.Peer {
 		return nil
 	}
 	index := p.findFirstRank()
-	if p.round.trace.heardAt == 0 && (p.HasAttempt() || !p.current.At(index).IsConnected() || !p.current.HasVotedAtParent(index)) {
+	if p.round.trace.lastMessageAt == 0 && (p.HasAttempt() || !p.current.At(index).IsConnected() || !p.current.HasVotedAtParent(index)) {
 		return nil
 	}
 	return p.current.At(index)

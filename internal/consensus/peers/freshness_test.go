@@ -118,7 +118,7 @@ func TestFollowerNeedsALeaseAndPassesOnItsRemainder(t *testing.T) {
 	require.Empty(t, n.HandleHello(currentUntil, n.getPeer(5), hello, currentUntil))
 }
 
-func TestFollowerOfRelease3JudgesBlockTimeByTheMedianClock(t *testing.T) {
+func TestFollowerOfRelease3ComparesBlockTimeWithTheMedianClock(t *testing.T) {
 	for clockError, peerIndexes := range map[time.Duration][]int{0: {1}, -time.Hour: {1}, time.Hour: {1, 2}} {
 		n := newProbedNode(t, 4, 3, peerIndexes...)
 		n.clockError = clockError

@@ -26,10 +26,10 @@ const (
 	reportValidityMs = 60_000
 	// minLateProposalDelay is the part of minLateDuration that the proposer alone determines.
 	minLateProposalDelay = 650 * time.Millisecond
-	// After a failed turn, any failure in the proposer's next probationTurnCount turns is reported. It must
+	// After a failed turn, any failure in the proposer's next failureWindowTurnCount turns is reported. It must
 	// be at least minFailureDistance heights later, so that one incident does not count twice.
-	probationTurnCount = 4
-	minFailureDistance = 3
+	failureWindowTurnCount = 4
+	minFailureDistance     = 3
 )
 
 // Turn is what this node measured of a block that committed in round 0.
@@ -45,8 +45,8 @@ type Turn struct {
 	IsIncludable func(*protocol.Transaction) bool
 }
 
-// probation follows a failed turn of one proposer.
-type probation struct {
+// failureWindow follows a failed turn of one proposer.
+type failureWindow struct {
 	failedHeight       uint64
 	remainingTurnCount int
 }
@@ -62,14 +62,14 @@ type Reporter struct {
 	durations []time.Duration
 	// unalignedHeight follows a late block or a failed round, after which the validators disagree on the cutoff.
 	unalignedHeight uint64
-	probations      map[*peers.Peer]probation
+	failureWindows  map[*peers.Peer]failureWindow
 	// suspended holds the suspended validators of the current height.
 	suspended []*peers.Peer
 }
 
 // NewReporter returns a Reporter that submits its reports to pool. BeginHeight must precede any event.
 func NewReporter(key *protocol.PrivateKey, pool *mempool.Pool, logger *slog.Logger) *Reporter {
-	return &Reporter{key: key, pool: pool, logger: logger, durations: make([]time.Duration, durationWindow), probations: map[*peers.Peer]probation{}}
+	return &Reporter{key: key, pool: pool, logger: logger, durations: make([]time.Duration, durationWindow), failureWindows: map[*peers.Peer]failureWindow{}}
 }
 
 // BeginHeight records that the child of parent is being decided, and logs the suspensions that begin or end.
@@ -113,10 +113,10 @@ func (r *Reporter) HandleCommit(turn Turn) {
 	case r.hasOmissions(turn):
 		// A proposer that clients overload takes fewer transactions from each sender, but some.
 		r.recordFailure(turn.Proposer, "omitted_transactions", turn.WasResponsive && turn.IncludedCount == 0)
-	case r.probations[turn.Proposer].remainingTurnCount > 0:
-		current := r.probations[turn.Proposer]
+	case r.failureWindows[turn.Proposer].remainingTurnCount > 0:
+		current := r.failureWindows[turn.Proposer]
 		current.remainingTurnCount--
-		r.probations[turn.Proposer] = current
+		r.failureWindows[turn.Proposer] = current
 	}
 	if turn.Proposer != nil {
 		r.durations = append(r.durations[1:], turn.Duration)
@@ -134,15 +134,15 @@ func (r *Reporter) hasOmissions(turn Turn) bool {
 		exceedsOneThird(turn.OmittedCount-r.pool.CountUnitsFunc(func(pending *protocol.Transaction) bool { return !turn.IsIncludable(pending) }))
 }
 
-// recordFailure reports proposer if isConclusive, or if it is on probation.
+// recordFailure reports proposer if isConclusive, or if its failure window is open.
 func (r *Reporter) recordFailure(proposer *peers.Peer, reason string, isConclusive bool) {
-	previous, height := r.probations[proposer], r.current.Height()
+	previous, height := r.failureWindows[proposer], r.current.Height()
 	if isConclusive || previous.remainingTurnCount > 0 && height >= previous.failedHeight+minFailureDistance {
 		r.submitReport(proposer, reason)
 	} else if previous.remainingTurnCount > 0 {
 		return
 	}
-	r.probations[proposer] = probation{failedHeight: height, remainingTurnCount: probationTurnCount}
+	r.failureWindows[proposer] = failureWindow{failedHeight: height, remainingTurnCount: failureWindowTurnCount}
 }
 
 func (r *Reporter) submitReport(proposer *peers.Peer, reason string) {

@@ -6,9 +6,9 @@ type lossDetector struct {
 	sentCount int64
 	// The lanes are not ordered with each other, so only the envelopes before the previous echo must have arrived.
 	countAtEcho, countAtPreviousEcho int64
-	// excusedCount bounds the losses before the first reply on the current route, if hasBaseline.
-	excusedCount int64
-	hasBaseline  bool
+	// baselineLossCount bounds the losses before the first reply on the current route, if hasBaseline.
+	baselineLossCount int64
+	hasBaseline       bool
 }
 
 // recordEcho precedes the sending of an echo.
@@ -18,9 +18,9 @@ func (d *lossDetector) recordEcho() {
 
 // detectLoss takes the count in the reply to the last echo, and reports each loss once.
 func (d *lossDetector) detectLoss(receivedCount uint64) (isLost bool) {
-	isLost = d.hasBaseline && d.countAtPreviousEcho-int64(receivedCount) > d.excusedCount
+	isLost = d.hasBaseline && d.countAtPreviousEcho-int64(receivedCount) > d.baselineLossCount
 	if isLost || !d.hasBaseline {
-		d.excusedCount, d.hasBaseline = d.countAtEcho-int64(receivedCount), true
+		d.baselineLossCount, d.hasBaseline = d.countAtEcho-int64(receivedCount), true
 	}
 	return isLost
 }

@@ -18,7 +18,7 @@ const (
 	// The interval between requests is an eighth of the time since the cutoff, within these bounds.
 	minRepairInterval = 120 * time.Millisecond
 	maxRepairInterval = time.Second
-	// Each request goes to activeSourceCount validators that were heard since the cutoff, and to
+	// Each request goes to activeSourceCount validators that sent a message since the cutoff, and to
 	// one more of any kind, so that faulty validators cannot attract all requests.
 	activeSourceCount = 2
 )
@@ -56,7 +56,7 @@ func (e *Exchange) AdvanceRepair(now, cutoffAt time.Duration) (effects effect.Li
 func (e *Exchange) selectSources(now, cutoffAt time.Duration) (indexes []int) {
 	for _, index := range rand.New(rand.NewPCG(uint64(now), uint64(e.view.SelfIndex()))).Perm(e.view.Len()) {
 		source := e.view.At(index)
-		if index != e.view.SelfIndex() && source.Supports(wire.CapabilityRouting) && (indexes == nil || source.HeardAt() > cutoffAt) {
+		if index != e.view.SelfIndex() && source.Supports(wire.CapabilityRouting) && (indexes == nil || source.LastMessageAt() > cutoffAt) {
 			if indexes = append(indexes, index); len(indexes) > activeSourceCount {
 				break
 			}
