@@ -117,6 +117,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [cut-links](cut-links.md): cutting single links, and deciding when a quorum is still connected.
 - [double-payment-check](double-payment-check.md): relating the signed copies of a payment across client machines.
 - [promise-audit](promise-audit.md): faulty builds and recorded histories against each promise.
+- [release-5-audit](release-5-audit.md): attempts to break the promises of release 5, and recorded histories of three releases.
 - [speed-work-review](speed-work-review.md): searching the speed work of release 5 for forks, crashes and data loss.
 - [second-implementation](second-implementation.md): a TypeScript client as a test of the specification.
 - [cometbft-comparison](cometbft-comparison.md): tuning CometBFT for a fair comparison.
