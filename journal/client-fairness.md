@@ -26,7 +26,7 @@ Connections without a token are evicted oldest first. Refusing the newest would 
 
 ## Ten times capacity
 
-Four validators of 2 cores and two client machines of 8; the [command](../docs/performance.md#overload) is in the manual. Each row is one run. The hosts withheld up to a quarter of a core, and signatures and the state store became faster between rows, so compare failures rather than rates. Clients ignore retry delays unless stated.
+Four validators of 2 cores and two client machines of 8; the [command](#overload) is below. Each row is one run. The hosts withheld up to a quarter of a core, and signatures and the state store became faster between rows, so compare failures rather than rates. Clients ignore retry delays unless stated.
 
 | Step | Offered tx/s | Committed | Failed rounds | Finding |
 |---|---|---|---|---|
@@ -78,3 +78,23 @@ A page now takes its slot before it waits for the debt, so only as many pages as
 One backlog for everything would let a bank's reconciliation reads delay its own payments. Submissions therefore wait only for the part of the debt that unproductive entries added. The burst is also no longer scaled by the headroom: at a busy node it had shrunk to 31 ms, so the resubmissions of one failover paused their stream.
 
 The first version refused the large requests of a client in debt at once, as release 4 did. A loop of resubmissions then repeated about 1,450 calls a second and occupied most of the node's two cores. Such requests now wait, and a call that exceeds a budget is refused only after its retry delay. In three alternating runs, that storm cost 1.0 core instead of release 4's 1.9, and 25 to 30 of its calls a second were served instead of 2.
+
+## Overload
+
+Four validators of 2 cores and two client machines of 8, in one region, with 1 million accounts. Offered 48,000 tx/s they commit their peak of 44,500. Each column is one checked run of:
+
+    --duration 70s --rate 3000 --bursts 1 --burst-duration 30s --burst-rate 420000 --sign-ahead 7000000 --light-client
+
+| At 420,000 tx/s | Target | Default SDK | `--overload-retries -1`: every line reaches a node |
+|---|---|---|---|
+| Committed tx/s | 90% of the peak | 40,000 (90%) | **Missed:** 35,700 (80%) |
+| Block interval, mean and longest | 1 s | 1.08 and 1.8 s | **Missed:** 1.21 and 1.7 s |
+| Failed rounds | | 0 | 1 |
+| Peak memory | Bounded | 1.3 GiB | 1.3 GiB |
+| Lines without a receipt | `overloaded` | All 11.1 million | All 11.3 million |
+| A client with 0.1% of the load, p50 and p99 | Not starved | 3.7 and 8.9 s | 4.2 and 8.1 s |
+| From the burst's end to the usual p99 of 1.1 s | 10 s | 6 s | 4 s |
+
+The client machines sent lines up to 5.6 s late, which the last two rows include. The reference fleet has not been offered ten times its capacity.
+
+At 20,000 tx/s, other clients kept 1,024 status calls open and offered 100,000 resubmissions a second (`--storm-pollers 512 --resubmit-share 0.8333`). Nodes [throttle](../docs/api.md) both. Throughput did not change, and p99 rose from 1.15 to 1.36 s.

@@ -6,7 +6,7 @@ The reference fleet loses no packets and syncs a vote in 1 ms. Forwarding has a 
 
 ## Method
 
-[performance.md](../docs/performance.md#impaired-networks-and-disks) has the fleet, the flags and the latencies. Each validator's metrics were read twice a second, and the slowest 1% of each history was matched to them by height and node. The impaired region is us-east, which is central and receives the most load. Disk limits began after the genesis import. Impairments of every machine include the clients.
+[The last section](#impaired-networks-and-disks) has the fleet, the flags and the latencies. Each validator's metrics were read twice a second, and the slowest 1% of each history was matched to them by height and node. The impaired region is us-east, which is central and receives the most load. Disk limits began after the genesis import. Impairments of every machine include the clients.
 
 There is one run a row, and hosts took up to a third of a core from single machines, so differences of about 20 ms may be noise. These are means in ms at the median validator during the burst:
 
@@ -48,3 +48,21 @@ Nothing was changed, because only the last run exceeds 2 s. Neither of these opt
 ## What failed
 
 A run with 5% loss has no latency figure and no checker result. All validators committed 81 blocks in 81 s and had all their peers in every sample, with 423 ms from cutoff to commit. But no runner had written its summary 19 s after the trace ended, when the machines were released. The cause is unknown; the drain and convergence timeouts allowed 20 s.
+
+## Impaired networks and disks
+
+25 validators of 2 cores, five in each reference region, with one client machine in each. Each row is one checked run of:
+
+    --validators 25 --operators 10 --accounts 10000000 --duration 80s --rate 3000 --bursts 1 --burst-duration 40s
+
+| Impairment | p99 | p99 in the burst of 10,000 tx/s | p99.9 | Failed rounds |
+|---|---|---|---|---|
+| None | 1.39 s | 1.40 s | 1.44 s | 0 |
+| Every machine loses 1% of the packets that it sends | 1.44 s | 1.45 s | 1.72 s | 0 |
+| Every link is limited to 1 Gbit/s | 1.41 s | 1.42 s | 1.47 s | 0 |
+| Packets from the us-east validators take 100 ms longer | 1.61 s | 1.62 s | 1.68 s | 0 |
+| Disks of 50 MiB/s and 3,000 IOPS on the us-east validators | 1.40 s | 1.41 s | 1.47 s | 0 |
+| The same on every machine | 1.41 s | 1.42 s | 1.47 s | 0 |
+| Disks of 10 MiB/s and 200 IOPS on every machine | **Infinite:** 5.9% `overloaded` | Infinite | Infinite | 2 |
+
+The MTU is 60,000 bytes, so the same loss rate would affect more messages on an ordinary network. The disk limits pass bursts of a few MiB, and this state is cached. In the last row, concurrent checkpoints delay the votes of more than a third of the validators.

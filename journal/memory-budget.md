@@ -54,3 +54,5 @@ The nodes that await a checkpoint are the other large consumer. While the budget
 - The four-machine run has not been repeated with these bounds.
 - One block that exceeds the quarter runs alone, but it runs. Block limits do not depend on memory, so a node with much less than the others can still exceed its limit.
 - Candidates' bodies and results, prefetches and catch-up buffers are outside the quarter, and the caches do not shrink.
+
+The run of four machines was later repeated with the bound. No node ran out of memory in 750 s of overload ([release-5-fleet](release-5-fleet.md#cold-state)).

@@ -71,3 +71,8 @@ The checker's model and the simulator do not know version 4. The rollout under t
 The first four pairs were pinned too early. The throughput and cold-state targets then needed a new segment format and a new page format, and the simulator found three safety defects in the restart handshake and in confirmations after a rollback. Nothing had been published, so we moved both pins and wrote the stored data again instead of carrying two formats. Data directories of those earlier commits do not open.
 
 Each move brought the pins closer to the working tree. Releases 1 and 2 differ in credit, forwarding under a backlog and block growth. After release 2, the node's code was rearranged and its directory lock was fixed. Both contain version 4's source, unlinked. The earlier pairs are therefore the stronger evidence that different code agrees on the wire.
+## A link-time limit replaces the build tags
+
+By release 4 the tags had spread to 78 files, with stubs and init-time registries, only so that a tree without `.git` could imitate earlier releases. Those imitations never proved compatibility, because they shared all other code with the working tree. Release 5 deletes the tags. Without `.git`, one linker flag limits the protocol versions and the peer capabilities instead. The loss is that such a binary still contains later commands and decoders.
+
+Pinning release 4 also showed that many process tests named "4" where they meant the working tree. About half failed; the others would have passed while running only pinned binaries. They now use `latestRelease`, `previousRelease` and `oldestRelease`.

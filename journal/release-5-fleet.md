@@ -1,0 +1,72 @@
+# Measuring release 5 on fleets
+
+## Problem
+
+Release 4 was measured only at the end of its work, and its regressions were found when nothing could be changed. Its fault scenarios were written for each run and lost. For release 5 the fleet ran three times while the code changed, from scenarios that `benchmarks/fleet` generates. Every figure below is one run.
+
+## Choosing the proposers that fail
+
+| Option | Result |
+|---|---|
+| 49 random validators | Two runs in three would miss the current proposer, which is the slow case. |
+| A scenario target that each machine resolves at run time | The machines would have to agree on a height first. Not built. |
+| The first-ranked validators of about 60 heights around the fault, computed from the seed (chosen) | It tolerates an error of 20 heights. Every pause and partition failed a round, as intended. On healthy machines no kill did, probably because a closed connection is noticed before the cutoff. |
+
+## The three fleets
+
+| | First, 5301164 | Second, 8125d3f | Third, b346422 |
+|---|---|---|---|
+| CPU time lost to other tenants | Not recorded | 1 to 55% | Median 6 to 17% |
+| Slowest receipt: 49 paused | 3.3 s | **21.5 s** | 3.4 s |
+| 49 killed | 2.2 s | **22.5 s** | 1.7 s |
+| 49 cut off | | **20.5 s** | 3.1 s |
+| 49 killed and 10% of the links cut | | **14.5 s** | 3.5 s |
+| Longest block gap with a quorum | 2.4 s | **17 s** | 2.4 s |
+| Refused payments | 0 | 712 | 0 |
+| Median first vote after 15 s down | 7.7 s | 10.0 s | 6.3 s |
+
+Release 4 on the first fleet had a slowest receipt of 13.4 s at the pause, 5.4 and 4.9 s at the two returns, and a first vote after 10.7 s. Three machines' summaries of that run were not collected, so the checker did not complete it.
+
+The second fleet broke the liveness promise three times. Two of its machines ran about 15 times slower than the rest, and an exact quorum needs every member. The first reading was "bad machines", and it was incomplete: the logs showed four ways in which the product made them worse.
+
+- Background work was paced by CPU time, so it never paused on a machine that got less than 0.75 core ([slow-validator](slow-validator.md)).
+- A busy node timed out its downloads and decoded the duplicates.
+- Dials to the 49 dead validators took 45% of the survivors' CPU time.
+- Blocks shrank too slowly after a bare quorum failed a round.
+
+**The third column does not show what those fixes gain.** Its machines were better, and the slowest two of each region's 32 were left out on purpose, to measure the stated hardware. Only the simulator has the same straggler before and after: 9.2 and 5.9 s between nonempty blocks. Release 4 did not run on the second fleet, so whether it would have done better there is unknown.
+
+## Throughput
+
+| Fleet and commit | Offered tx/s | Result |
+|---|---|---|
+| First | 50,000 for 24 s | p99 3.0 s on 1.16 cores. All validators started late. |
+| Second | 60,000 for 50 s | 41,500 committed over the whole run, four failed rounds, 21,657 refused, on 1.3 cores. About 25 validators started late. |
+| Third, b346422 | 55,000 for 120 s | p99 4.1 s, all of it from the first 17 s; afterwards the slowest receipt of a second was 1.6 to 2.2 s. The step came 31 s after the launch, and some validators started late. |
+| Third, 5f64e4f | The same | p99 1.75 s on 1.07 cores. The step came 60 s after the launch, with all validators ready. Both the commit and the timing changed, so the gain cannot be attributed. |
+| 25 validators of 8 cores | 100,000 | The set-up ended late, so the load began with a backlog of 20 s. From second 37 no receipt took over 1.6 s. |
+| The same | 110,000 | p99 1.30 s, and 3.2 s for the slowest receipt, at the step. |
+
+The guess that CPU time limits two cores was wrong once signatures were vectorized: every failure left over a third of the cores idle. Execution, votes and the commit ran one after another, which led to [early execution](early-execution.md) and the overlap of heights. In the last profile no function has over 8%: copies 7.5%, system calls 6.6%, batched SHA-256 6.6%, and the two largest signature kernels 8.4% together.
+
+With 300 ms blocks and restarts, the second fleet had a p99 of 0.735 s. With 250 ms blocks the third had 0.651 s, near the floor of 0.64 s. The goal of 0.5 s needs heights that overlap in consensus, which was not built.
+
+The main job had a p99 of 1.39 s, against a goal of 1.35 s. Its bursts set that figure, and both fall while earlier releases still run, so segments are not yet compressed. On release 5 alone, p99 is 1.31 s at 3,000 tx/s, and 1.38 s at 10,000 with a restart every 2 s.
+
+## Cold state
+
+Four validators with 12.3 GB of state in 2.45 GB of memory were offered 20,000 tx/s. No unit test or unconstrained run had shown either defect.
+
+| Commit | Result | Cause |
+|---|---|---|
+| c23ce51 | Halted after 40 s, and was stopped five minutes later | The heap limit ignored the cgroup, so the processes evicted their own code. Concurrent loads also read each leaf nearly twice. |
+| a79cf1c | About 11,000 tx/s, then two nodes were killed for lack of memory at 677 s | Executions of failed rounds kept their state changes ([memory-budget](memory-budget.md)). One machine lost half of its CPU time. |
+| 5f64e4f | 13,200 tx/s for 750 s on four other machines. No node ran out of memory. | The rate is still missed. Under this overload 94 rounds failed, so the block limit is too high on cold state; that is open. |
+
+On 402 GB, release 4 had refused half of a burst of 10,000 tx/s. Release 5 held it at a p99 of 1.58 s on the same kind of volume ([sizing](../docs/sizing.md#measurements)). That state had seen only 2.5 million transfers, so its 0.9 KiB of writes per transfer say nothing about the steady state, for which the scaled model gives 2.7 KiB.
+
+## Mistakes of method
+
+- Five runs began before every machine had finished its set-up, and count only as diagnoses. Wait for `devnet prepare` on all machines before choosing the start time.
+- The first fleet recorded no stolen CPU time, so the difference from the second cannot be quantified. `report.json` still does not record it.
+- Figures that call for three runs got one, because the time went to more scenarios instead.
