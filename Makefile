@@ -118,8 +118,8 @@ test-arm64: ## Check the vectors and signature verification on arm64 (needs qemu
 
 .PHONY: test-cpu-fallbacks
 test-cpu-fallbacks: ## Check signatures and hashing without ADX, BMI2, AVX2 and AVX-512, and without assembly
-	GODEBUG=cpu.adx=off,cpu.bmi2=off,cpu.avx2=off,cpu.avx512f=off go test -count=1 -vet=off -short ./protocol/zip215 ./protocol/sha256batch
-	go test -tags purego -vet=off -short ./protocol/zip215 ./protocol/sha256batch
+	GODEBUG=cpu.adx=off,cpu.bmi2=off,cpu.avx2=off,cpu.avx512f=off go test -count=1 -vet=off -short ./protocol/zip215 ./protocol/sha256batch ./internal/ledger/sigverify
+	go test -tags purego -vet=off -short ./protocol/zip215 ./protocol/sha256batch ./internal/ledger/sigverify
 
 .PHONY: record-vectors
 record-vectors: ## Record the vectors and the configuration of the unreleased protocol version again
