@@ -20,12 +20,16 @@ func main() {
 	flag.IntVar(&plan.Validators, "validators", plan.Validators, "number of validators")
 	flag.IntVar(&plan.Operators, "operators", 60, "number of operators")
 	flag.IntVar(&plan.InitialRelease, "release", plan.InitialRelease, "release of every validator")
+	mixedRelease := flag.Int("mix", 0, "run a third of the operators on this release, a third on the one after -release, and the rest on -release")
 	seed := flag.Uint64("seed", 1, "the --seed of the run, which determines the proposers")
 	startHeight := flag.Int("start-height", 0, "expected height at the start of the trace")
 	outputPath := flag.String("output", "scenario.json", "path of the scenario")
 	flag.Parse()
 	if err := addFaults(plan, *name, *seed, *startHeight); err != nil {
 		log.Fatal(err)
+	}
+	if *mixedRelease != 0 {
+		mixReleases(plan, []int{plan.InitialRelease, plan.InitialRelease + 1, *mixedRelease})
 	}
 	if err := plan.Save(*outputPath); err != nil {
 		log.Fatal(err)
@@ -49,4 +53,14 @@ func addFaults(plan *scenario.Scenario, name string, seed uint64, startHeight in
 	}
 	addEvents(&builder{Scenario: plan, validators: validators, random: rand.New(rand.NewPCG(seed, 0)), startHeight: startHeight})
 	return plan.Validate()
+}
+
+// mixReleases assigns releases to the operators in turn. A validator that the scenario gave a binary keeps it.
+func mixReleases(plan *scenario.Scenario, releases []int) {
+	binaries := map[int]string{}
+	for index := range plan.Validators {
+		binaries[index] = fmt.Sprint("nerova-", releases[plan.GetOperator(index)%len(releases)])
+	}
+	maps.Copy(binaries, plan.InitialBinaries)
+	plan.InitialBinaries = binaries
 }

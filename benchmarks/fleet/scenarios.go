@@ -27,6 +27,13 @@ var scenarios = map[string]func(*builder){
 		b.addFault(scenario.Kill, scenario.Start, 50, 65)
 	},
 	"partition": func(b *builder) { b.addFault(scenario.Partition, scenario.Heal, 15, 30) },
+	"restarts": func(b *builder) {
+		b.addRollingRestart(120)
+		for position, operator := range b.random.Perm(b.Operators)[:(b.Operators+9)/10] {
+			b.addEvent(scenario.Kill, 125+position, b.listOperator(operator))
+			b.addEvent(scenario.Start, 138+position, b.listOperator(operator))
+		}
+	},
 	"quorum-loss": func(b *builder) {
 		target := b.random.Perm(b.Validators)[:b.countTolerated()+1]
 		b.addEvent(scenario.Pause, 15, target)
@@ -96,6 +103,20 @@ func (b *builder) listRegion(region int) (indexes []int) {
 		}
 	}
 	return indexes
+}
+
+func (b *builder) listOperator(operator int) []int {
+	return b.ResolveTarget(scenario.Target{Operators: []int{operator}})
+}
+
+// addRollingRestart restarts the operators at equal intervals until endSecond.
+func (b *builder) addRollingRestart(endSecond int) {
+	for position, operator := range b.random.Perm(b.Operators) {
+		b.Events = append(b.Events, scenario.Event{
+			AtMs:   int64(1000 * endSecond * (position + 1) / b.Operators),
+			Action: scenario.Upgrade, Release: b.InitialRelease, Target: scenario.Target{Operators: []int{operator}},
+		})
+	}
 }
 
 func (b *builder) addEvent(action scenario.Action, second int, target []int) {
