@@ -13,7 +13,7 @@ func (r *Router) DescribeLinks(described []nodeinfo.Peer) {
 	}
 	for index := range described {
 		peer, other := &described[index], r.byKey[described[index].PublicKey]
-		if peer.CanRelay = reachable[other]; !peer.CanRelay {
+		if peer.CanRelay = reachable[other]; !peer.CanRelay || other.state == nil {
 			continue
 		}
 		for _, relay := range other.route {

@@ -30,7 +30,7 @@ func (s memberSet) countCommon(other memberSet) (count int) {
 // updateLinks applies the advertisement of origin. Both ends must advertise a link, so no validator can claim one alone.
 func (r *Router) updateLinks(origin *node) {
 	for _, other := range r.members {
-		isLinked := !origin.isMissing(other) && !other.isMissing(origin)
+		isLinked := r.isLinkClaimed(origin, other) && r.isLinkClaimed(other, origin)
 		origin.neighbors.setMember(other.index, isLinked)
 		other.neighbors.setMember(origin.index, isLinked)
 	}

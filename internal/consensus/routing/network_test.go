@@ -23,6 +23,7 @@ const (
 // testNetwork runs Routers on a scripted clock. Each process sends a Hello on every session at every step.
 type testNetwork struct {
 	now        time.Duration
+	releases   []int
 	validators *protocol.ValidatorSet
 	keys       []*protocol.PrivateKey
 	processes  []*testProcess
@@ -40,6 +41,7 @@ type testPacket struct {
 type testProcess struct {
 	*Router
 	network     *testNetwork
+	table       *peers.Table
 	clockError  time.Duration
 	sessions    []*testProcess
 	isConnected map[protocol.PublicKey]bool
@@ -48,16 +50,22 @@ type testProcess struct {
 
 func newTestNetwork(t *testing.T, validatorCount int, links ...[2]int) (*testNetwork, []*testProcess) {
 	t.Helper()
-	n := &testNetwork{sentCounts: map[wire.Kind]int{}}
+	return newPartialNetwork(t, validatorCount, slices.Repeat([]int{routingRelease}, validatorCount), links...)
+}
+
+// newPartialNetwork starts a process for each of releases. The other members are down.
+func newPartialNetwork(t *testing.T, memberCount int, releases []int, links ...[2]int) (*testNetwork, []*testProcess) {
+	t.Helper()
+	n := &testNetwork{sentCounts: map[wire.Kind]int{}, releases: releases}
 	var members []protocol.Validator
-	for index := range validatorCount {
+	for index := range memberCount {
 		n.keys = append(n.keys, protocol.NewKeyFromSeed([protocol.SeedSize]byte{byte(index)}))
 		members = append(members, protocol.Validator{PublicKey: n.keys[index].PublicKey(), Power: 1, Operator: "operator"})
 	}
 	var err error
 	n.validators, err = protocol.NewValidatorSet(members)
 	require.NoError(t, err)
-	for index := range validatorCount {
+	for index := range releases {
 		n.startProcess(index, 0)
 	}
 	for _, link := range links {
@@ -70,9 +78,10 @@ func newTestNetwork(t *testing.T, validatorCount int, links ...[2]int) (*testNet
 func (n *testNetwork) startProcess(keyIndex int, clockError time.Duration) *testProcess {
 	p := &testProcess{network: n, clockError: clockError, isConnected: map[protocol.PublicKey]bool{}}
 	p.Router = NewRouter(Config{
-		Key: n.keys[keyIndex], Nonce: uint64(len(n.processes)), Capabilities: wire.GetCapabilities(routingRelease), Environment: p, Logger: slog.New(slog.DiscardHandler),
+		Key: n.keys[keyIndex], Nonce: uint64(len(n.processes)), Capabilities: wire.GetCapabilities(n.releases[keyIndex]), Environment: p, Logger: slog.New(slog.DiscardHandler),
 	})
-	view := peers.NewTable(p.self.key, routingRelease, nil, p.Router).NewView(1, n.validators)
+	p.table = peers.NewTable(p.self.key, n.releases[keyIndex], nil, p.Router)
+	view := p.table.NewView(1, n.validators)
 	p.perform(p.BeginHeight(n.now, view, view))
 	n.processes = append(n.processes, p)
 	return p
@@ -128,6 +137,7 @@ func (p *testProcess) perform(effects effect.List) {
 			}
 		case ConnectionChanged:
 			p.isConnected[e.Key] = e.IsConnected
+			p.table.HandleSession(e.Key, e.IsConnected)
 		case Delivered:
 			p.delivered = append(p.delivered, e)
 		}
@@ -135,10 +145,11 @@ func (p *testProcess) perform(effects effect.List) {
 }
 
 func (p *testProcess) GetPeerInfo(key protocol.PublicKey) (transport.PeerInfo, bool) {
-	if !slices.ContainsFunc(p.sessions, func(remote *testProcess) bool { return remote.self.key == key }) {
+	index := slices.IndexFunc(p.sessions, func(remote *testProcess) bool { return remote.self.key == key })
+	if index < 0 {
 		return transport.PeerInfo{}, false
 	}
-	return transport.PeerInfo{RoundTrip: 2 * linkDelay, Capabilities: wire.GetCapabilities(routingRelease)}, true
+	return transport.PeerInfo{RoundTrip: 2 * linkDelay, Capabilities: p.config.Capabilities & p.sessions[index].config.Capabilities}, true
 }
 
 func (p *testProcess) WallTimeMs() uint64 {

@@ -24,6 +24,8 @@ const (
 	CapabilityPacking transport.Capabilities = 1 << 6
 	// CapabilityNoHints means that a node verifies signatures nearly as fast without hints. That depends on its processor.
 	CapabilityNoHints transport.Capabilities = 1 << 7
+	// CapabilityLinkQueries means that a validator answers link queries, and in a large set exchanges link states only on demand.
+	CapabilityLinkQueries transport.Capabilities = 1 << 8
 )
 
 // firstReleases holds the release that introduced each capability.
@@ -37,6 +39,7 @@ var firstReleases = map[transport.Capabilities]int{
 	CapabilityArrival:          5,
 	CapabilityPacking:          5,
 	CapabilityNoHints:          5,
+	CapabilityLinkQueries:      5,
 }
 
 // requiredCapabilities omits the kinds that every release knows.
@@ -60,6 +63,8 @@ var requiredCapabilities = map[Kind]transport.Capabilities{
 
 	KindPackedForward: CapabilityPacking,
 	KindPackedShard:   CapabilityPacking,
+
+	KindLinkQuery: CapabilityLinkQueries,
 }
 
 // GetOfferedCapabilities returns what a node of release offers to its peers.

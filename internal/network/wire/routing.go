@@ -40,6 +40,12 @@ type LinkState struct {
 	Signature protocol.Signature
 }
 
+// PassiveFlag is set in LinkState.Capabilities by a validator that needs no link states. No session offers it.
+const PassiveFlag transport.Capabilities = 1 << 63
+
+// IsPassive reports whether PassiveFlag is set.
+func (s LinkState) IsPassive() bool { return s.Capabilities.Contains(PassiveFlag) }
+
 // ComputeDigest returns what Signature signs.
 func (s LinkState) ComputeDigest(genesis protocol.Hash) protocol.Hash {
 	s.Signature = protocol.Signature{}
@@ -79,6 +85,26 @@ func (m LinkStates) EncodeTo(w *codec.Writer) { codec.WriteList(w, m.States) }
 
 func readLinkStates(r *codec.Reader) Message {
 	return LinkStates{States: codec.ReadList(r, MaxLinkStateCount, protocol.SignatureSize, readLinkState)}
+}
+
+// LinkQuery lists the validators with which the sender has no session.
+// A reply names one with which the recipient has, and is omitted if there is none.
+type LinkQuery struct {
+	IsReply bool
+	Nodes   []NodeID
+}
+
+// Kind implements Message.
+func (LinkQuery) Kind() Kind { return KindLinkQuery }
+
+// EncodeTo implements Message.
+func (m LinkQuery) EncodeTo(w *codec.Writer) {
+	w.Bool(m.IsReply)
+	codec.WriteList(w, m.Nodes)
+}
+
+func readLinkQuery(r *codec.Reader) Message {
+	return LinkQuery{IsReply: r.Bool(), Nodes: codec.ReadList(r, 2*protocol.MaxValidators, 8, readNodeID)}
 }
 
 // envelopeKinds keeps a relayed message on the lane of its own kind.

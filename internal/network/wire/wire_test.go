@@ -60,6 +60,7 @@ func buildSamples(tb testing.TB) []wire.Message {
 		},
 		wire.Complaint{Height: 5, Round: 1},
 		wire.Heartbeat{Height: 5},
+		wire.LinkQuery{IsReply: true, Nodes: []wire.NodeID{7}},
 		wire.Vote{Vote: prevote, Acknowledged: wire.Bitmap{5}},
 		wire.Hello{Nonce: 1},
 		wire.Lease{Nonce: 1, Height: 2, DurationMs: 3},

@@ -1,0 +1,111 @@
+package routing
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+)
+
+const (
+	// queryInterval separates the link queries of a node, each to another neighbor.
+	queryInterval = time.Second
+	// demandDuration is how long a node stays active after the last sign of a missing link.
+	demandDuration = time.Minute
+	// A node sends no query while more than 1/connectingDivisor of the members have a new session.
+	connectingDivisor = 10
+)
+
+// demand decides whether a node needs link states. In a large set, flooding them at every restart
+// of a validator would cost more than voting. A node there is passive until a neighbor has a session
+// with a member that the node lacks. A passive node has no routes, and sends link states only to
+// active neighbors. In a small set every node is active. See journal/idle-mesh.md.
+type demand struct {
+	isOnDemand, isPassive bool
+	// isModeAnnounced is false until every neighbor has been sent a link state with the current mode.
+	isModeAnnounced      bool
+	activeUntil, queryAt time.Duration
+	queryCount           int
+}
+
+// computeAdvertisedTime returns when all link states reflect the last start or end of the session with other.
+func (r *Router) computeAdvertisedTime(other *node) time.Duration {
+	return max(other.openedAt, r.startedAt) + (holdDownPerMember+2*advertisementIntervalPerMember)*time.Duration(len(r.members))
+}
+
+// sendLinkQuery asks a neighbor about the members that have lacked a session for longer than a restart takes.
+func (r *Router) sendLinkQuery(now time.Duration) effect.List {
+	if !r.isOnDemand || now < r.queryAt {
+		return nil
+	}
+	r.queryAt = now + queryInterval
+	var query wire.LinkQuery
+	var neighbors []*node
+	newCount := 0
+	for _, other := range r.members {
+		switch isStable := now >= r.computeAdvertisedTime(other); {
+		case other == r.self:
+		case other.canRoute && !other.peer.Supports(wire.CapabilityLinkQueries):
+			// Only link states can show a path through release 4.
+			r.activeUntil = now + demandDuration
+		case isStable && !other.hasSession:
+			query.Nodes = append(query.Nodes, other.id)
+		case isStable && other.canRoute:
+			neighbors = append(neighbors, other)
+		case !isStable && other.hasSession:
+			newCount++
+		}
+	}
+	if len(query.Nodes) == 0 || len(neighbors) == 0 || newCount*connectingDivisor > len(r.members) {
+		return nil
+	}
+	r.queryCount++
+	// Neighboring indexes often share a region, so consecutive queries are a prime stride apart.
+	const stride = 7919
+	return effect.SendTo(query, neighbors[(r.self.index+stride*r.queryCount)%len(neighbors)].key)
+}
+
+func (r *Router) handleLinkQuery(now time.Duration, sender *node, query wire.LinkQuery) effect.List {
+	for _, id := range query.Nodes {
+		switch other := r.membersByID[id]; {
+		case other == nil || other == r.self || now < r.computeAdvertisedTime(other):
+		case query.IsReply && !other.hasSession:
+			r.activeUntil = now + demandDuration
+			return r.requestUpdate(now)
+		case !query.IsReply && other.canRoute:
+			return effect.SendTo(wire.LinkQuery{IsReply: true, Nodes: []wire.NodeID{id}}, sender.key)
+		}
+	}
+	return nil
+}
+
+// updateMode precedes the signing of a link state, which tells the neighbors.
+func (r *Router) updateMode(isPassive bool) {
+	if isPassive == r.isPassive {
+		return
+	}
+	// Neighbors assume that a new process is passive.
+	r.isPassive, r.isModeAnnounced = isPassive, r.self.state == nil
+	for _, member := range r.members {
+		if isPassive && member != r.self && (!member.canRoute || !member.isActive()) {
+			member.advertisement = advertisement{}
+		}
+	}
+	for _, member := range r.members {
+		r.updateLinks(member)
+	}
+}
+
+// isActive reports whether the node has asked for link states.
+func (a *advertisement) isActive() bool { return a.state != nil && !a.state.IsPassive() }
+
+// needsLinkStates reports whether neighbor is sent any.
+func (r *Router) needsLinkStates(neighbor *node) bool {
+	return neighbor.canRoute && (!r.isPassive || !r.isModeAnnounced || neighbor.isActive())
+}
+
+// isLinkClaimed reports whether origin hears other. A passive node lacks the link states of
+// its passive neighbors, which would be active if they did not hear every running member.
+func (r *Router) isLinkClaimed(origin, other *node) bool {
+	return !origin.isMissing(other) || r.isPassive && origin.state == nil && origin.canRoute
+}

@@ -1,0 +1,59 @@
+package routing
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/nodeinfo"
+)
+
+const largeMemberCount = 201
+
+func TestLargeSetSendsNoLinkStatesWhenValidatorsStopAndStart(t *testing.T) {
+	n, p := newPartialNetwork(t, largeMemberCount, []int{5, 5, 5}, triangle...)
+	n.runFor(10 * time.Second)
+	n.setSession(p[0], p[2], false)
+	n.setSession(p[1], p[2], false)
+	n.runFor(10 * time.Second)
+	described := []nodeinfo.Peer{{PublicKey: p[1].self.key}, {PublicKey: p[2].self.key}}
+	p[0].DescribeLinks(described)
+	require.Equal(t, []nodeinfo.Peer{{PublicKey: p[1].self.key, CanRelay: true}, {PublicKey: p[2].self.key}}, described)
+
+	restarted := n.startProcess(2, 0)
+	n.setSession(p[0], restarted, true)
+	n.runFor(2 * time.Second)
+	n.setSession(p[1], restarted, true)
+	n.runFor(10 * time.Second)
+	require.Zero(t, n.sentCounts[wire.KindLinkStates])
+	require.LessOrEqual(t, n.sentCounts[wire.KindLinkQuery], len(p)*int(n.now/queryInterval))
+}
+
+func TestLargeSetRoutesOnDemand(t *testing.T) {
+	for _, releases := range [][]int{{5, 5, 5, 5}, {5, 4, 4, 5}, {4, 5, 5, 4}, {5, 5, 4, 4}, {5, 4, 5, 4}} {
+		n, p := newPartialNetwork(t, largeMemberCount, releases, lineOfFour...)
+		n.runFor(15 * time.Second)
+		require.True(t, n.isDelivered(p[0], p[3]), "releases %v", releases)
+		require.True(t, n.isDelivered(p[3], p[0]), "releases %v", releases)
+	}
+}
+
+func TestLargeSetIsActiveOnlyAtTheEndsOfAMissingLinkAndWhileItIsMissing(t *testing.T) {
+	n, p := newPartialNetwork(t, largeMemberCount, []int{5, 5, 5}, triangle...)
+	for range 2 {
+		n.setSession(p[0], p[2], false)
+		n.runFor(demandDuration + 15*time.Second)
+		require.True(t, n.isDelivered(p[0], p[2]))
+		require.True(t, p[1].isPassive)
+
+		n.setSession(p[0], p[2], true)
+		n.runFor(demandDuration + 2*time.Second)
+		clear(n.sentCounts)
+		n.runFor(10 * time.Second)
+		require.False(t, slices.ContainsFunc(p, func(process *testProcess) bool { return !process.isPassive }))
+		require.Zero(t, n.sentCounts[wire.KindLinkStates]+n.sentCounts[wire.KindConsensusEnvelope])
+	}
+}
