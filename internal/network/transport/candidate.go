@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -43,6 +44,8 @@ type candidate struct {
 	peer       *peerState
 	sessionID  randomID
 	isOutbound bool
+	// isAccepted means that the dialed host has accepted a TCP connection.
+	isAccepted atomic.Bool
 
 	timeout         handshakeTimeout
 	isAuthenticated bool

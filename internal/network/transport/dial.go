@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 )
 
 const (
@@ -15,19 +16,27 @@ const (
 	redialTicks = 2
 	// slowRedialTicks applies after the peer has responded, so also after a refusal.
 	slowRedialTicks = 2 * ticksPerSecond
-	// maxDialsPerTick, less the negotiations in progress, limits new dials. The
-	// remaining peers wait for a later tick. A network of 150 is dialed at once.
-	maxDialsPerTick = 160
+	// maxDialsPerInterval, less the negotiations in progress, limits new dials. The
+	// remaining peers wait for a later tickInterval. A network of 150 is dialed at once.
+	maxDialsPerInterval = 160
+	// A large network takes seconds to dial anyway, and a lower limit leaves CPU time for catching up.
+	maxLargeDialsPerInterval = 64
+	// connectDuration exceeds the round trip to any reachable host.
+	connectDuration = time.Second
 	// Peers that never finish negotiating must not stop all dials to the others.
-	minDialsPerTick = 8
-	// maxStoppedDialsPerTick limits the dials to stopped peers, which dial this node when they
+	minDialsPerInterval = 8
+	// maxStoppedDialsPerInterval limits the dials to stopped peers, which dial this node when they
 	// start. Behind a proxy each costs half a TLS handshake, just when the quorum needs every core.
-	maxStoppedDialsPerTick = 4
+	maxStoppedDialsPerInterval = 4
 )
 
-// startDueDials requires t.mutex. Random map order shares the limit among peers.
+// startDueDials requires t.mutex. The peers that were dialed least recently go first.
 func (t *Transport) startDueDials() {
-	remainingCount := max(minDialsPerTick, maxDialsPerTick/t.timeScale-t.countNegotiations())
+	maxCount := maxDialsPerInterval
+	if t.timeScale > 1 {
+		maxCount = maxLargeDialsPerInterval
+	}
+	remainingCount := max(1, minDialsPerInterval/t.timeScale, maxCount-t.countNegotiations())
 	var due, stopped []*peerState
 	for _, p := range t.peers {
 		if t.isDialDue(p) && p.isStopped {
@@ -36,8 +45,10 @@ func (t *Transport) startDueDials() {
 			due = append(due, p)
 		}
 	}
-	slices.SortFunc(stopped, func(a, b *peerState) int { return cmp.Compare(a.dialedAt, b.dialedAt) })
-	due = append(due, stopped[:min(len(stopped), maxStoppedDialsPerTick)]...)
+	for _, peers := range [...][]*peerState{due, stopped} {
+		slices.SortFunc(peers, func(a, b *peerState) int { return cmp.Compare(a.dialedAt, b.dialedAt) })
+	}
+	due = append(due, stopped[:min(len(stopped), max(1, maxStoppedDialsPerInterval/t.timeScale))]...)
 	for _, p := range due[:min(len(due), remainingCount)] {
 		c, address, isRetry := t.startCandidate(p, generateID(), true), p.address, p.hasDialed
 		p.dialDelayTicks, p.hasDialed, p.dialedAt = redialTicks, true, getTimestamp()
@@ -45,12 +56,13 @@ func (t *Transport) startDueDials() {
 	}
 }
 
-// countNegotiations includes unauthenticated handshakes only in a large network,
-// where bounding their work matters more than the fastest end of a partition.
+// countNegotiations includes unauthenticated handshakes only in a large network, where bounding their
+// work matters more than the fastest end of a partition. A dial that the host has not accepted
+// within connectDuration costs no work, and must not keep the reachable peers waiting.
 func (t *Transport) countNegotiations() (count int) {
 	for _, p := range t.peers {
 		for _, c := range p.candidates {
-			if c.isAuthenticated || t.timeScale > 1 {
+			if c.isAuthenticated || t.timeScale > 1 && (c.isAccepted.Load() || p.dialedAt.getElapsed() < connectDuration) {
 				count++
 				break
 			}
@@ -96,6 +108,7 @@ func (t *Transport) dialLane(c *candidate, address string, lane Lane, connected 
 		return err
 	}
 	closeOnCancel(c.ctx, conn)
+	c.isAccepted.Store(true)
 	buffered, err := newSocket(conn, t.getTimeScale())
 	if err != nil {
 		return err

@@ -169,10 +169,10 @@ func (t *Transport) receiveVerdict(s *session) error {
 func (t *Transport) installSession(p *peerState, s *session) {
 	t.sessions[p.key] = s
 	p.dialDelayTicks, p.hasDialed, p.isStopped = 0, false, false
-	t.goroutines.Go(func() { t.serveSession(s) })
+	t.goroutines.Go(func() { t.serveSession(p, s) })
 }
 
-func (t *Transport) serveSession(s *session) {
+func (t *Transport) serveSession(p *peerState, s *session) {
 	t.logger.Debug("peer connected", "peer", s.peerKey)
 	t.handler.HandlePeerChange(s.peerKey, true)
 	s.deliverMessages(t.handler)
@@ -180,6 +180,10 @@ func (t *Transport) serveSession(s *session) {
 
 	t.mutex.Lock()
 	delete(t.sessions, s.peerKey)
+	if cause := context.Cause(s.ctx); t.timeScale > 1 && (errors.Is(cause, errClosedByPeer) || isClosedByPeer(cause)) {
+		// When hundreds of processes end together, dialing them all would delay the remaining quorum.
+		p.dialDelayTicks, p.hasDialed, p.isStopped = slowRedialTicks, true, true
+	}
 	isClosed := t.isClosed
 	t.mutex.Unlock()
 	close(s.done)

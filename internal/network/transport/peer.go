@@ -37,7 +37,8 @@ type peerState struct {
 	dialDelayTicks int64
 	hasDialed      bool // since the latest session was installed
 	dialedAt       timestamp
-	// isStopped means that the host refused or closed the last dial before the peer was authenticated.
+	// isStopped means that the host refused or closed the last dial before the peer was
+	// authenticated or, in a large network, closed the last session.
 	isStopped bool
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,20 +27,16 @@ func TestLargeNetworkCountsUnansweredDialsAgainstTheLimit(t *testing.T) {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	initialCount := node.countNegotiations()
-	require.GreaterOrEqual(t, initialCount, maxDialsPerTick/4)
+	require.GreaterOrEqual(t, initialCount, maxLargeDialsPerInterval)
 	node.startDueDials()
-	require.LessOrEqual(t, node.countNegotiations(), initialCount+minDialsPerTick)
+	require.LessOrEqual(t, node.countNegotiations(), initialCount+minDialsPerInterval)
 }
 
 func TestStoppedPeersAreDialedFewAtATimeInTurn(t *testing.T) {
 	t.Parallel()
 	node, closed := startNode(t), listenOnLoopback(t)
-	go func() {
-		for conn, err := closed.Accept(); err == nil; conn, err = closed.Accept() {
-			_ = conn.Close()
-		}
-	}()
-	peers := make([]Peer, 10*maxStoppedDialsPerTick)
+	go closeAcceptedConnections(closed)
+	peers := make([]Peer, 10*maxStoppedDialsPerInterval)
 	for index := range peers {
 		peers[index] = Peer{PublicKey: protocol.GenerateKey().PublicKey(), Address: closed.Addr().String()}
 	}
@@ -70,6 +67,32 @@ func TestStoppedPeersAreDialedFewAtATimeInTurn(t *testing.T) {
 				dialedCount++
 			}
 		}
-		require.Equal(t, tickCount*maxStoppedDialsPerTick, dialedCount)
+		require.Equal(t, tickCount*maxStoppedDialsPerInterval, dialedCount)
+	}
+}
+
+func TestLargeNetworkLeavesTheNextDialToAPeerThatHasExited(t *testing.T) {
+	t.Parallel()
+	node, exiting, closed := startNode(t), startNode(t), listenOnLoopback(t)
+	go closeAcceptedConnections(closed)
+	peers := []Peer{exiting.asPeer()}
+	for range 2 * peersPerTimeScale {
+		peers = append(peers, Peer{PublicKey: protocol.GenerateKey().PublicKey(), Address: closed.Addr().String()})
+	}
+	exiting.SetPeers([]Peer{{PublicKey: node.publicKey}})
+	node.SetPeers(peers)
+	waitForBothSides(node, exiting, true)
+
+	s := node.findOpenSession(exiting.publicKey)
+	require.NoError(t, exiting.Close())
+	<-s.done
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	require.True(t, node.peers[exiting.publicKey].isStopped)
+}
+
+func closeAcceptedConnections(listener net.Listener) {
+	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+		_ = conn.Close()
 	}
 }

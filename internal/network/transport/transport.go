@@ -204,24 +204,28 @@ func (t *Transport) runTicker() {
 			// A timer wakes its goroutine ahead of the run queue. Yielding makes
 			// ticks, and so all timeouts, slow down when the process is overloaded.
 			runtime.Gosched()
-			if intervalCount%t.getTimeScale() == 0 {
-				t.handleTick()
-			}
+			t.handleInterval(intervalCount)
 		}
 	}
 }
 
-func (t *Transport) handleTick() {
-	t.handshakes.expireEntries()
+// handleInterval spreads the work of a tick over its timeScale intervals.
+func (t *Transport) handleInterval(intervalCount int) {
+	timeScale := t.getTimeScale()
 	for _, s := range t.listSessions() {
-		s.checkLiveness()
+		if (intervalCount+int(s.peerKey[0]^t.publicKey[0]))%timeScale == 0 {
+			s.checkLiveness()
+		}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, p := range t.peers {
-		p.dialDelayTicks = max(p.dialDelayTicks-1, 0)
-		for _, c := range p.candidates {
-			c.timeout.advance()
+	if intervalCount%timeScale == 0 {
+		t.handshakes.expireEntries()
+		for _, p := range t.peers {
+			p.dialDelayTicks = max(p.dialDelayTicks-1, 0)
+			for _, c := range p.candidates {
+				c.timeout.advance()
+			}
 		}
 	}
 	if !t.isClosed {
