@@ -26,6 +26,8 @@ const (
 	paymentOverheadSize = protocol.ResultSize + 16
 	// repeatInterval separates equal announcements, one of which may be lost.
 	repeatInterval = 30 * time.Second
+	// maxRepeatsPerTick keeps the rate of repetitions independent of the number of peers.
+	maxRepeatsPerTick = 8
 )
 
 // Config holds the components of a node that a Retainer uses.
@@ -124,14 +126,19 @@ func (r *Retainer) updateObservation() error {
 }
 
 func (r *Retainer) announceStatus(observed *observation) {
+	interval, repeatCount := max(repeatInterval, tickInterval*time.Duration(1+len(observed.view.peers)/maxRepeatsPerTick)), 0
 	for _, peer := range observed.view.peers {
 		status := observed.view.buildStatus(observed.ownStatus, peer)
 		encoded := codec.Encode(status)
 		stored, _ := r.announcements.Load(peer)
-		if previous, _ := stored.(announcement); !bytes.Equal(previous.encoded, encoded) || time.Since(previous.sentAt) >= repeatInterval {
-			r.announcements.Store(peer, announcement{encoded, time.Now()})
-			r.config.Sender.Send(status, peer)
+		if previous, _ := stored.(announcement); bytes.Equal(previous.encoded, encoded) {
+			if time.Since(previous.sentAt) < interval || repeatCount == maxRepeatsPerTick {
+				continue
+			}
+			repeatCount++
 		}
+		r.announcements.Store(peer, announcement{encoded, time.Now()})
+		r.config.Sender.Send(status, peer)
 	}
 }
 
