@@ -29,7 +29,7 @@ type configuration struct {
 	blockInterval                   time.Duration
 	cacheSizeMiB                    int64
 	checkpointInterval              uint64
-	keepsFormat                     bool
+	keepsFormat, shouldAge          bool
 	shouldCrash                     bool
 	drawTransfer                    transferGenerator
 }
@@ -58,6 +58,7 @@ func parseFlags() (c *configuration, err error) {
 	flag.Uint64Var(&c.checkpointInterval, "checkpoint-interval", 0,
 		"blocks per checkpoint; with transfers scaled down like the state, a small state writes as much per transfer as a large one")
 	flag.BoolVar(&c.keepsFormat, "keep-format", false, "keep the disk format of release 4")
+	flag.BoolVar(&c.shouldAge, "age", false, "give an imported state the deltas, overlays and free pages of the steady state")
 	flag.BoolVar(&c.shouldCrash, "crash", false, "exit without closing the store; the same command then measures recovery")
 	flag.StringVar(&c.profilePath, "profile", "", "file for a CPU profile")
 	flag.Parse()
@@ -126,5 +127,8 @@ func importState(c *configuration) error {
 	}
 	end := readUsage()
 	fmt.Printf("import: %.1f s, %.1f s of CPU, generation included\n", end.time.Sub(start.time).Seconds(), (end.cpuTime - start.cpuTime).Seconds())
+	if c.shouldAge {
+		return state.Age(vfs.OS, c.directory, !c.keepsFormat)
+	}
 	return nil
 }

@@ -40,6 +40,7 @@ func newDevnetRunCommand() *cobra.Command {
 	flags.Uint64Var(&f.options.Seed, "seed", 0, "seed of the keys and of a generated trace or scenario (default: random)")
 	flags.Uint64Var(&f.options.FillerCount, "filler-balances", 0, "number of unused balances, of 49 bytes each, that enlarge the state")
 	flags.StringVar(&f.options.StateDirectory, "state-directory", "", "directory for each validator's state, as on another volume; {index} is replaced")
+	flags.BoolVar(&f.options.AgesState, "age-state", false, "first give each state the deltas, overlays and free pages that long traffic leaves")
 	flags.BoolVar(&f.options.ContinuesNetwork, "continue", false, "run on the network that --directory holds, with its state and blocks")
 	flags.BoolVar(&f.options.SkipsStateScan, "skip-state-scan", false, "do not compare whole states with the ledger model; a later run with --continue can")
 	flags.Uint32Var(&f.options.SignAheadCount, "sign-ahead", loadgen.DefaultSignAheadCount, "number of lines that each client machine signs before they are due")

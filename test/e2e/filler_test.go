@@ -50,5 +50,5 @@ func TestRunContinuesOnAStateInAnotherDirectory(t *testing.T) {
 	first := runTrace("--filler-balances", "20000", "--state-directory", volume, "--skip-state-scan")
 	require.Zero(t, first.Checked.StateHeight)
 	require.Greater(t, state.GetFileSize(vfs.OS, volume), int64(20_000*49))
-	require.Greater(t, runTrace("--continue").Checked.StateHeight, first.Validators[0].Height)
+	require.Greater(t, runTrace("--continue", "--age-state").Checked.StateHeight, first.Validators[0].Height)
 }

@@ -15,8 +15,8 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// stateFormatVersion is the first protocol version that no release without state format 3 executes.
-const stateFormatVersion = 5
+// StateFormatVersion is the first protocol version that no release without state format 3 executes.
+const StateFormatVersion = 5
 
 // Head is the last committed block and the system state after it. It is immutable.
 type Head struct {
@@ -92,7 +92,7 @@ func (c *Chain) loadHead() error {
 
 // setHead upgrades the store's format once no earlier release can continue the chain.
 func (c *Chain) setHead(head *Head) {
-	if c.head = head; head.Header.Version >= stateFormatVersion {
+	if c.head = head; head.Header.Version >= StateFormatVersion {
 		c.store.UpgradeFormat()
 	}
 }

@@ -24,6 +24,12 @@ func (s *Store) writeCheckpoint(view *View) error {
 	if view.height == previous.height {
 		return nil
 	}
+	return s.replaceCheckpoint(view, func(writer *checkpointWriter, root *child) error { return writer.replaceSubtree(previous.root, root, 0) })
+}
+
+// replaceCheckpoint makes view durable in the pages that writeTrie stores it in.
+func (s *Store) replaceCheckpoint(view *View, writeTrie func(writer *checkpointWriter, root *child) error) error {
+	previous := s.durable.Load()
 	allocator, err := s.newAllocator(previous)
 	if err != nil {
 		return err
@@ -44,7 +50,7 @@ func (s *Store) writeCheckpoint(view *View) error {
 		writer.unpinNodes()
 	}()
 	root := view.root.getFirstChild()
-	if err := writer.replaceSubtree(previous.root, &root, 0); err != nil {
+	if err := writeTrie(&writer, &root); err != nil {
 		return err
 	}
 	if err := writer.publishNodes(); err != nil {

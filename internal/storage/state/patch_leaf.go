@@ -67,7 +67,7 @@ func (p *patcher) patchLeaf(current *patch, previous *pendingNode, visited *visi
 	}
 	changed := p.findWindow(visited)
 	var leaf *node
-	if p.shouldKeepDelta(result, len(delta), freeSize-len(added)) {
+	if result.pageCount == 1 && shouldKeepDelta(len(delta), freeSize-len(added)) && !p.isInBacklog(result) {
 		leaf = p.leaves.addPatch(leafPatch{result: result, previous: previous, added: added}, changed, size)
 		p.deltas, result.delta = deltas, delta
 	} else {
@@ -115,8 +115,8 @@ func (p *patcher) finishLeaves() {
 // shouldKeepDelta lets a delta take at most half of the space that then remains
 // beside one more child. As a branch fills, its longest deltas thus end first,
 // which frees the most space per written page.
-func (p *patcher) shouldKeepDelta(leaf *child, deltaSize, remainingSize int) bool {
-	return leaf.pageCount == 1 && deltaSize <= min(maxDeltaSize, (remainingSize-childSize)/2) && !p.isInBacklog(leaf)
+func shouldKeepDelta(deltaSize, remainingSize int) bool {
+	return deltaSize <= min(maxDeltaSize, (remainingSize-childSize)/2)
 }
 
 func (n *node) applyOwnDelta(delta leafDelta) {

@@ -2,10 +2,15 @@ package devnet
 
 import (
 	"encoding/binary"
+	"fmt"
 	"iter"
 	"math"
 	"math/rand/v2"
 
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/chain"
+	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/trie"
@@ -61,4 +66,15 @@ func mergeFiller(fillerCount uint64, entries iter.Seq2[trie.Entry, error]) iter.
 			filler.advanceKey()
 		}
 	}
+}
+
+// ageStates upgrades the format of a state only if genesis has a protocol version that does.
+func (n *Network) ageStates() error {
+	for _, v := range n.validators {
+		n.logf("aging the state of validator %d", v.index)
+		if err := state.Age(vfs.OS, config.StateDirectory(v.home), n.Genesis.Checkpoint().Header.Version >= chain.StateFormatVersion); err != nil {
+			return fmt.Errorf("age the state of validator %d: %w", v.index, err)
+		}
+	}
+	return nil
 }

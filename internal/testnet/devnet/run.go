@@ -39,6 +39,8 @@ type RunOptions struct {
 	Seed     uint64
 	// FillerCount is described at Specification.
 	FillerCount uint64
+	// AgesState passes the state of each validator to state.Age before the start.
+	AgesState bool
 	// ContinuesNetwork runs on the network in Directory instead of a new one.
 	ContinuesNetwork bool
 	// SkipsStateScan omits the comparison of whole states with the ledger model.
@@ -95,6 +97,11 @@ func Run(ctx context.Context, options RunOptions) (*Report, error) {
 		return nil, err
 	}
 	defer network.Close() // A completed run has already stopped the validators.
+	if options.AgesState {
+		if err := network.ageStates(); err != nil {
+			return nil, err
+		}
+	}
 	return network.RunTrace(ctx, options)
 }
 

@@ -41,7 +41,9 @@ func (r *runner) runFleetPart(ctx context.Context) (err error) {
 	if HasNetwork(r.Directory) {
 		r.network, err = OpenNetwork(r.Options)
 	} else {
-		r.network, err = CreateNetwork(ctx, r.buildSpecification(), r.Options)
+		if r.network, err = CreateNetwork(ctx, r.buildSpecification(), r.Options); err == nil && r.AgesState {
+			r.summary.addFailure(r.network.ageStates())
+		}
 		if lateness := time.Since(r.startTime); err == nil && lateness > 0 {
 			r.summary.addFailure(fmt.Errorf("set-up ended %v after the start time: run `devnet prepare` first, or start later", lateness))
 		}
