@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -15,8 +16,11 @@ import (
 // batchPageCount exceeds the depth of one asynchronous queue.
 const batchPageCount = 600
 
+// buildShuffledRequests starts with runs of consecutive pages.
 func buildShuffledRequests(buffer []byte) (requests []Request) {
-	for _, page := range rand.Perm(len(buffer) / DirectAlignment) {
+	pages := rand.Perm(len(buffer) / DirectAlignment)
+	slices.Sort(pages[:len(pages)*3/4])
+	for _, page := range pages {
 		offset := page * DirectAlignment
 		requests = append(requests, Request{Buffer: buffer[offset:][:DirectAlignment], Offset: int64(offset)})
 	}

@@ -14,18 +14,18 @@ const (
 	aioQueueDepth = 256
 	// maxAIOQueueCount bounds the concurrent batches of a process. Further ones wait.
 	maxAIOQueueCount = 48
-	aioRead          = 0
-	aioWrite         = 1
+	aioReadVector    = 7
+	aioWriteVector   = 8
 )
 
 // aioControlBlock is struct iocb of linux/aio_abi.h.
 type aioControlBlock struct {
-	userData, _   uint64
-	operation, _  uint16
-	descriptor    uint32
-	address, size uint64
-	offset        int64
-	_             [2]uint64
+	userData, _                 uint64
+	operation, _                uint16
+	descriptor                  uint32
+	vectorsAddress, vectorCount uint64
+	offset                      int64
+	_                           [2]uint64
 }
 
 // aioEvent is struct io_event of linux/aio_abi.h.
@@ -37,6 +37,7 @@ type aioEvent struct {
 type aioQueue struct {
 	context  uintptr
 	blocks   [aioQueueDepth]aioControlBlock
+	vectors  [aioQueueDepth]unix.Iovec
 	pointers [aioQueueDepth]*aioControlBlock
 	events   [aioQueueDepth]aioEvent
 }
@@ -71,14 +72,18 @@ func (f *osFile) TransferAsynchronously(requests []Request, isWrite bool) (isCom
 			return false
 		}
 	}
-	defer func() { idleAIOQueues <- queue }()
+	defer func() {
+		clear(queue.vectors[:])
+		idleAIOQueues <- queue
+	}()
 	_ = f.callWithDescriptor(func(descriptor int) error {
-		template := aioControlBlock{operation: aioRead, descriptor: uint32(descriptor)}
+		template := aioControlBlock{operation: aioReadVector, descriptor: uint32(descriptor)}
 		if isWrite {
-			template.operation = aioWrite
+			template.operation = aioWriteVector
 		}
 		for batch := range slices.Chunk(requests, aioQueueDepth) {
-			if isComplete = queue.waitForEvents(queue.submitRequests(batch, template)) == len(batch); !isComplete {
+			blockCount := queue.fillBlocks(batch, template)
+			if isComplete = queue.waitForEvents(queue.submitBlocks(blockCount)) == blockCount; !isComplete {
 				break
 			}
 		}
@@ -99,18 +104,32 @@ func newAIOQueue() *aioQueue {
 	return queue
 }
 
-// submitRequests returns how many requests the kernel accepted. Their buffers have
-// passed through an interface, so they are on the heap and do not move.
+// fillBlocks uses one control block for each run of consecutive requests. Their buffers
+// have passed through an interface, so they are on the heap and do not move.
 //
 //nolint:gosec // System call arguments.
-func (q *aioQueue) submitRequests(requests []Request, block aioControlBlock) int {
+func (q *aioQueue) fillBlocks(requests []Request, template aioControlBlock) (blockCount int) {
+	var block *aioControlBlock
 	for index, request := range requests {
-		block.address = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(request.Buffer))))
-		block.offset, block.size = request.Offset, uint64(len(request.Buffer))
-		block.userData = block.size
-		q.blocks[index], q.pointers[index] = block, &q.blocks[index]
+		q.vectors[index].Base = unsafe.SliceData(request.Buffer)
+		q.vectors[index].SetLen(len(request.Buffer))
+		if block == nil || block.offset+int64(block.userData) != request.Offset {
+			block = &q.blocks[blockCount]
+			*block, q.pointers[blockCount] = template, block
+			block.offset, block.vectorsAddress = request.Offset, uint64(uintptr(unsafe.Pointer(&q.vectors[index])))
+			blockCount++
+		}
+		block.vectorCount++
+		block.userData += uint64(len(request.Buffer))
 	}
-	count, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(requests)), uintptr(unsafe.Pointer(&q.pointers)))
+	return blockCount
+}
+
+// submitBlocks returns how many control blocks the kernel accepted.
+//
+//nolint:gosec // System call arguments.
+func (q *aioQueue) submitBlocks(blockCount int) int {
+	count, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(blockCount), uintptr(unsafe.Pointer(&q.pointers)))
 	if errno != 0 {
 		return 0
 	}
