@@ -19,23 +19,26 @@ import (
 
 	"nerova.example/ledger/benchmarks/rejoin/fixture"
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/testnet/devnet"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 )
 
-const runningValidatorCount = 4
+// loneServerPower is a quorum beside the returning validator's power of 1.
+const loneServerPower = 3
 
 type settings struct {
 	devnet.Options
 	fixture.History
-	accountCount                uint64
+	accountCount, fillerCount   uint64
+	serverCount, initialVersion int
 	rate                        float64
 	usesSnapshot, onlyGenerates bool
 	retainedBlockCount          uint64
 	baselineDuration, timeout   time.Duration
-	cpus, dataDirectory         string
+	cpus, dataDirectory, binary string
 }
 
 func main() {
@@ -45,7 +48,12 @@ func main() {
 	flag.IntVar(&s.BlockCount, "blocks", 20_000, "number of generated blocks")
 	flag.IntVar(&s.TransactionsPerBlock, "transactions", 3000, "payments per generated block")
 	flag.Uint64Var(&s.accountCount, "accounts", 10_000_000, "number of accounts")
-	flag.Float64Var(&s.AccountSkew, "account-skew", 1, "Zipf exponent of the generated payments; 0 is uniform")
+	flag.Uint64Var(&s.fillerCount, "filler-balances", 0, "further balances, which only enlarge the state")
+	flag.IntVar(&s.initialVersion, "initial-version", 3, "protocol version of genesis; the generated blocks activate the next two")
+	flag.IntVar(&s.serverCount, "servers", 3, "validators that hold the history, each with a copy of the state: 1 or 3")
+	flag.StringVar(&s.StateDirectory, "state-directory", "", "directory of each validator's initial state, with {index} replaced")
+	flag.StringVar(&s.binary, "binary", "nerova-5", "the returning validator's binary in -release-directory, such as cold-5")
+	flag.Float64Var(&s.AccountSkew, "account-skew", 1, "Zipf exponent of the payments; 0 is uniform")
 	flag.IntVar(&s.TemporaryValidatorCount, "temporary-validators", 146, "validators that exist only in the generated blocks")
 	flag.Float64Var(&s.rate, "rate", 3000, "transactions per second while the validator returns")
 	flag.BoolVar(&s.usesSnapshot, "snapshot", false, "load a snapshot instead of replaying")
@@ -77,7 +85,7 @@ func runBenchmark(ctx context.Context, s settings) (err error) {
 		return err
 	}
 	trace, err := loadgen.GenerateTrace(loadgen.Workload{
-		Seed: rand.Uint64(), Header: network.GetSpecification().Accounts, NodeCount: runningValidatorCount, AccountSkew: 1,
+		Seed: rand.Uint64(), Header: network.GetSpecification().Accounts, NodeCount: network.GetSpecification().Scenario.Validators, AccountSkew: s.AccountSkew,
 		Phases: []loadgen.Phase{
 			{Name: "before the return", DurationMs: s.baselineDuration.Milliseconds(), Rate: s.rate},
 			{Name: "during the return", DurationMs: s.timeout.Milliseconds(), Rate: s.rate},
@@ -122,34 +130,38 @@ func openNetwork(ctx context.Context, s settings) (*devnet.Network, error) {
 		return devnet.OpenNetwork(s.Options)
 	}
 	log.Printf("generating %d accounts and %d blocks of %d payments", s.accountCount, s.BlockCount, s.TransactionsPerBlock)
-	plan := scenario.New(runningValidatorCount, 1)
-	plan.Binaries = map[int]string{1: "nerova-5"}
+	plan := scenario.New(s.serverCount+1, s.initialVersion)
+	plan.Binaries = map[int]string{s.initialVersion: "nerova-5"}
+	if s.serverCount == 1 {
+		plan.Power.List = []uint64{1, loneServerPower}
+	}
 	return fixture.CreateNetwork(ctx, devnet.Specification{
-		Scenario: plan, Seed: rand.Uint64(),
+		Scenario: plan, Seed: rand.Uint64(), FillerCount: s.fillerCount,
 		Accounts: loadgen.TraceHeader{Accounts: s.accountCount, Assets: 1, InitialBalance: protocol.NewAmount(1e12)},
 	}, s.Options, s.History, 0)
 }
 
-// prepareReturningHome gives the returning validator a new, empty data directory, and returns it.
+// prepareReturningHome gives the returning validator a new data directory, and returns it. For a replay, it holds the genesis state.
 func prepareReturningHome(network *devnet.Network, s settings) (string, error) {
 	home := devnet.GetHomeDirectory(network.Directory, fixture.ReturningIndex)
 	nodeSettings, homeErr := config.Load(home)
-	peerSettings, peerErr := config.Load(devnet.GetHomeDirectory(network.Directory, fixture.ReturningIndex+1))
 	parent, pathErr := filepath.Abs(cmp.Or(s.dataDirectory, network.Directory))
-	if err := errors.Join(homeErr, peerErr, pathErr, network.ApplyEvent(newReturningEvent(scenario.Kill))); err != nil {
+	if err := errors.Join(homeErr, pathErr, network.ApplyEvent(newReturningEvent(scenario.Kill))); err != nil {
 		return "", err
 	}
 	nodeSettings.Sync.AllowSnapshots, nodeSettings.Sync.MinSnapshotGap = s.usesSnapshot, protocol.MaxValidityMs/fixture.BlockIntervalMs
 	nodeSettings.History.RetainedBlocks = s.retainedBlockCount
-	if nodeSettings.GenesisBalances = peerSettings.GenesisBalances; s.usesSnapshot {
-		nodeSettings.GenesisBalances = ""
-	}
+	nodeSettings.GenesisBalances = ""
 	dataDirectory, err := os.MkdirTemp(parent, "returning-")
 	if err != nil {
 		return "", err
 	}
 	link := config.DataDirectory(home)
-	return dataDirectory, errors.Join(nodeSettings.Save(home), os.RemoveAll(link), os.Symlink(dataDirectory, link))
+	_ = vfs.RemoveContents(vfs.OS, config.StateDirectory(home)) // Only a new network has this directory, which may be a link.
+	if err = errors.Join(nodeSettings.Save(home), os.RemoveAll(link), os.Symlink(dataDirectory, link)); err == nil && !s.usesSnapshot {
+		err = network.ImportGenesisState()
+	}
+	return dataDirectory, err
 }
 
 func newReturningEvent(action scenario.Action) scenario.Event {
@@ -158,12 +170,12 @@ func newReturningEvent(action scenario.Action) scenario.Event {
 
 // startPinned starts the returning validator on s.cpus, which it must see from its first instruction.
 func startPinned(network *devnet.Network, s settings) error {
-	binary, err := filepath.Abs(filepath.Join(s.ReleaseDirectory, "nerova-5"))
+	binary, err := filepath.Abs(filepath.Join(s.ReleaseDirectory, s.binary))
 	if err != nil {
 		return err
 	}
 	event := newReturningEvent(scenario.Upgrade)
-	event.Release, event.Binary = 3, filepath.Join(network.Directory, "nerova-pinned")
+	event.Release, event.Binary = 5, filepath.Join(network.Directory, "nerova-pinned")
 	if err := os.WriteFile(event.Binary, fmt.Appendf(nil, "#!/bin/sh\nexec taskset -c %q %q \"$@\"\n", s.cpus, binary), 0o700); err != nil {
 		return err
 	}

@@ -49,13 +49,18 @@ func measureReturn(ctx context.Context, network *devnet.Network, s settings) err
 }
 
 // confirmVote ends another validator, because a certificate holds only the first quorum of votes.
+// A lone server commits without waiting for any.
 func confirmVote(ctx context.Context, network *devnet.Network) error {
+	serverCount := network.GetSpecification().Scenario.Validators - 1
+	if serverCount == 1 {
+		return nil
+	}
 	connection, err := network.NewClient()
 	if err != nil {
 		return err
 	}
 	height := network.PollStatuses(ctx)[fixture.ReturningIndex].Height
-	if err := network.ApplyEvent(scenario.Event{Action: scenario.Kill, Target: scenario.Target{Validators: []int{runningValidatorCount - 1}}}); err != nil {
+	if err := network.ApplyEvent(scenario.Event{Action: scenario.Kill, Target: scenario.Target{Validators: []int{serverCount}}}); err != nil {
 		return err
 	}
 	for block, err := range connection.StreamBlocks(ctx, client.BlockRange{From: height, HeadersOnly: true}) {

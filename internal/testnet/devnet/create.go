@@ -182,6 +182,12 @@ func formatAssetCode(index int) string {
 	return fmt.Sprintf("X%d", index)
 }
 
+// ImportGenesisState writes the genesis state into the empty state directory of this machine's first validator.
+func (n *Network) ImportGenesisState() error {
+	_, err := n.importGenesisState(n.Genesis.SystemEntries())
+	return err
+}
+
 // importGenesisState returns the state root. A machine with validators gets it
 // from the import into its first one, which saves a pass over all balances.
 func (n *Network) importGenesisState(systemEntries []trie.Entry) (protocol.Hash, error) {
