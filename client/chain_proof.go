@@ -62,8 +62,8 @@ func (c *Client) GetChainProof(ctx context.Context, assets []protocol.AssetID, o
 	if err != nil {
 		return nil, err
 	}
-	checkpoints := c.verifier.history.listTransitions()
-	proof.Genesis, proof.Transitions = checkpoints[0], checkpoints[1:]
+	transitions := c.verifier.history.getChain()
+	proof.Genesis, proof.Transitions = transitions.FindGoverning(0), transitions.ListTransitions()
 	if _, err := proof.Verify(c.config.Genesis); err != nil {
 		return nil, err
 	}
@@ -72,9 +72,9 @@ func (c *Client) GetChainProof(ctx context.Context, assets []protocol.AssetID, o
 
 // VerifiedChain is the content of a ChainProof that has been verified.
 type VerifiedChain struct {
-	Assets  map[protocol.AssetID]protocol.Asset
-	genesis protocol.Hash
-	history history
+	Assets      map[protocol.AssetID]protocol.Asset
+	genesis     protocol.Hash
+	transitions protocol.TransitionChain
 }
 
 // Verify checks the proof against the trusted genesis hash.
@@ -82,17 +82,14 @@ func (p *ChainProof) Verify(genesis protocol.Hash) (*VerifiedChain, error) {
 	if actual := p.Genesis.Header.ComputeHash(); actual != genesis {
 		return nil, fmt.Errorf("proof belongs to the network with genesis %s, expected %s", actual, genesis)
 	}
-	chain := &VerifiedChain{Assets: map[protocol.AssetID]protocol.Asset{}, genesis: genesis}
-	chain.history.checkpoints = append([]protocol.Checkpoint{p.Genesis}, p.Transitions...)
-	for index, checkpoint := range chain.history.checkpoints {
-		err := checkpoint.Validate()
-		if err == nil && index > 0 {
-			err = checkTransition(genesis, chain.history.checkpoints[index-1], checkpoint)
-		}
-		if err != nil {
-			return nil, err
-		}
+	if err := p.Genesis.Validate(); err != nil {
+		return nil, err
 	}
+	transitions, err := protocol.NewTransitionChain(genesis, p.Genesis).AppendTransitions(p.Transitions, protocol.TransitionChain{})
+	if err != nil {
+		return nil, err
+	}
+	chain := &VerifiedChain{Assets: map[protocol.AssetID]protocol.Asset{}, genesis: genesis, transitions: transitions}
 	for _, asset := range p.Assets {
 		err := chain.verifyBlock(&asset.Block)
 		if err == nil {
@@ -109,7 +106,7 @@ func (c *VerifiedChain) verifyBlock(block *protocol.CertifiedHeader) error {
 	if block.Header.ComputeHash() == c.genesis {
 		return nil
 	}
-	validators, err := c.history.findValidators(block.Header)
+	validators, err := c.transitions.FindValidators(block.Header)
 	if err == nil {
 		_, err = block.Verify(c.genesis, block.Header.Version, validators)
 	}

@@ -81,7 +81,7 @@ func TestReceiptFileVerifiesFromGenesisAlone(t *testing.T) {
 	header.Version, header.ValidatorsHash = 1, c.GenesisCommittee.Set.Hash()
 	forged.Receipt.Block = c.GenesisCommittee.CertifyHeader(c.Genesis, header)
 	_, err = verifyReceiptFile(encodeReceiptFile(t, proof, ReceiptGroup{forged}), c.Genesis)
-	require.ErrorIs(t, err, errMissingTransition)
+	require.ErrorIs(t, err, protocol.ErrIneligible)
 }
 
 func TestEveryByteOfAReceiptFileIsVerified(t *testing.T) {

@@ -96,13 +96,13 @@ func (v *verifier) fetchValidators(ctx context.Context, source *endpoint, header
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-	if validators, err := v.history.findValidators(header); !errors.Is(err, errMissingTransition) {
+	if validators, err := v.history.getChain().FindValidators(header); !errors.Is(err, protocol.ErrIneligible) {
 		return validators, err
 	}
 	if err := v.fetchTransitions(ctx, source, header.Height); err != nil {
 		return nil, err
 	}
-	return v.history.findValidators(header)
+	return v.history.getChain().FindValidators(header)
 }
 
 // fetchTransitions adds all transitions that source has after the last known
@@ -115,42 +115,25 @@ func (v *verifier) fetchTransitions(ctx context.Context, source *endpoint, heigh
 			return err
 		}
 	}
-	var transitions []protocol.Checkpoint
-	for {
-		request := &nerovav1.GetTransitionsRequest{AfterHeight: previous.Header.Height}
+	for fetched := protocol.NewTransitionChain(v.config.Genesis, previous); ; {
+		request := &nerovav1.GetTransitionsRequest{AfterHeight: fetched.GetLatest().Header.Height}
 		response, err := callWithTimeout(ctx, v.config, source.service.GetTransitions, request)
 		if err != nil {
 			return err
 		}
-		for _, encoded := range response.GetCheckpoints() {
-			if previous, err = v.verifyTransition(previous, encoded); err != nil {
-				return err
+		transitions := make([]protocol.Checkpoint, len(response.GetCheckpoints()))
+		for index, encoded := range response.GetCheckpoints() {
+			if transitions[index], err = codec.Decode(encoded, protocol.ReadCheckpoint); err != nil {
+				return fmt.Errorf("decode transition: %w", err)
 			}
-			transitions = append(transitions, previous)
 		}
-		if !response.GetHasMore() || len(response.GetCheckpoints()) == 0 {
-			return v.history.addTransitions(transitions)
+		if fetched, err = fetched.AppendTransitions(transitions, protocol.TransitionChain{}); err != nil {
+			return err
+		}
+		if !response.GetHasMore() || len(transitions) == 0 {
+			return v.history.addTransitions(fetched)
 		}
 	}
-}
-
-func (v *verifier) verifyTransition(previous protocol.Checkpoint, encoded []byte) (protocol.Checkpoint, error) {
-	transition, err := codec.Decode(encoded, protocol.ReadCheckpoint)
-	if err != nil {
-		return transition, fmt.Errorf("decode transition: %w", err)
-	}
-	return transition, checkTransition(v.config.Genesis, previous, transition)
-}
-
-func checkTransition(genesis protocol.Hash, previous, transition protocol.Checkpoint) error {
-	if !transition.Header.IsTransition() {
-		return fmt.Errorf("height %d is not a transition", transition.Header.Height)
-	}
-	if err := checkSuccession(previous.Header, transition.Header); err != nil {
-		return err
-	}
-	_, err := transition.Verify(genesis, previous.Header.NextVersion, previous.NextValidators)
-	return err
 }
 
 func (v *verifier) fetchGenesis(ctx context.Context, source *endpoint) (protocol.Checkpoint, error) {

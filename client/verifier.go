@@ -44,6 +44,7 @@ type verifier struct {
 
 func newVerifier(ctx context.Context, config *Config, endpoints []*endpoint) *verifier {
 	v := &verifier{ctx: ctx, config: config, endpoints: endpoints, fetchSlot: make(chan struct{}, 1)}
+	v.history.chain = protocol.NewTransitionChain(config.Genesis)
 	if config.Checkpoint != nil {
 		v.history.addTrustedCheckpoint(*config.Checkpoint)
 	}
@@ -64,8 +65,8 @@ func (v *verifier) verifyHeader(ctx context.Context, source *endpoint, encoded [
 	if err := v.waitForRecentPoll(ctx); err != nil {
 		return nil, err
 	}
-	validators, err := v.history.findValidators(block.Header)
-	if errors.Is(err, errMissingTransition) {
+	validators, err := v.history.getChain().FindValidators(block.Header)
+	if errors.Is(err, protocol.ErrIneligible) {
 		validators, err = v.fetchValidators(ctx, source, block.Header)
 	}
 	if err != nil {

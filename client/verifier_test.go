@@ -150,7 +150,7 @@ func TestCheckpointRetiresEarlierSets(t *testing.T) {
 	c.CommitBlock(apitest.BlockOptions{NextCommittee: new(apitest.NewCommittee(t, 4))})
 	ledger := c.newClient(Config{Checkpoint: new(c.CommitBlock(apitest.BlockOptions{}))})
 	next := c.CommitBlock(apitest.BlockOptions{})
-	require.ErrorIs(t, checkHeader(t, ledger, 0, c.forgeHeader(next.Header, c.GenesisCommittee)), errMissingTransition)
+	require.ErrorIs(t, checkHeader(t, ledger, 0, c.forgeHeader(next.Header, c.GenesisCommittee)), protocol.ErrIneligible)
 	require.NoError(t, checkHeader(t, ledger, 0, &next.CertifiedHeader))
 	require.NoError(t, checkHeader(t, ledger, 0, &first.CertifiedHeader))
 }

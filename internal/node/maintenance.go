@@ -42,7 +42,7 @@ func (n *Node) openMaintenance(key protocol.PublicKey) (err error) {
 	n.snapshots = snapshot.NewServer(n.chain, n.network, n.reportServingError)
 	n.network.snapshots = n.snapshots
 	n.network.fetcher = snapshot.NewFetcher(snapshot.FetcherConfig{
-		History: snapshot.NewHistory(n.chain.Genesis()), Settings: options.Config.Sync, HandleTransition: func() {}, Sender: n.network, Logger: n.logger,
+		History: snapshot.NewGenesisChain(n.chain.Genesis()), Settings: options.Config.Sync, HandleTransition: func() {}, Sender: n.network, Logger: n.logger,
 	})
 	n.network.retainer, err = newRetainer(options, key, history.Config{
 		Log: n.chain.Log(), Prune: n.pruneBlocks, Sender: n.network, GetValidators: func() *protocol.ValidatorSet { return n.GetSystem().Validators },

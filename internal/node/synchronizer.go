@@ -78,7 +78,7 @@ func (s *Synchronizer) open() error {
 	}
 	log := s.storage.log
 	s.stateHeight, s.network = readStateHeight(home, s.request), newNetwork(s.options, s.document, newEventLoop())
-	local, _ := snapshot.NewHistory(s.genesis).LoadTransitions(log) // Peers supply those after a damaged one.
+	local, _ := snapshot.LoadTransitions(snapshot.NewGenesisChain(s.genesis), log) // Peers supply those after a damaged one.
 	s.network.fetcher = snapshot.NewFetcher(snapshot.FetcherConfig{
 		History: local, Settings: s.options.Config.Sync, Sender: s.network, Logger: s.options.Logger,
 		HandleTransition: func() { s.network.updatePeers(s.GetSystem()) },

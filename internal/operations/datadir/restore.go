@@ -9,6 +9,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/platform/privilege"
+	"nerova.example/ledger/internal/synchronization/snapshot"
 )
 
 // Restoration describes a completed restore.
@@ -56,8 +57,8 @@ func Restore(ctx context.Context, backupDirectory, home string, options RestoreO
 	}
 	if err == nil {
 		// An intact record can end at the backup's last height, so that certificate is compared with it.
-		err = errors.Join(verifier.history.CheckOwnVote(keySigner, key, verifier.head),
-			verifier.history.RecordSkippedCertificates(keySigner, key, 1, max(result.Height, 1)-1))
+		err = errors.Join(snapshot.CheckOwnVote(verifier.history, keySigner, key, verifier.head),
+			snapshot.RecordSkippedCertificates(verifier.history, keySigner, key, 1, max(result.Height, 1)-1))
 	}
 	if err == nil {
 		err = commitRestore(home)

@@ -90,7 +90,7 @@ func (v *logVerifier) verifyHome(ctx context.Context, home string) (Summary, err
 type logVerifier struct {
 	log         *blocklog.Log
 	genesis     protocol.Checkpoint
-	history     snapshot.History
+	history     protocol.TransitionChain
 	recordCount atomic.Uint64
 	progress    ProgressFunc
 	// head is the last header of the log, once it is verified.
@@ -119,7 +119,7 @@ func (v *logVerifier) verifyStateRoot(stored state.Summary) error {
 
 func (v *logVerifier) verifyLog(ctx context.Context) error {
 	var err error
-	if v.history, err = snapshot.NewHistory(v.genesis).LoadTransitions(v.log); err != nil {
+	if v.history, err = snapshot.LoadTransitions(snapshot.NewGenesisChain(v.genesis), v.log); err != nil {
 		return err
 	}
 	if err := parallel.ForEachRange(int(v.log.Height()), minHeightsPerWorker, func(start, end int) error {
@@ -145,10 +145,10 @@ func (v *logVerifier) verifyHeight(height uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := v.history.VerifyRecord(record, hasTransactions); err != nil {
+	if err := snapshot.VerifyRecord(v.history, record, hasTransactions); err != nil {
 		return err
 	}
-	if record.Header.IsTransition() && !v.history.HasTransition(height) {
+	if _, isStored := v.history.FindCheckpoint(height); record.Header.IsTransition() && !isStored {
 		return fmt.Errorf("%w: its transition file is missing", blocklog.ErrCorrupt)
 	}
 	v.progress.report("verifying blocks", min(float64(v.recordCount.Add(1))/float64(v.log.Height()+2-v.log.EarliestHeight()), 1))

@@ -95,16 +95,16 @@ func (h LocalHistory) CompareHeader(remote protocol.CertifiedHeader) (isEqual bo
 // transition may also come from a set that retired above TrustedHeight: it then
 // excludes the local transition, and neither proves the other false.
 func (h LocalHistory) findGoverning(header protocol.Header) (protocol.Checkpoint, error) {
-	governing := h.Genesis
 	transitions, err := h.Log.ReadTransitions(0, math.MaxInt)
-	for _, next := range transitions {
-		isSigner := header.ValidatorsHash == governing.Header.NextValidatorsHash && header.Version == governing.Header.NextVersion
-		if next.Header.Height >= header.Height || (isSigner && header.IsTransition() && next.Header.Height > h.TrustedHeight) {
-			break
+	chain := protocol.NewTransitionChain(h.Genesis.Header.ComputeHash(), append([]protocol.Checkpoint{h.Genesis}, transitions...)...)
+	height := header.Height
+	for _, local := range transitions {
+		hasSameSigners := local.Header.ValidatorsHash == header.ValidatorsHash && local.Header.Version == header.Version
+		if hasSameSigners && header.IsTransition() && local.Header.Height > h.TrustedHeight {
+			height = min(height, local.Header.Height)
 		}
-		governing = next
 	}
-	return governing, err
+	return chain.FindGoverning(height), err
 }
 
 // checkSigners returns conflict unless retired validators contradict a trusted block.

@@ -25,7 +25,7 @@ const (
 	warningInterval   = time.Hour
 )
 
-// observation is the result of one measurement. Only its allowance changes.
+// observation is the result of one measurement. Only its admissionQuota changes.
 type observation struct {
 	nodeinfo.Storage
 	// logDevice identifies the volume of the block log.
@@ -33,8 +33,8 @@ type observation struct {
 	view      *peerView
 	ownStatus wire.StorageStatus
 	// segmentSize is the size at which the active segment is sealed.
-	segmentSize int64
-	allowance   atomic.Int64
+	segmentSize    int64
+	admissionQuota atomic.Int64
 	// hasEmergencySpace holds if it does for every volume.
 	hasEmergencySpace bool
 	// firstArchivedHeight starts the oldest segment that archives of ArchiveOperatorCount operators claim.
@@ -63,7 +63,7 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 		LogSize: blocks.logSize, BudgetSize: blocks.computeBudget(), AvailableSize: blocks.AvailableSize, ReserveSize: blocks.computeReserve(),
 		RequiredOperatorCount: min(len(view.listOperators()), requiredOperatorCount),
 	}}
-	o.allowance.Store(blocks.computeAllowance(view.validators.Len()))
+	o.admissionQuota.Store(blocks.computeAdmissionQuota(view.validators.Len()))
 	o.hasEmergencySpace = !slices.ContainsFunc(spaces, func(s space) bool { return !s.hasEmergencySpace() })
 	o.logDevice, o.DaysLeft = blocks.Device, EstimateDaysLeft(m.Log, blocks.Volume)
 	if m.isSpaceLow {

@@ -36,7 +36,7 @@ type Repairer struct {
 func NewRepairer(genesis protocol.Checkpoint, log *blocklog.Log, fetcher *snapshot.Fetcher, logger *slog.Logger) *Repairer {
 	return &Repairer{
 		log: log, fetcher: fetcher, logger: logger,
-		transitions: transitionChecker{log: log, fetcher: fetcher, logger: logger, verified: snapshot.NewHistory(genesis)},
+		transitions: transitionChecker{log: log, fetcher: fetcher, logger: logger, verified: snapshot.NewGenesisChain(genesis)},
 	}
 }
 
@@ -108,14 +108,14 @@ func (r *Repairer) backfillSegments(ctx context.Context, shouldBackfill func() b
 	return nil
 }
 
-// newSource surveys the peers when the first record is needed. Damage to an index or a footer needs none.
+// newSource queries the peers when the first record is needed. Damage to an index or a footer needs none.
 func (r *Repairer) newSource(ctx context.Context, bytesPerSecond int64) blocklog.Source {
-	surveyPeers := sync.OnceValue(func() error {
+	queryPeers := sync.OnceValue(func() error {
 		_, err := r.fetcher.FetchHistory(ctx, r.transitions.verified)
 		return err
 	})
 	return blocklog.Source{Throttle: newThrottle(ctx, bytesPerSecond), FetchRecord: func(height uint64, includesTransactions bool) (*blocklog.Record, error) {
-		if err := surveyPeers(); err != nil && !errors.Is(err, snapshot.ErrNoAnswer) {
+		if err := queryPeers(); err != nil && !errors.Is(err, snapshot.ErrNoAnswer) {
 			return nil, err
 		}
 		return r.fetcher.FetchRecord(ctx, height, includesTransactions)

@@ -99,7 +99,7 @@ func (r *Retainer) GetStorage() *nodeinfo.Storage { return &r.latest.Load().Stor
 // ReservePayment returns "" if there is space for a new payment of size bytes, and otherwise why not. It never waits.
 func (r *Retainer) ReservePayment(size int) (reason string) {
 	observed := r.latest.Load()
-	if observed.PauseReason == "" && observed.allowance.Add(-int64(size+paymentOverheadSize)) < 0 {
+	if observed.PauseReason == "" && observed.admissionQuota.Add(-int64(size+paymentOverheadSize)) < 0 {
 		return "the space that remains above the reserve limits the rate of payments"
 	}
 	return observed.PauseReason

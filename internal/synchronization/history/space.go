@@ -46,9 +46,9 @@ func (s space) computeSegmentSize() int64 {
 // computeSpareSize leaves half of the reserve, which neither admitted payments nor their index may use.
 func (s space) computeSpareSize() int64 { return s.AvailableSize - s.computeReserve()/2 }
 
-// computeAllowance returns the size of the payments that one of validatorCount nodes may admit until the next
+// computeAdmissionQuota returns the size of the payments that one of validatorCount nodes may admit until the next
 // measurement. Without it, the retries that accumulate during a pause could exhaust the reserve in one block.
-func (s space) computeAllowance(validatorCount int) int64 {
+func (s space) computeAdmissionQuota(validatorCount int) int64 {
 	return s.computeSpareSize() / int64(ticksUntilCommit*validatorCount)
 }
 

@@ -24,7 +24,7 @@ type transitionChecker struct {
 	fetcher *snapshot.Fetcher
 	logger  *slog.Logger
 	// verified holds the transitions before the first defect.
-	verified snapshot.History
+	verified protocol.TransitionChain
 	dueAt    time.Time
 }
 
@@ -33,7 +33,7 @@ func (c *transitionChecker) repairIfDue(ctx context.Context) error {
 		return nil
 	}
 	var defect error
-	if c.verified, defect = c.verified.LoadTransitions(c.log); defect != nil {
+	if c.verified, defect = snapshot.LoadTransitions(c.verified, c.log); defect != nil {
 		fetched, err := c.fetcher.FetchHistory(ctx, c.verified)
 		if err == nil {
 			err = restoreTransitions(c.log, c.logger, fetched.ListTransitions())
@@ -41,7 +41,7 @@ func (c *transitionChecker) repairIfDue(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%w; %w", defect, err)
 		}
-		if c.verified, err = fetched.LoadTransitions(c.log); err != nil {
+		if c.verified, err = snapshot.LoadTransitions(fetched, c.log); err != nil {
 			return err
 		}
 	}

@@ -88,7 +88,7 @@ func (d *chunkDownload) fetchChunk(ctx context.Context, prefix trie.Prefix) erro
 		return err
 	}
 	return fetch[wire.Chunk]{
-		isSource: func(key protocol.PublicKey) bool { return d.survey.Load().hasSnapshot(key, d.height) },
+		isSource: func(key protocol.PublicKey) bool { return d.lastQuery.Load().hasSnapshot(key, d.height) },
 		buildRequest: func(id wire.RequestID) wire.Message {
 			return wire.ChunkRequest{RequestID: id, Height: d.height, Prefix: prefix, Known: known}
 		},

@@ -116,12 +116,12 @@ func (c *Client) loadTarget(ctx context.Context, target protocol.CertifiedHeader
 	if err := group.Wait(); !errors.Is(err, errDownloadComplete) {
 		return err
 	}
-	result, err := c.surveyPeers(ctx, nil)
+	result, err := c.queryPeers(ctx, nil)
 	if err != nil {
 		return err
 	}
-	if !result.history.isEligible(target.Header) {
-		return &catchup.ConflictError{First: result.history.findGoverning(target.Header.Height).CertifiedHeader, Second: target}
+	if !result.history.IsEligible(target.Header) {
+		return &catchup.ConflictError{First: result.history.FindGoverning(target.Header.Height).CertifiedHeader, Second: target}
 	}
 	return c.importer.Finish()
 }

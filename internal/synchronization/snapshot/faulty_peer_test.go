@@ -55,7 +55,10 @@ func listFaults(t *testing.T, from source) map[string]fault {
 			modify(&offer.Snapshots[0].Header)
 		})
 	}
+	backdated := protocol.Checkpoint{NextValidators: forgedSet, CertifiedHeader: from.certifyHeader(t,
+		protocol.Header{Version: 1, NextVersion: 1, Height: transitions[1].Header.Height, NextValidatorsHash: forgedSet.Hash()}, transitions[0].NextValidators)}
 	return map[string]fault{
+		"backdated set":       offerHistory([]protocol.Checkpoint{transitions[0], backdated}, from.forgeHead(t, backdated)),
 		"false height":        modifyReplies(func(offer *wire.SnapshotOffer) { offer.Head.Header.Height += 1000 }),
 		"forged set":          offerHistory(nil, from.forgeHead(t, protocol.Checkpoint{CertifiedHeader: from.Genesis().CertifiedHeader, NextValidators: forgedSet})),
 		"retired set":         offerHistory(transitions[:1], from.forgeHead(t, transitions[0])),
@@ -107,8 +110,9 @@ func TestHistoryForgedByRetiredQuorumStopsUnlessCheckpointExcludesIt(t *testing.
 		transitions, forgedSet := from.listTransitions(t), from.forgeValidators(t)
 		realHeight := transitions[1].Header.Height
 		for _, height := range []uint64{realHeight - 1, realHeight, realHeight + 1} {
-			forged := protocol.Checkpoint{NextValidators: forgedSet, CertifiedHeader: from.certifyHeader(t,
-				protocol.Header{Version: 1, NextVersion: 1, Height: height, NextValidatorsHash: forgedSet.Hash()}, transitions[0].NextValidators)}
+			forged := protocol.Checkpoint{NextValidators: forgedSet, CertifiedHeader: from.certifyHeader(t, protocol.Header{
+				Version: 1, NextVersion: 1, Height: height, TimeMs: transitions[1].Header.TimeMs + height - realHeight, NextValidatorsHash: forgedSet.Hash(),
+			}, transitions[0].NextValidators)}
 			newForger := func() fault {
 				return offerHistory([]protocol.Checkpoint{transitions[0], forged}, from.forgeHead(t, forged))
 			}

@@ -10,8 +10,8 @@ import (
 // CheckOwnVote does for a downloaded or restored certificate what replay does: a signature of
 // this key that the record lacks proves that the disk is outdated. The mark is
 // durable before the certificate is stored, because no later start reads it again.
-func (h History) CheckOwnVote(keySigner *signer.Signer, key protocol.PublicKey, certified protocol.CertifiedHeader) error {
-	validators := h.findGoverning(certified.Header.Height).NextValidators
+func CheckOwnVote(transitions protocol.TransitionChain, keySigner *signer.Signer, key protocol.PublicKey, certified protocol.CertifiedHeader) error {
+	validators := transitions.FindGoverning(certified.Header.Height).NextValidators
 	index, isValidator := validators.FindIndex(key)
 	if !isValidator {
 		return nil
@@ -26,9 +26,9 @@ func (h History) CheckOwnVote(keySigner *signer.Signer, key protocol.PublicKey, 
 // firstHeight to lastHeight this node will never check. It assumes that they hold
 // such a signature, unless the signing record accounts for all those heights or
 // key joined later. Fencing new keys would halt a network that adds a third of its power.
-func (h History) RecordSkippedCertificates(keySigner *signer.Signer, key protocol.PublicKey, firstHeight, lastHeight uint64) error {
+func RecordSkippedCertificates(transitions protocol.TransitionChain, keySigner *signer.Signer, key protocol.PublicKey, firstHeight, lastHeight uint64) error {
 	record := keySigner.Record()
-	firstHeight = max(firstHeight, record.FenceHeight+1, h.findJoinHeight(key))
+	firstHeight = max(firstHeight, record.FenceHeight+1, findJoinHeight(transitions, key))
 	if len(record.Ballots) > 0 {
 		firstHeight = max(firstHeight, record.Ballots[0].Height)
 	}
@@ -39,8 +39,8 @@ func (h History) RecordSkippedCertificates(keySigner *signer.Signer, key protoco
 }
 
 // findJoinHeight returns the first height whose set holds key, or math.MaxUint64.
-func (h History) findJoinHeight(key protocol.PublicKey) uint64 {
-	for _, checkpoint := range h.checkpoints {
+func findJoinHeight(transitions protocol.TransitionChain, key protocol.PublicKey) uint64 {
+	for _, checkpoint := range transitions.Checkpoints() {
 		if _, isValidator := checkpoint.NextValidators.FindIndex(key); isValidator {
 			return checkpoint.Header.Height + 1
 		}

@@ -15,13 +15,13 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// ErrNoAnswer means that no peer answered a survey.
+// ErrNoAnswer means that no peer answered a query.
 var ErrNoAnswer = errors.New("no peer has answered")
 
 // FetcherConfig holds the arguments of NewFetcher.
 type FetcherConfig struct {
 	// History holds the local transitions.
-	History  History
+	History  protocol.TransitionChain
 	Settings config.Sync
 	// HandleTransition is called when GetHistory has a later validator set to connect to.
 	HandleTransition func()
@@ -36,11 +36,11 @@ type Fetcher struct {
 	settings         config.Sync
 	handleTransition func()
 	createdAt        time.Time
-	survey           atomic.Pointer[survey]
+	lastQuery        atomic.Pointer[queryResult]
 
-	localHistory History
+	localHistory protocol.TransitionChain
 	// peerHistories holds the verified transitions from each peer.
-	peerHistories map[protocol.PublicKey]History
+	peerHistories map[protocol.PublicKey]protocol.TransitionChain
 }
 
 // NewFetcher returns a Fetcher without peers.
@@ -53,22 +53,22 @@ func NewFetcher(config FetcherConfig) *Fetcher {
 	return f
 }
 
-func (f *Fetcher) resetHistory(local History) {
-	f.localHistory, f.peerHistories = local, map[protocol.PublicKey]History{}
-	f.survey.Store(&survey{history: local})
+func (f *Fetcher) resetHistory(local protocol.TransitionChain) {
+	f.localHistory, f.peerHistories = local, map[protocol.PublicKey]protocol.TransitionChain{}
+	f.lastQuery.Store(&queryResult{history: local})
 }
 
 // GetHistory returns the transitions verified so far, and the highest verified height of a peer.
-func (f *Fetcher) GetHistory() (history History, networkHeight uint64) {
-	result := f.survey.Load()
+func (f *Fetcher) GetHistory() (history protocol.TransitionChain, networkHeight uint64) {
+	result := f.lastQuery.Load()
 	return result.history, result.networkHeight
 }
 
-// FetchHistory surveys the peers, and returns local with their later transitions, or ErrNoAnswer.
-func (f *Fetcher) FetchHistory(ctx context.Context, local History) (History, error) {
+// FetchHistory queries the peers, and returns local with their later transitions, or ErrNoAnswer.
+func (f *Fetcher) FetchHistory(ctx context.Context, local protocol.TransitionChain) (protocol.TransitionChain, error) {
 	f.resetHistory(local)
 	for {
-		result, err := f.surveyPeers(ctx, nil)
+		result, err := f.queryPeers(ctx, nil)
 		switch hasTimedOut := time.Since(f.createdAt) >= comparisonTimeout; {
 		case err != nil:
 			return local, err
@@ -84,18 +84,18 @@ func (f *Fetcher) FetchHistory(ctx context.Context, local History) (History, err
 }
 
 // FetchRecord returns the verified record of height, or ErrNoSource. After the peers that offered it
-// in the last survey it asks those that refused the survey, which are recovering themselves.
+// in the last query it asks those that refused the query, which are recovering themselves.
 func (f *Fetcher) FetchRecord(ctx context.Context, height uint64, includesTransactions bool) (*blocklog.Record, error) {
 	record, err := f.fetchOfferedRecord(ctx, height, includesTransactions)
 	if !errors.Is(err, ErrNoSource) {
 		return record, err
 	}
-	return f.fetchRecordFrom(ctx, height, includesTransactions, func(key protocol.PublicKey) bool { return f.survey.Load().hasRefused[key] })
+	return f.fetchRecordFrom(ctx, height, includesTransactions, func(key protocol.PublicKey) bool { return f.lastQuery.Load().hasRefused[key] })
 }
 
 func (f *Fetcher) fetchOfferedRecord(ctx context.Context, height uint64, includesTransactions bool) (*blocklog.Record, error) {
 	return f.fetchRecordFrom(ctx, height, includesTransactions, func(key protocol.PublicKey) bool {
-		offer := f.survey.Load().sources[key]
+		offer := f.lastQuery.Load().sources[key]
 		return height <= offer.Head.Header.Height && (!includesTransactions || height >= offer.EarliestHeight)
 	})
 }
@@ -117,7 +117,7 @@ func (f *Fetcher) fetchRecordFrom(
 			if record.Header.Height != height {
 				return fmt.Errorf("%w: record has height %d, expected %d", errInvalidReply, record.Header.Height, height)
 			}
-			if err := f.survey.Load().history.VerifyRecord(record, includesTransactions); err != nil {
+			if err := VerifyRecord(f.lastQuery.Load().history, record, includesTransactions); err != nil {
 				return fmt.Errorf("%w: %w", errInvalidReply, err)
 			}
 			return nil

@@ -172,7 +172,7 @@ func (r *receiver) synchronize(t *testing.T, from source, faults ...fault) error
 	}
 	defer record.Close()
 	serversByKey := map[protocol.PublicKey]*Server{}
-	history, err := NewHistory(from.Genesis()).LoadTransitions(log)
+	history, err := LoadTransitions(NewGenesisChain(from.Genesis()), log)
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ var (
 )
 
 type peer struct {
-	// hasCheckpointBlock is used only by the running survey.
+	// hasCheckpointBlock is used only by the running query.
 	hasCheckpointBlock bool
 
 	key protocol.PublicKey

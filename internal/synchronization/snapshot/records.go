@@ -39,8 +39,8 @@ func (c *Client) downloadRecords(ctx context.Context, target protocol.CertifiedH
 	if err != nil {
 		return err
 	}
-	history := c.survey.Load().history
-	if err := history.RecordSkippedCertificates(c.config.Signer, c.config.PublicKey, log.Height()+1, firstHeight-1); err != nil {
+	history := c.lastQuery.Load().history
+	if err := RecordSkippedCertificates(history, c.config.Signer, c.config.PublicKey, log.Height()+1, firstHeight-1); err != nil {
 		return err
 	}
 	return log.InstallSnapshot(history.ListTransitions(), c.streamRecords(ctx, firstHeight, target, false))
@@ -171,13 +171,13 @@ func (c *Client) checkRecord(record *blocklog.Record, parent *protocol.Certified
 	if header.Height == target.Header.Height && !isSameBlock(header, target.Header) {
 		return &catchup.ConflictError{First: target, Second: record.CertifiedHeader}
 	}
-	return c.survey.Load().history.CheckOwnVote(c.config.Signer, c.config.PublicKey, record.CertifiedHeader)
+	return CheckOwnVote(c.lastQuery.Load().history, c.config.Signer, c.config.PublicKey, record.CertifiedHeader)
 }
 
 // VerifyRecord checks the certificate of record, and its contents against its header.
-func (h History) VerifyRecord(record *blocklog.Record, hasTransactions bool) error {
+func VerifyRecord(transitions protocol.TransitionChain, record *blocklog.Record, hasTransactions bool) error {
 	header := record.Header
-	if err := h.VerifyHeader(record.CertifiedHeader); err != nil {
+	if err := transitions.VerifyHeader(record.CertifiedHeader); err != nil {
 		return err
 	}
 	if hasTransactions && !(&protocol.Block{Header: header, Transactions: record.Transactions}).HasMatchingPayload() {

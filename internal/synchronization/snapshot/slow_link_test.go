@@ -22,7 +22,7 @@ type slowLink struct {
 	prefixes       map[trie.Prefix]bool
 }
 
-// delayChunks also drops the offers that would arrive after the timeout of their survey.
+// delayChunks also drops the offers that would arrive after the timeout of their query.
 func (l *slowLink) delayChunks(reply wire.Message) wire.Message {
 	l.mutex.Lock()
 	delay := max(time.Until(l.busyUntil), 0)

@@ -26,7 +26,7 @@ const (
 	selectionTimeout = 4 * time.Second
 	// unusableOfferTimeout is how long a Client that can keep its state tries offers that yield no target.
 	unusableOfferTimeout = time.Minute
-	// Intervals between two surveys, before and after the target is selected.
+	// Intervals between two queries, before and after the target is selected.
 	selectionInterval = 200 * time.Millisecond
 	renewalInterval   = 10 * time.Second
 )
@@ -39,7 +39,7 @@ func (c *Client) selectTarget(ctx context.Context) (protocol.CertifiedHeader, er
 		if err := periodic.Sleep(ctx, selectionInterval); err != nil {
 			return protocol.CertifiedHeader{}, err
 		}
-		result, err := c.surveyPeers(ctx, selection.leases)
+		result, err := c.queryPeers(ctx, selection.leases)
 		if err != nil {
 			return protocol.CertifiedHeader{}, err
 		}
@@ -68,7 +68,7 @@ func (c *Client) selectTarget(ctx context.Context) (protocol.CertifiedHeader, er
 
 // hasEveryValidatorAnswered reports whether no other history can arrive from a validator. It
 // includes the last locally known set, because a forged history can name any set.
-func (c *Client) hasEveryValidatorAnswered(result *survey) bool {
+func (c *Client) hasEveryValidatorAnswered(result *queryResult) bool {
 	validators := slices.Concat(c.localHistory.GetLatest().NextValidators.Validators(), result.history.GetLatest().NextValidators.Validators())
 	return !slices.ContainsFunc(validators, func(validator protocol.Validator) bool {
 		_, hasOffered := result.offers[validator.PublicKey]
@@ -77,7 +77,7 @@ func (c *Client) hasEveryValidatorAnswered(result *survey) bool {
 }
 
 // isNetworkHalted reports whether no block can commit before a validator has loaded a snapshot.
-func (c *Client) isNetworkHalted(result *survey) bool {
+func (c *Client) isNetworkHalted(result *queryResult) bool {
 	validators := result.history.GetLatest().NextValidators
 	var power uint64
 	for _, validator := range validators.Validators() {
@@ -88,7 +88,7 @@ func (c *Client) isNetworkHalted(result *survey) bool {
 	return !validators.IsQuorum(power)
 }
 
-func (c *Client) lacksState(result *survey, key protocol.PublicKey) bool {
+func (c *Client) lacksState(result *queryResult, key protocol.PublicKey) bool {
 	return key == c.config.PublicKey || result.hasRefused[key]
 }
 
@@ -98,7 +98,7 @@ func (c *Client) isResumable(height uint64) bool {
 
 // findBestSnapshot prefers the interrupted target, because a newer root needs
 // every chunk compared again. Otherwise it takes the most holders.
-func (c *Client) findBestSnapshot(result *survey) (best protocol.CertifiedHeader, bestCount int) {
+func (c *Client) findBestSnapshot(result *queryResult) (best protocol.CertifiedHeader, bestCount int) {
 	log := c.config.Log
 	// A state below the log is useful only if the network has no later one.
 	minHeight := max(min(log.Height()+1, result.networkHeight), log.EarliestHeight()-1, c.settings.CheckpointHeight,
@@ -125,7 +125,7 @@ func (c *Client) findBestSnapshot(result *survey) (best protocol.CertifiedHeader
 }
 
 // listHolders returns the leases that renew height at the peers that retain it.
-func listHolders(result *survey, height uint64) map[protocol.PublicKey]*uint64 {
+func listHolders(result *queryResult, height uint64) map[protocol.PublicKey]*uint64 {
 	leases := map[protocol.PublicKey]*uint64{}
 	for key := range result.offers {
 		if result.hasSnapshot(key, height) {
@@ -147,12 +147,12 @@ func (s *targetSelection) hasTimedOut() bool {
 	return s.leases != nil && time.Since(s.startedAt) > selectionTimeout
 }
 
-func (s *targetSelection) updateLeases(result *survey, isHalted bool) {
+func (s *targetSelection) updateLeases(result *queryResult, isHalted bool) {
 	lead := uint64(leaseLeadHeights)
 	if s.leases == nil {
 		s.startedAt, s.advancedAt, s.networkHeight = time.Now(), time.Now(), result.networkHeight
 	} else if result.networkHeight > s.networkHeight {
-		// The heights of a survey are as old as its slowest answer.
+		// The heights of a query are as old as its slowest answer.
 		lead += result.networkHeight - s.networkHeight
 		s.advancedAt, s.networkHeight = time.Now(), result.networkHeight
 	}
@@ -178,7 +178,7 @@ func (s *targetSelection) updateLeases(result *survey, isHalted bool) {
 // It returns the error that ends it.
 func (c *Client) renewLeases(ctx context.Context, height uint64) error {
 	for {
-		if _, err := c.surveyPeers(ctx, listHolders(c.survey.Load(), height)); err != nil {
+		if _, err := c.queryPeers(ctx, listHolders(c.lastQuery.Load(), height)); err != nil {
 			return err
 		}
 		if err := periodic.Sleep(ctx, renewalInterval); err != nil {

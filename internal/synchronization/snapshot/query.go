@@ -21,10 +21,10 @@ const maxTransitionCount = 1 << 14
 // checkpointBlockTimeout bounds the request for the block at sync.checkpoint_height.
 const checkpointBlockTimeout = 2 * minRequestTimeout
 
-// survey is the verified answer of the connected peers to one query. It is immutable.
-type survey struct {
-	// history is the union of this survey's transitions and all earlier ones.
-	history History
+// queryResult is the verified answer of the connected peers to one query. It is immutable.
+type queryResult struct {
+	// history is the union of this query's transitions and all earlier ones.
+	history protocol.TransitionChain
 	// offers omits the peers that did not answer or whose headers are not in history.
 	offers map[protocol.PublicKey]wire.SnapshotOffer
 	// sources holds offers, and the previous offer of each peer that timed out, as all may on a saturated link.
@@ -35,7 +35,7 @@ type survey struct {
 	networkHeight uint64
 }
 
-func (s *survey) hasSnapshot(key protocol.PublicKey, height uint64) bool {
+func (s *queryResult) hasSnapshot(key protocol.PublicKey, height uint64) bool {
 	return slices.ContainsFunc(s.sources[key].Snapshots, func(certified protocol.CertifiedHeader) bool { return certified.Header.Height == height })
 }
 
@@ -43,14 +43,14 @@ func (s *survey) hasSnapshot(key protocol.PublicKey, height uint64) bool {
 type answer struct {
 	peer    *peer
 	offer   wire.SnapshotOffer
-	history History
+	history protocol.TransitionChain
 	err     error
 }
 
-// surveyPeers queries every connected peer, asks each in leases to retain that
+// queryPeers queries every connected peer, asks each in leases to retain that
 // height, and publishes the result. One goroutine at a time calls it.
-func (f *Fetcher) surveyPeers(ctx context.Context, leases map[protocol.PublicKey]*uint64) (*survey, error) {
-	peers, previous := f.listPeers(), f.survey.Load()
+func (f *Fetcher) queryPeers(ctx context.Context, leases map[protocol.PublicKey]*uint64) (*queryResult, error) {
+	peers, previous := f.listPeers(), f.lastQuery.Load()
 	answers := make([]answer, len(peers))
 	var group sync.WaitGroup
 	for index, queried := range peers {
@@ -75,7 +75,7 @@ func (f *Fetcher) surveyPeers(ctx context.Context, leases map[protocol.PublicKey
 	}
 	maps.Copy(sources, result.offers)
 	result.hasRefused, result.sources = hasRefused, sources
-	f.survey.Store(result)
+	f.lastQuery.Store(result)
 	if result.history.GetLatest().Header.Height != previous.history.GetLatest().Header.Height {
 		f.handleTransition()
 	}
@@ -90,14 +90,14 @@ func (f *Fetcher) queryPeer(ctx context.Context, queried *peer, retainHeight *ui
 	}
 	for hasMore := true; hasMore; hasMore = len(result.offer.Transitions) == wire.MaxOfferTransitions {
 		opened := f.openCall(func() *peer { return queried })
-		// A stalled peer delays the whole survey, so its timeout does not grow.
+		// A stalled peer delays the whole query, so its timeout does not grow.
 		opened.timeout = time.After(minRequestTimeout)
 		query := wire.SnapshotQuery{RequestID: opened.id, AfterHeight: result.history.GetLatest().Header.Height, RetainHeight: retainHeight}
 		if result.offer, result.err = completeCall[wire.SnapshotOffer](ctx, &f.peerSet, opened, query); result.err != nil {
 			return result
 		}
-		history, err := result.history.appendUnlessVerified(result.offer.Transitions, f.survey.Load().history)
-		if err == nil && len(history.checkpoints) > maxTransitionCount {
+		history, err := result.history.AppendTransitions(result.offer.Transitions, f.lastQuery.Load().history)
+		if err == nil && len(history.Checkpoints()) > maxTransitionCount {
 			err = fmt.Errorf("history has more than %d transitions", maxTransitionCount)
 		}
 		if err != nil {
@@ -145,27 +145,28 @@ func listHeaders(offer wire.SnapshotOffer) []protocol.CertifiedHeader {
 func (f *Fetcher) matchesCheckpoint(a answer) bool {
 	settings := f.settings
 	return settings.CheckpointHeight == 0 || (a.offer.Head.Header.Height >= settings.CheckpointHeight &&
-		a.history.findGoverning(settings.CheckpointHeight).Header.NextValidatorsHash == settings.CheckpointValidatorsHash)
+		a.history.FindGoverning(settings.CheckpointHeight).Header.NextValidatorsHash == settings.CheckpointValidatorsHash)
 }
 
 // combineAnswers ignores an offer that a retired set has signed, because a
 // certified transition proves the retirement. Two transitions that exclude each
 // other prove nothing about which is false, and are a *catchup.ConflictError.
-func combineAnswers(history History, answers []answer) (*survey, error) {
+func combineAnswers(history protocol.TransitionChain, answers []answer) (*queryResult, error) {
 	for _, a := range answers {
-		var err error
-		if history, err = history.mergeWith(a.history); err != nil {
-			return nil, err
+		merged, err := history.MergeWith(a.history)
+		if link, isConflict := errors.AsType[*protocol.LinkError](err); isConflict {
+			return nil, &catchup.ConflictError{First: link.Earlier, Second: link.Later}
 		}
+		history = merged
 	}
-	result := &survey{history: history, offers: map[protocol.PublicKey]wire.SnapshotOffer{}}
+	result := &queryResult{history: history, offers: map[protocol.PublicKey]wire.SnapshotOffer{}}
 	headersByHeight := map[uint64]protocol.CertifiedHeader{}
-	for _, checkpoint := range history.checkpoints {
+	for _, checkpoint := range history.Checkpoints() {
 		headersByHeight[checkpoint.Header.Height] = checkpoint.CertifiedHeader
 	}
 	for _, a := range answers {
 		headers := listHeaders(a.offer)
-		if slices.ContainsFunc(headers, func(certified protocol.CertifiedHeader) bool { return !history.isEligible(certified.Header) }) {
+		if slices.ContainsFunc(headers, func(certified protocol.CertifiedHeader) bool { return !history.IsEligible(certified.Header) }) {
 			continue
 		}
 		for _, certified := range headers {
