@@ -25,6 +25,8 @@ var faults = []fault{
 	newHostFault("connection_reset", resetConnections),
 	newHostFault("pause", pauseProcess),
 	newHostFault("slow_workers", slowWorkers),
+	newHostFault("slow_disk", slowDisk),
+	newHostFault("slow_cpu", slowCPU),
 	newHostFault("clock_step", stepClock),
 	newHostFault("kill", killProcess),
 	newHostFault("power_loss", losePower),
@@ -63,6 +65,7 @@ func (s *simulation) scheduleFaults() {
 	if len(s.plan.faults) == 0 {
 		return
 	}
+	s.scheduleAt(0, s.assignSlowHardware)
 	drawGap := func() time.Duration { return s.random.drawDuration(0, 2*s.plan.meanFaultGap) }
 	for startAt := drawGap(); startAt < s.plan.faultsEndAt; startAt += drawGap() {
 		s.scheduleAt(startAt, s.injectRandomFault)

@@ -35,6 +35,8 @@ type plan struct {
 	// hasLaggard keeps one validator from supporting the target version.
 	hasLaggard bool
 	hasBurst   bool
+	// These are the probabilities that a correct host is slow for the whole fault phase.
+	slowDiskPercent, slowCPUPercent int
 
 	// Only overload scenarios set these. ingressTimePerByte limits each host's bulk lane.
 	// workTimePerTransaction slows every worker task while a block is being decided.
@@ -65,6 +67,9 @@ func drawPlan(r random, validatorCount int) plan {
 		p.minRelease = release.Number
 	}
 	p.hasLaggard = r.drawBool(20)
+	if r.drawBool(20) {
+		p.slowDiskPercent, p.slowCPUPercent = drawElement(r, 0, 30, 100, 100), drawElement(r, 0, 0, 30, 100)
+	}
 	switch draw := r.IntN(100); {
 	case draw < 8:
 		p.defect = defectOnFortyPercent

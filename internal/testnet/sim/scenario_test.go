@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +14,10 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-var isTraced = flag.Bool("trace-scenario", false, "print the trace and messages of each scripted scenario")
+var (
+	isTraced     = flag.Bool("trace-scenario", false, "print the trace and messages of each scripted scenario")
+	scenarioSeed = flag.Uint64("scenario-seed", 0, "seed of each scripted scenario")
+)
 
 // newScenario returns a wide-area network of equal validators with 1 s blocks,
 // which has no faults but those that editPlan enables and the caller schedules.
@@ -31,7 +35,7 @@ func newScenario(t *testing.T, validatorCount int, editPlan func(*plan)) *simula
 	if editPlan != nil {
 		editPlan(&plan)
 	}
-	var options Options
+	options := Options{Seed: *scenarioSeed}
 	if *isTraced {
 		options.Trace, options.TracesMessages = t.Output(), true
 	}
@@ -42,7 +46,7 @@ func runScenario(t *testing.T, s *simulation) Result {
 	t.Helper()
 	result, err := s.run(t.Context())
 	if result.Violation != nil {
-		result.Violation.Replay = "go test ./internal/testnet/sim -run " + t.Name() + " -trace-scenario"
+		result.Violation.Replay = fmt.Sprintf("go test ./internal/testnet/sim -run %s -scenario-seed %d -trace-scenario", t.Name(), *scenarioSeed)
 	}
 	requireNoViolation(t, result, err)
 	return result
