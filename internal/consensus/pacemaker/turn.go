@@ -2,6 +2,7 @@ package pacemaker
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/consensus/peers"
@@ -71,6 +72,16 @@ func (p *Pacemaker) MeasureFailedTurn(now time.Duration, hasRejection bool) Turn
 	}
 	// Without an outline, the proposer may still be executing a large parent.
 	return Turn{Proposer: p.findAccountable(now), WasResponsive: p.HasAttempt() && p.wasResponsive(expiredAt)}
+}
+
+// IsBlockDelivered reports whether this node prevoted in round 0, or is still receiving or executing a block.
+func (p *Pacemaker) IsBlockDelivered(progress BlockProgress) bool {
+	if p.current.IsValidator() {
+		if _, hasPrevoted := p.state.FindVote(p.current.SelfIndex(), 0, protocol.VotePrevote); hasPrevoted {
+			return true
+		}
+	}
+	return progress.IsExecuting || slices.ContainsFunc(progress.Proposals, func(proposed ProposalProgress) bool { return !proposed.IsChecked })
 }
 
 // MeasureTurn describes a height that commits at now. Its durations start at cutoffAt, the result of EstimateCutoff, if a

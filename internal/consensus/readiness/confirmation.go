@@ -45,3 +45,9 @@ func ChooseNextVersion(parent *chain.Head, current, next *peers.View, round uint
 	due, _ := parent.System.FindDueUpgrade(current.Height())
 	return due.Version
 }
+
+// IsUnsupportedConfirmation reports whether block, which may be nil, confirms rules that self does not run. A release
+// that has since been rolled back may have recorded a prevote for it, which must not help to activate them now.
+func IsUnsupportedConfirmation(parent *chain.Head, self *peers.Peer, block *protocol.Block) bool {
+	return block != nil && block.Header.NextVersion != block.Header.Version && !IsReady(parent, self)
+}

@@ -73,6 +73,9 @@ func TestOwnEarlyBatchReachesOwnBlock(t *testing.T) {
 	beginHeight()
 	transaction := n.SignTransfer(1)
 	r.sendMessage(wire.Forward{Height: r.next.Height() + 1, IsLast: true, Transactions: sigverify.AttachHints(transaction)}, n.Table.Self().Key())
+	require.Zero(t, r.deferred.totalBulkSize, "sendMessage entered a handler")
+	r.handleQueuedMessages()
+	require.Positive(t, r.deferred.totalBulkSize)
 	beginHeight()
 	require.Zero(t, r.deferred.totalBulkSize)
 

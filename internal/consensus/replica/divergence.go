@@ -13,21 +13,13 @@ import (
 	"nerova.example/ledger/internal/platform/vfs"
 )
 
-// sendDispute also times out of the disputed block's round at once, because waiting cannot make this node vote for it.
 func (r *Replica) sendDispute(dispute wire.Dispute) {
 	if !r.canSign() {
 		return
 	}
 	r.sendMessage(dispute, r.current.OtherKeys()...)
 	r.tracker.HandleDispute(r.table.Self(), dispute)
-	round := r.machine.Round()
-	proposer := r.pacemaker.ChooseProposer(r.current, round)
-	for proposed := range r.assembler.Proposals {
-		if vote := proposed.Vote; vote.BlockHash == dispute.Hash && vote.Round == round && r.current.At(int(vote.ValidatorIndex)) == proposer {
-			r.timeOut()
-			return
-		}
-	}
+	r.perform(r.pacemaker.HandleOwnDispute(dispute.Hash, r.getBlockProgress()))
 }
 
 func (r *Replica) stopDiverged(block execution.Candidate) {

@@ -5,7 +5,6 @@ package restart
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/consensus/peers"
@@ -219,13 +218,4 @@ func (g *Guard) areCommittedBlocksMissing(current *peers.View) bool {
 	hasVotedBeyond := func(index int) bool { return g.replyHeights[current.At(index).Key()] > current.Height() }
 	return current.IsQuorum(hasAnswered) && current.SumPower(holdsBlock) == 0 &&
 		(g.config.Signer.Record().GetLastBallot().Height > current.Height() || current.ExceedsOneThird(hasVotedBeyond))
-}
-
-// FindRequiredTimeout returns the timeout that must be in the signing record before voting
-// at height: that of the round of the latest forgotten ballot. A timeout conflicts with nothing, and
-// the signer then refuses every ballot up to that round, so no vote that a peer returned is contradicted.
-func (g *Guard) FindRequiredTimeout(height uint64, version protocol.Version) (protocol.Ballot, bool) {
-	timeout := protocol.Ballot{Version: version, Height: g.forgottenBallot.Height, Round: g.forgottenBallot.Round, Type: protocol.VoteTimeout}
-	hasEnded := slices.ContainsFunc(g.config.Signer.Record().Ballots, func(signed protocol.Ballot) bool { return signed.CompareStep(timeout) >= 0 })
-	return timeout, timeout.Height == height && !hasEnded
 }

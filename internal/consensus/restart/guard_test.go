@@ -145,5 +145,8 @@ func (s *script) performEffects(effects effect.List) (output string) {
 	if timeout, isRequired := s.guard.FindRequiredTimeout(s.head+1, 1); isRequired {
 		output += fmt.Sprintf("requires a timeout at height %d, round %d\n", timeout.Height, timeout.Round)
 	}
+	if resumption := s.guard.PlanResumption(s.head + 1); resumption.Last != nil && s.guard.CanSign(s.table.NewView(s.head+1, s.validators)) {
+		output += fmt.Sprintf("resumes after a %s, and repeats %d votes\n", resumption.Last.Type, len(resumption.Votes))
+	}
 	return output
 }
