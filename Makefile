@@ -156,7 +156,7 @@ ASSEMBLY_PACKAGES := sha256batch zip215
 generate_assembly = for name in $(ASSEMBLY_PACKAGES); do mkdir -p $(1)/$$name; go -C tools/assembly run . $(1)/$$name; done
 
 .PHONY: generate-assembly
-generate-assembly: ## Regenerate the AVX-512 kernels from tools/assembly
+generate-assembly: ## Regenerate the vector kernels from tools/assembly
 	$(call generate_assembly,"$(CURDIR)/protocol")
 
 .PHONY: check-assembly

@@ -19,7 +19,7 @@ func selectCryptography() error {
 	if err := zip215.SelectImplementation(fastest); err != nil {
 		return fmt.Errorf("%s: %w", cryptographyVariable, err)
 	}
-	if fastest != zip215.Vector {
+	if fastest == zip215.Portable || fastest == zip215.Library {
 		sha256batch.DisableVectors()
 	}
 	return nil

@@ -10,5 +10,5 @@ import (
 var (
 	hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasBMI2
 	// Package cpu follows GODEBUG, but does not report this feature.
-	hasSHAExtensions = cpuid.CPU.Has(cpuid.SHA)
+	hasSHAExtensions = cpu.X86.HasAVX2 && cpuid.CPU.Has(cpuid.SHA)
 )

@@ -14,3 +14,8 @@ func hashLanes(digests *[16]*[32]byte, messages *[16]*byte, lengths *[16]int32, 
 //
 //go:noescape
 func hashShort(digest *[32]byte, message *byte, length int, prefix byte)
+
+// hashPaddedPair hashes two padded inputs of blockCount blocks each.
+//
+//go:noescape
+func hashPaddedPair(firstDigest *[32]byte, secondDigest *[32]byte, first *byte, second *byte, blockCount int)

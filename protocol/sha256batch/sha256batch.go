@@ -1,10 +1,11 @@
 // Package sha256batch computes the SHA-256 hashes of many messages at once: in 16 lanes
-// with AVX-512, and otherwise with crypto/sha256. Every hash input is one prefix byte
-// followed by a message. journal/vector-hashing.md has the measurements.
+// with AVX-512, in pairs with only the SHA extensions, and otherwise with crypto/sha256. Every
+// hash input is one prefix byte followed by a message. journal/vector-hashing.md has the measurements.
 package sha256batch
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -15,6 +16,8 @@ const (
 	laneCount = 16
 	// Above maxShortLength, the fixed cost of a call of crypto/sha256 is below a tenth of its time.
 	maxShortLength = 1024
+	// Grouping fewer than minGroupedCount messages costs more than it saves.
+	minGroupedCount = 4
 	// maxLaneLength bounds a kernel call, which cannot be preempted, at about 1 ms.
 	maxLaneLength = 256 << 10
 	// Messages share a kernel call with others of their size class: those with the same
@@ -31,24 +34,62 @@ var minUsedLaneCount = func() int {
 	return 3
 }()
 
-// usesVectors is set if the processor has the kernels' instructions and passes their self-test.
-var usesVectors = hasAVX512
+// usesVectors and usesSHAExtensions are set if the processor has the instructions and passes the self-test.
+var usesVectors, usesSHAExtensions = hasAVX512, hasSHAExtensions
 
-func init() { usesVectors = usesVectors && passesSelfTest() }
+func init() {
+	if !passesSelfTest() {
+		DisableVectors()
+	}
+}
 
-// UsesVectors reports whether batches are hashed with AVX-512.
-func UsesVectors() bool { return usesVectors }
+// UsesVectors reports whether batches are hashed with this package's kernels.
+func UsesVectors() bool { return usesVectors || usesSHAExtensions }
 
 // DisableVectors makes the package use only crypto/sha256. It must not run concurrently with hashing.
-func DisableVectors() { usesVectors = false }
+func DisableVectors() { usesVectors, usesSHAExtensions = false, false }
 
 // HashMessage returns the hash of one message.
 func HashMessage(prefix byte, message []byte) (digest [sha256.Size]byte) {
-	if !usesVectors || !hasSHAExtensions || len(message) == 0 || len(message) > maxShortLength {
+	const paddedSize = 2 * sha256.BlockSize
+	switch {
+	case usesSHAExtensions && usesVectors && len(message) > 0 && len(message) <= maxShortLength:
+		hashShort(&digest, &message[0], len(message), prefix)
+	case usesSHAExtensions && countBlocks(len(message))*sha256.BlockSize <= paddedSize:
+		var padded [paddedSize]byte
+		hashPaddedPair(&digest, &digest, &padded[0], &padded[0], padMessage(padded[:], prefix, message))
+	default:
 		return hashWithLibrary(prefix, message)
 	}
-	hashShort(&digest, &message[0], len(message), prefix)
 	return digest
+}
+
+// padMessage writes the padded hash input to the start of buffer.
+func padMessage(buffer []byte, prefix byte, message []byte) (blockCount int) {
+	blockCount = countBlocks(len(message))
+	padded := buffer[:blockCount*sha256.BlockSize]
+	*(*[sha256.BlockSize]byte)(padded[len(padded)-sha256.BlockSize:]) = [sha256.BlockSize]byte{}
+	binary.LittleEndian.PutUint64(padded[1+len(message):], 0x80)
+	binary.BigEndian.PutUint64(padded[len(padded)-8:], 8*uint64(1+len(message)))
+	padded[0] = prefix
+	copy(padded[1:], message)
+	return blockCount
+}
+
+// hashPairs hashes the messages at indexes, two at a time where neighbors have the same number of blocks.
+func hashPairs[Digest ~[sha256.Size]byte](prefix byte, messages [][]byte, digests []Digest, indexes []int32) {
+	var first, second [maxShortLength + 2*sha256.BlockSize]byte
+	for ; len(indexes) > 0; indexes = indexes[1:] {
+		message := messages[indexes[0]]
+		if !usesSHAExtensions || len(indexes) == 1 || len(message) > maxShortLength || countBlocks(len(message)) != countBlocks(len(messages[indexes[1]])) {
+			digests[indexes[0]] = HashMessage(prefix, message)
+			continue
+		}
+		padMessage(first[:], prefix, message)
+		blockCount := padMessage(second[:], prefix, messages[indexes[1]])
+		hashPaddedPair((*[sha256.Size]byte)(digests[indexes[0]][:]), (*[sha256.Size]byte)(digests[indexes[1]][:]), &first[0], &second[0], blockCount)
+		indexes = indexes[1:]
+	}
 }
 
 func hashWithLibrary(prefix byte, message []byte) (digest [sha256.Size]byte) {
@@ -67,7 +108,7 @@ func hashWithLibrary(prefix byte, message []byte) (digest [sha256.Size]byte) {
 
 // HashMessages sets digests[i] to the hash of messages[i].
 func HashMessages[Digest ~[sha256.Size]byte](prefix byte, messages [][]byte, digests []Digest) {
-	if !usesVectors || len(messages) < minUsedLaneCount {
+	if !UsesVectors() || len(messages) < minGroupedCount {
 		for index, message := range messages {
 			digests[index] = HashMessage(prefix, message)
 		}
@@ -141,9 +182,7 @@ func hashGroup[Digest ~[sha256.Size]byte](prefix byte, messages [][]byte, digest
 		totalBlockCount, maxLength = totalBlockCount+countBlocks(len(message)), max(maxLength, len(message))
 	}
 	if !usesVectors || maxLength > maxLaneLength || totalBlockCount < minUsedLaneCount*countBlocks(maxLength) {
-		for _, index := range indexes {
-			digests[index] = HashMessage(prefix, messages[index])
-		}
+		hashPairs(prefix, messages, digests, indexes)
 		return
 	}
 	var unusedDigest [sha256.Size]byte

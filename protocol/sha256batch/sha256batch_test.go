@@ -20,17 +20,31 @@ func computeExpected(prefix byte, messages [][]byte) []digest {
 	return expected
 }
 
-func requireLibraryHashes(t *testing.T, prefix byte, messages [][]byte) {
-	t.Helper()
-	actual := make([]digest, len(messages))
-	HashMessages(prefix, messages, actual)
-	require.Equal(t, computeExpected(prefix, messages), actual)
-	for index, message := range messages {
-		require.Equal(t, actual[index], HashMessage(prefix, message), "length %d", len(message))
+// selectEachKernelSet yields a name for each subset of the kernels that the processor supports, while it is in use.
+func selectEachKernelSet(yield func(string) bool) {
+	defer func(vectors, extensions bool) { usesVectors, usesSHAExtensions = vectors, extensions }(usesVectors, usesSHAExtensions)
+	for _, usesVectors = range slices.Compact([]bool{false, hasAVX512}) {
+		for _, usesSHAExtensions = range slices.Compact([]bool{false, hasSHAExtensions}) {
+			if !yield(fmt.Sprintf("avx512=%t/sha=%t", usesVectors, usesSHAExtensions)) {
+				return
+			}
+		}
 	}
 }
 
-func TestSelfTestPassesWithAVX512(t *testing.T) { require.Equal(t, hasAVX512, UsesVectors()) }
+func requireLibraryHashes(t *testing.T, prefix byte, messages [][]byte) {
+	t.Helper()
+	for name := range selectEachKernelSet {
+		actual := make([]digest, len(messages))
+		HashMessages(prefix, messages, actual)
+		require.Equal(t, computeExpected(prefix, messages), actual, name)
+		for index, message := range messages {
+			require.Equal(t, actual[index], HashMessage(prefix, message), "%s, length %d", name, len(message))
+		}
+	}
+}
+
+func TestSelfTestPasses(t *testing.T) { require.Equal(t, hasAVX512 || hasSHAExtensions, UsesVectors()) }
 
 func TestEveryLengthAndCountMatchesLibrary(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
@@ -38,10 +52,12 @@ func TestEveryLengthAndCountMatchesLibrary(t *testing.T) {
 		data := make([]byte, length*(laneCount+length%(laneCount+1)))
 		_, _ = source.Read(data)
 		messages := slices.Collect(slices.Chunk(data, length))
-		actual := make([]digest, len(messages))
-		HashFixed(byte(length), data, actual)
-		require.Equal(t, computeExpected(byte(length), messages), actual, "length %d", length)
-		require.Equal(t, actual[0], HashMessage(byte(length), messages[0]), "length %d", length)
+		for name := range selectEachKernelSet {
+			actual := make([]digest, len(messages))
+			HashFixed(byte(length), data, actual)
+			require.Equal(t, computeExpected(byte(length), messages), actual, "%s, length %d", name, length)
+			require.Equal(t, actual[0], HashMessage(byte(length), messages[0]), "%s, length %d", name, length)
+		}
 	}
 	for _, length := range []int{0, maxLaneLength, maxLaneLength + 1} {
 		requireLibraryHashes(t, 1, slices.Repeat([][]byte{make([]byte, length)}, laneCount))
@@ -76,19 +92,18 @@ func TestArgumentsStayOnTheStack(t *testing.T) {
 }
 
 func BenchmarkHashMessages(b *testing.B) {
-	defer func(original bool) { usesVectors = original }(usesVectors)
 	for _, length := range []int{49, 64, 141, 500, 16 << 10} {
 		messages, digests := slices.Collect(slices.Chunk(make([]byte, 64*length), length)), make([]digest, 64)
-		b.Run(fmt.Sprintf("length=%d/single", length), func(b *testing.B) {
-			for b.Loop() {
-				for _, message := range messages {
-					HashMessage(1, message)
+		for name := range selectEachKernelSet {
+			b.Run(fmt.Sprintf("length=%d/%s/single", length, name), func(b *testing.B) {
+				for b.Loop() {
+					for _, message := range messages {
+						HashMessage(1, message)
+					}
 				}
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(messages)), "ns/message")
-		})
-		for _, usesVectors = range slices.Compact([]bool{false, hasAVX512}) {
-			b.Run(fmt.Sprintf("length=%d/vectors=%t", length, usesVectors), func(b *testing.B) {
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(messages)), "ns/message")
+			})
+			b.Run(fmt.Sprintf("length=%d/%s/batch", length, name), func(b *testing.B) {
 				for b.Loop() {
 					HashMessages(1, messages, digests)
 				}

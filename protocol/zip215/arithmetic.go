@@ -15,6 +15,7 @@ type Implementation string
 // The implementations, from the fastest to the slowest.
 const (
 	Vector   Implementation = "vector"
+	AVX2     Implementation = "avx2"
 	Portable Implementation = "portable"
 	Library  Implementation = "library"
 )
@@ -26,7 +27,7 @@ const (
 	rootLaneCount = 2 * laneCount
 )
 
-// arithmetic is all that differs between the Vector and the Portable implementation.
+// arithmetic is all that differs between the implementations other than Library.
 type arithmetic struct {
 	implementation Implementation
 	// hashChallenges computes the SHA-512 hashes of 1 to laneCount inputs.
@@ -63,43 +64,53 @@ var portableArithmetic = &arithmetic{
 	minBatchSize: 16, denseInvalidPeriod: 32,
 }
 
-var (
-	fastestAllowed = Vector
-	runSelfTest    = sync.OnceValue(func() error { return compareWithPortable(vectorArithmetic) })
-)
+// getSelection returns the arithmetic in use, which is nil for Library, and the error of its self-test.
+var getSelection = sync.OnceValues(func() (*arithmetic, error) { return selectArithmetic(Vector) })
 
 // SelectImplementation excludes the implementations that are faster than fastest, which is
 // initially Vector. It must not run concurrently with a verification.
 func SelectImplementation(fastest Implementation) error {
-	if fastest != Vector && fastest != Portable && fastest != Library {
-		return fmt.Errorf("implementation is %q, expected %s, %s or %s", fastest, Vector, Portable, Library)
+	if fastest != Vector && fastest != AVX2 && fastest != Portable && fastest != Library {
+		return fmt.Errorf("implementation is %q, expected %s, %s, %s or %s", fastest, Vector, AVX2, Portable, Library)
 	}
-	fastestAllowed = fastest
+	getSelection = sync.OnceValues(func() (*arithmetic, error) { return selectArithmetic(fastest) })
 	return nil
 }
 
-// GetImplementation returns the implementation in use. The error is not nil if that is
-// Library because the processor failed the self-test of Vector.
-func GetImplementation() (Implementation, error) {
-	if a := getArithmetic(); a != nil {
-		return a.implementation, nil
-	} else if fastestAllowed == Library {
-		return Library, nil
+func selectArithmetic(fastest Implementation) (*arithmetic, error) {
+	selected := avx2Arithmetic
+	switch {
+	case fastest == Library:
+		return nil, nil
+	case fastest == Portable || !hasAVX2:
+		return portableArithmetic, nil
+	case fastest == Vector && hasIFMA:
+		selected = vectorArithmetic
 	}
-	return Library, runSelfTest()
+	if err := compareWithPortable(selected); err != nil {
+		return nil, err
+	}
+	return selected, nil
+}
+
+// GetImplementation returns the implementation in use. The error is not nil if that is
+// Library because the processor failed the self-test of Vector or AVX2.
+func GetImplementation() (Implementation, error) {
+	selected, err := getSelection()
+	if selected == nil {
+		return Library, err
+	}
+	return selected.implementation, nil
 }
 
 // getArithmetic returns nil for Library.
 func getArithmetic() *arithmetic {
-	switch {
-	case fastestAllowed == Portable || (fastestAllowed == Vector && !hasIFMA):
-		return portableArithmetic
-	case fastestAllowed == Vector && runSelfTest() == nil:
-		return vectorArithmetic
-	default:
-		return nil
-	}
+	selected, _ := getSelection()
+	return selected
 }
+
+// usesVectors is false for Portable and for Library, whose a is nil.
+func (a *arithmetic) usesVectors() bool { return a != nil && a != portableArithmetic }
 
 // compareWithPortable uses every lane of each function of a, in less than a millisecond.
 func compareWithPortable(a *arithmetic) error {

@@ -4,4 +4,7 @@ package zip215
 
 import "golang.org/x/sys/cpu"
 
-var hasIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512IFMA
+var (
+	hasAVX2 = cpu.X86.HasAVX2
+	hasIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512IFMA
+)

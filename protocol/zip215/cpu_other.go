@@ -3,14 +3,18 @@
 package zip215
 
 const (
-	hasIFMA         = false
-	missingIFMAText = "the vector kernels require AVX-512 IFMA"
+	hasAVX2, hasIFMA  = false, false
+	missingKernelText = "the vector kernels require amd64"
 )
 
 func hashChallengeLanes(*[laneCount][64]byte, *[laneCount]*[challengeInputSize]byte) {
-	panic(missingIFMAText)
+	panic(missingKernelText)
 }
-func multiplyAddLanes(_, _, _, _ *elementLanes)                          { panic(missingIFMAText) }
-func squareLanes(_, _ *elementLanes, _ int)                              { panic(missingIFMAText) }
-func fillBucketLanes(*bucketRow, *byte, int, int, *[3][laneCount]uint64) { panic(missingIFMAText) }
-func sumBucketLanes(*bucketRow, int, *[limbCount][laneCount]uint64)      { panic(missingIFMAText) }
+func multiplyAddQuad(_, _, _, _ *uint64)                                 { panic(missingKernelText) }
+func squareQuadPair(_, _ *[limbCount][laneCount]uint64, _ int)           { panic(missingKernelText) }
+func addAffineQuad(*bucketQuad, *byte, *[quadLaneCount]int)              { panic(missingKernelText) }
+func addSumQuad(_, _ *bucketQuad, _ *[limbCount][laneCount]uint64)       { panic(missingKernelText) }
+func multiplyAddLanes(_, _, _, _ *elementLanes)                          { panic(missingKernelText) }
+func squareLanes(_, _ *elementLanes, _ int)                              { panic(missingKernelText) }
+func fillBucketLanes(*bucketRow, *byte, int, int, *[3][laneCount]uint64) { panic(missingKernelText) }
+func sumBucketLanes(*bucketRow, int, *[limbCount][laneCount]uint64)      { panic(missingKernelText) }

@@ -54,7 +54,7 @@ func (d *pointDecoder) decodePending() {
 	for lane, target := range d.targets[:d.pendingCount] {
 		y, sign := &d.ys[lane], d.signs[lane]
 		target.isDecoded = target.point.setCoordinates(d.xs[lane], y, sign) ||
-			(d.arithmetic != portableArithmetic && target.point.setCoordinates(recoverX(y), y, sign))
+			(d.arithmetic.usesVectors() && target.point.setCoordinates(recoverX(y), y, sign))
 	}
 	d.pendingCount = 0
 }

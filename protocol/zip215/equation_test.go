@@ -20,10 +20,14 @@ import (
 var testWorkers = Workers{Count: 8, ForEachRange: parallel.ForEachRange}
 
 func listArithmetics() []*arithmetic {
-	if hasIFMA {
-		return []*arithmetic{portableArithmetic, vectorArithmetic}
+	arithmetics := []*arithmetic{portableArithmetic}
+	if hasAVX2 {
+		arithmetics = append(arithmetics, avx2Arithmetic)
 	}
-	return []*arithmetic{portableArithmetic}
+	if hasIFMA {
+		arithmetics = append(arithmetics, vectorArithmetic)
+	}
+	return arithmetics
 }
 
 func decodeTerm(a *arithmetic, encoded, hint []byte) (decoded term) {

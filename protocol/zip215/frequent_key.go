@@ -76,9 +76,10 @@ func getKeyMultiples(key [coordinateSize]byte) *pointMultiples {
 }
 
 // VerifyWithFrequentKey is Verify for a key that signs many messages, such as a validator's.
-// With the Vector implementation it is faster, after a slower first call for each key.
+// With Vector or AVX2 it is faster, after a slower first call for each key.
 func (c *Check) VerifyWithFrequentKey() bool {
-	return (getArithmetic() == vectorArithmetic && vectorArithmetic.acceptsWithMultiples(c)) || c.Verify()
+	a := getArithmetic()
+	return (a.usesVectors() && a.acceptsWithMultiples(c)) || c.Verify()
 }
 
 func (a *arithmetic) acceptsWithMultiples(c *Check) bool {

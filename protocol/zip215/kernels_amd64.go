@@ -30,3 +30,23 @@ func fillBucketLanes(rows *[8][20]uint64, terms *byte, termCount int, byteOffset
 //
 //go:noescape
 func sumBucketLanes(rows *[8][20]uint64, maxDigit int, doubledD *[5][8]uint64)
+
+// multiplyAddQuad is multiplyAddLanes for the 4 lanes whose lowest limbs start at each argument.
+//
+//go:noescape
+func multiplyAddQuad(result *uint64, left *uint64, right *uint64, addend *uint64)
+
+// squareQuadPair is squareLanes for 8 lanes.
+//
+//go:noescape
+func squareQuadPair(result *[5][8]uint64, operand *[5][8]uint64, count int)
+
+// addAffineQuad adds an affinePoint to each bucket, or subtracts it where the digit is negative.
+//
+//go:noescape
+func addAffineQuad(buckets *[4]*[20]uint64, point *byte, digits *[4]int)
+
+// addSumQuad adds each of others to its bucket.
+//
+//go:noescape
+func addSumQuad(buckets *[4]*[20]uint64, others *[4]*[20]uint64, doubledD *[5][8]uint64)

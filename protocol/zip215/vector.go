@@ -28,7 +28,7 @@ var (
 )
 
 var vectorArithmetic = &arithmetic{
-	implementation: Vector, hashChallenges: hashChallengesInLanes, recoverXs: recoverXsInLanes,
+	implementation: Vector, hashChallenges: hashChallengesInLanes, recoverXs: laneField{}.recoverXs,
 	sumWindows: sumWindowsInLanes, windowsPerPass: laneCount, maxWindowWidth: maxVectorWindowWidth, termCost: 10, bucketCost: 25,
 	minBatchSize: 3, denseInvalidPeriod: 8,
 }
@@ -107,31 +107,56 @@ var getLaneConstants = sync.OnceValue(func() *laneConstants {
 	}
 })
 
-// recoverXsInLanes solves x² = u/v for u = y² - 1 and v = d·y² + 1. With t = (u·v)^((p-5)/8),
+// laneField selects the kernels for elementLanes. Function values would move their arguments to the heap.
+type laneField struct {
+	// avx2LaneCount lanes are computed with AVX2. If it is zero, all are computed with IFMA.
+	avx2LaneCount int
+}
+
+func (f laneField) square(result, operand *elementLanes, count int) {
+	if f.avx2LaneCount == 0 {
+		squareLanes(result, operand, count)
+	}
+	for vector := 0; vector*laneCount < f.avx2LaneCount; vector++ {
+		squareQuadPair(&result[vector], &operand[vector], count)
+	}
+}
+
+func (f laneField) multiplyAdd(result, left, right, addend *elementLanes) {
+	if f.avx2LaneCount == 0 {
+		multiplyAddLanes(result, left, right, addend)
+	}
+	for index := 0; index < f.avx2LaneCount; index += quadLaneCount {
+		vector, lane := index/laneCount, index%laneCount
+		multiplyAddQuad(&result[vector][0][lane], &left[vector][0][lane], &right[vector][0][lane], &addend[vector][0][lane])
+	}
+}
+
+// recoverXs solves x² = u/v for u = y² - 1 and v = d·y² + 1. With t = (u·v)^((p-5)/8),
 // the square of u·t is c·u/v, where c = u·v·t² is 1 or -1 if a root exists.
-func recoverXsInLanes(xs *[rootLaneCount]field.Elt, ys []field.Elt) {
+func (f laneField) recoverXs(xs *[rootLaneCount]field.Elt, ys []field.Elt) {
 	constants := getLaneConstants()
 	var ySquared, u, product, power, correction elementLanes
-	squareLanes(&ySquared, loadLanes(&ySquared, ys), 1)
-	multiplyAddLanes(&u, &ySquared, constants.one, constants.minusOne)
-	multiplyAddLanes(&product, &ySquared, constants.curveD, constants.one)
-	multiplyAddLanes(&product, &product, &u, constants.zero)
-	raiseToRootExponent(&power, &product, constants.zero)
-	squareLanes(&correction, &power, 1)
-	multiplyAddLanes(&u, &u, &power, constants.zero)
-	multiplyAddLanes(&correction, &correction, &product, constants.zero)
-	multiplyAddLanes(&correction, &correction, constants.rootSlope, constants.rootOffset)
-	multiplyAddLanes(&u, &u, &correction, constants.zero)
+	f.square(&ySquared, loadLanes(&ySquared, ys), 1)
+	f.multiplyAdd(&u, &ySquared, constants.one, constants.minusOne)
+	f.multiplyAdd(&product, &ySquared, constants.curveD, constants.one)
+	f.multiplyAdd(&product, &product, &u, constants.zero)
+	f.raiseToRootExponent(&power, &product, constants.zero)
+	f.square(&correction, &power, 1)
+	f.multiplyAdd(&u, &u, &power, constants.zero)
+	f.multiplyAdd(&correction, &correction, &product, constants.zero)
+	f.multiplyAdd(&correction, &correction, constants.rootSlope, constants.rootOffset)
+	f.multiplyAdd(&u, &u, &correction, constants.zero)
 	storeLanes(xs[:len(ys)], &u)
 }
 
 // raiseToRootExponent raises base to (p-5)/8 = 2^252 - 3. onesN is base^(2^N - 1).
-func raiseToRootExponent(result, base, zero *elementLanes) {
+func (f laneField) raiseToRootExponent(result, base, zero *elementLanes) {
 	var shifted, ones2, ones5, ones10, ones50, longer elementLanes
 	// appendBits shifts the exponent of high by bitCount and adds that of low.
 	appendBits := func(sum, high *elementLanes, bitCount int, low *elementLanes) *elementLanes {
-		squareLanes(&shifted, high, bitCount)
-		multiplyAddLanes(sum, &shifted, low, zero)
+		f.square(&shifted, high, bitCount)
+		f.multiplyAdd(sum, &shifted, low, zero)
 		return sum
 	}
 	appendBits(&ones2, base, 1, base)
@@ -150,11 +175,13 @@ type bucketRow = [laneCount][4 * limbCount]uint64
 // rowTable is indexed by digit. In a pooled table, every row but the first holds the identity.
 type rowTable [1<<(maxVectorWindowWidth-1) + 1]bucketRow
 
+var identityBucket = [4 * limbCount]uint64{limbCount: 1, 2 * limbCount: 1}
+
 var rowPool = sync.Pool{New: func() any {
 	rows := new(rowTable)
 	for digit := range rows {
 		for lane := range laneCount {
-			rows[digit][lane][limbCount], rows[digit][lane][2*limbCount] = 1, 1
+			rows[digit][lane] = identityBucket
 		}
 	}
 	return rows

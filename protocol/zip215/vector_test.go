@@ -12,10 +12,25 @@ import (
 	"pgregory.net/rapid"
 )
 
-func skipWithoutIFMA(t *testing.T) {
-	t.Helper()
-	if !hasIFMA {
-		t.Skip("the processor lacks AVX-512 IFMA")
+// kernelSet describes the kernels of one instruction set.
+type kernelSet struct {
+	arithmetic     *arithmetic
+	field          laneField
+	fillBuckets    func(rows []bucketRow, terms []term, bitOffset, width uint)
+	maxProductLimb uint64
+}
+
+func runForEachKernelSet(t *testing.T, check func(*testing.T, kernelSet)) {
+	for _, kernels := range []kernelSet{
+		{vectorArithmetic, laneField{}, fillBuckets, 267 << 52},
+		{avx2Arithmetic, laneField{avx2LaneCount: rootLaneCount}, fillBucketQuads, 1<<51 + 1<<44},
+	} {
+		t.Run(string(kernels.arithmetic.implementation), func(t *testing.T) {
+			if !slices.Contains(listArithmetics(), kernels.arithmetic) {
+				t.Skip("the processor lacks the instructions")
+			}
+			check(t, kernels)
+		})
 	}
 }
 
@@ -51,7 +66,10 @@ func TestReductionMatchesBigIntegers(t *testing.T) {
 }
 
 func TestFieldKernelsMatchBigIntegersForEveryLimbRange(t *testing.T) {
-	skipWithoutIFMA(t)
+	runForEachKernelSet(t, checkFieldKernels)
+}
+
+func checkFieldKernels(t *testing.T, kernels kernelSet) {
 	modulus := convertToInteger(field.P())
 	rapid.Check(t, func(t *rapid.T) {
 		var operands [3]elementLanes
@@ -66,8 +84,8 @@ func TestFieldKernelsMatchBigIntegersForEveryLimbRange(t *testing.T) {
 			}
 		}
 		result := &operands[0]
-		multiplyAddLanes(result, &operands[0], &operands[1], &operands[2])
-		squareLanes(&operands[1], &operands[1], 2)
+		kernels.field.multiplyAdd(result, &operands[0], &operands[1], &operands[2])
+		kernels.field.square(&operands[1], &operands[1], 2)
 		var products, powers [rootLaneCount]field.Elt
 		storeLanes(products[:], result)
 		storeLanes(powers[:], &operands[1])
@@ -85,8 +103,10 @@ func TestFieldKernelsMatchBigIntegersForEveryLimbRange(t *testing.T) {
 // The formulas are polynomials, so both arithmetics must also agree on coordinates outside
 // the curve. That allows limbs at their bounds, which no known point has.
 func TestBucketAdditionMatchesPortableAtTheLimbBounds(t *testing.T) {
-	skipWithoutIFMA(t)
-	const maxProductLimb = 267 << 52
+	runForEachKernelSet(t, checkBucketAddition)
+}
+
+func checkBucketAddition(t *testing.T, kernels kernelSet) {
 	joinBucket := func(limbs [4 * limbCount]uint64) pointSum {
 		sum := convertBucket(&limbs)
 		for index, coordinate := range []*field.Elt{&sum.x, &sum.y, &sum.z, &sum.t} {
@@ -103,12 +123,12 @@ func TestBucketAdditionMatchesPortableAtTheLimbBounds(t *testing.T) {
 		var rows [1<<(width-1) + 1]bucketRow
 		for digit := range rows {
 			for lane := range laneCount {
-				copy(rows[digit][lane][:], generateEdgeWords(4*limbCount, maxProductLimb).Draw(t, "bucket"))
+				copy(rows[digit][lane][:], generateEdgeWords(4*limbCount, kernels.maxProductLimb).Draw(t, "bucket"))
 			}
 		}
 		original := rows
-		fillBuckets(rows[:], []term{added}, 0, width)
-		for lane := range uint(laneCount) {
+		kernels.fillBuckets(rows[:], []term{added}, 0, width)
+		for lane := range uint(kernels.arithmetic.windowsPerPass) {
 			digit := added.getDigit(lane*width, width)
 			expected := joinBucket(original[max(digit, -digit)][lane])
 			expected.addAffine(&added.point, digit < 0)
@@ -120,19 +140,20 @@ func TestBucketAdditionMatchesPortableAtTheLimbBounds(t *testing.T) {
 	})
 }
 
-func TestSelfTestDetectsAFaultInEachKernel(t *testing.T) {
-	skipWithoutIFMA(t)
-	require.NoError(t, compareWithPortable(vectorArithmetic))
-	faulty := *vectorArithmetic
+func TestSelfTestDetectsAFaultInEachKernel(t *testing.T) { runForEachKernelSet(t, checkSelfTest) }
+
+func checkSelfTest(t *testing.T, kernels kernelSet) {
+	require.NoError(t, compareWithPortable(kernels.arithmetic))
+	faulty := *kernels.arithmetic
 	faulty.sumWindows = func(parts [][]term, bitOffset, width uint, sums []pointSum) {
-		sumWindowsInLanes(parts, bitOffset, width, sums)
-		sums[laneCount-1] = sums[0]
+		kernels.arithmetic.sumWindows(parts, bitOffset, width, sums)
+		sums[len(sums)-1] = sums[0]
 	}
 	require.ErrorContains(t, compareWithPortable(&faulty), "multiscalar")
-	faulty.recoverXs = func(xs *[rootLaneCount]field.Elt, ys []field.Elt) { recoverXsInLanes(xs, ys[:len(ys)-1]) }
+	faulty.recoverXs = func(xs *[rootLaneCount]field.Elt, ys []field.Elt) { kernels.arithmetic.recoverXs(xs, ys[:len(ys)-1]) }
 	require.ErrorContains(t, compareWithPortable(&faulty), "square root")
 	faulty.hashChallenges = func(digests *[laneCount][sha512.Size]byte, inputs []*[challengeInputSize]byte) {
-		hashChallengesInLanes(digests, inputs[:len(inputs)-1])
+		kernels.arithmetic.hashChallenges(digests, inputs[:len(inputs)-1])
 	}
 	require.ErrorContains(t, compareWithPortable(&faulty), "SHA-512")
 }

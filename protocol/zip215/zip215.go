@@ -1,7 +1,7 @@
 // Package zip215 verifies Ed25519 signatures of 32-byte digests under the rules of
 // ZIP-215, which make individual and batch verification accept the same signatures.
 //
-// One batch algorithm runs on portable arithmetic or on AVX-512 IFMA. A signature whose
+// One batch algorithm runs on portable arithmetic, AVX2 or AVX-512 IFMA. A signature whose
 // equation it does not satisfy is decided by a library, and SelectImplementation leaves
 // every decision to that library. journal/vector-signatures.md has the measurements.
 package zip215
@@ -84,7 +84,7 @@ func AreAllValid(checks []Check) bool { return areAllValid(getArithmetic(), chec
 
 func areAllValid(a *arithmetic, checks []Check) bool {
 	// Without hints, the portable arithmetic is no faster than the library on a certificate.
-	if a == vectorArithmetic && len(checks) >= a.minBatchSize && len(checks) <= maxBatchSize && a.acceptsAll(checks) {
+	if a.usesVectors() && len(checks) >= a.minBatchSize && len(checks) <= maxBatchSize && a.acceptsAll(checks) {
 		return true
 	}
 	return newLibraryBatch(checks).VerifyBatchOnly(nil)

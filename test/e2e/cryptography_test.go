@@ -18,18 +18,21 @@ import (
 	"nerova.example/ledger/protocol/zip215"
 )
 
-// Validators 0 to 2 use one implementation each, and validator 3 runs the previous release.
+// Validators 0 to 3 use one implementation each, and validator 4 runs the previous release.
 func TestEveryCryptographyAgreesOnEdgeCaseSignatures(t *testing.T) {
 	t.Parallel()
 	fastest, err := zip215.GetImplementation()
 	require.NoError(t, err)
-	implementations, environment := []zip215.Implementation{fastest, zip215.Portable, zip215.Library}, []string{"NEROVA_CRYPTOGRAPHY="}
-	network, err := devnet.CreateNetwork(t.Context(), devnet.Specification{Scenario: newFastScenario(4, latestRelease-1), Accounts: testAccounts},
+	implementations, environment := []zip215.Implementation{fastest, zip215.AVX2, zip215.Portable, zip215.Library}, []string{"NEROVA_CRYPTOGRAPHY="}
+	if fastest == zip215.Portable {
+		implementations[1] = fastest
+	}
+	network, err := devnet.CreateNetwork(t.Context(), devnet.Specification{Scenario: newFastScenario(5, latestRelease-1), Accounts: testAccounts},
 		devnet.Options{Directory: prepareDirectory(t), ReleaseDirectory: releaseDirectory, NodeEnvironment: environment})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, network.Close()) })
 	require.NoError(t, network.Start())
-	require.NoError(t, network.ApplyEvent(newEvent(0, scenario.Kill, 0, 1, 2)))
+	require.NoError(t, network.ApplyEvent(newEvent(0, scenario.Kill, 0, 1, 2, 3)))
 	for index, implementation := range implementations {
 		environment[0] = "NEROVA_CRYPTOGRAPHY=" + string(implementation)
 		require.NoError(t, network.ApplyEvent(newUpgrade(0, latestRelease, index)))
@@ -47,7 +50,7 @@ func TestEveryCryptographyAgreesOnEdgeCaseSignatures(t *testing.T) {
 		var submissions errgroup.Group
 		for index, transaction := range transactions {
 			submissions.Go(func() error {
-				_, err := connection.Submit(t.Context(), transaction, client.WithOnlyEndpoint(index%4))
+				_, err := connection.Submit(t.Context(), transaction, client.WithOnlyEndpoint(index%5))
 				return err
 			})
 		}

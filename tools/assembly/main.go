@@ -1,4 +1,4 @@
-// Command assembly writes the AVX-512 kernels of one package into the directory that
+// Command assembly writes the vector kernels of one package into the directory that
 // its argument names. "make generate-assembly" runs it.
 package main
 
@@ -11,8 +11,11 @@ import (
 )
 
 var generators = map[string][]func(){
-	"sha256batch": {generateSHA256, generateShortSHA256},
-	"zip215":      {generateSHA512, generateMultiplyAdd, generateSquare, generateFillBuckets, generateSumBuckets},
+	"sha256batch": {generateSHA256, generateShortSHA256, generatePairSHA256},
+	"zip215": {
+		generateSHA512, generateMultiplyAdd, generateSquare, generateFillBuckets, generateSumBuckets,
+		generateQuadMultiplyAdd, generateQuadSquare, generateQuadAffineAddition, generateQuadSumAddition,
+	},
 }
 
 func main() {

@@ -15,18 +15,96 @@ func packWords(name string, words ...uint64) Mem {
 	return defineWords(name, pairs...)
 }
 
-// generateShortSHA256 emits one hash with the SHA extensions, which have no encoding for
-// registers above X15 and take their round keys from X0. So it assigns the registers itself.
+// The SHA extensions have no encoding for registers above X15 and take their round keys
+// from X0. So this file assigns the registers itself.
+var roundKeys, shaScratch, byteSwap = reg.X0, reg.X1, reg.X2
+
+const quarterSize = 16
+
+// shaState holds the registers of one hash.
+type shaState struct {
+	abef, cdgh reg.VecPhysical
+	schedule   [4]reg.VecPhysical
+}
+
+var shaStates = [2]shaState{
+	{reg.X3, reg.X4, [4]reg.VecPhysical{reg.X5, reg.X6, reg.X7, reg.X8}},
+	{reg.X9, reg.X10, [4]reg.VecPhysical{reg.X11, reg.X12, reg.X13, reg.X14}},
+}
+
+func (s shaState) loadInitialValue() {
+	initial := sha256.computeRoots(2, 8)
+	VMOVDQU(packWords("initialABEF", initial[5], initial[4], initial[1], initial[0]), s.abef)
+	VMOVDQU(packWords("initialCDGH", initial[7], initial[6], initial[3], initial[2]), s.cdgh)
+}
+
+// compressBlocks interleaves the rounds of states. saved has two locations for each.
+func compressBlocks(states []shaState, saved ...Op) {
+	for index, s := range states {
+		VMOVDQU(s.abef, saved[2*index])
+		VMOVDQU(s.cdgh, saved[2*index+1])
+	}
+	roundConstants := packWords("packedRoundConstants", sha256.computeRoots(3, sha256.roundCount)...)
+	for step := range sha256.roundCount / 4 {
+		for _, s := range states {
+			getQuarter := func(offset int) Op { return s.schedule[(step+offset)%4] }
+			VPADDD(roundConstants.Offset(step*quarterSize), getQuarter(0), roundKeys)
+			SHA256RNDS2(roundKeys, s.abef, s.cdgh)
+			VPSRLDQ(U8(8), roundKeys, roundKeys)
+			SHA256RNDS2(roundKeys, s.cdgh, s.abef)
+			if step+4 < sha256.roundCount/4 {
+				SHA256MSG1(getQuarter(1), getQuarter(0))
+				VPALIGNR(U8(4), getQuarter(2), getQuarter(3), shaScratch)
+				VPADDD(shaScratch, getQuarter(0), getQuarter(0))
+				SHA256MSG2(getQuarter(3), getQuarter(0))
+			}
+		}
+	}
+	for index, s := range states {
+		VPADDD(saved[2*index], s.abef, s.abef)
+		VPADDD(saved[2*index+1], s.cdgh, s.cdgh)
+	}
+}
+
+func (s shaState) storeDigest(digest Mem) {
+	for index, unpack := range []instruction{VPUNPCKHQDQ, VPUNPCKLQDQ} {
+		unpack(s.abef, s.cdgh, shaScratch)
+		VPSHUFB(defineWords("byteReversal", 0x08090a0b0c0d0e0f, 0x0001020304050607), shaScratch, shaScratch)
+		VMOVDQU(shaScratch, digest.Offset(index*quarterSize))
+	}
+}
+
+// generatePairSHA256 uses no AVX-512. The second hash runs during the latency of the first one's rounds.
+func generatePairSHA256() {
+	beginFunction("hashPaddedPair", "func(firstDigest, secondDigest *[32]byte, first, second *byte, blockCount int)",
+		"hashPaddedPair hashes two padded inputs of blockCount blocks each.")
+	inputs, blockCount, saved := []Mem{loadPointer("first"), loadPointer("second")}, Load(Param("blockCount"), GP64()), AllocLocal(4*quarterSize)
+	VMOVDQU(sha256.defineByteSwap(), byteSwap)
+	for _, state := range shaStates {
+		state.loadInitialValue()
+	}
+	Label("nextBlock")
+	for lane, state := range shaStates {
+		for index, quarter := range state.schedule {
+			VMOVDQU(inputs[lane].Offset(index*quarterSize), quarter)
+			VPSHUFB(byteSwap, quarter, quarter)
+		}
+		ADDQ(U8(4*quarterSize), inputs[lane].Base)
+	}
+	compressBlocks(shaStates[:], saved, saved.Offset(quarterSize), saved.Offset(2*quarterSize), saved.Offset(3*quarterSize))
+	DECQ(blockCount)
+	JNZ(LabelRef("nextBlock"))
+	shaStates[0].storeDigest(loadPointer("firstDigest"))
+	shaStates[1].storeDigest(loadPointer("secondDigest"))
+	RET()
+}
+
 func generateShortSHA256() {
-	const blockSize, quarterSize, lengthSize = 64, 16, 8
+	const blockSize, lengthSize = 64, 8
 	beginFunction("hashShort", "func(digest *[32]byte, message *byte, length int, prefix byte)",
 		"hashShort hashes prefix followed by message, and pads them in registers. It reads no byte outside message.")
-	keys, abef, cdgh, savedABEF, savedCDGH, scratch, byteSwap := reg.X0, reg.X1, reg.X2, reg.X3, reg.X4, reg.X5, reg.X6
-	prefixWord, lengthWord := reg.X7, reg.X8
-	schedule := []reg.VecPhysical{reg.X9, reg.X10, reg.X11, reg.X12}
-	initial := sha256.computeRoots(2, 8)
-	VMOVDQU(packWords("initialABEF", initial[5], initial[4], initial[1], initial[0]), abef)
-	VMOVDQU(packWords("initialCDGH", initial[7], initial[6], initial[3], initial[2]), cdgh)
+	prefixWord, lengthWord, schedule := reg.X9, reg.X10, shaStates[0].schedule
+	shaStates[0].loadInitialValue()
 	VMOVDQU(sha256.defineByteSwap(), byteSwap)
 	VMOVD(Load(Param("prefix"), GP32()), prefixWord)
 	block, remaining, blockMask, bitCount := loadPointer("message"), Load(Param("length"), GP64()), GP64(), GP64()
@@ -67,24 +145,7 @@ func generateShortSHA256() {
 	VPOR(lengthWord, schedule[3], schedule[3])
 
 	Label("rounds")
-	VMOVDQA(abef, savedABEF)
-	VMOVDQA(cdgh, savedCDGH)
-	roundConstants := packWords("packedRoundConstants", sha256.computeRoots(3, sha256.roundCount)...)
-	for step := range sha256.roundCount / 4 {
-		getQuarter := func(offset int) Op { return schedule[(step+offset)%4] }
-		VPADDD(roundConstants.Offset(step*quarterSize), getQuarter(0), keys)
-		SHA256RNDS2(keys, abef, cdgh)
-		VPSRLDQ(U8(8), keys, keys)
-		SHA256RNDS2(keys, cdgh, abef)
-		if step+4 < sha256.roundCount/4 {
-			SHA256MSG1(getQuarter(1), getQuarter(0))
-			VPALIGNR(U8(4), getQuarter(2), getQuarter(3), scratch)
-			VPADDD(scratch, getQuarter(0), getQuarter(0))
-			SHA256MSG2(getQuarter(3), getQuarter(0))
-		}
-	}
-	VPADDD(savedABEF, abef, abef)
-	VPADDD(savedCDGH, cdgh, cdgh)
+	compressBlocks(shaStates[:1], reg.X11, reg.X12)
 	VPXOR(prefixWord, prefixWord, prefixWord)
 	MOVQ(I32(-1), blockMask)
 	ADDQ(U8(blockSize), block.Base)
@@ -92,11 +153,6 @@ func generateShortSHA256() {
 	CMPQ(remaining, I8(-lengthSize))
 	JGE(LabelRef("nextBlock"))
 
-	digest, reversal := loadPointer("digest"), defineWords("byteReversal", 0x08090a0b0c0d0e0f, 0x0001020304050607)
-	for index, unpack := range []instruction{VPUNPCKHQDQ, VPUNPCKLQDQ} {
-		unpack(abef, cdgh, scratch)
-		VPSHUFB(reversal, scratch, scratch)
-		VMOVDQU(scratch, digest.Offset(index*quarterSize))
-	}
+	shaStates[0].storeDigest(loadPointer("digest"))
 	RET()
 }

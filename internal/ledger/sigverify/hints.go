@@ -13,10 +13,10 @@ const HintSize = len(zip215.Hint{})
 type Hints []byte
 
 // NeedsHints reports whether hints save this process more time than their transmission
-// costs. They more than halve the time of the portable implementation, and the library ignores them.
+// costs. They about halve the time without AVX-512 IFMA, and the library ignores them.
 func NeedsHints() bool {
 	implementation, _ := zip215.GetImplementation()
-	return implementation == zip215.Portable
+	return implementation == zip215.Portable || implementation == zip215.AVX2
 }
 
 // ComputeHints returns the hints of transaction, at the cost of two square roots
