@@ -25,10 +25,13 @@ func (s CertificateSignature) EncodeTo(w *codec.Writer) {
 	w.Fixed(s.Signature[:])
 }
 
-func readCertificateSignature(r *codec.Reader) CertificateSignature {
-	entry := CertificateSignature{ValidatorIndex: r.Uint16()}
-	r.Fill(entry.Signature[:])
-	return entry
+// ReadCertificateSignatures decodes a list of at most MaxValidators signatures.
+func ReadCertificateSignatures(r *codec.Reader) []CertificateSignature {
+	return codec.ReadList(r, MaxValidators, SignatureSize, func(r *codec.Reader) CertificateSignature {
+		entry := CertificateSignature{ValidatorIndex: r.Uint16()}
+		r.Fill(entry.Signature[:])
+		return entry
+	})
 }
 
 // Certificate claims that a quorum signed one Ballot. A certificate of
@@ -49,7 +52,7 @@ func (c Certificate) EncodeTo(w *codec.Writer) {
 func ReadCertificate(r *codec.Reader) Certificate {
 	return Certificate{
 		Ballot:     ReadBallot(r),
-		Signatures: codec.ReadList(r, MaxValidators, SignatureSize, readCertificateSignature),
+		Signatures: ReadCertificateSignatures(r),
 	}
 }
 

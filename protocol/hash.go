@@ -35,6 +35,7 @@ const (
 	DomainPeerAddress  Domain = 18
 	DomainLinkState    Domain = 24
 	DomainProcessKey   Domain = 25
+	DomainNotice       Domain = 26
 	DomainStateSegment Domain = 32
 	DomainAsset        Domain = 33
 )

@@ -109,6 +109,27 @@ func (v Vote) Verify(genesis Hash, validators *ValidatorSet) (VerifiedVote, erro
 	return VerifiedVote{vote: v, validators: validators}, nil
 }
 
+// VerifyVotes is Verify for many votes at once. It fails if any of them is invalid.
+func VerifyVotes(genesis Hash, validators *ValidatorSet, votes []Vote) ([]VerifiedVote, error) {
+	var batch SignatureBatch
+	var digest Hash
+	verified := make([]VerifiedVote, len(votes))
+	for position, vote := range votes {
+		if int(vote.ValidatorIndex) >= validators.Len() {
+			return nil, fmt.Errorf("validator index %d is outside a set of %d", vote.ValidatorIndex, validators.Len())
+		}
+		if position == 0 || vote.Ballot != votes[position-1].Ballot {
+			digest = vote.ComputeDigest(genesis)
+		}
+		batch.Add(validators.At(int(vote.ValidatorIndex)).PublicKey, digest, vote.Signature)
+		verified[position] = VerifiedVote{vote: vote, validators: validators}
+	}
+	if !batch.AreAllValid() {
+		return nil, fmt.Errorf("one of %d votes has an invalid signature", len(votes))
+	}
+	return verified, nil
+}
+
 // VerifiedVote is a Vote that passed Verify. Only such votes form certificates.
 type VerifiedVote struct {
 	vote       Vote

@@ -70,7 +70,7 @@ func (p *Prober) computeFollowerDeadline(now, headAge, maxAge time.Duration) (de
 	// Truncation keeps the jitter between the clocks from changing the result at each call.
 	headExpiresAt := (now + maxAge - headAge + p.table.measureSkewAgainst(p.table.others)).Truncate(followerProbeInterval)
 	for _, other := range p.table.others {
-		results := p.getResults(other)
+		results := other.probeResults
 		deadline = max(deadline, results.leasedUntil)
 		// A peer that grants no leases may itself be behind, which only the block time shows.
 		if other.isConnected && other.status.Versions != nil && !other.Supports(wire.CapabilityLeases) {

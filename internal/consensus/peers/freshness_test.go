@@ -133,8 +133,7 @@ func (n *probedNode) receiveAcknowledgements(acknowledged byte, peerIndexes ...i
 	n.now += time.Second
 	n.commitHeight(n.table.current.height)
 	for _, index := range peerIndexes {
-		prevote := protocol.Vote{Ballot: protocol.Ballot{Height: n.table.current.height}}
-		n.HandleVote(n.now, n.getPeer(index), wire.Vote{Vote: prevote, Acknowledged: wire.Bitmap{acknowledged}})
+		n.HandleAcknowledgements(n.now, n.getPeer(index), n.table.current.height, wire.Bitmap{acknowledged})
 	}
 }
 

@@ -6,12 +6,13 @@ import (
 
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol/codec"
 )
 
 const (
 	// maxDeferredMessages bounds the early messages kept per peer. The oldest is dropped.
 	maxDeferredMessages = 24
-	// maxDeferredBulkSize bounds the early shards and batches of all peers in bytes.
+	// maxDeferredBulkSize bounds the early shards, batches and bundles of all peers in bytes.
 	maxDeferredBulkSize = 64 << 20
 )
 
@@ -25,6 +26,9 @@ func isEarly(message wire.Message, height uint64, round uint32) bool {
 		return message.Vote.Height > height
 	case wire.Complaint:
 		return message.Height > height
+	case wire.Bundle:
+		// A collector that is further behind has been replaced by the time that it could serve.
+		return message.Height == height+1
 	case wire.Dispute:
 		return message.Height > height
 	case wire.Proposal:
@@ -80,6 +84,8 @@ func computeBulkSize(message wire.Message) int {
 	switch message := message.(type) {
 	case wire.Shard:
 		return len(message.Data)
+	case wire.Bundle:
+		return len(codec.Encode(message))
 	case wire.Forward:
 		return message.Transactions.ComputeSize()
 	}

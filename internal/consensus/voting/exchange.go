@@ -1,16 +1,22 @@
 // Package voting carries the votes of the current height between validators: it
 // decides which received votes count and to whom this node's own are sent, and
 // fetches the missing ones while a round is stalled.
+//
+// Every validator gets every vote. In a large set, collectors relay them in bundles:
+// a validator subscribes to two near ones and sends them its votes, and each collector
+// shares those with all others. The messages that are otherwise unsigned travel as signed
+// notices, so a collector can only withhold or delay, as the network can. A small set has
+// no collectors, and every recipient is direct. See journal/vote-collectors.md.
 package voting
 
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/consensus/peers"
-	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -32,15 +38,31 @@ type heldVote struct {
 	verified protocol.VerifiedVote
 	// proposal is the message of a proposal that may be served, or nil.
 	proposal *wire.Proposal
+	// hasConflict means that a copy of a vote for another block in the same round was accepted.
+	hasConflict bool
+}
+
+// recordVote takes a vote that is new, and keeps the first of each round.
+func (h *heldVote) recordVote(verified protocol.VerifiedVote) (isConflicting bool) {
+	if h.hasConflict = h.verified.Vote().CompareStep(verified.Vote().Ballot) == 0; !h.hasConflict {
+		h.verified = verified
+	}
+	return h.hasConflict
+}
+
+// Config holds what the exchanges of all heights share.
+type Config struct {
+	Key     *protocol.PrivateKey
+	Genesis protocol.Hash
+	Logger  *slog.Logger
 }
 
 // Exchange holds the votes of one height that need no second signature check, and this node's own.
 type Exchange struct {
-	genesis protocol.Hash
+	config  Config
 	version protocol.Version
 	view    *peers.View
 	state   consensus.State
-	logger  *slog.Logger
 	// held is in order of arrival. It spares a signature check when a vote is repeated, and answers requests.
 	held      []*heldVote
 	heldByKey map[voteKey]*heldVote
@@ -49,14 +71,29 @@ type Exchange struct {
 	nextRepairAt time.Duration
 	// ownVotes holds the latest message of each vote type.
 	ownVotes [protocol.VoteTimeout + 1]wire.Message
+	notices  statementSet[wire.Notice]
+	// hasTimeout means that held has a timeout.
+	hasTimeout bool
+
+	// collectors is nil if the height has none.
+	collectors         []*peers.Peer
+	otherCollectorKeys []protocol.PublicKey
+	collector          *collector
+	subscription       subscription
 }
 
 // NewExchange returns the Exchange of the height of view, whose rules have version.
-func NewExchange(genesis protocol.Hash, version protocol.Version, view *peers.View, state consensus.State, logger *slog.Logger) *Exchange {
-	return &Exchange{
-		genesis: genesis, version: version, view: view, state: state, logger: logger,
+func NewExchange(config Config, version protocol.Version, view *peers.View, state consensus.State) *Exchange {
+	e := &Exchange{
+		config: config, version: version, view: view, state: state,
 		heldByKey: make(map[voteKey]*heldVote, 2*view.Len()), repairs: make([]repairState, view.Len()),
+		collectors: listCollectors(view), subscription: subscription{selectionCounts: map[*peers.Peer]int{}},
 	}
+	e.otherCollectorKeys = slices.DeleteFunc(listKeys(e.collectors), func(key protocol.PublicKey) bool { return key == view.Self().Key() })
+	if slices.Contains(e.collectors, view.Self()) {
+		e.collector = &collector{shared: stream{recipients: e.otherCollectorKeys}, nextBacklogAt: map[*peers.Peer]time.Duration{}}
+	}
+	return e
 }
 
 // VerifyVote accepts the sender's own vote of this height, with the certificate that accompanies it, if any.
@@ -68,7 +105,7 @@ func (e *Exchange) VerifyVote(sender *peers.Peer, vote protocol.Vote, certificat
 	verified := Verified{Vote: held.verified}
 	var err error
 	if verified.Vote.Vote() != vote {
-		if verified.Vote, err = vote.Verify(e.genesis, e.view.Validators()); err == nil && vote.Round >= held.verified.Vote().Round {
+		if verified.Vote, err = vote.Verify(e.config.Genesis, e.view.Validators()); err == nil && vote.Round >= held.verified.Vote().Round {
 			*held = heldVote{verified: verified.Vote}
 		}
 	}
@@ -76,7 +113,7 @@ func (e *Exchange) VerifyVote(sender *peers.Peer, vote protocol.Vote, certificat
 		verified.Certificate, err = e.verifyNewCertificate(certificate)
 	}
 	if err != nil {
-		e.logger.Debug("rejected a vote", "peer", sender.Key(), "error", err)
+		e.config.Logger.Debug("rejected a vote", "peer", sender.Key(), "error", err)
 		return Verified{}, false
 	}
 	return verified, true
@@ -94,7 +131,7 @@ func (e *Exchange) findHeld(vote protocol.Vote) *heldVote {
 	key := voteKey{vote.ValidatorIndex, vote.Type}
 	if e.heldByKey[key] == nil {
 		e.heldByKey[key] = &heldVote{}
-		e.held = append(e.held, e.heldByKey[key])
+		e.held, e.hasTimeout = append(e.held, e.heldByKey[key]), e.hasTimeout || vote.Type == protocol.VoteTimeout
 	}
 	return e.heldByKey[key]
 }
@@ -107,6 +144,16 @@ func (e *Exchange) listHeld(yield func(*heldVote) bool) {
 	}
 }
 
+// ListVotes returns the held votes of round. No copy of them is accepted again, although they may have arrived too early to be counted.
+func (e *Exchange) ListVotes(round uint32) (votes []protocol.VerifiedVote) {
+	for held := range e.listHeld {
+		if held.verified.Vote().Round == round {
+			votes = append(votes, held.verified)
+		}
+	}
+	return votes
+}
+
 // verifyNewCertificate returns nil if the block has a known certificate of the same or a later round.
 func (e *Exchange) verifyNewCertificate(certificate *protocol.Certificate) (*protocol.VerifiedCertificate, error) {
 	if certificate.Type != protocol.VotePrevote || certificate.Height != e.view.Height() {
@@ -115,38 +162,5 @@ func (e *Exchange) verifyNewCertificate(certificate *protocol.Certificate) (*pro
 	if round, isKnown := e.state.FindCertifiedRound(certificate.BlockHash); isKnown && round >= certificate.Round {
 		return nil, nil
 	}
-	return certificate.Verify(e.genesis, e.view.Validators())
-}
-
-// BroadcastVote sends message, which holds this node's vote of voteType, to the other validators.
-func (e *Exchange) BroadcastVote(voteType protocol.VoteType, message wire.Message) effect.List {
-	e.ownVotes[voteType] = message
-	return e.sendVote(message, e.view.OtherKeys())
-}
-
-// sendVote omits the acknowledgements of message for the recipients that lack the capability.
-func (e *Exchange) sendVote(message wire.Message, recipients []protocol.PublicKey) (effects effect.List) {
-	vote, _ := message.(wire.Vote)
-	if len(vote.Acknowledged) == 0 {
-		return effect.SendTo(message, recipients...)
-	}
-	capable, others := e.view.SplitByCapability(wire.CapabilityAcknowledgements, recipients)
-	if len(capable) > 0 {
-		effects.Send(vote, capable...)
-	}
-	if vote.Acknowledged = nil; len(others) > 0 {
-		effects.Send(vote, others...)
-	}
-	return effects
-}
-
-// ResendVotes repeats the latest vote of each type. The timeout goes first,
-// because it may open the round of the others.
-func (e *Exchange) ResendVotes(recipients ...protocol.PublicKey) (effects effect.List) {
-	for _, voteType := range [...]protocol.VoteType{protocol.VoteTimeout, protocol.VoteProposal, protocol.VotePrevote, protocol.VotePrecommit} {
-		if message := e.ownVotes[voteType]; message != nil {
-			effects.Add(e.sendVote(message, recipients)...)
-		}
-	}
-	return effects
+	return certificate.Verify(e.config.Genesis, e.view.Validators())
 }

@@ -24,7 +24,7 @@ func describeMessage(value any) (description string) {
 
 func TestScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata", func(n *consensustest.Node) consensustest.Component {
-		e := NewExchange(n.Genesis, 1, n.Current, n.Machine, n.Logger)
+		e := NewExchange(Config{Key: n.GetKey("v0"), Genesis: n.Genesis, Logger: n.Logger}, 1, n.Current, n.Machine)
 		return consensustest.Component{DescribeValue: describeMessage, Commands: consensustest.Commands{
 			"receive": func(a consensustest.Arguments) {
 				sender, hash := a.GetString("from"), n.GetBlockHash("a")
@@ -41,11 +41,12 @@ func TestScripts(t *testing.T) {
 				n.Printf("valid=%t new-certificate=%t", isValid, verified.Certificate != nil)
 			},
 			"broadcast": func(a consensustest.Arguments) {
-				n.RecordEffects(e.BroadcastVote(a.GetVoteType(), wire.Vote{Vote: n.SignVote("v0", a.GetVoteType(), 0, protocol.Hash{})}))
+				n.RecordEffects(e.BroadcastVote(n.Now, a.GetVoteType(), wire.Vote{Vote: n.SignVote("v0", a.GetVoteType(), 0, protocol.Hash{})}))
 			},
 			"repair": func(consensustest.Arguments) { n.RecordEffects(e.AdvanceRepair(n.Now, 0)) },
 			"reply": func(a consensustest.Arguments) {
-				n.Printf("accepted=%t", e.AcceptsReply(n.GetPeer(a.GetString("from"))))
+				_, isAccepted := e.HandleReply(n.GetPeer(a.GetString("from")), wire.Votes{})
+				n.Printf("accepted=%t", isAccepted)
 			},
 			"request": func(a consensustest.Arguments) {
 				request := wire.VoteRequest{Height: 1}

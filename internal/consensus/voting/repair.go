@@ -100,12 +100,12 @@ func (e *Exchange) RecordProposal(proposal wire.Proposal) {
 	}
 }
 
-// AcceptsReply reports whether sender has an unanswered request, and counts that as answered.
-func (e *Exchange) AcceptsReply(sender *peers.Peer) bool {
+// HandleReply returns the new votes of reply, if sender has an unanswered request. The caller verifies the proposals.
+func (e *Exchange) HandleReply(sender *peers.Peer, reply wire.Votes) (copies Copies, isValid bool) {
 	index, isValidator := e.view.FindIndex(sender)
 	if !isValidator || e.repairs[index].unansweredCount == 0 {
-		return false
+		return Copies{}, false
 	}
 	e.repairs[index].unansweredCount--
-	return true
+	return e.acceptCopies(sender, slices.Values(reply.Votes), nil, reply.Certificate, false)
 }

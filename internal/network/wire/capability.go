@@ -26,6 +26,8 @@ const (
 	CapabilityNoHints transport.Capabilities = 1 << 7
 	// CapabilityLinkQueries means that a validator answers link queries, and in a large set exchanges link states only on demand.
 	CapabilityLinkQueries transport.Capabilities = 1 << 8
+	// CapabilityCollectors means that a validator of a large set exchanges votes through collectors, and serves as one.
+	CapabilityCollectors transport.Capabilities = 1 << 9
 )
 
 // firstReleases holds the release that introduced each capability.
@@ -40,6 +42,7 @@ var firstReleases = map[transport.Capabilities]int{
 	CapabilityPacking:          5,
 	CapabilityNoHints:          5,
 	CapabilityLinkQueries:      5,
+	CapabilityCollectors:       5,
 }
 
 // requiredCapabilities omits the kinds that every release knows.
@@ -60,6 +63,7 @@ var requiredCapabilities = map[Kind]transport.Capabilities{
 	KindAcknowledgingVote: CapabilityAcknowledgements,
 	KindComplaint:         CapabilityComplaints,
 	KindHeartbeat:         CapabilityComplaints,
+	KindBundle:            CapabilityCollectors,
 
 	KindPackedForward: CapabilityPacking,
 	KindPackedShard:   CapabilityPacking,

@@ -62,6 +62,14 @@ func buildSamples(tb testing.TB) []wire.Message {
 		wire.Heartbeat{Height: 5},
 		wire.LinkQuery{IsReply: true, Nodes: []wire.NodeID{7}},
 		wire.Vote{Vote: prevote, Acknowledged: wire.Bitmap{5}},
+		wire.Bundle{
+			Height: 5, Stage: wire.BundleShare, Certificate: &certificate,
+			Votes: []wire.Signed[protocol.Ballot]{{Statement: certificate.Ballot, Signatures: certificate.Signatures}},
+			Notices: []wire.Signed[wire.Notice]{
+				{Statement: wire.Notice{Type: wire.NoticeComplaint, Sequence: 2, Height: 5, Round: 1}, Signatures: certificate.Signatures},
+				{Statement: wire.Notice{Type: wire.NoticeAcknowledgement, Sequence: 1, Acknowledged: "\x05"}, Signatures: certificate.Signatures},
+			},
+		},
 		wire.Hello{Nonce: 1},
 		wire.Lease{Nonce: 1, Height: 2, DurationMs: 3},
 		wire.HelloReply{Nonce: 1, Height: 2, LastVote: &prevote},

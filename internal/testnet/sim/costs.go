@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"time"
 
 	"nerova.example/ledger/internal/network/effect"
@@ -21,6 +22,8 @@ const (
 	byteCost    = 12 * time.Nanosecond
 	// signatureCost is charged to the event loop for each new vote and link state.
 	signatureCost = 50 * time.Microsecond
+	// batchedSignatureCost replaces it within a bundle, and includes the counting of the vote.
+	batchedSignatureCost = 8 * time.Microsecond
 	// sessionCost covers the TLS handshakes of a session, at each end.
 	sessionCost = 5 * time.Millisecond
 )
@@ -40,7 +43,7 @@ type costModel struct {
 	eventLoop, handshakes thread
 	readers, writers      [transport.LaneCount][socketThreadCount]thread
 	// The replica verifies neither of these twice.
-	isSignatureKnown   map[protocol.Signature]bool
+	knownSignatures    map[uint64]struct{}
 	isTransactionKnown map[protocol.TransactionID]bool
 	// outlineCounts holds the transaction count of the last outline of each height.
 	outlineCounts map[uint64]int
@@ -54,7 +57,7 @@ type costModel struct {
 
 func newCostModel() costModel {
 	return costModel{
-		isSignatureKnown: map[protocol.Signature]bool{}, isTransactionKnown: map[protocol.TransactionID]bool{}, outlineCounts: map[uint64]int{},
+		knownSignatures: map[uint64]struct{}{}, isTransactionKnown: map[protocol.TransactionID]bool{}, outlineCounts: map[uint64]int{},
 	}
 }
 
@@ -125,7 +128,7 @@ func (p *process) chargeReceive(established *link, message wire.Message, size in
 	}
 	lane := message.Kind().Lane()
 	p.chargeSocket(&p.readers[lane][established.remote.host.index%socketThreadCount], &established.unreadCounts[lane], size, func() {
-		p.chargeCPU(&p.eventLoop, messageCost+signatureCost*time.Duration(p.recordSignatures(message)), done)
+		p.chargeCPU(&p.eventLoop, messageCost+p.recordSignatures(message), done)
 	})
 }
 
@@ -150,24 +153,38 @@ func (p *process) chargeSession() {
 	}
 }
 
-// recordSignatures returns how many signatures of message are new to p.
-func (p *process) recordSignatures(message wire.Message) int {
-	knownCount := len(p.isSignatureKnown)
-	switch message := message.(type) {
+// recordSignatures returns the time to verify the signatures of message that are new to p.
+func (p *process) recordSignatures(message wire.Message) (cost time.Duration) {
+	addSignature := func(signature protocol.Signature, addedCost time.Duration) {
+		prefix := binary.BigEndian.Uint64(signature[:])
+		if _, isKnown := p.knownSignatures[prefix]; !isKnown {
+			p.knownSignatures[prefix], cost = struct{}{}, max(cost+addedCost, signatureCost)
+		}
+	}
+	switch message := unwrapEnvelope(message).(type) {
 	case wire.Votes:
 		for _, vote := range message.Votes {
-			p.isSignatureKnown[vote.Signature] = true
+			addSignature(vote.Signature, batchedSignatureCost)
+		}
+	case wire.Bundle:
+		for vote := range message.AllVotes {
+			addSignature(vote.Signature, batchedSignatureCost)
+		}
+		for _, notice := range message.Notices {
+			for _, entry := range notice.Signatures {
+				addSignature(entry.Signature, batchedSignatureCost)
+			}
 		}
 	case wire.LinkStates:
 		for _, state := range message.States {
-			p.isSignatureKnown[state.Signature] = true
+			addSignature(state.Signature, signatureCost)
 		}
 	default:
-		if vote, isVote := extractVote(unwrapEnvelope(message)); isVote && vote.Height > p.height {
-			p.isSignatureKnown[vote.Signature] = true
+		if vote, isVote := extractVote(message); isVote && vote.Height > p.height {
+			addSignature(vote.Signature, signatureCost)
 		}
 	}
-	return len(p.isSignatureKnown) - knownCount
+	return cost
 }
 
 // computeWeightedSize returns the bytes that message, of size bytes, represents under TransactionWeight.

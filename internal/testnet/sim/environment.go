@@ -81,7 +81,7 @@ func (p *process) Send(message wire.Message, recipients ...protocol.PublicKey) {
 	if p.hasLostPower() {
 		return
 	}
-	if vote, isVote := extractVote(message); isVote {
+	for _, vote := range listOwnVotes(message) {
 		s.checkVote(p, vote)
 	}
 	if outline, isOutline := message.(wire.Outline); isOutline {

@@ -19,20 +19,21 @@ import (
 )
 
 var (
-	fault           = flag.String("fault", string(sim.FleetPause), fmt.Sprint("one of ", sim.FleetFaults))
-	firstSeed       = flag.Uint64("first-seed", 0, "first seed; six consecutive seeds interrupt six different steps of a round")
-	seedCount       = flag.Int("count", 6, "number of consecutive seeds")
-	workerCount     = flag.Int("workers", 3, "number of concurrent runs")
-	validatorCount  = flag.Int("validators", 150, "validator count")
-	rate            = flag.Int("rate", 10_000, "transactions per second")
-	blockInterval   = flag.Duration("block-interval", time.Second, "block interval")
-	outageDuration  = flag.Duration("outage", 15*time.Second, "duration of the fault")
-	loadDuration    = flag.Duration("load", 8*time.Second, "duration of the load from the fault on")
-	failoverDelay   = flag.Duration("failover", 500*time.Millisecond, "time for which a client waits at a silent node")
-	previousPercent = flag.Int("previous-release", 0, "percentage of validators with the capabilities of the previous release")
-	discountPercent = flag.Int("discount", 0, "percentage by which the CPU time per transaction is below 26 µs")
-	hasTimeline     = flag.Bool("timeline", false, "print outlines, commits and each second's messages")
-	isTraced        = flag.Bool("trace", false, "print commits and node logs to standard error")
+	fault            = flag.String("fault", string(sim.FleetPause), fmt.Sprint("one of ", sim.FleetFaults))
+	firstSeed        = flag.Uint64("first-seed", 0, "first seed; six consecutive seeds interrupt six different steps of a round")
+	seedCount        = flag.Int("count", 6, "number of consecutive seeds")
+	workerCount      = flag.Int("workers", 3, "number of concurrent runs")
+	validatorCount   = flag.Int("validators", 150, "validator count")
+	rate             = flag.Int("rate", 10_000, "transactions per second")
+	blockInterval    = flag.Duration("block-interval", time.Second, "block interval")
+	outageDuration   = flag.Duration("outage", 15*time.Second, "duration of the fault")
+	loadDuration     = flag.Duration("load", 8*time.Second, "duration of the load from the fault on")
+	failoverDelay    = flag.Duration("failover", 500*time.Millisecond, "time for which a client waits at a silent node")
+	previousPercent  = flag.Int("previous-release", 0, "percentage of validators with the capabilities of the previous release")
+	discountPercent  = flag.Int("discount", 0, "percentage by which the CPU time per transaction is below 26 µs")
+	forcesCollectors = flag.Bool("collectors", false, "vote through collectors, as sets of more than 200 validators do")
+	hasTimeline      = flag.Bool("timeline", false, "print outlines, commits and each second's messages")
+	isTraced         = flag.Bool("trace", false, "print commits and node logs to standard error")
 )
 
 func main() {
@@ -84,7 +85,7 @@ func runSeeds() error {
 	workers.SetLimit(*workerCount)
 	for index := range results {
 		options := sim.FleetOptions{
-			Options: sim.Options{Seed: *firstSeed + uint64(index), ValidatorCount: *validatorCount}, Fault: sim.FleetFault(*fault), Rate: *rate,
+			Options: sim.Options{Seed: *firstSeed + uint64(index), ValidatorCount: *validatorCount, ForcesCollectors: *forcesCollectors}, Fault: sim.FleetFault(*fault), Rate: *rate,
 			BlockInterval: *blockInterval, OutageDuration: *outageDuration, LoadDuration: *loadDuration, FailoverDelay: *failoverDelay,
 			PreviousReleasePercent: *previousPercent, TaskDiscountPercent: *discountPercent,
 		}

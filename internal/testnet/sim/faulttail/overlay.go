@@ -34,7 +34,7 @@ var edits = []edit{
 	scaleConstant("synchronization/catchup", "minBytesPerSecond", "/"),
 	scaleConstant("synchronization/catchup", "logBytesPerSecond", "/"),
 	scaleConstant("synchronization/catchup", "pullBytesPerSecond", "/"),
-	{"internal/network/broadcast", `selectRelayCount\(size\)`, "selectRelayCount(size * " + transactionWeight + ")"},
+	{"internal/network/broadcast", `selectRelayCount\(size\*`, "selectRelayCount(size*" + transactionWeight + "*"},
 	// All replicas verify the same votes, which would take most of a run. They share the results.
 	{"protocol", `(?s)import \((.*)func \(p PublicKey\) Verify\(`, `import ("sync"${1}
 		var verificationResults sync.Map
@@ -47,6 +47,7 @@ var edits = []edit{
 			return isValid.(bool)
 		}
 		func (p PublicKey) verifyUncached(`},
+	{"protocol", `(func \(b \*SignatureBatch\) Add\(.*)`, "${1}\nif key.Verify(digest, signature) { return }"},
 }
 
 // apply updates sources, which holds the edited files under rootDirectory by path.

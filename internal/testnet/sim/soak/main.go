@@ -23,14 +23,15 @@ import (
 )
 
 var (
-	firstSeed      = flag.Uint64("first-seed", rand.Uint64N(1<<48), "first seed; random by default")
-	seedCount      = flag.Uint64("count", 1000, "number of consecutive seeds")
-	validatorCount = flag.Int("validators", 0, "validator count; 0 lets each seed choose 4 to 31")
-	workerCount    = flag.Int("workers", runtime.GOMAXPROCS(0), "number of concurrent schedules")
-	timeLimit      = flag.Duration("time-limit", 0, "time after which unfinished schedules are discarded; 0 is unlimited")
-	failsFast      = flag.Bool("fail-fast", false, "stop at the first violation")
-	isTraced       = flag.Bool("trace", false, "print faults, commits and node logs to standard error")
-	tracesMessages = flag.Bool("trace-messages", false, "like --trace, with every sent message")
+	firstSeed        = flag.Uint64("first-seed", rand.Uint64N(1<<48), "first seed; random by default")
+	seedCount        = flag.Uint64("count", 1000, "number of consecutive seeds")
+	validatorCount   = flag.Int("validators", 0, "validator count; 0 lets each seed choose 4 to 31")
+	workerCount      = flag.Int("workers", runtime.GOMAXPROCS(0), "number of concurrent schedules")
+	timeLimit        = flag.Duration("time-limit", 0, "time after which unfinished schedules are discarded; 0 is unlimited")
+	forcesCollectors = flag.Bool("collectors", false, "vote through collectors, as sets of more than 200 validators do")
+	failsFast        = flag.Bool("fail-fast", false, "stop at the first violation")
+	isTraced         = flag.Bool("trace", false, "print faults, commits and node logs to standard error")
+	tracesMessages   = flag.Bool("trace-messages", false, "like --trace, with every sent message")
 )
 
 func main() {
@@ -96,7 +97,7 @@ func startWorkers(ctx context.Context) <-chan sim.Result {
 	var workers sync.WaitGroup
 	for range *workerCount {
 		workers.Go(func() {
-			options := sim.Options{ValidatorCount: *validatorCount, TracesMessages: *tracesMessages}
+			options := sim.Options{ValidatorCount: *validatorCount, ForcesCollectors: *forcesCollectors, TracesMessages: *tracesMessages}
 			if *isTraced || *tracesMessages {
 				options.Trace = os.Stderr
 			}

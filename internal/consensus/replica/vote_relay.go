@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"slices"
+
+	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/consensus/voting"
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+func (r *Replica) advanceVoteRelay() {
+	r.perform(r.exchange.AdvanceSubscription(r.now()))
+	r.perform(r.exchange.AdvanceCollector(r.now()))
+	if r.parentExchange != nil {
+		r.perform(r.parentExchange.AdvanceCollector(r.now()))
+	}
+	if r.table.Self().Supports(wire.CapabilityRouting) {
+		r.perform(r.exchange.AdvanceRepair(r.now(), r.pacemaker.GetScheduledCutoff()))
+	}
+}
+
+// performBroadcasts carries out effects whose messages go to every validator.
+func (r *Replica) performBroadcasts(effects effect.List) {
+	r.perform(r.exchange.RouteBroadcasts(r.now(), effects))
+}
+
+func (r *Replica) listResends(recipients ...protocol.PublicKey) effect.List {
+	if r.isStopped() {
+		return nil
+	}
+	return slices.Concat(r.exchange.ResendVotes(recipients...), r.pacemaker.ResendComplaint(recipients...))
+}
+
+func (r *Replica) resendVotes(recipient protocol.PublicKey) {
+	r.perform(r.exchange.OmitRelayed(r.listResends(recipient)))
+}
+
+func (r *Replica) handleVoteRequest(sender *peers.Peer, request wire.VoteRequest) {
+	exchange := r.exchange
+	if request.Height < r.current.Height() {
+		exchange = r.parentExchange
+		r.perform(r.table.SendStatus(sender.Key()))
+	}
+	if exchange != nil {
+		r.perform(exchange.ServeVotes(r.now(), sender, request))
+	}
+}
+
+// handleVotes stops at the first part that does not count, which bounds the cost of a false reply.
+func (r *Replica) handleVotes(sender *peers.Peer, reply wire.Votes) {
+	copies, isValid := r.exchange.HandleReply(sender, reply)
+	r.addCopies(r.exchange, copies)
+	for _, proposal := range reply.Proposals {
+		signer, found := r.exchange.FindSigner(proposal.Vote)
+		if !isValid || r.isStopped() || isEarly(proposal, r.current.Height(), r.machine.Round()) ||
+			!found || signer == r.table.Self() || !r.addVote(signer, proposal.Vote, proposal.Certificate) {
+			return
+		}
+		r.creditSigner(signer, proposal.Vote)
+		if r.performMachineEffects(); !r.isStopped() {
+			r.perform(r.assembler.AddProposalCopy(r.now(), proposal))
+		}
+	}
+}
+
+func (r *Replica) handleBundle(sender *peers.Peer, bundle wire.Bundle) {
+	exchange := r.exchange
+	if bundle.Height+1 == r.current.Height() && r.parentExchange != nil {
+		exchange = r.parentExchange
+	} else if bundle.Height < r.current.Height() && bundle.Stage == wire.BundleSubscribe {
+		r.perform(r.table.SendStatus(sender.Key()))
+	}
+	copies, effects := exchange.HandleBundle(r.now(), sender, bundle)
+	r.perform(effects)
+	r.addCopies(exchange, copies)
+}
+
+// addCopies counts the statements that a third validator supplied. Those of the parent height only show who is live.
+func (r *Replica) addCopies(exchange *voting.Exchange, copies voting.Copies) {
+	isCurrent := exchange == r.exchange
+	if isCurrent && copies.Certificate != nil {
+		r.machine.AddCertificate(copies.Certificate)
+		r.requestAdvance()
+	}
+	for _, verified := range copies.Votes {
+		signer, _ := exchange.FindSigner(verified.Vote())
+		if r.creditSigner(signer, verified.Vote()); isCurrent {
+			r.machine.AddVote(verified)
+		}
+	}
+	// The subscribers must not wait for the fsync of this node's next vote.
+	if r.perform(exchange.AdvanceCollector(r.now())); isCurrent {
+		r.performMachineEffects()
+		for _, notice := range copies.Notices {
+			r.handleNotice(r.current.At(int(notice.ValidatorIndex)), notice.Statement)
+		}
+	}
+}
+
+// creditSigner takes a verified vote that did not come from signer.
+func (r *Replica) creditSigner(signer *peers.Peer, vote protocol.Vote) {
+	if signer.IsConnected() {
+		r.recordLastVote(signer, vote)
+	} else {
+		r.guard.RecordVote(signer.Key(), vote)
+	}
+}
+
+func (r *Replica) handleNotice(signer *peers.Peer, notice wire.Notice) {
+	if signer == r.table.Self() {
+		return
+	}
+	now := r.now()
+	r.table.RecordMessage(now, signer.Key())
+	switch notice.Type {
+	case wire.NoticeComplaint:
+		r.perform(r.pacemaker.HandleComplaint(now, signer, wire.Complaint{Height: notice.Height, Round: notice.Round}))
+	case wire.NoticeHeartbeat:
+		r.pacemaker.HandleHeartbeat(now, signer, wire.Heartbeat{Height: notice.Height})
+	case wire.NoticeAcknowledgement:
+		r.perform(r.prober.HandleAcknowledgements(now, signer, r.current.Height(), wire.Bitmap(notice.Acknowledged)))
+	case wire.NoticeKeepalive:
+	}
+}

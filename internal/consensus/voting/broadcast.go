@@ -1,0 +1,119 @@
+package voting
+
+import (
+	"time"
+
+	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// BroadcastVote sends message, which holds this node's vote of voteType, to the other validators.
+func (e *Exchange) BroadcastVote(now time.Duration, voteType protocol.VoteType, message wire.Message) effect.List {
+	if e.ownVotes[voteType] = message; voteType != protocol.VoteProposal {
+		e.subscription.scheduleRetry(now)
+	}
+	return e.RouteBroadcasts(now, e.sendVote(message, e.view.OtherKeys()))
+}
+
+// sendVote omits the acknowledgements of message for the recipients that lack the capability.
+func (e *Exchange) sendVote(message wire.Message, recipients []protocol.PublicKey) (effects effect.List) {
+	vote, _ := message.(wire.Vote)
+	if len(vote.Acknowledged) == 0 {
+		return effect.SendTo(message, recipients...)
+	}
+	capable, others := e.view.SplitByCapability(wire.CapabilityAcknowledgements, recipients)
+	if len(capable) > 0 {
+		effects.Send(vote, capable...)
+	}
+	if vote.Acknowledged = nil; len(others) > 0 {
+		effects.Send(vote, others...)
+	}
+	return effects
+}
+
+// ResendVotes repeats the latest vote of each type, for RouteBroadcasts or OmitRelayed.
+// The timeout goes first, because it may open the round of the others.
+func (e *Exchange) ResendVotes(recipients ...protocol.PublicKey) (effects effect.List) {
+	for _, voteType := range [...]protocol.VoteType{protocol.VoteTimeout, protocol.VoteProposal, protocol.VotePrevote, protocol.VotePrecommit} {
+		if message := e.ownVotes[voteType]; message != nil {
+			effects.Add(e.sendVote(message, recipients)...)
+		}
+	}
+	return effects
+}
+
+// RouteBroadcasts takes effects whose messages go to every validator. It passes the votes,
+// complaints, heartbeats and statuses among them to the collectors, and keeps only their direct recipients.
+func (e *Exchange) RouteBroadcasts(now time.Duration, broadcasts effect.List) effect.List {
+	effects := append(e.AdvanceSubscription(now), e.OmitRelayed(broadcasts)...)
+	if len(e.subscription.collectors) == 0 {
+		return effects
+	}
+	var own outbox
+	var certificate *protocol.VerifiedCertificate
+	for _, requested := range broadcasts {
+		send, _ := requested.(effect.Send)
+		switch message := send.Message.(type) {
+		case wire.Vote:
+			own.addVote(message.Vote, false)
+			e.collector.queueVote(message.Vote, false, true)
+			if previous, _ := e.findOwnNotice(wire.NoticeAcknowledgement); len(message.Acknowledged) > 0 && previous.Statement.Acknowledged != string(message.Acknowledged) {
+				own.addNotice(e.signNotice(wire.Notice{Type: wire.NoticeAcknowledgement, Acknowledged: string(message.Acknowledged)}))
+			}
+			if message.Certificate != nil {
+				certificate = e.state.HighestCertificate()
+			}
+		case wire.Complaint:
+			if previous, found := e.findOwnNotice(wire.NoticeComplaint); !found || previous.Statement.Round < message.Round {
+				e.subscription.scheduleRetry(now)
+			}
+			own.addNotice(e.signNotice(wire.Notice{Type: wire.NoticeComplaint, Height: message.Height, Round: message.Round}))
+		case wire.Status:
+			own.addNotice(e.signNotice(wire.Notice{Type: wire.NoticeKeepalive}))
+		case wire.Heartbeat:
+			// A retry would come too late to save the round, so every collector gets the heartbeat.
+			var shared outbox
+			shared.addNotice(e.signNotice(wire.Notice{Type: wire.NoticeHeartbeat, Height: message.Height}))
+			effects.Send(shared.buildBundle(e.view.Height(), wire.BundleShare, nil), e.otherCollectorKeys...)
+		}
+	}
+	if !own.isEmpty() {
+		effects.Add(e.sendToSubscription(now, own.buildBundle(e.view.Height(), wire.BundleSubscribe, certificate))...)
+	}
+	return append(effects, e.AdvanceCollector(now)...)
+}
+
+// OmitRelayed removes from effects the recipients that get the same messages from the collectors.
+func (e *Exchange) OmitRelayed(effects effect.List) (direct effect.List) {
+	if len(e.subscription.collectors) == 0 {
+		return effects
+	}
+	for _, requested := range effects {
+		send, _ := requested.(effect.Send)
+		switch send.Message.(type) {
+		case wire.Vote, wire.Complaint, wire.Heartbeat, wire.Status:
+			if recipients := e.view.SelectDirect(send.Recipients); len(recipients) > 0 {
+				direct.Send(send.Message, recipients...)
+			}
+		default:
+			direct.Add(requested)
+		}
+	}
+	return direct
+}
+
+func (e *Exchange) findOwnNotice(noticeType wire.NoticeType) (SignedNotice, bool) {
+	return e.notices.findStatement(getNoticeKey(uint16(e.view.SelfIndex()), noticeType))
+}
+
+// signNotice needs no signing record, because no two notices conflict.
+func (e *Exchange) signNotice(notice wire.Notice) SignedNotice {
+	previous, _ := e.findOwnNotice(notice.Type)
+	notice.Sequence = previous.Statement.Sequence + 1
+	signed := SignedNotice{notice, protocol.CertificateSignature{
+		ValidatorIndex: uint16(e.view.SelfIndex()), Signature: e.config.Key.Sign(notice.ComputeDigest(e.config.Genesis, e.view.Height())),
+	}}
+	e.recordNotice(signed, notice.Type != wire.NoticeHeartbeat)
+	return signed
+}

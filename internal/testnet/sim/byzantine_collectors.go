@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+)
+
+var (
+	unsharedVotes    = behavior{name: "withhold_shared_bundle", replace: withholdBundles(wire.BundleShare)}
+	undeliveredVotes = behavior{name: "withhold_delivered_bundle", replace: withholdBundles(wire.BundleDeliver)}
+	censoredBundles  = behavior{name: "censor_bundle", replace: censorBundle}
+	forgedBundles    = behavior{name: "forge_bundle", replace: forgeBundle}
+	bundledConflicts = behavior{name: "submit_conflicting_votes", replace: submitConflictingVotes}
+)
+
+var collectorBehaviors = []behavior{unsharedVotes, undeliveredVotes, censoredBundles, forgedBundles, bundledConflicts}
+
+// addCollectors gives a random schedule a release with collectors, and sometimes faulty ones.
+func (p *plan) addCollectors(r random) {
+	if p.targetVersion < release.Number {
+		p.genesisVersion, p.targetVersion, p.minRelease = release.Number-1, release.Number, drawElement(r, p.minRelease, release.Number)
+	}
+	if len(p.behaviors) > 0 || p.defect == defectNowhere && r.drawBool(30) {
+		p.behaviors = append(p.behaviors, drawSubset(r, collectorBehaviors, 30)...)
+	}
+}
+
+func withholdBundles(stage wire.BundleStage) func(*process, wire.Message, []protocol.PublicKey) bool {
+	return func(_ *process, message wire.Message, _ []protocol.PublicKey) bool {
+		bundle, isBundle := message.(wire.Bundle)
+		return isBundle && bundle.Stage == stage
+	}
+}
+
+// censorBundle passes on only the statements of every other validator, and no certificate.
+func censorBundle(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
+	bundle, isBundle := message.(wire.Bundle)
+	if !isBundle || bundle.Stage < wire.BundleShare {
+		return false
+	}
+	bundle.Votes, bundle.Notices, bundle.Certificate = removeOddSigners(bundle.Votes), removeOddSigners(bundle.Notices), nil
+	p.simulation.sendMessage(p, bundle, recipients)
+	return true
+}
+
+func removeOddSigners[T codec.Encoder](groups []wire.Signed[T]) (remaining []wire.Signed[T]) {
+	for _, group := range groups {
+		group.Signatures = slices.DeleteFunc(slices.Clone(group.Signatures), func(entry protocol.CertificateSignature) bool { return entry.ValidatorIndex%2 == 1 })
+		if len(group.Signatures) > 0 {
+			remaining = append(remaining, group)
+		}
+	}
+	return remaining
+}
+
+// forgeBundle claims that every validator has precommitted another block, has complained, or has acknowledged everyone.
+func forgeBundle(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
+	s := p.simulation
+	bundle, isBundle := message.(wire.Bundle)
+	if !isBundle || len(bundle.Votes) == 0 {
+		return false
+	}
+	ballot := bundle.Votes[0].Statement
+	ballot.Type, ballot.BlockHash = protocol.VotePrecommit, protocol.Hash{1}
+	signature, signatures := p.forgeVote(ballot).Signature, make([]protocol.CertificateSignature, len(s.hosts))
+	for index := range signatures {
+		signatures[index] = protocol.CertificateSignature{ValidatorIndex: uint16(index), Signature: signature}
+	}
+	if s.random.drawBool(50) {
+		bundle.Votes = []wire.Signed[protocol.Ballot]{{Statement: ballot, Signatures: signatures}}
+	} else {
+		notice := drawElement(s.random,
+			wire.Notice{Type: wire.NoticeComplaint, Sequence: 1000, Height: bundle.Height, Round: ballot.Round},
+			wire.Notice{Type: wire.NoticeAcknowledgement, Sequence: 1000, Acknowledged: strings.Repeat("\xff", len(s.hosts)/8+1)})
+		bundle.Notices = []wire.Signed[wire.Notice]{{Statement: notice, Signatures: signatures}}
+	}
+	s.sendMessage(p, bundle, recipients)
+	return true
+}
+
+// submitConflictingVotes gives each collector a vote for a different block.
+func submitConflictingVotes(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
+	bundle, isBundle := message.(wire.Bundle)
+	vote, hasVote := extractVote(message)
+	if !isBundle || bundle.Stage != wire.BundleSubscribe || !hasVote || vote.Type == protocol.VoteTimeout {
+		return false
+	}
+	for _, recipient := range recipients {
+		p.simulation.sendMessage(p, bundle, []protocol.PublicKey{recipient})
+		vote.BlockHash[0]++
+		entry := protocol.CertificateSignature{ValidatorIndex: vote.ValidatorIndex, Signature: p.forgeVote(vote.Ballot).Signature}
+		bundle.Votes = []wire.Signed[protocol.Ballot]{{Statement: vote.Ballot, Signatures: []protocol.CertificateSignature{entry}}}
+	}
+	return true
+}
