@@ -203,7 +203,7 @@ func (n *Network) createHome(v *validator) error {
 		return err
 	}
 	if first := n.validators[0]; v != first {
-		if err := replaceDirectory(config.StateDirectory(v.home), config.StateDirectory(first.home)); err != nil {
+		if err := copyDirectory(config.StateDirectory(v.home), config.StateDirectory(first.home)); err != nil {
 			return err
 		}
 	}

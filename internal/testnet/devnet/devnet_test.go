@@ -160,3 +160,11 @@ func TestMergeReportsEveryUnusableMachine(t *testing.T) {
 	_, err = MergeSummaries(append(summaries, summaries[0]), MergeOptions{})
 	require.ErrorContains(t, err, "machine 0 has several summaries")
 }
+
+func TestStateDirectoryHoldsTheStateOfEveryValidator(t *testing.T) {
+	volume := t.TempDir()
+	network, err := CreateNetwork(t.Context(), newTestSpecification(t), Options{Directory: t.TempDir(), StateDirectory: filepath.Join(volume, "{index}")})
+	require.NoError(t, err)
+	require.NoError(t, network.Close())
+	require.FileExists(t, filepath.Join(volume, "3", "pages"))
+}

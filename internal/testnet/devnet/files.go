@@ -65,6 +65,11 @@ func replaceDirectory(destination, source string) error {
 	if err := os.RemoveAll(destination); err != nil || !fileExists(source) {
 		return err
 	}
+	return copyDirectory(destination, source)
+}
+
+// copyDirectory copies source durably into destination, which may be a link to an empty directory.
+func copyDirectory(destination, source string) error {
 	if err := os.CopyFS(destination, os.DirFS(source)); err != nil {
 		return fmt.Errorf("copy %s to %s: %w", source, destination, err)
 	}
