@@ -14,6 +14,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [fork-checkpoints](fork-checkpoints.md): rejecting the receipts of an abandoned chain.
 - [read-freshness](read-freshness.md): proving that a node's state is current.
 - [catch-up-speed](catch-up-speed.md): replay on the consensus path, and what limits it.
+- [download-scheduler](download-scheduler.md): one policy for selecting peers and repeating requests.
 - [crash-recovery-time](crash-recovery-time.md): where a restart after a power loss spends its time.
 - [history-comparison](history-comparison.md): detecting a fork, and who may stop a node with one.
 - [snapshot-synchronization](snapshot-synchronization.md): leased views, loaded by a separate phase of the process.

@@ -36,14 +36,14 @@ func TestStalledRequestMovesToAnotherPeer(t *testing.T) {
 	require.Contains(t, downloader.PlanRequests(time.Second, 1), catchup.Request{Peer: correctPeer, Height: 1})
 	require.True(t, downloader.AddBlock(time.Second, correctPeer, firstBlock))
 	require.NotNil(t, downloader.PeekBlock(1))
-	downloader.MarkCommitted(1)
+	downloader.MarkCommitted(0, 1)
 	require.Nil(t, downloader.PeekBlock(1))
 }
 
 func TestInvalidBlockIsRequestedFromAnotherPeer(t *testing.T) {
 	downloader := newDownloader(t)
 	require.True(t, downloader.AddBlock(0, faultyPeer, firstBlock))
-	require.Equal(t, faultyPeer, downloader.RejectBlock(1))
+	require.Equal(t, faultyPeer, downloader.RejectBlock(0, 1))
 	require.Nil(t, downloader.PeekBlock(1))
 	require.Contains(t, downloader.PlanRequests(0, 1), catchup.Request{Peer: correctPeer, Height: 1})
 }
@@ -63,7 +63,7 @@ func TestLostRequestsExpireAboveAHeightWithoutAFreeSource(t *testing.T) {
 		downloader.SetPeerRange(correctPeer, 1, height, 0)
 		downloader.PlanRequests(0, height)
 		require.True(t, downloader.AddBlock(0, correctPeer, wire.Block{Block: &protocol.Block{Header: protocol.Header{Height: height}}}))
-		downloader.MarkCommitted(height)
+		downloader.MarkCommitted(0, height)
 	}
 	downloader.SetPeerRange(correctPeer, 1, 100, 0)
 	downloader.SetPeerRange(faultyPeer, 1, missingHeight, 0)
@@ -85,13 +85,13 @@ func TestRequestsDoNotTimeOutWhileExecutionHasBacklog(t *testing.T) {
 		downloader.PlanRequests(0, height)
 		require.True(t, downloader.AddBlock(0, faultyPeer, wire.Block{Block: &protocol.Block{Header: protocol.Header{Height: height}}}))
 	}
-	downloader.MarkCommitted(1)
+	downloader.MarkCommitted(0, 1)
 	downloader.SetPeerRange(faultyPeer, 1, lateHeight, 0)
 	require.Equal(t, []catchup.Request{{Peer: faultyPeer, Height: lateHeight}}, downloader.PlanRequests(0, 2))
 	downloader.SetPeerRange(correctPeer, 1, lateHeight, 0)
 	require.Empty(t, downloader.PlanRequests(time.Minute, 2))
 
-	downloader.MarkCommitted(2)
+	downloader.MarkCommitted(0, 2)
 	require.Equal(t, []catchup.Request{{Peer: correctPeer, Height: lateHeight}}, downloader.PlanRequests(time.Minute, 3))
 }
 

@@ -62,15 +62,15 @@ func (f *Fetcher) HandleBlock(now time.Duration, sender protocol.PublicKey, bloc
 }
 
 // HandleUnavailable records that sender does not hold a height that it claimed.
-func (f *Fetcher) HandleUnavailable(sender protocol.PublicKey, height uint64) {
-	f.downloader.MarkUnavailable(sender, height)
+func (f *Fetcher) HandleUnavailable(now time.Duration, sender protocol.PublicKey, height uint64) {
+	f.downloader.MarkUnavailable(now, sender, height)
 }
 
 // FinishHeight closes the download of a committed height, and reports whether it had delivered the block.
-func (f *Fetcher) FinishHeight(height uint64) (wasFetched bool) {
+func (f *Fetcher) FinishHeight(now time.Duration, height uint64) (wasFetched bool) {
 	wasFetched = f.HasFetched(height)
 	delete(f.checked, height)
-	f.downloader.MarkCommitted(height)
+	f.downloader.MarkCommitted(now, height)
 	return wasFetched
 }
 
@@ -124,14 +124,14 @@ func (f *Fetcher) verifyBlock(genesisHash protocol.Hash, height uint64, version 
 	effects := effect.List{effect.Run{Name: "verify certificate", Work: func() error {
 		certificate, err = downloaded.CertifiedHeader().Verify(genesisHash, version, validators)
 		return nil
-	}, Done: func(time.Duration) effect.List {
+	}, Done: func(now time.Duration) effect.List {
 		if err == nil {
 			fetched.Certificate = certificate
 			return nil
 		}
 		delete(f.checked, height)
 		if f.downloader.PeekBlock(height) == downloaded {
-			sender := f.downloader.RejectBlock(height)
+			sender := f.downloader.RejectBlock(now, height)
 			f.logger.Warn("rejected a downloaded block", "height", height, "peer", sender, "error", err)
 		}
 		return nil

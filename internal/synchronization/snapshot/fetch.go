@@ -3,17 +3,16 @@ package snapshot
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/synchronization/download"
 	"nerova.example/ledger/protocol"
 )
 
 const (
-	// A request is hedged to another source after minRequestTimeout plus hedgeLatencyFactor
-	// times that source's latency. On a slow local link every source is slow, so none gets it.
-	hedgeLatencyFactor = 4
 	hedgeCheckInterval = 200 * time.Millisecond
 	// idleTimeout is how long no peer may deliver anything before the open requests count as lost.
 	idleTimeout = time.Minute
@@ -33,75 +32,70 @@ type fetch[Reply wire.SnapshotMessage] struct {
 // It returns ErrNoSource once every source has failed.
 func (f fetch[Reply]) run(ctx context.Context, s *peerSet) error {
 	type outcome struct {
-		peer  *peer
-		reply Reply
-		err   error
+		*call
+		message Reply
+		err     error
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outcomes := make(chan outcome)
-	sent := attempts{isSource: f.isSource, counts: map[protocol.PublicKey]int{}}
-	for {
-		opened, err := sent.openNextCall(s)
+	var item download.Item
+	defer s.updateScheduler(item.CancelRequests)
+	for ctx.Err() == nil {
+		opened, err := s.openNextCall(&item, f.isSource)
 		if err != nil {
 			return err
 		}
 		if opened != nil {
 			request := f.buildRequest(opened.id)
 			calls.Go(func() {
-				reply, err := completeCall[Reply](ctx, s, opened, request)
+				reply, err := completeCall[Reply](ctx, s.sender, opened, request)
 				select {
-				case outcomes <- outcome{opened.peer, reply, err}:
+				case outcomes <- outcome{opened, reply, err}:
 				case <-ctx.Done():
 				}
 			})
 		}
 		select {
 		case <-ctx.Done():
-			return context.Cause(ctx)
 		case <-time.After(hedgeCheckInterval):
 		case received := <-outcomes:
-			sent.openCount--
-			if err = received.err; err == nil {
-				err = f.accept(received.reply)
+			if received.err != nil {
+				s.updateScheduler(func(now time.Duration) { received.scheduled.RecordFailure(now) })
+				continue
 			}
-			if errors.Is(err, errInvalidReply) {
+			s.updateScheduler(func(now time.Duration) { received.scheduled.Close(now) })
+			if err := f.accept(received.message); errors.Is(err, errInvalidReply) {
 				s.excludePeer(received.peer, err)
-			} else if !errors.Is(err, errUnanswered) {
-				s.recordDelivery()
+			} else {
+				s.updateScheduler(received.scheduled.RecordValidReply)
 				return err
 			}
 		}
 	}
+	return context.Cause(ctx)
 }
 
-// attempts holds the requests of one fetch.
-type attempts struct {
-	isSource   func(protocol.PublicKey) bool
-	counts     map[protocol.PublicKey]int
-	openCount  int
-	lastSentAt time.Time
+func (s *peerSet) updateScheduler(update func(now time.Duration)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(s.readClock())
 }
 
-// openNextCall returns a call without a timeout, or nil if the open ones suffice for now.
-func (a *attempts) openNextCall(s *peerSet) (*call, error) {
-	var isRequired bool
-	opened := s.openCall(func() *peer {
-		elapsed := time.Since(a.lastSentAt)
-		isRequired = a.openCount == 0 || min(elapsed, time.Since(s.deliveredAt)) >= idleTimeout
-		return s.selectPeer(func(candidate *peer) bool {
-			return a.counts[candidate.key] < maxAttemptsPerPeer && a.isSource(candidate.key) &&
-				(isRequired || elapsed >= time.Duration(a.openCount)*(minRequestTimeout+hedgeLatencyFactor*candidate.estimateLatency()))
-		})
+// openNextCall returns nil if the open calls suffice for now.
+func (s *peerSet) openNextCall(item *download.Item, isSource func(protocol.PublicKey) bool) (*call, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	request, err := s.scheduler.PlanRequest(s.readClock(), item, download.Policy{
+		IsSource: func(key protocol.PublicKey) bool {
+			return s.peers[key] != nil && !s.peers[key].hasSentInvalidData.Load() && isSource(key)
+		},
+		HedgeDelay: minRequestTimeout, IdleTimeout: idleTimeout, MaxRequestsPerPeer: math.MaxInt, MaxAttemptsPerPeer: maxAttemptsPerPeer,
 	})
-	switch {
-	case opened != nil:
-		a.counts[opened.peer.key]++
-		a.openCount, a.lastSentAt = a.openCount+1, time.Now()
-	case isRequired:
-		return nil, ErrNoSource
+	if request == nil {
+		return nil, err
 	}
-	return opened, nil
+	return s.peers[request.Peer].openCall(request), nil
 }

@@ -35,7 +35,6 @@ type Fetcher struct {
 	peerSet
 	settings         config.Sync
 	handleTransition func()
-	createdAt        time.Time
 	lastQuery        atomic.Pointer[queryResult]
 
 	localHistory protocol.TransitionChain
@@ -46,8 +45,8 @@ type Fetcher struct {
 // NewFetcher returns a Fetcher without peers.
 func NewFetcher(config FetcherConfig) *Fetcher {
 	f := &Fetcher{
-		peerSet:  peerSet{sender: config.Sender, logger: config.Logger, peers: map[protocol.PublicKey]*peer{}},
-		settings: config.Settings, handleTransition: config.HandleTransition, createdAt: time.Now(),
+		peerSet:  peerSet{sender: config.Sender, logger: config.Logger, createdAt: time.Now(), peers: map[protocol.PublicKey]*peer{}},
+		settings: config.Settings, handleTransition: config.HandleTransition,
 	}
 	f.resetHistory(config.History)
 	return f

@@ -8,9 +8,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/synchronization/download"
 	"nerova.example/ledger/protocol"
 )
 
@@ -19,15 +21,13 @@ const (
 	minRequestTimeout = 3 * time.Second
 	// initialLatency is assumed until a peer has answered.
 	initialLatency = 100 * time.Millisecond
-	// suspensionDuration is how long after a failure a peer is used only if there is no other.
-	suspensionDuration = 30 * time.Second
-	// suspensionPenalty exceeds the expected delay of any peer that is not suspended.
-	suspensionPenalty = 24 * time.Hour
+	// maxOpenCalls bounds the memory for a peer that never answers. It is far above what a Client has in flight.
+	maxOpenCalls = 1024
 )
 
 var (
 	// ErrNoSource means that every connected peer lacks the data or failed to send it.
-	ErrNoSource     = errors.New("no peer supplied the data")
+	ErrNoSource     = download.ErrNoSource
 	errInvalidReply = errors.New("invalid reply")
 	errUnanswered   = errors.New("request was not answered")
 	errRefused      = fmt.Errorf("%w: the peer refused it", errUnanswered)
@@ -41,40 +41,23 @@ type peer struct {
 	// session ends when the peer disconnects.
 	session    context.Context
 	endSession context.CancelFunc
-	// The mutex of peerSet guards the remaining fields.
-	calls          map[wire.RequestID]*call
-	latency        time.Duration
-	suspendedUntil time.Time
-	// canceledCalls are the last requests whose replies may still arrive but are no longer needed.
-	canceledCalls []*call
 	// hasSentInvalidData excludes the peer for the rest of its session.
-	hasSentInvalidData bool
+	hasSentInvalidData atomic.Bool
+	// calls holds the unanswered requests, oldest first. The mutex of peerSet guards it.
+	calls []*call
 }
 
-// estimateLatency also counts the age of the open calls. The caller holds the mutex of peerSet.
-func (p *peer) estimateLatency() time.Duration {
-	latency := p.latency
-	for _, opened := range p.calls {
-		latency = max(latency, time.Since(opened.startedAt))
-	}
-	return latency
-}
-
-func (p *peer) recordCancellation(canceled *call) {
-	if p.canceledCalls = append(p.canceledCalls, canceled); len(p.canceledCalls) > maxChunksInFlight {
-		p.canceledCalls = p.canceledCalls[1:]
-	}
-}
-
-// peerSet matches replies to requests and selects the peer for each request.
+// peerSet matches replies to requests, and serializes the use of the scheduler.
 type peerSet struct {
-	sender Sender
-	logger *slog.Logger
-	mutex  sync.Mutex
-	peers  map[protocol.PublicKey]*peer
-	// deliveredAt is when a fetch last completed or the reply to a canceled request arrived.
-	deliveredAt time.Time
+	sender    Sender
+	logger    *slog.Logger
+	createdAt time.Time
+	mutex     sync.Mutex
+	peers     map[protocol.PublicKey]*peer
+	scheduler download.Scheduler
 }
+
+func (s *peerSet) readClock() time.Duration { return time.Since(s.createdAt) }
 
 // HandlePeerChange records the start or the end of a session.
 func (s *peerSet) HandlePeerChange(key protocol.PublicKey, isConnected bool) {
@@ -83,11 +66,13 @@ func (s *peerSet) HandlePeerChange(key protocol.PublicKey, isConnected bool) {
 	if previous := s.peers[key]; previous != nil {
 		previous.endSession()
 		delete(s.peers, key)
+		s.scheduler.RemovePeer(key)
 	}
 	if isConnected {
-		added := &peer{key: key, calls: map[wire.RequestID]*call{}, latency: initialLatency}
+		added := &peer{key: key}
 		added.session, added.endSession = context.WithCancel(context.Background())
 		s.peers[key] = added
+		s.scheduler.AddPeer(key, initialLatency)
 	}
 }
 
@@ -99,15 +84,13 @@ func (s *peerSet) HandleMessage(from protocol.PublicKey, message wire.SnapshotMe
 	if sender == nil {
 		return
 	}
-	if opened := sender.calls[message.GetRequestID()]; opened != nil {
-		select {
-		case opened.reply <- message:
-		default:
+	if index := slices.IndexFunc(sender.calls, func(c *call) bool { return c.id == message.GetRequestID() }); index >= 0 {
+		answered := sender.calls[index]
+		sender.calls = slices.Delete(sender.calls, index, index+1)
+		if _, isRefusal := message.(wire.SnapshotRefusal); answered.scheduled != nil && !isRefusal {
+			s.scheduler.RecordReply(s.readClock(), answered.scheduled)
 		}
-	} else if index := slices.IndexFunc(sender.canceledCalls, func(c *call) bool { return c.id == message.GetRequestID() }); index >= 0 {
-		sender.latency = max(sender.latency, time.Since(sender.canceledCalls[index].startedAt))
-		// The link is not idle: the replies to the open requests may be queued behind this one.
-		sender.canceledCalls, s.deliveredAt = slices.Delete(sender.canceledCalls, index, index+1), time.Now()
+		answered.reply <- message
 	}
 }
 
@@ -130,89 +113,54 @@ func (s *peerSet) listPeers() (peers []*peer) {
 
 // call is a request that awaits its reply.
 type call struct {
-	id        wire.RequestID
-	peer      *peer
-	reply     chan wire.SnapshotMessage
-	startedAt time.Time
-	// timeout is nil if the call stays open until its context ends.
-	timeout <-chan time.Time
+	id    wire.RequestID
+	peer  *peer
+	reply chan wire.SnapshotMessage
+	// scheduled is nil unless the scheduler has selected the peer.
+	scheduled *download.Request
 }
 
-// openCall returns a call to the peer that selectPeer returns under the mutex, or nil.
-func (s *peerSet) openCall(selectPeer func() *peer) *call {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	target := selectPeer()
-	if target == nil {
-		return nil
-	}
-	opened := &call{id: wire.RequestID(rand.Uint64()), peer: target, reply: make(chan wire.SnapshotMessage, 1), startedAt: time.Now()}
-	target.calls[opened.id] = opened
+// openCall requires the mutex. A canceled call stays open, because its late reply shows that the link is not idle.
+func (p *peer) openCall(scheduled *download.Request) *call {
+	opened := &call{id: wire.RequestID(rand.Uint64()), peer: p, reply: make(chan wire.SnapshotMessage, 1), scheduled: scheduled}
+	p.calls = append(p.calls[max(0, len(p.calls)+1-maxOpenCalls):], opened)
 	return opened
 }
 
 // completeCall sends request and waits for a reply of the expected type.
-func completeCall[Reply wire.SnapshotMessage](ctx context.Context, s *peerSet, opened *call, request wire.Message) (reply Reply, err error) {
-	isAnswered, failure := false, errUnanswered
-	s.sender.Send(request, opened.peer.key)
+func completeCall[Reply wire.SnapshotMessage](ctx context.Context, sender Sender, opened *call, request wire.Message) (reply Reply, err error) {
+	sender.Send(request, opened.peer.key)
 	select {
 	case message := <-opened.reply:
-		reply, isAnswered = message.(Reply)
-		failure = errRefused
-	case <-opened.timeout:
+		if reply, isAnswered := message.(Reply); isAnswered {
+			return reply, nil
+		}
+		return reply, errRefused
 	case <-opened.peer.session.Done():
+		return reply, errUnanswered
 	case <-ctx.Done():
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(opened.peer.calls, opened.id)
-	if !isAnswered && ctx.Err() != nil {
-		opened.peer.recordCancellation(opened)
-	}
-	// The estimate rises at once, and falls only with replies that are as large as the next ones.
-	elapsed := time.Since(opened.startedAt)
-	if _, isQuery := request.(wire.SnapshotQuery); isAnswered && !isQuery {
-		opened.peer.latency += (elapsed - opened.peer.latency) / 4
-	}
-	opened.peer.latency = max(opened.peer.latency, elapsed)
-	if !isAnswered && (ctx.Err() == nil || elapsed >= minRequestTimeout) {
-		opened.peer.suspendedUntil = time.Now().Add(suspensionDuration)
-	}
-	if ctx.Err() != nil || isAnswered {
 		return reply, context.Cause(ctx)
 	}
-	return reply, failure
 }
 
-func (s *peerSet) recordDelivery() {
+// callPeer is completeCall for a request that only target can answer.
+func callPeer[Reply wire.SnapshotMessage](
+	ctx context.Context, s *peerSet, target *peer, timeout time.Duration, buildRequest func(wire.RequestID) wire.Message,
+) (Reply, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errUnanswered)
+	defer cancel()
+	s.mutex.Lock()
+	opened, startedAt := target.openCall(nil), time.Now()
+	s.mutex.Unlock()
+	reply, err := completeCall[Reply](ctx, s.sender, opened, buildRequest(opened.id))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.deliveredAt = time.Now()
-}
-
-// selectPeer returns the source that should answer soonest, or nil. The caller holds the mutex.
-func (s *peerSet) selectPeer(isSource func(*peer) bool) (best *peer) {
-	var bestDelay time.Duration
-	for _, candidate := range s.peers {
-		if candidate.hasSentInvalidData || !isSource(candidate) {
-			continue
-		}
-		delay := candidate.estimateLatency() * time.Duration(len(candidate.calls)+1)
-		if time.Now().Before(candidate.suspendedUntil) {
-			delay += suspensionPenalty
-		}
-		if best == nil || delay < bestDelay {
-			best, bestDelay = candidate, delay
-		}
-	}
-	return best
+	s.scheduler.RaiseLatency(target.key, time.Since(startedAt))
+	return reply, err
 }
 
 func (s *peerSet) excludePeer(excluded *peer, cause error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !excluded.hasSentInvalidData {
-		excluded.hasSentInvalidData = true
+	if !excluded.hasSentInvalidData.Swap(true) {
 		s.logger.Warn("rejected snapshot data", "peer", excluded.key, "error", cause)
 	}
 }

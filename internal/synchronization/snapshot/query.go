@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/synchronization/catchup"
@@ -89,11 +88,11 @@ func (f *Fetcher) queryPeer(ctx context.Context, queried *peer, retainHeight *ui
 		result.history = history
 	}
 	for hasMore := true; hasMore; hasMore = len(result.offer.Transitions) == wire.MaxOfferTransitions {
-		opened := f.openCall(func() *peer { return queried })
 		// A stalled peer delays the whole query, so its timeout does not grow.
-		opened.timeout = time.After(minRequestTimeout)
-		query := wire.SnapshotQuery{RequestID: opened.id, AfterHeight: result.history.GetLatest().Header.Height, RetainHeight: retainHeight}
-		if result.offer, result.err = completeCall[wire.SnapshotOffer](ctx, &f.peerSet, opened, query); result.err != nil {
+		result.offer, result.err = callPeer[wire.SnapshotOffer](ctx, &f.peerSet, queried, minRequestTimeout, func(id wire.RequestID) wire.Message {
+			return wire.SnapshotQuery{RequestID: id, AfterHeight: result.history.GetLatest().Header.Height, RetainHeight: retainHeight}
+		})
+		if result.err != nil {
 			return result
 		}
 		history, err := result.history.AppendTransitions(result.offer.Transitions, f.lastQuery.Load().history)
@@ -124,9 +123,9 @@ func (f *Fetcher) checkCheckpointBlock(ctx context.Context, queried *peer, offer
 		settings.CheckpointHeight < offer.EarliestHeight || settings.CheckpointHeight > offer.Head.Header.Height {
 		return nil
 	}
-	opened := f.openCall(func() *peer { return queried })
-	opened.timeout = time.After(checkpointBlockTimeout)
-	reply, err := completeCall[wire.Record](ctx, &f.peerSet, opened, wire.RecordRequest{RequestID: opened.id, Height: settings.CheckpointHeight})
+	reply, err := callPeer[wire.Record](ctx, &f.peerSet, queried, checkpointBlockTimeout, func(id wire.RequestID) wire.Message {
+		return wire.RecordRequest{RequestID: id, Height: settings.CheckpointHeight}
+	})
 	if err != nil {
 		return err
 	}
