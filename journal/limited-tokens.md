@@ -23,7 +23,9 @@ The client could infer that setting from the response or the token. Both come fr
 - Admission names an account's signers when it refuses. So the limit applies before admission, and to every debited account of a settlement.
 - A divergence report holds values, and is removed from the status. The status's reason, which refusals and heartbeats repeat, still quoted the report's error, and that can name a transaction or an account. It now names only the height and the file.
 - Paths are denied unless listed, so a new call is closed by default. The dashboard is not listed.
-- Waiting for an ID stays open, because failover uses it and a result does not name its accounts. An ID with a random nonce cannot be guessed.
-- The rate limit on new balances still reveals whether a recipient is new. Charging every transfer would hide that, and cap a participant's whole rate.
+- Waiting for an ID first stayed open, because a result does not name its accounts and an ID cannot be guessed. But IDs circulate in logs and messages. The node now reads the block and checks the transaction's accounts, at the client's CPU cost. Remembering the IDs that a token submitted was rejected: failover and `receipt wait` ask other nodes. The answer is `unknown`, not a denial, which would end a stream with other entries.
+- The rate limit on new balances revealed whether a recipient is new. A limited token is now charged for each leg and key before admission. I had rejected that as a cap on a participant's rate, but the cap is 10,000 plain or 5,000 keyed transfers a second at each node, after a burst of 10 million entries.
+- Denying the header stream would not hide block sizes: each receipt and each state read returns a header, and checkpoints need the headers in between.
+- Removing other parties' legs from a statement entry would make it unverifiable, because the ID hashes the whole body. That needs a transaction format with a salted tree of legs.
 
 Release 4 gives a token with an unknown attribute no scope, so a rollback denies it everything.

@@ -63,9 +63,11 @@ func (c *credential) checkAccount(address protocol.Address) error {
 }
 
 // checkTransactions precedes admission, whose refusals disclose the signers and the balances of each debited account.
-func (c *credential) checkTransactions(transactions [][]byte) error {
+// For a limited token it returns a bound on the state entries that the transactions create, which is charged
+// instead of their number. Otherwise the rate limit would disclose whether a recipient's balance exists.
+func (c *credential) checkTransactions(transactions [][]byte) (maxEntryCount int, _ error) {
 	if !c.isLimited() {
-		return nil
+		return 0, nil
 	}
 	isExcluded := func(leg payment.Leg) bool { return leg.From != nil && !c.Accounts.Permits(*leg.From) }
 	for index, encoded := range transactions {
@@ -75,10 +77,13 @@ func (c *credential) checkTransactions(transactions [][]byte) error {
 		}
 		decoded, err := payment.Decode(transaction.Body())
 		if err != nil || decoded.Account == (protocol.Address{}) || !c.Accounts.Permits(decoded.Account) || slices.ContainsFunc(decoded.Legs, isExcluded) {
-			return newLimitError(fmt.Sprintf("transaction %d of the request", index))
+			return 0, newLimitError(fmt.Sprintf("transaction %d of the request", index))
+		}
+		if maxEntryCount += len(decoded.Legs); len(decoded.Legs) == 0 || !decoded.Key.IsZero() {
+			maxEntryCount++
 		}
 	}
-	return nil
+	return maxEntryCount, nil
 }
 
 // checkStateKey derives each key of the token's accounts, because a key does not reveal its account.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -25,7 +26,9 @@ func newLimitedFixture(t *testing.T, own protocol.Address) *fixture {
 	limit, err := credentials.ParseAccountLimit([]string{protocol.Address{0xff, 0xff}.String(), own.String(), protocol.Address{31: 1}.String()})
 	require.NoError(t, err)
 	require.NoError(t, credentials.RegisterGrant(path, "limited", credentials.Grant{Client: "limited", Scopes: credentials.AllScopes, Accounts: limit}))
-	return newFixture(t, func(settings *config.API, _ *api.Limits) { settings.TokensFile = path })
+	return newFixture(t, func(settings *config.API, limits *api.Limits) {
+		settings.TokensFile, limits.FundedGrowth = path, api.GrowthRate{BurstCount: 2}
+	})
 }
 
 func newKeyStatusRequest(address protocol.Address) *nerovav1.GetKeyStatusesRequest {
@@ -97,4 +100,54 @@ func TestLimitedTokenIsDeniedOtherAccounts(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, http.StatusForbidden, response.StatusCode, path)
 	}
+}
+
+func (f *fixture) signTransfer(t *testing.T, key *protocol.PrivateKey, recipient protocol.Address) *protocol.Transaction {
+	transfer := protocol.Transfer{To: recipient, Amount: protocol.NewAmount(1)}
+	transaction, err := protocol.NewBody(f.Genesis, uint64(time.Now().Add(time.Minute).UnixMilli()), 0, transfer, key.PublicKey()).Sign(key)
+	require.NoError(t, err)
+	return transaction
+}
+
+func TestLimitedTokenGetsReceiptsByIDOnlyForItsAccounts(t *testing.T) {
+	t.Parallel()
+	ownKey, otherKey := protocol.GenerateKey(), protocol.GenerateKey()
+	own, other := ownKey.PublicKey().Address(), otherKey.PublicKey().Address()
+	f := newLimitedFixture(t, own)
+	f.StartCommitting(10*time.Millisecond, apitest.BlockOptions{})
+	var ids []string
+	for _, transaction := range (protocol.Transactions{f.signTransfer(t, ownKey, other), f.signTransfer(t, otherKey, other), f.signTransfer(t, otherKey, own)}) {
+		_, err := f.newService("first").Submit(t.Context(), &nerovav1.SubmitRequest{Transaction: transaction.Bytes()})
+		require.NoError(t, err)
+		ids = append(ids, transaction.ID().String())
+	}
+	service := f.newService("limited")
+	response, err := service.WaitForReceipts(t.Context(), &nerovav1.WaitForReceiptsRequest{TransactionIds: ids})
+	require.NoError(t, err)
+	stream := f.openStream(service)
+	require.NoError(t, stream.Send(&nerovav1.SettleRequest{TransactionIds: ids}))
+	streamed, err := receiveOutcomes(stream)
+	require.NoError(t, err)
+	for _, outcomes := range []*nerovav1.Outcomes{response.GetOutcomes(), streamed} {
+		require.Len(t, outcomes.GetBlocks(), 2)
+		require.Len(t, outcomes.GetRefusals(), 1)
+		refusal := outcomes.GetRefusals()[0]
+		require.Equal(t, []any{uint64(1), "unknown", true}, []any{refusal.GetEntryIndex(), refusal.GetCode(), refusal.GetIsOutcomeOpen()})
+	}
+}
+
+// The backend reports no new entries, as if every recipient had a balance.
+func TestLimitedTokenIsChargedAsIfEveryRecipientWereNew(t *testing.T) {
+	t.Parallel()
+	key := protocol.GenerateKey()
+	f := newLimitedFixture(t, key.PublicKey().Address())
+	f.StartCommitting(10*time.Millisecond, apitest.BlockOptions{})
+	submitTransfer := func(token string, recipient protocol.Address) error {
+		_, err := f.newService(token).Submit(t.Context(), &nerovav1.SubmitRequest{Transaction: f.signTransfer(t, key, recipient).Bytes()})
+		return err
+	}
+	require.NoError(t, submitTransfer("limited", protocol.Address{1}))
+	require.NoError(t, submitTransfer("limited", protocol.Address{2}))
+	requireRefusalDetail(t, protocol.RefusalOverloaded, submitTransfer("limited", protocol.Address{3}))
+	require.NoError(t, submitTransfer("first", protocol.Address{3}))
 }

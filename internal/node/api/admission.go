@@ -28,7 +28,8 @@ func (t *tracker) reserveEntries(transactions [][]byte, hexIDs []string) (reserv
 	if count > maxBatchEntries {
 		return reserved, protocol.NewRefusal(protocol.RefusalOversized, "request has %d entries, maximum is %d", count, maxBatchEntries)
 	}
-	if err := t.call.checkTransactions(transactions); err != nil {
+	maxEntryCount, err := t.call.checkTransactions(transactions)
+	if err != nil {
 		return reserved, err
 	}
 	ids := make([]protocol.TransactionID, len(hexIDs))
@@ -41,7 +42,12 @@ func (t *tracker) reserveEntries(transactions [][]byte, hexIDs []string) (reserv
 	reserved.firstTransactionIndex = t.nextEntryIndex
 	reserved.firstIDIndex = t.nextEntryIndex + uint64(len(transactions))
 	t.nextEntryIndex += uint64(count)
-	if reserved.transactions, err = t.reserveTransactions(reserved.firstTransactionIndex, transactions); err != nil {
+	if refusal := t.quota.chargeGrowth(maxEntryCount, 0); refusal != nil {
+		err = t.refuseEntries(reserved.firstTransactionIndex, len(transactions), refusal)
+	} else {
+		reserved.transactions, err = t.reserveTransactions(reserved.firstTransactionIndex, transactions)
+	}
+	if err != nil {
 		return reservation{}, err
 	}
 	// An ID does not enter the mempool, so only memory bounds it.

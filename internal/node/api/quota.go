@@ -14,7 +14,7 @@ import (
 type quota struct {
 	memory                                    account
 	connections                               connectionAccount
-	inFlight, blockStreams                    allowance
+	inFlight, blockStreams                    nonblockingSemaphore
 	admissionSlots, statementSlots, pageSlots *semaphore.Weighted
 	fundedGrowth, unfundedGrowth              *rate.Limiter
 	cpu                                       *cpuAccount
@@ -25,7 +25,7 @@ type quota struct {
 func newQuota(limits Limits, memory, connections *budget, cpu *cpuLimiter) *quota {
 	return &quota{
 		memory: account{budget: memory}, connections: connectionAccount{account: account{budget: connections}},
-		inFlight: allowance{limit: limits.MaxInFlight}, blockStreams: allowance{limit: limits.MaxBlockStreams},
+		inFlight: nonblockingSemaphore{limit: limits.MaxInFlight}, blockStreams: nonblockingSemaphore{limit: limits.MaxBlockStreams},
 		fundedGrowth: limits.FundedGrowth.newLimiter(), unfundedGrowth: limits.UnfundedGrowth.newLimiter(),
 		pageSlots:      semaphore.NewWeighted(int64(limits.MaxParallelism)),
 		admissionSlots: semaphore.NewWeighted(int64(limits.MaxParallelism)),
@@ -34,35 +34,35 @@ func newQuota(limits Limits, memory, connections *budget, cpu *cpuLimiter) *quot
 	}
 }
 
-// allowance is a semaphore that never blocks and may grant part of a request.
-type allowance struct {
+// nonblockingSemaphore may grant a part of a request.
+type nonblockingSemaphore struct {
 	mutex       sync.Mutex
 	limit, used int
 }
 
-func (a *allowance) acquire(count int) (grantedCount int) {
-	return a.acquireWithin(count, func(int) int { return a.limit })
+func (s *nonblockingSemaphore) acquire(count int) (grantedCount int) {
+	return s.acquireWithin(count, func(int) int { return s.limit })
 }
 
 // acquireWithin also applies the limit that computeLimit derives from the current use.
-func (a *allowance) acquireWithin(count int, computeLimit func(used int) int) (grantedCount int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	grantedCount = max(0, min(count, min(a.limit, computeLimit(a.used))-a.used))
-	a.used += grantedCount
+func (s *nonblockingSemaphore) acquireWithin(count int, computeLimit func(used int) int) (grantedCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	grantedCount = max(0, min(count, min(s.limit, computeLimit(s.used))-s.used))
+	s.used += grantedCount
 	return grantedCount
 }
 
-func (a *allowance) getUsedCount() int {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.used
+func (s *nonblockingSemaphore) getUsedCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.used
 }
 
-func (a *allowance) release(count int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.used -= count
+func (s *nonblockingSemaphore) release(count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.used -= count
 }
 
 func newOverloadRefusal(limit int, unit string) *protocol.Refusal {

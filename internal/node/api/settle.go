@@ -147,7 +147,7 @@ func (s *settleStream) sendResponses(ctx context.Context) error {
 		}
 		select {
 		case <-s.entries.changed:
-			err = s.sendOutcomes()
+			err = s.sendOutcomes(ctx)
 		case <-s.heartbeatDue:
 			s.unscheduleHeartbeat()
 			if _, hasPending := s.entries.getState(); hasPending {
@@ -159,18 +159,18 @@ func (s *settleStream) sendResponses(ctx context.Context) error {
 		case <-requestsDone:
 			requestsDone = nil
 		case <-ctx.Done():
-			return errors.Join(s.sendOutcomes(), ctx.Err())
+			return errors.Join(s.sendOutcomes(ctx), ctx.Err())
 		}
 	}
 }
 
-func (s *settleStream) sendOutcomes() error {
+func (s *settleStream) sendOutcomes(ctx context.Context) error {
 	for {
 		outcomes := s.entries.takeOutcomes(maxOutcomesPerResponse)
 		if len(outcomes) == 0 {
 			return nil
 		}
-		for remaining := outcomes; len(remaining) > 0; {
+		for remaining := s.service.redactOutcomes(ctx, outcomes); len(remaining) > 0; {
 			count := countFittingOutcomes(remaining, maxSettleResponseSize)
 			if err := s.sendResponse(&nerovav1.SettleResponse{Outcomes: s.encoder.encodeOutcomes(remaining[:count])}); err != nil {
 				return err

@@ -13,6 +13,10 @@ import (
 // GetStatus implements nerovav1connect.LedgerServiceHandler.
 func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (*nerovav1.GetStatusResponse, error) {
 	status, system := s.backend.GetStatus(), s.backend.GetSystem()
+	if getCall(ctx).isLimited() {
+		// A divergence report names transactions and balances. The other two measure the traffic of other clients.
+		status.Divergence, status.PendingCount, status.Storage = nil, 0, nil
+	}
 	response := &nerovav1.GetStatusResponse{
 		GenesisHash: s.genesisHash, NetworkName: system.Parameters.NetworkName,
 		PublicKey: status.PublicKey.String(), ValidatorIndex: int32(status.ValidatorIndex), Release: uint32(status.Release),
@@ -41,8 +45,7 @@ func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (
 			BlocksPerSecond: progress.BlocksPerSecond, BytesPerSecond: progress.BytesPerSecond,
 		}
 	}
-	// A divergence report names transactions and balances.
-	if status.Divergence != nil && !getCall(ctx).isLimited() {
+	if status.Divergence != nil {
 		report, err := json.Marshal(status.Divergence)
 		if err != nil {
 			return nil, s.convertError(ctx, err)

@@ -81,15 +81,15 @@ func (s *service) waitForOutcomes(ctx context.Context, transactions [][]byte, he
 		return nil, s.convertError(ctx, err)
 	}
 	timeout := cmp.Or(time.Duration(timeoutMs)*time.Millisecond, defaultWaitTimeout)
-	ctx, cancel := context.WithTimeout(ctx, min(timeout, maxWaitTimeout))
+	waitContext, cancel := context.WithTimeout(ctx, min(timeout, maxWaitTimeout))
 	defer cancel()
 	for {
-		if _, hasPending := entries.getState(); !hasPending || ctx.Err() != nil {
-			return entries.takeOutcomes(math.MaxInt), nil
+		if _, hasPending := entries.getState(); !hasPending || waitContext.Err() != nil {
+			return s.redactOutcomes(ctx, entries.takeOutcomes(math.MaxInt)), nil
 		}
 		select {
 		case <-entries.changed:
-		case <-ctx.Done():
+		case <-waitContext.Done():
 		}
 	}
 }

@@ -19,6 +19,8 @@ type entryOutcome struct {
 	nodeHeight uint64
 	// usage ends when the outcome is sent. It is zero unless the outcome is final.
 	usage usage
+	// isWatched means that the client sent only the ID.
+	isWatched bool
 }
 
 // getHeight returns the height of the receipt, or 0 without one.
@@ -43,6 +45,8 @@ type subscription struct {
 	// cancel is nil until the backend has delivered the outcomes that it knew at once.
 	cancel func()
 }
+
+func (s *subscription) isWatch() bool { return s.entryUsage.transactionCount == 0 }
 
 // tracker holds the entries of one call until their outcomes are sent. The node
 // only appends to its queue, so a slow client never delays the node. Each entry
@@ -107,7 +111,7 @@ func (t *tracker) deliverOutcomes(source *subscription, outcomes []nodeinfo.Outc
 	}
 	for _, outcome := range outcomes {
 		queued := entryOutcome{Outcome: outcome, entryIndex: source.firstEntryIndex + uint64(outcome.Index), nodeHeight: source.nodeHeight}
-		if !outcome.IsDisputed {
+		if queued.isWatched = source.isWatch(); !outcome.IsDisputed {
 			queued.usage = source.entryUsage
 			source.pendingCount--
 			source.answerCost += estimateAnswerCost(outcome)
@@ -168,7 +172,7 @@ func (t *tracker) close() {
 		switch {
 		case pending.cancel == nil: // The backend panicked.
 			delete(t.subscriptions, pending)
-		case pending.entryUsage.transactionCount == 0:
+		case pending.isWatch():
 			delete(t.subscriptions, pending)
 			cancellations = append(cancellations, pending.cancel)
 		default:
