@@ -56,32 +56,45 @@ func (c *Client) StreamCredits(ctx context.Context, query CreditQuery, options .
 	}
 }
 
-func (q CreditQuery) selectLegs(legs []payment.Leg) (credits []payment.Leg) {
-	for _, leg := range legs {
-		if leg.To != nil && q.Accounts[*leg.To] {
-			credits = append(credits, leg)
+func (q CreditQuery) isCredit(leg payment.Leg) bool { return leg.To != nil && q.Accounts[*leg.To] }
+
+func (q CreditQuery) selectCredits(entries []StatementEntry) (credits []StatementEntry) {
+	for _, entry := range entries {
+		entry.MovedLegs = slices.DeleteFunc(slices.Clone(entry.MovedLegs), func(leg payment.Leg) bool { return !q.isCredit(leg) })
+		if len(entry.MovedLegs) > 0 {
+			credits = append(credits, entry)
 		}
 	}
 	return credits
 }
 
-// filterBlock fails on a format of a later release, which might be a credit.
 func (q CreditQuery) filterBlock(block *Block) (CreditBatch, error) {
-	height := block.Header.Height
-	batch := CreditBatch{Next: Position{Height: height + 1}}
-	for index, transaction := range block.Transactions {
-		if block.Results[index].Code != protocol.ResultSucceeded || (Position{height, uint32(index)}).isBefore(q.From) {
+	firstIndex := 0
+	if block.Header.Height == q.From.Height {
+		firstIndex = int(q.From.Index)
+	}
+	entries, err := block.selectEntries(firstIndex, q.isCredit)
+	if err != nil {
+		return CreditBatch{}, err
+	}
+	return CreditBatch{q.selectCredits(entries), Position{Height: block.Header.Height + 1}}, nil
+}
+
+// selectEntries returns the successful transactions from firstIndex that have a selected leg.
+// It fails on a format of a later release, which might have one.
+func (b *Block) selectEntries(firstIndex int, isSelected func(payment.Leg) bool) (entries []StatementEntry, _ error) {
+	for index := firstIndex; index < len(b.Transactions); index++ {
+		if b.Results[index].Code != protocol.ResultSucceeded {
 			continue
 		}
-		decoded, err := payment.Decode(transaction.Body())
+		decoded, err := payment.Decode(b.Transactions[index].Body())
 		if err != nil {
-			return CreditBatch{}, fmt.Errorf("transaction %d of height %d: %w", index, height, err)
-		}
-		if legs := q.selectLegs(decoded.Legs); legs != nil {
-			batch.Credits = append(batch.Credits, StatementEntry{*block.copyTransaction(index), decoded, legs})
+			return nil, fmt.Errorf("transaction %d of height %d: %w", index, b.Header.Height, err)
+		} else if slices.ContainsFunc(decoded.Legs, isSelected) {
+			entries = append(entries, StatementEntry{*b.copyTransaction(index), decoded, decoded.Legs})
 		}
 	}
-	return batch, nil
+	return entries, nil
 }
 
 func (c *Client) pollCredits(ctx context.Context, query CreditQuery, options []Option, yield func(CreditBatch, error) bool) error {
@@ -101,13 +114,7 @@ func (c *Client) pollCredits(ctx context.Context, query CreditQuery, options []O
 		if err != nil {
 			return err
 		}
-		batch := CreditBatch{Next: page.Next}
-		for _, entry := range page.Entries {
-			if entry.MovedLegs = query.selectLegs(entry.MovedLegs); entry.MovedLegs != nil {
-				batch.Credits = append(batch.Credits, entry)
-			}
-		}
-		if pages.From = page.Next; !yield(batch, nil) {
+		if pages.From = page.Next; !yield(CreditBatch{query.selectCredits(page.Entries), page.Next}, nil) {
 			break
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -95,4 +96,9 @@ func newUnavailableError(cause error) error {
 		return cause
 	}
 	return protocol.NewRefusal(protocol.RefusalUnavailable, "%v", cause)
+}
+
+func hasRefusalCode(err error, codes ...protocol.RefusalCode) bool {
+	refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
+	return isRefusal && slices.Contains(codes, refusal.Code)
 }

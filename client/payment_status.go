@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -123,7 +122,7 @@ func (c *Client) visitPayments(
 		for _, index := range indexesByHeight[height] {
 			resolution := Resolution{Status: PaymentConsumed, Block: statuses[index].Block}
 			if found, isFound := consumers[keys[index]]; isFound {
-				resolution.Status, resolution.Consumer = PaymentConflict, found.block.copyTransaction(found.index)
+				resolution.Status, resolution.Consumer = PaymentConflict, found.buildTransaction()
 				if contents, err := getPayment(index); err != nil {
 					return err
 				} else if found.contents.HasSameContents(contents) {
@@ -151,21 +150,21 @@ func (c *Client) getKeyStatusesConcurrently(ctx context.Context, account protoco
 	return statuses, group.Wait()
 }
 
-// keyConsumer is the successful payment at index in block.
+// keyConsumer is a successful payment.
 type keyConsumer struct {
-	block    *Block
-	index    int
-	contents payment.Payment
+	contents         payment.Payment
+	buildTransaction func() *CommittedTransaction
 }
 
 // fetchConsumers returns the payments that consumed keys of account at height. It
-// returns none if every endpoint has pruned the block or withholds it from the token.
+// returns none if every endpoint has pruned the block.
 func (c *Client) fetchConsumers(ctx context.Context, account protocol.Address, height uint64) (map[protocol.IdempotencyKey]keyConsumer, error) {
 	consumers := map[protocol.IdempotencyKey]keyConsumer{}
 	for block, err := range c.StreamBlocks(ctx, BlockRange{From: height, To: height}) {
-		if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); (isRefusal && refusal.Code == protocol.RefusalPruned) ||
-			connect.CodeOf(err) == connect.CodePermissionDenied {
+		if hasRefusalCode(err, protocol.RefusalPruned) {
 			break
+		} else if connect.CodeOf(err) == connect.CodePermissionDenied {
+			return c.fetchConsumersFromStatement(ctx, account, height)
 		} else if err != nil {
 			return nil, err
 		}
@@ -175,9 +174,24 @@ func (c *Client) fetchConsumers(ctx context.Context, account protocol.Address, h
 			}
 			// A format of a later release does not decode, which leaves PaymentConsumed.
 			if decoded, err := payment.Decode(transaction.Body()); err == nil && decoded.Account == account && len(decoded.Legs) > 0 {
-				consumers[decoded.Key] = keyConsumer{block, index, decoded}
+				consumers[decoded.Key] = keyConsumer{decoded, func() *CommittedTransaction { return block.copyTransaction(index) }}
 			}
 		}
 	}
 	return consumers, nil
+}
+
+// fetchConsumersFromStatement serves a token that may read only its accounts. A mint is not in its issuer's statement.
+func (c *Client) fetchConsumersFromStatement(ctx context.Context, account protocol.Address, height uint64) (map[protocol.IdempotencyKey]keyConsumer, error) {
+	consumers := map[protocol.IdempotencyKey]keyConsumer{}
+	err := c.visitStatement(ctx, account, BlockRange{From: height, To: height}, func(entry *StatementEntry) error {
+		if entry.Payment.Account == account && len(entry.MovedLegs) > 0 {
+			consumers[entry.Payment.Key] = keyConsumer{entry.Payment, func() *CommittedTransaction { return new(entry.CommittedTransaction) }}
+		}
+		return nil
+	})
+	if hasRefusalCode(err, protocol.RefusalPruned, protocol.RefusalNotIndexed) || connect.CodeOf(err) == connect.CodePermissionDenied {
+		return consumers, nil
+	}
+	return consumers, err
 }

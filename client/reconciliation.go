@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/big"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
 )
 
 // ErrIncompleteStatement means that a statement's entries do not add up to its proven balances.
@@ -69,37 +71,98 @@ type ReconciliationQuery struct {
 	Asset   protocol.AssetID
 	// An Opening without a Block is the balance at genesis.
 	Opening, Closing Balance
+	// UsesIndex reads the account's statement from every endpoint that has the index, instead of
+	// whole blocks. That transfers only the account's entries and suits a limited token. It is off by
+	// default because it misses movements that sum to zero if all those endpoints omit them. See
+	// journal/reconciliation.md.
+	UsesIndex bool
 }
 
-// Reconcile passes to visit every movement between two balances, in order, and returns
-// ErrIncompleteStatement unless they add up to the difference. Use the movements only if it
-// returns nil. It cannot detect omitted movements whose sum is zero.
-func (c *Client) Reconcile(ctx context.Context, query ReconciliationQuery, visit func(Movement) error, options ...Option) error {
-	pages := StatementQuery{Address: query.Address, From: Position{Height: 1}, ToHeight: query.Closing.Block.Header.Height, PageSize: maxStatementPageSize}
-	if query.Opening.Block != nil {
-		pages.From.Height += query.Opening.Block.Header.Height
+// Reconcile passes to visit every movement between two balances, in order. It returns
+// ErrIncompleteStatement if they do not add up to the difference, or if two statements differ.
+// Use the movements only if the error is nil. statementCount is 0 without query.UsesIndex.
+func (c *Client) Reconcile(ctx context.Context, query ReconciliationQuery, visit func(Movement) error) (statementCount int, _ error) {
+	switch heights := query.getHeights(); {
+	case heights.From > heights.To+1:
+		return 0, fmt.Errorf("opening balance has height %d, expected at most the closing height %d", heights.From-1, heights.To)
+	case query.UsesIndex:
+		return c.reconcileStatements(ctx, query, visit)
 	}
-	firstHeight, sum := pages.From.Height, query.Opening.Amount.BigInt()
-	if firstHeight > pages.ToHeight+1 {
-		return fmt.Errorf("opening balance has height %d, expected at most the closing height %d", firstHeight-1, pages.ToHeight)
+	_, err := query.checkEntries(visit, func(addEntry func(*StatementEntry) error) error {
+		return c.visitBlockEntries(ctx, query.Address, query.getHeights(), addEntry)
+	})
+	return 0, err
+}
+
+func (q ReconciliationQuery) getHeights() BlockRange {
+	heights := BlockRange{From: 1, To: q.Closing.Block.Header.Height}
+	if q.Opening.Block != nil {
+		heights.From += q.Opening.Block.Header.Height
 	}
-	for pages.From.Height <= pages.ToHeight {
-		page, err := c.GetStatement(ctx, pages, options...)
+	return heights
+}
+
+// reconcileStatements skips only the endpoints without an index: any other might be the one that is correct.
+func (c *Client) reconcileStatements(ctx context.Context, query ReconciliationQuery, visit func(Movement) error) (statementCount int, _ error) {
+	var previous statementSummary
+	var previousEndpoint string
+	for index, endpoint := range c.config.Endpoints {
+		summary, err := query.checkEntries(visit, func(addEntry func(*StatementEntry) error) error {
+			return c.visitStatement(ctx, query.Address, query.getHeights(), addEntry, WithOnlyEndpoint(index))
+		})
+		switch {
+		case hasRefusalCode(err, protocol.RefusalNotIndexed) && summary.entryCount == 0:
+			continue
+		case err != nil:
+			return 0, fmt.Errorf("statement of %s: %w", endpoint, err)
+		case statementCount > 0 && summary != previous:
+			return 0, fmt.Errorf("%w: the %d entries of %s differ from the %d entries of %s",
+				ErrIncompleteStatement, previous.entryCount, previousEndpoint, summary.entryCount, endpoint)
+		}
+		previous, previousEndpoint, visit = summary, endpoint, func(Movement) error { return nil }
+		statementCount++
+	}
+	if statementCount == 0 {
+		return 0, protocol.NewRefusal(protocol.RefusalNotIndexed, "no endpoint keeps a statement index")
+	}
+	return statementCount, nil
+}
+
+// statementSummary identifies a sequence of entries.
+type statementSummary struct {
+	entryCount int
+	digest     [sha256.Size]byte
+}
+
+// checkEntries checks that the entries of listEntries lead from the opening to the closing balance.
+func (q ReconciliationQuery) checkEntries(visit func(Movement) error, listEntries func(addEntry func(*StatementEntry) error) error) (summary statementSummary, err error) {
+	heights, sum := q.getHeights(), q.Opening.Amount.BigInt()
+	if heights.From <= heights.To {
+		err = listEntries(func(entry *StatementEntry) error {
+			summary = statementSummary{summary.entryCount + 1, sha256.Sum256(append(summary.digest[:], entry.Receipt.Result.ID[:]...))}
+			return q.visitEntry(entry, sum, visit)
+		})
+	}
+	if err == nil && sum.Cmp(q.Closing.Amount.BigInt()) != 0 {
+		err = fmt.Errorf("%w: the entries of heights %d to %d lead from %s to %s units, but the closing balance is %s",
+			ErrIncompleteStatement, heights.From, heights.To, q.Opening.Amount, sum, q.Closing.Amount)
+	}
+	return summary, err
+}
+
+// visitBlockEntries is visitStatement for the successful entries, from whole blocks, which no node can shorten.
+func (c *Client) visitBlockEntries(ctx context.Context, address protocol.Address, heights BlockRange, visit func(*StatementEntry) error) error {
+	for block, err := range c.StreamBlocks(ctx, heights) {
 		if err != nil {
 			return err
 		}
-		for index := range page.Entries {
-			if err := query.visitEntry(&page.Entries[index], sum, visit); err != nil {
-				return err
-			}
+		entries, err := block.selectEntries(0, func(leg payment.Leg) bool { return leg.Debits(address) || leg.Credits(address) })
+		for index := 0; index < len(entries) && err == nil; index++ {
+			err = visit(&entries[index])
 		}
-		if pages.From = page.Next; !page.HasMore {
-			break
+		if err != nil {
+			return err
 		}
-	}
-	if sum.Cmp(query.Closing.Amount.BigInt()) != 0 {
-		return fmt.Errorf("%w: the entries of heights %d to %d lead from %s to %s units, but the closing balance is %s",
-			ErrIncompleteStatement, firstHeight, pages.ToHeight, query.Opening.Amount, sum, query.Closing.Amount)
 	}
 	return nil
 }

@@ -94,6 +94,22 @@ func (c *Client) GetStatement(ctx context.Context, query StatementQuery, options
 	return page, err
 }
 
+// visitStatement reads every page of heights, whose To must not be 0.
+func (c *Client) visitStatement(ctx context.Context, address protocol.Address, heights BlockRange, visit func(*StatementEntry) error, options ...Option) error {
+	query := StatementQuery{Address: address, From: Position{Height: heights.From}, ToHeight: heights.To, PageSize: maxStatementPageSize}
+	for hasMore := true; hasMore && query.From.Height <= query.ToHeight; {
+		page, err := c.GetStatement(ctx, query, options...)
+		for index := 0; err == nil && index < len(page.Entries); index++ {
+			err = visit(&page.Entries[index])
+		}
+		if err != nil {
+			return err
+		}
+		query.From, hasMore = page.Next, page.HasMore
+	}
+	return nil
+}
+
 func (c *Client) verifyStatement(ctx context.Context, e *endpoint, query StatementQuery, response *nerovav1.GetStatementResponse) (*StatementPage, error) {
 	page := &StatementPage{
 		Next: query.From, HasMore: response.GetHasMore(), EarliestHeight: response.GetEarliestHeight(), LatestHeight: response.GetLatestHeight(),

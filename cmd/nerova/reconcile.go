@@ -31,6 +31,7 @@ func newReconcileCommand() *cobra.Command {
 	flags.String("since", "", "first `TIME` of the period (default: genesis)")
 	flags.String("until", "", "first `TIME` after the period (default: now)")
 	csvPath := flags.String("csv", "", "write the period's debits and credits to this `file`")
+	usesIndex := flags.Bool("use-index", false, "compare the account's statements of all nodes, instead of reading whole blocks")
 	savesOnly := flags.Bool("save-only", false, "only store a proof of the current balance")
 	for _, name := range []string{"asset", "proof-directory"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
@@ -39,7 +40,7 @@ func newReconcileCommand() *cobra.Command {
 		command.MarkFlagsMutuallyExclusive("save-only", name)
 	}
 	network := setClientAction(command, func(ledger *client.Client, arguments []string) (err error) {
-		account := reconciliation.Account{Ledger: ledger, ProofDirectory: *proofDirectory}
+		account := reconciliation.Account{Ledger: ledger, ProofDirectory: *proofDirectory, UsesIndex: *usesIndex}
 		var period reconciliation.Period
 		if account.Address, err = protocol.ParseAddress(arguments[0]); err != nil {
 			return newUsageError("%w", err)
@@ -111,5 +112,8 @@ func reconcilePeriod(command *cobra.Command, account reconciliation.Account, per
 			opening = "an assumed balance of zero at genesis"
 		}
 		fmt.Fprintf(w, "Checked between:\t%s and the balance at height %d\n", opening, report.ClosingProofHeight)
+		if account.UsesIndex {
+			fmt.Fprintf(w, "Equal statements:\t%d; movements that sum to zero are missing only if each of them omits them\n", report.StatementCount)
+		}
 	})
 }

@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,19 +36,27 @@ func TestLimitedTokenServesOnlyItsAccountsAlsoAfterARollback(t *testing.T) {
 		t.Helper()
 		return node.runCommand(expectedCode, append(strings.Fields(os.Expand(command, func(name string) string { return variables[name] })), "--token-file", tokenPath)...)
 	}
+	var opening struct {
+		Amount string `json:"amount"`
+		TimeMs int64  `json:"time_ms"`
+	}
+	require.NoError(t, json.Unmarshal([]byte(runLimited(0, "reconcile $OWN --asset X0 --proof-directory $DIRECTORY --save-only --trust-node-state --json")), &opening))
+	require.Equal(t, "1000000", opening.Amount)
+	variables["SINCE"] = time.UnixMilli(opening.TimeMs + 1).Format(time.RFC3339Nano)
 	for _, step := range []struct {
 		expectedCode            int
 		expectedOutput, command string
 	}{
 		{1, "^$", "balance $OWN"},
-		{0, "1000000", "reconcile $OWN --asset X0 --proof-directory $DIRECTORY --save-only --trust-node-state"},
 		{0, "succeeded", "transfer --key $KEY --to $OTHER --amount 1 --asset X0 --min-height 1 --receipt $DIRECTORY/receipts"},
 		{0, "succeeded", "transfer --key $KEY --to $OTHER --amount 2 --asset X0 --payment-id fee --trust-node-state"},
-		{6, "", "transfer --key $KEY --to $OTHER --amount 2 --asset X0 --payment-id fee --trust-node-state"},
+		{0, "paid by an earlier transaction", "transfer --key $KEY --to $OTHER --amount 2 --asset X0 --payment-id fee --trust-node-state"},
+		{7, "conflict", "transfer --key $KEY --to $OTHER --amount 3 --asset X0 --payment-id fee --trust-node-state"},
 		{0, "(?i)paid", "transfer --key $KEY --file $FILE --trust-node-state"},
 		{0, "succeeded", "account set-signers --from $OWN --key $KEY --signer $SIGNER --threshold 1 --trust-node-state"},
 		{0, "-5 X0", "statement $OWN"},
 		{0, `"next":"3:0"`, "credits $OWN --use-index --to-height 2"},
+		{0, "Debits: +8", "reconcile $OWN --asset X0 --proof-directory $DIRECTORY --since $SINCE --use-index --trust-node-state"},
 		{0, "999992", "balance $OWN --trust-node-state"},
 		{1, "^$", "balance $OTHER --trust-node-state"},
 		{1, "^$", "statement $OTHER"},

@@ -53,15 +53,16 @@ func (p *payer) startOmittingNode(reference string) string {
 func TestReconciliationManual(t *testing.T) {
 	t.Parallel()
 	p := startPayer(t, latestRelease)
-	output := p.requireExitCode(0, fmt.Sprintf(`set -a; FAULTY_NODE=%s OTHER=%s
+	output := p.requireExitCode(0, fmt.Sprintf(`set -a; FAULTY_NODE=%s CORRECT_NODE=%s OTHER=%s
 		BANK=$(nerova key create bank.key | awk '/^Address/ {print $2}')
 		nerova transfer --key treasury.key --to $BANK --amount 7 --asset EUR
-		%s export -p > variables.sh`, p.startOmittingNode("INV-1"), protocol.Address{1}, extractShellBlocks(t, "reconciliation.md")))
+		%s export -p > variables.sh`, p.startOmittingNode("INV-1"), p.startOmittingNode("none"), protocol.Address{1}, extractShellBlocks(t, "reconciliation.md")))
 	const daySummary = `Opening balance: +7\.00\nCredits: +155\.50\nDebits: +0\.00\nClosing balance: +162\.50\nMovements: +2\n`
 	require.Regexp(t, daySummary, output)
 	require.Regexp(t, `the statement is incomplete: .* from 700 to 4250 units, but the closing balance is 16250\nAn entry is missing`, output)
 
 	const reconcile = "nerova reconcile $BANK --asset EUR --proof-directory "
+	const reconcilePair = reconcile + "zero --since $(cat since) --node "
 	const listReferences = ` | grep -o '"reference":"[^"]*"' | tr -d '\n"'`
 	for _, step := range []struct {
 		expectedCode            int
@@ -73,7 +74,7 @@ func TestReconciliationManual(t *testing.T) {
 		{0, "succeeded", "nerova transfer --key bank.key --to $OTHER --amount 0.50 --asset EUR --reference =1+1"},
 		{0, `Debits: +0\.50\nClosing balance: +162\.00(?s:.*),-0\.50,162\.00,'=1\+1,`, reconcile + "proofs --since $UNTIL --csv next.csv; cat next.csv"},
 		{0, daySummary + ".*assumed balance of zero", reconcile + "empty --since $SINCE --until $UNTIL"},
-		{0, "incomplete", reconcile + "proofs --since $SINCE --node $FAULTY_NODE --csv faulty.csv || test ! -e faulty.csv"},
+		{0, "incomplete", reconcile + "proofs --since $SINCE --node $FAULTY_NODE --use-index --csv faulty.csv || test ! -e faulty.csv"},
 		{0, daySummary, reconcile + "proofs --since $SINCE --until $UNTIL --csv day.csv"},
 		{2, "not an exported statement", reconcile + "proofs --csv bank.key"},
 		{2, "expected a date", reconcile + "proofs --since ''"},
@@ -91,7 +92,17 @@ func TestReconciliationManual(t *testing.T) {
 			nerova transfer --key bank.key --to $OTHER --amount 300 --asset EUR
 			nerova transfer --key treasury.key --to $BANK --amount 200 --asset EUR --reference INV-3
 			nerova transfer --key bank.key --to $OTHER --amount 200 --asset EUR --reference INV-1
-			` + reconcile + "pair --since $SINCE --node $FAULTY_NODE"},
+			` + reconcile + "pair --since $SINCE --node $FAULTY_NODE --use-index"},
+		// Such a pair can also leave every balance positive.
+		{0, `Credits: +9\.00\nDebits: +9\.00\n`, reconcile + `zero --save-only
+			sleep 1; date -u +%FT%TZ > since; sleep 1
+			nerova transfer --key treasury.key --to $BANK --amount 9 --asset EUR --reference INV-1
+			nerova transfer --key bank.key --to $OTHER --amount 9 --asset EUR --reference INV-1
+			` + reconcilePair + "$FAULTY_NODE"},
+		{1, "incomplete: the 0 entries of .* differ from the 2 entries of ", reconcilePair + "$FAULTY_NODE,$CORRECT_NODE --use-index"},
+		{1, "incomplete: the 2 entries of .* differ from the 0 entries of ", reconcilePair + "$CORRECT_NODE,$FAULTY_NODE --use-index"},
+		{0, `Movements: +0\n.*\nEqual statements: +1;`, reconcilePair + "$FAULTY_NODE --use-index"},
+		{0, `Movements: +2\n.*\nEqual statements: +2;`, reconcilePair + "$CORRECT_NODE," + p.startOmittingNode("none") + " --use-index"},
 	} {
 		require.Regexp(t, step.expectedOutput, p.requireExitCode(step.expectedCode, ". ./variables.sh; "+step.command), step.command)
 	}

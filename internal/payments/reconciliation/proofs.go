@@ -52,7 +52,7 @@ func (a Account) loadProofs(ctx context.Context, period Period) (query client.Re
 			closingName = name
 		}
 	}
-	query = client.ReconciliationQuery{Address: a.Address, Asset: a.AssetID}
+	query = client.ReconciliationQuery{Address: a.Address, Asset: a.AssetID, UsesIndex: a.UsesIndex}
 	if query.Closing, err = a.loadProof(ctx, closingName); err == nil && openingName != "" {
 		query.Opening, err = a.loadProof(ctx, openingName)
 	}

@@ -30,6 +30,8 @@ type Account struct {
 	AssetID        protocol.AssetID
 	Asset          protocol.Asset
 	ProofDirectory string
+	// UsesIndex is client.ReconciliationQuery.UsesIndex.
+	UsesIndex bool
 }
 
 // Period covers the block times from StartMs up to, and excluding, EndMs. An EndMs of 0 includes the latest block.
@@ -47,6 +49,8 @@ type Report struct {
 	// The movements were checked between the balances at these heights. Height 0 has no proof: its balance is assumed to be zero.
 	OpeningProofHeight uint64 `json:"opening_proof_height"`
 	ClosingProofHeight uint64 `json:"closing_proof_height"`
+	// StatementCount is the number of nodes that returned this statement, or 0 if whole blocks were read.
+	StatementCount int `json:"statement_count"`
 }
 
 // CheckOutputPath refuses to replace any file but an empty one or an earlier output of ReconcilePeriod.
@@ -105,7 +109,7 @@ func (a Account) writeMovements(ctx context.Context, query client.Reconciliation
 	}
 	opening, credits, debits := query.Opening.Amount.BigInt(), new(big.Int), new(big.Int)
 	closing := opening
-	err := a.Ledger.Reconcile(ctx, query, func(movement client.Movement) error {
+	statementCount, err := a.Ledger.Reconcile(ctx, query, func(movement client.Movement) error {
 		switch timeMs := movement.Entry.Receipt.Block.Header.TimeMs; {
 		case timeMs < period.StartMs:
 			opening, closing = movement.Balance, movement.Balance
@@ -122,6 +126,7 @@ func (a Account) writeMovements(ctx context.Context, query client.Reconciliation
 		return table.Write(a.formatRow(movement))
 	})
 	table.Flush()
+	report.StatementCount = statementCount
 	report.Opening, report.Credits, report.Debits, report.Closing = a.formatAmount(opening), a.formatAmount(credits), a.formatAmount(debits), a.formatAmount(closing)
 	return report, errors.Join(err, table.Error())
 }
