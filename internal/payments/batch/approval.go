@@ -12,7 +12,6 @@ import (
 	"slices"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/internal/platform/vfs/checksum"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -178,23 +177,19 @@ func (a *Approval) buildBody(index int) protocol.Body {
 }
 
 // Sign adds the signatures of key.
-func (a *Approval) Sign(key protocol.Signer) (err error) {
+func (a *Approval) Sign(key protocol.Signer) error {
 	if !slices.Contains(a.Signers, key.PublicKey()) {
 		return fmt.Errorf("account %s is not a signer of the approval", key.PublicKey().Address())
 	}
-	count := a.countTransactions()
-	signatures := make([]protocol.Signature, count+1)
-	if signatures[count], err = key.SignDigest(a.computeDigest()); err != nil {
+	approvalSignature, err := key.SignDigest(a.computeDigest())
+	if err != nil {
 		return err
 	}
-	err = parallel.ForEachRange(count, 64, func(start, end int) (err error) {
-		for index := start; index < end && err == nil; index++ {
-			signatures[index], err = key.SignDigest(a.buildBody(index).ComputeID().Digest())
-		}
-		return err
+	signatures, err := signConcurrently(a.countTransactions(), func(index int) (protocol.Signature, error) {
+		return key.SignDigest(a.buildBody(index).ComputeID().Digest())
 	})
 	if err == nil {
-		a.signatures[key.PublicKey()] = signatures
+		a.signatures[key.PublicKey()] = append(signatures, approvalSignature)
 	}
 	return err
 }

@@ -73,24 +73,20 @@ func TestKeyThatAnotherOperationClosedIsNeverPaid(t *testing.T) {
 	f.requirePayments("c;3")
 }
 
-func TestPaidRowsOutsideTheSampleAreRejectedByTheLedger(t *testing.T) {
+func TestOneConflictStopsALargeFileBeforeAnyRowIsSent(t *testing.T) {
 	f := newFixture(t)
 	f.requirePaidOnce("1;1", "2;2")
 	f.useNewMachine()
-	rows := make([]string, 2*sampledRowCount)
+	rows := make([]string, 2048)
 	for index := range rows {
 		rows[index] = fmt.Sprint(index, ";1")
 	}
-	summary := f.requireRun(rows...)
-	require.Greater(t, len(f.node.ListReceived()), len(rows))
-	require.Equal(t, []int{len(rows) - 2, 1, 1}, []int{summary.PaidCount, summary.PaidEarlierCount, summary.ConflictCount})
-	rows[2] = "2;2"
-	f.requirePayments(rows...)
+	f.requireError(ErrConflict.Error(), rows...)
+	f.requirePayments("1;1", "2;2")
 }
 
 func TestIDThatRelease4PaidOrCanceledIsNotPaidByAFile(t *testing.T) {
-	// Rows 1 and 2 of the larger file are outside the sample.
-	for _, rowCount := range []int{4, 2 * sampledRowCount} {
+	for _, rowCount := range []int{4, 2048} {
 		f, rows := newFixture(t), make([]string, rowCount)
 		transfer := protocol.Transfer{To: recipient, Amount: protocol.NewAmount(1)}
 		f.commitOperation(instruction{key: payment.DeriveRelease4Key("Inv-1", transfer, "x"), transfer: transfer, reference: "x"}.buildOperation())

@@ -211,7 +211,8 @@ func (b *Batch) cancelRows(ctx context.Context, rows []*Row) error {
 	b.options.ReportProgress(fmt.Sprintf("Canceling the old keys of %d unpaid rows", len(rows)))
 	for chunk := range slices.Chunk(rows, maxInFlight) {
 		expiryMs := b.computeExpiry(ctx)
-		cancels, err := signInParallel(chunk, func(row *Row) (*protocol.Transaction, error) {
+		cancels, err := signConcurrently(len(chunk), func(index int) (*protocol.Transaction, error) {
+			row := chunk[index]
 			// A cancel needs an asset that the account has held, as it did that of its first attempt.
 			cancel := keyed.Cancel{Key: row.key, Asset: j.attempts[0].transfer.Asset}
 			body := protocol.NewBody(j.genesis, expiryMs, rand.Uint64(), payment.AttachAccount(cancel, j.account, j.signers), j.signers...)

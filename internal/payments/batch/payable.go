@@ -70,11 +70,7 @@ func (b *Batch) selectPayableRows(ctx context.Context, includesFailed bool) ([]*
 	if err != nil {
 		return nil, err
 	}
-	resolve := b.resolveSampledRows
-	if b.options.IsDryRun || b.checkAccount(ctx, rows, state) != nil {
-		resolve = b.resolveRows
-	}
-	if err := resolve(ctx, rows); err != nil {
+	if err := b.resolveRows(ctx, rows); err != nil {
 		return nil, err
 	}
 	rows = slices.DeleteFunc(rows, func(row *Row) bool { return row.isClosed() || (row.getStatus() == StatusFailed && !includesFailed) })

@@ -12,11 +12,7 @@ import (
 	"nerova.example/ledger/protocol/payment"
 )
 
-const (
-	// sampledRowCount is the number of open IDs after which a file is taken to be new.
-	sampledRowCount = 1024
-	pollInterval    = time.Second
-)
+const pollInterval = time.Second
 
 // resolvePayments calls apply with what the ledger proves about each element.
 func resolvePayments[T any](ctx context.Context, options Options, elements []T, buildOperation func(T) protocol.Operation, apply func(T, client.Resolution)) error {
@@ -77,12 +73,7 @@ func (b *Batch) resolveRows(ctx context.Context, rows []*Row) error {
 	if err := b.resolveKeys(ctx, rows, (*Row).buildOperation); err != nil {
 		return err
 	}
-	return b.resolveRelease4IDs(ctx, rows)
-}
-
-// resolveRelease4IDs finds the open rows that release 4 paid or canceled as single payments. The
-// ledger would accept such a row under its new key, so a sample does not suffice.
-func (b *Batch) resolveRelease4IDs(ctx context.Context, rows []*Row) error {
+	// Release 4 paid or canceled single payments under another key.
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row *Row) bool { return row.isClosed() || row.id == "" })
 	return b.resolveKeys(ctx, rows, func(row *Row) protocol.Operation {
 		return instruction{payment.DeriveRelease4Key(row.id, row.transfer, row.reference), row.transfer, row.reference}.buildOperation()
@@ -105,24 +96,6 @@ func (b *Batch) resolveKeys(ctx context.Context, rows []*Row, buildOperation fun
 			row.closedKey = &outcome{status: StatusCanceled}
 		}
 	})
-}
-
-// resolveSampledRows is resolveRows, but takes the rows that were never sent to be open if an
-// evenly spaced sample is. A wrong assumption costs only a transaction that changes nothing.
-func (b *Batch) resolveSampledRows(ctx context.Context, rows []*Row) error {
-	var sample, remainder []*Row
-	for index, row := range rows {
-		if row.attempt != nil || index%(len(rows)/sampledRowCount+1) == 0 || index == len(rows)-1 {
-			sample = append(sample, row)
-		} else {
-			remainder = append(remainder, row)
-		}
-	}
-	if err := b.resolveRows(ctx, sample); err != nil || len(remainder) == 0 || !slices.ContainsFunc(sample, (*Row).isClosed) {
-		return err
-	}
-	b.options.ReportProgress(fmt.Sprintf("Reading the statuses of %d payment IDs", len(rows)))
-	return b.resolveRows(ctx, remainder)
 }
 
 func (b *Batch) newConflict(row *Row, paid outcome, paidContents string) *outcome {

@@ -9,8 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
 )
 
@@ -38,10 +39,7 @@ func (b *Batch) sendPayableRows(ctx context.Context, includesFailed bool) error 
 		return err
 	}
 	return b.submitChunks(ctx, len(rows), func(start, end int) ([]*attempt, error) {
-		if err := b.resolveRelease4IDs(ctx, rows[start:end]); err != nil {
-			return nil, err
-		}
-		chunk, approval := slices.DeleteFunc(rows[start:end], (*Row).isClosed), b.options.Approval
+		chunk, approval := rows[start:end], b.options.Approval
 		if approval == nil {
 			return b.journal.recordAttempts(chunk, rand.Uint64(), b.computeExpiry(ctx))
 		}
@@ -116,18 +114,24 @@ func (b *Batch) submitChunks(ctx context.Context, count int, getChunk func(start
 	return b.waitForOutcomes(ctx, p.expired)
 }
 
-func signInParallel[T any](elements []T, sign func(T) (*protocol.Transaction, error)) (protocol.Transactions, error) {
-	transactions := make(protocol.Transactions, len(elements))
-	return transactions, parallel.ForEachRange(len(elements), 64, func(start, end int) (err error) {
-		for index := start; index < end && err == nil; index++ {
-			transactions[index], err = sign(elements[index])
-		}
-		return err
-	})
+// signConcurrently has more workers than cores, because an external signer may have a long round trip.
+func signConcurrently[T any](count int, sign func(index int) (T, error)) ([]T, error) {
+	const workerCount = 128
+	results := make([]T, count)
+	var group errgroup.Group
+	for workerIndex := range min(workerCount, count) {
+		group.Go(func() (err error) {
+			for index := workerIndex; index < count && err == nil; index += workerCount {
+				results[index], err = sign(index)
+			}
+			return err
+		})
+	}
+	return results, group.Wait()
 }
 
 func (p *pipeline) submitAttempts(ctx context.Context, attempts []*attempt) error {
-	transactions, err := signInParallel(attempts, p.batch.signAttempt)
+	transactions, err := signConcurrently(len(attempts), func(index int) (*protocol.Transaction, error) { return p.batch.signAttempt(attempts[index]) })
 	if err != nil {
 		return err
 	}

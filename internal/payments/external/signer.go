@@ -17,15 +17,18 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// Signer is a protocol.Signer. One process serves all of its signatures, one at a time.
+// Signer is a protocol.Signer. One process serves all of its signatures. Concurrent calls are pipelined.
 type Signer struct {
 	ctx       context.Context
 	program   string
 	publicKey protocol.PublicKey
 
-	mutex     sync.Mutex
-	requests  io.Writer
 	responses *bufio.Scanner
+
+	mutex    sync.Mutex
+	requests io.Writer
+	// lastAnswered is closed once the response to the latest request is read.
+	lastAnswered chan struct{}
 }
 
 // StartSigner runs program until ctx ends, and reads its public key.
@@ -41,7 +44,8 @@ func StartSigner(ctx context.Context, program string) (*Signer, error) {
 	}
 	// Wait closes the pipes, which interrupts a read even if a descendant of the process holds them.
 	context.AfterFunc(ctx, func() { _ = process.Wait() })
-	s := &Signer{ctx: ctx, program: program, requests: requests, responses: bufio.NewScanner(responses)}
+	s := &Signer{ctx: ctx, program: program, requests: requests, responses: bufio.NewScanner(responses), lastAnswered: make(chan struct{})}
+	close(s.lastAnswered)
 	if err := s.readResponse("public key", &s.publicKey); err != nil {
 		return nil, err
 	}
@@ -53,10 +57,15 @@ func (s *Signer) PublicKey() protocol.PublicKey { return s.publicKey }
 
 // SignDigest implements protocol.Signer. It verifies the signature.
 func (s *Signer) SignDigest(digest protocol.Hash) (signature protocol.Signature, err error) {
+	answered := make(chan struct{})
 	s.mutex.Lock()
 	fmt.Fprintln(s.requests, digest) // readResponse reports that the process has exited.
-	err = s.readResponse("signature", &signature)
+	previousAnswered := s.lastAnswered
+	s.lastAnswered = answered
 	s.mutex.Unlock()
+	<-previousAnswered
+	err = s.readResponse("signature", &signature)
+	close(answered)
 	if err == nil && !s.publicKey.Verify(digest, signature) {
 		err = fmt.Errorf("signer %s returned a signature that is invalid for its public key and digest %s", s.program, digest)
 	}

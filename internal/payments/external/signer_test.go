@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/protocol"
 )
@@ -43,4 +44,23 @@ func TestCancellationInterruptsAnUnresponsiveSigner(t *testing.T) {
 	time.AfterFunc(10*time.Millisecond, cancel)
 	_, err = signer.SignDigest(protocol.Hash{})
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestConcurrentRequestsArePipelined(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	key, digests := protocol.GenerateKey(), []protocol.Hash{{1}, {2}, {3}}
+	// The program answers only after it has read every request.
+	script := fmt.Sprintf("echo %s; read a; read b; read c; for digest in $a $b $c; do case $digest in", key.PublicKey())
+	for _, digest := range digests {
+		signature := key.Sign(digest)
+		script += fmt.Sprintf(" %s) echo %x;;", digest, signature[:])
+	}
+	signer, err := startScript(ctx, t, script+" esac; done")
+	require.NoError(t, err)
+	var group errgroup.Group
+	for _, digest := range digests {
+		group.Go(func() error { _, err := signer.SignDigest(digest); return err })
+	}
+	require.NoError(t, group.Wait())
 }
