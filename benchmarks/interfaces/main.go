@@ -47,6 +47,9 @@ func runGroups(s settings) error {
 			return fmt.Errorf("-groups names %q, expected features, contention, clients, file or statements", name)
 		}
 		b := &benchmark{settings: s}
+		if name == "statements" {
+			b.follower = &follower{}
+		}
 		b.ctx, b.fail = context.WithCancelCause(ctx)
 		err := b.startNetwork()
 		if err == nil {

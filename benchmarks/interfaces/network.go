@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/internal/testnet/devnet/process"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
@@ -28,14 +29,16 @@ const (
 	heavyClient    = "heavy"
 )
 
-// benchmark is a network whose validator 0 serves every request, with TLS,
-// tokens and the statement index.
+// benchmark is a network in which one node, validator 0 or a follower, serves every
+// request, with TLS, tokens and the statement index.
 type benchmark struct {
 	settings
 	// ctx ends with the first wrong or missing answer.
 	ctx  context.Context
 	fail context.CancelCauseFunc
 
+	// follower is nil if validator 0 is measured.
+	follower    *follower
 	directory   string
 	network     *devnet.Network
 	genesis     protocol.Checkpoint
@@ -51,7 +54,16 @@ type benchmark struct {
 
 func (b *benchmark) getPath(name string) string { return filepath.Join(b.directory, name) }
 
-func (b *benchmark) getHome() string { return devnet.GetHomeDirectory(b.network.Directory, 0) }
+func (b *benchmark) getHome() string {
+	if b.follower != nil {
+		return b.getPath("follower")
+	}
+	return devnet.GetHomeDirectory(b.getPath("network"), 0)
+}
+
+func (b *benchmark) getLauncherPath() string {
+	return b.getPath(fmt.Sprintf("nerova-%d", scenario.LatestRelease))
+}
 
 func (b *benchmark) startNetwork() (err error) {
 	if b.directory, err = os.MkdirTemp("", "nerova-interfaces-"); err != nil {
@@ -71,6 +83,11 @@ func (b *benchmark) startNetwork() (err error) {
 	for account := range uint64(accountCount) {
 		b.keys = append(b.keys, loadgen.DeriveKey(account))
 	}
+	if b.follower != nil {
+		if err := b.follower.createHome(b.getHome(), b.network); err != nil {
+			return err
+		}
+	}
 	if err := b.configureNode(); err != nil {
 		return err
 	}
@@ -79,6 +96,12 @@ func (b *benchmark) startNetwork() (err error) {
 	}
 	if err := b.network.Start(); err != nil {
 		return err
+	}
+	if b.follower != nil {
+		command := process.Command{Path: b.getLauncherPath(), Arguments: []string{"node", "--home", b.getHome()}, LogPath: b.getPath("follower.log")}
+		if b.follower.process, err = process.Start(command); err != nil {
+			return err
+		}
 	}
 	return b.waitForFirstBlock()
 }
@@ -90,10 +113,10 @@ func (b *benchmark) writeLauncher() (err error) {
 	}
 	script := "#!/bin/sh\n"
 	if b.nodeCPUs != "" {
-		script += fmt.Sprintf(`case "$*" in *validator-0*) exec taskset -c %q %q "$@";; esac`+"\n", b.nodeCPUs, b.binary)
+		script += fmt.Sprintf(`case "$*" in *%s*) exec taskset -c %q %q "$@";; esac`+"\n", filepath.Base(b.getHome()), b.nodeCPUs, b.binary)
 	}
 	script += fmt.Sprintf(`exec %q "$@"`+"\n", b.binary)
-	return os.WriteFile(b.getPath(fmt.Sprintf("nerova-%d", scenario.LatestRelease)), []byte(script), 0o700)
+	return os.WriteFile(b.getLauncherPath(), []byte(script), 0o700)
 }
 
 func (b *benchmark) configureNode() error {
@@ -134,6 +157,9 @@ func (b *benchmark) waitForFirstBlock() error {
 func (b *benchmark) stopNetwork() (err error) {
 	if b.ledger != nil {
 		b.ledger.Close()
+	}
+	if b.follower != nil {
+		b.follower.stopNode()
 	}
 	if b.network != nil {
 		err = b.network.Close()
