@@ -7,11 +7,12 @@ import (
 	"nerova.example/ledger/internal/payments/offline"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/payment"
 )
 
 const (
 	transactionFlag   = "transaction"
-	cancelTargetUsage = "(--from ADDRESS --payment-id ID | --transaction FILE | --idempotency-key SERIES:INDEX)"
+	cancelTargetUsage = "(--transaction FILE | --from ADDRESS (--payment-id ID --to ADDRESS --amount AMOUNT | --idempotency-key SERIES:INDEX))"
 )
 
 func newCancelCommand() *cobra.Command {
@@ -20,10 +21,11 @@ func newCancelCommand() *cobra.Command {
 		Short: "Close a payment ID or an idempotency key of an account",
 		Long: "Close a payment ID or an idempotency key of an account. Exit code 0 proves that no payment\n" +
 			"of the account with it has succeeded or ever will. Exit code 6 means that one succeeded first.\n" +
-			"--payment-id does not see what a client of release 4 paid, which derived another key.\n\n" +
+			"--payment-id needs the contents of the payment, because clients of release 4 derived its key\n" +
+			"from them. For a burn, --to is the issuer.\n\n" +
 			"The key of a settlement belongs to only one of its payers. Cancel a settlement with\n" +
 			"--transaction, which refuses every other account.",
-		Example: "  nerova cancel --from nrv5c1e... --key alice.key --payment-id rent-2027-01 --asset EUR\n" +
+		Example: "  nerova cancel --from nrv5c1e... --key alice.key --payment-id rent-2027-01 --to nrv7d2a... --amount 900 --asset EUR\n" +
 			"  nerova cancel --key alice.key --transaction swap.json --asset EUR",
 		Args: cobra.NoArgs,
 	}
@@ -36,7 +38,7 @@ func newCancelDraftCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "cancel --signer PUBLIC_KEY " + cancelTargetUsage + " --output FILE",
 		Short:   "Write an unsigned cancel of a payment ID or an idempotency key",
-		Example: "  nerova transaction create cancel --from nrv5c1e... --signer nrvpub3b6a... --payment-id rent-2027-01 --asset EUR --output cancel.json",
+		Example: "  nerova transaction create cancel --from nrv5c1e... --signer nrvpub3b6a... --payment-id rent-2027-01 --to nrv7d2a... --amount 900 --asset EUR --output cancel.json",
 	}
 	return setAccountDraftAction(command, addCancelFlags(command))
 }
@@ -46,11 +48,16 @@ func addCancelFlags(command *cobra.Command) buildOperationFunc {
 	flags.String(paymentIDFlag, "", "payment `ID` to close")
 	flags.String(transactionFlag, "", "transaction `file` whose idempotency key to close")
 	flags.String(idempotencyKeyFlag, "", "`SERIES:INDEX` to close")
-	assetName := flags.String("asset", "", "`code` or ID of any asset that the account has held or issues; optional if the network has one")
+	contents := &paymentFlags{kind: protocol.KindTransfer, details: &detailFlags{}}
+	flags.StringVar(&contents.recipient, "to", "", "`address` of the payment's recipient, with --payment-id")
+	flags.StringVar(&contents.amount, "amount", "", "`decimal` amount of the payment, with --payment-id")
+	flags.StringVar(&contents.details.reference, "reference", "", "reference `text` of the payment, with --payment-id")
+	flags.StringVar(&contents.asset, "asset", "", "`code` or ID of the payment's asset, which the account has held or issues; optional if the network has one")
+	command.MarkFlagsRequiredTogether(paymentIDFlag, "to", "amount")
 	command.MarkFlagsOneRequired(paymentIDFlag, transactionFlag, idempotencyKeyFlag)
 	command.MarkFlagsMutuallyExclusive(paymentIDFlag, transactionFlag, idempotencyKeyFlag)
 	return func(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
-		key, err := parseCancelTarget(command, ledger, sender)
+		key, err := parseCancelTarget(command, ledger, sender, contents)
 		if err != nil {
 			return nil, err
 		}
@@ -58,22 +65,51 @@ func addCancelFlags(command *cobra.Command) buildOperationFunc {
 		if err != nil {
 			return nil, err
 		}
-		asset, err := findAsset(assets, *assetName)
+		asset, err := findAsset(assets, contents.asset)
 		return keyed.Cancel{Key: key, Asset: asset}, err
 	}
 }
 
 // parseCancelTarget returns the idempotency key of sender that the flags name.
-func parseCancelTarget(command *cobra.Command, ledger *client.Client, sender protocol.Address) (key protocol.IdempotencyKey, _ error) {
-	if flag := command.Flag(paymentIDFlag); flag.Changed {
-		// Otherwise a signer of a shared account could close the ID of their own account, and take the payment to be stopped.
-		if !command.Flags().Changed(fromFlag) {
-			return key, newUsageError("--%s requires --%s, the account that would pay it", paymentIDFlag, fromFlag)
-		}
-		return parsePaymentID(flag.Value.String())
-	} else if flag := command.Flag(idempotencyKeyFlag); flag.Changed {
-		return parseIdempotencyKey(flag.Value.String())
+func parseCancelTarget(command *cobra.Command, ledger *client.Client, sender protocol.Address, contents *paymentFlags) (key protocol.IdempotencyKey, _ error) {
+	switch flags := command.Flags(); {
+	case flags.Changed(transactionFlag):
+		return loadTransactionKey(command, ledger, sender)
+	case !flags.Changed(fromFlag):
+		// Otherwise a signer of a shared account could close the key of their own account, and take the payment to be stopped.
+		return key, newUsageError("--%s or --%s requires --%s, the account that would pay it", paymentIDFlag, idempotencyKeyFlag, fromFlag)
+	case flags.Changed(paymentIDFlag):
+		return selectPaymentKey(command, ledger, sender, contents)
+	default:
+		return parseIdempotencyKey(command.Flag(idempotencyKeyFlag).Value.String())
 	}
+}
+
+// selectPaymentKey returns the key of --payment-id, or the key under which a client of release 4 has paid it.
+func selectPaymentKey(command *cobra.Command, ledger *client.Client, sender protocol.Address, contents *paymentFlags) (protocol.IdempotencyKey, error) {
+	id := command.Flag(paymentIDFlag).Value.String()
+	key, err := parsePaymentID(id)
+	if err != nil {
+		return key, err
+	}
+	transfer, _, err := contents.parseTransfer(command, ledger)
+	if err != nil {
+		return key, err
+	}
+	var oldKeys []protocol.IdempotencyKey
+	for _, operation := range []protocol.Operation{transfer, protocol.Mint(transfer), protocol.Burn{Asset: transfer.Asset, Amount: transfer.Amount}} {
+		oldKeys = append(oldKeys, payment.DeriveRelease4Key(id, operation, contents.details.reference))
+	}
+	statuses, err := ledger.GetKeyStatuses(command.Context(), sender, oldKeys)
+	for index, status := range statuses {
+		if status.Status == keyed.StatusConsumed {
+			return oldKeys[index], nil
+		}
+	}
+	return key, err
+}
+
+func loadTransactionKey(command *cobra.Command, ledger *client.Client, sender protocol.Address) (key protocol.IdempotencyKey, _ error) {
 	draft, err := offline.LoadDraft(command.Flag(transactionFlag).Value.String(), ledger.GetGenesisHash())
 	switch {
 	case err != nil:

@@ -98,6 +98,7 @@ func printReceipt(command *cobra.Command, receipt *protocol.Receipt, contents pa
 	if contents.NewSigners != nil {
 		result.controlReport = describePayment(contents, nil).controlReport
 	}
+	result.Account = contents.Account // Without --from, a co-signer acts for their own account.
 	err := printResult(command, result, func(w io.Writer) {
 		if duplicate != nil {
 			duplicate.writeText(w)

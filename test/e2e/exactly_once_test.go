@@ -28,19 +28,20 @@ func TestExactlyOnceManualAndKeyedCommands(t *testing.T) {
 	treasury, recipient := loadgen.DeriveKey(0).PublicKey(), landlord.PublicKey().Address()
 	require.Equal(t, "90000", p.getUnits(recipient, 0))
 
+	fromTreasury := " --from " + treasury.Address().String()
 	const keyFlag = " --idempotency-key 0123456789abcdef0123456789abcdef:"
 	mint := "nerova mint --key treasury.key --asset EUR --amount 1 --reference issue-1 --to " + recipient.String() + keyFlag
 	require.Regexp(t, `Reference: +"issue-1"\nIdempotency key: +0123\w+:1`, p.requireExitCode(0, mint+"1 --receipt mint.receipts; nerova receipt verify mint.receipts"))
 	p.requireExitCode(exitCodeKeyConsumed, mint+"1 --receipt copy.receipts")
 	p.requireExitCode(exitCodeKeyConsumed, "nerova receipt verify copy.receipts")
 	p.requireExitCode(exitCodeKeyConsumed, "nerova burn --key treasury.key --asset EUR --amount 1"+keyFlag+"1")
-	p.requireExitCode(exitCodeKeyConsumed, "nerova cancel --key treasury.key --asset EUR"+keyFlag+"1")
+	p.requireExitCode(exitCodeKeyConsumed, "nerova cancel --key treasury.key --asset EUR"+fromTreasury+keyFlag+"1")
 	p.requireExitCode(0, "nerova burn --key treasury.key --asset EUR --amount 1 --reference redemption-1")
 
 	signOffline := " --signer " + treasury.String() + ` --output draft$$.json
 		nerova transaction sign --key treasury.key draft$$.json; nerova transaction submit draft$$.json --receipt draft$$.receipts
 		nerova receipt verify draft$$.receipts`
-	require.Regexp(t, `Operation: +cancel\nIdempotency key: +0123\w+:2`, p.requireExitCode(0, "nerova transaction create cancel --asset EUR"+keyFlag+"2"+signOffline))
+	require.Regexp(t, `Operation: +cancel\nIdempotency key: +0123\w+:2`, p.requireExitCode(0, "nerova transaction create cancel --asset EUR"+fromTreasury+keyFlag+"2"+signOffline))
 	require.Contains(t, p.requireExitCode(exitCodeTransactionFailed, mint+"2"), "key_canceled")
 	leg := treasury.Address().String() + "," + recipient.String() + ",EUR,2.00"
 	settle := "nerova transaction create settlement --reference trade-1 --file " + writeLines(t, "from,to,asset,amount", leg, leg) + keyFlag + "3" + signOffline
@@ -65,13 +66,13 @@ func TestPaymentIDIsPaidOnceWhateverItsContents(t *testing.T) {
 	p, treasury, recipient := startPayer(t, latestRelease), loadgen.DeriveKey(0), protocol.Address{1}
 	transfer := " transfer --key treasury.key --asset EUR --to " + recipient.String()
 	pay := "nerova" + transfer
-	p.requireExitCode(0, pay+" --amount 1 --payment-id rent")
+	require.Regexp(t, "Account: +"+treasury.PublicKey().Address().String(), p.requireExitCode(0, pay+" --amount 1 --payment-id rent"))
 	require.Regexp(t, `(?s)paid by an earlier transaction.*Verified receipts: 1`,
 		p.requireExitCode(0, pay+" --amount 1 --payment-id RENT --receipt rent.receipts; nerova receipt verify rent.receipts"))
 	require.Regexp(t, `(?s)conflict.* 1\.00 EUR.* 2\.00 EUR`, p.requireExitCode(exitCodeConflict, pay+" --amount 2 --payment-id rent"))
 	p.requireExitCode(exitCodeConflict, pay+" --amount 1 --payment-id rent --reference May")
 	p.requireExitCode(exitCodeConflict, "nerova burn --key treasury.key --asset EUR --amount 1 --payment-id rent")
-	const cancelID = "nerova cancel --key treasury.key --asset EUR --payment-id "
+	cancelID := "nerova cancel --key treasury.key --asset EUR --amount 2 --to " + recipient.String() + " --payment-id "
 	fromTreasury := " --from " + treasury.PublicKey().Address().String()
 	require.Contains(t, p.requireExitCode(exitCodeUsage, cancelID+"fee"), "requires --from")
 	p.requireExitCode(exitCodeKeyConsumed, cancelID+"rent"+fromTreasury)
@@ -86,12 +87,15 @@ func TestPaymentIDIsPaidOnceWhateverItsContents(t *testing.T) {
 	// Release 4 derived another key, which a payment with other contents can have consumed too.
 	p.requireExitCode(0, getReleasePath(4)+transfer+" --amount 2 --payment-id Old-1")
 	require.Contains(t, p.requireExitCode(0, pay+" --amount 2 --payment-id Old-1"), "paid by an earlier transaction")
+	p.requireExitCode(exitCodeKeyConsumed, cancelID+"Old-1"+fromTreasury)
 	p.requireExitCode(0, pay+" --amount 4 --idempotency-key "+payment.DeriveRelease4Key("old-2", twoEuros, "").String())
 	p.requireExitCode(exitCodeConflict, pay+" --amount 2 --payment-id old-2")
 	require.Contains(t, p.requireExitCode(exitCodeKeyConsumed, "nerova transfer --key treasury.key --file "+
 		writeLines(t, "payment_id,to,asset,amount", "Old-1,"+recipient.String()+",EUR,2.00")), "paid_earlier")
 	// A canceled key of release 4 leaves the ID open for other contents, until CancelPayment closes it.
-	p.requireExitCode(0, "nerova cancel --key treasury.key --asset EUR --idempotency-key "+payment.DeriveRelease4Key("old-3", twoEuros, "").String())
+	cancelKey := "nerova cancel --key treasury.key --asset EUR --idempotency-key " + payment.DeriveRelease4Key("old-3", twoEuros, "").String()
+	require.Contains(t, p.requireExitCode(exitCodeUsage, cancelKey), "requires --from")
+	p.requireExitCode(0, cancelKey+fromTreasury)
 	_, err = p.ledger.CancelPayment(t.Context(), client.Payment{ID: "old-3", Operation: twoEuros}, treasury)
 	require.NoError(t, err)
 	require.Contains(t, p.requireExitCode(exitCodeTransactionFailed, pay+" --amount 3 --payment-id old-3"), "key_canceled")
