@@ -161,11 +161,12 @@ type keyConsumer struct {
 func (c *Client) fetchConsumers(ctx context.Context, account protocol.Address, height uint64) (map[protocol.IdempotencyKey]keyConsumer, error) {
 	consumers := map[protocol.IdempotencyKey]keyConsumer{}
 	for block, err := range c.StreamBlocks(ctx, BlockRange{From: height, To: height}) {
-		if hasRefusalCode(err, protocol.RefusalPruned) {
-			break
-		} else if connect.CodeOf(err) == connect.CodePermissionDenied {
+		switch {
+		case hasRefusalCode(err, protocol.RefusalPruned):
+			return consumers, nil
+		case connect.CodeOf(err) == connect.CodePermissionDenied:
 			return c.fetchConsumersFromStatement(ctx, account, height)
-		} else if err != nil {
+		case err != nil:
 			return nil, err
 		}
 		for index, transaction := range block.Transactions {

@@ -79,7 +79,7 @@ func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client
 	}
 	defer payments.Close()
 	err = payments.Run(command.Context())
-	report := paymentFileReport{Summary: payments.Summarize()}
+	report := paymentFileReport{Account: options.Account, Summary: payments.Summarize()}
 	switch outputs := payments.GetOutputs(); {
 	case options.IsDryRun:
 		report.Rows = payments.ListRows()

@@ -8,9 +8,11 @@ import (
 	"strconv"
 
 	"nerova.example/ledger/internal/payments/batch"
+	"nerova.example/ledger/protocol"
 )
 
 type paymentFileReport struct {
+	Account protocol.Address `json:"account"`
 	// Rows is set only in a dry run, and Paths only in another.
 	Rows []batch.RowReport `json:"rows,omitempty"`
 	batch.Summary
@@ -78,7 +80,7 @@ func (r paymentFileReport) writeText(w io.Writer) {
 	if len(r.Rows) > 0 {
 		writeRowTable(w, r.Rows)
 	}
-	fmt.Fprintf(w, "Rows:\t%d\nPaid:\t%d, of which %d in this run\n", r.RowCount, r.PaidCount, r.NewlyPaidCount)
+	fmt.Fprintf(w, "Account:\t%s\nRows:\t%d\nPaid:\t%d, of which %d in this run\n", r.Account, r.RowCount, r.PaidCount, r.NewlyPaidCount)
 	writeField := func(name string, value any) {
 		if value != 0 && value != "" {
 			fmt.Fprintf(w, "%s:\t%v\n", name, value)
