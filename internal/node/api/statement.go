@@ -95,7 +95,11 @@ func encodeStatement(page *nodeinfo.StatementPage) (*nerovav1.GetStatementRespon
 		HasMore: page.HasMore, NextHeight: page.NextHeight, NextIndex: page.NextIndex,
 		EarliestHeight: page.EarliestHeight, LatestHeight: page.Latest.Header.Height, LatestCertifiedHeader: codec.Encode(page.Latest),
 	}
-	encoder, buffer := outcomeEncoder{hasReadableFields: true}, newReceiptBuffer(len(page.Entries), 0)
+	hashCount := 0
+	for _, entry := range page.Entries {
+		hashCount += len(entry.Receipt.Path)
+	}
+	encoder, buffer := outcomeEncoder{hasReadableFields: true}, newReceiptBuffer(len(page.Entries), hashCount)
 	var group *nerovav1.StatementBlock
 	var size int
 	for _, entry := range page.Entries {

@@ -1,12 +1,19 @@
 package blocklog
 
 import (
+	"io"
+	"slices"
+
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
 
 // PartRange selects bytes of a block's encoded list of transactions, and up to MaxResultCount of its results.
-type PartRange struct{ StartOffset, EndOffset, FirstResultIndex, MaxResultCount int }
+type PartRange struct {
+	StartOffset, EndOffset, FirstResultIndex, MaxResultCount int
+	// Buffer becomes BlockPart.TransactionBytes if its capacity suffices.
+	Buffer []byte
+}
 
 // BlockPart is the contents of a PartRange. Only its header is verified.
 type BlockPart struct {
@@ -30,9 +37,11 @@ func (l *Log) ReadBlockPart(height uint64, selected PartRange) (*BlockPart, erro
 }
 
 func (f segmentFile) readPart(record *summary, selected PartRange) (*BlockPart, error) {
-	readSectionRange := func(source section, start, end int) ([]byte, error) {
-		size := min(end, int(record.sections[source].size)) - start
-		return f.readRange(record.computeSectionOffset(source)+int64(start), int64(max(size, 0)))
+	readSectionRange := func(buffer []byte, source section, start, end int) ([]byte, error) {
+		size := max(min(end, int(record.sections[source].size))-start, 0)
+		buffer = slices.Grow(buffer[:0], size)[:size]
+		_, err := io.ReadFull(io.NewSectionReader(f, record.computeSectionOffset(source)+int64(start), int64(size)), buffer)
+		return buffer, classifyReadError(f.path, err)
 	}
 	var part BlockPart
 	encoded, err := f.readSections(record, sectionHeader, sectionHeader)
@@ -40,12 +49,12 @@ func (f segmentFile) readPart(record *summary, selected PartRange) (*BlockPart, 
 		return nil, err
 	} else if part.Block, err = codec.Decode(encoded, protocol.ReadCertifiedHeader); err != nil {
 		return nil, err
-	} else if part.TransactionBytes, err = readSectionRange(sectionTransactions, selected.StartOffset, selected.EndOffset); err != nil {
+	} else if part.TransactionBytes, err = readSectionRange(selected.Buffer, sectionTransactions, selected.StartOffset, selected.EndOffset); err != nil {
 		return nil, err
 	}
 	const countSize = 4
 	offset := countSize + selected.FirstResultIndex*protocol.ResultSize
-	if encoded, err = readSectionRange(sectionResults, offset, offset+selected.MaxResultCount*protocol.ResultSize); err != nil {
+	if encoded, err = readSectionRange(nil, sectionResults, offset, offset+selected.MaxResultCount*protocol.ResultSize); err != nil {
 		return nil, err
 	}
 	r := codec.NewReader(encoded)

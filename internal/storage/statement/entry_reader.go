@@ -16,10 +16,11 @@ type entryReader struct {
 	source  Source
 	layouts layoutReader
 
-	height     uint64
-	layout     layout
-	groupsTree *protocol.MerkleTree
-	group      *group
+	height uint64
+	layout layout
+	group  *group
+	// buffer holds the transactions of group.
+	buffer []byte
 }
 
 type group struct {
@@ -34,8 +35,7 @@ type group struct {
 func (r *entryReader) readEntry(key positionKey) (entry nodeinfo.StatementEntry, err error) {
 	height, index := decodeKey(key)
 	if r.height != height {
-		r.height = height
-		r.setLayout(r.layouts.findLayout(height))
+		r.height, r.layout, r.group = height, r.layouts.findLayout(height), nil
 	}
 	groupIndex, offset := int(index/groupSize), int(index%groupSize)
 	if r.group == nil || r.group.index != groupIndex {
@@ -53,8 +53,6 @@ func (r *entryReader) readEntry(key positionKey) (entry nodeinfo.StatementEntry,
 	return entry, err
 }
 
-func (r *entryReader) setLayout(l layout) { r.layout, r.groupsTree, r.group = l, l.buildTree(), nil }
-
 // loadGroup falls back to reading the whole block, which supplies a missing layout and
 // lets the block log detect and repair damage.
 func (r *entryReader) loadGroup(groupIndex int) (*group, error) {
@@ -65,21 +63,24 @@ func (r *entryReader) loadGroup(groupIndex int) (*group, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.setLayout(computed)
+	r.layout = computed
 	return r.readGroup(groupIndex)
 }
 
 func (r *entryReader) readGroup(groupIndex int) (*group, error) {
-	groupCount := len(r.layout) / encodedGroupSize
+	groupCount := r.layout.countGroups()
 	if groupIndex >= groupCount {
 		return nil, fmt.Errorf("the layout of height %d lacks group %d", r.height, groupIndex)
 	}
 	startOffset, endOffset, expectedChecksum := r.layout.locateGroup(groupIndex)
-	part, err := r.source.ReadBlockPart(r.height, blocklog.PartRange{StartOffset: startOffset, EndOffset: endOffset, FirstResultIndex: groupIndex * groupSize, MaxResultCount: groupSize})
+	part, err := r.source.ReadBlockPart(r.height, blocklog.PartRange{
+		StartOffset: startOffset, EndOffset: endOffset, FirstResultIndex: groupIndex * groupSize, MaxResultCount: groupSize, Buffer: r.buffer,
+	})
 	if err != nil {
 		return nil, err
 	}
-	g := &group{part, groupIndex, make([][]byte, len(part.Results)), protocol.NewReceiptsTree(part.Results), r.groupsTree.BuildPath(groupIndex)}
+	r.buffer = part.TransactionBytes
+	g := &group{part, groupIndex, make([][]byte, len(part.Results)), protocol.NewReceiptsTree(part.Results), r.layout.buildPath(groupIndex)}
 	if checksum.Compute(part.TransactionBytes) != expectedChecksum || !protocol.VerifyMerklePath(part.Block.Header.ReceiptsRoot, g.tree.Root(), groupIndex, groupCount, g.path) {
 		return nil, fmt.Errorf("group %d of height %d does not match its checksum or the receipts root", groupIndex, r.height)
 	}

@@ -18,7 +18,7 @@ func TestPagesReadNoWholeBlockUnlessItIsDamaged(t *testing.T) {
 	ledger := f.newClient(f.serveIndex())
 	// These fill the remaining inputs of a merge, one further table and half a memtable.
 	for index := range 2*mergeInputCount + 1 {
-		_, ids := f.commitTransfers([]int{groupSize, 4*groupSize + 3}[index%2])
+		_, ids := f.commitTransfers([]int{groupSize, 4*groupSize + 3, groupsPerSpan * groupSize, (2*groupsPerSpan+2)*groupSize + 1}[index%4])
 		expected = append(expected, ids...)
 	}
 	apitest.WaitUntil(t, func() bool {

@@ -114,8 +114,9 @@ func (t *table) scanKeys(lowerBound, upperBound positionKey) iter.Seq2[positionK
 
 // tableCursor is an open table whose descriptor is verified.
 type tableCursor struct {
-	reader  *sstable.Reader
-	entries sstable.Iterator
+	reader    *sstable.Reader
+	entries   sstable.Iterator
+	hasSought bool
 }
 
 func (t *table) openCursor() (cursor *tableCursor, err error) {
@@ -148,18 +149,28 @@ func (t *table) newCursor(file pebblevfs.File) (*tableCursor, error) {
 	if entry := entries.First(); entry == nil || !bytes.Equal(entry.InPlaceValue(), t.encodeDescriptor()) {
 		return nil, errors.Join(fmt.Errorf("the table does not describe heights %d to %d ending with block %s", t.first, t.last, t.lastHash), entries.Close(), reader.Close())
 	}
-	return &tableCursor{reader, entries}, nil
+	return &tableCursor{reader: reader, entries: entries}, nil
 }
 
 // closeFile ignores errors, because the file was only read.
 func (c *tableCursor) closeFile() { _, _ = c.entries.Close(), c.reader.Close() }
 
-// findValue returns nil if key is absent or unreadable.
+// findValue returns nil if key is absent or unreadable. Keys must increase, and a value is valid until the next call.
 func (c *tableCursor) findValue(key positionKey) []byte {
-	if entry := c.entries.SeekGE(key[:], 0); entry != nil && bytes.Equal(entry.K.UserKey, key[:]) {
-		return bytes.Clone(entry.InPlaceValue())
+	entry := seekKey(c.entries.SeekGE, key[:], c.hasSought)
+	if c.hasSought = entry != nil; entry != nil && bytes.Equal(entry.K.UserKey, key[:]) {
+		return entry.InPlaceValue()
 	}
 	return nil
+}
+
+// seekKey reuses the loaded blocks if isForward. It is generic because Pebble does not export the type of the flags.
+func seekKey[Flags interface{ EnableTrySeekUsingNext() Flags }, Entry any](seek func([]byte, Flags) Entry, key []byte, isForward bool) Entry {
+	var flags Flags
+	if isForward {
+		flags = flags.EnableTrySeekUsingNext()
+	}
+	return seek(key, flags)
 }
 
 // visitKeys returns nil once visit has returned false.
