@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/internal/ledger/genesis"
 	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/governance"
 	"nerova.example/ledger/internal/operations/setup"
 	"nerova.example/ledger/protocol"
@@ -119,7 +120,7 @@ func printGenesis(command *cobra.Command, document *genesis.Document) error {
 		writeWarnings(w, result.Warnings)
 		fmt.Fprintf(w, "Archives:\t%s\n", archiveAdvice)
 		fmt.Fprintln(w, "\nOPERATOR\tVALIDATORS\tPOWER")
-		for _, operator := range governance.SumOperatorPower(checkpoint.NextValidators.Validators()) {
+		for _, operator := range nodeinfo.SumOperatorPower(checkpoint.NextValidators.Validators()) {
 			fmt.Fprintf(w, "%s\t%d\t%d of %d\n", operator.Name, operator.ValidatorCount, operator.Power, checkpoint.NextValidators.TotalPower())
 		}
 		fmt.Fprintln(w, "\nASSET\tSUPPLY\tISSUER")

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/governance"
 	"nerova.example/ledger/protocol"
 )
@@ -139,7 +140,7 @@ func writeTally(w io.Writer, tally governance.Tally) {
 	fmt.Fprintf(w, "Expires:\t%s\n", formatUnixMs(tally.ExpiryMs))
 }
 
-func formatOperators(operators []governance.OperatorPower) string {
+func formatOperators(operators []nodeinfo.OperatorPower) string {
 	if len(operators) == 0 {
 		return "none"
 	}

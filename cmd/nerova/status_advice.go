@@ -43,23 +43,25 @@ func writeDiagnosis(w io.Writer, status *nerovav1.GetStatusResponse) {
 	if math.Abs(status.GetClockSkewMs()) > warningClockSkewMs {
 		fmt.Fprintln(w, "Warning:\tcorrect the clock: a validator stops proposing at a skew of 5 s, and refuses proposals at 10 s")
 	}
-	switch liveness := upgrade.MeasureLiveness(status); {
-	case liveness == nil:
-	case status.GetIsCurrent() && liveness.LivePower < liveness.QuorumPower:
+	topology, err := upgrade.DecodeTopology(status)
+	if err != nil {
+		return // A follower sees no votes.
+	}
+	if quorum := topology.ComputeQuorumStatus(); status.GetIsCurrent() && !quorum.HasQuorum() {
 		fmt.Fprintln(w, "Live power:\tunknown until the votes of a quorum are seen")
-	default:
-		writeLiveness(w, liveness)
+	} else {
+		writeQuorumStatus(w, quorum)
 	}
 }
 
-func writeLiveness(w io.Writer, liveness *upgrade.Liveness) {
-	fmt.Fprintf(w, "Live power:\t%d of %d; %d required\n", liveness.LivePower, liveness.TotalPower, liveness.QuorumPower)
-	if len(liveness.CriticalOperators) > 0 {
-		fmt.Fprintf(w, "Spare power:\t%d; the network halts if one of these operators fails: %s\n", liveness.SparePower, formatOperators(liveness.CriticalOperators))
+func writeQuorumStatus(w io.Writer, quorum *nodeinfo.QuorumStatus) {
+	fmt.Fprintf(w, "Live power:\t%d of %d; %d required\n", quorum.LivePower, quorum.TotalPower, quorum.QuorumPower)
+	if len(quorum.CriticalOperators) > 0 {
+		fmt.Fprintf(w, "Spare power:\t%d; the network halts if one of these operators fails: %s\n", quorum.SparePower, formatOperators(quorum.CriticalOperators))
 	} else {
-		fmt.Fprintf(w, "Spare power:\t%d\n", liveness.SparePower)
+		fmt.Fprintf(w, "Spare power:\t%d\n", quorum.SparePower)
 	}
-	if len(liveness.NotLive) > 0 {
-		fmt.Fprintf(w, "Not live:\t%s\n", formatOperators(liveness.NotLive))
+	if len(quorum.NotLive) > 0 {
+		fmt.Fprintf(w, "Not live:\t%s\n", formatOperators(quorum.NotLive))
 	}
 }

@@ -69,7 +69,7 @@ func fetchRestartVerdict(command *cobra.Command, ledger *client.Client, selector
 
 func writeRestartVerdict(w io.Writer, verdict *upgrade.RestartVerdict) {
 	fmt.Fprintf(w, "Can restart:\t%t\nReason:\t%s\n", verdict.CanRestart, verdict.Reason)
-	if verdict.Liveness != nil {
-		writeLiveness(w, verdict.Liveness)
+	if verdict.QuorumStatus != nil {
+		writeQuorumStatus(w, verdict.QuorumStatus)
 	}
 }

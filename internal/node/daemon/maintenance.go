@@ -29,13 +29,9 @@ func registerMaintenance(mux *http.ServeMux, running *node.Node) {
 }
 
 func isNeededForQuorum(status nodeinfo.Status, validators *protocol.ValidatorSet) bool {
-	others := make(nodeinfo.Topology, len(status.Peers))
-	for peerIndex, peer := range status.Peers {
-		if index, isValidator := validators.FindIndex(peer.PublicKey); isValidator && peer.IsLive {
-			others[peerIndex] = nodeinfo.TopologyNode{Power: validators.At(index).Power, CanRelay: peer.CanRelay, MissingLinks: peer.MissingLinks}
-		}
-	}
-	return status.Mode == nodeinfo.ModeVoting && status.IsCurrent && !validators.IsQuorum(others.SumConnectedPower(func(int) bool { return false }))
+	isVoting := status.Mode == nodeinfo.ModeVoting && status.IsCurrent
+	status.Mode = nodeinfo.ModeDraining
+	return isVoting && !nodeinfo.BuildTopology(validators.Validators(), status).ComputeQuorumStatus().HasQuorum()
 }
 
 // RequestRepair starts a repair of the node in home, now if it runs and otherwise at its next start.

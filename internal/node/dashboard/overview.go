@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strconv"
 
-	"nerova.example/ledger/internal/operations/upgrade"
-
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/node/monitoring"
 	"nerova.example/ledger/internal/nodeinfo"
@@ -27,9 +25,9 @@ type overview struct {
 	Divergence      *nodeinfo.Divergence   `json:"divergence"`
 	EvidenceCount   int                    `json:"evidence_count"`
 	// Liveness is nil unless Node.HasLiveness.
-	Liveness         *upgrade.Liveness `json:"liveness"`
-	SuspendedIndexes []int             `json:"suspended_indexes"`
-	Storage          *storageSummary   `json:"storage"`
+	Liveness         *nodeinfo.QuorumStatus `json:"liveness"`
+	SuspendedIndexes []int                  `json:"suspended_indexes"`
+	Storage          *storageSummary        `json:"storage"`
 	// Blocks holds the recent blocks above the requested height, oldest first.
 	Blocks      []blockSummary `json:"blocks"`
 	BlocksError string         `json:"blocks_error,omitempty"`
@@ -87,11 +85,10 @@ func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (
 		SuspendedIndexes: system.Proposers.ListSuspended(system.Validators, sample.Header.Height+1),
 	}
 	// A current node lacks the votes of a quorum when it has just started, not because validators failed.
-	if sample.IsCurrent && !system.Validators.IsQuorum(sample.LivePower) {
+	if quorum := sample.Topology.ComputeQuorumStatus(); sample.IsCurrent && !quorum.HasQuorum() {
 		response.Node.HasLiveness, response.Validators = false, markLivenessUnknown(sample.Validators)
-	}
-	if response.Node.HasLiveness {
-		response.Liveness = computeLiveness(sample)
+	} else if sample.HasLiveness {
+		response.Liveness = quorum
 	}
 	if storage := sample.Storage; storage != nil {
 		response.Storage = &storageSummary{Fields: storage.ListFields(), Warnings: storage.ListWarnings(), IsRefusingPayments: storage.PauseReason != ""}
@@ -106,18 +103,6 @@ func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (
 		}
 	}
 	return response, nil
-}
-
-func computeLiveness(sample *monitoring.Sample) *upgrade.Liveness {
-	var live, notLive []protocol.Validator
-	for _, validator := range sample.Validators {
-		if validator.Liveness == monitoring.LivenessVoting {
-			live = append(live, validator.Validator)
-		} else {
-			notLive = append(notLive, validator.Validator)
-		}
-	}
-	return upgrade.ComputeLiveness(live, notLive, sample.System.Validators.TotalPower())
 }
 
 func markLivenessUnknown(validators []monitoring.Validator) []monitoring.Validator {

@@ -89,7 +89,7 @@ func (w gaugeWriter) writeValidators(s *Sample) {
 	w.writeGauge("nerova_validators", "Members of the validator set.", float64(len(s.Validators)), nil)
 	w.writeGauge("nerova_voting_power", "Total power of the validator set.", float64(s.System.Validators.TotalPower()), nil)
 	if s.HasLiveness {
-		w.writeGauge("nerova_live_power", "Power that is connected and was seen voting recently.", float64(s.LivePower), nil)
+		w.writeGauge("nerova_live_power", "Power that is connected and was seen voting recently.", float64(s.Topology.ComputeQuorumStatus().LivePower), nil)
 	}
 	powerByRelease := map[int]uint64{}
 	for _, validator := range s.Validators {

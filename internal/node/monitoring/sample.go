@@ -1,8 +1,6 @@
 package monitoring
 
 import (
-	"slices"
-
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
@@ -40,21 +38,24 @@ type Sample struct {
 	System     *rules.System
 	Readiness  rules.Readiness
 	Validators []Validator
-	// HasLiveness is false if the node receives or processes no votes, so that LivePower means nothing.
+	// HasLiveness is false if the node receives or processes no votes, so that Topology does not show who is live.
 	HasLiveness        bool
-	LivePower          uint64
+	Topology           nodeinfo.Topology
 	ConnectedPeerCount int
 	// MissingLinkCount covers the whole network, and RelayedPeerCount this node's links.
 	MissingLinkCount, RelayedPeerCount int
 }
 
 func newSample(status nodeinfo.Status, system *rules.System) *Sample {
-	s := &Sample{Status: status, System: system, Readiness: system.SummarizeReadiness()}
+	s := &Sample{Status: status, System: system, Readiness: system.SummarizeReadiness(), Topology: nodeinfo.BuildTopology(system.Validators.Validators(), status)}
 	s.HasLiveness = status.Mode == nodeinfo.ModeVoting || status.Mode == nodeinfo.ModeFenced
 	peers := map[protocol.PublicKey]nodeinfo.Peer{}
 	for _, peer := range status.Peers {
 		if peers[peer.PublicKey] = peer; peer.IsConnected {
 			s.ConnectedPeerCount++
+		}
+		if len(peer.Relays) > 0 {
+			s.RelayedPeerCount++
 		}
 	}
 	peers[status.PublicKey] = nodeinfo.Peer{IsConnected: true, IsLive: status.Mode == nodeinfo.ModeVoting, Release: status.Release}
@@ -64,38 +65,11 @@ func newSample(status nodeinfo.Status, system *rules.System) *Sample {
 			Validator: member, Index: index, IsSelf: member.PublicKey == status.PublicKey,
 			Liveness: s.classifyLiveness(peer), Signal: system.ClassifySignal(member.PublicKey, s.Readiness.VersionDigest), Release: peer.Release,
 		}
-		if s.Validators = append(s.Validators, validator); validator.Liveness == LivenessVoting {
-			s.LivePower += member.Power
-		}
+		validator.MissingLinks = s.Topology[index].MissingLinks
+		s.Validators, s.MissingLinkCount = append(s.Validators, validator), s.MissingLinkCount+len(validator.MissingLinks)
 	}
-	s.addMissingLinks()
+	s.MissingLinkCount /= 2 // Both ends list a link.
 	return s
-}
-
-func (s *Sample) addMissingLinks() {
-	addLink := func(firstKey, secondKey protocol.PublicKey) {
-		first, hasFirst := s.System.Validators.FindIndex(firstKey)
-		if second, hasSecond := s.System.Validators.FindIndex(secondKey); hasFirst && hasSecond {
-			s.Validators[first].MissingLinks = append(s.Validators[first].MissingLinks, second)
-			s.Validators[second].MissingLinks = append(s.Validators[second].MissingLinks, first)
-		}
-	}
-	for _, peer := range s.Peers {
-		if len(peer.Relays) > 0 {
-			s.RelayedPeerCount++
-			addLink(peer.PublicKey, s.PublicKey)
-		}
-		for _, index := range peer.MissingLinks {
-			addLink(peer.PublicKey, s.Peers[index].PublicKey)
-		}
-	}
-	endCount := 0
-	for index, validator := range s.Validators {
-		slices.Sort(validator.MissingLinks)
-		s.Validators[index].MissingLinks = slices.Compact(validator.MissingLinks)
-		endCount += len(s.Validators[index].MissingLinks)
-	}
-	s.MissingLinkCount = endCount / 2
 }
 
 func (s *Sample) classifyLiveness(peer nodeinfo.Peer) Liveness {

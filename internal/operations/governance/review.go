@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 )
 
@@ -115,10 +116,10 @@ type Tally struct {
 	Proposer string        `json:"proposer"`
 	ExpiryMs uint64        `json:"expiry_ms"`
 	// ApprovedPower reaches RequiredPower in the transaction that enacts the proposal.
-	ApprovedPower uint64          `json:"approved_power"`
-	RequiredPower uint64          `json:"required_power"`
-	Approved      []OperatorPower `json:"approved"`
-	NotApproved   []OperatorPower `json:"not_approved"`
+	ApprovedPower uint64                   `json:"approved_power"`
+	RequiredPower uint64                   `json:"required_power"`
+	Approved      []nodeinfo.OperatorPower `json:"approved"`
+	NotApproved   []nodeinfo.OperatorPower `json:"not_approved"`
 }
 
 // TallyApprovals groups the approvals of proposal by operator.
@@ -133,7 +134,7 @@ func (s State) TallyApprovals(proposal *protocol.Proposal) Tally {
 	}
 	return Tally{
 		ID: proposal.ID, Proposer: s.describeKey(proposal.Proposer), ExpiryMs: proposal.ExpiryMs,
-		ApprovedPower: proposal.ApprovedPower, RequiredPower: ComputeQuorumPower(s.Validators.TotalPower()),
-		Approved: SumOperatorPower(approved), NotApproved: SumOperatorPower(notApproved),
+		ApprovedPower: proposal.ApprovedPower, RequiredPower: nodeinfo.ComputeQuorumPower(s.Validators.TotalPower()),
+		Approved: nodeinfo.SumOperatorPower(approved), NotApproved: nodeinfo.SumOperatorPower(notApproved),
 	}
 }

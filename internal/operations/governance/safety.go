@@ -15,74 +15,63 @@ import (
 // has reported a block after startHeight, because one that hangs stays connected.
 // Followers of releases 1 to 3 do not report their blocks.
 func CheckLiveQuorum(validators *protocol.ValidatorSet, statuses []*nerovav1.GetStatusResponse, startHeight uint64) error {
-	topology := buildTopology(validators, statuses, startHeight)
-	connectedPower := topology.SumConnectedPower(func(int) bool { return false })
-	if validators.IsQuorum(connectedPower) {
-		return nil
-	}
-	var livePower uint64
-	var missing []string
-	for index, validator := range topology {
-		if livePower += validator.Power; validator.Power == 0 {
-			missing = append(missing, describeValidator(validators.At(index)))
+	var current []nodeinfo.Status
+	for _, response := range statuses {
+		if !response.GetIsCurrent() {
+			continue
 		}
+		status, err := DecodePeerStatus(response)
+		if err != nil {
+			return err
+		}
+		status.Mode = nodeinfo.ModeVoting // A current follower votes once it is a member.
+		for index, peer := range response.GetPeers() {
+			if peer.GetPower() == 0 && peer.GetIsConnected() && peer.GetHeight() > startHeight {
+				status.Peers[index].IsLive = true
+			}
+		}
+		current = append(current, status)
 	}
-	if validators.IsQuorum(livePower) {
+	topology := nodeinfo.BuildTopology(validators.Validators(), current...)
+	quorum := topology.ComputeQuorumStatus()
+	if quorum.HasQuorum() {
+		return nil
+	} else if quorum.LivePower >= quorum.QuorumPower {
 		return fmt.Errorf("the new validator set would halt the network: missing links would leave only power %d of %d connected. "+
-			"Restore the links that 'nerova status' lists, and repeat the command", connectedPower, validators.TotalPower())
+			"Restore the links that 'nerova status' lists, and repeat the command", quorum.ConnectedPower, quorum.TotalPower)
+	}
+	var missing []string
+	for _, node := range topology {
+		if !node.IsLive {
+			missing = append(missing, describeValidator(node.Validator))
+		}
 	}
 	return fmt.Errorf("the new validator set would halt the network: power %d of %d is online, and a quorum is %d. "+
 		"Start these nodes, run the followers among them on release 4 or later, admit those at this node with 'nerova peer add', and repeat the command: %s",
-		livePower, validators.TotalPower(), ComputeQuorumPower(validators.TotalPower()), strings.Join(missing, ", "))
+		quorum.LivePower, quorum.TotalPower, quorum.QuorumPower, strings.Join(missing, ", "))
 }
 
-// buildTopology merges statuses into a topology that has the indexes of validators.
-func buildTopology(validators *protocol.ValidatorSet, statuses []*nerovav1.GetStatusResponse, startHeight uint64) nodeinfo.Topology {
-	indexes := map[string]int{}
-	for index, validator := range validators.Validators() {
-		indexes[validator.PublicKey.String()] = index
-	}
-	topology := make(nodeinfo.Topology, len(indexes))
-	addLiveNode := func(key string, canRelay bool) {
-		if index, isMember := indexes[key]; isMember {
-			topology[index].Power, topology[index].CanRelay = validators.At(index).Power, topology[index].CanRelay || canRelay
+// DecodePeerStatus returns the fields of response that nodeinfo.BuildTopology reads.
+func DecodePeerStatus(response *nerovav1.GetStatusResponse) (status nodeinfo.Status, err error) {
+	parseKey := func(text string) (key protocol.PublicKey) {
+		if parseErr := key.UnmarshalText([]byte(text)); parseErr != nil {
+			err = fmt.Errorf("decode the node's status: %w", parseErr)
 		}
+		return key
 	}
-	addMissingLink := func(key, otherKey string) {
-		index, isMember := indexes[key]
-		if otherIndex, isOtherMember := indexes[otherKey]; isMember && isOtherMember {
-			topology[index].MissingLinks = append(topology[index].MissingLinks, otherIndex)
+	status = nodeinfo.Status{PublicKey: parseKey(response.GetPublicKey()), Mode: nodeinfo.Mode(response.GetMode())}
+	for _, message := range response.GetPeers() {
+		peer := nodeinfo.Peer{PublicKey: parseKey(message.GetPublicKey()), IsLive: message.GetIsLive(), CanRelay: message.GetCanRelay()}
+		peer.IsConnected = peer.IsLive || message.GetIsConnected()
+		for _, relay := range message.GetRelays() {
+			peer.Relays = append(peer.Relays, parseKey(relay))
 		}
-	}
-	for _, status := range statuses {
-		if !status.GetIsCurrent() {
-			continue
+		for _, index := range message.GetMissingLinks() {
+			peer.MissingLinks = append(peer.MissingLinks, int(index))
 		}
-		peers := status.GetPeers()
-		addLiveNode(status.GetPublicKey(), slices.ContainsFunc(peers, (*nerovav1.Peer).GetCanRelay))
-		for _, peer := range peers {
-			if peer.GetIsLive() || (peer.GetPower() == 0 && peer.GetIsConnected() && peer.GetHeight() > startHeight) {
-				addLiveNode(peer.GetPublicKey(), peer.GetCanRelay())
-			}
-			for _, key := range listUnlinkedKeys(status, peer) {
-				addMissingLink(peer.GetPublicKey(), key)
-			}
-		}
+		status.Peers = append(status.Peers, peer)
 	}
-	return topology
-}
-
-// listUnlinkedKeys returns the nodes of status to which peer has no direct link.
-func listUnlinkedKeys(status *nerovav1.GetStatusResponse, peer *nerovav1.Peer) (keys []string) {
-	if len(peer.GetRelays()) > 0 {
-		keys = append(keys, status.GetPublicKey())
-	}
-	for _, index := range peer.GetMissingLinks() {
-		if int(index) < len(status.GetPeers()) {
-			keys = append(keys, status.GetPeers()[index].GetPublicKey())
-		}
-	}
-	return keys
+	return status, err
 }
 
 // CheckConflicts returns an error if the validator must not support proposal

@@ -3,7 +3,6 @@
 package governance
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/ledger/rules"
 	v1 "nerova.example/ledger/internal/ledger/rules/v1"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 )
 
@@ -117,32 +117,10 @@ func (s State) ResolveKey(selector string) (key protocol.PublicKey, err error) {
 	return matches[0].PublicKey, nil
 }
 
-// OperatorPower is the total of one operator's validators.
-type OperatorPower struct {
-	Name           string `json:"operator"`
-	ValidatorCount int    `json:"validator_count"`
-	Power          uint64 `json:"power"`
-}
-
-// SumOperatorPower returns the total of each operator, sorted by name.
-func SumOperatorPower(validators []protocol.Validator) []OperatorPower {
-	operators := []OperatorPower{}
-	compareOperators := func(a, b protocol.Validator) int { return cmp.Compare(a.Operator, b.Operator) }
-	for _, validator := range slices.SortedFunc(slices.Values(validators), compareOperators) {
-		if len(operators) == 0 || operators[len(operators)-1].Name != validator.Operator {
-			operators = append(operators, OperatorPower{Name: validator.Operator})
-		}
-		last := &operators[len(operators)-1]
-		last.ValidatorCount++
-		last.Power += validator.Power
-	}
-	return operators
-}
-
 // ListPowerWarnings names the operators without which validators have no quorum.
 func ListPowerWarnings(validators *protocol.ValidatorSet) []string {
 	warnings := []string{}
-	for _, operator := range SumOperatorPower(validators.Validators()) {
+	for _, operator := range nodeinfo.SumOperatorPower(validators.Validators()) {
 		if !validators.IsQuorum(validators.TotalPower() - operator.Power) {
 			warnings = append(warnings, fmt.Sprintf("with power %d of %d, operator %s alone can halt the network",
 				operator.Power, validators.TotalPower(), operator.Name))
@@ -150,6 +128,3 @@ func ListPowerWarnings(validators *protocol.ValidatorSet) []string {
 	}
 	return warnings
 }
-
-// ComputeQuorumPower returns the least power that exceeds two thirds of totalPower.
-func ComputeQuorumPower(totalPower uint64) uint64 { return 2*totalPower/3 + 1 }

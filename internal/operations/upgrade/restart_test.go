@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/nodeinfo"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
@@ -88,9 +89,15 @@ func TestRestartCountsOnlyValidatorsThatStayConnected(t *testing.T) {
 		t.Helper()
 		verdict, err := EvaluateRestart(status, selectors, nil)
 		require.NoError(t, err)
-		require.Equal(t, RestartVerdict{CanRestart: expected, Reason: expectedReason, Liveness: verdict.Liveness}, *verdict)
+		require.Equal(t, RestartVerdict{CanRestart: expected, Reason: expectedReason, QuorumStatus: verdict.QuorumStatus}, *verdict)
 	}
 	requireVerdict(true, "power 9 of 10 would remain live, and 8 is required to keep a quorum if operator operator-0 stops too")
 	requireVerdict(false, "power 9 of 10 would remain live, and 11 is required to keep a quorum if operator operator-4 stops too", "operator-3")
 	requireVerdict(false, "power 5 of 10 would remain live, and 7 is required; missing links would disconnect another 3", "operator-3", "operator-4")
+
+	// Two units of power are spare, but the last relay of three validators is critical.
+	status.Peers[3].IsLive = false
+	topology, err := DecodeTopology(status)
+	require.NoError(t, err)
+	require.Equal(t, []nodeinfo.OperatorPower{{Name: "operator-4", ValidatorCount: 1, Power: 4}}, topology.ComputeQuorumStatus().CriticalOperators)
 }
