@@ -50,6 +50,16 @@ export class NodePool {
     return this.#options.attemptTimeoutMs;
   }
 
+  /** Returns a pool without failover for each URL. */
+  splitByEndpoint(): Map<string, NodePool> {
+    return new Map(
+      this.#options.endpoints.map((endpoint) => [
+        endpoint.url,
+        new NodePool({ ...this.#options, endpoints: [endpoint] }),
+      ]),
+    );
+  }
+
   /** Tries the endpoints in turn until the timeout, or until each has failed in a way that a retry cannot fix. */
   async runWithFailover<T>(runAttempt: (node: NodeConnection) => Promise<T>): Promise<T> {
     const { endpoints, timeoutMs, attemptTimeoutMs } = this.#options;

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { copyFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
@@ -84,6 +84,42 @@ exec "${BINARY_PATH}" "$@"`;
     if (line === "}") break;
   }
   return JSON.parse(output);
+}
+
+async function findFreeAddress(): Promise<string> {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), "close");
+  return `127.0.0.1:${port}`;
+}
+
+/** Starts a follower of validator 0. Returns its endpoint with a token that is limited to account. */
+async function startFollower(
+  context: TestContext,
+  network: Network,
+  account: string,
+): Promise<{ url: string; token: string }> {
+  const seedHome = network.validators[0]!.home;
+  const [home, apiAddress] = [join(seedHome, "../follower"), await findFreeAddress()];
+  const runCommand = (home: string, ...flags: string[]) =>
+    JSON.parse(execFileSync(BINARY_PATH, [...flags, "--home", home, "--json"], { encoding: "utf8" }));
+  const [, seedAddress] = /listen_address = .([\d.:]+)/.exec(
+    readFileSync(join(seedHome, "config.toml"), "utf8"),
+  )!;
+  const seed = `${runCommand(seedHome, "status")[0].status.public_key}@${seedAddress}`;
+  const flags = `--operator bank --from-snapshot --seed ${seed} --api-address ${apiAddress} --listen-address ${await findFreeAddress()}`;
+  runCommand(seedHome, "peer", "add", runCommand(home, "init", ...flags.split(" ")).public_key);
+  copyFileSync(join(seedHome, "genesis.json"), join(home, "genesis.json"));
+  runCommand(home, "token", "create", "bank", "--account", account, "--output", join(home, "bank.token"));
+  const follower = spawn(BINARY_PATH, ["node", "--home", home], { stdio: "ignore" });
+  const exited = once(follower, "exit");
+  context.after(async () => {
+    follower.kill("SIGKILL");
+    await exited;
+  });
+  runCommand(home, "status", "--wait-for", "following");
+  return { url: `http://${apiAddress}`, token: readFileSync(join(home, "bank.token"), "utf8").trim() };
 }
 
 /** Starts a faulty node: a proxy that alters the responses of one method. Returns its URL. */
@@ -539,6 +575,50 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     writeFileSync(path, await createClient(urls).exportReceipts([entries[0]!, entries[2]!]));
     const output = execFileSync(BINARY_PATH, ["receipt", "verify", "--genesis", genesisHash, path]);
     assert.match(output.toString(), /INV-0.*INV-2/s);
+  });
+
+  await context.test("a reconciliation detects omitted entries", async (context) => {
+    const opening = await client.getBalance(payeeAddress, 0);
+    for (const [signer, to, amount] of [
+      [issuer, payeeAddress, 5n],
+      [payee, issuerAddress, 5n],
+      [issuer, payeeAddress, 7n],
+    ] as const)
+      await client.submitTransaction(
+        await client.signTransaction({ ...transfer, to, amount, reference: `${amount}` }, [signer]),
+      );
+    const query = {
+      address: payeeAddress,
+      assetId: 0,
+      opening,
+      closing: await client.getBalance(payeeAddress, 0),
+    };
+    const startOmittingNode = (reference: string) =>
+      startProxy(context, urls[1], "GetStatement", (body) => {
+        for (const block of body.blocks)
+          block.entries = block.entries.filter((entry: any) => entry.reference !== reference);
+      });
+    assert.equal((await client.reconcileStatement(query)).length, 3);
+    await assert.rejects(
+      createClient([await startOmittingNode("7")]).reconcileStatement(query),
+      /incomplete/,
+    );
+    await assert.rejects(
+      createClient([await startOmittingNode("5"), urls[1]]).reconcileStatement(query),
+      /differs/,
+    );
+  });
+
+  await context.test("a limited token reads state only with trustsNodeState", async (context) => {
+    const endpoints = [await startFollower(context, network, payeeAddress)];
+    await assert.rejects(getPayeeBalance(createClient([], { endpoints })), /needs trustsNodeState/);
+    const limited = createClient([], { endpoints, trustsNodeState: true });
+    const expected = (await getPayeeBalance()) - transfer.amount;
+    const refund = { ...transfer, to: issuerAddress };
+    assert.ok((await limited.payOnce("refund", refund, [payee])).isPaid);
+    await assert.rejects(limited.payOnce("refund", refund, [payee]), PaymentConsumedError);
+    assert.equal(await getPayeeBalance(limited), expected);
+    await assert.rejects(limited.getBalance(issuerAddress, 0), /permission_denied/);
   });
 
   await context.test("a batch above the body limit of a proxy is split", async (context) => {

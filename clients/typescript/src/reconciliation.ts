@@ -1,0 +1,70 @@
+// The check of a statement against two proven balances.
+import { ApiError, requireInRange, requireValid } from "./errors.js";
+import type { NodePool } from "./nodes.js";
+import { fetchStatement, type StatementEntry } from "./statement.js";
+
+export interface ReconciliationQuery {
+  address: string;
+  assetId: number;
+  /** Two results of getBalance. Store the closing one as the next opening one. */
+  opening: { amount: bigint; height: bigint };
+  closing: { amount: bigint; height: bigint };
+}
+
+async function fetchCheckedEntries(
+  pool: NodePool,
+  url: string,
+  query: ReconciliationQuery,
+): Promise<StatementEntry[]> {
+  const { address, assetId, opening, closing } = query;
+  const entries: StatementEntry[] = [];
+  for (let from = { height: opening.height + 1n, index: 0 }; from.height <= closing.height;) {
+    const page = await pool.runWithFailover((node) =>
+      fetchStatement(pool, node, { address, from, toHeight: closing.height, pageSize: 1000 }),
+    );
+    entries.push(...page.entries);
+    from = page.next;
+  }
+  let balance = opening.amount;
+  for (const { movedLegs, receipt } of entries) {
+    for (const leg of movedLegs.filter((leg) => leg.assetId === assetId)) {
+      if (leg.from === address) balance -= leg.amount;
+      if (leg.to === address) balance += leg.amount;
+    }
+    requireValid(
+      balance >= 0n,
+      `statement of ${url} is incomplete: the balance is ${balance} at height ${receipt.height}`,
+    );
+  }
+  requireValid(
+    balance === closing.amount,
+    `statement of ${url} is incomplete: it leads to ${balance}, expected ${closing.amount}`,
+  );
+  return entries;
+}
+
+/** Skips only the endpoints without an index: any other might be the one that is correct. */
+export async function reconcileStatements(
+  pool: NodePool,
+  query: ReconciliationQuery,
+): Promise<StatementEntry[]> {
+  requireInRange("opening.height", query.opening.height, 0, query.closing.height);
+  let previous: { url: string; entries: StatementEntry[] } | undefined;
+  for (const [url, endpointPool] of pool.splitByEndpoint()) {
+    const entries = await fetchCheckedEntries(endpointPool, url, query).catch((error) => {
+      if (!(error instanceof ApiError && error.status === "failed_precondition")) throw error; // not_indexed
+    });
+    if (!entries) continue;
+    const expected = previous?.entries ?? entries;
+    requireValid(
+      entries.length === expected.length &&
+        entries.every(
+          ({ receipt }, index) => receipt.transactionId === expected[index]!.receipt.transactionId,
+        ),
+      `statement of ${url} differs from that of ${previous?.url}`,
+    );
+    previous = { url, entries };
+  }
+  if (!previous) throw new ApiError("failed_precondition", "no endpoint keeps a statement index");
+  return previous.entries;
+}
