@@ -133,8 +133,7 @@ func TestDefectOnFortyPercentDelaysOnlyDisputedTransactions(t *testing.T) {
 	run.waitForLogEntries(0, "excluding disputed transactions", blockCount)
 	lastDisputedHeight := run.getStatus(0).GetHeight()
 	// Both stop at once, or the second would become a diverged minority.
-	run.applyAction(scenario.Kill, 3, 4)
-	run.switchRelease(latestRelease, 3, 4)
+	run.followRunbook("divergence.md#The network is split", nil, 3, 4)
 
 	result := run.requirePromises()
 

@@ -109,10 +109,7 @@ func TestWipedValidatorWithAThirdOfPowerNeedsTheOverride(t *testing.T) {
 	})
 	require.Contains(t, status.GetReason(), "signing record")
 
-	run.applyAction(scenario.Kill, 2)
-	output, err := captureCommand(t, "fence", "override", "--home", run.getHome(2), overrideFlag)
-	require.NoError(t, err, output)
-	run.applyAction(scenario.Start, 2)
+	require.Contains(t, run.followRunbook("lost-quorum.md", nil, 2), "signing record")
 	run.waitForBlocks(3)
 
 	requireAllVotingOnLatestRelease(t, run.requirePromisesAfterOutage().Report)

@@ -176,16 +176,23 @@ func TestDefaultsOnFullVolumeWaitForArchives(t *testing.T) {
 	network.waitUntilVoting(returning)
 }
 
-func TestArchivesJoinANetworkWhoseEarlyBlocksAreLost(t *testing.T) {
+func TestArchivesJoinANetworkWhoseEarlyBlocksAreLostAndRecoverThemFromABackup(t *testing.T) {
 	t.Parallel()
-	network := createAgedNetwork(t, testAccounts)
+	network, backup := createAgedNetwork(t, testAccounts), t.TempDir()
+	require.NoError(t, os.CopyFS(config.DataDirectory(backup), os.DirFS(config.DataDirectory(network.getHome(1)))))
+	require.NoError(t, network.Genesis.Save(config.GenesisPath(backup)))
 	for index := 1; index < 4; index++ {
 		network.editConfig(index, func(settings *config.Config) { settings.History.RetainedBlocks = 10 })
 	}
 	network.startWithoutLoad()
 	network.waitForStorage(func(s *nerovav1.Storage) bool { return s.GetEarliestHeight() > 1 }, 1, 2, 3)
-	network.createFollower("archive", 1, "--archive").startFollowing()
+	archive := network.createFollower("archive", 1, "--archive").startFollowing()
 	network.waitForStorage(func(s *nerovav1.Storage) bool {
 		return len(s.GetArchives()) == 1 && s.GetArchives()[0].GetEarliestHeight() > 1
 	}, 3)
+
+	restored := network.createFollower("restored", 2, "--archive")
+	require.Contains(t, network.followRunbook("lost-history.md#3.", []string{"BACKUP=" + backup, "ARCHIVE=" + restored.home}, 2), "complete from height 1\n")
+	connectMembers(restored.startFollowing(), archive)
+	archive.waitForStatus(func(status *nerovav1.GetStatusResponse) bool { return status.GetStorage().GetEarliestHeight() == 1 })
 }

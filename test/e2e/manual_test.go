@@ -21,8 +21,12 @@ func extractShellBlocks(t *testing.T, page string) (script string) {
 	require.NoError(t, err)
 	text := string(contents)
 	if hasSection {
-		_, text, _ = strings.Cut(text, "\n## "+headingPrefix)
-		text, _, _ = strings.Cut(text, "\n## ")
+		marker := "\n## "
+		if !strings.Contains(text, marker+headingPrefix) {
+			marker = "\n### "
+		}
+		_, text, _ = strings.Cut(text, marker+headingPrefix)
+		text, _, _ = strings.Cut(text, marker)
 	}
 	script = joinShellBlocks(text)
 	require.NotEmpty(t, script, page)

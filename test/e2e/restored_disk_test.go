@@ -185,9 +185,7 @@ func (n *testNetwork) requireBalanceAfterPayment(recipient protocol.Address, exp
 func TestEveryValidatorRestoresAndOneCopyOfTheBlocksResumesTheChain(t *testing.T) {
 	t.Parallel()
 	n, laterBackup := restoreEveryValidator(t, protocol.Address{1})
-	n.applyAction(scenario.Kill, 1)
-	n.runCommand(1, "restore", laterBackup)
-	n.applyAction(scenario.Start, 1)
+	n.followRunbook("lost-history.md#1.", []string{"BACKUP=" + laterBackup}, 1)
 	n.requireBalanceAfterPayment(protocol.Address{1}, 2)
 }
 
@@ -199,10 +197,7 @@ func TestEveryValidatorRestoresAndAbandonsTheLostBlocks(t *testing.T) {
 	output, err := captureCommand(t, "fence", "override", "--home", n.getHome(0), overrideFlag, "--abandon-blocks-after", fmt.Sprint(height+1))
 	require.Error(t, err)
 	require.Contains(t, output, fmt.Sprint("end at height ", height))
-	for index := range 4 {
-		n.runCommand(index, "fence", "override", overrideFlag, "--abandon-blocks-after", fmt.Sprint(height))
-	}
-	n.applyAction(scenario.Start, 0, 1, 2, 3)
+	n.followRunbook("lost-history.md#2.", []string{fmt.Sprint("HEIGHT=", height)}, 0, 1, 2, 3)
 	n.requireBalanceAfterPayment(protocol.Address{1}, 1)
 }
 
