@@ -26,6 +26,16 @@ var scenarios = map[string]func(*builder){
 		b.addFault(scenario.Pause, scenario.Resume, 15, 30)
 		b.addFault(scenario.Kill, scenario.Start, 50, 65)
 	},
+	"restart-and-outage": func(b *builder) {
+		const restartSeconds = 180
+		for position, operator := range b.random.Perm(b.Operators) {
+			b.Events = append(b.Events, scenario.Event{
+				AtMs: int64(20_000 + 1000*restartSeconds*position/b.Operators), Action: scenario.Upgrade, Release: b.InitialRelease,
+				Target: scenario.Target{Operators: []int{operator}},
+			})
+		}
+		b.addFault(scenario.Kill, scenario.Start, 240, 270)
+	},
 	"partition": func(b *builder) { b.addFault(scenario.Partition, scenario.Heal, 15, 30) },
 	"restarts": func(b *builder) {
 		b.addRollingRestart(120)

@@ -156,8 +156,8 @@ func (r *runner) getHistoryPath() string { return filepath.Join(r.network.Direct
 // ended. share holds the fields of loadgen.Config that differ between machines.
 func (r *runner) runWorkload(ctx context.Context, share loadgen.Config) {
 	r.summary.StartTime, r.summary.GenesisHash = r.startTime, r.network.Genesis.Hash()
-	var machineUsage usageMeter
-	stopSampling := startBackgroundTask(ctx, func(ctx context.Context) { repeatUntilDone(ctx, monitorInterval, machineUsage.addMachineSample) })
+	var machineUsage machineMeter
+	stopSampling := startBackgroundTask(ctx, func(ctx context.Context) { repeatUntilDone(ctx, monitorInterval, machineUsage.addSample) })
 	defer startBackgroundTask(ctx, r.reportProgress)()
 	eventsErr := make(chan error)
 	go func() { eventsErr <- r.network.runEvents(ctx, r.startTime) }()

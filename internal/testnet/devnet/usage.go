@@ -17,6 +17,8 @@ type Usage struct {
 	// PhaseCPUCores has one mean for each phase of the trace.
 	PhaseCPUCores   []float64 `json:"phase_cpu_cores,omitempty"`
 	PeakMemoryBytes uint64    `json:"peak_memory_bytes,omitempty"`
+	// StealCores is the mean over the trace of the time that a hypervisor withheld from a machine.
+	StealCores float64 `json:"steal_cores,omitempty"`
 }
 
 // usageMeter accumulates CPU time across the restarts of a process.
@@ -37,17 +39,26 @@ func (m *usageMeter) addSample(now time.Time, cpuSeconds float64, peakMemoryByte
 	m.peakMemoryBytes = max(m.peakMemoryBytes, peakMemoryBytes)
 }
 
-// addMachineSample covers all processes and the kernel, whose network work is
+// machineMeter covers all processes and the kernel, whose network work is
 // not all charged to the node.
-func (m *usageMeter) addMachineSample() {
+type machineMeter struct{ used, stolen usageMeter }
+
+func (m *machineMeter) addSample() {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return
 	}
 	if stat, err := proc.Stat(); err == nil {
 		cpu := stat.CPUTotal
-		m.addSample(time.Now(), cpu.User+cpu.Nice+cpu.System+cpu.IRQ+cpu.SoftIRQ, 0)
+		m.used.addSample(time.Now(), cpu.User+cpu.Nice+cpu.System+cpu.IRQ+cpu.SoftIRQ, 0)
+		m.stolen.addSample(time.Now(), cpu.Steal, 0)
 	}
+}
+
+func (m *machineMeter) computeUsage(startTime time.Time, trace *loadgen.Trace) Usage {
+	usage := m.used.computeUsage(startTime, trace)
+	usage.StealCores = m.stolen.computeCores(startTime, trace.DurationMs)
+	return usage
 }
 
 // restartCounter announces that the following samples are of a new process.
