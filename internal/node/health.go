@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/consensus/replica"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/nodeinfo"
@@ -90,6 +91,9 @@ func (m *healthMonitor) isCutOff(now time.Duration, validators *protocol.Validat
 		if validator := validators.At(index); index == selfIndex || now-m.heardAt[validator.PublicKey] < peerSilenceTimeout {
 			heardPower += validator.Power
 		}
+	}
+	if validators.Len() > peers.MaxDirectCount { // Most links are idle, so only the silence of all shows a fault.
+		return isValidator && heardPower == validators.At(selfIndex).Power
 	}
 	return isValidator && 2*heardPower <= validators.TotalPower()
 }

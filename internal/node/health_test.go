@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/consensus/replica"
 	"nerova.example/ledger/internal/node/api/apitest"
 	"nerova.example/ledger/internal/nodeinfo"
@@ -40,4 +41,12 @@ func TestHealthIsDegradedAfterAStartBehindACertificateAndWhenCutOff(t *testing.T
 	requireHealth("most validators are silent", true)
 	monitor.recordMessage(now, system.Validators.At(2).PublicKey)
 	requireHealth("^$", false)
+}
+
+func TestValidatorOfALargeSetIsCutOffOnlyIfItHearsNobody(t *testing.T) {
+	validators := apitest.NewNetwork(t, peers.MaxDirectCount+1).AddNode().GetSystem().Validators
+	monitor := newHealthMonitor(validators.At(0).PublicKey, 5)
+	monitor.recordMessage(time.Minute, validators.At(1).PublicKey)
+	require.False(t, monitor.isCutOff(time.Minute, validators))
+	require.True(t, monitor.isCutOff(time.Minute+peerSilenceTimeout, validators))
 }
