@@ -69,6 +69,7 @@ func (s *stager) patchWalk(w *walker, minDepth int, results []*patchedChild) {
 		}
 	}
 	s.changedLeaves = append(s.changedLeaves, p.changes.takeChanges())
+	p.stager, p.walker = nil, nil // An idle patcher must not retain an uncommitted view.
 }
 
 func (p *patcher) patchTier(tierIndex, minDepth int) {

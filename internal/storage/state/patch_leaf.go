@@ -8,13 +8,16 @@ import (
 	"nerova.example/ledger/protocol/trie"
 )
 
+// maxWindowsSize holds the usual windows of a walk. Each worker keeps that memory, so whole leaves are hashed in several batches.
+const maxWindowsSize = 40 * trie.MaxLeafSize
+
 // leafPatches holds the changed leaves of one tier until they are hashed together.
 type leafPatches struct {
 	patches []leafPatch
 	hasher  leafHasher
 	// windows holds the changed part of each leaf that stays in the cache. Its first
 	// MaxLeafSize bytes are padding, so that a part can have its offset in its leaf.
-	windows       [(1 + maxWalkKeyCount) * trie.MaxLeafSize]byte
+	windows       [trie.MaxLeafSize + maxWindowsSize]byte
 	windowsSize   int
 	segmentHashes [maxWalkKeyCount][trie.SegmentHashesSize]byte
 }
@@ -68,6 +71,9 @@ func (p *patcher) patchLeaf(current *patch, previous *pendingNode, visited *visi
 	changed := p.findWindow(visited)
 	var leaf *node
 	if result.pageCount == 1 && shouldKeepDelta(len(delta), freeSize-len(added)) && !p.isInBacklog(result) {
+		if p.leaves.windowsSize+trie.MaxLeafSize > maxWindowsSize {
+			p.finishLeaves()
+		}
 		leaf = p.leaves.addPatch(leafPatch{result: result, previous: previous, added: added}, changed, size)
 		p.deltas, result.delta = deltas, delta
 	} else {
