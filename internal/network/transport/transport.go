@@ -7,7 +7,7 @@
 // A dial (dial.go) or an accepted connection (accept.go) creates a candidate,
 // which collects one connection per lane. Both sides then agree on whether it
 // becomes the peer's session (negotiation.go). A single ticker drives failure
-// detection (liveness.go) and redialing. docs/peer-protocol.md has the wire format.
+// detection (liveness.go) and redialing. docs/specification/peer-protocol.md has the wire format.
 package transport
 
 import (

@@ -3,7 +3,7 @@
 //
 // The index has no files of its own. IDs that can still be replayed are in memory, grouped by
 // expiry, and an expired group is written inside the next record, under that record's one fsync.
-// The package reads no clock, and only Repair and Backfill start goroutines. docs/disk-formats.md
+// The package reads no clock, and only Repair and Backfill start goroutines. docs/specification/disk-formats.md
 // describes its files.
 package blocklog
 

@@ -2,7 +2,7 @@
 // before it releases the signature, so no crash can lead to two signatures for one step. It also
 // keeps the bodies of the blocks voted on until their height commits.
 //
-// The package starts no goroutine and reads no clock. docs/disk-formats.md describes its files.
+// The package starts no goroutine and reads no clock. docs/specification/disk-formats.md describes its files.
 package signer
 
 import (
