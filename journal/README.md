@@ -123,3 +123,4 @@ One entry for each design decision: the problem, the options with their numbers,
 - [speed-work-review](speed-work-review.md): searching the speed work of release 5 for forks, crashes and data loss.
 - [second-implementation](second-implementation.md): a TypeScript client as a test of the specification.
 - [cometbft-comparison](cometbft-comparison.md): tuning CometBFT for a fair comparison.
+- [failure-scenarios](failure-scenarios.md): which test covers each failure that the audits listed.

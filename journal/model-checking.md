@@ -68,3 +68,34 @@ the certificate of H+2, on which S signs H+3 and is wiped. P, a lagging peer and
 reply H, and S sets its fence at H+2. "A wiped peer replies only after its own handshake" was not
 enough; a reply is now at least the parent of its sender's fence. The simulator cannot reach this,
 because it keeps wiped and Byzantine validators together below a third.
+
+## Cases and state counts in release 5
+
+| Model | Property | Bounds | States |
+|---|---|---|---|
+| `locking.pml` | No two blocks commit at one height, whoever proposes, under message loss, reordering and restarts. | 3 rounds, 2 blocks | 4,378,406 |
+| `progress.pml` | Even if nobody proposes, the height commits in the first leaderless round whose preceding round times out after the network stabilizes. | 2 asynchronous rounds, 3 blocks | 772,302 |
+| | | 3 asynchronous rounds, 2 blocks | 7,222,982 |
+| | The same if timers first complain, three complaints are lost, and no deadline forces a timeout. | 2 asynchronous rounds; 3, 2 and 1 validators that complain | 7,375,134; 3,741,572; 1,288,208 |
+| | A confirming block does not commit without a quorum that claims support, and the height still commits. | 1 correct supporter | 176,357 |
+| | A lock on a confirming block does not stall the height. | 2 correct supporters | 666,757 |
+| `fence.pml` | A validator that lost or restored its disk never signed above the fence that it sets. | 5 heights, with half of the set replaced at any height from 3 | 875,693 |
+| | The same while a correct peer loses its block log. | 5 heights | 2,397,067 |
+| | The same for both, if a correct peer is wiped too. | 4 heights | 3,620,857 |
+| | The same for both, if a correct peer detects its restored disk. | 4 heights | 3,139,345 |
+| `restore.pml` | No height gets two certificates if three validators restore any earlier backup and detect it, while any lag. None is Byzantine. | 3 heights | 6,109,541 |
+| | The same if one of them does not detect it. | 3 heights | 8,382,498 |
+
+A model that cannot fail proves nothing, so [check.sh](../model/check.sh) also runs each one with a rule or an assumption broken, and requires a particular failure.
+
+| Broken rule | Required failure |
+|---|---|
+| The lock is ignored, released by an older certificate or lost in a restart, or half of the power is a quorum. | Two blocks commit. |
+| The leaderless round ignores certificates or applies them too late, or a prevote certificate does not waive support for a version. | The round fails. |
+| A timeout does not count for earlier rounds, or a lost complaint is not repeated. | The validators deadlock. |
+| A validator endorses a version that it lacks. | The version activates without a quorum. |
+| The fence is lower, or the handshake has no nonce, counts the validator itself or uses an earlier validator set. | A forgotten vote lies above the fence. |
+| A wiped or restored peer replies at once, or a reply is below the parent of its sender's votes or fence. | The same. |
+| A peer does not detect its restored disk. | The same. If two of four do not, a height gets two certificates. |
+
+The last row shows the [limit of the detection](../docs/promises.md#assumptions): such a validator counts toward the faulty third until it has caught up.

@@ -43,3 +43,20 @@ The first sketch wrote every expired bucket at once. After an outage of five min
 - Rebuilding 12 million IDs at start takes 2.0 s, which is most of a 3 s restart budget; the same rate gives 0.15 s at 3,000 tx/s. In a profile, table growth and reading the results are each about a quarter of it. Presized tables and a reused buffer have not been tried.
 - The index was expected to dominate `Append`. In a profile of blocks of 40,000 transactions, `Append` takes 22 ms: 10 in `pwrite`, 8 in encoding and checksums, 2 in validation and under 3 in the tables.
 - The test that flips a bit in every byte of the files found that the full verification skipped record prefixes in sealed segments, where reads use the footer. It now checks them.
+
+## Costs of the block log and its index
+
+One run before release 5, on 8 shared AMD EPYC cores with ext4, at a load average between 9 and 24. Index figures are CPU time, with 12 million unexpired IDs and files in the page cache.
+
+    go test ./internal/storage/blocklog -run '^$' -bench Index -cpu 2
+    go test ./internal/storage/blocklog -run '^$' -bench Append -benchtime 30x
+
+| Operation | Result |
+|---|---|
+| Append of 3,000 transactions | 2.8 ms elapsed; a plain write and sync of as many bytes takes 1.3 ms |
+| Append of 40,000 transactions | 67 ms elapsed, about 22 ms of CPU; plain write and sync 11 ms |
+| Memory per unexpired ID | 20 bytes |
+| Start | 2.0 s, or 170 ns per unexpired ID |
+| Absent ID, expiries within one second | 94 ns |
+| Absent ID, expiries spread over five minutes | 480 ns |
+| Committed ID: in a batch, alone, after expiry | 350 ns, 11 µs, 34 µs |

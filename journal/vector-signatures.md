@@ -68,3 +68,15 @@ A certificate of 100 takes 0.69 ms instead of 3.2. Votes arrive one at a time, a
 ## What remains
 
 Without hints, squarings are 32% of the time and bucket additions 28%. A vector addition takes 11.7 times as long as a vector squaring, and has 10.5 times as many instructions for the one port that multiplies and shifts, which suggests that this port limits both. A cache of decoded keys would save about a third of a root for each signature on skewed traffic and cost a cache miss; it was not built. A call has a fixed cost of about 130 µs, largely the 253 doublings that combine the windows.
+
+## Cost of each implementation
+
+| Implementation | Selected on | µs for each signature | With hints |
+|---|---|---|---|
+| `vector` | x86-64 with AVX-512 IFMA | 4.6 | 2.6 |
+| `portable` | Every other processor | 23 | 9.0 |
+| `library` | Any processor, if it is requested or the self-test fails | 24 | Ignored |
+
+These are batches of 4,000 distinct keys on one core of a shared Sapphire Rapids Xeon:
+
+    go test ./protocol/zip215 -run '^$' -bench VerifyEach/count=4000 -cpu 1

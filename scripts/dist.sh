@@ -25,7 +25,7 @@ mkdir dist
 for architecture in amd64 arm64; do
 	name=nerova-linux-$architecture
 	GOARCH=$architecture go build -trimpath -buildvcs=$has_git -ldflags=-w -o "$staging_directory/$name/nerova" ./cmd/nerova
-	cp -R LICENSE deploy docs "$staging_directory/$name/"
+	cp -R LICENSE README.md CHANGELOG.md deploy docs "$staging_directory/$name/"
 	tar --create --directory "$staging_directory" --format=ustar --sort=name --mtime="@$timestamp" \
 		--owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX,a-s "$name" | gzip --no-name >"dist/$name.tar.gz"
 done

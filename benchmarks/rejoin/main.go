@@ -1,6 +1,7 @@
 // Command rejoin measures how fast a validator returns to a network under load,
 // by replaying blocks or by loading a snapshot, and passes the run through the
-// history checker. docs/synchronization.md has the results.
+// history checker. The defaults need about 35 GB of disk space.
+// journal/catch-up-speed.md has the results.
 package main
 
 import (

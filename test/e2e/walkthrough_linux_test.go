@@ -32,7 +32,8 @@ var walkthroughSteps = []struct{ page, commands string }{
 nerova-4 genesis assemble --network network.toml --balances balances.csv --output second {delta,bravo,alpha,charlie}/descriptor.toml
 diff -r genesis second`},
 	{"followers.md", `
-wait_for_output '500500\.00' nerova balance --home reader "$PAYEE"
+wait_for_output '500500\.00' nerova balance --home reader "$PAYEE"`},
+	{"access.md", `
 until require_failure revoked nerova status --home reader --token-file bank.token; do sleep 0.5; done`},
 	{"history.md", `
 require_output 'retention is archive' nerova status --home archive

@@ -1,5 +1,9 @@
 // Package releases holds the files that the pinned releases wrote. Its tests compare the
 // working tree with those files, and with the binaries and the source of those releases.
+//
+// A stored network's blocks, tokens and certificates have dates. Outside the year after they were
+// written, its test builds the binary with a shifted clock, which needs a Go installation outside
+// the module cache.
 package releases
 
 import (

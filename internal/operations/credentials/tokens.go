@@ -63,7 +63,7 @@ func formatLine(hash protocol.Hash, grant Grant) string {
 	return line + "\n"
 }
 
-// ParseTokens maps the token hashes of a tokens file to their grants; docs/api.md
+// ParseTokens maps the token hashes of a tokens file to their grants; docs/specification/formats.md
 // has the format. It returns the valid lines even with an error, which never
 // quotes a line because it might hold a token.
 func ParseTokens(text string) (map[protocol.Hash]Grant, error) {

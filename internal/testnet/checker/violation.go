@@ -5,30 +5,70 @@ import "fmt"
 // Kind names the promise or invariant that a Violation breaks.
 type Kind string
 
-// The kinds of violations. docs/checker.md defines each.
+// The kinds of violations.
 const (
+	// KindInvalidCertificate means that any node stores a certificate with a bad signature, too little
+	// power, or a version or validator set that the parent does not name.
 	KindInvalidCertificate Kind = "invalid_certificate"
-	KindInvalidBlock       Kind = "invalid_block"
-	KindFork               Kind = "fork"
-	KindConflictingVotes   Kind = "conflicting_votes"
-	KindLostTransaction    Kind = "lost_transaction"
-	KindLostBlock          Kind = "lost_block"
-	KindReadGap            Kind = "read_gap"
-	KindStaleRead          Kind = "stale_read"
-	KindLiveness           Kind = "liveness"
-	KindFeatureGate        Kind = "feature_gate"
-	KindEarlyActivation    Kind = "early_activation"
-	KindDivergence         Kind = "divergence"
+	// KindInvalidBlock means that transactions or results do not match the header, time does not
+	// increase, or the version falls.
+	KindInvalidBlock Kind = "invalid_block"
+	// KindFork means that two nodes, receipts or reads differ at one height, or a header does not name
+	// its parent.
+	KindFork Kind = "fork"
+	// KindConflictingVotes means that certificates of one round name two blocks, or a node has an
+	// entry in evidence.jsonl.
+	KindConflictingVotes Kind = "conflicting_votes"
+	// KindLostTransaction means that a receipt's transaction is not at that height and index. This
+	// covers resubmissions.
+	KindLostTransaction Kind = "lost_transaction"
+	// KindLostBlock means that a block that a client saw is on no node at the end, or a node's state
+	// is ahead of its log.
+	KindLostBlock Kind = "lost_block"
+	// KindReadGap means that a block stream skips or repeats a height, also across nodes.
+	KindReadGap Kind = "read_gap"
+	// KindStaleRead means that a balance is older than a receipt, block or balance that the same
+	// client returned before the read began.
+	KindStaleRead Kind = "stale_read"
+	// KindLiveness means that a connected quorum of online validators commits nothing within
+	// commitDelayLimits.
+	KindLiveness Kind = "liveness"
+	// KindFeatureGate means that a block has a format above its version, or a line outside the
+	// activationWindow gets the wrong answer for its format.
+	KindFeatureGate Kind = "feature_gate"
+	// KindEarlyActivation means that a version is confirmed before the threshold of power has signaled
+	// it for the whole delay.
+	KindEarlyActivation Kind = "early_activation"
+	// KindDivergence means that a node reports a divergence, or stores a state root other than its
+	// header's.
+	KindDivergence Kind = "divergence"
+	// KindDuplicateExecution means that an ID is committed twice, whatever its results.
 	KindDuplicateExecution Kind = "duplicate_execution"
-	KindDoublePayment      Kind = "double_payment"
-	KindUnsentTransaction  Kind = "unsent_transaction"
+	// KindDoublePayment means that two signed copies of one keyed payment succeed, even if different
+	// machines sent them or no client got an answer. Copies are related by trace line, not by key.
+	KindDoublePayment Kind = "double_payment"
+	// KindUnsentTransaction means that a block has a client transaction that no history lists. Blocks
+	// that were on disk before the run are exempt.
+	KindUnsentTransaction Kind = "unsent_transaction"
+	// KindInvalidTransaction means that a committed transaction is malformed, expired, wrongly signed
+	// or for another network.
 	KindInvalidTransaction Kind = "invalid_transaction"
-	KindWrongResult        Kind = "wrong_result"
-	KindWrongRefusal       Kind = "wrong_refusal"
-	KindWrongBalance       Kind = "wrong_balance"
-	KindCrash              Kind = "crash"
-	KindUnreadableData     Kind = "unreadable_data"
-	KindIncompleteCheck    Kind = "incomplete_check"
+	// KindWrongResult means that a committed result differs from the model's, or a client's from the
+	// committed one.
+	KindWrongResult Kind = "wrong_result"
+	// KindWrongRefusal means that a valid line is refused for its content, or a transaction executes
+	// despite a final refusal such as expired, or despite any refusal of the only line that sent it.
+	KindWrongRefusal Kind = "wrong_refusal"
+	// KindWrongBalance means that a balance that a client read, or any stored balance, cumulative
+	// debit or supply, differs from the model's.
+	KindWrongBalance Kind = "wrong_balance"
+	// KindCrash means that a node exits without being told to.
+	KindCrash Kind = "crash"
+	// KindUnreadableData means that a block log, state store or report is damaged.
+	KindUnreadableData Kind = "unreadable_data"
+	// KindIncompleteCheck means that a node's summary or timeline, a range of blocks, a signature
+	// shard or the model is missing.
+	KindIncompleteCheck Kind = "incomplete_check"
 )
 
 // Violation is one breach of a promise.

@@ -25,6 +25,11 @@ const LatestRelease = 5
 type Action string
 
 // The actions. docs/devnet.md describes their effects.
+//
+// Partitions and cuts add up, and never affect clients. After a one-way cut, open connections still
+// carry the other direction, but a new connection needs both. SaveDisk pauses a running validator,
+// as a volume snapshot would. RestoreDisk and WipeDisk restart a running or paused validator, and
+// leave a stopped one stopped.
 const (
 	Upgrade     Action = "upgrade"
 	Kill        Action = "kill"
@@ -65,7 +70,8 @@ type Scenario struct {
 	Events    []Event `json:"events"`
 }
 
-// Event applies one action to some validators.
+// Event applies one action to some validators. The events of one validator run in order, so one can
+// start late. Those of different validators run concurrently.
 type Event struct {
 	AtMs    int64  `json:"at_ms"`
 	Action  Action `json:"action"`
