@@ -3,7 +3,7 @@ package protocol
 import "nerova.example/ledger/protocol/zip215"
 
 // minBatchSize is the number of validators' signatures from which a batch is faster than single checks.
-const minBatchSize = 4
+const minBatchSize = 6
 
 // SignatureBatch verifies signatures of validators together. The zero value is an empty batch.
 type SignatureBatch struct{ checks []zip215.Check }

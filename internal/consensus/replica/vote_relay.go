@@ -118,6 +118,10 @@ func (r *Replica) handleNotice(signer *peers.Peer, notice wire.Notice) {
 	case wire.NoticeComplaint:
 		r.perform(r.pacemaker.HandleComplaint(now, signer, wire.Complaint{Height: notice.Height, Round: notice.Round}))
 	case wire.NoticeHeartbeat:
+		// Every collector gets the heartbeat, but two faulty ones can hide the votes that make its signer the proposer.
+		if signer.IsConnected() && notice.Height == r.current.Height() {
+			r.perform(r.table.RecordVote(signer, protocol.Ballot{Type: protocol.VotePrevote, Height: notice.Height - 1}))
+		}
 		r.pacemaker.HandleHeartbeat(now, signer, wire.Heartbeat{Height: notice.Height})
 	case wire.NoticeAcknowledgement:
 		r.perform(r.prober.HandleAcknowledgements(now, signer, r.current.Height(), wire.Bitmap(notice.Acknowledged)))

@@ -23,7 +23,7 @@ func describeMessage(value any) (description string) {
 }
 
 func TestScripts(t *testing.T) {
-	consensustest.RunScripts(t, "testdata", func(n *consensustest.Node) consensustest.Component {
+	consensustest.RunScripts(t, "testdata/direct", func(n *consensustest.Node) consensustest.Component {
 		e := NewExchange(Config{Key: n.GetKey("v0"), Genesis: n.Genesis, Logger: n.Logger}, 1, n.Current, n.Machine)
 		return consensustest.Component{DescribeValue: describeMessage, Commands: consensustest.Commands{
 			"receive": func(a consensustest.Arguments) {

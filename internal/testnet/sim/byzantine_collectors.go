@@ -30,17 +30,25 @@ func (p *plan) addCollectors(r random) {
 	}
 }
 
+// findRelayedBundle returns message if its sender acts as a collector. A proposer's own
+// heartbeats do not count, because without them its turn fails whatever the collectors do.
+func findRelayedBundle(message wire.Message) (bundle wire.Bundle, isRelayed bool) {
+	bundle, _ = message.(wire.Bundle)
+	isHeartbeat := bundle.Stage == wire.BundleShare && len(bundle.Notices) == 1 && bundle.Notices[0].Statement.Type == wire.NoticeHeartbeat
+	return bundle, bundle.Stage >= wire.BundleShare && !isHeartbeat
+}
+
 func withholdBundles(stage wire.BundleStage) func(*process, wire.Message, []protocol.PublicKey) bool {
 	return func(_ *process, message wire.Message, _ []protocol.PublicKey) bool {
-		bundle, isBundle := message.(wire.Bundle)
-		return isBundle && bundle.Stage == stage
+		bundle, isRelayed := findRelayedBundle(message)
+		return isRelayed && bundle.Stage == stage
 	}
 }
 
 // censorBundle passes on only the statements of every other validator, and no certificate.
 func censorBundle(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
-	bundle, isBundle := message.(wire.Bundle)
-	if !isBundle || bundle.Stage < wire.BundleShare {
+	bundle, isRelayed := findRelayedBundle(message)
+	if !isRelayed {
 		return false
 	}
 	bundle.Votes, bundle.Notices, bundle.Certificate = removeOddSigners(bundle.Votes), removeOddSigners(bundle.Notices), nil
@@ -59,10 +67,11 @@ func removeOddSigners[T codec.Encoder](groups []wire.Signed[T]) (remaining []wir
 }
 
 // forgeBundle claims that every validator has precommitted another block, has complained, or has acknowledged everyone.
+// A subscriber also sends its true bundle.
 func forgeBundle(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
 	s := p.simulation
-	bundle, isBundle := message.(wire.Bundle)
-	if !isBundle || len(bundle.Votes) == 0 {
+	bundle, isRelayed := findRelayedBundle(message)
+	if len(bundle.Votes) == 0 {
 		return false
 	}
 	ballot := bundle.Votes[0].Statement
@@ -80,7 +89,7 @@ func forgeBundle(p *process, message wire.Message, recipients []protocol.PublicK
 		bundle.Notices = []wire.Signed[wire.Notice]{{Statement: notice, Signatures: signatures}}
 	}
 	s.sendMessage(p, bundle, recipients)
-	return true
+	return isRelayed
 }
 
 // submitConflictingVotes gives each collector a vote for a different block.
