@@ -2,9 +2,6 @@ package consensus
 
 import "nerova.example/ledger/protocol"
 
-// Effect is an action that the caller of a Machine must perform, in order.
-type Effect interface{ isEffect() }
-
 // CastVote asks the caller to sign Ballot durably, send the vote to every
 // validator and pass it to AddVote.
 type CastVote struct {
@@ -21,8 +18,3 @@ type Commit struct{ Certificate *protocol.VerifiedCertificate }
 
 // ReportEvidence reports conflicting votes, once per validator and height.
 type ReportEvidence struct{ Evidence protocol.Evidence }
-
-func (CastVote) isEffect()       {}
-func (EnterRound) isEffect()     {}
-func (Commit) isEffect()         {}
-func (ReportEvidence) isEffect() {}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/protocol"
 )
 
@@ -40,7 +41,7 @@ type Machine struct {
 	tallies    map[tallyKey]*voteTally
 	timeouts   timeoutTally
 	isReported map[uint16]bool
-	effects    []Effect
+	effects    effect.List
 }
 
 // NewMachine returns an observing Machine in round 0.
@@ -56,13 +57,13 @@ func NewMachine(height uint64, version protocol.Version, validators *protocol.Va
 }
 
 // NextEffect removes and returns the oldest effect that is not yet performed.
-func (m *Machine) NextEffect() (Effect, bool) {
+func (m *Machine) NextEffect() (effect.Effect, bool) {
 	if len(m.effects) == 0 {
 		return nil, false
 	}
-	effect := m.effects[0]
+	oldest := m.effects[0]
 	m.effects = m.effects[1:]
-	return effect, true
+	return oldest, true
 }
 
 // StartVoting resumes from the signing record: last is the latest ballot signed

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/network/effect"
 )
 
@@ -26,7 +25,7 @@ type Component struct {
 	Commands Commands
 	// BeginHeight is called at the start of each height, including the first.
 	BeginHeight         func()
-	HandleMachineEffect func(consensus.Effect)
+	HandleMachineEffect func(effect.Effect)
 	// DescribeValue returns the details of an effect or a message, or "" for the default format.
 	DescribeValue func(value any) string
 }

@@ -28,9 +28,9 @@ type mismatch struct {
 	remoteResult *protocol.Result
 	firstIndex   int
 
-	effectsPull      dissemination.Pull
-	hasRemoteEffects bool
-	remoteEffects    []rules.Effect
+	changesPull           dissemination.Pull
+	hasRemoteStateChanges bool
+	remoteStateChanges    []rules.StateChange
 }
 
 // trackMismatch returns the comparison of block, which it begins if necessary, or nil if this node has nothing to dispute.
@@ -41,7 +41,7 @@ func (t *Tracker) trackMismatch(block execution.Candidate) *mismatch {
 	return t.mismatches[block.Hash]
 }
 
-// Advance fetches the other side's results of each mismatched block, then the effects
+// Advance fetches the other side's results of each mismatched block, then the state changes
 // of the first transaction that differs. The header authenticates both.
 func (t *Tracker) Advance(now time.Duration) (effects effect.List) {
 	for block := range t.config.Blocks.Candidates {
@@ -59,8 +59,8 @@ func (t *Tracker) advanceMismatch(now time.Duration, block execution.Candidate, 
 		return t.compareResults(block, m, block.Executed.Results)
 	case !m.isCompared && m.resultsPull.AttemptCount() < maxMismatchPulls:
 		return m.resultsPull.Advance(now, t.current, holders, wire.ResultsRequest{Reference: target})
-	case m.remoteResult != nil && !m.hasRemoteEffects && m.effectsPull.AttemptCount() < maxMismatchPulls:
-		return m.effectsPull.Advance(now, t.current, holders, wire.EffectsRequest{Reference: target, Index: uint32(m.firstIndex)})
+	case m.remoteResult != nil && !m.hasRemoteStateChanges && m.changesPull.AttemptCount() < maxMismatchPulls:
+		return m.changesPull.Advance(now, t.current, holders, wire.StateChangesRequest{Reference: target, Index: uint32(m.firstIndex)})
 	}
 	return nil
 }
@@ -76,23 +76,23 @@ func (t *Tracker) HandleResults(now time.Duration, message wire.Results) effect.
 	return append(t.compareResults(block, m, message.Results), effect.Wake{At: now})
 }
 
-// HandleEffects completes the report with the other side's effects of the first differing transaction.
-func (t *Tracker) HandleEffects(message wire.Effects) effect.List {
+// HandleStateChanges completes the report with the other side's state changes of the first differing transaction.
+func (t *Tracker) HandleStateChanges(message wire.StateChanges) effect.List {
 	block, _ := t.config.Blocks.FindCandidate(message.Hash)
 	m := t.mismatches[message.Hash]
-	if m == nil || m.remoteResult == nil || m.hasRemoteEffects ||
-		!verifyEffects(message.Effects, m.remoteResult.Effects, block.Executed.GetEffects(m.firstIndex)) {
+	if m == nil || m.remoteResult == nil || m.hasRemoteStateChanges ||
+		!verifyStateChanges(message.Changes, m.remoteResult.Effects, block.Executed.GetStateChanges(m.firstIndex)) {
 		return nil
 	}
-	m.hasRemoteEffects, m.remoteEffects = true, message.Effects
+	m.hasRemoteStateChanges, m.remoteStateChanges = true, message.Changes
 	return t.UpdateReport(block)
 }
 
-// verifyEffects checks a peer's effects of the first differing transaction. The
+// verifyStateChanges checks a peer's state changes of the first differing transaction. The
 // digest covers only differences, so the values before must equal the local ones.
-func verifyEffects(remote []rules.Effect, digest protocol.EffectsDigest, local []rules.Effect) bool {
+func verifyStateChanges(remote []rules.StateChange, digest protocol.EffectsDigest, local []rules.StateChange) bool {
 	for _, known := range local {
-		if slices.ContainsFunc(remote, func(change rules.Effect) bool {
+		if slices.ContainsFunc(remote, func(change rules.StateChange) bool {
 			return change.Key == known.Key && !bytes.Equal(change.Before, known.Before)
 		}) {
 			return false

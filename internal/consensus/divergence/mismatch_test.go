@@ -10,15 +10,15 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
-func TestEffectsWithShiftedValuesAreRejected(t *testing.T) {
-	newEffects := func(before, after uint64) []rules.Effect {
-		return []rules.Effect{{Before: codec.Encode(protocol.NewAmount(before)), After: codec.Encode(protocol.NewAmount(after))}}
+func TestStateChangesWithShiftedValuesAreRejected(t *testing.T) {
+	newStateChanges := func(before, after uint64) []rules.StateChange {
+		return []rules.StateChange{{Before: codec.Encode(protocol.NewAmount(before)), After: codec.Encode(protocol.NewAmount(after))}}
 	}
-	local, remote, shifted := newEffects(100, 89), newEffects(100, 90), newEffects(5100, 5090)
+	local, remote, shifted := newStateChanges(100, 89), newStateChanges(100, 90), newStateChanges(5100, 5090)
 	digest := rules.ComputeEffectsDigest(remote)
 	require.Equal(t, digest, rules.ComputeEffectsDigest(shifted))
 
-	require.True(t, verifyEffects(remote, digest, local))
-	require.False(t, verifyEffects(shifted, digest, local))
-	require.False(t, verifyEffects(local, digest, local))
+	require.True(t, verifyStateChanges(remote, digest, local))
+	require.False(t, verifyStateChanges(shifted, digest, local))
+	require.False(t, verifyStateChanges(local, digest, local))
 }

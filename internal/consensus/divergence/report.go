@@ -62,12 +62,12 @@ func (t *Tracker) describeFirstDifference(local *chain.Executed, m *mismatch) *n
 		ID: transaction.ID(), Index: m.firstIndex,
 		LocalCode: local.Results[m.firstIndex].Code.String(), RemoteCode: m.remoteResult.Code.String(),
 	}
-	if !m.hasRemoteEffects {
+	if !m.hasRemoteStateChanges {
 		return report
 	}
-	localEffects := local.GetEffects(m.firstIndex)
-	for _, change := range slices.Concat(localEffects, m.remoteEffects) {
-		localValue, remoteValue := findValueAfter(localEffects, change), findValueAfter(m.remoteEffects, change)
+	localStateChanges := local.GetStateChanges(m.firstIndex)
+	for _, change := range slices.Concat(localStateChanges, m.remoteStateChanges) {
+		localValue, remoteValue := findValueAfter(localStateChanges, change), findValueAfter(m.remoteStateChanges, change)
 		if !bytes.Equal(localValue, remoteValue) {
 			report.Key = change.Key
 			report.KeyDescription = t.config.Registry.DescribeKey(t.parent.System, transaction, change.Key)
@@ -80,8 +80,8 @@ func (t *Tracker) describeFirstDifference(local *chain.Executed, m *mismatch) *n
 
 // findValueAfter returns the value of target.Key after effects. Both sides agree
 // on the values before the first differing transaction.
-func findValueAfter(effects []rules.Effect, target rules.Effect) []byte {
-	for _, change := range slices.Backward(effects) {
+func findValueAfter(changes []rules.StateChange, target rules.StateChange) []byte {
+	for _, change := range slices.Backward(changes) {
 		if change.Key == target.Key {
 			return change.After
 		}

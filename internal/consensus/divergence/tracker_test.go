@@ -58,8 +58,8 @@ func (f *fixture) listCommands() consensustest.Commands {
 		"results": func(a consensustest.Arguments) {
 			f.RecordEffects(f.tracker.HandleResults(f.Now, wire.Results{Reference: getReference(), Results: f.GetBlock(a.GetString("of")).Results}))
 		},
-		"effects": func(a consensustest.Arguments) {
-			f.RecordEffects(f.tracker.HandleEffects(wire.Effects{Reference: getReference(), Effects: f.GetBlock("a").GetEffects(a.GetInt("index"))}))
+		"state-changes": func(a consensustest.Arguments) {
+			f.RecordEffects(f.tracker.HandleStateChanges(wire.StateChanges{Reference: getReference(), Changes: f.GetBlock("a").GetStateChanges(a.GetInt("index"))}))
 		},
 		"dispute": func(a consensustest.Arguments) {
 			dispute := wire.Dispute{Reference: getReference()}

@@ -7,6 +7,7 @@ import (
 	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/consensus/consensustest"
 	v1 "nerova.example/ledger/internal/ledger/rules/v1"
+	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol"
 )
@@ -83,7 +84,7 @@ func newComponent(n *consensustest.Node) consensustest.Component {
 	return consensustest.Component{Commands: commands, BeginHeight: func() {
 		progress = BlockProgress{}
 		p.BeginHeight(n.Now, Height{Current: n.Current, Next: n.Next, State: n.Machine, Election: v1.Define().Config.Election, BlockInterval: time.Second})
-	}, HandleMachineEffect: func(requested consensus.Effect) {
+	}, HandleMachineEffect: func(requested effect.Effect) {
 		switch e := requested.(type) {
 		case consensus.EnterRound:
 			n.RecordEffects(p.EnterRound(n.Now, e.Round))

@@ -20,8 +20,8 @@ import (
 // Violation describes a block that does not conserve money.
 type Violation struct {
 	Cause error
-	// TransactionIndexes lists the transactions whose own effects do not conserve
-	// money. It is empty if the defect lies outside any transaction's effects.
+	// TransactionIndexes lists the transactions whose own state changes do not conserve
+	// money. It is empty if the defect lies outside any transaction's state changes.
 	TransactionIndexes []int
 }
 
@@ -92,9 +92,9 @@ func removeSystemKeys(keys []protocol.Hash, system *rules.System) []protocol.Has
 func (a *Auditor) findViolatingTransactions(changes *rules.Changes) (indexes []int) {
 	for index := range a.transactions {
 		sheet := newBalanceSheet(a.transactions[index : index+1])
-		for _, effect := range changes.GetEffects(a.firstIndex + index) {
-			sheet.recordRead(&effect.Key, effect.Before)
-			sheet.recordWrite(&effect.Key, effect.After)
+		for _, change := range changes.GetStateChanges(a.firstIndex + index) {
+			sheet.recordRead(&change.Key, change.Before)
+			sheet.recordWrite(&change.Key, change.After)
 		}
 		if sheet.checkTotals() != nil {
 			indexes = append(indexes, a.firstIndex+index)

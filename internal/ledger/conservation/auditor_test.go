@@ -79,7 +79,7 @@ func TestViolationNamesTheTransactionThatCreatesMoney(t *testing.T) {
 	require.Equal(t, []int{1, 3}, violation.TransactionIndexes)
 }
 
-// These defects are in the final writes, so the transactions' effects do not show them.
+// These defects are in the final writes, so the transactions' state changes do not show them.
 func TestDefectiveWritesAreDetected(t *testing.T) {
 	const senderIndex, recipientIndex = 0, 1
 	for expected, addDefect := range map[string]func(writes []trie.Entry) []trie.Entry{

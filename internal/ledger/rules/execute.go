@@ -35,13 +35,13 @@ type Changes struct {
 	prefix *Prefix
 }
 
-// GetEffects returns the writes of the transaction at index in the block.
-func (c *Changes) GetEffects(index int) []Effect {
+// GetStateChanges returns the writes of the transaction at index in the block.
+func (c *Changes) GetStateChanges(index int) []StateChange {
 	part := c.prefix
 	for index < part.start {
 		part = part.previous
 	}
-	return part.overlay.appendEffects(nil, index-part.start)
+	return part.overlay.appendStateChanges(nil, index-part.start)
 }
 
 // Execution is the outcome of a valid block.

@@ -31,9 +31,9 @@ func TestDefectChangesOnlyItsOwnTransactionsResult(t *testing.T) {
 		require.NoError(t, err)
 		for index, result := range actual.Results {
 			require.Equal(t, index != 1, result == expected.Results[index], "transaction %d", index)
-			require.Equal(t, result.Effects, rules.ComputeEffectsDigest(actual.GetEffects(index)))
+			require.Equal(t, result.Effects, rules.ComputeEffectsDigest(actual.GetStateChanges(index)))
 		}
-		description := defective.DescribeKey(chain.System, input.Transactions[1], expected.GetEffects(1)[1].Key)
+		description := defective.DescribeKey(chain.System, input.Transactions[1], expected.GetStateChanges(1)[1].Key)
 		require.Equal(t, "balance of "+conformance.DeriveAddress(1).String()+" in asset 0", description)
 	}
 }

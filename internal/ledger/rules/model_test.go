@@ -111,7 +111,7 @@ func TestPaymentsMatchUnboundedIntegerModel(t *testing.T) {
 			execution := commitBlock(t, chain, transactions...)
 			for index, expected := range expectedCodes {
 				require.Equal(t, expected, execution.Results[index].Code, "transaction %d", index)
-				require.Equal(t, expected == protocol.ResultSucceeded, len(execution.GetEffects(index)) > 0)
+				require.Equal(t, expected == protocol.ResultSucceeded, len(execution.GetStateChanges(index)) > 0)
 			}
 			for index, actual := range readModel(t, chain) {
 				require.Equal(t, model[index].String(), actual.String(), "account %d", index)

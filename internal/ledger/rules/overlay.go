@@ -134,19 +134,19 @@ func (o *overlay) endTransaction(transactionIndex int, hasSucceeded bool) {
 	}
 }
 
-func (o *overlay) appendEffects(effects []Effect, transactionIndex int) []Effect {
+func (o *overlay) appendStateChanges(changes []StateChange, transactionIndex int) []StateChange {
 	for _, access := range o.getAccesses(transactionIndex) {
 		if o.isWritten(access.after) {
-			effects = append(effects, Effect{Key: o.keys[access.slot], Before: o.getValue(access.before), After: o.getValue(access.after)})
+			changes = append(changes, StateChange{Key: o.keys[access.slot], Before: o.getValue(access.before), After: o.getValue(access.after)})
 		}
 	}
-	return effects
+	return changes
 }
 
-func (o *overlay) encodeEffects(w *codec.Writer, transactionIndex int) {
+func (o *overlay) encodeStateChanges(w *codec.Writer, transactionIndex int) {
 	for _, access := range o.getAccesses(transactionIndex) {
 		if o.isWritten(access.after) {
-			encodeEffect(w, &o.keys[access.slot], o.getValue(access.before), o.getValue(access.after))
+			encodeStateChange(w, &o.keys[access.slot], o.getValue(access.before), o.getValue(access.after))
 		}
 	}
 }

@@ -137,7 +137,7 @@ func (p *Prefix) completeResults(transactions protocol.Transactions) {
 			buffer = buffer[:0]
 			for index := range digests {
 				offset := len(buffer)
-				p.overlay.encodeEffects(&buffer, start+index)
+				p.overlay.encodeStateChanges(&buffer, start+index)
 				messages[index] = buffer[offset:]
 			}
 			protocol.ComputeHashes(protocol.DomainEffects, messages[:len(digests)], digests)

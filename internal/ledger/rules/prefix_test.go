@@ -65,7 +65,7 @@ func TestExecutionInPartsReproducesEveryVector(t *testing.T) {
 				require.NoError(t, err, block.Name)
 				require.Equal(t, block.Expected.BlockHash, actual.Header.ComputeHash(), block.Name)
 				for index := range input.Transactions {
-					require.Equal(t, expected.GetEffects(index), actual.GetEffects(index), block.Name)
+					require.Equal(t, expected.GetStateChanges(index), actual.GetStateChanges(index), block.Name)
 				}
 			}
 			_, _ = chain.AppendBlock(block.Name, input) // Some blocks are invalid.

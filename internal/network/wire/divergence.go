@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	maxEffects         = 4096
-	maxEffectValueSize = 1 << 20
+	maxStateChanges   = 4096
+	maxStateValueSize = 1 << 20
 )
 
 // Dispute announces that the sender's execution of a proposed block differs
@@ -69,51 +69,51 @@ func readResults(r *codec.Reader) Message {
 	return Results{Reference: readReference(r), Results: protocol.ReadResults(r)}
 }
 
-// EffectsRequest asks for the state changes of the transaction at Index of a recent block.
-type EffectsRequest struct {
+// StateChangesRequest asks for the state changes of the transaction at Index of a recent block.
+type StateChangesRequest struct {
 	Reference
 	Index uint32
 }
 
 // Kind implements Message.
-func (EffectsRequest) Kind() Kind { return KindEffectsRequest }
+func (StateChangesRequest) Kind() Kind { return KindStateChangesRequest }
 
 // EncodeTo implements Message.
-func (m EffectsRequest) EncodeTo(w *codec.Writer) {
+func (m StateChangesRequest) EncodeTo(w *codec.Writer) {
 	m.Reference.EncodeTo(w)
 	w.Uint32(m.Index)
 }
 
-func readEffectsRequest(r *codec.Reader) Message {
-	return EffectsRequest{Reference: readReference(r), Index: r.Uint32()}
+func readStateChangesRequest(r *codec.Reader) Message {
+	return StateChangesRequest{Reference: readReference(r), Index: r.Uint32()}
 }
 
-// Effects answers EffectsRequest.
-type Effects struct {
+// StateChanges answers StateChangesRequest.
+type StateChanges struct {
 	Reference
-	Effects []rules.Effect
+	Changes []rules.StateChange
 }
 
 // Kind implements Message.
-func (Effects) Kind() Kind { return KindEffects }
+func (StateChanges) Kind() Kind { return KindStateChanges }
 
 // EncodeTo implements Message.
-func (m Effects) EncodeTo(w *codec.Writer) {
+func (m StateChanges) EncodeTo(w *codec.Writer) {
 	m.Reference.EncodeTo(w)
-	w.Uint32(uint32(len(m.Effects)))
-	for _, effect := range m.Effects {
-		effect.Key.EncodeTo(w)
-		w.Bytes(effect.Before)
-		w.Bytes(effect.After)
+	w.Uint32(uint32(len(m.Changes)))
+	for _, change := range m.Changes {
+		change.Key.EncodeTo(w)
+		w.Bytes(change.Before)
+		w.Bytes(change.After)
 	}
 }
 
-func readEffects(r *codec.Reader) Message {
-	readValue := func() []byte { return append([]byte(nil), r.Bytes(maxEffectValueSize)...) }
-	return Effects{
+func readStateChanges(r *codec.Reader) Message {
+	readValue := func() []byte { return append([]byte(nil), r.Bytes(maxStateValueSize)...) }
+	return StateChanges{
 		Reference: readReference(r),
-		Effects: codec.ReadList(r, maxEffects, protocol.HashSize, func(r *codec.Reader) rules.Effect {
-			return rules.Effect{Key: protocol.ReadHash(r), Before: readValue(), After: readValue()}
+		Changes: codec.ReadList(r, maxStateChanges, protocol.HashSize, func(r *codec.Reader) rules.StateChange {
+			return rules.StateChange{Key: protocol.ReadHash(r), Before: readValue(), After: readValue()}
 		}),
 	}
 }

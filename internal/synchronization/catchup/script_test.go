@@ -19,8 +19,8 @@ func describeValue(value any) string {
 		return value.Header.ComputeHash().String()
 	case wire.Results:
 		return fmt.Sprintf("count=%d", len(value.Results))
-	case wire.Effects:
-		return fmt.Sprintf("count=%d", len(value.Effects))
+	case wire.StateChanges:
+		return fmt.Sprintf("count=%d", len(value.Changes))
 	case Fetched:
 		return value.Block.Header.ComputeHash().String()
 	case ConflictFound:
@@ -69,8 +69,8 @@ func TestServerScripts(t *testing.T) {
 				request := wire.ResultsRequest{Reference: wire.Reference{Height: a.GetHeight()}}
 				n.RecordEffects(s.ServeResults(n.Now, getSender(n, a), request, nil, n.Table.Self().Status()))
 			},
-			"request-effects": func(a consensustest.Arguments) {
-				n.RecordEffects(s.ServeEffects(n.Now, getSender(n, a), wire.EffectsRequest{Index: uint32(a.GetInt("index"))}, n.GetBlock("a")))
+			"request-state-changes": func(a consensustest.Arguments) {
+				n.RecordEffects(s.ServeStateChanges(n.Now, getSender(n, a), wire.StateChangesRequest{Index: uint32(a.GetInt("index"))}, n.GetBlock("a")))
 			},
 			"charge": func(a consensustest.Arguments) { s.chargeReply(n.Now, getSender(n, a), a.GetInt("mib")<<20) },
 		}}

@@ -164,7 +164,7 @@ func (p *faultyPeer) causeDivergence(ctx context.Context) error {
 	}
 	p.serveBlock(ctx, block)
 	p.answerMessage(ctx, wire.KindResultsRequest, wire.Results{Reference: reference, Results: execution.Results})
-	p.answerMessage(ctx, wire.KindEffectsRequest, wire.Effects{Reference: reference, Effects: execution.GetEffects(0)})
+	p.answerMessage(ctx, wire.KindStateChangesRequest, wire.StateChanges{Reference: reference, Changes: execution.GetStateChanges(0)})
 	return waitForContents(ctx, config.DivergencePath(p.targetHome), "balance")
 }
 

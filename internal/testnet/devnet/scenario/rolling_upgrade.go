@@ -8,11 +8,11 @@ import (
 
 // Time reserved after the last upgrade to a release, besides the activation delay.
 const (
-	// restartAllowanceMs covers the drain, the start and the restart handshake.
-	restartAllowanceMs = 3000
-	// activationAllowanceBlocks covers the readiness signal, the confirming
+	// restartBudgetMs covers the drain, the start and the restart handshake.
+	restartBudgetMs = 3000
+	// activationMarginBlocks covers the readiness signal, the confirming
 	// block and some blocks under the new rules.
-	activationAllowanceBlocks = 7
+	activationMarginBlocks = 7
 )
 
 // AddRollingUpgrade appends events that upgrade one operator at a time to each
@@ -27,7 +27,7 @@ func (s *Scenario) AddRollingUpgrade(duration time.Duration, seed uint64) error 
 		return fmt.Errorf("initial_release is %d, so no later release exists", s.InitialRelease)
 	}
 	phaseMs := duration.Milliseconds() / releaseCount
-	reservedMs := restartAllowanceMs + int64(s.ActivationDelay+activationAllowanceBlocks)*int64(s.BlockIntervalMs)
+	reservedMs := restartBudgetMs + int64(s.ActivationDelay+activationMarginBlocks)*int64(s.BlockIntervalMs)
 	stepMs := (phaseMs - reservedMs) / int64(s.Operators)
 	// A restart takes about two blocks; with less, restarts would overlap.
 	if minStepMs := 2 * int64(s.BlockIntervalMs); stepMs < minStepMs {

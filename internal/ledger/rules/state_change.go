@@ -8,9 +8,9 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
-// Effect is one transaction's write outside the system state. Before is nil if
-// the key was absent. Signals and governance have no effects.
-type Effect struct {
+// StateChange is one transaction's write outside the system state. Before is nil if
+// the key was absent. Signals and governance have none.
+type StateChange struct {
 	Key           protocol.Hash
 	Before, After []byte
 }
@@ -19,16 +19,16 @@ type Effect struct {
 // the 16-byte words of After and Before. Hashing differences instead of values
 // keeps one divergent transaction from changing the digests of all later
 // transactions on the same account.
-func ComputeEffectsDigest(effects []Effect) protocol.EffectsDigest {
+func ComputeEffectsDigest(changes []StateChange) protocol.EffectsDigest {
 	var w codec.Writer
-	for _, effect := range effects {
-		encodeEffect(&w, &effect.Key, effect.Before, effect.After)
+	for _, change := range changes {
+		encodeStateChange(&w, &change.Key, change.Before, change.After)
 	}
 	hash := protocol.ComputeHash(protocol.DomainEffects, w)
 	return protocol.EffectsDigest(hash[:])
 }
 
-func encodeEffect(w *codec.Writer, key *protocol.Hash, before, after []byte) {
+func encodeStateChange(w *codec.Writer, key *protocol.Hash, before, after []byte) {
 	w.Fixed(key[:])
 	for offset := 0; offset < max(len(before), len(after)); offset += protocol.AmountSize {
 		if difference, _ := readWord(after, offset).Sub(readWord(before, offset)); !difference.IsZero() {
