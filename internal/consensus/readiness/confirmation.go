@@ -8,6 +8,10 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// maxVoteAge is the number of heights for which a vote shows that its sender is live. It exceeds one
+// because a healthy validator casts no vote for a block that commits before it has saved that block.
+const maxVoteAge = 3
+
 // IsReady reports whether the validator is connected, and its running process
 // supports the exact rules that the child of parent may confirm. Committed
 // signals do not show that, because they may predate a rollback.
@@ -37,7 +41,7 @@ func AcceptsConfirmation(parent *chain.Head, sets ...*peers.View) bool {
 func ChooseNextVersion(parent *chain.Head, current, next *peers.View, round uint32) protocol.Version {
 	isLiveAndReady := func(validator *peers.Peer) bool {
 		index, isCurrent := current.FindIndex(validator)
-		return IsReady(parent, validator) && (!isCurrent || current.IsVotingSteadily(index))
+		return IsReady(parent, validator) && (!isCurrent || current.IsVotingWithin(index, maxVoteAge))
 	}
 	if round > 0 || !IsReady(parent, current.Self()) || !meetsThreshold(parent, current, isLiveAndReady) || !meetsThreshold(parent, next, isLiveAndReady) {
 		return parent.System.Version

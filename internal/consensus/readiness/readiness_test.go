@@ -11,8 +11,8 @@ import (
 func TestScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata", func(n *consensustest.Node) consensustest.Component {
 		supported, head := n.Chain.Registry().Supported(), *n.Chain.Head()
-		head.System = new(*head.System)
-		return consensustest.Component{Commands: consensustest.Commands{
+		head.System, head.CertifiedHeader = new(*head.System), new(*head.CertifiedHeader)
+		return consensustest.Component{BeginHeight: func() { head.Header.Height = n.Current.Height() - 1 }, Commands: consensustest.Commands{
 			"schedule": func(a consensustest.Arguments) {
 				head.System.Schedule.Height, head.System.Schedule.Target = a.GetHeight(), supported[1]
 			},
