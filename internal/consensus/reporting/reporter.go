@@ -26,10 +26,14 @@ const (
 	reportValidityMs = 60_000
 	// minLateProposalDelay is the part of minLateDuration that the proposer alone determines.
 	minLateProposalDelay = 650 * time.Millisecond
-	// After a failed turn, any failure in the proposer's next failureWindowTurnCount turns is reported. It must
+	// After a failed turn, any failure within a window of the proposer's next turns is reported. It must
 	// be at least minFailureDistance heights later, so that one incident does not count twice.
-	failureWindowTurnCount = 4
-	minFailureDistance     = 3
+	minFailureDistance = 3
+	// Each failure multiplies the window by windowGrowthFactor, until resetTurnCount consecutive turns have succeeded.
+	// A proposer that times its failures to avoid reports thus wastes at most one turn in maxWindowTurnCount + 1.
+	windowGrowthFactor = 4
+	maxWindowTurnCount = 64
+	resetTurnCount     = windowGrowthFactor * maxWindowTurnCount
 )
 
 // Turn is what this node measured of a block that committed in round 0.
@@ -47,8 +51,9 @@ type Turn struct {
 
 // failureWindow follows a failed turn of one proposer.
 type failureWindow struct {
-	failedHeight       uint64
-	remainingTurnCount int
+	failedHeight uint64
+	// The window is open until goodTurnCount reaches turnCount.
+	turnCount, goodTurnCount int
 }
 
 // Reporter holds the measurements against which it evaluates a turn.
@@ -113,10 +118,8 @@ func (r *Reporter) HandleCommit(turn Turn) {
 	case r.hasOmissions(turn):
 		// A proposer that clients overload takes fewer transactions from each sender, but some.
 		r.recordFailure(turn.Proposer, "omitted_transactions", turn.WasResponsive && turn.IncludedCount == 0)
-	case r.failureWindows[turn.Proposer].remainingTurnCount > 0:
-		current := r.failureWindows[turn.Proposer]
-		current.remainingTurnCount--
-		r.failureWindows[turn.Proposer] = current
+	default:
+		r.recordGoodTurn(turn.Proposer)
 	}
 	if turn.Proposer != nil {
 		r.durations = append(r.durations[1:], turn.Duration)
@@ -134,15 +137,25 @@ func (r *Reporter) hasOmissions(turn Turn) bool {
 		exceedsOneThird(turn.OmittedCount-r.pool.CountUnitsFunc(func(pending *protocol.Transaction) bool { return !turn.IsIncludable(pending) }))
 }
 
+func (r *Reporter) recordGoodTurn(proposer *peers.Peer) {
+	window, exists := r.failureWindows[proposer]
+	if window.goodTurnCount++; exists && window.goodTurnCount < resetTurnCount {
+		r.failureWindows[proposer] = window
+	} else {
+		delete(r.failureWindows, proposer)
+	}
+}
+
 // recordFailure reports proposer if isConclusive, or if its failure window is open.
 func (r *Reporter) recordFailure(proposer *peers.Peer, reason string, isConclusive bool) {
 	previous, height := r.failureWindows[proposer], r.current.Height()
-	if isConclusive || previous.remainingTurnCount > 0 && height >= previous.failedHeight+minFailureDistance {
+	isOpen := previous.goodTurnCount < previous.turnCount
+	if isConclusive || isOpen && height >= previous.failedHeight+minFailureDistance {
 		r.submitReport(proposer, reason)
-	} else if previous.remainingTurnCount > 0 {
+	} else if isOpen {
 		return
 	}
-	r.failureWindows[proposer] = failureWindow{failedHeight: height, remainingTurnCount: failureWindowTurnCount}
+	r.failureWindows[proposer] = failureWindow{failedHeight: height, turnCount: min(windowGrowthFactor*max(1, previous.turnCount), maxWindowTurnCount)}
 }
 
 func (r *Reporter) submitReport(proposer *peers.Peer, reason string) {
