@@ -1,12 +1,9 @@
 package divergence
 
 import (
-	"maps"
 	"slices"
-	"time"
 
 	"nerova.example/ledger/internal/consensus/dissemination"
-	"nerova.example/ledger/internal/consensus/execution"
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
@@ -14,25 +11,24 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-const (
-	// maxDisputesPerValidator bounds the disputes kept per height. The oldest is dropped.
-	maxDisputesPerValidator = 4
-	// disputeRetryDelay is how long proposers exclude a disputed transaction
-	// before they try it again, in case the defective release is gone.
-	disputeRetryDelay = 30 * time.Second
-)
+// maxDisputesPerValidator bounds the disputes kept per height. The oldest is dropped.
+const maxDisputesPerValidator = 4
 
-// Excluded reports transactions that proposers exclude for disputeRetryDelay.
-type Excluded struct{ IDs []protocol.TransactionID }
+// Vetoed reports that no quorum can prevote a block without the validators that dispute it.
+type Vetoed struct{ BlockHash protocol.Hash }
 
 // HandleDispute keeps a validator's first dispute of each block of the current height.
-func (t *Tracker) HandleDispute(sender *peers.Peer, dispute wire.Dispute) {
+func (t *Tracker) HandleDispute(sender *peers.Peer, dispute wire.Dispute) effect.List {
 	index, isValidator := t.current.FindIndex(sender)
 	if dispute.Height != t.current.Height() || !isValidator || t.findDispute(index, dispute.Hash) != nil {
-		return
+		return nil
 	}
 	kept := t.disputes[index]
 	t.disputes[index] = append(kept[max(0, len(kept)+1-maxDisputesPerValidator):], dispute)
+	if split := t.computePowerSplit(dispute.Hash); split.isNeeded(split.disputePower) {
+		return effect.List{Vetoed{BlockHash: dispute.Hash}}
+	}
+	return nil
 }
 
 func (t *Tracker) findDispute(validatorIndex int, blockHash protocol.Hash) *wire.Dispute {
@@ -60,16 +56,6 @@ func (t *Tracker) HasRejection() bool {
 // hasDisputes reports whether more than one third of power disputes the block.
 func (t *Tracker) hasDisputes(blockHash protocol.Hash) bool {
 	return t.current.ExceedsOneThird(func(index int) bool { return t.findDispute(index, blockHash) != nil })
-}
-
-// hasSupport reports whether more than one third of power prevoted a proposal of the block.
-func (t *Tracker) hasSupport(blockHash protocol.Hash) bool {
-	for proposed := range t.config.Proposals.Proposals {
-		if t.current.Validators().ExceedsOneThird(t.state.SumPrevotePower(proposed.Vote.Round, blockHash)) {
-			return true
-		}
-	}
-	return false
 }
 
 // FindUndisputedSubset returns the payload of the latest disputed proposal of an
@@ -123,62 +109,4 @@ func (t *Tracker) collectNamedIndexes(blockHash protocol.Hash) wire.Bitmap {
 		}
 	}
 	return named
-}
-
-// UpdateExclusions extends an exclusion beyond the height if more than one third
-// of power named the transaction and more than one third prevoted its block. Only
-// then do correct validators disagree: all of them dispute whatever results a
-// faulty proposer falsifies, which must not let it censor those transactions.
-// No proposer can falsify a violation of conservation, which needs no prevotes.
-func (t *Tracker) UpdateExclusions(now time.Duration) (effects effect.List) {
-	maps.DeleteFunc(t.excludedUntil, func(_ protocol.TransactionID, retryAt time.Duration) bool { return retryAt <= now })
-	for block := range t.config.Blocks.Candidates {
-		if !t.hasDisputes(block.Hash) {
-			continue
-		}
-		effects.Add(t.UpdateReport(block)...)
-		if !t.hasSupport(block.Hash) && !block.ViolatesConservation() {
-			continue
-		}
-		var ids []protocol.TransactionID
-		for index, power := range t.sumDisputePower(block) {
-			if id := block.Block.Transactions[index].ID(); !t.isExcluded(id) && t.current.Validators().ExceedsOneThird(power) {
-				t.excludedUntil[id] = now + disputeRetryDelay
-				ids = append(ids, id)
-			}
-		}
-		if len(ids) > 0 {
-			t.config.Logger.Warn("excluding disputed transactions", "height", t.current.Height(), "count", len(ids), "first", ids[0])
-			effects.Add(Excluded{IDs: ids})
-		}
-	}
-	return effects
-}
-
-// HasExclusions reports whether proposers currently leave out a disputed transaction.
-func (t *Tracker) HasExclusions() bool { return len(t.excludedUntil) > 0 }
-
-func (t *Tracker) isExcluded(id protocol.TransactionID) bool {
-	_, exists := t.excludedUntil[id]
-	return exists
-}
-
-// ApplyExclusions returns payload without the transactions that proposers exclude for now.
-func (t *Tracker) ApplyExclusions(payload dissemination.Payload) dissemination.Payload {
-	return payload.ExcludeTransactions(func(_ int, transaction *protocol.Transaction) bool { return t.isExcluded(transaction.ID()) })
-}
-
-// sumDisputePower returns, for each transaction of block, the power that named it as a cause.
-func (t *Tracker) sumDisputePower(block execution.Candidate) []uint64 {
-	power := make([]uint64, len(block.Block.Transactions))
-	for validatorIndex := range t.disputes {
-		if dispute := t.findDispute(validatorIndex, block.Hash); dispute != nil {
-			for index := range dispute.Causes.All {
-				if index < len(power) {
-					power[index] += t.current.Validators().At(validatorIndex).Power
-				}
-			}
-		}
-	}
-	return power
 }

@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"log/slog"
-	"time"
 
 	"nerova.example/ledger/internal/consensus"
 	"nerova.example/ledger/internal/consensus/dissemination"
@@ -57,9 +56,8 @@ type Tracker struct {
 	// disputes is indexed like the validators.
 	disputes   [][]wire.Dispute
 	mismatches map[protocol.Hash]*mismatch
-	// excludedUntil holds the transactions that proposers exclude, with the time of their retry.
-	excludedUntil map[protocol.TransactionID]time.Duration
-	report        *nodeinfo.Divergence
+	exclusions map[protocol.TransactionID]exclusion
+	report     *nodeinfo.Divergence
 	// isHalted means that the node has stopped as diverged, so only the committed block may replace report.
 	isHalted bool
 	// evidence is the content of the evidence file.
@@ -68,7 +66,7 @@ type Tracker struct {
 
 // NewTracker returns an empty Tracker. BeginHeight must precede any other event.
 func NewTracker(config Config) *Tracker {
-	return &Tracker{config: config, excludedUntil: map[protocol.TransactionID]time.Duration{}}
+	return &Tracker{config: config, exclusions: map[protocol.TransactionID]exclusion{}}
 }
 
 // Restore takes what an earlier process saved. Either argument may be nil.
