@@ -52,9 +52,9 @@ func TestTLSAndTokens(t *testing.T) {
 	require.ErrorAs(t, err, new(*tls.CertificateVerificationError))
 }
 
-func TestEnvelopeReaderReturnsWholeMessages(t *testing.T) {
+func TestWholeMessageReaderJoinsPrefixAndMessage(t *testing.T) {
 	messages := []string{"\x00\x00\x00\x00\x03abc", "\x00\x00\x00\x00\x00"}
-	reader := &envelopeReader{ReadCloser: io.NopCloser(iotest.OneByteReader(strings.NewReader(strings.Join(messages, ""))))}
+	reader := &wholeMessageReader{ReadCloser: io.NopCloser(iotest.OneByteReader(strings.NewReader(strings.Join(messages, ""))))}
 	buffer := make([]byte, 64)
 	for _, expected := range messages {
 		size, err := reader.Read(buffer)

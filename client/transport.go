@@ -89,7 +89,7 @@ func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
 	}
 	isStream := strings.HasSuffix(request.URL.Path, nerovav1connect.LedgerServiceSettleProcedure)
 	if isStream {
-		request.Body = &envelopeReader{ReadCloser: request.Body}
+		request.Body = &wholeMessageReader{ReadCloser: request.Body}
 	}
 	switch {
 	case request.URL.Scheme == "https":
@@ -123,14 +123,14 @@ func (c *httpClient) sendCleartext(request *http.Request) (*http.Response, error
 	return response, err
 }
 
-// envelopeReader returns each message of a stream together with its prefix.
+// wholeMessageReader returns each message of a stream together with its prefix.
 // Connect writes the two separately, and net/http sends a packet for every read.
-type envelopeReader struct {
+type wholeMessageReader struct {
 	io.ReadCloser
 	buffer bytes.Buffer
 }
 
-func (r *envelopeReader) Read(destination []byte) (int, error) {
+func (r *wholeMessageReader) Read(destination []byte) (int, error) {
 	const prefixSize = 5 // One byte of flags and a big-endian 32-bit length.
 	if r.buffer.Len() == 0 {
 		if _, err := io.CopyN(&r.buffer, r.ReadCloser, prefixSize); err != nil {

@@ -90,7 +90,7 @@ check_guard fast "other hash in the transaction index" internal/storage/blocklog
 	"$releases_test TestStoredTransactions" 'FAIL: TestStoredTransactionsStayValidAndIndexed/release_1'
 check_guard fast "old signing record unreadable" internal/storage/signer/record.go 's/formatVersion = 1/formatVersion = 2/' \
 	"$releases_test TestStoredSigningRecord" 'format version is 1'
-check_guard slow "old wire version dropped" internal/network/transport/hello.go 's/(WireVersion uint16) = 1/\1 = 2/' \
+check_guard slow "old wire version dropped" internal/network/transport/preface.go 's/(WireVersion uint16) = 1/\1 = 2/' \
 	"$cluster_test" 'node 2 has status .*release:5'
 check_guard slow "state format that prevents a rollback" internal/storage/state/manifest.go \
 	's/w.Uint32\(m.format/& + 100/; s/format := r.Uint32\(\)/& % 100/' \

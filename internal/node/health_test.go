@@ -6,25 +6,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/consensus/replica"
-	"nerova.example/ledger/internal/node/api/apitest"
 	"nerova.example/ledger/internal/nodeinfo"
 )
 
 func TestHealthIsDegradedAfterAStartBehindACertificateAndWhenCutOff(t *testing.T) {
-	system := apitest.NewNetwork(t, 4).AddNode().GetSystem()
-	monitor, now := newHealthMonitor(system.Validators.At(0).PublicKey, 5), time.Minute
+	monitor, now := &healthMonitor{decidedHeight: 5}, time.Minute
 	requireHealth := func(expectedReason string, isForwardingUncertain bool) {
 		t.Helper()
-		health := monitor.computeHealth(now, system)
+		health := monitor.computeHealth(now)
 		require.Regexp(t, expectedReason, health.DegradedReason)
 		require.Equal(t, isForwardingUncertain, health.IsForwardingUncertain)
 	}
 	monitor.recordAvailability(now, replica.Availability{Mode: nodeinfo.ModeVoting, CertifiedHeight: 5})
 	requireHealth("just started", true)
 	now += warmUpDuration
-	monitor.recordDecision(now, 6)
+	monitor.recordDecision(6)
 	requireHealth("^$", false)
 
 	monitor.recordAvailability(now, replica.Availability{Mode: nodeinfo.ModeVoting, CertifiedHeight: 7})
@@ -32,21 +29,11 @@ func TestHealthIsDegradedAfterAStartBehindACertificateAndWhenCutOff(t *testing.T
 	requireHealth("^$", false)
 	now += time.Millisecond
 	requireHealth("already certified", false)
-	monitor.recordDecision(now, 7)
-	now += time.Second + maxBlockDelay
+	monitor.recordDecision(7)
 	requireHealth("^$", false)
 
-	now += time.Millisecond
-	monitor.recordMessage(now, system.Validators.At(1).PublicKey)
+	monitor.recordAvailability(now, replica.Availability{Mode: nodeinfo.ModeVoting, CertifiedHeight: 7, IsCutOff: true})
 	requireHealth("most validators are silent", true)
-	monitor.recordMessage(now, system.Validators.At(2).PublicKey)
+	monitor.recordAvailability(now, replica.Availability{Mode: nodeinfo.ModeVoting, CertifiedHeight: 7})
 	requireHealth("^$", false)
-}
-
-func TestValidatorOfALargeSetIsCutOffOnlyIfItHearsNobody(t *testing.T) {
-	validators := apitest.NewNetwork(t, peers.MaxDirectCount+1).AddNode().GetSystem().Validators
-	monitor := newHealthMonitor(validators.At(0).PublicKey, 5)
-	monitor.recordMessage(time.Minute, validators.At(1).PublicKey)
-	require.False(t, monitor.isCutOff(time.Minute, validators))
-	require.True(t, monitor.isCutOff(time.Minute+peerSilenceTimeout, validators))
 }

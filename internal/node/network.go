@@ -43,8 +43,6 @@ type network struct {
 	fetcher   *snapshot.Fetcher
 	retainer  *history.Retainer
 	directory *discovery.Directory
-	// health is nil while a snapshot is loaded.
-	health *healthMonitor
 }
 
 func newNetwork(options Options, document *genesis.Document, loop *eventLoop) *network {
@@ -101,8 +99,8 @@ func (n *network) SetPeers(peers []transport.Peer) { n.transport.SetPeers(peers)
 
 func (n *network) Send(message wire.Message, recipients ...protocol.PublicKey) {
 	kind, payload, sendPayload := message.Kind(), codec.Encode(message), n.transport.Send
-	// Other validators cause envelopes, which must not displace this node's own votes and shards.
-	if _, isEnvelope := message.(wire.Envelope); isEnvelope {
+	// Other validators cause packets, which must not displace this node's own votes and shards.
+	if _, isPacket := message.(wire.TunnelPacket); isPacket {
 		sendPayload = n.transport.SendWithLowPriority
 	}
 	for _, recipient := range wire.SelectRecipients(kind, recipients, n) {
@@ -139,9 +137,6 @@ func (n *network) HandleMessage(from protocol.PublicKey, lane transport.Lane, ki
 	case wire.ArchiveMessage:
 		n.retainer.HandleMessage(from, message)
 		return
-	}
-	if n.health != nil {
-		n.health.recordMessage(n.loop.Now(), from)
 	}
 	queues := [transport.LaneCount]chan func(){transport.LaneConsensus: n.loop.urgent, transport.LaneSync: n.loop.sync, transport.LaneBulk: n.loop.bulk}
 	n.loop.post(queues[lane], func() { n.replica.HandleMessage(from, message) })

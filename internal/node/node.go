@@ -55,6 +55,7 @@ type Node struct {
 
 	loop    *eventLoop
 	network *network
+	health  healthMonitor
 	// replica is used only on the event loop.
 	replica *replica.Replica
 
@@ -87,7 +88,7 @@ func Open(options Options) (*Node, error) {
 	n.availability.Store(&replica.Availability{Mode: nodeinfo.ModeStarting})
 	n.nextCommit.Store(new(make(chan struct{})))
 	n.network = newNetwork(options, document, n.loop)
-	n.network.health = newHealthMonitor(key.PublicKey(), n.chain.Head().Header.Height)
+	n.health.recordDecision(n.chain.Head().Header.Height)
 	n.replica, err = replica.New(replica.Config{
 		Key: key, Chain: n.chain, Signer: storage.signer, Pool: n.pool, Verifier: n.verifier,
 		FS: vfs.OS, Home: options.Home, Release: options.Release, NeedsHints: n.network.needsHints,

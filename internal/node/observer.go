@@ -15,7 +15,7 @@ type observer struct{ *Node }
 func (o observer) HandleDecision(certified *protocol.CertifiedHeader, results *chain.Results) {
 	startedAt := time.Now()
 	o.acknowledgedHeight.Store(certified.Header.Height)
-	o.network.health.recordDecision(o.loop.Now(), certified.Header.Height)
+	o.health.recordDecision(certified.Header.Height)
 	o.deliveries <- func() {
 		o.waiters.resolveBlock(&blockReceipts{header: certified, results: results.List, tree: results.Tree})
 		o.ObserveStage(stageReceiptDelivery, time.Since(startedAt))
@@ -26,7 +26,7 @@ func (o observer) HandleCommit(head *chain.Head, executed *chain.Executed) {
 	close(*o.nextCommit.Swap(new(make(chan struct{}))))
 	block := &blockReceipts{header: head.CertifiedHeader, results: executed.Results, tree: executed.ReceiptsTree}
 	o.receipts.addLatestBlock(block)
-	o.network.health.recordDecision(o.loop.Now(), head.Header.Height)
+	o.health.recordDecision(head.Header.Height)
 	o.deliveries <- func() {
 		o.waiters.resolveBlock(block) // A waiter may have registered since HandleDecision.
 		o.refuseExpired(head)
@@ -46,7 +46,7 @@ func (o observer) HandleDisputed(ids []protocol.TransactionID) {
 }
 
 func (o observer) HandleAvailability(availability replica.Availability) {
-	o.network.health.recordAvailability(o.loop.Now(), availability)
+	o.health.recordAvailability(o.loop.Now(), availability)
 	previous := o.availability.Swap(&availability)
 	if previous.Mode != availability.Mode {
 		o.logger.Info("status changed", "status", availability.Mode, "reason", availability.Reason, "height", o.chain.Head().Header.Height)

@@ -10,8 +10,14 @@ import (
 	"nerova.example/ledger/internal/nodeinfo"
 )
 
-// staleDelay plus the block interval is the greatest age of a state that counts as current.
-const staleDelay = 4 * time.Second
+const (
+	// staleDelay plus the block interval is the greatest age of a state that counts as current.
+	staleDelay = 4 * time.Second
+	// A validator appears cut off once a block is overdue by maxBlockDelay, and it has heard at
+	// most half of the power within peerSilenceTimeout. See journal/client-failover.md.
+	maxBlockDelay      = 300 * time.Millisecond
+	peerSilenceTimeout = 800 * time.Millisecond
+)
 
 // Availability says whether the node may answer clients.
 type Availability struct {
@@ -22,6 +28,8 @@ type Availability struct {
 	CurrentUntil time.Duration
 	// CertifiedHeight is the highest height whose commit certificate the node has seen.
 	CertifiedHeight uint64
+	// IsCutOff means that a block is overdue and most validators are silent. It is only advice for clients.
+	IsCutOff bool
 	// IsDrained means that a draining node can stop without failing a round or a client.
 	IsDrained bool
 }
@@ -61,7 +69,12 @@ func (p *Prober) ComputeAvailability(now time.Duration, conditions AvailabilityC
 	case availability.Reason == "":
 		availability.Reason = "connected to no more than two thirds of power"
 	}
+	availability.IsCutOff = v.IsValidator() && now > t.progressAt+conditions.BlockInterval+maxBlockDelay && !v.hasHeardMajority(now-peerSilenceTimeout)
 	return availability, nil
+}
+
+func (v *View) hasHeardMajority(since time.Duration) bool {
+	return 2*v.SumPower(func(index int) bool { return index == v.selfIndex || v.members[index].lastMessageAt > since }) > v.validators.TotalPower()
 }
 
 // computeFollowerDeadline returns until when the peers vouch for the head. They may be faulty,

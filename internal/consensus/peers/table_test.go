@@ -3,6 +3,7 @@ package peers_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"nerova.example/ledger/internal/consensus/consensustest"
 	"nerova.example/ledger/internal/consensus/peers"
@@ -22,6 +23,10 @@ func TestScripts(t *testing.T) {
 			"offer": func(a consensustest.Arguments) {
 				lag := peers.Lag{IsLagging: a.HasKey("lagging"), RecheckAt: a.GetDuration("recheck")}
 				n.RecordEffects(n.Table.UpdateOffer(peers.OfferConditions{CanSign: !a.HasKey("fenced"), IsVoting: true, Lag: lag}))
+			},
+			"check-cut-off": func(consensustest.Arguments) {
+				availability, _ := peers.NewProber(n.Table, 0).ComputeAvailability(n.Now, peers.AvailabilityConditions{BlockInterval: time.Second})
+				n.Printf("cut-off=%t", availability.IsCutOff)
 			},
 			"drain": func(consensustest.Arguments) { n.RecordEffects(n.Table.Drain(n.Now)) },
 			"measure-skew": func(consensustest.Arguments) {

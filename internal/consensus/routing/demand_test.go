@@ -54,6 +54,6 @@ func TestLargeSetIsActiveOnlyAtTheEndsOfAMissingLinkAndWhileItIsMissing(t *testi
 		clear(n.sentCounts)
 		n.runFor(10 * time.Second)
 		require.False(t, slices.ContainsFunc(p, func(process *testProcess) bool { return !process.isPassive }))
-		require.Zero(t, n.sentCounts[wire.KindLinkStates]+n.sentCounts[wire.KindConsensusEnvelope])
+		require.Zero(t, n.sentCounts[wire.KindLinkStates]+n.sentCounts[wire.KindConsensusPacket])
 	}
 }

@@ -100,6 +100,6 @@ func TestSessionsThatOpenOneByOneGetNoTunnels(t *testing.T) {
 	}
 	n.runFor(time.Second)
 
-	require.Zero(t, n.sentCounts[wire.KindConsensusEnvelope])
+	require.Zero(t, n.sentCounts[wire.KindConsensusPacket])
 	require.Empty(t, processes[39].self.state.Missing)
 }

@@ -1,10 +1,10 @@
 package routing
 
-// lossDetector compares the numbers of sent and received envelopes, and so finds a
+// lossDetector compares the numbers of sent and received packets, and so finds a
 // relay that passes echoes and drops other messages.
 type lossDetector struct {
 	sentCount int64
-	// The lanes are not ordered with each other, so only the envelopes before the previous echo must have arrived.
+	// The lanes are not ordered with each other, so only the packets before the previous echo must have arrived.
 	countAtEcho, countAtPreviousEcho int64
 	// baselineLossCount bounds the losses before the first reply on the current route, if hasBaseline.
 	baselineLossCount int64

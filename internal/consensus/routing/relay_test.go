@@ -20,20 +20,20 @@ func TestLongPathInACompleteMeshIsRelayedOnce(t *testing.T) {
 		}
 	}
 	n, p := newTestNetwork(t, validatorCount, links...)
-	envelope := wire.Envelope{Lane: transport.LaneBulk}
+	packet := wire.TunnelPacket{Lane: transport.LaneBulk}
 	for _, process := range p {
-		envelope.Path = append(envelope.Path, process.self.id)
+		packet.Path = append(packet.Path, process.self.id)
 	}
-	p[0].perform(effect.SendTo(envelope, p[1].self.key))
+	p[0].perform(effect.SendTo(packet, p[1].self.key))
 	clear(n.sentCounts)
 	n.runFor(time.Second)
-	require.Equal(t, 1, n.sentCounts[wire.KindBulkEnvelope])
+	require.Equal(t, 1, n.sentCounts[wire.KindBulkPacket])
 }
 
-func TestWithheldEnvelopeIsRejectedOnceTheLinkHasRecovered(t *testing.T) {
+func TestWithheldPacketIsRejectedOnceTheLinkHasRecovered(t *testing.T) {
 	n, p := newTestNetwork(t, 3, lineOfThree...)
-	withheld := captureEnvelope(t, p)
+	withheld := capturePacket(t, p)
 	n.setSession(p[0], p[2], true)
 	n.runFor(time.Second)
-	require.Zero(t, injectEnvelope(p[1], p[2], withheld))
+	require.Zero(t, injectPacket(p[1], p[2], withheld))
 }

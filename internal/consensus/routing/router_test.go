@@ -47,7 +47,7 @@ func TestCompleteMeshCostsOneMessagePerSecond(t *testing.T) {
 	clear(n.sentCounts)
 	n.runFor(time.Minute)
 	require.Empty(t, p[0].RouteMessage(wire.Hello{}, p[1].self.key, p[2].self.key))
-	require.Zero(t, n.sentCounts[wire.KindConsensusEnvelope])
+	require.Zero(t, n.sentCounts[wire.KindConsensusPacket])
 	require.LessOrEqual(t, n.sentCounts[wire.KindLinkStates], 60*len(p))
 }
 
@@ -69,20 +69,20 @@ func TestSilentLinkIsBypassedUntilItRecovers(t *testing.T) {
 
 func TestUnansweredTunnelCarriesOnlyEchoes(t *testing.T) {
 	n, p := newTestNetwork(t, 3, triangle...)
-	n.interceptPacket = func(packet *testPacket) bool { return packet.message.Kind() != wire.KindConsensusEnvelope }
+	n.interceptPacket = func(packet *testPacket) bool { return packet.message.Kind() != wire.KindConsensusPacket }
 	n.setSession(p[0], p[2], false)
 	clear(n.sentCounts)
 	n.runFor(echoInterval)
 
-	require.Positive(t, n.sentCounts[wire.KindConsensusEnvelope])
+	require.Positive(t, n.sentCounts[wire.KindConsensusPacket])
 	require.Empty(t, p[0].RouteMessage(wire.Hello{}, p[2].self.key))
 }
 
-func TestRelayThatDropsEnvelopesIsReplaced(t *testing.T) {
+func TestRelayThatDropsPacketsIsReplaced(t *testing.T) {
 	n, p := newTestNetwork(t, 4, ringOfFour...)
 	faulty := p[0].byKey[p[2].self.key].route[0]
 	n.interceptPacket = func(packet *testPacket) bool {
-		return packet.from.self.key != faulty.key || packet.message.Kind() != wire.KindConsensusEnvelope
+		return packet.from.self.key != faulty.key || packet.message.Kind() != wire.KindConsensusPacket
 	}
 	require.False(t, n.isDelivered(p[0], p[2]))
 	n.runFor(2 * echoInterval)
@@ -99,62 +99,62 @@ func TestRelayThatKeepsWithdrawingItsLinkIsAvoided(t *testing.T) {
 	require.Len(t, p[0].byKey[p[2].self.key].route, 2)
 }
 
-// captureEnvelope returns the envelope of a message from p[0] to p[2], which does not arrive.
-func captureEnvelope(t *testing.T, p []*testProcess) (captured wire.Envelope) {
+// capturePacket returns the packet of a message from p[0] to p[2], which does not arrive.
+func capturePacket(t *testing.T, p []*testProcess) (captured wire.TunnelPacket) {
 	t.Helper()
 	n := p[0].network
 	n.interceptPacket = func(packet *testPacket) bool {
-		envelope, _ := packet.message.(wire.Envelope)
-		if envelope.PayloadKind == wire.KindHelloReply {
-			captured = envelope
+		tunneled, _ := packet.message.(wire.TunnelPacket)
+		if tunneled.PayloadKind == wire.KindHelloReply {
+			captured = tunneled
 		}
-		return envelope.PayloadKind != wire.KindHelloReply
+		return tunneled.PayloadKind != wire.KindHelloReply
 	}
 	require.False(t, n.isDelivered(p[0], p[2]))
 	n.interceptPacket = nil
 	return captured
 }
 
-func injectEnvelope(relay, destination *testProcess, envelope wire.Envelope) (deliveredCount int) {
+func injectPacket(relay, destination *testProcess, packet wire.TunnelPacket) (deliveredCount int) {
 	destination.delivered = nil
-	destination.perform(destination.HandleMessage(relay.network.now, relay.self.key, envelope))
+	destination.perform(destination.HandleMessage(relay.network.now, relay.self.key, packet))
 	return len(destination.delivered)
 }
 
-func TestRelayCanNeitherChangeNorRepeatAnEnvelope(t *testing.T) {
+func TestRelayCanNeitherChangeNorRepeatAnPacket(t *testing.T) {
 	_, p := newTestNetwork(t, 4, [2]int{0, 1}, [2]int{1, 2}, [2]int{1, 3})
-	original := captureEnvelope(t, p)
-	for name, changeEnvelope := range map[string]func(*wire.Envelope){
-		"payload":     func(e *wire.Envelope) { e.Payload = codec.Encode(wire.HelloReply{}) },
-		"sequence":    func(e *wire.Envelope) { e.Sequence += 100 },
-		"origin":      func(e *wire.Envelope) { e.Path[0] = p[3].self.id },
-		"destination": func(e *wire.Envelope) { e.Path[2] = p[3].self.id },
-		"direction":   func(e *wire.Envelope) { slices.Reverse(e.Path) },
-		"no path":     func(e *wire.Envelope) { e.Path = nil },
+	original := capturePacket(t, p)
+	for name, changePacket := range map[string]func(*wire.TunnelPacket){
+		"payload":     func(e *wire.TunnelPacket) { e.Payload = codec.Encode(wire.HelloReply{}) },
+		"sequence":    func(e *wire.TunnelPacket) { e.Sequence += 100 },
+		"origin":      func(e *wire.TunnelPacket) { e.Path[0] = p[3].self.id },
+		"destination": func(e *wire.TunnelPacket) { e.Path[2] = p[3].self.id },
+		"direction":   func(e *wire.TunnelPacket) { slices.Reverse(e.Path) },
+		"no path":     func(e *wire.TunnelPacket) { e.Path = nil },
 	} {
 		changed := original
 		changed.Path = slices.Clone(original.Path)
-		changeEnvelope(&changed)
+		changePacket(&changed)
 		for _, destination := range []*testProcess{p[0], p[2], p[3]} {
-			require.Zero(t, injectEnvelope(p[1], destination, changed), name)
+			require.Zero(t, injectPacket(p[1], destination, changed), name)
 		}
 	}
-	require.Equal(t, 1, injectEnvelope(p[1], p[2], original))
-	require.Zero(t, injectEnvelope(p[1], p[2], original))
+	require.Equal(t, 1, injectPacket(p[1], p[2], original))
+	require.Zero(t, injectPacket(p[1], p[2], original))
 }
 
-func TestEnvelopeIsValidOnlyBetweenItsTwoProcesses(t *testing.T) {
+func TestPacketIsValidOnlyBetweenItsTwoProcesses(t *testing.T) {
 	for _, restartedIndex := range []int{0, 2} {
 		n, p := newTestNetwork(t, 3, lineOfThree...)
 		p = slices.Clone(p)
-		earlier := captureEnvelope(t, p)
+		earlier := capturePacket(t, p)
 		n.setSession(p[1], p[restartedIndex], false)
 		// The clock makes the first advertisement of the new process seem outdated.
 		p[restartedIndex] = n.startProcess(restartedIndex, -time.Hour)
 		n.setSession(p[1], p[restartedIndex], true)
 		n.runFor(2 * time.Second)
 
-		require.Zero(t, injectEnvelope(p[1], p[2], earlier))
+		require.Zero(t, injectPacket(p[1], p[2], earlier))
 		require.True(t, n.isDelivered(p[0], p[2]))
 	}
 }
@@ -186,9 +186,9 @@ func TestLinkStateNeedsTheSignatureOfItsOrigin(t *testing.T) {
 func TestRelayBoundsEachNeighborsTraffic(t *testing.T) {
 	n, p := newTestNetwork(t, 4, lineOfFour...)
 	countRelayed := func(now time.Duration, path ...wire.NodeID) (relayedCount int) {
-		envelope := wire.Envelope{Path: path, Payload: make([]byte, 1<<20-envelopeOverheadBytes), Lane: transport.LaneBulk}
+		packet := wire.TunnelPacket{Path: path, Payload: make([]byte, 1<<20-packetOverheadBytes), Lane: transport.LaneBulk}
 		for range 1000 {
-			relayedCount += len(p[2].HandleMessage(now, p[1].self.key, envelope))
+			relayedCount += len(p[2].HandleMessage(now, p[1].self.key, packet))
 		}
 		return relayedCount
 	}
@@ -196,5 +196,5 @@ func TestRelayBoundsEachNeighborsTraffic(t *testing.T) {
 	require.Equal(t, 64, countRelayed(n.now, path...))
 	require.Equal(t, 32, countRelayed(n.now+time.Second, path...))
 	require.Zero(t, countRelayed(n.now+time.Minute, path[3], path[2], path[1], path[2], path[3]), "a loop")
-	require.Equal(t, 64, countRelayed(n.now+time.Second, path[1:]...), "the neighbor's own envelopes")
+	require.Equal(t, 64, countRelayed(n.now+time.Second, path[1:]...), "the neighbor's own packets")
 }

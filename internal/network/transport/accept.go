@@ -103,9 +103,9 @@ func (t *Transport) admitConnection(ctx context.Context, conn net.Conn) error {
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	c := t.findOrStartInboundCandidate(p, accepted.remoteHello.sessionID)
+	c := t.findOrStartInboundCandidate(p, accepted.remotePreface.sessionID)
 	closeOnCancel(c.ctx, conn)
-	if err := c.addConnection(accepted.remoteHello.lane, accepted); err != nil {
+	if err := c.addConnection(accepted.remotePreface.lane, accepted); err != nil {
 		c.cancel(err)
 	}
 	return nil
@@ -137,7 +137,7 @@ func (t *Transport) authenticateDialer(conn net.Conn) (*peerState, *connection, 
 	if err := accepted.tls.Handshake(); err != nil {
 		return nil, nil, err
 	}
-	return p, accepted, t.exchangeHellos(accepted, randomID{}, 0)
+	return p, accepted, t.exchangePrefaces(accepted, randomID{}, 0)
 }
 
 func (t *Transport) findPeer(key protocol.PublicKey) *peerState {

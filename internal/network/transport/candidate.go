@@ -110,7 +110,7 @@ func (c *candidate) addConnection(lane Lane, added *connection) error {
 		return fmt.Errorf("session has two connections for the %s lane", lane)
 	}
 	for _, other := range c.connections {
-		if other != nil && other.remoteHello.processID != added.remoteHello.processID {
+		if other != nil && other.remotePreface.processID != added.remotePreface.processID {
 			return errors.New("lanes of one session lead to different processes")
 		}
 	}

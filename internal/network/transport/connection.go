@@ -18,9 +18,9 @@ var recordBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 
 type connection struct {
 	socket *socket
 	tls    *tls.Conn
-	// remoteHello arrived at helloReceivedAt.
-	remoteHello     hello
-	helloReceivedAt timestamp
+	// remotePreface arrived at prefaceReceivedAt.
+	remotePreface     preface
+	prefaceReceivedAt timestamp
 }
 
 // writeFrames packs frames into full TLS records, and the records into few

@@ -120,7 +120,7 @@ func (t *Transport) dialLane(c *candidate, address string, lane Lane, connected 
 		return fmt.Errorf("TLS handshake with %s: %w", address, err)
 	}
 	close(connected)
-	if err := t.exchangeHellos(dialed, c.sessionID, lane); err != nil {
+	if err := t.exchangePrefaces(dialed, c.sessionID, lane); err != nil {
 		return err
 	}
 	t.mutex.Lock()

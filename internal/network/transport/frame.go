@@ -13,7 +13,7 @@ type frameType uint8
 // Frame types. Values are part of the wire format.
 const (
 	frameMessage frameType = 0
-	frameHello   frameType = 1
+	framePreface frameType = 1
 	frameVerdict frameType = 2
 	framePing    frameType = 3
 	framePong    frameType = 4

@@ -46,14 +46,14 @@ func TestDeclaredLengthIsNotAllocatedInAdvance(t *testing.T) {
 }
 
 func TestWireVersionRangesMustOverlap(t *testing.T) {
-	later := hello{minVersion: maxWireVersion, maxVersion: maxWireVersion + 1}
-	actual, err := codec.Decode(append(codec.Encode(later), "new field"...), readHello)
+	later := preface{minVersion: maxWireVersion, maxVersion: maxWireVersion + 1}
+	actual, err := codec.Decode(append(codec.Encode(later), "new field"...), readPreface)
 	require.NoError(t, err)
 	require.NoError(t, actual.checkCompatibility(protocol.Hash{}))
 
 	later.minVersion++
 	require.ErrorContains(t, later.checkCompatibility(protocol.Hash{}), "peer supports wire versions 2 to 2")
-	require.ErrorContains(t, hello{}.checkCompatibility(protocol.Hash{}), "peer supports wire versions 0 to 0")
+	require.ErrorContains(t, preface{}.checkCompatibility(protocol.Hash{}), "peer supports wire versions 0 to 0")
 }
 
 func FuzzReadFrame(f *testing.F) {
@@ -78,10 +78,10 @@ func FuzzReadFrame(f *testing.F) {
 }
 
 func FuzzDecodeHandshake(f *testing.F) {
-	f.Add(codec.Encode(hello{minVersion: 1, maxVersion: 1, lane: LaneSync}))
+	f.Add(codec.Encode(preface{minVersion: 1, maxVersion: 1, lane: LaneSync}))
 	f.Add(codec.Encode(verdict{decision: decisionRedundant, pong: newPong(1, 1)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded, err := codec.Decode(data, readHello); err == nil {
+		if decoded, err := codec.Decode(data, readPreface); err == nil {
 			require.Less(t, decoded.lane, Lane(LaneCount))
 			withoutCapabilities := append(bytes.Clone(data), make([]byte, 8)...)
 			require.True(t, bytes.HasPrefix(data, codec.Encode(decoded)) || bytes.Equal(withoutCapabilities, codec.Encode(decoded)))

@@ -27,7 +27,7 @@ var (
 	errDuplicateRemoteKey = errors.New("a second process presented the peer's key")
 )
 
-// verdict ends the handshake. It answers the hello's timestamp, which gives
+// verdict ends the handshake. It answers the preface's timestamp, which gives
 // each side its first path measurement.
 type verdict struct {
 	decision decision
@@ -128,7 +128,7 @@ func (t *Transport) resolveConflict(s *session, onAccept func()) (decision, erro
 
 func (s *session) sendVerdict(local decision) {
 	c := s.connections[LaneConsensus]
-	answer := newPong(c.remoteHello.sentAt, c.helloReceivedAt)
+	answer := newPong(c.remotePreface.sentAt, c.prefaceReceivedAt)
 	s.queues[LaneConsensus].pushControl(newControlFrame(frameVerdict, verdict{decision: local, pong: answer}))
 }
 

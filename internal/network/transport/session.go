@@ -48,7 +48,7 @@ func newSession(c *candidate, counters *[LaneCount]laneCounters) *session {
 }
 
 func (s *session) getRemoteProcessID() randomID {
-	return s.connections[LaneConsensus].remoteHello.processID
+	return s.connections[LaneConsensus].remotePreface.processID
 }
 
 func (s *session) writeBatch(lane Lane, batch []frame) error {

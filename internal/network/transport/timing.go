@@ -40,7 +40,7 @@ func (t timestamp) EncodeTo(w *codec.Writer) { w.Uint64(uint64(t)) }
 
 func readTimestamp(r *codec.Reader) timestamp { return timestamp(r.Uint64()) }
 
-// pong answers the timestamp in a ping or a hello.
+// pong answers the timestamp in a ping or a preface.
 type pong struct {
 	echo timestamp
 	// responseDelay is the time between reading the timestamp and answering it.

@@ -152,7 +152,7 @@ func (t *Transport) GetPeerInfo(peer protocol.PublicKey) (PeerInfo, bool) {
 		return PeerInfo{}, false
 	}
 	info := s.path.getEstimate()
-	info.Capabilities = t.capabilities & s.connections[LaneConsensus].remoteHello.capabilities
+	info.Capabilities = t.capabilities & s.connections[LaneConsensus].remotePreface.capabilities
 	return info, true
 }
 

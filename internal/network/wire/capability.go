@@ -12,7 +12,7 @@ const (
 	CapabilityLeases transport.Capabilities = 1 << 0
 	// CapabilityArchives means that a node reports its disk space, and relays challenges to archives.
 	CapabilityArchives transport.Capabilities = 1 << 1
-	// CapabilityRouting means that a validator advertises its links, relays envelopes and serves the votes that it holds.
+	// CapabilityRouting means that a validator advertises its links, relays packets and serves the votes that it holds.
 	CapabilityRouting transport.Capabilities = 1 << 2
 	// CapabilityComplaints means that a validator complains before it times out, and sends heartbeats before it proposes.
 	CapabilityComplaints transport.Capabilities = 1 << 3
@@ -52,13 +52,13 @@ var requiredCapabilities = map[Kind]transport.Capabilities{
 	KindArchiveChallenge: CapabilityArchives,
 	KindArchiveProof:     CapabilityArchives,
 
-	KindLinkStates:        CapabilityRouting,
-	KindConsensusEnvelope: CapabilityRouting,
-	KindBulkEnvelope:      CapabilityRouting,
-	KindSyncEnvelope:      CapabilityRouting,
-	KindEcho:              CapabilityRouting,
-	KindVoteRequest:       CapabilityRouting,
-	KindVotes:             CapabilityRouting,
+	KindLinkStates:      CapabilityRouting,
+	KindConsensusPacket: CapabilityRouting,
+	KindBulkPacket:      CapabilityRouting,
+	KindSyncPacket:      CapabilityRouting,
+	KindEcho:            CapabilityRouting,
+	KindVoteRequest:     CapabilityRouting,
+	KindVotes:           CapabilityRouting,
 
 	KindAcknowledgingVote: CapabilityAcknowledgements,
 	KindComplaint:         CapabilityComplaints,

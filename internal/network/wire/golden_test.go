@@ -49,7 +49,9 @@ func TestMessagesMatchGoldenFile(t *testing.T) {
 	sampledKinds := map[wire.Kind]bool{}
 	for _, message := range buildSamples(t) {
 		sampledKinds[message.Kind()] = true
-		if index := slices.Index(entries, formatGoldenEntry(message)); index >= 0 {
+		// An entry begins with the name that its Go type had then, which is not part of the protocol.
+		_, expected, _ := strings.Cut(formatGoldenEntry(message), " ")
+		if index := slices.IndexFunc(entries, func(entry string) bool { return strings.HasSuffix(entry, " "+expected) }); index >= 0 {
 			entries = slices.Delete(entries, index, index+1)
 		} else {
 			t.Errorf("the peer protocol changed; if no release has this kind, add this line to %s:\n%s", goldenPath, formatGoldenEntry(message))

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// MaxRelayCount bounds the intermediaries of one Envelope.
+	// MaxRelayCount bounds the intermediaries of one TunnelPacket.
 	MaxRelayCount = 16
 	// MaxLinkStateCount keeps the largest LinkStates within its lane's limit.
 	MaxLinkStateCount = 32
@@ -107,27 +107,27 @@ func readLinkQuery(r *codec.Reader) Message {
 	return LinkQuery{IsReply: r.Bool(), Nodes: codec.ReadList(r, 2*protocol.MaxValidators, 8, readNodeID)}
 }
 
-// envelopeKinds keeps a relayed message on the lane of its own kind.
-var envelopeKinds = [transport.LaneCount]Kind{KindConsensusEnvelope, KindBulkEnvelope, KindSyncEnvelope}
+// packetKinds keeps a relayed message on the lane of its own kind.
+var packetKinds = [transport.LaneCount]Kind{KindConsensusPacket, KindBulkPacket, KindSyncPacket}
 
-// Envelope carries a message from the first node of Path to the last, through the others.
-type Envelope struct {
+// TunnelPacket carries a message from the first node of Path to the last, through the others.
+type TunnelPacket struct {
 	Path []NodeID
-	// Sequence increases with each Envelope of the origin's process.
+	// Sequence increases with each TunnelPacket of the origin's process.
 	Sequence    uint64
 	PayloadKind Kind
 	Payload     []byte
 	// Tag authenticates the other fields under a key that only the two ends know.
 	Tag protocol.Hash
-	// Lane is implied by the Envelope's kind, so a relay need not know PayloadKind.
+	// Lane is implied by the TunnelPacket's kind, so a relay need not know PayloadKind.
 	Lane transport.Lane
 }
 
 // Kind implements Message.
-func (m Envelope) Kind() Kind { return envelopeKinds[m.Lane] }
+func (m TunnelPacket) Kind() Kind { return packetKinds[m.Lane] }
 
 // EncodeTo implements Message.
-func (m Envelope) EncodeTo(w *codec.Writer) {
+func (m TunnelPacket) EncodeTo(w *codec.Writer) {
 	codec.WriteList(w, m.Path)
 	w.Uint64(m.Sequence)
 	w.Uint8(uint8(m.PayloadKind))
@@ -135,23 +135,23 @@ func (m Envelope) EncodeTo(w *codec.Writer) {
 	m.Tag.EncodeTo(w)
 }
 
-func defineEnvelope(lane transport.Lane) definition {
+func definePacket(lane transport.Lane) definition {
 	return definition{lane, func(r *codec.Reader) Message {
-		return Envelope{
+		return TunnelPacket{
 			Path: codec.ReadList(r, MaxRelayCount+2, 8, readNodeID), Sequence: r.Uint64(),
 			PayloadKind: Kind(r.Uint8()), Payload: r.Bytes(lane.MaxPayloadBytes()), Tag: protocol.ReadHash(r), Lane: lane,
 		}
 	}}
 }
 
-// Echo tests and measures the path of its Envelope. The reply returns along that path.
+// Echo tests and measures the path of its TunnelPacket. The reply returns along that path.
 type Echo struct {
 	IsReply bool
 	// Nonce is copied from the request to the reply.
 	Nonce uint64
 	// WallTimeMs is the sender's Unix time. It and ReceivedCount are zero in a request.
 	WallTimeMs uint64
-	// ReceivedCount is how many envelopes the sender has accepted from the recipient's process.
+	// ReceivedCount is how many packets the sender has accepted from the recipient's process.
 	ReceivedCount uint64
 }
 

@@ -49,9 +49,9 @@ func buildSamples(tb testing.TB) []wire.Message {
 		wire.AddressRequest{Known: []wire.AddressVersion{{PublicKey: key.PublicKey(), Sequence: 7}}},
 		wire.Addresses{Records: []wire.AddressRecord{{Address: "localhost:7400", Signature: protocol.Signature{1}}}},
 		wire.LinkStates{States: []wire.LinkState{{Origin: 1, Sequence: 2, ProcessKey: [32]byte{3}, Capabilities: 4, Missing: []wire.NodeID{5, 6}, Signature: protocol.Signature{7}}}},
-		wire.Envelope{Path: []wire.NodeID{1, 2, 3}, Sequence: 4, PayloadKind: wire.KindVote, Payload: []byte{5}, Tag: protocol.Hash{6}},
-		wire.Envelope{Path: []wire.NodeID{1, 2, 3}, PayloadKind: wire.KindShard, Payload: []byte{5}, Lane: wire.KindShard.Lane()},
-		wire.Envelope{Path: []wire.NodeID{1, 2, 3}, PayloadKind: wire.KindBody, Payload: []byte{5}, Lane: wire.KindBody.Lane()},
+		wire.TunnelPacket{Path: []wire.NodeID{1, 2, 3}, Sequence: 4, PayloadKind: wire.KindVote, Payload: []byte{5}, Tag: protocol.Hash{6}},
+		wire.TunnelPacket{Path: []wire.NodeID{1, 2, 3}, PayloadKind: wire.KindShard, Payload: []byte{5}, Lane: wire.KindShard.Lane()},
+		wire.TunnelPacket{Path: []wire.NodeID{1, 2, 3}, PayloadKind: wire.KindBody, Payload: []byte{5}, Lane: wire.KindBody.Lane()},
 		wire.Echo{IsReply: true, Nonce: 2, WallTimeMs: 3, ReceivedCount: 4},
 		wire.VoteRequest{Height: 5, Round: 1, Held: [...]wire.Bitmap{{1}, {2}, {3}, {4}}},
 		wire.Votes{

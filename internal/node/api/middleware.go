@@ -79,7 +79,7 @@ func (s *Server) serveCall(writer *deadlineWriter, request *http.Request, caller
 func (c *call) waitForCPU(request *http.Request) (err error) {
 	switch {
 	case !c.route.isRequestStream:
-		request.Body, err = bufferBody(request.Body, envelopeSize+maxRequestSize+1)
+		request.Body, err = bufferBody(request.Body, messagePrefixSize+maxRequestSize+1)
 	case c.route.isSettlement && c.quota.cpu.getSettlementDelay() == 0:
 		return nil
 	default:
@@ -115,7 +115,7 @@ func (s *Server) servePublic(writer *deadlineWriter, request *http.Request, hand
 func (s *Server) servePublicRoute(w http.ResponseWriter, request *http.Request) {
 	buffered := *request
 	var err error
-	if buffered.Body, err = bufferBody(request.Body, envelopeSize+maxPublicRequestSize+1); err != nil {
+	if buffered.Body, err = bufferBody(request.Body, messagePrefixSize+maxPublicRequestSize+1); err != nil {
 		s.writeRefusal(w, request, err)
 		return
 	}

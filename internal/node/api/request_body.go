@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// envelopeSize is that of a message's prefix in a stream: one byte of flags and a big-endian 32-bit length.
-	envelopeSize = 5
+	// messagePrefixSize is that of a message's prefix in a stream: one byte of flags and a big-endian 32-bit length.
+	messagePrefixSize = 5
 	// minBodyStep is the first reservation for a body of unknown length. Each later one doubles it.
 	minBodyStep = 4 << 10
 )
@@ -25,8 +25,8 @@ type meteredBody struct {
 	io.Closer
 	reader *bufio.Reader
 	call   *call
-	// hasEnvelopes is false if the whole body is one message, of contentLength bytes unless that is -1.
-	hasEnvelopes  bool
+	// hasPrefixes is false if the whole body is one message, of contentLength bytes unless that is -1.
+	hasPrefixes   bool
 	contentLength int64
 
 	// reservedSize bytes of the current message are paid for, and unreadSize of them remain.
@@ -35,8 +35,8 @@ type meteredBody struct {
 
 func newMeteredBody(request *http.Request, c *call) *meteredBody {
 	return &meteredBody{
-		Closer: request.Body, reader: bufio.NewReaderSize(request.Body, envelopeSize), call: c, contentLength: request.ContentLength,
-		hasEnvelopes: c.isGRPC || hasContentType(request, "application/connect+"),
+		Closer: request.Body, reader: bufio.NewReaderSize(request.Body, messagePrefixSize), call: c, contentLength: request.ContentLength,
+		hasPrefixes: c.isGRPC || hasContentType(request, "application/connect+"),
 	}
 }
 
@@ -61,9 +61,9 @@ func (b *meteredBody) reserveNext() error {
 		return err
 	}
 	previousSize, addedSize := b.reservedSize, max(minBodyStep, b.reservedSize)
-	if b.hasEnvelopes {
-		previousSize, addedSize = 0, envelopeSize
-		if prefix, err := b.reader.Peek(envelopeSize); err == nil { // Connect reports an incomplete prefix.
+	if b.hasPrefixes {
+		previousSize, addedSize = 0, messagePrefixSize
+		if prefix, err := b.reader.Peek(messagePrefixSize); err == nil { // Connect reports an incomplete prefix.
 			addedSize += int(min(binary.BigEndian.Uint32(prefix[1:]), maxRequestSize+1))
 		}
 	} else if b.contentLength > 0 {

@@ -107,8 +107,8 @@ func withholdProposal(_ *process, message wire.Message, _ []protocol.PublicKey) 
 
 func withholdData(_ *process, message wire.Message, _ []protocol.PublicKey) bool {
 	// As a relay, it passes only the echoes, so that its routes seem to work.
-	if envelope, isEnvelope := message.(wire.Envelope); isEnvelope {
-		return envelope.PayloadKind != wire.KindEcho
+	if packet, isPacket := message.(wire.TunnelPacket); isPacket {
+		return packet.PayloadKind != wire.KindEcho
 	}
 	return slices.Contains([]wire.Kind{wire.KindShard, wire.KindBody, wire.KindBlock, wire.KindResults, wire.KindHelloReply}, getPlainKind(message))
 }
@@ -156,8 +156,8 @@ func falsifyHeight(p *process, message wire.Message, recipients []protocol.Publi
 	case wire.Status:
 		forged.Height = height
 		s.sendMessage(p, forged, recipients)
-	case wire.Envelope:
-		reply, isReply := unwrapEnvelope(forged).(wire.HelloReply)
+	case wire.TunnelPacket:
+		reply, isReply := unwrapPacket(forged).(wire.HelloReply)
 		if !isReply {
 			return false
 		}

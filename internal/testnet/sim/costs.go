@@ -161,7 +161,7 @@ func (p *process) recordSignatures(message wire.Message) (cost time.Duration) {
 			p.knownSignatures[prefix], cost = struct{}{}, max(cost+addedCost, signatureCost)
 		}
 	}
-	switch message := unwrapEnvelope(message).(type) {
+	switch message := unwrapPacket(message).(type) {
 	case wire.Votes:
 		for _, vote := range message.Votes {
 			addSignature(vote.Signature, batchedSignatureCost)
@@ -202,8 +202,8 @@ func computeWeightedSize(message wire.Message, size int) int {
 		transactionSize = message.Block.Transactions.ComputeSize()
 	case wire.Body:
 		transactionSize = message.Transactions.ComputeSize()
-	case wire.Envelope:
-		if payload := unwrapEnvelope(message); payload.Kind() != message.Kind() {
+	case wire.TunnelPacket:
+		if payload := unwrapPacket(message); payload.Kind() != message.Kind() {
 			return computeWeightedSize(payload, size)
 		}
 	}

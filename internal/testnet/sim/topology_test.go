@@ -142,7 +142,7 @@ func TestBlocksCommitPastARelayThatPassesOnlyEchoes(t *testing.T) {
 			s := newRoutingScenario(t, 4)
 			s.scheduleCut(0, isOutsideRing, false)
 			s.dropsMessage = func(source, _ *host, message wire.Message) bool {
-				kind := unwrapEnvelope(message).Kind()
+				kind := unwrapPacket(message).Kind()
 				return s.now > cutAt && s.isFaultPhase() && source.index == relayIndex && kind != wire.KindEcho && kind != wire.KindLinkStates
 			}
 			s.scheduleAt(cutAt, func() { s.hosts[relayIndex].markImpaired(s.plan.faultsEndAt) })

@@ -44,7 +44,7 @@ var mutations = []mutation{
 		"r.listResends(r.current.OtherKeys()...)", "effect.List{}"},
 	{"acknowledgement_not_required", "internal/consensus/peers/freshness.go",
 		" || !acknowledged.Contains(v.selfIndex)", ""},
-	{"envelopes_never_relayed", "internal/consensus/routing/relay.go",
+	{"packets_never_relayed", "internal/consensus/routing/relay.go",
 		"next == nil ||", "true ||"},
 	{"link_states_never_passed_on", "internal/consensus/routing/flooding.go",
 		"|| r.isForwarder(", "|| false && r.isForwarder("},

@@ -45,11 +45,11 @@ func (r *Router) deriveSharedKey(other *node) (isValid bool) {
 	return true
 }
 
-// computeTag covers both identities in order, so an envelope is valid in one direction only.
-func computeTag(sharedKey []byte, origin, destination *node, envelope wire.Envelope, payloadHash protocol.Hash) protocol.Hash {
-	envelope.Payload, envelope.Tag = nil, payloadHash
+// computeTag covers both identities in order, so a packet is valid in one direction only.
+func computeTag(sharedKey []byte, origin, destination *node, packet wire.TunnelPacket, payloadHash protocol.Hash) protocol.Hash {
+	packet.Payload, packet.Tag = nil, payloadHash
 	mac := hmac.New(sha256.New, sharedKey)
-	mac.Write(slices.Concat(origin.key[:], destination.key[:], []byte{byte(envelope.Lane)}, codec.Encode(envelope)))
+	mac.Write(slices.Concat(origin.key[:], destination.key[:], []byte{byte(packet.Lane)}, codec.Encode(packet)))
 	return protocol.Hash(mac.Sum(nil))
 }
 
@@ -74,12 +74,12 @@ func (r *Router) RouteMessage(message wire.Message, recipients ...protocol.Publi
 		for _, relay := range other.route {
 			path = append(path, relay.id)
 		}
-		effects.Add(r.sendEnvelope(other.route[0], other, append(path, other.id), encoded)...)
+		effects.Add(r.sendPacket(other.route[0], other, append(path, other.id), encoded)...)
 	}
 	return effects
 }
 
-// encodedMessage is shared by the envelopes of one message.
+// encodedMessage is shared by the packets of one message.
 type encodedMessage struct {
 	kind    wire.Kind
 	payload []byte
@@ -91,41 +91,41 @@ func encodeMessage(message wire.Message) *encodedMessage {
 	return &encodedMessage{kind: message.Kind(), payload: payload, hash: sha256.Sum256(payload)}
 }
 
-func (r *Router) sendEnvelope(firstRelay, destination *node, path []wire.NodeID, message *encodedMessage) effect.List {
+func (r *Router) sendPacket(firstRelay, destination *node, path []wire.NodeID, message *encodedMessage) effect.List {
 	if !r.deriveSharedKey(destination) {
 		return nil
 	}
-	r.envelopeSequence++
-	envelope := wire.Envelope{Path: path, Sequence: r.envelopeSequence, PayloadKind: message.kind, Payload: message.payload, Lane: message.kind.Lane()}
-	envelope.Tag = computeTag(destination.sharedKey, r.self, destination, envelope, message.hash)
-	return effect.SendTo(envelope, firstRelay.key)
+	r.packetSequence++
+	packet := wire.TunnelPacket{Path: path, Sequence: r.packetSequence, PayloadKind: message.kind, Payload: message.payload, Lane: message.kind.Lane()}
+	packet.Tag = computeTag(destination.sharedKey, r.self, destination, packet, message.hash)
+	return effect.SendTo(packet, firstRelay.key)
 }
 
-func (r *Router) handleEnvelope(now time.Duration, sender *node, envelope wire.Envelope) effect.List {
-	// Only the first occurrence of this node counts, so no envelope passes it twice.
-	switch position := slices.Index(envelope.Path, r.self.id); {
-	case position < 1 || envelope.Path[position-1] != sender.id:
+func (r *Router) handlePacket(now time.Duration, sender *node, packet wire.TunnelPacket) effect.List {
+	// Only the first occurrence of this node counts, so no packet passes it twice.
+	switch position := slices.Index(packet.Path, r.self.id); {
+	case position < 1 || packet.Path[position-1] != sender.id:
 		return nil
-	case position < len(envelope.Path)-1:
-		return r.relayEnvelope(now, sender, envelope, position)
+	case position < len(packet.Path)-1:
+		return r.relayPacket(now, sender, packet, position)
 	default:
-		return r.openEnvelope(now, sender, envelope)
+		return r.openPacket(now, sender, packet)
 	}
 }
 
-func (r *Router) openEnvelope(now time.Duration, lastRelay *node, envelope wire.Envelope) effect.List {
-	origin := r.membersByID[envelope.Path[0]]
+func (r *Router) openPacket(now time.Duration, lastRelay *node, packet wire.TunnelPacket) effect.List {
+	origin := r.membersByID[packet.Path[0]]
 	// A session without the capability shows that the advertised process was replaced.
 	if origin == nil || origin.hasSession != origin.canRoute || !r.deriveSharedKey(origin) {
 		return nil
 	}
-	if expected := computeTag(origin.sharedKey, origin, r.self, envelope, sha256.Sum256(envelope.Payload)); !hmac.Equal(expected[:], envelope.Tag[:]) {
-		r.config.Logger.Debug("rejected an envelope with an invalid tag", "peer", lastRelay.key, "origin", origin.key)
+	if expected := computeTag(origin.sharedKey, origin, r.self, packet, sha256.Sum256(packet.Payload)); !hmac.Equal(expected[:], packet.Tag[:]) {
+		r.config.Logger.Debug("rejected a packet with an invalid tag", "peer", lastRelay.key, "origin", origin.key)
 		return nil
 	}
-	message, err := wire.Decode(envelope.PayloadKind, envelope.Payload)
-	if err != nil || envelope.PayloadKind.Lane() != envelope.Lane {
-		r.config.Logger.Debug("ignored a relayed message", "origin", origin.key, "kind", envelope.PayloadKind, "lane", envelope.Lane, "error", err)
+	message, err := wire.Decode(packet.PayloadKind, packet.Payload)
+	if err != nil || packet.PayloadKind.Lane() != packet.Lane {
+		r.config.Logger.Debug("ignored a relayed message", "origin", origin.key, "kind", packet.PayloadKind, "lane", packet.Lane, "error", err)
 		return nil
 	}
 	echo, isEcho := message.(wire.Echo)
@@ -133,17 +133,17 @@ func (r *Router) openEnvelope(now time.Duration, lastRelay *node, envelope wire.
 	if echo.IsReply {
 		return r.handleEchoReply(now, origin, echo)
 	}
-	if envelope.Sequence <= origin.receivedSequences[envelope.Lane] {
+	if packet.Sequence <= origin.receivedSequences[packet.Lane] {
 		return nil
 	}
-	origin.receivedSequences[envelope.Lane] = envelope.Sequence
+	origin.receivedSequences[packet.Lane] = packet.Sequence
 	origin.receivedCount++
 	effects := r.recordTunnelInput(now, origin)
 	if isEcho {
-		path := slices.Clone(envelope.Path)
+		path := slices.Clone(packet.Path)
 		slices.Reverse(path)
 		reply := wire.Echo{IsReply: true, Nonce: echo.Nonce, WallTimeMs: r.config.Environment.WallTimeMs(), ReceivedCount: origin.receivedCount}
-		effects.Add(r.sendEnvelope(lastRelay, origin, path, encodeMessage(reply))...)
+		effects.Add(r.sendPacket(lastRelay, origin, path, encodeMessage(reply))...)
 	} else if origin.hasSession || origin.isTunnelOpen {
 		effects.Add(Delivered{From: origin.key, Message: message})
 	}

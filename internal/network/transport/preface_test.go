@@ -11,12 +11,12 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
-func TestHelloExtendsThatOfRelease3(t *testing.T) {
+func TestPrefaceExtendsThatOfRelease3(t *testing.T) {
 	released := "00010001" + "02" + strings.Repeat("00", 31) + "03" + strings.Repeat("00", 15) + "04" + strings.Repeat("00", 15) + "02" + "0000000000000005"
-	expected := hello{minVersion: 1, maxVersion: 1, genesis: protocol.Hash{2}, processID: randomID{3}, sessionID: randomID{4}, lane: LaneSync, sentAt: 5}
+	expected := preface{minVersion: 1, maxVersion: 1, genesis: protocol.Hash{2}, processID: randomID{3}, sessionID: randomID{4}, lane: LaneSync, sentAt: 5}
 	encoded, err := hex.DecodeString(released)
 	require.NoError(t, err)
-	actual, err := codec.Decode(encoded, readHello)
+	actual, err := codec.Decode(encoded, readPreface)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 

@@ -28,8 +28,8 @@ func generateID() (id randomID) {
 	return id
 }
 
-// hello is the first frame in each direction of every connection.
-type hello struct {
+// preface is the first frame in each direction of every connection.
+type preface struct {
 	minVersion, maxVersion uint16
 	genesis                protocol.Hash
 	// processID distinguishes two processes that hold the same key.
@@ -38,11 +38,11 @@ type hello struct {
 	sessionID randomID
 	lane      Lane
 	sentAt    timestamp
-	// capabilities is absent from the hello of releases 1 to 3.
+	// capabilities is absent from the preface of releases 1 to 3.
 	capabilities Capabilities
 }
 
-func (h hello) EncodeTo(w *codec.Writer) {
+func (h preface) EncodeTo(w *codec.Writer) {
 	w.Uint16(h.minVersion)
 	w.Uint16(h.maxVersion)
 	h.genesis.EncodeTo(w)
@@ -53,8 +53,8 @@ func (h hello) EncodeTo(w *codec.Writer) {
 	w.Uint64(uint64(h.capabilities))
 }
 
-func readHello(r *codec.Reader) hello {
-	h := hello{minVersion: r.Uint16(), maxVersion: r.Uint16(), genesis: protocol.ReadHash(r)}
+func readPreface(r *codec.Reader) preface {
+	h := preface{minVersion: r.Uint16(), maxVersion: r.Uint16(), genesis: protocol.ReadHash(r)}
 	r.Fill(h.processID[:])
 	r.Fill(h.sessionID[:])
 	if h.lane = Lane(r.Uint8()); h.lane >= LaneCount {
@@ -64,11 +64,11 @@ func readHello(r *codec.Reader) hello {
 	if r.Len() > 0 {
 		h.capabilities = Capabilities(r.Uint64())
 	}
-	r.Fixed(r.Len()) // A hello precedes version agreement, so later versions may append fields.
+	r.Fixed(r.Len()) // A preface precedes version agreement, so later versions may append fields.
 	return h
 }
 
-func (h hello) checkCompatibility(genesis protocol.Hash) error {
+func (h preface) checkCompatibility(genesis protocol.Hash) error {
 	if max(h.minVersion, minWireVersion) > min(h.maxVersion, maxWireVersion) {
 		return fmt.Errorf("peer supports wire versions %d to %d, this release supports %d to %d",
 			h.minVersion, h.maxVersion, minWireVersion, maxWireVersion)
@@ -79,23 +79,23 @@ func (h hello) checkCompatibility(genesis protocol.Hash) error {
 	return nil
 }
 
-// exchangeHellos follows a successful TLS handshake.
-func (t *Transport) exchangeHellos(c *connection, sessionID randomID, lane Lane) error {
+// exchangePrefaces follows a successful TLS handshake.
+func (t *Transport) exchangePrefaces(c *connection, sessionID randomID, lane Lane) error {
 	c.socket.isAuthenticated = true
-	local := hello{
+	local := preface{
 		minVersion: minWireVersion, maxVersion: maxWireVersion, genesis: t.genesis,
 		processID: t.processID, sessionID: sessionID, lane: lane, sentAt: getTimestamp(), capabilities: t.capabilities,
 	}
-	if err := c.writeFrames(newControlFrame(frameHello, local)); err != nil {
-		return fmt.Errorf("write hello: %w", err)
+	if err := c.writeFrames(newControlFrame(framePreface, local)); err != nil {
+		return fmt.Errorf("write preface: %w", err)
 	}
-	payload, err := c.readHandshakeFrame(frameHello)
+	payload, err := c.readHandshakeFrame(framePreface)
 	if err != nil {
-		return fmt.Errorf("read hello: %w", err)
+		return fmt.Errorf("read preface: %w", err)
 	}
-	c.helloReceivedAt = getTimestamp()
-	if c.remoteHello, err = codec.Decode(payload, readHello); err != nil {
-		return fmt.Errorf("decode hello: %w", err)
+	c.prefaceReceivedAt = getTimestamp()
+	if c.remotePreface, err = codec.Decode(payload, readPreface); err != nil {
+		return fmt.Errorf("decode preface: %w", err)
 	}
-	return c.remoteHello.checkCompatibility(t.genesis)
+	return c.remotePreface.checkCompatibility(t.genesis)
 }
