@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/platform/offheap"
 	"nerova.example/ledger/internal/storage/chain"
@@ -34,11 +35,16 @@ var (
 	isUniform     = flag.Bool("uniform", false, "draw accounts uniformly instead of by Zipf's law")
 	lateCount     = flag.Int("late", 0, "number of last segments that are executed one at a time, after all others together")
 	profilePath   = flag.String("cpuprofile", "", "`file` for a CPU profile")
+	// The default is frozen, so a kept genesis stays valid and builds can be compared by their last block.
+	version = flag.Int("version", 4, "protocol version")
 )
 
 func main() {
 	if flag.Parse(); *directory == "" || min(*accountCount, *blockCount, *segmentCount, *lateCount+1) < 1 || *transferCount < *segmentCount {
 		log.Fatal("-directory is required, counts must be positive, and -transfers must be at least -segments")
+	}
+	if latestVersion := len(release.NewRegistry().Supported()); *version < 1 || *version > latestVersion {
+		log.Fatalf("-version is %d, expected 1 to %d", *version, latestVersion)
 	}
 	if err := runBenchmark(); err != nil {
 		log.Fatal(err)

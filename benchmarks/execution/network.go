@@ -21,9 +21,6 @@ import (
 	"nerova.example/ledger/protocol/codec"
 )
 
-// version is frozen, so a kept genesis stays valid and builds can be compared by their last block.
-const version = 4
-
 // network is the chain of one validator.
 type network struct {
 	*chain.Chain
@@ -39,7 +36,7 @@ func deriveKey(index int) (key protocol.PublicKey) {
 }
 
 func createGenesis(directory string, accountCount int) (*genesis.Document, error) {
-	document := genesis.New("benchmark", 1_800_000_000_000, release.NewRegistry().Supported()[version-1])
+	document := genesis.New("benchmark", 1_800_000_000_000, release.NewRegistry().Supported()[*version-1])
 	document.AddValidator(conformance.DeriveValidatorKey(0).PublicKey(), 1, "operator", "")
 	document.AddAsset(protocol.Asset{Code: "EUR", Scale: 2, Issuer: conformance.DeriveAddress(0)}, protocol.Amount{})
 	balances := make([]genesis.Balance, accountCount)
@@ -58,7 +55,7 @@ func createGenesis(directory string, accountCount int) (*genesis.Document, error
 
 // openNetwork starts from a copy of the genesis state in directory, which it creates if necessary.
 func openNetwork(directory string, accountCount int) (*network, error) {
-	genesisDirectory := filepath.Join(directory, fmt.Sprintf("genesis-%d", accountCount))
+	genesisDirectory := filepath.Join(directory, fmt.Sprintf("genesis-%d-%d", *version, accountCount))
 	document, err := genesis.Load(filepath.Join(genesisDirectory, "genesis.json"))
 	if errors.Is(err, os.ErrNotExist) {
 		document, err = createGenesis(genesisDirectory, accountCount)
@@ -106,7 +103,7 @@ func (n *network) generateSegment(count int) protocol.Transactions {
 // commitBlock returns once the cache reflects the block.
 func (n *network) commitBlock(executed *chain.Executed) error {
 	system := n.Head().System
-	ballot := protocol.Ballot{Version: version, Height: executed.Header.Height, Type: protocol.VotePrecommit, BlockHash: executed.Hash}
+	ballot := protocol.Ballot{Version: protocol.Version(*version), Height: executed.Header.Height, Type: protocol.VotePrecommit, BlockHash: executed.Hash}
 	vote, err := protocol.Vote{Ballot: ballot, Signature: conformance.DeriveValidatorKey(0).Sign(ballot.ComputeDigest(system.Genesis))}.Verify(system.Genesis, system.Validators)
 	if err != nil {
 		return err
