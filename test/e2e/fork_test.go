@@ -37,8 +37,8 @@ func restoreQuorum(t *testing.T) (n *testNetwork, latestHeight uint64) {
 	return n, latestHeight
 }
 
-func TestBothSidesOfAForkStopWhenTheyMeet(t *testing.T) {
-	t.Parallel()
+// createFork returns a network that has stopped, because validator 3 has another chain than the others.
+func createFork(t *testing.T) *testNetwork {
 	n, _ := restoreQuorum(t)
 	n.applyAction(scenario.Start, 0, 1, 2)
 	n.waitForBlocks(5)
@@ -46,6 +46,12 @@ func TestBothSidesOfAForkStopWhenTheyMeet(t *testing.T) {
 	for index := range 4 {
 		require.Contains(t, n.waitForMode(nodeinfo.ModeDiverged, index).GetReason(), "conflicting certificates")
 	}
+	return n
+}
+
+func TestBothSidesOfAForkStopWhenTheyMeet(t *testing.T) {
+	t.Parallel()
+	n := createFork(t)
 	n.applyAction(scenario.Kill, 1, 2, 3)
 	require.NoError(t, n.ApplyEvent(newUpgrade(0, latestRelease, 0)))
 	require.False(t, n.waitForMode(nodeinfo.ModeDiverged, 0).GetIsCurrent())

@@ -99,3 +99,29 @@ func TestRunbookRepairsOneDivergedNode(t *testing.T) {
 
 	require.Contains(t, n.runCommand(3, "balance", receiver.String(), "--asset", "EUR"), fmt.Sprint(1_000_000+defectiveAmount))
 }
+
+func TestRunbookResumesOneSideOfAFork(t *testing.T) {
+	t.Parallel()
+	n := createFork(t)
+
+	n.followRunbook("divergence.md#1.", nil, 3)
+	n.followRunbook("divergence.md#2.", nil, 0, 1, 2, 3)
+
+	n.runCommand(3, "transfer", "--key", n.ListAccountKeyPaths()[3], "--to", receiver.String(), "--amount", "1", "--asset", "EUR")
+}
+
+// Each of three validators is needed for a quorum, so a fence would halt the network.
+func TestRunbookMovesAHomeWithoutAFence(t *testing.T) {
+	t.Parallel()
+	n := startTestNetwork(t, newFastScenario(3, latestRelease))
+	n.waitForBlocks(1)
+	n.applyAction(scenario.Kill, 0)
+	oldHome := filepath.Join(n.Directory, "old-home")
+	require.NoError(t, os.Rename(n.getHome(0), oldHome))
+
+	n.followRunbook("restore.md#Move", []string{"OLD_HOME=" + oldHome, "NEW_HOME=" + n.getHome(0)}, 0)
+
+	n.applyAction(scenario.Start, 0)
+	n.waitForBlocks(3)
+	require.Empty(t, n.findLogEntries(0, "signing record"))
+}

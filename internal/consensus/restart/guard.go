@@ -193,7 +193,7 @@ func (g *Guard) GetMode(current *peers.View) (mode nodeinfo.Mode, reason string)
 	switch {
 	case !g.isComplete && g.areCommittedBlocksMissing(current):
 		return nodeinfo.ModeStarting, fmt.Sprintf(
-			"signing records show committed blocks after height %d that no connected validator stores; see docs/runbooks/lost-quorum.md", current.Height()-1)
+			"signing records show committed blocks after height %d that no connected validator stores; see docs/runbooks/lost-history.md", current.Height()-1)
 	case !g.isComplete && g.isRecordStale:
 		return nodeinfo.ModeStarting, "the signing record is missing, copied or outdated, so other validators with more than two thirds of power must answer the handshake"
 	case !g.isComplete:
