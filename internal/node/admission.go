@@ -114,7 +114,7 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 	if options.Sequencer != nil {
 		options.Sequencer.WaitForEarlierBatches()
 	}
-	growth := growthCharger{charge: options.ChargeGrowth, isPending: n.pool.Contains}
+	growth := growthCharger{options: options, isPending: n.pool.Contains}
 	for position, entry := range entries {
 		if err != nil {
 			entry.Refusal = convertToRefusal(err)

@@ -4,13 +4,13 @@ import (
 	"cmp"
 
 	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 )
 
 // growthCharger charges the new state entries of one batch to its client.
 type growthCharger struct {
-	// charge is nodeinfo.SubmitOptions.ChargeGrowth.
-	charge    func(fundedCount, unfundedCount int) *protocol.Refusal
+	options   nodeinfo.SubmitOptions
 	isPending func(protocol.TransactionID) bool
 	// firstRefusal also applies to later transactions with shared entries, which may be unpaid.
 	firstRefusal *protocol.Refusal
@@ -18,13 +18,16 @@ type growthCharger struct {
 
 // chargeTransaction charges nothing for a copy of a pending transaction.
 func (g *growthCharger) chargeTransaction(id protocol.TransactionID, growth rules.Growth) *protocol.Refusal {
-	if g.charge == nil || growth == (rules.Growth{}) || g.isPending(id) {
+	if g.options.IsFundedGrowthCharged {
+		growth = rules.Growth{UnfundedCount: growth.UnfundedCount}
+	}
+	if g.options.ChargeGrowth == nil || growth == (rules.Growth{}) || g.isPending(id) {
 		return nil
 	}
 	if growth.SharedCount > 0 && g.firstRefusal != nil {
 		return g.firstRefusal
 	}
-	refusal := g.charge(growth.FundedCount, growth.UnfundedCount)
+	refusal := g.options.ChargeGrowth(growth.FundedCount, growth.UnfundedCount)
 	g.firstRefusal = cmp.Or(g.firstRefusal, refusal)
 	return refusal
 }

@@ -15,8 +15,11 @@ type SubmitOptions struct {
 	MaxBlockTimeMs uint64
 	// ChargeGrowth, unless nil, may refuse a transaction for the state entries that
 	// it would create. rules.Growth defines the counts.
-	ChargeGrowth   func(fundedCount, unfundedCount int) *protocol.Refusal
-	AllowBlockLoad BlockLoadLimit
+	ChargeGrowth func(fundedCount, unfundedCount int) *protocol.Refusal
+	// IsFundedGrowthCharged means that the caller has charged a bound on the funded entries. No refusal
+	// then depends on whether a recipient's balance exists: unfunded entries are of the debited accounts.
+	IsFundedGrowthCharged bool
+	AllowBlockLoad        BlockLoadLimit
 	// Sequencer, unless nil, orders this batch among concurrent ones.
 	Sequencer AdmissionSequencer
 }

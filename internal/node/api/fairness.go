@@ -34,7 +34,8 @@ func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.O
 	pendingCount, _ := t.backend.GetPoolOccupancy()
 	isLight := t.quota.inFlight.getUsedCount() <= pendingCount/lightClientDivisor
 	return t.backend.Submit(encoded, deliver, nodeinfo.SubmitOptions{
-		HasPriority: isLight, MaxBlockTimeMs: maxBlockTimeMs, ChargeGrowth: t.call.chargeAdmittedGrowth, AllowBlockLoad: t.quota.cpu.allowBlockLoad, Sequencer: ticket,
+		HasPriority: isLight, MaxBlockTimeMs: maxBlockTimeMs, AllowBlockLoad: t.quota.cpu.allowBlockLoad, Sequencer: ticket,
+		ChargeGrowth: t.quota.chargeGrowth, IsFundedGrowthCharged: t.call.isLimited(),
 	})
 }
 

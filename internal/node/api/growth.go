@@ -15,14 +15,7 @@ func (r GrowthRate) newLimiter() *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(r.EntriesPerSecond), r.BurstCount)
 }
 
-// chargeAdmittedGrowth is a nodeinfo.SubmitOptions.ChargeGrowth.
-func (c *credential) chargeAdmittedGrowth(fundedCount, unfundedCount int) *protocol.Refusal {
-	if c.isLimited() {
-		fundedCount = 0 // The bound of checkTransactions is already charged. Unfunded entries are of its own accounts.
-	}
-	return c.quota.chargeGrowth(fundedCount, unfundedCount)
-}
-
+// chargeGrowth is a nodeinfo.SubmitOptions.ChargeGrowth.
 func (q *quota) chargeGrowth(fundedCount, unfundedCount int) *protocol.Refusal {
 	switch now := time.Now(); {
 	case unfundedCount > 0 && !q.unfundedGrowth.AllowN(now, unfundedCount):
