@@ -45,13 +45,13 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{config: config, transports: newTransports(config.TLS)}
-	for _, address := range config.Endpoints {
-		baseURL, err := config.resolveURL(address)
-		if err != nil {
-			return nil, err
-		}
+	baseURLs, err := config.resolveURLs()
+	if err != nil {
+		return nil, err
+	}
+	for index, address := range config.Endpoints {
 		sender := &httpClient{transports: c.transports, token: cmp.Or(config.EndpointTokens[address], config.Token)}
-		service := nerovav1connect.NewLedgerServiceClient(sender, baseURL, connect.WithReadMaxBytes(maxResponseSize))
+		service := nerovav1connect.NewLedgerServiceClient(sender, baseURLs[index], connect.WithReadMaxBytes(maxResponseSize))
 		c.endpoints = append(c.endpoints, &endpoint{address: address, service: service, roundTrip: &sender.roundTrip})
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())

@@ -103,6 +103,23 @@ func (c *Config) computeTickInterval() time.Duration { return c.HedgeDelay / 40 
 // which may include connecting.
 func (c *Config) computeCallTimeout() time.Duration { return 2 * c.HedgeDelay }
 
+// resolveURLs refuses a node that is listed twice, because it could confirm its own claim of an expiry or of a complete statement.
+func (c *Config) resolveURLs() (baseURLs []string, _ error) {
+	isListed := make(map[string]bool, len(c.Endpoints))
+	for _, address := range c.Endpoints {
+		baseURL, err := c.resolveURL(address)
+		if err != nil {
+			return nil, err
+		}
+		normalized := strings.ToLower(strings.TrimRight(baseURL, "/"))
+		if isListed[normalized] {
+			return nil, fmt.Errorf("endpoint %q is listed twice", address)
+		}
+		isListed[normalized], baseURLs = true, append(baseURLs, baseURL)
+	}
+	return baseURLs, nil
+}
+
 func (c *Config) resolveURL(address string) (string, error) {
 	text := address
 	if !strings.Contains(address, "://") {

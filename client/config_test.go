@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/internal/node/api"
 	"nerova.example/ledger/internal/node/api/apitest"
 	"nerova.example/ledger/internal/operations/credentials"
+	"nerova.example/ledger/protocol"
 )
 
 func TestOnlyLoopbackEndpointsUsePlainHTTP(t *testing.T) {
@@ -26,6 +27,11 @@ func TestOnlyLoopbackEndpointsUsePlainHTTP(t *testing.T) {
 		require.Equal(t, expected, actual)
 		require.Equal(t, expected == "", err != nil, address)
 	}
+}
+
+func TestNodeThatIsListedTwiceIsRefused(t *testing.T) {
+	_, err := New(Config{Genesis: protocol.Hash{1}, Endpoints: []string{"localhost:1", "localhost:2", "http://localhost:1/"}})
+	require.EqualError(t, err, `endpoint "http://localhost:1/" is listed twice`)
 }
 
 func TestTLSAndTokens(t *testing.T) {
