@@ -53,9 +53,11 @@ func addCancelFlags(command *cobra.Command) buildOperationFunc {
 	flags.StringVar(&contents.amount, "amount", "", "`decimal` amount of the payment, with --payment-id")
 	flags.StringVar(&contents.details.reference, "reference", "", "reference `text` of the payment, with --payment-id")
 	flags.StringVar(&contents.asset, "asset", "", "`code` or ID of the payment's asset, which the account has held or issues; optional if the network has one")
-	command.MarkFlagsRequiredTogether(paymentIDFlag, "to", "amount")
 	command.MarkFlagsOneRequired(paymentIDFlag, transactionFlag, idempotencyKeyFlag)
 	command.MarkFlagsMutuallyExclusive(paymentIDFlag, transactionFlag, idempotencyKeyFlag)
+	for _, name := range []string{"to", "amount", "reference"} {
+		command.MarkFlagsMutuallyExclusive(name, transactionFlag, idempotencyKeyFlag)
+	}
 	return func(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
 		key, err := parseCancelTarget(command, ledger, sender, contents)
 		if err != nil {
@@ -91,6 +93,9 @@ func selectPaymentKey(command *cobra.Command, ledger *client.Client, sender prot
 	key, err := parsePaymentID(id)
 	if err != nil {
 		return key, err
+	}
+	if contents.recipient == "" || contents.amount == "" {
+		return key, newUsageError("--%s requires the payment's --to, --amount and any --reference, to find it if a client of release 4 has paid it", paymentIDFlag)
 	}
 	transfer, _, err := contents.parseTransfer(command, ledger)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
@@ -42,13 +43,21 @@ func newCreditsCommand() *cobra.Command {
 				err = printCredits(command, ledger, batch, assets)
 			}
 			if err != nil {
-				return err
+				return suggestIndex(err, query.UsesIndex)
 			}
 		}
 		return nil
 	})
 	network.isLongRunning = true
 	return command
+}
+
+// suggestIndex explains a denial of whole blocks.
+func suggestIndex(err error, usesIndex bool) error {
+	if !usesIndex && connect.CodeOf(err) == connect.CodePermissionDenied {
+		return fmt.Errorf("%w; a limited token needs --use-index", err)
+	}
+	return err
 }
 
 func loadAccounts(arguments []string, path string) (map[protocol.Address]bool, error) {

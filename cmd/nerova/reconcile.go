@@ -57,7 +57,7 @@ func newReconcileCommand() *cobra.Command {
 		} else if account.Asset = assets[account.AssetID]; *savesOnly {
 			return saveBalanceProof(command, account)
 		}
-		return reconcilePeriod(command, account, period, *csvPath)
+		return suggestIndex(reconcilePeriod(command, account, period, *csvPath), *usesIndex)
 	})
 	network.isLongRunning = true
 	return command

@@ -73,7 +73,7 @@ func (r *statementReport) writeText(w io.Writer) {
 	if r.HasMore {
 		fmt.Fprintf(w, "\nThe statement is incomplete. More entries follow: --from %s\n", r.Next)
 	} else {
-		fmt.Fprintf(w, "\nThe statement is complete from position %s through height %d. The next one starts at %s.\n", r.From, r.ThroughHeight, r.Next)
+		fmt.Fprintf(w, "\nThe node lists no other entry from position %s through height %d, which 'nerova reconcile' checks. The next statement starts at %s.\n", r.From, r.ThroughHeight, r.Next)
 	}
 }
 

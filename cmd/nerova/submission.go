@@ -104,7 +104,7 @@ func printReceipt(command *cobra.Command, receipt *protocol.Receipt, contents pa
 			duplicate.writeText(w)
 		}
 		if result.outcomeReport.writeText(w); !result.Key.IsZero() {
-			fmt.Fprintf(w, "Idempotency key:\t%s\n  of account\t%s\n", result.Key, result.KeyAccount)
+			fmt.Fprintf(w, "Idempotency key:\t%s\n", result.Key)
 		}
 		result.controlReport.writeText(w)
 		if contents.Kind == "cancel" {
