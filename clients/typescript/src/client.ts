@@ -21,8 +21,8 @@ import {
 import { encodeReceiptFile, type CommittedTransaction } from "./receipt-file.js";
 import { splitReceipt, type Receipt } from "./receipt.js";
 import { computeBalanceKey, decodeBalance, verifyStateProof } from "./state.js";
-import { reconcileStatements, type ReconciliationQuery } from "./reconciliation.js";
-import { fetchStatement, type StatementEntry, type StatementPage, type StatementQuery } from "./statement.js";
+import { reconcileStatements, type Reconciliation, type ReconciliationQuery } from "./reconciliation.js";
+import { fetchStatement, type StatementPage, type StatementQuery } from "./statement.js";
 import { Submission, type Outcome, type SubmitOptions } from "./submission.js";
 import { DEFAULT_VALIDITY_MS, signTransaction } from "./transaction.js";
 
@@ -184,7 +184,7 @@ export class Client {
    * Returns the entries between two balances. They must add up to the difference, and be equal at every
    * endpoint that has the index. Only entries that sum to zero, and that all of them omit, can be missing.
    */
-  async reconcileStatement(query: ReconciliationQuery): Promise<StatementEntry[]> {
+  async reconcileStatement(query: ReconciliationQuery): Promise<Reconciliation> {
     return reconcileStatements(this.#pool, { ...query, address: formatAddress(parseAddress(query.address)) });
   }
 

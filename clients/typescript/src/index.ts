@@ -30,7 +30,7 @@ export { deriveIdempotencyKey } from "./payment-id.js";
 export { PaymentConflictError, PaymentConsumedError, type PaymentResult } from "./payments.js";
 export { encodeReceiptFile, type CommittedTransaction } from "./receipt-file.js";
 export { verifyReceipt, type Receipt } from "./receipt.js";
-export type { ReconciliationQuery } from "./reconciliation.js";
+export type { Reconciliation, ReconciliationQuery } from "./reconciliation.js";
 export type { Leg, Position, StatementEntry, StatementPage, StatementQuery } from "./statement.js";
 export type { Outcome, SubmitOptions } from "./submission.js";
 export {

@@ -1,13 +1,14 @@
 // Finding the payment that consumed an idempotency key.
 import { decodeBase64 } from "./api.js";
-import { decodeTransaction } from "./decoding.js";
+import { decodeTransaction, type DecodedTransaction } from "./decoding.js";
 import { decodeExactly, equalBytes, Reader } from "./encoding.js";
-import { requireValid } from "./errors.js";
+import { ApiError, requireValid } from "./errors.js";
 import { computeHash, formatAddress, parseAddress } from "./keys.js";
 import type { NodePool } from "./nodes.js";
 import type { Payment, SettlementLeg } from "./operations.js";
 import type { KeyedPayment } from "./payment-id.js";
 import { encodeReceipt, RESULT_BYTES, verifyReceipt, type Receipt } from "./receipt.js";
+import { fetchStatementRange } from "./statement.js";
 
 const KEYED_FORMAT_VERSION = 4;
 const MAX_BLOCK_TRANSACTIONS = 1 << 17;
@@ -64,12 +65,54 @@ export function hasSameContents(a: Payment, b: Payment): boolean {
   return a.type === b.type && a.reference === b.reference && describeLegs(a) === describeLegs(b);
 }
 
+interface Consumer {
+  payment: Payment;
+  receipt: Receipt;
+}
+
 /** Returns the successful payment with the account and the key of expected in the block at height. */
 export async function fetchConsumer(
   pool: NodePool,
   expected: KeyedPayment,
   height: bigint,
-): Promise<{ payment: Payment; receipt: Receipt }> {
+): Promise<Consumer> {
+  return fetchConsumerFromBlock(pool, expected, height).catch((error) => {
+    if (!(error instanceof ApiError && error.status === "permission_denied")) throw error;
+    return fetchConsumerFromStatement(pool, expected, height);
+  });
+}
+
+/** Returns the operation if it is a payment with the account and the key of expected. */
+function matchPayment(
+  { account, operation }: DecodedTransaction,
+  expected: KeyedPayment,
+): Payment | undefined {
+  if (account !== expected.account || !operation || operation.type === "cancel") return undefined;
+  return "idempotencyKey" in operation && operation.idempotencyKey === expected.payment.idempotencyKey
+    ? operation
+    : undefined;
+}
+
+/** Serves a token that may read only its accounts. A mint is not in its issuer's statement. */
+async function fetchConsumerFromStatement(
+  pool: NodePool,
+  expected: KeyedPayment,
+  height: bigint,
+): Promise<Consumer> {
+  for (const { transaction, receipt } of await fetchStatementRange(pool, expected.account, height, height)) {
+    const payment = receipt.code === "succeeded" && matchPayment(decodeTransaction(transaction), expected);
+    if (payment) return { payment, receipt };
+  }
+  throw new Error(
+    `the statement of height ${height} has no payment with key ${expected.payment.idempotencyKey}`,
+  );
+}
+
+async function fetchConsumerFromBlock(
+  pool: NodePool,
+  expected: KeyedPayment,
+  height: bigint,
+): Promise<Consumer> {
   return pool.runWithFailover(async (node) => {
     const [block] = await node.fetchBlocks(height, height);
     const certifiedHeader = decodeBase64(block?.certified_header);
@@ -88,14 +131,13 @@ export async function fetchConsumer(
     for (const [index, transaction] of transactions.entries()) {
       if (results[index]?.[RESULT_CODE_OFFSET] !== 0) continue;
       if (new Reader(transaction).readNumber(16) !== KEYED_FORMAT_VERSION) continue;
-      const { account, operation, transactionId } = decodeTransaction(transaction);
-      if (account !== expected.account || !operation || operation.type === "cancel") continue;
-      if (!("idempotencyKey" in operation) || operation.idempotencyKey !== expected.payment.idempotencyKey)
-        continue;
+      const decoded = decodeTransaction(transaction);
+      const payment = matchPayment(decoded, expected);
+      if (!payment) continue;
       const encoded = encodeReceipt(results, index, certifiedHeader);
       return {
-        payment: operation,
-        receipt: verifyReceipt(encoded, transactionId, await pool.getChain(node)),
+        payment,
+        receipt: verifyReceipt(encoded, decoded.transactionId, await pool.getChain(node)),
       };
     }
     requireValid(

@@ -1,7 +1,7 @@
 // The check of a statement against two proven balances.
 import { ApiError, requireInRange, requireValid } from "./errors.js";
 import type { NodePool } from "./nodes.js";
-import { fetchStatement, type StatementEntry } from "./statement.js";
+import { fetchStatementRange, type StatementEntry } from "./statement.js";
 
 export interface ReconciliationQuery {
   address: string;
@@ -11,20 +11,19 @@ export interface ReconciliationQuery {
   closing: { amount: bigint; height: bigint };
 }
 
+export interface Reconciliation {
+  entries: StatementEntry[];
+  /** The number of endpoints that returned these entries. The others keep no index. */
+  statementCount: number;
+}
+
 async function fetchCheckedEntries(
   pool: NodePool,
   url: string,
   query: ReconciliationQuery,
 ): Promise<StatementEntry[]> {
   const { address, assetId, opening, closing } = query;
-  const entries: StatementEntry[] = [];
-  for (let from = { height: opening.height + 1n, index: 0 }; from.height <= closing.height;) {
-    const page = await pool.runWithFailover((node) =>
-      fetchStatement(pool, node, { address, from, toHeight: closing.height, pageSize: 1000 }),
-    );
-    entries.push(...page.entries);
-    from = page.next;
-  }
+  const entries = await fetchStatementRange(pool, address, opening.height + 1n, closing.height);
   let balance = opening.amount;
   for (const { movedLegs, receipt } of entries) {
     for (const leg of movedLegs.filter((leg) => leg.assetId === assetId)) {
@@ -47,9 +46,10 @@ async function fetchCheckedEntries(
 export async function reconcileStatements(
   pool: NodePool,
   query: ReconciliationQuery,
-): Promise<StatementEntry[]> {
+): Promise<Reconciliation> {
   requireInRange("opening.height", query.opening.height, 0, query.closing.height);
   let previous: { url: string; entries: StatementEntry[] } | undefined;
+  let statementCount = 0;
   for (const [url, endpointPool] of pool.splitByEndpoint()) {
     const entries = await fetchCheckedEntries(endpointPool, url, query).catch((error) => {
       if (!(error instanceof ApiError && error.status === "failed_precondition")) throw error; // not_indexed
@@ -64,7 +64,8 @@ export async function reconcileStatements(
       `statement of ${url} differs from that of ${previous?.url}`,
     );
     previous = { url, entries };
+    statementCount++;
   }
   if (!previous) throw new ApiError("failed_precondition", "no endpoint keeps a statement index");
-  return previous.entries;
+  return { entries: previous.entries, statementCount };
 }

@@ -6,6 +6,8 @@ import type { NodePool } from "./nodes.js";
 import type { AssetAmount, Operation } from "./operations.js";
 import { verifyReceiptMessage, type Receipt } from "./receipt.js";
 
+const MAX_PAGE_SIZE = 1000;
+
 /** A block's height and a transaction's index in that block. */
 export interface Position {
   height: bigint;
@@ -128,4 +130,22 @@ export async function fetchStatement(
     "statement page does not advance although has_more is set",
   );
   return page;
+}
+
+/** Returns the entries of every page of a closed range of heights. */
+export async function fetchStatementRange(
+  pool: NodePool,
+  address: string,
+  fromHeight: bigint,
+  toHeight: bigint,
+): Promise<StatementEntry[]> {
+  const entries: StatementEntry[] = [];
+  for (let from = { height: fromHeight, index: 0 }; from.height <= toHeight;) {
+    const page = await pool.runWithFailover((node) =>
+      fetchStatement(pool, node, { address, from, toHeight, pageSize: MAX_PAGE_SIZE }),
+    );
+    entries.push(...page.entries);
+    from = page.next;
+  }
+  return entries;
 }

@@ -598,7 +598,8 @@ test("devnet", { timeout: 300_000 }, async (context) => {
         for (const block of body.blocks)
           block.entries = block.entries.filter((entry: any) => entry.reference !== reference);
       });
-    assert.equal((await client.reconcileStatement(query)).length, 3);
+    const { entries, statementCount } = await client.reconcileStatement(query);
+    assert.deepEqual([entries.length, statementCount], [3, 1]);
     await assert.rejects(
       createClient([await startOmittingNode("7")]).reconcileStatement(query),
       /incomplete/,
@@ -616,7 +617,11 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     const expected = (await getPayeeBalance()) - transfer.amount;
     const refund = { ...transfer, to: issuerAddress };
     assert.ok((await limited.payOnce("refund", refund, [payee])).isPaid);
-    await assert.rejects(limited.payOnce("refund", refund, [payee]), PaymentConsumedError);
+    assert.ok((await limited.payOnce("refund", refund, [payee])).isPaid);
+    await assert.rejects(
+      limited.payOnce("refund", { ...refund, reference: "other" }, [payee]),
+      PaymentConflictError,
+    );
     assert.equal(await getPayeeBalance(limited), expected);
     await assert.rejects(limited.getBalance(issuerAddress, 0), /permission_denied/);
   });
