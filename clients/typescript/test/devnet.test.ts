@@ -94,7 +94,7 @@ async function findFreeAddress(): Promise<string> {
   return `127.0.0.1:${port}`;
 }
 
-/** Starts a follower of validator 0. Returns its endpoint with a token that is limited to account. */
+/** Starts a follower with the statement index. Returns its endpoint with a token limited to account. */
 async function startFollower(
   context: TestContext,
   network: Network,
@@ -111,6 +111,8 @@ async function startFollower(
   const flags = `--operator bank --from-snapshot --seed ${seed} --api-address ${apiAddress} --listen-address ${await findFreeAddress()}`;
   runCommand(seedHome, "peer", "add", runCommand(home, "init", ...flags.split(" ")).public_key);
   copyFileSync(join(seedHome, "genesis.json"), join(home, "genesis.json"));
+  const configPath = join(home, "config.toml");
+  writeFileSync(configPath, readFileSync(configPath, "utf8").replace("enabled = false", "enabled = true"));
   runCommand(home, "token", "create", "bank", "--account", account, "--output", join(home, "bank.token"));
   const follower = spawn(BINARY_PATH, ["node", "--home", home], { stdio: "ignore" });
   const exited = once(follower, "exit");
