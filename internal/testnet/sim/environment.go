@@ -69,7 +69,8 @@ func (p *process) drawWorkDelay() time.Duration {
 // updateBlockSize infers from the messages which block the workers process, because their tasks are opaque.
 func (p *process) updateBlockSize(message wire.Message) {
 	if outline, isOutline := message.(wire.Outline); isOutline {
-		p.blockSize, p.outlineCounts[outline.Height] = outline.TransactionCount, int(outline.TransactionCount)
+		// A Byzantine outline may claim more transactions than exist, which costs a real node nothing.
+		p.blockSize, p.outlineCounts[outline.Height] = outline.TransactionCount, min(int(outline.TransactionCount), int(p.simulation.workload.nonce))
 	} else if vote, _ := extractVote(message); vote.Type >= protocol.VotePrecommit {
 		p.blockSize = 0
 	}
