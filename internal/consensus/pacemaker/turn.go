@@ -30,7 +30,7 @@ type proposerTrace struct {
 
 func (p *Pacemaker) traceProposer(receivedAt time.Duration, validatorIndex int, isProposal bool) {
 	trace := &p.round.trace
-	if p.round.number > 0 || trace.proposalAt != 0 || validatorIndex != p.findFirstRank() {
+	if p.round.number > 0 || trace.proposalAt != 0 || validatorIndex != p.findFirstRank(0) {
 		return
 	}
 	trace.hasGap, trace.lastMessageAt = !p.wasResponsive(receivedAt), max(trace.lastMessageAt, receivedAt)
@@ -41,14 +41,14 @@ func (p *Pacemaker) traceProposer(receivedAt time.Duration, validatorIndex int, 
 
 // HandlePrevote takes a prevote of the current height from its voter's own session or tunnel.
 func (p *Pacemaker) HandlePrevote(now time.Duration, prevote protocol.Vote) {
-	if trace := &p.round.trace; prevote.Round == 0 && trace.lastMessageAt != 0 && trace.proposalAt == 0 && int(prevote.ValidatorIndex) == p.findFirstRank() {
+	if trace := &p.round.trace; prevote.Round == 0 && trace.lastMessageAt != 0 && trace.proposalAt == 0 && int(prevote.ValidatorIndex) == p.findFirstRank(0) {
 		trace.prevoteAt = cmp.Or(trace.prevoteAt, now)
 	}
 }
 
 func (p *Pacemaker) wasResponsive(until time.Duration) bool {
 	trace, timeout, expectedAt := p.round.trace, p.scaleDuration(silenceTimeout), p.round.proposeAt
-	if p.current.At(p.findFirstRank()).Supports(wire.CapabilityComplaints) {
+	if p.current.At(p.findFirstRank(0)).Supports(wire.CapabilityComplaints) {
 		expectedAt = p.round.enteredAt + p.scaleDuration(heartbeatInterval)
 	}
 	until = cmp.Or(trace.proposalAt, until)
@@ -115,14 +115,9 @@ func (p *Pacemaker) findAccountable(now time.Duration) *peers.Peer {
 	if p.round.number > 0 || p.parent == nil || !p.state.IsVoting() || p.HasOutage(now) {
 		return nil
 	}
-	index := p.findFirstRank()
+	index := p.findFirstRank(0)
 	if p.round.trace.lastMessageAt == 0 && (p.HasAttempt() || !p.current.At(index).IsConnected() || !p.current.HasVotedAtParent(index)) {
 		return nil
 	}
 	return p.current.At(index)
-}
-
-func (p *Pacemaker) findFirstRank() int {
-	index, _ := p.getRanking(p.current, 0).FindFirst(func(int) bool { return true })
-	return index
 }

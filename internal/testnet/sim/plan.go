@@ -47,6 +47,9 @@ type plan struct {
 	isScripted bool
 }
 
+// getTargetRelease returns the release that the operators install. It signals no version above targetVersion.
+func (p *plan) getTargetRelease() int { return max(p.targetVersion, p.minRelease) }
+
 // defectScope says which validators execute one kind of transfer wrongly.
 type defectScope int
 

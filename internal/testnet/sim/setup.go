@@ -82,7 +82,7 @@ func (s *simulation) assignRoles() {
 }
 
 func (s *simulation) makeByzantine(target *host) {
-	target.isByzantine, target.isFaultyByRole, target.build.release = true, true, s.plan.targetVersion
+	target.isByzantine, target.isFaultyByRole, target.build.release = true, true, s.plan.getTargetRelease()
 }
 
 // assignWidespreadDefect puts the defect on about 40% of power, and never on more than 60%.
@@ -133,7 +133,7 @@ func (s *simulation) shuffleHosts() []*host {
 func (s *simulation) scheduleUpgrades() {
 	for position, target := range s.shuffleHosts() {
 		upgraded := target.build
-		upgraded.release = s.plan.targetVersion
+		upgraded.release = s.plan.getTargetRelease()
 		if position == 0 && s.plan.hasLaggard && !target.isByzantine {
 			if upgraded.hasOtherDigest = s.random.drawBool(50); !upgraded.hasOtherDigest {
 				s.incrementCounter("fault/stale_release")
@@ -149,7 +149,7 @@ func (s *simulation) scheduleUpgrades() {
 // correct target release, and a diverged one an empty disk.
 func (s *simulation) repairHosts() {
 	s.writeTrace("the fault phase ends")
-	correct := build{release: s.plan.targetVersion}
+	correct := build{release: s.plan.getTargetRelease()}
 	for _, target := range s.hosts {
 		if target.isByzantine || target.build.isDefective {
 			s.killHost(target, 0)
