@@ -34,7 +34,13 @@ type pinnedNode struct {
 	frame frameID
 	// shouldInsert is set once a new frame holds the verified node of key.
 	shouldInsert bool
+	// isCommitted marks a leaf that a committed block has changed.
+	isCommitted bool
 }
+
+// pendingSweepCount keeps a leaf from the admission or the prefetch of a transaction until its block executes.
+// After the commit, most leaves of a large state are not used again, so only those that changed before keep it.
+const pendingSweepCount = 3
 
 // nodeCache holds verified nodes of one page in frames outside the Go heap, and
 // evicts by the CLOCK algorithm. Every cached node can be rebuilt from the disk and
@@ -140,6 +146,7 @@ func (c *nodeCache) pinEmpty(nodes []*pinnedNode) {
 			continue
 		}
 		c.pinFrame(pinned.frame)
+		c.getHeader(pinned.frame).isChanged = false
 		pinned.contents, pinned.hashes = c.getBuffers(pinned.frame)
 	}
 }
@@ -162,7 +169,7 @@ func (c *nodeCache) pinFrame(id frameID) {
 	if header.pinCount++; header.pinCount == 1 {
 		c.pinnedCount++
 	}
-	header.isRecent = true
+	header.remainingSweepCount = pendingSweepCount
 }
 
 // shouldGrow touches unpopulated frames only if all others are pinned, or once misses have cost
@@ -190,11 +197,11 @@ func (c *nodeCache) takeFrame() frameID {
 	for {
 		c.clockHand = c.clockHand%frameID(c.usedCount) + 1
 		header := c.getHeader(c.clockHand)
-		if header.pinCount == 0 && !header.isRecent {
+		if header.pinCount == 0 && header.remainingSweepCount == 0 {
 			c.evictedCount++
 			return c.unlinkFrame(c.findLink(&header.key))
 		}
-		header.isRecent = false
+		header.remainingSweepCount = max(header.remainingSweepCount, 1) - 1
 	}
 }
 
@@ -211,6 +218,9 @@ func (c *nodeCache) unpinNodes(nodes []*pinnedNode) {
 		}
 		if pinned.frame != 0 {
 			header := c.getHeader(pinned.frame)
+			if pinned.isCommitted && !header.isChanged {
+				header.isChanged, header.remainingSweepCount = true, 0
+			}
 			if header.pinCount--; header.pinCount == 0 {
 				c.pinnedCount--
 				c.freeIfUnused(pinned.frame)

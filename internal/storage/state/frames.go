@@ -24,7 +24,10 @@ type frameHeader struct {
 	next                     frameID
 	pinCount                 int32
 	contentsSize, hashesSize uint16
-	isIndexed, isRecent      bool
+	// remainingSweepCount is the number of times that the clock hand passes the frame before it evicts it.
+	remainingSweepCount uint8
+	// isChanged is set once a commit has changed the leaf in this frame.
+	isIndexed, isChanged bool
 }
 
 // frameChunk is the memory of consecutive frames: all pages, which are aligned for

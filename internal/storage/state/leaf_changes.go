@@ -68,7 +68,7 @@ func (c *nodeCache) applyChanges(batch leafChanges, leaves *[maxWalkKeyCount]pin
 		leaf := &leaves[index]
 		if leaf.frame != 0 {
 			change.applyTo(&leaf.node, batch.data)
-			leaf.key, leaf.shouldInsert = change.key, true
+			leaf.key, leaf.shouldInsert, leaf.isCommitted = change.key, true, true
 		}
 		taken[index], batch.data = leaf, batch.data[change.getDataSize():]
 	}
