@@ -70,7 +70,7 @@ func (d *Definition) executeBlock(system *System, reader StateReader, input Inpu
 	if err != nil {
 		return nil, err
 	}
-	execution, err := empty.Finish(reader, input)
+	execution, err := empty.Finish(UseReader(reader), input)
 	if err == nil {
 		execution.Header.PayloadHash = input.Transactions.ComputeHash()
 	}
@@ -78,15 +78,15 @@ func (d *Definition) executeBlock(system *System, reader StateReader, input Inpu
 }
 
 // Finish is Execute for a block that starts with the transactions of p, and at whose
-// time p is valid. reader holds the state after p. The header also lacks PayloadHash.
-func (p *Prefix) Finish(reader StateReader, input Input) (*Execution, error) {
+// time p is valid. It reads the state after p. The header also lacks PayloadHash.
+func (p *Prefix) Finish(openReader OpenReaderFunc, input Input) (*Execution, error) {
 	d, parent := p.context.definition, p.context.parent
 	if !p.IsValidAt(input.TimeMs) {
 		return nil, fmt.Errorf("prefix of time %d is not valid at block time %d", p.context.timeMs, input.TimeMs)
 	} else if err := input.checkFields(&d.Config, parent); err != nil {
 		return nil, p.wrapInvalidBlock(err)
 	}
-	whole, changes, err := p.extendAt(input.TimeMs, reader, input.Transactions[p.Len():])
+	whole, changes, err := p.extendAt(input.TimeMs, openReader, input.Transactions[p.Len():])
 	if err != nil {
 		return nil, err
 	}

@@ -46,13 +46,16 @@ type overlay struct {
 }
 
 // loadOverlay reads each distinct key of steps once, in one batch.
-func loadOverlay(reader StateReader, steps []step) (*overlay, error) {
-	o := &overlay{reader: reader, accessOffsets: make([]uint32, len(steps)+1)}
+func loadOverlay(openReader OpenReaderFunc, steps []step) (_ *overlay, err error) {
+	o := &overlay{accessOffsets: make([]uint32, len(steps)+1)}
 	for index, step := range steps {
 		o.accessOffsets[index+1] = o.accessOffsets[index] + uint32(len(step.keys))
 	}
 	o.assignSlots(steps)
-	values, err := reader.GetMany(o.keys)
+	if o.reader, err = openReader(len(o.keys)); err != nil {
+		return nil, err
+	}
+	values, err := o.reader.GetMany(o.keys)
 	if err != nil {
 		return nil, fmt.Errorf("read state for execution: %w", err)
 	}

@@ -61,19 +61,19 @@ func (p *Prefix) Len() int { return p.start + len(p.results) }
 // IsValidAt reports whether a block with time timeMs can start with p.
 func (p *Prefix) IsValidAt(timeMs uint64) bool { return p.minTimeMs <= timeMs && timeMs <= p.maxTimeMs }
 
-// Extend executes transactions on reader, which holds the state after p. The changes omit the system state, which Finish writes.
-func (p *Prefix) Extend(reader StateReader, transactions protocol.Transactions) (*Prefix, *Changes, error) {
-	return p.extendAt(p.context.timeMs, reader, transactions)
+// Extend executes transactions on the state after p. The changes omit the system state, which Finish writes.
+func (p *Prefix) Extend(openReader OpenReaderFunc, transactions protocol.Transactions) (*Prefix, *Changes, error) {
+	return p.extendAt(p.context.timeMs, openReader, transactions)
 }
 
-func (p *Prefix) extendAt(timeMs uint64, reader StateReader, transactions protocol.Transactions) (*Prefix, *Changes, error) {
+func (p *Prefix) extendAt(timeMs uint64, openReader OpenReaderFunc, transactions protocol.Transactions) (*Prefix, *Changes, error) {
 	next := &Prefix{previous: p, start: p.Len(), context: p.context.fork(), minTimeMs: p.minTimeMs, maxTimeMs: p.maxTimeMs}
 	next.context.timeMs = timeMs
 	steps, err := next.decodeTransactions(transactions)
 	if err != nil {
 		return nil, nil, p.wrapInvalidBlock(err)
 	}
-	if next.overlay, err = loadOverlay(reader, steps); err != nil {
+	if next.overlay, err = loadOverlay(openReader, steps); err != nil {
 		return nil, nil, err
 	}
 	if next.results, err = next.context.applySteps(steps, next.overlay); err != nil {

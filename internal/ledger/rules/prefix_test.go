@@ -20,7 +20,7 @@ func executeInParts(t *testing.T, chain *conformance.Chain, input rules.Input, e
 	require.NoError(t, err)
 	state, validState := chain.State, chain.State
 	for part := range slices.Chunk(input.Transactions, partSize) {
-		extended, changes, err := prefix.Extend(state, part)
+		extended, changes, err := prefix.Extend(rules.UseReader(state), part)
 		if err != nil {
 			break
 		}
@@ -29,7 +29,7 @@ func executeInParts(t *testing.T, chain *conformance.Chain, input rules.Input, e
 			valid, validState = prefix, state
 		}
 	}
-	execution, err := valid.Finish(validState, input)
+	execution, err := valid.Finish(rules.UseReader(validState), input)
 	if err == nil {
 		execution.Header.StateRoot = validState.ApplyWrites(execution.Writes).ComputeRoot()
 		execution.Header.PayloadHash = input.Transactions.ComputeHash()

@@ -13,6 +13,15 @@ type StateReader interface {
 	GetMany(keys []protocol.Hash) ([][]byte, error)
 }
 
+// OpenReaderFunc returns the reader of an execution whose transactions name keyCount distinct keys.
+// It is called once, before any read, and may wait for memory or refuse the execution.
+type OpenReaderFunc func(keyCount int) (StateReader, error)
+
+// UseReader returns an OpenReaderFunc that always returns reader.
+func UseReader(reader StateReader) OpenReaderFunc {
+	return func(int) (StateReader, error) { return reader, nil }
+}
+
 // MemoryState is an immutable StateReader for small states, such as those of
 // conformance vectors: entries sorted by key. The zero value is the empty state.
 type MemoryState []trie.Entry

@@ -98,8 +98,8 @@ func (c *Chain) executeRemainder(reserved *reservation, parent *Head, view *stat
 	return executed, parallel.RunTasks(isLarge(remainder), func() error {
 		return c.checkUncommitted(remainder, input)
 	}, func() (err error) {
-		executed.stagedChanges, err = start.stageChanges(reserved, remainder, func(reader rules.StateReader) (_ *rules.Changes, err error) {
-			if executed.Execution, err = start.execution.Finish(reader, input); err != nil {
+		executed.stagedChanges, err = start.stageChanges(reserved, remainder, func(openReader rules.OpenReaderFunc) (_ *rules.Changes, err error) {
+			if executed.Execution, err = start.execution.Finish(openReader, input); err != nil {
 				return nil, err
 			}
 			c.latestResults.Store(&Results{List: executed.Results, Tree: executed.ReceiptsTree})
@@ -113,14 +113,13 @@ func isLarge(transactions protocol.Transactions) bool { return len(transactions)
 
 // stageChanges calls execute, which executes transactions after p, and then stages and audits the changes.
 func (p *prefix) stageChanges(
-	reserved *reservation, transactions protocol.Transactions, execute func(rules.StateReader) (*rules.Changes, error),
+	reserved *reservation, transactions protocol.Transactions, execute func(rules.OpenReaderFunc) (*rules.Changes, error),
 ) (staged stagedChanges, err error) {
 	startedAt, batch := time.Now(), p.view.NewBatch()
 	defer batch.Release()
-	reserved.start, reserved.batch, reserved.updateSize = p, batch, p.getUpdateSize()
-	auditor := conservation.NewAuditor(reserved, transactions, p.execution.Len())
+	auditor := conservation.NewAuditor(batch, transactions, p.execution.Len())
 	executeAndStage := func() error {
-		changes, err := execute(auditor)
+		changes, err := execute(func(keyCount int) (rules.StateReader, error) { return auditor, reserved.acquireMemory(p, keyCount) })
 		if staged.RulesDuration = time.Since(startedAt); err != nil {
 			return err
 		}

@@ -64,8 +64,8 @@ func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.
 	var extended *rules.Prefix
 	reserved := &reservation{chain: c, isAhead: true}
 	defer reserved.release()
-	staged, err := previous.stageChanges(reserved, next.transactions, func(reader rules.StateReader) (changes *rules.Changes, err error) {
-		extended, changes, err = previous.execution.Extend(reader, next.transactions)
+	staged, err := previous.stageChanges(reserved, next.transactions, func(openReader rules.OpenReaderFunc) (changes *rules.Changes, err error) {
+		extended, changes, err = previous.execution.Extend(openReader, next.transactions)
 		return changes, err
 	})
 	if err != nil || staged.Violation != nil {

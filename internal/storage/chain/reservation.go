@@ -6,8 +6,6 @@ import (
 	"weak"
 
 	"nerova.example/ledger/internal/platform/memorybudget"
-	"nerova.example/ledger/internal/storage/state"
-	"nerova.example/ledger/protocol"
 )
 
 // journal/memory-budget.md has the measurements behind these values.
@@ -24,33 +22,23 @@ var errBudgetExceeded = errors.New("execution ahead exceeds the memory budget")
 
 func computeExecutionBudget() int64 { return memorybudget.ComputeHeapSize() / 100 * executionPercent }
 
-// reservation is one execution's share of the execution budget, and its state reader. Failed rounds
+// reservation is one execution's share of the execution budget. Failed rounds
 // leave any number of blocks running or uncommitted, each with copies of the branches that it changes.
 type reservation struct {
 	chain   *Chain
 	isAhead bool
-	// start is the prefix that the execution continues, and batch reads its state.
-	start *prefix
-	batch *state.Batch
-
-	// weight is zero until the first read.
+	// weight is zero until acquireMemory.
 	weight int64
-	// updateSize estimates the bytes of the resulting update, those of start included.
+	// updateSize estimates the bytes of the resulting update, those of its prefix included.
 	updateSize int64
 }
 
-// GetMany reserves memory at the first call, which names the keys of all transactions. An empty block never waits.
-func (r *reservation) GetMany(keys []protocol.Hash) ([][]byte, error) {
-	if r.weight == 0 && len(keys) > 0 {
-		if err := r.acquire(len(keys)); err != nil {
-			return nil, err
-		}
+// acquireMemory waits until the running executions leave enough of the budget to continue start
+// with keyCount keys. An execution that needs all of it runs alone, and an empty block never waits.
+func (r *reservation) acquireMemory(start *prefix, keyCount int) error {
+	if r.updateSize = start.getUpdateSize(); keyCount == 0 {
+		return nil
 	}
-	return r.batch.GetMany(keys)
-}
-
-// acquire waits until the running executions leave enough of the budget. One that exceeds all of it runs alone.
-func (r *reservation) acquire(keyCount int) error {
 	c, budget := r.chain, r.chain.computeBudget()
 	r.updateSize += c.store.EstimateUpdateSize(keyCount)
 	size := r.updateSize + int64(keyCount)*workingSizePerKey
@@ -64,11 +52,11 @@ func (r *reservation) acquire(keyCount int) error {
 	}
 	if r.weight = weight; !c.executions.TryAcquire(weight) {
 		_ = c.executions.Acquire(context.Background(), weight) // Only the end of the context is an error.
-		if c.Head().Hash != r.start.parent.Hash {
+		if c.Head().Hash != start.parent.Hash {
 			return ErrStaleParent
 		}
 	}
-	unusedPrefixSize := max(0, c.latestPrefix.Load().getUpdateSize()-r.start.getUpdateSize())
+	unusedPrefixSize := max(0, c.latestPrefix.Load().getUpdateSize()-start.getUpdateSize())
 	if !c.hasUpdatesWithin(budget - size - unusedPrefixSize) {
 		c.discardUpdates()
 	}

@@ -62,7 +62,7 @@ func (b *Batch) GetMany(keys []protocol.Hash) ([][]byte, error) {
 		for index, entry := range group.writes {
 			values[sorted[group.start+index]] = entry.Value
 		}
-		if group.start+len(group.writes) > maxPinnedCount {
+		if group.start+len(group.writes) > maxPinnedCount || group.walker.holdsSpilledNodes {
 			group.releaseWalker()
 		}
 		return nil

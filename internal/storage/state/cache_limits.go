@@ -3,6 +3,8 @@ package state
 import (
 	"cmp"
 	"math"
+
+	"nerova.example/ledger/internal/platform/memorybudget"
 )
 
 const (
@@ -20,16 +22,23 @@ const (
 	// The branch cache holds half of the pages of a checkpoint, and one more for every
 	// livePagesPerBranch pages. That keeps it near 2.5% of the size of the entries.
 	livePagesPerBranch = 66
+
+	// updateHeapPercent is the share of the heap's budget above which an update spills its nodes.
+	updateHeapPercent = 20
 )
 
-// EstimateUpdateSize returns the bytes of the branches that an Update copies for keyCount random keys.
+// EstimateUpdateSize returns the heap bytes of the branches that an Update copies for keyCount random keys.
 func (s *Store) EstimateUpdateSize(keyCount int) int64 {
 	const meanChildCount, copySize = 48, pageSize + topHashesSize + 512
 	copyCount := 0.0
 	for count := float64(s.liveSize.Load()/pageSize) / meanChildCount; count >= 1; count /= meanChildCount {
 		copyCount -= count * math.Expm1(-float64(keyCount)/count)
 	}
-	return int64(copyCount) * copySize
+	return min(int64(copyCount)*copySize, s.computeMaxUpdateSize())
+}
+
+func (s *Store) computeMaxUpdateSize() int64 {
+	return cmp.Or(s.options.maxUpdateSize, memorybudget.ComputeHeapSize()/100*updateHeapPercent)
 }
 
 func (s *Store) setCacheLimits() {

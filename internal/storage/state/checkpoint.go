@@ -24,7 +24,9 @@ func (s *Store) writeCheckpoint(view *View) error {
 	if view.height == previous.height {
 		return nil
 	}
-	return s.replaceCheckpoint(view, func(writer *checkpointWriter, root *child) error { return writer.replaceSubtree(previous.root, root, 0) })
+	return s.replaceCheckpoint(view, func(writer *checkpointWriter, root *child) error {
+		return writer.replaceSubtree(previous.root, root, 0)
+	})
 }
 
 // replaceCheckpoint makes view durable in the pages that writeTrie stores it in.

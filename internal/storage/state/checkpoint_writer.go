@@ -42,10 +42,10 @@ type writtenNode struct {
 // replaceSubtree writes what is dirty in c and sets c.page. It frees what c does not
 // share with previous, the node that the previous checkpoint has at the same prefix.
 func (w *checkpointWriter) replaceSubtree(previous reference, c *child, depth int) error {
-	unwritten := c.resolve()
+	unwritten, err := c.resolve()
 	switch {
-	case unwritten == nil && c.reference == previous:
-		return nil
+	case err != nil || unwritten == nil && c.reference == previous:
+		return err
 	case previous.isLeaf() && c.isLeaf():
 		if unwritten != nil || c.extent != previous.extent {
 			w.countUses(&previous, nil, -1)
@@ -60,7 +60,9 @@ func (w *checkpointWriter) replaceSubtree(previous reference, c *child, depth in
 			return w.replaceBranch(stored, c, unwritten, depth)
 		}
 	}
-	w.markKeptNodes(*c)
+	if err := w.markKeptNodes(*c); err != nil {
+		return err
+	}
 	if err := w.freeSubtree(previous, depth); err != nil {
 		return err
 	}
@@ -104,9 +106,9 @@ func (w *checkpointWriter) replaceBranch(stored *node, c *child, unwritten *node
 
 // writeSubtree sets c.page, after writing the child and what is below it if it is dirty.
 func (w *checkpointWriter) writeSubtree(c *child) error {
-	unwritten := c.resolve()
+	unwritten, err := c.resolve()
 	if unwritten == nil || unwritten == emptyLeaf {
-		return nil
+		return err
 	}
 	if w.preloadBytes(unwritten.contents); c.isLeaf() {
 		return w.writeLeaf(c, unwritten)
@@ -131,6 +133,7 @@ func (w *checkpointWriter) writeLeaf(c *child, leaf *node) error {
 	written := writtenNode{dirty: c.dirty}
 	if c.pageCount == 1 && len(c.delta) == 0 && !c.dirty.isReplaced.Load() {
 		written.pinCopy(w.pages.leaves, leaf, nil)
+		written.cached.isCommitted = true
 	}
 	w.addUnpublished(written, c)
 	return w.publishIfDue()
@@ -254,17 +257,20 @@ func (w *checkpointWriter) unpinNodes() {
 	}
 }
 
-func (w *checkpointWriter) markKeptNodes(c child) {
-	switch unwritten := c.resolve(); {
+func (w *checkpointWriter) markKeptNodes(c child) error {
+	unwritten, err := c.resolve()
+	switch {
+	case err != nil:
 	case unwritten == nil && c.isLeaf():
 		w.keptLeaves.addPages(c.extent)
 	case unwritten == nil:
 		w.keptBranches[c.reference] = true
 	case !c.isLeaf():
-		for index := range unwritten.countChildren() {
-			w.markKeptNodes(child{reference: unwritten.getReference(index).decode(), dirty: unwritten.getDirty(index)})
+		for index := 0; index < unwritten.countChildren() && err == nil; index++ {
+			err = w.markKeptNodes(child{reference: unwritten.getReference(index).decode(), dirty: unwritten.getDirty(index)})
 		}
 	}
+	return err
 }
 
 // freeSubtree frees the nodes of the previous checkpoint that are not marked as kept.

@@ -45,17 +45,17 @@ func TestStagedPartsInterleaveWithCheckpoints(t *testing.T) {
 	for seed := range countSeeds(*interleavingSeedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			checkInterleavedParts(t, newGenerator(seed))
+			checkInterleavedParts(t, newGenerator(seed), int64(seed%2))
 		})
 	}
 }
 
-func checkInterleavedParts(t *testing.T, random generator) {
+func checkInterleavedParts(t *testing.T, random generator, maxUpdateSize int64) {
 	contents, _ := newBalances(1+random.IntN(3000), 1)
 	fs, cacheSizes := importModel(t, contents), []int64{1, 6 * pageSize, 40 * pageSize, 0}
 	options := Options{
 		CacheSize: cacheSizes[random.IntN(4)], branchCacheSize: cacheSizes[random.IntN(4)],
-		maxChildCount: []int{2, 5, 12, 0}[random.IntN(4)], maxBufferedSize: random.Int64N(2),
+		maxChildCount: []int{2, 5, 12, 0}[random.IntN(4)], maxBufferedSize: random.Int64N(2), maxUpdateSize: maxUpdateSize,
 	}
 	store, upgradeHeight := openTestStore(t, fs, options), random.IntN(12)
 	roots, earlier := []string{store.latest.Root().String()}, maps.Clone(contents)

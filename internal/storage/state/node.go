@@ -64,6 +64,8 @@ type node struct {
 	hashes []byte
 	// dirty parallels a branch's children. It may be nil if none is dirty.
 	dirty []*dirtyNode
+	// spilled is set in a dirty node whose contents and hashes are in a spill file.
+	spilled *spillRecord
 }
 
 // dirtyNode holds a node from its staging until a checkpoint has written it.
@@ -96,17 +98,17 @@ var (
 
 // resolve returns the child's node, before its delta, if that has no page.
 // Otherwise it sets c.page and returns nil.
-func (c *child) resolve() *node {
+func (c *child) resolve() (unwritten *node, err error) {
 	if c.pageCount == 0 {
-		return emptyLeaf
+		return emptyLeaf, nil
 	}
 	if c.dirty != nil {
-		if unwritten := c.dirty.node.Load(); unwritten != nil {
-			return unwritten
+		if unwritten = c.dirty.node.Load(); unwritten != nil {
+			return unwritten.loadContents()
 		}
 		c.page = c.dirty.page
 	}
-	return nil
+	return unwritten, nil
 }
 
 // allocateNode returns a copy of contents on the heap, with room for it to grow to

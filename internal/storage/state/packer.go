@@ -19,6 +19,9 @@ type packer struct {
 	pageCount int
 	// packErr is the first failed read. The result is then invalid.
 	packErr error
+	// spiller is nil during an import. unspilled holds the dirty nodes that it has not seen.
+	spiller   *spiller
+	unspilled []*dirtyNode
 }
 
 // span is a trie subtree whose children are on the stack from start to the next
@@ -125,6 +128,8 @@ func (p *packer) newDirtyLeaf(entries trie.List, previous *node) child {
 func (p *packer) newDirtyChild(staged *node, hash protocol.Hash, level uint16) child {
 	dirty := &dirtyNode{height: p.height, checkpointHeight: p.checkpointHeight}
 	dirty.node.Store(staged)
-	p.pageCount += int(staged.countPages())
+	if p.pageCount += int(staged.countPages()); p.spiller != nil {
+		p.unspilled = append(p.unspilled, dirty)
+	}
 	return child{reference: reference{hash, extent{pageCount: staged.countPages()}, level}, dirty: dirty}
 }

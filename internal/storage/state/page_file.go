@@ -60,6 +60,8 @@ type nodeReader struct {
 	// staged is nil unless the nodes belong to an uncommitted update.
 	staged  *changeIndex
 	batches [][]pendingNode
+	// holdsSpilledNodes is set if batches has heap copies that only this reader retains.
+	holdsSpilledNodes bool
 
 	committed        []pinnedNode
 	selected         []*pinnedNode
@@ -76,10 +78,11 @@ func (r *nodeReader) loadNodes(nodes []pendingNode) error {
 	r.batches = append(r.batches, nodes)
 	for index := range nodes {
 		pending := &nodes[index]
-		if pending.unwritten = pending.child.resolve(); pending.isOnHeap() {
+		if pending.unwritten, pending.err = pending.child.resolve(); pending.isOnHeap() {
 			pending.node = *pending.unwritten
 		}
-		pending.key = pending.child.getCacheKey()
+		pending.key, pending.isRead = pending.child.getCacheKey(), pending.err != nil
+		r.holdsSpilledNodes = r.holdsSpilledNodes || pending.unwritten != nil && pending.unwritten.spilled != nil
 	}
 	if !r.pages.bypassesCaches {
 		r.applyToCaches(nodes, (*pendingNode).isMissing, (*nodeCache).pinCached)
@@ -230,7 +233,7 @@ func (r *nodeReader) releaseNodes() {
 		r.applyToCaches(nodes, func(p *pendingNode) bool { return p.frame != 0 }, (*nodeCache).unpinNodes)
 		clear(nodes)
 	}
-	r.batches = r.batches[:0]
+	r.batches, r.holdsSpilledNodes = r.batches[:0], false
 }
 
 func (r *nodeReader) loadNode(c child, depth int) (*node, error) {

@@ -66,7 +66,7 @@ func (v *View) stageEdit(e edit, groups []editGroup) (*Update, error) {
 	if e.isEmpty() {
 		return &Update{base: v, root: v.root}, nil
 	}
-	s := newStager(v, parallel.WorkerCount())
+	s := newStager(v, v.store.newSpiller(), parallel.WorkerCount())
 	defer s.reader.releaseNodes()
 	if err := s.patchGroups(groups); err != nil {
 		return nil, err
@@ -96,12 +96,12 @@ type stager struct {
 	changedLeaves  []leafChanges
 }
 
-func newStager(view *View, workerCount int) *stager {
+func newStager(view *View, spiller *spiller, workerCount int) *stager {
 	store := view.store
 	return &stager{
 		packer: packer{
 			reader: nodeReader{pages: &store.pages, staged: view.stagedChanges}, maxChildCount: store.options.maxChildCount,
-			height: view.height + 1, checkpointHeight: store.durable.Load().height,
+			height: view.height + 1, checkpointHeight: store.durable.Load().height, spiller: spiller,
 		},
 		view:              view,
 		backlogBaseHeight: store.backlogBaseHeight.Load(),
@@ -123,13 +123,14 @@ func (s *stager) mergeWorker(worker *stager) {
 func (s *stager) patchGroups(groups []editGroup) error {
 	workers := make([]*stager, min(len(groups), s.workerCount))
 	for index := range workers {
-		workers[index] = newStager(s.view, 1)
+		workers[index] = newStager(s.view, s.spiller, 1)
 	}
 	err := forEachGroup(groups, func(workerIndex int, group *editGroup) error {
 		defer group.releaseWalker()
 		err := s.view.walkGroup(group)
 		if err == nil {
 			workers[workerIndex].patchWalk(group.walker, group.depth, group.patched)
+			workers[workerIndex].spillExcessNodes()
 		}
 		return err
 	})
@@ -165,7 +166,14 @@ func (s *stager) stageSubtree(previous subtree, e edit) (span, error) {
 	s.scratch = e.appendResult(s.scratch[:0], loaded.getEntries())
 	result := s.pushEntries(s.scratch, previous.depth, loaded)
 	result.hasShrunk = len(s.scratch) < len(loaded.contents)
+	s.spillExcessNodes()
 	return result, nil
+}
+
+// spillExcessNodes may be called whenever all staged nodes have their hashes.
+func (s *stager) spillExcessNodes() {
+	s.spiller.addNodes(s.unspilled)
+	s.unspilled = s.unspilled[:0]
 }
 
 // isInBacklog reports whether the child is dirty and no started checkpoint writes it.
@@ -210,7 +218,7 @@ func (s *stager) stageHalvesInParallel(halves [2]subtree, edits [2]edit) (left, 
 	workerCount := s.workerCount
 	s.workerCount = (workerCount + 1) / 2
 	var (
-		rightStager = newStager(s.view, s.workerCount)
+		rightStager = newStager(s.view, s.spiller, s.workerCount)
 		rightErr    error
 		worker      sync.WaitGroup
 	)

@@ -48,7 +48,9 @@ type Options struct {
 	maxBufferedSize int64
 	// branchCacheSize lets tests evict branches.
 	branchCacheSize int64
-	isImporting     bool
+	// maxUpdateSize lets tests spill small updates.
+	maxUpdateSize int64
+	isImporting   bool
 }
 
 // Store holds the latest committed state. It is safe for concurrent use.
@@ -59,6 +61,9 @@ type Store struct {
 	lock      io.Closer
 	pages     pageFile
 	pacer     pacer
+
+	// spillMutex guards the name of the spill file.
+	spillMutex sync.Mutex
 
 	signersFilter signersFilter
 	// hasOverlayFormat applies to what is staged, and to the checkpoints that start, from now on.

@@ -52,6 +52,7 @@ func drawOptions(t *rapid.T) Options {
 		CacheSize:         rapid.SampledFrom([]int64{1, 8 << 20, 0}).Draw(t, "CacheSize"),
 		maxChildCount:     rapid.SampledFrom([]int{2, 5, 20, 0}).Draw(t, "maxChildCount"),
 		maxChunkPageCount: rapid.SampledFrom([]int{1, 8, 0}).Draw(t, "maxChunkPageCount"),
+		maxUpdateSize:     rapid.SampledFrom([]int64{0, 1, 3 * pageSize}).Draw(t, "maxUpdateSize"),
 	}
 }
 

@@ -73,7 +73,7 @@ func checkConcurrentOldViews(t *testing.T, seed uint64) {
 	cacheSizes := []int64{1, 6 * pageSize, 300 * pageSize, 0}
 	store := openTestStore(t, fs, Options{
 		CacheSize: cacheSizes[random.IntN(4)], branchCacheSize: cacheSizes[random.IntN(4)], maxChildCount: []int{2, 7, 0, 0}[random.IntN(4)],
-		maxBufferedSize: int64(seed / 5),
+		maxBufferedSize: int64(seed / 5), maxUpdateSize: int64(seed % 2),
 	})
 	var readers errgroup.Group
 	readers.SetLimit(6)
