@@ -66,6 +66,16 @@ func (m *Machine) NextEffect() (effect.Effect, bool) {
 	return oldest, true
 }
 
+// PeekLock returns the lock of the precommit that NextEffect would return, or nil.
+func (m *Machine) PeekLock() *protocol.Certificate {
+	if len(m.effects) > 0 {
+		if cast, _ := m.effects[0].(CastVote); cast.Lock != nil {
+			return new(cast.Lock.Certificate())
+		}
+	}
+	return nil
+}
+
 // StartVoting resumes from the signing record: last is the latest ballot signed
 // at this height and lock is the recorded lock. Both are nil if there is none.
 func (m *Machine) StartVoting(last *protocol.Ballot, lock *protocol.VerifiedCertificate) {

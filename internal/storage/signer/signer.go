@@ -196,29 +196,39 @@ func (s *Signer) Record() Record { return s.getRecordOrZero().Record }
 // lock, its prevote certificate, which is stored in the same write; other types ignore lock.
 // After an I/O error the ballot counts as not signed, and Sign may be called again.
 func (s *Signer) Sign(ballot protocol.Ballot, lock *protocol.Certificate) (protocol.Signature, error) {
-	if err := s.recordBallot(ballot, lock); err != nil {
-		return protocol.Signature{}, err
-	}
-	return s.key.Sign(ballot.ComputeDigest(s.genesis)), nil
+	return s.SignAndLock(ballot, lock, func(protocol.Signature) *protocol.Certificate { return nil })
 }
 
-func (s *Signer) recordBallot(ballot protocol.Ballot, lock *protocol.Certificate) error {
+// SignAndLock is Sign that also records the precommit of the prevote certificate that findNextLock returns, unless
+// that is nil. Signing that precommit then needs no second fsync. findNextLock gets the signature of ballot,
+// which may complete the certificate. That signature must not leave the process unless SignAndLock succeeds.
+func (s *Signer) SignAndLock(ballot protocol.Ballot, lock *protocol.Certificate, findNextLock func(protocol.Signature) *protocol.Certificate) (protocol.Signature, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	record := s.record.Load()
+	record, signature := s.record.Load(), s.key.Sign(ballot.ComputeDigest(s.genesis))
 	switch {
 	case record == nil || record.IsStale:
-		return fmt.Errorf("%w: signing record %s is missing, corrupt or stale", ErrFenced, s.recordFile.path)
+		return protocol.Signature{}, fmt.Errorf("%w: signing record %s is missing, corrupt or stale", ErrFenced, s.recordFile.path)
 	case ballot.Height <= record.FenceHeight:
-		return fmt.Errorf("%w through height %d: %s", ErrFenced, record.FenceHeight, describeBallot(ballot))
+		return protocol.Signature{}, fmt.Errorf("%w through height %d: %s", ErrFenced, record.FenceHeight, describeBallot(ballot))
 	case slices.Contains(record.Ballots, ballot):
-		return nil
+		return signature, nil
 	}
 	updated, err := record.withBallot(ballot, lock)
 	if err != nil {
-		return err
+		return protocol.Signature{}, err
 	}
-	return s.storeRecord(updated)
+	if nextLock := findNextLock(signature); nextLock != nil {
+		precommit := nextLock.Ballot
+		precommit.Type = protocol.VotePrecommit
+		if updated, err = updated.withBallot(precommit, nextLock); err != nil {
+			return protocol.Signature{}, err
+		}
+	}
+	if err := s.storeRecord(updated); err != nil {
+		return protocol.Signature{}, err
+	}
+	return signature, nil
 }
 
 // Covers reports whether the record or the fence accounts for a signature of this key on ballot.

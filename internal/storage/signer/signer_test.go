@@ -188,3 +188,23 @@ func BenchmarkSign(b *testing.B) {
 	}
 	require.NoError(b, signer.Close())
 }
+
+func TestPrevoteThatCompletesItsCertificateSharesOneSyncWithThePrecommit(t *testing.T) {
+	fs := memfs.New()
+	signer, prevote, precommit := openSigner(t, fs), newBallot(1, 0, protocol.VotePrevote, 1), newBallot(1, 0, protocol.VotePrecommit, 1)
+	require.NoError(t, signer.OverrideFence())
+	syncCount, lock := fs.SyncCount(), newLock(precommit, 3)
+	_, err := signer.SignAndLock(prevote, nil, func(protocol.Signature) *protocol.Certificate { return lock })
+	require.NoError(t, errors.Join(err, signBallot(signer, precommit)))
+	require.Equal(t, syncCount+1, fs.SyncCount())
+
+	recovered := openSigner(t, fs.CloneDurable()).Record()
+	require.Equal(t, []protocol.Ballot{prevote, precommit}, recovered.Ballots)
+	require.Equal(t, lock, recovered.Lock)
+
+	_, err = signer.SignAndLock(newBallot(1, 0, protocol.VotePrevote, 2), nil, func(protocol.Signature) *protocol.Certificate {
+		t.Error("the signature of a conflicting ballot was released")
+		return nil
+	})
+	require.ErrorIs(t, err, ErrConflict)
+}
