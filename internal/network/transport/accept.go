@@ -137,7 +137,7 @@ func (t *Transport) authenticateDialer(conn net.Conn) (*peerState, *connection, 
 	if err := accepted.tls.Handshake(); err != nil {
 		return nil, nil, err
 	}
-	return p, accepted, t.exchangePrefaces(accepted, randomID{}, 0)
+	return p, accepted, t.exchangePrefaces(accepted, randomID{}, 0, t.getOfferedCapabilities())
 }
 
 func (t *Transport) findPeer(key protocol.PublicKey) *peerState {

@@ -114,7 +114,11 @@ func (c *candidate) addConnection(lane Lane, added *connection) error {
 			return errors.New("lanes of one session lead to different processes")
 		}
 	}
-	c.connections[lane] = added
+	for other := range Lane(LaneCount) {
+		if other == lane || added.isMultiplexed {
+			c.connections[other] = added
+		}
+	}
 	if !slices.Contains(c.connections[:], nil) {
 		close(c.complete)
 	}

@@ -14,13 +14,27 @@ const tlsRecordBytes = 16 << 10
 
 var recordBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tlsRecordBytes) }}
 
-// connection carries the frames of one lane.
+// connection carries the frames of one lane, or of all.
 type connection struct {
 	socket *socket
 	tls    *tls.Conn
 	// remotePreface arrived at prefaceReceivedAt.
 	remotePreface     preface
 	prefaceReceivedAt timestamp
+	// isMultiplexed means that the connection carries every lane.
+	isMultiplexed bool
+	writeMutex    sync.Mutex
+	writtenLane   Lane
+}
+
+// writeBatch may be called concurrently for different lanes.
+func (c *connection) writeBatch(lane Lane, batch []frame) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.isMultiplexed && lane != c.writtenLane {
+		c.writtenLane, batch = lane, append([]frame{newControlFrame(frameLane, lane)}, batch...)
+	}
+	return c.writeFrames(batch...)
 }
 
 // writeFrames packs frames into full TLS records, and the records into few

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -52,7 +53,11 @@ func (t *Transport) startDueDials() {
 	for _, p := range due[:min(len(due), remainingCount)] {
 		c, address, isRetry := t.startCandidate(p, generateID(), true), p.address, p.hasDialed
 		p.dialDelayTicks, p.hasDialed, p.dialedAt = redialTicks, true, getTimestamp()
-		t.goroutines.Go(func() { t.dialLanes(c, address, isRetry) })
+		t.goroutines.Go(func() {
+			if err := t.dialLanes(c, address, isRetry); err != nil {
+				c.cancel(err)
+			}
+		})
 	}
 }
 
@@ -78,49 +83,66 @@ func (t *Transport) isDialDue(p *peerState) bool {
 
 // dialLanes opens all lanes concurrently. A retry waits for the first TLS
 // handshake before it opens the others, so an unreachable peer costs one connection.
-func (t *Transport) dialLanes(c *candidate, address string, isRetry bool) {
+// An offer of multiplexing waits for the answer, which usually makes them unnecessary.
+func (t *Transport) dialLanes(c *candidate, address string, isRetry bool) error {
 	address, err := t.selectAddress(c, address)
 	if err != nil {
-		c.cancel(err)
-		return
+		return err
 	}
-	for lane := range Lane(LaneCount) {
-		connected := make(chan struct{})
-		t.goroutines.Go(func() {
-			if err := t.dialLane(c, address, lane, connected); err != nil {
-				c.cancel(err)
-			}
-		})
-		if isRetry && lane == LaneConsensus {
-			select {
-			case <-connected:
-			case <-c.ctx.Done():
-				return
-			}
+	offered := t.getOfferedCapabilities()
+	dialOtherLanes := sync.OnceFunc(func() {
+		for _, lane := range [...]Lane{LaneBulk, LaneSync} {
+			t.goroutines.Go(func() {
+				dialed, err := t.dialConnection(c, address)
+				if err == nil {
+					err = t.assignLane(c, dialed, lane, offered)
+				}
+				if err != nil {
+					c.cancel(err)
+				}
+			})
 		}
+	})
+	needsOtherLanes := !offered.Contains(capabilityMultiplexing)
+	if needsOtherLanes && !isRetry {
+		dialOtherLanes()
 	}
+	first, err := t.dialConnection(c, address)
+	if err != nil {
+		return err
+	}
+	if needsOtherLanes {
+		dialOtherLanes()
+	}
+	if err = t.assignLane(c, first, LaneConsensus, offered); err == nil && !first.isMultiplexed {
+		dialOtherLanes()
+	}
+	return err
 }
 
-func (t *Transport) dialLane(c *candidate, address string, lane Lane, connected chan<- struct{}) error {
+func (t *Transport) dialConnection(c *candidate, address string) (*connection, error) {
 	dialer := net.Dialer{KeepAlive: -1} // newSocket configures it
 	conn, err := dialer.DialContext(c.ctx, "tcp", address)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	closeOnCancel(c.ctx, conn)
 	c.isAccepted.Store(true)
 	buffered, err := newSocket(conn, t.getTimeScale())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	config := newTLSConfig(t.certificate, c.peer.key)
 	config.ServerName = ServerNameForDialer(t.publicKey)
 	dialed := &connection{socket: buffered, tls: tls.Client(buffered, config)}
 	if err := t.authenticateListener(c, dialed, address); err != nil {
-		return fmt.Errorf("TLS handshake with %s: %w", address, err)
+		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
 	}
-	close(connected)
-	if err := t.exchangePrefaces(dialed, c.sessionID, lane); err != nil {
+	return dialed, nil
+}
+
+func (t *Transport) assignLane(c *candidate, dialed *connection, lane Lane, offered Capabilities) error {
+	if err := t.exchangePrefaces(dialed, c.sessionID, lane, offered); err != nil {
 		return err
 	}
 	t.mutex.Lock()

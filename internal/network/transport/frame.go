@@ -17,6 +17,8 @@ const (
 	frameVerdict frameType = 2
 	framePing    frameType = 3
 	framePong    frameType = 4
+	// frameLane names the lane of the messages that follow it on a multiplexed connection.
+	frameLane frameType = 5
 )
 
 const (

@@ -3,10 +3,13 @@ package transport
 import (
 	"fmt"
 	"sync/atomic"
+
+	"nerova.example/ledger/protocol/codec"
 )
 
 // Lane selects one of a session's TCP connections. Messages are ordered within
-// a lane, and a congested lane does not block the others.
+// a lane, and a congested lane does not block the others. In a large network,
+// all lanes of a session share one connection.
 type Lane uint8
 
 // The lanes. Values are part of the wire format.
@@ -31,6 +34,17 @@ var laneProperties = [LaneCount]struct {
 
 // MaxPayloadBytes returns the size limit of one message on the lane.
 func (l Lane) MaxPayloadBytes() int { return laneProperties[l].maxPayloadBytes }
+
+// EncodeTo implements codec.Encoder.
+func (l Lane) EncodeTo(w *codec.Writer) { w.Uint8(uint8(l)) }
+
+func readLane(r *codec.Reader) Lane {
+	lane := Lane(r.Uint8())
+	if lane >= LaneCount {
+		r.Failf("lane is %d, maximum is %d", lane, LaneCount-1)
+	}
+	return lane
+}
 
 func (l Lane) String() string {
 	if l >= LaneCount {

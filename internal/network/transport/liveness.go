@@ -109,7 +109,7 @@ func (s *session) isSilentFor(tickCount int64) bool {
 }
 
 func (s *session) isRetransmitting() bool {
-	return slices.ContainsFunc(s.connections[:], func(c *connection) bool {
+	return slices.ContainsFunc(s.listConnections(), func(c *connection) bool {
 		return c.socket.getStatus().retransmissionCount >= stallRetransmissionCount
 	})
 }

@@ -17,6 +17,10 @@ const (
 // Capabilities is a set of extensions of the peer protocol, one per bit. Package wire defines them.
 type Capabilities uint64
 
+// capabilityMultiplexing is offered in a large network. If both sides do, the connection of the consensus lane
+// carries all lanes, because handshakes cost more there than a nearly idle session gains from three.
+const capabilityMultiplexing Capabilities = 1 << 62
+
 // Contains reports whether c has every capability of required.
 func (c Capabilities) Contains(required Capabilities) bool { return c&required == required }
 
@@ -48,7 +52,7 @@ func (h preface) EncodeTo(w *codec.Writer) {
 	h.genesis.EncodeTo(w)
 	w.Fixed(h.processID[:])
 	w.Fixed(h.sessionID[:])
-	w.Uint8(uint8(h.lane))
+	h.lane.EncodeTo(w)
 	h.sentAt.EncodeTo(w)
 	w.Uint64(uint64(h.capabilities))
 }
@@ -57,9 +61,7 @@ func readPreface(r *codec.Reader) preface {
 	h := preface{minVersion: r.Uint16(), maxVersion: r.Uint16(), genesis: protocol.ReadHash(r)}
 	r.Fill(h.processID[:])
 	r.Fill(h.sessionID[:])
-	if h.lane = Lane(r.Uint8()); h.lane >= LaneCount {
-		r.Failf("lane is %d, maximum is %d", h.lane, LaneCount-1)
-	}
+	h.lane = readLane(r)
 	h.sentAt = readTimestamp(r)
 	if r.Len() > 0 {
 		h.capabilities = Capabilities(r.Uint64())
@@ -80,11 +82,11 @@ func (h preface) checkCompatibility(genesis protocol.Hash) error {
 }
 
 // exchangePrefaces follows a successful TLS handshake.
-func (t *Transport) exchangePrefaces(c *connection, sessionID randomID, lane Lane) error {
+func (t *Transport) exchangePrefaces(c *connection, sessionID randomID, lane Lane, offered Capabilities) error {
 	c.socket.isAuthenticated = true
 	local := preface{
 		minVersion: minWireVersion, maxVersion: maxWireVersion, genesis: t.genesis,
-		processID: t.processID, sessionID: sessionID, lane: lane, sentAt: getTimestamp(), capabilities: t.capabilities,
+		processID: t.processID, sessionID: sessionID, lane: lane, sentAt: getTimestamp(), capabilities: offered,
 	}
 	if err := c.writeFrames(newControlFrame(framePreface, local)); err != nil {
 		return fmt.Errorf("write preface: %w", err)
@@ -97,5 +99,6 @@ func (t *Transport) exchangePrefaces(c *connection, sessionID randomID, lane Lan
 	if c.remotePreface, err = codec.Decode(payload, readPreface); err != nil {
 		return fmt.Errorf("decode preface: %w", err)
 	}
+	c.isMultiplexed = (offered & c.remotePreface.capabilities).Contains(capabilityMultiplexing)
 	return c.remotePreface.checkCompatibility(t.genesis)
 }

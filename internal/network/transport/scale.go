@@ -2,7 +2,7 @@ package transport
 
 // peersPerTimeScale is the number of dialed peers that lengthen a tick by
 // tickInterval, from twice this number on.
-const peersPerTimeScale = 120
+const peersPerTimeScale = 100
 
 // computeTimeScale returns the factor by which ticks, and so pings, redials and
 // timeouts, slow down. It keeps their total rate independent of the network's
@@ -10,6 +10,13 @@ const peersPerTimeScale = 120
 // handshakes, and the resulting redials keep it saturated.
 // journal/large-networks.md has the measurements.
 func computeTimeScale(dialedPeerCount int) int { return max(1, dialedPeerCount/peersPerTimeScale) }
+
+func (t *Transport) getOfferedCapabilities() Capabilities {
+	if t.getTimeScale() > 1 {
+		return t.capabilities | capabilityMultiplexing
+	}
+	return t.capabilities
+}
 
 func (t *Transport) getTimeScale() int {
 	t.mutex.RLock()

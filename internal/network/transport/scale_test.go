@@ -73,14 +73,9 @@ func TestStoppedPeersAreDialedFewAtATimeInTurn(t *testing.T) {
 
 func TestLargeNetworkLeavesTheNextDialToAPeerThatHasExited(t *testing.T) {
 	t.Parallel()
-	node, exiting, closed := startNode(t), startNode(t), listenOnLoopback(t)
-	go closeAcceptedConnections(closed)
-	peers := []Peer{exiting.asPeer()}
-	for range 2 * peersPerTimeScale {
-		peers = append(peers, Peer{PublicKey: protocol.GenerateKey().PublicKey(), Address: closed.Addr().String()})
-	}
+	node, exiting := startNode(t), startNode(t)
 	exiting.SetPeers([]Peer{{PublicKey: node.publicKey}})
-	node.SetPeers(peers)
+	node.SetPeers(append(generateLargeNetwork(t), exiting.asPeer()))
 	waitForBothSides(node, exiting, true)
 
 	s := node.findOpenSession(exiting.publicKey)
@@ -89,6 +84,58 @@ func TestLargeNetworkLeavesTheNextDialToAPeerThatHasExited(t *testing.T) {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	require.True(t, node.peers[exiting.publicKey].isStopped)
+}
+
+func TestLanesShareOneConnectionOnlyIfBothNetworksAreLarge(t *testing.T) {
+	t.Parallel()
+	large := generateLargeNetwork(t)
+	for name, test := range map[string]struct {
+		dialerPeers, listenerPeers []Peer
+		expectedCount              int
+	}{"both": {large, large, 1}, "dialer": {large, nil, LaneCount}, "listener": {nil, large, LaneCount}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dialer, listener := startNode(t), startNode(t)
+			listener.SetPeers(append([]Peer{{PublicKey: dialer.publicKey}}, test.listenerPeers...))
+			dialer.SetPeers(append([]Peer{listener.asPeer()}, test.dialerPeers...))
+			waitForBothSides(dialer, listener, true)
+			require.Len(t, dialer.findOpenSession(listener.publicKey).listConnections(), test.expectedCount)
+			requireTraffic(t, dialer, listener)
+
+			// Concurrent batches keep their lanes and size limits, and Close flushes all of them.
+			for lane := range Lane(LaneCount) {
+				require.True(t, dialer.Send(listener.publicKey, lane, uint8(lane), make([]byte, LaneConsensus.MaxPayloadBytes()+int(lane))))
+			}
+			require.NoError(t, dialer.Close())
+			for range LaneCount {
+				actual := listener.receiveMessage()
+				require.Equal(t, Lane(actual.kind), actual.lane)
+				require.Len(t, actual.payload, LaneConsensus.MaxPayloadBytes()+int(actual.lane))
+			}
+		})
+	}
+}
+
+func TestUnknownLaneEndsAMultiplexedSession(t *testing.T) {
+	t.Parallel()
+	dialer, listener := startNode(t), startNode(t)
+	listener.SetPeers(append(generateLargeNetwork(t), Peer{PublicKey: dialer.publicKey}))
+	dialer.SetPeers(append(generateLargeNetwork(t), listener.asPeer()))
+	waitForBothSides(dialer, listener, true)
+	c := dialer.findOpenSession(listener.publicKey).connections[LaneConsensus]
+	require.NoError(t, c.writeFrames(newControlFrame(frameLane, Lane(LaneCount))))
+	listener.waitForLog("lane is 3, maximum is 2")
+}
+
+// generateLargeNetwork returns enough stopped peers to raise the time scale.
+func generateLargeNetwork(t *testing.T) (peers []Peer) {
+	t.Helper()
+	closed := listenOnLoopback(t)
+	go closeAcceptedConnections(closed)
+	for range 2 * peersPerTimeScale {
+		peers = append(peers, Peer{PublicKey: protocol.GenerateKey().PublicKey(), Address: closed.Addr().String()})
+	}
+	return peers
 }
 
 func closeAcceptedConnections(listener net.Listener) {

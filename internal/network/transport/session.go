@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 )
 
 // flushTimeout limits how long either side of a graceful shutdown waits for
@@ -17,7 +18,7 @@ const flushTimeout = time.Second
 
 var errClosedByPeer = errors.New("closed by peer")
 
-// session is one connection per lane to one remote process. Its connections are
+// session is the connections to one remote process. Its connections are
 // established together, and all close when ctx is canceled.
 type session struct {
 	ctx         context.Context
@@ -28,6 +29,9 @@ type session struct {
 	counters    *[LaneCount]laneCounters
 	path        pathEstimator
 	liveness    liveness
+	// verdictWritten is closed after the first batch of the consensus lane, which must not be overtaken on a multiplexed connection.
+	verdictWritten chan struct{}
+	verdictOnce    sync.Once
 	// done is closed once the handler has been told of the session's end.
 	done chan struct{}
 }
@@ -35,7 +39,7 @@ type session struct {
 func newSession(c *candidate, counters *[LaneCount]laneCounters) *session {
 	s := &session{
 		ctx: c.ctx, cancel: c.cancel, peerKey: c.peer.key,
-		connections: c.connections, counters: counters, done: make(chan struct{}),
+		connections: c.connections, counters: counters, verdictWritten: make(chan struct{}), done: make(chan struct{}),
 	}
 	for lane := range Lane(LaneCount) {
 		s.queues[lane] = sendQueue{
@@ -51,8 +55,21 @@ func (s *session) getRemoteProcessID() randomID {
 	return s.connections[LaneConsensus].remotePreface.processID
 }
 
+// listConnections returns the distinct connections, indexed by their first lane.
+func (s *session) listConnections() []*connection {
+	if s.connections[LaneConsensus].isMultiplexed {
+		return s.connections[:1]
+	}
+	return s.connections[:]
+}
+
 func (s *session) writeBatch(lane Lane, batch []frame) error {
-	err := s.connections[lane].writeFrames(batch...)
+	if lane == LaneConsensus {
+		defer s.verdictOnce.Do(func() { close(s.verdictWritten) })
+	} else {
+		<-s.verdictWritten
+	}
+	err := s.connections[lane].writeBatch(lane, batch)
 	if err != nil {
 		s.cancel(fmt.Errorf("%s lane: %w", lane, err))
 	}
@@ -62,9 +79,9 @@ func (s *session) writeBatch(lane Lane, batch []frame) error {
 // deliverMessages reads every lane until the session ends.
 func (s *session) deliverMessages(handler Handler) {
 	var readers sync.WaitGroup
-	for lane := range Lane(LaneCount) {
+	for lane := range Lane(len(s.listConnections())) {
 		readers.Go(func() {
-			if err := s.readLane(lane, handler); errors.Is(err, io.EOF) {
+			if err := s.readConnection(lane, handler); errors.Is(err, io.EOF) {
 				// The other lanes may still hold the peer's last messages.
 				time.AfterFunc(flushTimeout, func() { s.cancel(errClosedByPeer) })
 			} else {
@@ -79,8 +96,9 @@ func (s *session) deliverMessages(handler Handler) {
 	}
 }
 
-func (s *session) readLane(lane Lane, handler Handler) error {
-	var reader io.Reader = s.connections[lane].tls
+func (s *session) readConnection(lane Lane, handler Handler) error {
+	c := s.connections[lane]
+	var reader io.Reader = c.tls
 	if lane == LaneConsensus {
 		reader = monitoredReader{reader: reader, liveness: &s.liveness}
 	}
@@ -89,10 +107,16 @@ func (s *session) readLane(lane Lane, handler Handler) error {
 		if err != nil {
 			return err
 		}
-		if f.frameType == frameMessage {
+		switch {
+		case f.frameType == frameMessage:
 			s.counters[lane].received.addMessage(f.payload)
 			handler.HandleMessage(s.peerKey, lane, f.kind, f.payload)
-		} else if err := s.handleControlFrame(f); err != nil {
+		case f.frameType == frameLane && c.isMultiplexed:
+			lane, err = codec.Decode(f.payload, readLane)
+		default:
+			err = s.handleControlFrame(f)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -105,9 +129,13 @@ func (s *session) closeGracefully() {
 	timer := time.AfterFunc(flushTimeout, func() { s.cancel(errTransportClosed) })
 	defer timer.Stop()
 	var lanes sync.WaitGroup
-	for lane, c := range s.connections {
+	for _, c := range s.listConnections() {
 		lanes.Go(func() {
-			s.queues[lane].close()
+			for lane := range s.queues {
+				if s.connections[lane] == c {
+					s.queues[lane].close()
+				}
+			}
 			if err := c.tls.CloseWrite(); err != nil {
 				s.cancel(err)
 			}

@@ -17,12 +17,11 @@ const (
 func tuneSocket(raw syscall.RawConn, timeScale int) {
 	_ = raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
-		if timeScale > 1 {
-			return // Without backoff, one delay makes thousands of connections retransmit repeatedly.
-		}
 		// Votes are too sparse for fast retransmission, so limit the timer's backoff.
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMaxRetransmissionTimeout, maxRetransmissionTimeoutMs)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMaxRetransmissionTimeout, maxRetransmissionTimeoutMs*min(timeScale, 2))
+		if timeScale == 1 { // Without any backoff, one delay would make thousands of connections retransmit repeatedly.
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+		}
 	})
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // The capabilities. Each stands for a group of message kinds, and for the behavior
-// that they imply. Values are frozen.
+// that they imply. Values are frozen, and the transport uses bit 62.
 const (
 	// CapabilityLeases means that a current node answers the Hello of a follower with a Lease.
 	CapabilityLeases transport.Capabilities = 1 << 0
