@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -60,6 +61,9 @@ func suggestIndex(err error, usesIndex bool) error {
 	return err
 }
 
+// addressFragmentPattern also matches a mistyped or truncated address, which must not be skipped as a heading.
+var addressFragmentPattern = regexp.MustCompile(`(?i)nrv[[:xdigit:]]|[[:xdigit:]]{16}`)
+
 func loadAccounts(arguments []string, path string) (map[protocol.Address]bool, error) {
 	accounts := map[protocol.Address]bool{}
 	if err := addAccounts(accounts, arguments); err != nil || path == "" {
@@ -71,10 +75,17 @@ func loadAccounts(arguments []string, path string) (map[protocol.Address]bool, e
 	}
 	// A spreadsheet may quote its cells, and end each row with empty ones.
 	isSeparator := func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`",;`, r) }
+	isHeading := true
 	for index, line := range strings.Split(text, "\n") {
+		if isHeading = isHeading && !addressFragmentPattern.MatchString(line); isHeading {
+			continue
+		}
 		if err := addAccounts(accounts, strings.FieldsFunc(line, isSeparator)); err != nil {
 			return nil, fmt.Errorf("line %d of %s must hold only addresses: %w", index+1, path, err)
 		}
+	}
+	if isHeading {
+		return nil, fmt.Errorf("%s has no address", path)
 	}
 	return accounts, nil
 }

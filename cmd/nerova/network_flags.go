@@ -150,12 +150,12 @@ func (f *networkFlags) applyHome() error {
 
 func (f *networkFlags) loadCredentials(settings *client.Config) (err error) {
 	if f.tokenFile != "" {
-		token, err := os.ReadFile(f.tokenFile)
+		token, err := readTextFile(f.tokenFile)
 		if err != nil {
 			return fmt.Errorf("read --token-file: %w", err)
 		}
-		if settings.Token = strings.TrimSpace(string(token)); strings.ContainsFunc(settings.Token, unicode.IsControl) {
-			return newUsageError("--token-file %s has several lines or a control character, expected one token", f.tokenFile)
+		if settings.Token = strings.TrimSpace(token); settings.Token == "" || strings.ContainsFunc(settings.Token, unicode.IsControl) {
+			return newUsageError("--token-file %s is empty, or has several lines or a control character, expected one token", f.tokenFile)
 		}
 	}
 	if f.caFile != "" {
