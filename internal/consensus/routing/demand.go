@@ -14,12 +14,14 @@ const (
 	demandDuration = time.Minute
 	// A node sends no query while more than 1/connectingDivisor of the members have a new session.
 	connectingDivisor = 10
+	// maxNotifiedCount bounds the messages that one query causes.
+	maxNotifiedCount = 8
 )
 
 // demand decides whether a node needs link states. In a large set, flooding them at every restart
 // of a validator would cost more than voting. A node there is passive until a neighbor has a session
 // with a member that the node lacks. A passive node has no routes, and sends link states only to
-// active neighbors. In a small set every node is active. See journal/idle-mesh.md.
+// active neighbors. In a small set every node is active. See journal/large-networks.md.
 type demand struct {
 	isOnDemand, isPassive bool
 	// isModeAnnounced is false until every neighbor has been sent a link state with the current mode.
@@ -65,18 +67,39 @@ func (r *Router) sendLinkQuery(now time.Duration) effect.List {
 	return effect.SendTo(query, neighbors[(r.self.index+stride*r.queryCount)%len(neighbors)].key)
 }
 
-func (r *Router) handleLinkQuery(now time.Duration, sender *node, query wire.LinkQuery) effect.List {
+// handleLinkQuery tells both ends of a missing link, because one may still have a session that is broken.
+func (r *Router) handleLinkQuery(now time.Duration, sender *node, query wire.LinkQuery) (effects effect.List) {
+	var connected []*node
 	for _, id := range query.Nodes {
 		switch other := r.membersByID[id]; {
 		case other == nil || other == r.self || now < r.computeAdvertisedTime(other):
-		case query.IsReply && !other.hasSession:
+		case query.IsReply:
 			r.activeUntil = now + demandDuration
-			return r.requestUpdate(now)
-		case !query.IsReply && other.canRoute:
-			return effect.SendTo(wire.LinkQuery{IsReply: true, Nodes: []wire.NodeID{id}}, sender.key)
+			return append(r.probeLink(now, other), r.requestUpdate(now)...)
+		case other.canRoute:
+			connected = append(connected, other)
 		}
 	}
-	return nil
+	if len(connected) == 0 {
+		return nil
+	}
+	effects.Send(wire.LinkQuery{IsReply: true, Nodes: []wire.NodeID{connected[0].id}}, sender.key)
+	for range min(len(connected), maxNotifiedCount) {
+		sender.notifiedCount++
+		effects.Send(wire.LinkQuery{IsReply: true, Nodes: []wire.NodeID{sender.id}}, connected[(r.self.index+sender.notifiedCount)%len(connected)].key)
+	}
+	return effects
+}
+
+// probeLink tests an idle link that is in doubt. Unless a message follows, the link counts as missing.
+func (r *Router) probeLink(now time.Duration, other *node) effect.List {
+	if !r.isOnDemand || !other.canRoute || other.keepaliveSentAt != 0 && now < other.keepaliveSentAt+silenceTimeout {
+		return nil
+	}
+	if other.keepaliveSentAt = now; other.probedAt <= other.lastMessageAt {
+		other.probedAt = now
+	}
+	return effect.SendTo(wire.LinkStates{}, other.key)
 }
 
 // updateMode precedes the signing of a link state, which tells the neighbors.

@@ -57,3 +57,14 @@ func TestLargeSetIsActiveOnlyAtTheEndsOfAMissingLinkAndWhileItIsMissing(t *testi
 		require.Zero(t, n.sentCounts[wire.KindLinkStates]+n.sentCounts[wire.KindConsensusPacket])
 	}
 }
+
+func TestLargeSetRoutesToARestartedValidatorBehindABrokenSession(t *testing.T) {
+	n, p := newPartialNetwork(t, largeMemberCount, []int{5, 5, 5}, triangle...)
+	n.interceptPacket = func(packet *testPacket) bool { return packet.from != p[2] && packet.to != p[2] }
+	n.setSession(p[1], p[2], false)
+	restarted := n.startProcess(2, 0)
+	n.setSession(p[1], restarted, true)
+	n.runFor(15 * time.Second)
+	require.True(t, n.isDelivered(p[0], restarted))
+	require.True(t, n.isDelivered(restarted, p[0]))
+}
