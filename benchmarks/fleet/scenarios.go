@@ -34,7 +34,7 @@ var scenarios = map[string]func(*builder){
 				Target: scenario.Target{Operators: []int{operator}},
 			})
 		}
-		b.addFault(scenario.Kill, scenario.Start, 240, 270)
+		b.addFault(scenario.Kill, scenario.Start, 220, 240)
 	},
 	"partition": func(b *builder) { b.addFault(scenario.Partition, scenario.Heal, 15, 30) },
 	"restarts": func(b *builder) {
