@@ -161,7 +161,9 @@ func (n *Network) waitForStatuses(ctx context.Context, deadline time.Time, isRea
 		if time.Now().After(deadline) {
 			return statuses, n.newStatusError(statuses[position])
 		}
-		if err := sleepUntil(ctx, time.Now().Add(convergenceInterval)); err != nil {
+		// A status lists every peer, so frequent polls would slow the start of a large network.
+		interval := max(convergenceInterval, time.Duration(len(n.locations))*time.Millisecond)
+		if err := sleepUntil(ctx, time.Now().Add(interval)); err != nil {
 			return statuses, err
 		}
 	}
