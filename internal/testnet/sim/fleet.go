@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -243,6 +244,9 @@ func (f *fleet) summarizeRun() FleetResult {
 	result.BeforeP99, _ = f.measureLatency(fleetLoadStartAt+time.Second, f.faultAt-overlap)
 	result.FaultP99, result.FaultMax = f.measureLatency(f.faultAt-overlap, returnAt-overlap)
 	result.ReturnP99, result.ReturnMax = f.measureLatency(returnAt-overlap, never)
+	slowest := slices.MaxFunc(f.clients.requests, func(a, b *request) int { return cmp.Compare(a.receiptAt-a.scheduledAt, b.receiptAt-b.scheduledAt) })
+	result.Timeline = append(result.Timeline, fmt.Sprintf("slowest receipt: scheduled at %.3f, last admitted at %.3f, in height %d, received at %.3f",
+		slowest.scheduledAt.Seconds(), slowest.admittedAt.Seconds(), slowest.height, slowest.receiptAt.Seconds()))
 	for _, sent := range f.clients.requests {
 		if sent.receiptAt == 0 || sent.receiptAt > sent.scheduledAt+2*time.Second {
 			result.SlowDuration += f.getRequestInterval()

@@ -18,9 +18,9 @@ const (
 
 // request is one payment of a fleet's clients. Its receipt comes from a reachable node that admitted it.
 type request struct {
-	payment                *protocol.Transaction
-	scheduledAt, receiptAt time.Duration
-	holder                 *process
+	payment                            *protocol.Transaction
+	scheduledAt, admittedAt, receiptAt time.Duration
+	holder                             *process
 	// height is that of the payment's block, or zero.
 	height    uint64
 	isRefused bool
@@ -70,7 +70,7 @@ func (f *fleet) submitRequest(pending *request) {
 		}
 		f.scheduleAfter(refusalRetryDelay, func() { f.submitRequest(pending) })
 	default:
-		pending.holder = p
+		pending.holder, pending.admittedAt = p, f.now
 	}
 }
 
