@@ -16,7 +16,7 @@ func (p *Pacemaker) AdvanceHeartbeat(now time.Duration) (effects effect.List) {
 	case !p.current.Self().Supports(wire.CapabilityComplaints) || !p.state.IsVoting():
 		return nil
 	case p.state.CommitCertificate() != nil:
-		if view, startedAt, cutoffAt = p.next, p.decidedAt, cutoffAt+p.blockInterval; !p.IsNextProposer() {
+		if view, startedAt, cutoffAt = p.next, p.decidedAt, p.GetNextCutoff(); !p.IsNextProposer() {
 			return nil
 		}
 	case p.state.Step() != 0 || p.getAwaitedProposer() != p.current.Self():
