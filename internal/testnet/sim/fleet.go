@@ -56,8 +56,8 @@ type FleetOptions struct {
 	BlockInterval, OutageDuration, LoadDuration time.Duration
 	// FailoverDelay is how long a client waits at a silent node.
 	FailoverDelay time.Duration
-	// PreviousReleasePercent of the validators have only the capabilities of the previous release.
-	PreviousReleasePercent int
+	// Equal shares of the validators have the capabilities of each of Releases, or else all have the latest.
+	Releases []int
 	// TaskDiscountPercent lowers the CPU time per transaction.
 	TaskDiscountPercent int
 }
@@ -97,12 +97,15 @@ type fleet struct {
 // RunFleet measures the latency of an open loop of clients through one fault, on machines of two cores in five regions.
 func RunFleet(options FleetOptions) FleetResult {
 	powers := slices.Repeat([]uint64{10}, options.ValidatorCount)
+	if len(options.Releases) == 0 {
+		options.Releases = []int{release.Number}
+	}
 	f := &fleet{
 		FleetOptions: options, layout: newRandom(^options.Seed), faultAt: never / 2,
 		isFailed: make([]bool, len(powers)), messageCounts: map[string]int{},
 		simulation: newSimulation(options.Options, newRandom(options.Seed), plan{
 			validatorCount: len(powers), powers: powers, changedPowers: powers, blockInterval: options.BlockInterval, activationDelay: 5,
-			genesisVersion: release.Number - min(1, options.PreviousReleasePercent), targetVersion: release.Number, minRelease: release.Number,
+			genesisVersion: slices.Min(options.Releases), targetVersion: slices.Min(options.Releases), minRelease: release.Number,
 			faultsEndAt: never, isScripted: true, taskDiscountPercent: options.TaskDiscountPercent,
 		}),
 	}
@@ -111,9 +114,7 @@ func RunFleet(options FleetOptions) FleetResult {
 		if index%37 == 0 {
 			target.speedPercent = 50
 		}
-		if 100*index < options.PreviousReleasePercent*len(f.hosts) {
-			target.build.release--
-		}
+		target.build.release = options.Releases[index*len(options.Releases)/len(f.hosts)]
 	}
 	f.observeSend, f.observeBlock = f.recordSend, f.recordBlock
 	f.startClients()

@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/ledger/release"
 )
 
 // runSmallFleet keeps the fault of seed for 10 s, and the load for 5 s more.
-func runSmallFleet(t *testing.T, fault FleetFault, seed uint64, previousReleasePercent int) FleetResult {
+func runSmallFleet(t *testing.T, fault FleetFault, seed uint64, releases []int) FleetResult {
 	t.Helper()
 	result := RunFleet(FleetOptions{
-		Options: Options{Seed: seed, ValidatorCount: 13}, Fault: fault, Rate: 50, PreviousReleasePercent: previousReleasePercent,
+		Options: Options{Seed: seed, ValidatorCount: 13}, Fault: fault, Rate: 50, Releases: releases,
 		BlockInterval: time.Second, OutageDuration: 10 * time.Second, LoadDuration: 15 * time.Second, FailoverDelay: 500 * time.Millisecond,
 	})
 	require.Nil(t, result.Violation)
@@ -20,7 +22,7 @@ func runSmallFleet(t *testing.T, fault FleetFault, seed uint64, previousReleaseP
 }
 
 // runAtEachStep interrupts each step of a round in a subtest.
-func runAtEachStep(t *testing.T, fault FleetFault, previousReleasePercent int, checkResult func(*testing.T, FleetResult)) {
+func runAtEachStep(t *testing.T, fault FleetFault, releases []int, checkResult func(*testing.T, FleetResult)) {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("a scenario runs on one goroutine, so the race detector adds nothing")
@@ -28,13 +30,13 @@ func runAtEachStep(t *testing.T, fault FleetFault, previousReleasePercent int, c
 	for seed, offset := range faultOffsets {
 		t.Run(offset.String(), func(t *testing.T) {
 			t.Parallel()
-			checkResult(t, runSmallFleet(t, fault, uint64(seed), previousReleasePercent))
+			checkResult(t, runSmallFleet(t, fault, uint64(seed), releases))
 		})
 	}
 }
 
 func TestPausedThirdCostsOneShortRound(t *testing.T) {
-	runAtEachStep(t, FleetPause, 0, func(t *testing.T, result FleetResult) {
+	runAtEachStep(t, FleetPause, nil, func(t *testing.T, result FleetResult) {
 		require.LessOrEqual(t, result.FaultRoundCount, 1)
 		require.Zero(t, result.ReturnRoundCount)
 		require.Less(t, result.MaxBlockGap, 2200*time.Millisecond)
@@ -42,14 +44,14 @@ func TestPausedThirdCostsOneShortRound(t *testing.T) {
 }
 
 func TestPausedThirdCostsOneRoundBesideThePreviousRelease(t *testing.T) {
-	runAtEachStep(t, FleetPause, 50, func(t *testing.T, result FleetResult) {
+	runAtEachStep(t, FleetPause, []int{release.Number - 1, release.Number}, func(t *testing.T, result FleetResult) {
 		require.LessOrEqual(t, result.FaultRoundCount, 1)
 		require.Less(t, result.MaxBlockGap, 4*time.Second)
 	})
 }
 
 func TestSlowMembersOfAnExactQuorumFailNoRound(t *testing.T) {
-	runAtEachStep(t, FleetSlow, 0, func(t *testing.T, result FleetResult) {
+	runAtEachStep(t, FleetSlow, nil, func(t *testing.T, result FleetResult) {
 		require.Zero(t, result.FaultRoundCount+result.ReturnRoundCount)
 		require.Greater(t, result.MaxBlockGap, 4*300*time.Millisecond, "each block needs four syncs of the slow disk")
 		require.Less(t, result.MaxBlockGap, 4*time.Second)

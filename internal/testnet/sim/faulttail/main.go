@@ -10,11 +10,13 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/testnet/sim"
 )
 
@@ -29,14 +31,23 @@ var (
 	outageDuration   = flag.Duration("outage", 15*time.Second, "duration of the fault")
 	loadDuration     = flag.Duration("load", 8*time.Second, "duration of the load from the fault on")
 	failoverDelay    = flag.Duration("failover", 500*time.Millisecond, "time for which a client waits at a silent node")
-	previousPercent  = flag.Int("previous-release", 0, "percentage of validators with the capabilities of the previous release")
 	discountPercent  = flag.Int("discount", 0, "percentage by which the CPU time per transaction is below 26 µs")
 	forcesCollectors = flag.Bool("collectors", false, "vote through collectors, as sets of more than 200 validators do")
 	hasTimeline      = flag.Bool("timeline", false, "print outlines, commits and each second's messages")
 	isTraced         = flag.Bool("trace", false, "print commits and node logs to standard error")
 )
 
+// releases holds the values of --release.
+var releases []int
+
 func main() {
+	flag.Func("release", "release whose capabilities the validators have; repeat it for equal shares", func(value string) error {
+		number, err := strconv.Atoi(value)
+		if releases = append(releases, number); err != nil || number < 1 || number > release.Number {
+			return fmt.Errorf("expected 1 to %d", release.Number)
+		}
+		return nil
+	})
 	flag.Parse()
 	err := validateFlags()
 	if err == nil && sim.TransactionWeight == 1 {
@@ -58,8 +69,8 @@ func validateFlags() error {
 		return fmt.Errorf("--validators is %d, expected at least %d", *validatorCount, sim.MinValidatorCount)
 	case min(*seedCount, *workerCount, *rate) < 1:
 		return errors.New("--count, --workers and --rate must be at least 1")
-	case min(*previousPercent, *discountPercent) < 0 || max(*previousPercent, *discountPercent) > 100:
-		return errors.New("--previous-release and --discount must be from 0 to 100")
+	case *discountPercent < 0 || *discountPercent > 100:
+		return errors.New("--discount must be from 0 to 100")
 	}
 	return nil
 }
@@ -87,7 +98,7 @@ func runSeeds() error {
 		options := sim.FleetOptions{
 			Options: sim.Options{Seed: *firstSeed + uint64(index), ValidatorCount: *validatorCount, ForcesCollectors: *forcesCollectors}, Fault: sim.FleetFault(*fault), Rate: *rate,
 			BlockInterval: *blockInterval, OutageDuration: *outageDuration, LoadDuration: *loadDuration, FailoverDelay: *failoverDelay,
-			PreviousReleasePercent: *previousPercent, TaskDiscountPercent: *discountPercent,
+			Releases: releases, TaskDiscountPercent: *discountPercent,
 		}
 		if *isTraced {
 			options.Trace = os.Stderr
