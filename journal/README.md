@@ -83,6 +83,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [leaf-deltas](leaf-deltas.md): balance changes kept in branches, and caches outside the heap.
 - [transaction-index](transaction-index.md): exact replay protection in 20 bytes for each ID.
 - [signing-record](signing-record.md): one sync for each vote, distinguishing torn writes from damage.
+- [interface-measurements](interface-measurements.md): the cost of reading every ID of a payment file first.
 - [statement-index](statement-index.md): indexing positions instead of receipts.
 - [reconciliation](reconciliation.md): stored balance proofs detect an omitted entry.
 - [external-signers](external-signers.md): one child process signs for a whole command.

@@ -25,6 +25,7 @@ The client could infer that setting from the response or the token. Both come fr
 - Paths are denied unless listed, so a new call is closed by default. The dashboard is not listed.
 - Waiting for an ID first stayed open, because a result does not name its accounts and an ID cannot be guessed. But IDs circulate in logs and messages. The node now reads the block and checks the transaction's accounts, at the client's CPU cost. Remembering the IDs that a token submitted was rejected: failover and `receipt wait` ask other nodes. The answer is `unknown`, not a denial, which would end a stream with other entries.
 - The rate limit on new balances revealed whether a recipient is new. A limited token is now charged for each leg and key before admission. I had rejected that as a cap on a participant's rate, but the cap is 10,000 plain or 5,000 keyed transfers a second at each node, after a burst of 10 million entries.
+- That first left one channel. Admission repeats a refusal for each later transaction of the batch that shares a new entry. After a settlement was refused for an empty balance, a transfer to the same recipient was therefore refused only if that recipient was new. Admission now ignores a limited token's funded entries altogether.
 - Denying the header stream would not hide block sizes: each receipt and each state read returns a header, and checkpoints need the headers in between.
 - Removing other parties' legs from a statement entry would make it unverifiable, because the ID hashes the whole body. That needs a transaction format with a salted tree of legs.
 

@@ -25,7 +25,7 @@ The payer names each payment, and the key is a hash of that name alone. A wrong 
 | Unknown columns | Refuse, and print the flag | Guessing. `Approved: No` passed the list of status words. |
 | A last line without a line break | Refuse if it ends in an ID, or in an amount without all its decimals in a known format | Refusing all, which would stop the many complete files that end so |
 
-A run still reads only a sample of 1,024 keys of a large new file. A conflict outside the sample is found after the other rows were sent. Shifted IDs close many keys, so the sample finds those.
+A run first read only a sample of 1,024 keys of a large new file, so a single conflict could show after the other rows were sent. It now reads them all, [at a cost](interface-measurements.md).
 
 ## The cost of comparing contents
 

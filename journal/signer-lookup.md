@@ -35,3 +35,15 @@ A plain transfer reads no more pages, but it costs about 0.55 µs more CPU time,
 - Taking the key's last 28 bytes from the address would save the hash. Addresses that differ only in four bytes would then share their signers, which we did not accept in a rule about authority.
 - Building `Transaction.Body` without a decoder, to gain the time back in the conservation check, changed nothing measurable.
 - Putting eight bytes of the address into the key would let the rules ask the filter before they hash, and omit the key. It should remove most of the cost, but a prepared transaction's keys would depend on the state, and a change of signers earlier in the block would need a second path. It was not built.
+
+## In release 5
+
+These are five alternating runs of `benchmarks/execution -accounts 1000000 -blocks 20 -warm-up 100000 -version N`, with the node code of 7795dbb on two cores of an AMD EPYC.
+
+| Version | CPU time per transfer, µs | Median |
+|---|---|---|
+| 3, without account controls | 6.42, 5.54, 5.87, 5.33, 6.26 | 5.87 |
+| 4 | 7.51, 5.63, 5.68, 7.00, 6.54 | 6.54 |
+| 5 | 5.11, 4.72, 4.74, 6.10, 5.98 | 5.11 |
+
+The ranges overlap. Version 4 still shows about the cost above. Version 5 performs the same lookup on a new state format, and a plain transfer is no slower there than in version 3.

@@ -37,6 +37,12 @@ The ranges span runs on machines under different load. The last two changes were
 
 Some pages ended after 500 ms with about a third of their entries. I suspected a boundary in a file. Stack dumps showed reads waiting for a busy disk, on blocks that had left the page cache. Cold entries are read one after another, and reading them concurrently is the next step.
 
+## On a follower
+
+One client got 9,400 entries a second from a validator with two cores, below the target of 10,000. 308524f stores the root of every eight groups, so that a path no longer hashes the whole layout, and reuses the read buffer and the table cursor.
+
+At 7795dbb, three runs on a follower with two cores of an AMD EPYC, under 3,000 tx/s, gave medians of 18,200, 17,500 and 13,400 entries a second. The slowest of their 30 reads of 10,000 entries took 945 ms. The machine and the node's role changed too, so the gain of that commit alone is unknown. Cold blocks and certificates of 150 validators remain unmeasured.
+
 ## Limit
 
 Headers do not commit to a list per account, so entries are proven but completeness is not. [reconciliation](reconciliation.md) narrows that gap.
