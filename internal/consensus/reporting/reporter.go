@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/internal/consensus/mempool"
 	"nerova.example/ledger/internal/consensus/pacemaker"
 	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
@@ -45,8 +46,10 @@ type Turn struct {
 	IncludedCount, OmittedCount int
 	// GuaranteedCount is what a correct proposer takes from each sender even under a flood.
 	GuaranteedCount int
-	// IsIncludable reports whether the rules permitted a transaction in the block.
-	IsIncludable func(*protocol.Transaction) bool
+	// HasExclusions means that correct proposers omit disputed transactions.
+	HasExclusions bool
+	// Head is the committed block.
+	Head *chain.Head
 }
 
 // failureWindow follows a failed turn of one proposer.
@@ -58,11 +61,12 @@ type failureWindow struct {
 
 // Reporter holds the measurements against which it evaluates a turn.
 type Reporter struct {
-	key     *protocol.PrivateKey
-	pool    *mempool.Pool
-	logger  *slog.Logger
-	parent  *chain.Head
-	current *peers.View
+	key      *protocol.PrivateKey
+	registry *rules.Registry
+	pool     *mempool.Pool
+	logger   *slog.Logger
+	parent   *chain.Head
+	current  *peers.View
 	// durations holds the last values of Turn.Duration.
 	durations []time.Duration
 	// unalignedHeight follows a late block or a failed round, after which the validators disagree on the cutoff.
@@ -73,8 +77,11 @@ type Reporter struct {
 }
 
 // NewReporter returns a Reporter that submits its reports to pool. BeginHeight must precede any event.
-func NewReporter(key *protocol.PrivateKey, pool *mempool.Pool, logger *slog.Logger) *Reporter {
-	return &Reporter{key: key, pool: pool, logger: logger, durations: make([]time.Duration, durationWindow), failureWindows: map[*peers.Peer]failureWindow{}}
+func NewReporter(key *protocol.PrivateKey, registry *rules.Registry, pool *mempool.Pool, logger *slog.Logger) *Reporter {
+	return &Reporter{
+		key: key, registry: registry, pool: pool, logger: logger,
+		durations: make([]time.Duration, durationWindow), failureWindows: map[*peers.Peer]failureWindow{},
+	}
 }
 
 // BeginHeight records that the child of parent is being decided, and logs the suspensions that begin or end.
@@ -133,8 +140,11 @@ func (r *Reporter) hasOmissions(turn Turn) bool {
 	exceedsOneThird := func(omittedCount int) bool {
 		return 3*turn.IncludedCount < 2*min(turn.IncludedCount+omittedCount, turn.GuaranteedCount)
 	}
-	return exceedsOneThird(turn.OmittedCount) &&
-		exceedsOneThird(turn.OmittedCount-r.pool.CountUnitsFunc(func(pending *protocol.Transaction) bool { return !turn.IsIncludable(pending) }))
+	wasForbidden := func(pending *protocol.Transaction) bool {
+		return pending.Format().Version > turn.Head.Header.Version || rules.CheckExpiry(pending.ID(), turn.Head.Header.TimeMs) != nil ||
+			r.registry.Check(turn.Head.System, pending) != nil
+	}
+	return !turn.HasExclusions && exceedsOneThird(turn.OmittedCount) && exceedsOneThird(turn.OmittedCount-r.pool.CountUnitsFunc(wasForbidden))
 }
 
 func (r *Reporter) recordGoodTurn(proposer *peers.Peer) {

@@ -15,7 +15,7 @@ import (
 func TestScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata", func(n *consensustest.Node) consensustest.Component {
 		pool, version := mempool.New(), protocol.Version(4)
-		r := NewReporter(n.GetKey("v0"), pool, n.Logger)
+		r := NewReporter(n.GetKey("v0"), n.Chain.Registry(), pool, n.Logger)
 		finishHeight := func() {
 			submitted, _, _ := pool.TakeUnforwarded(n.Current.Height(), 0)
 			for _, transaction := range submitted {
@@ -48,7 +48,7 @@ func TestScripts(t *testing.T) {
 						Turn:              pacemaker.Turn{Proposer: n.GetPeer("v1"), WasResponsive: !a.HasKey("silent"), ProposalDelay: duration - a.GetDuration("voting"), PrevoteDelay: duration, Duration: duration},
 						ExecutionDuration: a.GetDuration("execution"),
 						IncludedCount:     a.GetInt("included"), OmittedCount: a.GetInt("omitted"), GuaranteedCount: 300,
-						IsIncludable: func(*protocol.Transaction) bool { return true },
+						Head: n.Chain.Head(),
 					})
 					finishHeight()
 				}
