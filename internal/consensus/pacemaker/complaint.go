@@ -66,8 +66,9 @@ func (p *Pacemaker) isComplaintSupported() bool {
 }
 
 // canAllComplain reports whether no connected validator keeps the later deadlines of a release without complaints.
-func (p *Pacemaker) canAllComplain() bool {
-	return p.current.SumPower(func(index int) bool {
-		return p.current.At(index).IsConnected() && !p.current.At(index).Supports(wire.CapabilityComplaints)
-	}) == 0
+func (p *Pacemaker) canAllComplain() bool { return p.current.SumPower(p.lacksComplaints) == 0 }
+
+func (p *Pacemaker) lacksComplaints(validatorIndex int) bool {
+	validator := p.current.At(validatorIndex)
+	return validator.IsConnected() && !validator.Supports(wire.CapabilityComplaints)
 }
