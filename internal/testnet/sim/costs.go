@@ -93,6 +93,7 @@ func (p *process) chargeTask(task effect.Run, done func()) {
 	if task.Name == "execute own block" {
 		// The empty block of a leaderless round has no outline.
 		transactionCount, p.ownOutlineCount = p.ownOutlineCount, 0
+		p.outlineCounts[p.height+1] = transactionCount
 	}
 	cost := taskCosts[task.Name] * time.Duration(transactionCount*TransactionWeight*(100-p.simulation.plan.taskDiscountPercent)/threadCount) / 100
 	cost *= time.Duration(1 + p.host.taskPenalty)
