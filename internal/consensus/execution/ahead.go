@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"cmp"
 	"time"
 
 	"nerova.example/ledger/internal/network/effect"
@@ -14,8 +13,8 @@ const minLeadTime = 30 * time.Millisecond
 // earlyExecution is the progress of ExecuteAhead, which continues across a commit.
 type earlyExecution struct {
 	isRunning bool
-	// minTransactionDuration is the least time per transaction of any executed part, or zero.
-	minTransactionDuration time.Duration
+	// duration is the sum of the executed parts of the latest prefix.
+	duration time.Duration
 }
 
 // GetLeadTime returns how long before the cutoff execution should begin. Each part of a block
@@ -45,7 +44,7 @@ func (p *Pipeline) FindEarlyParent() *chain.Head {
 // only the last segment remains after the cutoff. parent is the result of FindEarlyParent.
 func (p *Pipeline) ExecuteAhead(startedAt time.Duration, wallTimeMs uint64, parent *chain.Head, isFirst bool, assemble func() (protocol.Transactions, error)) effect.List {
 	if p.early.isRunning = true; isFirst {
-		p.early.minTransactionDuration = 0
+		p.early.duration = 0
 	}
 	executedCount, timeMs := 0, max(wallTimeMs, parent.Header.TimeMs+parent.System.Parameters.BlockIntervalMs)
 	return effect.List{effect.Run{Name: "execute ahead", Work: func() error {
@@ -55,15 +54,9 @@ func (p *Pipeline) ExecuteAhead(startedAt time.Duration, wallTimeMs uint64, pare
 		return nil
 	}, Done: func(now time.Duration) effect.List {
 		p.early.isRunning = false
-		p.early.recordPart(executedCount, now-startedAt)
+		if executedCount > 0 {
+			p.early.duration += now - startedAt
+		}
 		return effect.List{effect.Observe{Stage: effect.StageEarlyExecution, Duration: now - startedAt}}
 	}}}
-}
-
-// recordPart keeps the fastest part. A sum would count each part's fixed cost, and so make flow control shrink blocks.
-func (e *earlyExecution) recordPart(transactionCount int, duration time.Duration) {
-	if transactionCount > 0 {
-		each := duration / time.Duration(transactionCount)
-		e.minTransactionDuration = min(each, cmp.Or(e.minTransactionDuration, each))
-	}
 }
