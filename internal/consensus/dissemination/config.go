@@ -16,7 +16,7 @@ import (
 // Limits is the read-only part of *flowcontrol.Controller. Its results are in units.
 type Limits interface {
 	GetCapacity() int
-	GetBlockLimit(streamingTime time.Duration) int
+	GetBlockLimit(height uint64, streamingTime time.Duration) int
 	GetForwardLimit() int
 }
 

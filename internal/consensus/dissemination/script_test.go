@@ -22,9 +22,9 @@ import (
 // fixedLimits makes the scripts independent of the flow controller.
 type fixedLimits struct{}
 
-func (fixedLimits) GetCapacity() int                { return 3000 }
-func (fixedLimits) GetBlockLimit(time.Duration) int { return 3000 }
-func (fixedLimits) GetForwardLimit() int            { return 10 }
+func (fixedLimits) GetCapacity() int                        { return 3000 }
+func (fixedLimits) GetBlockLimit(uint64, time.Duration) int { return 3000 }
+func (fixedLimits) GetForwardLimit() int                    { return 10 }
 
 // fixedProposers accepts v1 unless it isOutranked, and finds v2 plausible too.
 type fixedProposers struct{ isOutranked bool }

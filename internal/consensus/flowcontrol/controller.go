@@ -27,39 +27,43 @@ type Commit struct {
 type Controller struct {
 	current   *peers.View
 	estimator capacityEstimator
-	// roundLimit bounds the block of a later round, and is zero in round 0.
+	// roundLimit bounds the block of a later round of the current height.
 	roundLimit int
+	// retryLimit bounds every block from a round that its voters failed until a proposer's block commits.
+	retryLimit int
+	// committedUnits is the size of the largest recent block. It decays with each block and each failed round.
+	committedUnits int
 	// ownUnits and totalUnits are decaying sums of this node's and of all committed transactions.
 	ownUnits, totalUnits int
 	// backlogLevel rises with each full block that leaves this node's transactions behind, and falls with any other.
 	backlogLevel int
 	// hasBacklog means that the last block left them behind, full or not: a saturated link makes blocks small.
 	hasBacklog bool
-	// hadBareQuorum means that the last measured block needed nearly every live validator.
-	hadBareQuorum bool
 }
 
 // NewController returns a Controller with the initial limits. BeginHeight must precede any event.
-func NewController() *Controller { return &Controller{estimator: newCapacityEstimator()} }
+func NewController() *Controller {
+	return &Controller{estimator: newCapacityEstimator(), retryLimit: unlimited}
+}
 
 // BeginHeight sets the validators that share the next block.
-func (c *Controller) BeginHeight(current *peers.View) { c.current, c.roundLimit = current, 0 }
+func (c *Controller) BeginHeight(current *peers.View) { c.current, c.roundLimit = current, unlimited }
 
 // EnterRound takes the time from the cutoff of a later round until it must have committed.
 func (c *Controller) EnterRound(timeLeft time.Duration) {
-	workTime := min(timeLeft, time.Minute) - laterRoundDelay
-	c.roundLimit = max(initialCapacity/5, int(initialCapacity*workTime/unstreamedWorkTime))
+	capacity, workTime := min(c.GetCapacity(), initialCapacity), min(timeLeft, time.Minute)-laterRoundDelay
+	c.roundLimit = max(minCapacity, capacity/5, int(time.Duration(capacity)*workTime/unstreamedWorkTime))
 }
 
-// HandleFailedRound takes a round that timed out although its proposer and a
-// quorum were online, and the units of its block.
-func (c *Controller) HandleFailedRound(units int) {
-	isBare := c.current.HasBareQuorum()
-	if isBare && !c.hadBareQuorum {
-		// Blocks that had spare voters say nothing about the slowest validator.
-		c.estimator.timelyUnits = 0
+// HandleFailedRound takes a round that timed out although its proposer and a quorum were online,
+// and the units of its block. hasHalfPrevoted means that the round lacked only slow voters.
+func (c *Controller) HandleFailedRound(units int, hasHalfPrevoted bool) {
+	c.committedUnits = c.committedUnits * 3 / 4
+	c.estimator.addFailure(units, hasHalfPrevoted)
+	if hasHalfPrevoted {
+		// They may be arbitrarily slow, and there is time for only one more block within the bound on block gaps.
+		c.retryLimit = max(minCapacity, units/retryDivisor)
 	}
-	c.estimator.addFailure(units, isBare)
 }
 
 // HandleCommit takes the block of the current height, and sets the admission limit.
@@ -67,16 +71,20 @@ func (c *Controller) HandleCommit(commit Commit) effect.List {
 	c.ownUnits, c.totalUnits = c.ownUnits*7/8+commit.OwnUnits, c.totalUnits*7/8+commit.Units
 	if !commit.IsLeaderless && !commit.IsAfterOutage {
 		c.hasBacklog = commit.LeftBehindUnits > commit.OwnUnits/4
-		c.hadBareQuorum = c.current.HasBareQuorum()
+		c.committedUnits = max(c.committedUnits*7/8, commit.Units)
 		// Another proposer may have a lower capacity.
 		if isFull := commit.Units >= c.GetCapacity()/2; isFull && c.hasBacklog {
 			c.backlogLevel = min(c.backlogLevel+1, maxBacklogLevel)
 		} else {
 			c.backlogLevel = max(c.backlogLevel-1, 0)
 		}
-		if commit.DecisionDuration > 0 {
-			c.estimator.addBlock(measurement{commit.Units, commit.DecisionDuration, commit.ExecutionDuration}, c.hasBacklog || c.backlogLevel > 0)
+		// The work on the block of a later round may have been done in an earlier one.
+		if commit.DecisionDuration > 0 && c.roundLimit == unlimited {
+			c.estimator.addBlock(commit, c.hasBacklog || c.backlogLevel > 0)
 		}
+	}
+	if !commit.IsLeaderless || commit.IsAfterOutage {
+		c.retryLimit = unlimited
 	}
 	return effect.List{SetAdmissionLimit{Units: c.computeAdmissionLimit()}}
 }

@@ -15,26 +15,29 @@ func TestScripts(t *testing.T) {
 		c := NewController()
 		return consensustest.Component{BeginHeight: func() { c.BeginHeight(n.Current) }, Commands: consensustest.Commands{
 			"forward-limit": func(consensustest.Arguments) { n.Printf("forward=%d", c.GetForwardLimit()) },
+			"block-limit":   func(consensustest.Arguments) { n.Printf("block=%d", c.GetBlockLimit(n.Current.Height(), time.Second)) },
 			"proposer-limits": func(a consensustest.Arguments) {
 				blockLimit, count := c.GetCapacity(), a.GetInt("count")
 				n.Printf("stream=%d cutoff=%d credit=%d", ComputeStreamLimit(blockLimit, a.GetDuration("time-left")),
 					ComputeCutoffLimit(blockLimit, count), ComputeCredit(blockLimit, count, 0))
 			},
 			"commit": func(a consensustest.Arguments) {
-				for range max(1, a.GetInt("repeat")) {
+				for index := range max(1, a.GetInt("repeat")) {
 					effects := c.HandleCommit(Commit{
 						Units: a.GetInt("units"), OwnUnits: a.GetInt("own"), LeftBehindUnits: a.GetInt("left-behind"),
 						IsLeaderless: a.HasKey("leaderless"), IsAfterOutage: a.HasKey("outage"),
 						DecisionDuration: a.GetDuration("decision"), ExecutionDuration: a.GetDuration("execution"),
 					})
-					n.Printf("capacity=%d admission=%d", c.GetCapacity(), effects[0].(SetAdmissionLimit).Units)
+					if (index+1)%max(1, a.GetInt("print-interval")) == 0 {
+						n.Printf("capacity=%d admission=%d", c.GetCapacity(), effects[0].(SetAdmissionLimit).Units)
+					}
 					n.BeginHeight()
 				}
 			},
 			"fail-round": func(a consensustest.Arguments) {
 				for range max(1, a.GetInt("repeat")) {
 					n.RecordVoters(0)
-					c.HandleFailedRound(a.GetInt("decoded"))
+					c.HandleFailedRound(a.GetInt("decoded"), a.HasKey("half-prevoted"))
 				}
 				n.Printf("capacity=%d", c.GetCapacity())
 			},
@@ -52,39 +55,25 @@ func TestUnitsCoverBytesAndSignatures(t *testing.T) {
 }
 
 func TestBlockLimitFollowsTheTimeToStream(t *testing.T) {
-	c := NewController()
-	c.estimator.resetCapacity(100_000)
+	c, current := NewController(), consensustest.NewNode(t).Next
+	c.BeginHeight(current)
+	c.estimator.capacity = 100_000
 	for streamingTime, expected := range map[time.Duration]int{-time.Second: 25_000, 400 * time.Millisecond: 50_000, time.Hour: 100_000} {
-		require.Equal(t, expected, c.GetBlockLimit(streamingTime))
+		require.Equal(t, expected, c.GetBlockLimit(current.Height(), streamingTime))
 	}
-	c.estimator.committedUnits = 60_000
-	require.Equal(t, 75_000, c.GetBlockLimit(0))
+	c.committedUnits = 60_000
+	require.Equal(t, 75_000, c.GetBlockLimit(current.Height(), 0))
 }
 
 func TestShortenedRoundLowersTheBlockLimitUntilTheNextHeight(t *testing.T) {
-	c := NewController()
-	full := c.GetBlockLimit(0)
+	c, current := NewController(), consensustest.NewNode(t).Next
+	c.BeginHeight(current)
+	full := c.GetBlockLimit(current.Height(), time.Second)
 	for timeLeft, expected := range map[time.Duration]int{time.Hour: full, 1150 * time.Millisecond: full / 2, 0: full / 5} {
 		c.EnterRound(timeLeft)
-		require.InDelta(t, expected, c.GetBlockLimit(0), 1, timeLeft)
-		c.BeginHeight(nil)
-		require.Equal(t, full, c.GetBlockLimit(0))
+		require.InDelta(t, expected, c.GetBlockLimit(current.Height(), 0), 1, timeLeft)
+		require.Equal(t, full, c.GetBlockLimit(current.Height()+1, time.Second))
+		c.BeginHeight(current)
+		require.Equal(t, full, c.GetBlockLimit(current.Height(), time.Second))
 	}
-}
-
-func TestFirstFailureOfABareQuorumIgnoresTheBlocksWithSpareVoters(t *testing.T) {
-	n, c := consensustest.NewNode(t), NewController()
-	for range 10 {
-		n.RecordVoters(0)
-		n.BeginHeight()
-		c.BeginHeight(n.Current)
-		c.HandleCommit(Commit{Units: 10_000, DecisionDuration: 300 * time.Millisecond, ExecutionDuration: 30 * time.Millisecond})
-	}
-	previousCapacity := c.GetCapacity()
-	c.HandleFailedRound(8000)
-	require.Equal(t, previousCapacity, c.GetCapacity())
-
-	n.Table.RecordRound(1)
-	c.HandleFailedRound(8000)
-	require.Equal(t, 2000, c.GetCapacity())
 }

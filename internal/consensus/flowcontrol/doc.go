@@ -8,14 +8,14 @@
 // The capacity bounds only the second part, to workBudget. A slow quorum therefore
 // makes blocks later, and makes them smaller only as far as smaller blocks are faster.
 //
-//   - While blocks have under a quarter of the capacity, the cost follows from the
-//     local execution time. A faulty proposer's delay has no effect on it.
-//   - For larger blocks, a filter estimates it from how the duration changes with the
-//     size. If a backlog keeps the size constant, every few blocks one has half the size.
-//   - A failed round lowers the capacity, at most to an eighth and not far below
-//     the recent fast blocks, if its block was larger than those or than half of the capacity.
-//     Under a bare quorum it may fall further, and blocks with spare voters do not count.
+// One Bayesian filter estimates both terms from three kinds of evidence:
 //
+//   - A committed block gives a duration, to which a faulty proposer may have added.
+//   - A failed round suggests too much work, strongly so if half of the power prevoted.
+//   - The local execution time gives the prior, which decides while blocks are small.
+//
+// The capacity grows to at most twice the measured sizes under a backlog, and
+// restarts at a third of a block that the filter holds responsible for a failure.
 // A crashed proposer and an outage say nothing about the capacity, and leave it unchanged.
 //
 // # Limits
@@ -40,5 +40,5 @@
 // Within the block limit, a proposer serves the sender that has supplied the least
 // first, so a sender's flood displaces only its own transactions.
 //
-// journal/block-cost-model.md has the measurements behind the model.
+// journal/capacity-filter.md has the measurements behind the model.
 package flowcontrol

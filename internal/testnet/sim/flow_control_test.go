@@ -62,8 +62,8 @@ func TestFloodOfMoreThanABlockDisplacesNoPayment(t *testing.T) {
 	for _, ratePerSecond := range []int{2000, 3000} {
 		t.Run(strconv.Itoa(ratePerSecond), func(t *testing.T) {
 			s := newLoadedScenario(t, 7, 3, 7*time.Second, newFlood("not_yet_valid", time.Hour))
-			// Slow execution keeps the capacity below the flood. The simulated link has one queue for all senders, so it must not saturate.
-			s.plan.workTimePerTransaction, s.plan.ingressTimePerByte = 25*time.Microsecond, 10*time.Nanosecond
+			// Slow execution keeps the capacity below the flood.
+			s.plan.workTimePerTransaction = 25 * time.Microsecond
 			load := offerLoad(s, ratePerSecond)
 			load.entryHosts = load.entryHosts[:1]
 			load.requireSettlement(t, 1700*time.Millisecond)

@@ -15,7 +15,7 @@ var scenarioByMutation = map[string]string{
 
 var mutations = []mutation{
 	{"any_failure_lowers_capacity", "internal/consensus/flowcontrol/controller.go",
-		"c.estimator.addFailure(units, isBare)", "c.estimator = capacityEstimator{capacity: minCapacity}"},
+		"c.estimator.addFailure(units, hasHalfPrevoted)", "c.estimator.capacity = minCapacity"},
 	{"first_sender_fills_block", "internal/consensus/dissemination/builder.go",
 		"flowcontrol.ComputeStreamLimit(blockLimit, cutoffAt-now)", "blockLimit"},
 	{"copy_displaces_original", "internal/consensus/dissemination/pending_block.go",
