@@ -33,13 +33,14 @@ const loneServerPower = 3
 type settings struct {
 	devnet.Options
 	fixture.History
-	accountCount, fillerCount   uint64
-	serverCount, initialVersion int
-	rate                        float64
-	usesSnapshot, onlyGenerates bool
-	retainedBlockCount          uint64
-	baselineDuration, timeout   time.Duration
-	cpus, dataDirectory, binary string
+	accountCount, fillerCount    uint64
+	serverCount, initialVersion  int
+	rate                         float64
+	usesSnapshot, onlyGenerates  bool
+	retainedBlockCount           uint64
+	baselineDuration, timeout    time.Duration
+	cpus, dataDirectory, binary  string
+	listenAddress, serverAddress string
 }
 
 func main() {
@@ -64,6 +65,8 @@ func main() {
 	flag.DurationVar(&s.baselineDuration, "baseline", 15*time.Second, "duration of the load before the validator returns")
 	flag.DurationVar(&s.timeout, "timeout", time.Hour, "longest wait for the returning validator's vote")
 	flag.BoolVar(&s.onlyGenerates, "generate-only", false, "create -directory for later runs, and exit")
+	flag.StringVar(&s.listenAddress, "listen", "", "run only the server of a network with -servers 1, on this peer address")
+	flag.StringVar(&s.serverAddress, "server", "", "run only the returning validator, from a copy of -directory without data, against this -listen address")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runBenchmark(ctx, s)
@@ -79,12 +82,26 @@ func runBenchmark(ctx context.Context, s settings) (err error) {
 	}
 	if s.onlyGenerates {
 		return network.Close()
+	} else if s.listenAddress != "" {
+		return errors.Join(serveHistory(ctx, network, s), network.Close())
 	}
 	dataDirectory, err := prepareReturningHome(network, s)
 	defer func() { err = errors.Join(err, network.Close(), os.RemoveAll(dataDirectory)) }()
 	if err != nil {
 		return err
+	} else if s.serverAddress != "" {
+		return returnToServer(ctx, network, s)
 	}
+	return runUnderLoad(ctx, network, s, func(ctx context.Context) error {
+		if err := measureReturn(ctx, network, s); err != nil {
+			return err
+		}
+		return confirmVote(ctx, network)
+	})
+}
+
+// runUnderLoad calls measure after the baseline, ends the load when it returns, and checks the history.
+func runUnderLoad(ctx context.Context, network *devnet.Network, s settings, measure func(context.Context) error) error {
 	trace, err := loadgen.GenerateTrace(loadgen.Workload{
 		Seed: rand.Uint64(), Header: network.GetSpecification().Accounts, NodeCount: network.GetSpecification().Scenario.Validators, AccountSkew: s.AccountSkew,
 		Phases: []loadgen.Phase{
@@ -102,9 +119,7 @@ func runBenchmark(ctx context.Context, s settings) (err error) {
 			time.Sleep(s.baselineDuration)
 			ctx, cancel := context.WithTimeout(ctx, s.timeout)
 			defer cancel()
-			if measurementErr = measureReturn(ctx, network, s); measurementErr == nil {
-				measurementErr = confirmVote(ctx, network)
-			}
+			measurementErr = measure(ctx)
 		},
 	})
 	if err := errors.Join(measurementErr, err); err != nil {
@@ -147,7 +162,7 @@ func prepareReturningHome(network *devnet.Network, s settings) (string, error) {
 	home := devnet.GetHomeDirectory(network.Directory, fixture.ReturningIndex)
 	nodeSettings, homeErr := config.Load(home)
 	parent, pathErr := filepath.Abs(cmp.Or(s.dataDirectory, network.Directory))
-	if err := errors.Join(homeErr, pathErr, network.ApplyEvent(newReturningEvent(scenario.Kill))); err != nil {
+	if err := errors.Join(homeErr, pathErr, network.ApplyEvent(newEvent(scenario.Kill, fixture.ReturningIndex))); err != nil {
 		return "", err
 	}
 	nodeSettings.Sync.AllowSnapshots, nodeSettings.Sync.MinSnapshotGap = s.usesSnapshot, protocol.MaxValidityMs/fixture.BlockIntervalMs
@@ -165,8 +180,8 @@ func prepareReturningHome(network *devnet.Network, s settings) (string, error) {
 	return dataDirectory, err
 }
 
-func newReturningEvent(action scenario.Action) scenario.Event {
-	return scenario.Event{Action: action, Target: scenario.Target{Validators: []int{fixture.ReturningIndex}}}
+func newEvent(action scenario.Action, validatorIndex int) scenario.Event {
+	return scenario.Event{Action: action, Target: scenario.Target{Validators: []int{validatorIndex}}}
 }
 
 // startPinned starts the returning validator on s.cpus, which it must see from its first instruction.
@@ -175,7 +190,7 @@ func startPinned(network *devnet.Network, s settings) error {
 	if err != nil {
 		return err
 	}
-	event := newReturningEvent(scenario.Upgrade)
+	event := newEvent(scenario.Upgrade, fixture.ReturningIndex)
 	event.Release, event.Binary = 5, filepath.Join(network.Directory, "nerova-pinned")
 	if err := os.WriteFile(event.Binary, fmt.Appendf(nil, "#!/bin/sh\nexec taskset -c %q %q \"$@\"\n", s.cpus, binary), 0o700); err != nil {
 		return err

@@ -60,7 +60,7 @@ func confirmVote(ctx context.Context, network *devnet.Network) error {
 		return err
 	}
 	height := network.PollStatuses(ctx)[fixture.ReturningIndex].Height
-	if err := network.ApplyEvent(scenario.Event{Action: scenario.Kill, Target: scenario.Target{Validators: []int{serverCount}}}); err != nil {
+	if err := network.ApplyEvent(newEvent(scenario.Kill, serverCount)); err != nil {
 		return err
 	}
 	for block, err := range connection.StreamBlocks(ctx, client.BlockRange{From: height, HeadersOnly: true}) {
