@@ -31,6 +31,7 @@ func (o observer) HandleCommit(head *chain.Head, executed *chain.Executed) {
 		o.waiters.resolveBlock(block) // A waiter may have registered since HandleDecision.
 		o.refuseExpired(head)
 	}
+	o.snapshots.HandleCommit()
 	o.metrics.observeCommit(head.CertifiedHeader)
 	o.network.updatePeers(head.System)
 	o.logger.Debug("committed a block", "height", head.Header.Height, "round", head.Certificate.Round,

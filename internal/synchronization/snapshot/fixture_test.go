@@ -161,6 +161,29 @@ func (r *receiver) synchronize(t *testing.T, from source, faults ...fault) error
 	defer servers.Wait()
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
+	serversByKey := map[protocol.PublicKey]*Server{}
+	return r.runClient(ctx, from, func(request wire.Message, recipient protocol.PublicKey) {
+		serversByKey[recipient].HandleMessage(r.key.PublicKey(), request.(wire.SnapshotMessage))
+	}, func(client *Client) {
+		for index, applyFault := range faults {
+			key := protocol.PublicKey{byte(index)}
+			if r.peerKeys != nil {
+				key = r.peerKeys[index]
+			}
+			server := NewServer(from.Chain, sendFunc(func(reply wire.Message, _ protocol.PublicKey) {
+				if reply = applyFault(reply); reply != nil {
+					client.HandleMessage(key, reply.(wire.SnapshotMessage))
+				}
+			}), func(error) {})
+			serversByKey[key] = server
+			servers.Go(func() { server.Run(ctx) })
+			client.HandlePeerChange(key, true)
+		}
+	})
+}
+
+// runClient is one process of the receiver. connect adds the peers of its Client.
+func (r *receiver) runClient(ctx context.Context, from source, send sendFunc, connect func(*Client)) error {
 	log, err := blocklog.Open(r.fs, "/blocks", blocklog.Options{})
 	if err != nil {
 		return err
@@ -171,7 +194,6 @@ func (r *receiver) synchronize(t *testing.T, from source, faults ...fault) error
 		return err
 	}
 	defer record.Close()
-	serversByKey := map[protocol.PublicKey]*Server{}
 	history, err := LoadTransitions(NewGenesisChain(from.Genesis()), log)
 	if err != nil {
 		return err
@@ -181,26 +203,10 @@ func (r *receiver) synchronize(t *testing.T, from source, faults ...fault) error
 		FS: r.fs, StateDirectory: "/state", Log: log, Signer: record, PublicKey: r.key.PublicKey(),
 		ResumeHeight: r.resumeHeight, SaveTarget: func(height uint64) error { r.resumeHeight = &height; return nil },
 		Fetcher: NewFetcher(FetcherConfig{
-			History: history, Settings: r.settings, HandleTransition: func() {}, Logger: slog.New(slog.DiscardHandler),
-			Sender: sendFunc(func(request wire.Message, recipient protocol.PublicKey) {
-				serversByKey[recipient].HandleMessage(r.key.PublicKey(), request.(wire.SnapshotMessage))
-			}),
+			History: history, Settings: r.settings, HandleTransition: func() {}, Logger: slog.New(slog.DiscardHandler), Sender: send,
 		}),
 	})
-	for index, applyFault := range faults {
-		key := protocol.PublicKey{byte(index)}
-		if r.peerKeys != nil {
-			key = r.peerKeys[index]
-		}
-		server := NewServer(from.Chain, sendFunc(func(reply wire.Message, _ protocol.PublicKey) {
-			if reply = applyFault(reply); reply != nil {
-				client.HandleMessage(key, reply.(wire.SnapshotMessage))
-			}
-		}), func(error) {})
-		serversByKey[key] = server
-		servers.Go(func() { server.Run(ctx) })
-		client.HandlePeerChange(key, true)
-	}
+	connect(client)
 	return client.Run(ctx)
 }
 
