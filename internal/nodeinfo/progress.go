@@ -26,6 +26,8 @@ func (p Progress) String() string {
 		text += fmt.Sprintf(", %.1f%% at %.1f blocks/s", 100*p.Fraction, p.BlocksPerSecond)
 	case p.BytesPerSecond > 0:
 		text += fmt.Sprintf(", %.1f%% at %.1f MB/s", 100*p.Fraction, p.BytesPerSecond/1e6)
+	case p.Fraction > 0:
+		text += fmt.Sprintf(", %.1f%%", 100*p.Fraction)
 	}
 	if p.Remaining > 0 {
 		text += fmt.Sprintf(", %s remaining", p.Remaining.Round(time.Second))

@@ -33,6 +33,11 @@ type Importer struct {
 // and discards the corrupt subtrees. From then until Finish, Open returns
 // ErrImportIncomplete.
 func OpenImporter(fs vfs.FS, directory string, options Options) (*Importer, error) {
+	return OpenImporterWithProgress(fs, directory, options, func(float64) error { return nil })
+}
+
+// OpenImporterWithProgress is OpenImporter that reports its scan as VerifyWithProgress does.
+func OpenImporterWithProgress(fs vfs.FS, directory string, options Options, reportProgress func(fraction float64) error) (*Importer, error) {
 	if options.ReadOnly {
 		return nil, errReadOnly
 	}
@@ -50,13 +55,13 @@ func OpenImporter(fs vfs.FS, directory string, options Options) (*Importer, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := store.discardCorruptSubtrees(); err != nil {
+	if err := store.discardCorruptSubtrees(reportProgress); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return &Importer{store: store}, nil
 }
 
-func (s *Store) discardCorruptSubtrees() error {
+func (s *Store) discardCorruptSubtrees(reportProgress func(fraction float64) error) error {
 	var corrupt []replacement
 	scanned := *s.durable.Load()
 	// The next checkpoint writes a new image of the usage.
@@ -70,6 +75,8 @@ func (s *Store) discardCorruptSubtrees() error {
 		if errors.Is(err, ErrCorrupt) && len(corrupt) < maxCorruptSubtreeCount {
 			corrupt = append(corrupt, replacement{prefix: prefix})
 			return nil
+		} else if err == nil && !r.isLeaf() {
+			return reportProgress(computeFractionBefore(prefix))
 		}
 		return err
 	})

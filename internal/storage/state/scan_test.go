@@ -1,6 +1,7 @@
 package state
 
 import (
+	"context"
 	"bytes"
 	"sync/atomic"
 	"testing"
@@ -94,4 +95,19 @@ func TestScanOfFullBranches(t *testing.T) {
 		entries = entries[1:]
 	}
 	require.Empty(t, entries)
+}
+
+func TestImporterReportsItsScanAndEndsItOnRequest(t *testing.T) {
+	contents, _ := newBalances(20_000, 1)
+	fs := importModel(t, contents)
+	_, err := OpenImporterWithProgress(fs, testDirectory, Options{}, func(fraction float64) error {
+		if fraction >= 0.5 {
+			return context.Canceled
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, context.Canceled)
+	importer, err := OpenImporter(fs, testDirectory, Options{})
+	require.NoError(t, err)
+	require.NoError(t, importer.Close())
 }

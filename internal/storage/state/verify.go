@@ -52,7 +52,7 @@ func VerifyWithProgress(fs vfs.FS, directory string, reportProgress func(fractio
 		if err != nil {
 			return err
 		} else if !r.isLeaf() {
-			return reportProgress(float64(binary.BigEndian.Uint32(prefix.Bits[:])) / (1 << 32))
+			return reportProgress(computeFractionBefore(prefix))
 		}
 		summary.EntrySize += int64(len(contents.getEntries()))
 		for range contents.getEntries().All() {
@@ -62,4 +62,9 @@ func VerifyWithProgress(fs vfs.FS, directory string, reportProgress func(fractio
 	})
 	summary.LeakedSize = unvisited.livePages.countPages() * pageSize
 	return summary, errors.Join(err, store.Close())
+}
+
+// computeFractionBefore returns the fraction of the key space that precedes prefix.
+func computeFractionBefore(prefix trie.Prefix) float64 {
+	return float64(binary.BigEndian.Uint32(prefix.Bits[:])) / (1 << 32)
 }

@@ -34,7 +34,10 @@ type chunkOutcome struct {
 func (c *Client) downloadState(ctx context.Context, target protocol.Header) (err error) {
 	if c.importer == nil {
 		c.progress.beginStage(StageLocalState)
-		if c.importer, err = state.OpenImporter(c.config.FS, c.config.StateDirectory, state.Options{}); err != nil {
+		if c.importer, err = state.OpenImporterWithProgress(c.config.FS, c.config.StateDirectory, state.Options{}, func(fraction float64) error {
+			c.progress.recordProgress(fraction, 0)
+			return context.Cause(ctx)
+		}); err != nil {
 			return err
 		}
 	}
