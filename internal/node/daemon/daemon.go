@@ -18,6 +18,7 @@ import (
 	"nerova.example/ledger/internal/node"
 	"nerova.example/ledger/internal/node/api"
 	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/platform/background"
 )
 
 // shutdownTimeout bounds the delivery of the last receipts to slow clients.
@@ -25,6 +26,10 @@ const shutdownTimeout = 500 * time.Millisecond
 
 // recoveryDelay keeps a failure that recurs at once from occupying a core.
 const recoveryDelay = 200 * time.Millisecond
+
+// warmUpDelay leaves the cores to a restarted node until it has caught up. The short waits of a
+// catch-up look like idle time, in which the warm-up would take a fifth of them.
+const warmUpDelay = 8 * time.Second
 
 // service is a node, or the synchronizer that replaces it while a snapshot is loaded.
 type service interface {
@@ -42,6 +47,7 @@ func Run(ctx context.Context, options node.Options) error {
 	}
 	// SIGHUP must not end the process while no server listens for it.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	background.PostponeSteps(warmUpDelay)
 	go TuneRuntime(ctx, config.StateDirectory(options.Home))
 	for cause := serve(ctx, options, node.Open); cause != nil; {
 		if isRecoverable, err := node.PrepareRecovery(options.Home, cause); err != nil || !isRecoverable {

@@ -24,6 +24,15 @@ var pacer struct {
 	mutex sync.Mutex
 	// workDuration is that of the steps since the last pause.
 	workDuration time.Duration
+	// startsAt is the earliest time of a step.
+	startsAt time.Time
+}
+
+// PostponeSteps delays all later steps until duration has passed.
+func PostponeSteps(duration time.Duration) {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	pacer.startsAt = time.Now().Add(duration)
 }
 
 // IsProcessBusy reports whether goroutines other than the caller demand at least half of the cores
@@ -40,6 +49,7 @@ func IsProcessBusy() bool {
 func RunStep(step func()) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
+	time.Sleep(time.Until(pacer.startsAt))
 	startedAt := time.Now()
 	step()
 	if pacer.workDuration += time.Since(startedAt); pacer.workDuration >= sampleInterval {

@@ -43,10 +43,21 @@ func (p *pendingIndex) insertID(id *protocol.TransactionID, location Location) {
 	number := computeBucketNumber(id.ExpiryMs())
 	target := p.buckets[number]
 	if target == nil {
-		target = &bucket{table: newTable(minTableCapacity, 0), referenceHeight: location.Height}
+		target = &bucket{table: newTable(p.estimateCapacity(number), 0), referenceHeight: location.Height}
 		p.buckets[number] = target
 	}
 	target.insertEntry(newEntry(hashID(p.seed, id), location), p.runSize)
+}
+
+// estimateCapacity sizes a new bucket for the IDs of an adjacent one, which under a steady load saves most rehashing.
+func (p *pendingIndex) estimateCapacity(number uint64) int {
+	capacity := minTableCapacity
+	for _, adjacent := range [...]*bucket{p.buckets[number-1], p.buckets[number+1]} {
+		for adjacent != nil && capacity < p.runSize && isOverloaded(adjacent.count, capacity) {
+			capacity *= 2
+		}
+	}
+	return capacity
 }
 
 // probeBatchSize is the number of lookups whose cache misses can overlap.

@@ -110,10 +110,12 @@ func (t *table) findEntries(hash uint64) []entry {
 func (t *table) insertEntry(added entry, maxCapacity int) {
 	leaf := t.findLeaf(added.getHash())
 	leaf.storeEntry(added)
-	if isOverloaded := leaf.count*4 > leaf.capacity*3; isOverloaded {
+	if isOverloaded(leaf.count, leaf.capacity) {
 		leaf.doubleCapacity(maxCapacity)
 	}
 }
+
+func isOverloaded(count, capacity int) bool { return count*4 > capacity*3 }
 
 func (t *table) storeEntry(added entry) {
 	t.count++

@@ -23,6 +23,13 @@ const (
 	stallPercent    = 150
 )
 
+// A small state has so few branches that a checkpoint is cheap, and replaying a block into cold memory is not.
+// It therefore starts one once the backlog has reached both of these counts. See journal/restart-time.md.
+const (
+	earlyCheckpointWriteCount = 40_000
+	earlyCheckpointBlockCount = 5
+)
+
 // computeCheckpointWriteCount is lower where replaying a write reads the disk.
 func computeCheckpointWriteCount(liveSize int64) int {
 	if liveSize > largeStateSize {
@@ -39,6 +46,14 @@ func (b backlog) computePercent(liveSize int64) int {
 	return max(100*b.pageCount/checkpointPageCount,
 		100*b.writeCount/computeCheckpointWriteCount(liveSize),
 		min(100, 100*b.blockCount/checkpointBlockCount)) // Empty blocks never wait.
+}
+
+// computeEarlyPercent is computePercent for an early checkpoint, for which no commit waits.
+func (b backlog) computeEarlyPercent(liveSize int64) int {
+	if liveSize > largeStateSize {
+		return 0
+	}
+	return min(100*b.writeCount/earlyCheckpointWriteCount, 100*b.blockCount/earlyCheckpointBlockCount)
 }
 
 // drawStartPercent differs between nodes, so that they do not all checkpoint at
@@ -77,7 +92,9 @@ func (s *Store) CommitBlocks(update *Update, blockCount int) error {
 		return s.writeErr
 	}
 	s.publishUpdate(s.latest.height+uint64(blockCount), update)
-	if s.checkpointResult == nil && backlogPercent >= s.startPercent && !s.options.HasManualCheckpoints {
+	// A node that commits several blocks at once is catching up, and has no CPU time for an early checkpoint.
+	isDue := backlogPercent >= s.startPercent || blockCount == 1 && s.backlog.computeEarlyPercent(s.liveSize.Load()) >= s.startPercent
+	if isDue && s.checkpointResult == nil && !s.options.HasManualCheckpoints {
 		view, result := s.beginCheckpoint(), make(chan error, 1)
 		s.checkpointResult = result
 		s.pacer.isCheckpointUrgent.Store(backlogPercent >= stallPercent)
