@@ -9,7 +9,8 @@ import (
 
 // maxShardLag is how many heights behind a relay a validator can be and still get its
 // shards. Any other downloads the block, and the shards would only take its CPU time.
-const maxShardLag = 4
+// A restarted validator replays about this many blocks while the shards of one arrive.
+const maxShardLag = 8
 
 // listShardRecipients returns the validators to which this node relays a shard of the proposer.
 func listShardRecipients(view *peers.View, proposerIndex uint16) []protocol.PublicKey {

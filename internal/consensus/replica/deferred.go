@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"nerova.example/ledger/internal/consensus/peers"
+	"nerova.example/ledger/internal/network/broadcast"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -12,6 +13,8 @@ import (
 const (
 	// maxDeferredMessages bounds the early messages kept per peer. The oldest is dropped.
 	maxDeferredMessages = 24
+	// maxDeferredShards is their own bound. It covers a block, so that a node that catches up can vote on the first live one.
+	maxDeferredShards = broadcast.MaxSegments
 	// maxDeferredBulkSize bounds the early shards, batches and bundles of all peers in bytes.
 	maxDeferredBulkSize = 64 << 20
 )
@@ -60,19 +63,35 @@ func newDeferredMessages(listSenders func() []*peers.Peer) *deferredMessages {
 
 // addMessage takes any excess from the peer that holds the most, so that none can displace the others' messages.
 func (d *deferredMessages) addMessage(sender *peers.Peer, message wire.Message) {
-	if len(d.messages[sender]) == maxDeferredMessages {
-		d.dropOldest(sender)
+	if oldestIndex, isFull := findOldestOfClass(d.messages[sender], isShard(message)); isFull {
+		d.dropMessage(sender, oldestIndex)
 	}
 	d.messages[sender] = append(d.messages[sender], message)
 	d.addBulkSize(sender, computeBulkSize(message))
 	for d.totalBulkSize > maxDeferredBulkSize {
-		d.dropOldest(slices.MaxFunc(d.listSenders(), func(a, b *peers.Peer) int { return cmp.Compare(d.bulkSizes[a], d.bulkSizes[b]) }))
+		d.dropMessage(slices.MaxFunc(d.listSenders(), func(a, b *peers.Peer) int { return cmp.Compare(d.bulkSizes[a], d.bulkSizes[b]) }), 0)
 	}
 }
 
-func (d *deferredMessages) dropOldest(sender *peers.Peer) {
-	d.addBulkSize(sender, -computeBulkSize(d.messages[sender][0]))
-	d.messages[sender] = slices.Delete(d.messages[sender], 0, 1)
+func isShard(message wire.Message) bool { return message.Kind() == wire.KindShard }
+
+// findOldestOfClass returns the first of the shards, or of the other messages, and whether those have reached their bound.
+func findOldestOfClass(messages []wire.Message, selectsShards bool) (oldestIndex int, isFull bool) {
+	remainingCount := maxDeferredMessages
+	if selectsShards {
+		remainingCount = maxDeferredShards
+	}
+	for index, message := range slices.Backward(messages) {
+		if isShard(message) == selectsShards {
+			oldestIndex, remainingCount = index, remainingCount-1
+		}
+	}
+	return oldestIndex, remainingCount == 0
+}
+
+func (d *deferredMessages) dropMessage(sender *peers.Peer, index int) {
+	d.addBulkSize(sender, -computeBulkSize(d.messages[sender][index]))
+	d.messages[sender] = slices.Delete(d.messages[sender], index, index+1)
 }
 
 func (d *deferredMessages) addBulkSize(sender *peers.Peer, size int) {

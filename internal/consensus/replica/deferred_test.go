@@ -56,6 +56,21 @@ func TestOnePeerCannotOccupyTheDeferredCapacity(t *testing.T) {
 	require.Zero(t, deferred.totalBulkSize)
 }
 
+func TestShardsOfAWholeBlockAreDeferredBesideItsProposal(t *testing.T) {
+	sender := &peers.Peer{}
+	deferred := newDeferredMessages(func() []*peers.Peer { return []*peers.Peer{sender} })
+	messages := []wire.Message{wire.Proposal{}}
+	for sequence := range uint16(1 + broadcast.MaxSegments) {
+		messages = append(messages, wire.Shard{Shard: &broadcast.Shard{Header: broadcast.SegmentHeader{Sequence: sequence}}})
+	}
+	for _, message := range messages {
+		deferred.addMessage(sender, message)
+	}
+	var replayed []wire.Message
+	deferred.replayMessages(func(_ *peers.Peer, message wire.Message) { replayed = append(replayed, message) })
+	require.Equal(t, slices.Delete(messages, 1, 2), replayed)
+}
+
 func TestOwnEarlyBatchReachesOwnBlock(t *testing.T) {
 	n := consensustest.NewNode(t)
 	flow := flowcontrol.NewController()
