@@ -11,6 +11,7 @@ import (
 	"nerova.example/ledger/internal/ledger/rules/rulestest"
 	"nerova.example/ledger/internal/network/transport"
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
 )
 
 // listCommonCommands returns the commands that change the surroundings of a component.
@@ -100,10 +101,19 @@ func (n *Node) receiveStatuses(a Arguments) {
 
 // defineBlock takes name and the amounts of the transfers of a child of the head that v1
 // proposes. With the flag defective, a release with a defect at defectAmount executes it on the genesis.
+// With parent, it follows that child of the genesis instead.
 func (n *Node) defineBlock(a Arguments) {
 	executor := n.Chain
 	if a.HasKey("defective") {
 		executor = n.openChain(rulestest.NewDefectiveRegistry(defectAmount, release.ListDefinitions()[0]))
+	} else if a.HasKey("parent") {
+		executor = n.openChain(n.Chain.Registry())
+	}
+	if a.HasKey("parent") {
+		parent, err := executor.Validate(executor.Head(), n.GetBlock(a.GetString("parent")).Block())
+		require.NoError(n.T, err)
+		_, err = executor.Commit(parent, n.BuildCertificate(protocol.VotePrecommit, parent.Header.Height, parent.Hash))
+		require.NoError(n.T, err)
 	}
 	input := rules.Input{TimeMs: executor.Head().Header.TimeMs + 1, ProposerIndex: 1, NextVersion: 1}
 	for _, amount := range a.GetInts("amounts") {

@@ -96,5 +96,14 @@ func (p *Pipeline) IsExecuting() bool {
 // IsCommitting reports whether the current height has reached ReadyToCommit.
 func (p *Pipeline) IsCommitting() bool { return p.current.isCommitting }
 
+// FindLastCommitting returns the highest block that is being made durable, or nil.
+func (p *Pipeline) FindLastCommitting() *chain.Executed {
+	if !p.IsCommitting() {
+		return nil
+	}
+	decided, _ := p.FindCertified(p.current.state.CommitCertificate())
+	return decided.listExecuted()[len(decided.successors)]
+}
+
 // HasCommitted reports whether this process has committed a block.
 func (p *Pipeline) HasCommitted() bool { return len(p.recent) > 0 }

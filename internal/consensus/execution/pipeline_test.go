@@ -7,6 +7,7 @@ import (
 
 	"nerova.example/ledger/internal/consensus/consensustest"
 	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
 )
 
@@ -25,6 +26,11 @@ func TestScripts(t *testing.T) {
 		return consensustest.Component{DescribeValue: describeValue, BeginHeight: func() { p.BeginHeight(n.Chain.Head(), n.Machine) }, Commands: consensustest.Commands{
 			"add": func(a consensustest.Arguments) {
 				n.RecordEffects(p.AddBlock(n.Now, n.GetBlock(a.GetString("block")).Block()))
+			},
+			"add-range": func(a consensustest.Arguments) {
+				successor := n.GetBlock(a.GetString("successor"))
+				certificate := n.BuildCertificate(protocol.VotePrecommit, successor.Header.Height, successor.Hash)
+				n.RecordEffects(p.AddRange(n.Now, n.GetBlock(a.GetString("block")).Block(), []chain.CertifiedBlock{{Block: successor.Block(), Certificate: certificate}}))
 			},
 			"advance":   func(consensustest.Arguments) { n.RecordEffects(p.Advance(n.Now)) },
 			"commit":    func(consensustest.Arguments) { n.RecordEffects(p.Commit(n.Now)) },
@@ -52,6 +58,8 @@ func describeValue(value any) string {
 		return fmt.Sprintf("%v mismatched=%t", value.Candidate.Hash, value.Candidate.IsMismatched())
 	case ResultsFinal:
 		return value.Certified.Header.ComputeHash().String()
+	case Certified:
+		return value.Certificate.Ballot().BlockHash.String()
 	case Committed:
 		return fmt.Sprintf("%v at height %d", value.Head.Hash, value.Head.Header.Height)
 	}

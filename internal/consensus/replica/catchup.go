@@ -11,10 +11,9 @@ import (
 )
 
 func (r *Replica) advanceDownloads() {
-	decided, hasDecidedBlock := r.pipeline.FindCertified(r.machine.CommitCertificate())
-	position := catchup.Position{Head: r.head, Validators: r.current.Validators(), NextValidators: r.next.Validators(), HasDecidedBlock: hasDecidedBlock}
-	if r.pipeline.IsCommitting() {
-		position.Committing = decided.Executed
+	_, hasDecidedBlock := r.pipeline.FindCertified(r.machine.CommitCertificate())
+	position := catchup.Position{
+		Head: r.head, CheckpointHeight: r.config.CheckpointHeight, HasDecidedBlock: hasDecidedBlock, Committing: r.pipeline.FindLastCommitting(),
 	}
 	for first := range r.assembler.Proposals {
 		position.IsVotingLive, position.ProposalReceivedAt = r.table.NetworkHeight() < r.current.Height(), first.ReceivedAt

@@ -61,8 +61,8 @@ func Open(genesis protocol.Checkpoint, registry *rules.Registry, store *state.St
 	if err := chain.loadHead(); err != nil {
 		return nil, err
 	}
-	for chain.canReplayAfter(chain.head) {
-		if err := chain.replayBlocks(); err != nil {
+	for chain.canReplay() {
+		if err := chain.replayRange(); err != nil {
 			return nil, err
 		}
 	}
@@ -100,26 +100,36 @@ func (c *Chain) setHead(head *Head) {
 // Commit makes executed, a child of the head, durable and then the head.
 func (c *Chain) Commit(executed *Executed, certificate *protocol.VerifiedCertificate) (*Head, error) {
 	parent := c.Head()
-	if ballot := certificate.Ballot(); ballot.Type != protocol.VotePrecommit || ballot.BlockHash != executed.Hash ||
-		executed.Header.ParentHash != parent.Hash {
-		panic(fmt.Sprintf("chain: %+v does not commit block %s on parent %s", ballot, executed.Hash, parent.Hash))
-	}
+	requireCommit(parent, executed, certificate)
 	update, err := c.restoreUpdate(parent, executed)
 	if err != nil {
 		return nil, fmt.Errorf("execute height %d again: %w", executed.Header.Height, err)
 	}
-	record := &blocklog.Record{
-		CertifiedHeader: protocol.CertifiedHeader{Header: executed.Header, Certificate: certificate.Certificate()},
-		Transactions:    executed.Transactions,
-		Results:         executed.Results,
+	head, err := c.appendBlock(executed, certificate)
+	if err != nil {
+		return nil, err
 	}
+	return head, c.advanceHead(executed, update, head)
+}
+
+func requireCommit(parent *Head, executed *Executed, certificate *protocol.VerifiedCertificate) {
+	if ballot := certificate.Ballot(); ballot.Type != protocol.VotePrecommit || ballot.BlockHash != executed.Hash ||
+		executed.Header.ParentHash != parent.Hash {
+		panic(fmt.Sprintf("chain: %+v does not commit block %s on parent %s", ballot, executed.Hash, parent.Hash))
+	}
+}
+
+// appendBlock makes executed durable, and returns the head that it will be.
+func (c *Chain) appendBlock(executed *Executed, certificate *protocol.VerifiedCertificate) (*Head, error) {
+	certified := protocol.CertifiedHeader{Header: executed.Header, Certificate: certificate.Certificate()}
+	record := &blocklog.Record{CertifiedHeader: certified, Transactions: executed.Transactions, Results: executed.Results}
 	if executed.Header.IsTransition() {
 		record.NextValidators = executed.System.Validators
 	}
 	if err := c.log.Append(record); err != nil {
 		return nil, fmt.Errorf("append height %d to the block log: %w", executed.Header.Height, err)
 	}
-	return c.advanceHead(executed, update, record.CertifiedHeader)
+	return &Head{CertifiedHeader: &certified, Hash: executed.Hash, System: executed.System}, nil
 }
 
 // restoreUpdate returns the update of executed, and executes the block again if that was discarded.
@@ -132,19 +142,19 @@ func (c *Chain) restoreUpdate(parent *Head, executed *Executed) (_ *state.Update
 	return nil, err
 }
 
-func (c *Chain) advanceHead(executed *Executed, update *state.Update, certified protocol.CertifiedHeader) (*Head, error) {
+func (c *Chain) advanceHead(executed *Executed, update *state.Update, head *Head) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.store.Commit(update); err != nil {
-		return nil, fmt.Errorf("apply height %d to the state: %w", executed.Header.Height, err)
+	if err := c.store.CommitBlocks(update, int(head.Header.Height-c.head.Header.Height)); err != nil {
+		return fmt.Errorf("apply height %d to the state: %w", head.Header.Height, err)
 	}
 	c.retained = retainedUpdates{}
 	executed.uncommitted.Store(nil)
-	if latest := c.latestPrefix.Load(); latest != nil && latest.parent.Hash != executed.Hash {
+	if latest := c.latestPrefix.Load(); latest != nil && latest.parent.Hash != head.Hash {
 		c.latestPrefix.Store(nil)
 	}
-	c.setHead(&Head{CertifiedHeader: &certified, Hash: executed.Hash, System: executed.System})
-	return c.head, nil
+	c.setHead(head)
+	return nil
 }
 
 // Head returns the last committed block.

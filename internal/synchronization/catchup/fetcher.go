@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"nerova.example/ledger/internal/ledger/rules"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/storage/chain"
@@ -19,19 +20,21 @@ const downloadDelay = time.Second
 type Fetched struct {
 	Block       *protocol.Block
 	Certificate *protocol.VerifiedCertificate
+	// Successors can form a chain.Range with Block.
+	Successors []chain.CertifiedBlock
 }
 
 // Position is how far the node is with the child of Head. It comes from verified history, never from a peer.
 type Position struct {
 	Head *chain.Head
-	// Validators decide the child of Head, and NextValidators the height after it.
-	Validators, NextValidators *protocol.ValidatorSet
+	// CheckpointHeight is where the operator requires a set and a block, or zero. No range continues past either check.
+	CheckpointHeight uint64
 	// IsVotingLive means that the network is still deciding a proposal that arrived at ProposalReceivedAt.
 	IsVotingLive       bool
 	ProposalReceivedAt time.Duration
 	// HasDecidedBlock means that the node holds the block and its commit certificate.
 	HasDecidedBlock bool
-	// Committing is the decided block while it is being made durable, or nil.
+	// Committing is the last of the blocks that are being made durable, or nil.
 	Committing *chain.Executed
 }
 
@@ -85,10 +88,10 @@ func (f *Fetcher) Advance(now time.Duration, position Position) effect.List {
 	effects := f.requestBlocks(now, position)
 	switch child := f.checked[height]; {
 	case position.Committing != nil:
-		effects.Add(f.verifyBlock(head.System.Genesis, height+1, position.Committing.System.Version, position.NextValidators)...)
+		effects.Add(f.verifyRange(position.Committing.System, position.Committing.Header.Height+1, position.CheckpointHeight)...)
 	case position.HasDecidedBlock:
 	case !f.HasFetched(height):
-		effects.Add(f.verifyBlock(head.System.Genesis, height, head.System.Version, position.Validators)...)
+		effects.Add(f.verifyRange(head.System, height, position.CheckpointHeight)...)
 	case child.Block.Header.ParentHash != head.Hash:
 		second := protocol.CertifiedHeader{Header: child.Block.Header, Certificate: child.Certificate.Certificate()}
 		effects.Add(ConflictFound{Conflict: &ConflictError{First: *head.CertifiedHeader, Second: second}})
@@ -112,32 +115,58 @@ func (f *Fetcher) requestBlocks(now time.Duration, position Position) (effects e
 	return effects
 }
 
-func (f *Fetcher) verifyBlock(genesisHash protocol.Hash, height uint64, version protocol.Version, validators *protocol.ValidatorSet) effect.List {
-	downloaded := f.downloader.PeekBlock(height)
-	if downloaded == nil || f.checked[height] != nil {
+// listRange returns the buffered blocks from height on that can form a chain.Range.
+func (f *Fetcher) listRange(height, checkpointHeight uint64) (downloaded []*wire.Block) {
+	for blocks := []*protocol.Block(nil); chain.CanExtendRange(blocks) && f.downloader.PeekBlock(height) != nil; height++ {
+		block := f.downloader.PeekBlock(height)
+		if downloaded, blocks = append(downloaded, block), append(blocks, block.Block); height == checkpointHeight || height+1 == checkpointHeight {
+			break
+		}
+	}
+	return downloaded
+}
+
+// verifyRange verifies the certificates from height on, which system governs.
+func (f *Fetcher) verifyRange(system *rules.System, height, checkpointHeight uint64) effect.List {
+	if f.checked[height] != nil || f.downloader.PeekBlock(height) == nil {
 		return nil
 	}
-	fetched := &Fetched{Block: downloaded.Block}
-	f.checked[height] = fetched
-	var certificate *protocol.VerifiedCertificate
+	downloaded, pending := f.listRange(height, checkpointHeight), &Fetched{}
+	f.checked[height] = pending
+	var verified []chain.CertifiedBlock
 	var err error
-	effects := effect.List{effect.Run{Name: "verify certificate", Work: func() error {
-		certificate, err = downloaded.CertifiedHeader().Verify(genesisHash, version, validators)
+	return effect.List{effect.Run{Name: "verify certificate", Work: func() error {
+		verified, err = verifyCertificates(system, downloaded)
 		return nil
 	}, Done: func(now time.Duration) effect.List {
-		if err == nil {
-			fetched.Certificate = certificate
-			return nil
+		if f.checked[height] == pending {
+			f.recordVerified(height, verified)
 		}
-		delete(f.checked, height)
-		if f.downloader.PeekBlock(height) == downloaded {
-			sender := f.downloader.RejectBlock(now, height)
-			f.logger.Warn("rejected a downloaded block", "height", height, "peer", sender, "error", err)
+		if rejectedHeight := height + uint64(len(verified)); err != nil && f.downloader.PeekBlock(rejectedHeight) == downloaded[len(verified)] {
+			sender := f.downloader.RejectBlock(now, rejectedHeight)
+			f.logger.Warn("rejected a downloaded block", "height", rejectedHeight, "peer", sender, "error", err)
 		}
 		return nil
 	}}}
-	if following := f.downloader.PeekBlock(height + 1); following != nil {
-		effects.Add(effect.Prefetch{Transactions: following.Block.Transactions})
+}
+
+// verifyCertificates also returns the blocks before the first invalid one.
+func verifyCertificates(system *rules.System, downloaded []*wire.Block) (verified []chain.CertifiedBlock, err error) {
+	for _, block := range downloaded {
+		certificate, err := block.CertifiedHeader().Verify(system.Genesis, system.Version, system.Validators)
+		if err != nil {
+			return verified, err
+		}
+		verified = append(verified, chain.CertifiedBlock{Block: block.Block, Certificate: certificate})
 	}
-	return effects
+	return verified, nil
+}
+
+// recordVerified gives only the first block successors, so that the others are executed singly if the range fails.
+func (f *Fetcher) recordVerified(height uint64, verified []chain.CertifiedBlock) {
+	delete(f.checked, height)
+	for _, block := range verified {
+		f.checked[block.Block.Header.Height] = &Fetched{Block: block.Block, Certificate: block.Certificate}
+		f.checked[height].Successors = verified[1:]
+	}
 }

@@ -22,7 +22,11 @@ func describeValue(value any) string {
 	case wire.StateChanges:
 		return fmt.Sprintf("count=%d", len(value.Changes))
 	case Fetched:
-		return value.Block.Header.ComputeHash().String()
+		description := value.Block.Header.ComputeHash().String()
+		for _, successor := range value.Successors {
+			description += " and " + successor.Block.Header.ComputeHash().String()
+		}
+		return description
 	case ConflictFound:
 		return fmt.Sprintf("%v and %v", value.Conflict.First.Header.ComputeHash(), value.Conflict.Second.Header.ComputeHash())
 	}
@@ -86,7 +90,7 @@ func TestFetcherScripts(t *testing.T) {
 				n.RecordEffects(f.HandleBlock(n.Now, getSender(n, a), certifyBlock(n, a)))
 			},
 			"advance": func(a consensustest.Arguments) {
-				n.RecordEffects(f.Advance(n.Now, Position{Head: n.Chain.Head(), Validators: n.Current.Validators(), IsVotingLive: a.HasKey("voting")}))
+				n.RecordEffects(f.Advance(n.Now, Position{Head: n.Chain.Head(), CheckpointHeight: uint64(a.GetInt("checkpoint")), IsVotingLive: a.HasKey("voting")}))
 			},
 		}}
 	})

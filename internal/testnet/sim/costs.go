@@ -82,7 +82,7 @@ func (p *process) chargeTask(task effect.Run, done func()) {
 		done()
 		return
 	}
-	transactionCount, threadCount := p.countBlockTransactions(), 1
+	transactionCount, threadCount := p.countBlockTransactions(task.SuccessorCount), 1
 	if task.Transactions != nil {
 		knownCount := len(p.isTransactionKnown)
 		for _, transaction := range task.Transactions {
@@ -107,10 +107,13 @@ func (p *process) chargeTask(task effect.Run, done func()) {
 	}
 }
 
-// countBlockTransactions returns the size of the block that follows the head of p.
-func (p *process) countBlockTransactions() int {
+// countBlockTransactions returns the size of the block that follows the head of p, and of successorCount more.
+func (p *process) countBlockTransactions(successorCount int) (count int) {
 	if committed := p.simulation.ledger.transactionCounts; p.height < uint64(len(committed)) {
-		return committed[p.height]
+		for _, transactionCount := range committed[p.height:][:1+successorCount] {
+			count += transactionCount
+		}
+		return count
 	}
 	return p.outlineCounts[p.height+1]
 }

@@ -1,0 +1,150 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+
+	"nerova.example/ledger/internal/ledger/conservation"
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/platform/parallel"
+	"nerova.example/ledger/internal/storage/state"
+	"nerova.example/ledger/protocol"
+)
+
+// A range ends with the block that reaches either count. They bound its memory; journal/restart-time.md has the measurements.
+const (
+	maxRangeTransactionCount = 30_000
+	maxRangeBlockCount       = 32
+)
+
+// Range is consecutive committed blocks, executed with one update of the state. That reads all
+// their keys in one pass and copies each branch once, but checks only the last state root.
+type Range struct {
+	Blocks []*Executed
+	update *state.Update
+}
+
+// CertifiedBlock is a block with its commit certificate.
+type CertifiedBlock struct {
+	Block       *protocol.Block
+	Certificate *protocol.VerifiedCertificate
+}
+
+// CanExtendRange reports whether a range may hold another block after blocks.
+func CanExtendRange(blocks []*protocol.Block) bool {
+	transactionCount := 0
+	for _, block := range blocks {
+		if transactionCount += len(block.Transactions); block.Header.IsTransition() {
+			return false
+		}
+	}
+	return transactionCount < maxRangeTransactionCount && len(blocks) < maxRangeBlockCount
+}
+
+// ValidateRange is Validate for consecutive blocks with commit certificates.
+func (c *Chain) ValidateRange(parent *Head, blocks []*protocol.Block) (executed *Range, err error) {
+	err = parallel.RunTasks(isLarge(blocks[0].Transactions), func() error {
+		return c.checkRangeUncommitted(parent, blocks)
+	}, func() (err error) {
+		var transactions protocol.Transactions
+		for _, block := range blocks {
+			transactions = append(transactions, block.Transactions...)
+		}
+		if _, err = collectDigests(transactions); err == nil {
+			executed, err = c.executeRange(parent, blocks)
+		}
+		return err
+	})
+	return executed, err
+}
+
+func (c *Chain) checkRangeUncommitted(parent *Head, blocks []*protocol.Block) error {
+	for _, block := range blocks {
+		if err := c.checkUncommitted(block.Transactions, rules.Input{Parent: parent.Header, TimeMs: block.Header.TimeMs}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// executeRange starts each error but ErrStaleParent with the heights at fault.
+func (c *Chain) executeRange(parent *Head, blocks []*protocol.Block) (*Range, error) {
+	head, view := c.AcquireView()
+	defer view.Release()
+	if head != parent {
+		return nil, ErrStaleParent
+	}
+	batch := view.NewBatch()
+	defer batch.Release()
+	pending, err := loadPendingState(batch, c.listKeys(parent.System, blocks))
+	if err != nil {
+		return nil, fmt.Errorf("heights from %d: %w", view.Height()+1, err)
+	}
+	executed, header, system := &Range{}, parent.Header, parent.System
+	for _, block := range blocks {
+		child, err := c.executeUnhashed(header, system, pending, block)
+		if err != nil {
+			return nil, fmt.Errorf("height %d: %w", block.Header.Height, err)
+		}
+		executed.Blocks, header, system = append(executed.Blocks, child), child.Header, child.System
+	}
+	if executed.update, err = batch.Stage(pending.listWrites()); err == nil && executed.update.Root() != header.StateRoot {
+		err = fmt.Errorf("%w: local state root %s, header %s", ErrResultMismatch, executed.update.Root(), header.StateRoot)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("heights %d to %d: %w", view.Height()+1, header.Height, err)
+	}
+	return executed, nil
+}
+
+func (c *Chain) listKeys(system *rules.System, blocks []*protocol.Block) []protocol.Hash {
+	keys := make([][]protocol.Hash, len(blocks))
+	_ = parallel.ForEachRange(len(blocks), 1, func(start, end int) error {
+		for index := start; index < end; index++ {
+			keys[index] = c.registry.Prepare(system, blocks[index].Transactions)
+		}
+		return nil
+	})
+	return slices.Concat(keys...)
+}
+
+// executeUnhashed adds the writes of block to pending, and checks its header but for the state root.
+func (c *Chain) executeUnhashed(parent protocol.Header, system *rules.System, pending *pendingState, block *protocol.Block) (*Executed, error) {
+	header, auditor := block.Header, conservation.NewAuditor(pending, block.Transactions, 0)
+	executed := &Executed{Transactions: block.Transactions, Hash: header.ComputeHash()}
+	if err := parallel.RunTasks(isLarge(block.Transactions), func() (err error) {
+		executed.Execution, err = c.registry.Execute(system, auditor, rules.Input{
+			Parent: parent, TimeMs: header.TimeMs, ProposerIndex: header.ProposerIndex, NextVersion: header.NextVersion, Transactions: block.Transactions,
+		})
+		return err
+	}, func() error {
+		auditor.Prepare()
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	if executed.Header.StateRoot = header.StateRoot; executed.Header.ComputeHash() != executed.Hash {
+		return nil, fmt.Errorf("%w: local receipts root %s, header %s", ErrResultMismatch, executed.Header.ReceiptsRoot, header.ReceiptsRoot)
+	}
+	return executed, parallel.RunTasks(isLarge(block.Transactions), func() error {
+		pending.addWrites(executed.Writes)
+		return nil
+	}, func() error {
+		executed.Violation = auditor.CheckChanges(system, &executed.Changes)
+		return nil
+	})
+}
+
+// CommitRange is Commit for a result of ValidateRange. It returns the head after each
+// block, of which only the last has a state.
+func (c *Chain) CommitRange(executed *Range, certificates []*protocol.VerifiedCertificate) (heads []*Head, err error) {
+	head := c.Head()
+	for index, block := range executed.Blocks {
+		requireCommit(head, block, certificates[index])
+		if head, err = c.appendBlock(block, certificates[index]); err != nil {
+			return nil, err
+		}
+		heads = append(heads, head)
+	}
+	return heads, c.advanceHead(executed.Blocks[len(heads)-1], executed.update, head)
+}

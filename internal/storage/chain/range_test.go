@@ -1,0 +1,75 @@
+package chain
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/protocol"
+)
+
+func (f *fixture) commitRange(blocks ...*protocol.Block) ([]*Head, error) {
+	executed, err := f.ValidateRange(f.Head(), blocks)
+	require.NoError(f.t, err)
+	var certificates []*protocol.VerifiedCertificate
+	for _, block := range executed.Blocks {
+		certificates = append(certificates, f.certifyBlock(block, protocol.VotePrecommit))
+	}
+	return f.CommitRange(executed, certificates)
+}
+
+func TestRangeLeavesAValidPrefixAfterPowerLossAtEveryOperation(t *testing.T) {
+	recoveredHeights := map[uint64]bool{}
+	for operationCount, isCommitted := 0, false; !isCommitted; operationCount++ {
+		f := newFixture(t)
+		blocks := []*protocol.Block{f.buildBlock(f.signTransfer(1)), f.buildBlock(), f.buildBlock(f.signTransfer(2), f.signTransfer(3))}
+		f.fs.FailAfter(operationCount)
+		heads, err := f.commitRange(blocks...)
+		if isCommitted = err == nil; isCommitted {
+			require.Same(t, heads[2], f.Head())
+			require.Equal(t, blocks[1].Header, heads[1].Header)
+		}
+		require.NoError(t, f.reopenAfterPowerLoss(release.NewRegistry()))
+		recoveredHeights[f.Head().Header.Height] = true
+		for _, block := range blocks[f.Head().Header.Height:] {
+			f.commitExecuted(f.validateBlock(block))
+		}
+		f.commitBlock(f.signTransfer(4))
+	}
+	require.Len(t, recoveredHeights, 4)
+}
+
+func TestRangeChecksEveryResultAndTheLastStateRoot(t *testing.T) {
+	for name, modifyHeaders := range map[string]func(first, last *protocol.Header){
+		"first results": func(first, last *protocol.Header) { first.ReceiptsRoot[0]++; last.ParentHash = first.ComputeHash() },
+		"parent":        func(_, last *protocol.Header) { last.ParentHash[0]++ },
+		"last root":     func(_, last *protocol.Header) { last.StateRoot[0]++ },
+	} {
+		f := newFixture(t)
+		blocks := []*protocol.Block{f.buildBlock(f.signTransfer(1)), f.buildBlock(f.signTransfer(2))}
+		modifyHeaders(&blocks[0].Header, &blocks[1].Header)
+		_, err := f.ValidateRange(f.Head(), blocks)
+		require.ErrorIs(t, err, ErrResultMismatch, name)
+	}
+}
+
+func TestRangeRefusesRepeatedTransactions(t *testing.T) {
+	f := newFixture(t)
+	repeated := f.signTransfer(1)
+	blocks := []*protocol.Block{f.buildBlock(repeated), f.buildBlock(), f.buildBlock(repeated)}
+	_, err := f.ValidateRange(f.Head(), blocks)
+	require.ErrorIs(t, err, rules.ErrInvalidBlock)
+	require.ErrorContains(t, err, "occurs twice")
+
+	f.commitExecuted(f.validateBlock(blocks[0]))
+	_, err = f.ValidateRange(f.Head(), blocks[1:])
+	require.ErrorContains(t, err, "is already committed")
+}
+
+func TestRangeEndsAtATransitionAndAtItsLimits(t *testing.T) {
+	require.True(t, CanExtendRange([]*protocol.Block{{}, {Transactions: make(protocol.Transactions, maxRangeTransactionCount-1)}}))
+	require.False(t, CanExtendRange([]*protocol.Block{{}, {Transactions: make(protocol.Transactions, maxRangeTransactionCount)}}))
+	require.False(t, CanExtendRange([]*protocol.Block{{}, {Header: protocol.Header{NextVersion: 1}}}))
+}
