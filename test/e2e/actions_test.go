@@ -66,6 +66,9 @@ func TestFaultsTakeEffect(t *testing.T) {
 	require.Equal(t, devnet.StatusStopped, network.PollStatuses(t.Context())[target].Status)
 	require.Equal(t, savedHeight, readStoredHeight(t, home))
 
+	applyActions(scenario.Repair)
+	require.FileExists(t, config.SnapshotRequestPath(home))
+
 	applyActions(scenario.WipeDisk)
 	require.NoDirExists(t, config.DataDirectory(home))
 	applyActions(scenario.Start)

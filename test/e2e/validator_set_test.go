@@ -109,7 +109,10 @@ func (c *consortium) runCheckedLoad(members []*member, change func()) *checker.V
 	require.Equal(c.tb, trace.OperationCount, load.Progress.Succeeded.Load())
 
 	run := checker.Run{Genesis: c.genesis, StartTime: load.StartTime, Timeline: checker.Timeline{EndMs: time.Since(load.StartTime).Milliseconds()}}
-	for index := range c.genesis.Validators {
+	for _, added := range members[len(c.genesis.Validators):] {
+		run.AddedValidators = append(run.AddedValidators, added.PublicKey)
+	}
+	for index := range members {
 		run.Timeline.Observations = append(run.Timeline.Observations,
 			checker.Observation{Validator: index, Process: checker.ProcessRunning, Release: latestRelease, Mode: nodeinfo.ModeVoting})
 	}

@@ -47,6 +47,8 @@ type BlockSummary struct {
 	// ObservedMs is when a client first saw the block, on the trace clock.
 	ObservedMs            *int64 `json:"observed_ms,omitempty"`
 	HasVerifiedSignatures bool   `json:"has_verified_signatures,omitempty"`
+	// NextValidators is set at least if the block changes the validator set.
+	NextValidators *protocol.ValidatorSet `json:"next_validators,omitempty"`
 }
 
 // HistorySummary is the result of a Checker.
@@ -110,7 +112,7 @@ func (c *Checker) AddBlock(record *blocklog.Record) {
 		violations.addf(KindInvalidBlock, "height %d has %d transactions and %d results", header.Height, len(record.Transactions), len(record.Results))
 		return
 	}
-	block := BlockSummary{HeaderSummary: summarizeHeader(record.CertifiedHeader)}
+	block := BlockSummary{HeaderSummary: summarizeHeader(record.CertifiedHeader), NextValidators: record.NextValidators}
 	block.HasVerifiedSignatures = header.Height%uint64(c.config.ShardCount) == uint64(c.config.ShardIndex)
 	var contentViolations Violations
 	var content sync.WaitGroup

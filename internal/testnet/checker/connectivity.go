@@ -12,29 +12,50 @@ import (
 // messages through intermediaries. Earlier ones need direct links.
 const firstRoutingRelease = 4
 
+// powerTable maps an Observation.Validator to its power in the validator set of one height.
+type powerTable struct {
+	keys       []protocol.PublicKey
+	validators *protocol.ValidatorSet
+}
+
+func newPowerTable(genesis *protocol.ValidatorSet, addedKeys ...protocol.PublicKey) powerTable {
+	var keys []protocol.PublicKey
+	for _, validator := range genesis.Validators() {
+		keys = append(keys, validator.PublicKey)
+	}
+	return powerTable{keys: append(keys, addedKeys...), validators: genesis}
+}
+
+func (t powerTable) getPower(validator int) uint64 {
+	if index, isMember := t.validators.FindIndex(t.keys[validator]); isMember {
+		return t.validators.At(index).Power
+	}
+	return 0
+}
+
 // hasConnectedQuorum reports whether some of the online validators hold a quorum,
 // and each two of those reach each other.
-func hasConnectedQuorum(online []*Observation, validators *protocol.ValidatorSet, maxIntermediaryCount int) bool {
+func hasConnectedQuorum(online []*Observation, powers powerTable, maxIntermediaryCount int) bool {
 	sides := map[string][]*Observation{}
 	for _, member := range online {
 		sides[member.Side] = append(sides[member.Side], member)
 	}
 	for _, members := range sides {
-		if !holdsQuorum(members, validators) {
+		if !holdsQuorum(members, powers) {
 			continue
 		}
 		hasCut := slices.ContainsFunc(members, func(member *Observation) bool { return len(member.CutPeers) > 0 })
-		return !hasCut || holdsQuorum(findClique(members, computeReachability(members, maxIntermediaryCount), validators), validators)
+		return !hasCut || holdsQuorum(findClique(members, computeReachability(members, maxIntermediaryCount), powers), powers)
 	}
 	return false
 }
 
-func holdsQuorum(members []*Observation, validators *protocol.ValidatorSet) bool {
+func holdsQuorum(members []*Observation, powers powerTable) bool {
 	var power uint64
 	for _, member := range members {
-		power += validators.At(member.Validator).Power
+		power += powers.getPower(member.Validator)
 	}
-	return validators.IsQuorum(power)
+	return powers.validators.IsQuorum(power)
 }
 
 // graph maps a validator's index to a bit set of validator indexes.
@@ -87,10 +108,10 @@ func computeReachability(members []*Observation, maxIntermediaryCount int) graph
 // findClique removes the member that cannot reach the most power, until all reach each other.
 // This finds any quorum if reachability is transitive. Otherwise the problem is NP-hard,
 // and a missed quorum can hide a stall, but never report a false one.
-func findClique(members []*Observation, reachability graph, validators *protocol.ValidatorSet) []*Observation {
-	unreachablePowers := make([]int64, validators.Len())
+func findClique(members []*Observation, reachability graph, powers powerTable) []*Observation {
+	unreachablePowers := make([]int64, len(powers.keys))
 	countMember := func(counted *Observation, sign int64) {
-		reached, power := reachability[counted.Validator], int64(validators.At(counted.Validator).Power)
+		reached, power := reachability[counted.Validator], int64(powers.getPower(counted.Validator))
 		for _, member := range members {
 			if reached.Bit(member.Validator) == 0 {
 				unreachablePowers[member.Validator] += sign * power

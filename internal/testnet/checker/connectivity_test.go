@@ -39,7 +39,7 @@ func (n stalledNetwork) checkLiveness(tb testing.TB) Violations {
 	}
 	validators, err := protocol.NewValidatorSet(members)
 	require.NoError(tb, err)
-	return checkLiveness(timeline, validators, make([]BlockSummary, 1), commitTimes{0})
+	return checkLiveness(timeline, newPowerTable(validators), make([]BlockSummary, 1), commitTimes{0})
 }
 
 func cutRandomLinks(share float64) func(first, second int) bool {

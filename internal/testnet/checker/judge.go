@@ -19,6 +19,8 @@ type Run struct {
 	Timeline  Timeline
 	Nodes     []*NodeSummary
 	Histories []*HistorySummary
+	// AddedValidators are the keys of the timeline's validators after those of genesis.
+	AddedValidators []protocol.PublicKey
 }
 
 // BlockReport describes one committed block.
@@ -81,7 +83,7 @@ func Judge(run Run) *Verdict {
 	j.checkTransactionCounts()
 	j.checkProcesses(run.Timeline.Observations)
 	commits := estimateCommitTimes(j.chain, run.StartTime.UnixMilli())
-	j.Violations.merge(checkLiveness(run.Timeline, checkpoint.NextValidators, j.chain, commits)...)
+	j.Violations.merge(checkLiveness(run.Timeline, newPowerTable(checkpoint.NextValidators, run.AddedValidators...), j.chain, commits)...)
 	j.reportBlocks(commits, run.Timeline.EndMs)
 	return &j.Verdict
 }
@@ -122,7 +124,7 @@ func (j *judgment) mergeHistory(source string, history *HistorySummary) {
 		if block == nil {
 			continue
 		}
-		block.ClientCount = summary.ClientCount
+		block.ClientCount, block.NextValidators = summary.ClientCount, summary.NextValidators
 		block.SentCount += summary.SentCount
 		block.HasVerifiedSignatures = block.HasVerifiedSignatures || summary.HasVerifiedSignatures
 		if summary.ObservedMs != nil {

@@ -50,7 +50,7 @@ const (
 // Record a fault just before injecting it, and a recovery just after it.
 type Observation struct {
 	AtMs int64 `json:"at_ms"`
-	// Validator is the index in the genesis validator set.
+	// Validator is the index in the genesis validator set, continued by Run.AddedValidators.
 	Validator int          `json:"validator"`
 	Process   ProcessState `json:"process"`
 	Release   int          `json:"release"`
@@ -148,12 +148,12 @@ func (r *recovery) advanceTo(next Observation, commits commitTimes) int64 {
 	}
 }
 
-func listOnlinePeriods(timeline Timeline, validators *protocol.ValidatorSet, commits commitTimes) (periods []onlinePeriod) {
+func listOnlinePeriods(timeline Timeline, validatorCount int, commits commitTimes) (periods []onlinePeriod) {
 	byValidator := map[int][]Observation{}
 	for _, observation := range timeline.Observations {
 		byValidator[observation.Validator] = append(byValidator[observation.Validator], observation)
 	}
-	for validator := range validators.Len() {
+	for validator := range validatorCount {
 		observations := byValidator[validator]
 		slices.SortStableFunc(observations, func(a, b Observation) int { return cmp.Compare(a.AtMs, b.AtMs) })
 		var state recovery
@@ -179,7 +179,7 @@ type commitGap struct {
 
 // findLongestQuorum returns the longest part of gap throughout which more than two thirds of
 // power was online and connected through at most maxIntermediaryCount intermediaries.
-func findLongestQuorum(periods []onlinePeriod, gap commitGap, validators *protocol.ValidatorSet, maxIntermediaryCount int) (startMs, endMs int64) {
+func findLongestQuorum(periods []onlinePeriod, gap commitGap, powers powerTable, maxIntermediaryCount int) (startMs, endMs int64) {
 	periods = slices.DeleteFunc(slices.Clone(periods), func(period onlinePeriod) bool {
 		// Release N supports the versions up to N.
 		return max(period.startMs, gap.startMs) >= min(period.endMs, gap.endMs) || period.Release < int(gap.version)
@@ -197,7 +197,7 @@ func findLongestQuorum(periods []onlinePeriod, gap commitGap, validators *protoc
 				online = append(online, &period.Observation)
 			}
 		}
-		if !hasConnectedQuorum(online, validators, maxIntermediaryCount) {
+		if !hasConnectedQuorum(online, powers, maxIntermediaryCount) {
 			sinceMs = changeMs
 		} else if changeMs-sinceMs > endMs-startMs {
 			startMs, endMs = sinceMs, changeMs
@@ -208,9 +208,10 @@ func findLongestQuorum(periods []onlinePeriod, gap commitGap, validators *protoc
 }
 
 // checkLiveness also judges the gap from the last block to the end of the run.
-func checkLiveness(timeline Timeline, validators *protocol.ValidatorSet, blocks []BlockSummary, commits commitTimes) (violations Violations) {
-	periods := listOnlinePeriods(timeline, validators, commits)
+func checkLiveness(timeline Timeline, powers powerTable, blocks []BlockSummary, commits commitTimes) (violations Violations) {
+	periods := listOnlinePeriods(timeline, len(powers.keys), commits)
 	for height, block := range blocks {
+		powers.validators = cmp.Or(block.NextValidators, powers.validators)
 		gap := commitGap{startMs: max(commits[height], 0), endMs: timeline.EndMs, version: block.NextVersion}
 		if height+1 < len(commits) {
 			gap.endMs = min(gap.endMs, commits[height+1])
@@ -219,7 +220,7 @@ func checkLiveness(timeline Timeline, validators *protocol.ValidatorSet, blocks 
 			if gap.endMs-gap.startMs <= limit.delayMs {
 				break
 			}
-			if startMs, endMs := findLongestQuorum(periods, gap, validators, limit.intermediaryCount); endMs-startMs > limit.delayMs {
+			if startMs, endMs := findLongestQuorum(periods, gap, powers, limit.intermediaryCount); endMs-startMs > limit.delayMs {
 				violations.addf(KindLiveness, "no block followed height %d from %d ms to %d ms, although a quorum was online, connected and supported",
 					height, startMs, endMs)
 				break

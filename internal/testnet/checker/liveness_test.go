@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/protocol"
 )
 
 // checkStall judges blocks of version 2 that commit each second until 30 s, and
@@ -22,7 +23,7 @@ func checkStall(t *testing.T, observations []Observation, partitions ...Partitio
 		blocks[height].NextVersion, commits[height] = 2, int64(height)*1000
 	}
 	commits[31] = 60_000
-	return checkLiveness(f.timeline, f.genesis.Checkpoint().NextValidators, blocks, commits)
+	return checkLiveness(f.timeline, newPowerTable(f.genesis.Checkpoint().NextValidators), blocks, commits)
 }
 
 func TestExternalPartitionExcusesOnlyTheTimeWithoutAQuorum(t *testing.T) {
@@ -31,6 +32,20 @@ func TestExternalPartitionExcusesOnlyTheTimeWithoutAQuorum(t *testing.T) {
 	require.NotEmpty(t, checkStall(t, nil, Partition{35_001, 55_000, []int{0}}))
 	require.NotEmpty(t, checkStall(t, nil, Partition{35_000, 54_999, []int{0}}))
 	require.NotEmpty(t, checkStall(t, nil, Partition{30_000, 60_000, []int{3}}))
+}
+
+func TestLivenessUsesTheValidatorSetOfEachHeight(t *testing.T) {
+	f := newGenesisFixture(t, 1)
+	f.timeline.EndMs, f.timeline.Observations[0].Process, f.timeline.Observations[1].Process = 60_000, ProcessStopped, ProcessStopped
+	genesisValidators := f.genesis.Checkpoint().NextValidators
+	for removedCount, expectedViolationCount := range []int{0, 0, 1} {
+		remaining, err := protocol.NewValidatorSet(genesisValidators.Validators()[removedCount:])
+		require.NoError(t, err)
+
+		violations := checkLiveness(f.timeline, newPowerTable(genesisValidators), []BlockSummary{{}, {NextValidators: remaining}}, commitTimes{0, 30_000})
+
+		require.Len(t, violations, expectedViolationCount, "removedCount is %d", removedCount)
+	}
 }
 
 func TestLiveness(t *testing.T) {

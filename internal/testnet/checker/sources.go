@@ -8,6 +8,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/protocol"
 )
 
 // ReadMaxHeight returns the highest height that any of the stopped nodes stores.
@@ -66,7 +67,7 @@ func (c *Checker) addBlocksFromLog(ctx context.Context, log *blocklog.Log) error
 
 // AddBlocksFromAPI adds the blocks after Height() up to lastHeight. With
 // math.MaxUint64 it follows the chain until ctx ends. It can be called again
-// after an error. The stream carries no validator sets, so the set must not change.
+// after an error.
 func (c *Checker) AddBlocksFromAPI(ctx context.Context, source *client.Client, lastHeight uint64, options ...client.Option) error {
 	if c.Height() >= lastHeight {
 		return nil
@@ -79,7 +80,19 @@ func (c *Checker) AddBlocksFromAPI(ctx context.Context, source *client.Client, l
 		if err != nil {
 			return fmt.Errorf("read block %d: %w", c.Height()+1, err)
 		}
-		c.AddBlock(&blocklog.Record{CertifiedHeader: *block.CertifiedHeader, Transactions: block.Transactions, Results: block.Results})
+		record := &blocklog.Record{CertifiedHeader: *block.CertifiedHeader, Transactions: block.Transactions, Results: block.Results}
+		if header := block.Header; header.NextValidatorsHash != header.ValidatorsHash {
+			proof, err := source.GetChainProof(ctx, nil, options...)
+			if err != nil {
+				return fmt.Errorf("read the validator set after height %d: %w", header.Height, err)
+			}
+			transition, isFound := protocol.NewTransitionChain(c.headers.genesis, proof.Transitions...).FindCheckpoint(header.Height)
+			if !isFound {
+				return fmt.Errorf("the node's transitions omit height %d", header.Height)
+			}
+			record.NextValidators = transition.NextValidators
+		}
+		c.AddBlock(record)
 	}
 	return nil
 }

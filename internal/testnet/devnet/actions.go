@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/testnet/checker"
+	"nerova.example/ledger/internal/testnet/devnet/process"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
@@ -37,6 +38,8 @@ func (v *validator) applyAction(event scenario.Event) error {
 		return v.replaceDisk(func() error { return replaceDirectory(dataDirectory, savedDirectory) })
 	case scenario.WipeDisk:
 		return v.replaceDisk(func() error { return os.RemoveAll(dataDirectory) })
+	case scenario.Repair:
+		return v.replaceDisk(v.requestRepair)
 	default:
 		return fmt.Errorf("action %q does not apply to a process", event.Action)
 	}
@@ -47,6 +50,16 @@ func (v *validator) switchRelease(release int, binary string) error {
 	stopErr := v.stopProcess()
 	v.updateState(func() { v.record.Release, v.record.Binary = release, binary })
 	return errors.Join(stopErr, v.startProcess())
+}
+
+func (v *validator) requestRepair() error {
+	command := v.buildCommand()
+	command.Arguments = []string{"repair", "--home", v.home}
+	repair, err := process.Start(command)
+	if err != nil {
+		return err
+	}
+	return repair.Wait()
 }
 
 // replaceDisk calls modifyFiles while no process exists, and starts one again

@@ -28,8 +28,8 @@ type Action string
 //
 // Partitions and cuts add up, and never affect clients. After a one-way cut, open connections still
 // carry the other direction, but a new connection needs both. SaveDisk pauses a running validator,
-// as a volume snapshot would. RestoreDisk and WipeDisk restart a running or paused validator, and
-// leave a stopped one stopped.
+// as a volume snapshot would. RestoreDisk, WipeDisk and Repair restart a running or paused
+// validator, and leave a stopped one stopped.
 const (
 	Upgrade     Action = "upgrade"
 	Kill        Action = "kill"
@@ -42,9 +42,10 @@ const (
 	SaveDisk    Action = "save_disk"
 	RestoreDisk Action = "restore_disk"
 	WipeDisk    Action = "wipe_disk"
+	Repair      Action = "repair"
 )
 
-var actions = []Action{Upgrade, Kill, Start, Pause, Resume, Partition, CutLinks, Heal, SaveDisk, RestoreDisk, WipeDisk}
+var actions = []Action{Upgrade, Kill, Start, Pause, Resume, Partition, CutLinks, Heal, SaveDisk, RestoreDisk, WipeDisk, Repair}
 
 // IsNetworkAction reports whether the action changes links instead of processes.
 func (a Action) IsNetworkAction() bool { return a == Partition || a == CutLinks || a == Heal }
