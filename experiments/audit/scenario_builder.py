@@ -47,5 +47,6 @@ class ScenarioBuilder:
     def build_scenario(self, genesis_powers, faulty_builds):
         return {
             "validators": len(genesis_powers), "operators": self.operator_count, "power": genesis_powers, "initial_release": 3,
+            "activation_delay": round(20 * self.time_scale),
             "byzantine": list(faulty_builds), "initial_binaries": faulty_builds, "events": sorted(self.events, key=lambda event: event["at_ms"]),
         }
