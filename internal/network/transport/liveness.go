@@ -22,11 +22,11 @@ const (
 	// idlePingTicks of silence cause a ping. It exceeds the block interval, so
 	// that votes alone keep a session alive.
 	idlePingTicks = 6
-	// probeTicks is how long a peer has to answer a ping.
+	// multiplexedPingFactor lengthens the intervals between pings in a large network, where they would be a third of all packets.
+	multiplexedPingFactor = 4
+	// probeTicks is how long a peer has to answer a ping. The session is then stalled: it
+	// stays in use while a replacement is dialed, and whichever responds first is kept.
 	probeTicks = ticksPerSecond
-	// After stallTicks of silence a session is stalled: it stays in use while a
-	// replacement is dialed, and whichever responds first is kept.
-	stallTicks = idlePingTicks + probeTicks
 	// stallRetransmissionCount timeouts of one segment on any lane also stall a session.
 	stallRetransmissionCount = 4
 	// A session is closed once it has been stalled for maxStalledTicks.
@@ -81,11 +81,11 @@ func (s *session) checkLiveness() {
 		l.silentTicks.Add(1)
 	}
 	// A blocked reader answers no pings, but its own pings show that it is alive.
-	if l.idleTicks.Add(1)%idlePingTicks == 0 || l.scheduleMeasurement() {
+	if l.idleTicks.Add(1)%(idlePingTicks*s.getPingFactor()) == 0 || l.scheduleMeasurement(s.getPingFactor()) {
 		s.sendPing()
 	}
 	shouldQueryKernel := l.ageTicks%ticksPerSecond == 0 || l.stalledTicks.Load() > 0
-	if isStalled := s.isSilentFor(stallTicks) || shouldQueryKernel && s.isRetransmitting(); !isStalled {
+	if isStalled := s.hasMissedPing() || shouldQueryKernel && s.isRetransmitting(); !isStalled {
 		l.stalledTicks.Store(0)
 	} else if l.stalledTicks.Add(1) > maxStalledTicks {
 		s.cancel(errUnresponsive)
@@ -95,13 +95,24 @@ func (s *session) checkLiveness() {
 // scheduleMeasurement reports whether a path measurement is due, and if so
 // schedules the next. Early ones are frequent because a node that has just
 // started is busy with handshakes; jitter spreads them over the peers.
-func (l *liveness) scheduleMeasurement() (isDue bool) {
+func (l *liveness) scheduleMeasurement(factor int64) (isDue bool) {
 	if l.ageTicks < max(l.nextMeasurementTick, minMeasurementTicks) {
 		return false
 	}
-	interval := min(l.ageTicks, maxMeasurementTicks)
+	interval := min(l.ageTicks*factor, maxMeasurementTicks)
 	l.nextMeasurementTick = l.ageTicks + interval + rand.Int64N(interval/2)
 	return true
+}
+
+func (s *session) getPingFactor() int64 {
+	if s.connections[LaneConsensus].isMultiplexed {
+		return multiplexedPingFactor
+	}
+	return 1
+}
+
+func (s *session) hasMissedPing() bool {
+	return s.isSilentFor(idlePingTicks*s.getPingFactor() + probeTicks)
 }
 
 func (s *session) isSilentFor(tickCount int64) bool {
@@ -118,7 +129,7 @@ func (s *session) isRetransmitting() bool {
 // still acknowledges what it receives.
 func (s *session) isPathBroken() bool {
 	return s.isRetransmitting() ||
-		s.isSilentFor(stallTicks) && s.connections[LaneConsensus].socket.getStatus().retransmissionCount > 0
+		s.hasMissedPing() && s.connections[LaneConsensus].socket.getStatus().retransmissionCount > 0
 }
 
 // probePeer reports whether the peer answers a new ping before the session

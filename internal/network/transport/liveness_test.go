@@ -59,7 +59,7 @@ func TestBlockedHandlerDoesNotStallSession(t *testing.T) {
 	listener.handlerLocks[LaneConsensus].Lock()
 	defer listener.handlerLocks[LaneConsensus].Unlock()
 	require.True(t, dialer.Send(listener.publicKey, LaneConsensus, 0, nil))
-	waitUntil(t, func() bool { return blocked.liveness.idleTicks.Load() > stallTicks+redialTicks })
+	waitUntil(t, func() bool { return blocked.liveness.idleTicks.Load() > idlePingTicks+probeTicks+redialTicks })
 
 	require.Zero(t, blocked.liveness.stalledTicks.Load())
 	require.EqualValues(t, LaneCount, proxy.acceptedCount.Load(), "dialer has not redialed")

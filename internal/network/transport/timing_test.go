@@ -34,7 +34,7 @@ func TestMeasurementsBecomeRare(t *testing.T) {
 	var l liveness
 	pingCount := 0
 	for l.ageTicks = range 600 * ticksPerSecond {
-		if l.scheduleMeasurement() {
+		if l.scheduleMeasurement(1) {
 			pingCount++
 		}
 	}
