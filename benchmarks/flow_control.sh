@@ -4,7 +4,8 @@
 # It needs jq, `make releases` and `make faulty-builds`. CASE is one of:
 #   faulty    Just under a third of the validators misuse their turns. p99 covers the time after 60 s.
 #   outage    Just under a third is down, and one more is paused from 15 s to 35 s. p99 covers the time after 43 s.
-#   overload  From 10 s to 30 s, clients offer BURST_RATE tx/s and ignore the retry delay.
+#   overload  From 10 s to 70 s, clients offer BURST_RATE tx/s and ignore the retry delay. The result covers the time after 20 s.
+#             The validators share VALIDATOR_CORES, a list for taskset, so that the clients can exceed their capacity.
 #   step      From 10 s to 30 s, the rate is BURST_RATE tx/s, and no refused line is retried.
 #   slow-disk Just under a third is down, and each fsync of one more takes FSYNC_DELAY_MS. It needs strace.
 # VALIDATORS, RATE and FAULTS override the defaults below.
@@ -30,8 +31,15 @@ outage)
 		{at_ms: 35000, action: "resume", target: {validators: [$minority[0] - 1]}}]}'
 	;;
 overload)
-	flags=(--duration 40s --bursts 1 --burst-duration 20s --burst-rate "${BURST_RATE:-400000}" --overload-retries -1)
-	start_second=15 end_second=30 additions='{}'
+	flags=(--duration 80s --bursts 1 --burst-duration 60s --burst-rate "${BURST_RATE:-150000}" --overload-retries -1)
+	start_second=20 end_second=70
+	cat >"$run_directory/pinned" <<-SCRIPT
+		#!/bin/sh
+		exec taskset -c ${VALIDATOR_CORES:-0} "$PWD/bin/nerova-$release" "\$@"
+	SCRIPT
+	chmod +x "$run_directory/pinned"
+	# shellcheck disable=SC2016
+	additions='{initial_binaries: ([range($count) | {key: tostring, value: ($directory + "/pinned")}] | from_entries)}'
 	;;
 step)
 	flags=(--duration 40s --bursts 1 --burst-duration 20s --burst-rate "${BURST_RATE:-60000}" --overload-retries -1)

@@ -72,8 +72,8 @@ func (c *Controller) HandleCommit(commit Commit) effect.List {
 	if !commit.IsLeaderless && !commit.IsAfterOutage {
 		c.hasBacklog = commit.LeftBehindUnits > commit.OwnUnits/4
 		c.committedUnits = max(c.committedUnits*7/8, commit.Units)
-		// Another proposer may have a lower capacity.
-		if isFull := commit.Units >= c.GetCapacity()/2; isFull && c.hasBacklog {
+		// Another proposer may have a lower capacity, or be too busy to fill its block.
+		if isFull := commit.Units+commit.LeftBehindUnits >= c.GetCapacity()/2; isFull && c.hasBacklog {
 			c.backlogLevel = min(c.backlogLevel+1, maxBacklogLevel)
 		} else {
 			c.backlogLevel = max(c.backlogLevel-1, 0)

@@ -33,9 +33,10 @@
 //	forward    two shares; one if backlogged     All senders together do not
 //	credit     half of the unassigned part       saturate the proposer, but one
 //	           of the block limit                busy sender can fill the block.
-//	admission  3 blocks; at most 24 shares if    The backlog of a burst or an
-//	           backlogged, halved from the       outage waits, and lasting
-//	           fifth such block down to 3        overload is refused.
+//	admission  3 blocks of at most the initial   The backlog of a burst or an
+//	           capacity. If backlogged, at most  outage waits, and lasting
+//	           24 shares, halved from the fifth  overload is refused.
+//	           such block. Always 3 shares.
 //
 // Within the block limit, a proposer serves the sender that has supplied the least
 // first, so a sender's flood displaces only its own transactions.
