@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
@@ -54,7 +55,7 @@ func (b *Batch) GetMany(keys []protocol.Hash) ([][]byte, error) {
 	}
 	b.keys, b.ranks, b.entries, b.groups = keys, ranks, entries, (&edit{writes: entries}).listGroups()
 	values, maxPinnedCount := make([][]byte, len(keys)), int(v.store.pages.leaves.getMaxCount()/maxPinnedShare)
-	err := forEachGroup(b.groups, func(_ int, group *editGroup) error {
+	err := b.loadGroups(func(_ int, group *editGroup) error {
 		if err := v.walkGroup(group); err != nil {
 			return err
 		}
@@ -72,6 +73,16 @@ func (b *Batch) GetMany(keys []protocol.Hash) ([][]byte, error) {
 		return nil, err
 	}
 	return values, nil
+}
+
+// loadGroups is forEachGroup. A large batch on disk gets twice the workers, so that the cores verify pages during the reads.
+func (b *Batch) loadGroups(load func(workerIndex int, group *editGroup) error) error {
+	const minKeyCount = 40_000
+	if len(b.entries) < minKeyCount || !b.view.store.pages.isDirect.Load() {
+		return forEachGroup(b.groups, load)
+	}
+	middle := len(b.groups) / 2
+	return parallel.RunTasks(true, func() error { return forEachGroup(b.groups[:middle], load) }, func() error { return forEachGroup(b.groups[middle:], load) })
 }
 
 // Stage is View.Stage, and then Release. It is fastest for writes in the order of the keys that were read.
