@@ -31,7 +31,7 @@ half-core-*) join_cgroup cpu cpu.max cpu.cfs_quota_us 50000 ;;
 cold-*)
 	join_cgroup memory memory.max memory.limit_in_bytes "${MEMORY_BYTES:?}"
 	# The import's page cache is charged to the runner. The third argument is the home directory.
-	dd if="$3/data/state/pages" iflag=nocache count=0 status=none
+	[[ ! -e $3/data/state/pages ]] || dd if="$3/data/state/pages" iflag=nocache count=0 status=none
 	;;
 *)
 	echo "file name is $name, expected slow-disk-N, half-core-N or cold-N" >&2
