@@ -59,7 +59,9 @@ func returnToServer(ctx context.Context, network *devnet.Network, s settings) er
 	); err != nil {
 		return err
 	}
-	if err := errors.Join(measureReturn(ctx, network, s), network.Close()); err != nil {
+	returnContext, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	if err := errors.Join(measureReturn(returnContext, network, s), network.Close()); err != nil {
 		return err
 	}
 	summary, err := datadir.Verify(ctx, devnet.GetHomeDirectory(network.Directory, fixture.ReturningIndex))
