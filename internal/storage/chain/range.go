@@ -15,6 +15,8 @@ import (
 const (
 	maxRangeTransactionCount = 30_000
 	maxRangeBlockCount       = 32
+	// With direct I/O the leaf cache fills anyway, so a longer range touches no more memory.
+	maxDirectRangeTransactionCount = 60_000
 )
 
 // Range is consecutive committed blocks, executed with one update of the state. That reads all
@@ -31,14 +33,17 @@ type CertifiedBlock struct {
 }
 
 // CanExtendRange reports whether a range may hold another block after blocks.
-func CanExtendRange(blocks []*protocol.Block) bool {
-	transactionCount := 0
+func (c *Chain) CanExtendRange(blocks []*protocol.Block) bool {
+	transactionCount, maxCount := 0, maxRangeTransactionCount
+	if c.store.UsesDirectIO() {
+		maxCount = maxDirectRangeTransactionCount
+	}
 	for _, block := range blocks {
 		if transactionCount += len(block.Transactions); block.Header.IsTransition() {
 			return false
 		}
 	}
-	return transactionCount < maxRangeTransactionCount && len(blocks) < maxRangeBlockCount
+	return transactionCount < maxCount && len(blocks) < maxRangeBlockCount
 }
 
 // ValidateRange is Validate for consecutive blocks with commit certificates.

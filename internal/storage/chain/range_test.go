@@ -69,7 +69,8 @@ func TestRangeRefusesRepeatedTransactions(t *testing.T) {
 }
 
 func TestRangeEndsAtATransitionAndAtItsLimits(t *testing.T) {
-	require.True(t, CanExtendRange([]*protocol.Block{{}, {Transactions: make(protocol.Transactions, maxRangeTransactionCount-1)}}))
-	require.False(t, CanExtendRange([]*protocol.Block{{}, {Transactions: make(protocol.Transactions, maxRangeTransactionCount)}}))
-	require.False(t, CanExtendRange([]*protocol.Block{{}, {Header: protocol.Header{NextVersion: 1}}}))
+	f := newFixture(t)
+	require.True(t, f.CanExtendRange([]*protocol.Block{{}, {Transactions: make(protocol.Transactions, maxRangeTransactionCount-1)}}))
+	require.False(t, f.CanExtendRange([]*protocol.Block{{}, {Transactions: make(protocol.Transactions, maxRangeTransactionCount)}}))
+	require.False(t, f.CanExtendRange([]*protocol.Block{{}, {Header: protocol.Header{NextVersion: 1}}}))
 }

@@ -14,7 +14,7 @@ func (c *Chain) canReplay() bool {
 func (c *Chain) replayRange() error {
 	var blocks []*protocol.Block
 	last := *c.head.CertifiedHeader
-	for last.Header.Height < c.log.Height() && CanExtendRange(blocks) {
+	for last.Header.Height < c.log.Height() && c.CanExtendRange(blocks) {
 		record, err := c.log.ReadRecord(last.Header.Height + 1)
 		if err != nil {
 			return fmt.Errorf("replay height %d: %w", last.Header.Height+1, err)

@@ -78,7 +78,7 @@ func (b *Batch) GetMany(keys []protocol.Hash) ([][]byte, error) {
 // loadGroups is forEachGroup. A large batch on disk gets twice the workers, so that the cores verify pages during the reads.
 func (b *Batch) loadGroups(load func(workerIndex int, group *editGroup) error) error {
 	const minKeyCount = 40_000
-	if len(b.entries) < minKeyCount || !b.view.store.pages.isDirect.Load() {
+	if len(b.entries) < minKeyCount || !b.view.store.UsesDirectIO() {
 		return forEachGroup(b.groups, load)
 	}
 	middle := len(b.groups) / 2

@@ -162,6 +162,9 @@ func (s *Store) openPageFile() (err error) {
 // It rewrites nothing, and becomes durable with the next checkpoint.
 func (s *Store) UpgradeFormat() { s.hasOverlayFormat.Store(true) }
 
+// UsesDirectIO reports whether the state is too large for the page cache.
+func (s *Store) UsesDirectIO() bool { return s.pages.isDirect.Load() }
+
 // Close checkpoints and closes the store. Reads through its views may then fail.
 func (s *Store) Close() (err error) {
 	s.commitMutex.Lock()

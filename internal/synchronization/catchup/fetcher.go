@@ -40,15 +40,16 @@ type Position struct {
 
 // Fetcher downloads the committed blocks that peers claim to have, and verifies their certificates.
 type Fetcher struct {
-	downloader *Downloader
-	logger     *slog.Logger
+	downloader     *Downloader
+	canExtendRange func([]*protocol.Block) bool
+	logger         *slog.Logger
 	// checked holds, by height, the block that is being verified. Its Certificate is set once it is.
 	checked map[uint64]*Fetched
 }
 
 // NewFetcher returns a Fetcher without peers. NewDownloader describes isBusy.
-func NewFetcher(isBusy func() bool, logger *slog.Logger) *Fetcher {
-	return &Fetcher{downloader: NewDownloader(isBusy), logger: logger, checked: map[uint64]*Fetched{}}
+func NewFetcher(target *chain.Chain, isBusy func() bool, logger *slog.Logger) *Fetcher {
+	return &Fetcher{downloader: NewDownloader(isBusy), canExtendRange: target.CanExtendRange, logger: logger, checked: map[uint64]*Fetched{}}
 }
 
 // HandleStatus records the heights that a peer claims to hold.
@@ -117,7 +118,7 @@ func (f *Fetcher) requestBlocks(now time.Duration, position Position) (effects e
 
 // listRange returns the buffered blocks from height on that can form a chain.Range.
 func (f *Fetcher) listRange(height, checkpointHeight uint64) (downloaded []*wire.Block) {
-	for blocks := []*protocol.Block(nil); chain.CanExtendRange(blocks) && f.downloader.PeekBlock(height) != nil; height++ {
+	for blocks := []*protocol.Block(nil); f.canExtendRange(blocks) && f.downloader.PeekBlock(height) != nil; height++ {
 		block := f.downloader.PeekBlock(height)
 		if downloaded, blocks = append(downloaded, block), append(blocks, block.Block); height == checkpointHeight || height+1 == checkpointHeight {
 			break

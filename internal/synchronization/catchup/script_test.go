@@ -83,7 +83,7 @@ func TestServerScripts(t *testing.T) {
 
 func TestFetcherScripts(t *testing.T) {
 	consensustest.RunScripts(t, "testdata/fetcher", func(n *consensustest.Node) consensustest.Component {
-		f := NewFetcher(func() bool { return false }, n.Logger)
+		f := NewFetcher(n.Chain, func() bool { return false }, n.Logger)
 		return consensustest.Component{DescribeValue: describeValue, Commands: consensustest.Commands{
 			"claim": func(a consensustest.Arguments) { f.HandleStatus(getSender(n, a), n.ParseStatus(a), 0) },
 			"deliver": func(a consensustest.Arguments) {
