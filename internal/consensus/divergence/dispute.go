@@ -5,7 +5,6 @@ import (
 
 	"nerova.example/ledger/internal/consensus/dissemination"
 	"nerova.example/ledger/internal/consensus/peers"
-	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/storage/chain"
 	"nerova.example/ledger/protocol"
@@ -14,21 +13,14 @@ import (
 // maxDisputesPerValidator bounds the disputes kept per height. The oldest is dropped.
 const maxDisputesPerValidator = 4
 
-// Vetoed reports that no quorum can prevote a block without the validators that dispute it.
-type Vetoed struct{ BlockHash protocol.Hash }
-
 // HandleDispute keeps a validator's first dispute of each block of the current height.
-func (t *Tracker) HandleDispute(sender *peers.Peer, dispute wire.Dispute) effect.List {
+func (t *Tracker) HandleDispute(sender *peers.Peer, dispute wire.Dispute) {
 	index, isValidator := t.current.FindIndex(sender)
 	if dispute.Height != t.current.Height() || !isValidator || t.findDispute(index, dispute.Hash) != nil {
-		return nil
+		return
 	}
 	kept := t.disputes[index]
 	t.disputes[index] = append(kept[max(0, len(kept)+1-maxDisputesPerValidator):], dispute)
-	if split := t.computePowerSplit(dispute.Hash); split.isNeeded(split.disputePower) {
-		return effect.List{Vetoed{BlockHash: dispute.Hash}}
-	}
-	return nil
 }
 
 func (t *Tracker) findDispute(validatorIndex int, blockHash protocol.Hash) *wire.Dispute {

@@ -65,7 +65,7 @@ func (f *fixture) listCommands() consensustest.Commands {
 			dispute := wire.Dispute{Reference: getReference()}
 			dispute.Causes.Add(a.GetInt("cause"))
 			for _, name := range a.GetStrings("from") {
-				f.RecordEffects(f.tracker.HandleDispute(f.GetPeer(name), dispute))
+				f.tracker.HandleDispute(f.GetPeer(name), dispute)
 			}
 		},
 		"update-exclusions": func(consensustest.Arguments) { f.RecordEffects(f.tracker.UpdateExclusions(f.Now)) },

@@ -29,6 +29,19 @@ func (p *Pacemaker) canQuorumPrecommit(now time.Duration) bool {
 	return validators.IsQuorum(openPower + leadingPower)
 }
 
+// isProposalAbandoned reports whether the available validators are a quorum only with some that have timed out
+// of the current round without a precommit. It requires a proposal, so that they cannot make the rounds spin.
+func (p *Pacemaker) isProposalAbandoned() bool {
+	round := p.state.Round()
+	return p.round.hasProposal && !p.current.IsQuorum(func(index int) bool {
+		if p.current.IsAvailable(index) && !p.state.HasTimedOut(index, round) {
+			return true
+		}
+		_, hasPrecommitted := p.state.FindVote(index, round, protocol.VotePrecommit)
+		return hasPrecommitted
+	}) && p.current.IsQuorum(p.current.IsAvailable)
+}
+
 // computeParticipationEnd returns until when the validator counts as one that has precommitted in
 // the current round, or still may. In a stalled round it repeats its status every resend
 // interval from the cutoff on, so it stops counting once two of those are missing.

@@ -18,8 +18,8 @@ func (r *Replica) sendDispute(dispute wire.Dispute) {
 		return
 	}
 	r.sendMessage(dispute, r.current.OtherKeys()...)
-	r.perform(r.tracker.HandleDispute(r.table.Self(), dispute))
-	r.perform(r.pacemaker.HandleRefusal(dispute.Hash, r.getBlockProgress()))
+	r.tracker.HandleDispute(r.table.Self(), dispute)
+	r.perform(r.pacemaker.HandleOwnDispute(dispute.Hash, r.getBlockProgress()))
 }
 
 func (r *Replica) stopDiverged(block execution.Candidate) {
