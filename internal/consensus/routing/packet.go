@@ -115,13 +115,15 @@ func (r *Router) handlePacket(now time.Duration, sender *node, packet wire.Tunne
 
 func (r *Router) openPacket(now time.Duration, lastRelay *node, packet wire.TunnelPacket) effect.List {
 	origin := r.membersByID[packet.Path[0]]
-	// A session without the capability shows that the advertised process was replaced.
-	if origin == nil || origin.hasSession != origin.canRoute || !r.deriveSharedKey(origin) {
+	if origin == nil || !r.deriveSharedKey(origin) {
 		return nil
 	}
 	if expected := computeTag(origin.sharedKey, origin, r.self, packet, sha256.Sum256(packet.Payload)); !hmac.Equal(expected[:], packet.Tag[:]) {
 		r.config.Logger.Debug("rejected a packet with an invalid tag", "peer", lastRelay.key, "origin", origin.key)
 		return nil
+	}
+	if origin.hasSession != origin.canRoute {
+		return r.supersedeSession(now, origin)
 	}
 	message, err := wire.Decode(packet.PayloadKind, packet.Payload)
 	if err != nil || packet.PayloadKind.Lane() != packet.Lane {
