@@ -59,7 +59,9 @@ func (a *arithmetic) computeSum(groups []termGroup, workers Workers) pointSum {
 		return a.sumTerms(groups, width, 1, Workers{})
 	}
 	// Each part of the terms repeats the summation of the buckets, so workers divide the passes first.
-	partCount := max(1, min(2*workers.Count/passCount, cost/minParallelCost))
+	// The repetitions add at most cost/overheadDivisor.
+	const overheadDivisor = 16
+	partCount := max(1, min(2*workers.Count/passCount, 1+cost/overheadDivisor/a.computeBucketCost(passCount, width)))
 	return a.sumTerms(groups, width, partCount, workers)
 }
 
@@ -93,6 +95,11 @@ func (a *arithmetic) sumTerms(groups []termGroup, width uint, partCount int, wor
 	return total
 }
 
+// computeBucketCost is the part of a sum's cost that does not depend on the number of terms.
+func (a *arithmetic) computeBucketCost(passCount int, width uint) int {
+	return passCount * a.bucketCost << (width - 1)
+}
+
 // chooseWindowWidth returns the width with the lowest cost.
 func (a *arithmetic) chooseWindowWidth(groups []termGroup) (bestWidth uint, bestPassCount, bestCost int) {
 	bestCost = math.MaxInt
@@ -102,7 +109,7 @@ func (a *arithmetic) chooseWindowWidth(groups []termGroup) (bestWidth uint, best
 			passCount = max(passCount, a.countPasses(group, width))
 			cost += a.countPasses(group, width) * a.termCost * len(group.terms)
 		}
-		if cost += passCount * a.bucketCost << (width - 1); cost < bestCost {
+		if cost += a.computeBucketCost(passCount, width); cost < bestCost {
 			bestWidth, bestPassCount, bestCost = width, passCount, cost
 		}
 	}
