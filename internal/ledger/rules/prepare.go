@@ -42,6 +42,13 @@ func (r *Registry) Prepare(system *System, transactions protocol.Transactions) [
 	})
 }
 
+// ReleasePreparations frees what Prepare attached, which is larger than a transfer itself.
+func ReleasePreparations(transactions protocol.Transactions) {
+	for _, transaction := range transactions {
+		transaction.Attachment().Store((*preparation)(nil))
+	}
+}
+
 // decodeSteps calls use once for each transaction, with its step or its refusal, and returns the keys of all steps.
 func (d *Definition) decodeSteps(system *System, transactions protocol.Transactions, use func(int, step, *protocol.Refusal)) []protocol.Hash {
 	var reader codec.Reader

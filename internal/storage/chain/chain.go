@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/protocol"
@@ -126,7 +127,10 @@ func (c *Chain) appendBlock(executed *Executed, certificate *protocol.VerifiedCe
 	if executed.Header.IsTransition() {
 		record.NextValidators = executed.System.Validators
 	}
-	if err := c.log.Append(record); err != nil {
+	if err := parallel.RunTasks(isLarge(executed.Transactions), func() error { return c.log.Append(record) }, func() error {
+		rules.ReleasePreparations(executed.Transactions) // Callers retain recent blocks.
+		return nil
+	}); err != nil {
 		return nil, fmt.Errorf("append height %d to the block log: %w", executed.Header.Height, err)
 	}
 	return &Head{CertifiedHeader: &certified, Hash: executed.Hash, System: executed.System}, nil

@@ -52,13 +52,16 @@ func (c *Chain) ExecuteAhead(parent *Head, timeMs uint64, transactions protocol.
 		return 0
 	}
 	positions, err := c.FindEligible(parent, timeMs, transactions)
+	if err != nil {
+		return 0
+	}
 	next := &prefix{previous: previous, parent: parent, transactions: make(protocol.Transactions, len(positions)), done: make(chan struct{})}
 	defer close(next.done)
 	for index, position := range positions {
 		next.transactions[index] = transactions[position]
 	}
 	// Each part keeps its own copies of the branches that it changes.
-	if !c.publishPrefix(next) || err != nil || memorybudget.IsExceeded() {
+	if !c.publishPrefix(next) || memorybudget.IsExceeded() {
 		return 0
 	}
 	var extended *rules.Prefix
@@ -96,10 +99,15 @@ func (c *Chain) publishPrefix(published *prefix) (isPublished bool) {
 
 // FindEligible returns the positions of the transactions that a child of parent with time timeMs may hold.
 func (c *Chain) FindEligible(parent *Head, timeMs uint64, transactions protocol.Transactions) ([]int, error) {
-	valid, positions := make(protocol.Transactions, 0, len(transactions)), make([]int, 0, len(transactions))
-	for position, transaction := range transactions {
-		if c.CanInclude(parent, timeMs, transaction) {
-			valid, positions = append(valid, transaction), append(positions, position)
+	knownCount := c.latestPrefix.Load().countEligible(parent, timeMs, transactions)
+	known := make([]int, knownCount, len(transactions))
+	for position := range known {
+		known[position] = position
+	}
+	valid, positions := make(protocol.Transactions, 0, len(transactions)-knownCount), known[knownCount:]
+	for position := knownCount; position < len(transactions); position++ {
+		if c.CanInclude(parent, timeMs, transactions[position]) {
+			valid, positions = append(valid, transactions[position]), append(positions, position)
 		}
 	}
 	committed, err := c.log.FindExecuted(valid, parent.Header.Height+1)
@@ -107,7 +115,23 @@ func (c *Chain) FindEligible(parent *Head, timeMs uint64, transactions protocol.
 		positions[index] = -1
 	}
 	positions = slices.DeleteFunc(positions, func(position int) bool { return position < 0 })
-	return parent.uncommitted.removeIncluded(transactions, positions), err
+	return append(known, parent.uncommitted.removeIncluded(transactions, positions)...), err
+}
+
+// countEligible returns how many leading transactions ExecuteAhead has found eligible
+// for a child of parent, and are unexpired at timeMs. p may be nil.
+func (p *prefix) countEligible(parent *Head, timeMs uint64, transactions protocol.Transactions) int {
+	if p == nil || p.parent.Hash != parent.Hash {
+		return 0
+	}
+	count := p.previous.countEligible(parent, timeMs, transactions)
+	for _, checked := range p.transactions {
+		if count == len(transactions) || transactions[count] != checked || rules.CheckExpiry(checked.ID(), timeMs) != nil {
+			break
+		}
+		count++
+	}
+	return count
 }
 
 // CanInclude is the part of FindEligible that needs no lookup in the block log.

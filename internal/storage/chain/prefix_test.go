@@ -122,3 +122,15 @@ func TestExecutionOnAParentThatLosesIsDiscarded(t *testing.T) {
 	require.Zero(t, f.ExecuteAhead(loser.NewPendingHead(), loser.Header.TimeMs+1, transfers[2:], true))
 	require.Zero(t, f.validateBlock(f.buildBlock(transfers[2])).EarlyCount)
 }
+
+func TestEligibilityIsTheSameAfterAnExecutionAhead(t *testing.T) {
+	f := newFixture(t)
+	transfers := f.signTransfers(1, 2, 3, 4, 5)
+	f.commitBlock(transfers[3])
+	f.executeAhead(transfers[:1], transfers[1:])
+	for timeMs, expected := range map[uint64][]int{f.Head().Header.TimeMs + 1: {0, 1, 2, 4}, transfers[4].ID().ExpiryMs() + 1: {}} {
+		positions, err := f.FindEligible(f.Head(), timeMs, transfers)
+		require.NoError(t, err)
+		require.Equal(t, expected, positions)
+	}
+}
