@@ -60,6 +60,13 @@ func TestNearRelaysAloneRecoverSmallSegments(t *testing.T) {
 	}
 }
 
+func TestOnlyASmallSetGetsASmallFinalSegmentWhole(t *testing.T) {
+	for _, test := range []struct{ liveCount, size, expectedCount int }{{6, 50 << 10, 1}, {6, 1 << 20, 4}, {149, 50 << 10, 4}} {
+		_, dataShardCount := SelectFinalRelays(listIndexes(test.liveCount), 1, test.size)
+		require.Equal(t, test.expectedCount, dataShardCount, "%+v", test)
+	}
+}
+
 func TestComputeDataShardCountAddsNoExcessRedundancy(t *testing.T) {
 	require.Equal(t, 2, computeDataShardCount(3, 3))
 	for relayCount, expected := range map[int]int{5: 1, 12: 4, 24: 10, 64: 35} {

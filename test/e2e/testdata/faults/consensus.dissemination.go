@@ -17,7 +17,7 @@ func (b *Builder) ListQueued() protocol.Transactions {
 
 // PublishUnchecked disseminates transactions as one segment of round 0, and returns its ID.
 func (b *Builder) PublishUnchecked(transactions protocol.Transactions) (protocol.Hash, effect.List) {
-	sent, effects := b.store.publishSegment(b.current.view.Height(), 0, sigverify.AttachHints(transactions...))
+	sent, effects := b.store.publishSegment(b.current.view.Height(), 0, sigverify.AttachHints(transactions...), false)
 	encoding := effects[0].(effect.Run)
 	if err := encoding.Work(); err != nil {
 		panic(err)
