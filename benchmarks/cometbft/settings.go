@@ -17,18 +17,18 @@ type settings struct {
 }
 
 func (s *settings) addFlags(flags *pflag.FlagSet) {
-	flags.DurationVar(&s.CommitTimeout, "commit-timeout", 50*time.Millisecond, "delay between a commit and the next height")
+	flags.DurationVar(&s.CommitTimeout, "commit-timeout", 0, "delay between a commit and the next height")
 	flags.DurationVar(&s.ProposeTimeout, "propose-timeout", 5*time.Second, "longest wait for a proposal")
 	flags.DurationVar(&s.GossipSleep, "gossip-sleep", 10*time.Millisecond, "polling interval of an idle gossip routine")
 	flags.DurationVar(&s.FlushThrottle, "flush-throttle", 10*time.Millisecond, "time for which a peer connection buffers messages")
-	flags.IntVar(&s.PacketBytes, "packet-bytes", 16<<10, "maximum payload of a peer packet")
+	flags.IntVar(&s.PacketBytes, "packet-bytes", 70_000, "maximum payload of a peer packet")
 	flags.Int64Var(&s.SendRate, "send-rate", 1<<30, "bytes per second to one peer")
 	flags.Int64Var(&s.ReceiveRate, "receive-rate", 1<<30, "bytes per second from one peer")
 	flags.StringVar(&s.Topology, "topology", topologyRegional, "regional (--peers in the region, and one in each other region) or flat")
 	flags.IntVar(&s.PeerCount, "peers", 4, "even number of peers in the region, or in total with the flat topology")
 	flags.BoolVar(&s.UsesLibp2p, "libp2p", false, "use the experimental QUIC transport, which ignores the packet, rate and flush settings")
 	flags.StringVar(&s.MempoolType, "mempool", config.MempoolTypeApp, "app (gossips batches) or flood (gossips single transactions)")
-	flags.DurationVar(&s.ReapInterval, "reap-interval", 20*time.Millisecond, "interval between the batches of the app mempool")
+	flags.DurationVar(&s.ReapInterval, "reap-interval", 50*time.Millisecond, "interval between the batches of the app mempool")
 	flags.IntVar(&s.MempoolFanout, "mempool-fanout", 2, "children per node of the transaction gossip tree; 0 floods all peers")
 	flags.IntVar(&s.MempoolSize, "mempool-size", 200_000, "maximum number of pending transactions")
 	flags.BoolVar(&s.HasRecheck, "recheck", false, "check pending transactions again after each block")
