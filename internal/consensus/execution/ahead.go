@@ -8,7 +8,11 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-const minLeadTime = 30 * time.Millisecond
+const (
+	minLeadTime = 30 * time.Millisecond
+	// transitTime of execution overlaps the delivery of the last segment, and so needs no lead.
+	transitTime = 60 * time.Millisecond
+)
 
 // earlyExecution is the progress of ExecuteAhead, which continues across a commit.
 type earlyExecution struct {
@@ -19,7 +23,10 @@ type earlyExecution struct {
 
 // GetLeadTime returns how long before the cutoff execution should begin. Each part of a block
 // hashes the upper trie again, so an earlier start costs CPU time; see journal/early-execution.md.
-func (p *Pipeline) GetLeadTime() time.Duration { return max(minLeadTime, p.parentExecutionDuration/2) }
+func (p *Pipeline) GetLeadTime() time.Duration {
+	// The later segments are verified on the same cores meanwhile, which doubles the time.
+	return max(minLeadTime, 2*(p.parentExecutionDuration-transitTime))
+}
 
 // FindEarlyParent returns the block on which ExecuteAhead can run now, or nil. That is the head
 // until the height has a candidate, and then the expected winner once no vote waits for it.
