@@ -89,15 +89,20 @@ func computeBranchSize(children []child) int {
 
 // encodeBranch returns a branch whose top hashes are not computed yet.
 func encodeBranch(children []child) *node {
-	branch := allocateNode(nil, computeBranchSize(children), topHashesSize)
-	branch.contents = append(branch.contents, uint8(len(children)))[:1+len(children)*childSize]
-	for index := range children {
-		branch.setChild(index, &children[index])
-		branch.getForkDepths()[index] = children[index].forkDepth
-		branch.contents = append(branch.contents, children[index].delta...)
-	}
+	branch := new(node)
+	branch.encodeChildren(children)
 	branch.getForkDepths()[0] = 0 // The first child has no predecessor.
 	return branch
+}
+
+func (n *node) encodeChildren(children []child) {
+	*n = *allocateNode(nil, computeBranchSize(children), topHashesSize)
+	n.contents = append(n.contents, uint8(len(children)))[:1+len(children)*childSize]
+	for index := range children {
+		n.setChild(index, &children[index])
+		n.getForkDepths()[index] = children[index].forkDepth
+		n.contents = append(n.contents, children[index].delta...)
+	}
 }
 
 // validateBranch returns an error unless the other methods may be called.

@@ -27,14 +27,15 @@ const (
 	updateHeapPercent = 20
 )
 
-// EstimateUpdateSize returns the heap bytes of the branches that an Update copies for keyCount random keys.
+// EstimateUpdateSize returns the heap bytes of the branches that an Update changes for keyCount random keys.
 func (s *Store) EstimateUpdateSize(keyCount int) int64 {
-	const meanChildCount, copySize = 48, pageSize + topHashesSize + 512
-	copyCount := 0.0
+	const meanChildCount, patchSize = 48, topHashesSize + 512
+	size := 0.0
 	for count := float64(s.liveSize.Load()/pageSize) / meanChildCount; count >= 1; count /= meanChildCount {
-		copyCount -= count * math.Expm1(-float64(keyCount)/count)
+		keysPerBranch := float64(keyCount) / count
+		size -= count * math.Expm1(-keysPerBranch) * (patchSize + pageSize*min(1, keysPerBranch/maxPatchChildCount))
 	}
-	return min(int64(copyCount)*copySize, s.computeMaxUpdateSize())
+	return min(int64(size), s.computeMaxUpdateSize())
 }
 
 func (s *Store) computeMaxUpdateSize() int64 {

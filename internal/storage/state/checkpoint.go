@@ -10,8 +10,9 @@ import (
 // retainedPages are the pages of an earlier checkpoint that views may read.
 //
 // A node that is on disk and in a view is also in the last checkpoint at or below
-// the view's height, or in the first above it. Keeping those two is enough, so a
-// view holds a bounded number of pages however long it lives.
+// the view's height, or in the first above it. A view that was committed during a checkpoint
+// may also read the bases of patches from the one before. Keeping those three is enough,
+// so a view holds a bounded number of pages however long it lives.
 type retainedPages struct {
 	minHeight, maxHeight uint64
 	pages                pageSet
@@ -24,9 +25,7 @@ func (s *Store) writeCheckpoint(view *View) error {
 	if view.height == previous.height {
 		return nil
 	}
-	return s.replaceCheckpoint(view, func(writer *checkpointWriter, root *child) error {
-		return writer.replaceSubtree(previous.root, root, 0)
-	})
+	return s.replaceCheckpoint(view, func(writer *checkpointWriter, root *child) error { return writer.replaceRoot(previous.root, root) })
 }
 
 // replaceCheckpoint makes view durable in the pages that writeTrie stores it in.
@@ -68,7 +67,7 @@ func (s *Store) replaceCheckpoint(view *View, writeTrie func(writer *checkpointW
 	if err := writeManifest(s.fs, s.directory, next); err != nil {
 		return err
 	}
-	s.retained = append(s.retained, retainedPages{s.durableMinHeight, next.height - 1, previous.livePages})
+	s.retained = append(s.retained, retainedPages{s.durableMinHeight, s.getLatestHeight(), previous.livePages})
 	s.durableMinHeight = previous.height + 1
 	s.setDurable(next)
 	return nil

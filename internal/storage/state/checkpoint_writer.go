@@ -14,14 +14,15 @@ type checkpointWriter struct {
 	usageChanges   usageChanges
 	// Below a branch that has changed its shape, keptLeaves and keptBranches hold the
 	// roots of the subtrees that must not be freed.
-	keptLeaves   pageSet
-	keptBranches map[reference]bool
-	// readers holds one reader for each level of recursion.
-	readers       []*nodeReader
+	keptLeaves    pageSet
+	keptBranches  map[reference]bool
+	readers       []*branchReader
 	overlayPage   overlayPage
 	overlayBuffer [2 * pageSize]byte
 	// unpublished holds the dirty nodes whose pages are not synced yet.
 	unpublished []writtenNode
+	// replacedBranches stay cached until then, because they may be the bases of patches.
+	replacedBranches []cacheKey
 }
 
 // overlayPage collects overlays for a page that is allocated and not yet written.
@@ -39,10 +40,20 @@ type writtenNode struct {
 	cached pinnedNode
 }
 
-// replaceSubtree writes what is dirty in c and sets c.page. It frees what c does not
-// share with previous, the node that the previous checkpoint has at the same prefix.
-func (w *checkpointWriter) replaceSubtree(previous reference, c *child, depth int) error {
-	unwritten, err := c.resolve()
+// replaceRoot is replaceSubtree for the whole trie.
+func (w *checkpointWriter) replaceRoot(previous reference, root *child) error {
+	reader := w.acquireReader()
+	defer w.releaseReader(reader)
+	reader.addChild(child{reference: previous}, root.dirty, 0)
+	reader.loadBranches()
+	return w.replaceSubtree(reader, previous, root, 0)
+}
+
+// replaceSubtree writes what is dirty in c and sets c.page. It frees what c does not share with
+// previous, the node that the previous checkpoint has at the same prefix and that siblings has loaded.
+func (w *checkpointWriter) replaceSubtree(siblings *branchReader, previous reference, c *child, depth int) error {
+	unwritten, err := c.loadUnwritten()
+	stored := siblings.takeBranch(previous)
 	switch {
 	case err != nil || unwritten == nil && c.reference == previous:
 		return err
@@ -51,13 +62,13 @@ func (w *checkpointWriter) replaceSubtree(previous reference, c *child, depth in
 			w.countUses(&previous, nil, -1)
 		}
 		return w.writeSubtree(c)
-	case unwritten != nil && !previous.isLeaf() && !c.isLeaf() && !w.keptBranches[previous]:
-		reader := w.acquireReader()
-		defer w.releaseReader(reader)
-		stored, err := reader.loadNode(child{reference: previous}, depth)
-		if err == nil && bytes.Equal(stored.getForkDepths(), unwritten.getForkDepths()) {
-			w.pages.branches.removeKeys([]cacheKey{previous.getCacheKey()})
-			return w.replaceBranch(stored, c, unwritten, depth)
+	case unwritten != nil && stored != nil && !c.isLeaf() && !w.keptBranches[previous]:
+		if unwritten.isPatch() { // No version after that of the previous checkpoint is written yet.
+			siblings.wholeBranch.applyPatch(stored, unwritten)
+			unwritten = &siblings.wholeBranch
+		}
+		if bytes.Equal(stored.getForkDepths(), unwritten.getForkDepths()) {
+			return w.replaceBranch(previous, stored, c, unwritten, depth)
 		}
 	}
 	if err := w.markKeptNodes(*c); err != nil {
@@ -69,31 +80,51 @@ func (w *checkpointWriter) replaceSubtree(previous reference, c *child, depth in
 	return w.writeSubtree(c)
 }
 
-func (w *checkpointWriter) acquireReader() (reader *nodeReader) {
+// loadWholeNode is child.loadUnwritten that applies a patch to its base.
+func (w *checkpointWriter) loadWholeNode(c *child) (*node, error) {
+	unwritten := c.findUnwritten()
+	if !unwritten.isPatch() {
+		return unwritten.loadContents()
+	}
+	reader := w.acquireReader()
+	defer w.releaseReader(reader)
+	whole, err := reader.loadNode(*c, int(unwritten.patchHeader.depth))
+	if err != nil {
+		return nil, err
+	}
+	return new(*whole), nil
+}
+
+func (w *checkpointWriter) acquireReader() (reader *branchReader) {
 	if last := len(w.readers) - 1; last >= 0 {
 		reader, w.readers = w.readers[last], w.readers[:last]
 		return reader
 	}
-	return &nodeReader{pages: w.pages, isScanning: true}
+	return &branchReader{nodeReader: nodeReader{pages: w.pages, isScanning: true}}
 }
 
-func (w *checkpointWriter) releaseReader(reader *nodeReader) {
-	reader.releaseNodes()
+func (w *checkpointWriter) releaseReader(reader *branchReader) {
+	reader.releaseBranches()
 	w.readers = append(w.readers, reader)
 }
 
 // replaceBranch is replaceSubtree for two branches whose children have the same prefixes.
-func (w *checkpointWriter) replaceBranch(stored *node, c *child, unwritten *node, depth int) error {
-	w.preloadBytes(stored.contents)
-	w.preloadBytes(unwritten.contents)
-	var childPages [maxChildCount]uint32
-	kept := compareChildren(stored, unwritten)
+func (w *checkpointWriter) replaceBranch(storedReference reference, stored *node, c *child, unwritten *node, depth int) error {
+	reader, children := w.acquireReader(), newSubtree(stored, depth)
+	defer w.releaseReader(reader)
+	kept, changedIndexes := compareChildren(stored, unwritten), make([]int, 0, maxChildCount)
 	for index := range unwritten.countChildren() {
-		if kept[index] == unchanged && unwritten.getDirty(index) == nil {
-			continue
+		if dirty := unwritten.getDirty(index); kept[index] != unchanged || dirty != nil {
+			changedIndexes = append(changedIndexes, index)
+			reader.addChild(child{reference: stored.getReference(index).decode()}, dirty, children.getChildDepth(index))
 		}
-		previous, changed := stored.getChild(index), unwritten.getChild(index)
-		if err := w.replaceSubtree(previous.reference, &changed, newSubtree(stored, depth).getChildDepth(index)); err != nil {
+	}
+	reader.loadBranches()
+	var childPages [maxChildCount]uint32
+	var previous, changed child // Inside the loop they would escape to the heap.
+	for _, index := range changedIndexes {
+		previous, changed = stored.getChild(index), unwritten.getChild(index)
+		if err := w.replaceSubtree(reader, previous.reference, &changed, children.getChildDepth(index)); err != nil {
 			return err
 		}
 		// Only now is the page of a dirty child known.
@@ -101,12 +132,13 @@ func (w *checkpointWriter) replaceBranch(stored *node, c *child, unwritten *node
 		written.encode(&changed.reference)
 		childPages[index], kept[index] = changed.page, compareChild(stored.getReference(index), &written, previous.delta, changed.delta)
 	}
+	w.replacedBranches = append(w.replacedBranches, storedReference.getCacheKey())
 	return w.writeBranch(c, unwritten, childPages[:], stored, &kept)
 }
 
 // writeSubtree sets c.page, after writing the child and what is below it if it is dirty.
 func (w *checkpointWriter) writeSubtree(c *child) error {
-	unwritten, err := c.resolve()
+	unwritten, err := w.loadWholeNode(c)
 	if unwritten == nil || unwritten == emptyLeaf {
 		return err
 	}
@@ -245,7 +277,8 @@ func (w *checkpointWriter) publishNodes() error {
 		written.dirty.page = written.page
 		written.dirty.node.Store(nil)
 	}
-	w.unpublished = w.unpublished[:0]
+	w.pages.branches.removeKeys(w.replacedBranches)
+	w.unpublished, w.replacedBranches = w.unpublished[:0], w.replacedBranches[:0]
 	return nil
 }
 
@@ -258,7 +291,7 @@ func (w *checkpointWriter) unpinNodes() {
 }
 
 func (w *checkpointWriter) markKeptNodes(c child) error {
-	unwritten, err := c.resolve()
+	unwritten, err := w.loadWholeNode(&c)
 	switch {
 	case err != nil:
 	case unwritten == nil && c.isLeaf():
@@ -281,7 +314,7 @@ func (w *checkpointWriter) freeSubtree(r reference, depth int) error {
 	if r.isLeaf() || w.keptBranches[r] {
 		return nil
 	}
-	defer w.pages.branches.removeKeys([]cacheKey{r.getCacheKey()})
+	w.replacedBranches = append(w.replacedBranches, r.getCacheKey())
 	reader := w.acquireReader()
 	defer w.releaseReader(reader)
 	branch, err := reader.loadNode(child{reference: r}, depth)

@@ -66,18 +66,23 @@ type branchHasher struct {
 
 type innerNode struct{ left, right, target *protocol.Hash }
 
-// addBranch queues the top hashes above the visited children.
-func (h *branchHasher) addBranch(branch *node, depth int, visits []visit) {
+// addBranch queues the top hashes above the visited children. base is branch itself, unless that is a patch.
+func (h *branchHasher) addBranch(branch, base *node, depth int, visits []visit) {
 	if h.nodeCount+maxChildCount > maxQueuedNodeCount {
 		h.computeHashes()
 	}
-	h.addSubtree(branch, childRange{0, branch.countChildren()}, 1, depth, visits)
+	h.addSubtree(branch, base, childRange{0, base.countChildren()}, 1, depth, visits)
 }
 
 // addSubtree returns where the hash of children will be after levelCount levels.
-func (h *branchHasher) addSubtree(branch *node, children childRange, heapIndex, depth int, visits []visit) (_ *protocol.Hash, levelCount int) {
+func (h *branchHasher) addSubtree(branch, base *node, children childRange, heapIndex, depth int, visits []visit) (_ *protocol.Hash, levelCount int) {
 	if children.end-children.start == 1 {
-		return branch.getReference(children.start).getHash(), 0
+		if branch != base {
+			if position := branch.findReplaced(children.start); position >= 0 {
+				return branch.getReference(position).getHash(), 0
+			}
+		}
+		return base.getReference(children.start).getHash(), 0
 	}
 	target := &h.unstored[h.nodeCount]
 	if heapIndex < topHashCount {
@@ -86,12 +91,12 @@ func (h *branchHasher) addSubtree(branch *node, children childRange, heapIndex, 
 		}
 	}
 	h.nodeCount++
-	middle, leftCount := findFork(branch.getForkDepths(), children.start, children.end, depth), 0
+	middle, leftCount := findFork(base.getForkDepths(), children.start, children.end, depth), 0
 	for leftCount < len(visits) && visits[leftCount].childIndex < middle {
 		leftCount++
 	}
-	left, leftLevelCount := h.addSubtree(branch, childRange{children.start, middle}, min(2*heapIndex, topHashCount), depth+1, visits[:leftCount])
-	right, rightLevelCount := h.addSubtree(branch, childRange{middle, children.end}, min(2*heapIndex+1, topHashCount), depth+1, visits[leftCount:])
+	left, leftLevelCount := h.addSubtree(branch, base, childRange{children.start, middle}, min(2*heapIndex, topHashCount), depth+1, visits[:leftCount])
+	right, rightLevelCount := h.addSubtree(branch, base, childRange{middle, children.end}, min(2*heapIndex+1, topHashCount), depth+1, visits[leftCount:])
 	level := max(leftLevelCount, rightLevelCount)
 	h.levels[level] = append(h.levels[level], innerNode{left, right, target})
 	return target, level + 1

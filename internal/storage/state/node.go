@@ -66,6 +66,8 @@ type node struct {
 	dirty []*dirtyNode
 	// spilled is set in a dirty node whose contents and hashes are in a spill file.
 	spilled *spillRecord
+	// patchHeader is set in a dirty branch that is a patch.
+	patchHeader *patchHeader
 }
 
 // dirtyNode holds a node from its staging until a checkpoint has written it.
@@ -77,6 +79,8 @@ type dirtyNode struct {
 	isReplaced atomic.Bool
 	// height is where the node was staged, and checkpointHeight what was durable then.
 	height, checkpointHeight uint64
+	// hash is set in a branch that may be the ancestor of a patch.
+	hash protocol.Hash
 }
 
 // child is everything that a branch holds about one child.
@@ -96,20 +100,23 @@ var (
 	emptyChild = child{reference: reference{hash: trie.ComputeLeafHash(nil)}}
 )
 
-// resolve returns the child's node, before its delta, if that has no page.
-// Otherwise it sets c.page and returns nil.
-func (c *child) resolve() (unwritten *node, err error) {
+// findUnwritten returns the child's node, before its delta, if that has no page.
+// Otherwise it sets c.page and returns nil. The node may be spilled, and may be a patch.
+func (c *child) findUnwritten() *node {
 	if c.pageCount == 0 {
-		return emptyLeaf, nil
+		return emptyLeaf
 	}
 	if c.dirty != nil {
-		if unwritten = c.dirty.node.Load(); unwritten != nil {
-			return unwritten.loadContents()
+		if unwritten := c.dirty.node.Load(); unwritten != nil {
+			return unwritten
 		}
 		c.page = c.dirty.page
 	}
-	return unwritten, nil
+	return nil
 }
+
+// loadUnwritten is findUnwritten that reads a spilled node.
+func (c *child) loadUnwritten() (*node, error) { return c.findUnwritten().loadContents() }
 
 // allocateNode returns a copy of contents on the heap, with room for it to grow to
 // size bytes and for hashesSize bytes of hashes.

@@ -348,7 +348,7 @@ func TestInitialFormatHasNothingThatRelease4Refuses(t *testing.T) {
 	store := openTestStore(t, importModel(t, contents), Options{})
 	require.NoError(t, commitWrites(store, newGenerator(1).drawTransfers(contents, keys, 1)))
 	root := store.latest.root.getFirstChild()
-	branch, err := root.resolve()
+	branch, err := (&nodeReader{pages: &store.pages}).loadNode(root, 0)
 	require.NoError(t, err)
 	require.NotEqualValues(t, transferMarker, branch.contents[branch.locateDelta(0)])
 	require.NoError(t, store.Checkpoint())

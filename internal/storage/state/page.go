@@ -69,7 +69,7 @@ func (v *verifier) addNode(p *pendingNode) (err error) {
 	if !p.child.isLeaf() {
 		if err = p.validateBranch(); err == nil {
 			p.hashes = p.hashes[:topHashesSize]
-			v.branches.addBranch(&p.node, p.depth, allChildren[:p.countChildren()])
+			v.branches.addBranch(&p.node, &p.node, p.depth, allChildren[:p.countChildren()])
 		}
 	} else if p.contents, err = p.child.delta.applyTo(p.contents); err == nil {
 		size := computeSegmentHashesSize(len(p.contents))

@@ -39,9 +39,11 @@ type pendingNode struct {
 	child child
 	depth int
 	pinnedNode
-	// unwritten is the result of child.resolve.
-	unwritten *node
-	err       error
+	// unwritten is the result of child.loadUnwritten. If that is a patch, it moves to patch, and node is its base.
+	unwritten, patch *node
+	// ancestorCount patches lie between the base and patch.
+	ancestorCount int
+	err           error
 	// isRead is set once the node has its contents or its error, even without a frame.
 	isClaimed, isRead bool
 }
@@ -57,6 +59,8 @@ type nodeReader struct {
 	pages *pageFile
 	// isScanning keeps read nodes out of the caches.
 	isScanning bool
+	// keepsPatches leaves a patch apart from its base, which saves a copy of the branch.
+	keepsPatches bool
 	// staged is nil unless the nodes belong to an uncommitted update.
 	staged  *changeIndex
 	batches [][]pendingNode
@@ -74,15 +78,18 @@ type nodeReader struct {
 
 // loadNodes reads concurrently the nodes that are not in memory. It sets the error
 // of each node and returns the first.
-func (r *nodeReader) loadNodes(nodes []pendingNode) error {
+func (r *nodeReader) loadNodes(nodes []pendingNode) (err error) {
 	r.batches = append(r.batches, nodes)
 	for index := range nodes {
 		pending := &nodes[index]
-		if pending.unwritten, pending.err = pending.child.resolve(); pending.isOnHeap() {
+		pending.unwritten, pending.err = pending.child.loadUnwritten()
+		r.holdsSpilledNodes = r.holdsSpilledNodes || pending.unwritten != nil && pending.unwritten.spilled != nil
+		if pending.unwritten.isPatch() {
+			pending.selectBase()
+		} else if pending.isOnHeap() {
 			pending.node = *pending.unwritten
 		}
 		pending.key, pending.isRead = pending.child.getCacheKey(), pending.err != nil
-		r.holdsSpilledNodes = r.holdsSpilledNodes || pending.unwritten != nil && pending.unwritten.spilled != nil
 	}
 	if !r.pages.bypassesCaches {
 		r.applyToCaches(nodes, (*pendingNode).isMissing, (*nodeCache).pinCached)
@@ -95,11 +102,14 @@ func (r *nodeReader) loadNodes(nodes []pendingNode) error {
 	}
 	r.loadSelected(nodes, (*pendingNode).isMissing)
 	for index := range nodes {
-		if err := nodes[index].err; err != nil {
-			return err
+		if nodes[index].patch != nil {
+			nodes[index].finishPatch(!r.keepsPatches)
+		}
+		if err == nil {
+			err = nodes[index].err
 		}
 	}
-	return nil
+	return err
 }
 
 func (r *nodeReader) cachesReads() bool { return !r.isScanning && !r.pages.bypassesCaches }
@@ -188,6 +198,7 @@ func (r *nodeReader) verifyMissing() {
 	defer idleVerifiers.Put(v)
 	for index, pending := range r.missing {
 		if index+1 < len(r.missing) {
+			prefetch.Bytes(r.missing[index+1].child.delta)
 			prefetch.Bytes(r.missing[index+1].contents)
 		}
 		if pending.err == nil {

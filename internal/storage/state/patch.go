@@ -24,8 +24,9 @@ type patcher struct {
 	// childPatches the one below.
 	parentPatches, patches, childPatches []patch
 	// deltas holds the deltas of all patches.
-	deltas  leafDelta
-	changes leafChanges
+	deltas   leafDelta
+	changes  leafChanges
+	replaced [maxChildCount]replacedChild
 
 	leaves   leafPatches
 	branches branchHasher
@@ -75,11 +76,11 @@ func (s *stager) patchWalk(w *walker, minDepth int, results []*patchedChild) {
 func (p *patcher) patchTier(tierIndex, minDepth int) {
 	nodes, visits := p.tiers[tierIndex].nodes, p.tiers[tierIndex].visits
 	for index := range min(prefetchDistance, len(nodes)) {
-		p.prefetchNode(&nodes[index], &visits[index])
+		p.prefetchNode(tierIndex, index)
 	}
 	for index := range nodes {
 		if ahead := index + prefetchDistance; ahead < len(nodes) {
-			p.prefetchNode(&nodes[ahead], &visits[ahead])
+			p.prefetchNode(tierIndex, ahead)
 		}
 		previous, visited, current := &nodes[index], &visits[index], &p.patches[index]
 		parent := &p.parentPatches[visited.parentIndex]
@@ -87,7 +88,7 @@ func (p *patcher) patchTier(tierIndex, minDepth int) {
 		case current.isBlocked || visited.depth < minDepth:
 			current.isBlocked = true
 		case previous.child.isLeaf():
-			freeSize := maxBranchSize - len(p.tiers[tierIndex-1].nodes[visited.parentIndex].contents) - parent.growth
+			freeSize := maxBranchSize - p.tiers[tierIndex-1].nodes[visited.parentIndex].getBranchSize() - parent.growth
 			p.patchLeaf(current, previous, visited, freeSize)
 		case current.isChanged:
 			children := p.childPatches[current.childStart:][:current.childCount]
@@ -104,46 +105,73 @@ func (p *patcher) patchTier(tierIndex, minDepth int) {
 	for index := range nodes {
 		if current := &p.patches[index]; current.isChanged && !current.isBlocked && !current.result.isLeaf() {
 			current.result.hash = *current.result.dirty.node.Load().getTopHash(1)
+			current.result.dirty.hash = current.result.hash
 		}
 	}
 }
 
-func (p *patcher) prefetchNode(previous *pendingNode, visited *visit) {
+func (p *patcher) prefetchNode(tierIndex, index int) {
+	// hashGroupSize children are below one top hash, and are hashed again together.
+	const hashGroupSize = maxChildCount / (topHashCount / 2)
+	previous, current := &p.tiers[tierIndex].nodes[index], &p.patches[index]
 	if previous.child.isLeaf() {
-		p.prefetchLeaf(previous, visited)
+		p.prefetchLeaf(previous, &p.tiers[tierIndex].visits[index])
 		return
 	}
-	p.preloadBytes(previous.hashes)
-	p.preloadBytes(previous.contents)
+	if p.preloadBytes(previous.getTopHashes()); previous.unwritten != nil || current.childCount > maxPatchChildCount {
+		p.preloadBytes(previous.contents)
+		return
+	}
+	if p.preloadBytes(previous.contents[:min(len(previous.contents), 1+2*maxChildCount)]); previous.patch != nil {
+		p.preloadBytes(previous.patch.contents)
+	}
+	for _, visited := range p.tiers[tierIndex+1].visits[current.childStart:][:current.childCount] {
+		offset := 2*maxChildCount + visited.childIndex*referenceSize // Reading the child count would wait for memory.
+		end := min(len(previous.contents), offset+hashGroupSize*referenceSize)
+		p.preloadBytes(previous.contents[min(end, max(0, offset-hashGroupSize*referenceSize)):end])
+	}
 }
 
 // patchBranch replaces the children that visits name by the results of patches.
 // The result lacks its hash.
 func (p *patcher) patchBranch(previous *pendingNode, growth int, patches []patch, visits []visit) child {
-	copiedSize := previous.locateDelta(0)
-	branch := allocateNode(previous.contents[:copiedSize], len(previous.contents)+growth, topHashesSize)
-	p.inheritDirtyChildren(branch, previous)
-	deltaSizes, childIndex := previous.getDeltaSizes(), 0
-	for index := range patches {
-		offset, result := copiedSize, &patches[index].result
-		for ; childIndex < visits[index].childIndex; childIndex++ {
-			offset += int(deltaSizes[childIndex])
-		}
-		branch.setChild(childIndex, result)
-		branch.contents = append(append(branch.contents, previous.contents[copiedSize:offset]...), result.delta...)
-		copiedSize, childIndex = offset+int(deltaSizes[childIndex]), childIndex+1
+	replaced, size := p.listReplacedChildren(previous, patches, visits), previous.getBranchSize()+growth
+	var branch, base *node
+	if previous.unwritten == nil && len(replaced) <= maxPatchChildCount && previous.ancestorCount < maxPatchAncestorCount {
+		branch, base = newPatch(previous, p.height, replaced, size), &previous.node
+	} else {
+		branch = allocateNode(nil, size, topHashesSize)
+		branch.dirty, base = slices.Clone(previous.dirty), branch
+		branch.replaceChildren(&previous.node, replaced)
+		p.dropWrittenChildren(branch, previous)
 	}
-	branch.contents = append(branch.contents, previous.contents[copiedSize:]...)
+	clear(replaced)
 	p.recordReplacedNode(&previous.child)
-	copy(branch.hashes, previous.hashes)
-	p.branches.addBranch(branch, previous.depth, visits[:len(patches)])
+	copy(branch.hashes, previous.getTopHashes())
+	p.branches.addBranch(branch, base, previous.depth, visits[:len(patches)])
 	return p.newDirtyChild(branch, protocol.Hash{}, previous.child.level)
 }
 
-// inheritDirtyChildren copies previous.dirty. Once after each checkpoint it drops
-// the written children, so that a branch that is always dirty does not retain them.
-func (p *patcher) inheritDirtyChildren(branch *node, previous *pendingNode) {
-	if branch.dirty = slices.Clone(previous.dirty); branch.dirty == nil || previous.child.dirty.checkpointHeight == p.checkpointHeight {
+// listReplacedChildren merges the results of patches with the children of previous.patch that its base lacks.
+func (p *patcher) listReplacedChildren(previous *pendingNode, patches []patch, visits []visit) []replacedChild {
+	replaced := p.replaced[:len(patches)]
+	for index := range patches {
+		replaced[index] = patches[index].result
+		replaced[index].forkDepth = uint8(visits[index].childIndex)
+	}
+	for position := 0; previous.patch != nil && position < previous.patch.countChildren(); position++ {
+		earlier := previous.patch.getChild(position)
+		index, isReplaced := slices.BinarySearchFunc(replaced, earlier.forkDepth, func(c replacedChild, index uint8) int { return int(c.forkDepth) - int(index) })
+		if !isReplaced && (previous.key == previous.patch.patchHeader.base.getCacheKey() || !previous.hasStoredChild(earlier)) {
+			replaced = slices.Insert(replaced, index, earlier)
+		}
+	}
+	return replaced
+}
+
+// dropWrittenChildren acts once after each checkpoint, so that a branch that is always dirty does not retain them.
+func (p *patcher) dropWrittenChildren(branch *node, previous *pendingNode) {
+	if previous.dirty == nil || previous.child.dirty.checkpointHeight == p.checkpointHeight {
 		return
 	}
 	for index, dirty := range branch.dirty {

@@ -79,7 +79,7 @@ func (f *spillFile) moveNodes(nodes []*dirtyNode, size int) {
 	for index, dirty := range nodes {
 		moved, start := dirty.node.Load(), len(buffer)
 		buffer = append(append(buffer, moved.contents...), moved.hashes...)
-		stubs[index] = node{dirty: moved.dirty, spilled: &spillRecord{
+		stubs[index] = node{dirty: moved.dirty, patchHeader: moved.patchHeader, spilled: &spillRecord{
 			file: f, offset: offset + int64(start),
 			contentsSize: uint32(len(moved.contents)), size: uint32(len(buffer) - start), checksum: checksum.Compute(buffer[start:]),
 		}}
@@ -91,12 +91,12 @@ func (f *spillFile) moveNodes(nodes []*dirtyNode, size int) {
 	}
 }
 
-// loadContents returns n, or a complete copy of it if it is spilled.
+// loadContents returns n, or a complete copy of it if it is spilled. n may be nil.
 func (n *node) loadContents() (*node, error) {
-	record := n.spilled
-	if record == nil {
+	if n == nil || n.spilled == nil {
 		return n, nil
 	}
+	record, loaded := n.spilled, *n
 	buffer := make([]byte, record.size)
 	_, err := record.file.ReadAt(buffer, record.offset)
 	if err == nil && checksum.Compute(buffer) != record.checksum {
@@ -105,5 +105,6 @@ func (n *node) loadContents() (*node, error) {
 	if err != nil { // It is not ErrCorrupt, because a restart stages the node again.
 		return nil, fmt.Errorf("read offset %d of the state's spill file: %w", record.offset, err)
 	}
-	return &node{contents: buffer[:record.contentsSize:record.contentsSize], hashes: buffer[record.contentsSize:], dirty: n.dirty, spilled: record}, nil
+	loaded.contents, loaded.hashes = buffer[:record.contentsSize:record.contentsSize], buffer[record.contentsSize:]
+	return &loaded, nil
 }

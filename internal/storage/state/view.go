@@ -56,6 +56,12 @@ func (s *Store) removeUnusedViews() {
 	s.views = slices.DeleteFunc(s.views, func(v *View) bool { return v.referenceCount == 0 && v != s.latest })
 }
 
+func (s *Store) getLatestHeight() uint64 {
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	return s.latest.height
+}
+
 func (s *Store) hasViewBetween(minHeight, maxHeight uint64) bool {
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()

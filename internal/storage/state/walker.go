@@ -46,7 +46,7 @@ type visit struct {
 	entryStart, entryEnd int
 }
 
-var idleWalkers = sync.Pool{New: func() any { return new(walker) }}
+var idleWalkers = sync.Pool{New: func() any { return &walker{nodeReader: nodeReader{keepsPatches: true}} }}
 
 // walkPaths loads every node on the paths to the keys of entries, which are sorted.
 // The caller releases the walker.
@@ -151,6 +151,17 @@ func (w *walker) preloadChildren(parents []pendingNode, visits []visit) {
 	for _, unwritten := range unwrittenNodes[:len(visits)] {
 		if unwritten != nil {
 			w.preloadValue(byte(len(unwritten.contents) + len(unwritten.dirty)))
+		}
+	}
+	for _, unwritten := range unwrittenNodes[:len(visits)] {
+		if unwritten.isPatch() {
+			w.preloadValue(byte(unwritten.patchHeader.size))
+			w.preloadBytes(unwritten.contents)
+		}
+	}
+	for _, unwritten := range unwrittenNodes[:len(visits)] {
+		for index := 0; unwritten.isPatch() && index < maxPatchAncestorCount && unwritten.patchHeader.ancestors[index] != nil; index++ {
+			w.preloadValue(byte(unwritten.patchHeader.ancestors[index].height))
 		}
 	}
 }
