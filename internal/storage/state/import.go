@@ -1,9 +1,13 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
@@ -55,21 +59,22 @@ func openForImport(fs vfs.FS, directory string, options Options, prepareManifest
 	})
 }
 
+// importEntries stages each batch while it reads the next.
 func (s *Store) importEntries(entries iter.Seq2[trie.Entry, error]) error {
+	var committer errgroup.Group
+	var staged trie.List
 	var writes []trie.Entry
 	for batch, err := range trie.EncodeBatches(entries, trie.MaxChunkSize) {
-		if err != nil {
+		if err := cmp.Or(committer.Wait(), err); err != nil {
 			return err
 		}
-		writes = writes[:0]
-		for entry := range batch.All() {
-			writes = append(writes, entry)
-		}
-		if err := s.commitEdit(edit{writes: writes}); err != nil {
-			return err
-		}
+		staged = append(staged[:0], batch...)
+		committer.Go(func() error {
+			writes = slices.AppendSeq(writes[:0], staged.All())
+			return s.commitEdit(edit{writes: writes})
+		})
 	}
-	return nil
+	return committer.Wait()
 }
 
 // commitEdit applies one step of an import, during which heights only count steps.
