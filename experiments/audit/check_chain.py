@@ -50,6 +50,7 @@ def decode_validators(data):
 def main():
     with open(sys.argv[1]) as file:
         chain = json.load(file)
+    assert chain["headers"], "the record has no header"
     encoded_sets = [decode_certified_header(checkpoint)[3] for checkpoint in [chain["genesis"], *chain["transitions"]]]
     sets_by_hash = {compute_hash(VALIDATORS_DOMAIN, data): decode_validators(data) for data in encoded_sets}
     parent = genesis = decode_certified_header(chain["genesis"])[0]

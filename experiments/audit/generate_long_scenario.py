@@ -110,6 +110,7 @@ for index, binary in zip(slow_members, ["slow-disk-5", "half-core-5"]):
     builder.add_event(945, "upgrade", [index], release=5, binary=binary)
 tolerated_power = (sum(builder.powers) - 1) // 3 - sum(builder.powers[index] for index in faulty_builds)
 builder.add_fault(965, 95, "kill", list(faulty_builds) + builder.select_share(tolerated_power / sum(builder.powers), builder.list_others(slow_members)))
+add_power_changes(1075, {index: genesis_powers[index] for index in removed})
 builder.add_event(1100, "upgrade", slow_members, release=5)
 
 cut_senders = builder.select_share(0.2)

@@ -48,14 +48,14 @@ def record_balances(index):
         try:
             answer = call_method(connection, "GetBalance", address=address, asset_id=0)
             if "height" in answer:
-                header = base64.b64decode(answer["proof"]["certifiedHeader"])
+                header = base64.b64decode(answer["proof"]["certified_header"])
                 header_size = HEADER_EXTENSION_OFFSET + 4 + struct.unpack_from(">I", header, HEADER_EXTENSION_OFFSET)[0]
                 block_hash = hashlib.sha256(b"\x03" + header[:header_size]).hexdigest()
                 read.update(done_at=time.time(), height=int(answer["height"]), amount=int(answer["amount"]), block_hash=block_hash)
             else:
                 read["refusal"] = answer["message"]
                 if "diverged" in read["refusal"]:
-                    read["divergence"] = json.loads(call_method(connection, "GetStatus")["divergenceReport"])
+                    read["divergence"] = json.loads(call_method(connection, "GetStatus")["divergence_report"])
         except REQUEST_ERRORS as error:
             read["error"] = repr(error)
             connection.close()
@@ -75,7 +75,7 @@ def record_chain():
             request = json.dumps({"from_height": len(chain["headers"]) + 1, "to_height": len(chain["headers"]) + 10, "headers_only": True}).encode()
             response = send_request(connection, "StreamBlocks", struct.pack(">BI", 0, len(request)) + request, "application/connect+json")
             while len(prefix := response.read(5)) == 5:
-                chain["headers"].append(json.loads(response.read(int.from_bytes(prefix[1:])))["certifiedHeader"])
+                chain["headers"].append(json.loads(response.read(int.from_bytes(prefix[1:])))["certified_header"])
     return chain
 
 

@@ -139,19 +139,19 @@ func (s *sender) changePowers(next operation) {
 	}
 }
 
-// prepareChange opens a proposal with all but one of the approvals that it needs, and returns a function that adds the last.
+// prepareChange opens a proposal with nearly a quorum of current, and returns a function that adds the remaining approvals.
 func (s *sender) prepareChange(powers map[int]uint64, current []protocol.Validator, proposerOffset int) func() {
 	var actions []protocol.Action
-	var approvers []*protocol.PrivateKey
-	var totalPower, approvedPower uint64
-	for _, validator := range s.validators {
-		totalPower += validator.Power
-	}
-	// High indexes come first, because low ones are removed. The last validator is reserved for probeVersion5.
-	for index := len(s.validators) - 2 - proposerOffset; 3*approvedPower <= 2*totalPower; index = (index + len(current) - 1) % len(current) {
+	// The last validator is reserved for probeVersion5.
+	var approvers []int
+	for index := len(current) - 2 - proposerOffset; !holdsQuorum(s.validators, approvers); index = (index + len(current) - 1) % len(current) {
 		if current[index].Power > 0 && s.validators[index].Power > 0 {
-			approvers, approvedPower = append(approvers, devnet.DeriveValidatorKey(s.seed, index)), approvedPower+s.validators[index].Power
+			approvers = append(approvers, index)
 		}
+	}
+	earlyCount := len(approvers) - 1
+	for holdsQuorum(current, approvers[:earlyCount]) {
+		earlyCount--
 	}
 	for _, index := range slices.Sorted(maps.Keys(powers)) {
 		validator, previousPower := &s.validators[index], s.validators[index].Power
@@ -164,11 +164,25 @@ func (s *sender) prepareChange(powers map[int]uint64, current []protocol.Validat
 			actions = append(actions, protocol.SetPower{PublicKey: validator.PublicKey, Power: validator.Power})
 		}
 	}
-	approval := protocol.Approve{ProposalID: protocol.ComputeProposalID(s.settleOperation("propose", protocol.Propose{Actions: actions}, approvers[0]))}
-	var group sync.WaitGroup
-	for _, key := range approvers[1 : len(approvers)-1] {
-		group.Go(func() { s.settleOperation("approve", approval, key) })
+	id := s.settleOperation("propose", protocol.Propose{Actions: actions}, devnet.DeriveValidatorKey(s.seed, approvers[0]))
+	settleApprovals := func(label string, indexes []int) {
+		var group sync.WaitGroup
+		for _, index := range indexes {
+			key := devnet.DeriveValidatorKey(s.seed, index)
+			group.Go(func() { s.settleOperation(label, protocol.Approve{ProposalID: protocol.ComputeProposalID(id)}, key) })
+		}
+		group.Wait()
 	}
-	group.Wait()
-	return func() { s.settleOperation("enact", approval, approvers[len(approvers)-1]) }
+	settleApprovals("approve", approvers[1:earlyCount])
+	return func() { settleApprovals("enact", approvers[earlyCount:]) }
+}
+
+func holdsQuorum(validators []protocol.Validator, indexes []int) bool {
+	var totalPower, heldPower uint64
+	for index, validator := range validators {
+		if totalPower += validator.Power; slices.Contains(indexes, index) {
+			heldPower += validator.Power
+		}
+	}
+	return 3*heldPower > 2*totalPower
 }
