@@ -77,7 +77,7 @@ builder.add_fault(230, 10, "kill", builder.select_share(0.2))
 rolled_back = builder.select_share(0.1, on_release5)
 builder.add_crash_rollback(255, 4, rolled_back)
 on_release5 = [index for index in on_release5 if index not in rolled_back]
-builder.add_event(265, "wipe_disk", [on_release3[-1], on_release4[-1], on_release5[-1]])
+builder.add_event(265, "wipe_disk", [min(group[1:] or group, key=builder.powers.__getitem__) for group in (on_release3, on_release4, on_release5)])
 
 # Protocol version 4, from about 428 s. The second burst is at 603 s.
 on_release3 = add_activation(400, 4, on_release3)
