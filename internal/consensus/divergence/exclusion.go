@@ -73,7 +73,7 @@ func (t *Tracker) addExclusions(block execution.Candidate, retryAt time.Duration
 // hasReturned also holds for a validator that has left the set, because the quorum no longer lacks its power.
 func (t *Tracker) hasReturned(validator *peers.Peer) bool {
 	index, isValidator := t.current.FindIndex(validator)
-	return !isValidator || t.current.IsAvailable(index)
+	return !isValidator || t.current.CanVote(index)
 }
 
 // HasExclusions reports whether proposers currently leave out a disputed transaction.

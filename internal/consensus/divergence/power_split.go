@@ -22,7 +22,7 @@ func (t *Tracker) computePowerSplit(blockHash protocol.Hash) powerSplit {
 			split.disputePower += power
 		case t.hasPrevoted(index, blockHash):
 			split.supportPower += power
-		case !t.current.IsAvailable(index):
+		case !t.current.CanVote(index):
 			split.offlineValidators = append(split.offlineValidators, t.current.At(index))
 			continue
 		}

@@ -29,17 +29,17 @@ func (p *Pacemaker) canQuorumPrecommit(now time.Duration) bool {
 	return validators.IsQuorum(openPower + leadingPower)
 }
 
-// isProposalAbandoned reports whether the available validators are a quorum only with some that have timed out
+// isProposalAbandoned reports whether the voting validators are a quorum only with some that have timed out
 // of the current round without a precommit. It requires a proposal, so that they cannot make the rounds spin.
 func (p *Pacemaker) isProposalAbandoned() bool {
 	round := p.state.Round()
 	return p.round.hasProposal && !p.current.IsQuorum(func(index int) bool {
-		if p.current.IsAvailable(index) && !p.state.HasTimedOut(index, round) {
+		if p.current.CanVote(index) && !p.state.HasTimedOut(index, round) {
 			return true
 		}
 		_, hasPrecommitted := p.state.FindVote(index, round, protocol.VotePrecommit)
 		return hasPrecommitted
-	}) && p.current.IsQuorum(p.current.IsAvailable)
+	}) && p.current.IsQuorum(p.current.CanVote)
 }
 
 // computeParticipationEnd returns until when the validator counts as one that has precommitted in

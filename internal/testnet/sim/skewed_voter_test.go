@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+// A validator whose clock is 5 to 10 s off withdraws its offer to propose, but votes. The quorum then needs no faulty validator.
+func TestEarlyTimeoutsEndNoRoundWhileAVoterHasNoOffer(t *testing.T) {
+	earlyTimeout := behavior{name: "scripted", replace: func(p *process, message wire.Message, recipients []protocol.PublicKey) bool {
+		original, isVote := message.(wire.Vote)
+		if isVote && original.Vote.Type == protocol.VotePrevote {
+			ballot := original.Vote.Ballot
+			ballot.Height, ballot.Round, ballot.Type, ballot.BlockHash = ballot.Height+1, 1, protocol.VoteTimeout, protocol.Hash{}
+			p.simulation.sendMessage(p, wire.Vote{Vote: p.forgeVote(ballot)}, recipients)
+		}
+		return isVote && original.Vote.Type != protocol.VoteTimeout
+	}}
+	s := newLoadedScenario(t, 4, release.Number, 30*time.Second, earlyTimeout)
+	s.hosts[slices.IndexFunc(s.hosts, func(candidate *host) bool { return !candidate.isByzantine })].clockStep = -7 * time.Second
+
+	load := offerLoad(s, 50)
+	load.runUntilSettled(t)
+
+	t.Logf("p99 %s", load.computeP99(0))
+	require.Zero(t, s.result.Counters["log/entered a later round"])
+}
