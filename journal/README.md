@@ -13,6 +13,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [restored-disks](restored-disks.md): how an old signing record detects itself.
 - [fork-checkpoints](fork-checkpoints.md): rejecting the receipts of an abandoned chain.
 - [read-freshness](read-freshness.md): proving that a node's state is current.
+- [restart-time](restart-time.md): early checkpoints, ranges of blocks, and the first live block after a restart.
 - [catch-up-speed](catch-up-speed.md): replay on the consensus path, and what limits it.
 - [download-scheduler](download-scheduler.md): one policy for selecting peers and repeating requests.
 - [crash-recovery-time](crash-recovery-time.md): where a restart after a power loss spends its time.

@@ -18,6 +18,8 @@ Block catch-up and snapshots each scored peers and repeated requests, with diffe
 
 Peers answer in order, so a reply to a later request proves that an earlier one is lost, and its age no longer counts. The same seeds then took 11 and 12 s with the same number of requests. On a link of 2 s per item, no request is repeated.
 
-## Not done
+## Simulating whole snapshots
 
-The snapshot client still waits for replies in goroutines, and so does not run in the network simulator. Its tests use a simulated clock and disk.
+The snapshot client waits for replies in goroutines, and so does not run in the network simulator. `TestSimulatedSnapshots` runs it in simulated time instead, against a growing chain, with lost and reordered messages, restarts of the sources and power losses. A seed does not fix the order of the goroutines.
+
+Writing it showed that the node never told its snapshot server about a commit. A leased state was retained only if a query happened to arrive while it was the head.
