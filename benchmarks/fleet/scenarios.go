@@ -24,7 +24,8 @@ const (
 var scenarios = map[string]func(*builder){
 	"outage": func(b *builder) {
 		b.addFault(scenario.Pause, scenario.Resume, 15, 30)
-		b.addFault(scenario.Kill, scenario.Start, 50, 65)
+		b.addFault(scenario.Partition, scenario.Heal, 45, 60)
+		b.addFault(scenario.Kill, scenario.Start, 75, 90)
 	},
 	"restart-and-outage": func(b *builder) {
 		const restartSeconds = 180
@@ -36,7 +37,6 @@ var scenarios = map[string]func(*builder){
 		}
 		b.addFault(scenario.Kill, scenario.Start, 220, 240)
 	},
-	"partition": func(b *builder) { b.addFault(scenario.Partition, scenario.Heal, 15, 30) },
 	"restarts": func(b *builder) {
 		b.addRollingRestart(120)
 		for position, operator := range b.random.Perm(b.Operators)[:(b.Operators+9)/10] {
