@@ -156,13 +156,17 @@ func TestFaultyValidatorGetsNoMonopolyWhileAllOthersLag(t *testing.T) {
 	}
 }
 
-func TestFailedProposerDoesNotGetTheNextRound(t *testing.T) {
-	// Version 3 suspends nobody, so the faulty validator fails about 40 turns.
-	s := newScenario(t, 4, func(p *plan) {
-		p.genesisVersion, p.targetVersion, p.minRelease = 2, 3, release.Number
-		p.behaviors, p.faultsEndAt = []behavior{abandonedOutline}, 200*time.Second
-	})
-	counters := runScenario(t, s).Counters
-	require.Greater(t, counters["branch/commit_in_round_1"], 20)
-	require.Zero(t, counters["branch/empty_leaderless_block"])
+func TestAnotherProposerCommitsTheRoundAfterAFailedOne(t *testing.T) {
+	for _, faulty := range []behavior{abandonedOutline, {name: "withhold_block", replace: withholdData}} {
+		t.Run(faulty.name, func(t *testing.T) {
+			// Version 3 suspends nobody, so the faulty validator fails about 30 turns.
+			s := newScenario(t, 4, func(p *plan) {
+				p.genesisVersion, p.targetVersion, p.minRelease = 2, 3, release.Number
+				p.behaviors, p.faultsEndAt = []behavior{faulty}, 200*time.Second
+			})
+			counters := runScenario(t, s).Counters
+			require.Greater(t, counters["branch/commit_in_round_1"], 20)
+			require.Zero(t, counters["branch/empty_leaderless_block"])
+		})
+	}
 }
