@@ -3,6 +3,7 @@ package routing
 import (
 	"time"
 
+	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
 )
@@ -12,18 +13,19 @@ const (
 	queryInterval = time.Second
 	// demandDuration is how long a node stays active after the last sign of a missing link.
 	demandDuration = time.Minute
-	// A node sends no query while more than 1/connectingDivisor of the members have a new session.
-	connectingDivisor = 10
+	// quorumTimeout exceeds the time between two notices of a validator, whether or not its round is stalled.
+	quorumTimeout = 2 * time.Second
 	// maxNotifiedCount bounds the messages that one query causes.
 	maxNotifiedCount = 8
 )
 
 // demand decides whether a node needs link states. In a large set, flooding them at every restart
-// of a validator would cost more than voting. A node there is passive until a neighbor has a session
-// with a member that the node lacks. A passive node has no routes, and sends link states only to
-// active neighbors. In a small set every node is active. See journal/large-networks.md.
+// of a validator would cost more than voting. Votes, proposals and segments need no tunnel there, so a
+// node is passive until it lacks links to a quorum, and a neighbor has one of them. A passive node has no routes,
+// and sends link states only to active neighbors. In a small set every node is active. See journal/large-networks.md.
 type demand struct {
 	isOnDemand, isPassive bool
+	current               *peers.View
 	// isModeAnnounced is false until every neighbor has been sent a link state with the current mode.
 	isModeAnnounced      bool
 	activeUntil, queryAt time.Duration
@@ -35,30 +37,44 @@ func (r *Router) computeAdvertisedTime(other *node) time.Duration {
 	return max(other.openedAt, r.startedAt) + (holdDownPerMember+2*advertisementIntervalPerMember)*time.Duration(len(r.members))
 }
 
+func (r *Router) hasLink(now time.Duration, other *node) bool {
+	return other.hasSession && now < r.computeSilenceDeadline(other)
+}
+
+// hasLinkedQuorum reports whether the validators that have a link to this node and take part in its round are a quorum.
+func (r *Router) hasLinkedQuorum(now time.Duration) bool {
+	return r.current.IsQuorum(func(index int) bool {
+		other := r.byKey[r.current.At(index).Key()]
+		return other == r.self || r.hasLink(now, other) && now < r.current.At(index).LastMessageAt()+quorumTimeout
+	})
+}
+
 // sendLinkQuery asks a neighbor about the members that have lacked a session for longer than a restart takes.
 func (r *Router) sendLinkQuery(now time.Duration) effect.List {
 	if !r.isOnDemand || now < r.queryAt {
 		return nil
 	}
-	r.queryAt = now + queryInterval
+	if r.queryAt = now + queryInterval; r.hasLinkedQuorum(now) {
+		return nil
+	}
 	var query wire.LinkQuery
 	var neighbors []*node
-	newCount := 0
+	isConnecting := false
 	for _, other := range r.members {
 		switch isStable := now >= r.computeAdvertisedTime(other); {
 		case other == r.self:
 		case other.canRoute && !other.peer.Supports(wire.CapabilityLinkQueries):
 			// Only link states can show a path through release 4.
 			r.activeUntil = now + demandDuration
-		case isStable && !other.hasSession:
+		case isStable && !r.hasLink(now, other):
 			query.Nodes = append(query.Nodes, other.id)
 		case isStable && other.canRoute:
 			neighbors = append(neighbors, other)
 		case !isStable && other.hasSession:
-			newCount++
+			isConnecting = true
 		}
 	}
-	if len(query.Nodes) == 0 || len(neighbors) == 0 || newCount*connectingDivisor > len(r.members) {
+	if len(query.Nodes) == 0 || len(neighbors) == 0 || isConnecting {
 		return nil
 	}
 	r.queryCount++
@@ -74,7 +90,9 @@ func (r *Router) handleLinkQuery(now time.Duration, sender *node, query wire.Lin
 		switch other := r.membersByID[id]; {
 		case other == nil || other == r.self || now < r.computeAdvertisedTime(other):
 		case query.IsReply:
-			r.activeUntil = now + demandDuration
+			if !r.hasLinkedQuorum(now) {
+				r.activeUntil = now + demandDuration
+			}
 			return append(r.probeLink(now, other), r.requestUpdate(now)...)
 		case other.canRoute:
 			connected = append(connected, other)

@@ -158,3 +158,17 @@ func TestEveryValidatorReturnsTheLastCollectedVoteToARestartedOne(t *testing.T) 
 		require.Equal(t, expected, actual, "reply of %s", source)
 	}
 }
+
+func TestMissingLinksCauseNoLinkStatesWhileEveryValidatorIsLinkedToAQuorum(t *testing.T) {
+	s := newCollectingNetwork(t, 16)
+	s.runTicksUntil(4 * time.Second)
+	s.cutLinks(s.hosts[:4], func(int, int, int) bool { return true }, false, time.Minute)
+	s.observeSend = func(source *host, message wire.Message) {
+		flooded, _ := message.(wire.LinkStates)
+		require.Empty(t, flooded.States, "%s at %s", source, s.now)
+	}
+	// No other validator can claim a demand either.
+	injectMessage(s.hosts[4], s.hosts[0], wire.LinkQuery{IsReply: true, Nodes: []wire.NodeID{wire.ComputeNodeID(s.hosts[1].key.PublicKey())}})
+	s.runTicksUntil(s.now + 10*time.Second)
+	requireBlockEverySecond(t, s, 20)
+}
