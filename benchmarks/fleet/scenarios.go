@@ -31,11 +31,11 @@ var scenarios = map[string]func(*builder){
 		const restartSeconds = 180
 		for position, operator := range b.random.Perm(b.Operators) {
 			b.Events = append(b.Events, scenario.Event{
-				AtMs: int64(20_000 + 1000*restartSeconds*position/b.Operators), Action: scenario.Upgrade, Release: b.InitialRelease,
+				AtMs: int64(10_000 + 1000*restartSeconds*position/b.Operators), Action: scenario.Upgrade, Release: b.InitialRelease,
 				Target: scenario.Target{Operators: []int{operator}},
 			})
 		}
-		b.addFault(scenario.Kill, scenario.Start, 220, 240)
+		b.addEvent(scenario.Kill, 210, b.selectProposers(210))
 	},
 	"restarts": func(b *builder) {
 		b.addRollingRestart(120)

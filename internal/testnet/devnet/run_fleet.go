@@ -22,7 +22,11 @@ import (
 // last block after the trace has ended.
 const blockStreamTimeout = 90 * time.Second
 
-const connectLeadTime = signingLeadTime + 2*time.Second
+// A client machine has connectDuration for each endpoint, and at least minConnectDuration.
+const (
+	connectDuration    = 10 * time.Millisecond
+	minConnectDuration = 2 * time.Second
+)
 
 // RunFleetMachine runs this machine's part of options.Fleet. Every failure is
 // recorded in the summary, so that it shows in the merged report. If the
@@ -165,7 +169,7 @@ func (r *runner) runClientMachine(ctx context.Context, phases *barrier.Barrier) 
 func (r *runner) connectBeforeStart(ctx context.Context) {
 	ctx, cancel := context.WithDeadline(ctx, r.startTime.Add(-signingLeadTime))
 	defer cancel()
-	if sleepUntil(ctx, r.startTime.Add(-connectLeadTime)) == nil {
+	if sleepUntil(ctx, r.startTime.Add(-signingLeadTime-max(minConnectDuration, connectDuration*time.Duration(r.Scenario.Validators)))) == nil {
 		_ = r.loadClient.Connect(ctx)
 	}
 }
