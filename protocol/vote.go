@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/zip215"
 )
 
 // Version is a protocol version: the number of a frozen set of rules.
@@ -111,7 +112,7 @@ func (v Vote) Verify(genesis Hash, validators *ValidatorSet) (VerifiedVote, erro
 
 // VerifyVotes is Verify for many votes at once. It fails if any of them is invalid.
 func VerifyVotes(genesis Hash, validators *ValidatorSet, votes []Vote) ([]VerifiedVote, error) {
-	var batch SignatureBatch
+	batch := SignatureBatch{checks: make([]zip215.Check, 0, len(votes))}
 	var digest Hash
 	verified := make([]VerifiedVote, len(votes))
 	for position, vote := range votes {

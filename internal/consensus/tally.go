@@ -37,7 +37,7 @@ func (t *voteTally) add(verified protocol.VerifiedVote) (earlier *protocol.Verif
 }
 
 func (t *voteTally) listVotes(blockHash protocol.Hash) []protocol.VerifiedVote {
-	var votes []protocol.VerifiedVote
+	votes := make([]protocol.VerifiedVote, 0, len(t.votes))
 	for _, verified := range t.votes {
 		if verified != nil && verified.Vote().BlockHash == blockHash {
 			votes = append(votes, *verified)

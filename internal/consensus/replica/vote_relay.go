@@ -58,7 +58,7 @@ func (r *Replica) handleVotes(sender *peers.Peer, reply wire.Votes) {
 			!found || signer == r.table.Self() || !r.addVote(signer, proposal.Vote, proposal.Certificate) {
 			return
 		}
-		r.creditSigner(signer, proposal.Vote)
+		r.recordLastVote(signer, proposal.Vote)
 		if r.performMachineEffects(); !r.isStopped() {
 			r.perform(r.assembler.AddProposalCopy(r.now(), proposal))
 		}
@@ -86,7 +86,7 @@ func (r *Replica) addCopies(exchange *voting.Exchange, copies voting.Copies) {
 	}
 	for _, verified := range copies.Votes {
 		signer, _ := exchange.FindSigner(verified.Vote())
-		if r.creditSigner(signer, verified.Vote()); isCurrent {
+		if r.recordLastVote(signer, verified.Vote()); isCurrent {
 			r.machine.AddVote(verified)
 		}
 	}
@@ -96,15 +96,6 @@ func (r *Replica) addCopies(exchange *voting.Exchange, copies voting.Copies) {
 		for _, notice := range copies.Notices {
 			r.handleNotice(r.current.At(int(notice.ValidatorIndex)), notice.Statement)
 		}
-	}
-}
-
-// creditSigner takes a verified vote that did not come from signer.
-func (r *Replica) creditSigner(signer *peers.Peer, vote protocol.Vote) {
-	if signer.IsConnected() {
-		r.recordLastVote(signer, vote)
-	} else {
-		r.guard.RecordVote(signer.Key(), vote)
 	}
 }
 
@@ -119,7 +110,7 @@ func (r *Replica) handleNotice(signer *peers.Peer, notice wire.Notice) {
 		r.perform(r.pacemaker.HandleComplaint(now, signer, wire.Complaint{Height: notice.Height, Round: notice.Round}))
 	case wire.NoticeHeartbeat:
 		// Every collector gets the heartbeat, but two faulty ones can hide the votes that make its signer the proposer.
-		if signer.IsConnected() && notice.Height == r.current.Height() {
+		if notice.Height == r.current.Height() {
 			r.perform(r.table.RecordVote(signer, protocol.Ballot{Type: protocol.VotePrevote, Height: notice.Height - 1}))
 		}
 		r.pacemaker.HandleHeartbeat(now, signer, wire.Heartbeat{Height: notice.Height})

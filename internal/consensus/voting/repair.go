@@ -36,7 +36,12 @@ func (e *Exchange) AdvanceRepair(now, cutoffAt time.Duration) (effects effect.Li
 		return nil
 	}
 	scale := e.view.Scale()
-	if dueAt := max(cutoffAt+repairDelay*time.Duration(scale), e.nextRepairAt); now < dueAt {
+	dueAt := max(cutoffAt+repairDelay*time.Duration(scale), e.nextRepairAt)
+	if e.collectors != nil && e.state.Step() >= protocol.VotePrevote {
+		// Relayed votes outlast repairDelay in every round, and this node needs no proposal.
+		dueAt = max(dueAt, e.subscription.votedAt+retryDelay)
+	}
+	if now < dueAt {
 		return effect.WakeAt(dueAt)
 	}
 	e.nextRepairAt = now + min(max((now-cutoffAt)/8, minRepairInterval), maxRepairInterval)*time.Duration(scale)

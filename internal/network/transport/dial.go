@@ -40,9 +40,11 @@ func (t *Transport) startDueDials() {
 	remainingCount := max(1, minDialsPerInterval/t.timeScale, maxCount-t.countNegotiations())
 	var due, stopped []*peerState
 	for _, p := range t.peers {
-		if t.isDialDue(p) && p.isStopped {
+		switch {
+		case !t.isDialDue(p):
+		case p.isStopped:
 			stopped = append(stopped, p)
-		} else if t.isDialDue(p) {
+		default:
 			due = append(due, p)
 		}
 	}
