@@ -8,6 +8,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [replica-components](replica-components.md): splitting that loop into components without changing a message.
 - [round-changes](round-changes.md): timeout votes instead of nil votes and timeout certificates.
 - [complaints](complaints.md): suspecting a proposer early without leaving the round.
+- [failed-rounds](failed-rounds.md): what remains of the slowest receipts, withheld blocks, disputes in a bare quorum, and mixed releases.
 - [fault-simulation](fault-simulation.md): a cost model that reproduces the fleet's slow receipts.
 - [restart-fence](restart-fence.md): bounding the votes that an old or empty disk has forgotten.
 - [restored-disks](restored-disks.md): how an old signing record detects itself.

@@ -174,12 +174,14 @@ for seconds, and each empty height adds 500 ms to both timeouts although blocks 
 shrink. The model's single queue per host is harsher than TCP. The scenario also passes
 without the forwarding limit and without halving failed blocks, so it pins neither.
 
-## Open: an upgrade postponed five times
+## The soaks of release 5
 
-Seed 161742473616587 at 0c0432c misses the recovery deadline by one version.
-Four validators must all have voted at the parent of the due height. One that
-receives the commit before it has voted skips its votes, which happened at 14 of
-89 heights, among them 45, 65, 85, 105 and 125: one per postponement of 20
-blocks. Blocks kept committing. Accepting a vote at either of the last two
-heights would make it rare. That changes when upgrades activate, so it was not
-done minutes before the release.
+About 25,000 schedules on five commits during the work found these cases. None concerned safety.
+
+| Seeds and commit | Cause | Change |
+|---|---|---|
+| 161742473616587 at 0c0432c; 802000654 with collectors at 9187927 | Four validators all had to have voted at the parent of an upgrade's height. One that sees the commit before it has saved the block casts no vote, and that postponed the upgrade five and four times | A vote at any of the last three heights counts |
+| 805005119 at db457e1 | A validator upgraded from release 1 behind a cut link. The session with its old process had no routing, and kept its peers from opening a tunnel | A silent session yields to the tunnel |
+| 802000733, 802000914 with collectors at 9187927 | Nothing tested the idle links of a large set | They are probed on demand. Two more schedules failed before that change; one had the same cause, and one was not traced |
+| 801001684 at 9187927 | The simulator charged CPU time for the transactions that a forged outline claimed | It charges only for those that exist |
+| 801002018; 802000648 with collectors, at 9187927 | The simulator applied a planned power loss to the next process | It ends with its process |
