@@ -15,7 +15,9 @@ func TestScripts(t *testing.T) {
 		c := NewController()
 		return consensustest.Component{BeginHeight: func() { c.BeginHeight(n.Current) }, Commands: consensustest.Commands{
 			"forward-limit": func(consensustest.Arguments) { n.Printf("forward=%d", c.GetForwardLimit()) },
-			"block-limit":   func(consensustest.Arguments) { n.Printf("block=%d", c.GetBlockLimit(n.Current.Height(), time.Second)) },
+			"block-limit": func(consensustest.Arguments) {
+				n.Printf("block=%d guaranteed=%d", c.GetBlockLimit(n.Current.Height(), time.Second), c.GetGuaranteedCount())
+			},
 			"proposer-limits": func(a consensustest.Arguments) {
 				blockLimit, count := c.GetCapacity(), a.GetInt("count")
 				n.Printf("stream=%d cutoff=%d credit=%d", ComputeStreamLimit(blockLimit, a.GetDuration("time-left")),
