@@ -84,9 +84,9 @@ Blocks are served at 8 MiB/s only while the quorum is bare. As a constant, that 
 
 A returning validator once proposed at the first height that it reached, beside the chosen proposer, and two rounds failed. It now withdraws its offer while it is behind.
 
-## Open: two limits that relaxed tests hid
+## Two limits that relaxed tests hid
 
-A review ran the stricter forms of the tests that changed with this model. Two fail.
+A review ran the stricter forms of the tests that changed with this model. Two failed, until [capacity-filter](capacity-filter.md) replaced the estimator.
 
 - **Two failed rounds in a row cut the capacity to an eighth, at a size that commits.** `faulty_proposers.txt` lost `repeat=2` from `fail-round decoded=3000`. With it, the capacity falls from 96,000 to 12,000; release 4 kept 38,000. The first failure decays `timelyUnits` to 2,250, so the second block seems too large. Two consecutive faulty proposers can cause this.
 - **A flood delays payments at the simulator's usual link speed.** `TestFloodOfMoreThanABlockDisplacesNoPayment` has a p99 of 1.62 s at 2,000 tx/s and 1.67 s at 3,000 with 10 ns per byte. With the usual 30 ns, they are 2.76 s and 1.74 s, above its limit of 1.7 s. The simulated link's single queue for all senders may explain it; this was not measured on real sockets.

@@ -44,6 +44,6 @@ Flow control limits a block by how long the last ones took to execute. That dura
 | The fastest part, scaled to the block | 21 | 2 |
 | **The same, but at least the time after the cutoff** | 8 | 4 |
 
-The sum counts each part's fixed cost, and so shrinks blocks on a node that has time to spare. Both tests are sensitive to their seed with every estimate.
+The sum counts each part's fixed cost, and so shrinks blocks on a node that has time to spare. Both tests are sensitive to their seed with every estimate. [capacity-filter](capacity-filter.md) later chose the sum, less a fixed part.
 
 A first attempt measured the parts with the wall clock inside the storage layer, which made the simulator nondeterministic. Durations that affect decisions must come from the replica's clock.
