@@ -39,7 +39,11 @@ func (t *Transport) startDueDials() {
 	}
 	remainingCount := max(1, minDialsPerInterval/t.timeScale, maxCount-t.countNegotiations())
 	var due, stopped []*peerState
+	stoppedCount := 0
 	for _, p := range t.peers {
+		if p.isStopped {
+			stoppedCount++
+		}
 		switch {
 		case !t.isDialDue(p):
 		case p.isStopped:
@@ -51,7 +55,11 @@ func (t *Transport) startDueDials() {
 	for _, peers := range [...][]*peerState{due, stopped} {
 		slices.SortFunc(peers, func(a, b *peerState) int { return cmp.Compare(a.dialedAt, b.dialedAt) })
 	}
-	due = append(due, stopped[:min(len(stopped), max(1, maxStoppedDialsPerInterval/t.timeScale))]...)
+	// After a firewall has reset the sessions of a large network, both ends seem stopped. No quorum then needs the CPU time.
+	if t.timeScale == 1 || 3*stoppedCount <= len(t.peers) {
+		stopped = stopped[:min(len(stopped), max(1, maxStoppedDialsPerInterval/t.timeScale))]
+	}
+	due = append(due, stopped...)
 	for _, p := range due[:min(len(due), remainingCount)] {
 		c, address, isRetry := t.startCandidate(p, generateID(), true), p.address, p.hasDialed
 		p.dialDelayTicks, p.hasDialed, p.dialedAt = redialTicks, true, getTimestamp()

@@ -182,7 +182,7 @@ func (t *Transport) serveSession(p *peerState, s *session) {
 	delete(t.sessions, s.peerKey)
 	if cause := context.Cause(s.ctx); t.timeScale > 1 && (errors.Is(cause, errClosedByPeer) || isClosedByPeer(cause)) {
 		// When hundreds of processes end together, dialing them all would delay the remaining quorum.
-		p.dialDelayTicks, p.hasDialed, p.isStopped = slowRedialTicks, true, true
+		p.hasDialed, p.isStopped = true, true
 	}
 	isClosed := t.isClosed
 	t.mutex.Unlock()

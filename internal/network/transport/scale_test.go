@@ -86,6 +86,38 @@ func TestLargeNetworkLeavesTheNextDialToAPeerThatHasExited(t *testing.T) {
 	require.True(t, node.peers[exiting.publicKey].isStopped)
 }
 
+func TestLargeNetworkDialsStoppedPeersAtOnceOnlyIfTheyExceedAThird(t *testing.T) {
+	t.Parallel()
+	peers := generateLargeNetwork(t)
+	node := startNode(t)
+	node.SetPeers(peers)
+	for stoppedCount, expectedCount := range map[int]int{len(peers) / 3: maxStoppedDialsPerInterval / 2, len(peers)/3 + 1: maxLargeDialsPerInterval} {
+		var actualCount int
+		waitUntil(t, func() bool {
+			node.mutex.Lock()
+			defer node.mutex.Unlock()
+			if node.countNegotiations() > 0 {
+				return false
+			}
+			for index, peer := range peers {
+				p := node.peers[peer.PublicKey]
+				if p.isStopped, p.dialDelayTicks = index < stoppedCount, 0; !p.isStopped {
+					p.address = ""
+				}
+			}
+			startedAt := getTimestamp()
+			node.startDueDials()
+			for _, p := range node.peers {
+				if p.dialedAt >= startedAt {
+					actualCount++
+				}
+			}
+			return true
+		})
+		require.Equal(t, expectedCount, actualCount, "dials with %d stopped peers", stoppedCount)
+	}
+}
+
 func TestLanesShareOneConnectionOnlyIfBothNetworksAreLarge(t *testing.T) {
 	t.Parallel()
 	large := generateLargeNetwork(t)
