@@ -71,7 +71,8 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [dissemination-alternatives](dissemination-alternatives.md): whole blocks, segments and batches; direct and relayed votes.
 - [peer-transport](peer-transport.md): sessions of three TCP connections, and recovery from outages.
-- [large-networks](large-networks.md): transport timers that scale with the number of peers.
+- [large-networks](large-networks.md): timers, connections and link states for up to 1,000 validators.
+- [vote-collectors](vote-collectors.md): relaying every vote in bundles, instead of returning certificates.
 - [segment-packing](segment-packing.md): compressed segments without hints, and when to stream them.
 - [relay-sampling](relay-sampling.md): the number of relays and shards for a segment.
 - [peer-resource-limits](peer-resource-limits.md): the verification time and memory that one faulty validator can occupy.

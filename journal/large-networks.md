@@ -1,4 +1,4 @@
-# The transport at 500 validators
+# Sessions and links at 500 and 1,000 validators
 
 ## Problem
 
@@ -37,12 +37,52 @@ With these timers, and the replica's resends and timeouts scaled too, 500 valida
 
 In the [fault simulation](fault-simulation.md), with 1 s blocks, 3,000 tx/s and one seed each, 150 validators send 397 messages a second. 400 validators send about 870, use 0.57 of their two cores at 13 µs a transaction, and have a p99 of 1.49 s. Extrapolated, 1,000 would need about 1.2 cores. The simulator cannot check that: it had taken 22 GB and nine minutes before their sessions were open.
 
-Collectors, which gather votes and return a certificate, were not built. Direct votes now do three more jobs, and each needs a replacement first:
+[Collectors](vote-collectors.md) have since replaced direct votes above 200 validators. The rest of this entry covers the other costs that grow with the set.
 
-| Job | Why a certificate does not do it |
+## One connection after all
+
+With collectors, most sessions carry a shard every ten seconds and nothing else. The reason for three connections was then gone, and their cost remained. 204 validators on one machine of 8 cores, one run each:
+
+| Connections for each session | Result |
 |---|---|
-| Proof that a node is current | The acknowledgements are unsigned, so a collector cannot carry them. A probe every 2.75 s would cost as many messages as the votes did |
-| Who may propose and relay | A certificate names only the fastest two thirds, and differs between collectors |
-| Detection of missing links | Every link would be silent |
+| Three, with the timers of a small network | The handshakes timed out and began again. After three minutes the network was not ready |
+| One, with timers twice as long | Height 4 began within 40 s. The machine is too small to go on at 1 s blocks |
 
-Collecting only the precommits keeps all three and halves the votes. It is the first step to try.
+So from 200 peers on, the lanes share a connection, and the timers scale from there too. A restart of one of 1,000 validators needs 999 handshakes instead of 2,997. The price is that a block download delays the votes between its two ends, which matters only if one collects for the other, and each has a second collector. The first version let a shard overtake the end of the handshake, which only the saturated machine showed.
+
+The other changes were not measured apart:
+
+| Cost | Change |
+|---|---|
+| Dials | 64 are in progress at once. Nobody hurries to dial a peer that closed its session, unless a third did: a firewall's resets would otherwise leave both ends waiting |
+| Recovery from a partition | TCP's backoff ends at 2 s. Without a bound, it could outlast the 5 s in which a block is promised |
+| Pings | Their intervals are four times as long. They would have been a third of all packets (calculated) |
+| Shard relays | From 500 validators on, a segment counts twice in the choice of the relay count. The first guess, five times, added 40% more messages for slightly smaller shards (calculated) |
+| Storage statuses | At most 8 repetitions a second |
+| Block downloads | A node at the head searched all peers for a source at every step, with 5% of its CPU time |
+| Proposer reports | Unchanged: each takes [constant time](faulty-proposers.md), and a failed turn causes at most one transaction for each validator |
+| Receipts | Unchanged. The certificate has 44 kB and verifies in 2.1 ms. A stream carries it once for each block, and a client verifies it once |
+
+## Link states halted 1,000 validators
+
+Every restart made each validator advertise its links to every other, so large sets first exchanged link states only on demand: once a neighbor had a session that the node lacked. Random schedules then found that the other end of a cut link kept its broken session and stayed passive. We made the neighbor tell both ends.
+
+That halted the first run. One of 45 machines was saturated from the start, and its validators probably activated the others. After 75 s, link states took about 40% of the validators' CPU time, and the chain stayed at height 53. A stalled round repeats link states, so it never recovered.
+
+The mistake was to keep the small set's aim of a path between every pair. Collectors, vote repair and pulls already carry everything that a vote needs. Only the restart handshake and the proof of freshness need links, and only to a quorum. A validator now becomes active only while it lacks those, whatever others tell it. It probes a link that a neighbor doubts, and otherwise leaves idle links to the transport.
+
+A validator that needs tunnels waits for them, because a missing session looks like a restart for 18 s at 1,000 validators. A quorum that is connected only through relays can therefore miss the 5 s bound.
+
+## Runs on real processes
+
+Machines had 8 cores and the reference round trips, and each validator had `GOMAXPROCS=2`. Each row is one run that passed the checker.
+
+| Validators | For each machine | Load and faults | Result |
+|---|---|---|---|
+| 220 | 22 | 3,000 tx/s; 57 restart in turn, then 73 are killed and return | p99 1.59 s through the restarts, 1.68 s with 73 down, and 2.46 s at their return. No failed round; the longest gap is 1.5 s. 0.16 core each |
+| 220 | 22 | 1,000 tx/s; 73 are paused; 88 are cut off for 20 s; 80 are paused for 20 s; 80 are killed for 5 s | The gaps without a quorum are 21.2, 22.2 and 8.6 s |
+| 1,000 | 22 or 23 | 3,000 tx/s; 146 restart in 25 s, then 333 are killed | The machines are saturated: p99 6.0 s through the restarts, and a median of 14 s until the first vote. The kill came before those had ended, and left 8.4 s between nonempty blocks. One client machine connected 17 s late, so the whole run's p99 is 16.5 s |
+
+The last row ran an uncommitted first version of the fix for link states.
+
+These runs had a million accounts, or 100,000 at the lower rate. With 10 million, 23 validators need 25 GB, and they saturated one machine without any network.
