@@ -89,8 +89,14 @@ func TestCollectorScripts(t *testing.T) {
 						n.BeginHeight()
 					}
 				},
+				"repair":               func(consensustest.Arguments) { n.RecordEffects(e.AdvanceRepair(n.Now, 0)) },
 				"advance-subscription": func(consensustest.Arguments) { n.RecordEffects(e.AdvanceSubscription(n.Now)) },
 				"advance-collector":    func(consensustest.Arguments) { n.RecordEffects(e.AdvanceCollector(n.Now)) },
+				"endorse": func(consensustest.Arguments) {
+					n.Machine.StartVoting(nil, nil)
+					n.Machine.MarkValid(n.GetBlockHash("a"))
+					n.Machine.Endorse(n.GetBlockHash("a"))
+				},
 				"broadcast-prevote": func(consensustest.Arguments) {
 					message := wire.Vote{Vote: n.SignVote("v0", protocol.VotePrevote, 0, n.GetBlockHash("a")), Acknowledged: wire.Bitmap{15}}
 					n.RecordEffects(e.BroadcastVote(n.Now, protocol.VotePrevote, message))
