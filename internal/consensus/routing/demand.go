@@ -45,7 +45,7 @@ func (r *Router) hasLink(now time.Duration, other *node) bool {
 func (r *Router) hasLinkedQuorum(now time.Duration) bool {
 	return r.current.IsQuorum(func(index int) bool {
 		other := r.byKey[r.current.At(index).Key()]
-		return other == r.self || r.hasLink(now, other) && now < r.current.At(index).LastMessageAt()+quorumTimeout
+		return other == r.self || r.hasLink(now, other) && r.current.IsAvailable(index) && now < r.current.At(index).LastMessageAt()+quorumTimeout
 	})
 }
 

@@ -172,3 +172,15 @@ func TestMissingLinksCauseNoLinkStatesWhileEveryValidatorIsLinkedToAQuorum(t *te
 	s.runTicksUntil(s.now + 10*time.Second)
 	requireBlockEverySecond(t, s, 20)
 }
+
+func TestRestartedEndsOfALineReachAQuorumBesideCollectors(t *testing.T) {
+	s := newCollectingNetwork(t, 4)
+	s.runTicksUntil(4 * time.Second)
+	s.cutLinks(s.hosts, func(first, second, _ int) bool { return max(first, second)-min(first, second) > 1 }, false, time.Minute)
+	s.killHost(s.hosts[0], 0)
+	s.killHost(s.hosts[3], 0)
+	startHeight := s.ledger.header.Height
+	s.runTicksUntil(s.now + 10*time.Second)
+	require.Nil(t, s.result.Violation)
+	require.Greater(t, s.ledger.header.Height, startHeight+1)
+}
