@@ -84,6 +84,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [state-commitment](state-commitment.md): what a trie leaf hashes.
 - [state-store](state-store.md): a copy-on-write page file instead of Pebble.
 - [branch-overlays](branch-overlays.md): a sixth of the writes at 400 GB, without a second store.
+- [offline-aging](offline-aging.md): reaching the steady state of 400 GB in minutes.
 - [leaf-deltas](leaf-deltas.md): balance changes kept in branches, and caches outside the heap.
 - [transaction-index](transaction-index.md): exact replay protection in 20 bytes for each ID.
 - [signing-record](signing-record.md): one sync for each vote, distinguishing torn writes from damage.

@@ -52,7 +52,21 @@ The nodes that await a checkpoint are the other large consumer. While the budget
 ## What remains
 
 - The four-machine run has not been repeated with these bounds.
-- One block that exceeds the quarter runs alone, but it runs. Block limits do not depend on memory, so a node with much less than the others can still exceed its limit.
+- One block that exceeds the quarter runs alone, but it runs; see [below](#one-oversized-block).
 - Candidates' bodies and results, prefetches and catch-up buffers are outside the quarter, and the caches do not shrink.
 
 The run of four machines was later repeated with the bound. No node ran out of memory in 750 s of overload ([release-5-fleet](release-5-fleet.md#cold-state)).
+
+## One oversized block
+
+A block may hold 131,072 transactions, and settlements name several keys each. At 400 GB each key dirties its own branch, and a new account also its leaf, so one valid block could need several GB.
+
+| Option | Verdict |
+|---|---|
+| Lower the block limits by the state's size | A protocol change that depends on the smallest machine. |
+| Commit the block in parts, with a checkpoint after each | A checkpoint would match no height, which recovery and snapshots rely on. |
+| Write the nodes to free pages before the commit | Candidates would share the allocator with the running checkpoint, and must give their pages back. |
+| Map the nodes from a file | A full disk is a `SIGBUS`, and the collector cannot tell when a slice of the mapping is dead. |
+| **Move the excess to an unlinked file** | Chosen. An update keeps a fifth of the heap's budget, or nothing while the budget is exceeded. The kernel reclaims the file's page cache, a checksum covers each node, and a crash leaves nothing behind. If the write fails, the nodes stay on the heap. |
+
+The keys, values and results of a block still grow with it, by a few hundred bytes per key.

@@ -23,7 +23,7 @@ func readStateFormat(t *testing.T, home string) uint32 {
 	return binary.BigEndian.Uint32(manifest)
 }
 
-// hasOverlayPage follows the format in docs/state-store.md.
+// hasOverlayPage follows the format in docs/specification/disk-formats.md.
 func hasOverlayPage(home string) bool {
 	pages, _ := os.ReadFile(filepath.Join(config.StateDirectory(home), "pages"))
 	for page := range slices.Chunk(pages, 4096) {

@@ -8,5 +8,5 @@
 // manifest. The block log is the write-ahead log: after a crash the store opens
 // at its last checkpoint and the caller replays blocks.
 //
-// docs/state-store.md describes the format, recovery and limits.
+// docs/state-store.md describes recovery and limits, and docs/specification/disk-formats.md the format.
 package state

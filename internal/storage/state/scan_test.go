@@ -1,8 +1,8 @@
 package state
 
 import (
-	"context"
 	"bytes"
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
