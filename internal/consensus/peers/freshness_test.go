@@ -156,3 +156,12 @@ func TestAcknowledgementsOfAQuorumDateTheHeadByTheOwnPrevote(t *testing.T) {
 	n.receiveAcknowledgements(all, 1, 2)
 	require.Equal(t, 4*time.Second, n.getRemainingTime(0))
 }
+
+func TestVoteThatAHeartbeatImpliesIsNotAcknowledged(t *testing.T) {
+	n := newProbedNode(t, 0, 5, 1, 2, 3)
+	n.table.RecordVote(n.getPeer(1), protocol.Ballot{Type: protocol.VotePrevote, Height: 10})
+	n.table.RecordHeartbeat(n.getPeer(2), 11)
+
+	require.True(t, n.table.current.HasVotedAtParent(2))
+	require.Equal(t, wire.Bitmap{0b10}, n.PreparePrevote(n.now, 0))
+}

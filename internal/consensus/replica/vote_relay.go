@@ -111,7 +111,7 @@ func (r *Replica) handleNotice(signer *peers.Peer, notice wire.Notice) {
 	case wire.NoticeHeartbeat:
 		// Every collector gets the heartbeat, but two faulty ones can hide the votes that make its signer the proposer.
 		if notice.Height == r.current.Height() {
-			r.perform(r.table.RecordVote(signer, protocol.Ballot{Type: protocol.VotePrevote, Height: notice.Height - 1}))
+			r.table.RecordHeartbeat(signer, notice.Height)
 		}
 		r.pacemaker.HandleHeartbeat(now, signer, wire.Heartbeat{Height: notice.Height})
 	case wire.NoticeAcknowledgement:
