@@ -63,17 +63,11 @@ func newPatch(previous *pendingNode, height uint64, replaced []replacedChild, si
 // findReplaced returns the position in a patch of the branch's child at index, or -1.
 func (n *node) findReplaced(index int) int { return bytes.IndexByte(n.getForkDepths(), uint8(index)) }
 
-// applyPatch makes n the whole branch of patch. It reuses the memory of n.
-func (n *node) applyPatch(base, patch *node) {
-	replaced := make([]replacedChild, 0, maxPatchChildCount)
-	for position := range patch.countChildren() {
-		replaced = append(replaced, patch.getChild(position))
+func (n *node) appendChildren(children []child) []child {
+	for index := range n.countChildren() {
+		children = append(children, n.getChild(index))
 	}
-	if n.dirty != nil {
-		n.dirty = append(n.dirty[:0], make([]*dirtyNode, base.countChildren())...)
-	}
-	n.replaceChildren(base, replaced)
-	n.hashes = append(n.hashes[:0], patch.hashes...)
+	return children
 }
 
 // replaceChildren sets the contents of n to those of base with replaced, which is in order.
@@ -109,7 +103,8 @@ func (p *pendingNode) finishPatch(shouldApply bool) {
 	p.child.hash, p.child.page = *p.patch.getTopHash(1), 0
 	if shouldApply && p.err == nil {
 		whole := allocateNode(nil, p.getBranchSize(), topHashesSize)
-		whole.applyPatch(&p.node, p.patch)
+		whole.replaceChildren(&p.node, p.patch.appendChildren(nil))
+		copy(whole.hashes, p.patch.hashes)
 		p.node, p.patch = *whole, nil
 	}
 }

@@ -9,8 +9,8 @@ type branchReader struct {
 	branches   []pendingNode
 	successors []*node
 	takenCount int
-	// wholeBranch is the memory in which a successor's patch is applied.
-	wholeBranch node
+	// replaced holds the changed children of the parent, leaves included.
+	replaced []replacedChild
 }
 
 // addChild ignores previous unless it is a branch whose successor is dirty.
@@ -50,5 +50,5 @@ func (r *branchReader) takeBranch(previous reference) *node {
 func (r *branchReader) releaseBranches() {
 	r.releaseNodes()
 	clear(r.successors)
-	r.branches, r.successors, r.takenCount = r.branches[:0], r.successors[:0], 0
+	r.branches, r.successors, r.takenCount, r.replaced = r.branches[:0], r.successors[:0], 0, r.replaced[:0]
 }

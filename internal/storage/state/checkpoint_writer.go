@@ -63,11 +63,8 @@ func (w *checkpointWriter) replaceSubtree(siblings *branchReader, previous refer
 		}
 		return w.writeSubtree(c)
 	case unwritten != nil && stored != nil && !c.isLeaf() && !w.keptBranches[previous]:
-		if unwritten.isPatch() { // No version after that of the previous checkpoint is written yet.
-			siblings.wholeBranch.applyPatch(stored, unwritten)
-			unwritten = &siblings.wholeBranch
-		}
-		if bytes.Equal(stored.getForkDepths(), unwritten.getForkDepths()) {
+		// stored is the base of a patch, because no later version is written yet.
+		if unwritten.isPatch() || bytes.Equal(stored.getForkDepths(), unwritten.getForkDepths()) {
 			return w.replaceBranch(previous, stored, c, unwritten, depth)
 		}
 	}
@@ -112,28 +109,41 @@ func (w *checkpointWriter) releaseReader(reader *branchReader) {
 func (w *checkpointWriter) replaceBranch(storedReference reference, stored *node, c *child, unwritten *node, depth int) error {
 	reader, children := w.acquireReader(), newSubtree(stored, depth)
 	defer w.releaseReader(reader)
-	kept, changedIndexes := compareChildren(stored, unwritten), make([]int, 0, maxChildCount)
-	for index := range unwritten.countChildren() {
-		if dirty := unwritten.getDirty(index); kept[index] != unchanged || dirty != nil {
-			changedIndexes = append(changedIndexes, index)
-			reader.addChild(child{reference: stored.getReference(index).decode()}, dirty, children.getChildDepth(index))
-		}
+	reader.replaced = appendReplacedChildren(reader.replaced, stored, unwritten)
+	for _, changed := range reader.replaced {
+		index := int(changed.forkDepth)
+		reader.addChild(child{reference: stored.getReference(index).decode()}, changed.dirty, children.getChildDepth(index))
 	}
 	reader.loadBranches()
-	var childPages [maxChildCount]uint32
-	var previous, changed child // Inside the loop they would escape to the heap.
-	for _, index := range changedIndexes {
-		previous, changed = stored.getChild(index), unwritten.getChild(index)
-		if err := w.replaceSubtree(reader, previous.reference, &changed, children.getChildDepth(index)); err != nil {
+	kept := noChanges
+	for position := range reader.replaced {
+		changed, index := &reader.replaced[position], int(reader.replaced[position].forkDepth)
+		previous := stored.getChild(index)
+		if err := w.replaceSubtree(reader, previous.reference, changed, children.getChildDepth(index)); err != nil {
 			return err
 		}
 		// Only now is the page of a dirty child known.
 		var written encodedReference
 		written.encode(&changed.reference)
-		childPages[index], kept[index] = changed.page, compareChild(stored.getReference(index), &written, previous.delta, changed.delta)
+		changed.dirty, kept[index] = nil, compareChild(stored.getReference(index), &written, previous.delta, changed.delta)
 	}
 	w.replacedBranches = append(w.replacedBranches, storedReference.getCacheKey())
-	return w.writeBranch(c, unwritten, childPages[:], stored, &kept)
+	return w.writeBranch(c, w.pinBranch(c, stored, reader.replaced, unwritten.hashes), stored, &kept)
+}
+
+// appendReplacedChildren appends the children of unwritten that are dirty or may differ from those of stored.
+func appendReplacedChildren(replaced []replacedChild, stored, unwritten *node) []replacedChild {
+	if unwritten.isPatch() {
+		return unwritten.appendChildren(replaced)
+	}
+	kept := compareChildren(stored, unwritten)
+	for index := range unwritten.countChildren() {
+		if kept[index] != unchanged || unwritten.getDirty(index) != nil {
+			replaced = append(replaced, unwritten.getChild(index))
+			replaced[len(replaced)-1].forkDepth = uint8(index)
+		}
+	}
+	return replaced
 }
 
 // writeSubtree sets c.page, after writing the child and what is below it if it is dirty.
@@ -145,17 +155,14 @@ func (w *checkpointWriter) writeSubtree(c *child) error {
 	if w.preloadBytes(unwritten.contents); c.isLeaf() {
 		return w.writeLeaf(c, unwritten)
 	}
-	var childPages [maxChildCount]uint32
-	for index := range unwritten.countChildren() {
-		if unwritten.getDirty(index) != nil {
-			changed := unwritten.getChild(index)
-			if err := w.writeSubtree(&changed); err != nil {
-				return err
-			}
-			childPages[index] = changed.page
+	replaced := appendReplacedChildren(nil, unwritten, unwritten)
+	for position := range replaced {
+		if err := w.writeSubtree(&replaced[position]); err != nil {
+			return err
 		}
+		replaced[position].dirty = nil
 	}
-	return w.writeBranch(c, unwritten, childPages[:], nil, nil)
+	return w.writeBranch(c, w.pinBranch(c, unwritten, replaced, unwritten.hashes), nil, nil)
 }
 
 func (w *checkpointWriter) writeLeaf(c *child, leaf *node) error {
@@ -164,7 +171,7 @@ func (w *checkpointWriter) writeLeaf(c *child, leaf *node) error {
 	}
 	written := writtenNode{dirty: c.dirty}
 	if c.pageCount == 1 && len(c.delta) == 0 && !c.dirty.isReplaced.Load() {
-		written.pinCopy(w.pages.leaves, leaf, nil)
+		written.pinCopy(w.pages.leaves, leaf)
 		written.cached.isCommitted = true
 	}
 	w.addUnpublished(written, c)
@@ -172,9 +179,8 @@ func (w *checkpointWriter) writeLeaf(c *child, leaf *node) error {
 }
 
 // writeBranch writes the overlay kept on stored, which may be nil, or else a base page.
-func (w *checkpointWriter) writeBranch(c *child, unwritten *node, childPages []uint32, stored *node, kept *keptSizes) (err error) {
-	written := writtenNode{dirty: c.dirty}
-	branch := written.pinCopy(w.pages.branches, unwritten, childPages)
+func (w *checkpointWriter) writeBranch(c *child, written writtenNode, stored *node, kept *keptSizes) (err error) {
+	branch := &written.cached.node
 	layout := branch.getLayout()
 	var overlay []byte
 	if stored != nil && w.writesOverlays {
@@ -247,17 +253,18 @@ func (w *checkpointWriter) publishIfDue() error {
 	return w.publishNodes()
 }
 
-// pinCopy returns a copy of source in which every child has a page.
-func (n *writtenNode) pinCopy(cache *nodeCache, source *node, childPages []uint32) *node {
+// pinBranch returns a copy of base with replaced, after which every child has a page.
+func (w *checkpointWriter) pinBranch(c *child, base *node, replaced []replacedChild, hashes []byte) writtenNode {
+	written := writtenNode{dirty: c.dirty}
+	written.pinCopy(w.pages.branches, &node{hashes: hashes})
+	written.cached.replaceChildren(base, replaced)
+	return written
+}
+
+func (n *writtenNode) pinCopy(cache *nodeCache, source *node) {
 	cache.pinEmpty([]*pinnedNode{&n.cached})
 	n.cache = cache
 	n.cached.fillPage(source)
-	for index, dirty := range source.dirty {
-		if dirty != nil {
-			n.cached.getReference(index).setPage(childPages[index])
-		}
-	}
-	return &n.cached.node
 }
 
 // publishNodes syncs the written nodes and redirects their readers to the pages.
