@@ -14,7 +14,7 @@
 //   - A failed round suggests too much work, strongly so if half of the power prevoted.
 //   - The local execution time gives the prior, which decides while blocks are small.
 //
-// The capacity grows to at most twice the measured sizes under a backlog, and
+// A committed block at most halves the capacity, and about doubles it at most. It
 // restarts at a third of a block that the filter holds responsible for a failure.
 // A crashed proposer and an outage say nothing about the capacity, and leave it unchanged.
 //
