@@ -80,7 +80,9 @@ func (c *Controller) HandleCommit(commit Commit) effect.List {
 		}
 		// The work on the block of a later round may have been done in an earlier one.
 		if commit.DecisionDuration > 0 && c.roundLimit == unlimited {
-			c.estimator.addBlock(commit, c.hasBacklog || c.backlogLevel > 0)
+			// Late batches alone leave much less behind than a higher capacity would take.
+			exceedsShare := c.hasBacklog && commit.LeftBehindUnits > c.computeShare(c.GetCapacity())/2
+			c.estimator.addBlock(commit, exceedsShare || c.backlogLevel > 0)
 		}
 	}
 	if !commit.IsLeaderless || commit.IsAfterOutage {
