@@ -28,7 +28,8 @@ const shutdownTimeout = 500 * time.Millisecond
 const recoveryDelay = 200 * time.Millisecond
 
 // warmUpDelay leaves the cores to a restarted node until it has caught up. The short waits of a
-// catch-up look like idle time, in which the warm-up would take a fifth of them.
+// catch-up look like idle time, in which the warm-up would take a fifth of them. It does not apply
+// while memory is cheap to touch, as that of the previous process is for two seconds.
 const warmUpDelay = 8 * time.Second
 
 // service is a node, or the synchronizer that replaces it while a snapshot is loaded.
@@ -47,7 +48,7 @@ func Run(ctx context.Context, options node.Options) error {
 	}
 	// SIGHUP must not end the process while no server listens for it.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
-	background.PostponeSteps(warmUpDelay)
+	background.PostponeSlowSteps(warmUpDelay)
 	go TuneRuntime(ctx, config.StateDirectory(options.Home))
 	for cause := serve(ctx, options, node.Open); cause != nil; {
 		if isRecoverable, err := node.PrepareRecovery(options.Home, cause); err != nil || !isRecoverable {

@@ -18,21 +18,25 @@ const (
 	sampleInterval = 2 * time.Millisecond
 	// maxWorkDuration bounds a step's duration, which includes any time for which the process was suspended.
 	maxWorkDuration = 100 * time.Millisecond
+	// maxSlowStepCount tolerates steps that were slow only because they were preempted.
+	maxSlowStepCount = 8
 )
 
 var pacer struct {
 	mutex sync.Mutex
 	// workDuration is that of the steps since the last pause.
 	workDuration time.Duration
-	// startsAt is the earliest time of a step.
-	startsAt time.Time
+	// slowStepCount counts the steps before postponedUntil that took sampleInterval or longer, less the others.
+	postponedUntil time.Time
+	slowStepCount  int
 }
 
-// PostponeSteps delays all later steps until duration has passed.
-func PostponeSteps(duration time.Duration) {
+// PostponeSlowSteps lets steps run without pauses while most are fast, and
+// then delays the others until duration has passed.
+func PostponeSlowSteps(duration time.Duration) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	pacer.startsAt = time.Now().Add(duration)
+	pacer.postponedUntil, pacer.slowStepCount = time.Now().Add(duration), 0
 }
 
 // IsProcessBusy reports whether goroutines other than the caller demand at least half of the cores
@@ -49,12 +53,21 @@ func IsProcessBusy() bool {
 func RunStep(step func()) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	time.Sleep(time.Until(pacer.startsAt))
 	startedAt := time.Now()
 	step()
-	if pacer.workDuration += time.Since(startedAt); pacer.workDuration >= sampleInterval {
+	if startedAt.Before(pacer.postponedUntil) {
+		postponeIfSlow(time.Since(startedAt))
+	} else if pacer.workDuration += time.Since(startedAt); pacer.workDuration >= sampleInterval {
 		waitUntilIdle(min(pacer.workDuration, maxWorkDuration), IsProcessBusy)
 		pacer.workDuration = 0
+	}
+}
+
+func postponeIfSlow(stepDuration time.Duration) {
+	if stepDuration < sampleInterval {
+		pacer.slowStepCount = max(0, pacer.slowStepCount-1)
+	} else if pacer.slowStepCount++; pacer.slowStepCount == maxSlowStepCount {
+		time.Sleep(time.Until(pacer.postponedUntil))
 	}
 }
 

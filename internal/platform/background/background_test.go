@@ -46,3 +46,18 @@ func TestProcessIsBusyOnlyWhileOtherGoroutinesDemandCores(t *testing.T) {
 	require.True(t, wasBusy)
 	require.Eventually(t, func() bool { return !IsProcessBusy() }, time.Minute, time.Millisecond)
 }
+
+func TestOnlySlowStepsArePostponed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		PostponeSlowSteps(time.Minute)
+		for range 100 {
+			RunStep(func() { time.Sleep(sampleInterval / 2) })
+		}
+		require.Equal(t, 50*sampleInterval, time.Since(startedAt))
+		for range maxSlowStepCount {
+			RunStep(func() { time.Sleep(sampleInterval) })
+		}
+		require.Equal(t, time.Minute, time.Since(startedAt))
+	})
+}
