@@ -127,7 +127,7 @@ func (t *Transport) authenticateDialer(conn net.Conn) (*peerState, *connection, 
 		if err != nil {
 			return nil, err
 		}
-		if p = t.findPeer(key); p == nil {
+		if p = t.recordClientHello(key); p == nil {
 			return nil, fmt.Errorf("key %s is neither a validator nor a configured peer", key)
 		}
 		return newTLSConfig(t.certificate, key), nil
@@ -140,10 +140,15 @@ func (t *Transport) authenticateDialer(conn net.Conn) (*peerState, *connection, 
 	return p, accepted, t.exchangePrefaces(accepted, randomID{}, 0, t.getOfferedCapabilities())
 }
 
-func (t *Transport) findPeer(key protocol.PublicKey) *peerState {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return t.peers[key]
+// recordClientHello returns the peer that the dialer claims to be, or nil.
+func (t *Transport) recordClientHello(key protocol.PublicKey) *peerState {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peers[key]
+	if p != nil {
+		t.postponeDialIfStopped(p)
+	}
+	return p
 }
 
 // findOrStartInboundCandidate requires t.mutex.

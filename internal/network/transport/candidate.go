@@ -76,6 +76,7 @@ func (t *Transport) runCandidate(c *candidate) {
 	isAuthenticated := c.isAuthenticated
 	if err := context.Cause(c.ctx); c.isOutbound {
 		c.peer.isStopped = !isAuthenticated && (isClosedByPeer(err) || errors.Is(err, syscall.ECONNREFUSED))
+		t.postponeDialIfStopped(c.peer)
 	}
 	t.mutex.Unlock()
 

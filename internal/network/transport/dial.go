@@ -29,6 +29,9 @@ const (
 	// maxStoppedDialsPerInterval limits the dials to stopped peers, which dial this node when they
 	// start. Behind a proxy each costs half a TLS handshake, just when the quorum needs every core.
 	maxStoppedDialsPerInterval = 4
+	// With fewer than minPostponingPeerCount peers, duplicate handshakes cost too little to delay a dial for.
+	minPostponingPeerCount = 32
+	maxPostponedDialAge    = 3 * time.Second
 )
 
 // startDueDials requires t.mutex. The peers that were dialed least recently go first.
@@ -84,6 +87,14 @@ func (t *Transport) countNegotiations() (count int) {
 		}
 	}
 	return count
+}
+
+// postponeDialIfStopped requires t.mutex. A starting peer dials every node, and their redials would double its
+// handshakes while it catches up. An unauthenticated ClientHello may cause this call, so the total delay is bounded.
+func (t *Transport) postponeDialIfStopped(p *peerState) {
+	if p.isStopped && len(t.peers) >= minPostponingPeerCount && p.dialedAt.getElapsed() < maxPostponedDialAge {
+		p.dialDelayTicks = slowRedialTicks
+	}
 }
 
 func (t *Transport) isDialDue(p *peerState) bool {

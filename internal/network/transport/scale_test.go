@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,6 +69,23 @@ func TestStoppedPeersAreDialedFewAtATimeInTurn(t *testing.T) {
 			}
 		}
 		require.Equal(t, tickCount*maxStoppedDialsPerInterval, dialedCount)
+	}
+}
+
+func TestDialOfAStoppedPeerIsPostponedForALimitedTime(t *testing.T) {
+	t.Parallel()
+	node, peers := startNode(t), make([]Peer, minPostponingPeerCount)
+	for index := range peers {
+		peers[index].PublicKey = protocol.GenerateKey().PublicKey()
+	}
+	node.SetPeers(peers)
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	for dialAge, expectedTicks := range map[time.Duration]int64{0: slowRedialTicks, maxPostponedDialAge: 0} {
+		p := node.peers[peers[0].PublicKey]
+		p.isStopped, p.dialDelayTicks, p.dialedAt = true, 0, getTimestamp()-timestamp(dialAge)
+		node.postponeDialIfStopped(p)
+		require.Equal(t, expectedTicks, p.dialDelayTicks)
 	}
 }
 
