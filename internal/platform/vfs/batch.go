@@ -21,6 +21,12 @@ type DirectFile interface {
 	TransferAsynchronously(requests []Request, isWrite bool) bool
 }
 
+// cachedFile is implemented where a read can refuse to wait for the disk.
+type cachedFile interface {
+	// readCached completes the leading requests that the page cache holds, which need no read-ahead hint.
+	readCached(requests []Request) (completedCount int)
+}
+
 // EnableDirectIO makes file bypass the page cache, if its file system supports
 // that. All reads and writes must then follow DirectAlignment. Durability still
 // requires Sync.
@@ -41,6 +47,9 @@ func NewAlignedBuffer(size int) []byte {
 func ReadBatch(file File, requests []Request) {
 	if direct, isSupported := file.(DirectFile); isSupported && direct.TransferAsynchronously(requests, false) {
 		return
+	}
+	if cached, isSupported := file.(cachedFile); isSupported && len(requests) > 1 {
+		requests = requests[cached.readCached(requests):]
 	}
 	startReadAhead(file, requests)
 	for index, request := range requests {

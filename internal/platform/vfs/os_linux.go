@@ -28,6 +28,20 @@ func (f *osFile) Advise(offset, length int64, advice Advice) {
 	})
 }
 
+func (f *osFile) readCached(requests []Request) (completedCount int) {
+	// The caller repeats a failed read, and reports its error.
+	_ = f.callWithDescriptor(func(descriptor int) error {
+		for ; completedCount < len(requests); completedCount++ {
+			request := &requests[completedCount]
+			if size, err := unix.Preadv2(descriptor, [][]byte{request.Buffer}, request.Offset, unix.RWF_NOWAIT); size < len(request.Buffer) {
+				return err
+			}
+		}
+		return nil
+	})
+	return completedCount
+}
+
 func (f *osFile) getAvailableSize() (int64, error) {
 	var status unix.Statfs_t
 	err := f.callWithDescriptor(func(descriptor int) error { return unix.Fstatfs(descriptor, &status) })
