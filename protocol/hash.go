@@ -36,7 +36,7 @@ const (
 	DomainLinkState    Domain = 24
 	DomainProcessKey   Domain = 25
 	DomainNotice       Domain = 26
-	DomainStateSegment Domain = 32
+	DomainStateStripe  Domain = 32
 	DomainAsset        Domain = 33
 )
 

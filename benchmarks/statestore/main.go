@@ -28,7 +28,7 @@ type configuration struct {
 	finalHeight, warmUpHeight, seed uint64
 	blockInterval                   time.Duration
 	cacheSizeMiB                    int64
-	checkpointInterval              uint64
+	savepointInterval               uint64
 	keepsFormat, shouldAge          bool
 	shouldCrash                     bool
 	drawTransfer                    transferGenerator
@@ -55,8 +55,8 @@ func parseFlags() (c *configuration, err error) {
 	flag.Uint64Var(&c.seed, "seed", 1, "seed of the traffic")
 	flag.DurationVar(&c.blockInterval, "interval", 0, "minimum time between blocks")
 	flag.Int64Var(&c.cacheSizeMiB, "cache", 0, "cache size in MiB; 0 selects the default")
-	flag.Uint64Var(&c.checkpointInterval, "checkpoint-interval", 0,
-		"blocks per checkpoint; with transfers scaled down like the state, a small state writes as much per transfer as a large one")
+	flag.Uint64Var(&c.savepointInterval, "savepoint-interval", 0,
+		"blocks per savepoint; with transfers scaled down like the state, a small state writes as much per transfer as a large one")
 	flag.BoolVar(&c.keepsFormat, "keep-format", false, "keep the disk format of release 4")
 	flag.BoolVar(&c.shouldAge, "age", false, "give an imported state the deltas, overlays and free pages of the steady state")
 	flag.BoolVar(&c.shouldCrash, "crash", false, "exit without closing the store; the same command then measures recovery")
@@ -108,7 +108,7 @@ func runBenchmark(c *configuration) (err error) {
 
 func openStore(c *configuration) (*state.Store, error) {
 	start := time.Now()
-	store, err := state.Open(vfs.OS, c.directory, state.Options{CacheSize: c.cacheSizeMiB << 20, HasManualCheckpoints: c.checkpointInterval > 0})
+	store, err := state.Open(vfs.OS, c.directory, state.Options{CacheSize: c.cacheSizeMiB << 20, HasManualSavepoints: c.savepointInterval > 0})
 	if err == nil && !c.keepsFormat {
 		store.UpgradeFormat()
 	}

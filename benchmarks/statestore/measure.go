@@ -52,8 +52,8 @@ func commitBlocks(c *configuration, store *state.Store, finalHeight uint64, m *m
 		}
 		progress.Do(func() { log.Printf("committed height %d of %d", view.Height(), finalHeight) })
 		err := m.commitBlock(store, view, generateBlockKeys(c, view.Height()+1))
-		if view.Release(); err == nil && c.checkpointInterval > 0 && view.Height()%c.checkpointInterval == 0 {
-			err = store.Checkpoint()
+		if view.Release(); err == nil && c.savepointInterval > 0 && view.Height()%c.savepointInterval == 0 {
+			err = store.WriteSavepoint()
 		}
 		if err != nil {
 			return err

@@ -93,15 +93,15 @@ func (s *slotStore) changeSlots(slotIndexes []int, firstChange int, buffer []byt
 		requests[position], leaves[position] = vfs.Request{Buffer: sectors, Offset: int64(offset &^ (sectorSize - 1))}, sectors[offset%sectorSize:][:size]
 	}
 	vfs.ReadBatch(s.pages, requests)
-	segments, firstSegments := make([][]byte, 0, 8*len(leaves)), make([]int, len(leaves)+1)
+	stripes, firstStripes := make([][]byte, 0, 8*len(leaves)), make([]int, len(leaves)+1)
 	for position, leaf := range leaves {
 		s.applyDeltas(leaf, s.slots[slotIndexes[position]].lastDelta)
-		segments = slices.AppendSeq(segments, slices.Chunk(leaf, trie.SegmentSize))
-		firstSegments[position+1] = len(segments)
+		stripes = slices.AppendSeq(stripes, slices.Chunk(leaf, trie.StripeSize))
+		firstStripes[position+1] = len(stripes)
 	}
-	segmentHashes := computeHashes(protocol.DomainStateSegment, segments)
-	changedSegments, changedIndexes := make([][]byte, len(leaves)), make([]int, len(leaves))
-	for position, hash := range computeLeafHashes(segmentHashes, firstSegments) {
+	stripeHashes := computeHashes(protocol.DomainStateStripe, stripes)
+	changedStripes, changedIndexes := make([][]byte, len(leaves)), make([]int, len(leaves))
+	for position, hash := range computeLeafHashes(stripeHashes, firstStripes) {
 		changed := &s.slots[slotIndexes[position]]
 		if hash != changed.hash {
 			return cmp.Or(requests[position].Err, fmt.Errorf("slot %d has hash %s, expected %s", slotIndexes[position], hash, changed.hash))
@@ -109,13 +109,13 @@ func (s *slotStore) changeSlots(slotIndexes []int, firstChange int, buffer []byt
 		added := delta{previous: changed.lastDelta, entryIndex: rand.Uint32N(changed.entryCount), amount: 1 + rand.Int32N(100)}
 		changed.lastDelta = uint32(1 + (firstChange+position)%(len(s.deltas)-1))
 		s.deltas[changed.lastDelta] = added
-		changedIndexes[position] = firstSegments[position] + added.applyTo(leaves[position])/trie.SegmentSize
-		changedSegments[position] = segments[changedIndexes[position]]
+		changedIndexes[position] = firstStripes[position] + added.applyTo(leaves[position])/trie.StripeSize
+		changedStripes[position] = stripes[changedIndexes[position]]
 	}
-	for position, hash := range computeHashes(protocol.DomainStateSegment, changedSegments) {
-		segmentHashes[changedIndexes[position]] = hash
+	for position, hash := range computeHashes(protocol.DomainStateStripe, changedStripes) {
+		stripeHashes[changedIndexes[position]] = hash
 	}
-	for position, hash := range computeLeafHashes(segmentHashes, firstSegments) {
+	for position, hash := range computeLeafHashes(stripeHashes, firstStripes) {
 		s.slots[slotIndexes[position]].hash = hash
 	}
 	return nil
@@ -140,13 +140,13 @@ func computeHashes(domain protocol.Domain, messages [][]byte) []protocol.Hash {
 	return hashes
 }
 
-func computeLeafHashes(segmentHashes []protocol.Hash, firstSegments []int) []protocol.Hash {
-	joined, messages := make([]byte, 0, len(segmentHashes)*protocol.HashSize), make([][]byte, len(firstSegments)-1)
-	for index := range segmentHashes {
-		joined = append(joined, segmentHashes[index][:]...)
+func computeLeafHashes(stripeHashes []protocol.Hash, firstStripes []int) []protocol.Hash {
+	joined, messages := make([]byte, 0, len(stripeHashes)*protocol.HashSize), make([][]byte, len(firstStripes)-1)
+	for index := range stripeHashes {
+		joined = append(joined, stripeHashes[index][:]...)
 	}
 	for index := range messages {
-		messages[index] = joined[firstSegments[index]*protocol.HashSize : firstSegments[index+1]*protocol.HashSize]
+		messages[index] = joined[firstStripes[index]*protocol.HashSize : firstStripes[index+1]*protocol.HashSize]
 	}
 	return computeHashes(protocol.DomainStateLeaf, messages)
 }

@@ -107,13 +107,13 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 	}
 }
 
-// pruneBlocks keeps the blocks from the durable state checkpoint on, and what the receivers of a snapshot need.
+// pruneBlocks keeps the blocks from the durable state savepoint on, and what the receivers of a snapshot need.
 func (n *Node) pruneBlocks(belowHeight uint64, directory string) error {
 	servedHeight, err := n.snapshots.FindFirstRequiredHeight()
 	if err != nil {
 		return err
 	}
-	return n.chain.Log().Prune(min(belowHeight, n.storage.state.GetStatistics().CheckpointHeight, servedHeight), directory)
+	return n.chain.Log().Prune(min(belowHeight, n.storage.state.GetStatistics().SavepointHeight, servedHeight), directory)
 }
 
 var errStopping = errors.New("the node is stopping")

@@ -71,12 +71,12 @@ func (m *metrics) registerCounter(name, help string, labels prometheus.Labels, r
 func (n *Node) registerStatistics() {
 	m, read := n.metrics, n.storage.state.GetStatistics
 	m.registerGauge("nerova_state_checkpoint_height", "Height at which the state opens after a crash.", nil,
-		func() int64 { return int64(read().CheckpointHeight) })
-	m.registerGauge("nerova_state_size_bytes", "Size of the pages of the last checkpoint.", nil, func() int64 { return read().LiveSize })
+		func() int64 { return int64(read().SavepointHeight) })
+	m.registerGauge("nerova_state_size_bytes", "Size of the pages of the last savepoint.", nil, func() int64 { return read().LiveSize })
 	m.registerGauge("nerova_state_cache_bytes", "Size of the trie branches in memory.", nil, func() int64 { return read().BranchCacheSize })
 	m.registerCounter("nerova_state_read_pages_total", "4 KiB pages read.", nil, func() uint64 { return read().ReadPageCount })
 	m.registerCounter("nerova_state_written_pages_total", "4 KiB pages written.", nil, func() uint64 { return read().WrittenPageCount })
-	m.registerCounter("nerova_state_stalls_total", "Commits that waited for a checkpoint.", nil, func() uint64 { return read().StallCount })
+	m.registerCounter("nerova_state_stalls_total", "Commits that waited for a savepoint.", nil, func() uint64 { return read().StallCount })
 	m.registerGauge("nerova_earliest_height", "First block that the node retains.", nil, func() int64 { return int64(n.GetEarliestHeight()) })
 	m.registerGauge("nerova_mempool_free_slots", "Transactions that the node would admit before it refuses as overloaded.", nil,
 		func() int64 { return int64(max(n.pool.CountFreeSlots(false), 0)) })

@@ -130,7 +130,7 @@ func (n *Node) Run(ctx context.Context) error {
 	return nil
 }
 
-// Close disconnects from the peers and checkpoints the state. The API must have stopped.
+// Close disconnects from the peers and writes a savepoint. The API must have stopped.
 func (n *Node) Close() error {
 	n.loop.stop(nil)
 	err := n.network.transport.Close()

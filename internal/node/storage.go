@@ -73,7 +73,7 @@ func (s *storage) openChain(options Options, document *genesis.Document, log *bl
 	}
 	s.closers = append(s.closers, s.state)
 	go s.state.WarmUpCaches()
-	stateHeight := s.state.GetStatistics().CheckpointHeight
+	stateHeight := s.state.GetStatistics().SavepointHeight
 	s.chain, err = chain.Open(document.Checkpoint(), options.Registry, s.state, log)
 	switch {
 	case errors.Is(err, blocklog.ErrNotCommitted):

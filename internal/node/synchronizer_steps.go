@@ -21,7 +21,7 @@ import (
 
 const (
 	spaceCheckInterval = 200 * time.Millisecond
-	// pruningTimeout exceeds the time between two pruned segments.
+	// pruningTimeout exceeds the time between two pruned block files.
 	pruningTimeout = 3 * time.Second
 )
 
@@ -38,7 +38,7 @@ func readStateHeight(home string, request *datadir.SnapshotRequest) uint64 {
 		return 0
 	}
 	defer store.Close()
-	return store.GetStatistics().CheckpointHeight
+	return store.GetStatistics().SavepointHeight
 }
 
 // runSteps skips each step that has nothing to do.
@@ -65,7 +65,7 @@ func (s *Synchronizer) runSteps(ctx context.Context) error {
 }
 
 // waitForSpace returns once the Retainer has pruned, or the operator has freed space. It lets pruning
-// finish first, because the node would fill a single segment's space while it catches up.
+// finish first, because the node would fill a single block file's space while it catches up.
 func (s *Synchronizer) waitForSpace(ctx context.Context) error {
 	errorLog, earliestHeight := rate.Sometimes{Interval: time.Minute}, s.storage.log.EarliestHeight()
 	for prunedAt := (time.Time{}); ; {

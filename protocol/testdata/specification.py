@@ -86,7 +86,7 @@ def verify_signature(public_key, digest, signature):
 
 
 ADDRESS, TRANSACTION, HEADER, PAYLOAD, RESULT, MERKLE_NODE, VOTE, VALIDATOR_SET = range(1, 9)
-STATE_KEY, STATE_LEAF, STATE_NODE, STATE_SEGMENT = 9, 10, 11, 32
+STATE_KEY, STATE_LEAF, STATE_NODE, STATE_STRIPE = 9, 10, 11, 32
 
 
 def compute_hash(domain, data):
@@ -161,8 +161,8 @@ def build_state_proof(entries, proven_key, depth=0):
     """Return the root of the dictionary `entries`, and the siblings and leaf of `proven_key`."""
     leaf = b"".join(key + encode_leb128(len(value)) + value for key, value in sorted(entries.items()))
     if len(entries) <= 1 or len(leaf) <= 4000:
-        segment_hashes = [compute_hash(STATE_SEGMENT, leaf[start : start + 500]) for start in range(0, len(leaf), 500)]
-        return compute_hash(STATE_LEAF, b"".join(segment_hashes)), [], leaf
+        stripe_hashes = [compute_hash(STATE_STRIPE, leaf[start : start + 500]) for start in range(0, len(leaf), 500)]
+        return compute_hash(STATE_LEAF, b"".join(stripe_hashes)), [], leaf
     children = [
         build_state_proof({key: value for key, value in entries.items() if get_bit(key, depth) == bit}, proven_key, depth + 1)
         for bit in (0, 1)

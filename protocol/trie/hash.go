@@ -7,12 +7,12 @@ import (
 )
 
 const (
-	// SegmentSize is the unit in which a leaf is hashed. A leaf's hash covers the
-	// hashes of its segments, so changing one balance rehashes one segment. With
-	// the domain byte and padding, a segment fills eight SHA-256 blocks.
-	SegmentSize = 500
-	// SegmentHashesSize is the size of the segment hashes of MaxLeafSize bytes.
-	SegmentHashesSize = MaxLeafSize / SegmentSize * protocol.HashSize
+	// StripeSize is the unit in which a leaf is hashed. A leaf's hash covers the
+	// hashes of its stripes, so changing one balance rehashes one stripe. With
+	// the domain byte and padding, a stripe fills eight SHA-256 blocks.
+	StripeSize = 500
+	// StripeHashesSize is the size of the stripe hashes of MaxLeafSize bytes.
+	StripeHashesSize = MaxLeafSize / StripeSize * protocol.HashSize
 )
 
 // ComputeNodeHash returns the hash of an inner node.
@@ -22,33 +22,33 @@ func ComputeNodeHash(left, right protocol.Hash) protocol.Hash {
 
 // ComputeLeafHash returns the hash of a leaf, which may be empty.
 func ComputeLeafHash(leaf List) protocol.Hash {
-	var buffer [SegmentHashesSize]byte
-	return CombineSegmentHashes(AppendSegmentHashes(buffer[:0], leaf, nil, nil))
+	var buffer [StripeHashesSize]byte
+	return CombineStripeHashes(AppendStripeHashes(buffer[:0], leaf, nil, nil))
 }
 
-// CombineSegmentHashes returns the hash of the leaf with the given segment hashes.
-func CombineSegmentHashes(segmentHashes []byte) protocol.Hash {
-	return protocol.ComputeHash(protocol.DomainStateLeaf, segmentHashes)
+// CombineStripeHashes returns the hash of the leaf with the given stripe hashes.
+func CombineStripeHashes(stripeHashes []byte) protocol.Hash {
+	return protocol.ComputeHash(protocol.DomainStateLeaf, stripeHashes)
 }
 
-// AppendSegmentHashes appends the hash of each segment of leaf. Where a segment
+// AppendStripeHashes appends the hash of each stripe of leaf. Where a stripe
 // equals that of previous, which may be nil, it copies from previousHashes.
-func AppendSegmentHashes(hashes []byte, leaf, previous List, previousHashes []byte) []byte {
-	for index := 0; index*SegmentSize < len(leaf); index++ {
-		segment := GetSegment(leaf, index)
-		if bytes.Equal(segment, GetSegment(previous, index)) {
+func AppendStripeHashes(hashes []byte, leaf, previous List, previousHashes []byte) []byte {
+	for index := 0; index*StripeSize < len(leaf); index++ {
+		stripe := GetStripe(leaf, index)
+		if bytes.Equal(stripe, GetStripe(previous, index)) {
 			hashes = append(hashes, previousHashes[index*protocol.HashSize:][:protocol.HashSize]...)
 			continue
 		}
-		hash := protocol.ComputeHash(protocol.DomainStateSegment, segment)
+		hash := protocol.ComputeHash(protocol.DomainStateStripe, stripe)
 		hashes = append(hashes, hash[:]...)
 	}
 	return hashes
 }
 
-// GetSegment returns the segment of leaf at index, which is empty beyond its end.
-func GetSegment(leaf List, index int) []byte {
-	return leaf[min(index*SegmentSize, len(leaf)):min((index+1)*SegmentSize, len(leaf))]
+// GetStripe returns the stripe of leaf at index, which is empty beyond its end.
+func GetStripe(leaf List, index int) []byte {
+	return leaf[min(index*StripeSize, len(leaf)):min((index+1)*StripeSize, len(leaf))]
 }
 
 // ComputeSubtreeHash returns the hash of the subtree at depth that holds

@@ -23,7 +23,7 @@ func verifyBackup(t *testing.T, directory string) datadir.Summary {
 	return summary
 }
 
-func requireSameFirstSegment(t *testing.T, directories ...string) {
+func requireSameFirstBlockFile(t *testing.T, directories ...string) {
 	t.Helper()
 	var files []os.FileInfo
 	for _, directory := range directories {
@@ -47,7 +47,7 @@ func TestIncrementalAndStateOnlyBackupsRestoreWithoutASecondCopy(t *testing.T) {
 	n.runCommand(1, "backup", "--base", full, "--reuse-state", blocksOnly)
 	n.runCommand(1, "backup", "--state-only", stateOnly)
 
-	requireSameFirstSegment(t, config.BlocksDirectory(full), config.BlocksDirectory(incremental), config.BlocksDirectory(blocksOnly))
+	requireSameFirstBlockFile(t, config.BlocksDirectory(full), config.BlocksDirectory(incremental), config.BlocksDirectory(blocksOnly))
 	require.Equal(t, expected, verifyBackup(t, full))
 	require.NoError(t, os.RemoveAll(config.DataDirectory(full)))
 	require.GreaterOrEqual(t, verifyBackup(t, incremental).StateHeight, paidHeight)
@@ -69,7 +69,7 @@ func TestIncrementalAndStateOnlyBackupsRestoreWithoutASecondCopy(t *testing.T) {
 	previous, err := filepath.Glob(filepath.Join(config.DataDirectory(home), "*.*Z"))
 	require.NoError(t, err)
 	require.Len(t, previous, 1, "only the previous blocks are kept")
-	requireSameFirstSegment(t, config.BlocksDirectory(home), previous[0])
+	requireSameFirstBlockFile(t, config.BlocksDirectory(home), previous[0])
 	n.applyAction(scenario.Start, 1)
 	n.waitUntilVoting(1)
 }

@@ -140,7 +140,7 @@ func (o *outboxRun) commitPastBlocks(blockCount int, transaction *protocol.Trans
 	store, err := state.Open(vfs.OS, config.StateDirectory(o.getHome(0)), state.Options{})
 	require.NoError(o.t, err)
 	defer func() { require.NoError(o.t, store.Close()) }()
-	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(o.getHome(0)), blocklog.Options{SegmentSize: 16 << 10})
+	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(o.getHome(0)), blocklog.Options{BlockFileSize: 16 << 10})
 	require.NoError(o.t, err)
 	defer log.Close()
 	target, err := chain.Open(o.Genesis.Checkpoint(), release.NewRegistry(), store, log)

@@ -35,13 +35,13 @@ func createAgedNetwork(t *testing.T, accounts loadgen.TraceHeader, events ...sce
 	return createNetworkWithHistory(t, accounts, generatedBlockCount, 100<<10, events...)
 }
 
-func createNetworkWithHistory(t *testing.T, accounts loadgen.TraceHeader, blockCount int, segmentSize int64, events ...scenario.Event) *agedNetwork {
+func createNetworkWithHistory(t *testing.T, accounts loadgen.TraceHeader, blockCount int, blockFileSize int64, events ...scenario.Event) *agedNetwork {
 	t.Helper()
 	plan := newFastScenario(4, 1, events...)
 	plan.Binaries = map[int]string{1: "nerova-5"}
 	network, err := fixture.CreateNetwork(t.Context(), devnet.Specification{Scenario: plan, Accounts: accounts},
 		devnet.Options{Directory: prepareDirectory(t), ReleaseDirectory: releaseDirectory},
-		fixture.History{BlockCount: blockCount, TransactionsPerBlock: 10, AccountSkew: 1, TemporaryValidatorCount: 1}, segmentSize)
+		fixture.History{BlockCount: blockCount, TransactionsPerBlock: 10, AccountSkew: 1, TemporaryValidatorCount: 1}, blockFileSize)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, network.Close()) })
 	for index := range plan.Validators {

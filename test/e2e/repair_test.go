@@ -72,7 +72,7 @@ func TestOnlyDamagedBlocksAreFetchedAgain(t *testing.T) {
 	network := createAgedNetwork(t, testAccounts)
 	home := network.getHome(returning)
 	directory := config.BlocksDirectory(home)
-	// The other validators share their sealed segments through hard links.
+	// The other validators share their sealed block files through hard links.
 	require.NoError(t, os.CopyFS(directory, os.DirFS(config.BlocksDirectory(network.getHome(1)))))
 	network.startUnderLoad()
 	network.applyAction(scenario.Start, returning)
@@ -167,7 +167,7 @@ func TestDamagedBlocksThatPeersHavePrunedAreSkipped(t *testing.T) {
 	network.waitUntilVoting(returning)
 	require.FileExists(t, paths[2]+".damaged")
 	_, err := openBlockLog(t, home).ReadRecord(1)
-	require.NoError(t, err, "the intact segments stay in the log")
+	require.NoError(t, err, "the intact block files stay in the log")
 }
 
 func TestRepairCommandEndsDivergence(t *testing.T) {

@@ -48,7 +48,7 @@ func forEachStoredHome(t *testing.T, check func(t *testing.T, releaseNumber int,
 	}
 }
 
-// replayChain executes the blocks above the state checkpoint, which fails
+// replayChain executes the blocks above the state savepoint, which fails
 // unless each yields its stored header.
 func (h storedHome) replayChain(t *testing.T) *chain.Chain {
 	store, err := state.Open(vfs.OS, config.StateDirectory(h.directory), state.Options{})

@@ -17,7 +17,7 @@ const DOMAINS = {
   stateLeaf: 10,
   stateNode: 11,
   proposalId: 14,
-  stateSegment: 32,
+  stateStripe: 32,
 };
 
 const KEY_TYPE_ED25519 = 1;

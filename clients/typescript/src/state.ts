@@ -6,7 +6,7 @@ import { computeHash, parseAddress } from "./keys.js";
 const KIND_BALANCE = 1;
 const KIND_ASSET = 3;
 const MAX_SIBLINGS = 256;
-const SEGMENT_BYTES = 500;
+const STRIPE_BYTES = 500;
 // A value has at most 524,288 bytes, which takes three groups of 7 bits.
 const MAX_LENGTH_BYTES = 3;
 
@@ -58,11 +58,11 @@ function isBitSet(key: Uint8Array, bitIndex: number): boolean {
 }
 
 function computeLeafHash(leaf: Uint8Array): Uint8Array {
-  const segmentHashes = [];
-  for (let offset = 0; offset < leaf.length; offset += SEGMENT_BYTES) {
-    segmentHashes.push(computeHash("stateSegment", leaf.subarray(offset, offset + SEGMENT_BYTES)));
+  const stripeHashes = [];
+  for (let offset = 0; offset < leaf.length; offset += STRIPE_BYTES) {
+    stripeHashes.push(computeHash("stateStripe", leaf.subarray(offset, offset + STRIPE_BYTES)));
   }
-  return computeHash("stateLeaf", Buffer.concat(segmentHashes));
+  return computeHash("stateLeaf", Buffer.concat(stripeHashes));
 }
 
 function findValue(leaf: Uint8Array, key: Uint8Array): Uint8Array | undefined {

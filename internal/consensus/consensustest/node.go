@@ -96,9 +96,9 @@ func (n *Node) openChain(registry *rules.Registry) *chain.Chain {
 	disk := memfs.New()
 	_, err = state.Import(disk, "state", 0, entryfile.IterateSlice(entries))
 	require.NoError(n.T, err)
-	store, err := state.Open(disk, "state", state.Options{HasManualCheckpoints: true, CacheSize: 1 << 20})
+	store, err := state.Open(disk, "state", state.Options{HasManualSavepoints: true, CacheSize: 1 << 20})
 	require.NoError(n.T, err)
-	log, err := blocklog.Open(disk, "blocks", blocklog.Options{Seed: 1, SegmentSize: 1 << 20})
+	log, err := blocklog.Open(disk, "blocks", blocklog.Options{Seed: 1, BlockFileSize: 1 << 20})
 	require.NoError(n.T, err)
 	t := n.T
 	t.Cleanup(func() { require.NoError(t, errors.Join(log.Close(), store.Close())) })

@@ -32,7 +32,7 @@ const (
 	maxReservedSize = 896 << 20
 	// The runtime clears, and so touches, all of an object if any of its pages was used before.
 	reservationObjectSize = 8 << 20
-	// limitDecaySize per sample keeps the memory that the next checkpoint cycle needs again.
+	// limitDecaySize per sample keeps the memory that the next savepoint cycle needs again.
 	limitDecaySize     = 100 << 10
 	heapSampleInterval = 100 * time.Millisecond
 	// extraThreadCount lets the kernel run the event loop and the sockets at once

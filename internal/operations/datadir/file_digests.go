@@ -16,7 +16,7 @@ const digestSampleSize = 4096
 type fileDigests map[string][sha256.Size]byte
 
 // computeFileDigest covers the size and both ends of a file of the block log. That identifies it,
-// because a segment starts with a random marker, only grows, and ends with checksums. It finds no damage.
+// because a block file starts with a random marker, only grows, and ends with checksums. It finds no damage.
 func computeFileDigest(path string, size int64) (digest [sha256.Size]byte, err error) {
 	file, err := vfs.OS.Open(path, vfs.ReadOnly)
 	if err != nil {

@@ -54,8 +54,8 @@ func (p *restorePlan) addFiles(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			// The node appends to the last segment, which must not change the previous files.
-			if file.size = source.Size(); isSegmentName(name) && slices.ContainsFunc(names[index+1:], isSegmentName) {
+			// The node appends to the last block file, which must not change the previous files.
+			if file.size = source.Size(); isBlockFileName(name) && slices.ContainsFunc(names[index+1:], isBlockFileName) {
 				p.Progress.report("comparing blocks", float64(index)/float64(len(names)))
 				file.isLinked = compareFiles(ctx, file.sourcePath, file.getPath(""), file.size) == nil
 			}
@@ -65,7 +65,7 @@ func (p *restorePlan) addFiles(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func isSegmentName(name string) bool { return filepath.Ext(name) == ".blocks" }
+func isBlockFileName(name string) bool { return filepath.Ext(name) == ".blocks" }
 
 var errFilesDiffer = errors.New("files differ")
 

@@ -26,19 +26,19 @@ func (l *Log) Append(record *Record) error {
 	return l.writeErr
 }
 
-// RequestSeal makes the next Append start a segment. Only a sealed one can be pruned.
+// RequestSeal makes the next Append start a block file. Only a sealed one can be pruned.
 func (l *Log) RequestSeal() { l.isSealRequested.Store(true) }
 
-func (l *Log) writeRecord(active *segment, record *Record) error {
+func (l *Log) writeRecord(active *blockFile, record *Record) error {
 	header := &record.Header
 	if err := l.writeTransitionOf(record); err != nil {
 		return err
 	}
 	flush := l.index.selectFlush(header.TimeMs, len(record.Results))
-	write := l.extendSegment
-	if count := len(active.summaries); l.isSealRequested.Swap(false) || count == 0 || count >= maxSegmentRecords ||
-		active.computeEndOffset() >= l.options.SegmentSize {
-		write = l.startSegment
+	write := l.extendBlockFile
+	if count := len(active.summaries); l.isSealRequested.Swap(false) || count == 0 || count >= maxBlockFileRecords ||
+		active.computeEndOffset() >= l.options.BlockFileSize {
+		write = l.startBlockFile
 	}
 	updated, err := write(active, record, flush)
 	if err != nil {
@@ -46,7 +46,7 @@ func (l *Log) writeRecord(active *segment, record *Record) error {
 	}
 	l.updateView(func(v *view) {
 		if v.active = updated; updated.path != active.path {
-			v.names = append(v.names, nameNextSegment(active, header.Height))
+			v.names = append(v.names, nameNextBlockFile(active, header.Height))
 		}
 		if header.IsTransition() {
 			v.transitionHeights = append(v.transitionHeights, header.Height)
@@ -59,7 +59,7 @@ func (l *Log) writeRecord(active *segment, record *Record) error {
 	return nil
 }
 
-func (l *Log) extendSegment(active *segment, record *Record, flush indexFlush) (*segment, error) {
+func (l *Log) extendBlockFile(active *blockFile, record *Record, flush indexFlush) (*blockFile, error) {
 	var added summary
 	l.buffer, added = encodeRecord(l.buffer, active, record, flush)
 	// Old blocks are rarely read. Dropping them lets this write reuse their page cache instead of growing it.
@@ -70,30 +70,30 @@ func (l *Log) extendSegment(active *segment, record *Record, flush indexFlush) (
 	return active.withSummary(added), vfs.WriteDurably(l.activeFile, l.buffer, added.offset)
 }
 
-func (l *Log) startSegment(active *segment, record *Record, flush indexFlush) (*segment, error) {
-	next := l.newSegment(active)
-	if err := l.writeTemporarySegment(next, func(file vfs.File) error {
+func (l *Log) startBlockFile(active *blockFile, record *Record, flush indexFlush) (*blockFile, error) {
+	next := l.newBlockFile(active)
+	if err := l.writeTemporaryBlockFile(next, func(file vfs.File) error {
 		return l.writeUnsyncedRecord(file, next, record, flush)
 	}); err != nil {
 		return nil, err
 	}
-	return next, l.activateSegment(active, next)
+	return next, l.activateBlockFile(active, next)
 }
 
-func nameNextSegment(active *segment, firstHeight uint64) segmentName {
-	return segmentName{firstHeight, active.getLastSummary().firstPendingBucket}
+func nameNextBlockFile(active *blockFile, firstHeight uint64) blockFileName {
+	return blockFileName{firstHeight, active.getLastSummary().firstPendingBucket}
 }
 
-// newSegment returns the successor of active, with a temporary path until activateSegment.
-func (l *Log) newSegment(active *segment) *segment {
-	next := &segment{segmentHeader: segmentHeader{bounds: l.view.Load().bounds}, path: l.getSegmentPath(segmentName{}) + vfs.TemporarySuffix}
+// newBlockFile returns the successor of active, with a temporary path until activateBlockFile.
+func (l *Log) newBlockFile(active *blockFile) *blockFile {
+	next := &blockFile{blockFileHeader: blockFileHeader{bounds: l.view.Load().bounds}, path: l.getBlockFilePath(blockFileName{}) + vfs.TemporarySuffix}
 	next.previousHeight = active.getLastSummary().height
 	next.marker = mixWords(l.options.Seed, next.previousHeight, 0)
 	return next
 }
 
-// writeUnsyncedRecord adds record to a segment that is not yet published.
-func (l *Log) writeUnsyncedRecord(file vfs.File, target *segment, record *Record, flush indexFlush) error {
+// writeUnsyncedRecord adds record to a block file that is not yet published.
+func (l *Log) writeUnsyncedRecord(file vfs.File, target *blockFile, record *Record, flush indexFlush) error {
 	var added summary
 	l.buffer, added = encodeRecord(l.buffer, target, record, flush)
 	target.summaries = append(target.summaries, added)
@@ -101,9 +101,9 @@ func (l *Log) writeUnsyncedRecord(file vfs.File, target *segment, record *Record
 	return err
 }
 
-// writeTemporarySegment writes the header after writeRecords, which may still change it. A failure
+// writeTemporaryBlockFile writes the header after writeRecords, which may still change it. A failure
 // leaves the log unchanged.
-func (l *Log) writeTemporarySegment(next *segment, writeRecords func(vfs.File) error) error {
+func (l *Log) writeTemporaryBlockFile(next *blockFile, writeRecords func(vfs.File) error) error {
 	file, err := l.fs.Open(next.path, vfs.CreateOrTruncate)
 	if err != nil {
 		return err
@@ -117,16 +117,16 @@ func (l *Log) writeTemporarySegment(next *segment, writeRecords func(vfs.File) e
 	return nil
 }
 
-// activateSegment seals active and renames the temporary file of next. The rename is the commit
+// activateBlockFile seals active and renames the temporary file of next. The rename is the commit
 // point: after an earlier crash, Open discards the footer as a torn tail.
-func (l *Log) activateSegment(active, next *segment) error {
+func (l *Log) activateBlockFile(active, next *blockFile) error {
 	if len(active.summaries) > 0 {
 		if err := vfs.WriteDurably(l.activeFile, active.encodeFooter(), active.computeEndOffset()); err != nil {
 			return err
 		}
 	}
 	temporaryPath := next.path
-	next.path = l.getSegmentPath(nameNextSegment(active, next.summaries[0].height))
+	next.path = l.getBlockFilePath(nameNextBlockFile(active, next.summaries[0].height))
 	if err := l.fs.Rename(temporaryPath, next.path); err != nil {
 		return err
 	}

@@ -11,19 +11,19 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// Damage is a defect of the segment that starts at FirstHeight, or a missing file after it.
+// Damage is a defect of the block file that starts at FirstHeight, or a missing file after it.
 type Damage struct {
-	// LastHeight precedes the next segment.
+	// LastHeight precedes the next block file.
 	FirstHeight, LastHeight uint64
 	Cause                   error
 }
 
-// damageSet maps the first height of each damaged segment to the first error that revealed it.
+// damageSet maps the first height of each damaged block file to the first error that revealed it.
 type damageSet struct{ causes sync.Map }
 
 func (d *damageSet) recordError(err error) {
 	if corruption, isCorrupt := errors.AsType[*corruptionError](err); isCorrupt {
-		if name, isSegment := parseSegmentName(filepath.Base(corruption.path)); isSegment {
+		if name, isBlockFile := parseBlockFileName(filepath.Base(corruption.path)); isBlockFile {
 			d.causes.LoadOrStore(name.firstHeight, corruption)
 		}
 	}
@@ -34,8 +34,8 @@ func (l *Log) ListDamage() (found []Damage) {
 	v := l.view.Load()
 	for key, cause := range l.damage.causes.Range {
 		height := key.(uint64)
-		if index := v.findSegmentIndex(height); index < 0 || v.names[index].firstHeight != height {
-			l.damage.causes.Delete(key) // The segment was pruned.
+		if index := v.findBlockFileIndex(height); index < 0 || v.names[index].firstHeight != height {
+			l.damage.causes.Delete(key) // The block file was pruned.
 		} else {
 			found = append(found, Damage{height, v.getLastHeight(index), cause.(error)})
 		}
@@ -49,18 +49,18 @@ func (l *Log) VerifyChecksums() error {
 	v := l.view.Load()
 	_, err := l.ReadTransitions(0, len(v.transitionHeights))
 	for _, name := range v.names {
-		_, segmentErr := l.VerifySegment(name.firstHeight, func(int64) error { return nil })
-		err = errors.Join(err, segmentErr)
+		_, blockFileErr := l.VerifyBlockFile(name.firstHeight, func(int64) error { return nil })
+		err = errors.Join(err, blockFileErr)
 	}
 	return err
 }
 
-// VerifySegment checks every byte of the segment that holds height, if there is one, and returns
+// VerifyBlockFile checks every byte of the block file that holds height, if there is one, and returns
 // the transitions among its records. It calls throttle with the size of each record before reading it.
-func (l *Log) VerifySegment(height uint64, throttle func(size int64) error) ([]protocol.Checkpoint, error) {
+func (l *Log) VerifyBlockFile(height uint64, throttle func(size int64) error) ([]protocol.Checkpoint, error) {
 	return readConsistently(l, func() (transitions []protocol.Checkpoint, err error) {
 		v := l.view.Load()
-		index := v.findSegmentIndex(height)
+		index := v.findBlockFileIndex(height)
 		if index < 0 {
 			return nil, nil
 		}
@@ -73,7 +73,7 @@ func (l *Log) VerifySegment(height uint64, throttle func(size int64) error) ([]p
 				return transitions, err
 			}
 			// Opening the file for each record lets pruning free its space during a slow verification.
-			transition, err := readSegmentFile(l.fs, stored.path, func(file segmentFile) ([]protocol.Checkpoint, error) {
+			transition, err := readBlockFile(l.fs, stored.path, func(file blockFileReader) ([]protocol.Checkpoint, error) {
 				if stored != v.active {
 					// The next verification then reads the medium, and this one displaces no cached page.
 					defer file.Advise(0, record.computeEndOffset(), vfs.AdviseDontNeed)
@@ -88,14 +88,14 @@ func (l *Log) VerifySegment(height uint64, throttle func(size int64) error) ([]p
 	})
 }
 
-// readMetadata is loadSegment without the cache. It also checks that no file is missing after the segment.
-func (l *Log) readMetadata(v *view, index int) (*segment, error) {
-	return readSegmentFile(l.fs, l.getSegmentPath(v.names[index]), func(file segmentFile) (*segment, error) {
+// readMetadata is loadBlockFile without the cache. It also checks that no file is missing after the block file.
+func (l *Log) readMetadata(v *view, index int) (*blockFile, error) {
+	return readBlockFile(l.fs, l.getBlockFilePath(v.names[index]), func(file blockFileReader) (*blockFile, error) {
 		if index == len(v.names)-1 {
 			_, err := file.readHeader()
 			return v.active, err
 		}
-		sealed, err := file.readSealedSegment(v.names[index].firstHeight)
+		sealed, err := file.readSealedBlockFile(v.names[index].firstHeight)
 		if err != nil {
 			return nil, err
 		}
@@ -103,9 +103,9 @@ func (l *Log) readMetadata(v *view, index int) (*segment, error) {
 	})
 }
 
-// verifyRecord includes the prefix, which other reads of a sealed segment do not use. It returns
+// verifyRecord includes the prefix, which other reads of a sealed block file do not use. It returns
 // the record's checkpoint if that is a transition.
-func (f segmentFile) verifyRecord(record *summary, marker uint64) ([]protocol.Checkpoint, error) {
+func (f blockFileReader) verifyRecord(record *summary, marker uint64) ([]protocol.Checkpoint, error) {
 	prefix, err := f.readRange(record.offset, int64(recordPrefixSize))
 	if err != nil {
 		return nil, err

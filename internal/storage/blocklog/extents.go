@@ -1,14 +1,14 @@
 package blocklog
 
-// Extent describes one segment.
+// Extent describes one block file.
 type Extent struct {
-	// LastHeight includes a gap before the next segment.
+	// LastHeight includes a gap before the next block file.
 	FirstHeight, LastHeight uint64
 	// Size is that of the file in bytes, or 0 if it is unreadable.
 	Size int64
 }
 
-// ListExtents returns the segments, oldest first. All but the last are sealed.
+// ListExtents returns the block files, oldest first. All but the last are sealed.
 func (l *Log) ListExtents() []Extent {
 	extents, _ := readConsistently(l, func() (extents []Extent, err error) { // ListDamage reports the error.
 		v := l.view.Load()
@@ -27,18 +27,18 @@ func (l *Log) ListExtents() []Extent {
 	return extents
 }
 
-func (v *view) getLastHeight(segmentIndex int) uint64 {
-	if segmentIndex == len(v.names)-1 {
+func (v *view) getLastHeight(blockFileIndex int) uint64 {
+	if blockFileIndex == len(v.names)-1 {
 		return v.getHeight()
 	}
-	return v.names[segmentIndex+1].firstHeight - 1
+	return v.names[blockFileIndex+1].firstHeight - 1
 }
 
-func (l *Log) readSealedSize(v *view, name segmentName) (int64, error) {
+func (l *Log) readSealedSize(v *view, name blockFileName) (int64, error) {
 	if size, isCached := v.cache.sizes.Load(name); isCached {
 		return size.(int64), nil
 	}
-	size, err := readSegmentFile(l.fs, l.getSegmentPath(name), segmentFile.Size)
+	size, err := readBlockFile(l.fs, l.getBlockFilePath(name), blockFileReader.Size)
 	if err == nil {
 		v.cache.sizes.Store(name, size)
 	}

@@ -19,8 +19,8 @@ func (l *Log) UseFiles(fromHeight uint64, use func([]File) error) error {
 		return err
 	}
 	var files []File
-	for _, name := range v.names[max(v.findSegmentIndex(min(fromHeight, requiredHeight)), 0):] {
-		files = append(files, File{Path: l.getSegmentPath(name)})
+	for _, name := range v.names[max(v.findBlockFileIndex(min(fromHeight, requiredHeight)), 0):] {
+		files = append(files, File{Path: l.getBlockFilePath(name)})
 	}
 	for _, height := range v.transitionHeights {
 		files = append(files, File{Path: filepath.Join(l.directory, formatTransitionName(height))})
@@ -28,7 +28,7 @@ func (l *Log) UseFiles(fromHeight uint64, use func([]File) error) error {
 	for index := range files {
 		if file := &files[index]; file.Path == v.active.path {
 			file.Size = v.active.computeEndOffset()
-		} else if file.Size, err = readSegmentFile(l.fs, file.Path, segmentFile.Size); err != nil {
+		} else if file.Size, err = readBlockFile(l.fs, file.Path, blockFileReader.Size); err != nil {
 			return err
 		}
 	}

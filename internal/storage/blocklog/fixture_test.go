@@ -23,8 +23,8 @@ const (
 )
 
 var (
-	smallSegments = Options{SegmentSize: 3000, RunSize: 4, Seed: 1, insertedRecordCount: 3}
-	singleSegment = Options{Seed: 1}
+	smallBlockFiles = Options{BlockFileSize: 3000, RunSize: 4, Seed: 1, insertedRecordCount: 3}
+	singleBlockFile = Options{Seed: 1}
 )
 
 // testChain generates valid records, and is the model with which a log is compared.
@@ -183,7 +183,7 @@ func openLog(t require.TestingT, fs vfs.FS, options Options) *Log {
 	return log
 }
 
-func listSegmentPaths(log *Log) (paths []string) {
+func listBlockFilePaths(log *Log) (paths []string) {
 	for _, name := range log.view.Load().names {
 		paths = append(paths, filepath.Join(log.directory, name.String()))
 	}

@@ -19,7 +19,7 @@ func exerciseLog(t *testing.T, initial *memfs.FS, chain *testChain, path string,
 	t.Helper()
 	fs := initial.Clone()
 	require.NoError(t, vfs.WriteFileAtomically(fs, path, contents))
-	log, err := Open(fs, logDirectory, smallSegments)
+	log, err := Open(fs, logDirectory, smallBlockFiles)
 	if err != nil {
 		require.ErrorContains(t, err, logDirectory)
 		return
@@ -38,9 +38,9 @@ func exerciseLog(t *testing.T, initial *memfs.FS, chain *testChain, path string,
 	}
 }
 
-func FuzzSegmentFile(f *testing.F) {
+func FuzzBlockFile(f *testing.F) {
 	fs, chain := memfs.New(), newTestChain(f, 6)
-	paths := listSegmentPaths(chain.createLog(fs, smallSegments, 6))
+	paths := listBlockFilePaths(chain.createLog(fs, smallBlockFiles, 6))
 	for index, path := range paths {
 		f.Add(uint8(index), readFile(f, fs, path))
 	}
@@ -52,7 +52,7 @@ func FuzzSegmentFile(f *testing.F) {
 // FuzzSection recomputes the checksums, so that its input reaches the decoders.
 func FuzzSection(f *testing.F) {
 	fs, chain := memfs.New(), newTestChain(f, 4)
-	active := chain.createLog(fs, singleSegment, 4).view.Load().active
+	active := chain.createLog(fs, singleBlockFile, 4).view.Load().active
 	contents, last := readFile(f, fs, active.path), active.getLastSummary()
 	for index := range sectionCount {
 		require.NotZero(f, last.sections[index].size)
@@ -72,7 +72,7 @@ func FuzzSection(f *testing.F) {
 
 func FuzzTransitionFile(f *testing.F) {
 	fs, chain := memfs.New(), newTestChain(f, 4)
-	chain.createLog(fs, smallSegments, 4)
+	chain.createLog(fs, smallBlockFiles, 4)
 	path := filepath.Join(logDirectory, formatTransitionName(4))
 	encoded, _ := checksum.Strip(readFile(f, fs, path))
 	f.Add(encoded)

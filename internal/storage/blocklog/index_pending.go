@@ -157,7 +157,7 @@ func (l *Log) adviseBackwardScan(at position) {
 	if at.getSummary().sections[sectionResults].size < minSize {
 		return
 	}
-	file, err := l.fs.Open(at.segment.path, vfs.ReadOnly)
+	file, err := l.fs.Open(at.blockFile.path, vfs.ReadOnly)
 	if err != nil {
 		return
 	}
@@ -168,6 +168,6 @@ func (l *Log) adviseBackwardScan(at position) {
 		}
 	}
 	if adviseResults(at.getSummary(), vfs.AdviseDontNeed); at.recordIndex >= readAheadCount {
-		adviseResults(&at.segment.summaries[at.recordIndex-readAheadCount], vfs.AdviseWillNeed)
+		adviseResults(&at.blockFile.summaries[at.recordIndex-readAheadCount], vfs.AdviseWillNeed)
 	}
 }

@@ -90,22 +90,22 @@ func (r *storedRun) countPagesBelow(hash uint64) int {
 
 // findBucketEnd returns the record that completed a written bucket, unless it is pruned.
 func (l *Log) findBucketEnd(v *view, bucketNumber uint64) (end position, isHeld bool, err error) {
-	segmentIndex := sort.Search(len(v.names), func(index int) bool { return v.names[index].firstPendingBucket > bucketNumber }) - 1
-	if segmentIndex < 0 {
+	blockFileIndex := sort.Search(len(v.names), func(index int) bool { return v.names[index].firstPendingBucket > bucketNumber }) - 1
+	if blockFileIndex < 0 {
 		return position{}, false, nil
 	}
-	found, err := l.loadSegment(v, segmentIndex)
+	found, err := l.loadBlockFile(v, blockFileIndex)
 	if err != nil {
 		return position{}, false, err
 	}
 	recordIndex := sort.Search(len(found.summaries), func(index int) bool { return found.summaries[index].firstPendingBucket > bucketNumber })
 	if recordIndex == len(found.summaries) {
-		if v.allowsGapBefore(segmentIndex + 1) {
+		if v.allowsGapBefore(blockFileIndex + 1) {
 			return position{}, false, nil
 		}
-		return position{}, false, newCorruptionError(found.path, "the segment after this one is missing")
+		return position{}, false, newCorruptionError(found.path, "the block file after this one is missing")
 	}
-	return position{segmentIndex, found, recordIndex}, true, nil
+	return position{blockFileIndex, found, recordIndex}, true, nil
 }
 
 // searchRuns returns the candidate locations of an ID whose bucket is completely written.
@@ -143,7 +143,7 @@ func (l *Log) appendRunMatches(locations []Location, at position, stored *stored
 		}
 		page, isValid := checksum.Strip(encoded)
 		if !isValid {
-			return nil, newCorruptionError(at.segment.path, "checksum mismatch in a run page of block %d", at.getSummary().height)
+			return nil, newCorruptionError(at.blockFile.path, "checksum mismatch in a run page of block %d", at.getSummary().height)
 		}
 		for fields := range slices.Chunk(page, entrySize) {
 			decoded := entry{binary.BigEndian.Uint32(fields), binary.BigEndian.Uint32(fields[4:]), binary.BigEndian.Uint32(fields[8:])}

@@ -40,7 +40,7 @@ func TestTableMatchesMapAndStaysSorted(t *testing.T) {
 }
 
 func TestIDsWithEqualHashesAreDistinguished(t *testing.T) {
-	chain, log := newTestChain(t, 0), openLog(t, memfs.New(), singleSegment)
+	chain, log := newTestChain(t, 0), openLog(t, memfs.New(), singleBlockFile)
 	record := chain.addBlock(1000, 2*pageEntryCount, 0)
 	for index := range record.Results {
 		copy(record.Results[index].ID[:24], record.Results[0].ID[:])
@@ -64,7 +64,7 @@ func TestIDsWithEqualHashesAreDistinguished(t *testing.T) {
 
 func TestSimultaneousExpiryIsWrittenOverSeveralRecords(t *testing.T) {
 	t.Parallel()
-	fs, chain, options := memfs.New(), newTestChain(t, 0), Options{RunSize: 1024, SegmentSize: 30_000, Seed: 1}
+	fs, chain, options := memfs.New(), newTestChain(t, 0), Options{RunSize: 1024, BlockFileSize: 30_000, Seed: 1}
 	chain.addBlock(1000, 5000, 0)
 	chain.addBlock(24*3600*1000, 0, 0)
 	chain.createLog(fs, options, 2)
@@ -83,7 +83,7 @@ func TestSimultaneousExpiryIsWrittenOverSeveralRecords(t *testing.T) {
 func TestAbsentUnexpiredIDNeedsNoFile(t *testing.T) {
 	fs, chain := memfs.New(), newTestChain(t, 0)
 	chain.addBlock(1000, 1000, 0)
-	log := chain.createLog(fs, singleSegment, 1)
+	log := chain.createLog(fs, singleBlockFile, 1)
 	require.NoError(t, fs.RemoveAll(logDirectory))
 	executed, err := log.FindExecuted(chain.addBlock(1, 1000, 0).Transactions, 2)
 	require.NoError(t, err)
@@ -92,7 +92,7 @@ func TestAbsentUnexpiredIDNeedsNoFile(t *testing.T) {
 
 func TestNeverExecutedRequiresWholeValidityWindow(t *testing.T) {
 	chain := newTestChain(t, 14)
-	log := chain.createLog(memfs.New(), smallSegments, 3)
+	log := chain.createLog(memfs.New(), smallBlockFiles, 3)
 	requireNeverExecuted := func(expected bool, expiryMs uint64) {
 		t.Helper()
 		actual, err := checkNeverExecuted(log, chain.newTransaction(expiryMs).ID())

@@ -1,5 +1,5 @@
 // Package blocklog stores committed blocks, their results and an index of transaction IDs in
-// append-only segment files. It is also the write-ahead log of the state.
+// append-only block files. It is also the write-ahead log of the state.
 //
 // The index has no files of its own. IDs that can still be replayed are in memory, grouped by
 // expiry, and an expired group is written inside the next record, under that record's one fsync.
@@ -22,15 +22,15 @@ import (
 )
 
 const (
-	defaultSegmentSize = 1 << 30
-	defaultRunSize     = 1 << 16
-	// maxSegmentRecords bounds the scan at Open and the footer when blocks are small.
-	maxSegmentRecords = 4096
-	// defaultInsertedRecordCount is the length of a segment that replaces no file, whose size is
+	defaultBlockFileSize = 1 << 30
+	defaultRunSize       = 1 << 16
+	// maxBlockFileRecords bounds the scan at Open and the footer when blocks are small.
+	maxBlockFileRecords = 4096
+	// defaultInsertedRecordCount is the length of a block file that replaces no file, whose size is
 	// not known in advance. It gives 0.8 GB at 3,000 transactions a block.
 	defaultInsertedRecordCount = 1024
-	// maxCachedSegments bounds the footers in memory. The one loaded first is evicted.
-	maxCachedSegments = 16
+	// maxCachedBlockFiles bounds the footers in memory. The one loaded first is evicted.
+	maxCachedBlockFiles = 16
 )
 
 // Options configures a Log. The zero value is right for a node.
@@ -41,8 +41,8 @@ type Options struct {
 	// ForRepair opens a log whose newest blocks may be damaged or whose volume may be full. Until
 	// Recover succeeds, it can be read by height, repaired and pruned, but not extended or searched.
 	ForRepair bool
-	// SegmentSize is the size in bytes at which a segment is sealed. Default: 1 GiB.
-	SegmentSize int64
+	// BlockFileSize is the size in bytes at which a block file is sealed. Default: 1 GiB.
+	BlockFileSize int64
 	// RunSize is the slot count at which an index table splits instead of growing. It bounds the
 	// pause of one rehash and the size of one index run. Default: 65,536.
 	RunSize int
@@ -50,12 +50,12 @@ type Options struct {
 	// reproducible file contents sets it: whoever knows it can choose IDs that slow the index.
 	Seed uint64
 
-	// insertedRecordCount lets tests insert many segments into a short log.
+	// insertedRecordCount lets tests insert many block files into a short log.
 	insertedRecordCount uint64
 }
 
 func (o Options) withDefaults() Options {
-	o.SegmentSize = cmp.Or(o.SegmentSize, defaultSegmentSize)
+	o.BlockFileSize = cmp.Or(o.BlockFileSize, defaultBlockFileSize)
 	o.RunSize = cmp.Or(o.RunSize, defaultRunSize)
 	o.insertedRecordCount = cmp.Or(o.insertedRecordCount, defaultInsertedRecordCount)
 	if o.Seed == 0 {
@@ -84,7 +84,7 @@ type Log struct {
 	buffer     []byte
 	// writeErr is the permanent reason for which the log accepts no more records.
 	writeErr error
-	// isSealRequested makes the next record start a segment.
+	// isSealRequested makes the next record start a block file.
 	isSealRequested atomic.Bool
 
 	// replaceMutex makes the replacement of a file and the publication of its view one step.

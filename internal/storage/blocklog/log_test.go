@@ -23,8 +23,8 @@ func addRandomBlock(t *rapid.T, chain *testChain) *Record {
 func TestRandomOperationsMatchModel(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		fs, chain, options := memfs.New(), newTestChain(t, 0), smallSegments
-		options.SegmentSize = rapid.Int64Range(1, 20_000).Draw(t, "segment size")
+		fs, chain, options := memfs.New(), newTestChain(t, 0), smallBlockFiles
+		options.BlockFileSize = rapid.Int64Range(1, 20_000).Draw(t, "block file size")
 		log := openLog(t, fs, options)
 		t.Repeat(map[string]func(*rapid.T){
 			"append": func(t *rapid.T) {
@@ -68,7 +68,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 
 func TestAppendRejectsInvalidRecord(t *testing.T) {
 	chain := newTestChain(t, 4)
-	log := chain.createLog(memfs.New(), smallSegments, 3)
+	log := chain.createLog(memfs.New(), smallBlockFiles, 3)
 	for expectedMessage, invalidate := range map[string]func(*Record){
 		"height 5, expected 4":     func(r *Record) { r.Header.Height++ },
 		"expected more than":       func(r *Record) { r.Header.TimeMs -= longIntervalMs },
@@ -87,7 +87,7 @@ func TestAppendRejectsInvalidRecord(t *testing.T) {
 
 func TestAppendIsOneWriteAndOneSync(t *testing.T) {
 	fs, chain := memfs.New(), newTestChain(t, 7)
-	log := chain.createLog(fs, singleSegment, 4)
+	log := chain.createLog(fs, singleBlockFile, 4)
 	operationCount := fs.OperationCount()
 	require.NoError(t, chain.appendThrough(log, 7))
 	require.Equal(t, 3*2, fs.OperationCount()-operationCount)
@@ -95,8 +95,8 @@ func TestAppendIsOneWriteAndOneSync(t *testing.T) {
 
 func TestOnlyReadOnlyLogOpensBesideWriter(t *testing.T) {
 	fs, chain := memfs.New(), newTestChain(t, 9)
-	writer := chain.createLog(fs, smallSegments, 8)
-	_, err := Open(fs, logDirectory, smallSegments)
+	writer := chain.createLog(fs, smallBlockFiles, 8)
+	_, err := Open(fs, logDirectory, smallBlockFiles)
 	require.ErrorIs(t, err, vfs.ErrLocked)
 
 	operationCount := fs.OperationCount()
@@ -109,12 +109,12 @@ func TestOnlyReadOnlyLogOpensBesideWriter(t *testing.T) {
 
 	require.NoError(t, writer.Close())
 	require.ErrorIs(t, writer.Append(chain.records[8]), os.ErrClosed)
-	chain.requireMatches(chain.createLog(fs, smallSegments, 9))
+	chain.requireMatches(chain.createLog(fs, smallBlockFiles, 9))
 }
 
 func TestReadTransitionsPaginates(t *testing.T) {
 	chain := newTestChain(t, 17)
-	transitions, err := chain.createLog(memfs.New(), smallSegments, 17).ReadTransitions(4, 2)
+	transitions, err := chain.createLog(memfs.New(), smallBlockFiles, 17).ReadTransitions(4, 2)
 	require.NoError(t, err)
 	require.Equal(t, chain.listTransitions(12)[1:], transitions)
 }
@@ -139,7 +139,7 @@ func readUntilHeight(log *Log, records []*Record, finalHeight uint64) error {
 func TestReadsRunConcurrentlyWithAppendAndPrune(t *testing.T) {
 	const blockCount = 60
 	chain := newTestChain(t, blockCount)
-	log, err := Open(vfs.OS, t.TempDir(), smallSegments)
+	log, err := Open(vfs.OS, t.TempDir(), smallBlockFiles)
 	require.NoError(t, err)
 	archive, outcomes := t.TempDir(), make(chan error)
 	go func() { outcomes <- readUntilHeight(log, chain.records, blockCount) }()

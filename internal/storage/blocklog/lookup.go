@@ -119,7 +119,7 @@ func (l *Log) confirmCandidates(v *view, candidates []candidate) (confirmed []ca
 
 		at, err := l.findHeight(v, height)
 		if errors.Is(err, ErrPruned) {
-			continue // A run outlives the earlier segments to which it refers.
+			continue // A run outlives the earlier block files to which it refers.
 		} else if err != nil {
 			return nil, err
 		}

@@ -12,10 +12,10 @@ import (
 	"nerova.example/ledger/internal/platform/vfs"
 )
 
-// Prune removes the sealed segments whose blocks are all below belowHeight, oldest first. It moves
+// Prune removes the sealed block files whose blocks are all below belowHeight, oldest first. It moves
 // them to archiveDirectory, which may be on another file system, or deletes them if that is empty.
 // It keeps what replay protection needs. The caller must keep what the state needs for recovery:
-// belowHeight is at most the height of its last durable checkpoint. Prune never delays Append.
+// belowHeight is at most the height of its last durable savepoint. Prune never delays Append.
 func (l *Log) Prune(belowHeight uint64, archiveDirectory string) (err error) {
 	l.pruneMutex.Lock()
 	defer l.pruneMutex.Unlock()
@@ -34,7 +34,7 @@ func (l *Log) Prune(belowHeight uint64, archiveDirectory string) (err error) {
 		return err
 	}
 	for v := l.view.Load(); len(v.names) > 1 && v.names[1].firstHeight <= min(belowHeight, requiredHeight); v = l.view.Load() {
-		if err := l.removeOldestSegment(v, archiveDirectory); err != nil {
+		if err := l.removeOldestBlockFile(v, archiveDirectory); err != nil {
 			return fmt.Errorf("prune blocks from height %d: %w", v.names[0].firstHeight, err)
 		}
 	}
@@ -64,15 +64,15 @@ func (l *Log) findFirstRequiredHeight(v *view) (height uint64, err error) {
 	return height, err
 }
 
-// removeOldestSegment unpublishes the segment first, so a reader that misses its file can retry.
-func (l *Log) removeOldestSegment(previous *view, archiveDirectory string) error {
+// removeOldestBlockFile unpublishes the block file first, so a reader that misses its file can retry.
+func (l *Log) removeOldestBlockFile(previous *view, archiveDirectory string) error {
 	coverageStartMs := l.readCoverageStart(previous, 1)
 	var err error
 	l.updateView(func(v *view) { v.names, v.coverageStartMs = v.names[1:], coverageStartMs })
-	if path := l.getSegmentPath(previous.names[0]); archiveDirectory == "" {
+	if path := l.getBlockFilePath(previous.names[0]); archiveDirectory == "" {
 		err = l.fs.Remove(path)
 	} else {
-		err = l.moveSegment(path, filepath.Join(archiveDirectory, filepath.Base(path)))
+		err = l.moveBlockFile(path, filepath.Join(archiveDirectory, filepath.Base(path)))
 	}
 	if err != nil && !l.isMissing(previous.names[0]) {
 		l.updateView(func(v *view) {
@@ -88,13 +88,13 @@ func (l *Log) removeOldestSegment(previous *view, archiveDirectory string) error
 	return l.fs.SyncDirectory(l.directory)
 }
 
-func (l *Log) isMissing(name segmentName) bool {
+func (l *Log) isMissing(name blockFileName) bool {
 	fileNames, err := l.fs.List(l.directory)
 	return err == nil && !slices.Contains(fileNames, name.String())
 }
 
-// moveSegment leaves the source in place if it fails.
-func (l *Log) moveSegment(sourcePath, destinationPath string) error {
+// moveBlockFile leaves the source in place if it fails.
+func (l *Log) moveBlockFile(sourcePath, destinationPath string) error {
 	if err := l.checkArchiveDestination(sourcePath, destinationPath); err != nil {
 		return err
 	}
@@ -117,14 +117,14 @@ func (l *Log) moveSegment(sourcePath, destinationPath string) error {
 
 // checkArchiveDestination permits replacing only the copy that an interrupted move left.
 func (l *Log) checkArchiveDestination(sourcePath, destinationPath string) error {
-	existing, err := readSegmentFile(l.fs, destinationPath, segmentFile.readHeader)
+	existing, err := readBlockFile(l.fs, destinationPath, blockFileReader.readHeader)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	source, err := readSegmentFile(l.fs, sourcePath, segmentFile.readHeader)
-	if err == nil && source.segmentHeader != existing.segmentHeader {
+	source, err := readBlockFile(l.fs, sourcePath, blockFileReader.readHeader)
+	if err == nil && source.blockFileHeader != existing.blockFileHeader {
 		return fmt.Errorf("%s belongs to another block log: %w", destinationPath, os.ErrExist)
 	}
 	return err

@@ -25,14 +25,14 @@ func (fs separateMounts) Rename(oldPath, newPath string) error {
 
 func TestPruneFreesSpaceAndKeepsReplayProtection(t *testing.T) {
 	fs, chain := memfs.New(), newTestChain(t, 40)
-	log := chain.createLog(fs, smallSegments, 40)
+	log := chain.createLog(fs, smallBlockFiles, 40)
 	usedSize := fs.UsedSize()
 	require.NoError(t, log.Prune(math.MaxUint64, ""))
 	require.Less(t, fs.UsedSize(), usedSize/3)
 	require.Greater(t, log.EarliestHeight(), uint64(30))
 	chain.requireMatches(log)
 	fs.Crash(0)
-	require.Equal(t, log.EarliestHeight(), openLog(t, fs, smallSegments).EarliestHeight())
+	require.Equal(t, log.EarliestHeight(), openLog(t, fs, smallBlockFiles).EarliestHeight())
 }
 
 func TestCrashWhileArchivingLosesNoBlock(t *testing.T) {
@@ -43,15 +43,15 @@ func TestCrashWhileArchivingLosesNoBlock(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			initial, chain := memfs.New(), newTestChain(t, 13)
-			chain.createLog(initial, smallSegments, 13)
+			chain.createLog(initial, smallBlockFiles, 13)
 			crashAtEveryOperation(t, initial, func(fs *memfs.FS) error {
-				log, err := Open(mount(fs), logDirectory, smallSegments)
+				log, err := Open(mount(fs), logDirectory, smallBlockFiles)
 				if err != nil {
 					return err
 				}
 				return log.Prune(13, archiveDirectory)
 			}, func(fs *memfs.FS) {
-				log := openLog(t, mount(fs), smallSegments)
+				log := openLog(t, mount(fs), smallBlockFiles)
 				chain.requireMatches(log)
 				require.NoError(t, log.Prune(13, archiveDirectory))
 				archive, err := Open(fs, archiveDirectory, Options{ReadOnly: true})
@@ -67,14 +67,14 @@ func TestCrashWhileArchivingLosesNoBlock(t *testing.T) {
 
 func TestFailedArchivingKeepsBlocksReadable(t *testing.T) {
 	fs, chain := memfs.New(), newTestChain(t, 13)
-	log := chain.createLog(separateMounts{fs}, smallSegments, 13)
+	log := chain.createLog(separateMounts{fs}, smallBlockFiles, 13)
 	require.ErrorIs(t, log.Prune(13, logDirectory+"/."), vfs.ErrLocked)
 
 	fs.SetCapacity(fs.UsedSize() + 100)
 	require.ErrorIs(t, log.Prune(13, archiveDirectory), syscall.ENOSPC)
 	fs.SetCapacity(memfs.Unlimited)
 
-	other, err := Open(fs, "/other", Options{SegmentSize: 1, Seed: 2})
+	other, err := Open(fs, "/other", Options{BlockFileSize: 1, Seed: 2})
 	require.NoError(t, err)
 	require.NoError(t, chain.appendThrough(other, 13))
 	require.NoError(t, other.Prune(13, archiveDirectory))

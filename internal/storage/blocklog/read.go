@@ -26,7 +26,7 @@ func decodeSectionsAt[T any](l *Log, at position, first, last section, read func
 		return value, err
 	}
 	if value, err = codec.Decode(data, read); err != nil {
-		return value, newCorruptionError(at.segment.path, "block %d: %v", at.getSummary().height, err)
+		return value, newCorruptionError(at.blockFile.path, "block %d: %v", at.getSummary().height, err)
 	}
 	return value, nil
 }

@@ -32,11 +32,11 @@ func (l *Log) ReadBlockPart(height uint64, selected PartRange) (*BlockPart, erro
 		} else if !found.getSummary().hasBody() {
 			return nil, v.newPrunedError(height)
 		}
-		return readSegmentFile(l.fs, found.segment.path, func(file segmentFile) (*BlockPart, error) { return file.readPart(found.getSummary(), selected) })
+		return readBlockFile(l.fs, found.blockFile.path, func(file blockFileReader) (*BlockPart, error) { return file.readPart(found.getSummary(), selected) })
 	})
 }
 
-func (f segmentFile) readPart(record *summary, selected PartRange) (*BlockPart, error) {
+func (f blockFileReader) readPart(record *summary, selected PartRange) (*BlockPart, error) {
 	readSectionRange := func(buffer []byte, source section, start, end int) ([]byte, error) {
 		size := max(min(end, int(record.sections[source].size))-start, 0)
 		buffer = slices.Grow(buffer[:0], size)[:size]

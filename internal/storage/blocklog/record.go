@@ -96,8 +96,8 @@ func decodeRecordPrefix(data []byte, marker uint64, offset int64) (s summary, is
 }
 
 // encodeRecord encodes record for the end of target, reusing buffer. It omits the transactions
-// below the segment's firstBodyHeight.
-func encodeRecord(buffer []byte, target *segment, record *Record, flush indexFlush) ([]byte, summary) {
+// below the block file's firstBodyHeight.
+func encodeRecord(buffer []byte, target *blockFile, record *Record, flush indexFlush) ([]byte, summary) {
 	s := summary{
 		offset: target.computeEndOffset(), height: record.Header.Height, timeMs: record.Header.TimeMs,
 		firstPendingBucket: flush.firstPendingBucket,

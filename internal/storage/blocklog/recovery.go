@@ -11,15 +11,15 @@ import (
 	"nerova.example/ledger/internal/platform/vfs"
 )
 
-// loadDirectory derives all state from the files. It reads the newest segment's record prefixes
+// loadDirectory derives all state from the files. It reads the newest block file's record prefixes
 // and the results of the replay-protection window, however long the log is.
 func (l *Log) loadDirectory(read func(*Log)) (discardedSize int64, err error) {
 	v := newView()
-	if v.names, err = listFiles(l, parseSegmentName); err != nil {
+	if v.names, err = listFiles(l, parseBlockFileName); err != nil {
 		return 0, err
 	}
 	if len(v.names) > 0 {
-		if discardedSize, err = l.recoverActiveSegment(v); err != nil {
+		if discardedSize, err = l.recoverActiveBlockFile(v); err != nil {
 			return 0, err
 		}
 	}
@@ -63,20 +63,20 @@ func listFiles[T any](l *Log, parse func(fileName string) (T, bool)) ([]T, error
 	return values, nil
 }
 
-// scanNewestSegment sets v.active.
-func (l *Log) scanNewestSegment(v *view) (fileSize int64, err error) {
+// scanNewestBlockFile sets v.active.
+func (l *Log) scanNewestBlockFile(v *view) (fileSize int64, err error) {
 	name := v.names[len(v.names)-1]
-	v.active, err = readSegmentFile(l.fs, l.getSegmentPath(name), func(file segmentFile) (*segment, error) {
+	v.active, err = readBlockFile(l.fs, l.getBlockFilePath(name), func(file blockFileReader) (*blockFile, error) {
 		if fileSize, err = file.Size(); err != nil {
 			return nil, err
 		}
-		return file.scanActiveSegment(name.firstHeight, fileSize)
+		return file.scanActiveBlockFile(name.firstHeight, fileSize)
 	})
 	return fileSize, err
 }
 
-func (l *Log) recoverActiveSegment(v *view) (discardedSize int64, err error) {
-	fileSize, err := l.scanNewestSegment(v)
+func (l *Log) recoverActiveBlockFile(v *view) (discardedSize int64, err error) {
+	fileSize, err := l.scanNewestBlockFile(v)
 	if err != nil {
 		return 0, err
 	}
@@ -89,12 +89,12 @@ func (l *Log) recoverActiveSegment(v *view) (discardedSize int64, err error) {
 		return 0, newCorruptionError(l.directory, "blocks start at time %d ms, but replay protection needs those from %d ms",
 			v.coverageStartMs, requiredMs)
 	}
-	return fileSize - v.active.computeEndOffset(), l.resumeSegment(v.active)
+	return fileSize - v.active.computeEndOffset(), l.resumeBlockFile(v.active)
 }
 
-// resumeSegment removes a torn tail and makes the last record durable. It writes that record
+// resumeBlockFile removes a torn tail and makes the last record durable. It writes that record
 // again, because after a failed fsync Linux may keep its pages readable but no longer dirty.
-func (l *Log) resumeSegment(active *segment) error {
+func (l *Log) resumeBlockFile(active *blockFile) error {
 	if err := l.openActiveFile(active.path); err != nil {
 		return err
 	}
@@ -109,14 +109,14 @@ func (l *Log) resumeSegment(active *segment) error {
 	return errors.Join(vfs.WriteDurably(l.activeFile, lastRecord, offset), l.fs.SyncDirectory(l.directory))
 }
 
-// scanActiveSegment finds the complete records. Each record is synced before the next write
+// scanActiveBlockFile finds the complete records. Each record is synced before the next write
 // starts, so only the last write can be torn: any defect followed by a later write is corruption.
-func (f segmentFile) scanActiveSegment(firstHeight uint64, fileSize int64) (*segment, error) {
+func (f blockFileReader) scanActiveBlockFile(firstHeight uint64, fileSize int64) (*blockFile, error) {
 	active, err := f.readHeader()
 	if err != nil {
 		return nil, err
 	}
-	for offset := segmentHeaderSize; offset+int64(recordPrefixSize) <= fileSize; offset = active.computeEndOffset() {
+	for offset := blockFileHeaderSize; offset+int64(recordPrefixSize) <= fileSize; offset = active.computeEndOffset() {
 		prefix, err := f.readRange(offset, int64(recordPrefixSize))
 		if err != nil {
 			return nil, err
@@ -139,7 +139,7 @@ func (f segmentFile) scanActiveSegment(firstHeight uint64, fileSize int64) (*seg
 	return active, nil
 }
 
-func (f segmentFile) excludeTornTail(active *segment, fileSize int64) error {
+func (f blockFileReader) excludeTornTail(active *blockFile, fileSize int64) error {
 	endOffset := active.computeEndOffset()
 	if count := len(active.summaries); count > 0 {
 		_, err := f.readSections(&active.summaries[count-1], sectionHeader, sectionRunPages)

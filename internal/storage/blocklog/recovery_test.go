@@ -43,7 +43,7 @@ func TestCrashAtEveryOperationKeepsAcknowledgedBlocks(t *testing.T) {
 	crashAtEveryOperation(t, memfs.New(), func(fs *memfs.FS) error {
 		acknowledgedHeight = 0
 		for _, height := range []int{blockCount / 2, blockCount} {
-			log, err := Open(fs, logDirectory, smallSegments)
+			log, err := Open(fs, logDirectory, smallBlockFiles)
 			if err != nil {
 				return err
 			}
@@ -54,7 +54,7 @@ func TestCrashAtEveryOperationKeepsAcknowledgedBlocks(t *testing.T) {
 		}
 		return nil
 	}, func(fs *memfs.FS) {
-		log := openLog(t, fs, smallSegments)
+		log := openLog(t, fs, smallBlockFiles)
 		require.Contains(t, []uint64{acknowledgedHeight, acknowledgedHeight + 1}, log.Height())
 		chain.requireMatches(log)
 		require.NoError(t, chain.appendThrough(log, blockCount))
@@ -66,25 +66,25 @@ func TestBlockVisibleAfterKillSurvivesPowerLoss(t *testing.T) {
 	chain := newTestChain(t, 10)
 	for operationCount := range 30 {
 		fs := memfs.New()
-		log := openLog(t, fs, smallSegments)
+		log := openLog(t, fs, smallBlockFiles)
 		fs.FailAfter(operationCount)
 		require.ErrorIs(t, chain.appendThrough(log, 10), memfs.ErrInjected)
 		fs.Kill()
-		visibleHeight := openLog(t, fs, smallSegments).Height()
+		visibleHeight := openLog(t, fs, smallBlockFiles).Height()
 		fs.Crash(0)
-		require.Equal(t, visibleHeight, openLog(t, fs, smallSegments).Height())
+		require.Equal(t, visibleHeight, openLog(t, fs, smallBlockFiles).Height())
 	}
 }
 
 func TestFinalRecordTruncatedAtEveryByte(t *testing.T) {
 	t.Parallel()
 	fs, chain := memfs.New(), newTestChain(t, 4)
-	active := chain.createLog(fs, singleSegment, 4).view.Load().active
+	active := chain.createLog(fs, singleBlockFile, 4).view.Load().active
 	contents, recordOffset := readFile(t, fs, active.path), active.getLastSummary().offset
 	for size := recordOffset; size < int64(len(contents)); size++ {
 		fs.Kill()
 		require.NoError(t, vfs.WriteFileAtomically(fs, active.path, contents[:size]))
-		log := openLog(t, fs, singleSegment)
+		log := openLog(t, fs, singleBlockFile)
 		require.EqualValues(t, 3, log.Height())
 		require.Equal(t, size-recordOffset, log.DiscardedTailSize())
 		require.NoError(t, chain.appendThrough(log, 4))
@@ -95,10 +95,10 @@ func TestFinalRecordTruncatedAtEveryByte(t *testing.T) {
 func TestCorruptionOfEveryEarlierByteIsReported(t *testing.T) {
 	t.Parallel()
 	initial, chain := memfs.New(), newTestChain(t, 6)
-	active := chain.createLog(initial, smallSegments, 6).view.Load().active
+	active := chain.createLog(initial, smallBlockFiles, 6).view.Load().active
 	fileNames, err := initial.List(logDirectory)
 	require.NoError(t, err)
-	require.Len(t, fileNames, 3, "expected a sealed segment, a transition and the active segment")
+	require.Len(t, fileNames, 3, "expected a sealed block file, a transition and the active block file")
 	for _, fileName := range fileNames {
 		path := filepath.Join(logDirectory, fileName)
 		size := int64(len(readFile(t, initial, path)))
@@ -108,7 +108,7 @@ func TestCorruptionOfEveryEarlierByteIsReported(t *testing.T) {
 		for offset := range size {
 			fs := initial.Clone()
 			require.NoError(t, fs.FlipBit(path, offset*8+offset%8))
-			log, err := Open(fs, logDirectory, smallSegments)
+			log, err := Open(fs, logDirectory, smallBlockFiles)
 			if err == nil {
 				requireFoundOrCorrupt(t, log, chain)
 				err = log.VerifyChecksums()
@@ -131,13 +131,13 @@ func requireFoundOrCorrupt(t *testing.T, log *Log, chain *testChain) {
 	}
 }
 
-func TestMissingSegmentIsReported(t *testing.T) {
+func TestMissingBlockFileIsReported(t *testing.T) {
 	initial, chain := memfs.New(), newTestChain(t, 30)
-	paths := listSegmentPaths(chain.createLog(initial, smallSegments, 30))
+	paths := listBlockFilePaths(chain.createLog(initial, smallBlockFiles, 30))
 	for _, path := range paths[1 : len(paths)-1] {
 		fs := initial.Clone()
 		require.NoError(t, fs.Remove(path))
-		log, err := Open(fs, logDirectory, smallSegments)
+		log, err := Open(fs, logDirectory, smallBlockFiles)
 		if err == nil {
 			requireFoundOrCorrupt(t, log, chain)
 			err = log.VerifyChecksums()
@@ -147,8 +147,8 @@ func TestMissingSegmentIsReported(t *testing.T) {
 }
 
 func TestOpenRequiresReplayProtectionWindow(t *testing.T) {
-	fs, options := memfs.New(), Options{SegmentSize: 1}
-	for _, path := range listSegmentPaths(newTestChain(t, 8).createLog(fs, options, 8))[:5] {
+	fs, options := memfs.New(), Options{BlockFileSize: 1}
+	for _, path := range listBlockFilePaths(newTestChain(t, 8).createLog(fs, options, 8))[:5] {
 		require.NoError(t, fs.Remove(path))
 	}
 	_, err := Open(fs.Clone(), logDirectory, options)
@@ -158,16 +158,16 @@ func TestOpenRequiresReplayProtectionWindow(t *testing.T) {
 
 func TestTornRecordMayContainRecordsOfAnotherLog(t *testing.T) {
 	otherFS, fs, chain := memfs.New(), memfs.New(), newTestChain(t, 2)
-	otherSegment := readFile(t, otherFS, listSegmentPaths(chain.createLog(otherFS, Options{Seed: 2}, 2))[0])
-	body := protocol.Body{ExpiryMs: chain.timeMs, Signers: make([]protocol.PublicKey, 1), Payload: otherSegment}
+	otherBlockFile := readFile(t, otherFS, listBlockFilePaths(chain.createLog(otherFS, Options{Seed: 2}, 2))[0])
+	body := protocol.Body{ExpiryMs: chain.timeMs, Signers: make([]protocol.PublicKey, 1), Payload: otherBlockFile}
 	transaction, err := body.AttachSignatures(protocol.Signature{})
 	require.NoError(t, err)
 	chain.records[1].Transactions[0], chain.records[1].Results[0].ID = transaction, transaction.ID()
 
-	path := listSegmentPaths(chain.createLog(fs, singleSegment, 2))[0]
+	path := listBlockFilePaths(chain.createLog(fs, singleBlockFile, 2))[0]
 	contents := readFile(t, fs, path)
 	require.NoError(t, vfs.WriteFileAtomically(fs, path, contents[:len(contents)-1]))
-	require.EqualValues(t, 1, openLog(t, fs.Clone(), singleSegment).Height())
+	require.EqualValues(t, 1, openLog(t, fs.Clone(), singleBlockFile).Height())
 }
 
 func TestFullDiskNamesFileAndLogReopens(t *testing.T) {
@@ -176,14 +176,14 @@ func TestFullDiskNamesFileAndLogReopens(t *testing.T) {
 	for capacity := int64(0); capacity < 8000; capacity += 61 {
 		fs := memfs.New()
 		fs.SetCapacity(capacity)
-		log := openLog(t, fs, smallSegments)
+		log := openLog(t, fs, smallBlockFiles)
 		err := chain.appendThrough(log, 8)
 		require.ErrorIs(t, err, syscall.ENOSPC)
 		require.ErrorContains(t, err, logDirectory+"/0")
 		chain.requireMatches(log)
 		require.NoError(t, log.Close())
 
-		reopened := openLog(t, fs, smallSegments)
+		reopened := openLog(t, fs, smallBlockFiles)
 		require.Equal(t, log.Height(), reopened.Height())
 		fs.SetCapacity(memfs.Unlimited)
 		require.NoError(t, chain.appendThrough(reopened, 8))
@@ -193,10 +193,10 @@ func TestFullDiskNamesFileAndLogReopens(t *testing.T) {
 
 func TestOpenRejectsUnknownFormatVersion(t *testing.T) {
 	fs := memfs.New()
-	path := listSegmentPaths(newTestChain(t, 1).createLog(fs, singleSegment, 1))[0]
-	header := slices.Clone(readFile(t, fs, path)[:segmentHeaderSize-checksum.Size])
-	binary.BigEndian.PutUint16(header[len(segmentMagic):], 2)
+	path := listBlockFilePaths(newTestChain(t, 1).createLog(fs, singleBlockFile, 1))[0]
+	header := slices.Clone(readFile(t, fs, path)[:blockFileHeaderSize-checksum.Size])
+	binary.BigEndian.PutUint16(header[len(blockFileMagic):], 2)
 	require.NoError(t, vfs.WriteFileAtomically(fs, path, checksum.Append(header)))
-	_, err := Open(fs.Clone(), logDirectory, singleSegment)
+	_, err := Open(fs.Clone(), logDirectory, singleBlockFile)
 	require.ErrorContains(t, err, "format version is 2, this release supports 1")
 }

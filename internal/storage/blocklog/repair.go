@@ -9,7 +9,7 @@ import (
 )
 
 // ErrNotSealed means that a repair or a backfill can proceed only after the next Append.
-var ErrNotSealed = errors.New("the segment is not sealed yet")
+var ErrNotSealed = errors.New("the block file is not sealed yet")
 
 // Source supplies the records that a log lacks. It is called concurrently.
 type Source struct {
@@ -19,20 +19,20 @@ type Source struct {
 	Throttle func(size int64) error
 }
 
-// Rewritten describes a segment that Repair or Backfill wrote.
+// Rewritten describes a block file that Repair or Backfill wrote.
 type Rewritten struct {
 	FirstHeight, LastHeight uint64
 	// FetchedCount is the number of its records that came from the Source.
 	FetchedCount int
 }
 
-// Repair writes one segment to remove damage, an element of ListDamage. It fetches only the records
+// Repair writes one block file to remove damage, an element of ListDamage. It fetches only the records
 // that it cannot read. A long gap takes several calls.
 func (l *Log) Repair(damage Damage, source Source) (Rewritten, error) {
 	l.rewriteMutex.Lock()
 	defer l.rewriteMutex.Unlock()
 	v := l.view.Load()
-	index := v.findSegmentIndex(damage.FirstHeight)
+	index := v.findBlockFileIndex(damage.FirstHeight)
 	if index < 0 {
 		return Rewritten{}, v.newPrunedError(damage.FirstHeight)
 	}
@@ -58,8 +58,8 @@ func (l *Log) isOpenForRepair() bool {
 	return errors.Is(l.writeErr, errNotRecovered)
 }
 
-// Backfill writes one segment toward an EarliestHeight of 1, newest first. It starts with the
-// existing segments whose index runs lack the IDs of the missing blocks.
+// Backfill writes one block file toward an EarliestHeight of 1, newest first. It starts with the
+// existing block files whose index runs lack the IDs of the missing blocks.
 func (l *Log) Backfill(source Source) (Rewritten, error) {
 	l.rewriteMutex.Lock()
 	defer l.rewriteMutex.Unlock()
@@ -72,7 +72,7 @@ func (l *Log) Backfill(source Source) (Rewritten, error) {
 		return Rewritten{}, err
 	}
 	if rewritten.FirstHeight == 1 {
-		l.RequestSeal() // The next segment's header stores the bounds.
+		l.RequestSeal() // The next block file's header stores the bounds.
 	}
 	return rewritten, nil
 }
@@ -82,9 +82,9 @@ func (r *rewrite) planBackfill() error {
 	if v.getEarliestHeight() == 1 {
 		return errors.New("the block log is complete")
 	}
-	nextIndex, lastIncompleteBucket := v.findSegmentIndex(v.backfilledHeight), computeBucketNumber(v.coverageStartMs+protocol.MaxValidityMs)
+	nextIndex, lastIncompleteBucket := v.findBlockFileIndex(v.backfilledHeight), computeBucketNumber(v.coverageStartMs+protocol.MaxValidityMs)
 	if nextIndex < 0 {
-		nextIndex = slices.IndexFunc(v.names, func(name segmentName) bool {
+		nextIndex = slices.IndexFunc(v.names, func(name blockFileName) bool {
 			return name.firstPendingBucket > lastIncompleteBucket && name.firstHeight >= v.firstBodyHeight
 		})
 	}
@@ -97,7 +97,7 @@ func (r *rewrite) planBackfill() error {
 	}
 	var previous summary
 	if nextIndex > 0 {
-		stored, err := r.log.loadSegment(v, nextIndex-1)
+		stored, err := r.log.loadBlockFile(v, nextIndex-1)
 		if r.log.damage.recordError(err); err != nil {
 			return err
 		}
@@ -113,7 +113,7 @@ func (r *rewrite) planBackfill() error {
 	return nil
 }
 
-// planInsertion selects the last heights of the gap between previous and the segment at nextIndex.
+// planInsertion selects the last heights of the gap between previous and the block file at nextIndex.
 func (r *rewrite) planInsertion(nextIndex int, previous summary) {
 	r.next = &r.view.names[nextIndex]
 	r.lastHeight = r.next.firstHeight - 1
@@ -122,34 +122,34 @@ func (r *rewrite) planInsertion(nextIndex int, previous summary) {
 	r.header = r.newHeader()
 }
 
-// planReplacement selects the heights of the segment at index.
+// planReplacement selects the heights of the block file at index.
 func (r *rewrite) planReplacement(index int) (err error) {
 	v := r.view
 	r.name = v.names[index]
-	if r.replaced, err = r.log.salvageSegment(r.name); err != nil {
+	if r.replaced, err = r.log.salvageBlockFile(r.name); err != nil {
 		return fmt.Errorf("read the intact records: %w", err)
 	}
 	r.lastHeight = r.replaced.getLastSummary().height
 	if index < len(v.names)-1 {
-		// The file may have lost its end. Any heights beyond the length of a segment remain as a gap.
+		// The file may have lost its end. Any heights beyond the length of a block file remain as a gap.
 		r.next = &v.names[index+1]
-		next, err := readSegmentFile(r.log.fs, r.log.getSegmentPath(*r.next), segmentFile.readHeader)
-		if maxHeight := max(r.lastHeight, r.name.firstHeight+maxSegmentRecords-1); !v.allowsGapBefore(index + 1) {
+		next, err := readBlockFile(r.log.fs, r.log.getBlockFilePath(*r.next), blockFileReader.readHeader)
+		if maxHeight := max(r.lastHeight, r.name.firstHeight+maxBlockFileRecords-1); !v.allowsGapBefore(index + 1) {
 			r.lastHeight = min(r.next.firstHeight-1, maxHeight)
 		} else if err == nil {
 			r.lastHeight = min(next.previousHeight, maxHeight)
 		}
 	}
-	if r.header = r.replaced.segmentHeader; r.header.bounds == (bounds{}) {
+	if r.header = r.replaced.blockFileHeader; r.header.bounds == (bounds{}) {
 		r.header = r.newHeader()
 	}
 	return nil
 }
 
-// newHeader uses the bounds of the log, or for a segment before the last snapshot the segment's own start.
-func (r *rewrite) newHeader() segmentHeader {
+// newHeader uses the bounds of the log, or for a block file before the last snapshot the block file's own start.
+func (r *rewrite) newHeader() blockFileHeader {
 	height := r.name.firstHeight
-	header := segmentHeader{marker: mixWords(r.log.options.Seed, height-1, 0), previousHeight: height - 1, bounds: r.view.bounds}
+	header := blockFileHeader{marker: mixWords(r.log.options.Seed, height-1, 0), previousHeight: height - 1, bounds: r.view.bounds}
 	if height < header.firstContiguousHeight || (r.next != nil && r.next.firstHeight < header.firstBodyHeight) {
 		header.bounds = bounds{height, height}
 	}

@@ -27,7 +27,7 @@ func (c *testChain) newSource() Source {
 
 // openAndRepair repairs fs as a node does, and returns the number of fetched records.
 func (c *testChain) openAndRepair(fs vfs.FS) (log *Log, fetchedCount int, err error) {
-	options := smallSegments
+	options := smallBlockFiles
 	options.ForRepair = true
 	if log, err = Open(fs, logDirectory, options); err != nil {
 		return nil, 0, err
@@ -43,8 +43,8 @@ func (c *testChain) openAndRepair(fs vfs.FS) (log *Log, fetchedCount int, err er
 	return log, fetchedCount, err
 }
 
-// backfillSegment appends a block whenever Backfill waits for one.
-func (c *testChain) backfillSegment(log *Log) error {
+// backfillBlockFile appends a block whenever Backfill waits for one.
+func (c *testChain) backfillBlockFile(log *Log) error {
 	_, err := log.Backfill(c.newSource())
 	if !errors.Is(err, ErrNotSealed) {
 		return err
@@ -59,9 +59,9 @@ func TestRepairOfEveryFieldFetchesAtMostOneRecord(t *testing.T) {
 	t.Parallel()
 	const blockCount = 9
 	initial, chain := memfs.New(), newTestChain(t, blockCount)
-	original := chain.createLog(initial, smallSegments, blockCount)
+	original := chain.createLog(initial, smallBlockFiles, blockCount)
 	active := original.view.Load().active
-	for _, path := range listSegmentPaths(original) {
+	for _, path := range listBlockFilePaths(original) {
 		size := int64(len(readFile(t, initial, path)))
 		if path == active.path {
 			size = active.getLastSummary().offset
@@ -79,9 +79,9 @@ func TestRepairOfEveryFieldFetchesAtMostOneRecord(t *testing.T) {
 	}
 }
 
-// damageFile clears a sector of one segment, truncates it or deletes it.
+// damageFile clears a sector of one block file, truncates it or deletes it.
 func damageFile(rt *rapid.T, fs vfs.FS, log *Log) {
-	path := rapid.SampledFrom(listSegmentPaths(log)).Draw(rt, "path")
+	path := rapid.SampledFrom(listBlockFilePaths(log)).Draw(rt, "path")
 	contents, err := vfs.ReadFile(fs, path)
 	if err != nil || len(contents) == 0 {
 		return
@@ -92,7 +92,7 @@ func damageFile(rt *rapid.T, fs vfs.FS, log *Log) {
 	case 1:
 		contents = contents[:offset]
 	default:
-		if v := log.view.Load(); path != v.active.path && slices.Index(listSegmentPaths(log), path) > max(v.findSegmentIndex(v.firstContiguousHeight), 0) {
+		if v := log.view.Load(); path != v.active.path && slices.Index(listBlockFilePaths(log), path) > max(v.findBlockFileIndex(v.firstContiguousHeight), 0) {
 			require.NoError(rt, fs.Remove(path))
 			return
 		}
@@ -104,7 +104,7 @@ func TestRandomDamageAndBackfillMatchModel(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(rt *rapid.T) {
 		fs, chain := memfs.New(), newTestChain(rt, 1)
-		log := chain.createLog(fs, smallSegments, 1)
+		log := chain.createLog(fs, smallBlockFiles, 1)
 		rt.Repeat(map[string]func(*rapid.T){
 			"append": func(rt *rapid.T) {
 				for range 3 {
@@ -123,7 +123,7 @@ func TestRandomDamageAndBackfillMatchModel(t *testing.T) {
 			},
 			"backfill": func(rt *rapid.T) {
 				for count := rapid.IntRange(1, 20).Draw(rt, "count"); count > 0 && log.EarliestHeight() > 1; count-- {
-					require.NoError(rt, chain.backfillSegment(log))
+					require.NoError(rt, chain.backfillBlockFile(log))
 				}
 			},
 			"damage": func(rt *rapid.T) {
@@ -134,7 +134,7 @@ func TestRandomDamageAndBackfillMatchModel(t *testing.T) {
 				var err error
 				for log, _, err = chain.openAndRepair(fs); err != nil; log, _, err = chain.openAndRepair(fs) {
 					require.ErrorIs(rt, err, ErrCorrupt)
-					_, err = log.DetachNewestSegment()
+					_, err = log.DetachNewestBlockFile()
 					require.NoError(rt, err)
 					fs.Kill()
 				}
@@ -143,11 +143,11 @@ func TestRandomDamageAndBackfillMatchModel(t *testing.T) {
 			"": func(*rapid.T) { chain.requireNoWrongAnswer(log) },
 		})
 		for log.EarliestHeight() > 1 {
-			require.NoError(rt, chain.backfillSegment(log))
+			require.NoError(rt, chain.backfillBlockFile(log))
 		}
 		chain.requireMatches(log)
 		require.NoError(rt, log.Append(addRandomBlock(rt, chain)))
-		reopened := openLog(rt, fs.Clone(), smallSegments)
+		reopened := openLog(rt, fs.Clone(), smallBlockFiles)
 		require.EqualValues(rt, 1, reopened.EarliestHeight())
 		chain.requireMatches(reopened)
 		requireLinkedHeaders(rt, reopened)
@@ -173,7 +173,7 @@ func (c *testChain) requireNoWrongAnswer(log *Log) {
 func requireLinkedHeaders(t require.TestingT, log *Log) {
 	v := log.view.Load()
 	for index, name := range v.names {
-		stored, err := log.loadSegment(v, index)
+		stored, err := log.loadBlockFile(v, index)
 		require.NoError(t, err)
 		require.Equal(t, name.firstHeight-1, stored.previousHeight)
 	}
@@ -182,31 +182,31 @@ func requireLinkedHeaders(t require.TestingT, log *Log) {
 func TestCrashDuringBackfillGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	initial, chain := memfs.New(), newTestChain(t, 30)
-	log := chain.createLog(initial, smallSegments, 3)
+	log := chain.createLog(initial, smallBlockFiles, 3)
 	require.NoError(t, errors.Join(chain.installSnapshot(log, 10, 13), chain.appendThrough(log, 16)))
 	backfill := func(log *Log) (err error) {
 		for err == nil && log.EarliestHeight() > 1 {
-			err = chain.backfillSegment(log)
+			err = chain.backfillBlockFile(log)
 		}
 		return err
 	}
 	crashAtEveryOperation(t, initial, func(fs *memfs.FS) error {
-		log, err := Open(fs, logDirectory, smallSegments)
+		log, err := Open(fs, logDirectory, smallBlockFiles)
 		if err != nil {
 			return err
 		}
 		return backfill(log)
 	}, func(fs *memfs.FS) {
-		log := openLog(t, fs, smallSegments)
+		log := openLog(t, fs, smallBlockFiles)
 		chain.requireNoWrongAnswer(log)
 		require.NoError(t, backfill(log))
 		chain.requireMatches(log)
 	})
 }
 
-func TestDamageInActiveSegmentIsRepairedAfterNextAppend(t *testing.T) {
+func TestDamageInActiveBlockFileIsRepairedAfterNextAppend(t *testing.T) {
 	fs, chain := memfs.New(), newTestChain(t, 7)
-	log := chain.createLog(fs, singleSegment, 6)
+	log := chain.createLog(fs, singleBlockFile, 6)
 	active := log.view.Load().active
 	require.NoError(t, fs.FlipBit(active.path, 8*active.summaries[2].computeSectionOffset(sectionTransactions)))
 	_, err := log.ReadRecord(3)
@@ -226,7 +226,7 @@ func TestBackfillRejectsBlocksOfAnotherChain(t *testing.T) {
 	for range 30 {
 		other.addBlock(longIntervalMs, 1, 0)
 	}
-	log := chain.createLog(fs, smallSegments, 30)
+	log := chain.createLog(fs, smallBlockFiles, 30)
 	require.NoError(t, log.Prune(15, ""))
 	earliestHeight, usedSize := log.EarliestHeight(), fs.UsedSize()
 	var err error
@@ -240,10 +240,10 @@ func TestBackfillRejectsBlocksOfAnotherChain(t *testing.T) {
 	chain.requireMatches(log)
 }
 
-func TestLookupsStayCorrectWhileSegmentsAreReplaced(t *testing.T) {
+func TestLookupsStayCorrectWhileBlockFilesAreReplaced(t *testing.T) {
 	t.Parallel()
 	fs, chain := memfs.New(), newTestChain(t, 20)
-	require.NoError(t, chain.createLog(fs, smallSegments, 20).Close())
+	require.NoError(t, chain.createLog(fs, smallBlockFiles, 20).Close())
 	log := openLog(t, fs, Options{})
 	var readers sync.WaitGroup
 	var isDone atomic.Bool
@@ -268,9 +268,9 @@ func TestLookupsStayCorrectWhileSegmentsAreReplaced(t *testing.T) {
 
 func TestRepairBeforeGapKeepsIndexCompleteForDetachedSnapshot(t *testing.T) {
 	fs, chain := memfs.New(), newTestChain(t, 30)
-	log := chain.createLog(fs, smallSegments, 20)
+	log := chain.createLog(fs, smallBlockFiles, 20)
 	require.NoError(t, chain.installSnapshot(log, 27, 30))
-	paths := listSegmentPaths(log)
+	paths := listBlockFilePaths(log)
 	fs.Kill()
 	for _, path := range paths[:len(paths)-1] {
 		require.NoError(t, vfs.WriteFileAtomically(fs, path, readFile(t, fs, path)[:300]))
@@ -279,7 +279,7 @@ func TestRepairBeforeGapKeepsIndexCompleteForDetachedSnapshot(t *testing.T) {
 	require.NoError(t, err)
 	fs.Kill()
 	log = openLog(t, fs, Options{ForRepair: true})
-	_, err = log.DetachNewestSegment()
+	_, err = log.DetachNewestBlockFile()
 	require.NoError(t, errors.Join(err, log.Recover()))
 	chain.requireMatches(log)
 }

@@ -20,7 +20,7 @@ const (
 	rewriteSyncSize = 4 << 20
 )
 
-// rewrite writes one segment from the intact records of the file that it replaces, if any, and from a
+// rewrite writes one block file from the intact records of the file that it replaces, if any, and from a
 // Source. It computes the index runs again, because they differ between nodes.
 type rewrite struct {
 	log    *Log
@@ -29,15 +29,15 @@ type rewrite struct {
 	// isBackfill also indexes the IDs of preceding blocks that the log does not hold.
 	isBackfill bool
 
-	name       segmentName
-	header     segmentHeader
+	name       blockFileName
+	header     blockFileHeader
 	lastHeight uint64
-	// replaced is nil if the segment is inserted into a gap.
-	replaced *segment
-	// closesGap means that an inserted segment directly follows an existing one.
+	// replaced is nil if the block file is inserted into a gap.
+	replaced *blockFile
+	// closesGap means that an inserted block file directly follows an existing one.
 	closesGap bool
-	// next is nil if the segment is the active one.
-	next *segmentName
+	// next is nil if the block file is the active one.
+	next *blockFileName
 
 	index        *pendingIndex
 	fetchedCount atomic.Int64
@@ -45,11 +45,11 @@ type rewrite struct {
 
 func (r *rewrite) run() (Rewritten, error) {
 	l := r.log
-	written := &segment{segmentHeader: r.header, path: l.getSegmentPath(r.name) + vfs.TemporarySuffix}
+	written := &blockFile{blockFileHeader: r.header, path: l.getBlockFilePath(r.name) + vfs.TemporarySuffix}
 	r.index = &pendingIndex{seed: l.options.Seed, runSize: l.options.RunSize, buckets: map[uint64]*bucket{}}
-	err := l.writeTemporarySegment(written, func(file vfs.File) error { return r.writeRecords(file, written) })
+	err := l.writeTemporaryBlockFile(written, func(file vfs.File) error { return r.writeRecords(file, written) })
 	if err == nil {
-		if err = r.publishSegment(written); err != nil {
+		if err = r.publishBlockFile(written); err != nil {
 			err = errors.Join(err, l.fs.RemoveAll(written.path))
 		}
 	}
@@ -59,7 +59,7 @@ func (r *rewrite) run() (Rewritten, error) {
 	return Rewritten{r.name.firstHeight, r.lastHeight, int(r.fetchedCount.Load())}, nil
 }
 
-func (r *rewrite) writeRecords(file vfs.File, written *segment) error {
+func (r *rewrite) writeRecords(file vfs.File, written *blockFile) error {
 	var buffer []byte
 	var parent *protocol.Header
 	var syncedSize int64
@@ -95,7 +95,7 @@ func (r *rewrite) writeRecords(file vfs.File, written *segment) error {
 	return errors.Join(err, r.checkSuccessor(*parent))
 }
 
-// checkSuccessor ties the segment to the local chain. A certificate alone could be from a retired quorum.
+// checkSuccessor ties the block file to the local chain. A certificate alone could be from a retired quorum.
 func (r *rewrite) checkSuccessor(last protocol.Header) error {
 	if r.next.firstHeight != last.Height+1 {
 		return nil
@@ -115,7 +115,7 @@ func checkParent(parent, child protocol.Header) error {
 	return nil
 }
 
-// raiseFirstBucket leaves the buckets before timeMs to the segment that will precede this one.
+// raiseFirstBucket leaves the buckets before timeMs to the block file that will precede this one.
 func (r *rewrite) raiseFirstBucket(timeMs uint64) {
 	if r.isBackfill {
 		timeMs = min(timeMs, r.view.coverageStartMs)
@@ -125,7 +125,7 @@ func (r *rewrite) raiseFirstBucket(timeMs uint64) {
 	r.name.firstPendingBucket = max(r.name.firstPendingBucket, min(computeBucketNumber(timeMs), r.next.firstPendingBucket))
 }
 
-// indexPrecedingBlocks adds the IDs that are pending at the segment's first block, child.
+// indexPrecedingBlocks adds the IDs that are pending at the block file's first block, child.
 func (r *rewrite) indexPrecedingBlocks(child protocol.Header) error {
 	startMs := computeWindowStart(r.name.firstPendingBucket * bucketDurationMs)
 	for record, err := range r.loadRecords(r.findPrecedingHeight(child.Height), r.findPrecedingHeight) {
@@ -143,21 +143,21 @@ func (r *rewrite) indexPrecedingBlocks(child protocol.Header) error {
 
 // findPrecedingHeight skips, unless this is a backfill, the heights that the log is not meant to hold.
 func (r *rewrite) findPrecedingHeight(height uint64) uint64 {
-	index := r.view.findSegmentIndex(height - 1)
+	index := r.view.findBlockFileIndex(height - 1)
 	switch {
 	case r.isBackfill:
 	case index < 0:
 		return 0
 	case r.view.names[index+1].firstHeight != height || !r.view.allowsGapBefore(index+1):
 	case height == r.view.firstContiguousHeight:
-		stored, err := r.log.loadSegment(r.view, index)
+		stored, err := r.log.loadBlockFile(r.view, index)
 		if err != nil {
 			return 0 // No answer relies on IDs that cross the latest gap, and a backfill indexes them again.
 		}
 		return stored.getLastSummary().height
 	default:
-		// An earlier gap counts only if a snapshot left it, because DetachNewestSegment can remove the later ones.
-		if next, err := readSegmentFile(r.log.fs, r.log.getSegmentPath(r.view.names[index+1]), segmentFile.readHeader); err == nil {
+		// An earlier gap counts only if a snapshot left it, because DetachNewestBlockFile can remove the later ones.
+		if next, err := readBlockFile(r.log.fs, r.log.getBlockFilePath(r.view.names[index+1]), blockFileReader.readHeader); err == nil {
 			return next.previousHeight
 		}
 	}
@@ -172,8 +172,8 @@ func (r *rewrite) indexRecord(record *Record) {
 	}
 }
 
-// takeFlush removes the runs of header's record from the index. The segment must complete exactly the
-// buckets below the first one of the next segment, which may hold only a part of that bucket.
+// takeFlush removes the runs of header's record from the index. The block file must complete exactly the
+// buckets below the first one of the next block file, which may hold only a part of that bucket.
 func (r *rewrite) takeFlush(header protocol.Header) indexFlush {
 	endBucket, maxPendingBucket := computeBucketNumber(header.TimeMs), uint64(math.MaxUint64)
 	if r.next != nil {
@@ -220,7 +220,7 @@ func (r *rewrite) loadRecord(height uint64) (*Record, error) {
 	needsBody := height >= r.header.firstBodyHeight
 	if index := height - r.name.firstHeight; r.replaced != nil && index < uint64(len(r.replaced.summaries)) {
 		stored := &r.replaced.summaries[index]
-		record, err := readSegmentFile(r.log.fs, r.replaced.path, func(file segmentFile) (*Record, error) { return file.readRecord(stored) })
+		record, err := readBlockFile(r.log.fs, r.replaced.path, func(file blockFileReader) (*Record, error) { return file.readRecord(stored) })
 		if err == nil && (stored.hasBody() || !needsBody) {
 			return record, nil
 		}
@@ -229,8 +229,8 @@ func (r *rewrite) loadRecord(height uint64) (*Record, error) {
 	return r.source.FetchRecord(height, needsBody)
 }
 
-// publishSegment renames the temporary file of written into the log.
-func (r *rewrite) publishSegment(written *segment) error {
+// publishBlockFile renames the temporary file of written into the log.
+func (r *rewrite) publishBlockFile(written *blockFile) error {
 	l := r.log
 	l.pruneMutex.Lock()
 	defer l.pruneMutex.Unlock()
@@ -246,22 +246,22 @@ func (r *rewrite) publishSegment(written *segment) error {
 			defer file.Close()
 		}
 		// Two files must never hold one height. The old contents are valid under the raised bucket.
-		if r.replaced.path != l.getSegmentPath(r.name) {
-			if err := r.renameSegment(r.replaced.path, func(*view) {}); err != nil {
+		if r.replaced.path != l.getBlockFilePath(r.name) {
+			if err := r.renameBlockFile(r.replaced.path, func(*view) {}); err != nil {
 				return err
 			}
 		}
 	}
-	if err := r.renameSegment(written.path, func(v *view) {
+	if err := r.renameBlockFile(written.path, func(v *view) {
 		if r.next == nil {
-			v.active = &segment{written.segmentHeader, l.getSegmentPath(r.name), written.summaries}
+			v.active = &blockFile{written.blockFileHeader, l.getBlockFilePath(r.name), written.summaries}
 		}
 		// A repair omits the IDs of blocks that are not held, so Backfill then cannot rely on its earlier work.
 		if v.backfilledHeight = 0; r.isBackfill {
 			v.backfilledHeight = r.name.firstHeight
 		}
 		l.damage.causes.Delete(r.name.firstHeight)
-		if index := v.findSegmentIndex(r.name.firstHeight - 1); r.closesGap && index >= 0 {
+		if index := v.findBlockFileIndex(r.name.firstHeight - 1); r.closesGap && index >= 0 {
 			l.damage.causes.Delete(v.names[index].firstHeight)
 		}
 	}); err != nil {
@@ -277,16 +277,16 @@ func (r *rewrite) publishSegment(written *segment) error {
 	return nil
 }
 
-// renameSegment durably gives the file at path the segment's name, and applies modify to the view that lists it.
-func (r *rewrite) renameSegment(path string, modify func(*view)) error {
+// renameBlockFile durably gives the file at path the block file's name, and applies modify to the view that lists it.
+func (r *rewrite) renameBlockFile(path string, modify func(*view)) error {
 	l := r.log
 	l.replaceMutex.Lock()
-	err := l.fs.Rename(path, l.getSegmentPath(r.name))
+	err := l.fs.Rename(path, l.getBlockFilePath(r.name))
 	if err == nil {
 		l.updateView(func(v *view) {
-			v.names = slices.Concat(v.names[:v.findSegmentIndex(r.name.firstHeight-1)+1], []segmentName{r.name},
-				v.names[v.findSegmentIndex(r.name.firstHeight)+1:])
-			v.cache = &segmentCache{}
+			v.names = slices.Concat(v.names[:v.findBlockFileIndex(r.name.firstHeight-1)+1], []blockFileName{r.name},
+				v.names[v.findBlockFileIndex(r.name.firstHeight)+1:])
+			v.cache = &blockFileCache{}
 			modify(v)
 		})
 	}

@@ -12,17 +12,17 @@ import (
 )
 
 const (
-	// DamagedSuffix is appended to the name of a segment that DetachNewestSegment removes from the log.
+	// DamagedSuffix is appended to the name of a block file that DetachNewestBlockFile removes from the log.
 	DamagedSuffix = ".damaged"
 	// markerSearchSize is read at a time in the search for the record after a damaged one.
 	markerSearchSize = 1 << 20
 )
 
-// salvageSegment finds the records of a damaged file by their prefixes. The result has a summary for
+// salvageBlockFile finds the records of a damaged file by their prefixes. The result has a summary for
 // each height from the first to the last one found, at least one. Its bounds are zero if the header is lost.
-func (l *Log) salvageSegment(name segmentName) (*segment, error) {
-	salvaged := &segment{path: l.getSegmentPath(name)}
-	_, err := readSegmentFile(l.fs, salvaged.path, func(file segmentFile) (any, error) {
+func (l *Log) salvageBlockFile(name blockFileName) (*blockFile, error) {
+	salvaged := &blockFile{path: l.getBlockFilePath(name)}
+	_, err := readBlockFile(l.fs, salvaged.path, func(file blockFileReader) (any, error) {
 		if err := file.salvageHeader(salvaged); err != nil {
 			return nil, err
 		}
@@ -38,15 +38,15 @@ func (l *Log) salvageSegment(name segmentName) (*segment, error) {
 }
 
 // salvageHeader takes the marker from the first record if the header is damaged.
-func (f segmentFile) salvageHeader(salvaged *segment) error {
+func (f blockFileReader) salvageHeader(salvaged *blockFile) error {
 	intact, err := f.readHeader()
 	if err == nil {
-		salvaged.segmentHeader = intact.segmentHeader
+		salvaged.blockFileHeader = intact.blockFileHeader
 	}
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	prefix, readErr := f.readRange(segmentHeaderSize, int64(recordPrefixSize))
+	prefix, readErr := f.readRange(blockFileHeaderSize, int64(recordPrefixSize))
 	if readErr != nil {
 		return readErr
 	}
@@ -57,12 +57,12 @@ func (f segmentFile) salvageHeader(salvaged *segment) error {
 	return nil
 }
 
-func (f segmentFile) salvageRecords(salvaged *segment, nextHeight uint64) error {
+func (f blockFileReader) salvageRecords(salvaged *blockFile, nextHeight uint64) error {
 	fileSize, err := f.Size()
 	if err != nil {
 		return err
 	}
-	for offset := segmentHeaderSize; offset+int64(recordPrefixSize) <= fileSize; {
+	for offset := blockFileHeaderSize; offset+int64(recordPrefixSize) <= fileSize; {
 		prefix, _ := f.readRange(offset, int64(recordPrefixSize)) // An unreadable prefix is an invalid one.
 		record, isValid := decodeRecordPrefix(prefix, salvaged.marker, offset)
 		if !isValid || record.height < nextHeight {
@@ -80,7 +80,7 @@ func (f segmentFile) salvageRecords(salvaged *segment, nextHeight uint64) error 
 }
 
 // findMarker returns the first offset from start that holds marker, or fileSize.
-func (f segmentFile) findMarker(marker uint64, start, fileSize int64) int64 {
+func (f blockFileReader) findMarker(marker uint64, start, fileSize int64) int64 {
 	for ; start < fileSize; start += markerSearchSize - markerSize {
 		data, _ := f.readRange(start, min(markerSearchSize, fileSize-start)) // An unreadable range is skipped.
 		if index := bytes.Index(data, binary.BigEndian.AppendUint64(nil, marker)); index >= 0 {
@@ -91,7 +91,7 @@ func (f segmentFile) findMarker(marker uint64, start, fileSize int64) int64 {
 }
 
 // readRecord includes the transactions if they are stored.
-func (f segmentFile) readRecord(stored *summary) (*Record, error) {
+func (f blockFileReader) readRecord(stored *summary) (*Record, error) {
 	data, err := f.readSections(stored, sectionHeader, sectionValidators)
 	if err != nil {
 		return nil, err
@@ -111,13 +111,13 @@ func (f segmentFile) readRecord(stored *summary) (*Record, error) {
 // loadForRepair is loadDirectory that builds no index, writes nothing and tolerates damage.
 func (l *Log) loadForRepair() (err error) {
 	v := newView()
-	if v.names, err = listFiles(l, parseSegmentName); err != nil {
+	if v.names, err = listFiles(l, parseBlockFileName); err != nil {
 		return err
 	}
 	if len(v.names) > 0 {
-		if _, err = l.scanNewestSegment(v); errors.Is(err, ErrCorrupt) {
+		if _, err = l.scanNewestBlockFile(v); errors.Is(err, ErrCorrupt) {
 			l.damage.recordError(err)
-			v.active, err = l.salvageSegment(v.names[len(v.names)-1])
+			v.active, err = l.salvageBlockFile(v.names[len(v.names)-1])
 		}
 		if err != nil {
 			return err
@@ -133,12 +133,12 @@ func (l *Log) loadForRepair() (err error) {
 	return nil
 }
 
-// inferBounds replaces the lost header of the active segment. The result is never too low.
+// inferBounds replaces the lost header of the active block file. The result is never too low.
 func (l *Log) inferBounds(v *view) bounds {
 	firstHeight := v.active.summaries[0].height
 	inferred := bounds{firstHeight, firstHeight}
 	if len(v.names) > 1 {
-		if previous, err := l.loadSegment(v, len(v.names)-2); err == nil && previous.getLastSummary().height == firstHeight-1 {
+		if previous, err := l.loadBlockFile(v, len(v.names)-2); err == nil && previous.getLastSummary().height == firstHeight-1 {
 			inferred = previous.bounds
 		}
 	}
@@ -150,13 +150,13 @@ func (l *Log) inferBounds(v *view) bounds {
 	return inferred
 }
 
-// RepairTail repairs the segments that a start reads: those of the replay-protection window, and
+// RepairTail repairs the block files that a start reads: those of the replay-protection window, and
 // those from firstReplayedHeight on. It calls report after each.
 func (l *Log) RepairTail(firstReplayedHeight uint64, source Source, report func(Damage, Rewritten)) error {
 	for height := l.Height(); height >= l.view.Load().getFirstStoredHeight(); {
 		v := l.view.Load()
-		firstHeight := v.names[v.findSegmentIndex(height)].firstHeight
-		_, err := l.VerifySegment(height, source.Throttle)
+		firstHeight := v.names[v.findBlockFileIndex(height)].firstHeight
+		_, err := l.VerifyBlockFile(height, source.Throttle)
 		found := l.ListDamage()
 		if index := slices.IndexFunc(found, func(damage Damage) bool { return damage.FirstHeight == firstHeight }); index >= 0 {
 			rewritten, err := l.Repair(found[index], source)
@@ -193,9 +193,9 @@ func (l *Log) Recover() (err error) {
 	return err
 }
 
-// DetachNewestSegment shortens a log that is open for repair by one segment, and returns the new
+// DetachNewestBlockFile shortens a log that is open for repair by one block file, and returns the new
 // path of its file. It is for damaged blocks that no source holds.
-func (l *Log) DetachNewestSegment() (string, error) {
+func (l *Log) DetachNewestBlockFile() (string, error) {
 	l.pruneMutex.Lock()
 	defer l.pruneMutex.Unlock()
 	l.writeMutex.Lock()

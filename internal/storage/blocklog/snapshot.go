@@ -27,8 +27,8 @@ func (l *Log) InstallSnapshot(transitions []protocol.Checkpoint, window iter.Seq
 		return l.writeErr
 	}
 	active := l.view.Load().active
-	next := l.newSegment(active)
-	if err := l.writeTemporarySegment(next, func(file vfs.File) error {
+	next := l.newBlockFile(active)
+	if err := l.writeTemporaryBlockFile(next, func(file vfs.File) error {
 		if err := l.writeWindow(file, active.getLastSummary(), next, window); err != nil || len(next.summaries) == 0 {
 			return err
 		}
@@ -39,7 +39,7 @@ func (l *Log) InstallSnapshot(transitions []protocol.Checkpoint, window iter.Seq
 	if len(next.summaries) == 0 {
 		return l.fs.Remove(next.path)
 	}
-	err := l.activateSegment(active, next)
+	err := l.activateBlockFile(active, next)
 	if err == nil {
 		_, err = l.loadDirectory(nil)
 	}
@@ -50,7 +50,7 @@ func (l *Log) InstallSnapshot(transitions []protocol.Checkpoint, window iter.Seq
 }
 
 // writeWindow stores no index runs: the buckets stay pending, and later appends write them.
-func (l *Log) writeWindow(file vfs.File, previous summary, next *segment, window iter.Seq2[*Record, error]) error {
+func (l *Log) writeWindow(file vfs.File, previous summary, next *blockFile, window iter.Seq2[*Record, error]) error {
 	next.firstBodyHeight = math.MaxUint64
 	for record, err := range window {
 		if err != nil {
@@ -77,7 +77,7 @@ func (l *Log) writeWindow(file vfs.File, previous summary, next *segment, window
 }
 
 // completeSnapshot sets the header of next, and stores the transitions of the gap before it.
-func (l *Log) completeSnapshot(next *segment, transitions []protocol.Checkpoint) error {
+func (l *Log) completeSnapshot(next *blockFile, transitions []protocol.Checkpoint) error {
 	first, last := next.summaries[0], next.getLastSummary()
 	next.firstBodyHeight = last.height + 1
 	if first.height == next.previousHeight+1 {

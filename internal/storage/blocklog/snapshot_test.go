@@ -14,15 +14,15 @@ func TestSnapshotInstallationIsAtomic(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			initial, chain := memfs.New(), newTestChain(t, 14)
-			chain.createLog(initial, smallSegments, initialHeight)
+			chain.createLog(initial, smallBlockFiles, initialHeight)
 			crashAtEveryOperation(t, initial, func(fs *memfs.FS) error {
-				log, err := Open(fs, logDirectory, smallSegments)
+				log, err := Open(fs, logDirectory, smallBlockFiles)
 				if err != nil {
 					return err
 				}
 				return chain.installSnapshot(log, 9, 12)
 			}, func(fs *memfs.FS) {
-				log := openLog(t, fs, smallSegments)
+				log := openLog(t, fs, smallBlockFiles)
 				require.Contains(t, []int{initialHeight, 12}, int(log.Height()))
 				chain.requireMatches(log)
 				require.NoError(t, chain.installSnapshot(log, 9, 12))
@@ -40,7 +40,7 @@ func TestSnapshotInstallationIsAtomic(t *testing.T) {
 
 func TestRejectedSnapshotLeavesLogWritable(t *testing.T) {
 	chain := newTestChain(t, 12)
-	log := chain.createLog(memfs.New(), smallSegments, 3)
+	log := chain.createLog(memfs.New(), smallBlockFiles, 3)
 	require.ErrorContains(t, chain.installSnapshot(log, 10, 12), "replay protection")
 	require.ErrorIs(t, log.InstallSnapshot(nil, func(yield func(*Record, error) bool) {
 		_ = yield(chain.records[5], nil) && yield(nil, io.ErrUnexpectedEOF)
@@ -54,7 +54,7 @@ func TestRejectedSnapshotLeavesLogWritable(t *testing.T) {
 }
 
 func TestFindWindowStart(t *testing.T) {
-	log := newTestChain(t, 20).createLog(memfs.New(), smallSegments, 20)
+	log := newTestChain(t, 20).createLog(memfs.New(), smallBlockFiles, 20)
 	for height, expected := range map[uint64]uint64{1: 1, 3: 1, 12: 9} {
 		actual, err := log.FindWindowStart(height)
 		require.NoError(t, err)

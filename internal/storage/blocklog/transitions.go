@@ -31,7 +31,7 @@ func (l *Log) listTransitions(maxHeight uint64) ([]uint64, error) {
 	return slices.DeleteFunc(heights, func(height uint64) bool { return height > maxHeight }), err
 }
 
-// writeTransition gives each transition a file of its own: they are rare and outlive their segments.
+// writeTransition gives each transition a file of its own: they are rare and outlive their block files.
 func (l *Log) writeTransition(checkpoint protocol.Checkpoint) error {
 	var w codec.Writer
 	w.Uint16(formatVersion)

@@ -11,38 +11,40 @@ import (
 // view is the log's metadata at one moment. A published view is immutable, so readers hold no
 // lock during I/O and never delay Append.
 type view struct {
-	// names lists every segment, oldest first. The last one is active.
-	names             []segmentName
-	active            *segment
+	// names lists every block file, oldest first. The last one is active.
+	names             []blockFileName
+	active            *blockFile
 	transitionHeights []uint64
 	// coverageStartMs is the block time from which the results of all blocks are held.
 	coverageStartMs uint64
-	// bounds are those of the active segment's header, or lower after Backfill.
+	// bounds are those of the active block file's header, or lower after Backfill.
 	bounds
-	// backfilledHeight is the first height of the segment that Backfill wrote last, or 0.
+	// backfilledHeight is the first height of the block file that Backfill wrote last, or 0.
 	backfilledHeight uint64
 	// cache is replaced whenever a file is.
-	cache *segmentCache
+	cache *blockFileCache
 }
 
-// segmentCache holds what was read from sealed segments.
-type segmentCache struct {
-	segments  [maxCachedSegments]atomic.Pointer[segment]
-	loadCount atomic.Uint64
-	// sizes maps a segmentName to the size of its file.
+// blockFileCache holds what was read from sealed block files.
+type blockFileCache struct {
+	blockFiles [maxCachedBlockFiles]atomic.Pointer[blockFile]
+	loadCount  atomic.Uint64
+	// sizes maps a blockFileName to the size of its file.
 	sizes sync.Map
 }
 
-func newView() *view { return &view{active: &segment{}, bounds: bounds{1, 1}, cache: &segmentCache{}} }
+func newView() *view {
+	return &view{active: &blockFile{}, bounds: bounds{1, 1}, cache: &blockFileCache{}}
+}
 
 // position identifies a record within a view.
 type position struct {
-	segmentIndex int
-	segment      *segment
-	recordIndex  int
+	blockFileIndex int
+	blockFile      *blockFile
+	recordIndex    int
 }
 
-func (p position) getSummary() *summary { return &p.segment.summaries[p.recordIndex] }
+func (p position) getSummary() *summary { return &p.blockFile.summaries[p.recordIndex] }
 
 func (v *view) getHeight() uint64 { return v.active.getLastSummary().height }
 
@@ -57,8 +59,8 @@ func (v *view) getEarliestHeight() uint64 {
 	return max(v.getFirstStoredHeight(), v.firstBodyHeight)
 }
 
-// findSegmentIndex returns the last segment that starts at or below height, or -1.
-func (v *view) findSegmentIndex(height uint64) int {
+// findBlockFileIndex returns the last block file that starts at or below height, or -1.
+func (v *view) findBlockFileIndex(height uint64) int {
 	return sort.Search(len(v.names), func(index int) bool { return v.names[index].firstHeight > height }) - 1
 }
 
@@ -98,25 +100,25 @@ func readConsistently[T any](l *Log, read func() (T, error)) (T, error) {
 	}
 }
 
-func (l *Log) getSegmentPath(name segmentName) string {
+func (l *Log) getBlockFilePath(name blockFileName) string {
 	return filepath.Join(l.directory, name.String())
 }
 
-func (l *Log) loadSegment(v *view, segmentIndex int) (*segment, error) {
-	if segmentIndex == len(v.names)-1 {
+func (l *Log) loadBlockFile(v *view, blockFileIndex int) (*blockFile, error) {
+	if blockFileIndex == len(v.names)-1 {
 		return v.active, nil
 	}
-	name := v.names[segmentIndex]
-	for index := range v.cache.segments {
-		if cached := v.cache.segments[index].Load(); cached != nil && cached.summaries[0].height == name.firstHeight {
+	name := v.names[blockFileIndex]
+	for index := range v.cache.blockFiles {
+		if cached := v.cache.blockFiles[index].Load(); cached != nil && cached.summaries[0].height == name.firstHeight {
 			return cached, nil
 		}
 	}
-	sealed, err := readSegmentFile(l.fs, l.getSegmentPath(name), func(file segmentFile) (*segment, error) {
-		return file.readSealedSegment(name.firstHeight)
+	sealed, err := readBlockFile(l.fs, l.getBlockFilePath(name), func(file blockFileReader) (*blockFile, error) {
+		return file.readSealedBlockFile(name.firstHeight)
 	})
 	if err == nil {
-		v.cache.segments[v.cache.loadCount.Add(1)%maxCachedSegments].Store(sealed)
+		v.cache.blockFiles[v.cache.loadCount.Add(1)%maxCachedBlockFiles].Store(sealed)
 	}
 	return sealed, err
 }
@@ -125,31 +127,31 @@ func (l *Log) findHeight(v *view, height uint64) (position, error) {
 	if height > v.getHeight() {
 		return position{}, fmt.Errorf("%w: requested %d, latest is %d", ErrNotCommitted, height, v.getHeight())
 	}
-	segmentIndex := v.findSegmentIndex(height)
-	if segmentIndex < 0 {
+	blockFileIndex := v.findBlockFileIndex(height)
+	if blockFileIndex < 0 {
 		return position{}, v.newPrunedError(height)
 	}
-	found, err := l.loadSegment(v, segmentIndex)
+	found, err := l.loadBlockFile(v, blockFileIndex)
 	if err != nil {
 		return position{}, err
 	}
 	if height <= found.getLastSummary().height {
-		return position{segmentIndex, found, int(height - found.summaries[0].height)}, nil
+		return position{blockFileIndex, found, int(height - found.summaries[0].height)}, nil
 	}
-	if err := v.checkAdjacent(found, segmentIndex+1); err != nil {
+	if err := v.checkAdjacent(found, blockFileIndex+1); err != nil {
 		return position{}, err
 	}
 	return position{}, v.newPrunedError(height)
 }
 
 // allowsGapBefore distinguishes the gap that a snapshot leaves from a lost file.
-func (v *view) allowsGapBefore(segmentIndex int) bool {
-	return v.names[segmentIndex].firstHeight <= v.firstContiguousHeight
+func (v *view) allowsGapBefore(blockFileIndex int) bool {
+	return v.names[blockFileIndex].firstHeight <= v.firstContiguousHeight
 }
 
-func (v *view) checkAdjacent(previous *segment, nextIndex int) error {
+func (v *view) checkAdjacent(previous *blockFile, nextIndex int) error {
 	if height, expected := previous.getLastSummary().height, v.names[nextIndex].firstHeight-1; height != expected && !v.allowsGapBefore(nextIndex) {
-		return newCorruptionError(previous.path, "segment ends at height %d, expected %d: the file after it is missing", height, expected)
+		return newCorruptionError(previous.path, "block file ends at height %d, expected %d: the file after it is missing", height, expected)
 	}
 	return nil
 }
@@ -160,25 +162,25 @@ func (l *Log) walkBackward(v *view, current position, visit func(position) (bool
 		if shouldContinue, err := visit(current); err != nil || !shouldContinue {
 			return err
 		}
-		if current.recordIndex--; current.recordIndex >= 0 || current.segmentIndex == 0 {
+		if current.recordIndex--; current.recordIndex >= 0 || current.blockFileIndex == 0 {
 			continue
 		}
-		previous, err := l.loadSegment(v, current.segmentIndex-1)
+		previous, err := l.loadBlockFile(v, current.blockFileIndex-1)
 		if err != nil {
 			return err
 		}
-		if err := v.checkAdjacent(previous, current.segmentIndex); err != nil {
+		if err := v.checkAdjacent(previous, current.blockFileIndex); err != nil {
 			return err
 		}
-		current = position{current.segmentIndex - 1, previous, len(previous.summaries) - 1}
+		current = position{current.blockFileIndex - 1, previous, len(previous.summaries) - 1}
 	}
 	return nil
 }
 
-// readCoverageStart returns the coverageStartMs of v without the segments before segmentIndex. It
-// skips an unreadable segment, which must prevent neither a start nor pruning.
-func (l *Log) readCoverageStart(v *view, segmentIndex int) uint64 {
-	for _, name := range v.names[segmentIndex:] {
+// readCoverageStart returns the coverageStartMs of v without the block files before blockFileIndex. It
+// skips an unreadable block file, which must prevent neither a start nor pruning.
+func (l *Log) readCoverageStart(v *view, blockFileIndex int) uint64 {
+	for _, name := range v.names[blockFileIndex:] {
 		height := max(name.firstHeight, v.firstContiguousHeight)
 		if height == 1 {
 			return 0
@@ -193,7 +195,7 @@ func (l *Log) readCoverageStart(v *view, segmentIndex int) uint64 {
 }
 
 func (l *Log) readSections(at position, first, last section) ([]byte, error) {
-	return readSegmentFile(l.fs, at.segment.path, func(file segmentFile) ([]byte, error) {
+	return readBlockFile(l.fs, at.blockFile.path, func(file blockFileReader) ([]byte, error) {
 		return file.readSections(at.getSummary(), first, last)
 	})
 }
@@ -202,9 +204,9 @@ func (l *Log) readSections(at position, first, last section) ([]byte, error) {
 func (l *Log) readUnverifiedRange(at position, source section, offset, size int) ([]byte, error) {
 	record := at.getSummary()
 	if offset+size > int(record.sections[source].size) {
-		return nil, newCorruptionError(at.segment.path, "offset %d is outside the %s of block %d", offset, sectionNames[source], record.height)
+		return nil, newCorruptionError(at.blockFile.path, "offset %d is outside the %s of block %d", offset, sectionNames[source], record.height)
 	}
-	return readSegmentFile(l.fs, at.segment.path, func(file segmentFile) ([]byte, error) {
+	return readBlockFile(l.fs, at.blockFile.path, func(file blockFileReader) ([]byte, error) {
 		return file.readRange(record.computeSectionOffset(source)+int64(offset), int64(size))
 	})
 }

@@ -51,7 +51,7 @@ type Chain struct {
 	latestPayload atomic.Pointer[hashedPayload]
 }
 
-// Open resumes from the store's checkpoint and replays the later blocks of log,
+// Open resumes from the store's savepoint and replays the later blocks of log,
 // which is the store's write-ahead log. If this release lacks the rules of such
 // a block, the head stays below the log's height and CheckSupport says why.
 func Open(genesis protocol.Checkpoint, registry *rules.Registry, store *state.Store, log *blocklog.Log) (*Chain, error) {
@@ -77,7 +77,7 @@ func (c *Chain) loadHead() error {
 	if view.Height() > 0 {
 		var err error
 		if certified, err = c.log.ReadHeader(view.Height()); err != nil {
-			return fmt.Errorf("read the header of the state checkpoint at height %d: %w", view.Height(), err)
+			return fmt.Errorf("read the header of the state savepoint at height %d: %w", view.Height(), err)
 		}
 	}
 	if view.Root() != certified.Header.StateRoot {

@@ -12,10 +12,10 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-func TestOpenReplaysTheBlocksAfterTheCheckpoint(t *testing.T) {
+func TestOpenReplaysTheBlocksAfterTheSavepoint(t *testing.T) {
 	f := newFixture(t)
 	f.commitBlock(f.signTransfer(1))
-	require.NoError(t, f.store.Checkpoint())
+	require.NoError(t, f.store.WriteSavepoint())
 	f.commitBlock(f.signTransfer(2))
 	f.commitBlock(f.signTransfer(3))
 

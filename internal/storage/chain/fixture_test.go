@@ -50,7 +50,7 @@ func newFixtureFromReference(t testing.TB, reference *conformance.Chain, extraEn
 
 func (f *fixture) reopenAfterPowerLoss(registry *rules.Registry) error {
 	f.fs.Crash(0)
-	store, err := state.Open(f.fs, stateDirectory, state.Options{HasManualCheckpoints: true})
+	store, err := state.Open(f.fs, stateDirectory, state.Options{HasManualSavepoints: true})
 	require.NoError(f.t, err)
 	log, err := blocklog.Open(f.fs, blocksDirectory, blocklog.Options{})
 	require.NoError(f.t, err)

@@ -154,7 +154,7 @@ func (g *blockGenerator) commitParent(f *fixture) {
 	case 0:
 		require.NoError(f.t, f.reopenAfterPowerLoss(release.NewRegistry()))
 	case 1, 2:
-		require.NoError(f.t, f.store.Checkpoint())
+		require.NoError(f.t, f.store.WriteSavepoint())
 	}
 	require.Equal(f.t, g.System.ListEntries(), f.Head().System.ListEntries())
 }

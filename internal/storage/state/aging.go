@@ -34,8 +34,8 @@ func Age(fs vfs.FS, directory string, shouldUpgradeFormat bool) error {
 	if shouldUpgradeFormat {
 		store.UpgradeFormat()
 	}
-	store.pacer.isCheckpointUrgent.Store(true)
-	err = store.replaceCheckpoint(store.latest, func(writer *checkpointWriter, root *child) error {
+	store.pacer.isSavepointUrgent.Store(true)
+	err = store.replaceSavepoint(store.latest, func(writer *savepointWriter, root *child) error {
 		a := ager{writer, store, rand.New(rand.NewPCG(store.latest.height, 0))}
 		a.scatterBranchPages()
 		err := a.rewriteSubtree(root, 0)
@@ -46,7 +46,7 @@ func Age(fs vfs.FS, directory string, shouldUpgradeFormat bool) error {
 }
 
 type ager struct {
-	*checkpointWriter
+	*savepointWriter
 	store  *Store
 	random *rand.Rand
 }

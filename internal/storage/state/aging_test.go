@@ -33,14 +33,14 @@ func TestAgingKeepsContentsAndFormat(t *testing.T) {
 func TestAgedStoreWritesAsMuchAsOneAfterLongTraffic(t *testing.T) {
 	t.Parallel()
 	countWrittenPages := func(fs *memfs.FS, contents model, blockCount, writeCount int) uint64 {
-		random, store := newGenerator(uint64(blockCount)), openTestStore(t, fs, Options{HasManualCheckpoints: true})
+		random, store := newGenerator(uint64(blockCount)), openTestStore(t, fs, Options{HasManualSavepoints: true})
 		store.UpgradeFormat()
 		_, keys := newBalances(len(contents), 1)
 		for range blockCount {
 			writes := random.drawTransfers(contents, keys, writeCount)
 			contents.applyWrites(writes)
 			require.NoError(t, commitWrites(store, writes))
-			require.NoError(t, store.Checkpoint())
+			require.NoError(t, store.WriteSavepoint())
 		}
 		require.NoError(t, store.Close())
 		return store.GetStatistics().WrittenPageCount

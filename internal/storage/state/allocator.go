@@ -104,7 +104,7 @@ func (s *sweep) findFreePages(r *extent, reserved *pageSet) (isFound bool) {
 	return true
 }
 
-// allocator assigns the pages of one checkpoint. If one sweep is not enough, the file grows.
+// allocator assigns the pages of one savepoint. If one sweep is not enough, the file grows.
 type allocator struct {
 	// reserved holds the pages that are readable or already allocated.
 	reserved pageSet

@@ -46,7 +46,7 @@ func TestBatchesOnCommittedAndStagedViewsMatchModel(t *testing.T) {
 	for seed := range countSeeds(12) {
 		random := newGenerator(seed)
 		contents, _ := newBalances(4000, seed)
-		options := Options{HasManualCheckpoints: true, maxChildCount: []int{4, maxChildCount}[seed%2], CacheSize: []int64{0, 1, 600 * pageSize}[seed%3]}
+		options := Options{HasManualSavepoints: true, maxChildCount: []int{4, maxChildCount}[seed%2], CacheSize: []int64{0, 1, 600 * pageSize}[seed%3]}
 		fs := importModel(t, contents)
 		store := openTestStore(t, fs, options)
 		for range 5 {
@@ -62,7 +62,7 @@ func TestBatchesOnCommittedAndStagedViewsMatchModel(t *testing.T) {
 			store.latest.cacheUpdate.Wait()
 			requireContents(t, contents, store.latest, writes)
 			if random.IntN(2) == 0 {
-				require.NoError(t, store.Checkpoint())
+				require.NoError(t, store.WriteSavepoint())
 			}
 		}
 		require.NoError(t, store.Close())
@@ -87,7 +87,7 @@ func TestBatchReadsButDoesNotWriteARepeatedKey(t *testing.T) {
 
 func TestStagedViewsReadNoLeafTwice(t *testing.T) {
 	contents, keys := newBalances(20_000, 1)
-	store, random := openTestStore(t, importModel(t, contents), Options{HasManualCheckpoints: true}), newGenerator(1)
+	store, random := openTestStore(t, importModel(t, contents), Options{HasManualSavepoints: true}), newGenerator(1)
 	view, update := store.latest, stageThroughBatch(t, store.latest, contents, keys, nil)
 	expectedCount := store.GetStatistics().ReadPageCount
 	for range 4 {
@@ -104,7 +104,7 @@ func TestNextHeightIsStagedWhileItsParentCommits(t *testing.T) {
 	for seed := range countSeeds(6) {
 		contents, _ := newBalances(4000, seed)
 		fs, random := importModel(t, contents), newGenerator(seed)
-		store := openTestStore(t, fs, Options{HasManualCheckpoints: true, maxChildCount: []int{4, 0}[seed%2], CacheSize: []int64{0, 1, 40 * pageSize}[seed%3]})
+		store := openTestStore(t, fs, Options{HasManualSavepoints: true, maxChildCount: []int{4, 0}[seed%2], CacheSize: []int64{0, 1, 40 * pageSize}[seed%3]})
 		stagePart := func(view *View) *Update {
 			writes := random.drawBalanceWrites(contents, 1+random.IntN(400))
 			return stageThroughBatch(t, view, contents, random.drawReadKeys(contents, writes), writes)
@@ -117,7 +117,7 @@ func TestNextHeightIsStagedWhileItsParentCommits(t *testing.T) {
 			var committer sync.WaitGroup
 			committer.Go(func() {
 				if assert.NoError(t, store.Commit(parent)); height%3 != 0 {
-					assert.NoError(t, store.Checkpoint())
+					assert.NoError(t, store.WriteSavepoint())
 				}
 			})
 			child = stagePart(child.View())

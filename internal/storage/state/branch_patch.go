@@ -52,7 +52,7 @@ func newPatch(previous *pendingNode, height uint64, replaced []replacedChild, si
 	created.encodeChildren(replaced)
 	if created.patchHeader = &created.header; previous.patch != nil {
 		ancestors := created.header.ancestors[:]
-		if previous.child.dirty.height != height { // No checkpoint writes an earlier part of the same height.
+		if previous.child.dirty.height != height { // No savepoint writes an earlier part of the same height.
 			ancestors[0], ancestors = previous.child.dirty, ancestors[1:]
 		}
 		copy(ancestors, previous.patch.patchHeader.ancestors[:previous.ancestorCount])

@@ -20,7 +20,7 @@ type patchFixture struct {
 
 func newPatchFixture(t *testing.T) patchFixture {
 	contents, keys := newBalances(7000, 1)
-	store := openTestStore(t, importModel(t, contents), Options{HasManualCheckpoints: true, branchCacheSize: 1})
+	store := openTestStore(t, importModel(t, contents), Options{HasManualSavepoints: true, branchCacheSize: 1})
 	return patchFixture{store, t, newGenerator(1), contents, slices.DeleteFunc(keys, func(key protocol.Hash) bool { return key[0] >= 0x80 })}
 }
 
@@ -30,12 +30,12 @@ func (f patchFixture) commitChange() {
 	require.NoError(f.t, commitWrites(f.Store, writes))
 }
 
-// commitDuringCheckpoint stages a change on a version that is then written.
-func (f patchFixture) commitDuringCheckpoint(beforeWrite func()) {
-	view := f.beginCheckpoint()
+// commitDuringSavepoint stages a change on a version that is then written.
+func (f patchFixture) commitDuringSavepoint(beforeWrite func()) {
+	view := f.beginSavepoint()
 	f.commitChange()
 	beforeWrite()
-	require.NoError(f.t, f.writeCheckpoint(view))
+	require.NoError(f.t, f.writeSavepoint(view))
 }
 
 func (f patchFixture) getBranch() *node { return listDirtyNodes(f.latest.root.branch)[1] }
@@ -55,7 +55,7 @@ func TestBranchThatIsAlwaysDirtyStaysASmallPatch(t *testing.T) {
 	t.Parallel()
 	f := newPatchFixture(t)
 	for range 5 * maxPatchChildCount {
-		f.commitDuringCheckpoint(func() {})
+		f.commitDuringSavepoint(func() {})
 		require.LessOrEqual(t, f.getBranch().countChildren(), 2)
 	}
 	requireContents(t, f.contents, f.latest, nil)
@@ -68,13 +68,13 @@ func TestViewRetainsTheBaseThatASlowReaderHasSelected(t *testing.T) {
 	f := newPatchFixture(t)
 	f.commitChange()
 	var base reference
-	f.commitDuringCheckpoint(func() {
+	f.commitDuringSavepoint(func() {
 		t.Cleanup(f.AcquireView().Release)
 		base, _ = f.getBranch().patchHeader.findBase()
 	})
 	for range 200 {
 		f.commitChange()
-		require.NoError(t, f.Checkpoint())
+		require.NoError(t, f.WriteSavepoint())
 	}
 	reader := nodeReader{pages: &f.pages}
 	defer reader.releaseNodes()

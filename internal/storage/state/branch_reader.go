@@ -1,6 +1,6 @@
 package state
 
-// branchReader loads at once the sibling branches that a checkpoint replaces, so
+// branchReader loads at once the sibling branches that a savepoint replaces, so
 // that their disk reads and their CPU cache misses overlap.
 type branchReader struct {
 	nodeReader

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxLeafHashesSize holds the segment hashes of one page, in whole CPU cache lines.
+	// maxLeafHashesSize holds the stripe hashes of one page, in whole CPU cache lines.
 	maxLeafHashesSize = 5 * cacheLineSize
 
 	// smallStateCacheSize holds the leaves of about 10 million balances.
@@ -19,7 +19,7 @@ const (
 	// importCacheSize bounds each cache during an import, which revisits few nodes.
 	importCacheSize = 32 << 20
 
-	// The branch cache holds half of the pages of a checkpoint, and one more for every
+	// The branch cache holds half of the pages of a savepoint, and one more for every
 	// livePagesPerBranch pages. That keeps it near 2.5% of the size of the entries.
 	livePagesPerBranch = 66
 
@@ -44,7 +44,7 @@ func (s *Store) computeMaxUpdateSize() int64 {
 
 func (s *Store) setCacheLimits() {
 	liveSize := s.liveSize.Load()
-	leafSize, branchSize := int64(smallStateCacheSize), checkpointPageCount/2*pageSize+liveSize/livePagesPerBranch
+	leafSize, branchSize := int64(smallStateCacheSize), savepointPageCount/2*pageSize+liveSize/livePagesPerBranch
 	if s.options.isImporting {
 		leafSize, branchSize = importCacheSize, importCacheSize
 	} else if liveSize > largeStateSize {

@@ -90,12 +90,12 @@ func TestBranchesWithEqualHashesKeepTheirOwnPages(t *testing.T) {
 	oldView, oldSize := store.AcquireView(), store.GetStatistics().LiveSize
 	for _, contents := range []model{changed, original} {
 		require.NoError(t, commitWrites(store, contents.listEntries()))
-		require.NoError(t, store.Checkpoint())
+		require.NoError(t, store.WriteSavepoint())
 	}
 	store.pages.branches.removeKeys([]cacheKey{store.durable.Load().root.getCacheKey()})
 	requireContents(t, original, oldView, original.listEntries())
 	oldView.Release()
-	_, err := store.pages.file.WriteAt(make([]byte, oldSize), 0) // As a later checkpoint may.
+	_, err := store.pages.file.WriteAt(make([]byte, oldSize), 0) // As a later savepoint may.
 	require.NoError(t, err)
 	requireContents(t, original, store.latest, original.listEntries())
 }

@@ -7,15 +7,15 @@ import (
 	"nerova.example/ledger/internal/platform/memorybudget"
 )
 
-// A checkpoint starts before the commits since the start of the previous one exceed
+// A savepoint starts before the commits since the start of the previous one exceed
 // any of these counts. They bound memory and the replay after a crash.
 const (
-	checkpointPageCount  = 256 << 20 / pageSize
-	checkpointWriteCount = 250_000
-	checkpointBlockCount = 32
+	savepointPageCount  = 256 << 20 / pageSize
+	savepointWriteCount = 250_000
+	savepointBlockCount = 32
 )
 
-// At these percentages of the counts above, a checkpoint may start, the running
+// At these percentages of the counts above, a savepoint may start, the running
 // one stops pausing, and commits wait for it.
 const (
 	minStartPercent = 75
@@ -23,46 +23,46 @@ const (
 	stallPercent    = 150
 )
 
-// A small state has so few branches that a checkpoint is cheap, and replaying a block into cold memory is not.
+// A small state has so few branches that a savepoint is cheap, and replaying a block into cold memory is not.
 // It therefore starts one once the backlog has reached both of these counts. See journal/restart-time.md.
 const (
-	earlyCheckpointWriteCount = 40_000
-	earlyCheckpointBlockCount = 5
+	earlySavepointWriteCount = 40_000
+	earlySavepointBlockCount = 5
 )
 
-// computeCheckpointWriteCount is lower where replaying a write reads the disk.
-func computeCheckpointWriteCount(liveSize int64) int {
+// computeSavepointWriteCount is lower where replaying a write reads the disk.
+func computeSavepointWriteCount(liveSize int64) int {
 	if liveSize > largeStateSize {
-		return checkpointWriteCount / 2
+		return savepointWriteCount / 2
 	}
-	return checkpointWriteCount
+	return savepointWriteCount
 }
 
-// backlog measures the commits since the start of the last checkpoint.
+// backlog measures the commits since the start of the last savepoint.
 type backlog struct{ pageCount, writeCount, blockCount int }
 
 // computePercent returns the highest of the counts, as a percentage of its limit.
 func (b backlog) computePercent(liveSize int64) int {
-	return max(100*b.pageCount/checkpointPageCount,
-		100*b.writeCount/computeCheckpointWriteCount(liveSize),
-		min(100, 100*b.blockCount/checkpointBlockCount)) // Empty blocks never wait.
+	return max(100*b.pageCount/savepointPageCount,
+		100*b.writeCount/computeSavepointWriteCount(liveSize),
+		min(100, 100*b.blockCount/savepointBlockCount)) // Empty blocks never wait.
 }
 
-// computeEarlyPercent is computePercent for an early checkpoint, for which no commit waits.
+// computeEarlyPercent is computePercent for an early savepoint, for which no commit waits.
 func (b backlog) computeEarlyPercent(liveSize int64) int {
 	if liveSize > largeStateSize {
 		return 0
 	}
-	return min(100*b.writeCount/earlyCheckpointWriteCount, 100*b.blockCount/earlyCheckpointBlockCount)
+	return min(100*b.writeCount/earlySavepointWriteCount, 100*b.blockCount/earlySavepointBlockCount)
 }
 
-// drawStartPercent differs between nodes, so that they do not all checkpoint at
+// drawStartPercent differs between nodes, so that they do not all savepoint at
 // the same height and delay the same quorum.
 func drawStartPercent() int { return minStartPercent + rand.IntN(100-minStartPercent+1) }
 
 // Commit makes update, which must be staged on the latest view, the state of the
-// next height. It waits for the disk only if checkpoints cannot keep up. After a
-// failed checkpoint every Commit fails, and views stay readable.
+// next height. It waits for the disk only if savepoints cannot keep up. After a
+// failed savepoint every Commit fails, and views stay readable.
 func (s *Store) Commit(update *Update) error { return s.CommitBlocks(update, 1) }
 
 // CommitBlocks is Commit for an update that holds the writes of blockCount heights.
@@ -77,28 +77,28 @@ func (s *Store) CommitBlocks(update *Update, blockCount int) error {
 	s.backlog.blockCount += blockCount
 	backlogPercent := s.backlog.computePercent(s.liveSize.Load())
 	if backlogPercent >= urgentPercent {
-		s.pacer.isCheckpointUrgent.Store(true)
-		if memorybudget.IsExceeded() { // Only a checkpoint frees the backlog's nodes.
+		s.pacer.isSavepointUrgent.Store(true)
+		if memorybudget.IsExceeded() { // Only a savepoint frees the backlog's nodes.
 			backlogPercent = stallPercent
 		}
 	}
-	if len(s.checkpointResult) > 0 {
-		s.waitForCheckpoint()
-	} else if s.checkpointResult != nil && backlogPercent >= stallPercent {
+	if len(s.savepointResult) > 0 {
+		s.waitForSavepoint()
+	} else if s.savepointResult != nil && backlogPercent >= stallPercent {
 		s.stallCount.Add(1)
-		s.waitForCheckpoint()
+		s.waitForSavepoint()
 	}
 	if s.writeErr != nil {
 		return s.writeErr
 	}
 	s.publishUpdate(s.latest.height+uint64(blockCount), update)
-	// A node that commits several blocks at once is catching up, and has no CPU time for an early checkpoint.
+	// A node that commits several blocks at once is catching up, and has no CPU time for an early savepoint.
 	isDue := backlogPercent >= s.startPercent || blockCount == 1 && s.backlog.computeEarlyPercent(s.liveSize.Load()) >= s.startPercent
-	if isDue && s.checkpointResult == nil && !s.options.HasManualCheckpoints {
-		view, result := s.beginCheckpoint(), make(chan error, 1)
-		s.checkpointResult = result
-		s.pacer.isCheckpointUrgent.Store(backlogPercent >= stallPercent)
-		go func() { result <- s.writeCheckpoint(view) }()
+	if isDue && s.savepointResult == nil && !s.options.HasManualSavepoints {
+		view, result := s.beginSavepoint(), make(chan error, 1)
+		s.savepointResult = result
+		s.pacer.isSavepointUrgent.Store(backlogPercent >= stallPercent)
+		go func() { result <- s.writeSavepoint(view) }()
 	}
 	return nil
 }
@@ -117,40 +117,40 @@ func (s *Store) publishUpdate(height uint64, update *Update) {
 	s.publishView(view)
 }
 
-// Checkpoint makes the latest committed state durable, on the caller's goroutine.
+// WriteSavepoint makes the latest committed state durable, on the caller's goroutine.
 // Commits wait meanwhile.
-func (s *Store) Checkpoint() error {
+func (s *Store) WriteSavepoint() error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	return s.checkpointLatest()
+	return s.savepointLatest()
 }
 
-func (s *Store) checkpointLatest() error {
-	s.pacer.isCheckpointUrgent.Store(true)
-	if s.checkpointResult != nil {
-		s.waitForCheckpoint()
+func (s *Store) savepointLatest() error {
+	s.pacer.isSavepointUrgent.Store(true)
+	if s.savepointResult != nil {
+		s.waitForSavepoint()
 	}
 	if s.writeErr == nil {
-		s.recordCheckpointResult(s.writeCheckpoint(s.beginCheckpoint()))
+		s.recordSavepointResult(s.writeSavepoint(s.beginSavepoint()))
 	}
 	return s.writeErr
 }
 
-// beginCheckpoint returns the view to write. It needs no reference, because only
-// a later checkpoint can reuse its pages.
-func (s *Store) beginCheckpoint() *View {
+// beginSavepoint returns the view to write. It needs no reference, because only
+// a later savepoint can reuse its pages.
+func (s *Store) beginSavepoint() *View {
 	s.backlog, s.startPercent = backlog{}, drawStartPercent()
 	s.backlogBaseHeight.Store(s.latest.height)
 	return s.latest
 }
 
-func (s *Store) waitForCheckpoint() {
-	s.recordCheckpointResult(<-s.checkpointResult)
-	s.checkpointResult = nil
+func (s *Store) waitForSavepoint() {
+	s.recordSavepointResult(<-s.savepointResult)
+	s.savepointResult = nil
 }
 
-func (s *Store) recordCheckpointResult(err error) {
+func (s *Store) recordSavepointResult(err error) {
 	if err != nil {
-		s.writeErr = fmt.Errorf("checkpoint state at height %d: %w", s.backlogBaseHeight.Load(), err)
+		s.writeErr = fmt.Errorf("savepoint state at height %d: %w", s.backlogBaseHeight.Load(), err)
 	}
 }

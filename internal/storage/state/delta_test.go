@@ -47,7 +47,7 @@ func TestBalanceChangesMatchModel(t *testing.T) {
 		random := newGenerator(seed)
 		options := Options{
 			CacheSize: []int64{1, 64 << 10, 0}[seed%3], branchCacheSize: []int64{0, 1, 16 << 10}[seed%3],
-			maxChildCount: []int{0, 0, 7}[seed/3], HasManualCheckpoints: true,
+			maxChildCount: []int{0, 0, 7}[seed/3], HasManualSavepoints: true,
 		}
 		contents, _ := newBalances(4500, seed)
 		fs := importModel(t, contents)
@@ -58,20 +58,20 @@ func TestBalanceChangesMatchModel(t *testing.T) {
 			update, err := store.latest.Stage(writes)
 			require.NoError(t, err)
 			if random.IntN(4) == 0 {
-				require.NoError(t, store.Checkpoint()) // Writes nodes that the update has seen dirty.
+				require.NoError(t, store.WriteSavepoint()) // Writes nodes that the update has seen dirty.
 			}
 			require.NoError(t, store.Commit(update))
 			contents.applyWrites(writes)
 			if height%3 > 0 {
 				continue
 			}
-			// A block during a checkpoint adds deltas to leaves that have no page yet.
-			checkpointed := store.beginCheckpoint()
+			// A block during a savepoint adds deltas to leaves that have no page yet.
+			savepointed := store.beginSavepoint()
 			writes = random.drawBalanceWrites(contents, 60)
 			require.NoError(t, commitWrites(store, writes))
 			contents.applyWrites(writes)
 			requireContents(t, contents, store.latest, writes)
-			require.NoError(t, store.writeCheckpoint(checkpointed))
+			require.NoError(t, store.writeSavepoint(savepointed))
 			requireContents(t, oldContents, oldView, writes)
 			oldView.Release()
 			oldView, oldContents = store.AcquireView(), maps.Clone(contents)
@@ -92,7 +92,7 @@ func TestMostBalanceChangesWriteNoLeaf(t *testing.T) {
 			writes = append(writes, trie.Entry{Key: key, Value: slices.Concat(contents[key][:12], random.drawBytes(4))})
 		}
 		require.NoError(t, commitWrites(store, writes))
-		require.NoError(t, store.Checkpoint())
+		require.NoError(t, store.WriteSavepoint())
 	}
 	require.Less(t, store.GetStatistics().WrittenPageCount-blockCount, uint64(blockCount*writesPerBlock/6))
 }

@@ -4,9 +4,9 @@
 // maxChildCount subtrees, and the recent changes to its leaves. Branches stay
 // cached, so a cold balance costs one disk read and usually no write of its leaf.
 // Nodes are immutable, which makes a View a pointer and Commit a pointer swap. A
-// background checkpoint writes new nodes to free pages and then replaces the
+// background savepoint writes new nodes to free pages and then replaces the
 // manifest. The block log is the write-ahead log: after a crash the store opens
-// at its last checkpoint and the caller replays blocks.
+// at its last savepoint and the caller replays blocks.
 //
 // docs/state-store.md describes recovery and limits, and docs/specification/disk-formats.md the format.
 package state

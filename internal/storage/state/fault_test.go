@@ -17,7 +17,7 @@ import (
 	"nerova.example/ledger/protocol/trie"
 )
 
-var faultOptions = Options{CacheSize: 1, HasManualCheckpoints: true, maxChildCount: 6, maxChunkPageCount: 4}
+var faultOptions = Options{CacheSize: 1, HasManualSavepoints: true, maxChildCount: 6, maxChunkPageCount: 4}
 
 // history plays the block log: the writes and the certified root of each height.
 type history struct {
@@ -48,7 +48,7 @@ func buildHistory(t *testing.T, seed uint64, drawWrites func(generator, model, i
 }
 
 // replayBlocks commits the blocks that the store lacks until the first error. It
-// returns the height of the last successful checkpoint.
+// returns the height of the last successful savepoint.
 func (h *history) replayBlocks(fs vfs.FS) (durableHeight uint64, err error) {
 	store, err := Open(fs, testDirectory, h.options)
 	if err != nil {
@@ -59,10 +59,10 @@ func (h *history) replayBlocks(fs vfs.FS) (durableHeight uint64, err error) {
 			store.UpgradeFormat()
 		}
 		if err = commitWrites(store, h.blocks[height]); err == nil && height%2 == 1 {
-			err = store.Checkpoint()
+			err = store.WriteSavepoint()
 		}
 	}
-	return store.GetStatistics().CheckpointHeight, errors.Join(err, store.Close())
+	return store.GetStatistics().SavepointHeight, errors.Join(err, store.Close())
 }
 
 func (h *history) requireRecovery(t *testing.T, fs vfs.FS, durableHeight uint64) {
@@ -92,14 +92,14 @@ func failAtEveryOperation(t *testing.T, initial *memfs.FS, run func(*memfs.FS) e
 	}
 }
 
-func TestPowerLossAtEveryOperationKeepsLastCheckpoint(t *testing.T) {
+func TestPowerLossAtEveryOperationKeepsLastSavepoint(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
 		newHistory(t, seed).checkPowerLosses(t, seed)
 	}
 }
 
-func TestPowerLossWithDirectIOAndDeltasKeepsLastCheckpoint(t *testing.T) {
+func TestPowerLossWithDirectIOAndDeltasKeepsLastSavepoint(t *testing.T) {
 	t.Parallel()
 	for seed := range countSeeds(3) {
 		for _, h := range []*history{newHistory(t, seed), buildHistory(t, seed, generator.drawBalanceWrites)} {
@@ -123,7 +123,7 @@ func (h *history) checkPowerLosses(t *testing.T, seed uint64) {
 
 // A killed process leaves unsynced changes that the next one sees and that a power
 // loss can still undo.
-func TestPowerLossSoonAfterKillKeepsLastCheckpoint(t *testing.T) {
+func TestPowerLossSoonAfterKillKeepsLastSavepoint(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		newHistory(t, seed).checkPowerLossesAfterKills(t)
@@ -164,7 +164,7 @@ func TestImportIsAtomic(t *testing.T) {
 	}
 }
 
-func TestFullDiskStopsCommitsAndLosesNoCheckpoint(t *testing.T) {
+func TestFullDiskStopsCommitsAndLosesNoSavepoint(t *testing.T) {
 	original, _ := newBalances(1000, 1)
 	changed, _ := newBalances(1000, math.MaxUint64) // Too different for deltas, so every leaf needs a page.
 	initial := importModel(t, original)
@@ -173,12 +173,12 @@ func TestFullDiskStopsCommitsAndLosesNoCheckpoint(t *testing.T) {
 		fs.SetCapacity(initial.UsedSize() + freeSize)
 		store := openTestStore(t, fs, Options{CacheSize: 1})
 		require.NoError(t, commitWrites(store, changed.listEntries()))
-		// The checkpoint starts at a random height, and any later commit may report its failure.
-		for store.checkpointResult == nil {
-			require.Less(t, store.latest.height, uint64(checkpointBlockCount))
+		// The savepoint starts at a random height, and any later commit may report its failure.
+		for store.savepointResult == nil {
+			require.Less(t, store.latest.height, uint64(savepointBlockCount))
 			require.NoError(t, commitWrites(store, nil))
 		}
-		require.ErrorIs(t, store.Checkpoint(), syscall.ENOSPC)
+		require.ErrorIs(t, store.WriteSavepoint(), syscall.ENOSPC)
 		fs.SetCapacity(memfs.Unlimited)
 		require.ErrorIs(t, commitWrites(store, nil), syscall.ENOSPC)
 		requireContents(t, changed, store.latest, nil)
@@ -192,7 +192,7 @@ func TestFullDiskStopsCommitsAndLosesNoCheckpoint(t *testing.T) {
 	}
 }
 
-func TestManualCheckpointsAreDeterministic(t *testing.T) {
+func TestManualSavepointsAreDeterministic(t *testing.T) {
 	h := newHistory(t, 1)
 	first, second := h.genesis.Clone(), h.genesis.Clone()
 	h.requireRecovery(t, first, 0)
@@ -259,7 +259,7 @@ func TestCorruptionIsDetectedAndRepaired(t *testing.T) {
 	}
 	source := openTestStore(t, intact, faultOptions)
 	require.NoError(t, commitWrites(source, contents.listEntries()))
-	require.NoError(t, source.Checkpoint())
+	require.NoError(t, source.WriteSavepoint())
 	checkCorruptions(t, source, intact, contents, random)
 }
 
@@ -270,7 +270,7 @@ func TestCorruptionBelowDeltasIsDetectedAndRepaired(t *testing.T) {
 	intact := importModel(t, contents)
 	source, writes := openTestStore(t, intact, Options{}), random.drawBalanceWrites(contents, 60)
 	require.NoError(t, commitWrites(source, writes))
-	require.NoError(t, source.Checkpoint())
+	require.NoError(t, source.WriteSavepoint())
 	contents.applyWrites(writes)
 	checkCorruptions(t, source, intact, contents, random)
 }

@@ -31,23 +31,23 @@ func (q *hashQueue) computeHashes(domain protocol.Domain) {
 	q.messages, q.targets = q.messages[:0], q.targets[:0]
 }
 
-// leafHasher hashes the changed segments of many leaves, and then the leaves.
-type leafHasher struct{ segments, leaves hashQueue }
+// leafHasher hashes the changed stripes of many leaves, and then the leaves.
+type leafHasher struct{ stripes, leaves hashQueue }
 
-// addLeaf queues the segments inside changed that differ from those of previous.
+// addLeaf queues the stripes inside changed that differ from those of previous.
 // leaf.hashes must hold the hashes of all others.
 func (h *leafHasher) addLeaf(leaf *node, previous []byte, changed window, target *protocol.Hash) {
-	for start := changed.start; start < min(changed.end, len(leaf.contents)); start += trie.SegmentSize {
-		index := start / trie.SegmentSize
-		if segment := trie.GetSegment(leaf.contents, index); !bytes.Equal(segment, trie.GetSegment(previous, index)) {
-			h.segments.addMessage(segment, (*protocol.Hash)(leaf.hashes[index*protocol.HashSize:]))
+	for start := changed.start; start < min(changed.end, len(leaf.contents)); start += trie.StripeSize {
+		index := start / trie.StripeSize
+		if stripe := trie.GetStripe(leaf.contents, index); !bytes.Equal(stripe, trie.GetStripe(previous, index)) {
+			h.stripes.addMessage(stripe, (*protocol.Hash)(leaf.hashes[index*protocol.HashSize:]))
 		}
 	}
 	h.leaves.addMessage(leaf.hashes, target)
 }
 
 func (h *leafHasher) computeHashes() {
-	h.segments.computeHashes(protocol.DomainStateSegment)
+	h.stripes.computeHashes(protocol.DomainStateStripe)
 	h.leaves.computeHashes(protocol.DomainStateLeaf)
 }
 

@@ -90,7 +90,7 @@ func (s *Store) commitEdit(e edit) error {
 // finishImport durably declares the contents to be the state at height. Only
 // Close may follow.
 func (s *Store) finishImport(height uint64) error {
-	if err := s.Checkpoint(); err != nil {
+	if err := s.WriteSavepoint(); err != nil {
 		return err
 	}
 	final := *s.durable.Load()

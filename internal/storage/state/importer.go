@@ -64,7 +64,7 @@ func OpenImporterWithProgress(fs vfs.FS, directory string, options Options, repo
 func (s *Store) discardCorruptSubtrees(reportProgress func(fraction float64) error) error {
 	var corrupt []replacement
 	scanned := *s.durable.Load()
-	// The next checkpoint writes a new image of the usage.
+	// The next savepoint writes a new image of the usage.
 	scanned.pageUsage, scanned.usageFile.imageSize, scanned.discardedBranches = pageUsage{}, 0, map[reference]bool{}
 	err := s.pages.scanNodes(s.latest.root, trie.Prefix{}, func(prefix trie.Prefix, r reference, contents *node, err error) error {
 		if err == nil || r.isLeaf() {

@@ -13,14 +13,14 @@ import (
 	"nerova.example/ledger/protocol/trie"
 )
 
-// transferChunks adds up to maxCount chunks out of order, with frequent checkpoints.
+// transferChunks adds up to maxCount chunks out of order, with frequent savepoints.
 func transferChunks(importer *Importer, source *View, maxCount int) (chunkCount int, err error) {
 	importer.SetTarget(source.Height(), source.Root())
 	for ; err == nil && chunkCount < maxCount && !importer.IsComplete(); chunkCount++ {
 		missing := importer.ListMissing(3)
 		err = transferChunk(importer, source, missing[chunkCount%len(missing)])
 		if err == nil && chunkCount%3 == 2 {
-			err = importer.store.Checkpoint()
+			err = importer.store.WriteSavepoint()
 		}
 	}
 	return chunkCount, err

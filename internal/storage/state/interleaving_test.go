@@ -12,7 +12,7 @@ import (
 	"nerova.example/ledger/protocol/trie"
 )
 
-var interleavingSeedCount = flag.Uint64("interleaving-seeds", 6, "number of seeds of TestStagedPartsInterleaveWithCheckpoints")
+var interleavingSeedCount = flag.Uint64("interleaving-seeds", 6, "number of seeds of TestStagedPartsInterleaveWithSavepoints")
 
 // drawPartWrites at times restores the values of earlier, so that nodes regain an earlier hash with other deltas.
 func (g generator) drawPartWrites(contents, earlier model) (writes []trie.Entry) {
@@ -38,9 +38,9 @@ func (g generator) stagePart(t *testing.T, view *View, contents, earlier model) 
 	return stageThroughBatch(t, view, contents, g.drawReadKeys(present, writes), writes)
 }
 
-// Each block has several parts and discarded alternatives. Meanwhile checkpoints run,
+// Each block has several parts and discarded alternatives. Meanwhile savepoints run,
 // the format changes, the caches warm up, and old views are read.
-func TestStagedPartsInterleaveWithCheckpoints(t *testing.T) {
+func TestStagedPartsInterleaveWithSavepoints(t *testing.T) {
 	t.Parallel()
 	for seed := range countSeeds(*interleavingSeedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -79,13 +79,13 @@ func checkInterleavedParts(t *testing.T, random generator, maxUpdateSize int64) 
 			update = random.stagePart(t, view, contents, earlier)
 			switch view = update.View(); random.IntN(6) {
 			case 0:
-				require.NoError(t, store.Checkpoint())
+				require.NoError(t, store.WriteSavepoint())
 			case 1:
 				random.stagePart(t, view, maps.Clone(contents), earlier)
 			}
 		}
 		if random.IntN(2) == 0 {
-			store.startPercent = 0 // Starts a background checkpoint.
+			store.startPercent = 0 // Starts a background savepoint.
 		}
 		require.Equal(t, contents.computeRoot(), update.Root())
 		require.NoError(t, store.Commit(update))

@@ -24,9 +24,9 @@ func newBalancesAtHeight(entryCount int, height uint64) model {
 	return contents
 }
 
-// The test runs itself as a child that checkpoints through the kernel's direct I/O
+// The test runs itself as a child that savepoints through the kernel's direct I/O
 // until it is killed.
-func TestKillDuringDirectWritesKeepsLastCheckpoint(t *testing.T) {
+func TestKillDuringDirectWritesKeepsLastSavepoint(t *testing.T) {
 	const entryCount = 3000
 	if directory := os.Getenv(killedDirectoryVariable); directory != "" {
 		store, err := Open(vfs.OS, directory, Options{CacheSize: 1, maxBufferedSize: 1, maxChildCount: 20})
@@ -36,8 +36,8 @@ func TestKillDuringDirectWritesKeepsLastCheckpoint(t *testing.T) {
 				store.UpgradeFormat()
 			}
 			require.NoError(t, commitWrites(store, newBalancesAtHeight(entryCount, store.latest.height+1).listEntries()))
-			fmt.Println(store.GetStatistics().CheckpointHeight) // Ends the child if the parent has exited.
-			require.NoError(t, store.Checkpoint())
+			fmt.Println(store.GetStatistics().SavepointHeight) // Ends the child if the parent has exited.
+			require.NoError(t, store.WriteSavepoint())
 		}
 	}
 	t.Parallel()

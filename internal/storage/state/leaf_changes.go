@@ -15,13 +15,13 @@ import (
 // them after the commit touches a few CPU cache lines where a copy would touch fifty.
 type leafChanges struct {
 	changes []leafChange
-	// data holds the delta and then the changed segment hashes of each change.
+	// data holds the delta and then the changed stripe hashes of each change.
 	data []byte
 }
 
 type leafChange struct {
 	previousKey, key cacheKey
-	// The segment hashes differ from hashesStart to hashesEnd, in bytes.
+	// The stripe hashes differ from hashesStart to hashesEnd, in bytes.
 	deltaSize, hashesStart, hashesEnd uint16
 }
 
@@ -30,7 +30,7 @@ func (c *leafChange) getDataSize() uint16 { return c.deltaSize + c.hashesEnd - c
 // applyTo changes leaf in place. data starts with the data of c.
 func (c *leafChange) applyTo(leaf *node, data []byte) {
 	leaf.applyOwnDelta(data[:c.deltaSize])
-	leaf.hashes = leaf.hashes[:computeSegmentHashesSize(len(leaf.contents))]
+	leaf.hashes = leaf.hashes[:computeStripeHashesSize(len(leaf.contents))]
 	copy(leaf.hashes[c.hashesStart:], data[c.deltaSize:c.getDataSize()])
 }
 
@@ -100,7 +100,7 @@ func (c *nodeCache) takeLeaves(changes []leafChange, leaves []pinnedNode) {
 
 func (c *leafChange) prefetchChangedBytes(leaf *node) {
 	prefetch.Bytes(leaf.hashes[c.hashesStart:c.hashesEnd])
-	prefetch.Bytes(leaf.contents[c.hashesStart/protocol.HashSize*trie.SegmentSize : c.hashesEnd/protocol.HashSize*trie.SegmentSize])
+	prefetch.Bytes(leaf.contents[c.hashesStart/protocol.HashSize*trie.StripeSize : c.hashesEnd/protocol.HashSize*trie.StripeSize])
 }
 
 // updateLeafCache makes the cache hold the leaves of a committed update.

@@ -22,7 +22,7 @@ const (
 	overlayFormat = 3
 )
 
-// contentStatus tells whether a checkpoint is the state of a height.
+// contentStatus tells whether a savepoint is the state of a height.
 type contentStatus uint8
 
 const (
@@ -31,7 +31,7 @@ const (
 	statusImportingChunks
 )
 
-// manifest describes a checkpoint. Replacing the manifest file is the only step
+// manifest describes a savepoint. Replacing the manifest file is the only step
 // that changes what Open finds.
 type manifest struct {
 	format           uint32
@@ -105,7 +105,7 @@ func readReference(r *codec.Reader) reference {
 	return encoded.decode()
 }
 
-// readManifest returns the last checkpoint. An interrupted Import counts as none.
+// readManifest returns the last savepoint. An interrupted Import counts as none.
 func readManifest(fs vfs.FS, directory string) (*manifest, error) {
 	path := filepath.Join(directory, manifestFileName)
 	encoded, err := vfs.ReadFile(fs, path)

@@ -51,8 +51,8 @@ func hashNaively(entries []trie.Entry, depth int) protocol.Hash {
 	}
 	if len(entries) <= 1 || len(encoded) <= 4000 {
 		preimage := []byte{byte(protocol.DomainStateLeaf)}
-		for segment := range slices.Chunk(encoded, 500) {
-			hash := sha256.Sum256(append([]byte{byte(protocol.DomainStateSegment)}, segment...))
+		for stripe := range slices.Chunk(encoded, 500) {
+			hash := sha256.Sum256(append([]byte{byte(protocol.DomainStateStripe)}, stripe...))
 			preimage = append(preimage, hash[:]...)
 		}
 		return sha256.Sum256(preimage)

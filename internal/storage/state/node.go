@@ -60,7 +60,7 @@ func (e *encodedReference) encode(r *reference) {
 type node struct {
 	// contents is a leaf's entries or an encoded branch, as on disk.
 	contents []byte
-	// hashes is a leaf's segment hashes or a branch's top hashes.
+	// hashes is a leaf's stripe hashes or a branch's top hashes.
 	hashes []byte
 	// dirty parallels a branch's children. It may be nil if none is dirty.
 	dirty []*dirtyNode
@@ -70,15 +70,15 @@ type node struct {
 	patchHeader *patchHeader
 }
 
-// dirtyNode holds a node from its staging until a checkpoint has written it.
+// dirtyNode holds a node from its staging until a savepoint has written it.
 type dirtyNode struct {
 	// node becomes nil after page is set, so old views retain no written node.
 	node atomic.Pointer[node]
 	page uint32
-	// isReplaced tells the checkpoint that a leaf is not worth caching.
+	// isReplaced tells the savepoint that a leaf is not worth caching.
 	isReplaced atomic.Bool
-	// height is where the node was staged, and checkpointHeight what was durable then.
-	height, checkpointHeight uint64
+	// height is where the node was staged, and savepointHeight what was durable then.
+	height, savepointHeight uint64
 	// hash is set in a branch that may be the ancestor of a patch.
 	hash protocol.Hash
 }
@@ -126,14 +126,14 @@ func allocateNode(contents []byte, size, hashesSize int) *node {
 	return &node{contents: buffer[:len(contents):size], hashes: buffer[size:]}
 }
 
-func computeSegmentHashesSize(leafSize int) int {
-	return (leafSize + trie.SegmentSize - 1) / trie.SegmentSize * protocol.HashSize
+func computeStripeHashesSize(leafSize int) int {
+	return (leafSize + trie.StripeSize - 1) / trie.StripeSize * protocol.HashSize
 }
 
-// hashLeaf hashes the segments that differ from previous and returns the leaf's hash.
+// hashLeaf hashes the stripes that differ from previous and returns the leaf's hash.
 func (n *node) hashLeaf(previous *node) protocol.Hash {
-	n.hashes = trie.AppendSegmentHashes(n.hashes[:0], n.contents, previous.contents, previous.hashes)
-	return trie.CombineSegmentHashes(n.hashes)
+	n.hashes = trie.AppendStripeHashes(n.hashes[:0], n.contents, previous.contents, previous.hashes)
+	return trie.CombineStripeHashes(n.hashes)
 }
 
 func (n *node) getEntries() trie.List { return n.contents[:len(n.contents):len(n.contents)] }

@@ -85,7 +85,7 @@ func TestOverlaysMatchModel(t *testing.T) {
 		for height := range 100 {
 			writes := random.drawPayments(contents, 4)
 			require.NoError(t, commitWrites(store, writes))
-			require.NoError(t, store.Checkpoint())
+			require.NoError(t, store.WriteSavepoint())
 			contents.applyWrites(writes)
 			require.Equal(t, store.latest.Root(), requireIntact(t, fs.Clone()).Root)
 			for index, count := range countLayouts(t, store) {
@@ -104,7 +104,7 @@ func TestOverlaysMatchModel(t *testing.T) {
 	}
 }
 
-// The history changes its format after two checkpoints.
+// The history changes its format after two savepoints.
 func newUpgradingHistory(t *testing.T, seed uint64) *history {
 	t.Helper()
 	h := buildHistory(t, seed, generator.drawPayments)
@@ -113,7 +113,7 @@ func newUpgradingHistory(t *testing.T, seed uint64) *history {
 	return h
 }
 
-func TestPowerLossDuringAndAfterFormatUpgradeKeepsLastCheckpoint(t *testing.T) {
+func TestPowerLossDuringAndAfterFormatUpgradeKeepsLastSavepoint(t *testing.T) {
 	t.Parallel()
 	for seed := range countSeeds(6) {
 		h := newUpgradingHistory(t, seed)
@@ -122,7 +122,7 @@ func TestPowerLossDuringAndAfterFormatUpgradeKeepsLastCheckpoint(t *testing.T) {
 	}
 }
 
-func TestFullDiskWithOverlaysKeepsLastCheckpoint(t *testing.T) {
+func TestFullDiskWithOverlaysKeepsLastSavepoint(t *testing.T) {
 	h := newUpgradingHistory(t, 0)
 	failureCount := 0
 	for freeSize := int64(0); ; freeSize += 211 {
@@ -153,7 +153,7 @@ func openStoreWithOverlays(t *testing.T) (*Store, *memfs.FS, model) {
 	for range maxOverlayCount {
 		writes := random.drawTransfers(contents, keys, 5)
 		require.NoError(t, commitWrites(store, writes))
-		require.NoError(t, store.Checkpoint())
+		require.NoError(t, store.WriteSavepoint())
 		contents.applyWrites(writes)
 	}
 	require.Equal(t, 1, countLayouts(t, store)[maxOverlayCount])
@@ -224,7 +224,7 @@ func TestUsageFileSurvivesPowerLossAtEveryOperation(t *testing.T) {
 
 func TestOverlaysWithEqualIDsUseDifferentPages(t *testing.T) {
 	store := openTestStore(t, importModel(t, model{}), Options{})
-	writer := checkpointWriter{pageWriter: pageWriter{pages: &store.pages}, allocator: &allocator{}}
+	writer := savepointWriter{pageWriter: pageWriter{pages: &store.pages}, allocator: &allocator{}}
 	var pages []uint32
 	for _, id := range []byte{1, 2, 1} {
 		page, err := writer.writeOverlay([]byte{0, 0, 0, id, 0, 1, 0}, uint32(id))
@@ -234,12 +234,12 @@ func TestOverlaysWithEqualIDsUseDifferentPages(t *testing.T) {
 	require.Equal(t, []uint32{0, 0, 1}, pages)
 }
 
-// In a large state, a checkpoint finds one changed balance in a branch.
+// In a large state, a savepoint finds one changed balance in a branch.
 func TestIsolatedBalanceChangeWritesAThirdOfAPage(t *testing.T) {
 	t.Parallel()
-	const changesPerCheckpoint, warmUpCount, measuredCount = 16, 600, 600
+	const changesPerSavepoint, warmUpCount, measuredCount = 16, 600, 600
 	random := newGenerator(1)
-	contents, keys := newBalances(changesPerCheckpoint*64*45, 1)
+	contents, keys := newBalances(changesPerSavepoint*64*45, 1)
 	for key, value := range contents {
 		contents[key] = append(value, make([]byte, 16)...)
 	}
@@ -250,11 +250,11 @@ func TestIsolatedBalanceChangeWritesAThirdOfAPage(t *testing.T) {
 		if index == warmUpCount {
 			startCount = store.GetStatistics().WrittenPageCount
 		}
-		writes := random.drawTransfers(contents, keys, changesPerCheckpoint)
-		require.NoError(t, errors.Join(commitWrites(store, writes), store.Checkpoint()))
+		writes := random.drawTransfers(contents, keys, changesPerSavepoint)
+		require.NoError(t, errors.Join(commitWrites(store, writes), store.WriteSavepoint()))
 		contents.applyWrites(writes)
 	}
-	require.Less(t, store.GetStatistics().WrittenPageCount-startCount, uint64(measuredCount*changesPerCheckpoint/3))
+	require.Less(t, store.GetStatistics().WrittenPageCount-startCount, uint64(measuredCount*changesPerSavepoint/3))
 }
 
 func FuzzApplyOverlay(f *testing.F) {
@@ -302,8 +302,8 @@ func TestOverlaysReproduceEveryByteOfTheBranch(t *testing.T) {
 	}
 }
 
-// Large values make the checkpoint publish branches before its end.
-func TestOverlaysOfAFailedCheckpointStayReadable(t *testing.T) {
+// Large values make the savepoint publish branches before its end.
+func TestOverlaysOfAFailedSavepointStayReadable(t *testing.T) {
 	t.Parallel()
 	random := newGenerator(1)
 	contents, keys := newBalances(12_000, 1)
@@ -313,13 +313,13 @@ func TestOverlaysOfAFailedCheckpointStayReadable(t *testing.T) {
 		contents[key], largeValues[key] = random.drawBytes(trie.MaxLeafSize), make([]byte, trie.MaxValueSize)
 	}
 	fs := importModel(t, contents)
-	store := openTestStore(t, fs, Options{branchCacheSize: 1, HasManualCheckpoints: true})
+	store := openTestStore(t, fs, Options{branchCacheSize: 1, HasManualSavepoints: true})
 	store.UpgradeFormat()
 	writes := append(random.drawTransfers(contents, keys, 10), largeValues.listEntries()...)
 	require.NoError(t, commitWrites(store, writes))
 	contents.applyWrites(writes)
 	fs.SetCapacity(fs.UsedSize() + maxUnsyncedSize*3/2)
-	require.ErrorIs(t, store.Checkpoint(), syscall.ENOSPC)
+	require.ErrorIs(t, store.WriteSavepoint(), syscall.ENOSPC)
 	requireContents(t, contents, store.latest, nil)
 }
 
@@ -329,8 +329,8 @@ func TestRepairOfABranchThatBecomesReadableAgainKeepsSharedOverlayPages(t *testi
 	fs := importModel(t, model{})
 	source := openTestStore(t, fs, Options{maxChildCount: 20, maxChunkPageCount: 1})
 	source.UpgradeFormat()
-	require.NoError(t, errors.Join(commitWrites(source, contents.listEntries()), source.Checkpoint(),
-		commitWrites(source, random.drawTransfers(contents, keys, 10)), source.Checkpoint()))
+	require.NoError(t, errors.Join(commitWrites(source, contents.listEntries()), source.WriteSavepoint(),
+		commitWrites(source, random.drawTransfers(contents, keys, 10)), source.WriteSavepoint()))
 	for page := range int64(len(readTestFile(t, fs, testPagePath)) / pageSize) {
 		damaged := fs.Clone()
 		require.NoError(t, damaged.FlipBit(testPagePath, 8*(page*pageSize+100)))
@@ -351,7 +351,7 @@ func TestInitialFormatHasNothingThatRelease4Refuses(t *testing.T) {
 	branch, err := (&nodeReader{pages: &store.pages}).loadNode(root, 0)
 	require.NoError(t, err)
 	require.NotEqualValues(t, transferMarker, branch.contents[branch.locateDelta(0)])
-	require.NoError(t, store.Checkpoint())
+	require.NoError(t, store.WriteSavepoint())
 	require.EqualValues(t, initialFormat, store.durable.Load().format)
 	require.Equal(t, [maxOverlayCount + 1]int{1}, countLayouts(t, store))
 }

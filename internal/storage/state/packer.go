@@ -11,9 +11,9 @@ import (
 // packer groups trie nodes into branches from the leaves upward, as a B-tree
 // does, so that branches are well filled at whatever depth the leaves are.
 type packer struct {
-	reader                   nodeReader
-	height, checkpointHeight uint64
-	maxChildCount            int
+	reader                  nodeReader
+	height, savepointHeight uint64
+	maxChildCount           int
 	// stack holds, in key order, the children that are not yet in a branch.
 	stack     []child
 	pageCount int
@@ -47,7 +47,7 @@ func (p *packer) pushSubtree(s subtree) span {
 	return result
 }
 
-// pushEntries builds the subtree of entries, reusing segment hashes of previousLeaf.
+// pushEntries builds the subtree of entries, reusing stripe hashes of previousLeaf.
 func (p *packer) pushEntries(entries trie.List, depth int, previousLeaf *node) span {
 	if !entries.FitsLeaf() {
 		leftEntries, rightEntries := entries.Split(depth)
@@ -119,14 +119,14 @@ func (p *packer) flushLongestDelta(children []child) {
 	longest.reference, longest.dirty = flushed.reference, flushed.dirty
 }
 
-// newDirtyLeaf copies entries, and reuses the segment hashes of previous.
+// newDirtyLeaf copies entries, and reuses the stripe hashes of previous.
 func (p *packer) newDirtyLeaf(entries trie.List, previous *node) child {
-	leaf := allocateNode(entries, len(entries), computeSegmentHashesSize(len(entries)))
+	leaf := allocateNode(entries, len(entries), computeStripeHashesSize(len(entries)))
 	return p.newDirtyChild(leaf, leaf.hashLeaf(previous), 0)
 }
 
 func (p *packer) newDirtyChild(staged *node, hash protocol.Hash, level uint16) child {
-	dirty := &dirtyNode{height: p.height, checkpointHeight: p.checkpointHeight}
+	dirty := &dirtyNode{height: p.height, savepointHeight: p.savepointHeight}
 	dirty.node.Store(staged)
 	if p.pageCount += int(staged.countPages()); p.spiller != nil {
 		p.unspilled = append(p.unspilled, dirty)

@@ -72,7 +72,7 @@ func (v *verifier) addNode(p *pendingNode) (err error) {
 			v.branches.addBranch(&p.node, &p.node, p.depth, allChildren[:p.countChildren()])
 		}
 	} else if p.contents, err = p.child.delta.applyTo(p.contents); err == nil {
-		size := computeSegmentHashesSize(len(p.contents))
+		size := computeStripeHashesSize(len(p.contents))
 		p.hashes = slices.Grow(p.hashes[:0], size+protocol.HashSize)[:size]
 		v.leaves.addLeaf(&p.node, nil, window{0, len(p.contents)}, p.getComputedHash())
 	}
@@ -84,7 +84,7 @@ func (v *verifier) computeHashes() {
 	v.branches.computeHashes()
 }
 
-// getComputedHash returns where a verifier stores the node's hash. A leaf's follows its segment hashes.
+// getComputedHash returns where a verifier stores the node's hash. A leaf's follows its stripe hashes.
 func (p *pendingNode) getComputedHash() *protocol.Hash {
 	if p.child.isLeaf() {
 		return (*protocol.Hash)(p.hashes[len(p.hashes):][:protocol.HashSize])

@@ -11,11 +11,11 @@ const (
 	// reads, so a saturated disk serves mostly the reads that a vote waits for.
 	maxBatchSize       = 1 << 20
 	maxBatchWriteCount = 128
-	// A checkpoint syncs after this many bytes or writes. That keeps the disk's
-	// queue short, so the fsync of a vote never waits behind a whole checkpoint.
+	// A savepoint syncs after this many bytes or writes. That keeps the disk's
+	// queue short, so the fsync of a vote never waits behind a whole savepoint.
 	maxUnsyncedSize       = 8 << 20
 	maxUnsyncedWriteCount = 512
-	// An urgent checkpoint has this many batches in flight, and syncs after that many times
+	// An urgent savepoint has this many batches in flight, and syncs after that many times
 	// the writes. A network volume needs the depth, or commits would wait for it.
 	urgentBatchCount = 6
 )
@@ -49,7 +49,7 @@ func (w *pageWriter) writePages(r extent, contents []byte, isLeaf bool) error {
 		}
 		if w.isAsynchronous && w.buffer == nil {
 			w.buffer = vfs.NewAlignedBuffer(maxBatchSize)[:0]
-		} else if cap(w.buffer) < maxBatchSize { // Most checkpoints of a small state need few pages.
+		} else if cap(w.buffer) < maxBatchSize { // Most savepoints of a small state need few pages.
 			w.buffer = vfs.NewAlignedBuffer(min(maxBatchSize, 16*max(size, cap(w.buffer))))[:0]
 		}
 	}
@@ -97,7 +97,7 @@ func (w *pageWriter) waitForWrites(maxCount int) (err error) {
 }
 
 func (w *pageWriter) getMaxBatchCount() int {
-	if w.isAsynchronous && w.pacer.isCheckpointUrgent.Load() {
+	if w.isAsynchronous && w.pacer.isSavepointUrgent.Load() {
 		return urgentBatchCount
 	}
 	return 1

@@ -10,7 +10,7 @@ import (
 	"nerova.example/ledger/internal/platform/vfs/memfs"
 )
 
-// writeScatteredPages writes like a checkpoint, one request for each page.
+// writeScatteredPages writes like a savepoint, one request for each page.
 func writeScatteredPages(store *Store, pageCount uint32) (err error) {
 	writer := pageWriter{pages: &store.pages, pacer: &store.pacer, isAsynchronous: true}
 	defer func() { _ = writer.waitForWrites(0) }()
@@ -23,7 +23,7 @@ func writeScatteredPages(store *Store, pageCount uint32) (err error) {
 }
 
 // The clock is simulated, so only waits for the volume count.
-func TestOnlyAnUrgentCheckpointHasSeveralBatchesInFlight(t *testing.T) {
+func TestOnlyAnUrgentSavepointHasSeveralBatchesInFlight(t *testing.T) {
 	const batchCount = 4 * urgentBatchCount
 	contents, _ := newBalances(1, 1)
 	synctest.Test(t, func(t *testing.T) {
@@ -34,7 +34,7 @@ func TestOnlyAnUrgentCheckpointHasSeveralBatchesInFlight(t *testing.T) {
 			return int(time.Since(startedAt) / slowReadLatency)
 		}
 		require.GreaterOrEqual(t, countRoundTrips(), batchCount)
-		store.pacer.isCheckpointUrgent.Store(true)
+		store.pacer.isSavepointUrgent.Store(true)
 		require.LessOrEqual(t, countRoundTrips(), batchCount/4)
 	})
 }
@@ -45,7 +45,7 @@ func TestFailedAsynchronousWriteIsReportedBeforeTheSync(t *testing.T) {
 	for freePageCount := int64(0); freePageCount < 2*pageCount-2; freePageCount += maxBatchWriteCount - 1 {
 		fs := importModel(t, contents)
 		store := openTestStore(t, fs, Options{maxBufferedSize: 1})
-		store.pacer.isCheckpointUrgent.Store(freePageCount%2 == 0)
+		store.pacer.isSavepointUrgent.Store(freePageCount%2 == 0)
 		fs.SetCapacity(fs.UsedSize() + freePageCount*pageSize)
 		require.Error(t, writeScatteredPages(store, pageCount))
 		fs.SetCapacity(memfs.Unlimited)

@@ -169,9 +169,9 @@ func (p *patcher) listReplacedChildren(previous *pendingNode, patches []patch, v
 	return replaced
 }
 
-// dropWrittenChildren acts once after each checkpoint, so that a branch that is always dirty does not retain them.
+// dropWrittenChildren acts once after each savepoint, so that a branch that is always dirty does not retain them.
 func (p *patcher) dropWrittenChildren(branch *node, previous *pendingNode) {
-	if previous.dirty == nil || previous.child.dirty.checkpointHeight == p.checkpointHeight {
+	if previous.dirty == nil || previous.child.dirty.savepointHeight == p.savepointHeight {
 		return
 	}
 	for index, dirty := range branch.dirty {

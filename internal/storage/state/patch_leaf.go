@@ -17,9 +17,9 @@ type leafPatches struct {
 	hasher  leafHasher
 	// windows holds the changed part of each leaf that stays in the cache. Its first
 	// MaxLeafSize bytes are padding, so that a part can have its offset in its leaf.
-	windows       [trie.MaxLeafSize + maxWindowsSize]byte
-	windowsSize   int
-	segmentHashes [maxWalkKeyCount][trie.SegmentHashesSize]byte
+	windows      [trie.MaxLeafSize + maxWindowsSize]byte
+	windowsSize  int
+	stripeHashes [maxWalkKeyCount][trie.StripeHashesSize]byte
 }
 
 // leafPatch is a leaf whose parent holds its change, added.
@@ -30,18 +30,18 @@ type leafPatch struct {
 	added    leafDelta
 }
 
-// window is the whole segments of a leaf that its writes may change, in bytes.
+// window is the whole stripes of a leaf that its writes may change, in bytes.
 type window struct{ start, end int }
 
 // findWindow does not read the leaf. A write that changes the size of an entry moves all later ones.
 func (w *walker) findWindow(visited *visit) window {
-	start := int(w.locations[visited.entryStart].start) / trie.SegmentSize * trie.SegmentSize
+	start := int(w.locations[visited.entryStart].start) / trie.StripeSize * trie.StripeSize
 	for index := visited.entryStart; index < visited.entryEnd; index++ {
 		if located := w.locations[index]; int(located.end-located.start) != w.entries[index].ComputeSize() {
 			return window{start, trie.MaxLeafSize}
 		}
 	}
-	return window{start, (int(w.locations[visited.entryEnd-1].end) + trie.SegmentSize - 1) / trie.SegmentSize * trie.SegmentSize}
+	return window{start, (int(w.locations[visited.entryEnd-1].end) + trie.StripeSize - 1) / trie.StripeSize * trie.StripeSize}
 }
 
 func (p *patcher) prefetchLeaf(leaf *pendingNode, visited *visit) {
@@ -78,7 +78,7 @@ func (p *patcher) patchLeaf(current *patch, previous *pendingNode, visited *visi
 		p.deltas, result.delta = deltas, delta
 	} else {
 		p.recordReplacedNode(result)
-		leaf = allocateNode(previous.contents, size, computeSegmentHashesSize(size))
+		leaf = allocateNode(previous.contents, size, computeStripeHashesSize(size))
 		p.deltas, *result = deltas[:len(p.deltas)], p.newDirtyChild(leaf, protocol.Hash{}, 0)
 	}
 	leaf.applyOwnDelta(added)
@@ -95,7 +95,7 @@ func (l *leafPatches) addPatch(added leafPatch, changed window, size int) *node 
 	}
 	added.leaf = node{
 		contents: l.windows[trie.MaxLeafSize+l.windowsSize-changed.start:][:len(previous):size],
-		hashes:   l.segmentHashes[len(l.patches)][:computeSegmentHashesSize(size)],
+		hashes:   l.stripeHashes[len(l.patches)][:computeStripeHashesSize(size)],
 	}
 	copy(added.leaf.contents[changed.start:], previous[changed.start:min(changed.end, len(previous))])
 	l.patches, l.windowsSize = append(l.patches, added), l.windowsSize+min(changed.end, size)-changed.start

@@ -60,7 +60,7 @@ func (s *Store) createSpillFile() (*spillFile, error) {
 }
 
 // addNodes takes nodes whose hashes are final. If the file cannot be written they stay
-// on the heap, and the next checkpoint reports a disk that has failed.
+// on the heap, and the next savepoint reports a disk that has failed.
 func (s *spiller) addNodes(nodes []*dirtyNode) {
 	size := 0
 	for _, dirty := range nodes {

@@ -33,7 +33,7 @@ func TestLargeUpdateKeepsOnlyItsLimitOnTheHeap(t *testing.T) {
 	for name, entryCount := range map[string]int{"patched leaves": 20_000, "split leaves": 40_000} {
 		changed, _ := newBalances(entryCount, math.MaxUint64)
 		fs := importModel(t, original)
-		store := openTestStore(t, fs, Options{maxUpdateSize: maxUpdateSize, HasManualCheckpoints: true})
+		store := openTestStore(t, fs, Options{maxUpdateSize: maxUpdateSize, HasManualSavepoints: true})
 		require.NoError(t, commitWrites(store, changed.listEntries()))
 		require.Less(t, computeDirtyHeapSize(store.latest), int64(2*maxUpdateSize), name)
 		requireContents(t, changed, store.latest, nil)
@@ -49,7 +49,7 @@ func TestUpdateStaysOnTheHeapIfTheDiskIsFull(t *testing.T) {
 	t.Parallel()
 	contents, _ := newBalances(1000, 1)
 	fs := importModel(t, model{})
-	store := openTestStore(t, fs, Options{maxUpdateSize: 1, HasManualCheckpoints: true})
+	store := openTestStore(t, fs, Options{maxUpdateSize: 1, HasManualSavepoints: true})
 	fs.SetCapacity(fs.UsedSize())
 	require.NoError(t, commitWrites(store, contents.listEntries()))
 	require.Greater(t, computeDirtyHeapSize(store.latest), int64(49*len(contents)))
@@ -58,12 +58,12 @@ func TestUpdateStaysOnTheHeapIfTheDiskIsFull(t *testing.T) {
 	require.Equal(t, contents.computeRoot(), requireIntact(t, fs).Root)
 }
 
-func TestDamagedSpillFileNeverReachesACheckpoint(t *testing.T) {
+func TestDamagedSpillFileNeverReachesASavepoint(t *testing.T) {
 	t.Parallel()
 	original, keys := newBalances(1000, 1)
 	changed, _ := newBalances(1000, math.MaxUint64)
 	fs := importModel(t, original)
-	store := openTestStore(t, fs, Options{maxUpdateSize: 1, HasManualCheckpoints: true})
+	store := openTestStore(t, fs, Options{maxUpdateSize: 1, HasManualSavepoints: true})
 	require.NoError(t, commitWrites(store, changed.listEntries()))
 	nodes := listDirtyNodes(store.latest.root.branch)
 	record := nodes[len(nodes)-1].spilled

@@ -101,7 +101,7 @@ func newStager(view *View, spiller *spiller, workerCount int) *stager {
 	return &stager{
 		packer: packer{
 			reader: nodeReader{pages: &store.pages, staged: view.stagedChanges}, maxChildCount: store.options.maxChildCount,
-			height: view.height + 1, checkpointHeight: store.durable.Load().height, spiller: spiller,
+			height: view.height + 1, savepointHeight: store.durable.Load().height, spiller: spiller,
 		},
 		view:              view,
 		backlogBaseHeight: store.backlogBaseHeight.Load(),
@@ -176,7 +176,7 @@ func (s *stager) spillExcessNodes() {
 	s.unspilled = s.unspilled[:0]
 }
 
-// isInBacklog reports whether the child is dirty and no started checkpoint writes it.
+// isInBacklog reports whether the child is dirty and no started savepoint writes it.
 func (s *stager) isInBacklog(c *child) bool {
 	return c.dirty != nil && c.dirty.height > s.backlogBaseHeight
 }

@@ -37,10 +37,10 @@ type Options struct {
 	// CacheSize bounds the bytes of cached leaves, each counted as one page. The
 	// default depends on the size of the state.
 	CacheSize int64
-	// HasManualCheckpoints leaves checkpoints to Checkpoint and Close, so that the
+	// HasManualSavepoints leaves savepoints to WriteSavepoint and Close, so that the
 	// store writes only on the caller's goroutine and in a deterministic order. It
 	// is for simulation: nothing then bounds memory or the replay after a crash.
-	HasManualCheckpoints bool
+	HasManualSavepoints bool
 
 	// These let tests build many levels and many chunks from few entries.
 	maxChildCount, maxChunkPageCount int
@@ -66,7 +66,7 @@ type Store struct {
 	spillMutex sync.Mutex
 
 	signersFilter signersFilter
-	// hasOverlayFormat applies to what is staged, and to the checkpoints that start, from now on.
+	// hasOverlayFormat applies to what is staged, and to the savepoints that start, from now on.
 	hasOverlayFormat atomic.Bool
 
 	viewMutex sync.Mutex
@@ -77,17 +77,17 @@ type Store struct {
 
 	commitMutex sync.Mutex
 	backlog     backlog
-	// startPercent is the backlog at which the next checkpoint starts.
+	// startPercent is the backlog at which the next savepoint starts.
 	startPercent int
-	// backlogBaseHeight is the height of the last started checkpoint.
+	// backlogBaseHeight is the height of the last started savepoint.
 	backlogBaseHeight atomic.Uint64
-	// checkpointResult is set from the start of a background checkpoint until its result is read.
-	checkpointResult chan error
+	// savepointResult is set from the start of a background savepoint until its result is read.
+	savepointResult chan error
 	// writeErr is permanent, because a failed fsync may have dropped written pages.
 	writeErr   error
 	stallCount atomic.Uint64
 
-	// The running checkpoint writes these.
+	// The running savepoint writes these.
 	durable  atomic.Pointer[manifest]
 	liveSize atomic.Int64
 	// durableMinHeight is the lowest height whose view may read the pages of durable.
@@ -96,7 +96,7 @@ type Store struct {
 	branchCursor     uint32
 }
 
-// Open locks the directory and opens the store at its last durable checkpoint.
+// Open locks the directory and opens the store at its last durable savepoint.
 // It reads no page.
 func Open(fs vfs.FS, directory string, options Options) (*Store, error) {
 	return openStore(fs, directory, options, func() (*manifest, error) {
@@ -110,7 +110,7 @@ func Open(fs vfs.FS, directory string, options Options) (*Store, error) {
 	})
 }
 
-// openStore opens the checkpoint that prepareManifest returns under the directory lock.
+// openStore opens the savepoint that prepareManifest returns under the directory lock.
 func openStore(fs vfs.FS, directory string, options Options, prepareManifest func() (*manifest, error)) (*Store, error) {
 	if options.CacheSize < 0 {
 		return nil, fmt.Errorf("state cache size is %d, expected at least 0", options.CacheSize)
@@ -159,13 +159,13 @@ func (s *Store) openPageFile() (err error) {
 }
 
 // UpgradeFormat switches to a format that writes far less, and that release 4 does not open.
-// It rewrites nothing, and becomes durable with the next checkpoint.
+// It rewrites nothing, and becomes durable with the next savepoint.
 func (s *Store) UpgradeFormat() { s.hasOverlayFormat.Store(true) }
 
 // UsesDirectIO reports whether the state is too large for the page cache.
 func (s *Store) UsesDirectIO() bool { return s.pages.isDirect.Load() }
 
-// Close checkpoints and closes the store. Reads through its views may then fail.
+// Close savepoints and closes the store. Reads through its views may then fail.
 func (s *Store) Close() (err error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
@@ -173,7 +173,7 @@ func (s *Store) Close() (err error) {
 		return nil
 	}
 	if !s.options.ReadOnly {
-		err = s.checkpointLatest()
+		err = s.savepointLatest()
 	}
 	s.writeErr = errClosed
 	s.pages.leaves.close()
@@ -183,10 +183,10 @@ func (s *Store) Close() (err error) {
 
 // Statistics describes a store. Counts start at Open.
 type Statistics struct {
-	// CheckpointHeight is the height at which the store would open after a crash.
+	// SavepointHeight is the height at which the store would open after a crash.
 	// Recovery needs every later block.
-	CheckpointHeight uint64
-	// LiveSize is the size in bytes of that checkpoint's pages.
+	SavepointHeight uint64
+	// LiveSize is the size in bytes of that savepoint's pages.
 	LiveSize int64
 	// BranchCacheSize is the size in bytes of the branches in memory.
 	BranchCacheSize int64
@@ -200,7 +200,7 @@ type Statistics struct {
 // GetStatistics returns the store's statistics without waiting for the disk.
 func (s *Store) GetStatistics() Statistics {
 	return Statistics{
-		CheckpointHeight: s.durable.Load().height,
+		SavepointHeight:  s.durable.Load().height,
 		LiveSize:         s.liveSize.Load(),
 		BranchCacheSize:  s.pages.branches.getSize(),
 		ReadPageCount:    s.pages.readPageCount.Load(),

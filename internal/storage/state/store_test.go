@@ -88,7 +88,7 @@ func TestStoreAndOldViewsMatchModel(t *testing.T) {
 			require.NoError(t, commitWrites(store, writes))
 			contents.applyWrites(writes)
 			if random.IntN(3) > 0 {
-				require.NoError(t, store.Checkpoint())
+				require.NoError(t, store.WriteSavepoint())
 			}
 			requireContents(t, contents, store.latest, writes)
 		}
@@ -155,13 +155,13 @@ func TestLongLivedViewBoundsFileGrowth(t *testing.T) {
 	for amount := range uint64(30) {
 		changed, _ := newBalances(entryCount, amount+1)
 		require.NoError(t, commitWrites(store, changed.listEntries()))
-		require.NoError(t, store.Checkpoint())
+		require.NoError(t, store.WriteSavepoint())
 	}
 	require.Less(t, fs.UsedSize(), 4*store.GetStatistics().LiveSize)
 	requireContents(t, original, view, nil)
 }
 
-func TestReadersSeeOneHeightDuringBackgroundCheckpoints(t *testing.T) {
+func TestReadersSeeOneHeightDuringBackgroundSavepoints(t *testing.T) {
 	t.Parallel()
 	const entryCount = 600
 	changeAll := func(height uint64) model {
@@ -180,7 +180,7 @@ func TestReadersSeeOneHeightDuringBackgroundCheckpoints(t *testing.T) {
 
 func checkConcurrentReaders(t *testing.T, options Options, buildContents func(height uint64) model) {
 	t.Helper()
-	const finalHeight = 12 * checkpointBlockCount
+	const finalHeight = 12 * savepointBlockCount
 	contents := buildContents(0)
 	keys := slices.Collect(maps.Keys(contents))
 	directory := t.TempDir()
@@ -224,21 +224,21 @@ func checkConcurrentReaders(t *testing.T, options Options, buildContents func(he
 	require.Equal(t, contents.computeRoot(), summary.Root)
 }
 
-func TestCommitWaitsForCheckpointOnlyWithFullBacklog(t *testing.T) {
-	checkCommitStallsAt(t, checkpointPageCount*3/2)
+func TestCommitWaitsForSavepointOnlyWithFullBacklog(t *testing.T) {
+	checkCommitStallsAt(t, savepointPageCount*3/2)
 }
 
 func TestCommitWaitsAtHalfTheBacklogWhileTheMemoryBudgetIsExceeded(t *testing.T) {
 	memorybudget.SetExceeded(true)
 	defer memorybudget.SetExceeded(false)
-	checkCommitStallsAt(t, checkpointPageCount/2)
+	checkCommitStallsAt(t, savepointPageCount/2)
 }
 
 func checkCommitStallsAt(t *testing.T, stallPageCount int) {
 	synctest.Test(t, func(t *testing.T) {
 		store := openTestStore(t, importModel(t, model{}), Options{})
-		runningCheckpoint := make(chan error, 1)
-		store.checkpointResult = runningCheckpoint
+		runningSavepoint := make(chan error, 1)
+		store.savepointResult = runningSavepoint
 		store.backlog.pageCount = stallPageCount - 1
 		require.NoError(t, commitWrites(store, nil))
 
@@ -250,7 +250,7 @@ func checkCommitStallsAt(t *testing.T, stallPageCount int) {
 		require.Equal(t, uint64(1), store.GetStatistics().StallCount)
 		require.Equal(t, uint64(1), store.AcquireView().Height())
 
-		runningCheckpoint <- nil
+		runningSavepoint <- nil
 		require.NoError(t, <-commitResult)
 		require.NoError(t, store.Close())
 	})
@@ -300,7 +300,7 @@ func BenchmarkOpen(b *testing.B) {
 }
 
 func BenchmarkCommitEmptyBlock(b *testing.B) {
-	store := openTestStore(b, importModel(b, model{}), Options{HasManualCheckpoints: true})
+	store := openTestStore(b, importModel(b, model{}), Options{HasManualSavepoints: true})
 	for b.Loop() {
 		require.NoError(b, commitWrites(store, nil))
 	}

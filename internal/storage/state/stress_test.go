@@ -58,7 +58,7 @@ func checkOldView(view *View, expected model, random generator) error {
 	return nil
 }
 
-func TestOldViewsDuringSplitsMergesAndCheckpoints(t *testing.T) {
+func TestOldViewsDuringSplitsMergesAndSavepoints(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(7) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { checkConcurrentOldViews(t, seed) })
@@ -84,7 +84,7 @@ func checkConcurrentOldViews(t *testing.T, seed uint64) {
 		view, expected, readerRandom := store.AcquireView(), maps.Clone(contents), newGenerator(random.Uint64())
 		readers.Go(func() error { return checkOldView(view, expected, readerRandom) })
 		if random.IntN(3) == 0 {
-			store.startPercent = 0 // Starts a background checkpoint.
+			store.startPercent = 0 // Starts a background savepoint.
 		}
 		writes := random.drawMixedWrites(contents)
 		require.NoError(t, commitWrites(store, writes))

@@ -79,7 +79,7 @@ func (u *pageUsage) applyChanges(changes usageChanges) {
 }
 
 // usageFile describes the valid part of one of two alternating files. Each holds an image of
-// a pageUsage and the changes of later checkpoints, so that a checkpoint writes only its own.
+// a pageUsage and the changes of later savepoints, so that a savepoint writes only its own.
 type usageFile struct {
 	index           uint8
 	imageSize, size int64

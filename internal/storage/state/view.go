@@ -10,7 +10,7 @@ import (
 )
 
 // View is the immutable state after one height. It is safe for concurrent use.
-// Until it is released, checkpoints do not reuse its pages.
+// Until it is released, savepoints do not reuse its pages.
 type View struct {
 	store  *Store
 	height uint64

@@ -26,7 +26,7 @@ type challenge struct {
 }
 
 // newChallenge covers the oldest of extents. It also covers the following ones up to the first that
-// can be sampled, so that a damaged segment, or one without transactions, does not prevent pruning.
+// can be sampled, so that a damaged block file, or one without transactions, does not prevent pruning.
 func newChallenge(log *blocklog.Log, extents []blocklog.Extent) (*challenge, error) {
 	c := &challenge{message: wire.ArchiveChallenge{FirstHeight: extents[0].FirstHeight}, createdAt: time.Now()}
 	_, _ = cryptorand.Read(c.message.Nonce[:]) // It never returns an error.

@@ -32,12 +32,12 @@ type observation struct {
 	logDevice uint64
 	view      *peerView
 	ownStatus wire.StorageStatus
-	// segmentSize is the size at which the active segment is sealed.
-	segmentSize    int64
+	// blockFileSize is the size at which the active block file is sealed.
+	blockFileSize  int64
 	admissionQuota atomic.Int64
 	// hasEmergencySpace holds if it does for every volume.
 	hasEmergencySpace bool
-	// firstArchivedHeight starts the oldest segment that archives of ArchiveOperatorCount operators claim.
+	// firstArchivedHeight starts the oldest block file that archives of ArchiveOperatorCount operators claim.
 	firstArchivedHeight uint64
 }
 
@@ -58,7 +58,7 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 	lowSpaceReason := describeLowSpace(spaces, m.isSpaceLow)
 	m.isSpaceLow = lowSpaceReason != ""
 	blocks, view := spaces[0], peers.computeView(m.Self.PublicKey, m.isSpaceLow, m.GetValidators())
-	o := &observation{view: view, ownStatus: wire.StorageStatus{IsSpaceLow: m.isSpaceLow}, segmentSize: blocks.computeSegmentSize(), Storage: nodeinfo.Storage{
+	o := &observation{view: view, ownStatus: wire.StorageStatus{IsSpaceLow: m.isSpaceLow}, blockFileSize: blocks.computeBlockFileSize(), Storage: nodeinfo.Storage{
 		Retention: m.Retention, EarliestHeight: m.Log.EarliestHeight(), DamageCount: len(m.Log.ListDamage()),
 		LogSize: blocks.logSize, BudgetSize: blocks.computeBudget(), AvailableSize: blocks.AvailableSize, ReserveSize: blocks.computeReserve(),
 		RequiredOperatorCount: min(len(view.listOperators()), requiredOperatorCount),
@@ -95,7 +95,7 @@ func (o *observation) addArchives(extents []blocklog.Extent) {
 			archives = append(archives, archive)
 		}
 	}
-	// Without a sealed segment, every archive counts.
+	// Without a sealed block file, every archive counts.
 	sealed := []blocklog.Extent{{FirstHeight: math.MaxUint64}}
 	if len(extents) > 1 {
 		sealed = extents[:len(extents)-1]

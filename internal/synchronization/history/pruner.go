@@ -15,19 +15,19 @@ import (
 )
 
 const (
-	// challengeLifetime bounds the age of a proof on which a segment is pruned.
+	// challengeLifetime bounds the age of a proof on which a block file is pruned.
 	challengeLifetime = 2 * time.Minute
 	resendInterval    = 5 * time.Second
 	errorLogInterval  = time.Minute
-	// Archives get a quarter of the time until the volume is full, within these limits, to backfill one more segment.
+	// Archives get a quarter of the time until the volume is full, within these limits, to backfill one more block file.
 	minBackfillTimeout = 30 * time.Second
 	maxBackfillTimeout = 24 * time.Hour
 )
 
-// pruner removes the oldest segments as Config.Retention says.
+// pruner removes the oldest block files as Config.Retention says.
 type pruner struct {
 	Config
-	// pending is the challenge for the oldest segment, or nil.
+	// pending is the challenge for the oldest block file, or nil.
 	pending  atomic.Pointer[challenge]
 	errorLog rate.Sometimes
 	// firstArchivedHeight is that of the last observation, and has been since backfilledAt.
@@ -37,7 +37,7 @@ type pruner struct {
 
 // advance has one caller at a time.
 func (p *pruner) advance(observed *observation) {
-	if extents := p.Log.ListExtents(); len(extents) > 0 && extents[len(extents)-1].Size > observed.segmentSize {
+	if extents := p.Log.ListExtents(); len(extents) > 0 && extents[len(extents)-1].Size > observed.blockFileSize {
 		p.Log.RequestSeal()
 	}
 	var err error
@@ -66,7 +66,7 @@ func (p *pruner) enforceBudget(observed *observation) (err error) {
 		pending = nil
 	}
 	if pending != nil && pending.countProvenOperators() >= observed.RequiredOperatorCount {
-		if err := p.moveUnarchivedSegments(pending.message.FirstHeight); err != nil {
+		if err := p.moveUnarchivedBlockFiles(pending.message.FirstHeight); err != nil {
 			return err
 		}
 		if err := p.pruneBelow(pending.message.LastHeight + 1); err != nil {
@@ -90,7 +90,7 @@ func (p *pruner) enforceBudget(observed *observation) (err error) {
 	return nil
 }
 
-// listPrunableExtents returns the segments from the oldest that enough archives claim, or nil if
+// listPrunableExtents returns the block files from the oldest that enough archives claim, or nil if
 // none may be pruned now. Older ones stay in the log while archives may still backfill them.
 func (p *pruner) listPrunableExtents(observed *observation) []blocklog.Extent {
 	if observed.ArchiveOperatorCount < observed.RequiredOperatorCount {
@@ -113,8 +113,8 @@ func (p *pruner) listPrunableExtents(observed *observation) []blocklog.Extent {
 	return extents[start:]
 }
 
-// moveUnarchivedSegments takes the segments below height out of the log, and keeps their files.
-func (p *pruner) moveUnarchivedSegments(height uint64) error {
+// moveUnarchivedBlockFiles takes the block files below height out of the log, and keeps their files.
+func (p *pruner) moveUnarchivedBlockFiles(height uint64) error {
 	getFirstHeight := func() uint64 { return p.Log.ListExtents()[0].FirstHeight }
 	firstHeight, directory := getFirstHeight(), cmp.Or(p.ArchiveDirectory, p.UnarchivedDirectory)
 	if firstHeight >= height {

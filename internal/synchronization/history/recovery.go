@@ -18,7 +18,7 @@ const sourceTimeout = 15 * time.Second
 
 // Recover makes a log that is open for repair usable by a node whose state is at stateHeight. It
 // waits for peers indefinitely. If canSkipBlocks is set and they have pruned a damaged block, it
-// detaches the segments from that block on, and the node needs a snapshot.
+// detaches the block files from that block on, and the node needs a snapshot.
 func (r *Repairer) Recover(ctx context.Context, stateHeight uint64, canSkipBlocks bool) error {
 	errorLog := rate.Sometimes{Interval: sourceTimeout}
 	for aheadAt := time.Now(); ; {
@@ -27,18 +27,18 @@ func (r *Repairer) Recover(ctx context.Context, stateHeight uint64, canSkipBlock
 		if err == nil {
 			err = r.log.Recover()
 		}
-		// Peers that are absent or behind could not replace the intact blocks of a detached segment.
+		// Peers that are absent or behind could not replace the intact blocks of a detached block file.
 		if _, networkHeight := r.fetcher.GetHistory(); networkHeight < r.log.Height() {
 			aheadAt = time.Now()
 		}
 		isUnavailable := errors.Is(err, snapshot.ErrNoSource)
 		switch {
 		case isUnavailable && canSkipBlocks && time.Since(aheadAt) > sourceTimeout, errors.Is(err, blocklog.ErrCorrupt):
-			path, detachErr := r.log.DetachNewestSegment()
+			path, detachErr := r.log.DetachNewestBlockFile()
 			if detachErr != nil {
 				return errors.Join(err, detachErr)
 			}
-			r.logger.Error("removed a segment that cannot be repaired from the block log", "new_path", path, "error", err)
+			r.logger.Error("removed a block file that cannot be repaired from the block log", "new_path", path, "error", err)
 		case isUnavailable:
 			r.logDamage()
 			errorLog.Do(func() { r.logger.Warn("waiting for a peer that holds the damaged blocks", "error", err) })

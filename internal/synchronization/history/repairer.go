@@ -17,7 +17,7 @@ const (
 	// rewriteBytesPerSecond leaves most of a disk's bandwidth to a running node.
 	rewriteBytesPerSecond = 64 << 20
 	maxRetryDelay         = 30 * time.Second
-	// A failed attempt may have written most of a segment, so a long one is repeated rarely.
+	// A failed attempt may have written most of a block file, so a long one is repeated rarely.
 	retryDelayFactor   = 10
 	maxAddedRetryDelay = 10 * time.Minute
 )
@@ -51,7 +51,7 @@ func (r *Repairer) Run(ctx context.Context, shouldBackfill func() bool) {
 			return
 		}
 		startedAt := time.Now()
-		err := errors.Join(r.transitions.repairIfDue(ctx), r.repairSegments(ctx), r.backfillSegments(ctx, shouldBackfill))
+		err := errors.Join(r.transitions.repairIfDue(ctx), r.repairBlockFiles(ctx), r.backfillBlockFiles(ctx, shouldBackfill))
 		if err == nil || ctx.Err() != nil {
 			delay, loggedError = 0, ""
 			return
@@ -75,8 +75,8 @@ func (r *Repairer) logDamage() {
 	r.loggedCauses = causes
 }
 
-// repairSegments continues after a failure, because peers may hold the blocks of another segment.
-func (r *Repairer) repairSegments(ctx context.Context) (err error) {
+// repairBlockFiles continues after a failure, because peers may hold the blocks of another block file.
+func (r *Repairer) repairBlockFiles(ctx context.Context) (err error) {
 	source := r.newSource(ctx, rewriteBytesPerSecond)
 	for _, damage := range r.log.ListDamage() {
 		if rewritten, repairErr := r.log.Repair(damage, source); repairErr == nil {
@@ -93,8 +93,8 @@ func (r *Repairer) logRepair(damage blocklog.Damage, rewritten blocklog.Rewritte
 		"first_height", rewritten.FirstHeight, "last_height", rewritten.LastHeight, "fetched_block_count", rewritten.FetchedCount)
 }
 
-// backfillSegments returns after about a tick, so that a repair never waits for a whole backfill.
-func (r *Repairer) backfillSegments(ctx context.Context, shouldBackfill func() bool) error {
+// backfillBlockFiles returns after about a tick, so that a repair never waits for a whole backfill.
+func (r *Repairer) backfillBlockFiles(ctx context.Context, shouldBackfill func() bool) error {
 	source := r.newSource(ctx, rewriteBytesPerSecond)
 	for startedAt := time.Now(); r.log.EarliestHeight() > 1 && shouldBackfill() && time.Since(startedAt) < tickInterval; {
 		rewritten, err := r.log.Backfill(source)

@@ -44,7 +44,7 @@ type Config struct {
 	// Prune removes those blocks below a height that neither recovery nor a peer's snapshot needs.
 	// It moves their files to directory, or deletes them if that is empty.
 	Prune func(belowHeight uint64, directory string) error
-	// ArchiveDirectory receives all pruned segments. If it is empty, UnarchivedDirectory receives
+	// ArchiveDirectory receives all pruned block files. If it is empty, UnarchivedDirectory receives
 	// those that too few archives hold.
 	ArchiveDirectory, UnarchivedDirectory string
 	Sender                                snapshot.Sender

@@ -90,7 +90,7 @@ func (c *cluster) startNode(retention nodeinfo.Retention, operator string, varia
 	n := &testNode{key: deriveKey(c.nodeCount), fs: memfs.New()}
 	c.nodeCount++
 	var err error
-	n.log, err = blocklog.Open(n.fs, "/blocks", blocklog.Options{SegmentSize: 1500})
+	n.log, err = blocklog.Open(n.fs, "/blocks", blocklog.Options{BlockFileSize: 1500})
 	require.NoError(c.t, err)
 	for height := uint64(1); height <= blockCount; height++ {
 		require.NoError(c.t, n.log.Append(&blocklog.Record{CertifiedHeader: protocol.CertifiedHeader{
@@ -182,7 +182,7 @@ func TestSecondArchiveDoesNotCount(t *testing.T) {
 	}
 }
 
-func TestArchivesCountForTheSegmentsThatTheyHold(t *testing.T) {
+func TestArchivesCountForTheBlockFilesThatTheyHold(t *testing.T) {
 	runCluster(t, func(c *cluster) {
 		startLateArchive := func(index int, earliestHeight uint64) *testNode {
 			archive := c.startNode(nodeinfo.RetentionArchive, nameOperator(index), 0)
@@ -210,7 +210,7 @@ func TestArchivesCountForTheSegmentsThatTheyHold(t *testing.T) {
 	})
 }
 
-func TestDamagedOldestSegmentIsPruned(t *testing.T) {
+func TestDamagedOldestBlockFileIsPruned(t *testing.T) {
 	runCluster(t, func(c *cluster) {
 		require.NoError(t, c.validators[3].fs.Remove("/blocks/00000000000000000001-0.blocks"))
 		c.startArchive(0)

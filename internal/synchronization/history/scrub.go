@@ -38,7 +38,7 @@ func ScrubLog(ctx context.Context, log *blocklog.Log, logger *slog.Logger) {
 		start := rand.IntN(len(extents) + 1)
 		for _, extent := range slices.Concat(extents[start:], extents[:start]) {
 			startedAt := time.Now()
-			transitions, err := log.VerifySegment(extent.FirstHeight, throttle)
+			transitions, err := log.VerifyBlockFile(extent.FirstHeight, throttle)
 			if ctx.Err() != nil {
 				return
 			} else if errors.Is(err, blocklog.ErrCorrupt) {

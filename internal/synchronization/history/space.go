@@ -14,8 +14,8 @@ const (
 	maxReserveSize = 64 << 30
 	// ticksUntilCommit bounds the measurements that miss an admitted payment.
 	ticksUntilCommit = 4
-	// segmentsPerBudget keeps the unit of pruning small on a small volume.
-	segmentsPerBudget = 16
+	// blockFilesPerBudget keeps the unit of pruning small on a small volume.
+	blockFilesPerBudget = 16
 )
 
 // space is one measurement of a volume and of the part of it that the block log occupies.
@@ -39,8 +39,8 @@ func (s space) computeBudget() int64 {
 	return max(min(s.getCapacity()/2, s.getCapacity()-2*s.computeReserve()), 0)
 }
 
-func (s space) computeSegmentSize() int64 {
-	return max(s.computeBudget(), 2*s.computeMinReserve()) / segmentsPerBudget
+func (s space) computeBlockFileSize() int64 {
+	return max(s.computeBudget(), 2*s.computeMinReserve()) / blockFilesPerBudget
 }
 
 // computeSpareSize leaves half of the reserve, which neither admitted payments nor their index may use.

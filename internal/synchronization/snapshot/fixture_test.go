@@ -76,9 +76,9 @@ func newCompleteSource(t *testing.T, blockCount, idleBalanceCount int) source {
 
 func openChain(t *testing.T, fs *memfs.FS, genesis protocol.Checkpoint) *chain.Chain {
 	t.Helper()
-	store, err := state.Open(fs, "/state", state.Options{HasManualCheckpoints: true})
+	store, err := state.Open(fs, "/state", state.Options{HasManualSavepoints: true})
 	require.NoError(t, err)
-	log, err := blocklog.Open(fs, "/blocks", blocklog.Options{SegmentSize: 1})
+	log, err := blocklog.Open(fs, "/blocks", blocklog.Options{BlockFileSize: 1})
 	require.NoError(t, err)
 	opened, err := chain.Open(genesis, release.NewRegistry(), store, log)
 	require.NoError(t, err)

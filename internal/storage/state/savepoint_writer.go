@@ -5,8 +5,8 @@ import (
 	"errors"
 )
 
-// checkpointWriter writes the dirty nodes of one view, in key order.
-type checkpointWriter struct {
+// savepointWriter writes the dirty nodes of one view, in key order.
+type savepointWriter struct {
 	pageWriter
 	preloader
 	allocator      *allocator
@@ -41,7 +41,7 @@ type writtenNode struct {
 }
 
 // replaceRoot is replaceSubtree for the whole trie.
-func (w *checkpointWriter) replaceRoot(previous reference, root *child) error {
+func (w *savepointWriter) replaceRoot(previous reference, root *child) error {
 	reader := w.acquireReader()
 	defer w.releaseReader(reader)
 	reader.addChild(child{reference: previous}, root.dirty, 0)
@@ -50,8 +50,8 @@ func (w *checkpointWriter) replaceRoot(previous reference, root *child) error {
 }
 
 // replaceSubtree writes what is dirty in c and sets c.page. It frees what c does not share with
-// previous, the node that the previous checkpoint has at the same prefix and that siblings has loaded.
-func (w *checkpointWriter) replaceSubtree(siblings *branchReader, previous reference, c *child, depth int) error {
+// previous, the node that the previous savepoint has at the same prefix and that siblings has loaded.
+func (w *savepointWriter) replaceSubtree(siblings *branchReader, previous reference, c *child, depth int) error {
 	unwritten, err := c.loadUnwritten()
 	stored := siblings.takeBranch(previous)
 	switch {
@@ -78,7 +78,7 @@ func (w *checkpointWriter) replaceSubtree(siblings *branchReader, previous refer
 }
 
 // loadWholeNode is child.loadUnwritten that applies a patch to its base.
-func (w *checkpointWriter) loadWholeNode(c *child) (*node, error) {
+func (w *savepointWriter) loadWholeNode(c *child) (*node, error) {
 	unwritten := c.findUnwritten()
 	if !unwritten.isPatch() {
 		return unwritten.loadContents()
@@ -92,7 +92,7 @@ func (w *checkpointWriter) loadWholeNode(c *child) (*node, error) {
 	return new(*whole), nil
 }
 
-func (w *checkpointWriter) acquireReader() (reader *branchReader) {
+func (w *savepointWriter) acquireReader() (reader *branchReader) {
 	if last := len(w.readers) - 1; last >= 0 {
 		reader, w.readers = w.readers[last], w.readers[:last]
 		return reader
@@ -100,13 +100,13 @@ func (w *checkpointWriter) acquireReader() (reader *branchReader) {
 	return &branchReader{nodeReader: nodeReader{pages: w.pages, isScanning: true}}
 }
 
-func (w *checkpointWriter) releaseReader(reader *branchReader) {
+func (w *savepointWriter) releaseReader(reader *branchReader) {
 	reader.releaseBranches()
 	w.readers = append(w.readers, reader)
 }
 
 // replaceBranch is replaceSubtree for two branches whose children have the same prefixes.
-func (w *checkpointWriter) replaceBranch(storedReference reference, stored *node, c *child, unwritten *node, depth int) error {
+func (w *savepointWriter) replaceBranch(storedReference reference, stored *node, c *child, unwritten *node, depth int) error {
 	reader, children := w.acquireReader(), newSubtree(stored, depth)
 	defer w.releaseReader(reader)
 	reader.replaced = appendReplacedChildren(reader.replaced, stored, unwritten)
@@ -147,7 +147,7 @@ func appendReplacedChildren(replaced []replacedChild, stored, unwritten *node) [
 }
 
 // writeSubtree sets c.page, after writing the child and what is below it if it is dirty.
-func (w *checkpointWriter) writeSubtree(c *child) error {
+func (w *savepointWriter) writeSubtree(c *child) error {
 	unwritten, err := w.loadWholeNode(c)
 	if unwritten == nil || unwritten == emptyLeaf {
 		return err
@@ -165,7 +165,7 @@ func (w *checkpointWriter) writeSubtree(c *child) error {
 	return w.writeBranch(c, w.pinBranch(c, unwritten, replaced, unwritten.hashes), nil, nil)
 }
 
-func (w *checkpointWriter) writeLeaf(c *child, leaf *node) error {
+func (w *savepointWriter) writeLeaf(c *child, leaf *node) error {
 	if err := w.writeWholeNode(c, leaf); err != nil {
 		return err
 	}
@@ -179,7 +179,7 @@ func (w *checkpointWriter) writeLeaf(c *child, leaf *node) error {
 }
 
 // writeBranch writes the overlay kept on stored, which may be nil, or else a base page.
-func (w *checkpointWriter) writeBranch(c *child, written writtenNode, stored *node, kept *keptSizes) (err error) {
+func (w *savepointWriter) writeBranch(c *child, written writtenNode, stored *node, kept *keptSizes) (err error) {
 	branch := &written.cached.node
 	layout := branch.getLayout()
 	var overlay []byte
@@ -206,7 +206,7 @@ func (w *checkpointWriter) writeBranch(c *child, written writtenNode, stored *no
 	return w.publishIfDue()
 }
 
-func (w *checkpointWriter) writeWholeNode(c *child, contents *node) error {
+func (w *savepointWriter) writeWholeNode(c *child, contents *node) error {
 	if err := w.allocator.allocatePages(&c.extent, c.isLeaf()); err != nil {
 		return err
 	}
@@ -214,11 +214,11 @@ func (w *checkpointWriter) writeWholeNode(c *child, contents *node) error {
 	return w.writePages(c.extent, contents.contents, c.isLeaf())
 }
 
-func (w *checkpointWriter) countUses(r *reference, contents *node, change int) {
+func (w *savepointWriter) countUses(r *reference, contents *node, change int) {
 	visitPages(r, contents, func(page uint32) { w.usageChanges.addChange(page, change) })
 }
 
-func (w *checkpointWriter) writeOverlay(overlay []byte, id uint32) (page uint32, err error) {
+func (w *savepointWriter) writeOverlay(overlay []byte, id uint32) (page uint32, err error) {
 	open := &w.overlayPage
 	if len(open.contents)+len(overlay) > maxBranchSize || findOverlay(open.contents, id) != nil {
 		err = w.finishOverlayPage()
@@ -231,7 +231,7 @@ func (w *checkpointWriter) writeOverlay(overlay []byte, id uint32) (page uint32,
 	return open.page, err
 }
 
-func (w *checkpointWriter) finishOverlayPage() error {
+func (w *savepointWriter) finishOverlayPage() error {
 	finished := w.overlayPage
 	if finished.overlayCount == 0 {
 		return nil
@@ -241,12 +241,12 @@ func (w *checkpointWriter) finishOverlayPage() error {
 	return w.writePages(finished.extent, finished.contents, false)
 }
 
-func (w *checkpointWriter) addUnpublished(written writtenNode, c *child) {
+func (w *savepointWriter) addUnpublished(written writtenNode, c *child) {
 	written.page, written.cached.key = c.page, c.getCacheKey()
 	w.unpublished = append(w.unpublished, written)
 }
 
-func (w *checkpointWriter) publishIfDue() error {
+func (w *savepointWriter) publishIfDue() error {
 	if !w.isSyncDue() {
 		return nil
 	}
@@ -254,7 +254,7 @@ func (w *checkpointWriter) publishIfDue() error {
 }
 
 // pinBranch returns a copy of base with replaced, after which every child has a page.
-func (w *checkpointWriter) pinBranch(c *child, base *node, replaced []replacedChild, hashes []byte) writtenNode {
+func (w *savepointWriter) pinBranch(c *child, base *node, replaced []replacedChild, hashes []byte) writtenNode {
 	written := writtenNode{dirty: c.dirty}
 	written.pinCopy(w.pages.branches, &node{hashes: hashes})
 	written.cached.replaceChildren(base, replaced)
@@ -269,7 +269,7 @@ func (n *writtenNode) pinCopy(cache *nodeCache, source *node) {
 
 // publishNodes syncs the written nodes and redirects their readers to the pages.
 // It caches them first, which removes what was cached for the pages' earlier contents.
-func (w *checkpointWriter) publishNodes() error {
+func (w *savepointWriter) publishNodes() error {
 	if err := w.finishOverlayPage(); err != nil {
 		return err
 	}
@@ -289,7 +289,7 @@ func (w *checkpointWriter) publishNodes() error {
 	return nil
 }
 
-func (w *checkpointWriter) unpinNodes() {
+func (w *savepointWriter) unpinNodes() {
 	for index := range w.unpublished {
 		if written := &w.unpublished[index]; written.cache != nil {
 			written.cache.unpinNodes([]*pinnedNode{&written.cached})
@@ -297,7 +297,7 @@ func (w *checkpointWriter) unpinNodes() {
 	}
 }
 
-func (w *checkpointWriter) markKeptNodes(c child) error {
+func (w *savepointWriter) markKeptNodes(c child) error {
 	unwritten, err := w.loadWholeNode(&c)
 	switch {
 	case err != nil:
@@ -313,8 +313,8 @@ func (w *checkpointWriter) markKeptNodes(c child) error {
 	return err
 }
 
-// freeSubtree frees the nodes of the previous checkpoint that are not marked as kept.
-func (w *checkpointWriter) freeSubtree(r reference, depth int) error {
+// freeSubtree frees the nodes of the previous savepoint that are not marked as kept.
+func (w *savepointWriter) freeSubtree(r reference, depth int) error {
 	if r.isLeaf() && !w.keptLeaves.containsPage(r.page) {
 		w.countUses(&r, nil, -1)
 	}
@@ -326,7 +326,7 @@ func (w *checkpointWriter) freeSubtree(r reference, depth int) error {
 	defer w.releaseReader(reader)
 	branch, err := reader.loadNode(child{reference: r}, depth)
 	if errors.Is(err, ErrCorrupt) {
-		return nil // The new checkpoint does not need the branch. Its pages leak until a repair.
+		return nil // The new savepoint does not need the branch. Its pages leak until a repair.
 	} else if err != nil {
 		return err
 	}

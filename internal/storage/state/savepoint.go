@@ -7,10 +7,10 @@ import (
 	"nerova.example/ledger/internal/platform/vfs"
 )
 
-// retainedPages are the pages of an earlier checkpoint that views may read.
+// retainedPages are the pages of an earlier savepoint that views may read.
 //
-// A node that is on disk and in a view is also in the last checkpoint at or below
-// the view's height, or in the first above it. A view that was committed during a checkpoint
+// A node that is on disk and in a view is also in the last savepoint at or below
+// the view's height, or in the first above it. A view that was committed during a savepoint
 // may also read the bases of patches from the one before. Keeping those three is enough,
 // so a view holds a bounded number of pages however long it lives.
 type retainedPages struct {
@@ -18,18 +18,18 @@ type retainedPages struct {
 	pages                pageSet
 }
 
-// writeCheckpoint makes view durable. Calls must not overlap. It overwrites no
-// page of the durable checkpoint, so a crash or an error leaves that intact.
-func (s *Store) writeCheckpoint(view *View) error {
+// writeSavepoint makes view durable. Calls must not overlap. It overwrites no
+// page of the durable savepoint, so a crash or an error leaves that intact.
+func (s *Store) writeSavepoint(view *View) error {
 	previous := s.durable.Load()
 	if view.height == previous.height {
 		return nil
 	}
-	return s.replaceCheckpoint(view, func(writer *checkpointWriter, root *child) error { return writer.replaceRoot(previous.root, root) })
+	return s.replaceSavepoint(view, func(writer *savepointWriter, root *child) error { return writer.replaceRoot(previous.root, root) })
 }
 
-// replaceCheckpoint makes view durable in the pages that writeTrie stores it in.
-func (s *Store) replaceCheckpoint(view *View, writeTrie func(writer *checkpointWriter, root *child) error) error {
+// replaceSavepoint makes view durable in the pages that writeTrie stores it in.
+func (s *Store) replaceSavepoint(view *View, writeTrie func(writer *savepointWriter, root *child) error) error {
 	previous := s.durable.Load()
 	allocator, err := s.newAllocator(previous)
 	if err != nil {
@@ -40,12 +40,12 @@ func (s *Store) replaceCheckpoint(view *View, writeTrie func(writer *checkpointW
 	if s.hasOverlayFormat.Load() {
 		next.format = overlayFormat
 	}
-	writer := checkpointWriter{
+	writer := savepointWriter{
 		pageWriter: pageWriter{pages: &s.pages, pacer: &s.pacer}, allocator: allocator,
 		writesOverlays: next.format == overlayFormat, keptBranches: map[reference]bool{},
 	}
 	maps.Copy(writer.keptBranches, previous.discardedBranches)
-	writer.isAsynchronous = !s.options.HasManualCheckpoints && s.pages.isDirect.Load()
+	writer.isAsynchronous = !s.options.HasManualSavepoints && s.pages.isDirect.Load()
 	defer func() {
 		_ = writer.waitForWrites(0) // Writes remain only after another error.
 		writer.unpinNodes()

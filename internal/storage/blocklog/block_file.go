@@ -14,38 +14,38 @@ import (
 )
 
 const (
-	formatVersion     = 1
-	segmentMagic      = "NRVBLOCK"
-	segmentExtension  = ".blocks"
-	segmentHeaderSize = int64(len(segmentMagic) + 2 + 4*8 + checksum.Size)
-	footerTrailerSize = 4 + checksum.Size
+	formatVersion       = 1
+	blockFileMagic      = "NRVBLOCK"
+	blockFileExtension  = ".blocks"
+	blockFileHeaderSize = int64(len(blockFileMagic) + 2 + 4*8 + checksum.Size)
+	footerTrailerSize   = 4 + checksum.Size
 )
 
-// segmentName holds both search keys of a segment, so a directory listing is enough to find the
+// blockFileName holds both search keys of a block file, so a directory listing is enough to find the
 // file of any height or expiry bucket.
-type segmentName struct {
+type blockFileName struct {
 	firstHeight uint64
-	// firstPendingBucket is that of the record before this segment.
+	// firstPendingBucket is that of the record before this block file.
 	firstPendingBucket uint64
 }
 
-func (n segmentName) String() string {
-	return fmt.Sprintf("%020d-%d%s", n.firstHeight, n.firstPendingBucket, segmentExtension)
+func (n blockFileName) String() string {
+	return fmt.Sprintf("%020d-%d%s", n.firstHeight, n.firstPendingBucket, blockFileExtension)
 }
 
-func parseSegmentName(fileName string) (name segmentName, isValid bool) {
-	height, bucket, _ := strings.Cut(strings.TrimSuffix(fileName, segmentExtension), "-")
+func parseBlockFileName(fileName string) (name blockFileName, isValid bool) {
+	height, bucket, _ := strings.Cut(strings.TrimSuffix(fileName, blockFileExtension), "-")
 	// The comparison below detects a parsing failure.
 	name.firstHeight, _ = strconv.ParseUint(height, 10, 64)
 	name.firstPendingBucket, _ = strconv.ParseUint(bucket, 10, 64)
 	return name, name.String() == fileName
 }
 
-type segmentHeader struct {
-	// marker starts every record of the segment. It is secret, so the bytes of a transaction
+type blockFileHeader struct {
+	// marker starts every record of the block file. It is secret, so the bytes of a transaction
 	// cannot be mistaken for a record during recovery.
 	marker uint64
-	// previousHeight is the last height of the previous segment. It reveals a missing file.
+	// previousHeight is the last height of the previous block file. It reveals a missing file.
 	previousHeight uint64
 	bounds
 }
@@ -58,8 +58,8 @@ type bounds struct {
 	firstBodyHeight uint64
 }
 
-func (h segmentHeader) encodeHeader() []byte {
-	w := codec.Writer(segmentMagic)
+func (h blockFileHeader) encodeHeader() []byte {
+	w := codec.Writer(blockFileMagic)
 	w.Uint16(formatVersion)
 	for _, field := range [...]uint64{h.marker, h.previousHeight, h.firstContiguousHeight, h.firstBodyHeight} {
 		w.Uint64(field)
@@ -73,34 +73,34 @@ func readFormatVersion(r *codec.Reader) {
 	}
 }
 
-// segment is the immutable metadata of one file. Every stored segment has at least one record.
-type segment struct {
-	segmentHeader
+// blockFile is the immutable metadata of one file. Every stored block file has at least one record.
+type blockFile struct {
+	blockFileHeader
 	path      string
 	summaries []summary
 }
 
-// getLastSummary returns the zero summary if the segment has no record.
-func (s *segment) getLastSummary() summary {
+// getLastSummary returns the zero summary if the block file has no record.
+func (s *blockFile) getLastSummary() summary {
 	if len(s.summaries) == 0 {
 		return summary{}
 	}
 	return s.summaries[len(s.summaries)-1]
 }
 
-func (s *segment) computeEndOffset() int64 {
+func (s *blockFile) computeEndOffset() int64 {
 	if len(s.summaries) == 0 {
-		return segmentHeaderSize
+		return blockFileHeaderSize
 	}
 	return s.summaries[len(s.summaries)-1].computeEndOffset()
 }
 
 // withSummary shares the receiver's array, whose readers never look beyond their own length.
-func (s *segment) withSummary(added summary) *segment {
-	return &segment{s.segmentHeader, s.path, append(s.summaries, added)}
+func (s *blockFile) withSummary(added summary) *blockFile {
+	return &blockFile{s.blockFileHeader, s.path, append(s.summaries, added)}
 }
 
-func (s *segment) encodeFooter() []byte {
+func (s *blockFile) encodeFooter() []byte {
 	w := make(codec.Writer, 0, len(s.summaries)*summarySize+footerTrailerSize)
 	for index := range s.summaries {
 		s.summaries[index].EncodeTo(&w)
@@ -109,24 +109,24 @@ func (s *segment) encodeFooter() []byte {
 	return checksum.Append(w)
 }
 
-// segmentFile is a segment file that is open for reading.
-type segmentFile struct {
+// blockFileReader is a block file that is open for reading.
+type blockFileReader struct {
 	vfs.File
 	path string
 }
 
-// readSegmentFile opens path for one call of read. Opening costs microseconds, and in exchange no
+// readBlockFile opens path for one call of read. Opening costs microseconds, and in exchange no
 // descriptor outlives a read: none needs reference counting, and pruning frees space at once.
-func readSegmentFile[T any](fs vfs.FS, path string, read func(segmentFile) (T, error)) (value T, err error) {
+func readBlockFile[T any](fs vfs.FS, path string, read func(blockFileReader) (T, error)) (value T, err error) {
 	file, err := fs.Open(path, vfs.ReadOnly)
 	if err != nil {
 		return value, classifyReadError(path, err)
 	}
-	value, err = read(segmentFile{file, path})
+	value, err = read(blockFileReader{file, path})
 	return value, errors.Join(err, file.Close())
 }
 
-func (f segmentFile) readRange(offset, size int64) ([]byte, error) {
+func (f blockFileReader) readRange(offset, size int64) ([]byte, error) {
 	data, err := vfs.ReadRange(f, offset, size)
 	if errors.Is(err, io.EOF) {
 		return nil, newCorruptionError(f.path, "file ends before offset %d", offset+size)
@@ -135,7 +135,7 @@ func (f segmentFile) readRange(offset, size int64) ([]byte, error) {
 }
 
 // readSections returns the verified bytes of the sections first through last.
-func (f segmentFile) readSections(record *summary, first, last section) ([]byte, error) {
+func (f blockFileReader) readSections(record *summary, first, last section) ([]byte, error) {
 	if record.isLost {
 		return nil, newCorruptionError(f.path, "block %d is unreadable", record.height)
 	}
@@ -153,25 +153,25 @@ func (f segmentFile) readSections(record *summary, first, last section) ([]byte,
 	return data, nil
 }
 
-// readHeader returns a segment without summaries.
-func (f segmentFile) readHeader() (*segment, error) {
-	encoded, err := f.readRange(0, segmentHeaderSize)
+// readHeader returns a block file without summaries.
+func (f blockFileReader) readHeader() (*blockFile, error) {
+	encoded, err := f.readRange(0, blockFileHeaderSize)
 	if err != nil {
 		return nil, err
 	}
 	fields, isValid := checksum.Strip(encoded)
 	r := codec.NewReader(fields)
-	if !isValid || string(r.Fixed(len(segmentMagic))) != segmentMagic {
-		return nil, newCorruptionError(f.path, "invalid segment header")
+	if !isValid || string(r.Fixed(len(blockFileMagic))) != blockFileMagic {
+		return nil, newCorruptionError(f.path, "invalid block file header")
 	}
 	if readFormatVersion(r); r.Err() != nil {
 		return nil, fmt.Errorf("%s: %w", f.path, r.Err())
 	}
-	return &segment{segmentHeader: segmentHeader{r.Uint64(), r.Uint64(), bounds{r.Uint64(), r.Uint64()}}, path: f.path}, nil
+	return &blockFile{blockFileHeader: blockFileHeader{r.Uint64(), r.Uint64(), bounds{r.Uint64(), r.Uint64()}}, path: f.path}, nil
 }
 
-// readSealedSegment loads the summaries from the footer.
-func (f segmentFile) readSealedSegment(firstHeight uint64) (*segment, error) {
+// readSealedBlockFile loads the summaries from the footer.
+func (f blockFileReader) readSealedBlockFile(firstHeight uint64) (*blockFile, error) {
 	sealed, err := f.readHeader()
 	if err != nil {
 		return nil, err
@@ -192,7 +192,7 @@ func (f segmentFile) readSealedSegment(firstHeight uint64) (*segment, error) {
 	return sealed, nil
 }
 
-func (f segmentFile) readFooter() (footer []byte, offset int64, err error) {
+func (f blockFileReader) readFooter() (footer []byte, offset int64, err error) {
 	fileSize, err := f.Size()
 	if err != nil {
 		return nil, 0, err
@@ -213,8 +213,8 @@ func (f segmentFile) readFooter() (footer []byte, offset int64, err error) {
 	return footer, fileSize - size, nil
 }
 
-// addSummary extends a segment that is being loaded.
-func (s *segment) addSummary(added summary, firstHeight uint64) error {
+// addSummary extends a block file that is being loaded.
+func (s *blockFile) addSummary(added summary, firstHeight uint64) error {
 	if expected := firstHeight + uint64(len(s.summaries)); added.height != expected {
 		return newCorruptionError(s.path, "record at offset %d has height %d, expected %d", added.offset, added.height, expected)
 	}
