@@ -119,3 +119,15 @@ func TestTransactionThatMissedTwoBlocksDoesNotAwaitAThird(t *testing.T) {
 	requireTaken(t, pool, 4, 1, 0, expected)
 	requireTaken(t, pool, 4, 1, 0)
 }
+
+func TestBacklogIsForwardedInsteadOfCopies(t *testing.T) {
+	pool, missed, waiting := mempool.New(), signOperation(t, transfer, 1), signOperation(t, transfer, 2)
+	require.NoError(t, pool.Add(missed, nil))
+	require.NoError(t, pool.Add(waiting, nil))
+	for height := uint64(1); height <= 2; height++ {
+		requireTaken(t, pool, height, 1, 1, missed)
+		pool.RequeueOmitted(height, nil, 0)
+	}
+	requireTaken(t, pool, 3, 1, 1, missed)
+	requireTaken(t, pool, 4, 1, 0, waiting)
+}
