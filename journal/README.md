@@ -61,6 +61,10 @@ One entry for each design decision: the problem, the options with their numbers,
 - [batched-execution](batched-execution.md): one walk for each key, and every short hash in a batch.
 - [early-execution](early-execution.md): executing and hashing segments before the block is known.
 - [signature-verification](signature-verification.md): ZIP-215 batches with decompression hints.
+- [latency-timeline](latency-timeline.md): each step between submission and receipt, and why the main job misses its goal.
+- [consensus-overlap](consensus-overlap.md): four designs whose heights overlap, and why none is shipped.
+- [throughput-limits](throughput-limits.md): what keeps two cores from 80,000 tx/s, and eight from 200,000.
+- [ablations](ablations.md): what each optimization of release 5 gains alone, and the comparison with earlier releases.
 - [vector-signatures](vector-signatures.md): AVX-512 IFMA under one algorithm, so that different processors agree.
 - [vector-hashing](vector-hashing.md): SHA-256 in 16 lanes, padded in registers.
 - [memory-first-touch](memory-first-touch.md): populating memory before a burst needs it, but not before a restarted validator votes.

@@ -65,3 +65,22 @@ Ten validators and the client in one process with GOMAXPROCS=4, on a shared Xeon
 | The default with `--libp2p` | 3.23 | 2.93, overloaded | 1,880 |
 
 The libp2p run coincided with the highest load, but its CPU time at 200 tx/s is twice that of TCP for a third of the blocks.
+
+## Tuning v0.40.1 between regions
+
+Ten validators ran on five machines of 2 cores with the reference round trips, in steps of 8 s. Each figure is the p99 of one run in ms.
+
+| Variant | 7,000 tx/s | 10,000 | 13,000 |
+|---|---|---|---|
+| The settings above | 1,331; 1,040 | 1,941; 1,217 | 2,509 |
+| No commit timeout, and gossip delays of 5 ms | 887 | 1,064 | |
+| Batches every 50 ms instead of 20 | 1,012 | 1,077 | |
+| Packets of 70,000 bytes | 941 | 1,130 | |
+| Blocks of at most 1 MiB | 917 | 1,228 | |
+| The `flood` mempool | 1,281 | 4,598 | |
+| No commit timeout, 50 ms batches and large packets (default) | 981 | 1,178 | 4,168 |
+| That with gossip delays of 5 ms | 963 | 1,229 | 2,020 |
+
+After the first sweep, every change seemed to gain 40%. The repetition showed that the first run was an outlier: only the choice of mempool exceeds the spread.
+
+With the defaults, 150 validators had a p99 of 1.23, 1.24, 2.04, 1.70 and 2.61 s in steps of 20 s from 4,000 to 8,000 tx/s, in one run. The highest step within 2 s is thus 7,000 tx/s. It used only 0.75 core, but made half as many blocks at 8,000 as at 4,000, and each larger block delays the next.

@@ -17,7 +17,7 @@ The last tenth of each block arrives at the cutoff. The method is that of [batch
 
 ## Each part has a price
 
-Every part copies and hashes the upper trie again. Five equal parts cost 50 to 60% more CPU than one, and two parts 5 to 10%. Execution therefore does not start with the first segment. It starts half of the parent's execution time before the cutoff, with everything that has arrived by then.
+Every part copies and hashes the upper trie again. Five equal parts cost 50 to 60% more CPU than one, and two parts 5 to 10%. Execution therefore does not start with the first segment. It starts half of the parent's execution time before the cutoff, with everything that has arrived by then. [Large blocks later got more](latency-timeline.md#changes).
 
 About 2 µs per transfer went to reading from disk the leaves that an earlier part had changed, because the cache holds only committed leaves. A staged view now rebuilds them from the cached leaf and an index of the changes.
 

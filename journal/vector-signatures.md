@@ -80,3 +80,14 @@ Without hints, squarings are 32% of the time and bucket additions 28%. A vector 
 These are batches of 4,000 distinct keys on one core of a shared Sapphire Rapids Xeon:
 
     go test ./protocol/zip215 -run '^$' -bench VerifyEach/count=4000 -cpu 1
+
+## AVX2
+
+Processors without IFMA paid for release 5's additional work and gained nothing. A third arithmetic runs the same algorithm in four lanes of AVX2. These are medians of three runs of `BenchmarkVerifyEach/count=4000` on one core of a shared EPYC, in µs:
+
+| | Library | Portable | AVX2 | IFMA |
+|---|---|---|---|---|
+| Without hints | 21.7 | 21.7 | 10.8 | 2.8 |
+| With hints | | 10.5 | 6.5 | 1.9 |
+
+Hints still save AVX2 more than they cost, so such a validator asks for them. [ablations](ablations.md) has the effect on whole nodes.

@@ -1,5 +1,6 @@
 // Command overlap measures consensus designs in which a block is proposed or prevoted before its
 // parent is decided. It uses the ledger's transport and signatures, but has no state or disk.
+// Blocks are not streamed, so use intervals up to 250ms, after a first variant that warms up TCP.
 // journal/consensus-overlap.md has the method and the results.
 package main
 
