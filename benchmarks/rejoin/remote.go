@@ -61,7 +61,8 @@ func returnToServer(ctx context.Context, network *devnet.Network, s settings) er
 	}
 	returnContext, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	if err := errors.Join(measureReturn(returnContext, network, s), network.Close()); err != nil {
+	// The server must poll its peers once more before this validator disconnects.
+	if err := errors.Join(measureReturn(returnContext, network, s), periodic.Sleep(ctx, 2*time.Second), network.Close()); err != nil {
 		return err
 	}
 	summary, err := datadir.Verify(ctx, devnet.GetHomeDirectory(network.Directory, fixture.ReturningIndex))
