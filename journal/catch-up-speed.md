@@ -94,3 +94,35 @@ Not done:
 - **A small heap until the node votes.** We estimate that it saves 2 s of first touch and costs as much in garbage collection, and it moves the first touch to the first live blocks. Only a fleet run can decide.
 - **Loading the signer filter before the rest of the warm-up,** which barely advances during catch-up. It reads a leaf twice, and would save about 5 ms a block by the figures in [signer-lookup](signer-lookup.md).
 - **Keeping the leaf cache in shared memory across a restart** would remove half of the first touch and the cold reads. It is the most promising step, but the cache would no longer hold only nodes that this process verified.
+
+## Cold state
+
+The returning validator has 2 cores, 12.3 GB of entries in 17 GB of pages, and 2.45 GB of memory. Blocks hold 3,000 uniform payments, and come from a server on another machine. These are single runs over 1,200 blocks, in this order:
+
+| Variant | Blocks/s | Idle CPU |
+|---|---|---|
+| [Ranges](restart-time.md#ranges) of 60,000 transactions | 12.4 | 23% |
+| Single blocks, each prefetched during its parent | 11.7 | 9% |
+| Ranges of 30,000, each prefetched during the previous commit | 10.7 | 14% |
+| The same with 60,000 | 10.8 | 12% |
+| The first variant again, on a later commit | 9.2 | 22% |
+
+The first and the last profile have the same shape, so the machine lost a quarter of its speed within 15 minutes. **The rates therefore cannot rank the variants.** The profiles can: a range of 60,000 halves the time for patching, from 12.2 to 6.3 s of 30, and a prefetch walks every path twice. We removed the prefetch, and gave the range's reads twice the workers, which left 11% idle.
+
+At bca4513, one run replayed the 20,000 generated blocks at 10.6 blocks/s, and all 22,615 at 10.7. The first 4,500 ran at 9.3. It kept 3,142 blocks, and used 1.4 cores and 2.1 GiB. An earlier attempt with ranges of 30,000 was stopped after 2,000 blocks at 9 blocks/s. The store's branch patches came later, and are not included.
+
+| Work, in two profiles of 15 s | Share of CPU time |
+|---|---|
+| Submitting reads | 22% |
+| Finding and verifying leaves | 17% |
+| Patching and hashing | 15% |
+| Writing savepoints | 14% |
+| Rules | 5% |
+| Garbage collection | 4% |
+| Receiving blocks and appending them | 3% |
+
+### Why not 60 blocks/s
+
+The goal assumed that peers send verified state changes instead of transactions. That would save the rules' 5%. Each changed balance still needs its leaf read and hashed, and 60 blocks/s are 360,000 random reads a second. Submitting one costs about 4 µs here, and the whole path 20 µs, so it would take seven cores.
+
+Only a batch so long that it reads the state in order avoids that, and a snapshot is that batch. It loads this state in two minutes, which for 20,000 blocks is 170 a second. It skips the blocks, so a node chooses it only beyond `sync.min_snapshot_gap`. State changes were therefore not built.

@@ -32,9 +32,9 @@ In the second row, the delay was missing during the first restart. The four chan
 
 The restart handshake adds nothing, because its replies arrive during the download. The fleet also makes 447 TLS handshakes, about 0.6 CPU seconds, which these runs lack.
 
-**Replay.** A small state has about 3,700 branches, so a checkpoint costs about 0.1 CPU seconds, and a replayed block as much. One now starts about every five busy blocks. It is never urgent, and no commit waits for it. The other two validators used 0.31 and 0.32 cores before, and 0.28 to 0.33 in the later runs.
+**Replay.** A small state has about 3,700 branches, so a checkpoint (now called a savepoint) costs about 0.1 CPU seconds, and a replayed block as much. One now starts about every five busy blocks. It is never urgent, and no commit waits for it. The other two validators used 0.31 and 0.32 cores before, and 0.28 to 0.33 in the later runs.
 
-**Warm-up.** It pauses while the process is busy, but a catch-up waits briefly all the time. It took 1.3 of the first 6.6 CPU seconds. It now starts after a fixed delay, which needs no signal from consensus.
+**Warm-up.** It pauses while the process is busy, but a catch-up waits briefly all the time. It took 1.3 of the first 6.6 CPU seconds. A fixed delay needs no signal from consensus.
 
 **The first live block** was the surprise: the node was current, idle and still missed it. Relays send shards only to a validator that is nearly current, and four heights take 0.4 s where a block's shards take a second. The bound of 24 early messages for each peer dropped more of them. A pull starts only after 250 ms, too late for the vote.
 
@@ -50,6 +50,24 @@ Up to 32 downloaded blocks are executed on one overlay and hashed once. [catch-u
 
 We expected ranges to halve the catch-up, and they saved about 15% of it. The leaves dominate, and two blocks share few of them. A range also pins its leaves, so 60,000 transactions touched 130 MB more. Reading a leaf again costs 3.5 µs here, and a new frame 14 µs.
 
+## On the fleet
+
+The gain was much smaller there. These are single runs of `restarts`, in which 15 validators are down for 13 s:
+
+| Build | After 13 s down: median; slowest | After an immediate restart |
+|---|---|---|
+| b346422, on other machines, with 49 down for 15 s | 6.3; 10.3 s | 2.2; 5.1 s |
+| b116cee, with all of the above | 5.9; 9.8 s | 3.3; 7.3 s |
+| A later build with the profiler | 5.1; 8.1 s | |
+
+The small layout lacked the largest cost. For two seconds after its listener opened, a node got less than one core, and executed one block. Session set-up took the rest, partly in the kernel and in the test network's tunnels. A third of its TLS time was for inbound handshakes, because every peer redialed it twice a second. Three changes followed:
+
+- With 32 or more peers, a stopped one is redialed every 2 s, and its own ClientHello postpones that.
+- A cached page is read without a read-ahead hint, in 1.4 instead of 2.4 µs.
+- The fixed delay of the warm-up was a mistake after an immediate restart, when the old process's memory is still cheap to touch. The warm-up now runs at once until its steps become slow.
+
+One connection for each session would remove two thirds of the handshakes. We did not try it at this size, because votes would wait behind shards.
+
 ## What remains
 
-Of 4 CPU seconds, about 1.5 are the first touch of 500 MB, and 0.7 read and verify leaves. The rest is ordinary execution. A machine that is half as fast will still miss 5 s. Only memory that survives the process would change that, and [memory-first-touch](memory-first-touch.md) has the reasons against it.
+Of the 4 CPU seconds in the small layout, about 1.5 are the first touch of 500 MB, and 0.7 read and verify leaves. The rest is ordinary execution. A machine that is half as fast will still miss 5 s. Only memory that survives the process would change that, and [memory-first-touch](memory-first-touch.md) has the reasons against it.
