@@ -132,7 +132,7 @@ func (c *consortium) runCheckedLoad(members []*member, change func()) *checker.V
 	summary, err := history.CheckHistory(load.HistoryPath, result.Reads)
 	require.NoError(c.tb, cmp.Or(blocksErr, err))
 	run.Histories = append(run.Histories, summary)
-	verdict := checker.Judge(run)
+	verdict := checker.EvaluateRun(run)
 	require.Equal(c.tb, trace.OperationCount, verdict.Checked.HistoryLines)
 	return verdict
 }

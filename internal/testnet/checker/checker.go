@@ -1,7 +1,7 @@
 // Package checker decides whether a run kept the ledger's promises.
 //
 // SummarizeNode reads one node's disk, a Checker compares one client machine's
-// history with the chain, and Judge combines their summaries. Only summaries,
+// history with the chain, and EvaluateRun combines their summaries. Only summaries,
 // which are small, need to leave their machine.
 package checker
 

@@ -15,7 +15,7 @@ import (
 
 func TestCorrectRunPasses(t *testing.T) {
 	f := newFixture(t)
-	verdict := f.judge()
+	verdict := f.evaluateRun()
 	require.Equal(t, Violations{}, verdict.Violations)
 	require.Len(t, verdict.Blocks, lastHeight)
 	require.Equal(t, BlockReport{Height: lastHeight, AtMs: lastHeight*1000 + 100, ProtocolVersion: 3, TransactionCount: 3}, verdict.Blocks[lastHeight-1])
@@ -33,13 +33,13 @@ func TestUnacknowledgedTransactionMayCommit(t *testing.T) {
 	f.history[0].Outcome = loadgen.OutcomeUnanswered
 	refuseRecord(&f.history[3], protocol.RefusalOverloaded)
 	f.history[3].IsResubmitted = true
-	require.Empty(t, f.judge().Violations)
+	require.Empty(t, f.evaluateRun().Violations)
 }
 
 func TestOnlyBlocksBeforeTheRunNeedNoHistory(t *testing.T) {
 	f := newFixture(t)
 	f.history, f.initialHeight = nil, lastHeight-1
-	violations := f.judge().Violations
+	violations := f.evaluateRun().Violations
 	require.Len(t, violations, 1)
 	require.Equal(t, KindUnsentTransaction, violations[0].Kind)
 }
@@ -164,7 +164,7 @@ func TestCorruptedRunFails(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t)
 			test.corrupt(f)
-			requireKinds(t, test.expected, f.judge().Violations)
+			requireKinds(t, test.expected, f.evaluateRun().Violations)
 		})
 	}
 }

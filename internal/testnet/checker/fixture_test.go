@@ -47,7 +47,7 @@ type fixture struct {
 	history  []loadgen.HistoryRecord
 	reads    loadgen.Reads
 	timeline Timeline
-	// editRun changes the summaries before they are judged.
+	// editRun changes the summaries before they are evaluated.
 	editRun func(*Run)
 }
 
@@ -229,8 +229,8 @@ func (f *fixture) newChecker(machineIndex, machineCount int) (*Checker, loadgen.
 	return checker, reads
 }
 
-// judge checks the run as a fleet with two client machines does, through JSON.
-func (f *fixture) judge() *Verdict {
+// evaluateRun checks the run as a fleet with two client machines does, through JSON.
+func (f *fixture) evaluateRun() *Verdict {
 	const machineCount = 2
 	run := Run{Genesis: f.genesis, StartTime: time.UnixMilli(startMs), Timeline: f.timeline}
 	for machineIndex := range machineCount {
@@ -256,7 +256,7 @@ func (f *fixture) judge() *Verdict {
 	encoded, err := json.Marshal(run)
 	var decoded Run
 	require.NoError(f, cmp.Or(err, json.Unmarshal(encoded, &decoded)))
-	return Judge(decoded)
+	return EvaluateRun(decoded)
 }
 
 func requireKinds(t *testing.T, expected []Kind, violations Violations) {

@@ -207,7 +207,7 @@ func findLongestQuorum(periods []onlinePeriod, gap commitGap, powers powerTable,
 	return startMs, endMs
 }
 
-// checkLiveness also judges the gap from the last block to the end of the run.
+// checkLiveness also checks the gap from the last block to the end of the run.
 func checkLiveness(timeline Timeline, powers powerTable, blocks []BlockSummary, commits commitTimes) (violations Violations) {
 	periods := listOnlinePeriods(timeline, len(powers.keys), commits)
 	for height, block := range blocks {

@@ -9,7 +9,7 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// checkStall judges blocks of version 2 that commit each second until 30 s, and
+// checkStall checks blocks of version 2 that commit each second until 30 s, and
 // next at 60 s. Validator 3 is stopped, so the quorum depends on validator 0.
 func checkStall(t *testing.T, observations []Observation, partitions ...Partition) Violations {
 	f := newGenesisFixture(t, 1)
@@ -26,7 +26,7 @@ func checkStall(t *testing.T, observations []Observation, partitions ...Partitio
 	return checkLiveness(f.timeline, newPowerTable(f.genesis.Checkpoint().NextValidators), blocks, commits)
 }
 
-func TestExternalPartitionExcusesOnlyTheTimeWithoutAQuorum(t *testing.T) {
+func TestExternalPartitionExemptsOnlyTheTimeWithoutAQuorum(t *testing.T) {
 	require.Empty(t, checkStall(t, nil, Partition{35_000, 55_000, []int{0}}))
 	require.Empty(t, checkStall(t, nil, Partition{35_000, 45_000, []int{0}}, Partition{40_000, 55_000, []int{1}}))
 	require.NotEmpty(t, checkStall(t, nil, Partition{35_001, 55_000, []int{0}}))

@@ -94,7 +94,7 @@ func TestShortWipedAndSnapshotNodesPass(t *testing.T) {
 		}
 		require.Len(t, run.Nodes[3].Headers, 1)
 	}
-	verdict := f.judge()
+	verdict := f.evaluateRun()
 	require.Empty(t, verdict.Violations)
 	require.EqualValues(t, finalHeight, verdict.Checked.StateHeight)
 }

@@ -32,10 +32,10 @@ func (c *Checker) checkPayment(record *loadgen.HistoryRecord, executed *executio
 }
 
 // mergePayments extends checkPayment to copies that different machines sent.
-func (j *judgment) mergePayments(source string, paidLines lineSet) {
+func (e *evaluation) mergePayments(source string, paidLines lineSet) {
 	for line := range 8 * uint64(len(paidLines)) {
-		if paidLines.containsLine(line) && !j.paidLines.addLine(line) {
-			j.Violations.addf(KindDoublePayment, "%s and another machine each sent a copy of the payment of line %d that succeeded", source, line)
+		if paidLines.containsLine(line) && !e.paidLines.addLine(line) {
+			e.Violations.addf(KindDoublePayment, "%s and another machine each sent a copy of the payment of line %d that succeeded", source, line)
 		}
 	}
 }

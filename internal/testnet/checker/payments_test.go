@@ -49,11 +49,11 @@ func TestResignedPaymentSucceedsAtMostOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newPaymentFixture(t, test.operations...)
-			verdict := f.judge()
+			verdict := f.evaluateRun()
 			require.Empty(t, verdict.Violations)
 			require.EqualValues(t, len(test.operations), verdict.Checked.StateHeight)
 			f.forgeLastSuccess()
-			requireKinds(t, test.expected, f.judge().Violations)
+			requireKinds(t, test.expected, f.evaluateRun().Violations)
 		})
 	}
 }
@@ -61,5 +61,5 @@ func TestResignedPaymentSucceedsAtMostOnce(t *testing.T) {
 // The ledger and the model agree on this chain.
 func TestCopyThatWasSignedWithAnotherKeyIsADoublePayment(t *testing.T) {
 	f := newPaymentFixture(t, newKeyedOperation(loadgen.KindTransfer, 0), newKeyedOperation(loadgen.KindTransfer, 1))
-	requireKinds(t, []Kind{KindDoublePayment}, f.judge().Violations)
+	requireKinds(t, []Kind{KindDoublePayment}, f.evaluateRun().Violations)
 }

@@ -44,7 +44,7 @@ type merger struct {
 	failures   []checker.Violation
 }
 
-// MergeSummaries judges a run. A machine whose summary is missing, is from
+// MergeSummaries checks a run. A machine whose summary is missing, is from
 // another run or holds a failure is a violation.
 func MergeSummaries(summaries []*Summary, options MergeOptions) (*Report, error) {
 	summaries = slices.SortedFunc(slices.Values(summaries), func(a, b *Summary) int { return cmp.Compare(a.Index, b.Index) })
@@ -129,7 +129,7 @@ func (m *merger) buildReport(options MergeOptions) *Report {
 		m.run.Timeline.AddPartition(partition)
 	}
 	report := &m.report
-	report.Summary, report.Verdict = m.statistics.Summarize(), *checker.Judge(m.run)
+	report.Summary, report.Verdict = m.statistics.Summarize(), *checker.EvaluateRun(m.run)
 	report.Violations = slices.Insert(report.Violations, 0, m.failures...)
 	report.computeBlockFigures(m.reference.Genesis.Version)
 	return report

@@ -5,7 +5,7 @@ import (
 	"nerova.example/ledger/protocol/keyed"
 )
 
-// checkIdempotencyKey judges a result by the earlier results of the same payment. The
+// checkIdempotencyKey checks a result against the earlier results of the same payment. The
 // reference execution cannot, because it runs the same rules as the nodes.
 func (s *simulation) checkIdempotencyKey(transaction *protocol.Transaction, code protocol.ResultCode) {
 	payment, isKeyed := s.ledger.keyedPayments[transaction.ID()]

@@ -83,7 +83,7 @@ func (s *simulation) checkSettlement(quorumSince, maxDelay time.Duration) {
 	}
 }
 
-// updateOnlineStatus judges a host by the injected faults, not by what it says of
+// updateOnlineStatus classifies a host by the injected faults, not by what it says of
 // itself. A connected host is online once it has caught up, unless it may be fenced.
 func (s *simulation) updateOnlineStatus(target *host) {
 	p := target.process

@@ -20,7 +20,7 @@ const sharedAccountIndex = accountCount - 1
 const restrictedAsset, issuerIndex, successorIndex = 1, 1, 2
 
 // accountControl runs governance and the transactions in restrictedAsset through the checker's
-// model. The reference execution cannot judge them, because it runs the same rules as the nodes.
+// model. The reference execution cannot check them, because it runs the same rules as the nodes.
 type accountControl struct {
 	ledger     *model.Ledger
 	governance *model.Governance

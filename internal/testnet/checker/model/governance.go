@@ -21,7 +21,7 @@ type proposal struct {
 	approvals map[protocol.PublicKey]bool
 }
 
-// Governance follows proposals, to keep the assets of a Ledger current. It judges
+// Governance follows proposals, to keep the assets of a Ledger current. It checks
 // who may take part and when a proposal is enacted, and trusts the other result codes.
 type Governance struct {
 	ledger    *Ledger

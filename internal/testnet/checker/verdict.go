@@ -57,8 +57,8 @@ type Verdict struct {
 	Checked              Counts `json:"checked"`
 }
 
-// judgment merges summaries into one chain.
-type judgment struct {
+// evaluation merges summaries into one chain.
+type evaluation struct {
 	Verdict
 	// chain and digests are indexed by height.
 	chain   []BlockSummary
@@ -68,59 +68,59 @@ type judgment struct {
 	paidLines    lineSet
 }
 
-// Judge combines the summaries of all machines. Missing evidence is a violation.
-func Judge(run Run) *Verdict {
+// EvaluateRun combines the summaries of all machines. Missing evidence is a violation.
+func EvaluateRun(run Run) *Verdict {
 	checkpoint := run.Genesis.Checkpoint()
-	j := &judgment{
+	e := &evaluation{
 		Verdict: Verdict{Violations: Violations{}, Blocks: []BlockReport{}, Checked: Counts{Nodes: len(run.Nodes)}},
 		chain:   []BlockSummary{{HeaderSummary: summarizeHeader(checkpoint.CertifiedHeader)}}, commonHeight: math.MaxInt,
 	}
 	for index, history := range run.Histories {
-		j.mergeHistory(fmt.Sprintf("client machine %d", index), history)
+		e.mergeHistory(fmt.Sprintf("client machine %d", index), history)
 	}
-	j.mergeNodes(run.Nodes)
-	j.checkCoverage(run)
-	j.checkTransactionCounts()
-	j.checkProcesses(run.Timeline.Observations)
-	commits := estimateCommitTimes(j.chain, run.StartTime.UnixMilli())
-	j.Violations.merge(checkLiveness(run.Timeline, newPowerTable(checkpoint.NextValidators, run.AddedValidators...), j.chain, commits)...)
-	j.reportBlocks(commits, run.Timeline.EndMs)
-	return &j.Verdict
+	e.mergeNodes(run.Nodes)
+	e.checkCoverage(run)
+	e.checkTransactionCounts()
+	e.checkProcesses(run.Timeline.Observations)
+	commits := estimateCommitTimes(e.chain, run.StartTime.UnixMilli())
+	e.Violations.merge(checkLiveness(run.Timeline, newPowerTable(checkpoint.NextValidators, run.AddedValidators...), e.chain, commits)...)
+	e.reportBlocks(commits, run.Timeline.EndMs)
+	return &e.Verdict
 }
 
 // mergeHeader extends the chain or compares header with it. It returns the
 // chain's block, or nil if header is not that block.
-func (j *judgment) mergeHeader(source string, header HeaderSummary) *BlockSummary {
-	if header.Height > uint64(len(j.chain)) {
-		j.Violations.addf(KindIncompleteCheck, "%s lists height %d, but no summary lists height %d", source, header.Height, len(j.chain))
+func (e *evaluation) mergeHeader(source string, header HeaderSummary) *BlockSummary {
+	if header.Height > uint64(len(e.chain)) {
+		e.Violations.addf(KindIncompleteCheck, "%s lists height %d, but no summary lists height %d", source, header.Height, len(e.chain))
 		return nil
 	}
-	if header.Height == uint64(len(j.chain)) {
-		j.chain = append(j.chain, BlockSummary{HeaderSummary: header})
+	if header.Height == uint64(len(e.chain)) {
+		e.chain = append(e.chain, BlockSummary{HeaderSummary: header})
 	}
-	block := &j.chain[header.Height]
+	block := &e.chain[header.Height]
 	if block.Hash == header.Hash {
 		return block
 	}
-	j.Violations.addf(KindFork, "%s has block %s at height %d, others have %s", source, header.Hash, header.Height, block.Hash)
+	e.Violations.addf(KindFork, "%s has block %s at height %d, others have %s", source, header.Hash, header.Height, block.Hash)
 	if block.Round == header.Round {
-		j.Violations.addf(KindConflictingVotes, "validators %v precommitted two blocks at height %d, round %d",
+		e.Violations.addf(KindConflictingVotes, "validators %v precommitted two blocks at height %d, round %d",
 			listCommonSigners(block.HeaderSummary, header), header.Height, header.Round)
 	}
 	return nil
 }
 
-func (j *judgment) mergeHistory(source string, history *HistorySummary) {
-	j.Violations.merge(history.Violations...)
-	j.mergePayments(source, history.PaidLines)
-	j.Checked.HistoryLines += history.LineCount
-	j.Checked.Reads += history.ReadCount
-	j.commonHeight = min(j.commonHeight, len(history.Blocks)-1)
-	if len(history.ModelDigests) > len(j.digests) {
-		j.digests = history.ModelDigests
+func (e *evaluation) mergeHistory(source string, history *HistorySummary) {
+	e.Violations.merge(history.Violations...)
+	e.mergePayments(source, history.PaidLines)
+	e.Checked.HistoryLines += history.LineCount
+	e.Checked.Reads += history.ReadCount
+	e.commonHeight = min(e.commonHeight, len(history.Blocks)-1)
+	if len(history.ModelDigests) > len(e.digests) {
+		e.digests = history.ModelDigests
 	}
 	for _, summary := range history.Blocks {
-		block := j.mergeHeader(source, summary.HeaderSummary)
+		block := e.mergeHeader(source, summary.HeaderSummary)
 		if block == nil {
 			continue
 		}
@@ -133,93 +133,93 @@ func (j *judgment) mergeHistory(source string, history *HistorySummary) {
 	}
 }
 
-func (j *judgment) mergeNodes(nodes []*NodeSummary) {
+func (e *evaluation) mergeNodes(nodes []*NodeSummary) {
 	var storedHeight uint64
 	for _, node := range nodes {
-		j.Violations.merge(node.Violations...)
+		e.Violations.merge(node.Violations...)
 		storedHeight = max(storedHeight, node.Height)
 		for _, header := range node.Headers {
-			j.mergeHeader(describeNode(node.Index), header)
+			e.mergeHeader(describeNode(node.Index), header)
 		}
 	}
-	if readHeight := uint64(len(j.chain) - 1); storedHeight < readHeight {
-		j.Violations.addf(KindLostBlock, "clients read height %d, but no validator stores more than height %d", readHeight, storedHeight)
+	if readHeight := uint64(len(e.chain) - 1); storedHeight < readHeight {
+		e.Violations.addf(KindLostBlock, "clients read height %d, but no validator stores more than height %d", readHeight, storedHeight)
 	}
 	for _, node := range nodes {
-		if node.StateDigest != nil && len(j.digests) > 0 && node.StateHeight < uint64(len(j.chain)) {
-			j.compareState(node)
+		if node.StateDigest != nil && len(e.digests) > 0 && node.StateHeight < uint64(len(e.chain)) {
+			e.compareState(node)
 		}
 	}
 }
 
 // compareState compares a scanned state with the model. A state above the
 // model's last height must match only if the blocks in between are empty.
-func (j *judgment) compareState(node *NodeSummary) {
-	modelHeight := min(node.StateHeight, uint64(len(j.digests)-1))
-	if *node.StateDigest == j.digests[modelHeight] {
-		j.Checked.StateHeight = max(j.Checked.StateHeight, node.StateHeight)
-	} else if !slices.ContainsFunc(j.chain[modelHeight+1:node.StateHeight+1], func(b BlockSummary) bool { return b.TransactionCount > 0 }) {
-		j.Violations.addf(KindWrongBalance, "%s: balances, cumulative debits, supplies or key ranges at height %d differ from the model's",
+func (e *evaluation) compareState(node *NodeSummary) {
+	modelHeight := min(node.StateHeight, uint64(len(e.digests)-1))
+	if *node.StateDigest == e.digests[modelHeight] {
+		e.Checked.StateHeight = max(e.Checked.StateHeight, node.StateHeight)
+	} else if !slices.ContainsFunc(e.chain[modelHeight+1:node.StateHeight+1], func(b BlockSummary) bool { return b.TransactionCount > 0 }) {
+		e.Violations.addf(KindWrongBalance, "%s: balances, cumulative debits, supplies or key ranges at height %d differ from the model's",
 			describeNode(node.Index), node.StateHeight)
 	}
 }
 
-func (j *judgment) checkCoverage(run Run) {
-	if len(j.digests) == 0 {
-		j.Violations.addf(KindIncompleteCheck, "none of the %d history summaries ran the ledger model", len(run.Histories))
+func (e *evaluation) checkCoverage(run Run) {
+	if len(e.digests) == 0 {
+		e.Violations.addf(KindIncompleteCheck, "none of the %d history summaries ran the ledger model", len(run.Histories))
 	}
 	for index := range run.Genesis.Validators {
 		if !slices.ContainsFunc(run.Nodes, func(node *NodeSummary) bool { return node.Index == index }) {
-			j.Violations.addf(KindIncompleteCheck, "%s has no summary", describeNode(index))
+			e.Violations.addf(KindIncompleteCheck, "%s has no summary", describeNode(index))
 		}
 		if !slices.ContainsFunc(run.Timeline.Observations, func(o Observation) bool { return o.Validator == index }) {
-			j.Violations.addf(KindIncompleteCheck, "%s is not in the timeline", describeNode(index))
+			e.Violations.addf(KindIncompleteCheck, "%s is not in the timeline", describeNode(index))
 		}
 	}
 }
 
-func (j *judgment) checkTransactionCounts() {
-	for height, block := range j.chain {
-		if height > j.commonHeight || height >= len(j.digests) {
-			j.Checked.UncheckedTransactions += uint64(block.TransactionCount)
+func (e *evaluation) checkTransactionCounts() {
+	for height, block := range e.chain {
+		if height > e.commonHeight || height >= len(e.digests) {
+			e.Checked.UncheckedTransactions += uint64(block.TransactionCount)
 			continue
 		}
-		j.Checked.Transactions += uint64(block.TransactionCount)
+		e.Checked.Transactions += uint64(block.TransactionCount)
 		if block.SentCount != block.ClientCount {
-			j.Violations.addf(KindUnsentTransaction, "height %d has %d client transactions, but the histories list %d",
+			e.Violations.addf(KindUnsentTransaction, "height %d has %d client transactions, but the histories list %d",
 				height, block.ClientCount, block.SentCount)
 		}
 		if block.TransactionCount > 0 && !block.HasVerifiedSignatures {
-			j.Violations.addf(KindIncompleteCheck, "no machine verified the transaction signatures of height %d", height)
+			e.Violations.addf(KindIncompleteCheck, "no machine verified the transaction signatures of height %d", height)
 		}
 	}
 }
 
-func (j *judgment) checkProcesses(observations []Observation) {
+func (e *evaluation) checkProcesses(observations []Observation) {
 	for _, observation := range observations {
 		if observation.Process == ProcessCrashed {
-			j.Violations.addf(KindCrash, "%s exited by itself at %d ms", describeNode(observation.Validator), observation.AtMs)
+			e.Violations.addf(KindCrash, "%s exited by itself at %d ms", describeNode(observation.Validator), observation.AtMs)
 		}
 		if observation.Mode == nodeinfo.ModeDiverged {
-			j.Violations.addf(KindDivergence, "%s reported status %s at %d ms", describeNode(observation.Validator), observation.Mode, observation.AtMs)
+			e.Violations.addf(KindDivergence, "%s reported status %s at %d ms", describeNode(observation.Validator), observation.Mode, observation.AtMs)
 		}
 	}
 }
 
-func (j *judgment) reportBlocks(commits commitTimes, endMs int64) {
+func (e *evaluation) reportBlocks(commits commitTimes, endMs int64) {
 	var previousMs int64
 	var previousNonEmptyHeight uint64
-	for _, block := range j.chain[1:] {
+	for _, block := range e.chain[1:] {
 		atMs := commits[block.Height]
-		j.Blocks = append(j.Blocks, BlockReport{block.Height, atMs, block.Round, block.Version, block.TransactionCount})
-		j.LongestGapMs = max(j.LongestGapMs, min(atMs, endMs)-previousMs)
+		e.Blocks = append(e.Blocks, BlockReport{block.Height, atMs, block.Round, block.Version, block.TransactionCount})
+		e.LongestGapMs = max(e.LongestGapMs, min(atMs, endMs)-previousMs)
 		previousMs = max(atMs, 0)
 		if block.ClientCount > 0 {
 			if previousNonEmptyHeight > 0 {
-				j.LongestNonEmptyGapMs = max(j.LongestNonEmptyGapMs, atMs-commits[previousNonEmptyHeight])
+				e.LongestNonEmptyGapMs = max(e.LongestNonEmptyGapMs, atMs-commits[previousNonEmptyHeight])
 			}
 			previousNonEmptyHeight = block.Height
 		}
 	}
-	j.LongestGapMs = max(j.LongestGapMs, endMs-previousMs)
+	e.LongestGapMs = max(e.LongestGapMs, endMs-previousMs)
 }
