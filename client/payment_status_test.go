@@ -26,7 +26,7 @@ func TestPaymentIsPaidOnlyWithAMatchingSuccessfulTransaction(t *testing.T) {
 	c.startNode(func(node *apitest.Node) api.Backend { return prunedNode{node} })
 	prunedLedger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay})
 	c.startNode(nil)
-	payer, stranger := protocol.NewKeyFromSeed([32]byte{1}), protocol.NewKeyFromSeed([32]byte{2})
+	payer, otherPayer := protocol.NewKeyFromSeed([32]byte{1}), protocol.NewKeyFromSeed([32]byte{2})
 	account := payer.PublicKey().Address()
 	newTransfer := func(idText string, amount uint64) keyed.Transfer {
 		id, err := payment.ParseID(idText)
@@ -38,7 +38,7 @@ func TestPaymentIsPaidOnlyWithAMatchingSuccessfulTransaction(t *testing.T) {
 		require.NoError(t, err)
 		return transaction
 	}
-	paid, failed, foreign := signTransfer(1, payer), signTransfer(2, payer), signTransfer(3, stranger)
+	paid, failed, foreign := signTransfer(1, payer), signTransfer(2, payer), signTransfer(3, otherPayer)
 	submitAll(t.Context(), prunedLedger, protocol.Transactions{paid, failed, foreign})
 	c.waitForPending(0, 3)
 	c.CommitBlock(apitest.BlockOptions{

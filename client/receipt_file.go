@@ -14,9 +14,8 @@ import (
 )
 
 // A receipt file is receiptFileMagic with the proof's FormatVersion, then frames,
-// each with a 32-bit
-// length: a ChainProof, any number of ReceiptGroups, and an empty frame that
-// distinguishes the end from a truncation.
+// each with a 32-bit length: a ChainProof, any number of ReceiptGroups, and an
+// empty frame that distinguishes the end from a truncation.
 const (
 	receiptFileMagic = "nerova-receipts-%d\n"
 	maxFrameSize     = 256 << 20

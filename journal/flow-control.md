@@ -81,7 +81,7 @@ With a bare quorum, validators no longer report a late block, or the failure of 
 | `overload`, 4 validators offered 450,000 tx/s without retry delays: committed tx/s | No result within 100 s; 63,000; 62,500 | 82,200; 81,400; 85,800 |
 | Offered 70,000 tx/s, including the backlog of the step | 62,900; 74,100; 73,200 | 75,300; 74,200; 74,400 |
 
-No overload run with a result failed a round. We did not find release 4's peak on this machine, and 450,000 tx/s is only 5.5 times what it committed, so these runs do not establish 90% of the peak at ten times the capacity.
+No overload run with a result failed a round. We did not find release 4's peak on that machine, and 450,000 tx/s is only 5.5 times what it committed, so these runs do not establish 90% of the peak at ten times the capacity.
 
 ## Wrong guesses
 

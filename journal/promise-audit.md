@@ -203,7 +203,7 @@ T1 was 1.41 s, with 1.42 and 1.45 s in the bursts and no failed round. Release 4
 | | Release 3 | Release 4 |
 |---|---|---|
 | p99 | 1.335 s | 1.364 s |
-| Cores of the machine (T7, target 0.45) | 0.41 | **0.57** |
+| Cores of the machine (target 0.45) | 0.41 | **0.57** |
 | Cores of the node | 0.205 | 0.280 |
 | Messages sent per second on the consensus lane | 298 | 607 |
 

@@ -26,7 +26,7 @@ func BlocksDirectory(home string) string { return filepath.Join(DataDirectory(ho
 // UnarchivedName is the last element of UnarchivedDirectory.
 const UnarchivedName = "unarchived"
 
-// UnarchivedDirectory holds the segments that left the block log although too few archives held them.
+// UnarchivedDirectory holds the block files that left the block log although too few archives held them.
 func UnarchivedDirectory(home string) string {
 	return filepath.Join(BlocksDirectory(home), UnarchivedName)
 }

@@ -39,7 +39,7 @@ type Storage struct {
 	// PauseReason says why the node refuses new payments, or is empty.
 	PauseReason string
 	Archives    []Archive
-	// ArchiveOperatorCount counts the operators whose archives claim a common segment of this node.
+	// ArchiveOperatorCount counts the operators whose archives claim a common block file of this node.
 	ArchiveOperatorCount, RequiredOperatorCount int
 	// DamageCount counts the files of the block log that await a repair.
 	DamageCount int

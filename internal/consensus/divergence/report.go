@@ -78,7 +78,7 @@ func (t *Tracker) describeFirstDifference(local *chain.Executed, m *mismatch) *n
 	return report
 }
 
-// findValueAfter returns the value of target.Key after effects. Both sides agree
+// findValueAfter returns the value of target.Key after changes. Both sides agree
 // on the values before the first differing transaction.
 func findValueAfter(changes []rules.StateChange, target rules.StateChange) []byte {
 	for _, change := range slices.Backward(changes) {

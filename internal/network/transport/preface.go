@@ -46,37 +46,37 @@ type preface struct {
 	capabilities Capabilities
 }
 
-func (h preface) EncodeTo(w *codec.Writer) {
-	w.Uint16(h.minVersion)
-	w.Uint16(h.maxVersion)
-	h.genesis.EncodeTo(w)
-	w.Fixed(h.processID[:])
-	w.Fixed(h.sessionID[:])
-	h.lane.EncodeTo(w)
-	h.sentAt.EncodeTo(w)
-	w.Uint64(uint64(h.capabilities))
+func (p preface) EncodeTo(w *codec.Writer) {
+	w.Uint16(p.minVersion)
+	w.Uint16(p.maxVersion)
+	p.genesis.EncodeTo(w)
+	w.Fixed(p.processID[:])
+	w.Fixed(p.sessionID[:])
+	p.lane.EncodeTo(w)
+	p.sentAt.EncodeTo(w)
+	w.Uint64(uint64(p.capabilities))
 }
 
 func readPreface(r *codec.Reader) preface {
-	h := preface{minVersion: r.Uint16(), maxVersion: r.Uint16(), genesis: protocol.ReadHash(r)}
-	r.Fill(h.processID[:])
-	r.Fill(h.sessionID[:])
-	h.lane = readLane(r)
-	h.sentAt = readTimestamp(r)
+	p := preface{minVersion: r.Uint16(), maxVersion: r.Uint16(), genesis: protocol.ReadHash(r)}
+	r.Fill(p.processID[:])
+	r.Fill(p.sessionID[:])
+	p.lane = readLane(r)
+	p.sentAt = readTimestamp(r)
 	if r.Len() > 0 {
-		h.capabilities = Capabilities(r.Uint64())
+		p.capabilities = Capabilities(r.Uint64())
 	}
 	r.Fixed(r.Len()) // A preface precedes version agreement, so later versions may append fields.
-	return h
+	return p
 }
 
-func (h preface) checkCompatibility(genesis protocol.Hash) error {
-	if max(h.minVersion, minWireVersion) > min(h.maxVersion, maxWireVersion) {
+func (p preface) checkCompatibility(genesis protocol.Hash) error {
+	if max(p.minVersion, minWireVersion) > min(p.maxVersion, maxWireVersion) {
 		return fmt.Errorf("peer supports wire versions %d to %d, this release supports %d to %d",
-			h.minVersion, h.maxVersion, minWireVersion, maxWireVersion)
+			p.minVersion, p.maxVersion, minWireVersion, maxWireVersion)
 	}
-	if h.genesis != genesis {
-		return fmt.Errorf("peer has genesis hash %s, expected %s", h.genesis, genesis)
+	if p.genesis != genesis {
+		return fmt.Errorf("peer has genesis hash %s, expected %s", p.genesis, genesis)
 	}
 	return nil
 }

@@ -1,6 +1,6 @@
 // Package api serves a node's client API over gRPC and JSON. It authenticates
 // clients, bounds what each can consume, and puts the node's canonical bytes
-// into protobuf envelopes. docs/api.md is its manual.
+// into protobuf messages. docs/api.md is its manual.
 package api
 
 import (

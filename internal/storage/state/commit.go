@@ -56,7 +56,7 @@ func (b backlog) computeEarlyPercent(liveSize int64) int {
 	return min(100*b.writeCount/earlySavepointWriteCount, 100*b.blockCount/earlySavepointBlockCount)
 }
 
-// drawStartPercent differs between nodes, so that they do not all savepoint at
+// drawStartPercent differs between nodes, so that they do not all write a savepoint at
 // the same height and delay the same quorum.
 func drawStartPercent() int { return minStartPercent + rand.IntN(100-minStartPercent+1) }
 
@@ -122,10 +122,10 @@ func (s *Store) publishUpdate(height uint64, update *Update) {
 func (s *Store) WriteSavepoint() error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	return s.savepointLatest()
+	return s.writeLatestSavepoint()
 }
 
-func (s *Store) savepointLatest() error {
+func (s *Store) writeLatestSavepoint() error {
 	s.pacer.isSavepointUrgent.Store(true)
 	if s.savepointResult != nil {
 		s.waitForSavepoint()
@@ -151,6 +151,6 @@ func (s *Store) waitForSavepoint() {
 
 func (s *Store) recordSavepointResult(err error) {
 	if err != nil {
-		s.writeErr = fmt.Errorf("savepoint state at height %d: %w", s.backlogBaseHeight.Load(), err)
+		s.writeErr = fmt.Errorf("write the state's savepoint at height %d: %w", s.backlogBaseHeight.Load(), err)
 	}
 }

@@ -66,12 +66,12 @@ func TestBalanceChangesMatchModel(t *testing.T) {
 				continue
 			}
 			// A block during a savepoint adds deltas to leaves that have no page yet.
-			savepointed := store.beginSavepoint()
+			savepointView := store.beginSavepoint()
 			writes = random.drawBalanceWrites(contents, 60)
 			require.NoError(t, commitWrites(store, writes))
 			contents.applyWrites(writes)
 			requireContents(t, contents, store.latest, writes)
-			require.NoError(t, store.writeSavepoint(savepointed))
+			require.NoError(t, store.writeSavepoint(savepointView))
 			requireContents(t, oldContents, oldView, writes)
 			oldView.Release()
 			oldView, oldContents = store.AcquireView(), maps.Clone(contents)

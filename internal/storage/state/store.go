@@ -165,7 +165,7 @@ func (s *Store) UpgradeFormat() { s.hasOverlayFormat.Store(true) }
 // UsesDirectIO reports whether the state is too large for the page cache.
 func (s *Store) UsesDirectIO() bool { return s.pages.isDirect.Load() }
 
-// Close savepoints and closes the store. Reads through its views may then fail.
+// Close writes a savepoint and closes the store. Reads through its views may then fail.
 func (s *Store) Close() (err error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
@@ -173,7 +173,7 @@ func (s *Store) Close() (err error) {
 		return nil
 	}
 	if !s.options.ReadOnly {
-		err = s.savepointLatest()
+		err = s.writeLatestSavepoint()
 	}
 	s.writeErr = errClosed
 	s.pages.leaves.close()

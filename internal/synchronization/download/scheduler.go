@@ -37,7 +37,7 @@ type Policy struct {
 	MaxAttemptsPerPeer int
 }
 
-// Request asks the caller to send a request to Peer. Its reply is welcome however late it is.
+// Request asks the caller to send a request to Peer. Its reply is accepted however late it arrives.
 type Request struct {
 	Peer   protocol.PublicKey
 	source *source

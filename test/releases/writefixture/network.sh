@@ -1,6 +1,6 @@
 # Founds and uses a network in the current directory, with only the commands of the
 # binary $NEROVA. Each home uses the two ports above one of the four arguments:
-#   alpha           has nearly all the power, TLS, tokens, a statement index and a sealed segment
+#   alpha           has nearly all the power, TLS, tokens, a statement index and a sealed block file
 #   bravo, charlie  are validators that have not started yet
 #   reader          is a follower with a pending repair
 set -euo pipefail
@@ -90,7 +90,7 @@ stop_node "$reader_process_id"
 nerova repair --home reader
 nerova backup backup
 
-# A segment is sealed at 4,096 blocks.
+# A block file is sealed at 4,096 blocks.
 nerova governance propose --set-parameter block_interval_ms=10
 wait_for_status height 4100
 nerova governance propose --set-parameter block_interval_ms=250

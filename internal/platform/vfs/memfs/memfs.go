@@ -37,7 +37,7 @@ type inode struct {
 	entries, durableEntries map[string]*inode
 	data                    []byte
 	unsyncedWrites          []unsyncedWrite
-	// number is zero until GetIdentity assigns it.
+	// number is zero until GetOrigin assigns it.
 	number uint64
 }
 
