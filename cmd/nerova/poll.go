@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"time"
+
+	"nerova.example/ledger/internal/platform/periodic"
 )
 
 const pollInterval = 200 * time.Millisecond
@@ -10,10 +12,8 @@ const pollInterval = 200 * time.Millisecond
 // pollUntil calls isDone until it returns true or ctx ends.
 func pollUntil(ctx context.Context, isDone func() bool) {
 	for !isDone() {
-		select {
-		case <-ctx.Done():
+		if periodic.Sleep(ctx, pollInterval) != nil {
 			return
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/payment"
 )
@@ -53,9 +54,7 @@ func (b *Batch) waitForOutcomes(ctx context.Context, attempts []*attempt) (err e
 		} else if pollCount == 0 {
 			b.options.ReportProgress(fmt.Sprintf("Waiting until %s at the latest, for the outcome of %d transactions", formatTime(findLastExpiry(attempts)), len(attempts)))
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if periodic.Sleep(ctx, pollInterval) != nil {
 			return ctx.Err()
 		}
 	}

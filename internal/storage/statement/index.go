@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/protocol"
 )
@@ -98,7 +99,7 @@ func (x *Index) followChain(ctx context.Context) {
 	var recent memtable
 	for height := x.flushedHeight.Load() + 1; ctx.Err() == nil; {
 		if err := x.source.WaitForHeight(ctx, height); err != nil {
-			waitForDelay(ctx, retryDelay)
+			_ = periodic.Sleep(ctx, retryDelay)
 			continue
 		}
 		if err := recent.addBlock(x.source, height); err != nil || x.isFull(&recent) {
@@ -124,11 +125,4 @@ func (x *Index) flushMemtable(m *memtable) error {
 		return err
 	}
 	return x.createTable(m.heightRange, m.lastHash, m.yieldSortedKeys, m.findLayout)
-}
-
-func waitForDelay(ctx context.Context, delay time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
-	}
 }

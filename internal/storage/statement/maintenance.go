@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"nerova.example/ledger/internal/platform/periodic"
 )
 
 const maxRetryDelay = 30 * time.Second
@@ -14,7 +16,7 @@ const maxRetryDelay = 30 * time.Second
 // maintainTables makes the tables cover exactly the block log, up to flushedHeight.
 func (x *Index) maintainTables(ctx context.Context) {
 	var loggedMessage string
-	for delay := retryDelay; ctx.Err() == nil; waitForDelay(ctx, delay) {
+	for delay := retryDelay; ctx.Err() == nil; _ = periodic.Sleep(ctx, delay) {
 		x.pruneTables()
 		err := errors.Join(x.fillGaps(ctx), x.mergeTables(ctx))
 		if err == nil || ctx.Err() != nil {

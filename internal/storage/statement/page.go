@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/payment"
 )
@@ -52,7 +53,7 @@ func (r *pageReader) advancePosition(ctx context.Context) error {
 	case scan != nil:
 		return r.index.discardIfDamaged(r.appendEntries(scan, min(lastHeight, r.query.ToHeight)))
 	case !r.isPastDeadline():
-		waitForDelay(ctx, pollInterval)
+		_ = periodic.Sleep(ctx, pollInterval)
 		return ctx.Err()
 	case len(page.Entries) > 0:
 		page.HasMore = true

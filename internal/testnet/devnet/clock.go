@@ -22,13 +22,6 @@ func sleepUntil(ctx context.Context, deadline time.Time) error {
 	return ctx.Err()
 }
 
-// repeatUntilDone calls action, with interval between calls, until ctx ends.
-func repeatUntilDone(ctx context.Context, interval time.Duration, action func()) {
-	for sleepUntil(ctx, time.Now().Add(interval)) == nil {
-		action()
-	}
-}
-
 // startBackgroundTask runs task until the returned function is called, which waits for it.
 func startBackgroundTask(ctx context.Context, task func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)

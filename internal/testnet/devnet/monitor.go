@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/testnet/checker"
 )
 
@@ -63,7 +64,7 @@ func (s ValidatorStatus) isVoting() bool {
 }
 
 func (v *validator) monitorProcess(ctx context.Context) {
-	repeatUntilDone(ctx, monitorInterval, func() {
+	periodic.RunTask(ctx, monitorInterval, func() {
 		v.sampleUsage()
 		v.pollStatus(ctx)
 		// Only a fleet run can be resumed.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strconv"
 	"time"
+
+	"nerova.example/ledger/internal/platform/periodic"
 )
 
 const progressInterval = 3 * time.Second
@@ -14,7 +16,7 @@ func (r *runner) reportProgress(ctx context.Context) {
 		return
 	}
 	lastCount, lastTime := uint64(0), time.Now()
-	repeatUntilDone(ctx, progressInterval, func() {
+	periodic.RunTask(ctx, progressInterval, func() {
 		line := formatElapsed(r.startTime)
 		if len(r.network.validators) > 0 {
 			line += "  " + r.network.describeValidators()

@@ -6,6 +6,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/testnet/devnet/process"
@@ -66,7 +67,7 @@ func (v *validator) readLastPrecommit() protocol.Ballot {
 func (v *validator) watchFirstVote(watched *process.Process, previous protocol.Ballot) {
 	ctx, cancel := context.WithTimeout(context.Background(), firstVoteTimeout)
 	defer cancel()
-	repeatUntilDone(ctx, firstVoteInterval, func() {
+	periodic.RunTask(ctx, firstVoteInterval, func() {
 		precommit := v.readLastPrecommit()
 		hasVoted := precommit != previous && precommit != protocol.Ballot{}
 		if hasVoted {

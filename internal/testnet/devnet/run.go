@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/platform/parallel"
+	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/storage/state/entryfile"
 	"nerova.example/ledger/internal/testnet/checker"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
@@ -157,7 +158,7 @@ func (r *runner) getHistoryPath() string { return filepath.Join(r.network.Direct
 func (r *runner) runWorkload(ctx context.Context, share loadgen.Config) {
 	r.summary.StartTime, r.summary.GenesisHash = r.startTime, r.network.Genesis.Hash()
 	var machineUsage machineMeter
-	stopSampling := startBackgroundTask(ctx, func(ctx context.Context) { repeatUntilDone(ctx, monitorInterval, machineUsage.addSample) })
+	stopSampling := startBackgroundTask(ctx, func(ctx context.Context) { periodic.RunTask(ctx, monitorInterval, machineUsage.addSample) })
 	defer startBackgroundTask(ctx, r.reportProgress)()
 	eventsErr := make(chan error)
 	go func() { eventsErr <- r.network.runEvents(ctx, r.startTime) }()

@@ -13,6 +13,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/platform/parallel"
+	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/internal/testnet/checker"
 	"nerova.example/ledger/internal/testnet/devnet/barrier"
 	"nerova.example/ledger/internal/testnet/loadgen"
@@ -151,7 +152,7 @@ func (r *runner) runClientMachine(ctx context.Context, phases *barrier.Barrier) 
 	source := client.WithEndpoint(r.Fleet.selectBlockSource(r.network.locations))
 	stopStream := startBackgroundTask(ctx, func(ctx context.Context) {
 		// An error that persists is reported by the last call, below.
-		repeatUntilDone(ctx, monitorInterval, func() { _ = history.AddBlocksFromAPI(ctx, r.loadClient, math.MaxUint64, source) })
+		periodic.RunTask(ctx, monitorInterval, func() { _ = history.AddBlocksFromAPI(ctx, r.loadClient, math.MaxUint64, source) })
 	})
 	r.runWorkload(ctx, loadgen.Config{IsSelected: r.Fleet.newLineSelector(r.network.locations), ReadsBalances: hasModel})
 	r.runFinalStep(ctx, phases, func(ctx context.Context) {
