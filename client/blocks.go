@@ -15,6 +15,7 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/payment"
 )
 
 // maxBlockTimeout bounds the wait for a block from one node. The wait doubles
@@ -204,4 +205,21 @@ func verifyBlockBody(certified *protocol.CertifiedHeader, message *nerovav1.Stre
 		return nil, fmt.Errorf("results of height %d do not match the header", header.Height)
 	}
 	return &Block{CertifiedHeader: certified, Transactions: transactions, Results: results, receiptsTree: tree}, nil
+}
+
+// selectEntries returns the successful transactions from firstIndex that have a selected leg.
+// It fails on a format of a later release, which might have one.
+func (b *Block) selectEntries(firstIndex int, isSelected func(payment.Leg) bool) (entries []StatementEntry, _ error) {
+	for index := firstIndex; index < len(b.Transactions); index++ {
+		if b.Results[index].Code != protocol.ResultSucceeded {
+			continue
+		}
+		decoded, err := payment.Decode(b.Transactions[index].Body())
+		if err != nil {
+			return nil, fmt.Errorf("transaction %d of height %d: %w", index, b.Header.Height, err)
+		} else if slices.ContainsFunc(decoded.Legs, isSelected) {
+			entries = append(entries, StatementEntry{*b.copyTransaction(index), decoded, decoded.Legs})
+		}
+	}
+	return entries, nil
 }

@@ -80,23 +80,6 @@ func (q CreditQuery) filterBlock(block *Block) (CreditBatch, error) {
 	return CreditBatch{q.selectCredits(entries), Position{Height: block.Header.Height + 1}}, nil
 }
 
-// selectEntries returns the successful transactions from firstIndex that have a selected leg.
-// It fails on a format of a later release, which might have one.
-func (b *Block) selectEntries(firstIndex int, isSelected func(payment.Leg) bool) (entries []StatementEntry, _ error) {
-	for index := firstIndex; index < len(b.Transactions); index++ {
-		if b.Results[index].Code != protocol.ResultSucceeded {
-			continue
-		}
-		decoded, err := payment.Decode(b.Transactions[index].Body())
-		if err != nil {
-			return nil, fmt.Errorf("transaction %d of height %d: %w", index, b.Header.Height, err)
-		} else if slices.ContainsFunc(decoded.Legs, isSelected) {
-			entries = append(entries, StatementEntry{*b.copyTransaction(index), decoded, decoded.Legs})
-		}
-	}
-	return entries, nil
-}
-
 func (c *Client) pollCredits(ctx context.Context, query CreditQuery, options []Option, yield func(CreditBatch, error) bool) error {
 	if len(query.Accounts) != 1 {
 		return fmt.Errorf("query has %d accounts, expected 1 with the statement index", len(query.Accounts))

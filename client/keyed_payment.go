@@ -215,7 +215,7 @@ func (c *Client) signAndSubmit(ctx context.Context, account protocol.Address, op
 		return CommittedTransaction{}, err
 	}
 	receipt, err := c.Submit(ctx, transaction)
-	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal && refusal.Code == protocol.RefusalExpired {
+	if hasRefusalCode(err, protocol.RefusalExpired) {
 		err = fmt.Errorf("%w: %s", ErrOutcomeUnknown, err.Error())
 	}
 	return CommittedTransaction{Body: transaction.Body(), Receipt: receipt}, err

@@ -66,9 +66,6 @@ func ParseID(text string) (ID, error) {
 	return ID{lowerCase}, nil
 }
 
-// String returns the ID in lower case.
-func (id ID) String() string { return id.lowerCase }
-
 // Key returns the idempotency key of the payment, whatever its contents are.
 func (id ID) Key() protocol.IdempotencyKey { return hashToKey([]byte(idDomain + id.lowerCase)) }
 

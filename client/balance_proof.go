@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+// BalanceProof proves a balance after one block. Nodes prove only their latest state,
+// so store it, for example as JSON, to open a later reconciliation.
+type BalanceProof struct {
+	Address         protocol.Address `json:"address"`
+	Asset           protocol.AssetID `json:"asset_id"`
+	CertifiedHeader []byte           `json:"certified_header"`
+	Proof           []byte           `json:"proof"`
+}
+
+// GetBalanceProof is GetBalance that also returns the proof.
+func (c *Client) GetBalanceProof(ctx context.Context, address protocol.Address, asset protocol.AssetID, options ...Option) (balance *Balance, proof BalanceProof, err error) {
+	request := &nerovav1.GetBalanceRequest{Address: address.String(), AssetId: uint32(asset), MinHeight: c.GetVerifiedHeight()}
+	err = c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
+		response, err := callWithTimeout(ctx, &c.config, e.service.GetBalance, request)
+		if err == nil {
+			proof = BalanceProof{address, asset, response.GetProof().GetCertifiedHeader(), response.GetProof().GetProof()}
+			balance, err = c.verifyBalance(ctx, e, proof, request.GetMinHeight())
+		}
+		return err
+	})
+	return balance, proof, err
+}
+
+func (c *Client) verifyBalance(ctx context.Context, e *endpoint, proof BalanceProof, minHeight uint64) (*Balance, error) {
+	message := &nerovav1.StateProof{CertifiedHeader: proof.CertifiedHeader, Proof: proof.Proof}
+	value, block, err := c.verifier.verifyState(ctx, e, message, protocol.ComputeBalanceKey(proof.Address, proof.Asset), minHeight)
+	if err != nil {
+		return nil, err
+	}
+	return decodeBalance(value, block)
+}
+
+// VerifyBalanceProof returns the balance that a stored proof proves.
+func (c *Client) VerifyBalanceProof(ctx context.Context, proof BalanceProof, options ...Option) (balance *Balance, err error) {
+	err = c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) (err error) {
+		balance, err = c.verifyBalance(ctx, e, proof, 0)
+		return err
+	})
+	return balance, err
+}
