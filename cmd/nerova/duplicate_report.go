@@ -50,11 +50,7 @@ func reportDuplicate(command *cobra.Command, ledger *client.Client, duplicate cl
 	}
 	report := &duplicateReport{Status: resolution.Status, WasPaidEarlier: resolution.Status == client.PaymentPaid}
 	if consumer := resolution.Consumer; consumer != nil {
-		definitions, _ := ledger.GetAssets(command.Context()) // Without them, amounts are in smallest units.
-		assets := map[protocol.AssetID]protocol.Asset{}
-		for id, asset := range definitions {
-			assets[protocol.AssetID(id)] = asset
-		}
+		assets, _ := fetchAssetsByID(command.Context(), ledger) // Without them, amounts are in smallest units.
 		report.Earlier = &committedReport{describeOutcome(consumer.Receipt), describePayment(decodeContents(consumer.Body), assets)}
 		report.EarlierReceipt = codec.Encode(consumer.Receipt)
 		if !report.WasPaidEarlier {

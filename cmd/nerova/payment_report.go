@@ -2,9 +2,11 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/payment"
 )
@@ -163,4 +165,13 @@ type committedReport struct {
 func (r committedReport) writeText(w io.Writer) {
 	r.outcomeReport.writeText(w)
 	r.paymentReport.writeText(w)
+}
+
+func fetchAssetsByID(ctx context.Context, ledger *client.Client) (map[protocol.AssetID]protocol.Asset, error) {
+	assetList, err := ledger.GetAssets(ctx)
+	assets := map[protocol.AssetID]protocol.Asset{}
+	for id, asset := range assetList {
+		assets[protocol.AssetID(id)] = asset
+	}
+	return assets, err
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"maps"
 
 	"github.com/spf13/cobra"
 
@@ -50,9 +51,7 @@ func (a *receiptAssets) fetchAssets() error {
 		return err
 	}
 	defer ledger.Close()
-	assets, err := ledger.GetAssets(a.command.Context())
-	for id, asset := range assets {
-		a.proven[protocol.AssetID(id)] = asset
-	}
+	assets, err := fetchAssetsByID(a.command.Context(), ledger)
+	maps.Copy(a.proven, assets)
 	return err
 }

@@ -79,15 +79,6 @@ func verifyLatestHeight(ctx context.Context, ledger *client.Client, address prot
 	group.Wait()
 }
 
-func fetchAssetsByID(ctx context.Context, ledger *client.Client) (map[protocol.AssetID]protocol.Asset, error) {
-	assetList, err := ledger.GetAssets(ctx)
-	assets := map[protocol.AssetID]protocol.Asset{}
-	for id, asset := range assetList {
-		assets[protocol.AssetID(id)] = asset
-	}
-	return assets, err
-}
-
 func readStatement(command *cobra.Command, ledger *client.Client, query client.StatementQuery, limit int) (*statementReport, error) {
 	assets, err := fetchAssetsByID(command.Context(), ledger)
 	if err != nil {
