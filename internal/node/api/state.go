@@ -62,12 +62,19 @@ func (s *service) proveKeys(ctx context.Context, keys []protocol.Hash, minHeight
 	return proven, s.convertError(ctx, err)
 }
 
+// parsePermittedAddress refuses an address that the token of the call may not read.
+func parsePermittedAddress(ctx context.Context, text string) (protocol.Address, error) {
+	address, err := protocol.ParseAddress(text)
+	if err != nil {
+		return address, newRefusalError(protocol.NewRefusal(protocol.RefusalMalformed, "%v", err))
+	}
+	return address, getCall(ctx).checkAccount(address)
+}
+
 // GetBalance implements nerovav1connect.LedgerServiceHandler.
 func (s *service) GetBalance(ctx context.Context, request *nerovav1.GetBalanceRequest) (*nerovav1.GetBalanceResponse, error) {
-	address, err := protocol.ParseAddress(request.GetAddress())
+	address, err := parsePermittedAddress(ctx, request.GetAddress())
 	if err != nil {
-		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalMalformed, "%v", err))
-	} else if err := getCall(ctx).checkAccount(address); err != nil {
 		return nil, err
 	}
 	key := protocol.ComputeBalanceKey(address, protocol.AssetID(request.GetAssetId()))
@@ -86,10 +93,8 @@ const maxBalanceCount = 256
 
 // GetBalances implements nerovav1connect.LedgerServiceHandler.
 func (s *service) GetBalances(ctx context.Context, request *nerovav1.GetBalancesRequest) (*nerovav1.GetBalancesResponse, error) {
-	address, err := protocol.ParseAddress(request.GetAddress())
+	address, err := parsePermittedAddress(ctx, request.GetAddress())
 	if err != nil {
-		return nil, newRefusalError(protocol.NewRefusal(protocol.RefusalMalformed, "%v", err))
-	} else if err := getCall(ctx).checkAccount(address); err != nil {
 		return nil, err
 	}
 	firstID, count := request.GetFirstAssetId(), request.GetAssetCount()
