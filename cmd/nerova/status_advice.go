@@ -9,7 +9,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/nodeinfo"
-	"nerova.example/ledger/internal/operations/upgrade"
+	"nerova.example/ledger/internal/operations/governance"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
@@ -43,7 +43,7 @@ func writeDiagnosis(w io.Writer, status *nerovav1.GetStatusResponse) {
 	if math.Abs(status.GetClockSkewMs()) > warningClockSkewMs {
 		fmt.Fprintln(w, "Warning:\tcorrect the clock: a validator stops proposing at a skew of 5 s, and refuses proposals at 10 s")
 	}
-	topology, err := upgrade.DecodeTopology(status)
+	topology, err := governance.DecodeTopology(status)
 	if err != nil {
 		return // A follower sees no votes.
 	}

@@ -20,7 +20,7 @@ func CheckLiveQuorum(validators *protocol.ValidatorSet, statuses []*nerovav1.Get
 		if !response.GetIsCurrent() {
 			continue
 		}
-		status, err := DecodePeerStatus(response)
+		status, err := decodePeerStatus(response)
 		if err != nil {
 			return err
 		}
@@ -49,29 +49,6 @@ func CheckLiveQuorum(validators *protocol.ValidatorSet, statuses []*nerovav1.Get
 	return fmt.Errorf("the new validator set would halt the network: power %d of %d is online, and a quorum is %d. "+
 		"Start these nodes, run the followers among them on release 4 or later, admit those at this node with 'nerova peer add', and repeat the command: %s",
 		quorum.LivePower, quorum.TotalPower, quorum.QuorumPower, strings.Join(missing, ", "))
-}
-
-// DecodePeerStatus returns the fields of response that nodeinfo.BuildTopology reads.
-func DecodePeerStatus(response *nerovav1.GetStatusResponse) (status nodeinfo.Status, err error) {
-	parseKey := func(text string) (key protocol.PublicKey) {
-		if parseErr := key.UnmarshalText([]byte(text)); parseErr != nil {
-			err = fmt.Errorf("decode the node's status: %w", parseErr)
-		}
-		return key
-	}
-	status = nodeinfo.Status{PublicKey: parseKey(response.GetPublicKey()), Mode: nodeinfo.Mode(response.GetMode())}
-	for _, message := range response.GetPeers() {
-		peer := nodeinfo.Peer{PublicKey: parseKey(message.GetPublicKey()), IsLive: message.GetIsLive(), CanRelay: message.GetCanRelay()}
-		peer.IsConnected = peer.IsLive || message.GetIsConnected()
-		for _, relay := range message.GetRelays() {
-			peer.Relays = append(peer.Relays, parseKey(relay))
-		}
-		for _, index := range message.GetMissingLinks() {
-			peer.MissingLinks = append(peer.MissingLinks, int(index))
-		}
-		status.Peers = append(status.Peers, peer)
-	}
-	return status, err
 }
 
 // CheckConflicts returns an error if the validator must not support proposal

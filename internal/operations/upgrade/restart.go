@@ -10,27 +10,7 @@ import (
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/governance"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
-	"nerova.example/ledger/protocol"
 )
-
-// DecodeTopology returns the validator set as a validator sees it. A follower receives no votes.
-func DecodeTopology(response *nerovav1.GetStatusResponse) (nodeinfo.Topology, error) {
-	if response.GetPower() == 0 {
-		return nil, fmt.Errorf("node %s is a follower and sees no votes: ask a validator", response.GetPublicKey())
-	}
-	status, err := governance.DecodePeerStatus(response)
-	validators, listedPower := []protocol.Validator{{PublicKey: status.PublicKey, Operator: response.GetOperator(), Power: response.GetPower()}}, response.GetPower()
-	for index, peer := range response.GetPeers() {
-		if listedPower += peer.GetPower(); peer.GetPower() > 0 {
-			validators = append(validators, protocol.Validator{PublicKey: status.Peers[index].PublicKey, Operator: peer.GetOperator(), Power: peer.GetPower()})
-		}
-	}
-	// The peers can lag behind a change of the set.
-	if listedPower < response.GetTotalPower() {
-		validators = append(validators, protocol.Validator{Operator: "unlisted", Power: response.GetTotalPower() - listedPower})
-	}
-	return nodeinfo.BuildTopology(validators, status), err
-}
 
 // RestartVerdict says whether some validators may stop now.
 type RestartVerdict struct {
@@ -56,7 +36,7 @@ func EvaluateRestart(status *nerovav1.GetStatusResponse, selectors []string, res
 	if !status.GetIsCurrent() {
 		return &RestartVerdict{Reason: fmt.Sprintf("the node (mode %s) sees no recent block, so it cannot show that a quorum remains", status.GetMode())}, nil
 	}
-	topology, err := DecodeTopology(status)
+	topology, err := governance.DecodeTopology(status)
 	if err != nil {
 		return nil, err
 	}

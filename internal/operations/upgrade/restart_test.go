@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/operations/governance"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
@@ -97,7 +98,7 @@ func TestRestartCountsOnlyValidatorsThatStayConnected(t *testing.T) {
 
 	// Two units of power are spare, but the last relay of three validators is critical.
 	status.Peers[3].IsLive = false
-	topology, err := DecodeTopology(status)
+	topology, err := governance.DecodeTopology(status)
 	require.NoError(t, err)
 	require.Equal(t, []nodeinfo.OperatorPower{{Name: "operator-4", ValidatorCount: 1, Power: 4}}, topology.ComputeQuorumStatus().CriticalOperators)
 }
