@@ -40,7 +40,8 @@ type RunOptions struct {
 	Seed     uint64
 	// FillerCount is described at Specification.
 	FillerCount uint64
-	// AgesState passes the state of each validator to state.Age before the start.
+	// AgesState passes the state of each validator to state.Age before the start. It is off because that rewrites
+	// every branch. Set it to measure the steady-state I/O of a large state in a short run; see journal/offline-aging.md.
 	AgesState bool
 	// ContinuesNetwork runs on the network in Directory instead of a new one.
 	ContinuesNetwork bool
