@@ -89,6 +89,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [state-store](state-store.md): a copy-on-write page file instead of Pebble.
 - [branch-overlays](branch-overlays.md): a sixth of the writes at 400 GB, without a second store.
 - [offline-aging](offline-aging.md): reaching the steady state of 400 GB in minutes.
+- [branch-patches](branch-patches.md): less heap per changed branch, and the roofline of cold state.
+- [slot-store](slot-store.md): a measured lower bound for a store without branches.
 - [leaf-deltas](leaf-deltas.md): balance changes kept in branches, and caches outside the heap.
 - [transaction-index](transaction-index.md): exact replay protection in 20 bytes for each ID.
 - [signing-record](signing-record.md): one sync for each vote, distinguishing torn writes from damage.
