@@ -18,6 +18,7 @@ type Limits interface {
 	GetCapacity() int
 	GetBlockLimit(height uint64, streamingTime time.Duration) int
 	GetForwardLimit() int
+	GetFloodThreshold() int
 }
 
 // Config holds the dependencies of the components of this package.

@@ -22,6 +22,7 @@ import (
 // fixedLimits makes the scripts independent of the flow controller.
 type fixedLimits struct{}
 
+func (fixedLimits) GetFloodThreshold() int                  { return 3000 }
 func (fixedLimits) GetCapacity() int                        { return 3000 }
 func (fixedLimits) GetBlockLimit(uint64, time.Duration) int { return 3000 }
 func (fixedLimits) GetForwardLimit() int                    { return 10 }

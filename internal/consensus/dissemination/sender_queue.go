@@ -19,7 +19,7 @@ type senderQueue struct {
 	// These count signatures: those of selected, and those in segments that are being verified.
 	unsentCount, unverifiedCount int
 	hasLastBatch                 bool
-	// isFlooding means that the sender has exceeded any forward limit and credit at this node's capacity.
+	// isFlooding means that the sender has exceeded Limits.GetFloodThreshold.
 	isFlooding bool
 }
 

@@ -25,6 +25,7 @@ func TestScripts(t *testing.T) {
 			},
 			"commit": func(a consensustest.Arguments) {
 				for index := range max(1, a.GetInt("repeat")) {
+					n.RecordVoters(0)
 					effects := c.HandleCommit(Commit{
 						Units: a.GetInt("units"), OwnUnits: a.GetInt("own"), LeftBehindUnits: a.GetInt("left-behind"),
 						IsLeaderless: a.HasKey("leaderless"), IsAfterOutage: a.HasKey("outage"),

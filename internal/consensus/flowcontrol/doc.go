@@ -30,9 +30,10 @@
 //	           before the cutoff, then rising    that come later.
 //	cutoff     a third of the block limit        Little work follows the cutoff.
 //	           beyond what was streamed
-//	forward    two shares; one if backlogged     All senders together do not
-//	credit     half of the unassigned part       saturate the proposer, but one
-//	           of the block limit                busy sender can fill the block.
+//	forward    two shares; one if backlogged;    All senders together do not
+//	           at most half of a block           saturate the proposer, but one
+//	credit     half of the unassigned part       busy sender can fill the block.
+//	           of the block limit
 //	admission  3 blocks of at most the initial   The backlog of a burst or an
 //	           capacity. If backlogged, at most  outage waits, and lasting
 //	           24 shares, halved from the fifth  overload is refused.
