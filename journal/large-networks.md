@@ -71,7 +71,7 @@ That halted the first run. One of 45 machines was saturated from the start, and 
 
 The mistake was to keep the small set's aim of a path between every pair. Collectors, vote repair and pulls already carry everything that a vote needs. Only the restart handshake and the proof of freshness need links, and only to a quorum. A validator now becomes active only while it lacks those, whatever others tell it. It probes a link that a neighbor doubts, and otherwise leaves idle links to the transport.
 
-A validator that needs tunnels waits for them, because a missing session looks like a restart for 18 s at 1,000 validators. A quorum that is connected only through relays can therefore miss the 5 s bound.
+A validator that needs tunnels waits for them, because a missing session looks like a restart for 18 s at 1,000 validators. A quorum that is connected only through relays can therefore miss the 5 s bound. Relays also stay passive until they lack a quorum themselves, which about one in 1,000 random schedules with `-collectors` reports as `block_gap`, such as seed 815000348.
 
 ## Runs on real processes
 

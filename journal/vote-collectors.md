@@ -44,6 +44,7 @@ A signature takes 27 µs alone, 37 µs in a batch of 4, 10 µs in one of 16 and 
 ## What went wrong
 
 - **Two faulty collectors could hide a proposer.** With a third withholding, one validator in nine has two faulty collectors. Its votes are then not needed and never retried, so the others skipped it while it proposed, and two rounds failed. A heartbeat goes to every collector, and now counts as its signer's vote at the parent. With 5 of 16 withholding, censoring, forging or equivocating, no round then failed on six seeds. That fix first also acknowledged the implied vote, which the audit showed could date an old state as current.
+- **The leaderless round missed the 5 s bound** in one of 1,700 random schedules. It had one second for three relayed steps, and now begins 500 ms earlier. That schedule's longest gap fell to 4.15 s.
 - **Vote repair ran in every healthy round.** It began 350 ms after the cutoff, and 1,000 validators need longer. A validator that has prevoted now waits as long as for its other retries.
 - **Acknowledgements depended on sessions.** A relayed vote counted only while its signer was connected. During restarts the validators then sign different bitmaps, each of which adds 134 bytes to every subscriber's bundles. The vote now counts without a session.
 
