@@ -33,13 +33,17 @@ func (p *Pacemaker) canQuorumPrecommit(now time.Duration) bool {
 // of the current round without a precommit. It requires a proposal, so that they cannot make the rounds spin.
 func (p *Pacemaker) isProposalAbandoned() bool {
 	round := p.state.Round()
+	// A validator that took no part in the round change has probably failed, although its session is still open.
+	canVote := func(index int) bool {
+		return p.current.CanVote(index) && (round == 0 || p.hasComplained(index, round-1))
+	}
 	return p.round.hasProposal && !p.current.IsQuorum(func(index int) bool {
-		if p.current.CanVote(index) && !p.state.HasTimedOut(index, round) {
+		if canVote(index) && !p.state.HasTimedOut(index, round) {
 			return true
 		}
 		_, hasPrecommitted := p.state.FindVote(index, round, protocol.VotePrecommit)
 		return hasPrecommitted
-	}) && p.current.IsQuorum(p.current.CanVote)
+	}) && p.current.IsQuorum(canVote)
 }
 
 // computeParticipationEnd returns until when the validator counts as one that has precommitted in
