@@ -27,6 +27,8 @@ const (
 	reportValidityMs = 60_000
 	// minLateProposalDelay is the part of minLateDuration that the proposer alone determines.
 	minLateProposalDelay = 650 * time.Millisecond
+	// Once the last block took more than maxIdleExecution to execute here, clients may have saturated a slower proposer.
+	maxIdleExecution = 100 * time.Millisecond
 	// After a failed turn, any failure within a window of the proposer's next turns is reported. It must
 	// be at least minFailureDistance heights later, so that one incident does not count twice.
 	minFailureDistance = 3
@@ -69,6 +71,8 @@ type Reporter struct {
 	current  *peers.View
 	// durations holds the last values of Turn.Duration.
 	durations []time.Duration
+	// isLoaded means that the last block exceeded maxIdleExecution.
+	isLoaded bool
 	// unalignedHeight follows a late block or a failed round, after which the validators disagree on the cutoff.
 	unalignedHeight uint64
 	failureWindows  map[*peers.Peer]failureWindow
@@ -128,6 +132,7 @@ func (r *Reporter) HandleCommit(turn Turn) {
 	default:
 		r.recordGoodTurn(turn.Proposer)
 	}
+	r.isLoaded = turn.ExecutionDuration > maxIdleExecution
 	if turn.Proposer != nil {
 		r.durations = append(r.durations[1:], turn.Duration)
 	}
@@ -156,11 +161,11 @@ func (r *Reporter) recordGoodTurn(proposer *peers.Peer) {
 	}
 }
 
-// recordFailure reports proposer if isConclusive, or if its failure window is open.
+// recordFailure reports proposer if isConclusive and load does not explain the failure, or if its failure window is open.
 func (r *Reporter) recordFailure(proposer *peers.Peer, reason string, isConclusive bool) {
 	previous, height := r.failureWindows[proposer], r.current.Height()
 	isOpen := previous.goodTurnCount < previous.turnCount
-	if isConclusive || isOpen && height >= previous.failedHeight+minFailureDistance {
+	if isConclusive && !r.isLoaded || isOpen && height >= previous.failedHeight+minFailureDistance {
 		r.submitReport(proposer, reason)
 	} else if isOpen {
 		return
