@@ -107,14 +107,15 @@ func (c *Client) selectKey(ctx context.Context, p Payment, isCancel bool) (proto
 		return nil, contents, err
 	}
 	oldStatus, err := c.fetchKeyStatus(ctx, oldContents)
-	if err != nil || oldStatus == keyed.StatusOpen || (oldStatus == keyed.StatusCanceled && isCancel) {
+	if err != nil || oldStatus == keyed.StatusOpen {
 		return operation, contents, err
 	}
-	if oldStatus == keyed.StatusCanceled {
-		// A cancel of the old key must not hide a payment under the new one.
-		if status, err := c.fetchKeyStatus(ctx, contents); err != nil || status == keyed.StatusConsumed {
-			return operation, contents, err
-		}
+	status := keyed.StatusCanceled
+	if !isCancel {
+		status, err = c.fetchKeyStatus(ctx, contents)
+	}
+	if err != nil || !payment.PrefersRelease4Key(oldStatus, status) {
+		return operation, contents, err
 	}
 	return oldOperation, oldContents, nil
 }

@@ -64,6 +64,8 @@ With the real binaries of releases 3 and 4, three inputs were still paid twice, 
 | `CancelPayment` after release 4's key was canceled | It canceled that key again, which covers only the same contents. | It closes the ID's own key. |
 | A signer of a shared account runs `cancel --payment-id` without `--from` | It closed the ID of their own account. | `--from` is required. |
 
+A later review found one more case. A file read release 4's key only while the ID's key was open. If release 4 had paid the row, and the ID was then canceled with other contents, the row showed `canceled`, which invites a second payment. Single payments and both SDKs were right. `payment.PrefersRelease4Key` now decides between the two keys for every Go caller.
+
 Sampling release 4's keys would cost almost nothing, but unlike a missed new key, the ledger does not reject a missed old one. Each chunk is read while the earlier ones commit. In three alternating runs of 100,000 rows on a busy machine, the median rose from 4.1 s to 5.0 s, and the command's CPU time from 6.4 s to 8.2 s.
 
 Payment IDs were expected to halve the code. They removed about a fifth of `batch`, counting the migration, and little of `csvfile`. That package mostly reads number formats, currencies, titles and total rows, none of which served to identify a row.

@@ -107,7 +107,7 @@ func selectPaymentKey(command *cobra.Command, ledger *client.Client, sender prot
 	}
 	statuses, err := ledger.GetKeyStatuses(command.Context(), sender, oldKeys)
 	for index, status := range statuses {
-		if status.Status == keyed.StatusConsumed {
+		if payment.PrefersRelease4Key(status.Status, keyed.StatusCanceled) {
 			return oldKeys[index], nil
 		}
 	}

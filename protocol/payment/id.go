@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
 )
 
 // MaxIDLength is the greatest number of characters of an ID.
@@ -78,6 +79,13 @@ func DeriveRelease4Key(idText string, operation protocol.Operation, reference st
 	w.Bytes(codec.Encode(operation))
 	w.Bytes([]byte(reference))
 	return hashToKey(w)
+}
+
+// PrefersRelease4Key reports whether the status of a payment is that of its key of release 4, and
+// not that of its ID's key. A cancel of either key never hides a payment under the other.
+// To select the key that a cancel must carry, pass keyed.StatusCanceled as idStatus.
+func PrefersRelease4Key(release4Status, idStatus keyed.Status) bool {
+	return release4Status == keyed.StatusConsumed || release4Status == keyed.StatusCanceled && idStatus == keyed.StatusOpen
 }
 
 func hashToKey(input []byte) (key protocol.IdempotencyKey) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/settlement"
 )
 
@@ -52,5 +53,18 @@ func TestOrderOfLegsChangesNeitherAccountNorContents(t *testing.T) {
 	}
 	for _, changed := range []Payment{decodeLegs(a, b), decodeLegs(a, b, b), decodeLegs(a, b, c, c), decodeLegs(a, b, newLeg(3, 6))} {
 		require.False(t, changed.HasSameContents(expected))
+	}
+}
+
+func TestCancelOfEitherKeyHidesNoPayment(t *testing.T) {
+	idStatuses := []keyed.Status{keyed.StatusOpen, keyed.StatusCanceled, keyed.StatusConsumed}
+	for release4Status, expected := range map[keyed.Status][]bool{
+		keyed.StatusOpen:     {false, false, false},
+		keyed.StatusCanceled: {true, false, false},
+		keyed.StatusConsumed: {true, true, true},
+	} {
+		for index, idStatus := range idStatuses {
+			require.Equal(t, expected[index], PrefersRelease4Key(release4Status, idStatus), "release4Status %v, idStatus %v", release4Status, idStatus)
+		}
 	}
 }

@@ -280,7 +280,7 @@ export class Client {
       // A cancel of the old key must neither hide a payment under the new one nor leave it open.
       const isCurrent =
         oldStatus === "open" ||
-        (oldStatus === "canceled" && (isCancel || (await fetchStatus(current)) === "consumed"));
+        (oldStatus === "canceled" && (isCancel || (await fetchStatus(current)) !== "open"));
       return isCurrent ? current : release4;
     } catch (cause) {
       if (cause instanceof ApiError && cause.status === "unimplemented")

@@ -102,6 +102,22 @@ func TestIDThatRelease4PaidOrCanceledIsNotPaidByAFile(t *testing.T) {
 	}
 }
 
+func TestClosedIDDoesNotHideAPaymentOfRelease4(t *testing.T) {
+	f := newFixture(t)
+	transfer := protocol.Transfer{To: recipient, Amount: protocol.NewAmount(1)}
+	var keys []protocol.IdempotencyKey
+	for _, idText := range []string{"canceled", "reused"} {
+		id, err := payment.ParseID(idText)
+		require.NoError(t, err)
+		keys = append(keys, id.Key())
+		f.commitOperation(instruction{key: payment.DeriveRelease4Key(idText, transfer, "x"), transfer: transfer, reference: "x"}.buildOperation())
+	}
+	f.commitOperation(keyed.Cancel{Key: keys[0]})
+	f.commitOperation(instruction{key: keys[1], transfer: transfer, reference: "y"}.buildOperation())
+	summary := f.requireRun("canceled;1;x", "reused;1;x")
+	require.Equal(t, []int{0, 2, 0}, []int{summary.PaidCount, summary.PaidEarlierCount, summary.CanceledCount})
+}
+
 func TestSimultaneousCopiesPayOnce(t *testing.T) {
 	f := newFixture(t)
 	rows, done := []string{"a;1", "b;2", "c;2"}, make(chan error, 2)

@@ -10,6 +10,7 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/platform/periodic"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
 )
 
@@ -69,32 +70,49 @@ const consumedDetail = "a payment with this ID succeeded, and no listed node sup
 // resolveRows finds which of rows have closed keys. No row may have an unknown
 // attempt, whose own success would then count as that of another batch.
 func (b *Batch) resolveRows(ctx context.Context, rows []*Row) error {
-	if err := b.resolveKeys(ctx, rows, (*Row).buildOperation); err != nil {
+	if err := resolvePayments(ctx, b.options, rows, (*Row).buildOperation, func(row *Row, resolution client.Resolution) {
+		row.closedKey = cmp.Or(b.convertResolution(row, resolution), row.closedKey)
+	}); err != nil {
 		return err
 	}
 	// Release 4 paid or canceled single payments under another key.
-	rows = slices.DeleteFunc(slices.Clone(rows), func(row *Row) bool { return row.isClosed() || row.id == "" })
-	return b.resolveKeys(ctx, rows, func(row *Row) protocol.Operation {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row *Row) bool { return row.getStatus() == StatusPaidEarlier || row.id == "" })
+	return resolvePayments(ctx, b.options, rows, func(row *Row) protocol.Operation {
 		return instruction{payment.DeriveRelease4Key(row.id, row.transfer, row.reference), row.transfer, row.reference}.buildOperation()
+	}, func(row *Row, resolution client.Resolution) {
+		if oldKey := b.convertResolution(row, resolution); payment.PrefersRelease4Key(getKeyStatus(oldKey), getKeyStatus(row.closedKey)) {
+			row.closedKey = oldKey
+		}
 	})
 }
 
-func (b *Batch) resolveKeys(ctx context.Context, rows []*Row, buildOperation func(*Row) protocol.Operation) error {
-	return resolvePayments(ctx, b.options, rows, buildOperation, func(row *Row, resolution client.Resolution) {
-		switch resolution.Status {
-		case client.PaymentOpen:
-		case client.PaymentPaid:
-			row.closedKey = new(newOutcome(StatusPaidEarlier, resolution.Consumer.Receipt))
-		case client.PaymentConflict:
-			// VisitPayments has decoded the body.
-			paid, _ := payment.Decode(resolution.Consumer.Body)
-			row.closedKey = b.newConflict(row, newOutcome(StatusPaid, resolution.Consumer.Receipt), b.formatPayment(paid))
-		case client.PaymentConsumed:
-			row.closedKey = &outcome{status: StatusConsumed, detail: consumedDetail}
-		case client.PaymentCanceled:
-			row.closedKey = &outcome{status: StatusCanceled}
-		}
-	})
+// convertResolution returns nil if the key is open.
+func (b *Batch) convertResolution(row *Row, resolution client.Resolution) *outcome {
+	switch resolution.Status {
+	case client.PaymentOpen:
+	case client.PaymentPaid:
+		return new(newOutcome(StatusPaidEarlier, resolution.Consumer.Receipt))
+	case client.PaymentConflict:
+		// VisitPayments has decoded the body.
+		paid, _ := payment.Decode(resolution.Consumer.Body)
+		return b.newConflict(row, newOutcome(StatusPaid, resolution.Consumer.Receipt), b.formatPayment(paid))
+	case client.PaymentConsumed:
+		return &outcome{status: StatusConsumed, detail: consumedDetail}
+	case client.PaymentCanceled:
+		return &outcome{status: StatusCanceled}
+	}
+	return nil
+}
+
+func getKeyStatus(closedKey *outcome) keyed.Status {
+	switch {
+	case closedKey == nil:
+		return keyed.StatusOpen
+	case closedKey.status == StatusCanceled:
+		return keyed.StatusCanceled
+	default:
+		return keyed.StatusConsumed
+	}
 }
 
 func (b *Batch) newConflict(row *Row, paid outcome, paidContents string) *outcome {
