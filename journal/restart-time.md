@@ -48,6 +48,8 @@ Up to 32 downloaded blocks are executed on one overlay and hashed once. [catch-u
 | The replica jumps over the heights | Each component would need a second way to begin a height. Not built. |
 | Commit the range, then report each height in turn (chosen) | One new effect, and crash replay shares the code. |
 
+Counting transactions did not bound a range's memory. 30,000 settlements of 16 legs name up to 960,000 balances, an estimated 1.5 GB, and crash replay would have built the same range again. A range now takes a reservation from the [execution budget](memory-budget.md#executions-had-no-bound), and ends before the block whose keys might exceed it. The rest of that download is executed singly. The effect on the speed of catch-up was not measured.
+
 We expected ranges to halve the catch-up, and they saved about 15% of it. The leaves dominate, and two blocks share few of them. A range also pins its leaves, so 60,000 transactions touched 130 MB more. Reading a leaf again costs 3.5 µs here, and a new frame 14 µs.
 
 ## On the fleet

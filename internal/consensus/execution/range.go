@@ -40,7 +40,8 @@ func (p *Pipeline) validateRange(startedAt time.Duration, first *Candidate) effe
 			return effect.List{p.validateCandidate(now, first)}
 		}
 		first.execution, first.Executed, first.executedRange = effect.TaskDone, executed.Blocks[0], executed
-		h.executionDuration = (now - startedAt) / time.Duration(len(blocks))
+		first.successors = first.successors[:len(executed.Blocks)-1]
+		h.executionDuration = (now - startedAt) / time.Duration(len(executed.Blocks))
 		return nil
 	}}
 }

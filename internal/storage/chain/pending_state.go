@@ -19,10 +19,7 @@ type pendingState struct {
 	otherWrites map[protocol.Hash][]byte
 }
 
-// loadPendingState reads keys, which may repeat, and overwrites that slice.
-func loadPendingState(committed rules.StateReader, keys []protocol.Hash) (*pendingState, error) {
-	loadedKeys := hashset.NewIn(keys)
-	loadedKeys.InsertAll(keys)
+func loadPendingState(committed rules.StateReader, loadedKeys *hashset.Set) (*pendingState, error) {
 	values, err := committed.GetMany(loadedKeys.Hashes())
 	return &pendingState{
 		committed: committed, loadedKeys: loadedKeys, values: slices.Clone(values),

@@ -6,12 +6,14 @@ import (
 
 	"nerova.example/ledger/internal/ledger/conservation"
 	"nerova.example/ledger/internal/ledger/rules"
+	"nerova.example/ledger/internal/platform/hashset"
 	"nerova.example/ledger/internal/platform/parallel"
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/protocol"
 )
 
-// A range ends with the block that reaches either count. They bound its memory; journal/restart-time.md has the measurements.
+// A range ends with the block that reaches either count. It ends earlier if it exceeds the execution budget.
+// journal/restart-time.md has the measurements.
 const (
 	maxRangeTransactionCount = 30_000
 	maxRangeBlockCount       = 32
@@ -47,6 +49,7 @@ func (c *Chain) CanExtendRange(blocks []*protocol.Block) bool {
 }
 
 // ValidateRange is Validate for consecutive blocks with commit certificates.
+// It executes as many of blocks as fit the execution budget, and at least one.
 func (c *Chain) ValidateRange(parent *Head, blocks []*protocol.Block) (executed *Range, err error) {
 	err = parallel.RunTasks(isLarge(blocks[0].Transactions), func() error {
 		return c.checkRangeUncommitted(parent, blocks)
@@ -79,9 +82,15 @@ func (c *Chain) executeRange(parent *Head, blocks []*protocol.Block) (*Range, er
 	if head != parent {
 		return nil, ErrStaleParent
 	}
+	blocks, keys := c.selectWithinBudget(parent.System, blocks)
+	reserved := &reservation{chain: c}
+	defer reserved.release()
+	if err := reserved.acquireMemory(&prefix{parent: parent}, len(keys.Hashes())); err != nil {
+		return nil, err
+	}
 	batch := view.NewBatch()
 	defer batch.Release()
-	pending, err := loadPendingState(batch, c.listKeys(parent.System, blocks))
+	pending, err := loadPendingState(batch, keys)
 	if err != nil {
 		return nil, fmt.Errorf("heights from %d: %w", view.Height()+1, err)
 	}
@@ -102,7 +111,8 @@ func (c *Chain) executeRange(parent *Head, blocks []*protocol.Block) (*Range, er
 	return executed, nil
 }
 
-func (c *Chain) listKeys(system *rules.System, blocks []*protocol.Block) []protocol.Hash {
+// selectWithinBudget returns the prefix of blocks that fits the execution budget, or the first block, with its keys.
+func (c *Chain) selectWithinBudget(system *rules.System, blocks []*protocol.Block) ([]*protocol.Block, *hashset.Set) {
 	keys := make([][]protocol.Hash, len(blocks))
 	_ = parallel.ForEachRange(len(blocks), 1, func(start, end int) error {
 		for index := start; index < end; index++ {
@@ -110,7 +120,16 @@ func (c *Chain) listKeys(system *rules.System, blocks []*protocol.Block) []proto
 		}
 		return nil
 	})
-	return slices.Concat(keys...)
+	allKeys, budget := slices.Concat(keys...), c.computeBudget()
+	distinctKeys := hashset.NewIn(allKeys)
+	for index, blockKeys := range keys {
+		maxKeyCount := len(distinctKeys.Hashes()) + len(blockKeys)
+		if index > 0 && estimateExecutionSize(c.store.EstimateUpdateSize(maxKeyCount), maxKeyCount) > budget {
+			return blocks[:index], distinctKeys
+		}
+		distinctKeys.InsertAll(blockKeys)
+	}
+	return blocks, distinctKeys
 }
 
 // executeUnhashed adds the writes of block to pending, and checks its header but for the state root.

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,4 +74,56 @@ func TestRangeEndsAtATransitionAndAtItsLimits(t *testing.T) {
 	require.True(t, f.CanExtendRange([]*protocol.Block{{}, {Transactions: make(protocol.Transactions, maxRangeTransactionCount-1)}}))
 	require.False(t, f.CanExtendRange([]*protocol.Block{{}, {Transactions: make(protocol.Transactions, maxRangeTransactionCount)}}))
 	require.False(t, f.CanExtendRange([]*protocol.Block{{}, {Header: protocol.Header{NextVersion: 1}}}))
+}
+
+func TestRangeEndsAtTheExecutionBudget(t *testing.T) {
+	for budgetKeyCount, expectedCount := range map[int64]int{1: 1, 5: 2, 1000: 3} {
+		f := newFixture(t)
+		blocks := []*protocol.Block{f.buildBlock(f.signTransfer(1)), f.buildBlock(f.signTransfer(2)), f.buildBlock(f.signTransfers(3, 4, 5)...)}
+		f.setBudget(budgetKeyCount)
+		heads, err := f.commitRange(blocks...)
+		require.NoError(t, err)
+		require.Len(t, heads, expectedCount)
+		require.Equal(t, blocks[expectedCount-1].Header, f.Head().Header)
+	}
+}
+
+func TestStateMatchesTheHeadWhileARangeIsAppendedAndReplayed(t *testing.T) {
+	f := newFixture(t)
+	requireStateAt := func(height uint64) {
+		head, view := f.AcquireView()
+		defer view.Release()
+		require.Equal(t, height, head.Header.Height)
+		require.Equal(t, head.Header.StateRoot, view.Root())
+	}
+	executed, err := f.ValidateRange(f.Head(), []*protocol.Block{f.buildBlock(f.signTransfer(1)), f.buildBlock(f.signTransfer(2))})
+	require.NoError(t, err)
+	for _, block := range executed.Blocks {
+		_, err := f.appendBlock(block, f.certifyBlock(block, protocol.VotePrecommit))
+		require.NoError(t, err)
+		requireStateAt(0)
+	}
+	f.setBudget(1)
+	for _, block := range executed.Blocks {
+		require.NoError(t, f.replayRange())
+		requireStateAt(block.Header.Height)
+	}
+}
+
+func TestRangeWaitsForMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		require.True(t, f.executions.TryAcquire(totalWeight))
+		blocks, result := []*protocol.Block{f.buildBlock(f.signTransfer(1)), f.buildBlock()}, make(chan error, 1)
+		go func() {
+			_, err := f.ValidateRange(f.Head(), blocks)
+			result <- err
+		}()
+		synctest.Wait()
+		require.Empty(t, result)
+
+		f.executions.Release(totalWeight)
+		require.NoError(t, <-result)
+		require.True(t, f.executions.TryAcquire(totalWeight))
+	})
 }

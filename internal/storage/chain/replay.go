@@ -6,6 +6,9 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// maxReplaySize bounds the transaction bytes that replay reads ahead, as the download window does in catch-up.
+const maxReplaySize = protocol.MaxPayloadSize
+
 func (c *Chain) canReplay() bool {
 	return c.head.Header.Height < c.log.Height() && c.CheckSupport() == nil
 }
@@ -13,18 +16,20 @@ func (c *Chain) canReplay() bool {
 // replayRange executes the next blocks of the log.
 func (c *Chain) replayRange() error {
 	var blocks []*protocol.Block
-	last := *c.head.CertifiedHeader
-	for last.Header.Height < c.log.Height() && c.CanExtendRange(blocks) {
-		record, err := c.log.ReadRecord(last.Header.Height + 1)
+	var headers []protocol.CertifiedHeader
+	for height, size := c.head.Header.Height+1, 0; height <= c.log.Height() && size < maxReplaySize && c.CanExtendRange(blocks); height++ {
+		record, err := c.log.ReadRecord(height)
 		if err != nil {
-			return fmt.Errorf("replay height %d: %w", last.Header.Height+1, err)
+			return fmt.Errorf("replay height %d: %w", height, err)
 		}
-		blocks, last = append(blocks, &protocol.Block{Header: record.Header, Transactions: record.Transactions}), record.CertifiedHeader
+		blocks = append(blocks, &protocol.Block{Header: record.Header, Transactions: record.Transactions})
+		headers, size = append(headers, record.CertifiedHeader), size+record.Transactions.ComputeSize()
 	}
 	executed, err := c.executeRange(c.head, blocks)
 	if err != nil {
 		return fmt.Errorf("replay %w", err)
 	}
-	child := executed.Blocks[len(blocks)-1]
-	return c.advanceHead(child, executed.update, &Head{CertifiedHeader: &last, Hash: child.Hash, System: child.System})
+	lastIndex := len(executed.Blocks) - 1
+	last := executed.Blocks[lastIndex]
+	return c.advanceHead(last, executed.update, &Head{CertifiedHeader: new(headers[lastIndex]), Hash: last.Hash, System: last.System})
 }

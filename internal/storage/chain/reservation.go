@@ -22,6 +22,10 @@ var errBudgetExceeded = errors.New("execution ahead exceeds the memory budget")
 
 func computeExecutionBudget() int64 { return memorybudget.ComputeHeapSize() / 100 * executionPercent }
 
+func estimateExecutionSize(updateSize int64, keyCount int) int64 {
+	return updateSize + int64(keyCount)*workingSizePerKey
+}
+
 // reservation is one execution's share of the execution budget. Failed rounds
 // leave any number of blocks running or uncommitted, each with copies of the branches that it changes.
 type reservation struct {
@@ -41,7 +45,7 @@ func (r *reservation) acquireMemory(start *prefix, keyCount int) error {
 	}
 	c, budget := r.chain, r.chain.computeBudget()
 	r.updateSize += c.store.EstimateUpdateSize(keyCount)
-	size := r.updateSize + int64(keyCount)*workingSizePerKey
+	size := estimateExecutionSize(r.updateSize, keyCount)
 	weight := min(size*totalWeight/budget+1, totalWeight)
 	if r.isAhead {
 		if !c.hasUpdatesWithin(budget-size) || !c.executions.TryAcquire(weight) {
