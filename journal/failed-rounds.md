@@ -42,6 +42,8 @@ Each block waited for four fsyncs in a row on that validator: the parent, the bo
 | Four fsyncs | 2.60, 2.60, 2.55 s |
 | Three (chosen) | 2.38, 2.39, 2.28 s |
 
+The first version counted the prevote in a callback before the fsync, and was safe only while counting sent nothing. Now `PredictLock` returns the certificate without that signature, and the signer completes its own copy. Every message of 36 simulated schedules is unchanged. Counting the prevote only after its broadcast changed 12 of them, all with collectors, which send a bundle at once when it completes a certificate.
+
 Syncing the body beside the record would remove another. It was not built: a restart could then find a prevote without its body, and a disk that is short of operations gains nothing from it.
 
 ## A proposer that withholds its block

@@ -66,14 +66,27 @@ func (m *Machine) NextEffect() (effect.Effect, bool) {
 	return oldest, true
 }
 
-// PeekLock returns the lock of the precommit that NextEffect would return, or nil.
-func (m *Machine) PeekLock() *protocol.Certificate {
+// PredictLock returns the lock of the precommit that NextEffect would return after AddVote of prevote,
+// which this machine has cast, or nil. It changes nothing. If the lock needs that vote, the signature
+// at selfIndex is zero.
+func (m *Machine) PredictLock(prevote protocol.Ballot, selfIndex uint16) *protocol.Certificate {
+	if prevote.Type != protocol.VotePrevote {
+		return nil
+	}
 	if len(m.effects) > 0 {
-		if cast, _ := m.effects[0].(CastVote); cast.Lock != nil {
+		if cast, _ := m.effects[0].(CastVote); cast.Lock != nil && cast.Lock.Ballot() == prevote {
 			return new(cast.Lock.Certificate())
 		}
+		return nil
 	}
-	return nil
+	if prevote.Round != m.round || !m.canPrevote(prevote.BlockHash) || !m.canPrecommit() {
+		return nil
+	}
+	tally := m.tallies[tallyKey{prevote.Round, prevote.Type}]
+	if tally == nil {
+		tally = newVoteTally(m.validators)
+	}
+	return tally.predictCertificate(prevote, selfIndex)
 }
 
 // StartVoting resumes from the signing record: last is the latest ballot signed
@@ -271,7 +284,7 @@ func (m *Machine) applyVotingRules() {
 	if m.step < protocol.VotePrevote { // R1
 		m.castVote(protocol.VotePrevote, choices[index], nil)
 	}
-	if isRoundCertified && m.commit == nil && m.step < protocol.VotePrecommit { // R3
+	if isRoundCertified && m.canPrecommit() { // R3
 		m.lock = m.highest
 		m.castVote(protocol.VotePrecommit, choices[index], m.lock)
 	}
@@ -284,6 +297,8 @@ func (m *Machine) canPrevote(blockHash protocol.Hash) bool {
 	// R2
 	return m.lock == nil || m.lock.Ballot().BlockHash == blockHash || m.certifiedRound[blockHash] > m.lock.Ballot().Round
 }
+
+func (m *Machine) canPrecommit() bool { return m.commit == nil && m.step < protocol.VotePrecommit }
 
 func (m *Machine) castVote(voteType protocol.VoteType, blockHash protocol.Hash, lock *protocol.VerifiedCertificate) {
 	m.step = voteType

@@ -193,3 +193,45 @@ func TestVotesUnderAnotherVersionOrHeightAreIgnored(t *testing.T) {
 	f.AddVote(protocol.VerifiedVote{})
 	f.requireEffects()
 }
+
+func TestPredictLockAgreesWithTheNextEffect(t *testing.T) {
+	prevote := newBallot(protocol.VotePrevote, 0, blockA)
+	for name, test := range map[string]struct {
+		ownPower   uint64
+		prevoters  []uint16
+		isDecided  bool
+		expectLock bool
+	}{
+		"below the quorum":  {ownPower: 1, prevoters: []uint16{1}},
+		"completes quorum":  {ownPower: 1, prevoters: []uint16{3, 1}, expectLock: true},
+		"already certified": {ownPower: 1, prevoters: []uint16{1, 2, 3}, expectLock: true},
+		"already decided":   {ownPower: 1, prevoters: []uint16{1, 2}, isDecided: true},
+		"quorum of one":     {ownPower: 7, expectLock: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newVoter(t, test.ownPower, 1, 1, 1)
+			if test.isDecided {
+				f.addVotes(newBallot(protocol.VotePrecommit, 0, blockA), 1, 2, 3)
+				f.NextEffect()
+			}
+			f.addVotes(prevote, test.prevoters...)
+			f.Endorse(blockA)
+			first, _ := f.NextEffect()
+			require.Equal(t, consensus.CastVote{Ballot: prevote}, first)
+
+			predicted := f.PredictLock(prevote, 0)
+			require.NotContains(t, f.ListPrevoters(0, blockA), 0)
+			ownVote := f.signVotes(prevote, 0)[0]
+			f.AddVote(ownVote)
+			next, hasNext := f.NextEffect()
+			require.Equal(t, test.expectLock, hasNext)
+			require.Equal(t, test.expectLock, predicted != nil)
+			if precommit, isVote := next.(consensus.CastVote); isVote {
+				if own := &predicted.Signatures[0]; own.ValidatorIndex == 0 {
+					own.Signature = ownVote.Vote().Signature
+				}
+				require.Equal(t, precommit.Lock.Certificate(), *predicted)
+			}
+		})
+	}
+}

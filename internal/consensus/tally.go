@@ -31,9 +31,29 @@ func (t *voteTally) add(verified protocol.VerifiedVote) (earlier *protocol.Verif
 		return earlier, false
 	}
 	t.votes[vote.ValidatorIndex] = &verified
-	hadQuorum := t.validators.IsQuorum(t.power[vote.BlockHash])
+	completesQuorum = t.wouldCompleteQuorum(vote.BlockHash, vote.ValidatorIndex)
 	t.power[vote.BlockHash] += t.validators.At(int(vote.ValidatorIndex)).Power
-	return nil, !hadQuorum && t.validators.IsQuorum(t.power[vote.BlockHash])
+	return nil, completesQuorum
+}
+
+func (t *voteTally) wouldCompleteQuorum(blockHash protocol.Hash, validatorIndex uint16) bool {
+	power := t.power[blockHash]
+	return !t.validators.IsQuorum(power) && t.validators.IsQuorum(power+t.validators.At(int(validatorIndex)).Power)
+}
+
+// predictCertificate returns the certificate that a vote of validatorIndex for ballot
+// would complete, with a zero signature for that vote, or nil.
+func (t *voteTally) predictCertificate(ballot protocol.Ballot, validatorIndex uint16) *protocol.Certificate {
+	if t.votes[validatorIndex] != nil || !t.wouldCompleteQuorum(ballot.BlockHash, validatorIndex) {
+		return nil
+	}
+	signatures := []protocol.CertificateSignature{{ValidatorIndex: validatorIndex}}
+	for _, verified := range t.listVotes(ballot.BlockHash) {
+		vote := verified.Vote()
+		signatures = append(signatures, protocol.CertificateSignature{ValidatorIndex: vote.ValidatorIndex, Signature: vote.Signature})
+	}
+	slices.SortFunc(signatures, func(a, b protocol.CertificateSignature) int { return cmp.Compare(a.ValidatorIndex, b.ValidatorIndex) })
+	return &protocol.Certificate{Ballot: ballot, Signatures: signatures}
 }
 
 func (t *voteTally) listVotes(blockHash protocol.Hash) []protocol.VerifiedVote {

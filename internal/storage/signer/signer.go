@@ -196,39 +196,48 @@ func (s *Signer) Record() Record { return s.getRecordOrZero().Record }
 // lock, its prevote certificate, which is stored in the same write; other types ignore lock.
 // After an I/O error the ballot counts as not signed, and Sign may be called again.
 func (s *Signer) Sign(ballot protocol.Ballot, lock *protocol.Certificate) (protocol.Signature, error) {
-	return s.SignAndLock(ballot, lock, func(protocol.Signature) *protocol.Certificate { return nil })
-}
-
-// SignAndLock is Sign that also records the precommit of the prevote certificate that findNextLock returns, unless
-// that is nil. Signing that precommit then needs no second fsync. findNextLock gets the signature of ballot,
-// which may complete the certificate. That signature must not leave the process unless SignAndLock succeeds.
-func (s *Signer) SignAndLock(ballot protocol.Ballot, lock *protocol.Certificate, findNextLock func(protocol.Signature) *protocol.Certificate) (protocol.Signature, error) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	record, signature := s.record.Load(), s.key.Sign(ballot.ComputeDigest(s.genesis))
-	switch {
-	case record == nil || record.IsStale:
-		return protocol.Signature{}, fmt.Errorf("%w: signing record %s is missing, corrupt or stale", ErrFenced, s.recordFile.path)
-	case ballot.Height <= record.FenceHeight:
-		return protocol.Signature{}, fmt.Errorf("%w through height %d: %s", ErrFenced, record.FenceHeight, describeBallot(ballot))
-	case slices.Contains(record.Ballots, ballot):
-		return signature, nil
-	}
-	updated, err := record.withBallot(ballot, lock)
-	if err != nil {
+	if err := s.recordBallots(lock, ballot); err != nil {
 		return protocol.Signature{}, err
 	}
-	if nextLock := findNextLock(signature); nextLock != nil {
-		precommit := nextLock.Ballot
-		precommit.Type = protocol.VotePrecommit
-		if updated, err = updated.withBallot(precommit, nextLock); err != nil {
-			return protocol.Signature{}, err
+	return s.key.Sign(ballot.ComputeDigest(s.genesis)), nil
+}
+
+// SignAndLock is Sign for the prevote that lock certifies. The same write records the precommit, whose
+// Sign then needs no fsync. If lock has an entry for selfIndex, the stored copy gets the prevote's signature there.
+func (s *Signer) SignAndLock(lock protocol.Certificate, selfIndex uint16) (protocol.Signature, error) {
+	signature, precommit := s.key.Sign(lock.ComputeDigest(s.genesis)), lock.Ballot
+	precommit.Type, lock.Signatures = protocol.VotePrecommit, slices.Clone(lock.Signatures)
+	for index, entry := range lock.Signatures {
+		if entry.ValidatorIndex == selfIndex {
+			lock.Signatures[index].Signature = signature
 		}
 	}
-	if err := s.storeRecord(updated); err != nil {
+	if err := s.recordBallots(&lock, lock.Ballot, precommit); err != nil {
 		return protocol.Signature{}, err
 	}
 	return signature, nil
+}
+
+// recordBallots makes ballots of one height durable with one write, unless the first is already recorded.
+func (s *Signer) recordBallots(lock *protocol.Certificate, ballots ...protocol.Ballot) (err error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	record, ballot := s.record.Load(), ballots[0]
+	switch {
+	case record == nil || record.IsStale:
+		return fmt.Errorf("%w: signing record %s is missing, corrupt or stale", ErrFenced, s.recordFile.path)
+	case ballot.Height <= record.FenceHeight:
+		return fmt.Errorf("%w through height %d: %s", ErrFenced, record.FenceHeight, describeBallot(ballot))
+	case slices.Contains(record.Ballots, ballot):
+		return nil
+	}
+	updated := *record
+	for _, ballot := range ballots {
+		if updated, err = updated.withBallot(ballot, lock); err != nil {
+			return err
+		}
+	}
+	return s.storeRecord(updated)
 }
 
 // Covers reports whether the record or the fence accounts for a signature of this key on ballot.

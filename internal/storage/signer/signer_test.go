@@ -194,17 +194,28 @@ func TestPrevoteThatCompletesItsCertificateSharesOneSyncWithThePrecommit(t *test
 	signer, prevote, precommit := openSigner(t, fs), newBallot(1, 0, protocol.VotePrevote, 1), newBallot(1, 0, protocol.VotePrecommit, 1)
 	require.NoError(t, signer.OverrideFence())
 	syncCount, lock := fs.SyncCount(), newLock(precommit, 3)
-	_, err := signer.SignAndLock(prevote, nil, func(protocol.Signature) *protocol.Certificate { return lock })
+	lock.Signatures[1].ValidatorIndex, lock.Signatures[2].ValidatorIndex = 2, 3
+	signature, err := signer.SignAndLock(*lock, 2)
 	require.NoError(t, errors.Join(err, signBallot(signer, precommit)))
 	require.Equal(t, syncCount+1, fs.SyncCount())
+	require.True(t, testKey.PublicKey().Verify(prevote.ComputeDigest(testGenesis), signature))
 
 	recovered := openSigner(t, fs.CloneDurable()).Record()
 	require.Equal(t, []protocol.Ballot{prevote, precommit}, recovered.Ballots)
+	lock.Signatures[1].Signature = signature
 	require.Equal(t, lock, recovered.Lock)
 
-	_, err = signer.SignAndLock(newBallot(1, 0, protocol.VotePrevote, 2), nil, func(protocol.Signature) *protocol.Certificate {
-		t.Error("the signature of a conflicting ballot was released")
-		return nil
-	})
+	signature, err = signer.SignAndLock(*newLock(newBallot(1, 0, protocol.VotePrevote, 2), 1), 0)
 	require.ErrorIs(t, err, ErrConflict)
+	require.Zero(t, signature)
+}
+
+func TestFailedWriteReleasesNoSignatureThroughTheLock(t *testing.T) {
+	fs, signer := createSigner(t)
+	lock := newLock(newBallot(1, 0, protocol.VotePrevote, 1), 1)
+	fs.FailAfter(0)
+	signature, err := signer.SignAndLock(*lock, 0)
+	require.ErrorIs(t, err, memfs.ErrInjected)
+	require.Zero(t, signature)
+	require.Zero(t, lock.Signatures[0].Signature)
 }
