@@ -20,6 +20,22 @@ The check costs about 3 s, and it stays: a conflict usually means that a file's 
 
 I expected the buffers to save half a second and the overlap more than one. Neither gained beyond the spread, so neither was kept. Dropping release 4's keys, once no such client remains, would halve the proofs.
 
+A later profile of each side, one run each on a busy machine, found no dominant function. The 200,000 proofs are 622 MB, because each holds its whole leaf.
+
+| CPU seconds | Node | Command |
+|---|---|---|
+| Verifying proofs | 1.0 | 1.0 |
+| TLS and HTTP/2 frames | 1.0 | 0.9 |
+| Building and encoding proofs | 0.7 | |
+| The whole check | 3.3 | 4.2 |
+
+| Option, not built | Why |
+|---|---|
+| Send and verify each leaf once per call | The benchmark has 1,000 accounts, so its keys share leaves. Those of a large state do not. |
+| Hash the leaves of a call in vector lanes | It saves at most 0.5 of the node's 3.3 s. |
+| Send a leaf only up to the key, with the hashes of its other stripes | It would save under half of the bytes, for a second proof format in both SDKs. |
+| Believe a node that a key is open | A false answer about release 4's key pays twice. |
+
 ## Earlier tables
 
 These were measured before 6cd9a7a, and were not repeated. The signers' times predate the check above and the pipelining of external signers.
