@@ -22,16 +22,16 @@ func newComponent(n *consensustest.Node) consensustest.Component {
 			n.RecordEffects(p.AdvanceProposer(n.Now))
 			n.RecordEffects(p.AdvanceTimeout(n.Now, progress))
 		},
-		"advance-resend":    func(consensustest.Arguments) { n.RecordEffects(p.AdvanceResend(n.Now)) },
-		"advance-heartbeat": func(consensustest.Arguments) { n.RecordEffects(p.AdvanceHeartbeat(n.Now)) },
-		"resend-complaint":  func(consensustest.Arguments) { n.RecordEffects(p.ResendComplaint(n.GetPeer("v1").Key())) },
-		"stall":             func(a consensustest.Arguments) { p.RecordStall(a.GetDuration("duration")) },
+		"advance-resend":   func(consensustest.Arguments) { n.RecordEffects(p.AdvanceResend(n.Now)) },
+		"advance-intent":   func(consensustest.Arguments) { n.RecordEffects(p.AdvanceProposalIntent(n.Now)) },
+		"resend-complaint": func(consensustest.Arguments) { n.RecordEffects(p.ResendComplaint(n.GetPeer("v1").Key())) },
+		"stall":            func(a consensustest.Arguments) { p.RecordStall(a.GetDuration("duration")) },
 		"complaint": func(a consensustest.Arguments) {
 			complaint := wire.Complaint{Height: n.Current.Height(), Round: uint32(a.GetInt("round"))}
 			n.RecordEffects(p.HandleComplaint(n.Now, n.GetPeer(a.GetString("from")), complaint))
 		},
-		"heartbeat": func(a consensustest.Arguments) {
-			p.HandleHeartbeat(n.Now, n.GetPeer(a.GetString("from")), wire.Heartbeat{Height: n.Current.Height()})
+		"intent": func(a consensustest.Arguments) {
+			p.HandleProposalIntent(n.Now, n.GetPeer(a.GetString("from")), wire.ProposalIntent{Height: n.Current.Height()})
 		},
 		"outline":      func(a consensustest.Arguments) { p.RecordAttempt(n.Now, n.GetIndex(a.GetString("from"))) },
 		"must-propose": func(consensustest.Arguments) { n.Printf("must propose: %t", p.MustPropose()) },

@@ -21,7 +21,7 @@ type Turn struct {
 	ProposalDelay, PrevoteDelay, Duration time.Duration
 }
 
-// proposerTrace follows the heartbeats, the outline and the proposal of the first-ranked validator of round 0.
+// proposerTrace follows the proposal intents, the outline and the proposal of the first-ranked validator of round 0.
 type proposerTrace struct {
 	// lastMessageAt is zero until the first of them arrives.
 	lastMessageAt, proposalAt, prevoteAt time.Duration
@@ -49,7 +49,7 @@ func (p *Pacemaker) HandlePrevote(now time.Duration, prevote protocol.Vote) {
 func (p *Pacemaker) wasResponsive(until time.Duration) bool {
 	trace, timeout, expectedAt := p.round.trace, p.scaleDuration(silenceTimeout), p.round.proposeAt
 	if p.current.At(p.findFirstRank(0)).Supports(wire.CapabilityComplaints) {
-		expectedAt = p.round.enteredAt + p.scaleDuration(heartbeatInterval)
+		expectedAt = p.round.enteredAt + p.scaleDuration(intentInterval)
 	}
 	until = cmp.Or(trace.proposalAt, until)
 	return !trace.hasGap && until < max(trace.lastMessageAt, expectedAt)+timeout || trace.prevoteAt != 0 && until > trace.prevoteAt+timeout

@@ -157,10 +157,10 @@ func TestAcknowledgementsOfAQuorumDateTheHeadByTheOwnPrevote(t *testing.T) {
 	require.Equal(t, 4*time.Second, n.getRemainingTime(0))
 }
 
-func TestVoteThatAHeartbeatImpliesIsNotAcknowledged(t *testing.T) {
+func TestVoteThatAProposalIntentImpliesIsNotAcknowledged(t *testing.T) {
 	n := newProbedNode(t, 0, 5, 1, 2, 3)
 	n.table.RecordVote(n.getPeer(1), protocol.Ballot{Type: protocol.VotePrevote, Height: 10})
-	n.table.RecordHeartbeat(n.getPeer(2), 11)
+	n.table.RecordProposalIntent(n.getPeer(2), 11)
 
 	require.True(t, n.table.current.HasVotedAtParent(2))
 	require.Equal(t, wire.Bitmap{0b10}, n.PreparePrevote(n.now, 0))

@@ -108,12 +108,12 @@ func (r *Replica) handleNotice(signer *peers.Peer, notice wire.Notice) {
 	switch notice.Type {
 	case wire.NoticeComplaint:
 		r.perform(r.pacemaker.HandleComplaint(now, signer, wire.Complaint{Height: notice.Height, Round: notice.Round}))
-	case wire.NoticeHeartbeat:
-		// Every collector gets the heartbeat, but two faulty ones can hide the votes that make its signer the proposer.
+	case wire.NoticeProposalIntent:
+		// Every collector gets the proposal intent, but two faulty ones can hide the votes that make its signer the proposer.
 		if notice.Height == r.current.Height() {
-			r.table.RecordHeartbeat(signer, notice.Height)
+			r.table.RecordProposalIntent(signer, notice.Height)
 		}
-		r.pacemaker.HandleHeartbeat(now, signer, wire.Heartbeat{Height: notice.Height})
+		r.pacemaker.HandleProposalIntent(now, signer, wire.ProposalIntent{Height: notice.Height})
 	case wire.NoticeAcknowledgement:
 		r.perform(r.prober.HandleAcknowledgements(now, signer, r.current.Height(), wire.Bitmap(notice.Acknowledged)))
 	case wire.NoticeKeepalive:

@@ -44,7 +44,7 @@ func (e *Exchange) ResendVotes(recipients ...protocol.PublicKey) (effects effect
 }
 
 // RouteBroadcasts takes effects whose messages go to every validator. It passes the votes,
-// complaints, heartbeats and statuses among them to the collectors, and keeps only their direct recipients.
+// complaints, proposal intents and statuses among them to the collectors, and keeps only their direct recipients.
 func (e *Exchange) RouteBroadcasts(now time.Duration, broadcasts effect.List) effect.List {
 	effects := append(e.AdvanceSubscription(now), e.OmitRelayed(broadcasts)...)
 	if len(e.subscription.collectors) == 0 {
@@ -71,10 +71,10 @@ func (e *Exchange) RouteBroadcasts(now time.Duration, broadcasts effect.List) ef
 			own.addNotice(e.signNotice(wire.Notice{Type: wire.NoticeComplaint, Height: message.Height, Round: message.Round}))
 		case wire.Status:
 			own.addNotice(e.signNotice(wire.Notice{Type: wire.NoticeKeepalive}))
-		case wire.Heartbeat:
-			// A retry would come too late to save the round, so every collector gets the heartbeat.
+		case wire.ProposalIntent:
+			// A retry would come too late to save the round, so every collector gets the proposal intent.
 			var shared outbox
-			shared.addNotice(e.signNotice(wire.Notice{Type: wire.NoticeHeartbeat, Height: message.Height}))
+			shared.addNotice(e.signNotice(wire.Notice{Type: wire.NoticeProposalIntent, Height: message.Height}))
 			effects.Send(shared.buildBundle(e.view.Height(), wire.BundleShare, nil), e.otherCollectorKeys...)
 		}
 	}
@@ -92,7 +92,7 @@ func (e *Exchange) OmitRelayed(effects effect.List) (direct effect.List) {
 	for _, requested := range effects {
 		send, _ := requested.(effect.Send)
 		switch send.Message.(type) {
-		case wire.Vote, wire.Complaint, wire.Heartbeat, wire.Status:
+		case wire.Vote, wire.Complaint, wire.ProposalIntent, wire.Status:
 			if recipients := e.view.SelectDirect(send.Recipients); len(recipients) > 0 {
 				direct.Send(send.Message, recipients...)
 			}
@@ -114,6 +114,6 @@ func (e *Exchange) signNotice(notice wire.Notice) SignedNotice {
 	signed := SignedNotice{notice, protocol.CertificateSignature{
 		ValidatorIndex: uint16(e.view.SelfIndex()), Signature: e.config.Key.Sign(notice.ComputeDigest(e.config.Genesis, e.view.Height())),
 	}}
-	e.recordNotice(signed, notice.Type != wire.NoticeHeartbeat)
+	e.recordNotice(signed, notice.Type != wire.NoticeProposalIntent)
 	return signed
 }

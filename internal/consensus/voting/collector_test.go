@@ -15,7 +15,7 @@ import (
 
 var (
 	stageNames  = []string{"subscribe", "submit", "share", "deliver"}
-	noticeNames = []string{"keepalive", "complaint", "heartbeat", "acknowledgement"}
+	noticeNames = []string{"keepalive", "complaint", "intent", "acknowledgement"}
 )
 
 func describeBundle(value any) string {
@@ -101,8 +101,8 @@ func TestCollectorScripts(t *testing.T) {
 					message := wire.Vote{Vote: n.SignVote("v0", protocol.VotePrevote, 0, n.GetBlockHash("a")), Acknowledged: wire.Bitmap{15}}
 					n.RecordEffects(e.BroadcastVote(n.Now, protocol.VotePrevote, message))
 				},
-				"broadcast-heartbeat": func(consensustest.Arguments) {
-					n.RecordEffects(e.RouteBroadcasts(n.Now, effect.SendTo(wire.Heartbeat{Height: n.Current.Height()}, n.Current.OtherKeys()...)))
+				"broadcast-intent": func(consensustest.Arguments) {
+					n.RecordEffects(e.RouteBroadcasts(n.Now, effect.SendTo(wire.ProposalIntent{Height: n.Current.Height()}, n.Current.OtherKeys()...)))
 				},
 				"bundle": func(a consensustest.Arguments) {
 					copies, effects := e.HandleBundle(n.Now, n.GetPeer(a.GetString("from")), parseBundle(n, a))

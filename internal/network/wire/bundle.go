@@ -31,7 +31,7 @@ const (
 	// NoticeKeepalive stands for the Status that a validator repeats while a round is stalled.
 	NoticeKeepalive       NoticeType = 0
 	NoticeComplaint       NoticeType = 1
-	NoticeHeartbeat       NoticeType = 2
+	NoticeProposalIntent  NoticeType = 2
 	NoticeAcknowledgement NoticeType = 3
 )
 
@@ -40,7 +40,7 @@ type Notice struct {
 	Type NoticeType
 	// Sequence increases with each notice of one signer, type and Bundle.Height.
 	Sequence uint32
-	// Height and Round are those of the Heartbeat or the Complaint.
+	// Height and Round are those of the ProposalIntent or the Complaint.
 	Height uint64
 	Round  uint32
 	// Acknowledged is Vote.Acknowledged. As a string, it keeps notices comparable.

@@ -14,7 +14,7 @@ const (
 	CapabilityArchives transport.Capabilities = 1 << 1
 	// CapabilityRouting means that a validator advertises its links, relays packets and serves the votes that it holds.
 	CapabilityRouting transport.Capabilities = 1 << 2
-	// CapabilityComplaints means that a validator complains before it times out, and sends heartbeats before it proposes.
+	// CapabilityComplaints means that a validator complains before it times out, and sends proposal intents before it proposes.
 	CapabilityComplaints transport.Capabilities = 1 << 3
 	// CapabilityAcknowledgements means that a validator acknowledges votes in its prevotes, and sends its status when its votes stop.
 	CapabilityAcknowledgements transport.Capabilities = 1 << 4
@@ -62,7 +62,7 @@ var requiredCapabilities = map[Kind]transport.Capabilities{
 
 	KindAcknowledgingVote: CapabilityAcknowledgements,
 	KindComplaint:         CapabilityComplaints,
-	KindHeartbeat:         CapabilityComplaints,
+	KindProposalIntent:    CapabilityComplaints,
 	KindBundle:            CapabilityCollectors,
 
 	KindPackedForward: CapabilityPacking,

@@ -20,13 +20,13 @@ func (m Complaint) EncodeTo(w *codec.Writer) {
 
 func readComplaint(r *codec.Reader) Message { return Complaint{Height: r.Uint64(), Round: r.Uint32()} }
 
-// Heartbeat says that the sender is preparing a proposal for Height.
-type Heartbeat struct{ Height uint64 }
+// ProposalIntent says that the sender is preparing a proposal for Height.
+type ProposalIntent struct{ Height uint64 }
 
 // Kind implements Message.
-func (Heartbeat) Kind() Kind { return KindHeartbeat }
+func (ProposalIntent) Kind() Kind { return KindProposalIntent }
 
 // EncodeTo implements Message.
-func (m Heartbeat) EncodeTo(w *codec.Writer) { w.Uint64(m.Height) }
+func (m ProposalIntent) EncodeTo(w *codec.Writer) { w.Uint64(m.Height) }
 
-func readHeartbeat(r *codec.Reader) Message { return Heartbeat{Height: r.Uint64()} }
+func readProposalIntent(r *codec.Reader) Message { return ProposalIntent{Height: r.Uint64()} }

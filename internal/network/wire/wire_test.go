@@ -59,7 +59,7 @@ func buildSamples(tb testing.TB) []wire.Message {
 			Proposals: []wire.Proposal{{Vote: proposal, Header: header, Segments: []protocol.Hash{{1}}, Excluded: wire.Bitmap{5}}},
 		},
 		wire.Complaint{Height: 5, Round: 1},
-		wire.Heartbeat{Height: 5},
+		wire.ProposalIntent{Height: 5},
 		wire.LinkQuery{IsReply: true, Nodes: []wire.NodeID{7}},
 		wire.Vote{Vote: prevote, Acknowledged: wire.Bitmap{5}},
 		wire.Bundle{

@@ -284,7 +284,7 @@ func complainFalsely(p *process, _ *host, message wire.Message) bool {
 	}
 	groups, height := s.splitRecipients(s.listKeys()), vote.Height+s.random.Uint64N(2)
 	s.sendMessage(p, wire.Complaint{Height: height, Round: drawElement(s.random, 0, vote.Round, math.MaxUint32)}, groups[0])
-	s.sendMessage(p, wire.Heartbeat{Height: height}, groups[1])
+	s.sendMessage(p, wire.ProposalIntent{Height: height}, groups[1])
 	return true
 }
 

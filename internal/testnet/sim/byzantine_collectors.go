@@ -31,11 +31,11 @@ func (p *plan) addCollectors(r random) {
 }
 
 // findRelayedBundle returns message if its sender acts as a collector. A proposer's own
-// heartbeats do not count, because without them its turn fails whatever the collectors do.
+// proposal intents do not count, because without them its turn fails whatever the collectors do.
 func findRelayedBundle(message wire.Message) (bundle wire.Bundle, isRelayed bool) {
 	bundle, _ = message.(wire.Bundle)
-	isHeartbeat := bundle.Stage == wire.BundleShare && len(bundle.Notices) == 1 && bundle.Notices[0].Statement.Type == wire.NoticeHeartbeat
-	return bundle, bundle.Stage >= wire.BundleShare && !isHeartbeat
+	isProposalIntent := bundle.Stage == wire.BundleShare && len(bundle.Notices) == 1 && bundle.Notices[0].Statement.Type == wire.NoticeProposalIntent
+	return bundle, bundle.Stage >= wire.BundleShare && !isProposalIntent
 }
 
 func withholdBundles(stage wire.BundleStage) func(*process, wire.Message, []protocol.PublicKey) bool {

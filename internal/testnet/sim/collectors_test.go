@@ -65,7 +65,7 @@ func TestCollectorsLeaveNoMessageFromEveryValidatorToEveryOther(t *testing.T) {
 			totalCount += count
 		}
 		t.Log(totalCount/senderCount/secondCount, counts)
-		require.Zero(t, counts["Hello"]+counts["Vote"]+counts["Complaint"]+counts["Heartbeat"], "%v", counts)
+		require.Zero(t, counts["Hello"]+counts["Vote"]+counts["Complaint"]+counts["ProposalIntent"], "%v", counts)
 		require.Less(t, totalCount, (validatorCount-1)*senderCount*secondCount, "%v", counts)
 		clear(counts)
 	}

@@ -52,7 +52,7 @@ func (s *simulation) runTicksUntil(deadline time.Duration) {
 }
 
 func TestOnlyVotesGoFromEveryValidatorToEveryOther(t *testing.T) {
-	// The other messages are at most ten heartbeats, an outline, a proposal and a link state.
+	// The other messages are at most ten proposal intents, an outline, a proposal and a link state.
 	const validatorCount, blockCount, maxOtherCount = 25, 10, 15
 	for name, isWideArea := range map[string]bool{"five_regions": true, "one_region": false} {
 		t.Run(name, func(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"nerova.example/ledger/internal/network/wire"
 )
 
-// AdvanceHeartbeat shows that this node is alive while the others wait for its proposal. Heartbeats begin at the
+// AdvanceProposalIntent shows that this node is alive while the others wait for its proposal. Intents begin at the
 // parent's decision, because a faulty proposer of the parent can make the validators expect any later cutoff.
-func (p *Pacemaker) AdvanceHeartbeat(now time.Duration) (effects effect.List) {
+func (p *Pacemaker) AdvanceProposalIntent(now time.Duration) (effects effect.List) {
 	view, startedAt, cutoffAt := p.current, p.round.enteredAt, p.GetCutoff()
 	switch {
 	case !p.current.Self().Supports(wire.CapabilityComplaints) || !p.state.IsVoting():
@@ -24,16 +24,16 @@ func (p *Pacemaker) AdvanceHeartbeat(now time.Duration) (effects effect.List) {
 	case p.round.number == 0 && p.parent != nil:
 		startedAt = p.parent.decidedAt
 	}
-	if now >= p.computeHeartbeatTime(startedAt, cutoffAt) {
-		p.heartbeatSentAt = now
-		effects.Send(wire.Heartbeat{Height: view.Height()}, view.OtherKeys()...)
+	if now >= p.computeProposalIntentTime(startedAt, cutoffAt) {
+		p.intentSentAt = now
+		effects.Send(wire.ProposalIntent{Height: view.Height()}, view.OtherKeys()...)
 	}
-	return append(effects, effect.Wake{At: p.computeHeartbeatTime(startedAt, cutoffAt)})
+	return append(effects, effect.Wake{At: p.computeProposalIntentTime(startedAt, cutoffAt)})
 }
 
-// computeHeartbeatTime keeps the broadcasts away from cutoffAt, where they would delay the outline.
-func (p *Pacemaker) computeHeartbeatTime(startedAt, cutoffAt time.Duration) time.Duration {
-	sentAt, interval := max(startedAt, p.heartbeatSentAt), p.scaleDuration(heartbeatInterval)
+// computeProposalIntentTime keeps the broadcasts away from cutoffAt, where they would delay the outline.
+func (p *Pacemaker) computeProposalIntentTime(startedAt, cutoffAt time.Duration) time.Duration {
+	sentAt, interval := max(startedAt, p.intentSentAt), p.scaleDuration(intentInterval)
 	if lastBeforeCutoff := cutoffAt - interval*3/4; sentAt < lastBeforeCutoff {
 		// Few validators, if any, expect an earlier cutoff.
 		return min(sentAt+2*interval, lastBeforeCutoff)
@@ -41,11 +41,11 @@ func (p *Pacemaker) computeHeartbeatTime(startedAt, cutoffAt time.Duration) time
 	return max(sentAt+interval, cutoffAt+interval/2)
 }
 
-// HandleHeartbeat counts the heartbeat of any validator whose block this node would prevote.
-func (p *Pacemaker) HandleHeartbeat(now time.Duration, sender *peers.Peer, heartbeat wire.Heartbeat) {
+// HandleProposalIntent counts the proposal intent of any validator whose block this node would prevote.
+func (p *Pacemaker) HandleProposalIntent(now time.Duration, sender *peers.Peer, intent wire.ProposalIntent) {
 	index, isValidator := p.current.FindIndex(sender)
-	if isValidator && heartbeat.Height == p.current.Height() && p.IsAccepted(p.current, p.state.Round(), uint16(index)) {
-		p.round.heartbeatAt = now
+	if isValidator && intent.Height == p.current.Height() && p.IsAccepted(p.current, p.state.Round(), uint16(index)) {
+		p.round.intentAt = now
 		p.traceProposer(now, index, false)
 	}
 }
@@ -84,6 +84,6 @@ func (p *Pacemaker) computeSilenceDeadline() time.Duration {
 		return never
 	}
 	// The proposer may begin its turn later than this node expects it.
-	lastMessageAt := max(p.round.heartbeatAt, max(p.round.enteredAt, p.round.replacedAt)+p.scaleDuration(heartbeatInterval)+proposer.RoundTrip())
+	lastMessageAt := max(p.round.intentAt, max(p.round.enteredAt, p.round.replacedAt)+p.scaleDuration(intentInterval)+proposer.RoundTrip())
 	return max(p.GetCutoff(), lastMessageAt+p.scaleDuration(silenceTimeout)+2*p.stallDuration)
 }
