@@ -1,8 +1,15 @@
 package transport
 
-// peersPerTimeScale is the number of dialed peers that lengthen a tick by
-// tickInterval, from twice this number on.
-const peersPerTimeScale = 100
+const (
+	// largeNetworkPeerCount is the least number of peers that cannot all exchange messages within the usual timeouts.
+	largeNetworkPeerCount = 200
+	// peersPerTimeScale is the number of dialed peers that lengthen a tick of a large network by tickInterval.
+	peersPerTimeScale = largeNetworkPeerCount / 2
+)
+
+// ComputeNetworkScale returns the factor for the timeouts of a node that exchanges
+// messages with peerCount others. A network is large if that factor exceeds 1.
+func ComputeNetworkScale(peerCount int) int { return 1 + peerCount/largeNetworkPeerCount }
 
 // computeTimeScale returns the factor by which ticks, and so pings, redials and
 // timeouts, slow down. It keeps their total rate independent of the network's

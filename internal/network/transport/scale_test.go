@@ -193,3 +193,10 @@ func closeAcceptedConnections(listener net.Listener) {
 		_ = conn.Close()
 	}
 }
+
+func TestTicksSlowDownExactlyInALargeNetwork(t *testing.T) {
+	for peerCount := range 1000 {
+		require.Equal(t, peerCount >= 200, ComputeNetworkScale(peerCount) > 1, "peerCount %d", peerCount)
+		require.Equal(t, peerCount >= 200, computeTimeScale(peerCount) > 1, "peerCount %d", peerCount)
+	}
+}
