@@ -229,3 +229,15 @@ func TestRetentionBoundsCountAndAgeOfViews(t *testing.T) {
 	retained.releaseExpired(now.Add(maxViewLifetime))
 	require.Empty(t, retained.listHeaders())
 }
+
+func TestRemainingTimeIgnoresTheResumedPart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var client Client
+		client.progress.beginStage(StageState)
+		for percent := 51; percent <= 75; percent++ {
+			time.Sleep(time.Second)
+			client.progress.recordProgress(float64(percent)/100, 1)
+		}
+		require.InDelta(t, 25, client.GetProgress().Remaining.Seconds(), 0.01)
+	})
+}

@@ -15,24 +15,38 @@ const (
 	StageBlocks     = "downloading_blocks"
 )
 
+// rateWindow separates the samples for the remaining time. A resumed download skips its first part at once.
+const rateWindow = 10 * time.Second
+
+type progressSample struct {
+	takenAt  time.Time
+	fraction float64
+}
+
 type progressTracker struct {
 	mutex     sync.Mutex
 	stage     string
 	startedAt time.Time
 	fraction  float64
 	size      int
+
+	olderSample, newerSample progressSample
 }
 
 func (p *progressTracker) beginStage(stage string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.stage, p.startedAt, p.fraction, p.size = stage, time.Now(), 0, 0
+	p.olderSample, p.newerSample = progressSample{takenAt: p.startedAt}, progressSample{takenAt: p.startedAt}
 }
 
 func (p *progressTracker) recordProgress(fraction float64, addedSize int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.fraction, p.size = fraction, p.size+addedSize
+	if time.Since(p.newerSample.takenAt) >= rateWindow {
+		p.olderSample, p.newerSample = p.newerSample, progressSample{time.Now(), fraction}
+	}
 }
 
 // GetProgress describes the current stage.
@@ -41,9 +55,9 @@ func (c *Client) GetProgress() nodeinfo.Progress {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	progress := nodeinfo.Progress{Stage: p.stage, Fraction: p.fraction}
-	if elapsed := time.Since(p.startedAt); p.fraction > 0 && elapsed > 0 {
+	if elapsed := time.Since(p.startedAt); p.fraction > p.olderSample.fraction && elapsed > 0 {
 		progress.BytesPerSecond = float64(p.size) / elapsed.Seconds()
-		progress.Remaining = time.Duration(float64(elapsed) * (1 - p.fraction) / p.fraction)
+		progress.Remaining = time.Duration(float64(time.Since(p.olderSample.takenAt)) * (1 - p.fraction) / (p.fraction - p.olderSample.fraction))
 	}
 	return progress
 }
