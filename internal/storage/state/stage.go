@@ -146,7 +146,8 @@ func (s *stager) stageSubtree(previous subtree, e edit) (span, error) {
 		return s.pushSubtree(previous), nil
 	case len(e.replacements) > 0 && e.replacements[0].prefix.Depth == depth:
 		result := s.pushEntries(e.replacements[0].entries, depth, emptyLeaf)
-		result.hasShrunk = true
+		// Entries are a subtree of the import's target, where they do not merge with their sibling. Testing that would read it.
+		result.hasShrunk = len(e.replacements[0].entries) == 0
 		return result, nil
 	case !previous.isSingleChild():
 		return s.stageHalves(previous, e.split(depth))
