@@ -102,7 +102,7 @@ The returning validator has 2 cores, 12.3 GB of entries in 17 GB of pages, and 2
 | Variant | Blocks/s | Idle CPU |
 |---|---|---|
 | [Ranges](restart-time.md#ranges) of 60,000 transactions | 12.4 | 23% |
-| Single blocks, each prefetched during its parent | 11.7 | 9% |
+| Single blocks, each prefetched during its parent | 11.4 | 9% |
 | Ranges of 30,000, each prefetched during the previous commit | 10.7 | 14% |
 | The same with 60,000 | 10.8 | 12% |
 | The first variant again, on a later commit | 9.2 | 22% |
