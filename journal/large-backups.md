@@ -33,7 +33,7 @@ A snapshot that outlasts its root moves to a newer one, and lists the leaves tha
 
 ## At 12 GB
 
-Four validators, each with 2 cores, 12.3 GB of entries and 2.45 GB of memory, settled 3,000 tx/s with a burst of 10,000 for one minute in four. Without any operation, the p99 was 1.05 s, and 1.12 to 1.15 s in a burst.
+Four validators, each with 2 cores, 12.3 GB of entries and 2.45 GB of memory, settled 3,000 tx/s with a burst of 10,000 for one minute in four. Without any operation, the p99 was 1.05 s, and 1.12 to 1.15 s in a burst while one validator was stopped.
 
 | Operation, at bca4513 | Time | p99 in its burst |
 |---|---|---|

@@ -60,7 +60,10 @@ The gain was much smaller there. These are single runs of `restarts`, in which 1
 |---|---|---|
 | b346422, on other machines, with 49 down for 15 s | 6.3; 10.3 s | 2.2; 5.1 s |
 | b116cee, with all of the above | 5.9; 9.8 s | 3.3; 7.3 s |
-| A later build with the profiler | 5.1; 8.1 s | |
+| A later build with the profiler | 5.1; 8.1 s | 3.2; 5.1 s, of 8 |
+| baa0ba5, with the three changes below | 4.3; 6.3 s | 3.2; 3.3 s, of 8 |
+
+The last two rows had only 8 immediate restarts instead of 150, so compare them only with each other. Seven of the 15 still miss 5 s.
 
 The small layout lacked the largest cost. For two seconds after its listener opened, a node got less than one core, and executed one block. Session set-up took the rest, partly in the kernel and in the test network's tunnels. A third of its TLS time was for inbound handshakes, because every peer redialed it twice a second. Three changes followed:
 
