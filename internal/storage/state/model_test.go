@@ -141,7 +141,7 @@ func requireContents(t require.TestingT, expected model, view *View, probes []tr
 	for _, entry := range expected.listEntries() {
 		expectedList = expectedList.Append(entry)
 	}
-	for entry, err := range view.Entries() {
+	for entry, err := range view.Entries(trie.Prefix{}) {
 		require.NoError(t, err)
 		actualList = actualList.Append(entry)
 	}

@@ -98,14 +98,25 @@ func (f *pageFile) scanChildren(s subtree, children []pendingNode, prefix trie.P
 	return nil
 }
 
-// Entries iterates over every entry in key order. An error ends the iteration.
-func (v *View) Entries() iter.Seq2[trie.Entry, error] {
+// Entries iterates in key order over the entries under prefix. An error ends the iteration.
+func (v *View) Entries(prefix trie.Prefix) iter.Seq2[trie.Entry, error] {
 	return func(yield func(trie.Entry, error) bool) {
-		err := v.store.pages.scanNodes(v.root, trie.Prefix{}, func(_ trie.Prefix, r reference, contents *node, err error) error {
+		reader := nodeReader{pages: &v.store.pages}
+		defer reader.releaseNodes()
+		found, err := reader.findSubtree(v.root, prefix, nil)
+		if err != nil {
+			yield(trie.Entry{}, err)
+			return
+		}
+		err = v.store.pages.scanNodes(found, prefix, func(_ trie.Prefix, r reference, contents *node, err error) error {
 			if err != nil || !r.isLeaf() {
 				return err
 			}
-			for entry := range slices.Clone(contents.getEntries()).All() {
+			entries := contents.getEntries()
+			if found.isLeaf() { // It may be above prefix.
+				_, entries, _ = entries.Partition(prefix)
+			}
+			for entry := range slices.Clone(entries).All() {
 				if !yield(entry, nil) {
 					return errScanStopped
 				}

@@ -89,7 +89,7 @@ func TestScanOfFullBranches(t *testing.T) {
 	view := openTestStore(t, fs, Options{}).latest
 	_, err = view.Get(entries[0].Key) // An empty cache accepts a batch of any size.
 	require.NoError(t, err)
-	for entry, err := range view.Entries() {
+	for entry, err := range view.Entries(trie.Prefix{}) {
 		require.NoError(t, err)
 		require.Equal(t, entries[0], entry)
 		entries = entries[1:]
@@ -110,4 +110,21 @@ func TestImporterReportsItsScanAndEndsItOnRequest(t *testing.T) {
 	importer, err := OpenImporter(fs, testDirectory, Options{})
 	require.NoError(t, err)
 	require.NoError(t, importer.Close())
+}
+
+func TestPrefixesDivideTheEntries(t *testing.T) {
+	t.Parallel()
+	for _, entryCount := range []int{0, 30, 200, 20_000} {
+		contents, _ := newBalances(entryCount, 1)
+		store, scanned := openTestStore(t, importModel(t, contents), Options{}), model{}
+		for index := range 8 {
+			prefix := trie.Prefix{Bits: [32]byte{byte(index << 5)}, Depth: 3}
+			for entry, err := range store.latest.Entries(prefix) {
+				require.NoError(t, err)
+				require.True(t, prefix.Contains(&entry.Key))
+				scanned[entry.Key] = entry.Value
+			}
+		}
+		require.Equal(t, contents, scanned)
+	}
 }

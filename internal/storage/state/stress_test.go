@@ -40,7 +40,7 @@ func checkOldView(view *View, expected model, random generator) error {
 	if err := errors.Join(cachedErr, storedErr); err != nil || !bytes.Equal(cached.Entries, stored.Entries) {
 		return fmt.Errorf("read a chunk from disk at height %d: wrong entries or %w", view.Height(), err)
 	}
-	for entry, err := range view.Entries() {
+	for entry, err := range view.Entries(trie.Prefix{}) {
 		if err == nil && random.IntN(20) == 0 {
 			var proof *trie.Proof
 			if proof, err = view.Prove(entry.Key); err == nil {

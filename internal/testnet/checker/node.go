@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
@@ -16,6 +19,7 @@ import (
 	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/internal/testnet/checker/model"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/trie"
 )
 
 // maxTransitions bounds the version and validator set changes of one run. Later
@@ -104,16 +108,35 @@ func (n nodeInspector) readState() (root *protocol.Hash, err error) {
 	defer view.Release()
 	n.StateHeight = view.Height()
 	if n.input.ScanState {
-		var digest model.Digest
-		for entry, err := range view.Entries() {
-			if err != nil {
-				return nil, err
-			}
-			digest += model.ComputeEntryDigest(entry.Key, entry.Value)
+		if n.StateDigest, err = computeStateDigest(view); err != nil {
+			return nil, err
 		}
-		n.StateDigest = &digest
 	}
 	return new(view.Root()), nil
+}
+
+// computeStateDigest scans several prefixes at once, because one scan alternates between reading and hashing.
+func computeStateDigest(view *state.View) (*model.Digest, error) {
+	const prefixDepth = 3
+	var scanners errgroup.Group
+	var sum atomic.Uint64
+	for index := range 1 << prefixDepth {
+		scanners.Go(func() error {
+			var digest model.Digest
+			for entry, err := range view.Entries(trie.Prefix{Bits: protocol.Hash{byte(index << (8 - prefixDepth))}, Depth: prefixDepth}) {
+				if err != nil {
+					return err
+				}
+				digest += model.ComputeEntryDigest(entry.Key, entry.Value)
+			}
+			sum.Add(uint64(digest))
+			return nil
+		})
+	}
+	if err := scanners.Wait(); err != nil {
+		return nil, err
+	}
+	return new(model.Digest(sum.Load())), nil
 }
 
 func (n nodeInspector) verifyLog(stateRoot *protocol.Hash) error {
