@@ -35,7 +35,9 @@ func (s *simulation) computeHopCounts() hopCounts {
 			}
 		}
 		healthy = append(healthy, target)
-		if target.process.build.release >= firstRoutingRelease && getPower(s.ledger.system.Validators, target) > 0 {
+		// A validator that still replays the blocks from before its admission cannot know that it should relay.
+		isAdmitted := getPower(s.ledger.getValidators(target.process.height+1), target) > 0
+		if target.process.build.release >= firstRoutingRelease && isAdmitted && getPower(s.ledger.system.Validators, target) > 0 {
 			routers = append(routers, index)
 		}
 	}
