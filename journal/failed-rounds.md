@@ -4,11 +4,11 @@
 
 On the reference fleet, pausing 49 of 150 validators gave a slowest receipt of 3.4 s, and a 300 ms disk in a bare quorum a p99 of 2.7 s. Both goals are 2.5 s. Two scripted scenarios also failed on other seeds than their default.
 
-Every figure below is simulated. The tables from `make fault-tail` use `--discount 58`, which is 11 µs per transfer.
+Every figure below is simulated unless it names the fleet. The tables from `make fault-tail` use `--discount 58`, which is 11 µs per transfer.
 
 ## A paused third
 
-We guessed that the round change was too slow. But the model gave 2.7 to 2.9 s, and only matched the fleet once its clients took 800 ms instead of 500 to reach another node. They then miss the cutoff of round 1, and wait for the next block. The fleet's records do not show which block the slowest payment missed, so this cause is inferred.
+We guessed that the round change was too slow. But the model gave 2.7 to 2.9 s, and only matched the fleet once its clients took 800 ms instead of 500 to reach another node. They then miss the cutoff of round 1, and wait for the next block.
 
 The table has the slowest receipt in seconds at 150 validators, for pauses 50 ms before and 30 ms after an outline.
 
@@ -20,6 +20,8 @@ The table has the slowest receipt in seconds at 150 validators, for pauses 50 ms
 | That, with round 1 collecting 150 ms longer | 2.82, 2.90 | 3.20, 2.94 | 2.84, 2.97 |
 
 A faster round change only makes more clients miss the round, and a slower one delays everybody. The shorter silence timeout also tolerates a stall of only 150 ms. We took neither.
+
+One later fleet run gave 2.4 s for the pause, 1.7 s for the kill and 3.5 s for the partition. It confirmed that the slowest payments settle in the block after round 1. A node that is cut off still answers its clients, and needs 800 ms of silence to send them elsewhere.
 
 **The goal of 2.5 s is missed.** With prompt clients the 2.7 s consist of:
 
@@ -44,7 +46,7 @@ Each block waited for four fsyncs in a row on that validator: the parent, the bo
 
 The first version counted the prevote in a callback before the fsync, and was safe only while counting sent nothing. Now `PredictLock` returns the certificate without that signature, and the signer completes its own copy. Every message of 36 simulated schedules is unchanged. Counting the prevote only after its broadcast changed 12 of them, all with collectors, which send a bundle at once when it completes a certificate.
 
-Syncing the body beside the record would remove another. It was not built: a restart could then find a prevote without its body, and a disk that is short of operations gains nothing from it.
+One fleet run then had a p99 of 2.47 s. Syncing the body beside the record would remove another. It was not built: a restart could then find a prevote without its body, and a disk that is short of operations gains nothing from it.
 
 ## A proposer that withholds its block
 
@@ -55,7 +57,7 @@ With two such proposers among seven, 6 of 40 seeds had a p99 over 10 s. There we
 3. The scenario runs the capabilities of release 3. With those of release 5 it was worse: round 1 had to fit before the end of the budget, and after a proposal it never did. Every faulty turn ended in an empty block. Round 1 now gets 800 ms whenever the 5 s bound leaves room. The six seeds fell from between 7.1 and 15.1 s to between 3.5 and 9.0 s. If round 1 fails too, the empty block can now come later than 4 s.
 4. Protocol version 3 suspends nobody, and three faulty turns in a row take 10 s by their timers alone.
 
-Changes 2 and 3 need complaints on every connected validator. With them, 1 of 40 seeds exceeds 10 s. The unchanged scenario still fails on 5 of 40, and the four that we traced show the last cause. Timing out sooner when no shard has arrived would pass it, but one shard defeats that, and a saturated link looks the same.
+Changes 2 and 3 need complaints on every connected validator. With complaints, 11 of 40 seeds exceeded 10 s before change 3, and 1 after it. The unchanged scenario still fails on 5 of 40, and the four that we traced show the last cause. Timing out sooner when no shard has arrived would pass it, but one shard defeats that, and a saturated link looks the same.
 
 ## Disputes in a bare quorum
 
@@ -86,3 +88,5 @@ Release 5 complained where release 4 timed out, which added a message delay to a
 ## Wasted turns
 
 A proposer that imitates a partition was forgiven once in five turns. Its window now grows from 4 turns to 16 and 64, and resets after 256 good ones, so it wastes at most one turn in 65 in the long run. A fixed window of 64 would instead report a correct validator for any two incidents within three hours, at 150 validators.
+
+At 55,000 tx/s the fleet suspended four correct proposers, which sent heartbeats and an outline but lacked the CPU time for the proposal. A first failure is therefore no longer reported once the last block took over 100 ms to execute. That gives a faulty proposer one more turn under load, and has not run on the fleet. Clients that saturate only one proposer can still get it suspended.
