@@ -50,6 +50,7 @@ No line of Go outside hashing and system calls exceeds 2%; most of the store's t
 | Offered, at `f08f303` | Result |
 |---|---|
 | 15,000 tx/s for 300 s | p99 1.20 s |
+| 17,000 tx/s for 180 s, at `60a941d` | p99 1.77 s. An earlier run that switched between the prefetch variants had 2.04 s. |
 | 20,000 tx/s for 180 s | **Not held.** The p99 is under 1.6 s for 7 s, and then three machines saturate. 16,600 tx/s commit, 16% are refused, and 2 rounds fail. |
 
 **The required 20,000 and the goal of 30,000 are both missed.** The goal needs about 57 µs for the whole machine. The [slot store](slot-store.md) could reach that, and this design cannot.
@@ -63,4 +64,4 @@ An earlier run of 240 s had a p99 of 2.5 s. With the full shape of 8 minutes, an
 | µs per transfer | 89 to 124 | 72 to 95 |
 | p99 of the burst | 1.31 s, with three or four such validators | 1.27 s, with two or three |
 
-A restart in a burst raised the p99 of single seconds to 1.4 or 1.6 s, and the restarted node used a fifth more CPU time for 20 s while its caches filled. That leaves little for release 5 to avoid. The risk is release 4's own: on the machine with the slow disk, its heap filled the cgroup 20 s into the first burst, and the process never recovered. That run was stopped.
+A restart in a burst raised the p99 of single seconds to 1.4 or 1.6 s, and the restarted node used a fifth more CPU time for 20 s while its caches filled. That leaves little for release 5 to avoid. The risk is release 4's own: on the machine with the slow disk, its heap filled the cgroup 20 s into the first burst, and the process never recovered. That run was stopped. The fleet of 150 also missed: it refused 5% of the first burst, when most validators ran release 4, and nothing afterwards.

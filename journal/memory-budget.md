@@ -69,4 +69,6 @@ A block may hold 131,072 transactions, and settlements name several keys each. A
 | Map the nodes from a file | A full disk is a `SIGBUS`, and the collector cannot tell when a slice of the mapping is dead. |
 | **Move the excess to an unlinked file** | Chosen. An update keeps a fifth of the heap's budget, or nothing while the budget is exceeded. The kernel reclaims the file's page cache, a checksum covers each node, and a crash leaves nothing behind. If the write fails, the nodes stay on the heap. |
 
+One block of 300,000 transfers to new accounts ran on 125 million balances, in a cgroup of 1.7 GB with `GOGC=10`. The kernel killed `7795dbb` in both runs. With the file, the peak was 1.2 GiB in all four runs, with or without [patches](branch-patches.md). That is `benchmarks/statestore`; no validator was given such a block.
+
 The keys, values and results of a block still grow with it, by a few hundred bytes per key.

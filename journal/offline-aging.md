@@ -23,3 +23,17 @@ The model of [branch-overlays](branch-overlays.md) has 16 million balances and 4
 | After two million transfers | 2.63 | 0.56 |
 
 Aging understates the bytes by 3% and the requests by 14%. The leaves stay in key order and keep their size, so a scan reads consecutive pages, and is faster than it would be after months of traffic. Empty operations are shorter than transfers, so a read applies about twice as many.
+
+## 402 GB in the steady state
+
+Aging took four minutes. [Sizing](../docs/sizing.md#measurements) has the results. The first trace ran outside its cgroup by mistake, because `--continue` starts the binary that a validator last ran; it had a p99 of 1.33 s and 11.3 GiB resident. The second, inside it, had 1.10 s.
+
+| Goal | Result | Why |
+|---|---|---|
+| 2.3 KiB written per transfer | 2.2 to 2.3 KiB of pages | Met only by that counter. The usage file adds about 0.07 KiB, and aging understates by 3%, so we expect 2.4. The scaled model had predicted 2.7. |
+| 10.5 GiB | **11.4 GiB** | Branches take 9.6 GiB, leaves 0.55 and the heap about 1. Evicting a tenth of the branches would meet it, at a quarter more reads (calculated). |
+| First vote 5 s after a kill | **4.5 to 11.3 s of replay** | With nothing cached, a key needs its leaf and up to three pages for each of two branches, about 30,000 reads per block. The volume ran at 35,000 to 49,000 reads/s meanwhile, and a probe with the same concurrency got 47,000, so about two thirds of the time is the volume's. We took no CPU profile. Savepoints twice as often would halve the replay, but write the upper branches more often. |
+
+A cache that survives a restart was not built. Shared memory would help only after a kill of the process, and would need its own validation. A node votes and holds 3,000 tx/s while its cache fills.
+
+The checker's scan first reached 190 MB/s, because it alternated between reading 16 MB and hashing them. Eight concurrent scans reach 300 MB/s. Three of the six kills, the slowest among them, belong to a run whose check we stopped for that change.
