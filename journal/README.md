@@ -132,6 +132,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [double-payment-check](double-payment-check.md): relating the signed copies of a payment across client machines.
 - [promise-audit](promise-audit.md): faulty builds and recorded histories against each promise.
 - [release-5-audit](release-5-audit.md): attempts to break the promises of release 5, and recorded histories of three releases.
+- [long-audit](long-audit.md): 20 minutes of every fault at once, and two defects that reading found.
 - [speed-work-review](speed-work-review.md): searching the speed work of release 5 for forks, crashes and data loss.
 - [second-implementation](second-implementation.md): a TypeScript client as a test of the specification.
 - [cometbft-comparison](cometbft-comparison.md): tuning CometBFT for a fair comparison.
