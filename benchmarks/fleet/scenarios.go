@@ -28,17 +28,11 @@ var scenarios = map[string]func(*builder){
 		b.addFault(scenario.Kill, scenario.Start, 75, 90)
 	},
 	"restart-and-outage": func(b *builder) {
-		const restartSeconds = 180
-		for position, operator := range b.random.Perm(b.Operators) {
-			b.Events = append(b.Events, scenario.Event{
-				AtMs: int64(10_000 + 1000*restartSeconds*position/b.Operators), Action: scenario.Upgrade, Release: b.InitialRelease,
-				Target: scenario.Target{Operators: []int{operator}},
-			})
-		}
+		b.addRollingRestart(10, 180)
 		b.addEvent(scenario.Kill, 210, b.selectProposers(210))
 	},
 	"restarts": func(b *builder) {
-		b.addRollingRestart(120)
+		b.addRollingRestart(2, 120)
 		for position, operator := range b.random.Perm(b.Operators)[:(b.Operators+9)/10] {
 			b.addEvent(scenario.Kill, 125+position, b.listOperator(operator))
 			b.addEvent(scenario.Start, 138+position, b.listOperator(operator))
@@ -119,11 +113,11 @@ func (b *builder) listOperator(operator int) []int {
 	return b.ResolveTarget(scenario.Target{Operators: []int{operator}})
 }
 
-// addRollingRestart restarts the operators at equal intervals until endSecond.
-func (b *builder) addRollingRestart(endSecond int) {
+// addRollingRestart restarts the operators at equal intervals, the first at startSecond.
+func (b *builder) addRollingRestart(startSecond, durationSeconds int) {
 	for position, operator := range b.random.Perm(b.Operators) {
 		b.Events = append(b.Events, scenario.Event{
-			AtMs:   int64(1000 * endSecond * (position + 1) / b.Operators),
+			AtMs:   int64(1000*startSecond + 1000*durationSeconds*position/b.Operators),
 			Action: scenario.Upgrade, Release: b.InitialRelease, Target: scenario.Target{Operators: []int{operator}},
 		})
 	}
