@@ -53,7 +53,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [impairments](impairments.md): the slowest requests under packet loss, slow links and slow disks.
 - [overload-control](overload-control.md): block, forwarding and admission limits that end a backlog.
 - [remaining-headroom](remaining-headroom.md): what separates the results from the goals.
-- [release-5-fleet](release-5-fleet.md): three fleets, a 402 GB state, and the defects that only they showed.
+- [release-5-fleet](release-5-fleet.md): four fleets, a 402 GB state, and the defects that only they showed.
 - [bare-quorum](bare-quorum.md): settling when every live validator is needed.
 - [routing-around-missing-links](routing-around-missing-links.md): tunnels through other validators, fetching votes by bitmap, and what aggregating votes would need.
 - [cold-state](cold-state.md): direct I/O and the cost of a transfer on state larger than memory.

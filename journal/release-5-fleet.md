@@ -2,7 +2,7 @@
 
 ## Problem
 
-Release 4 was measured only at the end of its work, and its regressions were found when nothing could be changed. Its fault scenarios were written for each run and lost. For release 5 the fleet ran three times while the code changed, from scenarios that `benchmarks/fleet` generates. Every figure below is one run.
+Release 4 was measured only at the end of its work, and its regressions were found when nothing could be changed. Its fault scenarios were written for each run and lost. For release 5 the fleet ran four times while the code changed, from scenarios that `benchmarks/fleet` generates. Every figure below is one run.
 
 ## Choosing the proposers that fail
 
@@ -12,7 +12,7 @@ Release 4 was measured only at the end of its work, and its regressions were fou
 | A scenario target that each machine resolves at run time | The machines would have to agree on a height first. Not built. |
 | The first-ranked validators of about 60 heights around the fault, computed from the seed (chosen) | It tolerates an error of 20 heights. Every pause and partition failed a round, as intended. On healthy machines no kill did, probably because a closed connection is noticed before the cutoff. |
 
-## The three fleets
+## The first three fleets
 
 | | First, 5301164 | Second, 8125d3f | Third, b346422 |
 |---|---|---|---|
@@ -65,8 +65,40 @@ Four validators with 12.3 GB of state in 2.45 GB of memory were offered 20,000 t
 
 On 402 GB, release 4 had refused half of a burst of 10,000 tx/s. Release 5 held it at a p99 of 1.58 s on the same kind of volume ([sizing](../docs/sizing.md#measurements)). That state had seen only 2.5 million transfers, so its 0.9 KiB of writes per transfer say nothing about the steady state, for which the scaled model gives 2.7 KiB.
 
+## The fourth fleet
+
+No machine was left out. They needed 60 to 135 s for `devnet prepare`, and the median one lost 0.01 core to other tenants at 10,000 tx/s and 0.1 at 50,000. Two were lost and replaced.
+
+| Run | b116cee | baa0ba5 |
+|---|---|---|
+| Slowest receipt of `outage` | 3.5 s, at the cut | 2.6 s; the cut failed no round |
+| p99 of the worst second of its pause | 2.3 s | 2.2 s |
+| `slow-members`: p99; longest gap | 2.47; 2.62 s | 2.43; 2.26 s |
+| First vote after 13 s down: median; slowest | 5.9; 9.8 s | 4.3; 6.3 s, and 7 of 15 above 5 s |
+| First vote after an immediate restart: median; slowest | 3.3; 7.3 s, of 150 | 3.1; 3.3 s, of 8 |
+
+**The restart figures overstate the gain.** The first run killed its validators 125 s into the trace, the second after 32 s. An instrumented build without the last fixes had 5.1 and 8.1 s in the short scenario. A network of three validators had predicted 4 s for the first run; it lacks the 447 TLS handshakes ([crash-recovery-time](crash-recovery-time.md)). `outage` now has all three faults, so its traffic passes through the runner's proxies, and 49 validators that start at once still need 7.2 s at the median.
+
+**The main job did not get faster.** Its p99 was 1.42 s, against 1.39 s on the third fleet. Within the run, the mean of each second's p99 at 3,000 tx/s was 1.34 s on mostly release 3, 1.36 s on release 4 and 1.33 s on release 5. The bursts had 1.42 s on releases 3 and 4, and 1.46 s on releases 4 and 5, falling from 1.49 to 1.42 s as more validators upgraded. Release 5 alone had 1.39 s at that rate.
+
+**No high rate was held.**
+
+| Commit | Offered tx/s | Result |
+|---|---|---|
+| b116cee | 70,000, from 3,000 | About 49,000 committed; three failed rounds |
+| b116cee | 55,000, from 3,000 | About 45,000 committed; eight failed rounds |
+| ce8f497 | 50,000, from 25,000 | p99 1.46 s at 25,000. Then 1.7 to 2.8 s for 70 s, five failed rounds in the next 45 s, and 306,568 refusals |
+
+The median machine used 1.5 cores in each, a third of them outside the node. The third fleet had held 55,000 on 1.07. The control, 5f64e4f on these machines, was lost to a scheduling mistake, so machines and code are not separated. A lower rate was not tried, and no ratio to CometBFT's 7,000 is established. See [throughput-limits](throughput-limits.md).
+
+**A mix with release 5 was worse than the same mix without it.** `outage` at 3,000 tx/s had a p99 of 2.95 s and a slowest receipt of 5.9 s on releases 3, 4 and 5, against 2.41 and 4.2 s with release 4 in place of 5. Part of that is chance: the cut failed a round only in the first. But the pause failed one in both, with the same gap of 2.7 s, and its worst second had a p99 of 4.1 against 3.1 s.
+
+**The upgrade on cold state refused payments** (568704e, 149 validators, 12 GB each). 31,677 of the first burst's 600,000 were refused, while about three quarters of the validators ran release 4. The second burst had no refusal. Four validators in one region had passed the same trace at 1.27 s, with release 4 at up to 1.45 cores, which leaves too little for 149 peers. Only the clients' progress logs remain of this run, so it has no p99.
+
 ## Mistakes of method
 
 - Five runs began before every machine had finished its set-up, and count only as diagnoses. Wait for `devnet prepare` on all machines before choosing the start time.
-- The first fleet recorded no stolen CPU time, so the difference from the second cannot be quantified. `report.json` still does not record it.
+- The first fleet recorded no stolen CPU time, so the difference from the second cannot be quantified.
 - Figures that call for three runs got one, because the time went to more scenarios instead.
+- On the fourth fleet, runs were queued at fixed times with a few seconds between them. Changing that queue, and one run that ended late, destroyed the control, the cold run's summaries and one more run. Start a run only when its predecessor has ended.
+- That fleet's search for the highest rate began at 70,000 and never came down to a rate that held. Search upwards.

@@ -27,7 +27,7 @@ On that fleet 55,000 tx/s also failed, with eight failed rounds. Three things ad
 - The load stepped up from 3,000 tx/s 35 s after the launch, and the second block failed its round. The heap grows by 700 MB then, whose [first touch](memory-first-touch.md) takes an estimated 3 s. A failed round costs 2.9 s, which alone exceeds 1% of the run.
 - With a backlog, validators received 374 bytes per committed transfer instead of 246, because transactions that had missed two blocks went to every proposer. Commit 37d7c5b ended that.
 
-At least four proposers that were correct but too slow were suspended in that run.
+At least four proposers that were correct but too slow were suspended in that run. With 37d7c5b and a step from 25,000, [50,000 tx/s failed too](release-5-fleet.md#the-fourth-fleet), after 70 s. So the step was not the only cause.
 
 ## Eight cores
 
