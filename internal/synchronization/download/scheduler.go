@@ -35,6 +35,8 @@ type Policy struct {
 	MaxRequestsPerPeer int
 	// MaxAttemptsPerPeer bounds how often one peer is asked for the item.
 	MaxAttemptsPerPeer int
+	// UsesWindow makes an item without an open request wait until the link has capacity for its reply.
+	UsesWindow bool
 }
 
 // Request asks the caller to send a request to Peer. Its reply is accepted however late it arrives.
@@ -74,6 +76,7 @@ type source struct {
 type Scheduler struct {
 	sources     []*source
 	deliveredAt time.Duration
+	window      requestWindow
 }
 
 // AddPeer adds a peer that the Scheduler lacks. latency is the first estimate of its response time.
@@ -95,7 +98,7 @@ func (s *Scheduler) RaiseLatency(key protocol.PublicKey, latency time.Duration) 
 	}
 }
 
-// PlanRequest returns the next request for item, or nil if the open ones suffice for now.
+// PlanRequest returns the next request for item, or nil if the open ones suffice for now or the window is full.
 func (s *Scheduler) PlanRequest(now time.Duration, item *Item, policy Policy) (*Request, error) {
 	var open []*Request
 	for _, request := range item.requests {
@@ -124,13 +127,21 @@ func (s *Scheduler) PlanRequest(now time.Duration, item *Item, policy Policy) (*
 	})
 	if peer == nil && isRequired {
 		return nil, ErrNoSource
-	} else if peer == nil {
+	} else if peer == nil || (policy.UsesWindow && len(open) == 0 && s.isWindowFull(now)) {
 		return nil, nil
 	}
 	for _, request := range open {
 		request.markOverdue(now)
 	}
 	return item.addRequest(now, peer), nil
+}
+
+func (s *Scheduler) isWindowFull(now time.Duration) bool {
+	awaitedCount := 0
+	for _, peer := range s.sources {
+		awaitedCount += peer.countAwaited()
+	}
+	return awaitedCount >= s.window.computeSize(now)
 }
 
 // expireRequests covers all items, because lost requests for later ones would keep their peers busy.
@@ -217,6 +228,7 @@ func (s *Scheduler) RecordReply(now time.Duration, request *Request) {
 	peer, elapsed := request.source, now-request.sentAt
 	peer.answeredSequence = max(peer.answeredSequence, request.sequence)
 	peer.latency, s.deliveredAt = max(elapsed, peer.latency+(elapsed-peer.latency)/4), now
+	s.window.recordReply(now)
 }
 
 // RecordFailure records that the peer refused the request or disconnected, unless the request is closed.

@@ -44,7 +44,7 @@ func (f fetch[Reply]) run(ctx context.Context, s *peerSet) error {
 	var item download.Item
 	defer s.updateScheduler(item.CancelRequests)
 	for ctx.Err() == nil {
-		opened, err := s.openNextCall(&item, f.isSource)
+		opened, schedulerChanged, err := s.openNextCall(&item, f.isSource)
 		if err != nil {
 			return err
 		}
@@ -60,6 +60,7 @@ func (f fetch[Reply]) run(ctx context.Context, s *peerSet) error {
 		}
 		select {
 		case <-ctx.Done():
+		case <-schedulerChanged:
 		case <-time.After(hedgeCheckInterval):
 		case received := <-outcomes:
 			if received.err != nil {
@@ -82,10 +83,12 @@ func (s *peerSet) updateScheduler(update func(now time.Duration)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	update(s.readClock())
+	close(s.schedulerChanged)
+	s.schedulerChanged = make(chan struct{})
 }
 
-// openNextCall returns nil if the open calls suffice for now.
-func (s *peerSet) openNextCall(item *download.Item, isSource func(protocol.PublicKey) bool) (*call, error) {
+// openNextCall returns no call if item must wait, and the channel that the next updateScheduler closes.
+func (s *peerSet) openNextCall(item *download.Item, isSource func(protocol.PublicKey) bool) (*call, <-chan struct{}, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	request, err := s.scheduler.PlanRequest(s.readClock(), item, download.Policy{
@@ -93,9 +96,10 @@ func (s *peerSet) openNextCall(item *download.Item, isSource func(protocol.Publi
 			return s.peers[key] != nil && !s.peers[key].hasSentInvalidData.Load() && isSource(key)
 		},
 		HedgeDelay: minRequestTimeout, IdleTimeout: idleTimeout, MaxRequestsPerPeer: math.MaxInt, MaxAttemptsPerPeer: maxAttemptsPerPeer,
+		UsesWindow: true,
 	})
 	if request == nil {
-		return nil, err
+		return nil, s.schedulerChanged, err
 	}
-	return s.peers[request.Peer].openCall(request), nil
+	return s.peers[request.Peer].openCall(request), s.schedulerChanged, nil
 }

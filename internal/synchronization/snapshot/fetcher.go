@@ -45,7 +45,10 @@ type Fetcher struct {
 // NewFetcher returns a Fetcher without peers.
 func NewFetcher(config FetcherConfig) *Fetcher {
 	f := &Fetcher{
-		peerSet:  peerSet{sender: config.Sender, logger: config.Logger, createdAt: time.Now(), peers: map[protocol.PublicKey]*peer{}},
+		peerSet: peerSet{
+			sender: config.Sender, logger: config.Logger, createdAt: time.Now(), peers: map[protocol.PublicKey]*peer{},
+			schedulerChanged: make(chan struct{}),
+		},
 		settings: config.Settings, handleTransition: config.HandleTransition,
 	}
 	f.resetHistory(config.History)

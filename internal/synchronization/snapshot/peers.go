@@ -55,6 +55,8 @@ type peerSet struct {
 	mutex     sync.Mutex
 	peers     map[protocol.PublicKey]*peer
 	scheduler download.Scheduler
+	// schedulerChanged is closed and replaced to wake the fetches that wait for the request window.
+	schedulerChanged chan struct{}
 }
 
 func (s *peerSet) readClock() time.Duration { return time.Since(s.createdAt) }

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,11 +16,12 @@ import (
 
 // slowLink is the receiver's link, which carries the chunks of all sources in turn.
 type slowLink struct {
-	bytesPerSecond int
-	mutex          sync.Mutex
-	busyUntil      time.Time
-	chunkCount     int
-	prefixes       map[trie.Prefix]bool
+	bytesPerSecond            int
+	mutex                     sync.Mutex
+	busyUntil                 time.Time
+	chunkCount                int
+	maxDelay, maxTransferTime time.Duration
+	prefixes                  map[trie.Prefix]bool
 }
 
 // delayChunks also drops the offers that would arrive after the timeout of their query.
@@ -28,7 +30,9 @@ func (l *slowLink) delayChunks(reply wire.Message) wire.Message {
 	delay := max(time.Until(l.busyUntil), 0)
 	chunk, isChunk := reply.(wire.Chunk)
 	if isChunk {
-		delay += time.Duration(len(chunk.Chunk.Entries)) * time.Second / time.Duration(l.bytesPerSecond)
+		transferTime := time.Duration(len(chunk.Chunk.Entries)) * time.Second / time.Duration(l.bytesPerSecond)
+		delay += transferTime
+		l.maxDelay, l.maxTransferTime = max(l.maxDelay, delay), max(l.maxTransferTime, transferTime)
 		l.busyUntil, l.chunkCount, l.prefixes[chunk.Chunk.Prefix] = time.Now().Add(delay), l.chunkCount+1, true
 	}
 	l.mutex.Unlock()
@@ -57,4 +61,14 @@ func TestSnapshotOverSlowLinkRepeatsFewChunks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSnapshotQueuesOneChunkOnSlowLink(t *testing.T) {
+	from := newCompleteSource(t, shortHistory, 2*manyBalances)
+	synctest.Test(t, func(t *testing.T) {
+		link, node := slowLink{bytesPerSecond: 500_000, prefixes: map[trie.Prefix]bool{}}, newReceiver(t, 0)
+		require.NoError(t, node.synchronize(t, from, slices.Repeat([]fault{link.delayChunks}, 4)...))
+		require.Greater(t, len(link.prefixes), 3)
+		require.Equal(t, link.maxTransferTime, link.maxDelay)
+	})
 }

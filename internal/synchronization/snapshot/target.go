@@ -127,7 +127,7 @@ func (c *Client) findBestSnapshot(result *queryResult) (best protocol.CertifiedH
 // listHolders returns the leases that renew height at the peers that retain it.
 func listHolders(result *queryResult, height uint64) map[protocol.PublicKey]*uint64 {
 	leases := map[protocol.PublicKey]*uint64{}
-	for key := range result.offers {
+	for key := range result.sources {
 		if result.hasSnapshot(key, height) {
 			leases[key] = &height
 		}

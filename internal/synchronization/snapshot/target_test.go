@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/testnet/devnet"
+	"nerova.example/ledger/protocol"
 )
 
 func TestHalfOfTheValidatorsLoadSnapshotsWithoutWaitingForATimeout(t *testing.T) {
@@ -47,4 +48,10 @@ func TestLocalStateIsKeptOnlyWithoutAnOffer(t *testing.T) {
 		require.NoError(t, node.synchronize(t, from, refuseRequest, refuseRequest, keepReply))
 		node.requireEqualHead(t, from)
 	})
+}
+
+func TestLeaseIsRenewedAtSourceWhoseLastOfferTimedOut(t *testing.T) {
+	offer := wire.SnapshotOffer{Snapshots: []protocol.CertifiedHeader{{Header: protocol.Header{Height: 7}}}}
+	result := &queryResult{sources: map[protocol.PublicKey]wire.SnapshotOffer{{1}: offer}}
+	require.Equal(t, map[protocol.PublicKey]*uint64{{1}: new(uint64(7))}, listHolders(result, 7))
 }
