@@ -52,5 +52,5 @@ Two operations then ran without load or checker:
 
 The runs also showed that a resumed snapshot's remaining time was ten times too low, which is fixed. Two findings are open:
 
-- When the receiver's link fell to 20 Mbit/s, it loaded 1.8 MB/s, with some lost sessions. At 4 Mbit/s it loaded almost nothing in a minute. The transport kept replacing its sessions, probably because the queued chunks made them look stalled. The simulated slow link has no sessions, and so missed this.
+- When the receiver's link fell to 20 Mbit/s, it loaded 1.8 MB/s, with some lost sessions. At 4 Mbit/s it loaded almost nothing in a minute. The transport kept replacing its sessions, probably because the queued chunks made them look stalled. The simulated slow link has no sessions, and so missed this. A [request window](download-scheduler.md#the-request-window) fixed it.
 - A resumed snapshot keeps its root even if only one source still retains it, and then loads at that source's 50 MB/s.

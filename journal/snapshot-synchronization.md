@@ -101,3 +101,5 @@ Release 4 closed a request after 3 s plus four times the peer's latency, dropped
 The same peer is asked again only after a minute in which no peer delivered anything. A source that misses a survey stays a source, because a saturated link delays offers too. `TestSnapshotOverSlowLinkRepeatsFewChunks` loads 10 MB at 50 KB/s.
 
 That test first failed in 8 of 15 runs. Only a completed fetch counted as a delivery, so two redundant replies in a row made a busy link look idle, and every open request was repeated, which caused more redundant replies: up to 16 transfers for 8 chunks. The reply to a canceled request now counts once. That alone still failed 26 of 60 runs, because a canceled request understated its peer's latency and so attracted repetitions. With the late reply also updating the latency, 40 of 40 runs pass. Counting every message would let a faulty peer postpone the timeout forever.
+
+That link has no sessions, and real ones still failed until the [request window](download-scheduler.md#the-request-window). We also found by reading that a source whose offer had timed out got no renewal in the next query, so a saturated link could let its lease expire. That may be why a snapshot that resumed after about 5 minutes found one source of three; we did not reproduce it.
