@@ -82,7 +82,14 @@ Machines had 8 cores and the reference round trips, and each validator had `GOMA
 | 220 | 22 | 3,000 tx/s; 57 restart in turn, then 73 are killed and return | p99 1.59 s through the restarts, 1.68 s with 73 down, and 2.46 s at their return. No failed round; the longest gap is 1.5 s. 0.16 core each |
 | 220 | 22 | 1,000 tx/s; 73 are paused; 88 are cut off for 20 s; 80 are paused for 20 s; 80 are killed for 5 s | The gaps without a quorum are 21.2, 22.2 and 8.6 s |
 | 1,000 | 22 or 23 | 3,000 tx/s; 146 restart in 25 s, then 333 are killed | The machines are saturated: p99 6.0 s through the restarts, and a median of 14 s until the first vote. The kill came before those had ended, and left 8.4 s between nonempty blocks. One client machine connected 17 s late, so the whole run's p99 is 16.5 s |
+| 1,000 | 14 or 15 | 3,000 tx/s; all restart in 180 s, then 333 are killed, the next proposers among them | p99 **1.54 s**, p99.9 1.71 s, slowest 2.5 s; p99 1.68 s in the 20 s around the kill. The longest gap between nonempty blocks is 1.44 s, at the kill. Rounds failed only at the launch, before the load. 0.22 core and at most 662 MiB each; a median of 5.0 s until the first vote |
 
-The last row ran an uncommitted first version of the fix for link states.
+The third row ran an uncommitted first version of the fix for link states. The last ran `d6254d9` on 70 machines, at half of their CPU time, with five separate client machines of 4 cores. It had more machines and later code, so it does not show what each gained. Apart from the [flags of a fleet](../docs/devnet.md#fleets), its commands were:
+
+    bench-fleet -name restart-and-outage -validators 1000 -operators 61 -seed 2890422117 -start-height 45
+    nerova devnet run --scenario scenario.json --seed 2890422117 --accounts 1000000 --rate 3000 --duration 225s \
+        --sign-ahead 16384 --node-env GOMAXPROCS=2
+
+A block committed 430 ms after its cutoff on average: 150 ms for the proposal, 130 for the prevotes and 110 for the precommits. Bundles took 16% of a validator's CPU time. Partitions, a lost quorum and the return of a third ran only with 220 validators. Mixed releases and faulty collectors ran only in the simulator, which did not finish one schedule of 1,000 validators in 17 minutes.
 
 These runs had a million accounts, or 100,000 at the lower rate. With 10 million, 23 validators need 25 GB, and they saturated one machine without any network.
