@@ -89,7 +89,7 @@ No machine was left out. They needed 60 to 135 s for `devnet prepare`, and the m
 | b116cee | 55,000, from 3,000 | About 45,000 committed; eight failed rounds |
 | ce8f497 | 50,000, from 25,000 | p99 1.46 s at 25,000. Then 1.7 to 2.8 s for 70 s, five failed rounds in the next 45 s, and 306,568 refusals |
 
-The median machine used 1.5 cores in each, a third of them outside the node. The third fleet had held 55,000 on 1.07. The control, 5f64e4f on these machines, was lost to a scheduling mistake, so machines and code are not separated. A lower rate was not tried, and no ratio to CometBFT's 7,000 is established. See [throughput-limits](throughput-limits.md).
+The median machine used 1.5 cores in each, a third of them outside the node. The third fleet had held 55,000 on 1.07. The control, 5f64e4f on these machines, was lost to a scheduling mistake, so machines and code are not separated on 150 validators. On seven validators with `GOMAXPROCS=2`, 2 million accounts and 36 s at 45,000 tx/s, three alternating runs on 32 cores gave 1.05, 0.88 and 0.89 core for 5f64e4f, against 0.81, 0.78 and 0.76 for 32d0d89. Their p99 was 1,614, 1,275 and 1,269 ms, against 1,240, 1,134 and 1,136. That points to the machines. A lower rate was not tried, and no ratio to CometBFT's 7,000 is established. See [throughput-limits](throughput-limits.md).
 
 **A mix with release 5 was worse than the same mix without it.** `outage` at 3,000 tx/s had a p99 of 2.95 s and a slowest receipt of 5.9 s on releases 3, 4 and 5, against 2.41 and 4.2 s with release 4 in place of 5. Part of that is chance: the cut failed a round only in the first. But the pause failed one in both, with the same gap of 2.7 s, and its worst second had a p99 of 4.1 against 3.1 s.
 
