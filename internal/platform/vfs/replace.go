@@ -31,11 +31,16 @@ func WriteStreamAtomically(fs FS, path string, contents io.Reader) error {
 
 // WriteOutputAtomically is WriteFileAtomically for the output of write, which is not buffered.
 func WriteOutputAtomically(fs FS, path string, write func(io.Writer) error) error {
+	return ReplaceFile(fs, path, func(file File) error { return write(io.NewOffsetWriter(file, 0)) })
+}
+
+// ReplaceFile is WriteFileAtomically for contents that depend on the new file, which write fills.
+func ReplaceFile(fs FS, path string, write func(File) error) error {
 	file, path, err := createReplacement(fs, path)
 	if err != nil {
 		return err
 	}
-	if err = write(io.NewOffsetWriter(file, 0)); err == nil {
+	if err = write(file); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {

@@ -252,3 +252,17 @@ func TestDiscardedVotesFreeTheirHeights(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, blocks, 1)
 }
+
+func TestCopyOfAnInterruptedStartIsDetected(t *testing.T) {
+	initial, signer := createSigner(t)
+	require.NoError(t, signBallot(signer, newPrevote(5)))
+	for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
+		fs := initial.CloneImage()
+		fs.FailAfter(operationCount)
+		_, err := Open(fs, signerDirectory, markPath, testKey, testGenesis)
+		isComplete = err == nil
+		fs.Kill()
+		require.ErrorIs(t, openSigner(t, fs.Clone()).Defect(), ErrRestored, "after %d operations", operationCount)
+		require.NoError(t, openSigner(t, fs).Defect(), "after %d operations", operationCount)
+	}
+}

@@ -68,14 +68,19 @@ func (f *slotFile) write(value []byte) error {
 	return err
 }
 
-// replaceFile stores value in a new file, whose identity is known only afterwards.
+// replaceFile stores value in a new file, which is bound before its rename: a copy of an unbound record is not detected.
 func (f *slotFile) replaceFile(value []byte, slotSize int) (err error) {
 	if err := f.close(); err != nil {
 		return err
 	}
 	f.slotSize, f.sequence = slotSize, 1
-	contents := slices.Concat(encodeSlot(value, fileBinding{}, 0, slotSize), encodeSlot(value, fileBinding{}, 1, slotSize))
-	if err := vfs.WriteFileAtomically(f.fs, f.path, contents); err != nil {
+	if err := vfs.ReplaceFile(f.fs, f.path, func(file vfs.File) error {
+		origin, err := file.GetOrigin()
+		if f.binding.record = origin.FileIdentity; err == nil {
+			_, err = file.WriteAt(slices.Concat(encodeSlot(value, f.binding, 0, slotSize), encodeSlot(value, f.binding, 1, slotSize)), 0)
+		}
+		return err
+	}); err != nil {
 		return err
 	}
 	if f.file, err = f.fs.Open(f.path, vfs.ReadWrite); err != nil {
