@@ -85,6 +85,8 @@ The simulator gives today's code the capabilities of an earlier release, so it c
 
 Release 5 complained where release 4 timed out, which added a message delay to a round that the others ended anyway. It now times out directly while over a third of the power lacks complaints. No seed's slowest receipt is more than 0.06 s worse. The p99 of the worst seed is still higher: 4.18 against 3.87 s at the pause.
 
+On the fleet, one run of each mix had the same slowest receipt at the pause, 4.2 s, but the worst second's p99 was 4.1 s with release 5 and 3.1 s without. The cause is unknown. The partition failed a round only in the run with release 5, whose proposer was cut off in its turn, and gave 5.9 s. The earlier cutoff is off in such a mix, and all 101 connected validators timed out within 0.16 s, so neither explains it.
+
 ## Wasted turns
 
 A proposer that imitates a partition was forgiven once in five turns. Its window now grows from 4 turns to 16 and 64, and resets after 256 good ones, so it wastes at most one turn in 65 in the long run. A fixed window of 64 would instead report a correct validator for any two incidents within three hours, at 150 validators.

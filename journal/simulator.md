@@ -185,3 +185,27 @@ About 25,000 schedules on five commits during the work found these cases. None c
 | 802000733, 802000914 with collectors at 9187927 | Nothing tested the idle links of a large set | They are probed on demand. Two more schedules failed before that change; one had the same cause, and one was not traced |
 | 801001684 at 9187927 | The simulator charged CPU time for the transactions that a forged outline claimed | It charges only for those that exist |
 | 801002018; 802000648 with collectors, at 9187927 | The simulator applied a planned power loss to the next process | It ends with its process |
+
+103,525 further schedules ran while the last fixes landed, so **no single commit has passed 100,000**. About 25,000 more were lost with their machines.
+
+| Code | Direct votes | Violations | With collectors | Violations |
+|---|---|---|---|---|
+| 4295eb6 | 33,889 | 2 | 1,264 | 4 |
+| e7e93a3 and d6f30f2 | 1,757 | 0 | 2,994 | 3 |
+| 62fd7cf with 93e38e2 and 3dc4c4c | 24,070 | 0 | 1,710 | 1 |
+| 3dc4c4c | 26,711 | 3 | 3,019 | 0 |
+| 32d0d89 with 8320196 and 9c5009e | 8,111 | 1 | | |
+
+All but the first below exceeded the bound of 5 s.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 8194906842 | A start lost power while its new signing record was not yet bound to its file. A backup of that state was restored undetected, and gave a false handshake reply | Fixed: the file is bound before its rename |
+| 81325002365, 811009596 | After one timeout in round 1, the others waited for a validator that was dead or losing messages | A validator that missed the round change no longer counts. Both seeds pass, but we did not show that this removes the second cause |
+| 8194904779 | With slow disks everywhere, the leaderless round took 1.3 s | Fixed: it begins 300 ms earlier on a slow disk |
+| 822001827 | Two cuts of many links, 0.5 s apart, in a bare quorum with slow disks | **Unfixed** |
+| 8191702658 | The check counted a wiped newcomer as a relay before it had replayed its own admission | The check was corrected |
+| Four from 812000015; 815000512, 815000255 | Tunnels opened late, and relayed votes slowed the leaderless round | Pass after ef5672f and baa0ba5 |
+| 815000348, 818000591 | Cut links with collectors; the second was not traced | **A documented limit** |
+
+We briefly took an out-of-memory error for a runaway schedule. It came from our own limit on virtual memory: a soak maps up to 32 GB and uses 4.
