@@ -36,4 +36,4 @@ Aging took four minutes. [Sizing](../docs/sizing.md#measurements) has the result
 
 A cache that survives a restart was not built. Shared memory would help only after a kill of the process, and would need its own validation. A node votes and holds 3,000 tx/s while its cache fills.
 
-The checker's scan first reached 190 MB/s, because it alternated between reading 16 MB and hashing them. Eight concurrent scans reach 300 MB/s. Three of the six kills, the slowest among them, belong to a run whose check we stopped for that change.
+The checker's scan first reached 190 MB/s, because it alternated between reading 16 MB and hashing them. Eight concurrent scans began at 300 MB/s and later reached 760. After 502 GB and 20 minutes the volume lost a second machine, so the digest was never compared. The unreadable state was the only violation in that run, whose check covered all 3.6 million transactions. Three of the six kills, the slowest among them, belong to a run whose check we stopped for that change.
