@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"os"
@@ -126,6 +127,38 @@ func TestOneClientCannotFillTheMempool(t *testing.T) {
 			require.NoError(t, f.openStream(f.newService("second")).Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(10), MaxBlockTimeMs: 7}))
 			require.Equal(t, nodeinfo.SubmitOptions{HasPriority: true, MaxBlockTimeMs: 7}, <-node.options)
 			f.waitForPending(570)
+		}
+	}
+}
+
+func TestOverloadedStreamSettlesTheTransactionsThatItAdmits(t *testing.T) {
+	t.Parallel()
+	const shareCount = 560
+	f := newFixture(t, nil)
+	node := boundedNode{f.node, make(chan nodeinfo.SubmitOptions, 1)}
+	f.baseURL = "http://" + apitest.StartServer(t, node).Address
+	call := f.openStream(f.newService(""))
+	for range 2 {
+		admitted := f.encodeTransfers(640)
+		// The second request may reuse the buffer of the first.
+		for _, transactions := range [][][]byte{admitted, f.encodeTransfers(640)} {
+			require.NoError(t, call.Send(&nerovav1.SettleRequest{Transactions: transactions, MaxBlockTimeMs: 7}))
+			outcomes, err := receiveOutcomes(call)
+			require.NoError(t, err)
+			require.EqualValues(t, protocol.RefusalOverloaded, outcomes.GetRefusals()[0].GetCode())
+			f.waitForPending(shareCount)
+		}
+		require.EqualValues(t, 7, (<-node.options).MaxBlockTimeMs)
+		f.CommitBlock(apitest.BlockOptions{})
+		block, err := f.node.ReadEncodedBlock(f.node.GetLastHeader().Header.Height)
+		require.NoError(t, err)
+		for _, transaction := range admitted[:shareCount] {
+			require.True(t, bytes.Contains(block, transaction))
+		}
+		for receiptCount := 0; receiptCount < shareCount; {
+			outcomes, err := receiveOutcomes(call)
+			require.NoError(t, err)
+			receiptCount += len(outcomes.GetBlocks()[0].GetReceipts())
 		}
 	}
 }

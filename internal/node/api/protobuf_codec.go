@@ -47,6 +47,9 @@ func (protobufCodec) Unmarshal(data []byte, value any) error {
 		}
 		remaining = remaining[size:]
 	}
+	if request, isBorrowed := value.(*borrowedRequest); isBorrowed {
+		return request.decodeFields(data)
+	}
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, message)
 }
 

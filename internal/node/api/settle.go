@@ -22,6 +22,8 @@ type settleStream struct {
 	call    *settleCall
 	entries *tracker
 	encoder outcomeEncoder
+	// hadExcess means that the last request with entries exceeded the client's quota. The handler's goroutine owns it.
+	hadExcess bool
 	// The sending goroutine owns the next two fields. heartbeatInterval is what the last heartbeat announced.
 	heartbeatInterval time.Duration
 	// heartbeatDue is nil unless a heartbeat is scheduled.
@@ -88,7 +90,12 @@ func (s *settleStream) receiveRequests(ctx context.Context) error {
 // receiveRequest returns how long the client must wait after the request.
 func (s *settleStream) receiveRequest(ctx context.Context, queue *admissionQueue) (delay time.Duration, err error) {
 	state := getCall(ctx)
-	request, err := s.call.Receive()
+	request := &borrowedRequest{SettleRequest: &nerovav1.SettleRequest{}}
+	if s.hadExcess {
+		err = s.call.Conn().Receive(request)
+	} else {
+		err = s.call.Conn().Receive(request.SettleRequest)
+	}
 	if err == nil && len(request.GetTransactions()) > 0 {
 		err = state.checkScopes(credentials.ScopeSubmit)
 	}
@@ -100,6 +107,7 @@ func (s *settleStream) receiveRequest(ctx context.Context, queue *admissionQueue
 		return state.finishRequest(0), nil
 	}
 	reserved, err := s.entries.reserveEntries(request.GetTransactions(), request.GetTransactionIds())
+	reserved.transactions, s.hadExcess = request.releaseBuffer(reserved.transactions), reserved.excessCost > 0
 	if reserved.maxBlockTimeMs = request.GetMaxBlockTimeMs(); reserved.countEntries() > 0 {
 		queue.addRequest(ctx, reserved)
 	}
