@@ -19,6 +19,8 @@ type Limits interface {
 	GetBlockLimit(height uint64, streamingTime time.Duration) int
 	GetForwardLimit() int
 	GetFloodThreshold() int
+	GetVerificationWindow() int
+	IsOverloaded() bool
 }
 
 // Config holds the dependencies of the components of this package.

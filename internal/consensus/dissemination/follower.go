@@ -39,7 +39,7 @@ func (f *Forwarder) flushUpstream(upstream []*peers.Peer) effect.List {
 	if len(upstream) == 0 {
 		return nil
 	}
-	transactions, _, _ := f.pool.TakeUnforwarded(f.height+followerRetryHeights, f.config.Limits.GetCapacity())
+	transactions, _, _ := f.pool.TakeUnforwarded(f.height+followerRetryHeights, f.config.Limits.GetCapacity(), f.config.Limits.IsOverloaded())
 	if len(transactions) == 0 {
 		return nil
 	}

@@ -3,6 +3,7 @@ package dissemination
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -26,6 +27,13 @@ func (fixedLimits) GetFloodThreshold() int                  { return 3000 }
 func (fixedLimits) GetCapacity() int                        { return 3000 }
 func (fixedLimits) GetBlockLimit(uint64, time.Duration) int { return 3000 }
 func (fixedLimits) GetForwardLimit() int                    { return 10 }
+func (fixedLimits) GetVerificationWindow() int              { return math.MaxInt }
+func (fixedLimits) IsOverloaded() bool                      { return false }
+
+type overloadedLimits struct{ fixedLimits }
+
+func (overloadedLimits) GetVerificationWindow() int { return 1000 }
+func (overloadedLimits) IsOverloaded() bool         { return true }
 
 // fixedProposers accepts v1 unless it isOutranked, and finds v2 plausible too.
 type fixedProposers struct{ isOutranked bool }
@@ -159,6 +167,7 @@ func TestBuilderScripts(t *testing.T) {
 				}
 				n.RecordEffects(append(effects, assembler.AdvanceSegments(n.Now, false)...))
 			},
+			"overload": func(consensustest.Arguments) { b.config.Limits = overloadedLimits{} },
 			"plan": func(consensustest.Arguments) {
 				n.RecordEffects(b.PlanBlock(n.Now, n.Chain.Head(), closed.Payload, closed.TimeMs, 1))
 			},

@@ -39,6 +39,9 @@ type Controller struct {
 	backlogLevel int
 	// hasBacklog means that the last block left them behind, full or not: a saturated link makes blocks small.
 	hasBacklog bool
+	// isOverloaded is set when backlogLevel exceeds burstBacklogLevel, or this node's backlog alone
+	// exceeds a block. It is cleared when backlogLevel reaches zero.
+	isOverloaded bool
 }
 
 // NewController returns a Controller with the initial limits. BeginHeight must precede any event.
@@ -85,6 +88,8 @@ func (c *Controller) HandleCommit(commit Commit) effect.List {
 			c.estimator.addBlock(commit, exceedsShare || c.backlogLevel > 0)
 		}
 	}
+	exceedsBlock := !commit.IsAfterOutage && commit.LeftBehindUnits > max(c.GetCapacity(), initialCapacity)
+	c.isOverloaded = exceedsBlock || c.backlogLevel > burstBacklogLevel || (c.isOverloaded && c.backlogLevel > 0)
 	if !commit.IsLeaderless || commit.IsAfterOutage {
 		c.retryLimit = unlimited
 	}

@@ -48,6 +48,35 @@ func TestScripts(t *testing.T) {
 	})
 }
 
+func TestOverloadLastsFromTheFifthBackloggedBlockUntilTheBacklogEnds(t *testing.T) {
+	c := NewController()
+	c.BeginHeight(consensustest.NewNode(t).Next)
+	usualGuaranteedCount := c.GetGuaranteedCount()
+	for range 5 {
+		require.False(t, c.IsOverloaded())
+		require.Equal(t, unlimited, c.GetVerificationWindow())
+		c.HandleCommit(Commit{Units: 24_000, OwnUnits: 6000, LeftBehindUnits: 6000})
+	}
+	for range 5 {
+		require.True(t, c.IsOverloaded())
+		require.Equal(t, 8000, c.GetVerificationWindow())
+		require.Equal(t, usualGuaranteedCount/3, c.GetGuaranteedCount())
+		c.HandleCommit(Commit{Units: 24_000, OwnUnits: 6000})
+	}
+	require.False(t, c.IsOverloaded())
+}
+
+func TestBacklogOfMoreThanABlockIsOverloadAtOnce(t *testing.T) {
+	for commit, expected := range map[Commit]bool{
+		{LeftBehindUnits: 24_000}: false, {LeftBehindUnits: 24_001, IsLeaderless: true}: true, {LeftBehindUnits: 24_001, IsAfterOutage: true}: false,
+	} {
+		c := NewController()
+		c.BeginHeight(consensustest.NewNode(t).Next)
+		c.HandleCommit(commit)
+		require.Equal(t, expected, c.IsOverloaded(), "%+v", commit)
+	}
+}
+
 func TestUnitsCoverBytesAndSignatures(t *testing.T) {
 	for _, testCase := range []struct{ signerCount, payloadSize, expectedUnits int }{{1, 52, 1}, {1, 200, 1}, {3, 52, 3}, {1, 76_000, 297}} {
 		body := protocol.Body{Signers: make([]protocol.PublicKey, testCase.signerCount), Payload: make([]byte, testCase.payloadSize)}

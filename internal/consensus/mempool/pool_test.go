@@ -24,7 +24,7 @@ func signOperation(t *testing.T, operation protocol.Operation, expiryMs uint64) 
 
 func requireTaken(t *testing.T, pool *mempool.Pool, height uint64, maxCount, expectedBacklogCount int, expected ...*protocol.Transaction) {
 	t.Helper()
-	taken, _, backlogCount := pool.TakeUnforwarded(height, maxCount)
+	taken, _, backlogCount := pool.TakeUnforwarded(height, maxCount, false)
 	actual, _ := taken.Unzip()
 	require.Equal(t, append(protocol.Transactions{}, expected...), actual)
 	require.Equal(t, expectedBacklogCount, backlogCount)
@@ -118,6 +118,37 @@ func TestTransactionThatMissedTwoBlocksDoesNotAwaitAThird(t *testing.T) {
 	requireTaken(t, pool, 3, 1, 0, expected)
 	requireTaken(t, pool, 4, 1, 0, expected)
 	requireTaken(t, pool, 4, 1, 0)
+}
+
+func TestOverloadedNodeForwardsNoCopyFromAShortQueue(t *testing.T) {
+	pool, missed := mempool.New(), signOperation(t, transfer, 1)
+	require.NoError(t, pool.Add(missed, nil))
+	for height := uint64(1); height <= 2; height++ {
+		requireTaken(t, pool, height, 10, 0, missed)
+		pool.RequeueOmitted(height, nil, 0)
+	}
+	for offset, expectedCount := range []int{1, 0} {
+		taken, _, _ := pool.TakeUnforwarded(uint64(3+offset), 10, true)
+		require.Len(t, taken, expectedCount)
+	}
+}
+
+func TestTransactionThatMissedTwoBlocksLeadsABatchUnderOverload(t *testing.T) {
+	pool, missed, newer := mempool.New(), signOperation(t, transfer, 1), signOperation(t, transfer, 2)
+	takeTransactions := func(height uint64) protocol.Transactions {
+		taken, _, _ := pool.TakeUnforwarded(height, 10, true)
+		transactions, _ := taken.Unzip()
+		return transactions
+	}
+	require.NoError(t, pool.Add(missed, nil))
+	takeTransactions(1)
+	pool.RequeueOmitted(1, nil, 0)
+	takeTransactions(2)
+	require.NoError(t, pool.Add(newer, nil))
+	require.Equal(t, protocol.Transactions{newer}, takeTransactions(3))
+	pool.RequeueOmitted(2, nil, 0)
+	require.Empty(t, takeTransactions(3))
+	require.Equal(t, protocol.Transactions{missed}, takeTransactions(4))
 }
 
 func TestBacklogIsForwardedInsteadOfCopies(t *testing.T) {

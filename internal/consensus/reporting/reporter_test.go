@@ -17,7 +17,7 @@ func TestScripts(t *testing.T) {
 		pool, version := mempool.New(), protocol.Version(4)
 		r := NewReporter(n.GetKey("v0"), n.Chain.Registry(), pool, n.Logger)
 		finishHeight := func() {
-			submitted, _, _ := pool.TakeUnforwarded(n.Current.Height(), 0)
+			submitted, _, _ := pool.TakeUnforwarded(n.Current.Height(), 0, false)
 			for _, transaction := range submitted {
 				report, err := codec.Decode(transaction.Payload(), protocol.ReadProposerReport)
 				require.NoError(n.T, err)
