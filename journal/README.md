@@ -48,6 +48,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [forwarding](forwarding.md): why transactions missed their cutoff; credit, and nodes that lag.
 - [block-cost-model](block-cost-model.md): a capacity that ignores fixed delay, forwarding again at the outline, and validators that return.
 - [capacity-filter](capacity-filter.md): one Bayesian filter for the fixed delay and the cost, floods, stragglers and ten times the capacity.
+- [excess-load](excess-load.md): the cost of refusals, copies and late verification under lasting overload.
 - [flow-control](flow-control.md): one capacity model for every limit, fair queues at the proposer, and the backlog of an outage.
 - [faulty-proposers](faulty-proposers.md): reports and suspensions, and the attacks that shaped them.
 - [impairments](impairments.md): the slowest requests under packet loss, slow links and slow disks.

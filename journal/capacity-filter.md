@@ -93,7 +93,7 @@ We found two causes.
 - **The queue.** Each node admitted three blocks of the extrapolated capacity. Saturated proposers never filled a block, so the queues never shortened and held 20 s. A node now admits three shares or three blocks of the initial capacity, and a large backlog counts like a full block.
 - **Copies.** A transaction that had missed two blocks went to every proposer, and under overload many do. Ten validators on 5 cores streamed 1.83 transactions per committed one. Without copies under a backlog they streamed 1.17, and committed 18,600 tx/s instead of 18,200. The overload simulation drains about 2 s sooner.
 
-Failed rounds remain. In the logs, a saturated proposer sends no outline or no proposal in time, which counts as its own fault and lowers no capacity. Such correct proposers were also suspended, here and on the fleet. At the step, the signature checks of three blocks' admission also compete with the votes. Pacing that admission is the next thing to try.
+Failed rounds remain. In the logs, a saturated proposer sends no outline or no proposal in time, which counts as its own fault and lowers no capacity. Such correct proposers were also suspended, here and on the fleet. At the step, the signature checks of three blocks' admission also compete with the votes. Pacing that admission is the next thing to try. A [later profile](excess-load.md) found three more causes, and a much higher cost of refusals than below.
 
 Wrong guesses: reading and refusing the excess took about 2% of the CPU time. And three concurrent runs gave a peak of 8,600, against which the target seemed met. An earlier prototype, on 1 core at 150,000 tx/s, failed the checker's bound on block gaps, and a run at 300,000 began before its set-up had ended.
 
