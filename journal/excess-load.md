@@ -33,7 +33,7 @@ Four validators share one EPYC core without AVX-512, and the load generator has 
 
 The two failures without the window were block gaps of 5.05 to 5.12 s within 16 s of the step. The window seems to help slow cores, and to cost about 15% on D, where it makes blocks smaller.
 
-Below the capacity, both builds ran at once on separate cores. The median second's p99 was 1.28 s before and 1.25 s after at 6,800 tx/s on A, and 1.18 and 1.15 s at 14,200 on B, without failed rounds. On C at 4,500, only the earlier build failed rounds.
+Below the capacity, both builds ran at once on separate cores. The median second's p99 was 1.28 s before and 1.25 s after at 6,800 tx/s on A, and 1.18 and 1.15 s at 14,200 on B, without failed rounds. On C at 4,500, only the earlier build failed rounds. Just above the capacity, at 18,000 on D, consecutive runs committed 16,700 before and 15,000 after, the latter with one failed round.
 
 In the simulator, seven wide-area validators with a lasting backlog committed 1,690, 1,900 and 2,060 tx/s in three cases, and 2,100, 1,950 and 2,400 without copies. The window changed none of them. In a fourth, a transaction waited over 20 s before; it gave 2,180 without copies, and 2,680 with the window too.
 
