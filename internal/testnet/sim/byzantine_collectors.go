@@ -20,13 +20,16 @@ var (
 
 var collectorBehaviors = []behavior{unsharedVotes, undeliveredVotes, censoredBundles, forgedBundles, bundledConflicts}
 
+// withheldOwnBundles fails the sender's own turns, which collectorBehaviors alone must never do.
+var withheldOwnBundles = behavior{name: "withhold_own_bundle", replace: withholdOwnBundle}
+
 // addCollectors gives a random schedule a release with collectors, and sometimes faulty ones.
 func (p *plan) addCollectors(r random) {
 	if p.targetVersion < release.Number {
 		p.genesisVersion, p.targetVersion, p.minRelease = release.Number-1, release.Number, drawElement(r, p.minRelease, release.Number)
 	}
 	if len(p.behaviors) > 0 || p.defect == defectNowhere && r.drawBool(30) {
-		p.behaviors = append(p.behaviors, drawSubset(r, collectorBehaviors, 30)...)
+		p.behaviors = append(p.behaviors, drawSubset(r, slices.Concat(collectorBehaviors, []behavior{withheldOwnBundles}), 30)...)
 	}
 }
 
@@ -43,6 +46,13 @@ func withholdBundles(stage wire.BundleStage) func(*process, wire.Message, []prot
 		bundle, isRelayed := findRelayedBundle(message)
 		return isRelayed && bundle.Stage == stage
 	}
+}
+
+// withholdOwnBundle drops the sender's submitted statements and its proposal intents.
+func withholdOwnBundle(_ *process, message wire.Message, _ []protocol.PublicKey) bool {
+	_, isBundle := message.(wire.Bundle)
+	_, isRelayed := findRelayedBundle(message)
+	return isBundle && !isRelayed
 }
 
 // censorBundle passes on only the statements of every other validator, and no certificate.
