@@ -124,6 +124,7 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Verification
 
 - [simulator](simulator.md): deterministic fault schedules, and the bugs that they found.
+- [endurance](endurance.md): two hours of random faults on small volumes, and memory that still grew.
 - [fuzzing](fuzzing.md): finding decoders without a fuzz target, and one run of all targets.
 - [test-scheduling](test-scheduling.md): which tests run alone, and the causes of intermittent failures.
 - [model-checking](model-checking.md): Spin models of the departures from Tendermint.

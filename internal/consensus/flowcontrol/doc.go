@@ -37,9 +37,9 @@
 //	admission  3 blocks of at most the initial   The backlog of a burst or an
 //	           capacity. If backlogged, at most  outage waits, and lasting
 //	           24 shares, halved from the fifth  overload is refused.
+//	           such block. Always 3 shares.
 //	window     under overload, a third of the    A saturated proposer closes
 //	           capacity may be unverified        its block in time.
-//	           such block. Always 3 shares.
 //
 // Within the block limit, a proposer serves the sender that has supplied the least
 // first, so a sender's flood displaces only its own transactions.
