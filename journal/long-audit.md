@@ -4,7 +4,7 @@
 
 The [first audit](release-5-audit.md) lists the promises and how each is checked. Its runs had no power loss, change of the validator set, snapshot, divergence or sustained overload. Since `6cd9a7a`, collectors, range execution, branch patches, a new flow controller and a shared fsync for two votes were added too. A model that had written none of them read those changes, and ran all the missing faults together.
 
-The runs found no violation. Reading found two defects, which are fixed.
+The runs found no violation of safety, and one gap of 5.04 s that violates promise 4. Reading found two defects, which are fixed.
 
 ## Findings
 
@@ -26,7 +26,7 @@ The runs found no violation. Reading found two defects, which are fixed.
 | Ingredient | Evidence that it took effect |
 |---|---|
 | Unequal power; releases 3, 4 and 5 at once; two activations | Validators that missed an activation reported `unsupported_version`, and caught up after their upgrade. |
-| Ten Byzantine builds with 9% of the power | Evidence of conflicting votes named the two builds that sign twice, and nobody else. |
+| Ten Byzantine builds with 7.5 to 9% of the power | Evidence of conflicting votes named the two builds that sign twice, and nobody else. |
 | Formats of versions 4 and 5 from the start | They were refused until their activation. |
 | Two defective builds, under version 4 and again under version 5 | Each reported the height of the trigger, signed no later block, refused reads, stayed stopped across a kill and a correct binary, and returned after a repair. |
 | Six changes of the validator set | In the first run they followed the first and the second block of version 5. Others lowered the readiness in the last block before an activation, and postponed it. |
@@ -44,21 +44,27 @@ The product's checker could not follow a change of the set through the API, and 
 | Commit | Seed | Submissions | Blocks | Raw reads answered | Longest gap with a quorum | Oldest second block that a read lacked |
 |---|---|---|---|---|---|---|
 | `ef5672f` | 1799439660 | 2,466,512 | 1,095 | 53,428 | 4.4 s | 2.3 s |
+| `a809bf5` | 1799441060 | 2,468,250 | 1,035 | 53,468 | 4.7 s | 2.8 s |
+| `30f49a0` | 1799442480 | 2,468,157 | 1,053 | 54,007 | **5.04 s** | 2.5 s |
+| `386fde6` | 1799443915 | 1,394,121 | 408 | 22,818 | 4.8 s | 2.6 s |
 
-Every submission was answered. The scripts found no violation, and the checker only the injected divergences, triggers and conflicting votes.
+The last run was compressed to 483 s, with bursts of 20,000 tx/s for 16 s and two power losses. Only it includes `22383a0`, `8320196`, `9c5009e`, `85c2733` and `cfa97f5`.
+
+Every submission was answered. The scripts found no violation. The checker found the injected divergences, triggers and conflicting votes, and the gap of the third run.
 
 Three rehearsals ran the scenario 2.5 times as fast on 22 validators. In two of them, wiped and Byzantine validators together exceeded a third of the power. One halted and was abandoned (seed 1799438020), and the other had gaps of 8 s. The scenario now wipes validators with little power.
 
 ## Open findings
 
-- **Receipts are slow under overload.** On the exact quorum of the first run, the p99 of the burst was 52 s. Under version 3, the backlog of a burst lasted for 55 s after it.
-- **Payments resume later than blocks after a power loss.** In the first run, cold and saturated proposers failed up to three of the first four heights, and two correct ones were then suspended. Up to three others were suspended under version 4. Both precede `3dc4c4c`.
+- **Promise 4 was violated once, by a gap of 5.04 s after height 561 of the third run.** A burst had just saturated the machines under version 4, with 15 of the 20 correct validators on release 4. Rounds 0 and 1 timed out, and the leaderless round began 4.2 to 4.6 s after the last block. Release 5 alone has little margin too: 4.9 s on the overloaded exact quorum of that run.
+- **Receipts are slow under overload.** On the exact quorum, the p99 of the burst was 52 s in the first run and 105 s in the last. Under version 3, the backlog of a burst lasted for 55 s after it.
+- **Payments resume later than blocks after a power loss.** In the first run, cold and saturated proposers failed up to three of the first four heights, and two correct ones were then suspended. That run precedes `3dc4c4c`. Under version 4, up to three others were suspended in it, and five in the third run, which follows that commit.
 - **A set of over 200 shares one connection among its lanes.** A large reply can then delay a vote behind it. This was read, not measured.
 - **A removed validator does not catch up after a restart**, because no peer admits its key.
 
 ## Changed tests
 
-No changed test was found to be weaker, so none was restored.
+No changed test was found to be weaker, so none was restored. Changes of tests after `30f49a0` were not reviewed.
 
 | Change | Judgment |
 |---|---|
