@@ -207,5 +207,6 @@ All but the first below exceeded the bound of 5 s.
 | 8191702658 | The check counted a wiped newcomer as a relay before it had replayed its own admission | The check was corrected |
 | Four from 812000015; 815000512, 815000255 | Tunnels opened late, and relayed votes slowed the leaderless round | Pass after ef5672f and baa0ba5 |
 | 815000348, 818000591 | Cut links with collectors; the second was not traced | **A documented limit** |
+| 830000268, of 300 later schedules at 386fde6 | 5.01 s after cut links with collectors; not traced | **Open** |
 
 We briefly took an out-of-memory error for a runaway schedule. It came from our own limit on virtual memory: a soak maps up to 32 GB and uses 4.
