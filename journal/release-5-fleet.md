@@ -77,7 +77,7 @@ No machine was left out. They needed 60 to 135 s for `devnet prepare`, and the m
 | First vote after 13 s down: median; slowest | 5.9; 9.8 s | 4.3; 6.3 s, and 7 of 15 above 5 s |
 | First vote after an immediate restart: median; slowest | 3.3; 7.3 s, of 150 | 3.1; 3.3 s, of 8 |
 
-**The restart figures overstate the gain.** The first run killed its validators 125 s into the trace, the second after 32 s. An instrumented build without the last fixes had 5.1 and 8.1 s in the short scenario. A network of three validators had predicted 4 s for the first run; it lacks the 447 TLS handshakes ([crash-recovery-time](crash-recovery-time.md)). `outage` now has all three faults, so its traffic passes through the runner's proxies, and 49 validators that start at once still need 7.2 s at the median.
+**The restart figures overstate the gain.** The first run killed its validators 125 s into the trace, the second after 32 s. An instrumented build without the last fixes had 5.1 and 8.1 s in the short scenario. A network of three validators had predicted 4 s for the first run; it lacks the 447 TLS handshakes ([restart-time](restart-time.md)). `outage` now has all three faults, so its traffic passes through the runner's proxies, and 49 validators that start at once still need 7.2 s at the median.
 
 **The main job did not get faster.** Its p99 was 1.42 s, against 1.39 s on the third fleet. Within the run, the mean of each second's p99 at 3,000 tx/s was 1.34 s on mostly release 3, 1.36 s on release 4 and 1.33 s on release 5. The bursts had 1.42 s on releases 3 and 4, and 1.46 s on releases 4 and 5, falling from 1.49 to 1.42 s as more validators upgraded. Release 5 alone had 1.39 s at that rate.
 
