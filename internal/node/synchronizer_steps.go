@@ -47,19 +47,23 @@ func (s *Synchronizer) runSteps(ctx context.Context) error {
 		return err
 	}
 	s.reason.Store(new("repairing the block log"))
-	log, fetcher := s.storage.log, s.network.fetcher
-	if err := history.NewRepairer(s.genesis, log, fetcher, s.options.Logger).Recover(ctx, s.stateHeight, s.options.Config.Sync.AllowSnapshots); err != nil {
+	// The signer replaces the lock on its directory only now, because it writes when it is opened.
+	if err := errors.Join(s.unlockHome(), s.storage.openSigner(s.options, s.genesis, s.key)); err != nil {
+		return err
+	}
+	log, committedHeight := s.storage.log, max(s.storage.signer.Record().GetLastBallot().Height, 1)-1
+	repairer := history.NewRepairer(s.genesis, log, s.network.fetcher, s.options.Logger)
+	if err := repairer.Recover(ctx, s.stateHeight, committedHeight, s.options.Config.Sync.AllowSnapshots); err != nil {
 		return fmt.Errorf("repair the block log: %w", err)
 	}
 	if s.request == nil && (s.stateHeight <= log.Height() || s.stateHeight == math.MaxUint64) {
 		return nil
 	}
-	client, err := s.openClient()
-	if err == nil && s.request == nil {
-		err = s.extendLog(ctx, client)
-	}
-	if err != nil || s.request == nil {
-		return err
+	client := s.openClient()
+	if s.request == nil {
+		if err := s.extendLog(ctx, client); err != nil || s.request == nil {
+			return err
+		}
 	}
 	return s.loadSnapshot(ctx, client)
 }
@@ -85,11 +89,7 @@ func (s *Synchronizer) waitForSpace(ctx context.Context) error {
 	}
 }
 
-// openClient replaces the lock on the signer's directory by the signer, which writes when it is opened.
-func (s *Synchronizer) openClient() (*snapshot.Client, error) {
-	if err := errors.Join(s.unlockHome(), s.storage.openSigner(s.options, s.genesis, s.key)); err != nil {
-		return nil, err
-	}
+func (s *Synchronizer) openClient() *snapshot.Client {
 	home, supported := s.options.Home, s.options.Registry.Supported()
 	settings := snapshot.Config{
 		Genesis: s.genesis, MaxVersion: supported[len(supported)-1].Version, Fetcher: s.network.fetcher,
@@ -103,7 +103,7 @@ func (s *Synchronizer) openClient() (*snapshot.Client, error) {
 	}
 	client := snapshot.NewClient(settings)
 	s.client.Store(client)
-	return client, nil
+	return client
 }
 
 // extendLog fetches the blocks between the log and the state, or else sets s.request.

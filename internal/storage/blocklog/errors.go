@@ -57,3 +57,6 @@ func classifyReadError(path string, err error) error {
 	}
 	return err
 }
+
+// IsReadError reports whether err is an ErrCorrupt from a failed read. The stored bytes may be intact.
+func IsReadError(err error) bool { return errors.Is(err, ErrCorrupt) && errors.Is(err, syscall.EIO) }

@@ -143,7 +143,7 @@ func (f blockFileReader) excludeTornTail(active *blockFile, fileSize int64) erro
 	endOffset := active.computeEndOffset()
 	if count := len(active.summaries); count > 0 {
 		_, err := f.readSections(&active.summaries[count-1], sectionHeader, sectionRunPages)
-		if errors.Is(err, ErrCorrupt) && endOffset == fileSize {
+		if errors.Is(err, ErrCorrupt) && !IsReadError(err) && endOffset == fileSize {
 			active.summaries = active.summaries[:count-1]
 		} else if err != nil {
 			return err

@@ -15,6 +15,10 @@ var ErrNotSealed = errors.New("the block file is not sealed yet")
 type Source struct {
 	// FetchRecord returns a record whose certificate and contents are verified.
 	FetchRecord func(height uint64, includesTransactions bool) (*Record, error)
+	// VerifyRecord checks the certificate and contents of a record from a file whose marker is lost.
+	VerifyRecord func(record *Record, includesTransactions bool) error
+	// HoldsNewestBlocks lets a repair shorten the log if the end of the newest block file is unreadable.
+	HoldsNewestBlocks bool
 	// Throttle is called with the size of each record that is read or written. An error ends the work.
 	Throttle func(size int64) error
 }
@@ -24,6 +28,8 @@ type Rewritten struct {
 	FirstHeight, LastHeight uint64
 	// FetchedCount is the number of its records that came from the Source.
 	FetchedCount int
+	// DamagedPath is the new path of the replaced file, if that may hold blocks after LastHeight.
+	DamagedPath string
 }
 
 // Repair writes one block file to remove damage, an element of ListDamage. It fetches only the records
@@ -138,7 +144,12 @@ func (r *rewrite) planReplacement(index int) (err error) {
 			r.lastHeight = min(r.next.firstHeight-1, maxHeight)
 		} else if err == nil {
 			r.lastHeight = min(next.previousHeight, maxHeight)
+		} else {
+			r.log.damage.recordError(err)
+			return fmt.Errorf("find the last height of %s: %w", r.replaced.path, err)
 		}
+	} else if r.replaced.endReadErr != nil && !r.source.HoldsNewestBlocks {
+		return fmt.Errorf("find the last height of the block log: %w", r.replaced.endReadErr)
 	}
 	if r.header = r.replaced.blockFileHeader; r.header.bounds == (bounds{}) {
 		r.header = r.newHeader()

@@ -22,6 +22,11 @@ func (c *testChain) newSource() Source {
 			record.Transactions = nil
 		}
 		return &record, nil
+	}, VerifyRecord: func(record *Record, _ bool) error {
+		if !assert.ObjectsAreEqual(c.records[record.Header.Height-1].CertifiedHeader, record.CertifiedHeader) {
+			return errors.New("invalid certificate")
+		}
+		return nil
 	}}
 }
 

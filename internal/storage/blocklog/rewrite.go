@@ -33,7 +33,7 @@ type rewrite struct {
 	header     blockFileHeader
 	lastHeight uint64
 	// replaced is nil if the block file is inserted into a gap.
-	replaced *blockFile
+	replaced *salvagedBlockFile
 	// closesGap means that an inserted block file directly follows an existing one.
 	closesGap bool
 	// next is nil if the block file is the active one.
@@ -41,6 +41,7 @@ type rewrite struct {
 
 	index        *pendingIndex
 	fetchedCount atomic.Int64
+	damagedPath  string
 }
 
 func (r *rewrite) run() (Rewritten, error) {
@@ -56,7 +57,7 @@ func (r *rewrite) run() (Rewritten, error) {
 	if err != nil {
 		return Rewritten{}, fmt.Errorf("write blocks %d to %d: %w", r.name.firstHeight, r.lastHeight, err)
 	}
-	return Rewritten{r.name.firstHeight, r.lastHeight, int(r.fetchedCount.Load())}, nil
+	return Rewritten{r.name.firstHeight, r.lastHeight, int(r.fetchedCount.Load()), r.damagedPath}, nil
 }
 
 func (r *rewrite) writeRecords(file vfs.File, written *blockFile) error {
@@ -221,6 +222,9 @@ func (r *rewrite) loadRecord(height uint64) (*Record, error) {
 	if index := height - r.name.firstHeight; r.replaced != nil && index < uint64(len(r.replaced.summaries)) {
 		stored := &r.replaced.summaries[index]
 		record, err := readBlockFile(r.log.fs, r.replaced.path, func(file blockFileReader) (*Record, error) { return file.readRecord(stored) })
+		if err == nil && r.replaced.isMarkerLost {
+			err = r.source.VerifyRecord(record, stored.hasBody())
+		}
 		if err == nil && (stored.hasBody() || !needsBody) {
 			return record, nil
 		}
@@ -245,6 +249,12 @@ func (r *rewrite) publishBlockFile(written *blockFile) error {
 		if file, err := l.fs.Open(r.replaced.path, vfs.ReadOnly); err == nil {
 			defer file.Close()
 		}
+		if r.next == nil && r.replaced.mayHoldLaterRecords {
+			var err error
+			if r.damagedPath, err = l.renameDamagedFile(r.replaced.path); err != nil {
+				return err
+			}
+		}
 		// Two files must never hold one height. The old contents are valid under the raised bucket.
 		if r.replaced.path != l.getBlockFilePath(r.name) {
 			if err := r.renameBlockFile(r.replaced.path, func(*view) {}); err != nil {
@@ -255,6 +265,7 @@ func (r *rewrite) publishBlockFile(written *blockFile) error {
 	if err := r.renameBlockFile(written.path, func(v *view) {
 		if r.next == nil {
 			v.active = &blockFile{written.blockFileHeader, l.getBlockFilePath(r.name), written.summaries}
+			v.bounds = written.bounds // They were inferred if the header was unreadable at Open.
 		}
 		// A repair omits the IDs of blocks that are not held, so Backfill then cannot rely on its earlier work.
 		if v.backfilledHeight = 0; r.isBackfill {

@@ -1,10 +1,11 @@
 package blocklog
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"nerova.example/ledger/protocol"
@@ -12,23 +13,38 @@ import (
 )
 
 const (
-	// DamagedSuffix is appended to the name of a block file that DetachNewestBlockFile removes from the log.
+	// DamagedSuffix ends the name of a block file that left the log although it may hold blocks that the log lacks.
 	DamagedSuffix = ".damaged"
 	// markerSearchSize is read at a time in the search for the record after a damaged one.
 	markerSearchSize = 1 << 20
+	// readErrorSize is the unit in which a read through the page cache fails.
+	readErrorSize = 4096
 )
 
-// salvageBlockFile finds the records of a damaged file by their prefixes. The result has a summary for
-// each height from the first to the last one found, at least one. Its bounds are zero if the header is lost.
-func (l *Log) salvageBlockFile(name blockFileName) (*blockFile, error) {
-	salvaged := &blockFile{path: l.getBlockFilePath(name)}
+// salvagedBlockFile has a summary for each height from the first to the last one found, at least one.
+// Its bounds are zero if the header is lost.
+type salvagedBlockFile struct {
+	blockFile
+	// isMarkerLost means that marker is that of the first record found, which a transaction could imitate.
+	isMarkerLost bool
+	// mayHoldLaterRecords is false if the summaries describe the file up to its end.
+	mayHoldLaterRecords bool
+	// endReadErr is the error of a read after the last record found.
+	endReadErr error
+}
+
+// salvageBlockFile finds the records of a damaged file by their prefixes.
+func (l *Log) salvageBlockFile(name blockFileName) (*salvagedBlockFile, error) {
+	salvaged := &salvagedBlockFile{blockFile: blockFile{path: l.getBlockFilePath(name)}}
 	_, err := readBlockFile(l.fs, salvaged.path, func(file blockFileReader) (any, error) {
 		if err := file.salvageHeader(salvaged); err != nil {
 			return nil, err
 		}
 		return nil, file.salvageRecords(salvaged, name.firstHeight)
 	})
-	if err != nil && !errors.Is(err, ErrCorrupt) {
+	if IsReadError(err) {
+		salvaged.mayHoldLaterRecords, salvaged.endReadErr = true, err
+	} else if err != nil && !errors.Is(err, ErrCorrupt) {
 		return nil, err
 	}
 	if len(salvaged.summaries) == 0 {
@@ -38,7 +54,7 @@ func (l *Log) salvageBlockFile(name blockFileName) (*blockFile, error) {
 }
 
 // salvageHeader takes the marker from the first record if the header is damaged.
-func (f blockFileReader) salvageHeader(salvaged *blockFile) error {
+func (f blockFileReader) salvageHeader(salvaged *salvagedBlockFile) error {
 	intact, err := f.readHeader()
 	if err == nil {
 		salvaged.blockFileHeader = intact.blockFileHeader
@@ -46,48 +62,69 @@ func (f blockFileReader) salvageHeader(salvaged *blockFile) error {
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	prefix, readErr := f.readRange(blockFileHeaderSize, int64(recordPrefixSize))
-	if readErr != nil {
-		return readErr
-	}
-	if _, isValid := decodeRecordPrefix(prefix, binary.BigEndian.Uint64(prefix), 0); !isValid {
-		return err
-	}
+	prefix, _ := f.readAvailableRange(blockFileHeaderSize, int64(recordPrefixSize)) // salvageRecords reads it again.
 	salvaged.marker = binary.BigEndian.Uint64(prefix)
+	_, isValid := decodeRecordPrefix(prefix, salvaged.marker, 0)
+	salvaged.isMarkerLost = !isValid
 	return nil
 }
 
-func (f blockFileReader) salvageRecords(salvaged *blockFile, nextHeight uint64) error {
+func (f blockFileReader) salvageRecords(salvaged *salvagedBlockFile, nextHeight uint64) error {
 	fileSize, err := f.Size()
 	if err != nil {
 		return err
 	}
-	for offset := blockFileHeaderSize; offset+int64(recordPrefixSize) <= fileSize; {
-		prefix, _ := f.readRange(offset, int64(recordPrefixSize)) // An unreadable prefix is an invalid one.
-		record, isValid := decodeRecordPrefix(prefix, salvaged.marker, offset)
-		if !isValid || record.height < nextHeight {
-			offset = f.findMarker(salvaged.marker, offset+1, fileSize)
+	const prefixSize = int64(recordPrefixSize)
+	for offset, readSize := blockFileHeaderSize, prefixSize; offset+prefixSize <= fileSize; {
+		data, err := f.readAvailableRange(offset, min(readSize, fileSize-offset))
+		record, isFound := salvaged.findRecord(data, offset, nextHeight)
+		if !isFound {
+			salvaged.endReadErr = cmp.Or(salvaged.endReadErr, err)
+			offset, readSize = offset+int64(len(data))-prefixSize+1, markerSearchSize
 			continue
 		}
 		for ; nextHeight < record.height; nextHeight++ {
 			// The later time makes a search for the start of the replay-protection window continue.
 			salvaged.summaries = append(salvaged.summaries, summary{height: nextHeight, timeMs: record.timeMs, isLost: true})
 		}
-		salvaged.summaries = append(salvaged.summaries, record)
-		nextHeight, offset = nextHeight+1, record.computeEndOffset()
+		salvaged.summaries, salvaged.endReadErr = append(salvaged.summaries, record), nil
+		nextHeight, offset, readSize = nextHeight+1, record.computeEndOffset(), prefixSize
 	}
+	salvaged.mayHoldLaterRecords = salvaged.isMarkerLost || salvaged.computeEndOffset() < fileSize
 	return nil
 }
 
-// findMarker returns the first offset from start that holds marker, or fileSize.
-func (f blockFileReader) findMarker(marker uint64, start, fileSize int64) int64 {
-	for ; start < fileSize; start += markerSearchSize - markerSize {
-		data, _ := f.readRange(start, min(markerSearchSize, fileSize-start)) // An unreadable range is skipped.
-		if index := bytes.Index(data, binary.BigEndian.AppendUint64(nil, marker)); index >= 0 {
-			return start + int64(index)
+// findRecord returns the first record from nextHeight on whose prefix is in data, which lies at offset.
+// If the marker is lost, the first record found sets it.
+func (s *salvagedBlockFile) findRecord(data []byte, offset int64, nextHeight uint64) (record summary, isFound bool) {
+	acceptsAnyMarker := s.isMarkerLost && len(s.summaries) == 0
+	maxHeight := nextHeight + uint64(offset+int64(len(data)))/uint64(recordPrefixSize)
+	for ; len(data) >= recordPrefixSize; data, offset = data[1:], offset+1 {
+		marker, height := binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[markerSize:])
+		if (marker != s.marker && !acceptsAnyMarker) || height < nextHeight || height > maxHeight {
+			continue
+		}
+		if record, isFound = decodeRecordPrefix(data, marker, offset); isFound {
+			s.marker = marker
+			break
 		}
 	}
-	return fileSize
+	return record, isFound
+}
+
+// readAvailableRange returns size bytes even with an error: those that it cannot read are zero.
+func (f blockFileReader) readAvailableRange(offset, size int64) (data []byte, firstErr error) {
+	if data, err := f.readRange(offset, size); err == nil {
+		return data, nil
+	}
+	data = make([]byte, size)
+	for start := int64(0); start < size; {
+		partSize := min(size-start, readErrorSize-(offset+start)%readErrorSize)
+		part, err := f.readRange(offset+start, partSize)
+		copy(data[start:], part)
+		start, firstErr = start+partSize, cmp.Or(firstErr, err)
+	}
+	return data, firstErr
 }
 
 // readRecord includes the transactions if they are stored.
@@ -117,9 +154,12 @@ func (l *Log) loadForRepair() (err error) {
 	if len(v.names) > 0 {
 		if _, err = l.scanNewestBlockFile(v); errors.Is(err, ErrCorrupt) {
 			l.damage.recordError(err)
-			v.active, err = l.salvageBlockFile(v.names[len(v.names)-1])
-		}
-		if err != nil {
+			salvaged, err := l.salvageBlockFile(v.names[len(v.names)-1])
+			if err != nil {
+				return err
+			}
+			v.active = &salvaged.blockFile
+		} else if err != nil {
 			return err
 		}
 		if v.bounds = v.active.bounds; v.bounds == (bounds{}) {
@@ -190,6 +230,7 @@ func (l *Log) Recover() (err error) {
 	if l.discardedTailSize, err = l.loadDirectory(nil); err == nil {
 		l.writeErr = nil
 	}
+	l.damage.recordError(err)
 	return err
 }
 
@@ -204,8 +245,22 @@ func (l *Log) DetachNewestBlockFile() (string, error) {
 	if !errors.Is(l.writeErr, errNotRecovered) || path == "" {
 		return "", fmt.Errorf("block log %s is empty or not open for repair", l.directory)
 	}
-	if err := errors.Join(l.fs.Rename(path, path+DamagedSuffix), l.fs.SyncDirectory(l.directory)); err != nil {
+	newPath, err := l.renameDamagedFile(path)
+	if err != nil {
 		return "", err
 	}
-	return path + DamagedSuffix, l.loadForRepair()
+	return newPath, l.loadForRepair()
+}
+
+// renameDamagedFile durably gives the file at path an unused name that ends with DamagedSuffix.
+func (l *Log) renameDamagedFile(path string) (newPath string, err error) {
+	fileNames, err := l.fs.List(l.directory)
+	if err != nil {
+		return "", err
+	}
+	newPath = path + DamagedSuffix
+	for number := 2; slices.Contains(fileNames, filepath.Base(newPath)); number++ {
+		newPath = fmt.Sprintf("%s.%d%s", path, number, DamagedSuffix)
+	}
+	return newPath, errors.Join(l.fs.Rename(path, newPath), l.fs.SyncDirectory(l.directory))
 }

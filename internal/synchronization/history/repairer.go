@@ -91,6 +91,9 @@ func (r *Repairer) repairBlockFiles(ctx context.Context) (err error) {
 func (r *Repairer) logRepair(damage blocklog.Damage, rewritten blocklog.Rewritten) {
 	r.logger.Warn("repaired the block log", "damage", damage.Cause,
 		"first_height", rewritten.FirstHeight, "last_height", rewritten.LastHeight, "fetched_block_count", rewritten.FetchedCount)
+	if rewritten.DamagedPath != "" {
+		r.logger.Warn("kept the damaged block file, which may hold later blocks", "new_path", rewritten.DamagedPath)
+	}
 }
 
 // backfillBlockFiles returns after about a tick, so that a repair never waits for a whole backfill.
@@ -119,5 +122,8 @@ func (r *Repairer) newSource(ctx context.Context, bytesPerSecond int64) blocklog
 			return nil, err
 		}
 		return r.fetcher.FetchRecord(ctx, height, includesTransactions)
+	}, VerifyRecord: func(record *blocklog.Record, includesTransactions bool) error {
+		transitions, _ := r.fetcher.GetHistory()
+		return snapshot.VerifyRecord(transitions, record, includesTransactions)
 	}}
 }
