@@ -1,6 +1,7 @@
 package csvfile
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -158,12 +159,13 @@ func TestTruncatedLastRow(t *testing.T) {
 		{"to,amount\n$A,10.00\n$A,1250.7", euroOptions, "may be truncated"},
 		{"to,amount\n$A,10\n$A,12", euroOptions, "may be truncated"},
 		{"to;amount\n$A;10\n$A;4.25", euroOptions, "may be truncated"},
+		{"to,amount\n$A,12.00", euroOptions, "may be truncated"},
 		{"to,amount,reference\n$A,10,x\n$A,12", euroOptions, "may be truncated"},
 	})
 	requireAmounts(t, []readingCase{
 		{"to,amount\n$A,10.00\n$A,12\n", euroOptions, "10.00 EUR 12.00 EUR"},
 		{"to,amount\n$A,10.00\n$A,12.00", euroOptions, "10.00 EUR 12.00 EUR"},
-		{"to,amount\n$A,12.00", euroOptions, "12.00 EUR"},
+		{"to,amount\n$A,1200.00", euroOptions, "1200.00 EUR"},
 	})
 }
 
@@ -184,13 +186,84 @@ func TestTruncatedLastAsset(t *testing.T) {
 
 func TestTruncatedLastReference(t *testing.T) {
 	const rows = "to;amount;reference\n$A;1;INV-1001\n$A;2;INV-1002\n$A;3;"
-	for _, ending := range []string{"I", "INV-", "INV-100"} {
+	for _, ending := range []string{"", "I", "INV-", "INV-100", "INV-1003", "INV-10003", `"INV-100"`, "Rent"} {
 		requireRefusals(t, []readingCase{{rows + ending, euroOptions, "line 4: the file may be truncated"}})
+		requireAmounts(t, []readingCase{{rows + ending + "\n", euroOptions, "1.00 EUR 2.00 EUR 3.00 EUR"}})
 	}
-	for _, ending := range []string{"INV-1003", "INV-10003", "INV-100\n", `"INV-100"`, "Rent", ""} {
-		requireAmounts(t, []readingCase{{rows + ending, euroOptions, "1.00 EUR 2.00 EUR 3.00 EUR"}})
+}
+
+func TestNoCutInsideARowChangesThePayment(t *testing.T) {
+	for _, c := range []readingCase{
+		{text: "to;asset;amount\r\n$A;EUR;2.000,00\r\n$B;EUR;1.250.000,00\r\n", options: Options{DecimalSeparator: ","}},
+		{text: "to\tasset\tamount\n$A\tEUR\t2,000.00\n$B\tKWD\t1,250,000.125\n", options: Options{DecimalSeparator: "."}},
+		{text: "to,asset,amount\n$A,EUR,7\n$B,EUR,1.250.000\n"},
+		{text: "to;asset;amount\n$A;EUR;€1 250 000,55\n$B;EUR;1'250,55 EUR\n"},
+		{text: "to,asset,amount,reference\n$A,EUR,1.50,Rent for May\n$B,EUR,\"2.50\",\"5\"\" disk\"\n"},
+		{text: "amount,asset,to,note,reference\n1.50,EUR,$A,x,INV-1\n"},
+	} {
+		expected, err := c.readRows()
+		require.NoError(t, err, c.text)
+		text := addressExpander.Replace(c.text)
+		for size := range len(text) {
+			c.text = text[:size]
+			if actual, err := c.readRows(); err == nil && len(actual) > 0 {
+				require.Equal(t, expected[:len(actual)], actual, c.text)
+			}
+		}
 	}
-	requireAmounts(t, []readingCase{{"to;amount;ref\n$A;1;INV-9\n$A;2;INV-10\n$A;3;INV-1", euroOptions, "1.00 EUR 2.00 EUR 3.00 EUR"}})
+}
+
+func TestTruncatedLastBalance(t *testing.T) {
+	var errs []error
+	for _, err := range ReadBalances(strings.NewReader(addressExpander.Replace("address,asset,balance\n$A,EUR,125")), Options{Assets: testAssets}) {
+		errs = append(errs, err)
+	}
+	require.ErrorContains(t, errors.Join(errs...), "may be truncated")
+}
+
+func TestTitleThatMayStateAUnit(t *testing.T) {
+	const rows = "\nto;asset;amount\n$A;EUR;1250\n"
+	for _, title := range []string{
+		"Amounts in euro cent", "Amounts in thousand EUR", "Amounts in EUR '000", "Payroll (EUR 000s)", "EUR x 1,000", "EUR × 10", "Payments, 1/100 EUR",
+		"Beträge in Tsd. EUR", "Zahlungen 2027 Mio. €", "BETRÄGE 2027 IN RAPPEN", "Montants en centimes", "Einheit;Cent", "Minor Units", "単位：千円",
+		"Суммы в тыс.", "Payroll May (Lakhs)", "Payroll MEUR", "Payroll Eurocent", "Payroll €k", "Payroll € M", "Payments 2027 Lakhs Of EUR",
+	} {
+		requireRefusals(t, []readingCase{{text: title + rows, expected: "may give the amounts another unit"}})
+		requireAmounts(t, []readingCase{{title + rows, Options{ExpectedTotals: []string{"1250"}}, "1250.00 EUR"}})
+	}
+	for _, title := range []string{
+		"ACME Trading Ltd - supplier payments in EUR", "Zahlungen März 2027", "Payment run Q1 2027\nExported on 2027-01-05 10:00", "All amounts are in EUR",
+		"Müller & Söhne GmbH", "Payroll (October 2026)", "Batch 001",
+	} {
+		requireAmounts(t, []readingCase{{text: title + rows, expected: "1250.00 EUR"}})
+	}
+}
+
+func TestAmountSplitBeforeOtherText(t *testing.T) {
+	const header = "to,asset,amount,reference\n$A,EUR,"
+	for _, cells := range []string{"1,250.-", "1, 250.00", "17,25 Euro", "1,250/-", "€1,250.--", "1,5k"} {
+		requireRefusals(t, []readingCase{{text: header + cells + "\n", expected: "is either one amount"}})
+	}
+	for _, reference := range []string{"05/2027", "12-345", "2027 rent", `"250.-"`} {
+		requireAmounts(t, []readingCase{{text: header + "1," + reference + "\n", expected: "1.00 EUR"}})
+	}
+}
+
+func TestAmountShiftedByASeparatorInText(t *testing.T) {
+	const header, refusal = "to,reference,amount,note\n$A,", "the amount is either"
+	requireRefusals(t, []readingCase{
+		{header + "Invoices 1001,1002,50.00\n", euroOptions, refusal + ` "1002", or "50.00"`},
+		{header + "Rent May, 2027,5000\n", euroOptions, refusal},
+		{header + "Part of 1,250.00,50.00\n", euroOptions, refusal},
+		{"to;name;amount;reference\n$A;Flats 1;2;50,00\n", euroOptions, refusal},
+	})
+	requireAmounts(t, []readingCase{
+		{header + "\"Invoices 1001,1002\",50,9.50\n", euroOptions, "50.00 EUR"},
+		{header + "INV-1001,100.00,19.00\n$A,Rent,100,urgent\n$A,,5,1000\n", euroOptions, "100.00 EUR 100.00 EUR 5.00 EUR"},
+		{header + "Rent,100,1900\n", Options{DefaultAsset: "EUR", ExpectedTotals: []string{"100"}}, "100.00 EUR"},
+		{"reference,to,amount,note\nRent,$A,100,1900\n", euroOptions, "100.00 EUR"},
+		{"to,reference,amount,id\n$A,Rent,100,1900\n", Options{DefaultAsset: "EUR", IDColumn: "id"}, "100.00 EUR"},
+	})
 }
 
 func TestTotalRows(t *testing.T) {

@@ -38,7 +38,8 @@ func TestSavedFormsGiveTheSameRows(t *testing.T) {
 	for _, text := range []string{
 		clean, utf16, "\uFEFF" + strings.ReplaceAll(clean, "\n", "\r\n"), strings.ReplaceAll(clean, "\n", "\r"),
 		"Payments \"May\", 2027\nPayer,$A\n,,,\n\n" + clean + ",,,\n  \n",
-		"sep=;\nRecipient;Currency;AMOUNT;Payment Reference\n$A;eur;1.234,50;Müller\n$B;1;0,125",
+		"sep=;\nRecipient;Currency;AMOUNT;Payment Reference\n$A;eur;1.234,50;Müller\n$B;1;0,125\n",
+		"reference;to;asset;amount\nMüller;$A;EUR;1.234,50\n;$B;KWD;0,125",
 		"reference\tamount\tname\tto\tasset\nMüller\t1\u202f234,5\t\t$A\tEUR\n\t,12500\tBob\t$B\tKWD\n",
 		"to, asset, amount, reference,\n$A, EUR, \"1,234.50\", Müller ,,\nto,asset,amount,reference,\n$B,KWD,0.125\n",
 	} {

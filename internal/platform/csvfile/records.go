@@ -62,6 +62,13 @@ func (r recordReader) readRecord() (record, error) {
 	return record{line: line, cells: cells, text: r.source.recorded.Next(int(r.parser.InputOffset() - offset))}, nil
 }
 
+// isQuoted reports whether the cell at index is in quotes. current must be the last record, and a single line.
+func (r recordReader) isQuoted(current record, index int) bool {
+	_, column := r.parser.FieldPos(index)
+	text := bytes.TrimLeft(current.text, "\r\n")
+	return column <= len(text) && text[column-1] == '"'
+}
+
 // recordingReader retains what was read and is not part of a record yet. Unlike
 // that of io.LimitedReader, its limit is not io.EOF, which would truncate the file silently.
 type recordingReader struct {

@@ -1,12 +1,14 @@
 package csvfile
 
 import (
-	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 )
+
+// numberEndPattern captures the first and the further digit groups of text that may be the end of an amount, such as 250.00, 250.- or 25 Euro.
+var numberEndPattern = regexp.MustCompile(`^([0-9]+)((?:[. '][0-9]+)*)[^0-9]*$`)
 
 // checkCellCount detects cells that an unquoted separator has shifted past the named columns.
 func (t *table) checkCellCount(cells []string) error {
@@ -31,83 +33,77 @@ func (t *table) checkCellCount(cells []string) error {
 // checkSplitAmount detects an amount that an unquoted comma may have split, as in
 // 17,25 or 3,400.00, where the second part fills an optional column.
 func (t *table) checkSplitAmount(current record, scale uint8) error {
-	// maxPartCount covers 1,23,456, whose first two parts are no grouped number.
-	const maxPartCount = 6
-	amountIndex := t.header.indexes[columnAmount]
-	// A valid address or asset to the right of the amount shows that no cell was shifted.
-	if t.records.parser.Comma != ',' || max(t.header.indexes[columnAddress], t.header.indexes[columnFrom], t.header.indexes[columnAsset]) > amountIndex {
+	index := t.header.indexes[columnAmount]
+	if t.findLastValidatedIndex(current) > index || !t.mayContinueNumber(current, index, current.cells[index], scale) {
 		return nil
 	}
-	parts := current.cells[amountIndex:]
-	for count := 2; count <= min(len(parts), maxPartCount) && parts[count-1] != "" && isDigits(parts[count-1][:1]); count++ {
-		joined := strings.Join(parts[:count], ",")
-		number, _ := t.codes.cutUnit(joined)
+	return fmt.Errorf("%[1]s,%[2]s is either one amount, or the amount %[1]s followed by %.40[3]q in column %.80[4]q: "+
+		"put the amount in quotes, or write it with a decimal point and no comma",
+		current.cells[index], strings.TrimRightFunc(current.cells[index+1], isNotDigit), current.cells[index+1], t.header.names[index+1])
+}
+
+// mayContinueNumber reports whether the separator after the cell at index may be a comma inside a number that begins with start.
+func (t *table) mayContinueNumber(current record, index int, start string, scale uint8) bool {
+	// maxPartCount covers 1,23,456, whose first two parts are no grouped number.
+	const maxPartCount = 6
+	if t.records.parser.Comma != ',' || t.records.isQuoted(current, index) {
+		return false
+	}
+	number := strings.TrimLeftFunc(start, isNotDigit)
+	for next := index + 1; next < min(len(current.cells), index+maxPartCount) && !t.records.isQuoted(current, next); next++ {
+		match := numberEndPattern.FindStringSubmatch(current.cells[next])
+		if match == nil {
+			break
+		}
+		number += "," + match[1]
 		_, isGrouped := normalizeNumber(number, ".", ",")
 		_, hasDecimalComma := normalizeNumber(number, ",", ".")
 		// Spreadsheets print two decimals also for an asset that has none.
-		hasDecimalComma = hasDecimalComma && countDecimals(number) <= max(int(scale), 2)
-		isAmount := (isGrouped && t.options.DecimalSeparator != ",") || (hasDecimalComma && t.options.DecimalSeparator != ".")
-		if isAmount && bytes.Contains(current.text, []byte(joined)) {
-			return fmt.Errorf("%s is either one amount, or the amount %s followed by %s in column %.80q: "+
-				"put the amount in quotes, or write it with a decimal point and no comma", joined, parts[0], parts[1], t.header.names[amountIndex+1])
+		hasDecimalComma = hasDecimalComma && match[2] == "" && len(match[1]) <= max(int(scale), 2)
+		if (isGrouped && t.options.DecimalSeparator != ",") || (hasDecimalComma && t.options.DecimalSeparator != ".") {
+			return true
 		}
 	}
-	return nil
+	return false
 }
 
-// checkLastCell rejects a file that may have been cut off inside an ID, an asset or an amount. Many complete
-// files lack the final line break, so an amount passes if it has all its decimals or a control total.
-func (t *table) checkLastCell(current record, scale uint8) error {
-	if current.isTerminated() {
+// checkShiftedAmount detects a row such as "Invoices 1001,1002,50.00", in which an unquoted
+// separator in a text may have moved the amount to an optional column on its right.
+func (t *table) checkShiftedAmount(current record, scale uint8) error {
+	cells, index := current.cells, t.header.indexes[columnAmount]
+	idIndex, hasID := t.header.indexes[columnID]
+	textIndex := index - 1
+	if hasID && textIndex == idIndex {
+		textIndex--
+	}
+	if textIndex <= t.findLastValidatedIndex(current) || t.records.isQuoted(current, index) ||
+		t.records.isQuoted(current, index-1) || len(t.options.ExpectedTotals) > 0 {
 		return nil
 	}
-	lastIndex := len(current.cells) - 1
-	cell := current.cells[lastIndex]
-	// Otherwise 4.25 may be the start of 4.250,00.
-	isSeparatorKnown := t.numbers.option != "" || t.numbers.exampleLine < current.line || t.records.parser.Comma == ','
-	isAmountComplete := (isSeparatorKnown && countDecimals(cell) >= max(int(scale), 1)) || len(t.options.ExpectedTotals) > 0
-	isAssetPrefix := lastIndex == t.header.indexes[columnAsset] && t.assets.isPrefixOfName(cell)
-	if (lastIndex == t.header.indexes[columnAmount] && !isAmountComplete) || isAssetPrefix || lastIndex == t.header.indexes[columnID] {
-		return fmt.Errorf("the file may be truncated: it ends in %.140q of column %.80q without a line break; "+
-			"if that value is complete, add the line break", cell, t.header.names[lastIndex])
+	previous := cells[index-1]
+	finalDigits := previous[len(strings.TrimRight(previous, "0123456789")):]
+	// Text has commas anywhere, and other separators only in lists.
+	mayBeListItem := isDigits(cells[index]) && (finalDigits != "" || (previous != "" && t.records.parser.Comma == ','))
+	if !mayBeListItem && (finalDigits == "" || !t.mayContinueNumber(current, index-1, finalDigits, scale)) {
+		return nil
 	}
-	return nil
-}
-
-// isTerminated reports whether a line break or a quote shows that the last cell is complete.
-func (r record) isTerminated() bool { return bytes.ContainsAny(r.text[len(r.text)-1:], "\r\n\"") }
-
-// referenceFormat recognizes a file that was cut off inside its last reference,
-// if at least two references precede that one and they differ only in their digits.
-type referenceFormat struct {
-	// template has a 0 for each digit. It is empty once two references differ in anything else.
-	template string
-	rowCount int
-}
-
-func (f *referenceFormat) checkRecord(current record, referenceIndex int, reference string) error {
-	template := strings.Map(func(character rune) rune {
-		if unicode.IsDigit(character) {
-			return '0'
+	// Without the shift, the row must still have its ID.
+	for shift := 1; max(index, idIndex)+shift < len(cells); shift++ {
+		if other := cells[index+shift]; t.codes.isAmount(other) {
+			return fmt.Errorf("the amount is either %.40q, or %.40q if the text before it contains %q: put the amount in quotes, or pass --expect-total",
+				cells[index], other, t.records.parser.Comma)
 		}
-		return character
-	}, reference)
-	switch f.rowCount++; {
-	case f.rowCount == 1 || template == f.template:
-		f.template = template
-	case f.rowCount > 2 && reference != "" && strings.HasPrefix(f.template, template) && referenceIndex == len(current.cells)-1 && !current.isTerminated():
-		return fmt.Errorf("the file may be truncated: it ends in the reference %.140q, which is shorter than all others and has no line break; "+
-			"if the reference is complete, add the line break", reference)
-	default:
-		f.template = ""
 	}
 	return nil
 }
 
-// countDecimals returns the number of bytes after the last point or comma.
-func countDecimals(number string) int {
-	if index := strings.LastIndexAny(number, ".,"); index >= 0 {
-		return len(number) - index - 1
+// findLastValidatedIndex returns the index of the last address or asset of a valid row. No cell before it was shifted.
+func (t *table) findLastValidatedIndex(current record) int {
+	index := max(t.header.indexes[columnAddress], t.header.indexes[columnFrom])
+	if t.header.getCell(current.cells, columnAsset) != "" {
+		index = max(index, t.header.indexes[columnAsset])
 	}
-	return 0
+	return index
 }
+
+func isNotDigit(character rune) bool { return character < '0' || character > '9' }

@@ -28,9 +28,8 @@ type table struct {
 	codes         assetIndex
 	assets        assetResolver
 
-	numbers    numberFormat
-	references referenceFormat
-	totals     controlTotals
+	numbers numberFormat
+	totals  controlTotals
 	// hasInvalidRow means that the sums are incomplete, so no total can match.
 	hasInvalidRow bool
 }
@@ -89,9 +88,9 @@ func (t *table) addRow(current record) (Row, error) {
 		return row, err
 	}
 	asset := t.options.Assets[row.Asset]
-	err = cmp.Or(row.Address.Validate(), t.checkSplitAmount(current, asset.Scale))
+	err = cmp.Or(row.Address.Validate(), t.checkSplitAmount(current, asset.Scale), t.checkShiftedAmount(current, asset.Scale), t.checkLastCell(current, asset.Scale))
 	if err == nil && t.holdsPayments {
-		err = cmp.Or(validatePayment(row), t.checkLastCell(current, asset.Scale), t.references.checkRecord(current, t.header.indexes[columnReference], row.Reference))
+		err = validatePayment(row)
 	}
 	if err != nil {
 		return row, err

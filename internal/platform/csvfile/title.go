@@ -22,6 +22,12 @@ func (t *table) checkTitle() error {
 	if index := slices.IndexFunc(words, multiplePattern.MatchString); index >= 0 && !t.codes[strings.ToUpper(words[index])] {
 		return fmt.Errorf("the title above the header says %q, but amounts are read in whole currency units: convert them and remove that word", words[index])
 	}
+	for _, cell := range t.header.titleCells {
+		if word := t.findPossibleUnit(cell); word != "" && len(t.options.ExpectedTotals) == 0 {
+			return fmt.Errorf("the title above the header says %.40q, which may give the amounts another unit: "+
+				"if they are in whole currency units, remove the title or pass their sum in --expect-total", word)
+		}
+	}
 	if t.header.hasColumn(columnAsset) {
 		return nil
 	}
