@@ -1,0 +1,36 @@
+package docs
+
+import (
+	"io/fs"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestKnownIssuesNameExactlyTheTestsThatAreExpectedToFail(t *testing.T) {
+	repository := os.DirFS("../..")
+	var markedNames []string
+	for _, directory := range []string{"client", "cmd", "internal", "protocol", "test/e2e", "test/releases"} {
+		require.NoError(t, fs.WalkDir(repository, directory, func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || !strings.HasSuffix(path, "_test.go") {
+				return err
+			}
+			source, err := fs.ReadFile(repository, path)
+			for function := range strings.SplitSeq(string(source), "\nfunc ") {
+				if name, _, _ := strings.Cut(function, "("); strings.Contains(function, "knownissue.ExpectFailure(") {
+					markedNames = append(markedNames, name)
+				}
+			}
+			return err
+		}))
+	}
+	readme, err := fs.ReadFile(repository, "README.md")
+	require.NoError(t, err)
+	listedNames := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(readme), -1)
+	slices.Sort(listedNames)
+	require.ElementsMatch(t, markedNames, slices.Compact(listedNames))
+}
