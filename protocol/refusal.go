@@ -29,6 +29,8 @@ const (
 	RefusalPruned RefusalCode = "pruned"
 	// RefusalNotIndexed means that this node keeps no statement index.
 	RefusalNotIndexed RefusalCode = "not_indexed"
+	// RefusalPermissionDenied means that the caller's token at this node excludes the transaction.
+	RefusalPermissionDenied RefusalCode = "permission_denied"
 )
 
 // IsRetryable reports whether the same bytes can succeed later or at another node.

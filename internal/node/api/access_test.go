@@ -116,7 +116,8 @@ func TestOversizedRequestsAreRefused(t *testing.T) {
 	_, err := f.service.SubmitBatch(t.Context(), &nerovav1.SubmitBatchRequest{Transactions: make([][]byte, 10_001)})
 	requireRefusalDetail(t, protocol.RefusalOversized, err)
 	_, err = f.service.Submit(t.Context(), &nerovav1.SubmitRequest{Transaction: make([]byte, 4<<20)})
-	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
+	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
+	requireRefusalDetail(t, protocol.RefusalOversized, err)
 	require.Zero(t, f.node.CountBatches())
 }
 

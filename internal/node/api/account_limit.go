@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -42,6 +43,8 @@ var getPublicStateKeys = sync.OnceValue(func() map[protocol.Hash]bool {
 	return keys
 })
 
+var errDeniedTransaction = &protocol.Refusal{Code: protocol.RefusalPermissionDenied, Message: errExcludedTransaction.Message}
+
 func (c *credential) isLimited() bool { return !c.Accounts.IsZero() }
 
 func newLimitError(subject string) error {
@@ -65,7 +68,7 @@ func (c *credential) checkAccount(address protocol.Address) error {
 // checkTransactions precedes admission, whose refusals disclose the signers and the balances of each debited account.
 // For a limited token it returns a bound on the state entries that the transactions create, which is charged
 // instead of their number. Otherwise the rate limit would disclose whether a recipient's balance exists.
-func (c *credential) checkTransactions(transactions [][]byte) (maxEntryCount int, _ error) {
+func (c *credential) checkTransactions(transactions [][]byte) (maxEntryCount int, refusals entryRefusals) {
 	if !c.isLimited() {
 		return 0, nil
 	}
@@ -76,14 +79,17 @@ func (c *credential) checkTransactions(transactions [][]byte) (maxEntryCount int
 			continue // Admission refuses it without reading the state.
 		}
 		decoded, err := payment.Decode(transaction.Body())
-		if err != nil || decoded.Account == (protocol.Address{}) || !c.Accounts.Permits(decoded.Account) || slices.ContainsFunc(decoded.Legs, isExcluded) {
-			return 0, newLimitError(fmt.Sprintf("transaction %d of the request", index))
+		if err != nil {
+			continue // Admission refuses this one too, and knows whether its format is inactive or malformed.
+		} else if decoded.Account == (protocol.Address{}) || !c.Accounts.Permits(decoded.Account) || slices.ContainsFunc(decoded.Legs, isExcluded) {
+			refusals = append(refusals, nodeinfo.Outcome{Index: index, Refusal: errDeniedTransaction})
+			continue
 		}
 		if maxEntryCount += len(decoded.Legs); len(decoded.Legs) == 0 || !decoded.Key.IsZero() {
 			maxEntryCount++
 		}
 	}
-	return maxEntryCount, nil
+	return maxEntryCount, refusals
 }
 
 // checkStateKey derives each key of the token's accounts, because a key does not reveal its account.

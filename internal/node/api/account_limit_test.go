@@ -86,10 +86,15 @@ func TestLimitedTokenIsDeniedOtherAccounts(t *testing.T) {
 	transaction, err := protocol.SignBody(protocol.NewBody(f.Genesis, 1, 1, swap, ownKey.PublicKey(), otherKey.PublicKey()), []protocol.Signer{ownKey, otherKey})
 	require.NoError(t, err)
 	requireDenied(service.Submit(ctx, &nerovav1.SubmitRequest{Transaction: transaction.Bytes()}))
-	requireDenied(service.SubmitBatch(ctx, &nerovav1.SubmitBatchRequest{Transactions: f.encodeTransfers(1)}))
+	batch, err := service.SubmitBatch(ctx, &nerovav1.SubmitBatchRequest{Transactions: f.encodeTransfers(1)})
+	require.NoError(t, err)
+	require.Equal(t, "permission_denied", batch.GetOutcomes().GetRefusals()[0].GetCode())
 	stream := f.openStream(service)
 	require.NoError(t, stream.Send(&nerovav1.SettleRequest{Transactions: f.encodeTransfers(1)}))
-	requireDenied(receiveOutcomes(stream))
+	streamed, err := receiveOutcomes(stream)
+	require.NoError(t, err)
+	require.Equal(t, "permission_denied", streamed.GetRefusals()[0].GetCode())
+	require.Zero(t, f.node.CountBatches())
 	require.Zero(t, f.node.CountPending())
 
 	for _, path := range []string{"/metrics", "/dashboard/api/overview", "/dashboard/api/search", "/nerova.v1.LedgerService/FutureCall"} {

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"nerova.example/ledger/internal/nodeinfo"
@@ -15,6 +16,7 @@ type reservation struct {
 	transactions                        [][]byte
 	ids                                 []protocol.TransactionID
 	firstTransactionIndex, firstIDIndex uint64
+	transactionRefusals, idRefusals     entryRefusals
 	maxBlockTimeMs                      uint64
 	// excessCost is the CPU time of the entries that did not fit.
 	excessCost time.Duration
@@ -28,14 +30,13 @@ func (t *tracker) reserveEntries(transactions [][]byte, hexIDs []string) (reserv
 	if count > maxBatchEntries {
 		return reserved, protocol.NewRefusal(protocol.RefusalOversized, "request has %d entries, maximum is %d", count, maxBatchEntries)
 	}
-	maxEntryCount, err := t.call.checkTransactions(transactions)
-	if err != nil {
-		return reserved, err
-	}
+	var maxEntryCount int
+	maxEntryCount, reserved.transactionRefusals = t.call.checkTransactions(transactions)
 	ids := make([]protocol.TransactionID, len(hexIDs))
 	for index, text := range hexIDs {
 		if err := ids[index].UnmarshalText([]byte(text)); err != nil {
-			return reserved, protocol.NewRefusal(protocol.RefusalMalformed, "transaction_ids[%d]: %v", index, err)
+			refusal := protocol.NewRefusal(protocol.RefusalMalformed, "transaction_ids[%d]: %v", index, err)
+			reserved.idRefusals = append(reserved.idRefusals, nodeinfo.Outcome{Index: index, Refusal: refusal})
 		}
 	}
 	t.call.unproductiveSize -= count * productiveEntrySize
@@ -96,6 +97,8 @@ func estimateTransactionSize(transactions [][]byte) int {
 // admitEntries passes reserved to the backend, unless ctx ends first.
 func (t *tracker) admitEntries(ctx context.Context, reserved reservation, ticket *admissionTicket) error {
 	defer ticket.FinishVerification()
+	endReservation := sync.OnceFunc(func() { t.quota.reservedCount.Add(-int64(len(reserved.transactions))) })
+	defer endReservation()
 	err := ctx.Err()
 	if reserved.countEntries() >= minBulkEntryCount {
 		if err = t.quota.admissionSlots.Acquire(ctx, 1); err == nil {
@@ -104,14 +107,15 @@ func (t *tracker) admitEntries(ctx context.Context, reserved reservation, ticket
 		}
 	}
 	if err != nil {
-		t.quota.reservedCount.Add(-int64(len(reserved.transactions)))
 		return err
 	}
 	transactionUsage := usage{memorySize: estimateTransactionSize(reserved.transactions), transactionCount: 1}
-	cost := subscribeEntries(t, reserved.firstIDIndex, reserved.ids, usage{memorySize: entrySize}, t.watchTransactions)
-	cost += subscribeEntries(t, reserved.firstTransactionIndex, reserved.transactions, transactionUsage, func(encoded [][]byte, deliver func([]nodeinfo.Outcome)) func() {
+	cost := subscribeEntries(t, reserved.firstIDIndex, reserved.ids, usage{memorySize: entrySize}, excludeRefused(reserved.idRefusals, t.watchTransactions))
+	submit := func(encoded [][]byte, deliver func([]nodeinfo.Outcome)) func() {
 		return t.submitTransactions(encoded, deliver, reserved.maxBlockTimeMs, ticket)
-	})
+	}
+	cost += subscribeEntries(t, reserved.firstTransactionIndex, reserved.transactions, transactionUsage, excludeRefused(reserved.transactionRefusals, submit))
+	endReservation()
 	if cost > 0 {
 		_ = waitForDelay(ctx, t.quota.cpu.chargeUnproductiveWork(cost)) // The entries are admitted in any case.
 	}

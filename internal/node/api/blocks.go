@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"math"
 
@@ -56,12 +57,14 @@ func (s *service) StreamBlocks(
 
 // sendBlock consumes block, whose transactions and results it divides among as many parts as necessary.
 func sendBlock(ctx context.Context, stream *connect.ServerStream[nerovav1.StreamBlocksResponse], block *nerovav1.StreamBlocksResponse, maxMessageSize int) error {
-	const tagsSize = 16 // Those of transactions, results and has_more_parts.
 	defer getCall(ctx).reply.release()
 	transactions, results := bytes.NewBuffer(block.GetTransactions()), bytes.NewBuffer(block.GetResults())
 	block.Transactions, block.Results = nil, nil
 	for part := block; ctx.Err() == nil; part = (&nerovav1.StreamBlocksResponse{Height: block.GetHeight()}) {
-		freeSize := maxMessageSize - proto.Size(part) - tagsSize
+		freeSize, err := getCall(ctx).computeFreeSize(part, maxMessageSize)
+		if err != nil {
+			return err
+		}
 		part.Transactions = transactions.Next(freeSize)
 		part.Results = results.Next(freeSize - len(part.GetTransactions()))
 		part.HasMoreParts = transactions.Len()+results.Len() > 0
@@ -70,6 +73,16 @@ func sendBlock(ctx context.Context, stream *connect.ServerStream[nerovav1.Stream
 		}
 	}
 	return ctx.Err()
+}
+
+// computeFreeSize returns how many bytes of transactions and results part can take in the call's encoding.
+func (c *call) computeFreeSize(part *nerovav1.StreamBlocksResponse, maxMessageSize int) (int, error) {
+	const overheadSize = 16 // The tags of transactions, results and has_more_parts, or the padding of base64.
+	if !c.isJSON {
+		return maxMessageSize - proto.Size(part) - overheadSize, nil
+	}
+	encoded, err := jsonCodec("json").Marshal(part)
+	return base64.StdEncoding.DecodedLen(max(0, maxMessageSize-len(encoded)-overheadSize)), err
 }
 
 // readBlock waits for the block at height, and reserves its memory.

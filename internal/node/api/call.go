@@ -23,6 +23,8 @@ type call struct {
 	abort context.CancelCauseFunc
 	// isGRPC means that the client may be unable to read more than maxGRPCReplySize.
 	isGRPC bool
+	// isJSON means that replies are encoded by jsonCodec.
+	isJSON bool
 	// isProductive exempts a settlement call from callCost. It has waited for a receipt and got it.
 	isProductive atomic.Bool
 

@@ -32,11 +32,13 @@ var statusCodes = map[protocol.RefusalCode]connect.Code{
 	protocol.RefusalUnavailable:      connect.CodeUnavailable,
 	protocol.RefusalUnknown:          connect.CodeNotFound,
 	protocol.RefusalPruned:           connect.CodeNotFound,
+	protocol.RefusalPermissionDenied: connect.CodePermissionDenied,
 }
 
 // sanitizeMessage also replaces invalid UTF-8, which protobuf cannot encode.
+// It returns a copy, which does not retain the rest of a long message.
 func sanitizeMessage(message string) string {
-	return strings.ToValidUTF8(message[:min(len(message), maxRefusalMessageSize)], "?")
+	return strings.ToValidUTF8(strings.Clone(message[:min(len(message), maxRefusalMessageSize)]), "?")
 }
 
 func encodeRefusal(refusal *protocol.Refusal) *nerovav1.Refusal {
@@ -47,12 +49,34 @@ func encodeRefusal(refusal *protocol.Refusal) *nerovav1.Refusal {
 	}
 }
 
-// newRefusalError returns the error of a call that is refused as a whole.
+// newRefusalError returns the error of a call that is refused as a whole. Whatever
+// its code, that decides nothing about a transaction that the call contained.
 func newRefusalError(refusal *protocol.Refusal) error {
+	encoded := encodeRefusal(refusal)
+	encoded.IsOutcomeOpen = true
+	return newErrorWithDetail(refusal, encoded)
+}
+
+// markAdmitted adds to the error of a stream that its unanswered transactions may still commit.
+func markAdmitted(err error) error {
+	refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
+	if callError, isCallError := errors.AsType[*connect.Error](err); !isRefusal && isCallError && callError.Code() == connect.CodeInvalidArgument {
+		refusal = protocol.NewRefusal(protocol.RefusalMalformed, "%s", callError.Message())
+	} else if !isRefusal {
+		return err
+	}
 	refusal = new(*refusal)
-	refusal.Message = sanitizeMessage(refusal.Message)
+	refusal.Message += "; the stream's unanswered transactions may still commit"
+	encoded := encodeRefusal(refusal)
+	encoded.WasAdmitted, encoded.IsOutcomeOpen = true, true
+	return newErrorWithDetail(refusal, encoded)
+}
+
+func newErrorWithDetail(refusal *protocol.Refusal, encoded *nerovav1.Refusal) error {
+	refusal = new(*refusal)
+	refusal.Message = encoded.GetMessage()
 	callError := connect.NewError(cmp.Or(statusCodes[refusal.Code], connect.CodeFailedPrecondition), refusal)
-	detail, err := connect.NewErrorDetail(encodeRefusal(refusal))
+	detail, err := connect.NewErrorDetail(encoded)
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,6 @@ func (t *tracker) computeShare(inFlightCount int) int {
 
 // submitTransactions gives priority to a light client.
 func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.Outcome), maxBlockTimeMs uint64, ticket *admissionTicket) (cancel func()) {
-	defer t.quota.reservedCount.Add(-int64(len(encoded)))
 	pendingCount, _ := t.backend.GetPoolOccupancy()
 	isLight := t.quota.inFlight.getUsedCount() <= pendingCount/lightClientDivisor
 	return t.backend.Submit(encoded, deliver, nodeinfo.SubmitOptions{

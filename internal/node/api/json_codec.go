@@ -31,7 +31,10 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 		return errors.New("request body is empty, expected a JSON object such as {}")
 	case bytes.Count(data, []byte{','}) >= maxFieldCount: // No valid string of a request has a comma.
 		return errTooManyFields
-	default:
-		return protojson.Unmarshal(data, message)
 	}
+	if err := protojson.Unmarshal(data, message); err != nil {
+		// The error quotes a token of any length, which JSON escaping can multiply by six.
+		return errors.New(sanitizeMessage(err.Error()))
+	}
+	return nil
 }

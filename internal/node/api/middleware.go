@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +16,9 @@ import (
 
 // briefTimeout bounds a public request or a refusal for which publicMemory is too small.
 const briefTimeout = 100 * time.Millisecond
+
+// maxDiscardedSize bounds the input of a refused call that is read. It must also cover an oversized request.
+const maxDiscardedSize = 4 * maxRequestSize
 
 // serveRequest applies authentication and limits before any of the body is read.
 func (s *Server) serveRequest(w http.ResponseWriter, request *http.Request) {
@@ -42,6 +46,7 @@ func (s *Server) serveCall(writer *deadlineWriter, request *http.Request, caller
 	memory := &caller.quota.memory
 	c := &call{
 		credential: caller, route: findRoute(request.URL.Path), isGRPC: hasContentType(request, "application/grpc"),
+		isJSON:  strings.Contains(strings.ToLower(request.Header.Get("Content-Type")), "json"),
 		request: allocation{account: memory}, reply: allocation{account: memory},
 	}
 	if err := cmp.Or(caller.checkScopes(c.route.scopes), caller.checkPath(request.URL.Path)); err != nil {
@@ -125,7 +130,7 @@ func (s *Server) servePublicRoute(w http.ResponseWriter, request *http.Request) 
 func (s *Server) writeRefusal(w http.ResponseWriter, request *http.Request, err error) {
 	// Closing an HTTP/1.1 connection with unread input would reset it before the client reads the refusal.
 	if request.ProtoMajor == 1 && request.Header.Get("Expect") == "" {
-		_, _ = io.CopyN(io.Discard, request.Body, maxRequestSize)
+		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedSize)
 	}
 	if connect.CodeOf(err) == connect.CodeResourceExhausted {
 		// A client that ignores the retry delay would repeat the call at once.

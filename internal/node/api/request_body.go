@@ -11,12 +11,14 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+
+	"nerova.example/ledger/protocol"
 )
 
 const (
 	// messagePrefixSize is that of a message's prefix in a stream: one byte of flags and a big-endian 32-bit length.
 	messagePrefixSize = 5
-	// minBodyStep is the first reservation for a body of unknown length. Each later one doubles it.
+	// minBodyStep is the first reservation for a body of unknown length. Each later one doubles it, up to exactly maxRequestSize.
 	minBodyStep = 4 << 10
 )
 
@@ -60,14 +62,18 @@ func (b *meteredBody) reserveNext() error {
 	if _, err := b.reader.Peek(1); err != nil {
 		return err
 	}
-	previousSize, addedSize := b.reservedSize, max(minBodyStep, b.reservedSize)
+	previousSize, addedSize, maxSize := b.reservedSize, max(minBodyStep, b.reservedSize), maxRequestSize
 	if b.hasPrefixes {
-		previousSize, addedSize = 0, messagePrefixSize
+		previousSize, addedSize, maxSize = 0, messagePrefixSize, messagePrefixSize+maxRequestSize
 		if prefix, err := b.reader.Peek(messagePrefixSize); err == nil { // Connect reports an incomplete prefix.
 			addedSize += int(min(binary.BigEndian.Uint32(prefix[1:]), maxRequestSize+1))
 		}
 	} else if b.contentLength > 0 {
 		addedSize = int(min(b.contentLength, maxRequestSize+1))
+	}
+	// Connect's own limit would answer with the status of an overloaded node.
+	if previousSize+addedSize > maxSize {
+		return newRefusalError(protocol.NewRefusal(protocol.RefusalOversized, "request message exceeds %d bytes", maxRequestSize))
 	}
 	size := requestSizeFactor * min(previousSize+addedSize, maxRequestSize)
 	if err := b.call.request.resize(size); err != nil {

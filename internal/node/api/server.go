@@ -119,6 +119,8 @@ func (s *Server) registerServices(handler *service) {
 	options := handler.listHandlerOptions()
 	s.mux.Handle(nerovav1connect.NewLedgerServiceHandler(handler, options, connect.WithInterceptors(connect.UnaryInterceptorFunc(handler.chargeUnaryReplies))))
 	reflector := grpcreflect.NewStaticReflector(nerovav1connect.LedgerServiceName)
+	// A reply of these services repeats its request, and no budget is charged for it.
+	options = connect.WithHandlerOptions(options, connect.WithReadMaxBytes(maxPublicRequestSize))
 	s.mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	s.mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 }

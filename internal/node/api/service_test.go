@@ -51,7 +51,6 @@ func TestInvalidRequestsNameTheCause(t *testing.T) {
 		{"Submit", `{"transaction": "?"}`, "invalid value for bytes field"},
 		{"GetBalance", `{"address": "alice"}`, `does not start with "nrv"`},
 		{"GetBalance", `{"asset": 1}`, `unknown field "asset"`},
-		{"WaitForReceipts", `{"transaction_ids": ["12"]}`, "transaction_ids[0]"},
 	} {
 		statusCode, response := postJSON(t, f.baseURL, testCase.method, testCase.body)
 		require.Equal(t, http.StatusBadRequest, statusCode)

@@ -24,6 +24,8 @@ type settleStream struct {
 	encoder outcomeEncoder
 	// hadExcess means that the last request with entries exceeded the client's quota. The handler's goroutine owns it.
 	hadExcess bool
+	// hasTransactions means that a transaction was passed to admission. The handler's goroutine owns it.
+	hasTransactions bool
 	// The sending goroutine owns the next two fields. heartbeatInterval is what the last heartbeat announced.
 	heartbeatInterval time.Duration
 	// heartbeatDue is nil unless a heartbeat is scheduled.
@@ -39,7 +41,7 @@ type settleStream struct {
 }
 
 // Settle implements nerovav1connect.LedgerServiceHandler.
-func (s *service) Settle(ctx context.Context, call *settleCall) error {
+func (s *service) Settle(ctx context.Context, call *settleCall) (err error) {
 	stream := &settleStream{
 		service: s, call: call, entries: s.newTracker(ctx), encoder: outcomeEncoder{backend: s.backend},
 		heartbeatRequested: make(chan struct{}, 1), responseSent: make(chan struct{}, 1),
@@ -52,6 +54,9 @@ func (s *service) Settle(ctx context.Context, call *settleCall) error {
 	defer func() {
 		stopSending()
 		<-stream.responsesDone
+		if stream.hasTransactions {
+			err = markAdmitted(err)
+		}
 	}()
 	var sendError error
 	go func() {
@@ -109,6 +114,7 @@ func (s *settleStream) receiveRequest(ctx context.Context, queue *admissionQueue
 	reserved, err := s.entries.reserveEntries(request.GetTransactions(), request.GetTransactionIds())
 	reserved.transactions, s.hadExcess = request.releaseBuffer(reserved.transactions), reserved.excessCost > 0
 	if reserved.maxBlockTimeMs = request.GetMaxBlockTimeMs(); reserved.countEntries() > 0 {
+		s.hasTransactions = s.hasTransactions || len(reserved.transactions) > 0
 		queue.addRequest(ctx, reserved)
 	}
 	return state.finishRequest(reserved.excessCost), err

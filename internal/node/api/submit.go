@@ -33,7 +33,7 @@ func (s *service) Submit(ctx context.Context, request *nerovav1.SubmitRequest) (
 		case outcome.IsDisputed:
 			state = "disputed"
 		case !outcome.WasAdmitted || outcome.Refusal.Code == protocol.RefusalExpired:
-			return nil, newRefusalError(outcome.Refusal)
+			return nil, newErrorWithDetail(outcome.Refusal, encodeRefusal(outcome.Refusal))
 		}
 	}
 	return nil, connect.NewError(connect.CodeDeadlineExceeded,
