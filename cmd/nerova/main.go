@@ -14,6 +14,8 @@ import (
 )
 
 func main() {
+	// A write to a closed pipe must fail instead of ending the process. Child processes would inherit signal.Ignore.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	if err := selectCryptography(); err != nil {
 		fmt.Fprintln(os.Stderr, "nerova:", err)
 		os.Exit(exitUsage)

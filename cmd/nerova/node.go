@@ -1,14 +1,13 @@
 package main
 
 import (
-	"log/slog"
-
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/node"
 	"nerova.example/ledger/internal/node/daemon"
+	"nerova.example/ledger/internal/platform/logqueue"
 	"nerova.example/ledger/internal/platform/privilege"
 )
 
@@ -29,9 +28,10 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			logger, stopLogger := logqueue.NewLogger(command.ErrOrStderr(), settings.Log.Level)
+			defer stopLogger()
 			return daemon.Run(command.Context(), node.Options{
-				Home: *home, Config: settings, Registry: release.NewRegistry(), Release: release.Number,
-				Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.Log.Level})),
+				Home: *home, Config: settings, Registry: release.NewRegistry(), Release: release.Number, Logger: logger,
 			})
 		},
 	}
