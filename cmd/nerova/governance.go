@@ -67,7 +67,7 @@ func newProposalShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report := proposalReport{state.TallyApprovals(proposal), state.ReviewActions(proposal.Actions)}
+		report := proposalReport{state.TallyApprovals(proposal.Proposal), state.ReviewActions(proposal.Actions)}
 		return printResult(command, report, func(w io.Writer) {
 			fmt.Fprintf(w, "Proposal:\t%s\nProposer:\t%s\n", report.ID, report.Proposer)
 			writeReview(w, report.Review)
@@ -104,23 +104,22 @@ func newGovernanceStateCommand() *cobra.Command {
 }
 
 // fetchOpenProposal accepts no prefix of an ID, which a second proposal could be made to share.
-func fetchOpenProposal(ctx context.Context, ledger *client.Client, text string) (*protocol.Proposal, governance.State, error) {
+func fetchOpenProposal(ctx context.Context, ledger *client.Client, text string) (proposal governance.ProposalSnapshot, _ governance.State, _ error) {
 	var id protocol.Hash
 	if err := id.UnmarshalText([]byte(text)); err != nil {
-		return nil, governance.State{}, newUsageError("PROPOSAL_ID: %w", err)
+		return proposal, governance.State{}, newUsageError("PROPOSAL_ID: %w", err)
 	}
 	// A node that is still current may be a few blocks behind the proposer's.
-	var proposal *protocol.Proposal
 	var err error
 	deadline := time.Now().Add(proposalLookupTimeout)
 	pollUntil(ctx, func() bool {
-		proposal, err = ledger.GetProposal(ctx, id)
-		return proposal != nil || err != nil || time.Now().After(deadline)
+		proposal, err = governance.FetchProposal(ctx, ledger, id)
+		return proposal.Proposal != nil || err != nil || time.Now().After(deadline)
 	})
 	if err != nil {
-		return nil, governance.State{}, err
-	} else if proposal == nil {
-		return nil, governance.State{}, fmt.Errorf("no open proposal has ID %s: if the ID is right, %s",
+		return proposal, governance.State{}, err
+	} else if proposal.Proposal == nil {
+		return proposal, governance.State{}, fmt.Errorf("no open proposal has ID %s: if the ID is right, %s",
 			id, governance.ExplainResultCode(protocol.ResultUnknownProposal))
 	}
 	state, err := governance.FetchState(ctx, ledger)

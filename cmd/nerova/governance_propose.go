@@ -70,12 +70,9 @@ func newProposeCommand() *cobra.Command {
 		if *isDryRun {
 			review := state.ReviewActions(actions)
 			_, err := state.ApplyActions(actions)
-			return cmp.Or(printResult(command, review, func(w io.Writer) { writeReview(w, review) }), err, signer.checkProposal(state, proposal))
+			return cmp.Or(printResult(command, review, func(w io.Writer) { writeReview(w, review) }), err, signer.checkProposal(proposal, protocol.PublicKey{}))
 		}
-		if err := signer.checkProposal(state, proposal); err != nil {
-			return err
-		}
-		return signer.submitOperation(protocol.Propose{Actions: actions}, state, proposal)
+		return signer.submitOperation(protocol.Propose{Actions: actions}, state, governance.ProposalSnapshot{Proposal: proposal})
 	})
 	return command
 }

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/operations/governance"
-	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -34,13 +32,7 @@ func newProposalOperationCommand(name, summary string, newOperation func(id prot
 		if err != nil {
 			return err
 		}
-		operation := newOperation(proposal.ID)
-		if _, isApproval := operation.(protocol.Approve); isApproval {
-			if err := signer.checkProposal(state, proposal); err != nil {
-				return err
-			}
-		}
-		return signer.submitOperation(operation, state, proposal)
+		return signer.submitOperation(newOperation(proposal.ID), state, proposal)
 	})
 	return command
 }
@@ -74,34 +66,6 @@ func setGovernanceAction(command *cobra.Command, run func(signer *governanceSign
 	})
 }
 
-// livenessTimeout covers a validator that has just started, or has missed one height.
-const livenessTimeout = 5 * time.Second
-
-// checkProposal returns an error if enacting proposal could undo another or halt the network.
-func (s *governanceSigner) checkProposal(state governance.State, proposal *protocol.Proposal) error {
-	ctx := s.command.Context()
-	openProposals, err := s.ledger.ListProposals(ctx)
-	if err := cmp.Or(err, state.CheckConflicts(proposal, openProposals)); err != nil {
-		return err
-	}
-	validators := state.FindNewValidators(proposal.Actions)
-	if validators == nil {
-		return nil
-	}
-	startHeight := s.ledger.GetVerifiedHeight()
-	deadline := time.Now().Add(livenessTimeout + time.Duration(state.Parameters.BlockIntervalMs)*time.Millisecond)
-	pollUntil(ctx, func() bool {
-		// A node that does not answer shows nobody to be online.
-		statuses := make([]*nerovav1.GetStatusResponse, s.nodeCount)
-		for index := range statuses {
-			statuses[index], _ = s.ledger.GetStatus(ctx, index)
-		}
-		err = governance.CheckLiveQuorum(validators, statuses, startHeight)
-		return err == nil || time.Now().After(deadline)
-	})
-	return err
-}
-
 // governanceResult is a receipt with the state of its proposal afterwards.
 type governanceResult struct {
 	ProposalID protocol.Hash `json:"proposal_id"`
@@ -115,8 +79,8 @@ type governanceResult struct {
 }
 
 // submitOperation signs and submits operation, which concerns proposal. A new proposal has no ID yet.
-func (s *governanceSigner) submitOperation(operation protocol.Operation, before governance.State, proposal *protocol.Proposal) error {
-	receipt, err := s.commitOperation(operation, before)
+func (s *governanceSigner) submitOperation(operation protocol.Operation, before governance.State, proposal governance.ProposalSnapshot) error {
+	receipt, err := s.commitOperation(operation, before, proposal.Proposal)
 	if err != nil {
 		return err
 	}
@@ -125,9 +89,13 @@ func (s *governanceSigner) submitOperation(operation protocol.Operation, before 
 		ProposalID: cmp.Or(proposal.ID, protocol.ComputeProposalID(receipt.Result.ID)), Review: before.ReviewActions(proposal.Actions),
 		TransactionID: receipt.Result.ID, ResultCode: code.String(), Height: receipt.Block.Header.Height, Receipt: codec.Encode(receipt),
 	}
-	result.Status, result.Tally = governance.FetchProposalStatus(s.command.Context(), s.ledger, result.ProposalID, before, proposal.Actions)
+	if proposal.ID != result.ProposalID {
+		proposal.ID, proposal.Height, proposal.ExpiryMs = result.ProposalID, result.Height-1, receipt.Block.Header.TimeMs+before.Parameters.ProposalLifetimeMs
+	}
+	result.Status, result.Tally = governance.FetchProposalStatus(s.command.Context(), s.ledger, proposal, before)
+	// The exit code must report the transaction.
 	if err := printResult(s.command, result, result.writeText); err != nil {
-		return err
+		printWarning(s.command, fmt.Sprintf("the result %s of proposal %s was not printed: %v", code, result.ProposalID, err))
 	}
 	if code != protocol.ResultSucceeded {
 		return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s: %s", code, governance.ExplainResultCode(code))}
@@ -138,7 +106,8 @@ func (s *governanceSigner) submitOperation(operation protocol.Operation, before 
 	return nil
 }
 
-func (s *governanceSigner) signOperation(operation protocol.Operation, state governance.State) (*protocol.Transaction, error) {
+// signOperation checks proposal last, because a passphrase prompt or an external signer may take any time.
+func (s *governanceSigner) signOperation(operation protocol.Operation, state governance.State, proposal *protocol.Proposal) (*protocol.Transaction, error) {
 	signers, err := loadSigners(s.command.Context(), s.keyFiles)
 	if err != nil {
 		return nil, err
@@ -147,11 +116,16 @@ func (s *governanceSigner) signOperation(operation protocol.Operation, state gov
 	if err != nil {
 		return nil, newUsageError("--validator: %w", err)
 	}
-	return s.ledger.SignForValidator(validator, operation, signers...)
+	transaction, err := s.ledger.SignForValidator(validator, operation, signers...)
+	if _, isWithdrawal := operation.(protocol.Withdraw); err != nil || isWithdrawal {
+		return transaction, err
+	}
+	return transaction, s.checkProposal(proposal, validator)
 }
 
-func (s *governanceSigner) commitOperation(operation protocol.Operation, state governance.State) (*protocol.Receipt, error) {
-	transaction, err := s.signOperation(operation, state)
+func (s *governanceSigner) commitOperation(operation protocol.Operation, state governance.State, proposal *protocol.Proposal) (*protocol.Receipt, error) {
+	defer s.lockKey()()
+	transaction, err := s.signOperation(operation, state, proposal)
 	if err != nil {
 		return nil, err
 	}

@@ -164,7 +164,7 @@ func TestProposeRefusesInvalidFlagsAndDescribesValidOnes(t *testing.T) {
 	require.Equal(t, "set parameters: block_interval_ms from 400 to 1000, activation_delay from 604800 to 9", state.ReviewActions(actions).Actions[0].Description)
 	addition, err := parseAddValidator(state, "bravo/descriptor.toml=5")
 	require.NoError(t, err)
-	alphaStatus := &nerovav1.GetStatusResponse{PublicKey: alpha.PublicKey.String(), IsCurrent: true}
-	err = governance.CheckLiveQuorum(state.FindNewValidators([]protocol.Action{addition}), []*nerovav1.GetStatusResponse{alphaStatus}, 0)
+	alphaStatus := &nerovav1.GetStatusResponse{PublicKey: alpha.PublicKey.String(), IsCurrent: true, Mode: "voting", Power: 5}
+	_, err = governance.Observation{Statuses: []*nerovav1.GetStatusResponse{alphaStatus}}.CheckLiveQuorum(state.FindNewValidators([]protocol.Action{addition}))
 	require.ErrorContains(t, err, "power 5 of 10 is online")
 }

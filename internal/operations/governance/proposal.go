@@ -6,6 +6,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
 )
 
 // Status is the state of a proposal after a transaction that concerns it.
@@ -20,23 +21,46 @@ const (
 	StatusUnknown Status = "unknown"
 )
 
-// FetchProposalStatus returns the status of a proposal, and its tally if it is open.
-// It infers enactment from the state, because a receipt has the same code for
-// every approval. It returns no error, because a failed read must not hide the receipt.
-func FetchProposalStatus(ctx context.Context, ledger *client.Client, id protocol.Hash, before State, actions []protocol.Action) (Status, *Tally) {
-	proposal, proposalErr := ledger.GetProposal(ctx, id)
-	after, stateErr := FetchState(ctx, ledger)
-	expected, actionsErr := before.ApplyActions(actions)
-	switch {
-	case proposalErr != nil || stateErr != nil:
-		return StatusUnknown, nil
-	case proposal != nil:
-		return StatusOpen, new(after.TallyApprovals(proposal))
-	case actionsErr == nil && after.Equal(expected) && !after.Equal(before):
-		return StatusEnacted, nil
-	default:
-		return StatusClosed, nil
+// ProposalSnapshot is a proposal in the state at Height. Proposal is nil unless it was open.
+type ProposalSnapshot struct {
+	*protocol.Proposal
+	Height uint64
+}
+
+// FetchProposal returns the proven state of the proposal with id.
+func FetchProposal(ctx context.Context, ledger *client.Client, id protocol.Hash) (snapshot ProposalSnapshot, _ error) {
+	value, block, err := ledger.GetState(ctx, protocol.ComputeProposalKey(id))
+	if err != nil {
+		return snapshot, err
 	}
+	if snapshot.Height = block.Header.Height; value != nil {
+		snapshot.Proposal, err = codec.Decode(value, protocol.ReadProposal)
+	}
+	return snapshot, err
+}
+
+// FetchProposalStatus returns the status of a proposal, and its tally if it is open. It reads the blocks
+// since earlier, because neither a receipt nor the state records why a proposal closed.
+// It returns no error, because a failed read must not hide the receipt.
+func FetchProposalStatus(ctx context.Context, ledger *client.Client, earlier ProposalSnapshot, before State) (Status, *Tally) {
+	latest, proposalErr := FetchProposal(ctx, ledger, earlier.ID)
+	after, stateErr := FetchState(ctx, ledger)
+	if proposalErr != nil || stateErr != nil || latest.Height <= earlier.Height {
+		return StatusUnknown, nil
+	} else if latest.Proposal != nil {
+		return StatusOpen, new(after.TallyApprovals(latest.Proposal))
+	}
+	history := newClosure(new(*earlier.Proposal), before)
+	for block, err := range ledger.StreamBlocks(ctx, client.BlockRange{From: earlier.Height + 1, To: latest.Height}) {
+		if err != nil {
+			return StatusUnknown, nil
+		}
+		history.isExpired = block.Header.TimeMs > earlier.ExpiryMs
+		for index, transaction := range block.Transactions {
+			history.recordTransaction(transaction.Body(), block.Results[index].Code)
+		}
+	}
+	return history.computeStatus(after), nil
 }
 
 // WaitForNewValidators returns once the validator set that was enacted at

@@ -10,34 +10,54 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// CheckLiveQuorum returns an error unless the nodes that statuses report as
-// online and synchronized hold a connected quorum of validators. A follower counts once it
-// has reported a block after startHeight, because one that hangs stays connected.
-// Followers of releases 1 to 3 do not report their blocks.
-func CheckLiveQuorum(validators *protocol.ValidatorSet, statuses []*nerovav1.GetStatusResponse, startHeight uint64) error {
+// minFollowerRelease is the first release whose followers report what CheckLiveQuorum needs.
+const minFollowerRelease = 4
+
+// Observation is what nodes report about themselves and their peers.
+type Observation struct {
+	Statuses []*nerovav1.GetStatusResponse
+	// A follower counts once it has reported a block after StartHeight, because one that hangs stays connected.
+	StartHeight uint64
+	// MinRelease is the earliest release that counts, or 0.
+	MinRelease uint32
+}
+
+// FindRequiredRelease returns the release of an upgrade that may be confirmed before a transaction that is signed now expires, or 0.
+func (s State) FindRequiredRelease(upgrade *nerovav1.GetUpgradeStatusResponse) uint32 {
+	if height := upgrade.GetScheduledHeight(); height == 0 || height > upgrade.GetHeight()+protocol.MaxValidityMs/s.Parameters.BlockIntervalMs {
+		return 0
+	}
+	return upgrade.GetNextVersion()
+}
+
+// CheckLiveQuorum is a QuorumCheck that counts the nodes that are online, synchronized and able to vote.
+func (o Observation) CheckLiveQuorum(validators *protocol.ValidatorSet) (sparePower uint64, _ error) {
 	var current []nodeinfo.Status
-	for _, response := range statuses {
+	for _, response := range o.Statuses {
 		if !response.GetIsCurrent() {
 			continue
 		}
 		status, err := decodePeerStatus(response)
 		if err != nil {
-			return err
+			return 0, err
 		}
-		status.Mode = nodeinfo.ModeVoting // A current follower votes once it is a member.
+		if response.GetRelease() < o.MinRelease {
+			status.Mode = nodeinfo.ModeUnsupportedVersion
+		} else if response.GetPower() == 0 {
+			status.Mode = nodeinfo.ModeVoting
+		}
 		for index, peer := range response.GetPeers() {
-			if peer.GetPower() == 0 && peer.GetIsConnected() && peer.GetHeight() > startHeight {
-				status.Peers[index].IsLive = true
-			}
+			isReadyFollower := peer.GetPower() == 0 && peer.GetIsConnected() && peer.GetHeight() > o.StartHeight
+			status.Peers[index].IsLive = (peer.GetIsLive() || isReadyFollower) && peer.GetRelease() >= o.MinRelease
 		}
 		current = append(current, status)
 	}
 	topology := nodeinfo.BuildTopology(validators.Validators(), current...)
 	quorum := topology.ComputeQuorumStatus()
 	if quorum.HasQuorum() {
-		return nil
+		return quorum.SparePower, nil
 	} else if quorum.LivePower >= quorum.QuorumPower {
-		return fmt.Errorf("the new validator set would halt the network: missing links would leave only power %d of %d connected. "+
+		return 0, fmt.Errorf("the new validator set would halt the network: missing links would leave only power %d of %d connected. "+
 			"Restore the links that 'nerova status' lists, and repeat the command", quorum.ConnectedPower, quorum.TotalPower)
 	}
 	var missing []string
@@ -46,9 +66,9 @@ func CheckLiveQuorum(validators *protocol.ValidatorSet, statuses []*nerovav1.Get
 			missing = append(missing, describeValidator(node.Validator))
 		}
 	}
-	return fmt.Errorf("the new validator set would halt the network: power %d of %d is online, and a quorum is %d. "+
-		"Start these nodes, run the followers among them on release 4 or later, admit those at this node with 'nerova peer add', and repeat the command: %s",
-		quorum.LivePower, quorum.TotalPower, quorum.QuorumPower, strings.Join(missing, ", "))
+	return 0, fmt.Errorf("the new validator set would halt the network: power %d of %d is online, and a quorum is %d. "+
+		"Start these nodes on release %d or later, admit the followers among them at this node with 'nerova peer add', and repeat the command: %s",
+		quorum.LivePower, quorum.TotalPower, quorum.QuorumPower, max(o.MinRelease, minFollowerRelease), strings.Join(missing, ", "))
 }
 
 // CheckConflicts returns an error if the validator must not support proposal

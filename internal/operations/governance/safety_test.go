@@ -19,13 +19,28 @@ func TestRemovalOfTheOnlyRelayIsRefused(t *testing.T) {
 	}
 	validators, err := protocol.NewValidatorSet(members)
 	require.NoError(t, err)
-	require.NoError(t, CheckLiveQuorum(validators, []*nerovav1.GetStatusResponse{relay}, 0))
+	_, err = Observation{Statuses: []*nerovav1.GetStatusResponse{relay}}.CheckLiveQuorum(validators)
+	require.NoError(t, err)
 
 	relay.Peers[0].MissingLinks = []uint32{1}
 	alpha := &nerovav1.GetStatusResponse{PublicKey: members[0].PublicKey.String(), IsCurrent: true, Peers: []*nerovav1.Peer{
 		{PublicKey: members[1].PublicKey.String(), Power: 1, IsLive: true, CanRelay: true, Relays: []string{relay.GetPublicKey()}},
 	}}
 	for _, status := range []*nerovav1.GetStatusResponse{relay, alpha} {
-		require.ErrorContains(t, CheckLiveQuorum(validators, []*nerovav1.GetStatusResponse{status}, 0), "only power 1 of 2")
+		_, err = Observation{Statuses: []*nerovav1.GetStatusResponse{status}}.CheckLiveQuorum(validators)
+		require.ErrorContains(t, err, "only power 1 of 2")
+	}
+}
+
+func TestEarlierReleaseDoesNotCountShortlyBeforeAnUpgrade(t *testing.T) {
+	key := protocol.GenerateKey().PublicKey()
+	validators, err := protocol.NewValidatorSet([]protocol.Validator{{PublicKey: key, Operator: "alpha", Power: 1}})
+	require.NoError(t, err)
+	state := State{Parameters: protocol.Parameters{BlockIntervalMs: 1000}}
+	observation := Observation{Statuses: []*nerovav1.GetStatusResponse{{PublicKey: key.String(), IsCurrent: true, Mode: "voting", Power: 1, Release: 4}}}
+	for scheduledHeight, isSafe := range map[uint64]bool{0: true, 101: false, 400: false, 401: true} {
+		observation.MinRelease = state.FindRequiredRelease(&nerovav1.GetUpgradeStatusResponse{Height: 100, NextVersion: 5, ScheduledHeight: scheduledHeight})
+		_, err := observation.CheckLiveQuorum(validators)
+		require.Equal(t, isSafe, err == nil, "scheduled height %d", scheduledHeight)
 	}
 }

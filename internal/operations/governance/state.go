@@ -73,11 +73,6 @@ func (s State) FindNewValidators(actions []protocol.Action) *protocol.ValidatorS
 	return nil
 }
 
-// Equal reports whether both states have the same contents.
-func (s State) Equal(other State) bool {
-	return s.Validators.Hash() == other.Validators.Hash() && s.Parameters == other.Parameters && slices.Equal(s.Assets, other.Assets)
-}
-
 // ExplainResultCode lists the causes of a governance transaction's failure.
 func ExplainResultCode(code protocol.ResultCode) string {
 	return map[protocol.ResultCode]string{

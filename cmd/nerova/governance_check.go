@@ -1,0 +1,70 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"nerova.example/ledger/internal/operations/governance"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
+)
+
+// livenessTimeout covers a validator that has just started, or has missed one height.
+const livenessTimeout = 5 * time.Second
+
+// checkProposal returns an error if enacting proposal with the support of approver could undo another or halt the network.
+func (s *governanceSigner) checkProposal(proposal *protocol.Proposal, approver protocol.PublicKey) error {
+	ctx := s.command.Context()
+	openProposals, err := s.ledger.ListProposals(ctx)
+	if err != nil {
+		return err
+	}
+	// The state is read last, so it includes every enacted proposal that openProposals lacks.
+	state, err := governance.FetchState(ctx, s.ledger)
+	if err := cmp.Or(err, state.CheckConflicts(proposal, openProposals)); err != nil || state.FindNewValidators(proposal.Actions) == nil {
+		return err
+	}
+	concurrent, startHeight := state.SelectConcurrentProposals(proposal, openProposals, approver), s.ledger.GetVerifiedHeight()
+	deadline := time.Now().Add(livenessTimeout + time.Duration(state.Parameters.BlockIntervalMs)*time.Millisecond)
+	pollUntil(ctx, func() bool {
+		var upgrade *nerovav1.GetUpgradeStatusResponse
+		if upgrade, err = s.ledger.GetUpgradeStatus(ctx); err != nil {
+			return true
+		}
+		// A node that does not answer shows nobody to be online.
+		statuses := make([]*nerovav1.GetStatusResponse, s.nodeCount)
+		for index := range statuses {
+			statuses[index], _ = s.ledger.GetStatus(ctx, index)
+		}
+		observation := governance.Observation{Statuses: statuses, StartHeight: startHeight, MinRelease: state.FindRequiredRelease(upgrade)}
+		err = state.CheckSetChanges(proposal.Actions, concurrent, observation.CheckLiveQuorum)
+		return err == nil || time.Now().After(deadline)
+	})
+	return err
+}
+
+// lockKey serializes the commands that sign with the same key file or program, so that each sees the
+// approvals of the previous one. A key that cannot be locked, such as a pipe, is used without a lock.
+func (s *governanceSigner) lockKey() (unlock func()) {
+	path, isProgram := strings.CutPrefix(slices.Min(s.keyFiles), "exec:")
+	if isProgram {
+		path, _ = exec.LookPath(path) // loadSigners reports a missing program.
+	}
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return func() {}
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return func() {}
+	}
+	pollUntil(s.command.Context(), func() bool {
+		return !errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
+	})
+	return func() { _ = file.Close() }
+}
