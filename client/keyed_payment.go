@@ -58,6 +58,9 @@ func GenerateSeries() (series protocol.Series) {
 // ErrPaymentConflict and ErrPaymentConsumed come with a complete result.
 func (c *Client) PayOnce(ctx context.Context, p Payment, signers ...protocol.Signer) (PaymentResult, error) {
 	p.From = selectAccount(p.From, signers)
+	if err := c.SupersedeRelease4Key(ctx, p, signers...); err != nil {
+		return PaymentResult{}, err
+	}
 	operation, contents, err := c.PreparePayment(ctx, p)
 	if err != nil {
 		return PaymentResult{}, err
@@ -69,6 +72,9 @@ func (c *Client) PayOnce(ctx context.Context, p Payment, signers ...protocol.Sig
 // succeeded first. For a settlement, signers must be those of its lowest debited address.
 func (c *Client) CancelPayment(ctx context.Context, p Payment, signers ...protocol.Signer) (PaymentResult, error) {
 	p.From = selectAccount(p.From, signers)
+	if err := c.SupersedeRelease4Key(ctx, p, signers...); err != nil {
+		return PaymentResult{}, err
+	}
 	_, contents, err := c.selectKey(ctx, p, true)
 	if err != nil {
 		return PaymentResult{}, err
@@ -87,9 +93,19 @@ func (c *Client) CancelPayment(ctx context.Context, p Payment, signers ...protoc
 // Unless p is a settlement, p.From must be set.
 //
 // The clients of release 4 derived the key from the ID and the contents. If that key is
-// closed, the operation carries it instead of the key of the ID, so it cannot succeed.
+// closed and not superseded, or a statement shows the ID paid with other contents, the
+// operation carries the old key instead of the key of the ID, so it cannot succeed.
 func (c *Client) PreparePayment(ctx context.Context, p Payment) (protocol.Operation, payment.Payment, error) {
 	return c.selectKey(ctx, p, false)
+}
+
+// PrepareCancel is PreparePayment for CancelPayment.
+func (c *Client) PrepareCancel(ctx context.Context, p Payment) (keyed.Cancel, error) {
+	_, contents, err := c.selectKey(ctx, p, true)
+	if err != nil {
+		return keyed.Cancel{}, err
+	}
+	return keyed.Cancel{Key: contents.Key, Asset: contents.Legs[0].Asset}, nil
 }
 
 // selectKey ignores a canceled key of release 4 if isCancel, because it closes the ID only for these contents.
@@ -102,22 +118,30 @@ func (c *Client) selectKey(ctx context.Context, p Payment, isCancel bool) (proto
 	if err != nil {
 		return nil, contents, err
 	}
-	oldOperation, oldContents, err := p.attachKey(p.Operation, payment.DeriveRelease4Key(p.ID, p.Operation, p.Reference))
+	oldOperation, oldContents, err := p.attachRelease4Key()
 	if err != nil {
 		return nil, contents, err
 	}
-	oldStatus, err := c.fetchKeyStatus(ctx, oldContents)
-	if err != nil || oldStatus == keyed.StatusOpen {
-		return operation, contents, err
+	oldStatuses, err := c.fetchKeyStatuses(ctx, oldContents.Account, oldContents.Key, payment.DeriveSupersessionKey(oldContents.Key))
+	if err != nil {
+		return nil, contents, err
 	}
-	status := keyed.StatusCanceled
-	if !isCancel {
-		status, err = c.fetchKeyStatus(ctx, contents)
+	statuses, err := c.fetchKeyStatuses(ctx, contents.Account, contents.Key)
+	if err != nil {
+		return nil, contents, err
 	}
-	if err != nil || !payment.PrefersRelease4Key(oldStatus, status) {
-		return operation, contents, err
+	status := statuses[0].Status
+	if isCancel || oldStatuses[1].Status == keyed.StatusCanceled {
+		status = keyed.StatusCanceled
 	}
-	return oldOperation, oldContents, nil
+	if payment.PrefersRelease4Key(oldStatuses[0].Status, status) {
+		return oldOperation, oldContents, nil
+	} else if statuses[0].Status == keyed.StatusConsumed {
+		return operation, contents, nil
+	} else if key := c.findRelease4Key(ctx, oldContents.Account, p.ID); !key.IsZero() {
+		return p.attachKey(p.Operation, key)
+	}
+	return operation, contents, nil
 }
 
 func (p Payment) attachKey(operation protocol.Operation, key protocol.IdempotencyKey) (_ protocol.Operation, contents payment.Payment, err error) {
@@ -130,9 +154,13 @@ func (p Payment) attachKey(operation protocol.Operation, key protocol.Idempotenc
 	return operation, contents, err
 }
 
-// fetchKeyStatus returns errors with the meaning of those of Submit.
-func (c *Client) fetchKeyStatus(ctx context.Context, contents payment.Payment) (keyed.Status, error) {
-	status, err := c.GetKeyStatus(ctx, contents.Account, contents.Key)
+func (c *Client) fetchKeyStatuses(ctx context.Context, account protocol.Address, keys ...protocol.IdempotencyKey) ([]KeyStatus, error) {
+	statuses, err := c.GetKeyStatuses(ctx, account, keys)
+	return statuses, convertLookupError(err)
+}
+
+// convertLookupError gives the error of a read the meaning of those of Submit.
+func convertLookupError(err error) error {
 	switch _, isRefusal := errors.AsType[*protocol.Refusal](err); {
 	case isUnimplemented(err):
 		err = protocol.NewRefusal(protocol.RefusalFeatureNotActive, "a payment ID needs protocol version %d: %v", keyed.Version, err)
@@ -142,7 +170,7 @@ func (c *Client) fetchKeyStatus(ctx context.Context, contents payment.Payment) (
 	case err != nil:
 		err = fmt.Errorf("%w: look up earlier payments: %w", ErrOutcomeUnknown, err)
 	}
-	return status.Status, err
+	return err
 }
 
 // submitAndResolve submits operation, which pays or cancels contents.

@@ -7,7 +7,6 @@ import (
 	"nerova.example/ledger/internal/payments/offline"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
-	"nerova.example/ledger/protocol/payment"
 )
 
 const (
@@ -29,8 +28,11 @@ func newCancelCommand() *cobra.Command {
 			"  nerova cancel --key alice.key --transaction swap.json --asset EUR",
 		Args: cobra.NoArgs,
 	}
-	keyFiles, build := addSigningFlags(command), addCancelFlags(command)
-	setClientAction(command, func(ledger *client.Client, _ []string) error { return signAndSubmit(command, ledger, *keyFiles, build) })
+	keyFiles := addSigningFlags(command)
+	contents, build := addCancelFlags(command)
+	setClientAction(command, func(ledger *client.Client, _ []string) error {
+		return submitPayment(command, ledger, *keyFiles, contents, build)
+	})
 	return command
 }
 
@@ -40,15 +42,16 @@ func newCancelDraftCommand() *cobra.Command {
 		Short:   "Write an unsigned cancel of a payment ID or an idempotency key",
 		Example: "  nerova transaction create cancel --from nrv5c1e... --signer nrvpub3b6a... --payment-id rent-2027-01 --to nrv7d2a... --amount 900 --asset EUR --output cancel.json",
 	}
-	return setAccountDraftAction(command, addCancelFlags(command))
+	_, build := addCancelFlags(command)
+	return setAccountDraftAction(command, build)
 }
 
-func addCancelFlags(command *cobra.Command) buildOperationFunc {
+func addCancelFlags(command *cobra.Command) (*paymentFlags, buildOperationFunc) {
 	flags := command.Flags()
 	flags.String(paymentIDFlag, "", "payment `ID` to close")
 	flags.String(transactionFlag, "", "transaction `file` whose idempotency key to close")
 	flags.String(idempotencyKeyFlag, "", "`SERIES:INDEX` to close")
-	contents := &paymentFlags{kind: protocol.KindTransfer, details: &detailFlags{}}
+	contents := &paymentFlags{kind: keyed.KindCancel, details: &detailFlags{}}
 	flags.StringVar(&contents.recipient, "to", "", "`address` of the payment's recipient, with --payment-id")
 	flags.StringVar(&contents.amount, "amount", "", "`decimal` amount of the payment, with --payment-id")
 	flags.StringVar(&contents.details.reference, "reference", "", "reference `text` of the payment, with --payment-id")
@@ -58,7 +61,7 @@ func addCancelFlags(command *cobra.Command) buildOperationFunc {
 	for _, name := range []string{"to", "amount", "reference"} {
 		command.MarkFlagsMutuallyExclusive(name, transactionFlag, idempotencyKeyFlag)
 	}
-	return func(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
+	return contents, func(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
 		key, err := parseCancelTarget(command, ledger, sender, contents)
 		if err != nil {
 			return nil, err
@@ -97,18 +100,11 @@ func selectPaymentKey(command *cobra.Command, ledger *client.Client, sender prot
 	if contents.recipient == "" || contents.amount == "" {
 		return key, newUsageError("--%s requires the payment's --to, --amount and any --reference, to find it if a client of release 4 has paid it", paymentIDFlag)
 	}
-	transfer, _, err := contents.parseTransfer(command, ledger)
-	if err != nil {
-		return key, err
-	}
-	var oldKeys []protocol.IdempotencyKey
-	for _, operation := range []protocol.Operation{transfer, protocol.Mint(transfer), protocol.Burn{Asset: transfer.Asset, Amount: transfer.Amount}} {
-		oldKeys = append(oldKeys, payment.DeriveRelease4Key(id, operation, contents.details.reference))
-	}
-	statuses, err := ledger.GetKeyStatuses(command.Context(), sender, oldKeys)
-	for index, status := range statuses {
-		if payment.PrefersRelease4Key(status.Status, keyed.StatusCanceled) {
-			return oldKeys[index], nil
+	operations, err := contents.listOperations(command, ledger, sender)
+	for _, operation := range operations {
+		cancel, err := ledger.PrepareCancel(command.Context(), client.Payment{ID: id, From: sender, Operation: operation, Reference: contents.details.reference})
+		if err != nil || cancel.Key != key {
+			return cancel.Key, err
 		}
 	}
 	return key, err

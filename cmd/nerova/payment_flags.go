@@ -8,6 +8,7 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 )
 
 // paymentFlags describe a transfer, a mint or a burn.
@@ -29,19 +30,29 @@ func addPaymentFlags(command *cobra.Command, kind protocol.Kind) *paymentFlags {
 }
 
 func (f *paymentFlags) buildOperation(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error) {
-	transfer, asset, err := f.parseTransfer(command, ledger)
-	if err == nil && f.kind != protocol.KindTransfer {
-		err = checkIssuer(asset, sender)
+	operations, err := f.listOperations(command, ledger, sender)
+	if err != nil {
+		return nil, err
 	}
+	return f.details.attachDetails(command, ledger, operations[0], sender)
+}
+
+// listOperations returns the payment without its details. For a cancel, whose flags
+// do not name the payment's kind, it returns one of each kind that sender can make.
+func (f *paymentFlags) listOperations(command *cobra.Command, ledger *client.Client, sender protocol.Address) ([]protocol.Operation, error) {
+	transfer, asset, err := f.parseTransfer(command, ledger)
+	mint, burn := protocol.Mint(transfer), protocol.Burn{Asset: transfer.Asset, Amount: transfer.Amount}
 	switch {
 	case err != nil:
 		return nil, err
-	case f.kind == protocol.KindTransfer:
-		return f.details.attachDetails(command, ledger, transfer, sender)
 	case f.kind == protocol.KindMint:
-		return f.details.attachDetails(command, ledger, protocol.Mint(transfer), sender)
+		return []protocol.Operation{mint}, checkIssuer(asset, sender)
+	case f.kind == protocol.KindBurn:
+		return []protocol.Operation{burn}, checkIssuer(asset, sender)
+	case f.kind == keyed.KindCancel && sender == asset.Issuer:
+		return []protocol.Operation{transfer, mint, burn}, nil
 	default:
-		return f.details.attachDetails(command, ledger, protocol.Burn{Asset: transfer.Asset, Amount: transfer.Amount}, sender)
+		return []protocol.Operation{transfer}, nil
 	}
 }
 

@@ -42,7 +42,9 @@ func newTransactionSignCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("key", "signature")
 	command.MarkFlagsMutuallyExclusive("key", "signature")
 	return setDraftAction(command, func(draft *offline.Draft, arguments []string) error {
-		if err := addSignature(command, draft, *keyFile, *signatureText); err != nil {
+		if err := draft.CheckKeyDerivation(); err != nil {
+			return err
+		} else if err := addSignature(command, draft, *keyFile, *signatureText); err != nil {
 			return err
 		}
 		return draft.Save(arguments[0])

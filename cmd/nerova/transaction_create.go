@@ -1,7 +1,6 @@
 package main
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -102,7 +101,7 @@ func setCreateAction(command *cobra.Command, build buildDraftFunc) *cobra.Comman
 		if err != nil {
 			return err
 		}
-		return createDraft(command, ledger, protocol.NewBody(ledger.GetGenesisHash(), expiryMs, rand.Uint64(), operation, signers...), *outputPath)
+		return createDraft(command, ledger, protocol.NewBody(ledger.GetGenesisHash(), expiryMs, offline.GenerateNonce(), operation, signers...), *outputPath)
 	})
 	return command
 }

@@ -11,6 +11,7 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/payments/offline"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 )
 
 func newTransactionSubmitCommand() *cobra.Command {
@@ -32,13 +33,26 @@ func newTransactionSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := waitForValidity(command, ledger, draft, *shouldWait); err != nil {
+		if err := checkDraftKey(command.Context(), ledger, draft); err != nil {
+			return err
+		} else if err := waitForValidity(command, ledger, draft, *shouldWait); err != nil {
 			return err
 		}
 		return submitTransaction(command, ledger, transaction)
 	})
 	command.PreRun = func(*cobra.Command, []string) { network.isLongRunning = *shouldWait }
 	return command
+}
+
+// checkDraftKey accepts a draft of release 4 whose key is closed, because it can only report the outcome.
+func checkDraftKey(ctx context.Context, ledger *client.Client, draft *offline.Draft) error {
+	derivationError := draft.CheckKeyDerivation()
+	if derivationError == nil {
+		return nil
+	} else if status, err := ledger.GetKeyStatus(ctx, draft.Payment.Account, draft.Payment.Key); err != nil || status.Status == keyed.StatusOpen {
+		return derivationError
+	}
+	return nil
 }
 
 func waitForValidity(command *cobra.Command, ledger *client.Client, draft *offline.Draft, shouldWait bool) error {

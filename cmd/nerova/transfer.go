@@ -32,7 +32,7 @@ func newTransferCommand() *cobra.Command {
 		if command.Flag("file").Changed {
 			return file.payFile(command, ledger, *keyFiles, single.asset)
 		}
-		return signAndSubmit(command, ledger, *keyFiles, single.buildOperation)
+		return submitPayment(command, ledger, *keyFiles, single, single.buildOperation)
 	})
 	command.PreRunE = func(command *cobra.Command, _ []string) error { return selectTransferMode(command, network) }
 	return command
@@ -58,7 +58,7 @@ func setIssuerAction(kind protocol.Kind, command *cobra.Command) *cobra.Command 
 	command.Long, command.Args = command.Short+".\n\n"+repetitionHelp, cobra.NoArgs
 	keyFiles, values := addSigningFlags(command), addPaymentFlags(command, kind)
 	setClientAction(command, func(ledger *client.Client, _ []string) error {
-		return signAndSubmit(command, ledger, *keyFiles, values.buildOperation)
+		return submitPayment(command, ledger, *keyFiles, values, values.buildOperation)
 	})
 	return command
 }

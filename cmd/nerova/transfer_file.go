@@ -51,6 +51,7 @@ func addPaymentFileFlags(command *cobra.Command) *paymentFileFlags {
 	command.MarkFlagsMutuallyExclusive("approval", fromFlag)
 	flags.BoolVar(&f.options.IsDryRun, "dry-run", false, "print the parsed rows, their statuses and the totals; sends nothing, and needs only --from")
 	flags.BoolVar(&f.options.RetriesFailed, "retry-failed", false, "send the rows again that have a failure receipt")
+	flags.BoolVar(&f.options.RepeatsRelease4Rows, "repeat-release-4-rows", false, "pay rows although a file of release 4 has paid the same contents")
 	flags.StringVar(&f.stateDirectory, "state-directory", "", "`directory` that records what was sent (default: beside the file)")
 	return f
 }

@@ -5,7 +5,7 @@ import "github.com/spf13/cobra"
 // selectTransferMode rejects the flags of the other mode. Ignoring --dry-run would pay.
 func selectTransferMode(command *cobra.Command, network *networkFlags) error {
 	hasFile := command.Flag("file").Changed
-	rejected, reason := append([]string{"dry-run", "retry-failed", "id-column", "approval", "state-directory"}, csvFlagNames...), "requires --file"
+	rejected, reason := append([]string{"dry-run", "retry-failed", "repeat-release-4-rows", "id-column", "approval", "state-directory"}, csvFlagNames...), "requires --file"
 	if hasFile {
 		rejected, reason = []string{"to", "amount", "reference", receiptFlag}, "cannot be combined with --file"
 	}

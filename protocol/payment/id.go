@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/settlement"
 )
 
 // MaxIDLength is the greatest number of characters of an ID.
@@ -79,6 +81,36 @@ func DeriveRelease4Key(idText string, operation protocol.Operation, reference st
 	w.Bytes(codec.Encode(operation))
 	w.Bytes([]byte(reference))
 	return hashToKey(w)
+}
+
+// HasRelease4ID reports whether release 4 derived the key of p from idText: as it is, in lower case or in upper case.
+func (p Payment) HasRelease4ID(idText string) bool {
+	var operation protocol.Operation
+	switch p.Kind {
+	case "transfer":
+		operation = protocol.Transfer{To: *p.Legs[0].To, Asset: p.Legs[0].Asset, Amount: p.Legs[0].Amount}
+	case "mint":
+		operation = protocol.Mint{To: *p.Legs[0].To, Asset: p.Legs[0].Asset, Amount: p.Legs[0].Amount}
+	case "burn":
+		operation = protocol.Burn{Asset: p.Legs[0].Asset, Amount: p.Legs[0].Amount}
+	case "settlement":
+		var legs []settlement.Leg
+		for _, leg := range p.Legs {
+			legs = append(legs, settlement.Leg{From: *leg.From, To: *leg.To, Asset: leg.Asset, Amount: leg.Amount})
+		}
+		operation = settlement.Settlement{Legs: legs}
+	default:
+		return false
+	}
+	return slices.ContainsFunc([]string{idText, strings.ToLower(idText), strings.ToUpper(idText)}, func(text string) bool {
+		return DeriveRelease4Key(text, operation, p.Reference) == p.Key
+	})
+}
+
+// DeriveSupersessionKey returns the key that a client cancels before it cancels release4Key in favor
+// of the ID's key. Once it is canceled, a canceled release4Key does not mean a canceled payment.
+func DeriveSupersessionKey(release4Key protocol.IdempotencyKey) protocol.IdempotencyKey {
+	return protocol.IdempotencyKey{Series: release4Key.Series, Index: 1}
 }
 
 // PrefersRelease4Key reports whether the status of a payment is that of its key of release 4, and

@@ -69,6 +69,8 @@ type Options struct {
 	Approval *Approval
 	// RetriesFailed sends the rows again that failed in an earlier run.
 	RetriesFailed bool
+	// RepeatsRelease4Rows pays rows although a file of release 4 has paid equal contents.
+	RepeatsRelease4Rows bool
 	// IsDryRun makes the checks of a run, and sends and writes nothing.
 	IsDryRun bool
 	// ReportProgress receives a line of text about once a second.

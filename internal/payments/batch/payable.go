@@ -78,7 +78,7 @@ func (b *Batch) selectPayableRows(ctx context.Context, includesFailed bool) ([]*
 		return nil, nil
 	} else if b.countRows()[StatusConflict] > 0 {
 		return nil, ErrConflict
-	} else if err := b.checkAccount(ctx, rows, state); err != nil {
+	} else if err := errors.Join(b.checkAccount(ctx, rows, state), b.checkRelease4Rows(ctx, rows)); err != nil {
 		return nil, fmt.Errorf("%d rows were not sent: %w", len(rows), err)
 	}
 	return rows, nil

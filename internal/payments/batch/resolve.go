@@ -77,13 +77,32 @@ func (b *Batch) resolveRows(ctx context.Context, rows []*Row) error {
 	}
 	// Release 4 paid or canceled single payments under another key.
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row *Row) bool { return row.getStatus() == StatusPaidEarlier || row.id == "" })
-	return resolvePayments(ctx, b.options, rows, func(row *Row) protocol.Operation {
-		return instruction{payment.DeriveRelease4Key(row.id, row.transfer, row.reference), row.transfer, row.reference}.buildOperation()
+	var canceled []*Row
+	var supersessionKeys []protocol.IdempotencyKey
+	if err := resolvePayments(ctx, b.options, rows, func(row *Row) protocol.Operation {
+		return instruction{row.deriveRelease4Key(), row.transfer, row.reference}.buildOperation()
 	}, func(row *Row, resolution client.Resolution) {
-		if oldKey := b.convertResolution(row, resolution); payment.PrefersRelease4Key(getKeyStatus(oldKey), getKeyStatus(row.closedKey)) {
+		switch oldKey := b.convertResolution(row, resolution); {
+		case !payment.PrefersRelease4Key(getKeyStatus(oldKey), getKeyStatus(row.closedKey)):
+		case oldKey.status == StatusCanceled:
+			canceled, supersessionKeys = append(canceled, row), append(supersessionKeys, payment.DeriveSupersessionKey(row.deriveRelease4Key()))
+		default:
 			row.closedKey = oldKey
 		}
-	})
+	}); err != nil {
+		return err
+	}
+	statuses, err := b.options.Ledger.GetKeyStatuses(ctx, b.options.Account, supersessionKeys)
+	for index, status := range statuses {
+		if status.Status != keyed.StatusCanceled {
+			canceled[index].closedKey = &outcome{status: StatusCanceled}
+		}
+	}
+	return err
+}
+
+func (r *Row) deriveRelease4Key() protocol.IdempotencyKey {
+	return payment.DeriveRelease4Key(r.id, r.transfer, r.reference)
 }
 
 // convertResolution returns nil if the key is open.

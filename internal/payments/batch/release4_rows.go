@@ -1,0 +1,45 @@
+package batch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
+)
+
+// checkRelease4Rows rejects new rows whose contents a file of release 4 has paid, because the
+// file may be that one with IDs added. Under a label, release 4 canceled the unlabeled key.
+func (b *Batch) checkRelease4Rows(ctx context.Context, rows []*Row) error {
+	if b.options.RepeatsRelease4Rows {
+		return nil
+	}
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row *Row) bool {
+		return isExportedID(row.id) || (row.attempt != nil && row.attempt.instruction == row.instruction)
+	})
+	keys, assignKey := make([]protocol.IdempotencyKey, len(rows)), newKeyAssigner("")
+	for index, row := range rows {
+		keys[index] = assignKey(row.instruction)
+	}
+	statuses, err := b.options.Ledger.GetKeyStatuses(ctx, b.options.Account, keys)
+	if err != nil {
+		return fmt.Errorf("read the statuses of the rows' keys of release 4: %w", err)
+	}
+	var closed errorList
+	for index, status := range statuses {
+		if status.Status != keyed.StatusOpen {
+			closed.addError(fmt.Errorf("line %d: %s, at height %d or earlier", rows[index].line, b.formatInstruction(rows[index].instruction), status.LastWriteHeight))
+		}
+	}
+	if closed.count == 0 {
+		return nil
+	}
+	return fmt.Errorf("a file of release 4, which had no payment IDs, has paid or canceled rows with the same contents:\n%w\n"+
+		"remove the rows that it paid, or pass --repeat-release-4-rows if they are further payments", closed.joinErrors())
+}
+
+// isExportedID reports whether a migration gave id to a row whose old key it had canceled.
+func isExportedID(id string) bool {
+	return new(protocol.IdempotencyKey).UnmarshalText([]byte(id)) == nil
+}

@@ -1,0 +1,23 @@
+package offline
+
+import (
+	"fmt"
+	"math/rand/v2"
+)
+
+// noncePrefix is the upper half of the nonce of every draft since release 5. Unlike
+// a new field, it leaves the file readable for signers who have release 4.
+const noncePrefix = 0x6e727635
+
+// GenerateNonce returns the nonce of a new draft.
+func GenerateNonce() uint64 { return noncePrefix<<32 | uint64(rand.Uint32()) }
+
+// CheckKeyDerivation rejects a payment whose key release 4 may have derived from a payment ID.
+// The file lacks that ID, so nothing shows whether it is paid or canceled under its current key.
+func (d *Draft) CheckKeyDerivation() error {
+	if key := d.Payment.Key; len(d.Payment.Legs) == 0 || key.IsZero() || key.Index != 0 || d.Body.Nonce>>32 == noncePrefix {
+		return nil
+	}
+	return fmt.Errorf("an earlier release created transaction %s, whose idempotency key %s could pay a payment ID a second time: "+
+		"run 'nerova transaction create' again with the same --payment-id or --idempotency-key and contents", d.Body.ComputeID(), d.Payment.Key)
+}

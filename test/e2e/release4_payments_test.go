@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/testnet/loadgen"
+	"nerova.example/ledger/protocol"
+)
+
+func TestReleases4And5PayOnce(t *testing.T) {
+	t.Parallel()
+	const exitCodeError, exitCodeConflict = 1, 7
+	shared, treasury := startPayer(t, latestRelease), loadgen.DeriveKey(0)
+	oldBinary, fromFlag := getReleasePath(4), " --from "+treasury.PublicKey().Address().String()
+	transfer := " transfer --key treasury.key" + fromFlag
+	createDraft := " transaction create transfer --signer " + treasury.PublicKey().String() + fromFlag
+	var recipient protocol.Address
+	// runCase passes the flags of a payment of 1.00 EUR to a new recipient, with name as its ID.
+	runCase := func(name, expectedUnits string, run func(p *payer, flags string)) {
+		recipient[0]++
+		t.Run(name, func(t *testing.T) {
+			p := *shared
+			p.t = t
+			run(&p, " --asset EUR --amount 1 --to "+recipient.String()+" --payment-id "+name)
+			require.Equal(t, expectedUnits, p.getUnits(recipient, 0))
+		})
+	}
+	runCase("repeated_command", "100", func(p *payer, flags string) {
+		p.requireExitCode(0, "nerova"+transfer+flags)
+		p.requireExitCode(exitCodeTransactionFailed, oldBinary+transfer+flags)
+		require.Contains(p.t, p.requireExitCode(0, "nerova"+transfer+flags), "paid by an earlier transaction")
+	})
+	runCase("repeated_call", "100", func(p *payer, flags string) {
+		call := client.Payment{ID: "repeated_call", Operation: protocol.Transfer{To: recipient, Amount: protocol.NewAmount(100)}}
+		_, err := p.ledger.PayOnce(p.t.Context(), call, treasury)
+		require.NoError(p.t, err)
+		p.requireExitCode(exitCodeTransactionFailed, oldBinary+transfer+flags)
+	})
+	runCase("failed_payment_stays_open", "100", func(p *payer, flags string) {
+		const readAddress = `ADDRESS=$(nerova key show small.key | awk '/^Address/ {print $2}'); `
+		fund := readAddress + "nerova" + transfer + " --asset EUR --amount 0.60 --to $ADDRESS; "
+		pay := "nerova transfer --key small.key --from $ADDRESS"
+		p.requireExitCode(exitCodeTransactionFailed, "nerova key create small.key; "+fund+pay+flags)
+		file := writeLines(p.t, "payment_id,to,asset,amount", "failed_payment_stays_open,"+recipient.String()+",EUR,1.00")
+		require.Contains(p.t, p.requireExitCode(0, fund+pay+" --dry-run --file "+file), "not_sent")
+		p.requireExitCode(0, readAddress+pay+flags)
+	})
+	runCase("corrected_reference", "100", func(p *payer, flags string) {
+		p.requireExitCode(0, oldBinary+transfer+flags+" --reference Rnet")
+		require.Contains(p.t, p.requireExitCode(exitCodeConflict, "nerova"+transfer+flags+" --reference Rent"), "Rnet")
+	})
+	runCase("file_with_added_ids", "200", func(p *payer, _ string) {
+		row := recipient.String() + ",EUR,1.00"
+		p.requireExitCode(0, oldBinary+transfer+" --file "+writeLines(p.t, "to,asset,amount", row))
+		pay := "nerova" + transfer + " --file " + writeLines(p.t, "payment_id,to,asset,amount", "row-1,"+row)
+		require.Contains(p.t, p.requireExitCode(exitCodeError, pay), "line 2")
+		require.Equal(p.t, "100", p.getUnits(recipient, 0))
+		p.requireExitCode(0, pay+" --repeat-release-4-rows")
+	})
+	runCase("old_draft", "100", func(p *payer, flags string) {
+		p.requireExitCode(0, oldBinary+createDraft+flags+" --output old.json")
+		p.requireExitCode(0, "nerova"+createDraft+flags+" --output new.json; "+oldBinary+" transaction sign --key treasury.key new.json; nerova transaction submit new.json")
+		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova transaction sign --key treasury.key old.json"), "earlier release")
+		p.requireExitCode(0, oldBinary+" transaction sign --key treasury.key old.json")
+		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova transaction submit old.json"), "earlier release")
+	})
+	runCase("canceled_draft", "0", func(p *payer, flags string) {
+		p.requireExitCode(0, oldBinary+createDraft+flags+" --output canceled.json; "+oldBinary+" transaction sign --key treasury.key canceled.json")
+		p.requireExitCode(0, "nerova cancel --key treasury.key"+fromFlag+flags)
+		for _, binary := range []string{"nerova", oldBinary} {
+			require.Contains(p.t, p.requireExitCode(exitCodeTransactionFailed, binary+" transaction submit canceled.json"), "key_canceled")
+		}
+	})
+}
