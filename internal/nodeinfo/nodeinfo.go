@@ -94,6 +94,8 @@ type Status struct {
 	Reason string
 	// IsCurrent is false while the node is behind or cut off from a quorum.
 	IsCurrent bool
+	// CanSign means that the node is a follower whose signing record would let it vote as a validator.
+	CanSign bool
 	// Header is the last committed header.
 	Header protocol.Header
 	Round  uint32
@@ -124,6 +126,8 @@ type Peer struct {
 	RoundTrip time.Duration
 	// EarliestHeight is the first block that the peer claims to hold.
 	EarliestHeight uint64
+	// CanSign means that the peer is a follower that reports Status.CanSign.
+	CanSign bool
 	// CanRelay means that the peer is a reachable validator that reports its links.
 	CanRelay bool
 	// Relays are the validators on the path to the peer. There are none while its direct link works.

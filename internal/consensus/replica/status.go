@@ -3,6 +3,7 @@ package replica
 import (
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/network/effect"
+	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
 )
 
@@ -15,6 +16,17 @@ func (r *Replica) Drain() { r.perform(r.table.Drain(r.now())) }
 func (r *Replica) announceOffer() {
 	lag := r.pacemaker.MeasureLag(r.now(), r.getBlockProgress())
 	r.perform(r.table.UpdateOffer(peers.OfferConditions{CanSign: r.canSign(), IsVoting: r.machine.IsVoting(), Lag: lag}))
+}
+
+func (r *Replica) canSignAsMember() bool {
+	return !r.current.IsValidator() && r.guard.CanSignAsMember(r.current) && !r.table.IsDraining()
+}
+
+func (r *Replica) announceFollowerStatus() {
+	if !r.current.IsValidator() {
+		recipients, _ := r.current.SplitByCapability(wire.CapabilityFollowerStatus, r.table.ListConnectedKeys())
+		r.perform(effect.SendTo(wire.FollowerStatus{CanSign: r.canSignAsMember()}, recipients...))
+	}
 }
 
 func (r *Replica) publishAvailability() {
@@ -51,7 +63,7 @@ func (r *Replica) GetStatus() nodeinfo.Status {
 		Mode: r.availability.Mode, Reason: r.availability.Reason, IsCurrent: r.now() < r.availability.CurrentUntil,
 		Header: r.head.Header, Round: r.machine.Round(), NetworkHeight: max(r.table.NetworkHeight(), r.head.Header.Height),
 		PendingCount: r.config.Pool.Len(), ClockSkew: r.table.ClockSkew(), Peers: r.table.DescribePeers(),
-		EvidenceCount: r.tracker.CountEvidence(), Divergence: r.tracker.GetReport(),
+		EvidenceCount: r.tracker.CountEvidence(), Divergence: r.tracker.GetReport(), CanSign: r.canSignAsMember(),
 	}
 	r.router.DescribeLinks(status.Peers)
 	for _, entry := range r.config.Chain.Registry().Supported() {

@@ -184,8 +184,18 @@ func (g *Guard) IsComplete() bool { return g.isComplete }
 // record needs no fence, and so no bound on later heights: the last height of a
 // validator set does not wait for a quorum of the next set.
 func (g *Guard) CanSign(current *peers.View) bool {
-	return current.IsValidator() && current.Height() > g.fenceHeight && current.Height() >= g.config.Signer.Record().GetLastBallot().Height &&
+	return current.IsValidator() && g.isAboveFence(current.Height()) &&
 		(g.isComplete || (!g.isRecordStale && g.hasQuorumOfReplies(current, current.Height()-1)))
+}
+
+// CanSignAsMember reports whether the signing record would let a follower vote from the height of current.
+// A stale record needs replies from a quorum without this node, which a set that depends on it lacks.
+func (g *Guard) CanSignAsMember(current *peers.View) bool {
+	return (g.isComplete || !g.isRecordStale) && g.isAboveFence(current.Height())
+}
+
+func (g *Guard) isAboveFence(height uint64) bool {
+	return height > g.fenceHeight && height >= g.config.Signer.Record().GetLastBallot().Height
 }
 
 // GetMode returns the mode of a validator at current, the child of the head, and the reason unless that is ModeVoting.

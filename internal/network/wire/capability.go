@@ -28,6 +28,8 @@ const (
 	CapabilityLinkQueries transport.Capabilities = 1 << 8
 	// CapabilityCollectors means that a validator of a large set exchanges votes through collectors, and serves as one.
 	CapabilityCollectors transport.Capabilities = 1 << 9
+	// CapabilityFollowerStatus means that a follower reports whether it could sign as a validator.
+	CapabilityFollowerStatus transport.Capabilities = 1 << 10
 )
 
 // firstReleases holds the release that introduced each capability.
@@ -43,6 +45,7 @@ var firstReleases = map[transport.Capabilities]int{
 	CapabilityNoHints:          5,
 	CapabilityLinkQueries:      5,
 	CapabilityCollectors:       5,
+	CapabilityFollowerStatus:   5,
 }
 
 // requiredCapabilities omits the kinds that every release knows.
@@ -69,6 +72,8 @@ var requiredCapabilities = map[Kind]transport.Capabilities{
 	KindPackedShard:   CapabilityPacking,
 
 	KindLinkQuery: CapabilityLinkQueries,
+
+	KindFollowerStatus: CapabilityFollowerStatus,
 }
 
 // GetOfferedCapabilities returns what a node of release offers to its peers.

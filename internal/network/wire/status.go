@@ -81,3 +81,17 @@ func readStatus(r *codec.Reader) Message {
 		Versions: codec.ReadList(r, maxStatusVersions, protocol.HashSize, protocol.ReadVersionDigest),
 	}
 }
+
+// FollowerStatus follows the Status that a follower sends at each commit.
+type FollowerStatus struct {
+	// CanSign means that the sender's signing record would let it vote if it joined the validator set.
+	CanSign bool
+}
+
+// Kind implements Message.
+func (FollowerStatus) Kind() Kind { return KindFollowerStatus }
+
+// EncodeTo implements Message.
+func (m FollowerStatus) EncodeTo(w *codec.Writer) { w.Bool(m.CanSign) }
+
+func readFollowerStatus(r *codec.Reader) Message { return FollowerStatus{CanSign: r.Bool()} }
