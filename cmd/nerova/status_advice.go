@@ -43,6 +43,9 @@ func writeDiagnosis(w io.Writer, status *nerovav1.GetStatusResponse) {
 	if math.Abs(status.GetClockSkewMs()) > warningClockSkewMs {
 		fmt.Fprintln(w, "Warning:\tcorrect the clock: a validator stops proposing at a skew of 5 s, and refuses proposals at 10 s")
 	}
+	if nodeinfo.Mode(status.GetMode()) == nodeinfo.ModeFollowing && status.GetIsCurrent() && !status.GetCanSign() {
+		fmt.Fprintln(w, "Signing:\tthis follower could not vote as a validator yet, or its build does not report that; see docs/governance.md")
+	}
 	topology, err := governance.DecodeTopology(status)
 	if err != nil {
 		return // A follower sees no votes.

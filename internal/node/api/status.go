@@ -20,7 +20,7 @@ func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (
 	response := &nerovav1.GetStatusResponse{
 		GenesisHash: s.genesisHash, NetworkName: system.Parameters.NetworkName,
 		PublicKey: status.PublicKey.String(), ValidatorIndex: int32(status.ValidatorIndex), Release: uint32(status.Release),
-		Mode: string(status.Mode), Reason: status.Reason, IsCurrent: status.IsCurrent,
+		Mode: string(status.Mode), Reason: status.Reason, IsCurrent: status.IsCurrent, CanSign: status.CanSign,
 		Height: status.Header.Height, BlockHash: status.Header.ComputeHash().String(), BlockTimeMs: status.Header.TimeMs,
 		ProtocolVersion: uint32(status.Header.NextVersion), Round: status.Round, NetworkHeight: status.NetworkHeight,
 		PendingCount: uint32(status.PendingCount), EvidenceCount: uint32(status.EvidenceCount),
@@ -57,7 +57,7 @@ func (s *service) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (
 
 func encodePeer(peer nodeinfo.Peer, validators *protocol.ValidatorSet) *nerovav1.Peer {
 	message := &nerovav1.Peer{
-		PublicKey: peer.PublicKey.String(), IsConnected: peer.IsConnected, IsLive: peer.IsLive,
+		PublicKey: peer.PublicKey.String(), IsConnected: peer.IsConnected, IsLive: peer.IsLive, CanSign: peer.CanSign,
 		Release: uint32(peer.Release), Height: peer.Height, RoundTripMs: convertToMilliseconds(peer.RoundTrip), CanRelay: peer.CanRelay,
 	}
 	for _, relay := range peer.Relays {

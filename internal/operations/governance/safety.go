@@ -11,7 +11,7 @@ import (
 )
 
 // minFollowerRelease is the first release whose followers report what CheckLiveQuorum needs.
-const minFollowerRelease = 4
+const minFollowerRelease = 5
 
 // Observation is what nodes report about themselves and their peers.
 type Observation struct {
@@ -43,11 +43,11 @@ func (o Observation) CheckLiveQuorum(validators *protocol.ValidatorSet) (sparePo
 		}
 		if response.GetRelease() < o.MinRelease {
 			status.Mode = nodeinfo.ModeUnsupportedVersion
-		} else if response.GetPower() == 0 {
+		} else if response.GetCanSign() {
 			status.Mode = nodeinfo.ModeVoting
 		}
 		for index, peer := range response.GetPeers() {
-			isReadyFollower := peer.GetPower() == 0 && peer.GetIsConnected() && peer.GetHeight() > o.StartHeight
+			isReadyFollower := peer.GetCanSign() && peer.GetIsConnected() && peer.GetHeight() > o.StartHeight
 			status.Peers[index].IsLive = (peer.GetIsLive() || isReadyFollower) && peer.GetRelease() >= o.MinRelease
 		}
 		current = append(current, status)
@@ -67,7 +67,8 @@ func (o Observation) CheckLiveQuorum(validators *protocol.ValidatorSet) (sparePo
 		}
 	}
 	return 0, fmt.Errorf("the new validator set would halt the network: power %d of %d is online, and a quorum is %d. "+
-		"Start these nodes on release %d or later, admit the followers among them at this node with 'nerova peer add', and repeat the command: %s",
+		"A follower counts only if it reports that it can sign; see its 'nerova status'. "+
+		"Run this node and the following on the latest build of release %d or later, admit the followers among them at this node with 'nerova peer add', and repeat the command: %s",
 		quorum.LivePower, quorum.TotalPower, quorum.QuorumPower, max(o.MinRelease, minFollowerRelease), strings.Join(missing, ", "))
 }
 

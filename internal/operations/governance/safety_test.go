@@ -23,7 +23,7 @@ func TestRemovalOfTheOnlyRelayIsRefused(t *testing.T) {
 	require.NoError(t, err)
 
 	relay.Peers[0].MissingLinks = []uint32{1}
-	alpha := &nerovav1.GetStatusResponse{PublicKey: members[0].PublicKey.String(), IsCurrent: true, Peers: []*nerovav1.Peer{
+	alpha := &nerovav1.GetStatusResponse{PublicKey: members[0].PublicKey.String(), IsCurrent: true, Mode: "voting", Power: 1, Peers: []*nerovav1.Peer{
 		{PublicKey: members[1].PublicKey.String(), Power: 1, IsLive: true, CanRelay: true, Relays: []string{relay.GetPublicKey()}},
 	}}
 	for _, status := range []*nerovav1.GetStatusResponse{relay, alpha} {

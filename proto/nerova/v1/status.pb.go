@@ -97,6 +97,8 @@ type GetStatusResponse struct {
 	Power    uint64 `protobuf:"varint,31,opt,name=power,proto3" json:"power,omitempty"`
 	// The power of the validator set of the next height.
 	TotalPower uint64 `protobuf:"varint,32,opt,name=total_power,json=totalPower,proto3" json:"total_power,omitempty"`
+	// A follower whose signing record would let it vote as a validator.
+	CanSign bool `protobuf:"varint,33,opt,name=can_sign,json=canSign,proto3" json:"can_sign,omitempty"`
 	// The validators that rank last as proposers at the next height.
 	Suspensions []*Suspension `protobuf:"bytes,40,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	// Absent before release 4.
@@ -303,6 +305,13 @@ func (x *GetStatusResponse) GetTotalPower() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetCanSign() bool {
+	if x != nil {
+		return x.CanSign
+	}
+	return false
+}
+
 func (x *GetStatusResponse) GetSuspensions() []*Suspension {
 	if x != nil {
 		return x.Suspensions
@@ -479,7 +488,9 @@ type Peer struct {
 	// The keys of the validators on the path to this peer. Empty while its direct link works.
 	Relays []string `protobuf:"bytes,10,rep,name=relays,proto3" json:"relays,omitempty"`
 	// Indexes in GetStatusResponse.peers of the reachable validators that this peer does not hear directly.
-	MissingLinks  []uint32 `protobuf:"varint,11,rep,packed,name=missing_links,json=missingLinks,proto3" json:"missing_links,omitempty"`
+	MissingLinks []uint32 `protobuf:"varint,11,rep,packed,name=missing_links,json=missingLinks,proto3" json:"missing_links,omitempty"`
+	// A follower that reports GetStatusResponse.can_sign.
+	CanSign       bool `protobuf:"varint,12,opt,name=can_sign,json=canSign,proto3" json:"can_sign,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +600,13 @@ func (x *Peer) GetMissingLinks() []uint32 {
 		return x.MissingLinks
 	}
 	return nil
+}
+
+func (x *Peer) GetCanSign() bool {
+	if x != nil {
+		return x.CanSign
+	}
+	return false
 }
 
 type GetUpgradeStatusRequest struct {
@@ -865,7 +883,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\x1a\x17nerova/v1/storage.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xb4\a\n" +
+	"\x10GetStatusRequest\"\xcf\a\n" +
 	"\x11GetStatusResponse\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\tR\vgenesisHash\x12!\n" +
 	"\fnetwork_name\x18\x02 \x01(\tR\vnetworkName\x12\x1d\n" +
@@ -895,7 +913,8 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\boperator\x18\x1e \x01(\tR\boperator\x12\x14\n" +
 	"\x05power\x18\x1f \x01(\x04R\x05power\x12\x1f\n" +
 	"\vtotal_power\x18  \x01(\x04R\n" +
-	"totalPower\x127\n" +
+	"totalPower\x12\x19\n" +
+	"\bcan_sign\x18! \x01(\bR\acanSign\x127\n" +
 	"\vsuspensions\x18( \x03(\v2\x15.nerova.v1.SuspensionR\vsuspensions\x12,\n" +
 	"\astorage\x18< \x01(\v2\x12.nerova.v1.StorageR\astorage\"f\n" +
 	"\n" +
@@ -910,7 +929,7 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\bfraction\x18\x02 \x01(\x01R\bfraction\x12*\n" +
 	"\x11blocks_per_second\x18\x03 \x01(\x01R\x0fblocksPerSecond\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\x12!\n" +
-	"\fremaining_ms\x18\x05 \x01(\x04R\vremainingMs\"\xc3\x02\n" +
+	"\fremaining_ms\x18\x05 \x01(\x04R\vremainingMs\"\xde\x02\n" +
 	"\x04Peer\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x1a\n" +
@@ -924,7 +943,8 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\tcan_relay\x18\t \x01(\bR\bcanRelay\x12\x16\n" +
 	"\x06relays\x18\n" +
 	" \x03(\tR\x06relays\x12#\n" +
-	"\rmissing_links\x18\v \x03(\rR\fmissingLinks\"\x19\n" +
+	"\rmissing_links\x18\v \x03(\rR\fmissingLinks\x12\x19\n" +
+	"\bcan_sign\x18\f \x01(\bR\acanSign\"\x19\n" +
 	"\x17GetUpgradeStatusRequest\"\x82\x04\n" +
 	"\x18GetUpgradeStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12%\n" +
