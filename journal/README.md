@@ -139,3 +139,14 @@ One entry for each design decision: the problem, the options with their numbers,
 - [second-implementation](second-implementation.md): a TypeScript client as a test of the specification.
 - [cometbft-comparison](cometbft-comparison.md): tuning CometBFT for a fair comparison.
 - [failure-scenarios](failure-scenarios.md): which test covers each failure that the audits listed.
+
+## Bugs
+
+- [csv-ambiguous-amounts](csv-ambiguous-amounts.md): Files with two readings paid wrong amounts.
+- [csv-truncated-row](csv-truncated-row.md): A file that was cut off inside its last row was paid.
+- [error-reply-size](error-reply-size.md): Error replies took memory outside the budget.
+- [json-block-part-size](json-block-part-size.md): JSON parts of a block exceeded max_message_size.
+- [limited-token-fails-stream](limited-token-fails-stream.md): One excluded transaction failed a limited token's other payments.
+- [oversized-request-status](oversized-request-status.md): A request above 4 MiB was answered like an overload.
+- [repair-truncated-block-file](repair-truncated-block-file.md): The repair deleted intact blocks after a read error.
+- [stream-refusal-of-paid-transfer](stream-refusal-of-paid-transfer.md): A stream ended with a final refusal, and its transfer was paid.

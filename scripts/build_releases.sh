@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Usage: build_releases.sh OUTPUT_DIRECTORY
 # Builds nerova-N for each release: the latest from the working tree, the others
-# from their commits in releases.toml. Concurrent runs may share the cache.
+# from their commits in releases.toml. A pin of the latest one becomes nerova-N-pinned.
+# Concurrent runs may share the cache.
 set -euo pipefail
 
 LATEST_RELEASE=5
@@ -23,7 +24,7 @@ build_release() {
 # The source is a clone instead of an archive, so the commit that `nerova version`
 # prints is the one that the go command found there.
 build_pinned_release() {
-	local number=$1 commit=$2
+	local number=$1 commit=$2 name=$3
 	local cached_path=$cache_directory/nerova-$number-$commit source_directory=$checkout_directory/$number
 	if [[ ! -x $cached_path ]]; then
 		git clone --quiet --shared --no-checkout . "$source_directory"
@@ -33,7 +34,7 @@ build_pinned_release() {
 		mv "$cached_path.$$" "$cached_path"
 	fi
 	# Unlike cp, install replaces a binary that is running.
-	install "$cached_path" "$output_directory/nerova-$number"
+	install "$cached_path" "$output_directory/$name"
 }
 
 pinned_releases=$(scripts/list_pinned_releases.sh)
@@ -43,9 +44,12 @@ fi
 for number in $(seq "$LATEST_RELEASE"); do
 	commit=$(awk -v number="$number" '$1 == number {print $2}' <<<"$pinned_releases")
 	if [[ -n $commit ]]; then
-		echo "nerova-$number: commit $commit"
-		build_pinned_release "$number" "$commit"
-	else
+		name=nerova-$number
+		((number < LATEST_RELEASE)) || name+=-pinned
+		echo "$name: commit $commit"
+		build_pinned_release "$number" "$commit" "$name"
+	fi
+	if [[ -z $commit ]] || ((number == LATEST_RELEASE)); then
 		echo "nerova-$number: working tree"
 		build_release "$PWD" "$output_directory/nerova-$number" "-ldflags=-X=nerova.example/ledger/internal/ledger/release.numberLimit=$number"
 	fi

@@ -44,10 +44,14 @@ func TestCompleteHistoryContainsEveryPinnedCommitOrNone(t *testing.T) {
 func TestEarlierReleasesAreBuiltFromTheirOwnCommits(t *testing.T) {
 	commits := listPinnedCommits(t)
 	prepareReleases(t)
-	require.Len(t, commits, release.Number-1)
+	require.Len(t, commits, release.Number)
 	for index, commit := range commits {
 		require.NotContains(t, commits[:index], commit)
-		output, err := runRelease(t, index+1, "version")
+		command := newReleaseCommand(t, index+1, "version")
+		if index+1 == release.Number {
+			command.Path += "-pinned"
+		}
+		output, err := runCommand(command)
 		require.NoError(t, err)
 		require.Regexp(t, fmt.Sprintf(`^Release: +%d\nCommit: +%s\n`, index+1, commit), output)
 		require.Equal(t, index+1, strings.Count(output, "rules digest"))

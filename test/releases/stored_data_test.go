@@ -33,7 +33,7 @@ type storedHome struct {
 }
 
 func forEachStoredHome(t *testing.T, check func(t *testing.T, releaseNumber int, home storedHome)) {
-	for releaseNumber := 1; releaseNumber < release.Number; releaseNumber++ {
+	for releaseNumber := 1; releaseNumber <= release.Number; releaseNumber++ {
 		t.Run(fmt.Sprintf("release %d", releaseNumber), func(t *testing.T) {
 			t.Parallel()
 			home := storedHome{directory: releases.ExtractFixture(t, fmt.Sprintf("release-%d.zip", releaseNumber))}

@@ -1,0 +1,47 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/nodeinfo"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
+)
+
+func TestCorrectedReleaseVotesBesideItsPinnedBuild(t *testing.T) {
+	prepareDirectory(t)
+	pinnedPath := getReleasePath(latestRelease) + "-pinned"
+	if _, err := os.Stat(pinnedPath); err != nil {
+		t.Skip("the git history lacks the commits of releases.toml")
+	}
+	run := startMixedRun(t, previousRelease)
+	switchToPinnedBuild := func(index int) {
+		event := newUpgrade(0, latestRelease, index)
+		event.Binary = pinnedPath
+		require.NoError(t, run.ApplyEvent(event))
+		run.waitForMode(nodeinfo.ModeVoting, index)
+		run.waitForBlocks(3)
+	}
+	switchToPinnedBuild(0)
+	run.restartOnReleases(1, latestRelease)
+	switchToPinnedBuild(2)
+	run.waitForVersion(latestRelease)
+
+	// Each build opens the home of the other after a crash.
+	run.recoverOnReleases(2, latestRelease)
+	run.applyAction(scenario.Kill, 2)
+	switchToPinnedBuild(2)
+
+	backup := filepath.Join(t.TempDir(), "backup")
+	output, err := exec.CommandContext(t.Context(), pinnedPath, "backup", "--home", run.getHome(2), backup).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	run.applyAction(scenario.Kill, 2)
+	require.NoError(t, newCommand(t, "restore", "--home", run.getHome(2), backup).Run())
+	run.restartOnReleases(2, latestRelease)
+
+	requireAllVotingOnLatestRelease(t, run.requirePromisesAfterOutage().Report)
+}
