@@ -88,6 +88,19 @@ func TestValidatorIsCurrentFromTheProbeThatAQuorumAnswers(t *testing.T) {
 	require.Equal(t, 4*time.Second, n.getRemainingTime(0))
 }
 
+func TestValidatorCountsItselfOnlyFromTheHeightOfItsSigningRecord(t *testing.T) {
+	n := newProbedNode(t, 0, 5, 1, 2, 3)
+	n.SetOwnHeight(20)
+	n.receiveReplies(n.sendProbe(), 10, 1, 2)
+	require.Zero(t, n.getRemainingTime(0), "two lagging peers are no quorum")
+	n.now += 2 * time.Second
+	n.commitHeight(20)
+	n.receiveReplies(n.sendProbe(), 10, 1, 2)
+	require.Equal(t, 5*time.Second, n.getRemainingTime(0))
+	n.SetOwnHeight(math.MaxUint64)
+	require.Zero(t, n.getRemainingTime(0), "the proof relied on a stale record")
+}
+
 func TestMessagesQueuedDuringAPauseProveNothing(t *testing.T) {
 	for name, n := range map[string]*probedNode{
 		"validator": newProbedNode(t, 0, 4, 1, 2, 3), "follower": newProbedNode(t, 4, 4, 1), "follower of release 3": newProbedNode(t, 4, 3, 1),

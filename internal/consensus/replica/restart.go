@@ -13,6 +13,7 @@ func (r *Replica) canSign() bool { return r.guard.CanSign(r.current) && !r.isSto
 
 func (r *Replica) advanceHandshake() {
 	r.perform(r.guard.Advance(r.now(), r.next, r.table.ListConnectedKeys))
+	r.prober.SetOwnHeight(r.guard.GetMaxCommittedHeight())
 }
 
 func (r *Replica) handleHello(sender protocol.PublicKey, hello wire.Hello) {

@@ -161,12 +161,24 @@ func (g *Guard) repeatHello(now time.Duration, connected []protocol.PublicKey) (
 }
 
 // hasQuorumOfReplies counts a reply once this node has itself verified the height in it,
-// so a false height never counts. It counts this node too, unless its record is stale.
+// so a false height never counts. It counts this node too, unless its record is stale, or its
+// ballots or fence show a committed block above headHeight, after which view may be outdated.
 func (g *Guard) hasQuorumOfReplies(view *peers.View, headHeight uint64) bool {
+	record := g.config.Signer.Record()
+	countsSelf := !g.isRecordStale && record.GetLastBallot().Height <= headHeight+1 && record.FenceHeight <= headHeight+2
 	return view.IsQuorum(func(index int) bool {
 		height, hasReplied := g.replyHeights[view.At(index).Key()]
-		return (hasReplied && height <= headHeight) || (index == view.SelfIndex() && !g.isRecordStale)
+		return (hasReplied && height <= headHeight) || (index == view.SelfIndex() && countsSelf)
 	})
+}
+
+// GetMaxCommittedHeight returns the parent of the highest height at which this node's key
+// may have voted. It is math.MaxUint64 while a stale record has no fence.
+func (g *Guard) GetMaxCommittedHeight() uint64 {
+	if g.isRecordStale && !g.isComplete {
+		return math.MaxUint64
+	}
+	return g.config.Signer.Record().GetParentHeight()
 }
 
 // GetMaxForgottenHeight returns the highest height at which an earlier process may have voted.

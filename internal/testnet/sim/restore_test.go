@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/config"
 )
 
 // Three restored validators and two that lag are a quorum of seven, and none knows the later blocks.
@@ -39,4 +41,19 @@ func TestRestoredAndLaggingValidatorsCommitNoSecondChain(t *testing.T) {
 			require.Equal(t, "fresh_start", result.Violation.Property)
 		})
 	}
+}
+
+// The validator alone is a quorum of the set in its backup. Its signing record is intact.
+func TestValidatorWithRestoredBlocksServesNoOldState(t *testing.T) {
+	s := newScenario(t, 5, func(p *plan) { p.powers[0], p.faultsEndAt = 100, 60*time.Second })
+	restored := s.hosts[0]
+	s.scheduleAt(45*time.Second, func() {
+		require.EqualValues(t, 50, s.ledger.system.Validators.TotalPower())
+		s.killHost(restored, 0)
+		requireNoError(restored.disk.RemoveAll(config.BlocksDirectory(homeDirectory)))
+		requireNoError(restored.disk.RemoveAll(config.StateDirectory(homeDirectory)))
+		s.replaceDisk(restored, restored.disk)
+	})
+	runScenario(t, s)
+	require.True(t, restored.process.replica.GetStatus().IsCurrent)
 }
