@@ -1,7 +1,9 @@
 package catchup_test
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -104,4 +106,37 @@ func TestBusyNodePostponesTimeouts(t *testing.T) {
 	require.Len(t, downloader.PlanRequests(11*time.Second, 1), 1, "the postponement is bounded")
 	isBusy = false
 	require.Len(t, downloader.PlanRequests(12*time.Second, 1), 1)
+}
+
+// The peers with queued replies share the link equally, and no request is lost.
+func TestSlowLinkCarriesFewDuplicates(t *testing.T) {
+	const peerCount, blockCount, blockSize, bytesPerSecond, step = 6, 100, 400_000, 500_000, 10 * time.Millisecond
+	downloader := catchup.NewDownloader(isNeverBusy)
+	for index := range byte(peerCount) {
+		downloader.SetPeerRange(protocol.PublicKey{index}, 1, blockCount, time.Millisecond)
+	}
+	// An empty transaction has a length prefix of 4 bytes.
+	transactions := slices.Repeat(protocol.Transactions{{}}, blockSize/4)
+	queues, sentSizes := map[byte][]uint64{}, map[byte]int{}
+	height := uint64(1)
+	for now := time.Duration(0); now < 3*blockCount*blockSize/bytesPerSecond*time.Second/2; now += step {
+		for _, request := range downloader.PlanRequests(now, height) {
+			queues[request.Peer[0]] = append(queues[request.Peer[0]], request.Height)
+		}
+		share := bytesPerSecond / int(time.Second/step) / max(1, len(queues))
+		for _, index := range slices.Sorted(maps.Keys(queues)) {
+			if sentSizes[index] += share; sentSizes[index] < blockSize {
+				continue
+			}
+			block := &protocol.Block{Header: protocol.Header{Height: queues[index][0]}, Transactions: transactions}
+			downloader.AddBlock(now, protocol.PublicKey{index}, wire.Block{Block: block})
+			if sentSizes[index], queues[index] = 0, queues[index][1:]; len(queues[index]) == 0 {
+				delete(queues, index)
+			}
+		}
+		for ; downloader.PeekBlock(height) != nil; height++ {
+			downloader.MarkCommitted(now, height)
+		}
+	}
+	require.EqualValues(t, blockCount, height-1, "height after 1.5 times the transfer time")
 }
