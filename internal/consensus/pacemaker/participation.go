@@ -48,7 +48,7 @@ func (p *Pacemaker) isProposalAbandoned() bool {
 
 // computeParticipationEnd returns until when the validator counts as one that has precommitted in
 // the current round, or still may. In a stalled round it repeats its status every resend
-// interval from the cutoff on, so it stops counting once two of those are missing.
+// interval from the cutoff on, so it stops counting once two of those are missing and silenceExtension has passed.
 func (p *Pacemaker) computeParticipationEnd(validatorIndex int) time.Duration {
 	const ended, unlimited = math.MinInt64, math.MaxInt64
 	round, validator := p.state.Round(), p.current.At(validatorIndex)
@@ -64,7 +64,24 @@ func (p *Pacemaker) computeParticipationEnd(validatorIndex int) time.Duration {
 	case validatorIndex == p.current.SelfIndex():
 		return unlimited
 	}
-	lastMessageAt := p.round.proposeAt
+	return p.computeSilenceTime(validatorIndex) + p.round.silenceExtension
+}
+
+// updateSilenceExtension lets a node that has prevoted tolerate silence for as long as the timeouts have grown, unless the
+// responsive validators are a quorum. A validator sends nothing during an fsync, and a later round would need it just the same.
+func (p *Pacemaker) updateSilenceExtension(now time.Duration) {
+	isResponsive := func(index int) bool {
+		return index == p.current.SelfIndex() || p.current.CanVote(index) && p.current.At(index).LastMessageAt()+2*p.computeResendInterval() > now
+	}
+	p.round.silenceExtension = 0
+	if incrementCount := p.countTimeoutIncrements(); incrementCount > 0 && p.state.Step() >= protocol.VotePrevote && !p.current.IsQuorum(isResponsive) {
+		p.round.silenceExtension = timeoutIncrement * time.Duration(incrementCount)
+	}
+}
+
+// computeSilenceTime returns when the validator has missed two resends.
+func (p *Pacemaker) computeSilenceTime(validatorIndex int) time.Duration {
+	validator, lastMessageAt := p.current.At(validatorIndex), p.round.proposeAt
 	if validator.Status().Height+1 >= p.current.Height() {
 		lastMessageAt = max(lastMessageAt, validator.LastMessageAt())
 	}
