@@ -1,0 +1,49 @@
+package signer
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/testnet/knownissue"
+	"nerova.example/ledger/protocol"
+)
+
+func TestBackupFromJustBeforeAPowerLossIsDetected(t *testing.T) {
+	fs, signer := createSigner(t)
+	require.NoError(t, errors.Join(signBallot(signer, newPrevote(1)), signer.SyncMark()))
+	backup := fs.Clone()
+	require.NoError(t, signBallot(signer, newPrevote(2)))
+	fs.Crash(0)
+	inPlaceRestore{deletesOtherFiles: true}.applyTo(t, fs, backup)
+	err := signBallot(openSigner(t, fs), newBallot(2, 0, protocol.VotePrevote, 2))
+	knownissue.ExpectFailure(t, "signed a second block at height 2", func(t require.TestingT) {
+		require.Error(t, err, "signed a second block at height 2")
+	})
+}
+
+func TestRestoredDiskImageDoesNotSignTwice(t *testing.T) {
+	fs, signer := createSigner(t)
+	require.NoError(t, signBallot(signer, newPrevote(1)))
+	image := fs.CloneImage()
+	require.NoError(t, signBallot(signer, newPrevote(2)))
+	err := signBallot(openSigner(t, image), newBallot(2, 0, protocol.VotePrevote, 2))
+	knownissue.ExpectFailure(t, "signed a second block at height 2", func(t require.TestingT) {
+		require.Error(t, err, "signed a second block at height 2")
+	})
+}
+
+func TestOverrideWithReadOnlyMarkWorksOrFails(t *testing.T) {
+	fs, signer := createSigner(t)
+	require.NoError(t, errors.Join(signBallot(signer, newPrevote(5)), signer.Close(), fs.RemoveAll(signerDirectory)))
+	home := readOnlyHome{fs, syscall.EROFS}
+	signer = openSigner(t, home)
+	overrideErr := signer.OverrideFence()
+	require.NoError(t, signer.Close())
+	signErr := signBallot(openSigner(t, home), newPrevote(6))
+	knownissue.ExpectFailure(t, "the override succeeded without effect", func(t require.TestingT) {
+		require.False(t, overrideErr == nil && errors.Is(signErr, ErrFenced), "the override succeeded without effect")
+	})
+}
