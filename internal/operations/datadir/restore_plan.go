@@ -1,7 +1,6 @@
 package datadir
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/privilege"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/blocklog"
 )
 
 // A restore leaves restoreReservePercent of each volume free, or maxRestoreReserve
@@ -57,7 +57,7 @@ func (p *restorePlan) addFiles(ctx context.Context) error {
 			// The node appends to the last block file, which must not change the previous files.
 			if file.size = source.Size(); isBlockFileName(name) && slices.ContainsFunc(names[index+1:], isBlockFileName) {
 				p.Progress.report("comparing blocks", float64(index)/float64(len(names)))
-				file.isLinked = compareFiles(ctx, file.sourcePath, file.getPath(""), file.size) == nil
+				file.isLinked = ctx.Err() == nil && blocklog.AreFilesEqual(vfs.OS, file.sourcePath, file.getPath(""))
 			}
 			p.files = append(p.files, file)
 		}
@@ -66,30 +66,6 @@ func (p *restorePlan) addFiles(ctx context.Context) error {
 }
 
 func isBlockFileName(name string) bool { return filepath.Ext(name) == ".blocks" }
-
-var errFilesDiffer = errors.New("files differ")
-
-// compareFiles returns nil if the file at otherPath equals the one at path, which has size bytes.
-func compareFiles(ctx context.Context, path, otherPath string, size int64) error {
-	var files [2]vfs.File
-	for index, path := range []string{path, otherPath} {
-		file, err := vfs.OS.Open(path, vfs.ReadOnly)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		files[index] = file
-	}
-	if otherSize, err := files[1].Size(); err != nil || otherSize != size {
-		return errFilesDiffer
-	}
-	return readInSteps(files[0], size, func(data []byte, offset int64) error {
-		if other, err := vfs.ReadRange(files[1], offset, int64(len(data))); err != nil || !bytes.Equal(data, other) {
-			return errFilesDiffer
-		}
-		return ctx.Err()
-	})
-}
 
 // sumCopiedSize covers the files of stores.
 func (p *restorePlan) sumCopiedSize(stores ...string) (size int64) {

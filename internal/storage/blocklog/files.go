@@ -1,6 +1,12 @@
 package blocklog
 
-import "path/filepath"
+import (
+	"bytes"
+	"errors"
+	"path/filepath"
+
+	"nerova.example/ledger/internal/platform/vfs"
+)
 
 // File is the prefix of one of the log's files that holds committed blocks.
 type File struct {
@@ -33,4 +39,29 @@ func (l *Log) UseFiles(fromHeight uint64, use func([]File) error) error {
 		}
 	}
 	return use(files)
+}
+
+// AreFilesEqual reports whether the files at path and otherPath are both readable and hold the same bytes.
+func AreFilesEqual(fs vfs.FS, path, otherPath string) bool {
+	isEqual, err := readBlockFile(fs, path, func(file blockFileReader) (bool, error) {
+		return readBlockFile(fs, otherPath, file.hasSameContents)
+	})
+	return isEqual && err == nil
+}
+
+func (f blockFileReader) hasSameContents(other blockFileReader) (bool, error) {
+	const stepSize = 8 << 20
+	size, err := f.Size()
+	otherSize, otherErr := other.Size()
+	if err = errors.Join(err, otherErr); err != nil || size != otherSize {
+		return false, err
+	}
+	for offset := int64(0); offset < size; offset += stepSize {
+		data, err := f.readRange(offset, min(size-offset, stepSize))
+		otherData, otherErr := other.readRange(offset, min(size-offset, stepSize))
+		if err = errors.Join(err, otherErr); err != nil || !bytes.Equal(data, otherData) {
+			return false, err
+		}
+	}
+	return true, nil
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -94,8 +93,9 @@ func (l *Log) isMissing(name blockFileName) bool {
 }
 
 // moveBlockFile leaves the source in place if it fails.
-func (l *Log) moveBlockFile(sourcePath, destinationPath string) error {
-	if err := l.checkArchiveDestination(sourcePath, destinationPath); err != nil {
+func (l *Log) moveBlockFile(sourcePath, preferredPath string) error {
+	destinationPath, err := l.selectArchivePath(sourcePath, preferredPath)
+	if err != nil {
 		return err
 	}
 	if err := l.fs.Rename(sourcePath, destinationPath); !errors.Is(err, syscall.EXDEV) {
@@ -115,17 +115,13 @@ func (l *Log) moveBlockFile(sourcePath, destinationPath string) error {
 	return l.fs.Remove(sourcePath)
 }
 
-// checkArchiveDestination permits replacing only the copy that an interrupted move left.
-func (l *Log) checkArchiveDestination(sourcePath, destinationPath string) error {
-	existing, err := readBlockFile(l.fs, destinationPath, blockFileReader.readHeader)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+// selectArchivePath returns preferredPath, with a numeric suffix if a different file has that name, as
+// after a restore. Only an equal file, such as the copy that an interrupted move left, may be replaced.
+func (l *Log) selectArchivePath(sourcePath, preferredPath string) (string, error) {
+	fileNames, err := l.fs.List(filepath.Dir(preferredPath))
+	path := preferredPath
+	for number := 2; slices.Contains(fileNames, filepath.Base(path)) && !AreFilesEqual(l.fs, sourcePath, path); number++ {
+		path = fmt.Sprintf("%s.%d", preferredPath, number)
 	}
-	source, err := readBlockFile(l.fs, sourcePath, blockFileReader.readHeader)
-	if err == nil && source.blockFileHeader != existing.blockFileHeader {
-		return fmt.Errorf("%s belongs to another block log: %w", destinationPath, os.ErrExist)
-	}
-	return err
+	return path, err
 }

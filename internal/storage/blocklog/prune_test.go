@@ -4,6 +4,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -74,12 +75,29 @@ func TestFailedArchivingKeepsBlocksReadable(t *testing.T) {
 	require.ErrorIs(t, log.Prune(13, archiveDirectory), syscall.ENOSPC)
 	fs.SetCapacity(memfs.Unlimited)
 
-	other, err := Open(fs, "/other", Options{BlockFileSize: 1, Seed: 2})
-	require.NoError(t, err)
-	require.NoError(t, chain.appendThrough(other, 13))
-	require.NoError(t, other.Prune(13, archiveDirectory))
-	require.ErrorIs(t, log.Prune(13, archiveDirectory), os.ErrExist)
-
 	require.EqualValues(t, 1, log.EarliestHeight())
 	chain.requireMatches(log)
+}
+
+func TestPruningARestoredLogOverwritesNoArchivedFile(t *testing.T) {
+	for name, seed := range map[string]uint64{"own backup": 1, "backup of another node": 2} {
+		for _, fs := range []vfs.FS{memfs.New(), separateMounts{memfs.New()}} {
+			chain := newTestChain(t, 30)
+			original := chain.createLog(fs, smallBlockFiles, 30)
+			restored, err := Open(fs, "/restored", Options{BlockFileSize: 3000, RunSize: 4, Seed: seed})
+			require.NoError(t, err)
+			require.NoError(t, chain.appendThrough(restored, 1))
+			require.NoError(t, chain.installSnapshot(restored, 17, 20))
+			require.NoError(t, chain.appendThrough(restored, 30))
+			originalPath := listBlockFilePaths(original)[0]
+			complete, short := readFile(t, fs, originalPath), readFile(t, fs, listBlockFilePaths(restored)[0])
+
+			require.NoError(t, original.Prune(13, archiveDirectory))
+			require.NoError(t, restored.Prune(17, archiveDirectory), name)
+
+			archivedPath := filepath.Join(archiveDirectory, filepath.Base(originalPath))
+			require.True(t, slices.Equal(complete, readFile(t, fs, archivedPath)), name)
+			require.Equal(t, short, readFile(t, fs, archivedPath+".2"), name)
+		}
+	}
 }
