@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/internal/operations/datadir"
@@ -11,6 +13,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore DIRECTORY",
 		Short: "Verify a backup and copy it into the home directory of a stopped node",
 		Long: "Restore a backup of any node of the same network. The previous state and blocks are moved aside, not deleted.\n" +
+			"An archive keeps its own blocks if the backup starts later.\n" +
 			"The signing record is kept; if it is missing or older than the backup, the validator fences itself at its next start.",
 		Args: cobra.ExactArgs(1),
 	}
@@ -22,10 +25,25 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		for _, directory := range result.PreviousDirectories {
-			printNotice(command, "The previous files are in "+directory+". Delete them once the node runs.")
+		for _, previous := range result.Previous {
+			for _, directory := range previous.Directories {
+				printNotice(command, "The previous files are in "+directory+". Delete them once "+formatDeletionCondition(previous.BlockRange, result.Summary)+".")
+			}
 		}
 		return printDataSummary(command, result.Summary)
 	}
 	return command
+}
+
+// formatDeletionCondition says when the previous blocks can no longer be the last copy.
+func formatDeletionCondition(previous datadir.BlockRange, restored datadir.Summary) string {
+	if previous.LastHeight == 0 {
+		return "the node runs"
+	}
+	condition := fmt.Sprintf("the node runs and has passed height %d", previous.LastHeight)
+	if previous.FirstHeight < restored.EarliestHeight {
+		return fmt.Sprintf("an archive holds blocks %d to %d, which the backup lacks, and %s",
+			previous.FirstHeight, min(previous.LastHeight, restored.EarliestHeight-1), condition)
+	}
+	return condition
 }

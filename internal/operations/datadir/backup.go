@@ -20,8 +20,10 @@ func SuperviseBackup(home, directory string, writeFiles func() error) error {
 		return err
 	}
 	return fillBackupDirectory(home, directory, blocksSize+stateSize, func() error {
-		if err := writeFiles(); err != nil || pathExists(config.GenesisPath(directory)) {
+		if err := writeFiles(); err != nil {
 			return err
+		} else if pathExists(config.GenesisPath(directory)) {
+			return writeManifest(directory)
 		}
 		return fmt.Errorf("the node wrote to a private %s that only its service sees; choose a directory that it shares", directory)
 	})

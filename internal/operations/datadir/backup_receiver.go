@@ -106,6 +106,9 @@ func (r *backupReceiver) receiveFiles() error {
 	if err := vfs.OS.SyncDirectory(config.BlocksDirectory(r.Directory)); err != nil {
 		return err
 	}
+	if err := writeManifest(r.Directory); err != nil {
+		return err
+	}
 	return vfs.WriteFileAtomically(vfs.OS, config.GenesisPath(r.Directory), r.header.Genesis)
 }
 

@@ -15,8 +15,8 @@ import (
 // Restoration describes a completed restore.
 type Restoration struct {
 	Summary
-	// PreviousDirectories hold the replaced state and blocks.
-	PreviousDirectories []string
+	// Previous lists the files that this restore and earlier ones have replaced, oldest first.
+	Previous []PreviousFiles
 }
 
 // RestoreOptions holds the optional arguments of Restore.
@@ -35,18 +35,24 @@ func Restore(ctx context.Context, backupDirectory, home string, options RestoreO
 		return result, err
 	}
 	defer keySigner.Close()
-	if _, err := finishRestore(home); err != nil {
+	if err := finishRestore(home); err != nil {
 		return result, err
 	}
 	if err := checkNetwork(backupDirectory, home); err != nil {
 		return result, err
 	}
+	if err := privilege.RunAsCaller(func() error { return checkBackupBlocks(backupDirectory) }); err != nil {
+		return result, err
+	}
 	plan := restorePlan{RestoreOptions: options, backupDirectory: backupDirectory, home: home}
+	if err := plan.selectBlockLog(); err != nil {
+		return result, plan.explainFailure(err)
+	}
 	if err := privilege.RunAsCaller(func() error { return plan.addFiles(ctx) }); err != nil {
 		return result, err
 	}
 	if err := plan.ensureDiskSpace(ctx); err != nil {
-		return result, err
+		return result, plan.explainFailure(err)
 	}
 	missingStores := slices.DeleteFunc(listRestoredStores(home), pathExists)
 	verifier := logVerifier{progress: options.Progress}
@@ -64,10 +70,15 @@ func Restore(ctx context.Context, backupDirectory, home string, options RestoreO
 		err = commitRestore(home)
 	}
 	if err != nil {
-		return Restoration{}, errors.Join(err, removeStaging(home, missingStores...))
+		return Restoration{}, errors.Join(plan.explainFailure(err), removeStaging(home, missingStores...))
 	}
-	result.PreviousDirectories, err = finishRestore(home)
-	return result, err
+	if err := finishRestore(home); err != nil {
+		return result, err
+	}
+	if result.Previous, err = listPreviousFiles(home); err != nil {
+		return result, fmt.Errorf("the restore is complete, but the previous files are unreadable: %w", err)
+	}
+	return result, nil
 }
 
 // checkNetwork checks that the backup is complete and belongs to the network of home.

@@ -29,7 +29,9 @@ func commitRestore(home string) error {
 	return vfs.WriteFileAtomically(vfs.OS, getCommitPath(home), []byte(formatTimestampSuffix()))
 }
 
-func formatTimestampSuffix() string { return time.Now().UTC().Format(".20060102T150405.000000Z") }
+const timestampSuffixLayout = ".20060102T150405.000000Z"
+
+func formatTimestampSuffix() string { return time.Now().UTC().Format(timestampSuffixLayout) }
 
 // FinishInterruptedRestore completes a restore that was killed after it had verified its
 // copy, and deletes the copy of one that was killed earlier.
@@ -41,25 +43,21 @@ func FinishInterruptedRestore(home string) error {
 	if err != nil {
 		return err
 	}
-	_, err = finishRestore(home)
-	return errors.Join(err, lock.Close())
+	return errors.Join(finishRestore(home), lock.Close())
 }
 
 // finishRestore activates the staged copy if it is committed, and removes what remains of it.
-func finishRestore(home string) (previousDirectories []string, err error) {
+func finishRestore(home string) error {
 	suffix, err := os.ReadFile(getCommitPath(home))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, removeStaging(home)
+		return removeStaging(home)
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	if err := activateStagedCopy(home, string(suffix)); err != nil {
-		return nil, fmt.Errorf("activate the verified backup, which the node tries again at its next start: %w", err)
+		return fmt.Errorf("activate the verified backup, which the node tries again at its next start: %w", err)
 	}
-	for _, store := range listRestoredStores(home) {
-		previousDirectories = append(previousDirectories, store+string(suffix), filepath.Join(store, replacedName+string(suffix)))
-	}
-	return slices.DeleteFunc(previousDirectories, func(path string) bool { return !pathExists(path) }), removeStaging(home)
+	return removeStaging(home)
 }
 
 // activateStagedCopy can be repeated after a crash at any step. Old and new files never mix.

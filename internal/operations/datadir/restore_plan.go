@@ -26,6 +26,8 @@ type restorePlan struct {
 	RestoreOptions
 	backupDirectory, home string
 	files                 []restoredFile
+	// keepsBlocks stages the block log of home instead of that of the backup.
+	keepsBlocks bool
 }
 
 type restoredFile struct {
@@ -44,6 +46,10 @@ func (f restoredFile) getPath(subdirectory string) string {
 func (p *restorePlan) addFiles(ctx context.Context) error {
 	sources := listRestoredStores(p.backupDirectory)
 	for storeIndex, store := range listRestoredStores(p.home) {
+		isKept := p.keepsBlocks && store == config.BlocksDirectory(p.home)
+		if isKept {
+			sources[storeIndex] = store
+		}
 		names, err := listStoreFiles(sources[storeIndex])
 		if err != nil {
 			return err
@@ -57,7 +63,7 @@ func (p *restorePlan) addFiles(ctx context.Context) error {
 			// The node appends to the last block file, which must not change the previous files.
 			if file.size = source.Size(); isBlockFileName(name) && slices.ContainsFunc(names[index+1:], isBlockFileName) {
 				p.Progress.report("comparing blocks", float64(index)/float64(len(names)))
-				file.isLinked = ctx.Err() == nil && blocklog.AreFilesEqual(vfs.OS, file.sourcePath, file.getPath(""))
+				file.isLinked = isKept || (ctx.Err() == nil && blocklog.AreFilesEqual(vfs.OS, file.sourcePath, file.getPath("")))
 			}
 			p.files = append(p.files, file)
 		}
@@ -102,6 +108,9 @@ func (p *restorePlan) ensureDiskSpace(ctx context.Context) error {
 	if _, err := privilege.LoadAsCaller(func(path string) (Summary, error) { return VerifyWithProgress(ctx, path, p.Progress) }, p.backupDirectory); err != nil {
 		return fmt.Errorf("verify backup %s: %w", p.backupDirectory, err)
 	}
+	if err := p.verifyKeptBlocks(ctx); err != nil {
+		return err
+	}
 	// The manifest is the first name, so a node that starts after a crash finds no state.
 	names, err := listStoreFiles(stateDirectory)
 	for index := 0; index < len(names) && err == nil; index++ {
@@ -126,6 +135,9 @@ func (p *restorePlan) stageFiles(ctx context.Context) error {
 	}
 	if err == nil {
 		err = p.copyFiles(ctx)
+	}
+	if err == nil && p.keepsBlocks {
+		err = p.extendStagedLog(ctx)
 	}
 	if err != nil {
 		return err

@@ -51,6 +51,11 @@ func Verify(ctx context.Context, home string) (Summary, error) {
 
 // VerifyWithProgress is Verify that reports to progress.
 func VerifyWithProgress(ctx context.Context, home string, progress ProgressFunc) (Summary, error) {
+	if isBackup(home) && pathExists(config.GenesisPath(home)) {
+		if err := checkBackupBlocks(home); err != nil {
+			return Summary{}, err
+		}
+	}
 	return (&logVerifier{progress: progress}).verifyHome(ctx, home)
 }
 

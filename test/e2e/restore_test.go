@@ -1,0 +1,104 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
+)
+
+func TestRestoreLosesNoBlock(t *testing.T) {
+	t.Parallel()
+	n := createAgedNetwork(t, testAccounts)
+	n.startWithoutLoad()
+	base, full, stateOnly := t.TempDir(), t.TempDir(), t.TempDir()
+	n.runCommand(1, "backup", base)
+	n.waitForHeight(verifyBackup(t, base).Height+3, 1)
+	n.runCommand(1, "backup", "--base", base, "--reuse-state", full)
+	n.runCommand(1, "backup", "--state-only", stateOnly)
+	for index := 1; index < 4; index++ {
+		n.applyAction(scenario.Kill, index)
+	}
+
+	t.Run("incomplete backup", func(t *testing.T) {
+		t.Parallel()
+		requireDamagedBackupsAreRefused(t, full, n.getHome(1))
+	})
+	t.Run("archive", func(t *testing.T) {
+		t.Parallel()
+		home := n.getHome(returning)
+		editConfig(t, home, func(settings *config.Config) { settings.Sync.AllowSnapshots = false })
+		restoreBackup(t, home, base)
+		paths := listBlockFiles(t, config.BlocksDirectory(home))
+		flipBit(t, paths[len(paths)-1])
+		restoreBackup(t, home, stateOnly)
+		restored := verifyBackup(t, home)
+		require.EqualValues(t, 1, restored.EarliestHeight)
+		require.Equal(t, verifyBackup(t, stateOnly).Height, restored.Height)
+	})
+	t.Run("older blocks of a validator", func(t *testing.T) {
+		t.Parallel()
+		expected := fmt.Sprintf("an archive holds blocks 1 to %d", verifyBackup(t, stateOnly).EarliestHeight-1)
+		require.Contains(t, restoreBackup(t, n.getHome(2), stateOnly), expected)
+	})
+	t.Run("repeated", func(t *testing.T) {
+		t.Parallel()
+		home := n.getHome(3)
+		height := readStoredHeight(t, home)
+		restoreBackup(t, home, base)
+		previous, err := filepath.Glob(config.BlocksDirectory(home) + ".*")
+		require.NoError(t, err)
+		output := restoreBackup(t, home, base)
+		require.Contains(t, output, fmt.Sprintf("%s. Delete them once the node runs and has passed height %d.", previous[0], height))
+	})
+}
+
+func restoreBackup(t *testing.T, home, backup string) (output string) {
+	t.Helper()
+	output, err := captureCommand(t, "restore", "--home", home, backup)
+	require.NoError(t, err, output)
+	return output
+}
+
+func requireDamagedBackupsAreRefused(t *testing.T, backup, home string) {
+	t.Helper()
+	editLastFile := func(paths []string, edit func([]byte) []byte) error {
+		contents, err := os.ReadFile(paths[len(paths)-1])
+		require.NoError(t, err)
+		return os.WriteFile(paths[len(paths)-1], edit(contents), 0o600)
+	}
+	truncateLastFile := func(paths []string) error {
+		return editLastFile(paths, func(contents []byte) []byte { return contents[:len(contents)-1] })
+	}
+	for name, test := range map[string]struct {
+		damageFiles   func(paths []string) error
+		lacksManifest bool
+	}{
+		"truncated":                        {damageFiles: truncateLastFile},
+		"truncated, of an earlier release": {damageFiles: truncateLastFile, lacksManifest: true},
+		"oldest file missing":              {damageFiles: func(paths []string) error { return os.Remove(paths[0]) }},
+		"last bit flipped": {damageFiles: func(paths []string) error {
+			return editLastFile(paths, func(contents []byte) []byte {
+				contents[len(contents)-1] ^= 1
+				return contents
+			})
+		}},
+	} {
+		damaged := t.TempDir()
+		require.NoError(t, os.CopyFS(damaged, os.DirFS(backup)))
+		require.NoError(t, test.damageFiles(listBlockFiles(t, config.BlocksDirectory(damaged))))
+		if test.lacksManifest {
+			require.NoError(t, os.RemoveAll(filepath.Join(damaged, "backup.json")))
+		}
+		for _, arguments := range [][]string{{"verify", "--home", damaged}, {"restore", "--home", home, damaged}} {
+			output, err := captureCommand(t, arguments...)
+			require.Error(t, err, name)
+			require.Contains(t, output, "is not a complete backup", name)
+		}
+	}
+}
