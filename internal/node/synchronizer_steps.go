@@ -23,12 +23,14 @@ const (
 	spaceCheckInterval = 200 * time.Millisecond
 	// pruningTimeout exceeds the time between two pruned block files.
 	pruningTimeout = 3 * time.Second
+	// minVerificationInterval separates two verifications of a state that could not be read.
+	minVerificationInterval = 5 * time.Second
 )
 
 // readStateHeight returns the height after which a start replays the log, or math.MaxUint64 if a
 // snapshot will replace the state.
 func readStateHeight(home string, request *datadir.SnapshotRequest) uint64 {
-	if request != nil && !request.CanKeepState() {
+	if request != nil && !request.CanKeepState() && !request.CanKeepVerifiedState() {
 		return math.MaxUint64
 	}
 	store, err := state.Open(vfs.OS, config.StateDirectory(home), state.Options{ReadOnly: true})
@@ -100,10 +102,31 @@ func (s *Synchronizer) openClient() *snapshot.Client {
 	}
 	if s.request != nil {
 		settings.ResumeHeight, settings.HasLocalState = s.request.Height, s.request.CanKeepState()
+		if s.request.CanKeepVerifiedState() {
+			settings.HasLocalState, settings.IsLocalStateIntact = true, s.newStateCheck()
+		}
 	}
 	client := snapshot.NewClient(settings)
 	s.client.Store(client)
 	return client
+}
+
+// newStateCheck returns a function that reads the whole local state. After a failure it returns
+// false for at least as long as that took, so that a peer's offer is noticed.
+func (s *Synchronizer) newStateCheck() func(context.Context) bool {
+	var retryAt time.Time
+	return func(ctx context.Context) bool {
+		startedAt := time.Now()
+		if startedAt.Before(retryAt) {
+			return false
+		}
+		_, err := state.VerifyWithProgress(vfs.OS, config.StateDirectory(s.options.Home), func(float64) error { return ctx.Err() })
+		if err != nil && ctx.Err() == nil {
+			s.options.Logger.Warn("no peer offers a state, and the local one does not verify", "error", err)
+		}
+		retryAt = time.Now().Add(max(time.Since(startedAt), minVerificationInterval))
+		return err == nil
+	}
 }
 
 // extendLog fetches the blocks between the log and the state, or else sets s.request.

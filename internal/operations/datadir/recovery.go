@@ -9,9 +9,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/state"
 )
 
 // SnapshotRequest is the content of snapshot.json. While that file exists, a
@@ -81,6 +83,12 @@ func RequestRepair(home string) error {
 // CanKeepState reports whether the request found no damage in the local state, and has not begun to replace it.
 func (r SnapshotRequest) CanKeepState() bool {
 	return r.Reason == repairReason && r.Height == nil
+}
+
+// CanKeepVerifiedState reports whether the request followed a failed read of the local state, and has
+// not begun to replace it. The failure may have been transient.
+func (r SnapshotRequest) CanKeepVerifiedState() bool {
+	return strings.Contains(r.Reason, state.ErrCorrupt.Error()) && r.Height == nil
 }
 
 // renameWithTimestamp durably appends the current time to the name of each file that exists.

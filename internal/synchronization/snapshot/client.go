@@ -33,6 +33,8 @@ type Config struct {
 
 	// HasLocalState means that the node can continue without a snapshot.
 	HasLocalState bool
+	// IsLocalStateIntact, unless nil, must return true before that state is kept. It is called repeatedly.
+	IsLocalStateIntact func(context.Context) bool
 	// ResumeHeight is the last argument of SaveTarget in an earlier process, or nil.
 	ResumeHeight *uint64
 	// SaveTarget durably records the height of the state that is being downloaded.

@@ -45,7 +45,8 @@ func (c *Client) selectTarget(ctx context.Context) (protocol.CertifiedHeader, er
 		}
 		awaitsPeers := len(result.offers) < minComparedPeers && time.Since(startedAt) < comparisonTimeout && !c.hasEveryValidatorAnswered(result)
 		// The peers may be in a repair too, and waiting for this node's state.
-		if c.canKeepState && !awaitsPeers && (len(result.offers) == 0 || time.Since(startedAt) > unusableOfferTimeout) {
+		if c.canKeepState && !awaitsPeers && (len(result.offers) == 0 || time.Since(startedAt) > unusableOfferTimeout) &&
+			(c.config.IsLocalStateIntact == nil || c.config.IsLocalStateIntact(ctx)) {
 			return protocol.CertifiedHeader{}, ErrLocalStateKept
 		}
 		if len(result.offers) == 0 || awaitsPeers {
