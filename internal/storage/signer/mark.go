@@ -79,15 +79,25 @@ func (f *markFile) open(key protocol.PublicKey) error {
 }
 
 func (f *markFile) write(value mark) error {
-	if f.file != nil {
-		w := codec.Writer(codec.Encode(value))
-		w.Uint32(checksum.Compute(w))
-		if _, err := f.file.WriteAt(w, 0); err != nil {
-			return err
-		}
+	if f.file == nil {
+		return nil
+	}
+	w := codec.Writer(codec.Encode(value))
+	w.Uint32(checksum.Compute(w))
+	if _, err := f.file.WriteAt(w, 0); err != nil {
+		return err
 	}
 	f.step = value.step
 	return nil
+}
+
+// checkOverride returns an error if the next Open would find record behind a mark that cannot be lowered.
+func (f *markFile) checkOverride(record Record) error {
+	if f.accessErr == nil || record.checkReaches(f.step, f.path) == nil {
+		return nil
+	}
+	return fmt.Errorf("the high-water mark %s is at height %d and would fence the validator again; make it writable, or set signing_mark to another path: %w",
+		f.path, f.step.Height, f.accessErr)
 }
 
 func (f *markFile) sync() error {

@@ -275,6 +275,9 @@ func (s *Signer) OverrideFence() error {
 	record := s.getRecordOrZero()
 	record.clearedFenceHeight = max(record.clearedFenceHeight, record.FenceHeight)
 	record.FenceHeight, record.IsOverridden, record.IsStale = 0, true, false
+	if err := s.markFile.checkOverride(record.Record); err != nil {
+		return err
+	}
 	return s.storeRecord(record)
 }
 
@@ -283,6 +286,9 @@ func (s *Signer) OverrideFence() error {
 func (s *Signer) DiscardVotes() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	if err := s.markFile.checkOverride(Record{}); err != nil {
+		return err
+	}
 	// SaveBlock ignores the heights below a saved body.
 	if err := s.bodies.discardBlocks(); err != nil {
 		return fmt.Errorf("discard block bodies: %w", err)
