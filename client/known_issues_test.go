@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/testnet/knownissue"
 )
 
@@ -22,4 +23,33 @@ func TestForkIsDetectedAfterHeaderCacheEviction(t *testing.T) {
 	knownissue.ExpectFailure(t, "verified two blocks of one height", func(t require.TestingT) {
 		require.ErrorIs(t, err, ErrConflictingCertificates, "verified two blocks of one height")
 	})
+}
+
+func TestCloseEndsGetStatus(t *testing.T) {
+	t.Parallel()
+	network := apitest.NewNetwork(t, 4)
+	node := &blockingStatusNode{Node: network.AddNode(), called: make(chan struct{}, 1), done: t.Context().Done()}
+	ledger, err := New(Config{Endpoints: []string{apitest.StartServer(t, node).Address}, Genesis: network.Genesis})
+	require.NoError(t, err)
+	go func() {
+		<-node.called
+		ledger.Close()
+	}()
+	_, err = ledger.GetStatus(t.Context(), 0)
+	knownissue.ExpectFailure(t, "GetStatus outlasted Close", func(t require.TestingT) {
+		require.ErrorIs(t, err, ErrClosed, "GetStatus outlasted Close")
+	})
+}
+
+// blockingStatusNode signals called in GetStatus, which then blocks until done is closed.
+type blockingStatusNode struct {
+	*apitest.Node
+	called chan struct{}
+	done   <-chan struct{}
+}
+
+func (n *blockingStatusNode) GetStatus() nodeinfo.Status {
+	n.called <- struct{}{}
+	<-n.done
+	return n.Node.GetStatus()
 }

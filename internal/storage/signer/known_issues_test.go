@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/protocol"
 )
@@ -45,5 +46,24 @@ func TestOverrideWithReadOnlyMarkWorksOrFails(t *testing.T) {
 	signErr := signBallot(openSigner(t, home), newPrevote(6))
 	knownissue.ExpectFailure(t, "the override succeeded without effect", func(t require.TestingT) {
 		require.False(t, overrideErr == nil && errors.Is(signErr, ErrFenced), "the override succeeded without effect")
+	})
+}
+
+// unreadableRecordFS fails with EIO when the record is opened for reading.
+type unreadableRecordFS struct{ vfs.FS }
+
+func (fs unreadableRecordFS) Open(path string, mode vfs.OpenMode) (vfs.File, error) {
+	if path == recordPath && mode == vfs.ReadOnly {
+		return nil, syscall.EIO
+	}
+	return fs.FS.Open(path, mode)
+}
+
+func TestUnreadableRecordDoesNotPreventTheStart(t *testing.T) {
+	fs, signer := createSigner(t)
+	require.NoError(t, signer.Close())
+	_, err := Open(unreadableRecordFS{fs}, signerDirectory, markPath, testKey, testGenesis)
+	knownissue.ExpectFailure(t, "EIO is fatal instead of fencing the signer", func(t require.TestingT) {
+		require.NotErrorIs(t, err, syscall.EIO, "EIO is fatal instead of fencing the signer")
 	})
 }
