@@ -61,6 +61,7 @@ func New(config Config) (*Client, error) {
 		value, _, err := c.GetState(c.ctx, key)
 		return value, err
 	}
+	c.dispatcher.runExpiryScan = c.runExpiryScan
 	return c, nil
 }
 
@@ -124,8 +125,8 @@ func signOperation[S protocol.Signer](c *Client, operation protocol.Operation, s
 // Submit returns the verified, final receipt of transaction, whose result may
 // be a failure such as insufficient funds.
 //
-// A *protocol.Refusal means that the transaction has not executed and that no node
-// holds it. Every other error wraps ErrOutcomeUnknown: submit the same bytes again.
+// A *protocol.Refusal means that the client has proved that these bytes never execute. Every
+// other error wraps ErrOutcomeUnknown: submit the same bytes again. GetRefusalCode returns a node's reason.
 func (c *Client) Submit(ctx context.Context, transaction *protocol.Transaction, options ...Option) (*protocol.Receipt, error) {
 	return c.runSubmission(ctx, &submission{id: transaction.ID(), transaction: transaction}, options)
 }

@@ -103,7 +103,7 @@ func (c *Config) computeTickInterval() time.Duration { return c.HedgeDelay / 40 
 // which may include connecting.
 func (c *Config) computeCallTimeout() time.Duration { return 2 * c.HedgeDelay }
 
-// resolveURLs refuses a node that is listed twice, because it could confirm its own claim of an expiry or of a complete statement.
+// resolveURLs refuses a node that is listed twice, because it could confirm its own claim of a complete statement.
 func (c *Config) resolveURLs() (baseURLs []string, _ error) {
 	isListed := make(map[string]bool, len(c.Endpoints))
 	for _, address := range c.Endpoints {
@@ -180,9 +180,9 @@ func WithOnlyEndpoint(index int) Option {
 	return func(options *requestOptions) { options.endpointIndex, options.isPinned = index, true }
 }
 
-// WithFirstSubmission states that nobody has submitted the transaction before. If no
-// node admits it, the error is then a refusal such as "overloaded" or "unknown_sender"
-// instead of an InconclusiveRefusalError. Never use it for stored bytes.
+// WithFirstSubmission states that nobody has submitted the transaction before. If its bytes
+// never leave the client, the error is then a refusal instead of an InconclusiveRefusalError,
+// and the proof of its expiry omits earlier blocks. Never use it for stored bytes.
 func WithFirstSubmission() Option {
 	return func(options *requestOptions) { options.isFirstSubmission = true }
 }

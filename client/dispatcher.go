@@ -59,6 +59,14 @@ type submission struct {
 	// claimed that the transaction never executed, the first at expiredAt.
 	expiryClaimCount int
 	expiredAt        time.Time
+	// expiryRefusal is the latest of those claims.
+	expiryRefusal     *protocol.Refusal
+	awaitsExpiryProof bool
+	// wasSent means that the bytes have left the process. Whoever received them can
+	// submit them until the expiry, whatever it answered.
+	wasSent bool
+	// hasRefusalProof means that the client has verified that the transaction never executes.
+	hasRefusalProof bool
 }
 
 func (s *submission) acceptsEndpoint(e *endpoint, now time.Time) bool {
@@ -103,6 +111,7 @@ type dispatcher struct {
 	busyStreamCount atomic.Int64
 	// fetchState returns the proven value of key at the verified height or later.
 	fetchState       func(key protocol.Hash) ([]byte, error)
+	runExpiryScan    func(expiryScan) error
 	isFetchingHeader atomic.Bool
 
 	mutex sync.Mutex
@@ -132,6 +141,9 @@ type dispatcher struct {
 	hedgeBudget, probeBudget int
 	budgetsRenewedAt         time.Time
 	refusalCheckCount        int
+	// expiryQueue holds the submissions that wait for the next expiryScan.
+	expiryQueue       []*submission
+	isProvingExpiries bool
 	// shutdownError is set once the dispatcher accepts no more submissions.
 	shutdownError error
 }
@@ -199,8 +211,8 @@ func (d *dispatcher) finishSubmission(s *submission, receipt *protocol.Receipt, 
 	d.completions = append(d.completions, completion{s.done, receipt, s.classifyError(err)})
 }
 
-// classifyError makes err either a refusal that shows that the transaction has not
-// executed, or an ErrOutcomeUnknown that wraps no refusal.
+// classifyError makes err either a refusal that proves that the transaction never
+// executes, or an ErrOutcomeUnknown that wraps no refusal.
 func (s *submission) classifyError(err error) error {
 	if err == nil || errors.Is(err, ErrOutcomeUnknown) {
 		return err
@@ -208,11 +220,16 @@ func (s *submission) classifyError(err error) error {
 	switch refusal, isRefusal := errors.AsType[*protocol.Refusal](err); {
 	case !isRefusal:
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
-	case refusal.Code.LeavesOutcomeOpen() && !s.options.isFirstSubmission:
-		return &InconclusiveRefusalError{Code: refusal.Code, description: err.Error()}
-	default:
+	case s.hasRefusalProof || (s.options.isFirstSubmission && s.transaction != nil && !s.wasSent):
 		return err
+	default:
+		return &InconclusiveRefusalError{Code: refusal.Code, description: err.Error()}
 	}
+}
+
+func (d *dispatcher) finishWithProvenRefusal(s *submission, refusal *protocol.Refusal) {
+	s.hasRefusalProof = true
+	d.finishSubmission(s, nil, refusal)
 }
 
 // finishWithUnknownOutcome ends a submission of which a copy may be pending.

@@ -20,8 +20,8 @@ var (
 	// executed. Client.WaitForReceipt can ask again later.
 	ErrOutcomeUnknown = errors.New("outcome of the transaction is unknown")
 	// ErrExpiryUnconfirmed is an ErrOutcomeUnknown for a transaction that can no
-	// longer commit. Only one of several nodes has stated that it never executed.
-	ErrExpiryUnconfirmed = fmt.Errorf("%w: no second node confirmed that it expired without executing", ErrOutcomeUnknown)
+	// longer commit. A node has stated that it never executed, but none supplied the blocks that prove it.
+	ErrExpiryUnconfirmed = fmt.Errorf("%w: no blocks prove that it expired without executing", ErrOutcomeUnknown)
 	// ErrConflictingCertificates means that two blocks of one height are both
 	// certified, so a third of the voting power is faulty. The Client then
 	// verifies nothing more.
@@ -30,19 +30,34 @@ var (
 	ErrWrongNetwork = errors.New("node belongs to another network")
 )
 
-// InconclusiveRefusalError is the ErrOutcomeUnknown of a refused transaction that may have been
-// submitted before. The node may lack the block that executed it, and another node may hold it.
+// InconclusiveRefusalError is the ErrOutcomeUnknown of a refusal that the client cannot prove to be final.
+// The node may be faulty or behind, and a proxy may have passed the transaction to another node too.
 type InconclusiveRefusalError struct {
 	Code        protocol.RefusalCode
 	description string
 }
 
 func (e *InconclusiveRefusalError) Error() string {
-	return e.description + "; the outcome of any earlier submission is unknown"
+	return e.description + "; the refusal is not proven final, so the outcome is unknown"
 }
 
-// Unwrap returns ErrOutcomeUnknown.
-func (*InconclusiveRefusalError) Unwrap() error { return ErrOutcomeUnknown }
+// Unwrap returns ErrExpiryUnconfirmed for the code "expired", and otherwise ErrOutcomeUnknown.
+func (e *InconclusiveRefusalError) Unwrap() error {
+	if e.Code == protocol.RefusalExpired {
+		return ErrExpiryUnconfirmed
+	}
+	return ErrOutcomeUnknown
+}
+
+// GetRefusalCode returns the code of a *protocol.Refusal or an *InconclusiveRefusalError in err, or "".
+func GetRefusalCode(err error) protocol.RefusalCode {
+	if refusal, found := errors.AsType[*protocol.Refusal](err); found {
+		return refusal.Code
+	} else if inconclusive, found := errors.AsType[*InconclusiveRefusalError](err); found {
+		return inconclusive.Code
+	}
+	return ""
+}
 
 // maxRetryAfter bounds the delay that a node can impose.
 const maxRetryAfter = 5 * time.Second

@@ -112,7 +112,7 @@ func TestRefusalAfterLostCopyIsReturnedBeforeTheExpiry(t *testing.T) {
 
 				c.CommitBlock(apitest.BlockOptions{TimeMs: uint64(time.Now().UnixMilli()) + 2*admissionWindowMs})
 				apitest.WaitUntil(t, func() bool { return len(results) > 0 })
-				requireRefusal(t, code, (<-results).err)
+				requireInconclusiveRefusal(t, code, (<-results).err)
 			})
 		}
 	}

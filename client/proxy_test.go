@@ -93,7 +93,7 @@ func TestClientWorksThroughBufferingReverseProxy(t *testing.T) {
 
 			c.nodes[0].SetBehavior(newRefusingBehavior(protocol.RefusalUnknownSender))
 			_, err := ledger.Submit(t.Context(), c.SignTransfers(1)[0], WithFirstSubmission())
-			requireRefusal(t, protocol.RefusalUnknownSender, err)
+			requireInconclusiveRefusal(t, protocol.RefusalUnknownSender, err)
 
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()

@@ -31,6 +31,7 @@ func (d *dispatcher) advanceSubmission(s *submission, now time.Time) {
 
 func (d *dispatcher) retryOrFinish(s *submission, now time.Time) {
 	switch {
+	case s.awaitsExpiryProof:
 	case s.expiryClaimCount > 0:
 		d.confirmExpiry(s, now)
 	case !s.hasUnansweredCopy && (s.isRefusalFinal || now.Sub(s.startedAt) >= d.config.RetryTimeout):
@@ -99,9 +100,13 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 		s.excluded = append(s.excluded, e)
 		refusal = protocol.NewRefusal(protocol.RefusalUnavailable, "node %s sent a false refusal: %v", e.address, refusal)
 	case isRefusalProven(s, refusal):
-		d.finishSubmission(s, nil, refusal)
+		d.finishWithProvenRefusal(s, refusal)
 		return
+	case refusal.Code == protocol.RefusalMalformed && len(s.excluded) == 0 && s.computeUncertainUntilMs() == 0:
+		// The client knows only some of the rules for payloads, so it asks a second node.
+		s.excluded = append(s.excluded, e)
 	case refusal.Code == protocol.RefusalExpired:
+		s.expiryRefusal = refusal
 		d.handleExpiry(s, e, now)
 	case refusal.Code == protocol.RefusalUnknown || refusal.Code == protocol.RefusalPruned:
 		s.excluded = append(s.excluded, e)
@@ -139,6 +144,8 @@ func isRefusalDisproved(s *submission, answer entryAnswer, genesis protocol.Hash
 	switch answer.refusal.Code {
 	case protocol.RefusalExpired:
 		return answer.provenTimeMs <= s.id.ExpiryMs()
+	case protocol.RefusalOversized:
+		return true // No protocol.Transaction exceeds the maximum size.
 	case protocol.RefusalInvalidSignature:
 		return s.transaction == nil || s.transaction.VerifySignatures()
 	case protocol.RefusalWrongNetwork:
@@ -161,14 +168,11 @@ func (d *dispatcher) handleExpiry(s *submission, e *endpoint, now time.Time) {
 	s.expiryClaimCount++
 }
 
-// confirmExpiry returns "expired" only on the claims of two nodes, unless the
-// caller uses just one, because a false claim invites a second payment.
+// confirmExpiry asks a second node, whose receipt would save reading the blocks, and then starts the proof.
 func (d *dispatcher) confirmExpiry(s *submission, now time.Time) {
 	switch {
-	case s.expiryClaimCount >= min(2, len(d.listCandidates(s.options))):
-		d.finishSubmission(s, nil, s.explainExpiry())
-	case now.Sub(s.expiredAt) >= d.config.RetryTimeout || !d.canRecover(s):
-		d.finishSubmission(s, nil, ErrExpiryUnconfirmed)
+	case s.expiryClaimCount >= 2 || now.Sub(s.expiredAt) >= d.config.HedgeDelay || !d.canRecover(s):
+		d.startExpiryProof(s)
 	case !now.Before(s.retryAt):
 		d.addAttempt(s, now)
 	}

@@ -16,15 +16,11 @@ func TestRefusalOfCurrentNodeIsReturned(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
 	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay})
-	for _, code := range []protocol.RefusalCode{protocol.RefusalFeatureNotActive, protocol.RefusalUnknownSender, protocol.RefusalMalformed, "future_code"} {
+	for _, code := range []protocol.RefusalCode{protocol.RefusalFeatureNotActive, protocol.RefusalUnknownSender, "future_code"} {
 		c.nodes[0].SetBehavior(newRefusingBehavior(code))
 		_, err := ledger.Submit(t.Context(), c.SignTransfers(1)[0], WithFirstSubmission())
-		requireRefusal(t, code, err)
+		requireInconclusiveRefusal(t, code, err)
 	}
-	// This refusal depends only on the bytes, so it is also final for a resubmission.
-	c.nodes[0].SetBehavior(newRefusingBehavior(protocol.RefusalMalformed))
-	_, err := ledger.Submit(t.Context(), c.SignTransfers(1)[0])
-	requireRefusal(t, protocol.RefusalMalformed, err)
 	require.Empty(t, c.nodes[1].ListReceived())
 }
 
@@ -38,6 +34,8 @@ func TestRefusalsThatFailOver(t *testing.T) {
 		"unknown":                         newRefusingBehavior(protocol.RefusalUnknown),
 		"false expired":                   newRefusingBehavior(protocol.RefusalExpired),
 		"false invalid_signature":         newRefusingBehavior(protocol.RefusalInvalidSignature),
+		"false malformed":                 newRefusingBehavior(protocol.RefusalMalformed),
+		"false oversized":                 newRefusingBehavior(protocol.RefusalOversized),
 		"false wrong_network":             newRefusingBehavior(protocol.RefusalWrongNetwork),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -59,7 +57,7 @@ func TestOverloadRetriesAreBounded(t *testing.T) {
 		c := newCluster(t, 1)
 		c.nodes[0].SetBehavior(newRefusingBehavior(protocol.RefusalOverloaded))
 		_, err := c.newClient(Config{MaxOverloadRetries: maxRetries}).Submit(t.Context(), c.SignTransfers(1)[0], WithFirstSubmission())
-		requireRefusal(t, protocol.RefusalOverloaded, err)
+		requireInconclusiveRefusal(t, protocol.RefusalOverloaded, err)
 		require.Len(t, c.nodes[0].ListReceived(), expectedCopies)
 	}
 }
@@ -82,7 +80,7 @@ func TestPinnedSubmissionDoesNotFailOver(t *testing.T) {
 	c := newCluster(t, 2)
 	c.nodes[1].SetBehavior(newRefusingBehavior(protocol.RefusalUnavailable))
 	_, err := c.newClient(Config{RetryTimeout: 200 * time.Millisecond}).Submit(t.Context(), c.SignTransfers(1)[0], WithOnlyEndpoint(1), WithFirstSubmission())
-	requireRefusal(t, protocol.RefusalUnavailable, err)
+	requireInconclusiveRefusal(t, protocol.RefusalUnavailable, err)
 	require.Empty(t, c.nodes[0].ListReceived())
 }
 
@@ -121,7 +119,7 @@ func TestRefusalIsWithheldWhileAnAdmittedCopyMayCommit(t *testing.T) {
 			t.Parallel()
 			c, id, results := startOrphanedSubmission(t, failNode)
 			c.CommitBlock(apitest.BlockOptions{TimeMs: id.ExpiryMs() + 1})
-			require.ErrorIs(t, (<-results).err, ErrExpiryUnconfirmed, "the failed node cannot confirm the claim")
+			requireRefusal(t, protocol.RefusalExpired, (<-results).err)
 		})
 	}
 }
@@ -203,7 +201,7 @@ func TestInactiveFeatureIsReportedOnceLaterBlocksLackIt(t *testing.T) {
 		c.nodes[1].SetBehavior(apitest.Behavior{})
 		c.StartCommitting(testBlockInterval, apitest.BlockOptions{NextVersion: nextVersion})
 		if nextVersion == 1 {
-			requireRefusal(t, protocol.RefusalFeatureNotActive, (<-results).err)
+			requireInconclusiveRefusal(t, protocol.RefusalFeatureNotActive, (<-results).err)
 			continue
 		}
 		// The feature is active, so the lost copy may commit, and the client sends another.
@@ -219,7 +217,7 @@ func TestOverloadBacklogIsBounded(t *testing.T) {
 	ledger := c.newClient(Config{MaxOverloadRetries: 1, HedgeDelay: time.Hour, RetryTimeout: time.Hour})
 	results := submitAll(t.Context(), ledger, slices.Repeat(c.SignTransfers(1), backlogPerOverloadRetry+excessCount), WithFirstSubmission())
 	for range excessCount {
-		requireRefusal(t, protocol.RefusalOverloaded, (<-results).err)
+		requireInconclusiveRefusal(t, protocol.RefusalOverloaded, (<-results).err)
 	}
 	ledger.dispatcher.handleTick()
 	require.Empty(t, results)

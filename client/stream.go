@@ -224,6 +224,7 @@ func (s *settleStream) takeRequest(enforcesBlockTime bool) (request *nerovav1.Se
 			if a.hasTransaction, a.maxBlockTimeMs = true, math.MaxUint64; enforcesBlockTime {
 				a.maxBlockTimeMs = request.GetMaxBlockTimeMs()
 			}
+			a.submission.wasSent = true
 			size += len(a.submission.transaction.Bytes())
 		}
 		a.isSent, a.entryIndex = true, s.nextEntryIndex

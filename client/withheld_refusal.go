@@ -11,6 +11,7 @@ import (
 // A refusal is withheld while another node may have admitted a copy. Meanwhile the
 // submission waits by ID. The refusal is returned only with proof that it applies to
 // a block after which no such copy can be admitted. No number of claims replaces that.
+// Even then it is inconclusive, because a faulty node can submit the bytes once the state changes.
 
 const (
 	// resubmissionInterval applies to a refusal without such proof, which may become obsolete.
@@ -130,12 +131,12 @@ func (s *submission) discardRefusal(minHeight uint64) {
 	}
 }
 
-// explainExpiry returns the confirmed "expired" refusal with the refusal that preceded it.
+// explainExpiry returns the "expired" refusal with the refusal that preceded it.
 func (s *submission) explainExpiry() *protocol.Refusal {
 	if s.withheld != nil {
-		return protocol.NewRefusal(protocol.RefusalExpired, "%s; it was refused as %v", s.refusal.Message, s.withheld.refusal)
+		return protocol.NewRefusal(protocol.RefusalExpired, "%s; it was refused as %v", s.expiryRefusal.Message, s.withheld.refusal)
 	}
-	return s.refusal
+	return s.expiryRefusal
 }
 
 // startHeaderFetch advances the verified height of a client that gets no receipts.

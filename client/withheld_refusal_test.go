@@ -52,7 +52,7 @@ func TestStateProofDecidesRefusalAfterLostCopy(t *testing.T) {
 			c.waitForPending(1, 1)
 			require.Empty(t, results)
 			c.StartCommitting(testBlockInterval, apitest.BlockOptions{})
-			requireRefusal(t, code, (<-results).err)
+			requireInconclusiveRefusal(t, code, (<-results).err)
 		})
 		t.Run(string(code)+" with present entry", func(t *testing.T) {
 			t.Parallel()
@@ -74,7 +74,7 @@ func TestOverloadDoesNotReplaceAWithheldRefusal(t *testing.T) {
 	}
 	c.CommitBlock(apitest.BlockOptions{TimeMs: uint64(time.Now().UnixMilli()) + 2*admissionWindowMs})
 	apitest.WaitUntil(t, func() bool { return len(results) > 0 })
-	requireRefusal(t, protocol.RefusalUnknownAsset, (<-results).err)
+	requireInconclusiveRefusal(t, protocol.RefusalUnknownAsset, (<-results).err)
 }
 
 // refuseFundedTransfer loses the first copy of a valid transfer at node 0. Node 1

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
 )
 
@@ -73,8 +73,7 @@ func (b *benchmark) measureBeside(name string, connectionCount int, call func(rp
 }
 
 func isOverloaded(err error) bool {
-	refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
-	return connect.CodeOf(err) == connect.CodeResourceExhausted || (isRefusal && refusal.Code == protocol.RefusalOverloaded)
+	return connect.CodeOf(err) == connect.CodeResourceExhausted || client.GetRefusalCode(err) == protocol.RefusalOverloaded
 }
 
 // measureConnectedClients gives each client its own TLS connection and Settle stream.

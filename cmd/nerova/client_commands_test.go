@@ -85,7 +85,7 @@ func TestUnansweredTransferIsResolvedByItsID(t *testing.T) {
 	require.Contains(t, stdout, `"result_code": "insufficient_funds"`)
 
 	node.SetBehavior(apitest.Behavior{Refusal: &protocol.Refusal{Code: protocol.RefusalFeatureNotActive}})
-	_, stderr = requireExitCode(t, exitRefused, append(transfer, "1", "--json")...)
+	_, stderr = requireExitCode(t, exitNoAnswer, append(transfer, "1", "--json")...)
 	require.Contains(t, stderr, `"code":"feature_not_active"`)
 }
 
@@ -95,7 +95,7 @@ func TestTextFromNodeCannotControlTheTerminal(t *testing.T) {
 	node.SetBehavior(apitest.Behavior{Reason: text, Refusal: &protocol.Refusal{Code: protocol.RefusalMalformed, Message: text}})
 	stdout, _ := requireExitCode(t, exitSuccess, "status")
 	require.Contains(t, stdout, escaped)
-	_, stderr := requireExitCode(t, exitRefused, append(transfer, "1")...)
+	_, stderr := requireExitCode(t, exitNoAnswer, append(transfer, "1")...)
 	require.Contains(t, stderr, escaped)
 }
 

@@ -27,9 +27,9 @@ const exitCodeHelp = `Exit codes:
     0  success
     1  an error, or a check that did not pass
     2  invalid command line
-    3  a node refused the request; a refused transaction has not executed
+    3  the request was refused; for a transaction, it is proven that it never executes
     4  the transaction is committed with a failure result
-    5  no verified answer in time; a transaction may have executed or may still
+    5  no verified answer, or a refusal without proof; a transaction may have executed or may still
     6  an earlier payment with the same idempotency key succeeded
     7  the payment ID was paid with other contents
   130  interrupted`

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
 )
 
@@ -70,9 +71,7 @@ func reportError(command *cobra.Command, err error) int {
 	if explicit, found := errors.AsType[*exitError](err); found {
 		report.ExitCode = explicit.code
 	}
-	if refusal, found := errors.AsType[*protocol.Refusal](err); found {
-		report.RefusalCode = refusal.Code
-	}
+	report.RefusalCode = client.GetRefusalCode(err)
 	if pending, found := errors.AsType[*pendingTransactionError](err); found {
 		report.TransactionID, report.Key = pending.id, pending.key
 	}

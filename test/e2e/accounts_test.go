@@ -37,9 +37,9 @@ func TestAccountsManual(t *testing.T) {
 		expectedCode            int
 		expectedOutput, command string
 	}{
-		{exitCodeRefused, "requires 2 of the keys", pay + "--key bank.key"},
-		{exitCodeRefused, "requires 2 of the keys", pay + "--from $BANK --key ann.key --key cleo.key"},
-		{exitCodeRefused, "requires 1 of the keys", "nerova governance propose --set-issuer EUR=$TREASURY"},
+		{exitCodeNoAnswer, "requires 2 of the keys", pay + "--key bank.key"},
+		{exitCodeNoAnswer, "requires 2 of the keys", pay + "--from $BANK --key ann.key --key cleo.key"},
+		{exitCodeNoAnswer, "requires 1 of the keys", "nerova governance propose --set-issuer EUR=$TREASURY"},
 		{exitCodeTransactionFailed, "frozen", pay + "--key treasury.key"},
 		{0, `1\.00 EUR`, "nerova mint --key issuer.key --to $TREASURY --amount 1 --asset EUR --receipt mint.receipts; nerova receipt verify mint.receipts"},
 		{0, `burn_frozen.*500\.00`, "nerova statement $TREASURY"},
@@ -94,7 +94,7 @@ func TestGovernanceKeysStayThroughARotation(t *testing.T) {
 	founder.runGovernance(0, append(proposeAsCouncil, "--rotate-key", founder.Operator+"="+successor.getDescriptorPath())...)
 	waitUntilAllLive(successor)
 
-	successor.runCommand(exitCodeRefused, "governance", "propose", "--set-parameter", "activation_delay=50")
+	successor.runCommand(exitCodeNoAnswer, "governance", "propose", "--set-parameter", "activation_delay=50")
 	successor.runGovernance(0, append(proposeAsCouncil, "--set-parameter", "activation_delay=50")...)
 	successor.runCommand(0, append(setSigners, protocol.ChecksummedKey(successor.PublicKey).String(), "--key", councilPath)...)
 	successor.runGovernance(0, "propose", "--set-parameter", "activation_delay=60")

@@ -112,7 +112,7 @@ func (n *testNetwork) requireEqualRefusals() {
 		Kind: loadgen.KindTransfer, Legs: []loadgen.Leg{{To: 1, Amount: protocol.NewAmount(1)}}, IsKeyed: true,
 	})
 	require.NoError(n.t, err)
-	refusals := make([]*protocol.Refusal, len(n.Genesis.Validators))
+	refusals := make([]*client.InconclusiveRefusalError, len(n.Genesis.Validators))
 	for index := range refusals {
 		_, err := n.client.Submit(n.t.Context(), transaction, client.WithOnlyEndpoint(index), client.WithFirstSubmission())
 		require.ErrorAs(n.t, err, &refusals[index])

@@ -1,7 +1,9 @@
 // Sends submissions to one node after another until each has its outcome.
 import { decodeBase64, type BlockReceipts, type NodeConnection, type Outcomes } from "./api.js";
 import type { Header } from "./blocks.js";
-import { ApiError, requireValid } from "./errors.js";
+import { ApiError, OutcomeUnknownError, requireValid } from "./errors.js";
+import { findExecutedIds } from "./expiry.js";
+import { waitForReceipt } from "./lookup.js";
 import type { NodePool } from "./nodes.js";
 import { verifyReceiptMessage } from "./receipt.js";
 import type { Outcome, Submission } from "./submission.js";
@@ -14,9 +16,34 @@ const MAX_REQUEST_ENTRIES = 2048;
 const ADMISSION_WINDOW_MS = 6_000n;
 
 export async function runSubmissions(pool: NodePool, submissions: Submission[]): Promise<Outcome[]> {
-  return (
-    await Promise.all(splitIntoRequests(submissions).map((request) => runRequest(pool, request)))
-  ).flat();
+  const startHeight = submissions.every(({ options }) => options.isFirstSubmission)
+    ? pool.verifiedHeight
+    : 0n;
+  await Promise.all(splitIntoRequests(submissions).map((request) => runRequest(pool, request)));
+  await proveExpiries(pool, submissions, startHeight);
+  return submissions.map(({ outcome }) => outcome!);
+}
+
+/** Replaces each inconclusive "expired" by what the blocks above afterHeight prove. */
+async function proveExpiries(pool: NodePool, submissions: Submission[], afterHeight: bigint): Promise<void> {
+  const claimed = submissions.filter(
+    ({ expiryClaim, outcome }) => expiryClaim && outcome instanceof OutcomeUnknownError,
+  );
+  let executedIds: Set<string>;
+  try {
+    executedIds = await findExecutedIds(
+      pool,
+      claimed.map(({ transactionId }) => transactionId),
+      afterHeight,
+    );
+  } catch (cause) {
+    for (const { outcome } of claimed) Object.assign(outcome!, { cause });
+    return;
+  }
+  for (const submission of claimed)
+    submission.outcome = executedIds.has(submission.transactionId)
+      ? await waitForReceipt(pool, submission.transactionId).catch((error: OutcomeUnknownError) => error)
+      : submission.expiryClaim;
 }
 
 function splitIntoRequests(submissions: Submission[]): Submission[][] {
@@ -33,7 +60,7 @@ function splitIntoRequests(submissions: Submission[]): Submission[][] {
   return requests;
 }
 
-async function runRequest(pool: NodePool, submissions: Submission[]): Promise<Outcome[]> {
+async function runRequest(pool: NodePool, submissions: Submission[]): Promise<void> {
   const listPending = () => submissions.filter((submission) => !submission.outcome);
   const silentEndpoints = new Set<string>();
   let attemptCount = 0;
@@ -59,7 +86,7 @@ async function runRequest(pool: NodePool, submissions: Submission[]): Promise<Ou
       if (listPending().length > 0) throw new Error(`${node.endpoint} returned no final outcome`);
     })
     .catch((error: unknown) => error);
-  return submissions.map((submission) => submission.getFinalOutcome(failure));
+  for (const submission of submissions) submission.outcome = submission.getFinalOutcome(failure);
 }
 
 /** A node that proves no state, as without a quorum, still returns its stored receipts. */

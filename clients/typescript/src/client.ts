@@ -41,7 +41,7 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** The limit at one node before the next is tried. 5 s by default. */
   attemptTimeoutMs?: number;
-  /** The number of endpoints that must report "expired". By default 2, or 1 with a single endpoint. */
+  /** The number of endpoints that are asked for a receipt before blocks prove "expired". By default up to 2. */
   expiryConfirmations?: number;
   /** The greatest accepted age of the header of a balance or a key status. 60 s by default. */
   maxStateAgeMs?: number;
@@ -122,7 +122,8 @@ export class Client {
     const byteCount = transactions.reduce((sum, transaction) => sum + transaction.length, 0);
     requireInRange("batch size in bytes", byteCount, 1, MAX_BATCH_BYTES);
     const submissions = transactions.map(
-      (transaction) => new Submission(transaction, this.#options.expiryConfirmations, options),
+      (transaction) =>
+        new Submission(transaction, this.#options.genesisHash, this.#options.expiryConfirmations, options),
     );
     return runSubmissions(this.#pool, submissions);
   }

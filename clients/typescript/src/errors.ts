@@ -3,7 +3,7 @@ export class VerificationError extends Error {
   override name = "VerificationError";
 }
 
-/** A transaction was refused: it has not executed, and no node holds it. docs/api.md lists the codes. */
+/** A transaction was refused, with proof that its bytes never execute. docs/api.md lists the codes. */
 export class RefusalError extends Error {
   override name = "RefusalError";
   constructor(
@@ -19,12 +19,12 @@ export class OutcomeUnknownError extends Error {
   override name = "OutcomeUnknownError";
 }
 
-/** A node refused a transaction that may have been submitted before, so the outcome is still unknown. */
+/** A node refused a transaction without proof that it never executes, so the outcome is still unknown. */
 export class InconclusiveRefusalError extends OutcomeUnknownError {
   override name = "InconclusiveRefusalError";
   readonly refusalCode: string;
   constructor(refusal: RefusalError) {
-    super(`${refusal.message}; the outcome of any earlier submission is unknown`);
+    super(`${refusal.message}; the refusal is not proven final, so the outcome is unknown`);
     this.refusalCode = refusal.code;
   }
 }

@@ -1,18 +1,41 @@
 // Proofs that no node can have admitted a transaction.
 import type { Header } from "./blocks.js";
-import { equalBytes, Reader } from "./encoding.js";
-import { computeHash, formatAddress } from "./keys.js";
+import { decodeTransaction } from "./decoding.js";
+import { equalBytes, hexToBytes, Reader } from "./encoding.js";
+import { VerificationError } from "./errors.js";
+import { computeHash, formatAddress, isValidSignature } from "./keys.js";
 import { OPERATION_KINDS } from "./operations.js";
 import { computeAssetKey, computeBalanceKey } from "./state.js";
 import { readBody } from "./transaction.js";
 
 /** The last protocol version whose payloads readDebits knows. */
 const MAX_FORMAT_VERSION = 4;
+const SIGNATURE_BYTES = 64;
 const ASSET_TABLE_OFFSET = 4;
 const ASSET_TABLE_BYTES = 36;
 
 /** Returns the proven value of a key, in a state that is no older than any verified header. */
 export type StateReader = (key: Uint8Array) => Promise<{ value?: Uint8Array; header: Header }>;
+
+/** Returns whether the bytes alone prove the refusal with code. */
+export function hasInvalidBytes(transaction: Uint8Array, code: string, genesisHash: string): boolean {
+  let decoded;
+  try {
+    decoded = decodeTransaction(transaction);
+  } catch (error) {
+    return error instanceof VerificationError;
+  }
+  const reader = new Reader(transaction);
+  const body = readBody(reader);
+  if (reader.remainingByteCount === 0) return true; // It has no signatures.
+  if (code === "wrong_network") return !equalBytes(body.genesisHash, hexToBytes(genesisHash));
+  return (
+    code === "invalid_signature" &&
+    decoded.publicKeys.some(
+      (key) => !isValidSignature(key, decoded.digest, reader.readFixed(SIGNATURE_BYTES)),
+    )
+  );
+}
 
 /** Returns whether every state from `start` through `end` refuses the transaction. */
 export async function proveRefusal(

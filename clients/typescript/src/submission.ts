@@ -3,12 +3,12 @@ import type { Refusal } from "./api.js";
 import type { Header } from "./blocks.js";
 import { InconclusiveRefusalError, OutcomeUnknownError, RefusalError } from "./errors.js";
 import type { Receipt } from "./receipt.js";
-import { proveRefusal, type StateReader } from "./refusals.js";
+import { hasInvalidBytes, proveRefusal, type StateReader } from "./refusals.js";
 import { computeTransactionId, getExpiryMs } from "./transaction.js";
 
 /** These describe only the node, and say nothing about an earlier submission. */
 const OPEN_OUTCOME_CODES = new Set(["unavailable", "overloaded", "unknown", "pruned"]);
-/** These describe only the bytes. Any other code depends on the state of the node that refused. */
+/** These describe only the bytes, so the client checks them. */
 const STATELESS_CODES = new Set(["malformed", "oversized", "invalid_signature", "wrong_network"]);
 const UNBOUNDED_TIME_MS = 2n ** 64n;
 const CONFIRMATION_TIMEOUT_MS = 10_000;
@@ -17,8 +17,8 @@ export type Outcome = Receipt | RefusalError | OutcomeUnknownError;
 
 export interface SubmitOptions {
   /**
-   * States that nobody has submitted the transactions before, so that a refusal such as
-   * "unknown_sender" is a RefusalError. Never set it for stored bytes.
+   * States that nobody has submitted the transactions before, so that the proof of an expiry
+   * omits earlier blocks. Never set it for stored bytes.
    */
   isFirstSubmission?: boolean;
 }
@@ -33,11 +33,15 @@ export class Submission {
   #startHeader: Header | undefined;
   #lastRefusal: RefusalError | undefined;
   readonly #endpointsReportingExpiry = new Set<string>();
+  readonly #endpointsReportingInvalidBytes = new Set<string>();
+  /** A refusal "expired" that came with a verified header after the expiry. */
+  expiryClaim: RefusalError | undefined;
 
   constructor(
     readonly transaction: Uint8Array,
+    private readonly genesisHash: string,
     private readonly expiryConfirmations: number,
-    private readonly options: SubmitOptions,
+    readonly options: SubmitOptions,
   ) {
     this.transactionId = computeTransactionId(transaction);
   }
@@ -67,10 +71,22 @@ export class Submission {
     const error = new RefusalError(refusal.code, JSON.stringify(refusal.message ?? ""));
     this.#lastRefusal = error;
     if (refusal.code === "expired") {
-      // The header does not prove that the transaction never executed, so one
-      // faulty node could otherwise cause a second payment.
-      this.#endpointsReportingExpiry.add(endpoint);
-      if (this.#endpointsReportingExpiry.size >= this.expiryConfirmations) this.outcome = error;
+      // A receipt from another node would save reading the blocks.
+      this.expiryClaim = error;
+      const isRepeated = this.#endpointsReportingExpiry.has(endpoint);
+      if (isRepeated || this.#endpointsReportingExpiry.add(endpoint).size >= this.expiryConfirmations)
+        this.outcome = new InconclusiveRefusalError(error);
+      return;
+    }
+    if (STATELESS_CODES.has(refusal.code)) {
+      if (hasInvalidBytes(this.transaction, refusal.code, this.genesisHash)) this.outcome = error;
+      // The client knows only some of the rules for payloads, so it asks another node.
+      else if (
+        this.#copyDeadlinesMs.length === 0 &&
+        (this.#endpointsReportingInvalidBytes.has(endpoint) ||
+          this.#endpointsReportingInvalidBytes.add(endpoint).size >= this.expiryConfirmations)
+      )
+        this.outcome = new InconclusiveRefusalError(error);
       return;
     }
     // A node that is behind may lack the block that funded the sender or activated the feature.
@@ -86,8 +102,10 @@ export class Submission {
         return;
       }
     }
-    if (this.options.isFirstSubmission || STATELESS_CODES.has(refusal.code)) this.outcome = error;
-    else this.outcome = await this.#classifyResubmission(error, readState);
+    // Whoever received the bytes can submit them once the state changes.
+    this.outcome = this.options.isFirstSubmission
+      ? new InconclusiveRefusalError(error)
+      : await this.#classifyResubmission(error, readState);
   }
 
   /** Nodes report an inactive format instead of its expiry, so the client proves that expiry itself. */

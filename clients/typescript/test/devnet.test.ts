@@ -20,6 +20,7 @@ import {
   createSigner,
   deriveAddress,
   generateSeries,
+  InconclusiveRefusalError,
   OutcomeUnknownError,
   parseKeyFile,
   PaymentConflictError,
@@ -60,7 +61,8 @@ test("devnet", { timeout: 300_000 }, async (context) => {
         assert.equal(outcome?.code, "succeeded");
         return outcome;
       }
-      if (!(outcome instanceof RefusalError && outcome.code === "feature_not_active")) throw outcome;
+      if (!(outcome instanceof InconclusiveRefusalError && outcome.refusalCode === "feature_not_active"))
+        throw outcome;
       await sleep(100);
     }
   }
@@ -197,14 +199,14 @@ test("devnet", { timeout: 300_000 }, async (context) => {
         await signTransfer(),
         FIRST_SUBMISSION,
       ),
-      RefusalError,
+      InconclusiveRefusalError,
     );
     const failoverClient = createClient([silentProxy, refusingProxy, urls[1]]);
     await getPayeeBalance(failoverClient);
     assert.equal((await failoverClient.submitTransaction(await signTransfer())).code, "succeeded");
   });
 
-  await context.test("expiry needs a proof and a second endpoint", async (context) => {
+  await context.test("expiry needs a header and the blocks of the validity window", async (context) => {
     const proxy = await startProxy(
       context,
       urls[0],
@@ -212,9 +214,43 @@ test("devnet", { timeout: 300_000 }, async (context) => {
       (body) => delete body.outcomes.expiry_proof,
     );
     const transaction = await signTransfer(BigInt(Date.now() - 10_000));
-    await assert.rejects(
-      createClient([proxy, urls[1]], { timeoutMs: 1000 }).submitTransaction(transaction),
-      OutcomeUnknownError,
+    await assert.rejects(createClient([proxy]).submitTransaction(transaction), OutcomeUnknownError);
+    await assert.rejects(createClient([urls[0]]).submitTransaction(transaction), { code: "expired" });
+    context.mock.method(NodeConnection.prototype, "fetchBlocks", () =>
+      Promise.reject(new ApiError("not_found", "pruned")),
+    );
+    await assert.rejects(client.submitTransaction(transaction), { refusalCode: "expired" });
+  });
+
+  await context.test("a false expiry of every node is not believed", async (context) => {
+    const expiryMs = BigInt(Date.now() + 8_000);
+    const paid = await signTransfer(expiryMs);
+    const { height } = await client.submitTransaction(paid);
+    while ((await client.getBalance(payeeAddress, 0)).timeMs <= expiryMs) await sleep(100);
+    const transactions = [Buffer.from(await signTransfer(expiryMs)).toString("base64")];
+    const { callMethod } = NodeConnection.prototype;
+    context.mock.method(
+      NodeConnection.prototype,
+      "callMethod",
+      function (this: NodeConnection, method: any, request: object) {
+        return callMethod.call(
+          this,
+          method,
+          method === "SubmitBatch" ? { ...request, transactions } : request,
+        );
+      },
+    );
+    assert.equal((await client.submitTransaction(paid)).height, height);
+  });
+
+  await context.test("invalid bytes are refused with proof", async () => {
+    const damaged = await signTransfer();
+    damaged[damaged.length - 40]! ^= 1;
+    const foreign = await signTransaction(transfer, [issuer], { genesisHash: "11".repeat(32) });
+    const outcomes = await client.submitBatch([damaged, foreign, (await signTransfer()).subarray(0, -1)]);
+    assert.deepEqual(
+      outcomes.map((outcome) => outcome instanceof RefusalError && outcome.code),
+      ["invalid_signature", "wrong_network", "malformed"],
     );
   });
 
@@ -308,6 +344,10 @@ test("devnet", { timeout: 300_000 }, async (context) => {
       "unknown_asset",
       "feature_not_active",
       "expiry_too_far",
+      "malformed",
+      "oversized",
+      "invalid_signature",
+      "wrong_network",
     ]) {
       const proxy = await startProxy(context, urls[0], "SubmitBatch", (body) => {
         body.outcomes = { refusals: [{ code, node_height: "1000000" }] };
@@ -331,7 +371,7 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     await assert.rejects(
       createClient([silentProxy, urls[1]]).submitTransaction(unauthorized, FIRST_SUBMISSION),
       {
-        code: "unknown_sender",
+        refusalCode: "unknown_sender",
       },
     );
   });
@@ -354,7 +394,7 @@ test("devnet", { timeout: 300_000 }, async (context) => {
       );
       // A receipt can precede the state that admission uses. A read waits for that state.
       await client.getBalance(account, 0);
-      await assert.rejects(commitOperation(transfer, [original!]), RefusalError);
+      await assert.rejects(commitOperation(transfer, [original!]), { refusalCode: "unknown_sender" });
       for (const [restriction, expected] of [
         [{ type: "freeze", holder: account, assetId: 0, isFrozen: true }, "frozen"],
         [{ type: "pause", assetId: 0, isPaused: true }, "paused"],
@@ -401,7 +441,7 @@ test("devnet", { timeout: 300_000 }, async (context) => {
       FIRST_SUBMISSION,
     );
     assert.deepEqual(
-      outcomes.map((outcome) => ("code" in outcome ? outcome.code : outcome.name)),
+      outcomes.map((outcome) => ("refusalCode" in outcome ? outcome.refusalCode : (outcome as Error).name)),
       [...codes.slice(0, 2), ...Array(4).fill("OutcomeUnknownError")],
     );
   });

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
 )
 
@@ -70,8 +71,9 @@ func (r *HistoryRecord) Nonce() uint64 {
 }
 
 func (r *HistoryRecord) setAnswer(receipt *protocol.Receipt, err error) {
-	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
-		r.Outcome, r.Code = OutcomeRefused, string(refusal.Code)
+	// An inconclusive refusal counts as one, so that the checker reports it if the transaction executes.
+	if code := client.GetRefusalCode(err); code != "" && !errors.Is(err, client.ErrExpiryUnconfirmed) {
+		r.Outcome, r.Code = OutcomeRefused, string(code)
 		return
 	}
 	if err != nil {
