@@ -10,7 +10,7 @@ import { formatAddress, parseAddress, type Signer } from "./keys.js";
 import { waitForReceipt } from "./lookup.js";
 import { NodePool } from "./nodes.js";
 import type { Cancel, Operation, Payment } from "./operations.js";
-import { attachPaymentId, type KeyedPayment } from "./payment-id.js";
+import { attachPaymentId, deriveSupersessionKey, type KeyedPayment } from "./payment-id.js";
 import {
   fetchConsumer,
   hasSameContents,
@@ -133,6 +133,7 @@ export class Client {
    * Throws PaymentConflictError or PaymentConsumedError, besides the errors of submitTransaction.
    */
   async payOnce(paymentId: string, payment: Payment, signers: readonly Signer[]): Promise<PaymentResult> {
+    await this.#supersedeRelease4Key(paymentId, payment, signers);
     const keyed = await this.#selectKey(paymentId, payment, signers, false);
     return this.#resolvePayment(keyed, await this.#submitWithKey(keyed.payment, signers), false);
   }
@@ -146,6 +147,7 @@ export class Client {
     payment: Payment,
     signers: readonly Signer[],
   ): Promise<PaymentResult> {
+    await this.#supersedeRelease4Key(paymentId, payment, signers);
     const keyed = await this.#selectKey(paymentId, payment, signers, true);
     const {
       account,
@@ -274,15 +276,36 @@ export class Client {
     isCancel: boolean,
   ): Promise<KeyedPayment> {
     const { current, release4 } = attachPaymentId(paymentId, payment, signers);
-    const fetchStatus = async ({ account, payment }: KeyedPayment) =>
-      (await this.getKeyStatus(account, payment.idempotencyKey)).status;
+    const oldKey = release4.payment.idempotencyKey;
+    const oldStatus = await this.#fetchPaymentKeyStatus(release4.account, oldKey);
+    // A cancel of the old key must neither hide a payment under the new one nor leave it open.
+    const isCurrent =
+      oldStatus === "open" ||
+      (oldStatus === "canceled" &&
+        (isCancel ||
+          (await this.#fetchPaymentKeyStatus(release4.account, deriveSupersessionKey(oldKey))) ===
+            "canceled" ||
+          (await this.#fetchPaymentKeyStatus(current.account, current.payment.idempotencyKey)) !== "open"));
+    return isCurrent ? current : release4;
+  }
+
+  /** Cancels the key with which release 4 would pay. It skips a settlement, whose signers belong to several accounts. */
+  async #supersedeRelease4Key(
+    paymentId: string,
+    payment: Payment,
+    signers: readonly Signer[],
+  ): Promise<void> {
+    if (payment.type === "settlement") return;
+    const { account, payment: old } = attachPaymentId(paymentId, payment, signers).release4;
+    if ((await this.#fetchPaymentKeyStatus(account, old.idempotencyKey)) !== "open") return;
+    // The cancels commit in this order, or a crash between them would cancel the payment.
+    for (const idempotencyKey of [deriveSupersessionKey(old.idempotencyKey), old.idempotencyKey])
+      await this.cancelKey({ account, idempotencyKey, assetId: payment.assetId }, signers);
+  }
+
+  async #fetchPaymentKeyStatus(account: string, key: string): Promise<KeyStatus["status"]> {
     try {
-      const oldStatus = await fetchStatus(release4);
-      // A cancel of the old key must neither hide a payment under the new one nor leave it open.
-      const isCurrent =
-        oldStatus === "open" ||
-        (oldStatus === "canceled" && (isCancel || (await fetchStatus(current)) !== "open"));
-      return isCurrent ? current : release4;
+      return (await this.getKeyStatus(account, key)).status;
     } catch (cause) {
       if (cause instanceof ApiError && cause.status === "unimplemented")
         throw new RefusalError(
