@@ -142,11 +142,30 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Bugs
 
+- [archived-blocks-overwritten](archived-blocks-overwritten.md): Pruning overwrote archived blocks after a restore.
+- [canceled-id-paid](canceled-id-paid.md): A canceled ID was paid.
+- [catch-up-duplicate-requests](catch-up-duplicate-requests.md): Catch-up filled a slow link with duplicates.
+- [concurrent-set-changes](concurrent-set-changes.md): Two safe changes of the validator set halted the network.
 - [csv-ambiguous-amounts](csv-ambiguous-amounts.md): Files with two readings paid wrong amounts.
 - [csv-truncated-row](csv-truncated-row.md): A file that was cut off inside its last row was paid.
+- [enacted-proposal-status](enacted-proposal-status.md): An enacted proposal was reported as closed.
 - [error-reply-size](error-reply-size.md): Error replies took memory outside the budget.
+- [false-expiry](false-expiry.md): A false expiry was believed.
+- [follower-signing-status](follower-signing-status.md): The quorum check counted a follower that could not sign.
+- [incomplete-backup-verified](incomplete-backup-verified.md): A backup that had lost its newest blocks verified.
 - [json-block-part-size](json-block-part-size.md): JSON parts of a block exceeded max_message_size.
 - [limited-token-fails-stream](limited-token-fails-stream.md): One excluded transaction failed a limited token's other payments.
+- [log-reader-failures](log-reader-failures.md): A log reader that exits or stalls stopped a validator.
+- [override-with-read-only-mark](override-with-read-only-mark.md): A fence override had no effect with a read-only mark.
 - [oversized-request-status](oversized-request-status.md): A request above 4 MiB was answered like an overload.
+- [payments-across-releases](payments-across-releases.md): Payments made twice across releases 4 and 5.
+- [release-4-transaction-files](release-4-transaction-files.md): A transaction file of release 4 paid an ID again.
 - [repair-truncated-block-file](repair-truncated-block-file.md): The repair deleted intact blocks after a read error.
+- [repeated-restore](repeated-restore.md): A repeated restore named the wrong previous files.
+- [restore-dropped-archive-history](restore-dropped-archive-history.md): A restore removed an archive's old blocks.
+- [restored-validator-old-state](restored-validator-old-state.md): A restored validator served old state as current.
+- [slow-fsync-livelock](slow-fsync-livelock.md): No block committed if a needed validator's fsync took over 2 s.
 - [stream-refusal-of-paid-transfer](stream-refusal-of-paid-transfer.md): A stream ended with a final refusal, and its transfer was paid.
+- [timeouts-never-grow](timeouts-never-grow.md): Timeouts never grew when round 0 failed at every height.
+- [transient-state-read-error](transient-state-read-error.md): A transient read error on every validator halted the network.
+- [unproven-refusals](unproven-refusals.md): Refusals without proof.

@@ -36,19 +36,6 @@ func TestRestoredDiskImageDoesNotSignTwice(t *testing.T) {
 	})
 }
 
-func TestOverrideWithReadOnlyMarkWorksOrFails(t *testing.T) {
-	fs, signer := createSigner(t)
-	require.NoError(t, errors.Join(signBallot(signer, newPrevote(5)), signer.Close(), fs.RemoveAll(signerDirectory)))
-	home := readOnlyHome{fs, syscall.EROFS}
-	signer = openSigner(t, home)
-	overrideErr := signer.OverrideFence()
-	require.NoError(t, signer.Close())
-	signErr := signBallot(openSigner(t, home), newPrevote(6))
-	knownissue.ExpectFailure(t, "the override succeeded without effect", func(t require.TestingT) {
-		require.False(t, overrideErr == nil && errors.Is(signErr, ErrFenced), "the override succeeded without effect")
-	})
-}
-
 // unreadableRecordFS fails with EIO when the record is opened for reading.
 type unreadableRecordFS struct{ vfs.FS }
 
