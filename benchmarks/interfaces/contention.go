@@ -10,8 +10,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/client"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
 
