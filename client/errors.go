@@ -38,7 +38,7 @@ type InconclusiveRefusalError struct {
 }
 
 func (e *InconclusiveRefusalError) Error() string {
-	return e.description + "; the refusal is not proven final, so the outcome is unknown"
+	return e.description + "; the refusal is not proven final and the outcome is unknown"
 }
 
 // Unwrap returns ErrExpiryUnconfirmed for the code "expired", and otherwise ErrOutcomeUnknown.

@@ -36,11 +36,12 @@ func TestUnsafePaymentFlagsAreRejected(t *testing.T) {
 	require.Empty(t, node.ListReceived())
 }
 
-func TestOverloadRefusesOnlyAPaymentThatNoEarlierRunCanHavePaid(t *testing.T) {
+func TestOverloadLeavesTheOutcomeOfAPaymentOpen(t *testing.T) {
 	_, node, transfer := startFakeNode(t)
 	node.SetBehavior(apitest.Behavior{Refusal: &protocol.Refusal{Code: protocol.RefusalOverloaded, RetryAfter: time.Millisecond}})
-	requireExitCode(t, exitRefused, append(transfer, "1")...)
-	_, stderr := requireExitCode(t, exitNoAnswer, append(transfer, "1", "--payment-id", "rent", "--json")...)
+	_, stderr := requireExitCode(t, exitNoAnswer, append(transfer, "1", "--json")...)
+	require.Contains(t, stderr, `"code":"overloaded"`)
+	_, stderr = requireExitCode(t, exitNoAnswer, append(transfer, "1", "--payment-id", "rent", "--json")...)
 	require.Regexp(t, `"idempotency_key":"[0-9a-f]{32}:0"`, stderr)
 }
 

@@ -24,7 +24,7 @@ export class InconclusiveRefusalError extends OutcomeUnknownError {
   override name = "InconclusiveRefusalError";
   readonly refusalCode: string;
   constructor(refusal: RefusalError) {
-    super(`${refusal.message}; the refusal is not proven final, so the outcome is unknown`);
+    super(`${refusal.message}; the refusal is not proven final and the outcome is unknown`);
     this.refusalCode = refusal.code;
   }
 }

@@ -72,7 +72,7 @@ var mutations = []mutation{
 	{"high_water_mark_ignored", "internal/storage/signer/restore.go",
 		"last.CompareStep(step) < 0", "false"},
 	{"stale_record_replies", "internal/consensus/restart/guard.go",
-		"if g.isRecordStale && !g.isComplete {", "if g.isRecordStale && !g.isComplete && len(g.config.Signer.Record().Ballots) == 0 {"},
+		"if g.isRecordStale && !g.isComplete {\n\t\treturn nil", "if g.isRecordStale && !g.isComplete && len(g.config.Signer.Record().Ballots) == 0 {\n\t\treturn nil"},
 	{"current_without_probe", "internal/consensus/peers/availability.go",
 		"min(t.progressAt, p.provenAt)", "t.progressAt"},
 	{"handshake_without_catching_up", "internal/consensus/restart/guard.go",
