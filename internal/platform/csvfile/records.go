@@ -69,6 +69,13 @@ func (r recordReader) isQuoted(current record, index int) bool {
 	return column <= len(text) && text[column-1] == '"'
 }
 
+// followsSpace reports whether the cell at index has a space before it. current must be the last record, and a single line.
+func (r recordReader) followsSpace(current record, index int) bool {
+	_, column := r.parser.FieldPos(index)
+	text := bytes.TrimLeft(current.text, "\r\n")
+	return bytes.HasSuffix(text[:min(column-1, len(text))], []byte(" "))
+}
+
 // recordingReader retains what was read and is not part of a record yet. Unlike
 // that of io.LimitedReader, its limit is not io.EOF, which would truncate the file silently.
 type recordingReader struct {

@@ -10,6 +10,9 @@ import (
 // numberEndPattern captures the first and the further digit groups of text that may be the end of an amount, such as 250.00, 250.- or 25 Euro.
 var numberEndPattern = regexp.MustCompile(`^([0-9]+)((?:[. '][0-9]+)*)[^0-9]*$`)
 
+// decimalEndPattern matches text that ends in a number with one decimal point, such as "Invoices 27.01".
+var decimalEndPattern = regexp.MustCompile(`(^|[^0-9.])[0-9]+\.[0-9]+$`)
+
 // checkCellCount detects cells that an unquoted separator has shifted past the named columns.
 func (t *table) checkCellCount(cells []string) error {
 	names, nextIndex, separator := t.header.names, t.header.indexes[columnAmount]+1, t.records.parser.Comma
@@ -84,6 +87,9 @@ func (t *table) checkShiftedAmount(current record, scale uint8) error {
 	finalDigits := previous[len(strings.TrimRight(previous, "0123456789")):]
 	// Text has commas anywhere, and other separators only in lists.
 	mayBeListItem := isDigits(cells[index]) && (finalDigits != "" || (previous != "" && t.records.parser.Comma == ','))
+	// A number with decimals is an item if the text ends in one, or if a space follows only this separator.
+	mayBeListItem = mayBeListItem || decimalEndPattern.MatchString(previous) ||
+		(index+1 < len(cells) && t.records.followsSpace(current, index) && !t.records.followsSpace(current, index+1))
 	if !mayBeListItem && (finalDigits == "" || !t.mayContinueNumber(current, index-1, finalDigits, scale)) {
 		return nil
 	}

@@ -25,6 +25,15 @@ var (
 		salary schedule settlement settlements sheet staff supplier suppliers transfer transfers treasury vendor vendors wages week weekly
 		january february march april may june july august september october november december jan feb mar apr jun jul aug sep sept oct nov dec
 		ag bank bv co company corp corporation gmbh group inc limited llc ltd nv plc sa`)
+	// denominationWords are fractions and multiples of currencies, which a title can capitalize like a name.
+	denominationWords = strings.Fields(`
+		agora agorot aurar baisa bani cent centavo centavos centen centesimi centesimo centime centimes centimo centimos céntimo céntimos
+		cêntimos centy ct cts fen fillér fils groschen grosz grosze groszy halala halalas haléře haléřů heller jiao kobo kopeck kopecks kopek
+		kopeks kurus kuruş lepta lipa millime millimes minor ore øre öre paisa paise penny pesewas pfennig piaster piasters piastre piastres
+		rappen rp satang satoshi satoshis sats sen sent sentti stotinki subunit subunits tetri tiyin units копеек копейки
+		billion billions bn crore crores duizend duizenden ezer hundert hundred hundreds hundredths kilo lac lacs lakh lakhs mia migliaia mil mila
+		miles milhares milhões miliardi milioni miljoen miljoenen miljoner mill mille milliarden milliards millier milliers million millionen
+		millioner millones mio mld mln mn mrd tausend tausende thous thousand thousandths ths tis tsd tusen tusind tys млн тыс тысяч`)
 	connectingWords = strings.Fields("= | all and as at by for from of on our the to")
 	// unitContextWords can introduce a unit, like a currency.
 	unitContextWords = strings.Fields("( [ amount amounts are balance balances currency en figures in per total unit value values")
@@ -38,7 +47,7 @@ func (t *table) findPossibleUnit(cell string) string {
 	var hasSubject, hasUnitContext bool
 	for _, word := range titleTokenPattern.FindAllString(cell, -1) {
 		switch lowerCase := strings.ToLower(word); {
-		case powerOfTenPattern.MatchString(word):
+		case powerOfTenPattern.MatchString(word), slices.Contains(denominationWords, lowerCase) && !t.codes[strings.ToUpper(word)]:
 			return word
 		case t.isCurrencyInTitle(word) || slices.Contains(unitContextWords, lowerCase):
 			hasUnitContext = true
