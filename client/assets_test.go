@@ -69,7 +69,7 @@ func TestFalseOrStaleAssetTableIsRejectedAndFailsOver(t *testing.T) {
 		"omitted asset":       {c.startAssetTableNode(latest, expected[:1]), "does not commit"},
 		"repeated last asset": {c.startAssetTableNode(latest, []protocol.Asset{euro, dollar, dollar}), "does not commit"},
 		"header of version 3": {c.startAssetTableNode(c.certifyAssets(3, 6, rescaled, validators), rescaled), "not eligible"},
-		"stale header":        {c.startAssetTableNode(c.certifyAssets(4, 4, expected[:1], validators), expected[:1]), "expected at least 5"},
+		"stale header":        {c.startAssetTableNode(c.certifyAssets(4, 3, expected[:1], validators), expected[:1]), "expected at least 5"},
 		"foreign signers":     {c.startAssetTableNode(c.certifyAssets(4, 6, rescaled, apitest.NewCommittee(t, 4)), rescaled), "signature"},
 	} {
 		t.Run(name, func(t *testing.T) {

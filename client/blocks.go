@@ -86,7 +86,6 @@ type blockStream struct {
 	remaining BlockRange
 	yield     func(*Block, error) bool
 	timeout   time.Duration
-	previous  *protocol.CertifiedHeader
 	isStopped bool
 	// isBounded follows a timeout. Each request then ends after a few committed blocks
 	// or the next new one, because a proxy may withhold a response until it is complete.
@@ -142,7 +141,6 @@ func (s *blockStream) receiveBlocks(ctx context.Context, e *endpoint, timer *tim
 		if err != nil {
 			return err
 		}
-		s.previous = block.CertifiedHeader
 		s.remaining.From++
 		s.isStopped = !s.yield(block, nil)
 		s.timeout = s.client.config.computeCallTimeout()
@@ -179,10 +177,6 @@ func (s *blockStream) verifyBlock(ctx context.Context, e *endpoint, message *ner
 	header := certified.Header
 	if header.Height != s.remaining.From {
 		return nil, fmt.Errorf("block has height %d, expected %d", header.Height, s.remaining.From)
-	}
-	if s.previous != nil && header.ParentHash != s.previous.Certificate.BlockHash {
-		return nil, fmt.Errorf("%w: height %d has parent %s, expected %s",
-			ErrConflictingCertificates, header.Height, header.ParentHash, s.previous.Certificate.BlockHash)
 	}
 	if s.remaining.HeadersOnly {
 		return &Block{CertifiedHeader: certified}, nil

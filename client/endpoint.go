@@ -24,6 +24,9 @@ type endpoint struct {
 	roundTrip *roundTripMeter
 	// interruptsStreams makes the next settleCall a pollingCall.
 	interruptsStreams atomic.Bool
+	// reportedHeight is that of the last transition that this node has supplied. Later requests
+	// start there, because the transitions of another node may belong to another history.
+	reportedHeight atomic.Uint64
 
 	// The dispatcher's mutex guards the remaining fields.
 	stream *settleStream

@@ -22,9 +22,9 @@ var (
 	// ErrExpiryUnconfirmed is an ErrOutcomeUnknown for a transaction that can no
 	// longer commit. A node has stated that it never executed, but none supplied the blocks that prove it.
 	ErrExpiryUnconfirmed = fmt.Errorf("%w: no blocks prove that it expired without executing", ErrOutcomeUnknown)
-	// ErrConflictingCertificates means that two blocks of one height are both
-	// certified, so a third of the voting power is faulty. The Client then
-	// verifies nothing more.
+	// ErrConflictingCertificates means that two blocks of one height are both certified, or that a set
+	// certified a block after its retirement. The Client then verifies nothing more, unless, in the
+	// second case, a node supplies the transitions by which that set returned.
 	ErrConflictingCertificates = errors.New("conflicting certificates")
 	// ErrWrongNetwork means that a node has another genesis than Config.Genesis.
 	ErrWrongNetwork = errors.New("node belongs to another network")

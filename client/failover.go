@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,7 +78,7 @@ func (c *Client) callWithFailover(ctx context.Context, options []Option, call fu
 }
 
 // callEachEndpoint returns nil at the first success. Its error is permanent
-// only if every endpoint's is.
+// only if every endpoint's is, or if certificates conflict.
 func (c *Client) callEachEndpoint(ctx context.Context, options requestOptions, call func(context.Context, *endpoint) error) error {
 	if err := c.checkContext(ctx); err != nil {
 		return err
@@ -98,7 +99,7 @@ func (c *Client) callEachEndpoint(ctx context.Context, options requestOptions, c
 			failure = err
 		}
 	}
-	return failure
+	return cmp.Or(c.verifier.history.getInconsistency(), failure)
 }
 
 // recordReadFailure marks e as unhealthy unless it refused only this request.

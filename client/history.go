@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -18,6 +20,14 @@ type history struct {
 	advanceCount uint64
 	// assetTableHeight is the height at which latest first had its current asset table.
 	assetTableHeight uint64
+	fingerprints     blockFingerprints
+	// conflict is set once two blocks of one height are certified, and is never cleared.
+	conflict error
+	// unlinked is a verified header that cannot follow the transition before it. Either a node has omitted
+	// transitions that return to the header's set, or a retired set signed. Nothing verifies until those arrive.
+	unlinked *protocol.Header
+	// checkpointHeight is that of Config.Checkpoint, below which transitions may be missing.
+	checkpointHeight uint64
 }
 
 func (h *history) getChain() protocol.TransitionChain {
@@ -26,10 +36,25 @@ func (h *history) getChain() protocol.TransitionChain {
 	return h.chain
 }
 
-// addHeader records a header whose certificate validators have signed.
-func (h *history) addHeader(block *protocol.CertifiedHeader, validators *protocol.ValidatorSet) {
+// addHeader records a header whose certificate validators have signed, unless it contradicts what is known.
+func (h *history) addHeader(block *protocol.CertifiedHeader, validators *protocol.ValidatorSet) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	header := block.Header
+	if err := h.checkConsistency(); err != nil {
+		return err
+	}
+	// A transition may have arrived since the caller chose validators.
+	if _, err := h.chain.FindValidators(header); err != nil {
+		if _, hasCheckpoint := h.chain.FindCheckpoint(header.Height); hasCheckpoint && h.chain.IsEligible(header) && header.Height > h.checkpointHeight {
+			h.recordHash(header.Height, block.Certificate.BlockHash)
+		}
+		return cmp.Or(h.conflict, err)
+	}
+	h.recordHash(header.Height, block.Certificate.BlockHash)
+	if h.recordHash(header.Height-1, header.ParentHash); h.conflict != nil {
+		return h.conflict
+	}
 	h.advanceTo(block.Header)
 	if block.Header.IsTransition() {
 		checkpoint := protocol.Checkpoint{CertifiedHeader: *block}
@@ -38,24 +63,83 @@ func (h *history) addHeader(block *protocol.CertifiedHeader, validators *protoco
 		}
 		h.chain = h.chain.InsertTrusted(checkpoint)
 	}
+	return nil
 }
 
-// addTransitions records fetched, which starts with a known checkpoint. It
-// rejects a chain that does not link to what is known above it, because an
-// omitted transition would extend a set's eligibility.
-func (h *history) addTransitions(fetched protocol.TransitionChain) error {
-	if len(fetched.Checkpoints()) == 1 {
-		return nil
+func (h *history) recordHash(height uint64, hash protocol.Hash) {
+	if !h.fingerprints.addHash(height, hash) && h.conflict == nil {
+		h.conflict = fmt.Errorf("%w: block %s and another at height %d", ErrConflictingCertificates, hash, height)
 	}
+}
+
+func (h *history) checkConsistency() error {
+	if h.conflict != nil || h.unlinked == nil {
+		return h.conflict
+	}
+	return fmt.Errorf("%w: a certified transition contradicts a certified header: %s", ErrConflictingCertificates, h.chain.CheckSuccession(*h.unlinked).Error())
+}
+
+// getUnlinkedHeight returns the height of history.unlinked, or 0.
+func (h *history) getUnlinkedHeight() uint64 {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if h.unlinked == nil || h.conflict != nil {
+		return 0
+	}
+	return h.unlinked.Height
+}
+
+// getInconsistency returns the reason for which no header verifies at present, or nil.
+func (h *history) getInconsistency() error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.checkConsistency()
+}
+
+// addTransitions records fetched, which starts with a known checkpoint, if it links to what is known above it.
+func (h *history) addTransitions(fetched protocol.TransitionChain) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(fetched.Checkpoints()) == 1 {
+		return h.checkConsistency()
+	}
 	merged, err := h.chain.MergeWith(fetched)
 	if err == nil {
 		err = merged.CheckSuccession(h.latest)
 	}
+	if err != nil {
+		return err
+	}
+	return h.replaceChain(merged, fetched)
+}
+
+// addUnlinkedTransitions records a chain that addTransitions rejected. To discard it would let a
+// retired set stay eligible by being first, and to prefer it would let a node extend a set by omission.
+func (h *history) addUnlinkedTransitions(fetched protocol.TransitionChain) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	union := h.chain
+	for _, transition := range fetched.Checkpoints() {
+		union = union.InsertTrusted(transition)
+	}
+	return h.replaceChain(union, fetched)
+}
+
+// replaceChain takes a chain that includes fetched.
+func (h *history) replaceChain(chain, fetched protocol.TransitionChain) error {
+	for _, transition := range fetched.Checkpoints()[1:] {
+		h.recordHash(transition.Header.Height, transition.Header.ComputeHash())
+	}
+	h.chain, h.unlinked = chain, nil
+	for _, checkpoint := range append(slices.Clip(chain.Checkpoints()), protocol.Checkpoint{CertifiedHeader: protocol.CertifiedHeader{Header: h.latest}}) {
+		if checkpoint.Header.Height > h.checkpointHeight && chain.CheckSuccession(checkpoint.Header) != nil {
+			h.unlinked = &checkpoint.Header
+			break
+		}
+	}
+	err := h.checkConsistency()
 	if err == nil {
-		h.chain = merged
-		h.advanceTo(fetched.GetLatest().Header)
+		h.advanceTo(chain.GetLatest().Header)
 	}
 	return err
 }

@@ -67,10 +67,14 @@ func (c *Client) GetStatus(ctx context.Context, endpointIndex int) (*nerovav1.Ge
 	if err := c.checkContext(ctx); err != nil {
 		return nil, err
 	}
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
 	e := c.endpoints[endpointIndex]
 	status, err := callWithTimeout(ctx, &c.config, e.service.GetStatus, &nerovav1.GetStatusRequest{})
 	if err == nil {
 		err = c.verifier.checkGenesis(status.GetGenesisHash())
+	} else if c.ctx.Err() != nil {
+		return nil, ErrClosed
 	}
 	if err != nil {
 		return nil, e.wrapError(err)

@@ -18,9 +18,10 @@ import (
 // polls a random sample of its endpoints while it is in use.
 const (
 	pollEndpointCount = 4
-	pollInterval      = time.Minute
-	// After maxPollAge without a successful poll, verification waits for one.
-	maxPollAge = 10 * time.Minute
+	// After pollInterval without a successful poll, verification waits for one.
+	pollInterval = time.Minute
+	// pollLead is how much earlier a poll starts, so that a busy client does not wait.
+	pollLead = 10 * time.Second
 )
 
 // synchronizeTransitions obtains the current validator set, from source if no poll has it.
@@ -33,14 +34,15 @@ func (v *verifier) synchronizeTransitions(ctx context.Context, source *endpoint)
 
 func (v *verifier) waitForRecentPoll(ctx context.Context) error {
 	v.pollMutex.Lock()
-	age := time.Since(v.polledAt)
-	if age > pollInterval && v.pollDone == nil {
+	// Monotonic time omits the periods in which the machine was suspended.
+	age := max(time.Since(v.polledAt), time.Since(v.polledAt.Round(0)))
+	if age > pollInterval-pollLead && v.pollDone == nil {
 		v.pollDone = make(chan struct{})
 		go v.runPoll()
 	}
 	done := v.pollDone
 	v.pollMutex.Unlock()
-	if age <= maxPollAge {
+	if age <= pollInterval {
 		return nil
 	}
 	select {
@@ -106,9 +108,9 @@ func (v *verifier) fetchValidators(ctx context.Context, source *endpoint, header
 }
 
 // fetchTransitions adds all transitions that source has after the last known
-// checkpoint below height.
+// checkpoint below height, and all that it has not reported before.
 func (v *verifier) fetchTransitions(ctx context.Context, source *endpoint, height uint64) error {
-	previous, isFound := v.history.findCheckpoint(height)
+	previous, isFound := v.history.findCheckpoint(min(height, max(source.reportedHeight.Load(), v.history.checkpointHeight)+1))
 	if !isFound {
 		var err error
 		if previous, err = v.fetchGenesis(ctx, source); err != nil {
@@ -127,13 +129,30 @@ func (v *verifier) fetchTransitions(ctx context.Context, source *endpoint, heigh
 				return fmt.Errorf("decode transition: %w", err)
 			}
 		}
-		if fetched, err = fetched.AppendTransitions(transitions, protocol.TransitionChain{}); err != nil {
+		if fetched, err = fetched.AppendTransitions(transitions, v.history.getChain()); err != nil {
 			return err
 		}
 		if !response.GetHasMore() || len(transitions) == 0 {
-			return v.history.addTransitions(fetched)
+			return v.recordTransitions(ctx, source, fetched)
 		}
 	}
+}
+
+// recordTransitions also records a chain that contradicts what is known, unless the configuration refutes it.
+func (v *verifier) recordTransitions(ctx context.Context, source *endpoint, fetched protocol.TransitionChain) error {
+	err := v.history.addTransitions(fetched)
+	if err != nil && fetched.Checkpoints()[0].Header.Height >= v.history.checkpointHeight {
+		for _, transition := range fetched.Checkpoints()[1:] {
+			if err := v.checkAncestry(ctx, source, transition.Header); err != nil {
+				return err
+			}
+		}
+		err = v.history.addUnlinkedTransitions(fetched)
+	}
+	if err == nil {
+		source.reportedHeight.Store(fetched.GetLatest().Header.Height)
+	}
+	return err
 }
 
 func (v *verifier) fetchGenesis(ctx context.Context, source *endpoint) (protocol.Checkpoint, error) {

@@ -39,13 +39,13 @@ type verifier struct {
 	// receive a block at the same time wait for a single check.
 	cacheMutex sync.Mutex
 	cache      [headerCacheSize]*protocol.CertifiedHeader
-	conflict   error
 }
 
 func newVerifier(ctx context.Context, config *Config, endpoints []*endpoint) *verifier {
 	v := &verifier{ctx: ctx, config: config, endpoints: endpoints, fetchSlot: make(chan struct{}, 1)}
 	v.history.chain = protocol.NewTransitionChain(config.Genesis)
 	if config.Checkpoint != nil {
+		v.history.checkpointHeight = config.Checkpoint.Header.Height
 		v.history.addTrustedCheckpoint(*config.Checkpoint)
 	}
 	return v
@@ -65,23 +65,35 @@ func (v *verifier) verifyHeader(ctx context.Context, source *endpoint, encoded [
 	if err := v.waitForRecentPoll(ctx); err != nil {
 		return nil, err
 	}
+	if height := v.history.getUnlinkedHeight(); height != 0 {
+		if err := v.fetchTransitions(ctx, source, height); err != nil {
+			return nil, err
+		}
+	}
+	if err := v.history.getInconsistency(); err != nil {
+		return nil, err
+	}
 	validators, err := v.history.getChain().FindValidators(block.Header)
 	if errors.Is(err, protocol.ErrIneligible) {
 		validators, err = v.fetchValidators(ctx, source, block.Header)
 	}
-	if err != nil {
+	// addHeader reports any other error, which may be a conflict if the certificate is valid.
+	if validators == nil || errors.Is(err, protocol.ErrIneligible) {
 		return nil, err
 	}
-	// This precedes the cache, where an abandoned block would count as a conflict.
+	// This precedes addHeader, where an abandoned block would count as a conflict.
 	if err := v.checkAncestry(ctx, source, block.Header); err != nil {
 		return nil, err
 	}
 	verified, err := v.verifyCertificate(&block, validators)
 	if err == nil {
-		v.history.addHeader(verified, validators)
-		v.clock.raiseEstimate(time.UnixMilli(int64(verified.Header.TimeMs)), time.Now())
+		err = v.history.addHeader(verified, validators)
 	}
-	return verified, err
+	if err != nil {
+		return nil, err
+	}
+	v.clock.raiseEstimate(time.UnixMilli(int64(verified.Header.TimeMs)), time.Now())
+	return verified, nil
 }
 
 func (v *verifier) checkGenesis(hash string) error {
@@ -96,9 +108,6 @@ func (v *verifier) checkGenesis(hash string) error {
 func (v *verifier) verifyCertificate(block *protocol.CertifiedHeader, validators *protocol.ValidatorSet) (*protocol.CertifiedHeader, error) {
 	v.cacheMutex.Lock()
 	defer v.cacheMutex.Unlock()
-	if v.conflict != nil {
-		return nil, v.conflict
-	}
 	height := block.Header.Height
 	cached := v.cache[height%headerCacheSize]
 	if cached != nil && cached.Certificate.BlockHash == block.Header.ComputeHash() {
@@ -106,11 +115,6 @@ func (v *verifier) verifyCertificate(block *protocol.CertifiedHeader, validators
 	}
 	if _, err := block.Verify(v.config.Genesis, block.Header.Version, validators); err != nil {
 		return nil, err
-	}
-	if cached != nil && cached.Header.Height == height {
-		v.conflict = fmt.Errorf("%w: blocks %s and %s at height %d",
-			ErrConflictingCertificates, cached.Certificate.BlockHash, block.Certificate.BlockHash, height)
-		return nil, v.conflict
 	}
 	v.cache[height%headerCacheSize] = block
 	return block, nil

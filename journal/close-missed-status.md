@@ -1,0 +1,11 @@
+# `Close` did not end `GetStatus`
+
+**Found by** a model that tested the SDKs.
+
+**Symptom.** A call to a paused node lasted 4 s after `Close`, and did not return `ErrClosed`.
+
+**Cause.** It is the only read without failover, which is where a request's context is bound to the client's.
+
+**Fix.** It binds its context too.
+
+**Test.** `TestCloseEndsGetStatus`.
