@@ -66,9 +66,7 @@ func (v *verifier) verifyHeader(ctx context.Context, source *endpoint, encoded [
 		return nil, err
 	}
 	if height := v.history.getUnlinkedHeight(); height != 0 {
-		if err := v.fetchTransitions(ctx, source, height); err != nil {
-			return nil, err
-		}
+		_ = v.fetchTransitions(ctx, source, height) // A failure leaves the inconsistency, which is returned.
 	}
 	if err := v.history.getInconsistency(); err != nil {
 		return nil, err
