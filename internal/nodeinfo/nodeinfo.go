@@ -132,7 +132,7 @@ type Peer struct {
 	CanRelay bool
 	// Relays are the validators on the path to the peer. There are none while its direct link works.
 	Relays []protocol.PublicKey
-	// MissingLinks holds the indexes in Status.Peers of the reachable validators that the peer does not hear directly.
+	// MissingLinks holds the indexes in Status.Peers of the online validators that the peer does not hear directly.
 	MissingLinks []int
 }
 

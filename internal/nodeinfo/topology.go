@@ -57,7 +57,7 @@ func BuildTopology(validators []protocol.Validator, statuses ...Status) Topology
 }
 
 // sumConnectedPower returns the power of the largest group of live validators that reach each
-// other without the stopped ones. Those that cannot relay report no links, and count for every group.
+// other without the stopped ones. Those that cannot relay count for every group, less what their missing links cost.
 func (t Topology) sumConnectedPower(isStopped func(*TopologyNode) bool) uint64 {
 	var unreportedPower, largestPower uint64
 	var unvisited []int
@@ -67,7 +67,14 @@ func (t Topology) sumConnectedPower(isStopped func(*TopologyNode) bool) uint64 {
 		case validator.CanRelay:
 			unvisited = append(unvisited, index)
 		default:
-			unreportedPower += validator.Power
+			// Nobody relays for it, so a quorum has either it or those that it does not hear.
+			var unheardPower uint64
+			for _, otherIndex := range validator.MissingLinks {
+				if other := &t[otherIndex]; other.IsLive && !isStopped(other) {
+					unheardPower += other.Power
+				}
+			}
+			unreportedPower += validator.Power - min(validator.Power, unheardPower)
 		}
 	}
 	for len(unvisited) > 0 {

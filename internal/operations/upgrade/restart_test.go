@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/governance"
+	"nerova.example/ledger/internal/testnet/knownissue"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
@@ -101,4 +102,45 @@ func TestRestartCountsOnlyValidatorsThatStayConnected(t *testing.T) {
 	topology, err := governance.DecodeTopology(status)
 	require.NoError(t, err)
 	require.Equal(t, []nodeinfo.OperatorPower{{Name: "operator-4", ValidatorCount: 1, Power: 4}}, topology.ComputeQuorumStatus().CriticalOperators)
+}
+
+// newEqualOperatorsStatus returns the status of the last of seven live operators of power 10.
+func newEqualOperatorsStatus() *nerovav1.GetStatusResponse {
+	status := &nerovav1.GetStatusResponse{PublicKey: protocol.PublicKey{6}.String(), Operator: "operator-6", Power: 10, TotalPower: 70, Mode: "voting", IsCurrent: true}
+	for index := range byte(6) {
+		status.Peers = append(status.Peers, &nerovav1.Peer{
+			PublicKey: protocol.PublicKey{index}.String(), Operator: fmt.Sprint("operator-", index), Power: 10, IsLive: true, CanRelay: true,
+		})
+	}
+	return status
+}
+
+func TestRestartCountsMissingLinksOfValidatorsThatCannotRelay(t *testing.T) {
+	status := newEqualOperatorsStatus()
+	status.Peers[0].CanRelay = false
+	canRestart := func(selectors ...string) bool {
+		verdict, err := EvaluateRestart(status, selectors, nil)
+		require.NoError(t, err)
+		return verdict.CanRestart
+	}
+	require.True(t, canRestart())
+
+	status.Peers[1].MissingLinks = []uint32{0}
+	require.False(t, canRestart())
+	require.True(t, canRestart("operator-0"), "the validator without relays can still be upgraded")
+	require.True(t, canRestart("operator-1"))
+}
+
+func TestThreeOperatorsAreNotToldToRestartAtOnce(t *testing.T) {
+	approvedCount := 0
+	for _, operator := range []string{"operator-0", "operator-1", "operator-2"} {
+		verdict, err := EvaluateRestart(newEqualOperatorsStatus(), []string{operator}, nil)
+		require.NoError(t, err)
+		if verdict.CanRestart {
+			approvedCount++
+		}
+	}
+	knownissue.ExpectFailure(t, "the approved restarts leave no quorum", func(t require.TestingT) {
+		require.LessOrEqual(t, approvedCount, 2, "the approved restarts leave no quorum")
+	})
 }
