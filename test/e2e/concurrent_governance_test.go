@@ -33,7 +33,7 @@ func TestValidatorDoesNotSupportSetChangesThatHaltTogether(t *testing.T) {
 		[]string{"propose", "--add-validator", network.createMember("first", "first").getDescriptorPath() + "=1"},
 		[]string{"propose", "--add-validator", network.createMember("second", "second").getDescriptorPath() + "=1"})
 	require.Equal(t, 1, strings.Count(output, "succeeded at height"), output)
-	require.Contains(t, output, "both may be enacted at once")
+	require.Contains(t, output, "they may be enacted at once")
 }
 
 func TestProposalsEnactedTogetherAreReportedAsEnacted(t *testing.T) {

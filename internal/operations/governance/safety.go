@@ -31,7 +31,7 @@ func (s State) FindRequiredRelease(upgrade *nerovav1.GetUpgradeStatusResponse) u
 }
 
 // CheckLiveQuorum is a QuorumCheck that counts the nodes that are online, synchronized and able to vote.
-func (o Observation) CheckLiveQuorum(validators *protocol.ValidatorSet) (sparePower uint64, _ error) {
+func (o Observation) CheckLiveQuorum(validators []protocol.Validator) error {
 	var current []nodeinfo.Status
 	for _, response := range o.Statuses {
 		if !response.GetIsCurrent() {
@@ -39,7 +39,7 @@ func (o Observation) CheckLiveQuorum(validators *protocol.ValidatorSet) (sparePo
 		}
 		status, err := decodePeerStatus(response)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		if response.GetRelease() < o.MinRelease {
 			status.Mode = nodeinfo.ModeUnsupportedVersion
@@ -52,12 +52,12 @@ func (o Observation) CheckLiveQuorum(validators *protocol.ValidatorSet) (sparePo
 		}
 		current = append(current, status)
 	}
-	topology := nodeinfo.BuildTopology(validators.Validators(), current...)
+	topology := nodeinfo.BuildTopology(validators, current...)
 	quorum := topology.ComputeQuorumStatus()
 	if quorum.HasQuorum() {
-		return quorum.SparePower, nil
+		return nil
 	} else if quorum.LivePower >= quorum.QuorumPower {
-		return 0, fmt.Errorf("the new validator set would halt the network: missing links would leave only power %d of %d connected. "+
+		return fmt.Errorf("the new validator set would halt the network: missing links would leave only power %d of %d connected. "+
 			"Restore the links that 'nerova status' lists, and repeat the command", quorum.ConnectedPower, quorum.TotalPower)
 	}
 	var missing []string
@@ -66,7 +66,7 @@ func (o Observation) CheckLiveQuorum(validators *protocol.ValidatorSet) (sparePo
 			missing = append(missing, describeValidator(node.Validator))
 		}
 	}
-	return 0, fmt.Errorf("the new validator set would halt the network: power %d of %d is online, and a quorum is %d. "+
+	return fmt.Errorf("the new validator set would halt the network: power %d of %d is online, and a quorum is %d. "+
 		"A follower counts only if it reports that it can sign; see its 'nerova status'. "+
 		"Run this node and the following on the latest build of release %d or later, admit the followers among them at this node with 'nerova peer add', and repeat the command: %s",
 		quorum.LivePower, quorum.TotalPower, quorum.QuorumPower, max(o.MinRelease, minFollowerRelease), strings.Join(missing, ", "))
@@ -75,6 +75,9 @@ func (o Observation) CheckLiveQuorum(validators *protocol.ValidatorSet) (sparePo
 // CheckConflicts returns an error if the validator must not support proposal
 // while openProposals are open. A proposal that is not yet submitted has no ID.
 func (s State) CheckConflicts(proposal *protocol.Proposal, openProposals []*protocol.Proposal) error {
+	if err := s.checkGovernanceAccounts(proposal.Actions); err != nil {
+		return err
+	}
 	for _, other := range openProposals {
 		switch {
 		case other.ID == proposal.ID:
@@ -84,6 +87,25 @@ func (s State) CheckConflicts(proposal *protocol.Proposal, openProposals []*prot
 		case !s.canUpdateParameters() && proposal.ReplacesAllParameters() && other.ReplacesAllParameters():
 			return fmt.Errorf("open proposal %s also sets parameters, and under protocol version %d the later of the two would undo the earlier: "+
 				"a proposer must withdraw one of them first", other.ID, s.Version)
+		}
+	}
+	return nil
+}
+
+// checkGovernanceAccounts rejects actions that admit a key again whose removal deletes its governance account.
+func (s State) checkGovernanceAccounts(actions []protocol.Action) error {
+	for _, action := range actions {
+		var key protocol.PublicKey
+		switch action := action.(type) {
+		case protocol.AddValidator:
+			key = action.PublicKey
+		case protocol.RotateKey:
+			key = action.NewKey
+		default:
+			continue
+		}
+		if account := s.GovernanceAccounts.FindAccount(key); account != key.Address() {
+			return fmt.Errorf("validator %s has the governance account %s, and admitting that key again would return its governance to the voting key: use a new key", key, account)
 		}
 	}
 	return nil

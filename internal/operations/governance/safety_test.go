@@ -19,7 +19,7 @@ func TestRemovalOfTheOnlyRelayIsRefused(t *testing.T) {
 	}
 	validators, err := protocol.NewValidatorSet(members)
 	require.NoError(t, err)
-	_, err = Observation{Statuses: []*nerovav1.GetStatusResponse{relay}}.CheckLiveQuorum(validators)
+	err = Observation{Statuses: []*nerovav1.GetStatusResponse{relay}}.CheckLiveQuorum(validators.Validators())
 	require.NoError(t, err)
 
 	relay.Peers[0].MissingLinks = []uint32{1}
@@ -27,7 +27,7 @@ func TestRemovalOfTheOnlyRelayIsRefused(t *testing.T) {
 		{PublicKey: members[1].PublicKey.String(), Power: 1, IsLive: true, CanRelay: true, Relays: []string{relay.GetPublicKey()}},
 	}}
 	for _, status := range []*nerovav1.GetStatusResponse{relay, alpha} {
-		_, err = Observation{Statuses: []*nerovav1.GetStatusResponse{status}}.CheckLiveQuorum(validators)
+		err = Observation{Statuses: []*nerovav1.GetStatusResponse{status}}.CheckLiveQuorum(validators.Validators())
 		require.ErrorContains(t, err, "only power 1 of 2")
 	}
 }
@@ -40,7 +40,7 @@ func TestEarlierReleaseDoesNotCountShortlyBeforeAnUpgrade(t *testing.T) {
 	observation := Observation{Statuses: []*nerovav1.GetStatusResponse{{PublicKey: key.String(), IsCurrent: true, Mode: "voting", Power: 1, Release: 4}}}
 	for scheduledHeight, isSafe := range map[uint64]bool{0: true, 101: false, 400: false, 401: true} {
 		observation.MinRelease = state.FindRequiredRelease(&nerovav1.GetUpgradeStatusResponse{Height: 100, NextVersion: 5, ScheduledHeight: scheduledHeight})
-		_, err := observation.CheckLiveQuorum(validators)
+		err := observation.CheckLiveQuorum(validators.Validators())
 		require.Equal(t, isSafe, err == nil, "scheduled height %d", scheduledHeight)
 	}
 }

@@ -52,17 +52,25 @@ func FetchState(ctx context.Context, ledger *client.Client) (state State, err er
 
 // ApplyActions returns the state after actions, or an error that names the result code.
 func (s State) ApplyActions(actions []protocol.Action) (State, error) {
+	members, after, err := s.previewActions(actions)
+	if err == nil {
+		after.Validators, err = protocol.NewValidatorSet(members)
+	}
+	return after, err
+}
+
+// previewActions returns the validators as members instead of in after, because a set validates every key.
+func (s State) previewActions(actions []protocol.Action) (members []protocol.Validator, after State, _ error) {
 	config, err := release.NewRegistry().FindConfig(s.Version)
 	if err != nil {
-		return State{}, err
+		return nil, State{}, err
 	}
 	system := &rules.System{NextValidators: s.Validators, Parameters: s.Parameters, Assets: s.Assets}
 	members, assets, parameters, code := v1.PreviewActions(config, system, actions)
 	if code != protocol.ResultSucceeded {
-		return State{}, fmt.Errorf("%s: %s", code, ExplainResultCode(code))
+		return nil, State{}, fmt.Errorf("%s: %s", code, ExplainResultCode(code))
 	}
-	validators, err := protocol.NewValidatorSet(members)
-	return State{Version: s.Version, Validators: validators, Parameters: parameters, Assets: assets}, err
+	return members, State{Version: s.Version, Parameters: parameters, Assets: assets}, nil
 }
 
 // FindNewValidators returns the set that actions would install, or nil if they would fail or keep the set.
