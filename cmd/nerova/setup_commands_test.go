@@ -165,6 +165,6 @@ func TestProposeRefusesInvalidFlagsAndDescribesValidOnes(t *testing.T) {
 	addition, err := parseAddValidator(state, "bravo/descriptor.toml=5")
 	require.NoError(t, err)
 	alphaStatus := &nerovav1.GetStatusResponse{PublicKey: alpha.PublicKey.String(), IsCurrent: true, Mode: "voting", Power: 5}
-	_, err = governance.Observation{Statuses: []*nerovav1.GetStatusResponse{alphaStatus}}.CheckLiveQuorum(state.FindNewValidators([]protocol.Action{addition}))
+	err = governance.Observation{Statuses: []*nerovav1.GetStatusResponse{alphaStatus}}.CheckLiveQuorum(state.FindNewValidators([]protocol.Action{addition}).Validators())
 	require.ErrorContains(t, err, "power 5 of 10 is online")
 }
