@@ -228,13 +228,14 @@ func TestTitleThatMayStateAUnit(t *testing.T) {
 		"Beträge in Tsd. EUR", "Zahlungen 2027 Mio. €", "BETRÄGE 2027 IN RAPPEN", "Montants en centimes", "Einheit;Cent", "Minor Units", "単位：千円",
 		"Суммы в тыс.", "Payroll May (Lakhs)", "Payroll MEUR", "Payroll Eurocent", "Payroll €k", "Payroll € M", "Payments 2027 Lakhs Of EUR",
 		"Payroll 2027 Rappen", "Payroll May - Cent", "Thousand 2027 EUR", "Zahlungen Tsd. 2027", "PAGOS 2027 CÉNTIMOS", "Minor Units 2027", "Payroll 2027 Mio EUR",
+		"Amounts in ¢", "Amounts in EUR ¢", "Amounts in 1,000.00 EUR", "Amounts in USD",
 	} {
 		requireRefusals(t, []readingCase{{text: title + rows, expected: "may give the amounts another unit"}})
 		requireAmounts(t, []readingCase{{title + rows, Options{ExpectedTotals: []string{"1250"}}, "1250.00 EUR"}})
 	}
 	for _, title := range []string{
 		"ACME Trading Ltd - supplier payments in EUR", "Zahlungen März 2027", "Payment run Q1 2027\nExported on 2027-01-05 10:00", "All amounts are in EUR",
-		"Müller & Söhne GmbH", "Payroll (October 2026)", "Batch 001",
+		"Müller & Söhne GmbH", "Payroll (October 2026)", "Batch 001", "Payments in USD and EUR", "Payroll in €",
 	} {
 		requireAmounts(t, []readingCase{{text: title + rows, expected: "1250.00 EUR"}})
 	}
@@ -255,6 +256,8 @@ func TestAmountShiftedByASeparatorInText(t *testing.T) {
 	requireRefusals(t, []readingCase{
 		{header + "Invoices 1001,1002,50.00\n", euroOptions, refusal + ` "1002", or "50.00"`},
 		{header + "Rent May, 2027,5000\n", euroOptions, refusal},
+		{"to,id,amount,reference\n$A,Invoices 1001,1002,5000\n", Options{DefaultAsset: "EUR", IDColumn: "id"}, refusal},
+		{"to,id,amount,reference\n$A,INV1001,1002,50.00\n", Options{DefaultAsset: "EUR", IDColumn: "id"}, refusal},
 		{header + "Invoices 27.01,27.02,50.00\n", euroOptions, refusal},
 		{header + "Rent for unit B, 2.05,50.00\n", euroOptions, refusal},
 		{header + "Part of 1,250.00,50.00\n", euroOptions, refusal},
@@ -263,6 +266,7 @@ func TestAmountShiftedByASeparatorInText(t *testing.T) {
 	requireAmounts(t, []readingCase{
 		{header + "\"Invoices 1001,1002\",50,9.50\n", euroOptions, "50.00 EUR"},
 		{header + "INV-1001,100.00,19.00\n$A,Rent,100,urgent\n$A,,5,1000\n", euroOptions, "100.00 EUR 100.00 EUR 5.00 EUR"},
+		{"to,id,amount,reference\n$A,INV1001,100,1900\n", Options{DefaultAsset: "EUR", IDColumn: "id"}, "100.00 EUR"},
 		{header + " Rent, 100.00, 19.00\n", euroOptions, "100.00 EUR"},
 		{header + "Rent,100,1900\n", Options{DefaultAsset: "EUR", ExpectedTotals: []string{"100"}}, "100.00 EUR"},
 		{"reference,to,amount,note\nRent,$A,100,1900\n", euroOptions, "100.00 EUR"},

@@ -76,7 +76,8 @@ func (t *table) checkShiftedAmount(current record, scale uint8) error {
 	cells, index := current.cells, t.header.indexes[columnAmount]
 	idIndex, hasID := t.header.indexes[columnID]
 	textIndex := index - 1
-	if hasID && textIndex == idIndex {
+	// An ID of one word is text only if a number with decimals follows the amount, which then is no numeric reference.
+	if hasID && textIndex == idIndex && !strings.Contains(cells[idIndex], " ") && (index+1 >= len(cells) || isDigits(cells[index+1])) {
 		textIndex--
 	}
 	if textIndex <= t.findLastValidatedIndex(current) || t.records.isQuoted(current, index) ||

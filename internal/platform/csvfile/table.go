@@ -27,6 +27,8 @@ type table struct {
 	header        header
 	codes         assetIndex
 	assets        assetResolver
+	// titleUnits are the currencies that the rows above the header name.
+	titleUnits []string
 
 	numbers numberFormat
 	totals  controlTotals
@@ -88,7 +90,8 @@ func (t *table) addRow(current record) (Row, error) {
 		return row, err
 	}
 	asset := t.options.Assets[row.Asset]
-	err = cmp.Or(row.Address.Validate(), t.checkSplitAmount(current, asset.Scale), t.checkShiftedAmount(current, asset.Scale), t.checkLastCell(current, asset.Scale))
+	err = cmp.Or(row.Address.Validate(), t.checkAssetAgainstTitle(asset),
+		t.checkSplitAmount(current, asset.Scale), t.checkShiftedAmount(current, asset.Scale), t.checkLastCell(current, asset.Scale))
 	if err == nil && t.holdsPayments {
 		err = validatePayment(row)
 	}

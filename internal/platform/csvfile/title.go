@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"nerova.example/ledger/protocol"
 )
 
 var (
@@ -22,12 +24,20 @@ func (t *table) checkTitle() error {
 	if index := slices.IndexFunc(words, multiplePattern.MatchString); index >= 0 && !t.codes[strings.ToUpper(words[index])] {
 		return fmt.Errorf("the title above the header says %q, but amounts are read in whole currency units: convert them and remove that word", words[index])
 	}
+	t.titleUnits = slices.DeleteFunc(words, func(word string) bool { return !t.isCurrencyInTitle(word) })
+	if err := t.checkDefaultAsset(); err != nil {
+		return err
+	}
 	for _, cell := range t.header.titleCells {
 		if word := t.findPossibleUnit(cell); word != "" && len(t.options.ExpectedTotals) == 0 {
 			return fmt.Errorf("the title above the header says %.40q, which may give the amounts another unit: "+
 				"if they are in whole currency units, remove the title or pass their sum in --expect-total", word)
 		}
 	}
+	return nil
+}
+
+func (t *table) checkDefaultAsset() error {
 	if t.header.hasColumn(columnAsset) {
 		return nil
 	}
@@ -36,11 +46,23 @@ func (t *table) checkTitle() error {
 		return fmt.Errorf(`file has no column "asset", and the default %w`, err)
 	}
 	asset := t.options.Assets[id]
-	units := slices.DeleteFunc(words, func(word string) bool { return !t.isCurrencyInTitle(word) })
-	if len(units) > 0 && t.header.amountUnit == "" && !slices.ContainsFunc(units, func(unit string) bool { return isUnitOf(asset, unit) }) {
-		return fmt.Errorf(`the default asset is %s, but the title above the header names %s: add a column "asset"`, asset.Code, units[0])
+	if t.header.amountUnit == "" && t.titleContradicts(asset) {
+		return fmt.Errorf(`the default asset is %s, but the title above the header names %s: add a column "asset"`, asset.Code, t.titleUnits[0])
 	}
 	return nil
+}
+
+// checkAssetAgainstTitle rejects a row whose amount may be in the currency of the title instead of its own.
+func (t *table) checkAssetAgainstTitle(asset protocol.Asset) error {
+	if !t.titleContradicts(asset) || len(t.options.ExpectedTotals) > 0 {
+		return nil
+	}
+	return fmt.Errorf("asset is %s, but the title above the header says %s, which may give the amounts another unit: "+
+		"if each is in its row's asset, remove the title or pass the sums in --expect-total", asset.Code, t.titleUnits[0])
+}
+
+func (t *table) titleContradicts(asset protocol.Asset) bool {
+	return len(t.titleUnits) > 0 && !slices.ContainsFunc(t.titleUnits, func(unit string) bool { return isUnitOf(asset, unit) })
 }
 
 func (t *table) isCurrencyInTitle(word string) bool {

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"nerova.example/ledger/protocol"
 )
 
 // A title is accepted only if it has the grammar of a description, so a word that
@@ -14,7 +16,7 @@ var (
 	// dateOrCountPattern matches 17, 2027-01-05 and 10:30.
 	dateOrCountPattern = regexp.MustCompile(`^[0-9]+([.,:/'’-][0-9]+)*$`)
 	// powerOfTenPattern matches 000, X100, 1,000, 0.01 and 1/100.
-	powerOfTenPattern = regexp.MustCompile(`^\pL*(0{3,}|(1[/:])?(10{2,}|[01]+([.,'’]000)+)|0[.,]0*1)$`)
+	powerOfTenPattern = regexp.MustCompile(`^\pL*(0{3,}|(1[/:])?(10{2,}|[01]+([.,'’]000)+)([.,]0+)?|0[.,]0*1)$`)
 	namePattern       = regexp.MustCompile(`^\p{Lu}.`)
 	// subjectWords say what a file lists, for whom, or when.
 	subjectWords = strings.Fields(`
@@ -48,6 +50,8 @@ func (t *table) findPossibleUnit(cell string) string {
 	for _, word := range titleTokenPattern.FindAllString(cell, -1) {
 		switch lowerCase := strings.ToLower(word); {
 		case powerOfTenPattern.MatchString(word), slices.Contains(denominationWords, lowerCase) && !t.codes[strings.ToUpper(word)]:
+			return word
+		case isCurrencySymbol(word) && !slices.ContainsFunc(t.options.Assets, func(asset protocol.Asset) bool { return isUnitOf(asset, word) }):
 			return word
 		case t.isCurrencyInTitle(word) || slices.Contains(unitContextWords, lowerCase):
 			hasUnitContext = true
