@@ -23,7 +23,7 @@ type Sync struct {
 // History configures pruning.
 type History struct {
 	RetainedBlocks   uint64 `toml:"retained_blocks" comment:"Number of recent blocks to keep at least. Older ones are removed in whole files.\n0: use up to half of the volume's free space, and remove only blocks that archives of two operators hold."`
-	ArchiveDirectory string `toml:"archive_directory" comment:"Directory to which the removed files are moved. Empty: delete them."`
+	ArchiveDirectory string `toml:"archive_directory" comment:"Directory to which the removed files are moved. Empty: delete them once archives of two operators hold them."`
 }
 
 // IsArchive reports whether the node may neither skip nor prune a block.

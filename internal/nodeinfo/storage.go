@@ -73,6 +73,8 @@ func (s *Storage) ListWarnings() (warnings []string) {
 		warning := fmt.Sprintf("%d of the %d required operators run an archive (`nerova init --archive`)", s.ArchiveOperatorCount, s.RequiredOperatorCount)
 		if s.Retention == RetentionBudget {
 			warning += fmt.Sprintf(", so this node cannot prune and has space for %.1f days", s.DaysLeft)
+		} else if s.Retention == RetentionFixed && !s.IsBounded {
+			warning += fmt.Sprintf(", so this node keeps the files that it prunes and has space for %.1f days", s.DaysLeft)
 		}
 		warnings = append(warnings, warning)
 	}

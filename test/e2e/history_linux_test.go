@@ -149,7 +149,9 @@ func TestRestartOnFullVolumePrunesFirst(t *testing.T) {
 	t.Parallel()
 	network := createAgedNetwork(t, testAccounts)
 	network.moveToSmallVolume(1, 0)
-	network.editConfig(1, func(settings *config.Config) { settings.History.RetainedBlocks = 350 })
+	network.editConfig(1, func(settings *config.Config) {
+		settings.History = config.History{RetainedBlocks: 350, ArchiveDirectory: t.TempDir()}
+	})
 	network.startWithoutLoad()
 	network.waitForMode(nodeinfo.ModeVoting, 1)
 	network.waitForCommits(3)

@@ -75,7 +75,10 @@ func (l *Log) VerifyBlockFile(height uint64, throttle func(size int64) error) ([
 			// Opening the file for each record lets pruning free its space during a slow verification.
 			transition, err := readBlockFile(l.fs, stored.path, func(file blockFileReader) ([]protocol.Checkpoint, error) {
 				if stored != v.active {
-					// The next verification then reads the medium, and this one displaces no cached page.
+					// The verification then reads the medium, and displaces no cached page.
+					if record.offset == blockFileHeaderSize {
+						file.Advise(0, 0, vfs.AdviseDontNeed)
+					}
 					defer file.Advise(0, record.computeEndOffset(), vfs.AdviseDontNeed)
 				}
 				return file.verifyRecord(&record, stored.marker)

@@ -78,6 +78,8 @@ type Log struct {
 	pruneMutex   sync.Mutex
 	// directoryLock is nil if the log is read-only or closed.
 	directoryLock io.Closer
+	// storedMarker is zero unless UpdateRangeMarker has made it durable.
+	storedMarker rangeMarker
 
 	writeMutex sync.Mutex
 	activeFile vfs.File

@@ -65,6 +65,9 @@ func (l *Log) findFirstRequiredHeight(v *view) (height uint64, err error) {
 
 // removeOldestBlockFile unpublishes the block file first, so a reader that misses its file can retry.
 func (l *Log) removeOldestBlockFile(previous *view, archiveDirectory string) error {
+	if err := l.removeRangeMarkers(); err != nil {
+		return err
+	}
 	coverageStartMs := l.readCoverageStart(previous, 1)
 	var err error
 	l.updateView(func(v *view) { v.names, v.coverageStartMs = v.names[1:], coverageStartMs })

@@ -15,7 +15,7 @@ import (
 // and the results of the replay-protection window, however long the log is.
 func (l *Log) loadDirectory(read func(*Log)) (discardedSize int64, err error) {
 	v := newView()
-	if v.names, err = listFiles(l, parseBlockFileName); err != nil {
+	if v.names, err = l.listBlockFiles(); err != nil {
 		return 0, err
 	}
 	if len(v.names) > 0 {

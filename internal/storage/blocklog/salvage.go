@@ -148,7 +148,7 @@ func (f blockFileReader) readRecord(stored *summary) (*Record, error) {
 // loadForRepair is loadDirectory that builds no index, writes nothing and tolerates damage.
 func (l *Log) loadForRepair() (err error) {
 	v := newView()
-	if v.names, err = listFiles(l, parseBlockFileName); err != nil {
+	if v.names, err = l.listBlockFiles(); err != nil {
 		return err
 	}
 	if len(v.names) > 0 {

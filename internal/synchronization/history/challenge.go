@@ -19,6 +19,8 @@ type challenge struct {
 	message   wire.ArchiveChallenge
 	expected  protocol.Hash
 	createdAt time.Time
+	// unarchived is the file that holds the blocks, or nil if they are in the log.
+	unarchived *blocklog.PrunedFile
 	// sentAt belongs to the goroutine that prunes.
 	sentAt time.Time
 	// provenOperators is a set of names.

@@ -76,8 +76,7 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 	}
 	o.addArchives(extents)
 	hasArchives := o.ArchiveOperatorCount >= o.RequiredOperatorCount
-	o.IsBounded = (m.Retention == nodeinfo.RetentionFixed || (m.Retention == nodeinfo.RetentionBudget && hasArchives)) &&
-		o.LogSize <= o.BudgetSize+o.BudgetSize/4
+	o.IsBounded = m.Retention != nodeinfo.RetentionArchive && (hasArchives || m.ArchiveDirectory != "") && o.LogSize <= o.BudgetSize+o.BudgetSize/4
 	m.logChanges(o)
 	return o, nil
 }

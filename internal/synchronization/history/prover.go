@@ -3,8 +3,10 @@ package history
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/storage/blocklog"
@@ -15,6 +17,9 @@ const (
 	// Further challenges are dropped, and their senders repeat them.
 	maxQueuedChallenges = 512
 	proofBytesPerSecond = 48 << 20
+	// A verification of a block file counts for this multiple of its duration, six hours for 1 GiB.
+	// That bounds the reads however many nodes prune, and at whichever heights.
+	verificationLifetimeFactor = 1000
 )
 
 type receivedChallenge struct {
@@ -36,6 +41,8 @@ type prover struct {
 	queue chan receivedChallenge
 	// requesters is the set of those with a queued challenge.
 	requesters sync.Map
+	// verifiedUntil holds the block files whose every checksum matched recently. It belongs to run.
+	verifiedUntil map[blocklog.Extent]time.Time
 }
 
 func (p *prover) addChallenge(received receivedChallenge) {
@@ -57,7 +64,7 @@ func (p *prover) run(ctx context.Context) {
 			return
 		case received := <-p.queue:
 			p.requesters.Delete(received.getRequester())
-			size, err := p.answerChallenge(received)
+			size, err := p.answerChallenge(received, throttle)
 			if err != nil {
 				p.Logger.Debug("cannot answer an archive challenge", "error", err)
 			}
@@ -66,16 +73,40 @@ func (p *prover) run(ctx context.Context) {
 	}
 }
 
-func (p *prover) answerChallenge(received receivedChallenge) (size int, err error) {
+func (p *prover) answerChallenge(received receivedChallenge, throttle func(size int64) error) (size int, err error) {
 	first, last := received.FirstHeight, received.LastHeight
 	if first < p.Log.EarliestHeight() || last > p.Log.Height() || p.hasDamage(first, last) {
 		return 0, fmt.Errorf("a block between heights %d and %d is missing or damaged", first, last)
+	}
+	if err := p.verifyRange(first, last, throttle); err != nil {
+		return 0, err
 	}
 	digest, size, err := computeDigest(p.Log, received.ArchiveChallenge)
 	if err == nil {
 		p.Sender.Send(wire.ArchiveProof{ArchiveRoute: received.ArchiveRoute, Digest: digest}, received.from)
 	}
 	return size, err
+}
+
+// verifyRange reads the block files of a range completely, because samples miss a single damaged block.
+// It fails after resendInterval, so that a long range delays no other requester, and continues at the repetition.
+func (p *prover) verifyRange(firstHeight, lastHeight uint64, throttle func(size int64) error) error {
+	turnStartedAt := time.Now()
+	maps.DeleteFunc(p.verifiedUntil, func(_ blocklog.Extent, expiresAt time.Time) bool { return !turnStartedAt.Before(expiresAt) })
+	for _, extent := range p.Log.ListExtents() {
+		if _, isVerified := p.verifiedUntil[extent]; isVerified || extent.LastHeight < firstHeight || extent.FirstHeight > lastHeight {
+			continue
+		}
+		startedAt := time.Now()
+		if startedAt.Sub(turnStartedAt) > resendInterval {
+			return fmt.Errorf("the blocks from height %d are not verified yet", extent.FirstHeight)
+		}
+		if _, err := p.Log.VerifyBlockFile(extent.FirstHeight, throttle); err != nil {
+			return err
+		}
+		p.verifiedUntil[extent] = time.Now().Add(verificationLifetimeFactor * time.Since(startedAt))
+	}
+	return nil
 }
 
 func (p *prover) hasDamage(firstHeight, lastHeight uint64) bool {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -27,9 +28,11 @@ const (
 // pruner removes the oldest block files as Config.Retention says.
 type pruner struct {
 	Config
-	// pending is the challenge for the oldest block file, or nil.
-	pending  atomic.Pointer[challenge]
-	errorLog rate.Sometimes
+	// pending is the challenge for the block file that is deleted next, or nil.
+	pending atomic.Pointer[challenge]
+	// nextUnarchivedIndex rotates, so that a file that no archive can prove does not keep the others.
+	nextUnarchivedIndex int
+	errorLog            rate.Sometimes
 	// firstArchivedHeight is that of the last observation, and has been since backfilledAt.
 	firstArchivedHeight uint64
 	backfilledAt        time.Time
@@ -40,54 +43,101 @@ func (p *pruner) advance(observed *observation) {
 	if extents := p.Log.ListExtents(); len(extents) > 0 && extents[len(extents)-1].Size > observed.blockFileSize {
 		p.Log.RequestSeal()
 	}
-	var err error
-	if height := p.Log.Height(); p.Retention == nodeinfo.RetentionFixed && height > p.RetainedBlocks {
-		err = p.pruneBelow(height - p.RetainedBlocks + 1)
-	} else if p.Retention == nodeinfo.RetentionBudget {
-		err = p.enforceBudget(observed)
+	if p.Retention == nodeinfo.RetentionArchive {
+		return
 	}
-	if err != nil {
+	var err error
+	if p.Retention == nodeinfo.RetentionFixed {
+		err = p.pruneBelow(p.computeFirstRetainedHeight(), cmp.Or(p.ArchiveDirectory, p.UnarchivedDirectory))
+	}
+	if err = errors.Join(err, p.deleteProvenBlockFiles(observed), p.Log.UpdateRangeMarker()); err != nil {
 		p.errorLog.Do(func() { p.Logger.Error("cannot prune blocks", "error", err) })
 	}
 }
 
-func (p *pruner) pruneBelow(height uint64) error {
+// computeFirstRetainedHeight returns the height from which the settings forbid pruning.
+func (p *pruner) computeFirstRetainedHeight() uint64 {
+	if p.Retention != nodeinfo.RetentionFixed {
+		return p.Log.Height()
+	}
+	return max(p.Log.Height(), p.RetainedBlocks) - p.RetainedBlocks + 1
+}
+
+func (p *pruner) pruneBelow(height uint64, directory string) error {
+	if extents := p.Log.ListExtents(); len(extents) < 2 || extents[0].LastHeight >= height {
+		return nil
+	}
 	previousHeight := p.Log.EarliestHeight()
-	err := p.Prune(height, p.ArchiveDirectory)
+	err := p.Prune(height, directory)
 	if p.Log.EarliestHeight() != previousHeight {
 		p.Logger.Info("pruned blocks", "earliest_height", p.Log.EarliestHeight())
 	}
 	return err
 }
 
-func (p *pruner) enforceBudget(observed *observation) (err error) {
+// deleteProvenBlockFiles is the only path on which a block file is deleted. The log precedes UnarchivedDirectory.
+func (p *pruner) deleteProvenBlockFiles(observed *observation) (err error) {
 	pending := p.pending.Load()
 	if pending != nil && time.Since(pending.createdAt) > challengeLifetime {
 		pending = nil
 	}
 	if pending != nil && pending.countProvenOperators() >= observed.RequiredOperatorCount {
-		if err := p.moveUnarchivedBlockFiles(pending.message.FirstHeight); err != nil {
+		if err := p.deleteBlockFiles(pending); err != nil {
 			return err
 		}
-		if err := p.pruneBelow(pending.message.LastHeight + 1); err != nil {
-			return err
+		if pending.unarchived != nil {
+			pending = nil
 		}
 	}
-	extents := p.listPrunableExtents(observed)
-	if len(extents) < 2 {
-		p.pending.Store(nil)
-		return nil
-	}
-	if pending == nil || pending.message.FirstHeight != extents[0].FirstHeight {
-		if pending, err = newChallenge(p.Log, extents); err != nil {
-			return err
+	switch extents := p.listPrunableExtents(observed); {
+	case len(extents) >= 2:
+		if pending == nil || pending.unarchived != nil || pending.message.FirstHeight != extents[0].FirstHeight {
+			pending, err = newChallenge(p.Log, extents)
 		}
-		p.pending.Store(pending)
+	case pending == nil || pending.unarchived == nil:
+		pending, err = p.newUnarchivedChallenge(observed)
 	}
-	if time.Since(pending.sentAt) >= resendInterval {
+	if p.pending.Store(pending); pending != nil && time.Since(pending.sentAt) >= resendInterval {
 		p.sendChallenge(pending, observed.view)
 	}
-	return nil
+	return err
+}
+
+func (p *pruner) deleteBlockFiles(proven *challenge) error {
+	if proven.unarchived != nil {
+		p.pending.Store(nil)
+		p.Logger.Info("deleting pruned blocks that the archives hold", "first_height", proven.message.FirstHeight, "last_height", proven.message.LastHeight)
+		return proven.unarchived.Remove()
+	}
+	if err := p.moveUnarchivedBlockFiles(proven.message.FirstHeight); err != nil {
+		return err
+	}
+	return p.pruneBelow(min(proven.message.LastHeight+1, p.computeFirstRetainedHeight()), p.ArchiveDirectory)
+}
+
+// newUnarchivedChallenge returns nil unless enough archives claim the next file of UnarchivedDirectory.
+// A file that cannot be sampled stays, because nothing shows that its blocks are those of the archives.
+func (p *pruner) newUnarchivedChallenge(observed *observation) (*challenge, error) {
+	files, err := p.Log.ListPrunedFiles(p.UnarchivedDirectory)
+	archives := observed.view.listArchives()
+	isClaimed := func(firstHeight, lastHeight uint64) bool {
+		return countClaimingOperators(archives, blocklog.Extent{FirstHeight: firstHeight, LastHeight: lastHeight}) >= observed.RequiredOperatorCount
+	}
+	files = slices.DeleteFunc(files, func(file blocklog.PrunedFile) bool { return !isClaimed(file.FirstHeight, file.FirstHeight) })
+	if err != nil || len(files) == 0 {
+		return nil, err
+	}
+	p.nextUnarchivedIndex++
+	file := files[p.nextUnarchivedIndex%len(files)]
+	log, err := file.Open()
+	if err != nil || log.EarliestHeight() > log.Height() || !isClaimed(file.FirstHeight, log.Height()) {
+		return nil, err
+	}
+	created, err := newChallenge(log, log.ListExtents())
+	if err == nil {
+		created.unarchived = &file
+	}
+	return created, err
 }
 
 // listPrunableExtents returns the block files from the oldest that enough archives claim, or nil if
@@ -101,8 +151,13 @@ func (p *pruner) listPrunableExtents(observed *observation) []blocklog.Extent {
 		p.firstArchivedHeight, p.backfilledAt = observed.firstArchivedHeight, time.Now()
 	}
 	extents := p.Log.ListExtents()
+	if p.Retention == nodeinfo.RetentionFixed {
+		// These remain only if they cannot be moved, as on a volume that is too full for a new directory.
+		retainedIndex := slices.IndexFunc(extents, func(extent blocklog.Extent) bool { return extent.LastHeight >= p.computeFirstRetainedHeight() })
+		extents = extents[:retainedIndex+1]
+	}
 	start := slices.IndexFunc(extents, func(extent blocklog.Extent) bool { return extent.FirstHeight >= observed.firstArchivedHeight })
-	if start < 0 || sumSizes(extents) <= observed.BudgetSize {
+	if start < 0 || sumSizes(p.Log.ListExtents()) <= observed.BudgetSize {
 		return nil
 	}
 	timeout := min(max(time.Duration(observed.DaysLeft/4*24*float64(time.Hour)), minBackfillTimeout), maxBackfillTimeout)

@@ -45,7 +45,7 @@ type Config struct {
 	// It moves their files to directory, or deletes them if that is empty.
 	Prune func(belowHeight uint64, directory string) error
 	// ArchiveDirectory receives all pruned block files. If it is empty, UnarchivedDirectory receives
-	// those that too few archives hold.
+	// those that too few archives hold, until enough do.
 	ArchiveDirectory, UnarchivedDirectory string
 	Sender                                snapshot.Sender
 	Logger                                *slog.Logger
@@ -73,7 +73,7 @@ func NewRetainer(config Config) (*Retainer, error) {
 	r := &Retainer{
 		config: config, peers: newPeerTable(), monitor: spaceMonitor{Config: config, startedAt: time.Now()},
 		pruner: pruner{Config: config, errorLog: rate.Sometimes{Interval: errorLogInterval}},
-		prover: prover{Config: config, queue: make(chan receivedChallenge, maxQueuedChallenges)},
+		prover: prover{Config: config, queue: make(chan receivedChallenge, maxQueuedChallenges), verifiedUntil: map[blocklog.Extent]time.Time{}},
 	}
 	return r, r.updateObservation()
 }

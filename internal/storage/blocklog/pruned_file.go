@@ -1,0 +1,53 @@
+package blocklog
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"nerova.example/ledger/internal/platform/vfs"
+)
+
+// PrunedFile is a sealed block file that Prune has moved to an archive directory.
+type PrunedFile struct {
+	FirstHeight uint64
+	fs          vfs.FS
+	directory   string
+	name        blockFileName
+	// suffix is what selectArchivePath appended to the name.
+	suffix string
+}
+
+// ListPrunedFiles returns the block files in archiveDirectory, oldest first. The directory may be missing.
+func (l *Log) ListPrunedFiles(archiveDirectory string) (files []PrunedFile, err error) {
+	fileNames, err := l.fs.List(archiveDirectory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	for _, fileName := range fileNames {
+		stem, suffix, hasExtension := strings.Cut(fileName, blockFileExtension)
+		if name, isValid := parseBlockFileName(stem + blockFileExtension); isValid && hasExtension && strings.Trim(suffix, ".0123456789") == "" {
+			files = append(files, PrunedFile{name.firstHeight, l.fs, archiveDirectory, name, suffix})
+		}
+	}
+	return files, err
+}
+
+// Open returns a read-only log of this file alone, which can be read only by height and needs no Close.
+func (f PrunedFile) Open() (*Log, error) {
+	l := &Log{fs: f.fs, directory: f.directory, writeErr: ErrReadOnly}
+	stored, err := readBlockFile(f.fs, f.getPath(), func(file blockFileReader) (*blockFile, error) {
+		return file.readSealedBlockFile(f.FirstHeight)
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.view.Store(&view{names: []blockFileName{f.name}, active: stored, bounds: stored.bounds, cache: &blockFileCache{}})
+	return l, nil
+}
+
+// Remove deletes the file.
+func (f PrunedFile) Remove() error { return f.fs.Remove(f.getPath()) }
+
+func (f PrunedFile) getPath() string { return filepath.Join(f.directory, f.name.String()+f.suffix) }
