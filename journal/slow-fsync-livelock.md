@@ -6,10 +6,10 @@
 
 **Cause.** A validator sends nothing during the fsync of a vote. After a fixed 2 s of silence its peers stopped counting it, and ended the round however far the timeouts had grown.
 
-**Fix.** A node that has prevoted tolerates silence for as long as its timeouts have grown, unless the responsive validators are a quorum. The nth failed leaderless round adds n increments instead of one. The same case now commits 12 blocks in 180 s.
+**Fix.** A node that has prevoted tolerates silence for as long as its timeouts have grown, unless the responsive validators are a quorum. The nth failed leaderless round adds n increments instead of one.
 
-**Still open.** In the simulator, round 0 keeps failing at 2.3 s, so a leaderless block commits every 12 s where a full one could every 7 s. The growth does not seem to carry over to the next height. Growing by half after each slow height did not help. An untested guess is that `WasHeightSlow` waits for the blocks to shrink.
+**What failed on the way.** The first fix gave 12 empty blocks in 180 s, because round 0 still failed. It had two definitions of silence. A slow validator that sent a message while it was still committing the parent counted as responsive, which removed the extension, and as silent, which ended the round. Both now use `computeSilenceTime`. Our guesses that the growth was lost between heights, or waited for smaller blocks, were wrong.
 
 **Cost.** Timeouts reach their maximum of 20 s after 9 failed leaderless rounds instead of 40.
 
-**Test.** `TestTimeoutsAdaptToTheDiskOfANeededValidator/2.3s` requires blocks, and marks the open part as expected to fail.
+**Test.** `TestTimeoutsAdaptToTheDiskOfANeededValidator/2.3s` requires that round 0 commits every block of a minute.

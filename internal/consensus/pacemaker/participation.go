@@ -71,7 +71,7 @@ func (p *Pacemaker) computeParticipationEnd(validatorIndex int) time.Duration {
 // responsive validators are a quorum. A validator sends nothing during an fsync, and a later round would need it just the same.
 func (p *Pacemaker) updateSilenceExtension(now time.Duration) {
 	isResponsive := func(index int) bool {
-		return index == p.current.SelfIndex() || p.current.CanVote(index) && p.current.At(index).LastMessageAt()+2*p.computeResendInterval() > now
+		return index == p.current.SelfIndex() || p.current.CanVote(index) && now < p.computeSilenceTime(index)
 	}
 	p.round.silenceExtension = 0
 	if incrementCount := p.countTimeoutIncrements(); incrementCount > 0 && p.state.Step() >= protocol.VotePrevote && !p.current.IsQuorum(isResponsive) {

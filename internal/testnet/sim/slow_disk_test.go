@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/ledger/release"
-	"nerova.example/ledger/internal/testnet/knownissue"
 )
 
 // Three of four validators are online, and a height takes three fsyncs of the slow one.
@@ -32,18 +31,16 @@ func TestTimeoutsAdaptToTheDiskOfANeededValidator(t *testing.T) {
 					heights, executedCounts = append(heights, int(s.ledger.header.Height)), append(executedCounts, len(s.ledger.isExecuted))
 				})
 			}
+			var laterRoundCount int
+			s.observeBlock = func(round uint32) {
+				if round > 0 && s.now > adaptedAt && s.now < recoveryAt {
+					laterRoundCount++
+				}
+			}
 			runScenario(t, s)
-			require.IsIncreasing(t, heights)
-			requireAdaptation := func(t require.TestingT) {
-				require.IsIncreasing(t, executedCounts, "round 0 still fails")
-				require.GreaterOrEqual(t, heights[1]-heights[0], int(measuredDuration/(4*syncDelay)), "round 0 still fails")
-			}
-			t.Log("heights:", heights, "executed transactions:", executedCounts)
-			if syncDelay > 2*time.Second {
-				knownissue.ExpectFailure(t, "round 0 still fails", requireAdaptation)
-			} else {
-				requireAdaptation(t)
-			}
+			require.IsIncreasing(t, executedCounts)
+			require.GreaterOrEqual(t, heights[1]-heights[0], int(measuredDuration/(4*syncDelay)))
+			require.Zero(t, laterRoundCount, "round 0 still fails")
 		})
 	}
 }

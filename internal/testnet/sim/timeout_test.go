@@ -97,6 +97,22 @@ func TestProposerFailureAfterSlowHeightsKeepsTheBound(t *testing.T) {
 	}
 }
 
+func TestLostPrevotesAfterSlowHeightsKeepTheBound(t *testing.T) {
+	const latency, recoveryAt, lossAt = 3 * time.Second, 200 * time.Second, 207 * time.Second
+	s := newSlowScenario(t, latency, recoveryAt)
+	// Every validator sees two of four prevotes, so the round seems able to commit for as long as its timeout has grown.
+	var lostCount int
+	dropVotesUntil(s, s.plan.faultsEndAt, func(source, destination *host, vote protocol.Vote) bool {
+		isLost := s.now > lossAt && vote.Type == protocol.VotePrevote && !s.getElection().IsLeaderless(vote.Round) && (source.index-destination.index+4)%4 <= 2
+		if isLost {
+			lostCount++
+		}
+		return isLost
+	})
+	runScenario(t, s)
+	require.Positive(t, lostCount)
+}
+
 func TestSilentProposersInLateRoundsKeepTheBound(t *testing.T) {
 	const lateRound = 18
 	s := newScenario(t, 7, func(p *plan) { p.faultsEndAt = 150 * time.Second })
