@@ -3,16 +3,29 @@ package api
 import "sync"
 
 // budget is a resource of the node that its clients share: bytes of memory, or
-// connections. A client may hold only a fraction of what the others leave, so the
-// total is bounded, a new client always finds capacity, and competing clients
-// converge on equal amounts. Nothing waits for a budget: the excess is refused.
+// connections. A client may hold only a fraction of what the others leave, or its
+// part of a reserve, so the total is bounded, a new client always finds capacity, and
+// competing clients converge on equal amounts. Nothing waits for a budget: the excess is refused.
 // journal/client-budgets.md has the alternatives and the measurements.
 type budget struct {
 	getCapacity func() int
 
 	// mutex also guards the accounts.
-	mutex sync.Mutex
-	used  int
+	mutex             sync.Mutex
+	used, clientCount int
+}
+
+const (
+	// 1/reserveDivisor of a budget is divided among the clients, because k greedy ones leave only 1/4^k of the rest.
+	reserveDivisor = 16
+	// maxReservePartCount keeps a part large enough for a call. Only that many greedy clients can exhaust the reserve.
+	maxReservePartCount = 256
+)
+
+func (b *budget) addClient() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.clientCount++
 }
 
 // share is the fraction of what other clients leave, in quarters, that a client may hold.
@@ -41,7 +54,10 @@ func (a *account) acquire(amount int, quarters share) (isGranted bool) {
 	capacity := a.budget.getCapacity()
 	a.budget.mutex.Lock()
 	defer a.budget.mutex.Unlock()
-	if usedByOthers := a.budget.used - a.used; a.used+amount > (capacity-usedByOthers)*int(quarters)/4 {
+	reserve, usedByOthers := capacity/reserveDivisor, a.budget.used-a.used
+	shareLimit := min((capacity-usedByOthers)*int(quarters)/4, capacity-reserve-usedByOthers)
+	reserveLimit := min(max(1, reserve/min(max(1, a.budget.clientCount), maxReservePartCount)), capacity-usedByOthers)
+	if a.used+amount > max(shareLimit, reserveLimit) {
 		return false
 	}
 	a.used += amount

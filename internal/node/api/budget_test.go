@@ -36,3 +36,19 @@ func TestGrowthBudgetAdmitsPaymentFilesAfterUnfundedEntriesAreRefused(t *testing
 	}
 	require.Equal(t, protocol.RefusalOverloaded, client.chargeGrowth(limits.FundedGrowth.BurstCount, 0).Code)
 }
+
+func TestEveryClientFindsCapacityAfterManyGreedyOnes(t *testing.T) {
+	const clientCount, capacity = 40, 1 << 14
+	shared := &budget{getCapacity: func() int { return capacity }}
+	for range clientCount {
+		shared.addClient()
+	}
+	for index := range clientCount {
+		client := account{budget: shared}
+		for isGranted := true; isGranted; {
+			isGranted = client.acquire(1, fullShare)
+		}
+		require.GreaterOrEqual(t, client.getUsed(), 25, "client %d", index)
+	}
+	require.LessOrEqual(t, shared.getUsed(), capacity)
+}

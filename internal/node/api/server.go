@@ -65,7 +65,11 @@ func NewServerWithLimits(backend Backend, settings config.API, limits Limits, lo
 	s.publicMemory.budget = &budget{getCapacity: func() int { return publicMemorySize }}
 	memory := &budget{getCapacity: func() int { return limits.MaxMemorySize }}
 	cpu := &cpuLimiter{getCoreCount: limits.GetSpareCoreCount}
-	createQuota := func() *quota { return newQuota(limits, memory, &s.connections.authenticated, cpu) }
+	createQuota := func() *quota {
+		memory.addClient()
+		s.connections.authenticated.addClient()
+		return newQuota(limits, memory, &s.connections.authenticated, cpu)
+	}
 	s.httpServer = s.newHTTPServer(logger)
 	var err error
 	if s.authenticator, err = newAuthenticator(settings.TokensFile, createQuota, logger); err != nil {
