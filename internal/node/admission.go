@@ -178,10 +178,8 @@ func (n *Node) resolveCommitted(ids []protocol.TransactionID) {
 		receipt, err := n.receipts.findReceipt(id, nil)
 		if err != nil {
 			// Waiting longer would end in a false "expired".
-			n.waiters.refuseAll(convertToRefusal(err))
-			return
-		}
-		if receipt != nil {
+			n.waiters.refuseID(id, convertToRefusal(err))
+		} else if receipt != nil {
 			results = append(results, receipt.Result)
 			n.waiters.resolveReceipt(receipt)
 		}

@@ -144,6 +144,10 @@ func (w *waiters) refuseIf(check func(protocol.TransactionID) *protocol.Refusal)
 	})
 }
 
+func (w *waiters) refuseID(id protocol.TransactionID, refusal *protocol.Refusal) {
+	w.deliverAfter(func() { w.collectOutcome(id, nodeinfo.Outcome{Refusal: refusal, WasAdmitted: true}) })
+}
+
 func (w *waiters) refuseAll(refusal *protocol.Refusal) {
 	w.refuseIf(func(protocol.TransactionID) *protocol.Refusal { return refusal })
 }
