@@ -6,9 +6,15 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+const (
+	maxSmallSignatureCount = 64
+	// maxSignaturesPerSlot bounds the time for which a batch holds a slot, at about 250 ms if all are invalid.
+	maxSignaturesPerSlot = 4096
+)
+
 // signatureSlots bounds the concurrent signature checks of all clients, so that
 // their number does not reduce the CPU time of blocks. Waiters are served in order,
-// and small batches never wait for large ones.
+// and small batches never wait for large ones. The API bounds the waiters of each client.
 type signatureSlots struct{ small, large chan struct{} }
 
 func newSignatureSlots() signatureSlots {
@@ -16,10 +22,9 @@ func newSignatureSlots() signatureSlots {
 	return signatureSlots{small: make(chan struct{}, count), large: make(chan struct{}, count)}
 }
 
-func (s signatureSlots) acquireSlot(transactionCount int) (release func()) {
-	const maxSmallCount = 64
+func (s signatureSlots) acquireSlot(signatureCount int) (release func()) {
 	slots := s.small
-	if transactionCount > maxSmallCount {
+	if signatureCount > maxSmallSignatureCount {
 		slots = s.large
 	}
 	slots <- struct{}{}
@@ -28,11 +33,22 @@ func (s signatureSlots) acquireSlot(transactionCount int) (release func()) {
 
 // checkSignatures also covers resubmissions, so that a wrongly signed copy is never acknowledged.
 func (n *Node) checkSignatures(submissions []submission) {
-	entries, transactions := selectSubmissions(submissions, func(entry *submission) bool { return entry.Refusal == nil })
-	if len(entries) == 0 {
-		return
+	startIndex, signatureCount := 0, 0
+	for index := range submissions {
+		if entry := &submissions[index]; entry.Refusal == nil {
+			entry.CheckedSignatureCount = entry.transaction.SignerCount()
+			signatureCount += entry.CheckedSignatureCount
+		}
+		if signatureCount >= maxSignaturesPerSlot || (signatureCount > 0 && index == len(submissions)-1) {
+			n.checkSignaturesInSlot(submissions[startIndex:index+1], signatureCount)
+			startIndex, signatureCount = index+1, 0
+		}
 	}
-	defer n.signatureSlots.acquireSlot(len(entries))()
+}
+
+func (n *Node) checkSignaturesInSlot(submissions []submission, signatureCount int) {
+	defer n.signatureSlots.acquireSlot(signatureCount)()
+	entries, transactions := selectSubmissions(submissions, func(entry *submission) bool { return entry.Refusal == nil })
 	forwarded, forwardedTransactions := selectSubmissions(submissions, func(entry *submission) bool { return entry.isUndecided() && !n.pool.Contains(entry.id) })
 	for position, hints := range sigverify.ComputeAllHints(forwardedTransactions) {
 		forwarded[position].hints = hints

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -303,4 +304,52 @@ func TestAdmissionWaitsForEarlierBatchesBeforeItChargesOrAdds(t *testing.T) {
 		return n.Submit([][]byte{mint.Bytes()}, deliver, nodeinfo.SubmitOptions{Sequencer: sequencer, ChargeGrowth: chargeGrowth})
 	}))
 	require.Equal(t, []string{"verified", "waiting, is pending: false", "charged"}, sequencer.calls)
+}
+
+func TestRefusalReportsTheSignaturesThatAdmissionChecked(t *testing.T) {
+	t.Parallel()
+	n := startTestNode(t)
+	body, otherKey := n.signMint(time.Minute).Body(), protocol.GenerateKey()
+	keys := []*protocol.PrivateKey{n.key, otherKey}
+	slices.SortFunc(keys, func(a, b *protocol.PrivateKey) int {
+		return slices.Compare(new(a.PublicKey())[:], new(b.PublicKey())[:])
+	})
+	body.Signers = []protocol.PublicKey{keys[0].PublicKey(), keys[1].PublicKey()}
+	transaction, err := body.Sign(keys...)
+	require.NoError(t, err)
+	wronglySigned := slices.Clone(transaction.Bytes())
+	wronglySigned[len(wronglySigned)-protocol.SignatureSize]++
+	invalid, err := protocol.DecodeTransaction(wronglySigned)
+	require.NoError(t, err)
+
+	// The last entry is alone in the second part.
+	submissions := slices.Repeat([]submission{{transaction: transaction, id: transaction.ID()}}, maxSignaturesPerSlot/2+1)
+	submissions[0].transaction, submissions[len(submissions)-1].transaction = invalid, invalid
+	n.checkSignatures(submissions)
+	for index, entry := range submissions {
+		require.Equal(t, 2, entry.CheckedSignatureCount)
+		require.Equal(t, entry.transaction == invalid, entry.Refusal != nil, index)
+	}
+}
+
+func TestFailedReceiptLookupRefusesOnlyItsOwnID(t *testing.T) {
+	t.Parallel()
+	n := startTestNode(t)
+	mint := n.signMint(time.Minute)
+	height := n.requireSuccess(n.submitBytes(mint.Bytes()))
+	require.NoError(t, n.WaitForHeight(t.Context(), height+retainedBlockCount+1))
+	n.stop()
+	require.NoError(t, os.RemoveAll(n.options.Home))
+
+	outcomes := map[int]nodeinfo.Outcome{}
+	ids := []protocol.TransactionID{mint.ID(), n.signMint(time.Minute).ID()}
+	n.waiters.add(ids, []int{0, 1}, func(delivered []nodeinfo.Outcome) {
+		for _, outcome := range delivered {
+			outcomes[outcome.Index] = outcome
+		}
+	})
+	n.resolveCommitted(ids[:1])
+	n.requireRefusal(protocol.RefusalUnavailable, outcomes[0])
+	require.True(t, outcomes[0].WasAdmitted)
+	require.Len(t, outcomes, 1)
 }

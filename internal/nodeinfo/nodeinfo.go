@@ -50,6 +50,8 @@ type Outcome struct {
 	// IsDisputed means that validators disagree on the transaction's result.
 	// It is not final: a receipt or a refusal follows.
 	IsDisputed bool
+	// CheckedSignatureCount is the number of signatures that admission checked before it gave this outcome at once.
+	CheckedSignatureCount int
 }
 
 // Health tells clients whether to use a node. submission.proto describes its fields under Heartbeat.

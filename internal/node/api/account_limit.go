@@ -93,11 +93,19 @@ func (c *credential) checkTransactions(transactions [][]byte) (maxEntryCount int
 }
 
 // checkStateKey derives each key of the token's accounts, because a key does not reveal its account.
+// That can take seconds, so it holds a slot like a page.
 func (s *service) checkStateKey(ctx context.Context, key protocol.Hash) error {
 	c := getCall(ctx)
 	if !c.isLimited() || getPublicStateKeys()[key] {
 		return nil
 	}
+	waitContext, cancel := limitCPUWait(ctx)
+	defer cancel()
+	release, err := c.beginPage(waitContext, c.quota.pageSlots)
+	if err != nil {
+		return s.convertError(ctx, err)
+	}
+	defer release()
 	defer func(startTime time.Time) { c.quota.cpu.chargeRead(time.Since(startTime)) }(time.Now())
 	assetCount := protocol.AssetID(len(s.backend.GetSystem().Assets))
 	for _, address := range c.Accounts.ListAddresses() {

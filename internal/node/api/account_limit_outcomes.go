@@ -45,7 +45,7 @@ func (s *service) redactOutcomes(ctx context.Context, outcomes []entryOutcome) [
 // readTransactions waits for the block of header, because its receipts precede the append to the block log.
 func (s *service) readTransactions(ctx context.Context, header protocol.Header) ([][]byte, *protocol.Refusal) {
 	const appendTimeout = time.Second
-	if !getQuota(ctx).cpu.allowBlockLoad(int(header.TransactionCount)) {
+	if !getQuota(ctx).lookups.bulk.debt.allowBlockLoad(int(header.TransactionCount)) {
 		return nil, errCPUShareExhausted
 	}
 	ctx, cancel := context.WithTimeout(ctx, appendTimeout)

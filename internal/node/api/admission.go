@@ -11,7 +11,7 @@ import (
 )
 
 // reservation holds the entries of one request that fit the client's quota.
-// It must be passed to admitEntries.
+// If it has transactions, it must be passed to admitTransactions.
 type reservation struct {
 	transactions                        [][]byte
 	ids                                 []protocol.TransactionID
@@ -94,30 +94,38 @@ func estimateTransactionSize(transactions [][]byte) int {
 	return entrySize + transactionSizeFactor*totalSize/max(1, len(transactions))
 }
 
-// admitEntries passes reserved to the backend, unless ctx ends first.
-func (t *tracker) admitEntries(ctx context.Context, reserved reservation, ticket *admissionTicket) error {
-	defer ticket.FinishVerification()
+// admitTransactions passes the transactions of reserved to the backend, unless ctx ends first.
+func (t *tracker) admitTransactions(ctx context.Context, reserved reservation, ticket *admissionTicket) error {
 	endReservation := sync.OnceFunc(func() { t.quota.reservedCount.Add(-int64(len(reserved.transactions))) })
 	defer endReservation()
-	err := ctx.Err()
-	if reserved.countEntries() >= minBulkEntryCount {
-		if err = t.quota.admissionSlots.Acquire(ctx, 1); err == nil {
-			ticket.releases = append(ticket.releases, func() { t.quota.admissionSlots.Release(1) })
-			err = waitForDelay(ctx, t.quota.cpu.getSettlementDelay())
+	return admitBatch(ctx, t.quota.submissions.selectLane(len(reserved.transactions)), ticket, func() time.Duration {
+		defer endReservation()
+		entryUsage := usage{memorySize: estimateTransactionSize(reserved.transactions), transactionCount: 1}
+		submit := func(encoded [][]byte, deliver func([]nodeinfo.Outcome)) func() {
+			return t.submitTransactions(encoded, deliver, reserved.maxBlockTimeMs, ticket)
 		}
-	}
-	if err != nil {
+		return subscribeEntries(t, reserved.firstTransactionIndex, reserved.transactions, entryUsage, excludeRefused(reserved.transactionRefusals, submit))
+	})
+}
+
+// admitIDs is admitTransactions for the IDs of reserved. Each is charged, also if it gets no answer.
+func (t *tracker) admitIDs(ctx context.Context, reserved reservation, ticket *admissionTicket) error {
+	return admitBatch(ctx, t.quota.lookups.selectLane(len(reserved.ids)), ticket, func() time.Duration {
+		return time.Duration(len(reserved.ids))*watchedIDCost +
+			subscribeEntries(t, reserved.firstIDIndex, reserved.ids, usage{memorySize: entrySize}, excludeRefused(reserved.idRefusals, t.watchTransactions))
+	})
+}
+
+// admitBatch runs subscribe in lane, and waits for the debt of the cost that it returns.
+func admitBatch(ctx context.Context, lane admissionLane, ticket *admissionTicket, subscribe func() time.Duration) error {
+	defer ticket.FinishVerification()
+	if err := lane.enterLane(ctx, ticket); err != nil {
 		return err
 	}
-	transactionUsage := usage{memorySize: estimateTransactionSize(reserved.transactions), transactionCount: 1}
-	cost := subscribeEntries(t, reserved.firstIDIndex, reserved.ids, usage{memorySize: entrySize}, excludeRefused(reserved.idRefusals, t.watchTransactions))
-	submit := func(encoded [][]byte, deliver func([]nodeinfo.Outcome)) func() {
-		return t.submitTransactions(encoded, deliver, reserved.maxBlockTimeMs, ticket)
-	}
-	cost += subscribeEntries(t, reserved.firstTransactionIndex, reserved.transactions, transactionUsage, excludeRefused(reserved.transactionRefusals, submit))
-	endReservation()
-	if cost > 0 {
-		_ = waitForDelay(ctx, t.quota.cpu.chargeUnproductiveWork(cost)) // The entries are admitted in any case.
+	if cost := subscribe(); cost > 0 {
+		delay := lane.debt.chargeUnproductiveWork(cost)
+		ticket.FinishVerification()
+		_ = waitForDelay(ctx, delay) // The entries are admitted in any case.
 	}
 	return nil
 }

@@ -42,7 +42,8 @@ func (t *admissionTicket) WaitForEarlierBatches() {
 // verified one at a time, read the state concurrently, and enter the mempool in order.
 type admissionQueue struct {
 	service *service
-	entries *tracker
+	// admit is tracker.admitTransactions or tracker.admitIDs.
+	admit   func(context.Context, reservation, *admissionTicket) error
 	workers sync.WaitGroup
 
 	mutex       sync.Mutex
@@ -83,5 +84,5 @@ func (q *admissionQueue) admitRequest(ctx context.Context, request reservation, 
 			getCall(ctx).abort(q.service.reportPanic(ctx, connect.Spec{Procedure: nerovav1connect.LedgerServiceSettleProcedure}, nil, value))
 		}
 	}()
-	_ = q.entries.admitEntries(ctx, request, ticket) // It fails only if the stream is ending.
+	_ = q.admit(ctx, request, ticket) // It fails only if the stream is ending.
 }

@@ -19,6 +19,8 @@ type callKey struct{}
 type call struct {
 	*credential
 	route route
+	// debt takes the cost of the call's unproductive bytes, and a settlement call waits for it.
+	debt *cpuDebt
 	// abort ends the call with a cause.
 	abort context.CancelCauseFunc
 	// isGRPC means that the client may be unable to read more than maxGRPCReplySize.
@@ -42,16 +44,28 @@ func getCall(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 // getQuota returns the quota of the client that made the request of ctx.
 func getQuota(ctx context.Context) *quota { return getCall(ctx).quota }
 
+// selectDebt keeps the cost of every call that cannot submit out of the debt of submissions.
+func (c *credential) selectDebt(r route) *cpuDebt {
+	switch {
+	case r.isHeartbeat:
+		return c.quota.heartbeatDebt
+	case r.acceptsTransactions && c.Scopes.HasAny(credentials.ScopeSubmit):
+		return c.quota.submissions.bulk.debt
+	default:
+		return c.quota.lookups.bulk.debt
+	}
+}
+
 // finishRequest releases the last message, charges the CPU time that it wasted
-// and addedCost, and returns how long the client must now wait.
-func (c *call) finishRequest(addedCost time.Duration) (delay time.Duration) {
+// and addedCost to debt, and returns how long the client must now wait.
+func (c *call) finishRequest(debt *cpuDebt, addedCost time.Duration) (delay time.Duration) {
 	c.request.release()
 	cost := addedCost + time.Duration(max(0, c.unproductiveSize))*receivedByteCost
 	c.unproductiveSize = 0
 	if cost == 0 {
 		return 0
 	}
-	return c.quota.cpu.chargeUnproductiveWork(cost)
+	return debt.chargeUnproductiveWork(cost)
 }
 
 func (c *call) finishCall() {
@@ -59,7 +73,7 @@ func (c *call) finishCall() {
 	if c.route.isSettlement && !c.isProductive.Load() {
 		cost = callCost
 	}
-	c.finishRequest(cost)
+	c.finishRequest(c.debt, cost)
 	c.reply.release()
 }
 

@@ -18,7 +18,11 @@ const (
 	// loadedResultCost applies to each result of a block whose receipt tree is rebuilt.
 	loadedResultCost = 500 * time.Nanosecond
 
+	// watchedIDCost applies to the parsing, the lookup and the registration of each awaited ID.
+	watchedIDCost = 2 * time.Microsecond
+
 	// These apply to an unproductive entry, which is answered without entering the mempool.
+	// The last two apply to each of its signatures that the node has checked.
 	excessEntryCost      = 250 * time.Nanosecond
 	earlyRefusalCost     = time.Microsecond
 	resubmissionCost     = 10 * time.Microsecond
@@ -29,16 +33,17 @@ const (
 )
 
 func estimateAnswerCost(outcome nodeinfo.Outcome) time.Duration {
+	unitCount := max(1, outcome.CheckedSignatureCount)
 	if outcome.Refusal == nil {
-		return resubmissionCost
+		return time.Duration(unitCount) * resubmissionCost
 	}
 	switch outcome.Refusal.Code {
 	case protocol.RefusalInvalidSignature, protocol.RefusalUnknownSender, protocol.RefusalUnknownAsset:
-		return signatureRefusalCost
+		return time.Duration(unitCount) * signatureRefusalCost
 	case protocol.RefusalExpired, protocol.RefusalUnknown:
-		return resubmissionCost
+		return time.Duration(unitCount) * resubmissionCost
 	default:
-		return earlyRefusalCost
+		return earlyRefusalCost + time.Duration(outcome.CheckedSignatureCount)*resubmissionCost
 	}
 }
 

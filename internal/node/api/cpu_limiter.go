@@ -40,8 +40,13 @@ type cpuAccount struct {
 	queue *semaphore.Weighted
 
 	backlog time.Duration
-	// settlementResumesAt is when the debt of unproductive entries has drained.
-	settlementResumesAt time.Time
+}
+
+// cpuDebt is the part of an account's debt that one kind of work has added. Work of that kind waits only for this part.
+type cpuDebt struct {
+	account *cpuAccount
+	// drainedAt is guarded by the limiter's mutex.
+	drainedAt time.Time
 }
 
 func (l *cpuLimiter) newAccount() *cpuAccount {
@@ -80,29 +85,28 @@ func (a *cpuAccount) chargeRead(cost time.Duration) (delay time.Duration) {
 	return delay
 }
 
-// chargeUnproductiveWork charges submissions that settled nothing, and returns how
-// long the client's next batch must wait. The debt of its reads does not count for that.
-func (a *cpuAccount) chargeUnproductiveWork(cost time.Duration) (delay time.Duration) {
-	a.limiter.mutex.Lock()
-	defer a.limiter.mutex.Unlock()
+// chargeUnproductiveWork charges work that settles nothing, and returns how long the next work of its kind must wait.
+func (d *cpuDebt) chargeUnproductiveWork(cost time.Duration) (delay time.Duration) {
+	d.account.limiter.mutex.Lock()
+	defer d.account.limiter.mutex.Unlock()
 	now := time.Now()
-	delay = max(0, a.settlementResumesAt.Sub(now))
+	delay = max(0, d.drainedAt.Sub(now))
 	if cost > 0 {
-		totalDelay, addedDelay := a.addCost(now, cost)
+		totalDelay, addedDelay := d.account.addCost(now, cost)
 		delay = min(totalDelay, delay+addedDelay)
-		a.settlementResumesAt = now.Add(delay)
+		d.drainedAt = now.Add(delay)
 	}
 	return delay
 }
 
-func (a *cpuAccount) getSettlementDelay() time.Duration { return a.chargeUnproductiveWork(0) }
+func (d *cpuDebt) getDelay() time.Duration { return d.chargeUnproductiveWork(0) }
 
 // allowBlockLoad is a nodeinfo.BlockLoadLimit. A load cannot wait, so it is refused before the debt reaches its bound.
-func (a *cpuAccount) allowBlockLoad(resultCount int) bool {
-	if a.getSettlementDelay() > maxCPUDelay/2 {
+func (d *cpuDebt) allowBlockLoad(resultCount int) bool {
+	if d.getDelay() > maxCPUDelay/2 {
 		return false
 	}
-	a.chargeUnproductiveWork(time.Duration(resultCount) * loadedResultCost)
+	d.chargeUnproductiveWork(time.Duration(resultCount) * loadedResultCost)
 	return true
 }
 

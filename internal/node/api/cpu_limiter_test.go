@@ -40,17 +40,18 @@ func TestClientsGetEqualCPUTimeWhateverTheirConcurrencyAndCallSize(t *testing.T)
 func TestDebtIsBoundedAndThatOfReadsDelaysNoSubmission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		account := (&cpuLimiter{getCoreCount: func() float64 { return 1.0 / 16 }}).newAccount()
+		debt := &cpuDebt{account: account}
 		for range 640 {
 			account.chargeRead(time.Second)
 		}
-		require.Equal(t, 16*resubmissionCost, account.chargeUnproductiveWork(resubmissionCost))
+		require.Equal(t, 16*resubmissionCost, debt.chargeUnproductiveWork(resubmissionCost))
 		time.Sleep(maxCPUDelay)
 		require.Zero(t, account.chargeRead(0))
 
-		require.Equal(t, maxCPUDelay, account.chargeUnproductiveWork(time.Hour))
-		require.False(t, account.allowBlockLoad(1))
+		require.Equal(t, maxCPUDelay, debt.chargeUnproductiveWork(time.Hour))
+		require.False(t, debt.allowBlockLoad(1))
 		time.Sleep(maxCPUDelay)
-		require.Zero(t, account.getSettlementDelay())
-		require.True(t, account.allowBlockLoad(1))
+		require.Zero(t, debt.getDelay())
+		require.True(t, debt.allowBlockLoad(1))
 	})
 }

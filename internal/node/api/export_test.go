@@ -25,5 +25,18 @@ const CallCost = callCost
 
 // ExhaustCPUShare gives a client the largest debt, and returns the delay of its next batch.
 func (s *Server) ExhaustCPUShare(clientName string) time.Duration {
-	return s.authenticator.listQuotas()[clientName].cpu.chargeUnproductiveWork(time.Hour)
+	return s.authenticator.listQuotas()[clientName].submissions.bulk.debt.chargeUnproductiveWork(time.Hour)
+}
+
+// ExhaustReadShare gives a client the largest debt of reads.
+func (s *Server) ExhaustReadShare(clientName string) {
+	s.authenticator.listQuotas()[clientName].cpu.chargeRead(time.Hour)
+}
+
+// HasDelayedSubmissions reports whether anything was ever charged to a debt that a client's transactions wait for.
+func (s *Server) HasDelayedSubmissions(clientName string) bool {
+	client := s.authenticator.listQuotas()[clientName]
+	client.cpu.limiter.mutex.Lock()
+	defer client.cpu.limiter.mutex.Unlock()
+	return !client.submissions.small.debt.drainedAt.IsZero() || !client.submissions.bulk.debt.drainedAt.IsZero()
 }

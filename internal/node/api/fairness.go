@@ -15,7 +15,7 @@ const (
 	// A client is light while it has at most 1/lightClientDivisor of the mempool's
 	// entries. It then does not wait behind the backlog of the others.
 	lightClientDivisor = 16
-	// minBulkEntryCount is the size from which a batch waits for an admission slot.
+	// minBulkEntryCount is the size from which a batch takes the bulk lane.
 	minBulkEntryCount = 64
 )
 
@@ -33,11 +33,11 @@ func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.O
 	pendingCount, _ := t.backend.GetPoolOccupancy()
 	isLight := t.quota.inFlight.getUsedCount() <= pendingCount/lightClientDivisor
 	return t.backend.Submit(encoded, deliver, nodeinfo.SubmitOptions{
-		HasPriority: isLight, MaxBlockTimeMs: maxBlockTimeMs, AllowBlockLoad: t.quota.cpu.allowBlockLoad, Sequencer: ticket,
+		HasPriority: isLight, MaxBlockTimeMs: maxBlockTimeMs, AllowBlockLoad: t.quota.submissions.bulk.debt.allowBlockLoad, Sequencer: ticket,
 		ChargeGrowth: t.quota.chargeGrowth, IsFundedGrowthCharged: t.call.isLimited(),
 	})
 }
 
 func (t *tracker) watchTransactions(ids []protocol.TransactionID, deliver func([]nodeinfo.Outcome)) (cancel func()) {
-	return t.backend.Watch(ids, deliver, t.quota.cpu.allowBlockLoad)
+	return t.backend.Watch(ids, deliver, t.quota.lookups.bulk.debt.allowBlockLoad)
 }

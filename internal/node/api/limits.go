@@ -60,8 +60,8 @@ type Limits struct {
 	MaxInFlight int
 	// MaxBlockStreams is low because each stream reads the disk as fast as its client allows.
 	MaxBlockStreams int
-	// MaxParallelism bounds the large batches, the statement pages and the other large
-	// replies that the node works on at once, each separately. Further ones wait.
+	// MaxParallelism bounds the batches of each admissionLane, the statement pages and the other
+	// large replies that the node works on at once, each separately. Further ones wait.
 	MaxParallelism int
 	// GetSpareCoreCount returns the CPU seconds per second, above 0, that the node can
 	// afford now for the reads and unproductive entries of all clients.

@@ -49,6 +49,7 @@ func (s *Server) serveCall(writer *deadlineWriter, request *http.Request, caller
 		isJSON:  strings.Contains(strings.ToLower(request.Header.Get("Content-Type")), "json"),
 		request: allocation{account: memory}, reply: allocation{account: memory},
 	}
+	c.debt = caller.selectDebt(c.route)
 	if err := cmp.Or(caller.checkScopes(c.route.scopes), caller.checkPath(request.URL.Path)); err != nil {
 		return err
 	} else if s.ctx.Err() != nil {
@@ -85,7 +86,7 @@ func (c *call) waitForCPU(request *http.Request) (err error) {
 	switch {
 	case !c.route.isRequestStream:
 		request.Body, err = bufferBody(request.Body, messagePrefixSize+maxRequestSize+1)
-	case c.route.isSettlement && c.quota.cpu.getSettlementDelay() == 0:
+	case c.route.isSettlement && c.debt.getDelay() == 0:
 		return nil
 	default:
 		err = c.request.resize(receiveWindowSize)
@@ -95,7 +96,7 @@ func (c *call) waitForCPU(request *http.Request) (err error) {
 		return err
 	}
 	if c.route.isSettlement {
-		return waitForDelay(request.Context(), c.quota.cpu.getSettlementDelay())
+		return waitForDelay(request.Context(), c.debt.getDelay())
 	}
 	ctx, cancel := limitCPUWait(request.Context())
 	defer cancel()

@@ -12,25 +12,29 @@ import (
 
 // quota is what remains of one client's Limits.
 type quota struct {
-	memory                                    account
-	connections                               connectionAccount
-	inFlight, blockStreams                    nonblockingSemaphore
-	admissionSlots, statementSlots, pageSlots *semaphore.Weighted
-	fundedGrowth, unfundedGrowth              *rate.Limiter
-	cpu                                       *cpuAccount
+	memory                       account
+	connections                  connectionAccount
+	inFlight, blockStreams       nonblockingSemaphore
+	statementSlots, pageSlots    *semaphore.Weighted
+	fundedGrowth, unfundedGrowth *rate.Limiter
+	cpu                          *cpuAccount
+	// submissions admit transactions, and lookups admit IDs.
+	submissions, lookups admissionLanes
+	heartbeatDebt        *cpuDebt
 	// reservedCount is the number of transactions that are in flight but not admitted yet.
 	reservedCount atomic.Int64
 }
 
 func newQuota(limits Limits, memory, connections *budget, cpu *cpuLimiter) *quota {
+	cpuShare := cpu.newAccount()
 	return &quota{
 		memory: account{budget: memory}, connections: connectionAccount{account: account{budget: connections}},
 		inFlight: nonblockingSemaphore{limit: limits.MaxInFlight}, blockStreams: nonblockingSemaphore{limit: limits.MaxBlockStreams},
 		fundedGrowth: limits.FundedGrowth.newLimiter(), unfundedGrowth: limits.UnfundedGrowth.newLimiter(),
 		pageSlots:      semaphore.NewWeighted(int64(limits.MaxParallelism)),
-		admissionSlots: semaphore.NewWeighted(int64(limits.MaxParallelism)),
 		statementSlots: semaphore.NewWeighted(int64(limits.MaxParallelism)),
-		cpu:            cpu.newAccount(),
+		cpu:            cpuShare, heartbeatDebt: &cpuDebt{account: cpuShare},
+		submissions: newAdmissionLanes(limits.MaxParallelism, cpuShare), lookups: newAdmissionLanes(limits.MaxParallelism, cpuShare),
 	}
 }
 

@@ -13,6 +13,8 @@ type route struct {
 	scopes credentials.Scopes
 	// isSettlement means that the call submits or awaits transactions, and so waits for no read.
 	isSettlement bool
+	// acceptsTransactions and isHeartbeat select the debt of a settlement call.
+	acceptsTransactions, isHeartbeat bool
 	// isPage means that the reply can take megabytes, and milliseconds of CPU time.
 	isPage bool
 	// isRequestStream means that the client may send several messages.
@@ -25,12 +27,12 @@ type route struct {
 const httpReplySize = 256 << 10
 
 var routes = map[string]route{
-	nerovav1connect.LedgerServiceSubmitProcedure:      {scopes: credentials.ScopeSubmit, isSettlement: true},
-	nerovav1connect.LedgerServiceSubmitBatchProcedure: {scopes: credentials.ScopeSubmit, isSettlement: true},
+	nerovav1connect.LedgerServiceSubmitProcedure:      {scopes: credentials.ScopeSubmit, isSettlement: true, acceptsTransactions: true},
+	nerovav1connect.LedgerServiceSubmitBatchProcedure: {scopes: credentials.ScopeSubmit, isSettlement: true, acceptsTransactions: true},
 	// A Settle stream may only wait for IDs; its transactions need ScopeSubmit.
-	nerovav1connect.LedgerServiceSettleProcedure:           {scopes: credentials.ScopeRead, isSettlement: true, isRequestStream: true},
+	nerovav1connect.LedgerServiceSettleProcedure:           {scopes: credentials.ScopeRead, isSettlement: true, acceptsTransactions: true, isRequestStream: true},
 	nerovav1connect.LedgerServiceWaitForReceiptsProcedure:  {scopes: credentials.ScopeRead, isSettlement: true},
-	nerovav1connect.LedgerServiceGetHeartbeatProcedure:     {scopes: credentials.ScopeRead, isSettlement: true},
+	nerovav1connect.LedgerServiceGetHeartbeatProcedure:     {scopes: credentials.ScopeRead, isSettlement: true, isHeartbeat: true},
 	nerovav1connect.LedgerServiceStreamBlocksProcedure:     {scopes: credentials.ScopeRead},
 	nerovav1connect.LedgerServiceGetAssetsProcedure:        {scopes: credentials.ScopeRead, isPage: true},
 	nerovav1connect.LedgerServiceGetBalancesProcedure:      {scopes: credentials.ScopeRead, isPage: true},

@@ -74,12 +74,15 @@ func (s *service) Settle(ctx context.Context, call *settleCall) (err error) {
 
 // receiveRequests returns once every received request is admitted or abandoned.
 func (s *settleStream) receiveRequests(ctx context.Context) error {
-	queue := &admissionQueue{service: s.service, entries: s.entries}
+	// IDs have their own queue, so that no transaction waits for the debt of lookups.
+	transactionQueue := &admissionQueue{service: s.service, admit: s.entries.admitTransactions}
+	idQueue := &admissionQueue{service: s.service, admit: s.entries.admitIDs}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer queue.workers.Wait()
+	defer transactionQueue.workers.Wait()
+	defer idQueue.workers.Wait()
 	for {
-		delay, err := s.receiveRequest(ctx, queue)
+		delay, err := s.receiveRequest(ctx, transactionQueue, idQueue)
 		if err == nil {
 			err = s.pauseReading(ctx, delay)
 		}
@@ -93,7 +96,7 @@ func (s *settleStream) receiveRequests(ctx context.Context) error {
 }
 
 // receiveRequest returns how long the client must wait after the request.
-func (s *settleStream) receiveRequest(ctx context.Context, queue *admissionQueue) (delay time.Duration, err error) {
+func (s *settleStream) receiveRequest(ctx context.Context, transactionQueue, idQueue *admissionQueue) (delay time.Duration, err error) {
 	state := getCall(ctx)
 	request := &borrowedRequest{SettleRequest: &nerovav1.SettleRequest{}}
 	if s.hadExcess {
@@ -109,15 +112,23 @@ func (s *settleStream) receiveRequest(ctx context.Context, queue *admissionQueue
 	}
 	if len(request.GetTransactions())+len(request.GetTransactionIds()) == 0 {
 		sendSignal(s.heartbeatRequested)
-		return state.finishRequest(0), nil
+		return state.finishRequest(state.quota.heartbeatDebt, 0), nil
+	}
+	debt := state.debt
+	if len(request.GetTransactions()) == 0 {
+		debt = state.quota.lookups.bulk.debt
 	}
 	reserved, err := s.entries.reserveEntries(request.GetTransactions(), request.GetTransactionIds())
 	reserved.transactions, s.hadExcess = request.releaseBuffer(reserved.transactions), reserved.excessCost > 0
-	if reserved.maxBlockTimeMs = request.GetMaxBlockTimeMs(); reserved.countEntries() > 0 {
-		s.hasTransactions = s.hasTransactions || len(reserved.transactions) > 0
-		queue.addRequest(ctx, reserved)
+	if reserved.maxBlockTimeMs = request.GetMaxBlockTimeMs(); len(reserved.transactions) > 0 {
+		s.hasTransactions = true
+		transactionQueue.addRequest(ctx, reserved)
 	}
-	return state.finishRequest(reserved.excessCost), err
+	if len(reserved.ids) > 0 {
+		reserved.transactions = nil // The IDs may wait for longer than the transactions hold quota.
+		idQueue.addRequest(ctx, reserved)
+	}
+	return state.finishRequest(debt, reserved.excessCost), err
 }
 
 // pauseReading waits for delay, and applies backpressure to a client that does

@@ -73,9 +73,13 @@ func (s *service) waitForOutcomes(ctx context.Context, transactions [][]byte, he
 	reply.hasPriority = true
 	reserved, err := entries.reserveEntries(transactions, hexIDs)
 	if err == nil {
-		_ = waitForDelay(ctx, entries.quota.cpu.chargeUnproductiveWork(reserved.excessCost)) // admitEntries reports the end of ctx.
+		_ = waitForDelay(ctx, entries.call.debt.chargeUnproductiveWork(reserved.excessCost)) // Admission reports the end of ctx.
 		reserved.maxBlockTimeMs = maxBlockTimeMs
-		err = entries.admitEntries(ctx, reserved, &admissionTicket{})
+		if len(transactions) > 0 {
+			err = entries.admitTransactions(ctx, reserved, &admissionTicket{})
+		} else {
+			err = entries.admitIDs(ctx, reserved, &admissionTicket{})
+		}
 	}
 	if err != nil {
 		return nil, s.convertError(ctx, err)
