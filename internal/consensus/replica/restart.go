@@ -34,7 +34,9 @@ func (r *Replica) setFence(height uint64) {
 		r.fail(fmt.Errorf("record the fence at height %d: %w", height, err))
 		return
 	}
-	r.logger.Warn("the signing record is missing or older than this key's votes; signing nothing up to the fence", "fence_height", height)
+	if height > 0 {
+		r.logger.Warn("the signing record is missing or older than this key's votes; signing nothing up to the fence", "fence_height", height)
+	}
 }
 
 func (r *Replica) finishHandshake(completed restart.Completed) {

@@ -30,6 +30,7 @@ type Completed struct{ FenceHeight uint64 }
 // SigningRecord is the read-only part of *signer.Signer.
 type SigningRecord interface {
 	HasRecord() bool
+	IsUnconfirmedCopy() bool
 	Record() signer.Record
 	Covers(ballot protocol.Ballot) bool
 }
@@ -136,12 +137,20 @@ func (g *Guard) Advance(now time.Duration, next *peers.View, listConnectedKeys f
 	if g.isComplete {
 		return nil
 	}
+	// The original of a copy from before the first start may have voted in a chain that has blocks.
+	isCopy := g.config.Signer.IsUnconfirmedCopy()
+	if isCopy && next.Height() > 2 && !g.isRecordStale {
+		g.isRecordStale = true
+		effects.Add(MarkStale{})
+	}
 	if !g.hasQuorumOfReplies(next, next.Height()-2) {
-		return g.repeatHello(now, listConnectedKeys())
+		return append(effects, g.repeatHello(now, listConnectedKeys())...)
 	}
 	g.isComplete, g.maxForgottenHeight = true, next.Height()
 	if g.isRecordStale {
 		g.fenceHeight = max(g.fenceHeight, g.maxForgottenHeight)
+	}
+	if g.isRecordStale || isCopy {
 		effects.Add(SetFence{Height: g.fenceHeight})
 	}
 	return append(effects, Completed{FenceHeight: g.fenceHeight})
@@ -197,13 +206,17 @@ func (g *Guard) IsComplete() bool { return g.isComplete }
 // validator set does not wait for a quorum of the next set.
 func (g *Guard) CanSign(current *peers.View) bool {
 	return current.IsValidator() && g.isAboveFence(current.Height()) &&
-		(g.isComplete || (!g.isRecordStale && g.hasQuorumOfReplies(current, current.Height()-1)))
+		(g.isComplete || (g.isRecordIntact() && g.hasQuorumOfReplies(current, current.Height()-1)))
 }
 
 // CanSignAsMember reports whether the signing record would let a follower vote from the height of current.
 // A stale record needs replies from a quorum without this node, which a set that depends on it lacks.
 func (g *Guard) CanSignAsMember(current *peers.View) bool {
-	return (g.isComplete || !g.isRecordStale) && g.isAboveFence(current.Height())
+	return (g.isComplete || g.isRecordIntact()) && g.isAboveFence(current.Height())
+}
+
+func (g *Guard) isRecordIntact() bool {
+	return !g.isRecordStale && !g.config.Signer.IsUnconfirmedCopy()
 }
 
 func (g *Guard) isAboveFence(height uint64) bool {

@@ -59,6 +59,9 @@ func (s *Signer) BeginMove(destinationID string) (code string, err error) {
 	if !s.HasRecord() || record.IsStale {
 		return "", fmt.Errorf("signing record %s is missing, stale or already moved", s.recordFile.path)
 	}
+	if record.isUnconfirmedCopy {
+		return "", fmt.Errorf("signing record %s is itself a copy from before a first start: start the node in this home once, or move the original", s.recordFile.path)
+	}
 	id := strings.ToLower(destinationID)
 	if len(id) != 2*moveDigestLength || id[moveDigestLength:] != record.computeMoveDigest(id[:moveDigestLength]) {
 		return "", fmt.Errorf("destination ID %q does not match signing record %s: check the ID, or copy and prepare the home again", destinationID, s.recordFile.path)

@@ -34,6 +34,8 @@ type storedRecord struct {
 	publicKey          protocol.PublicKey
 	genesis            protocol.Hash
 	clearedFenceHeight uint64
+	// isUnconfirmedCopy is not encoded. The file of such a record stays unchanged, so each Open finds it again.
+	isUnconfirmedCopy bool
 }
 
 func describeBallot(ballot protocol.Ballot) string {

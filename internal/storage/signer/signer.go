@@ -128,6 +128,9 @@ func (s *Signer) recoverRecord() error {
 	}
 	if s.defect = cmp.Or(record.checkReaches(s.markFile.step, s.markFile.path), record.detectRestore(stepFiles)); s.defect != nil {
 		record.IsStale, record.IsOverridden = true, false
+	} else if record.isUnconfirmedCopy = record.isCopyOfUnusedRecord(); record.isUnconfirmedCopy {
+		s.record.Store(&record.storedRecord)
+		return nil
 	}
 	// A process killed between write and fsync leaves a record that is visible but not durable.
 	return s.storeRecord(record.storedRecord)
@@ -156,7 +159,7 @@ func (s *Signer) storeRecord(record storedRecord) error {
 	if s.isClosed {
 		return fmt.Errorf("store signing record %s: %w", s.recordFile.path, os.ErrClosed)
 	}
-	record.publicKey, record.genesis = s.key.PublicKey(), s.genesis
+	record.publicKey, record.genesis, record.isUnconfirmedCopy = s.key.PublicKey(), s.genesis, false
 	if !record.IsStale {
 		if err := s.lowerMark(record.Record); err != nil {
 			return err
@@ -321,7 +324,7 @@ func (s *Signer) Close() error {
 	if s.isClosed {
 		return nil
 	}
-	if record := s.record.Load(); record != nil && s.recordFile.close() == nil {
+	if record := s.record.Load(); record != nil && !record.isUnconfirmedCopy && s.recordFile.close() == nil {
 		_ = s.storeRecord(*record) // After an error, such as a full disk, the record is still durable.
 	}
 	s.isClosed = true

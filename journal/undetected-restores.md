@@ -1,0 +1,33 @@
+# Restores that escaped the fence
+
+**Found by** a model that listed the known bugs from the manual. Tests then showed each.
+
+## A copy from before the first start
+
+**Symptom.** A home that was copied after `nerova init`, and put back after its original had voted, signed without a fence. It passed unless it met its own signature in a block or in a handshake.
+
+**Cause.** A record was bound to its file only at the first start, so that a home can be prepared on another machine.
+
+**Fix.** The record from `init` already holds its file's identity, and the first start replaces that file. An unused record in that file is thus the original. One in any other file is an unconfirmed copy, whose file stays unchanged, so that a restart does not confirm it. It becomes stale as soon as the node holds a block. A handshake that completes at height 0 confirms it, because that is how a network is founded.
+
+**Cost.** A prepared copy that first starts after block 1 is fenced for two blocks. The others committed block 1 without it, so that needs an override only if they have lost their quorum since. An unused record of release 3 holds no identity, and counts as a copy. A copy that is restored while a quorum also shows height 0 cannot be told from a founding.
+
+**Test.** `copy_before_first_start` and `copy_founds_network` in `TestScripts` of `consensus/restart`.
+
+## A backup from the second before a power loss: tried, and open
+
+The backup must be written into the existing files, and the power loss must have dropped the later rename of the step file.
+
+| Attempt | Result |
+|---|---|
+| Sync the directory before each signature leaves | It closes the case. `BenchmarkSign` went from 0.45 to 1.35 ms (medians of three, on a loaded machine). With 1 s fsyncs on a needed validator, `TestTimeoutsAdaptToTheDiskOfANeededValidator` fell from 15 blocks a minute to 7, and with 1.5 s from 11 to 3. That breaks the 5 s promise in a far more common situation, so it was undone. |
+| Sync the name and the record concurrently (not built) | A power loss can then leave the name one vote ahead, exactly as such a restore does. Validators vote at the same moment, so a common power loss would fence a third of them. |
+| The record's change time (not built) | `cp -a` changes it exactly as the `chown -R` of a container's start does. |
+
+`TestBackupFromJustBeforeAPowerLossIsDetected` stays expected to fail.
+
+## Disk images: no fix is possible
+
+An image that includes the mark gives the node the same bytes, identities and times as a power loss at the moment of the image, followed by a long outage. If those who saw the later votes are offline, its peers send the same messages in both cases too. A node must vote after that outage, since a quorum that lost power has nobody to fence it. It therefore votes after the restore. Only storage that is never restored can separate the two, and that is `signing_mark`.
+
+An image that lacks the mark equals a recreated container that kept only `data/`. Release 4 fenced both, and recreating two of four validators halted the network ([restored-disks](restored-disks.md)). An image between `move prepare` and `move finish` equals the destination, and signs only if the operator runs `move finish` on both. `TestRestoredDiskImageDoesNotSignTwice` stays expected to fail.
