@@ -90,6 +90,7 @@ type Batch struct {
 	lock    io.Closer
 	journal *journal
 	rows    []Row
+	pacer   signingPacer
 	// startHeight was committed before this run sent anything.
 	startHeight uint64
 	// exported holds the rows of Paths.Unpaid.

@@ -46,7 +46,7 @@ func TestCopiesPayOnlyTheirNewIDs(t *testing.T) {
 	f.requireStatuses("paid_earlier paid_earlier", "A;1", "b;2;x")
 	require.Equal(t, expectedIDs, f.readResultColumn("transaction_id"))
 	f.requireStatuses("paid paid_earlier", "c;2;x", "b;2;x")
-	require.Len(t, f.node.ListReceived(), 3)
+	require.Len(t, f.node.ListReceived(), 3*3, "each new ID takes two cancels and a payment")
 	f.requirePayments("a;1", "b;2;x", "c;2;x")
 }
 
@@ -102,6 +102,32 @@ func TestIDThatRelease4PaidOrCanceledIsNotPaidByAFile(t *testing.T) {
 	}
 }
 
+func buildRelease4Payment(id string) protocol.Operation {
+	transfer := protocol.Transfer{To: recipient, Amount: protocol.NewAmount(1)}
+	return instruction{key: payment.DeriveRelease4Key(id, transfer, ""), transfer: transfer}.buildOperation()
+}
+
+func TestRelease4CannotRepeatARow(t *testing.T) {
+	f := newFixture(t)
+	f.failsPayments = true
+	f.requireStatuses("failed", "a;1")
+	f.failsPayments = false
+	f.useNewMachine()
+	f.requirePaidOnce("a;1", "b;1")
+	f.commitOperation(buildRelease4Payment("a"))
+	f.commitOperation(buildRelease4Payment("b"))
+	f.requirePayments("a;1", "b;1")
+}
+
+func TestRowThatRelease4PaysDuringTheRunIsNotSent(t *testing.T) {
+	f := newFixture(t)
+	transaction, err := f.options.Ledger.SignFor(f.options.Account, buildRelease4Payment("a"), f.options.Signers...)
+	require.NoError(t, err)
+	f.options.ReportProgress = func(string) { f.admitTransaction(transaction) }
+	f.requireStatuses("paid_earlier paid", "a;1", "b;1")
+	f.requirePayments("a;1", "b;1")
+}
+
 func TestClosedIDDoesNotHideAPaymentOfRelease4(t *testing.T) {
 	f := newFixture(t)
 	transfer := protocol.Transfer{To: recipient, Amount: protocol.NewAmount(1)}
@@ -121,6 +147,7 @@ func TestClosedIDDoesNotHideAPaymentOfRelease4(t *testing.T) {
 func TestSimultaneousCopiesPayOnce(t *testing.T) {
 	f := newFixture(t)
 	rows, done := []string{"a;1", "b;2", "c;2"}, make(chan error, 2)
+	f.supersedeKeys(rows...)
 	var batches []*Batch
 	for range cap(done) {
 		f.useNewMachine()

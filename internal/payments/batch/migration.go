@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"math/rand/v2"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -18,8 +17,6 @@ import (
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
-	"nerova.example/ledger/protocol/keyed"
-	"nerova.example/ledger/protocol/payment"
 )
 
 // detectLegacyState reports whether an earlier release began j. It refuses any other batch of a
@@ -202,35 +199,18 @@ func (b *Batch) scanBlocks(ctx context.Context, attempts []*attempt) error {
 func (b *Batch) cancelRows(ctx context.Context, rows []*Row) error {
 	j, w := b.journal, codec.Writer{recordCancels}
 	w.Uint32(uint32(len(rows)))
-	for _, row := range rows {
+	keys := make([]protocol.IdempotencyKey, len(rows))
+	for index, row := range rows {
+		keys[index] = row.key
 		row.key.EncodeTo(&w)
 	}
 	if err := j.appendRecord(w); err != nil {
 		return err
 	}
 	b.options.ReportProgress(fmt.Sprintf("Canceling the old keys of %d unpaid rows", len(rows)))
-	for chunk := range slices.Chunk(rows, maxInFlight) {
-		expiryMs := b.computeExpiry(ctx)
-		cancels, err := signConcurrently(len(chunk), func(index int) (*protocol.Transaction, error) {
-			row := chunk[index]
-			// A cancel needs an asset that the account has held, as it did that of its first attempt.
-			cancel := keyed.Cancel{Key: row.key, Asset: j.attempts[0].transfer.Asset}
-			body := protocol.NewBody(j.genesis, expiryMs, rand.Uint64(), payment.AttachAccount(cancel, j.account, j.signers), j.signers...)
-			return protocol.SignBody(body, b.options.Signers)
-		})
-		if err != nil {
-			return err
-		}
-		errs := make(chan error, len(cancels))
-		for _, cancel := range cancels {
-			b.options.Ledger.SubmitAsync(ctx, cancel, func(_ *protocol.Receipt, err error) { errs <- err })
-		}
-		for range cancels {
-			err = cmp.Or(err, <-errs)
-		}
-		if err := cmp.Or(err, b.resolveRows(ctx, chunk)); err != nil {
-			return fmt.Errorf("cancel the old keys of the unpaid rows: %w", err)
-		}
+	// A cancel needs an asset that the account has held, as it did that of its first attempt.
+	if err := cmp.Or(b.cancelKeys(ctx, keys, j.attempts[0].transfer.Asset), b.resolveRows(ctx, rows)); err != nil {
+		return fmt.Errorf("cancel the old keys of the unpaid rows: %w", err)
 	}
 	if open := b.selectRows(StatusNotSent, StatusFailed); len(open) > 0 {
 		return fmt.Errorf("the cancels of %d old keys failed, the first for line %d", len(open), open[0].line)
