@@ -75,11 +75,11 @@ func (c *Client) CancelPayment(ctx context.Context, p Payment, signers ...protoc
 	if err := c.SupersedeRelease4Key(ctx, p, signers...); err != nil {
 		return PaymentResult{}, err
 	}
-	_, contents, err := c.selectKey(ctx, p, true)
+	cancel, contents, err := c.buildCancel(ctx, p)
 	if err != nil {
 		return PaymentResult{}, err
 	}
-	result, err := c.submitAndResolve(ctx, keyed.Cancel{Key: contents.Key, Asset: contents.Legs[0].Asset}, contents, signers)
+	result, err := c.submitAndResolve(ctx, cancel, contents, signers)
 	if err == nil && result.Status == PaymentOpen {
 		err = fmt.Errorf("the result is %s", result.Receipt.Result.Code)
 	}
@@ -101,11 +101,17 @@ func (c *Client) PreparePayment(ctx context.Context, p Payment) (protocol.Operat
 
 // PrepareCancel is PreparePayment for CancelPayment.
 func (c *Client) PrepareCancel(ctx context.Context, p Payment) (keyed.Cancel, error) {
+	cancel, _, err := c.buildCancel(ctx, p)
+	return cancel, err
+}
+
+func (c *Client) buildCancel(ctx context.Context, p Payment) (keyed.Cancel, payment.Payment, error) {
 	_, contents, err := c.selectKey(ctx, p, true)
 	if err != nil {
-		return keyed.Cancel{}, err
+		return keyed.Cancel{}, contents, err
 	}
-	return keyed.Cancel{Key: contents.Key, Asset: contents.Legs[0].Asset}, nil
+	asset, _, err := c.findCancelAsset(ctx, contents)
+	return keyed.Cancel{Key: contents.Key, Asset: asset}, contents, err
 }
 
 // selectKey ignores a canceled key of release 4 if isCancel, because it closes the ID only for these contents.
@@ -138,8 +144,12 @@ func (c *Client) selectKey(ctx context.Context, p Payment, isCancel bool) (proto
 		return oldOperation, oldContents, nil
 	} else if statuses[0].Status == keyed.StatusConsumed {
 		return operation, contents, nil
-	} else if key := c.findRelease4Key(ctx, oldContents.Account, p.ID); !key.IsZero() {
-		return p.attachKey(p.Operation, key)
+	}
+	// Release 4 gave the key of a settlement to the payer of whichever leg was first.
+	for _, account := range payment.ListAuthorizingAccounts(p.Operation, p.From) {
+		if key := c.findRelease4Key(ctx, account, p.ID); !key.IsZero() {
+			return p.attachKey(payment.MoveLegToFront(p.Operation, account), key)
+		}
 	}
 	return operation, contents, nil
 }

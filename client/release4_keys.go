@@ -41,23 +41,26 @@ func (c *Client) SupersedeRelease4Key(ctx context.Context, p Payment, signers ..
 			return nil
 		}
 	}
+	asset, isHeld, err := c.findCancelAsset(ctx, contents)
 	// The cancels commit in this order, or a crash between them would cancel the payment.
 	for index, key := range keys {
-		if statuses[index].Status == keyed.StatusOpen && err == nil {
-			err = c.cancelKeyOfPayment(ctx, contents, key, signers)
+		if statuses[index].Status == keyed.StatusOpen && isHeld && err == nil {
+			_, err = c.CancelKeyFor(ctx, contents.Account, keyed.Cancel{Key: key, Asset: asset}, signers...)
 		}
 	}
 	return err
 }
 
-// cancelKeyOfPayment tries the asset of each leg, because a cancel must name one that the account
-// has held. The payer of a settlement may have held none, and can then cancel nothing.
-func (c *Client) cancelKeyOfPayment(ctx context.Context, contents payment.Payment, key protocol.IdempotencyKey, signers []protocol.Signer) error {
+// findCancelAsset returns an asset for a cancel, which must name one that the account has held. The
+// payer of a settlement may receive an asset only in that settlement, and may have held none of its assets.
+func (c *Client) findCancelAsset(ctx context.Context, contents payment.Payment) (_ protocol.AssetID, isHeld bool, _ error) {
+	if contents.Kind != "settlement" {
+		return contents.Legs[0].Asset, true, nil
+	}
 	for _, asset := range slices.Compact(contents.ListAssets()) {
-		_, err := c.CancelKeyFor(ctx, contents.Account, keyed.Cancel{Key: key, Asset: asset}, signers...)
-		if contents.Kind != "settlement" || !hasRefusalCode(err, protocol.RefusalUnknownSender) {
-			return err
+		if value, _, err := c.GetState(ctx, protocol.ComputeBalanceKey(contents.Account, asset)); err != nil || value != nil {
+			return asset, value != nil, convertLookupError(err)
 		}
 	}
-	return nil
+	return contents.Legs[0].Asset, false, nil
 }

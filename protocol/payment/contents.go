@@ -16,8 +16,18 @@ func OrderLegs(operation protocol.Operation) protocol.Operation {
 	if !isSettlement || len(original.Legs) == 0 {
 		return operation
 	}
+	return MoveLegToFront(operation, slices.MinFunc(original.Legs, func(a, b settlement.Leg) int { return bytes.Compare(a.From[:], b.From[:]) }).From)
+}
+
+// MoveLegToFront returns a settlement whose idempotency key belongs to payer, which it must
+// debit. It returns any other operation unchanged.
+func MoveLegToFront(operation protocol.Operation, payer protocol.Address) protocol.Operation {
+	original, isSettlement := operation.(settlement.Settlement)
+	if !isSettlement {
+		return operation
+	}
 	legs := original.Legs
-	index := slices.Index(legs, slices.MinFunc(legs, func(a, b settlement.Leg) int { return bytes.Compare(a.From[:], b.From[:]) }))
+	index := slices.IndexFunc(legs, func(leg settlement.Leg) bool { return leg.From == payer })
 	return settlement.Settlement{Legs: slices.Concat(legs[index:index+1], legs[:index], legs[index+1:])}
 }
 

@@ -7,7 +7,10 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/testnet/loadgen"
+	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/settlement"
 )
 
 func TestReleases4And5PayOnce(t *testing.T) {
@@ -60,6 +63,38 @@ func TestReleases4And5PayOnce(t *testing.T) {
 		require.Equal(p.t, "100", p.getUnits(recipient, 0))
 		p.requireExitCode(0, pay+" --repeat-release-4-rows")
 	})
+	runCase("repeated_row", "100", func(p *payer, flags string) {
+		p.requireExitCode(0, "nerova"+transfer+" --file "+writeLines(p.t, "payment_id,to,asset,amount", "repeated_row,"+recipient.String()+",EUR,1.00"))
+		p.requireExitCode(exitCodeTransactionFailed, oldBinary+transfer+flags)
+	})
+	runCase("reordered_settlement", "200", func(p *payer, _ string) {
+		signers := []protocol.Signer{treasury, loadgen.DeriveKey(1)}
+		var legs []settlement.Leg
+		for _, signer := range signers {
+			legs = append(legs, settlement.Leg{From: signer.PublicKey().Address(), To: recipient, Amount: protocol.NewAmount(100)})
+		}
+		original := settlement.Settlement{Legs: legs}
+		operation, err := payment.AttachDetails(original, payment.DeriveRelease4Key("trade", original, ""), "")
+		require.NoError(p.t, err)
+		transaction, err := p.ledger.SignFor(legs[0].From, operation, signers...)
+		require.NoError(p.t, err)
+		_, err = p.ledger.Submit(p.t.Context(), transaction)
+		require.NoError(p.t, err)
+		result, err := p.ledger.PayOnce(p.t.Context(), client.Payment{ID: "trade", Operation: payment.MoveLegToFront(original, legs[1].From)}, signers...)
+		require.NoError(p.t, err)
+		require.Equal(p.t, transaction.ID(), result.Consumer.Receipt.Result.ID)
+	})
+	runCase("settlement_of_a_new_asset", "0", func(p *payer, _ string) {
+		const heldAsset, newAsset = 0, 1
+		key, one := protocol.GenerateKey(), protocol.NewAmount(1)
+		owner := key.PublicKey().Address()
+		_, err := p.ledger.PayOnce(p.t.Context(), client.Payment{ID: "funds", Operation: protocol.Transfer{To: owner, Asset: heldAsset, Amount: one}}, treasury)
+		require.NoError(p.t, err)
+		legs := []settlement.Leg{{From: owner, To: recipient, Asset: newAsset, Amount: one}, {From: owner, To: recipient, Asset: heldAsset, Amount: one}}
+		result, err := p.ledger.CancelPayment(p.t.Context(), client.Payment{ID: "trade", Operation: settlement.Settlement{Legs: legs}}, key)
+		require.NoError(p.t, err)
+		require.Equal(p.t, client.PaymentCanceled, result.Status)
+	})
 	runCase("old_draft", "100", func(p *payer, flags string) {
 		p.requireExitCode(0, oldBinary+createDraft+flags+" --output old.json")
 		p.requireExitCode(0, "nerova"+createDraft+flags+" --output new.json; "+oldBinary+" transaction sign --key treasury.key new.json; nerova transaction submit new.json")
@@ -74,4 +109,22 @@ func TestReleases4And5PayOnce(t *testing.T) {
 			require.Contains(p.t, p.requireExitCode(exitCodeTransactionFailed, binary+" transaction submit canceled.json"), "key_canceled")
 		}
 	})
+}
+
+func TestRelease4AndOfflineSignersPayOnce(t *testing.T) {
+	t.Parallel()
+	p, treasury := startPayer(t, latestRelease), loadgen.DeriveKey(0).PublicKey()
+	signer := " --signer " + treasury.String() + " --from " + treasury.Address().String()
+	repeatWithRelease4 := func(id string, recipient protocol.Address) {
+		p.requireExitCode(0, getReleasePath(4)+" transfer --key treasury.key --asset EUR --amount 1 --to "+recipient.String()+" --payment-id "+id+" || true")
+		units := p.getUnits(recipient, 0)
+		knownissue.ExpectFailure(t, "paid twice", func(t require.TestingT) { require.Equal(t, "100", units, "paid twice") })
+	}
+	first, second := protocol.Address{1}, protocol.Address{2}
+	p.requireExitCode(0, "nerova transaction create transfer --asset EUR --amount 1 --payment-id draft --output draft.json --to "+first.String()+signer+
+		"; nerova transaction sign --key treasury.key draft.json; nerova transaction submit draft.json")
+	repeatWithRelease4("draft", first)
+	file := " --file " + writeLines(t, "payment_id,to,asset,amount", "approved,"+second.String()+",EUR,1.00")
+	p.requireExitCode(0, "nerova approval create --output a.approval"+file+signer+"; nerova approval sign --key treasury.key a.approval; nerova transfer --approval a.approval"+file)
+	repeatWithRelease4("approved", second)
 }

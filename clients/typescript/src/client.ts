@@ -3,7 +3,8 @@ import { validateTrustedBlock, type TrustedBlock } from "./ancestry.js";
 import { decodeBase64, type NodeConnection } from "./api.js";
 import { runSubmissions } from "./batch.js";
 import type { Header } from "./blocks.js";
-import { encodeBytes32, hexToBytes } from "./encoding.js";
+import { findCancelAsset, selectAccountSigners, type StateReader } from "./cancels.js";
+import { bytesToHex, encodeBytes32, hexToBytes } from "./encoding.js";
 import { ApiError, OutcomeUnknownError, RefusalError, requireInRange, requireValid } from "./errors.js";
 import { computeRangeKey, decodeKeyStatus, type KeyStatus } from "./idempotency.js";
 import { formatAddress, parseAddress, type Signer } from "./keys.js";
@@ -153,7 +154,7 @@ export class Client {
       account,
       payment: { idempotencyKey },
     } = keyed;
-    const { assetId } = keyed.payment.type === "settlement" ? keyed.payment.legs[0]! : keyed.payment;
+    const assetId = (await findCancelAsset(this.#readPaymentState, keyed)) ?? 0;
     const receipt = await this.#submitWithKey({ type: "cancel", account, idempotencyKey, assetId }, signers);
     const result = await this.#resolvePayment(keyed, receipt, true);
     if (result.status === "open")
@@ -289,31 +290,43 @@ export class Client {
     return isCurrent ? current : release4;
   }
 
-  /** Cancels the key with which release 4 would pay. It skips a settlement, whose signers belong to several accounts. */
+  /** Cancels the key with which release 4 would pay. */
   async #supersedeRelease4Key(
     paymentId: string,
     payment: Payment,
     signers: readonly Signer[],
   ): Promise<void> {
-    if (payment.type === "settlement") return;
-    const { account, payment: old } = attachPaymentId(paymentId, payment, signers).release4;
+    const { release4 } = attachPaymentId(paymentId, payment, signers);
+    const { account, payment: old } = release4;
     if ((await this.#fetchPaymentKeyStatus(account, old.idempotencyKey)) !== "open") return;
+    // The key of a settlement belongs to the first leg's payer, who may not sign its cancel.
+    const accountSigners =
+      payment.type === "settlement"
+        ? await selectAccountSigners(this.#readPaymentState, account, signers)
+        : signers;
+    const assetId = await findCancelAsset(this.#readPaymentState, release4);
+    if (!accountSigners || assetId === undefined) return;
     // The cancels commit in this order, or a crash between them would cancel the payment.
     for (const idempotencyKey of [deriveSupersessionKey(old.idempotencyKey), old.idempotencyKey])
-      await this.cancelKey({ account, idempotencyKey, assetId: payment.assetId }, signers);
+      await this.cancelKey({ account, idempotencyKey, assetId }, accountSigners);
   }
 
+  readonly #readPaymentState: StateReader = (key) => {
+    const minHeight = this.#pool.verifiedHeight;
+    return this.#pool
+      .runWithFailover(async (node) => {
+        const { proof } = await node.callMethod("GetState", {
+          key: bytesToHex(key),
+          min_height: `${minHeight}`,
+        });
+        const { stateRoot } = await this.#verifyStateHeader(node, proof?.certified_header, minHeight);
+        return verifyStateProof(decodeBase64(proof?.proof), key, stateRoot, this.#options.trustsNodeState);
+      })
+      .catch(throwLookupError);
+  };
+
   async #fetchPaymentKeyStatus(account: string, key: string): Promise<KeyStatus["status"]> {
-    try {
-      return (await this.getKeyStatus(account, key)).status;
-    } catch (cause) {
-      if (cause instanceof ApiError && cause.status === "unimplemented")
-        throw new RefusalError(
-          "feature_not_active",
-          `a payment ID needs protocol version 4: ${cause.message}`,
-        );
-      throw new OutcomeUnknownError(`look up earlier payments: ${cause}`, { cause });
-    }
+    return (await this.getKeyStatus(account, key).catch(throwLookupError)).status;
   }
 
   async #resolvePayment(keyed: KeyedPayment, receipt: Receipt, isCancel: boolean): Promise<PaymentResult> {
@@ -366,4 +379,11 @@ export class Client {
     );
     return header;
   }
+}
+
+/** Gives the error of a read the meaning of those of submitTransaction. */
+function throwLookupError(cause: unknown): never {
+  if (cause instanceof ApiError && cause.status === "unimplemented")
+    throw new RefusalError("feature_not_active", `a payment ID needs protocol version 4: ${cause.message}`);
+  throw new OutcomeUnknownError(`look up earlier payments: ${cause}`, { cause });
 }

@@ -68,7 +68,7 @@ export function decodeTransaction(transaction: Uint8Array): DecodedTransaction {
   };
 }
 
-function readTypedKey(reader: Reader): Uint8Array {
+export function readTypedKey(reader: Reader): Uint8Array {
   const [keyType, publicKey] = [reader.readNumber(8), Uint8Array.from(reader.readFixed(32))];
   requireValid(keyType === encodeTypedKey(publicKey)[0], `key type ${keyType} is not Ed25519`);
   return publicKey;

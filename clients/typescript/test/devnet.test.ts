@@ -1,6 +1,7 @@
 // Runs the client against four validator processes. `make build` builds their binary.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -30,6 +31,7 @@ import {
   VerificationError,
   type ClientOptions,
   type Operation,
+  type Payment,
   type Signer,
 } from "../src/index.js";
 import { attachPaymentId } from "../src/payment-id.js";
@@ -330,6 +332,31 @@ test("devnet", { timeout: 300_000 }, async (context) => {
       Promise.reject(new ApiError("not_found", "pruned")),
     );
     await assert.rejects(client.payOnce("inv-1", transfer, [issuer]), PaymentConsumedError);
+  });
+
+  await context.test("release 4 cannot repeat a payment ID", async () => {
+    const member = createSigner(randomBytes(32));
+    const sharedKey = createSigner(randomBytes(32));
+    const shared = deriveAddress(sharedKey.publicKey);
+    await settleOperation({ ...transfer, to: shared, amount: 100n }, issuer);
+    await settleOperation(
+      { type: "setSigners", threshold: 1, publicKeys: [member.publicKey], assetId: 0 },
+      sharedKey,
+    );
+    const createLegs = (from: string) => [from, issuerAddress].map((from) => ({ ...transfer, from }));
+    const cases: [Payment, Signer[]][] = [
+      [transfer, [issuer]],
+      [{ type: "settlement", legs: createLegs(payeeAddress) }, [issuer, payee]],
+      [{ type: "settlement", legs: createLegs(shared), account: shared }, [issuer, member]],
+    ];
+    for (const [index, [payment, signers]] of cases.entries()) {
+      const paymentId = `repeated-${index}`;
+      assert.ok((await client.payOnce(paymentId, payment, signers)).isPaid);
+      const { release4 } = attachPaymentId(paymentId, payment, signers);
+      const copy = await client.signTransaction(release4.payment, signers);
+      assert.equal((await client.submitTransaction(copy)).code, "key_canceled");
+      assert.ok((await client.payOnce(paymentId, payment, signers)).isPaid);
+    }
   });
 
   await context.test("a paid transaction is never reported as refused", async (context) => {

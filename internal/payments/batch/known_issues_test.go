@@ -71,3 +71,10 @@ func TestMigrationExportsEqualUnpaidRowsOfTwoFiles(t *testing.T) {
 		require.Contains(t, secondExport, "Rent", "an unpaid row is not exported")
 	})
 }
+
+func TestCorrectedPaymentOfRelease4IsAConflict(t *testing.T) {
+	f := newFixture(t)
+	f.commitOperation(buildRelease4Payment("a"))
+	f.requireRun("a;1;corrected")
+	knownissue.ExpectFailure(t, "paid twice", func(t require.TestingT) { require.Len(t, f.paidRows, 1, "paid twice") })
+}

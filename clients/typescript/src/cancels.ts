@@ -1,0 +1,48 @@
+// What the account of a settlement's idempotency key needs to cancel that key.
+import { readTypedKey } from "./decoding.js";
+import { decodeExactly, equalBytes, type Reader } from "./encoding.js";
+import { computeHash, deriveAddress, parseAddress, type Signer } from "./keys.js";
+import type { KeyedPayment } from "./payment-id.js";
+import { computeBalanceKey } from "./state.js";
+
+const KIND_SIGNERS = 14;
+const SIGNERS_PREFIX_BYTES = 4;
+
+/** Returns the proven value of a state key, or undefined if it is absent. */
+export type StateReader = (key: Uint8Array) => Promise<Uint8Array | undefined>;
+
+/** Returns the members of signers that belong to account, or undefined if they cannot act for it. */
+export async function selectAccountSigners(
+  readState: StateReader,
+  account: string,
+  signers: readonly Signer[],
+): Promise<Signer[] | undefined> {
+  const key = computeHash("stateKey", Uint8Array.of(KIND_SIGNERS), parseAddress(account));
+  const value = await readState(key.fill(0xff, 0, SIGNERS_PREFIX_BYTES));
+  const signerSet = value && decodeExactly(value, readSignerSet);
+  const members = signers.filter(({ publicKey }) =>
+    signerSet
+      ? signerSet.publicKeys.some((member) => equalBytes(member, publicKey))
+      : deriveAddress(publicKey) === account,
+  );
+  return members.length >= (signerSet?.threshold ?? 1) ? members : undefined;
+}
+
+function readSignerSet(reader: Reader): { threshold: number; publicKeys: Uint8Array[] } {
+  const threshold = reader.readNumber(8);
+  return { threshold, publicKeys: Array.from({ length: reader.readNumber(8) }, () => readTypedKey(reader)) };
+}
+
+/**
+ * Returns an asset for a cancel, which must name one that the account has held. The payer of a
+ * settlement may receive an asset only in that settlement, and may have held none of its assets.
+ */
+export async function findCancelAsset(
+  readState: StateReader,
+  { account, payment }: KeyedPayment,
+): Promise<number | undefined> {
+  if (payment.type !== "settlement") return payment.assetId;
+  for (const assetId of new Set(payment.legs.map((leg) => leg.assetId)))
+    if (await readState(computeBalanceKey(account, assetId))) return assetId;
+  return undefined;
+}
