@@ -12,7 +12,7 @@
 
 **Cost.** A new single payment takes three transactions and blocks instead of one, and two state entries. A row of a file takes three signatures and transactions, and its keys are read twice, and a row that really recurs needs `--repeat-release-4-rows`.
 
-**Still open.** Release 4 calls a superseded payment canceled. Two cases still pay twice.
+**Still open.** Release 4 calls a superseded payment canceled. If it pays between the read of its key and the first cancel, the payment can read as `consumed`, because the range of both keys stores one height. Two cases still pay twice.
 
 - *An ID of release 4 with other contents.* The old key is a hash of the ID and the contents, and the state stores only a hash of that key, so no read of the state finds it from the ID. Only the history has the contents. Nodes may prune it, and without a statement index a search must download it, which is 65 GB a day at the stated load, for each new payment. A scan of the last few blocks would pass the original case and help nobody who corrects a payment a minute later. No client can therefore prove that release 4 has not paid an ID. The search is a partial guard: it needs an index, covers 800 entries, and is absent from files and TypeScript.
 - *Release 4 repeats what an approval or a transaction file paid.* Whoever submits those has no key, so the cancels would have to travel in the file. That needs new formats, which signers with an earlier build could not open, and a third of the rows in an approval. It was not attempted.

@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/client"
-	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/internal/testnet/knownissue"
+	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/settlement"

@@ -124,7 +124,9 @@ func TestRowThatRelease4PaysDuringTheRunIsNotSent(t *testing.T) {
 	transaction, err := f.options.Ledger.SignFor(f.options.Account, buildRelease4Payment("a"), f.options.Signers...)
 	require.NoError(t, err)
 	f.options.ReportProgress = func(string) { f.admitTransaction(transaction) }
-	f.requireStatuses("paid_earlier paid", "a;1", "b;1")
+	f.requireRun("a;1", "b;1")
+	// If the cancel of the supersession key commits in a later block, the range no longer locates the payment.
+	require.Contains(t, []string{"paid_earlier paid", "consumed paid"}, f.readResultColumn("status"))
 	f.requirePayments("a;1", "b;1")
 }
 
