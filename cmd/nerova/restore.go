@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +14,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore DIRECTORY",
 		Short: "Verify a backup and copy it into the home directory of a stopped node",
 		Long: "Restore a backup of any node of the same network. The previous state and blocks are moved aside, not deleted.\n" +
-			"An archive keeps its own blocks if the backup starts later.\n" +
+			"An archive keeps every block that the backup lacks.\n" +
 			"The signing record is kept; if it is missing or older than the backup, the validator fences itself at its next start.",
 		Args: cobra.ExactArgs(1),
 	}
@@ -35,15 +36,19 @@ func newRestoreCommand() *cobra.Command {
 	return command
 }
 
-// formatDeletionCondition says when the previous blocks can no longer be the last copy.
+// formatDeletionCondition says when the previous blocks can no longer be the last copy. The node's
+// height does not show that, because a snapshot skips blocks.
 func formatDeletionCondition(previous datadir.BlockRange, restored datadir.Summary) string {
-	if previous.LastHeight == 0 {
+	var missingRanges []string
+	if previous.LastHeight > 0 && previous.FirstHeight < restored.EarliestHeight {
+		missingRanges = append(missingRanges, fmt.Sprintf("%d to %d", previous.FirstHeight, min(previous.LastHeight, restored.EarliestHeight-1)))
+	}
+	if previous.LastHeight > restored.Height {
+		missingRanges = append(missingRanges, fmt.Sprintf("%d to %d", max(previous.FirstHeight, restored.Height+1), previous.LastHeight))
+	}
+	if missingRanges == nil {
 		return "the node runs"
 	}
-	condition := fmt.Sprintf("the node runs and has passed height %d", previous.LastHeight)
-	if previous.FirstHeight < restored.EarliestHeight {
-		return fmt.Sprintf("an archive holds blocks %d to %d, which the backup lacks, and %s",
-			previous.FirstHeight, min(previous.LastHeight, restored.EarliestHeight-1), condition)
-	}
-	return condition
+	return fmt.Sprintf("the node runs and an archive or this node holds blocks %s, which the backup lacks; `nerova status` lists the heights that each holds",
+		strings.Join(missingRanges, " and "))
 }

@@ -40,10 +40,22 @@ func TestRestoreLosesNoBlock(t *testing.T) {
 		restored := verifyBackup(t, home)
 		require.EqualValues(t, 1, restored.EarliestHeight)
 		require.Equal(t, verifyBackup(t, stateOnly).Height, restored.Height)
+
+		// The backup ends earlier, and repairs an old block.
+		flipBit(t, paths[0])
+		n.runCommand(returning, "restore", "--delete-state", base)
+		require.Equal(t, restored.BlockHash, verifyBackup(t, home).BlockHash)
+
+		// The backup both starts and ends earlier.
+		require.NoError(t, os.RemoveAll(config.BlocksDirectory(home)))
+		restoreBackup(t, home, stateOnly)
+		restoreBackup(t, home, base)
+		joined := verifyBackup(t, home)
+		require.Equal(t, []any{uint64(1), restored.BlockHash}, []any{joined.EarliestHeight, joined.BlockHash})
 	})
 	t.Run("older blocks of a validator", func(t *testing.T) {
 		t.Parallel()
-		expected := fmt.Sprintf("an archive holds blocks 1 to %d", verifyBackup(t, stateOnly).EarliestHeight-1)
+		expected := fmt.Sprintf("an archive or this node holds blocks 1 to %d", verifyBackup(t, stateOnly).EarliestHeight-1)
 		require.Contains(t, restoreBackup(t, n.getHome(2), stateOnly), expected)
 	})
 	t.Run("repeated", func(t *testing.T) {
@@ -54,7 +66,8 @@ func TestRestoreLosesNoBlock(t *testing.T) {
 		previous, err := filepath.Glob(config.BlocksDirectory(home) + ".*")
 		require.NoError(t, err)
 		output := restoreBackup(t, home, base)
-		require.Contains(t, output, fmt.Sprintf("%s. Delete them once the node runs and has passed height %d.", previous[0], height))
+		require.Contains(t, output, fmt.Sprintf("%s. Delete them once the node runs and an archive or this node holds blocks %d to %d,",
+			previous[0], verifyBackup(t, base).Height+1, height))
 	})
 }
 

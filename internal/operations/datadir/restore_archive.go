@@ -13,7 +13,8 @@ import (
 	"nerova.example/ledger/internal/synchronization/snapshot"
 )
 
-// selectBlockLog sets keepsBlocks if home is an archive whose blocks start before those of the backup.
+// selectBlockLog joins the two logs if home is an archive with blocks that the backup lacks.
+// The log that starts earlier is staged, and the other one repairs and extends it.
 func (p *restorePlan) selectBlockLog() error {
 	settings, err := config.Load(p.home)
 	if err != nil || !settings.IsArchive() || !pathExists(config.BlocksDirectory(p.home)) {
@@ -21,65 +22,107 @@ func (p *restorePlan) selectBlockLog() error {
 	}
 	own, ownErr := readBlockRange(config.BlocksDirectory(p.home))
 	backup, backupErr := privilege.LoadAsCaller(readBlockRange, config.BlocksDirectory(p.backupDirectory))
-	if err := errors.Join(ownErr, backupErr); err != nil {
+	if err := errors.Join(ownErr, backupErr); err != nil || own.LastHeight == 0 {
 		return err
 	}
-	p.keepsBlocks = own.LastHeight > 0 && (backup.LastHeight == 0 || own.FirstHeight < backup.FirstHeight || own.EarliestHeight < backup.EarliestHeight)
-	if p.keepsBlocks && own.LastHeight+1 < backup.EarliestHeight {
-		return fmt.Errorf("the archive's blocks end at height %d, and those of the backup start at height %d", own.LastHeight, backup.EarliestHeight)
+	hasOlderBlocks := backup.LastHeight == 0 || own.FirstHeight < backup.FirstHeight || own.EarliestHeight < backup.EarliestHeight
+	if p.joinsLogs = hasOlderBlocks || own.LastHeight > backup.LastHeight; !p.joinsLogs {
+		return nil
+	}
+	p.keepsBlocks, p.backupRange = hasOlderBlocks || own == BlockRange{backup.FirstHeight, backup.EarliestHeight, own.LastHeight}, backup
+	staged, appended := backup, own
+	if p.keepsBlocks {
+		staged, appended = own, backup
+	}
+	if staged.LastHeight+1 < appended.EarliestHeight {
+		return fmt.Errorf("the archive holds blocks %d to %d and the backup blocks %d to %d, which leaves a gap",
+			own.EarliestHeight, own.LastHeight, backup.EarliestHeight, backup.LastHeight)
 	}
 	return nil
 }
 
+// getAppendedHome returns the directory whose log extends the staged one.
+func (p *restorePlan) getAppendedHome() string {
+	if p.keepsBlocks {
+		return p.backupDirectory
+	}
+	return p.home
+}
+
 // explainFailure adds to err that the restore depended on the archive's own blocks, if it did.
 func (p *restorePlan) explainFailure(err error) error {
-	if err == nil || !p.keepsBlocks {
+	if err == nil || !p.joinsLogs {
 		return err
 	}
-	return fmt.Errorf("keep the archive's blocks in %s, the oldest of which the backup lacks: %w; if they are damaged or end too early, "+
-		"start the node, which fetches blocks from its peers, or restore the backup of an archive", config.BlocksDirectory(p.home), err)
+	return fmt.Errorf("keep the archive's blocks in %s, some of which the backup lacks: %w; if they are damaged or leave a gap, "+
+		"start the node, which fetches blocks from its peers, or restore a backup that has all of them", config.BlocksDirectory(p.home), err)
 }
 
-// verifyKeptBlocks checks the archive's own blocks before its state is deleted.
+// verifyKeptBlocks checks those blocks of the archive that the backup cannot repair, before its state is deleted.
 func (p *restorePlan) verifyKeptBlocks(ctx context.Context) error {
-	if !p.keepsBlocks {
+	if !p.joinsLogs {
 		return nil
 	}
-	verifier := logVerifier{progress: p.Progress}
-	if err := verifier.openLog(config.GenesisPath(p.home), p.home); err != nil {
+	own, err := openSourceLog(p.home)
+	if err != nil {
 		return err
 	}
-	return errors.Join(verifier.verifyLog(ctx), verifier.log.Close())
+	defer own.log.Close()
+	own.progress = p.Progress
+	return errors.Join(own.verifyHeights(ctx, 1, min(max(p.backupRange.EarliestHeight, 1)-1, own.log.Height())), own.verifyHeights(ctx, p.backupRange.LastHeight+1, own.log.Height()))
 }
 
-// extendStagedLog repairs the newest files of the archive's staged log from the backup, and appends the backup's later blocks.
+// openSourceLog opens a log of which only some blocks need to be intact.
+func openSourceLog(home string) (*logVerifier, error) {
+	source := &logVerifier{toleratesDamage: true}
+	err := source.openLog(config.GenesisPath(home), home)
+	if err != nil {
+		return nil, err
+	}
+	if source.history, err = snapshot.LoadTransitions(snapshot.NewGenesisChain(source.genesis), source.log); err != nil {
+		return nil, errors.Join(err, source.log.Close())
+	}
+	return source, nil
+}
+
+// extendStagedLog repairs the staged log from the other one, and appends that log's later blocks.
 func (p *restorePlan) extendStagedLog(ctx context.Context) error {
-	var backup logVerifier
-	if err := privilege.RunAsCaller(func() (err error) {
-		if err = backup.openLog(config.GenesisPath(p.backupDirectory), p.backupDirectory); err == nil {
-			backup.history, err = snapshot.LoadTransitions(snapshot.NewGenesisChain(backup.genesis), backup.log)
-		}
-		return err
-	}); err != nil {
+	other, err := privilege.LoadAsCaller(openSourceLog, p.getAppendedHome())
+	if err != nil {
 		return err
 	}
-	defer backup.log.Close()
+	defer other.log.Close()
 	log, err := blocklog.Open(vfs.OS, config.BlocksDirectory(getStagingHome(p.home)), blocklog.Options{ForRepair: true})
 	if err != nil {
 		return err
 	}
-	source := newBackupSource(ctx, &backup)
+	source := newBackupSource(ctx, other)
 	if err = log.RepairTail(log.Height(), source, func(blocklog.Damage, blocklog.Rewritten) {}); err == nil {
 		err = log.Recover()
 	}
-	for startHeight := log.Height(); err == nil && log.Height() < backup.log.Height(); {
+	if err == nil {
+		err = repairAllDamage(log, source)
+	}
+	for startHeight := log.Height(); err == nil && log.Height() < other.log.Height(); {
 		var record *blocklog.Record
 		if record, err = source.FetchRecord(log.Height()+1, true); err == nil {
 			err = errors.Join(log.Append(record), ctx.Err())
 		}
-		p.Progress.report("appending blocks", float64(log.Height()-startHeight)/float64(backup.log.Height()-startHeight))
+		p.Progress.report("appending blocks", float64(log.Height()-startHeight)/float64(other.log.Height()-startHeight))
 	}
 	return errors.Join(err, log.Close())
+}
+
+// repairAllDamage verifies again after the repairs, because one can reveal a gap. It leaves any other error to Verify.
+func repairAllDamage(log *blocklog.Log, source blocklog.Source) error {
+	for log.VerifyChecksums() != nil && len(log.ListDamage()) > 0 {
+		for found := log.ListDamage(); len(found) > 0; found = log.ListDamage() {
+			if _, err := log.Repair(found[0], source); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func newBackupSource(ctx context.Context, backup *logVerifier) blocklog.Source {

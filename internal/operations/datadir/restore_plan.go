@@ -26,8 +26,10 @@ type restorePlan struct {
 	RestoreOptions
 	backupDirectory, home string
 	files                 []restoredFile
-	// keepsBlocks stages the block log of home instead of that of the backup.
-	keepsBlocks bool
+	// joinsLogs keeps the blocks of both logs. keepsBlocks then stages that of home instead of that of the backup.
+	joinsLogs, keepsBlocks bool
+	// backupRange is set if joinsLogs is.
+	backupRange BlockRange
 }
 
 type restoredFile struct {
@@ -136,7 +138,7 @@ func (p *restorePlan) stageFiles(ctx context.Context) error {
 	if err == nil {
 		err = p.copyFiles(ctx)
 	}
-	if err == nil && p.keepsBlocks {
+	if err == nil && p.joinsLogs {
 		err = p.extendStagedLog(ctx)
 	}
 	if err != nil {

@@ -65,7 +65,7 @@ func (v *logVerifier) openLog(genesisPath, home string) error {
 		return err
 	}
 	v.genesis = document.Checkpoint()
-	v.log, err = blocklog.Open(vfs.OS, config.BlocksDirectory(home), blocklog.Options{ReadOnly: true})
+	v.log, err = blocklog.Open(vfs.OS, config.BlocksDirectory(home), blocklog.Options{ReadOnly: true, ForRepair: v.toleratesDamage})
 	return err
 }
 
@@ -98,6 +98,8 @@ type logVerifier struct {
 	history     protocol.TransitionChain
 	recordCount atomic.Uint64
 	progress    ProgressFunc
+	// toleratesDamage lets openLog succeed although the newest blocks are damaged.
+	toleratesDamage bool
 	// head is the last header of the log, once it is verified.
 	head protocol.CertifiedHeader
 }
@@ -127,18 +129,23 @@ func (v *logVerifier) verifyLog(ctx context.Context) error {
 	if v.history, err = snapshot.LoadTransitions(snapshot.NewGenesisChain(v.genesis), v.log); err != nil {
 		return err
 	}
-	if err := parallel.ForEachRange(int(v.log.Height()), minHeightsPerWorker, func(start, end int) error {
-		for height := uint64(start) + 1; height <= uint64(end) && ctx.Err() == nil; height++ {
+	if err := v.verifyHeights(ctx, 1, v.log.Height()); err != nil {
+		return err
+	}
+	v.progress.report("verifying the transaction index", 0)
+	return v.log.VerifyChecksums()
+}
+
+// verifyHeights skips the heights that the log does not hold.
+func (v *logVerifier) verifyHeights(ctx context.Context, firstHeight, lastHeight uint64) error {
+	return parallel.ForEachRange(int(max(lastHeight+1, firstHeight)-firstHeight), minHeightsPerWorker, func(start, end int) error {
+		for height := firstHeight + uint64(start); height < firstHeight+uint64(end) && ctx.Err() == nil; height++ {
 			if err := v.verifyHeight(height); err != nil && !errors.Is(err, blocklog.ErrPruned) {
 				return fmt.Errorf("verify height %d: %w", height, err)
 			}
 		}
 		return ctx.Err()
-	}); err != nil {
-		return err
-	}
-	v.progress.report("verifying the transaction index", 0)
-	return v.log.VerifyChecksums()
+	})
 }
 
 func (v *logVerifier) verifyHeight(height uint64) error {
