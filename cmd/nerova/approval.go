@@ -60,7 +60,7 @@ func newApprovalCreateCommand() *cobra.Command {
 		if terms.Signers, err = parsePublicKeys("signer", *signerTexts, parsePublicKey); err != nil {
 			return err
 		}
-		if terms.Account, err = parseSender(command, terms.Signers); err != nil {
+		if terms.Account, err = parseSender(command, ledger, terms.Signers); err != nil {
 			return err
 		}
 		if _, _, err := authorizeOperation(command, ledger, protocol.Transfer{}, terms.Account, terms.Signers); err != nil {
@@ -92,7 +92,7 @@ func createApproval(command *cobra.Command, ledger *client.Client, terms batch.A
 	if err != nil {
 		return err
 	}
-	if err := vfs.WriteFileAtomically(vfs.OS, path, approval.Encode()); err != nil {
+	if err := writeNewFile(path, approval.Encode()); err != nil {
 		return err
 	}
 	return printApproval(command, approval)
@@ -106,7 +106,7 @@ func newApprovalSignCommand() *cobra.Command {
 	}
 	keyFile := command.Flags().String("key", "", "key `file` or exec:PROGRAM of a signer")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
-	return setApprovalAction(command, func(approval *batch.Approval, path string) error {
+	return lockFirstArgument(setApprovalAction(command, func(approval *batch.Approval, path string) error {
 		key, err := loadSigner(command.Context(), *keyFile)
 		if err == nil {
 			err = approval.Sign(key)
@@ -115,7 +115,7 @@ func newApprovalSignCommand() *cobra.Command {
 			return err
 		}
 		return vfs.WriteFileAtomically(vfs.OS, path, approval.Encode())
-	})
+	}))
 }
 
 // setApprovalAction makes command load its argument, apply edit and print the approval.

@@ -35,6 +35,7 @@ func startFakeNode(t *testing.T) (network *apitest.Network, node *apitest.Node, 
 	for _, name := range []string{"NEROVA_HOME", "NEROVA_CA_FILE", "NEROVA_TOKEN_FILE"} {
 		t.Setenv(name, "")
 	}
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
 	keyPath := filepath.Join(t.TempDir(), "sender.key")
 	requireExitCode(t, exitSuccess, "key", "create", keyPath)
 	return network, node, []string{"transfer", "--key", keyPath, "--to", protocol.Address{1}.String(), "--amount"}

@@ -42,10 +42,11 @@ func (r *duplicateReport) writeText(w io.Writer) {
 
 // reportDuplicate reports a payment with the result key_consumed. If it is paid, --receipt
 // gets the receipt of the transaction that paid.
-func reportDuplicate(command *cobra.Command, ledger *client.Client, duplicate client.CommittedTransaction, contents payment.Payment) error {
-	resolution, err := ledger.ResolveTransaction(command.Context(), duplicate.Body)
-	if err != nil {
-		printWarning(command, err.Error())
+func reportDuplicate(
+	command *cobra.Command, ledger *client.Client, duplicate client.CommittedTransaction, contents payment.Payment, resolution client.Resolution, resolutionError error,
+) error {
+	if resolutionError != nil {
+		printWarning(command, resolutionError.Error())
 		resolution.Status = client.PaymentConsumed
 	}
 	report := &duplicateReport{Status: resolution.Status, WasPaidEarlier: resolution.Status == client.PaymentPaid}

@@ -2,12 +2,10 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"os"
 	"os/exec"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"nerova.example/ledger/internal/operations/governance"
@@ -50,21 +48,11 @@ func (s *governanceSigner) checkProposal(proposal *protocol.Proposal, approver p
 }
 
 // lockKey serializes the commands that sign with the same key file or program, so that each sees the
-// approvals of the previous one. A key that cannot be locked, such as a pipe, is used without a lock.
+// approvals of the previous one.
 func (s *governanceSigner) lockKey() (unlock func()) {
 	path, isProgram := strings.CutPrefix(slices.Min(s.keyFiles), "exec:")
 	if isProgram {
 		path, _ = exec.LookPath(path) // loadSigners reports a missing program.
 	}
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return func() {}
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return func() {}
-	}
-	pollUntil(s.command.Context(), func() bool {
-		return !errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
-	})
-	return func() { _ = file.Close() }
+	return lockFile(s.command.Context(), path, os.O_RDONLY)
 }

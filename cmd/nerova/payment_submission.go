@@ -13,7 +13,7 @@ func submitPayment(command *cobra.Command, ledger *client.Client, keyFiles []str
 	if !command.Flags().Changed(paymentIDFlag) {
 		return signAndSubmit(command, ledger, keyFiles, build)
 	}
-	sender, signers, err := loadSender(command, keyFiles)
+	sender, signers, err := loadSender(command, ledger, keyFiles)
 	if err != nil {
 		return err
 	}

@@ -38,6 +38,18 @@ func checkNewFile(flagName, path string) error {
 	return errors.Join(file.Close(), os.Remove(path))
 }
 
+// writeNewFile fails if another command has created path since checkNewFile.
+func writeNewFile(path string, contents []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Close(), vfs.WriteFileAtomically(vfs.OS, path, contents)); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
 // saveReceipt writes the file that --receipt names, if any.
 func saveReceipt(command *cobra.Command, ledger *client.Client, committed client.CommittedTransaction) error {
 	path := getReceiptPath(command)
@@ -58,7 +70,7 @@ func saveReceipt(command *cobra.Command, ledger *client.Client, committed client
 	if err := client.WriteReceiptFile(&contents, proof, groups); err != nil {
 		return err
 	}
-	return vfs.WriteStreamAtomically(vfs.OS, path, &contents)
+	return writeNewFile(path, contents.Bytes())
 }
 
 // fetchAndSaveReceipt takes the transaction of receipt from its block.

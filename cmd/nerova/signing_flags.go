@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
 )
 
@@ -26,17 +27,18 @@ func addFromFlag(command *cobra.Command) {
 }
 
 // parseSender returns the account for which signers act.
-func parseSender(command *cobra.Command, signers []protocol.PublicKey) (protocol.Address, error) {
+func parseSender(command *cobra.Command, ledger *client.Client, signers []protocol.PublicKey) (protocol.Address, error) {
 	if !command.Flags().Changed(fromFlag) {
 		if len(signers) != 1 {
 			return protocol.Address{}, newUsageError("there are %d signers, expected 1 unless --from names their account", len(signers))
 		}
-		return signers[0].Address(), nil
+		return signers[0].Address(), checkImplicitSender(command, ledger.GetGenesisHash(), signers[0])
 	}
 	sender, err := protocol.ParseAddress(command.Flag(fromFlag).Value.String())
 	if err != nil {
 		return sender, newUsageError("--from: %w", err)
 	}
+	recordSharedAccount(ledger.GetGenesisHash(), sender, signers)
 	return sender, nil
 }
 
@@ -55,9 +57,9 @@ func loadSigners(ctx context.Context, keyFiles []string) (signers []protocol.Sig
 }
 
 // loadSender resolves --from and --key.
-func loadSender(command *cobra.Command, keyFiles []string) (sender protocol.Address, signers []protocol.Signer, err error) {
+func loadSender(command *cobra.Command, ledger *client.Client, keyFiles []string) (sender protocol.Address, signers []protocol.Signer, err error) {
 	if signers, err = loadSigners(command.Context(), keyFiles); err == nil {
-		sender, err = parseSender(command, protocol.ListPublicKeys(signers))
+		sender, err = parseSender(command, ledger, protocol.ListPublicKeys(signers))
 	}
 	return sender, signers, err
 }

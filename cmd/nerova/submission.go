@@ -17,7 +17,7 @@ import (
 type buildOperationFunc func(command *cobra.Command, ledger *client.Client, sender protocol.Address) (protocol.Operation, error)
 
 func signAndSubmit(command *cobra.Command, ledger *client.Client, keyFiles []string, build buildOperationFunc) error {
-	sender, signers, err := loadSender(command, keyFiles)
+	sender, signers, err := loadSender(command, ledger, keyFiles)
 	if err != nil {
 		return err
 	}
@@ -52,8 +52,12 @@ func submitTransaction(command *cobra.Command, ledger *client.Client, transactio
 		return explainMissingReceipt(transaction.ID(), contents.Key, err)
 	}
 	committed := client.CommittedTransaction{Body: transaction.Body(), Receipt: receipt}
-	if receipt.Result.Code == protocol.ResultKeyConsumed && len(contents.Legs) > 0 && !command.Flags().Changed(idempotencyKeyFlag) {
-		return reportDuplicate(command, ledger, committed, contents)
+	if receipt.Result.Code == protocol.ResultKeyConsumed && len(contents.Legs) > 0 {
+		resolution, err := ledger.ResolveTransaction(command.Context(), committed.Body)
+		// The result code is the whole answer for a plain key, unless other contents have consumed it.
+		if !command.Flags().Changed(idempotencyKeyFlag) || resolution.Status == client.PaymentConflict {
+			return reportDuplicate(command, ledger, committed, contents, resolution, err)
+		}
 	}
 	saveReceiptOrWarn(command, ledger, committed)
 	return reportReceipt(command, receipt, contents)

@@ -41,14 +41,14 @@ func newTransactionSignCommand() *cobra.Command {
 	signatureText := command.Flags().String("signature", "", "`hexadecimal` Ed25519 signature of the 32-byte digest, made elsewhere")
 	command.MarkFlagsOneRequired("key", "signature")
 	command.MarkFlagsMutuallyExclusive("key", "signature")
-	return setDraftAction(command, func(draft *offline.Draft, arguments []string) error {
+	return lockFirstArgument(setDraftAction(command, func(draft *offline.Draft, arguments []string) error {
 		if err := draft.CheckKeyDerivation(); err != nil {
 			return err
 		} else if err := addSignature(command, draft, *keyFile, *signatureText); err != nil {
 			return err
 		}
 		return draft.Save(arguments[0])
-	})
+	}))
 }
 
 func addSignature(command *cobra.Command, draft *offline.Draft, keyFile, signatureText string) error {
@@ -67,7 +67,7 @@ func addSignature(command *cobra.Command, draft *offline.Draft, keyFile, signatu
 }
 
 func newTransactionCombineCommand() *cobra.Command {
-	return setDraftAction(&cobra.Command{
+	return lockFirstArgument(setDraftAction(&cobra.Command{
 		Use:     "combine FILE COPY...",
 		Short:   "Add the signatures of other parties' copies to a transaction file",
 		Example: "  nerova transaction combine --genesis genesis.json swap.json from-bank-a.json from-bank-b.json",
@@ -83,7 +83,7 @@ func newTransactionCombineCommand() *cobra.Command {
 			}
 		}
 		return draft.Save(arguments[0])
-	})
+	}))
 }
 
 // setDraftAction makes command load its first argument, apply edit and print the draft.

@@ -38,7 +38,7 @@ func newPaymentDraftCommand(kind protocol.Kind, name, exampleRecipient string) *
 func setAccountDraftAction(command *cobra.Command, build buildOperationFunc) *cobra.Command {
 	addFromFlag(command)
 	return setCreateAction(command, func(ledger *client.Client, signers []protocol.PublicKey) (protocol.Operation, []protocol.PublicKey, error) {
-		sender, err := parseSender(command, signers)
+		sender, err := parseSender(command, ledger, signers)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -118,7 +118,11 @@ func createDraft(command *cobra.Command, ledger *client.Client, body protocol.Bo
 	if err != nil {
 		return err
 	}
-	if err := draft.Save(path); err != nil {
+	contents, err := draft.Encode()
+	if err != nil {
+		return err
+	}
+	if err := writeNewFile(path, contents); err != nil {
 		return err
 	}
 	return printDraft(command, draft)

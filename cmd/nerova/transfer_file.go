@@ -64,7 +64,7 @@ func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client
 		return err
 	} else if options.Approval != nil {
 		options.Account = options.Approval.Account
-	} else if options.Account, options.Signers, err = loadSender(command, keyFiles); err != nil {
+	} else if options.Account, options.Signers, err = loadSender(command, ledger, keyFiles); err != nil {
 		return err
 	}
 	input, err := f.openFile(command, ledger)

@@ -25,22 +25,25 @@ const (
 
 // The parts of a value that spreadsheets convert, in lower case.
 const (
-	dayPattern    = `\d\d?`
-	yearPattern   = `(19\d\d|[2-9]\d{3})`
-	fieldPattern  = `(` + dayPattern + `|` + yearPattern + `)`
-	monthPattern  = `(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)`
-	timePattern   = `\d+:\d\d?(:\d\d?(\.\d+)?)?( ?[ap]m|z)?`
-	numberPattern = `\d[\d.,]*(e[+-]?\d{1,3})?%?`
-	datePattern   = `(` + fieldPattern + `[-/.]` + dayPattern + `([-/.]` + fieldPattern + `)?|` + dayPattern + `[-/.]` + yearPattern +
-		`|(` + fieldPattern + `[-/. ]*)?` + monthPattern + `[-/. ]*` + fieldPattern + `([-/., ]+` + fieldPattern + `)?` +
-		`|` + fieldPattern + `[-/. ]*` + monthPattern + `)`
+	dayPattern         = `\d\d?`
+	yearPattern        = `(19\d\d|[2-9]\d{3})`
+	fieldPattern       = `(` + dayPattern + `|` + yearPattern + `)`
+	monthPattern       = `(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)`
+	timePattern        = `\d+:\d\d?(:\d\d?(\.\d+)?)?( ?[ap]m|z)?`
+	numberPattern      = `\d[\d.,]*(e[+-]?\d{1,3})?%?`
+	numericDatePattern = fieldPattern + `[-/.]` + dayPattern + `([-/.]` + fieldPattern + `)?|` + dayPattern + `[-/.]` + yearPattern
 )
+
+// formatDatePattern matches the dates whose month matches month.
+func formatDatePattern(month string) string {
+	return `(` + fieldPattern + `[-/. ]*)?` + month + `[-/. ]*` + fieldPattern + `([-/., ]+` + fieldPattern + `)?|` + fieldPattern + `[-/. ]*` + month
+}
 
 var (
 	idSyntax      = regexp.MustCompile(`^[0-9A-Za-z]( ?[!-~])*$`)
 	integerSyntax = regexp.MustCompile(`^(0|[1-9]\d{0,14})$`)
 	numberSyntax  = regexp.MustCompile(`^` + numberPattern + `$`)
-	dateSyntax    = regexp.MustCompile(`^(` + datePattern + `([ t]` + timePattern + `)?|` + timePattern + `)$`)
+	dateSyntax    = regexp.MustCompile(`^((` + numericDatePattern + `|` + formatDatePattern(monthPattern) + `)([ t]` + timePattern + `)?|` + timePattern + `)$`)
 )
 
 // ID is the payer's name for one payment of an account, such as an invoice number.

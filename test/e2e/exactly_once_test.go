@@ -19,7 +19,7 @@ import (
 
 func TestExactlyOnceManualAndKeyedCommands(t *testing.T) {
 	t.Parallel()
-	const exitCodeKeyConsumed = 6
+	const exitCodeKeyConsumed, exitCodeConflict = 6, 7
 	p := startPayer(t, latestRelease)
 	output := p.requireExitCode(0, extractShellBlocks(t, "exactly-once.md"))
 	require.Regexp(t, `(?s)paid by an earlier transaction.* open .* canceled `, output)
@@ -34,7 +34,7 @@ func TestExactlyOnceManualAndKeyedCommands(t *testing.T) {
 	require.Regexp(t, `Reference: +"issue-1"\nIdempotency key: +0123\w+:1`, p.requireExitCode(0, mint+"1 --receipt mint.receipts; nerova receipt verify mint.receipts"))
 	p.requireExitCode(exitCodeKeyConsumed, mint+"1 --receipt copy.receipts")
 	p.requireExitCode(exitCodeKeyConsumed, "nerova receipt verify copy.receipts")
-	p.requireExitCode(exitCodeKeyConsumed, "nerova burn --key treasury.key --asset EUR --amount 1"+keyFlag+"1")
+	p.requireExitCode(exitCodeConflict, "nerova burn --key treasury.key --asset EUR --amount 1"+keyFlag+"1")
 	p.requireExitCode(exitCodeKeyConsumed, "nerova cancel --key treasury.key --asset EUR"+fromTreasury+keyFlag+"1")
 	p.requireExitCode(0, "nerova burn --key treasury.key --asset EUR --amount 1 --reference redemption-1")
 

@@ -48,12 +48,18 @@ func NewPaths(paymentFile, stateDirectory string) Paths {
 }
 
 func newPaths(paymentFile, stateDirectory, stemSuffix string) Paths {
-	stem := strings.TrimSuffix(paymentFile, filepath.Ext(paymentFile)) + stemSuffix
+	// An extension with a digit, as in payments.001, is what distinguishes the file from others.
+	stem := paymentFile + stemSuffix
+	if !strings.ContainsAny(filepath.Ext(paymentFile), "0123456789") {
+		stem = trimExtension(paymentFile) + stemSuffix
+	}
 	return Paths{
 		PaymentFile: paymentFile, StateDirectory: filepath.Clean(cmp.Or(stateDirectory, paymentFile+stateSuffix)),
 		Results: stem + resultsSuffix, Receipts: stem + ".receipts", Unpaid: stem + ".unpaid.csv",
 	}
 }
+
+func trimExtension(path string) string { return strings.TrimSuffix(path, filepath.Ext(path)) }
 
 // Options configure a run.
 type Options struct {

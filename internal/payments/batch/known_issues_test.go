@@ -9,13 +9,6 @@ import (
 	"nerova.example/ledger/internal/testnet/knownissue"
 )
 
-func TestNumberedFilesKeepSeparateResults(t *testing.T) {
-	first, second := NewPaths("payments.001", ""), NewPaths("payments.002", "")
-	knownissue.ExpectFailure(t, "both files have one results path", func(t require.TestingT) {
-		require.NotEqual(t, first.Results, second.Results, "both files have one results path")
-	})
-}
-
 func TestRerunChecksFundsBeforeSending(t *testing.T) {
 	f := newFixture(t)
 	f.leaveUnknown("a;6", "b;6")

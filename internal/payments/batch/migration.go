@@ -34,7 +34,7 @@ func detectLegacyState(options Options, j *journal) (bool, error) {
 				directory, advice)
 		}
 	}
-	for _, path := range selectLabeledPaths(names, paths.Results, resultsSuffix) {
+	for _, path := range selectLabeledPaths(names, trimExtension(paths.PaymentFile)+resultsSuffix, resultsSuffix) {
 		if hasLegacyResults(options.FS, path) {
 			return false, fmt.Errorf("nothing was sent, because %s has the results of an earlier release, and %s has no record of that run: "+
 				"pass its --state-directory, and %s", path, paths.StateDirectory, advice)

@@ -24,7 +24,12 @@ import (
 // GetOutputs returns the paths of the files that Run has written. The others are empty.
 func (b *Batch) GetOutputs() Paths { return b.outputs }
 
+const resultsDigestName = "results.sha256"
+
 func (b *Batch) removeResults() error {
+	if err := b.preserveForeignFile(b.options.Paths.Results, filepath.Join(b.options.Paths.StateDirectory, resultsDigestName)); err != nil {
+		return err
+	}
 	if err := b.options.FS.Remove(b.options.Paths.Results); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -49,7 +54,7 @@ func (b *Batch) writeOutputs(ctx context.Context) error {
 			return nil
 		})
 	}
-	startWrite(&b.outputs.Results, paths.Results, func() error { return b.writeFile(paths.Results, b.writeResults) })
+	startWrite(&b.outputs.Results, paths.Results, func() error { return b.replaceOwnFile(paths.Results, resultsDigestName, b.writeResults) })
 	if hasRecords {
 		startWrite(&b.outputs.Receipts, paths.Receipts, func() error { return b.writeReceipts(ctx) })
 	}

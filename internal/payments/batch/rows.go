@@ -66,7 +66,7 @@ func ReadRows(input io.Reader, format csvfile.Options, sender protocol.Address) 
 func newIDParser() func(*Row) error {
 	lines := map[protocol.Series]int{}
 	return func(row *Row) error {
-		id, err := payment.ParseID(row.id)
+		id, err := payment.ParseFileID(row.id)
 		if err != nil {
 			return err
 		}
