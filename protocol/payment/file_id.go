@@ -9,7 +9,7 @@ import (
 // localMonths are the ASCII names and abbreviations of months in the other languages of spreadsheets that use the Latin script.
 const localMonths = `
 	januar februar mrz maerz mai juni juli okt oktober dez dezember
-	janv janvier fevr fevrier mars avr avril juin juil juillet aout septembre octobre novembre decembre
+	janv janvier fevr fevrier mars avr avril juin juil juillet aout septembre octobre novembre
 	ene enero febrero marzo abr abril mayo junio julio ago agosto septiembre setiembre octubre noviembre dic diciembre
 	gen gennaio febbraio aprile mag maggio giu giugno lug luglio set settembre ott ottobre dicembre
 	janeiro fev fevereiro maio junho julho setembro out outubro novembro dezembro
