@@ -60,6 +60,10 @@ func (n *Node) startMaintenance() {
 		if err := n.storage.signer.SyncMark(); err != nil {
 			n.logger.Error("cannot sync the high-water mark of the signing record", "error", err)
 		}
+		// A read error on a third of the power would otherwise outlast its cause, because no quorum could fence them.
+		if n.storage.signer.IsRecordReadableAgain() {
+			n.loop.stop(errRecordReadable)
+		}
 	})
 	n.repeatUntilStopped(catchUpSampleInterval, func() { n.superviseCatchUp(&monitor, &progressLog) })
 	ctx, log := n.loop.lifetime, n.chain.Log()

@@ -13,6 +13,7 @@ import (
 var (
 	errSnapshotNeeded  = errors.New("a snapshot is needed")
 	errRepairRequested = errors.New("the operator requested a repair")
+	errRecordReadable  = errors.New("the signing record is readable again")
 )
 
 // PrepareRecovery reports whether a Synchronizer can remove cause, an error from a Node or
@@ -29,7 +30,7 @@ func PrepareRecovery(home string, cause error) (isRecoverable bool, err error) {
 	case isAny(errSnapshotNeeded, state.ErrCorrupt, state.ErrImportIncomplete):
 		return true, datadir.RequestSnapshot(home, cause.Error())
 	}
-	return isAny(blocklog.ErrCorrupt), nil
+	return isAny(blocklog.ErrCorrupt, errRecordReadable), nil
 }
 
 // RequestRepair ends Run with an error that PrepareRecovery accepts.

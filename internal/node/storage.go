@@ -104,7 +104,7 @@ func (s *storage) openSigner(options Options, genesis protocol.Checkpoint, key *
 func checkReports(options Options, genesis protocol.Hash) error {
 	isRepaired, err := datadir.RepairEvidence(options.Home, genesis)
 	if isRepaired {
-		options.Logger.Error("removed damaged lines from the evidence file", "copy", config.EvidencePath(options.Home)+blocklog.DamagedSuffix)
+		options.Logger.Error("removed damaged lines from the evidence file", "copy", config.EvidencePath(options.Home)+"*"+blocklog.DamagedSuffix)
 	}
 	return errors.Join(err, datadir.CheckDivergenceReport(options.Home))
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
@@ -38,7 +39,7 @@ func LoadSnapshotRequest(home string) (*SnapshotRequest, error) {
 	data, err := os.ReadFile(config.SnapshotRequestPath(home))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}
 	var request SnapshotRequest

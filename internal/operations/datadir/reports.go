@@ -1,10 +1,12 @@
 package datadir
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/nodeinfo"
@@ -17,7 +19,10 @@ import (
 // damaged file, because no peer can replace it. The node must hold the lock of home.
 func RepairEvidence(home string, genesis protocol.Hash) (isRepaired bool, err error) {
 	path := config.EvidencePath(home)
-	contents, _ := os.ReadFile(path) // The node reports an unreadable file when it loads it.
+	contents, err := os.ReadFile(path) // The node reports any other error when it loads the file.
+	if errors.Is(err, syscall.EIO) {
+		return true, renameDurably(path, path+formatTimestampSuffix()+blocklog.DamagedSuffix)
+	}
 	valid := nodeinfo.SelectValidEvidence(contents, genesis)
 	if len(valid) == len(contents) {
 		return false, nil
@@ -34,10 +39,10 @@ var ErrReportDamaged = errors.New("the divergence report is damaged")
 // CheckDivergenceReport returns ErrReportDamaged or nil.
 func CheckDivergenceReport(home string) error {
 	contents, err := os.ReadFile(config.DivergencePath(home))
-	if err != nil {
+	if err != nil && !errors.Is(err, syscall.EIO) {
 		return nil // As for the evidence file.
 	}
-	if err := json.Unmarshal(contents, new(nodeinfo.Divergence)); err != nil {
+	if err := cmp.Or(err, json.Unmarshal(contents, new(nodeinfo.Divergence))); err != nil {
 		return fmt.Errorf("%w: %w", ErrReportDamaged, err)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/platform/vfs/checksum"
@@ -25,10 +26,11 @@ const (
 	bodyPrefixSize = 4 + checksum.Size
 )
 
-// bodyID identifies the block in a body file. It is zero if the file is unreadable.
+// bodyID identifies the block in a body file. It is zero if the file is torn or corrupt.
 type bodyID struct {
 	height uint64
-	hash   protocol.Hash
+	// hash is zero if the file could not be read. Its height is then the one at which it may still be needed.
+	hash protocol.Hash
 }
 
 // bodyStore keeps one block in each of the files body-0, body-1 and so on. It overwrites the
@@ -74,17 +76,21 @@ func (s *bodyStore) getPath(index int) string {
 }
 
 // recoverFiles writes each readable body again, because a killed process may not have synced it.
-func (s *bodyStore) recoverFiles() error {
+func (s *bodyStore) recoverFiles(signedHeight uint64) error {
 	for index := range maxBodyFileCount {
 		contents, err := vfs.ReadFile(s.fs, s.getPath(index))
 		if errors.Is(err, os.ErrNotExist) {
 			break
+		}
+		if errors.Is(err, syscall.EIO) {
+			s.files = append(s.files, bodyID{height: signedHeight})
+			continue
 		} else if err != nil {
 			return err
 		}
 		var id bodyID
 		if block := decodeBody(contents); block != nil {
-			if err := s.writeFile(index, contents); err != nil {
+			if err := s.writeFile(index, contents, vfs.OpenOrCreate); err != nil {
 				return err
 			}
 			id = computeBodyID(block)
@@ -95,8 +101,8 @@ func (s *bodyStore) recoverFiles() error {
 	return s.fs.SyncDirectory(s.directory)
 }
 
-func (s *bodyStore) writeFile(index int, contents []byte) error {
-	file, err := s.fs.Open(s.getPath(index), vfs.OpenOrCreate)
+func (s *bodyStore) writeFile(index int, contents []byte, mode vfs.OpenMode) error {
+	file, err := s.fs.Open(s.getPath(index), mode)
 	if err != nil {
 		return err
 	}
@@ -135,7 +141,11 @@ func (s *bodyStore) saveBlock(block *protocol.Block) error {
 	if index < 0 {
 		return s.addFile(id, s.buffer)
 	}
-	if err := s.writeFile(index, s.buffer); err != nil {
+	mode := vfs.OpenOrCreate
+	if s.files[index].hash == (protocol.Hash{}) {
+		mode = vfs.CreateOrTruncate // A write into an unreadable block would fail too.
+	}
+	if err := s.writeFile(index, s.buffer, mode); err != nil {
 		return err
 	}
 	s.files[index] = id
@@ -148,7 +158,7 @@ func (s *bodyStore) addFile(id bodyID, contents []byte) error {
 	if len(s.files) == maxBodyFileCount {
 		return fmt.Errorf("%s already holds the maximum of %d bodies", s.directory, maxBodyFileCount)
 	}
-	if err := s.writeFile(len(s.files), contents); err != nil {
+	if err := s.writeFile(len(s.files), contents, vfs.OpenOrCreate); err != nil {
 		return err
 	}
 	if err := s.fs.SyncDirectory(s.directory); err != nil {
@@ -181,10 +191,10 @@ func (s *bodyStore) loadBlocks(height uint64) ([]*protocol.Block, error) {
 			continue
 		}
 		contents, err := vfs.ReadFile(s.fs, s.getPath(index))
-		if err != nil {
+		if err != nil && !errors.Is(err, syscall.EIO) {
 			return nil, err
 		}
-		if block := decodeBody(contents); block != nil {
+		if block := decodeBody(contents); block != nil && block.Header.Height == height {
 			blocks = append(blocks, block)
 		}
 	}

@@ -52,14 +52,17 @@ type markFile struct {
 	// file is nil if the path is not writable, and accessErr is then the cause.
 	file      vfs.File
 	accessErr error
-	// step is zero if the file is missing, or a power loss has torn it.
+	// step is zero if the file is missing or unreadable, or a power loss has torn it.
 	step protocol.Ballot
 }
 
 // open loads the mark of key, and durably creates a missing file where that is permitted.
 func (f *markFile) open(key protocol.PublicKey) error {
 	contents, err := vfs.ReadFile(f.fs, f.path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, os.ErrPermission) {
+	mode := vfs.OpenOrCreate
+	if errors.Is(err, syscall.EIO) {
+		mode = vfs.CreateOrTruncate // A write of less than a block would have to read it first.
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, os.ErrPermission) {
 		return err
 	}
 	payload, isIntact := checksum.Strip(contents)
@@ -69,7 +72,7 @@ func (f *markFile) open(key protocol.PublicKey) error {
 		}
 		f.step = stored.step
 	}
-	if f.file, err = f.fs.Open(f.path, vfs.OpenOrCreate); errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) {
+	if f.file, err = f.fs.Open(f.path, mode); errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) {
 		f.accessErr = err
 		return nil
 	} else if err != nil {

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
@@ -82,7 +83,7 @@ func ReadRecord(fs vfs.FS, directory string) (Record, error) {
 	return record.Record, err
 }
 
-// Open locks directory until Close and loads its record. A missing or corrupt record is not an
+// Open locks directory until Close and loads its record. A missing, unreadable or corrupt record is not an
 // error: HasRecord is false, and nothing is signed until SetFence or OverrideFence. A record that
 // was copied or restored, or is behind the high-water mark in the file at markPath, is marked as stale.
 func Open(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
@@ -99,7 +100,8 @@ func Open(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genes
 		recordFile: slotFile{fs: fs, path: filepath.Join(directory, recordFileName)},
 		markFile:   markFile{fs: fs, path: markPath},
 	}
-	if err := errors.Join(s.recoverRecord(), s.bodies.recoverFiles()); err != nil {
+	recordErr := s.recoverRecord()
+	if err := errors.Join(recordErr, s.bodies.recoverFiles(s.Record().GetLastBallot().Height)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -107,7 +109,7 @@ func Open(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genes
 
 func (s *Signer) recoverRecord() error {
 	record, err := s.loadRecord()
-	if errors.Is(err, ErrCorrupt) {
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) {
 		s.defect = err
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -187,6 +189,15 @@ func (s *Signer) getRecordOrZero() storedRecord {
 
 // HasRecord reports whether a usable record exists.
 func (s *Signer) HasRecord() bool { return s.record.Load() != nil }
+
+// IsRecordReadableAgain reports whether Open would now find the record that it could not read.
+func (s *Signer) IsRecordReadableAgain() bool {
+	if s.HasRecord() || !errors.Is(s.defect, syscall.EIO) {
+		return false
+	}
+	_, err := ReadRecord(s.recordFile.fs, s.bodies.directory)
+	return err == nil
+}
 
 // Defect returns the reason for which Open discarded the record or marked it as stale, or nil.
 func (s *Signer) Defect() error { return s.defect }

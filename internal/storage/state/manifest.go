@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/platform/vfs/checksum"
@@ -111,6 +112,9 @@ func readManifest(fs vfs.FS, directory string) (*manifest, error) {
 	encoded, err := vfs.ReadFile(fs, path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, ErrNotInitialized
+	}
+	if errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	} else if err != nil {
 		return nil, err
 	}
