@@ -17,6 +17,7 @@ import (
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
@@ -34,6 +35,9 @@ func (n *agedNetwork) moveToSmallVolume(index int, availableSize int64) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, errors.Join(n.Close(), unix.Unmount(directory, unix.MNT_DETACH))) })
 	require.NoError(t, os.CopyFS(directory, os.DirFS(original)))
+	// A copied record would be fenced, because the chain has blocks.
+	require.NoError(t, os.RemoveAll(config.SignerDirectory(home)))
+	require.NoError(t, signer.CreateRecord(vfs.OS, config.SignerDirectory(home), n.Genesis.Validators[index].PublicKey))
 	volume, err := vfs.GetVolume(directory)
 	require.NoError(t, err)
 	size := volume.TotalSize - volume.AvailableSize + availableSize
