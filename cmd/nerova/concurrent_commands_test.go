@@ -67,3 +67,22 @@ func TestReceiptDoesNotReplaceAFileThatAppearedMeanwhile(t *testing.T) {
 	require.Equal(t, "another receipt", string(contents))
 	require.Contains(t, stderr, "--receipt was not written")
 }
+
+func TestOnlyOneOfTwoTransfersWithOneReceiptPathIsPaid(t *testing.T) {
+	network, node, transfer := startFakeNode(t)
+	directory := t.TempDir()
+	transfer = append(transfer, "1", "--receipt", filepath.Join(directory, "shared.receipts"))
+	var exitCodes [2]int
+	var group sync.WaitGroup
+	for index := range exitCodes {
+		group.Go(func() { exitCodes[index] = runCommandLine(t.Context(), transfer, io.Discard, io.Discard) })
+	}
+	require.Eventually(t, func() bool { return len(node.ListReceived()) > 0 }, time.Minute, time.Millisecond)
+	network.StartCommitting(200*time.Millisecond, apitest.BlockOptions{})
+	group.Wait()
+
+	require.ElementsMatch(t, []int{exitSuccess, exitUsage}, exitCodes[:])
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}

@@ -9,15 +9,15 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// lockFile waits until no other command holds the file that path names, which that command may replace meanwhile.
+// lockFile waits until no other command holds the file that path names, which that command may replace or remove meanwhile.
 // A file that cannot be locked, such as a pipe, is used without a lock, and its reader reports a missing one.
 func lockFile(ctx context.Context, path string, openFlag int) (unlock func()) {
 	unlock = func() {}
 	pollUntil(ctx, func() bool {
-		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 			return true
 		}
-		file, err := os.OpenFile(path, openFlag, 0)
+		file, err := os.OpenFile(path, openFlag, 0o600)
 		if errors.Is(err, os.ErrPermission) {
 			file, err = os.Open(path) // Replacing a file needs no permission to write it.
 		}
@@ -26,7 +26,7 @@ func lockFile(ctx context.Context, path string, openFlag int) (unlock func()) {
 		}
 		isBusy := errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 		locked, _ := file.Stat()
-		if current, err := os.Stat(path); isBusy || err == nil && !os.SameFile(locked, current) {
+		if current, err := os.Stat(path); isBusy || err != nil || !os.SameFile(locked, current) {
 			_ = file.Close()
 			return false
 		}

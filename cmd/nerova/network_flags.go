@@ -64,6 +64,7 @@ func setClientAction(command *cobra.Command, run func(ledger *client.Client, arg
 		if err := ledger.WaitForHeight(command.Context(), network.minHeight); err != nil {
 			return fmt.Errorf("wait for --min-height %d: %w", network.minHeight, err)
 		}
+		defer reserveReceiptPath(command)()
 		return run(ledger, arguments)
 	}
 	return network

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +21,23 @@ func addReceiptFlag(command *cobra.Command) {
 }
 
 func getReceiptPath(command *cobra.Command) string { return command.Flag(receiptFlag).Value.String() }
+
+// reserveReceiptPath makes other commands with the same --receipt wait, so they find the file before they pay.
+func reserveReceiptPath(command *cobra.Command) (release func()) {
+	if command.Flag(receiptFlag) == nil || getReceiptPath(command) == "" {
+		return func() {}
+	}
+	directory, name := filepath.Split(getReceiptPath(command))
+	lockPath := directory + "." + name + ".nerova-lock"
+	unlock := lockFile(command.Context(), lockPath, os.O_RDWR|os.O_CREATE)
+	if command.Context().Err() != nil {
+		return unlock // Another command may hold the file.
+	}
+	return func() {
+		_ = os.Remove(lockPath) // A file that remains holds no lock.
+		unlock()
+	}
+}
 
 // checkReceiptFlag finds an unusable path before anything is paid.
 func checkReceiptFlag(command *cobra.Command) error {
