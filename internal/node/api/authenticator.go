@@ -161,26 +161,33 @@ func (a *authenticator) listQuotas() map[string]*quota {
 	return maps.Clone(a.quotas)
 }
 
-// listExpiries returns for each client the first expiry of a token that no other
-// token with the same scopes outlasts.
-func (a *authenticator) listExpiries() map[string]time.Time {
-	type clientScopes struct {
-		name   string
-		scopes credentials.Scopes
-	}
+// listExpiringGrants returns the grant of each token that expires without a successor,
+// which is a longer-lived token of the same client, scopes and accounts.
+func (a *authenticator) listExpiringGrants() (grants []credentials.Grant) {
 	a.mutex.RLock()
 	defer a.mutex.RUnlock()
-	latest := make(map[clientScopes]time.Time)
+	latest := make(map[credentials.Grant]time.Time)
 	for _, token := range a.credentials {
-		key := clientScopes{token.Client, token.Scopes}
-		if previous, exists := latest[key]; !exists || (!previous.IsZero() && !token.IsExpired(previous)) {
-			latest[key] = token.Expiry
+		permissions := token.Grant
+		permissions.Expiry = time.Time{}
+		if previous, exists := latest[permissions]; !exists || (!previous.IsZero() && !token.IsExpired(previous)) {
+			latest[permissions] = token.Expiry
 		}
 	}
+	for grant, expiry := range latest {
+		if grant.Expiry = expiry; !expiry.IsZero() {
+			grants = append(grants, grant)
+		}
+	}
+	return grants
+}
+
+// listExpiries returns each client's first expiry in listExpiringGrants.
+func (a *authenticator) listExpiries() map[string]time.Time {
 	expiries := make(map[string]time.Time)
-	for key, expiry := range latest {
-		if previous, exists := expiries[key.name]; !expiry.IsZero() && (!exists || expiry.Before(previous)) {
-			expiries[key.name] = expiry
+	for _, grant := range a.listExpiringGrants() {
+		if previous, exists := expiries[grant.Client]; !exists || grant.Expiry.Before(previous) {
+			expiries[grant.Client] = grant.Expiry
 		}
 	}
 	return expiries

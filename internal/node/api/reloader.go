@@ -68,8 +68,8 @@ func (r *reloader) reloadFiles() {
 	if certificate := r.certificate.Load(); certificate != nil {
 		r.logExpiry("API certificate", certificate.Leaf.NotAfter, "remedy", "nerova certificate renew")
 	}
-	for clientName, expiry := range r.authenticator.listExpiries() {
-		r.logExpiry("client token", expiry, "client", clientName, "remedy", "nerova token create")
+	for _, grant := range r.authenticator.listExpiringGrants() {
+		r.logExpiry("client token", grant.Expiry, "client", grant.Client, "remedy", "nerova token create")
 	}
 }
 
