@@ -148,3 +148,25 @@ func TestJSONPartsOfABlockFitMaxMessageSize(t *testing.T) {
 	require.NoError(t, stream.Err())
 	require.Equal(t, 4+1500*protocol.ResultSize, resultsSize)
 }
+
+func TestUndecodableRequestHasARefusalDetail(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	_, err := f.service.SubmitBatch(t.Context(), &nerovav1.SubmitBatchRequest{Transactions: make([][]byte, 70_000)})
+	detail := getRefusalDetail(t, err)
+	require.Equal(t, []any{"oversized", true}, []any{detail.GetCode(), detail.GetIsOutcomeOpen()})
+	for _, test := range []struct {
+		path, contentType string
+		body              io.Reader
+		expectedCode      string
+	}{
+		{nerovav1connect.LedgerServiceWaitForReceiptsProcedure, "application/json", strings.NewReader(`{"transaction_ids":[` + strings.Repeat(`"",`, 70_000) + `""]}`), "oversized"},
+		{nerovav1connect.LedgerServiceGetStatusProcedure, "application/json", strings.NewReader(`{"unknown":1}`), "malformed"},
+		{nerovav1connect.LedgerServiceGetStatusProcedure, "application/proto", strings.NewReader("\x0a\x05"), "malformed"},
+		{nerovav1connect.LedgerServiceStreamBlocksProcedure, "application/connect+json", encodeFrame(`{"to_height":1,`), "malformed"},
+	} {
+		_, reply := f.postBody(http.DefaultClient, test.path, test.contentType, test.body)
+		require.Contains(t, reply, "nerova.v1.Refusal", test.path)
+		require.Contains(t, reply, `"`+test.expectedCode+`"`, test.path)
+	}
+}

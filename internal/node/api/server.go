@@ -114,8 +114,8 @@ func (s *service) listHandlerOptions() connect.HandlerOption {
 		connect.WithReadMaxBytes(maxRequestSize),
 		// Hashes and signatures do not compress.
 		connect.WithCompression("gzip", nil, nil),
-		connect.WithCodec(protobufCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
-		connect.WithRecover(s.reportPanic),
+		connect.WithCodec(deferringProtobufCodec{}), connect.WithCodec(deferringJSONCodec{"json"}), connect.WithCodec(deferringJSONCodec{"json; charset=utf-8"}),
+		connect.WithRecover(s.reportPanic), connect.WithInterceptors(decodingErrorInterceptor{}),
 	)
 }
 
