@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -82,6 +83,26 @@ func createFollowerWithTLS(t *testing.T) (validator, follower *member) {
 	follower = validators[0].createMember("follower", "operator-0", "--api-host", "localhost", "--seed", validators[0].getDescriptorPath())
 	follower.installGenesis()
 	return validators[0], follower
+}
+
+func TestTokenOfRelease4StaysRevokedAfterARollback(t *testing.T) {
+	t.Parallel()
+	_, validators := foundConsortium(t, 1, 3)
+	node := validators[0]
+	node.stop()
+	runRelease := func(release int, arguments ...string) {
+		output, err := exec.CommandContext(t.Context(), getReleasePath(release), append(arguments, "--home", node.home)...).CombinedOutput()
+		require.NoError(t, err, string(output))
+	}
+	runRelease(4, "token", "create", "bank")
+	node.start(latestRelease)
+	waitUntilCurrent("voting", node)
+	node.stop()
+	require.Contains(t, node.runCommand(0, "token", "list"), "bank")
+
+	runRelease(3, "token", "create", "bank")
+	runRelease(3, "token", "revoke", "bank")
+	require.NotContains(t, node.runCommand(0, "token", "list"), "bank")
 }
 
 func (m *member) newTLSTransport(certificateName string) *http.Transport {

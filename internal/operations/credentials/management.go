@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"errors"
@@ -46,6 +47,22 @@ func RegisterGrant(path, token string, grant Grant) error {
 		text = append(text, '\n')
 	}
 	return vfs.WriteFileAtomically(vfs.OS, path, addMarkers(append(text, formatLine(ComputeTokenHash(token), grant)...)))
+}
+
+// LacksRevocationMarkers reports whether the tokens file at path is readable, and has a
+// token that `token revoke` of releases 1 to 3 would leave valid.
+func LacksRevocationMarkers(path string) bool {
+	text, err := os.ReadFile(path)
+	return err == nil && !bytes.Equal(text, addMarkers(text))
+}
+
+// AddRevocationMarkers gives each such token its marker.
+func AddRevocationMarkers(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomically(vfs.OS, path, addMarkers(text))
 }
 
 // SaveToken stores token in a new file that only its owner can read.
