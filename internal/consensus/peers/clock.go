@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// ClockTolerance bounds the difference between block time and the local clock
-// when prevoting. A node whose skew exceeds half of it does not propose.
+// ClockTolerance bounds the difference between block time and a clock that
+// accepts it. A node whose skew exceeds half of it does not propose.
 const ClockTolerance = 10 * time.Second
 
 // MeasureClockSkew updates ClockSkew from the sessions with the current validators.
@@ -27,6 +27,19 @@ func (t *Table) measureSkewAgainst(others []*Peer) time.Duration {
 
 // ClockSkew returns the local clock minus the median clock of this node and the validators.
 func (t *Table) ClockSkew() time.Duration { return t.clockSkew }
+
+// AcceptsBlockTime reports whether blockTimeMs is within ClockTolerance of wallTimeMs, or else of the clocks of
+// most of the connected power. That power must exceed one third of the total, so that it includes a correct validator.
+func (v *View) AcceptsBlockTime(wallTimeMs, blockTimeMs uint64) bool {
+	isWithinTolerance := func(clockOffset time.Duration) bool {
+		return ComputeBlockAge(wallTimeMs+uint64(clockOffset.Milliseconds()), blockTimeMs).Abs() <= ClockTolerance
+	}
+	if isWithinTolerance(0) {
+		return true
+	}
+	acceptingPower := v.SumPower(func(index int) bool { return isWithinTolerance(v.members[index].ClockOffset()) })
+	return v.validators.ExceedsOneThird(acceptingPower) && 2*acceptingPower > v.SumPower(func(index int) bool { return v.members[index].isConnected })
+}
 
 // ComputeBlockAge returns wallTimeMs minus blockTimeMs, saturated at one day either way.
 func ComputeBlockAge(wallTimeMs, blockTimeMs uint64) time.Duration {

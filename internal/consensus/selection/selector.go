@@ -101,7 +101,7 @@ func (s *Selector) EndorsesProposal(wallTimeMs uint64, proposed wire.Proposal) b
 	header, blockHash := proposed.Header, proposed.Vote.BlockHash
 	return s.state.IsCertified(blockHash) ||
 		header.ProposerIndex == proposed.Vote.ValidatorIndex &&
-			peers.ComputeBlockAge(wallTimeMs, header.TimeMs).Abs() <= peers.ClockTolerance &&
+			s.current.AcceptsBlockTime(wallTimeMs, header.TimeMs) &&
 			(header.NextVersion == header.Version || s.acceptsConfirmation(blockHash))
 }
 

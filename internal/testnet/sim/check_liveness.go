@@ -19,8 +19,6 @@ const (
 	maxByzantineBlockGap = 20 * time.Second
 	// maxSettlementDelay bounds the time from admission to commit while a quorum is online.
 	maxSettlementDelay = 20 * time.Second
-	// maxPrevotingClockOffset is the replica's clock tolerance minus the greatest error of a proposer's clock.
-	maxPrevotingClockOffset = 8 * time.Second
 	// maxCatchUpDelay bounds the time that a connected node takes to reach the network's height.
 	maxCatchUpDelay = 20 * time.Second
 	// maxRecoveryDelay bounds the time from the end of the fault phase to the end of
@@ -45,8 +43,6 @@ func (s *simulation) checkLiveness() {
 	if gap > bound {
 		s.reportViolation("block_gap", "height %d is not committed after %s with a quorum online", s.ledger.header.Height+1, gap)
 	}
-	// A validator with a wrong clock prevotes only the empty block, so it counts for block_gap alone.
-	quorumSince, _ = s.findQuorumStart(func(member *host) time.Duration { return max(member.onlineSince, member.wrongClockAt) })
 	if len(s.plan.behaviors) > 0 {
 		quorumSince = max(quorumSince, s.plan.faultsEndAt)
 	}
@@ -87,9 +83,6 @@ func (s *simulation) checkSettlement(quorumSince, maxDelay time.Duration) {
 // itself. A connected host is online once it has caught up, unless it may be fenced.
 func (s *simulation) updateOnlineStatus(target *host) {
 	p := target.process
-	if target.getClockOffset().Abs() > maxPrevotingClockOffset {
-		target.wrongClockAt = s.now
-	}
 	if target.connectedSince == 0 {
 		return
 	}

@@ -70,17 +70,6 @@ func TestFalseHandshakeHeightIsReplacedByLaterReply(t *testing.T) {
 	runScenario(t, s)
 }
 
-func TestWrongClockInBareQuorumDoesNotRaiseTimeouts(t *testing.T) {
-	const outage = 2 * maxSettlementDelay
-	s := newScenario(t, 4, func(p *plan) { p.faultsEndAt = 100 * time.Second })
-	s.scheduleAt(s.plan.faultsEndAt-outage, func() {
-		s.cutPower(s.hosts[3], outage)
-		stepClock(s, s.hosts[0], outage)
-		s.hosts[0].clockStep = time.Hour
-	})
-	require.GreaterOrEqual(t, runScenario(t, s).Counters["branch/empty_leaderless_block"], int(outage/maxBlockGap))
-}
-
 // measureEmptyBlockGap returns the time between the first two empty blocks of a bare quorum whose
 // prevotes arrive only in leaderless rounds. If isDisputing, one member disputes every proposal.
 func measureEmptyBlockGap(t *testing.T, isDisputing bool) (gap time.Duration) {

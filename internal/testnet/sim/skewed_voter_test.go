@@ -32,3 +32,17 @@ func TestEarlyTimeoutsEndNoRoundWhileAVoterHasNoOffer(t *testing.T) {
 	t.Logf("p99 %s", load.computeP99(0))
 	require.Zero(t, s.result.Counters["log/entered a later round"])
 }
+
+func TestTransactionsSettleWhileANeededValidatorHasAWrongClock(t *testing.T) {
+	for _, clockStep := range []time.Duration{-time.Hour, 15 * time.Second, time.Hour} {
+		t.Run(clockStep.String(), func(t *testing.T) {
+			s := newScenario(t, 4, func(p *plan) { p.faultsEndAt = scenarioStart + 2*maxSettlementDelay })
+			s.scheduleAt(scenarioStart+maxBlockGap, func() {
+				s.killHost(s.hosts[3], s.plan.faultsEndAt-s.now)
+				s.hosts[0].clockStep = clockStep
+			})
+			s.scheduleAt(s.plan.faultsEndAt, func() { s.hosts[0].clockStep = 0 })
+			require.Zero(t, runScenario(t, s).Counters["branch/empty_leaderless_block"])
+		})
+	}
+}
