@@ -111,7 +111,7 @@ func (n *Node) openChain(registry *rules.Registry) *chain.Chain {
 func (n *Node) BeginHeight() {
 	n.Current, n.Next = n.Next, n.Table.NewView(n.Next.Height()+1, n.Next.Validators())
 	n.Machine = consensus.NewMachine(n.Current.Height(), 1, n.Current.Validators())
-	n.Table.BeginHeight(n.Now, n.Current)
+	n.Table.BeginHeight(n.Now, n.Current, n.Next)
 	if n.component.BeginHeight != nil {
 		n.component.BeginHeight()
 	}

@@ -32,7 +32,7 @@ func TestBlockTimeNeedsTheLocalClockOrMostOfTheConnectedPower(t *testing.T) {
 		network := clockOffsets{}
 		table := NewTable(deriveProbedKey(0), 5, nil, network)
 		view := table.NewView(1, newProbedNode(t, 0, 5).validators)
-		table.BeginHeight(0, view)
+		table.BeginHeight(0, view, view.PredictNext())
 		for index, offset := range test.peerOffsets {
 			network[deriveProbedKey(index+1)] = offset
 			table.HandleSession(deriveProbedKey(index+1), true)

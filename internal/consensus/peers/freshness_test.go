@@ -52,7 +52,7 @@ func (n *probedNode) GetPeerInfo(key protocol.PublicKey) (transport.PeerInfo, bo
 func (n *probedNode) getPeer(index int) *Peer { return n.table.RegisterPeer(deriveProbedKey(index)) }
 
 func (n *probedNode) commitHeight(height uint64) {
-	n.table.BeginHeight(n.now, n.table.NewView(height+1, n.validators))
+	n.table.BeginHeight(n.now, n.table.NewView(height+1, n.validators), n.table.NewView(height+2, n.validators))
 	n.table.RecordProgress(n.now)
 }
 
@@ -99,6 +99,22 @@ func TestValidatorCountsItselfOnlyFromTheHeightOfItsSigningRecord(t *testing.T) 
 	require.Equal(t, 5*time.Second, n.getRemainingTime(0))
 	n.SetOwnHeight(math.MaxUint64)
 	require.Zero(t, n.getRemainingTime(0), "the proof relied on a stale record")
+}
+
+func TestOutgoingQuorumDoesNotProveTheHeadCurrent(t *testing.T) {
+	n := newProbedNode(t, 0, 5, 1, 2, 4)
+	successors, err := protocol.NewValidatorSet([]protocol.Validator{
+		{PublicKey: deriveProbedKey(0), Power: 1, Operator: "operator"}, {PublicKey: deriveProbedKey(4), Power: 9, Operator: "operator"},
+	})
+	require.NoError(t, err)
+	n.table.BeginHeight(n.now, n.table.current, n.table.NewView(12, successors))
+	probe := n.Advance(n.now, time.Second)[0].(effect.Send)
+	nonce := probe.Message.(wire.Hello).Nonce
+	n.receiveReplies(nonce, 10, 1, 2)
+	require.Zero(t, n.getRemainingTime(0), "validator 4 alone can commit height 12 and any later one")
+	require.Contains(t, probe.Recipients, deriveProbedKey(4))
+	n.receiveReplies(nonce, 10, 4)
+	require.Equal(t, 5*time.Second, n.getRemainingTime(0))
 }
 
 func TestMessagesQueuedDuringAPauseProveNothing(t *testing.T) {

@@ -48,7 +48,7 @@ func TestConfirmationNeedsTheThresholdOfEverySet(t *testing.T) {
 				return table.NewView(height, validators)
 			}
 			current, next := newView(height, testCase.currentPowers), newView(height+1, testCase.nextPowers)
-			table.BeginHeight(0, current)
+			table.BeginHeight(0, current, current.PredictNext())
 			table.UpdateOffer(peers.OfferConditions{CanSign: true, IsVoting: true})
 			for index := range 3 {
 				if index > 0 {
