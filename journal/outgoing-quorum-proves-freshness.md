@@ -1,6 +1,6 @@
 # An outgoing quorum could prove a state current
 
-**Found by** a model that followed up [the restored validator](restored-validator-serves-old-state.md) by reading the code. A unit test shows it; it was not run on real processes.
+**Found by** a model that followed up [the restored validator](restored-validator-old-state.md) by reading the code. A unit test shows it; it was not run on real processes.
 
 **Symptom.** A validator that receives the last blocks of its validator set late counts as current for 5 s, however far the next set has gone, if a quorum of the old set is cut off with it.
 

@@ -48,7 +48,7 @@ func (n *Node) GetStatus() nodeinfo.Status {
 // checkAvailability returns the refusal that clients get now, or nil.
 func (n *Node) checkAvailability() *protocol.Refusal {
 	availability := n.availability.Load()
-	if availability.Mode != nodeinfo.ModeDraining && n.loop.Now() < availability.CurrentUntil {
+	if availability.Mode != nodeinfo.ModeDraining && availability.GetRemainingTime(n.loop.Now(), n.loop.WallTimeMs()) > 0 {
 		return nil
 	}
 	reason := availability.Reason

@@ -26,12 +26,22 @@ type Availability struct {
 	// CurrentUntil is the monotonic time until which the head counts as current.
 	// Being a deadline, it also expires while the process is paused.
 	CurrentUntil time.Duration
+	// ClockOriginMs is the wall time at monotonic time zero, as of CurrentUntil. A suspension of the machine advances it.
+	ClockOriginMs uint64
 	// CertifiedHeight is the highest height whose commit certificate the node has seen.
 	CertifiedHeight uint64
 	// IsCutOff means that a block is overdue and most validators are silent. It is only advice for clients.
 	IsCutOff bool
 	// IsDrained means that a draining node can stop without failing a round or a client.
 	IsDrained bool
+}
+
+// GetRemainingTime returns how long the head still counts as current. The clocks also reveal a suspension that the event loop has yet to notice.
+func (a Availability) GetRemainingTime(now time.Duration, wallTimeMs uint64) time.Duration {
+	if measureClockStep(a.ClockOriginMs, now, wallTimeMs) > maxClockStep {
+		return 0
+	}
+	return max(0, a.CurrentUntil-now)
 }
 
 // AvailabilityConditions is the local state on which Availability depends.

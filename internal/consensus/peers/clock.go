@@ -9,6 +9,14 @@ import (
 // accepts it. A node whose skew exceeds half of it does not propose.
 const ClockTolerance = 10 * time.Second
 
+// maxClockStep is the most by which the wall clock may gain on the monotonic clock before the machine counts as having been suspended.
+const maxClockStep = 250 * time.Millisecond
+
+// measureClockStep returns by how much the wall clock has gained on the monotonic clock, whose origin was at originMs.
+func measureClockStep(originMs uint64, now time.Duration, wallTimeMs uint64) time.Duration {
+	return ComputeBlockAge(wallTimeMs, originMs+uint64(now.Milliseconds()))
+}
+
 // MeasureClockSkew updates ClockSkew from the sessions with the current validators.
 func (t *Table) MeasureClockSkew() { t.clockSkew = t.measureSkewAgainst(t.current.members) }
 

@@ -130,6 +130,25 @@ func TestMessagesQueuedDuringAPauseProveNothing(t *testing.T) {
 	}
 }
 
+func TestSuspensionVoidsProofsLeasesAndOpenProbes(t *testing.T) {
+	const wallTimeMs = 1_800_000_000_000
+	for name, n := range map[string]*probedNode{"validator": newProbedNode(t, 0, 5, 1, 2, 3), "follower": newProbedNode(t, 4, 5, 1, 2, 3)} {
+		answerProbe := func(nonce uint64) time.Duration {
+			n.receiveReplies(nonce, 10, 1, 2, 3)
+			n.HandleLease(n.now, n.getPeer(1), wire.Lease{Nonce: nonce, Height: 10, DurationMs: 5000})
+			return n.getRemainingTime(0)
+		}
+		n.RecordClocks(n.now, wallTimeMs)
+		nonce := n.sendProbe()
+		require.Positive(t, answerProbe(nonce), name)
+		n.now += 100 * time.Millisecond
+		n.RecordClocks(n.now, wallTimeMs+60_000)
+		require.Zero(t, answerProbe(nonce), name)
+		n.now += 2 * time.Second
+		require.Positive(t, answerProbe(n.sendProbe()), name)
+	}
+}
+
 func TestFollowerNeedsALeaseAndPassesOnItsRemainder(t *testing.T) {
 	n := newProbedNode(t, 4, 4, 1)
 	nonce := n.sendProbe()
@@ -140,11 +159,11 @@ func TestFollowerNeedsALeaseAndPassesOnItsRemainder(t *testing.T) {
 	require.Equal(t, 2*time.Second, n.getRemainingTime(0))
 	require.Zero(t, n.getRemainingTime(16*time.Second), "the certified block time refutes the lease")
 
-	hello, currentUntil := wire.Hello{Nonce: 7}, n.now+2*time.Second
+	hello := wire.Hello{Nonce: 7}
 	require.Equal(t, effect.SendTo(wire.Lease{Nonce: 7, Height: 10, DurationMs: 2000}, deriveProbedKey(5)),
-		n.HandleHello(n.now, n.getPeer(5), hello, currentUntil))
-	require.Empty(t, n.HandleHello(n.now, n.getPeer(1), hello, currentUntil))
-	require.Empty(t, n.HandleHello(currentUntil, n.getPeer(5), hello, currentUntil))
+		n.HandleHello(n.getPeer(5), hello, 2*time.Second))
+	require.Empty(t, n.HandleHello(n.getPeer(1), hello, 2*time.Second))
+	require.Empty(t, n.HandleHello(n.getPeer(5), hello, 0))
 }
 
 func TestFollowerOfRelease3ComparesBlockTimeWithTheMedianClock(t *testing.T) {

@@ -2,19 +2,18 @@ package peers
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/testnet/knownissue"
-	"nerova.example/ledger/protocol"
 )
 
-func TestLaggingFollowerDoesNotHideTheSeedHeight(t *testing.T) {
-	const seedIndex, selfIndex, followerIndex = 0, 4, 5
-	n := newProbedNode(t, selfIndex, 5, seedIndex, followerIndex)
-	n.table.HandleStatus(n.now, n.getPeer(seedIndex), wire.Status{Height: 373, Release: 5, Versions: []protocol.VersionDigest{{}}})
-	knownissue.ExpectFailure(t, "the height of the only seed is ignored", func(t require.TestingT) {
-		require.Equal(t, uint64(373), n.table.computeNetworkHeight(true), "the height of the only seed is ignored")
+func TestFalseLeaseDoesNotKeepAnOldStateCurrent(t *testing.T) {
+	n := newProbedNode(t, 4, 5, 1)
+	n.HandleLease(n.now, n.getPeer(1), wire.Lease{Nonce: n.sendProbe(), Height: 10, DurationMs: 5000})
+	knownissue.ExpectFailure(t, "the head is 12 s old", func(t require.TestingT) {
+		require.Zero(t, n.getRemainingTime(12*time.Second), "the head is 12 s old")
 	})
 }

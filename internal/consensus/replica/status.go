@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"nerova.example/ledger/internal/consensus/peers"
 	"nerova.example/ledger/internal/network/effect"
 	"nerova.example/ledger/internal/network/wire"
@@ -31,6 +33,7 @@ func (r *Replica) announceFollowerStatus() {
 
 func (r *Replica) publishAvailability() {
 	availability, effects := r.computeAvailability()
+	availability.ClockOriginMs = r.prober.GetClockOrigin()
 	r.perform(effects)
 	if availability.CertifiedHeight = r.head.Header.Height; r.machine.CommitCertificate() != nil {
 		availability.CertifiedHeight = r.current.Height()
@@ -43,6 +46,10 @@ func (r *Replica) publishAvailability() {
 		r.availability = availability
 		r.observer.HandleAvailability(availability)
 	}
+}
+
+func (r *Replica) getRemainingTime() time.Duration {
+	return r.availability.GetRemainingTime(r.now(), r.environment.WallTimeMs())
 }
 
 func (r *Replica) computeAvailability() (Availability, effect.List) {
@@ -60,7 +67,7 @@ func (r *Replica) computeAvailability() (Availability, effect.List) {
 func (r *Replica) GetStatus() nodeinfo.Status {
 	status := nodeinfo.Status{
 		PublicKey: r.table.Self().Key(), ValidatorIndex: r.current.SelfIndex(), Release: r.config.Release,
-		Mode: r.availability.Mode, Reason: r.availability.Reason, IsCurrent: r.now() < r.availability.CurrentUntil,
+		Mode: r.availability.Mode, Reason: r.availability.Reason, IsCurrent: r.getRemainingTime() > 0,
 		Header: r.head.Header, Round: r.machine.Round(), NetworkHeight: max(r.table.NetworkHeight(), r.head.Header.Height),
 		PendingCount: r.config.Pool.Len(), ClockSkew: r.table.ClockSkew(), Peers: r.table.DescribePeers(),
 		EvidenceCount: r.tracker.CountEvidence(), Divergence: r.tracker.GetReport(), CanSign: r.canSignAsMember(),

@@ -1,11 +1,6 @@
 package sim
 
-import (
-	"time"
-
-	"nerova.example/ledger/internal/consensus/peers"
-	"nerova.example/ledger/internal/nodeinfo"
-)
+import "time"
 
 // maxStateDelay plus the block interval is the promised bound on the age of a current state.
 const maxStateDelay = 4 * time.Second
@@ -15,15 +10,10 @@ const maxStateDelay = 4 * time.Second
 func (s *simulation) checkFreshness() {
 	for _, target := range s.hosts {
 		p := target.process
-		if p == nil || target.isFaultyByRole || p.Now() >= p.availability.CurrentUntil || p.height+2 > s.ledger.header.Height {
+		if p == nil || target.isFaultyByRole || !p.isCurrent() || p.height+2 > s.ledger.header.Height {
 			continue
 		}
-		bound := s.plan.blockInterval + maxStateDelay
-		// A follower of an earlier release relies on block time.
-		if p.availability.Mode == nodeinfo.ModeFollowing {
-			bound += peers.ClockTolerance
-		}
-		if age := s.now - s.ledger.commitTimes[p.height+1]; age > bound {
+		if age := s.now - s.ledger.commitTimes[p.height+1]; age > s.plan.blockInterval+maxStateDelay {
 			s.reportViolation("fresh_reads", "%s answers clients at height %d, %s after height %d committed", target, p.height, age, p.height+2)
 		}
 	}

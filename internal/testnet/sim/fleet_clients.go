@@ -60,7 +60,7 @@ func (f *fleet) submitRequest(pending *request) {
 		f.submitRequest(pending)
 	case f.isFailed[entry.index]:
 		pending.holder = p
-	case p.Now() >= p.availability.CurrentUntil:
+	case !p.isCurrent():
 		f.scheduleAfter(refusalRetryDelay, func() { f.submitRequest(pending) })
 	case pending.height != 0 && p.height >= pending.height:
 		f.recordReceipt(pending)

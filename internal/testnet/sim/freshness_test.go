@@ -35,6 +35,22 @@ func TestDelayedValidatorStopsAnsweringAndRecovers(t *testing.T) {
 	}
 }
 
+func TestResumedMachineServesNoOldState(t *testing.T) {
+	const suspension = 30 * time.Second
+	s := newIdleNetwork(t, 4, true)
+	suspended, isSuspended, isOther := s.hosts[0], []bool{true, false, false, false}, []bool{false, true, true, true}
+	pauseProcess(s, suspended, suspension)
+	s.blockTraffic(isSuspended, isOther, suspension+maxBlockGap)
+	s.blockTraffic(isOther, isSuspended, suspension+maxBlockGap)
+	s.runTicksUntil(s.now + suspension - tickInterval)
+	// The monotonic clock has stopped, and the wall clock is right again. The event loop has yet to run.
+	suspended.process.startedAt += suspension - tickInterval
+	s.runTicksUntil(s.now + 3*maxBlockGap)
+
+	require.Nil(t, s.result.Violation)
+	require.True(t, suspended.process.replica.GetStatus().IsCurrent)
+}
+
 // newIdleNetwork returns validators of the latest release after their start.
 func newIdleNetwork(t *testing.T, validatorCount int, isWideArea bool) *simulation {
 	t.Helper()

@@ -67,7 +67,7 @@ func offerLoad(s *simulation, ratePerSecond int) *offeredLoad {
 
 func (l *offeredLoad) submitPayment(payment *protocol.Transaction, scheduledAt time.Duration) {
 	switch p := drawElement(l.simulation.random, l.entryHosts...).process; {
-	case p == nil || p.isPaused() || p.Now() >= p.availability.CurrentUntil:
+	case p == nil || p.isPaused() || !p.isCurrent():
 		l.simulation.scheduleAfter(clientRetryDelay, func() { l.submitPayment(payment, scheduledAt) })
 	case p.pool.Add(payment, nil) != nil:
 		l.refusedCount++

@@ -43,7 +43,7 @@ func measureReceiptDelays(t *testing.T, s *simulation) (delays []time.Duration) 
 	for submitAt := cutAt; submitAt < s.plan.faultsEndAt-maxBlockGap; submitAt += 100 * time.Millisecond {
 		s.scheduleAt(submitAt, func() {
 			for _, target := range s.hosts {
-				if p := target.process; p != nil && !target.isByzantine && p.Now() >= p.availability.CurrentUntil {
+				if p := target.process; p != nil && !target.isByzantine && !p.isCurrent() {
 					s.incrementCounter("not_current")
 				}
 			}
@@ -148,7 +148,7 @@ func TestBlocksCommitPastARelayThatPassesOnlyEchoes(t *testing.T) {
 			s.scheduleAt(cutAt, func() { s.hosts[relayIndex].markImpaired(s.plan.faultsEndAt) })
 			s.scheduleAt(s.plan.faultsEndAt-time.Second, func() {
 				for _, target := range s.hosts {
-					require.True(t, target.index == relayIndex || target.process.Now() < target.process.availability.CurrentUntil, "%s is not current", target)
+					require.True(t, target.index == relayIndex || target.process.isCurrent(), "%s is not current", target)
 				}
 			})
 			runScenario(t, s)

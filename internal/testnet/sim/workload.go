@@ -145,7 +145,7 @@ func (s *simulation) resubmitTransactions() {
 func (s *simulation) offerSubmission(pending *submission) {
 	pending.holder = nil
 	p := drawElement(s.random, s.hosts...).process
-	if p == nil || p.host.isByzantine || p.isPaused() || p.availability.Mode == nodeinfo.ModeDraining || p.Now() >= p.availability.CurrentUntil {
+	if p == nil || p.host.isByzantine || p.isPaused() || p.availability.Mode == nodeinfo.ModeDraining || !p.isCurrent() {
 		return
 	}
 	if p.chain.Registry().Check(p.chain.Head().System, pending.transaction) == nil && p.pool.Add(pending.transaction, sigverify.ComputeHints(pending.transaction)) == nil {
