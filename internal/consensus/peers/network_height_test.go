@@ -1,0 +1,38 @@
+package peers
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/protocol"
+)
+
+func TestOnlyPeersThatConfirmTheHeadHideTheHeightOfASeed(t *testing.T) {
+	const validatorIndex, followerIndex, seedIndex, seedHeight = 1, 5, 6, 373
+	for name, test := range map[string]struct {
+		selfIndex, otherIndex int
+		otherStatus           wire.Status
+		hasLease              bool
+		expectedHeight        uint64
+	}{
+		"lagging follower":             {selfIndex: 4, otherIndex: followerIndex, expectedHeight: seedHeight},
+		"stopped validator":            {selfIndex: 4, otherIndex: validatorIndex, expectedHeight: seedHeight},
+		"voting validator":             {selfIndex: 4, otherIndex: validatorIndex, otherStatus: wire.Status{ProposeFrom: 1, ProposeUntil: NoProposeLimit}, expectedHeight: 10},
+		"current follower":             {selfIndex: 4, otherIndex: followerIndex, hasLease: true, expectedHeight: 10},
+		"follower of a validator":      {selfIndex: 0, otherIndex: followerIndex, expectedHeight: seedHeight},
+		"validators that are starting": {selfIndex: 0, otherIndex: validatorIndex, expectedHeight: 10},
+	} {
+		n := newProbedNode(t, test.selfIndex, 5, seedIndex, test.otherIndex)
+		versions := []protocol.VersionDigest{{}}
+		test.otherStatus.Versions = versions
+		n.table.HandleStatus(n.now, n.getPeer(test.otherIndex), test.otherStatus)
+		n.table.HandleStatus(n.now, n.getPeer(seedIndex), wire.Status{Height: seedHeight, Versions: versions})
+		if test.hasLease {
+			n.HandleLease(n.now, n.getPeer(test.otherIndex), wire.Lease{Nonce: n.sendProbe(), Height: 10, DurationMs: 5000})
+		}
+		n.table.Advance(n.now, false, 0)
+		require.Equal(t, test.expectedHeight, n.table.NetworkHeight(), name)
+	}
+}
