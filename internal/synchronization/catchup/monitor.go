@@ -17,6 +17,8 @@ const (
 	snapshotOverhead       = 10 * time.Second
 	snapshotBytesPerSecond = 50e6
 	minSnapshotSpeedup     = 2
+	// maxArchiveDelay is how long a minority of peers may take for one block while the network is stalled.
+	maxArchiveDelay = 5 * time.Minute
 )
 
 // Sample is one observation of a node that is behind.
@@ -29,6 +31,8 @@ type Sample struct {
 // should replace it. The zero value is ready. It reads no clock.
 type Monitor struct {
 	startHeight uint64
+	// progressAt is the time of the first sample at the latest height.
+	progressAt time.Duration
 	// samples spans rateWindow once that much time has passed.
 	samples []Sample
 }
@@ -37,6 +41,9 @@ type Monitor struct {
 func (m *Monitor) AddSample(sample Sample) {
 	if len(m.samples) == 0 {
 		m.startHeight = sample.Height
+	}
+	if len(m.samples) == 0 || sample.Height != m.samples[len(m.samples)-1].Height {
+		m.progressAt = sample.Time
 	}
 	m.samples = append(m.samples, sample)
 	for len(m.samples) > 2 && sample.Time-m.samples[1].Time >= rateWindow {
@@ -65,11 +72,15 @@ func (m *Monitor) FindSnapshotReason(settings config.Sync, peers []nodeinfo.Peer
 	if !settings.CanSkipBlocksAfter(last.Height) || last.Time-first.Time < rateWindow {
 		return ""
 	}
-	if last.Height == first.Height && isPrunedByMostPeers(peers, last.Height+1) {
+	// A validator is fenced after skipping blocks, so it replays if the network may be waiting for it.
+	isNetworkStalled := last.NetworkHeight <= first.NetworkHeight
+	// One peer may claim the block and never send it, so the peers that hold it do not always prevent a snapshot.
+	holderCount, prunedCount := countHolders(peers, last.Height+1)
+	awaitsArchive := isNetworkStalled && holderCount > 0 && last.Time-m.progressAt < maxArchiveDelay
+	if last.Height == first.Height && prunedCount > holderCount && !awaitsArchive {
 		return fmt.Sprintf("peers have pruned block %d", last.Height+1)
 	}
-	// A validator is fenced after skipping blocks, so it replays if the network is waiting for it.
-	if !settings.AllowSnapshots || last.NetworkHeight-last.Height < settings.MinSnapshotGap || last.NetworkHeight <= first.NetworkHeight {
+	if !settings.AllowSnapshots || last.NetworkHeight-last.Height < settings.MinSnapshotGap || isNetworkStalled {
 		return ""
 	}
 	progress := m.GetProgress()
@@ -80,16 +91,16 @@ func (m *Monitor) FindSnapshotReason(settings config.Sync, peers []nodeinfo.Peer
 	return fmt.Sprintf("a snapshot is faster than replaying %d blocks at %.1f blocks/s", last.NetworkHeight-last.Height, progress.BlocksPerSecond)
 }
 
-// isPrunedByMostPeers does not require all peers, because one may claim the block and never send it.
-func isPrunedByMostPeers(peers []nodeinfo.Peer, height uint64) bool {
-	aheadCount, prunedCount := 0, 0
+// countHolders returns how many peers claim to hold the block at height, and how many have pruned it.
+func countHolders(peers []nodeinfo.Peer, height uint64) (holderCount, prunedCount int) {
 	for _, peer := range peers {
-		if peer.IsConnected && peer.Height >= height {
-			aheadCount++
-			if peer.EarliestHeight > height {
-				prunedCount++
-			}
+		switch {
+		case !peer.IsConnected || peer.Height < height:
+		case peer.EarliestHeight > height:
+			prunedCount++
+		default:
+			holderCount++
 		}
 	}
-	return 2*prunedCount > aheadCount
+	return holderCount, prunedCount
 }

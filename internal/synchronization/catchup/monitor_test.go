@@ -48,6 +48,22 @@ func TestSnapshotIsChosenOnlyIfNeededOrClearlyFaster(t *testing.T) {
 	}
 }
 
+func TestSlowArchiveDoesNotFenceAValidatorForWhichTheNetworkWaits(t *testing.T) {
+	pruned := nodeinfo.Peer{IsConnected: true, Height: 1000, EarliestHeight: 900}
+	archive := nodeinfo.Peer{IsConnected: true, Height: 1000, EarliestHeight: 1}
+	var monitor catchup.Monitor
+	findReason := func(elapsed time.Duration, height uint64, peers ...nodeinfo.Peer) string {
+		monitor.AddSample(catchup.Sample{Time: time.Hour + elapsed, Height: height, NetworkHeight: 1000})
+		return monitor.FindSnapshotReason(config.Default().Sync, peers, 0)
+	}
+	require.Empty(t, findReason(0, 1, pruned, pruned, archive))
+	require.Empty(t, findReason(time.Minute, 1, pruned, pruned, archive))
+	require.NotEmpty(t, findReason(2*time.Minute, 1, pruned, pruned), "no peer has the block")
+	require.Empty(t, findReason(3*time.Minute, 2, pruned, pruned, archive))
+	require.Empty(t, findReason(7*time.Minute, 2, pruned, pruned, archive))
+	require.NotEmpty(t, findReason(9*time.Minute, 2, pruned, pruned, archive), "the archive never sends the block")
+}
+
 func TestEmptyArchiveLoadsASnapshotOnlyIfPeersHavePruned(t *testing.T) {
 	var monitor catchup.Monitor
 	for second := range 11 {
