@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/blocklog"
 )
 
 // A store directory, such as data/blocks, may be a mount point or a symbolic link to another
@@ -29,7 +30,8 @@ const copyStepSize = 8 << 20
 func listStoreFiles(directory string) ([]string, error) {
 	names, err := vfs.OS.List(directory)
 	return slices.DeleteFunc(names, func(name string) bool {
-		return slices.Contains([]string{vfs.LostAndFoundName, config.UnarchivedName, stagedName, incomingName}, name) || strings.HasPrefix(name, replacedName+".")
+		return slices.Contains([]string{vfs.LostAndFoundName, config.UnarchivedName, stagedName, incomingName}, name) ||
+			strings.HasPrefix(name, replacedName+".") || strings.HasSuffix(name, blocklog.DamagedSuffix)
 	}), err
 }
 

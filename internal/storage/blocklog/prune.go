@@ -68,7 +68,7 @@ func (l *Log) removeOldestBlockFile(previous *view, archiveDirectory string) err
 	if err := l.removeRangeMarkers(); err != nil {
 		return err
 	}
-	coverageStartMs := l.readCoverageStart(previous, 1)
+	coverageStartMs, _ := l.readCoverageStart(previous, 1)
 	var err error
 	l.updateView(func(v *view) { v.names, v.coverageStartMs = v.names[1:], coverageStartMs })
 	if path := l.getBlockFilePath(previous.names[0]); archiveDirectory == "" {

@@ -1,7 +1,9 @@
 package blocklog
 
 import (
+	"errors"
 	"math"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -128,4 +130,74 @@ func TestRepairKeepsAFileWhoseEndStaysUnreadable(t *testing.T) {
 	require.NoError(t, log.Recover())
 	require.EqualValues(t, 10, log.Height())
 	require.Equal(t, expected, readFile(t, fs, active.path+DamagedSuffix))
+}
+
+// outageFS fails the next failureCount reads of any file.
+type outageFS struct {
+	vfs.FS
+	failureCount atomic.Int64
+}
+
+type outageFile struct {
+	vfs.File
+	fs *outageFS
+}
+
+func (fs *outageFS) Open(path string, mode vfs.OpenMode) (vfs.File, error) {
+	file, err := fs.FS.Open(path, mode)
+	return outageFile{file, fs}, err
+}
+
+func (f outageFile) ReadAt(data []byte, offset int64) (int, error) {
+	if f.fs.failureCount.Add(-1) >= 0 {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(data, offset)
+}
+
+func TestReadOutageOfAnyLengthKeepsTheOlderBlockFiles(t *testing.T) {
+	intact, chain := memfs.New(), newTestChain(t, unreadableLogHeight)
+	require.Greater(t, len(chain.createLog(intact, smallBlockFiles, unreadableLogHeight).ListExtents()), 2)
+	for failureCount := range int64(40) {
+		fs := &outageFS{FS: intact.Clone()}
+		fs.failureCount.Store(failureCount)
+		log, _, err := chain.openAndRepair(fs)
+		for IsReadError(err) {
+			err = log.RepairTail(0, chain.newSource(), ignoreRepair)
+			if err == nil {
+				err = log.Recover()
+			}
+		}
+		require.NoError(t, err, "%d failed reads", failureCount)
+		require.EqualValues(t, 1, log.EarliestHeight(), "%d failed reads", failureCount)
+	}
+}
+
+func TestLostHeaderBesideADamagedFooterKeepsTheOlderBlockFiles(t *testing.T) {
+	fs, chain := memfs.New(), newTestChain(t, unreadableLogHeight)
+	paths := listBlockFilePaths(chain.createLog(fs, smallBlockFiles, unreadableLogHeight))
+	fs.Kill()
+	newest, previous := readFile(t, fs, paths[len(paths)-1]), readFile(t, fs, paths[len(paths)-2])
+	newest[0], previous[len(previous)-1] = ^newest[0], ^previous[len(previous)-1]
+	require.NoError(t, errors.Join(vfs.WriteFileAtomically(fs, paths[len(paths)-1], newest), vfs.WriteFileAtomically(fs, paths[len(paths)-2], previous)))
+	log, _, err := chain.openAndRepair(fs)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, log.EarliestHeight())
+	chain.requireMatches(log)
+}
+
+func TestUnreadableBlockFileIsNotTakenForAMissingOne(t *testing.T) {
+	fs, chain := memfs.New(), newTestChain(t, 0)
+	for range unreadableLogHeight {
+		chain.addBlock(1000, 5, 0)
+	}
+	log := chain.createLog(fs, smallBlockFiles, unreadableLogHeight)
+	paths := listBlockFilePaths(log)
+	for range 3 { // The window then starts in the oldest block file that pruning keeps.
+		chain.addBlock(longIntervalMs-5000, 0, 0)
+	}
+	require.NoError(t, errors.Join(chain.appendThrough(log, len(chain.records)), log.Prune(log.Height(), ""), log.Close()))
+	require.NotEqual(t, paths[0], listBlockFilePaths(log)[0])
+	_, err := Open(&unreadableFS{fs, listBlockFilePaths(log)[0], 0, math.MaxInt64}, logDirectory, smallBlockFiles)
+	require.True(t, IsReadError(err), "a repair detaches the newest block file after any other damage: %v", err)
 }

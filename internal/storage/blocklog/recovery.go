@@ -81,13 +81,14 @@ func (l *Log) recoverActiveBlockFile(v *view) (discardedSize int64, err error) {
 		return 0, err
 	}
 	v.bounds = v.active.bounds
-	v.coverageStartMs = l.readCoverageStart(v, 0)
+	var skipErr error
+	v.coverageStartMs, skipErr = l.readCoverageStart(v, 0)
 	if l.options.ReadOnly {
 		return 0, nil
 	}
 	if requiredMs := computeWindowStart(v.active.getLastSummary().timeMs); v.coverageStartMs > requiredMs {
-		return 0, newCorruptionError(l.directory, "blocks start at time %d ms, but replay protection needs those from %d ms",
-			v.coverageStartMs, requiredMs)
+		return 0, errors.Join(skipErr, newCorruptionError(l.directory, "blocks start at time %d ms, but replay protection needs those from %d ms",
+			v.coverageStartMs, requiredMs))
 	}
 	return fileSize - v.active.computeEndOffset(), l.resumeBlockFile(v.active)
 }

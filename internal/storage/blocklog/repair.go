@@ -152,7 +152,9 @@ func (r *rewrite) planReplacement(index int) (err error) {
 		return fmt.Errorf("find the last height of the block log: %w", r.replaced.endReadErr)
 	}
 	if r.header = r.replaced.blockFileHeader; r.header.bounds == (bounds{}) {
-		r.header = r.newHeader()
+		if r.header = r.newHeader(); r.next == nil {
+			r.header.bounds = r.log.inferBounds(v, r.replaced.summaries) // Those of v may come from failed reads.
+		}
 	}
 	return nil
 }

@@ -283,7 +283,7 @@ func (r *rewrite) publishBlockFile(written *blockFile) error {
 	if r.isBackfill {
 		extended.bounds = r.header.bounds
 	}
-	coverageStartMs := l.readCoverageStart(&extended, 0)
+	coverageStartMs, _ := l.readCoverageStart(&extended, 0)
 	l.updateView(func(v *view) { v.bounds, v.coverageStartMs = extended.bounds, coverageStartMs })
 	return nil
 }

@@ -40,7 +40,12 @@ func (l *Log) salvageBlockFile(name blockFileName) (*salvagedBlockFile, error) {
 		if err := file.salvageHeader(salvaged); err != nil {
 			return nil, err
 		}
-		return nil, file.salvageRecords(salvaged, name.firstHeight)
+		err := file.salvageRecords(salvaged, name.firstHeight)
+		// A read error may have ended meanwhile, and nothing else holds the bounds.
+		if intact, headerErr := file.readHeader(); headerErr == nil && intact.marker == salvaged.marker {
+			salvaged.blockFileHeader = intact.blockFileHeader
+		}
+		return nil, err
 	})
 	if IsReadError(err) {
 		salvaged.mayHoldLaterRecords, salvaged.endReadErr = true, err
@@ -163,7 +168,7 @@ func (l *Log) loadForRepair() (err error) {
 			return err
 		}
 		if v.bounds = v.active.bounds; v.bounds == (bounds{}) {
-			v.bounds = l.inferBounds(v)
+			v.bounds = l.inferBounds(v, v.active.summaries)
 		}
 	}
 	if v.transitionHeights, err = l.listTransitions(v.getHeight()); err != nil {
@@ -173,16 +178,25 @@ func (l *Log) loadForRepair() (err error) {
 	return nil
 }
 
-// inferBounds replaces the lost header of the active block file. The result is never too low.
-func (l *Log) inferBounds(v *view) bounds {
-	firstHeight := v.active.summaries[0].height
-	inferred := bounds{firstHeight, firstHeight}
-	if len(v.names) > 1 {
-		if previous, err := l.loadBlockFile(v, len(v.names)-2); err == nil && previous.getLastSummary().height == firstHeight-1 {
-			inferred = previous.bounds
+// inferBounds replaces the lost header of the active block file, which has the given records. Only
+// evidence of a snapshot raises the bounds. Too low ones make a repair fetch skipped blocks, but too
+// high ones would disown intact block files for good.
+func (l *Log) inferBounds(v *view, records []summary) bounds {
+	firstHeight, earlierNames := records[0].height, v.names[:len(v.names)-1]
+	inferred := bounds{v.names[0].firstHeight, v.names[0].firstHeight}
+	for _, name := range slices.Backward(earlierNames) {
+		if earlier, err := readBlockFile(l.fs, l.getBlockFilePath(name), blockFileReader.readHeader); err == nil {
+			inferred = earlier.bounds
+			break
 		}
 	}
-	for _, record := range v.active.summaries {
+	// The block file of a snapshot starts with a record without transactions.
+	if mayFollowGap := records[0].isLost || !records[0].hasBody(); mayFollowGap && len(earlierNames) > 0 {
+		if previous, err := l.loadBlockFile(v, len(earlierNames)-1); err == nil && previous.getLastSummary().height < firstHeight-1 {
+			inferred = bounds{firstHeight, firstHeight}
+		}
+	}
+	for _, record := range records {
 		if !record.hasBody() {
 			inferred.firstBodyHeight = record.height + 1
 		}

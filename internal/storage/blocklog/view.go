@@ -178,20 +178,21 @@ func (l *Log) walkBackward(v *view, current position, visit func(position) (bool
 }
 
 // readCoverageStart returns the coverageStartMs of v without the block files before blockFileIndex. It
-// skips an unreadable block file, which must prevent neither a start nor pruning.
-func (l *Log) readCoverageStart(v *view, blockFileIndex int) uint64 {
+// skips an unreadable block file, which must prevent neither a start nor pruning, and returns the error of the last one.
+func (l *Log) readCoverageStart(v *view, blockFileIndex int) (startMs uint64, skipErr error) {
 	for _, name := range v.names[blockFileIndex:] {
 		height := max(name.firstHeight, v.firstContiguousHeight)
 		if height == 1 {
-			return 0
+			return 0, nil
 		}
 		found, err := l.findHeight(v, height)
 		if err == nil {
-			return found.getSummary().timeMs
+			return found.getSummary().timeMs, skipErr
 		}
+		skipErr = err
 		l.damage.recordError(err)
 	}
-	return v.active.getLastSummary().timeMs
+	return v.active.getLastSummary().timeMs, skipErr
 }
 
 func (l *Log) readSections(at position, first, last section) ([]byte, error) {
