@@ -18,21 +18,26 @@ type BalanceProof struct {
 
 // GetBalanceProof is GetBalance that also returns the proof.
 func (c *Client) GetBalanceProof(ctx context.Context, address protocol.Address, asset protocol.AssetID, options ...Option) (balance *Balance, proof BalanceProof, err error) {
-	request := &nerovav1.GetBalanceRequest{Address: address.String(), AssetId: uint32(asset), MinHeight: c.GetVerifiedHeight()}
-	err = c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
+	keys := []protocol.Hash{protocol.ComputeBalanceKey(address, asset)}
+	query := stateQuery{keys, func(ctx context.Context, e *endpoint, minHeight uint64) ([]byte, [][]byte, error) {
+		request := &nerovav1.GetBalanceRequest{Address: address.String(), AssetId: uint32(asset), MinHeight: minHeight}
 		response, err := callWithTimeout(ctx, &c.config, e.service.GetBalance, request)
+		return response.GetProof().GetCertifiedHeader(), [][]byte{response.GetProof().GetProof()}, err
+	}}
+	err = c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
+		answer, err := c.readCurrentState(ctx, e, query)
 		if err == nil {
-			proof = BalanceProof{address, asset, response.GetProof().GetCertifiedHeader(), response.GetProof().GetProof()}
-			balance, err = c.verifyBalance(ctx, e, proof, request.GetMinHeight())
+			proof = BalanceProof{address, asset, answer.certifiedHeader, answer.proofs[0]}
+			balance, err = decodeBalance(answer.values[0], answer.block)
 		}
 		return err
 	})
 	return balance, proof, err
 }
 
-func (c *Client) verifyBalance(ctx context.Context, e *endpoint, proof BalanceProof, minHeight uint64) (*Balance, error) {
+func (c *Client) verifyBalance(ctx context.Context, e *endpoint, proof BalanceProof) (*Balance, error) {
 	message := &nerovav1.StateProof{CertifiedHeader: proof.CertifiedHeader, Proof: proof.Proof}
-	value, block, err := c.verifier.verifyState(ctx, e, message, protocol.ComputeBalanceKey(proof.Address, proof.Asset), minHeight)
+	value, block, err := c.verifier.verifyState(ctx, e, message, protocol.ComputeBalanceKey(proof.Address, proof.Asset), 0)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +47,7 @@ func (c *Client) verifyBalance(ctx context.Context, e *endpoint, proof BalancePr
 // VerifyBalanceProof returns the balance that a stored proof proves.
 func (c *Client) VerifyBalanceProof(ctx context.Context, proof BalanceProof, options ...Option) (balance *Balance, err error) {
 	err = c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) (err error) {
-		balance, err = c.verifyBalance(ctx, e, proof, 0)
+		balance, err = c.verifyBalance(ctx, e, proof)
 		return err
 	})
 	return balance, err

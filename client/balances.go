@@ -34,25 +34,21 @@ func (c *Client) GetBalances(ctx context.Context, address protocol.Address, firs
 
 // fetchBalances returns 1 to count balances.
 func (c *Client) fetchBalances(ctx context.Context, e *endpoint, address protocol.Address, firstAsset protocol.AssetID, count int) ([]*Balance, error) {
-	request := &nerovav1.GetBalancesRequest{Address: address.String(), FirstAssetId: uint32(firstAsset), AssetCount: uint32(count), MinHeight: c.GetVerifiedHeight()}
-	response, err := callWithTimeout(ctx, &c.config, e.service.GetBalances, request)
+	query := stateQuery{fetch: func(ctx context.Context, e *endpoint, minHeight uint64) ([]byte, [][]byte, error) {
+		request := &nerovav1.GetBalancesRequest{Address: address.String(), FirstAssetId: uint32(firstAsset), AssetCount: uint32(count), MinHeight: minHeight}
+		response, err := callWithTimeout(ctx, &c.config, e.service.GetBalances, request)
+		return response.GetCertifiedHeader(), response.GetProofs(), err
+	}}
+	for offset := range protocol.AssetID(count) {
+		query.keys = append(query.keys, protocol.ComputeBalanceKey(address, firstAsset+offset))
+	}
+	answer, err := c.readCurrentState(ctx, e, query)
 	if err != nil {
 		return nil, err
 	}
-	balances := make([]*Balance, len(response.GetProofs()))
-	if len(balances) == 0 || len(balances) > count {
-		return nil, fmt.Errorf("response has %d proofs, expected 1 to %d", len(balances), count)
-	}
-	block, err := c.verifier.verifyStateHeader(ctx, e, response.GetCertifiedHeader(), request.GetMinHeight())
-	if err != nil {
-		return nil, err
-	}
-	for index, proof := range response.GetProofs() {
-		value, err := c.verifier.verifyStateProof(proof, block, protocol.ComputeBalanceKey(address, firstAsset+protocol.AssetID(index)))
-		if err == nil {
-			balances[index], err = decodeBalance(value, block)
-		}
-		if err != nil {
+	balances := make([]*Balance, len(answer.values))
+	for index, value := range answer.values {
+		if balances[index], err = decodeBalance(value, answer.block); err != nil {
 			return nil, fmt.Errorf("verify the balance of asset %d: %w", int(firstAsset)+index, err)
 		}
 	}

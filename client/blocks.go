@@ -29,7 +29,11 @@ const maxBoundedBlockCount = 16
 // each part its own write timeout.
 const blockPartSize = 1 << 20
 
-var errNoBlock = errors.New("no block within the timeout")
+var (
+	// errNoBlock can mean that the network is halted or the block is large, so the stream keeps trying.
+	errNoBlock          = errors.New("no block within the timeout")
+	errNoCommittedBlock = errors.New("no part of a committed block within the timeout")
+)
 
 // BlockRange selects the blocks of a stream.
 type BlockRange struct {
@@ -68,16 +72,23 @@ func (b *Block) copyTransaction(index int) *CommittedTransaction {
 // across failover. It waits for heights that are not committed yet. An error
 // ends the sequence.
 func (c *Client) StreamBlocks(ctx context.Context, blockRange BlockRange, options ...Option) iter.Seq2[*Block, error] {
-	options = append(slices.Clip(options), tolerateSilence) // The stream has its own timeout between blocks.
 	return func(yield func(*Block, error) bool) {
-		stream := blockStream{client: c, remaining: blockRange, yield: yield, timeout: c.config.computeCallTimeout()}
-		stream.remaining.From = max(blockRange.From, 1)
-		for !stream.isComplete() {
-			if err := c.callWithFailover(ctx, options, stream.followEndpoint); err != nil {
-				yield(nil, err)
-				return
-			}
+		resolved, err := c.config.resolveOptions(options)
+		for stream := c.newBlockStream(blockRange, resolved, yield); err == nil && !stream.isComplete(); {
+			// The stream itself detects silence between blocks.
+			err = c.callWithFailover(ctx, append(slices.Clip(options), tolerateSilence, stream.preferSource), stream.followEndpoint)
 		}
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+func (c *Client) newBlockStream(blockRange BlockRange, options requestOptions, yield func(*Block, error) bool) *blockStream {
+	blockRange.From = max(blockRange.From, 1)
+	return &blockStream{
+		client: c, remaining: blockRange, yield: yield, timeout: c.config.computeCallTimeout(),
+		sourceIndex: options.endpointIndex, hasAlternatives: !options.isPinned && len(c.endpoints) > 1,
 	}
 }
 
@@ -90,6 +101,25 @@ type blockStream struct {
 	// isBounded follows a timeout. Each request then ends after a few committed blocks
 	// or the next new one, because a proxy may withhold a response until it is complete.
 	isBounded bool
+	// isReceiving means that the current request has delivered a part of the next block.
+	isReceiving     bool
+	hasAlternatives bool
+	// sourceIndex is the endpoint that the next request tries first, and whose stream pace measures.
+	sourceIndex int
+	pace        blockPace
+}
+
+func (s *blockStream) preferSource(options *requestOptions) { options.endpointIndex = s.sourceIndex }
+
+func (s *blockStream) setSource(index int) {
+	if index %= len(s.client.endpoints); s.hasAlternatives && index != s.sourceIndex {
+		s.sourceIndex, s.pace.deficit = index, 0
+	}
+}
+
+// isFallingBehind is no failure of the node, because the client's own link may be the cause.
+func (s *blockStream) isFallingBehind() bool {
+	return s.hasAlternatives && s.pace.deficit > s.client.config.HedgeDelay
 }
 
 func (s *blockStream) isComplete() bool {
@@ -104,11 +134,20 @@ func (s *blockStream) followEndpoint(ctx context.Context, e *endpoint) error {
 	defer cancel(nil)
 	timer := time.AfterFunc(s.timeout, func() { cancel(errNoBlock) })
 	defer timer.Stop()
-	err := s.receiveBlocks(callContext, e, timer)
-	if err != nil && errors.Is(context.Cause(callContext), errNoBlock) {
-		err, s.timeout = errNoBlock, min(2*s.timeout, maxBlockTimeout)
-		s.isBounded = true
+	s.setSource(slices.Index(s.client.endpoints, e))
+	err := s.receiveBlocks(callContext, e, timer, cancel)
+	switch cause := context.Cause(callContext); {
+	case err != nil && errors.Is(cause, errNoBlock):
+		err, s.timeout, s.isBounded = errNoBlock, min(2*s.timeout, maxBlockTimeout), true
+		if !s.isReceiving && s.remaining.From <= s.client.GetVerifiedHeight() {
+			err = errNoCommittedBlock
+		}
 		s.client.dispatcher.startHeaderFetch()
+	case err != nil && errors.Is(cause, errSilent):
+		err = errSilent
+	}
+	if err != nil || s.isFallingBehind() {
+		s.setSource(s.sourceIndex + 1)
 	}
 	if s.remaining.From == firstHeight {
 		return err
@@ -119,7 +158,10 @@ func (s *blockStream) followEndpoint(ctx context.Context, e *endpoint) error {
 	return nil
 }
 
-func (s *blockStream) receiveBlocks(ctx context.Context, e *endpoint, timer *time.Timer) error {
+func (s *blockStream) receiveBlocks(ctx context.Context, e *endpoint, timer *time.Timer, cancel context.CancelCauseFunc) error {
+	s.isReceiving = false
+	waitingSince, stopWatching := time.Now(), s.watchSilence(e, cancel)
+	defer func() { stopWatching() }()
 	toHeight := s.remaining.To
 	if from := s.remaining.From; s.isBounded {
 		toHeight = min(max(from, s.client.GetVerifiedHeight()), from+maxBoundedBlockCount-1, cmp.Or(toHeight, math.MaxUint64))
@@ -131,29 +173,43 @@ func (s *blockStream) receiveBlocks(ctx context.Context, e *endpoint, timer *tim
 		return err
 	}
 	defer call.Close()
-	for !s.isStopped && (toHeight == 0 || s.remaining.From <= toHeight) {
+	for !s.isStopped && !s.isFallingBehind() && (toHeight == 0 || s.remaining.From <= toHeight) {
 		message, err := s.receiveBlock(call)
 		if err != nil {
 			return err
 		}
 		timer.Stop()
+		stopWatching()
+		waitTime := time.Since(waitingSince)
 		block, err := s.verifyBlock(ctx, e, message)
 		if err != nil {
 			return err
 		}
+		blockTime, _ := s.client.verifier.clock.estimateTime(time.Now())
+		s.pace.addBlock(block.Header, waitTime, blockTime.Sub(time.UnixMilli(int64(block.Header.TimeMs))) > s.client.config.computeCallTimeout())
 		s.remaining.From++
 		s.isStopped = !s.yield(block, nil)
 		s.timeout = s.client.config.computeCallTimeout()
 		timer.Reset(s.timeout)
+		s.isReceiving, waitingSince, stopWatching = false, time.Now(), s.watchSilence(e, cancel)
 	}
 	return nil
+}
+
+// watchSilence begins to probe e once the next block is due.
+func (s *blockStream) watchSilence(e *endpoint, cancel context.CancelCauseFunc) (stop func()) {
+	if !s.hasAlternatives {
+		return func() {}
+	}
+	alternatives := slices.DeleteFunc(slices.Clone(s.client.endpoints), func(other *endpoint) bool { return other == e })
+	return s.client.dispatcher.watchSilence(e, alternatives, min(s.pace.interval, s.client.config.HedgeDelay), cancel)
 }
 
 // receiveBlock joins the parts of the next block.
 func (s *blockStream) receiveBlock(call *connect.ServerStreamForClient[nerovav1.StreamBlocksResponse]) (block *nerovav1.StreamBlocksResponse, err error) {
 	for call.Receive() {
 		part := call.Msg()
-		if block == nil {
+		if s.isReceiving = true; block == nil {
 			block = part
 		} else {
 			block.Transactions = append(block.Transactions, part.GetTransactions()...)

@@ -57,14 +57,15 @@ func (c *Client) GetChainProof(ctx context.Context, assets []protocol.AssetID, o
 			proof.Assets = append(proof.Assets, asset)
 		}
 		// Height 1 includes the transitions before Config.Checkpoint.
-		return c.verifier.fetchTransitions(ctx, e, 1)
+		if err := c.verifier.fetchTransitions(ctx, e, 1); err != nil {
+			return err
+		}
+		transitions := c.verifier.history.getChain()
+		proof.Genesis, proof.Transitions = transitions.FindGoverning(0), transitions.ListTransitions()
+		_, err := proof.Verify(c.config.Genesis) // It fails if e omitted a transition.
+		return err
 	})
 	if err != nil {
-		return nil, err
-	}
-	transitions := c.verifier.history.getChain()
-	proof.Genesis, proof.Transitions = transitions.FindGoverning(0), transitions.ListTransitions()
-	if _, err := proof.Verify(c.config.Genesis); err != nil {
 		return nil, err
 	}
 	return &proof, nil

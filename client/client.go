@@ -58,8 +58,12 @@ func New(config Config) (*Client, error) {
 	c.verifier = newVerifier(c.ctx, &c.config, c.endpoints)
 	c.dispatcher = newDispatcher(c.ctx, &c.config, c.endpoints, c.verifier)
 	c.dispatcher.fetchState = func(key protocol.Hash) ([]byte, error) {
-		value, _, err := c.GetState(c.ctx, key)
-		return value, err
+		// The dispatcher compares block times itself, so a wrong local clock must not fail this read.
+		answer, err := c.fetchStateAtHeight(c.ctx, key, c.GetVerifiedHeight(), nil)
+		if err != nil {
+			return nil, err
+		}
+		return answer.values[0], nil
 	}
 	c.dispatcher.runExpiryScan = c.runExpiryScan
 	return c, nil

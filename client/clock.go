@@ -2,18 +2,18 @@ package client
 
 import (
 	"context"
-	"slices"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
 
 const (
-	// clockEndpointCount nodes are asked at once, so that neither a paused nor a faulty one matters.
-	clockEndpointCount = 4
 	// clockSampleLifetime bounds the effect of the local clock's drift.
 	clockSampleLifetime = 10 * time.Minute
 	// maxClockStep is the difference between wall and monotonic time that invalidates
@@ -34,6 +34,9 @@ type blockClock struct {
 	synchronized   chan struct{}
 	// isOffline means that no node answered the last synchronization.
 	isOffline atomic.Bool
+	// confirmedAt is when most endpoints last contributed to the estimate, which then overrules the local clock.
+	confirmedAt  atomic.Pointer[time.Time]
+	confirmation singleflight.Group
 }
 
 // estimateTime returns the block time at the local time now, or now itself without a valid sample.
@@ -112,35 +115,68 @@ func (c *Client) waitForClockSample(ctx context.Context) {
 	}
 }
 
-// sampleBlockTime returns after the first sample. Slower nodes of the same group still add theirs.
+// sampleBlockTime returns after the first sample if the clock agrees with it. Slower nodes still add theirs.
 func (c *Client) sampleBlockTime() (hasSample bool) {
-	for group := range slices.Chunk(c.dispatcher.orderCandidates(requestOptions{}), clockEndpointCount) {
-		results := make(chan bool, len(group))
-		for _, e := range group {
-			go func() { results <- c.sampleEndpoint(e) }()
+	clock, minHeight := &c.verifier.clock, c.GetVerifiedHeight()
+	expected, _ := clock.estimateTime(time.Now())
+	samples := runSurvey(c.ctx, c.config.newSurvey(c.dispatcher.orderCandidates(requestOptions{})), func(e *endpoint) (clockSample, error) {
+		sample, err := c.fetchClockSample(e, minHeight)
+		if err == nil && expected.Sub(sample.blockTime) <= maxSampleLag {
+			clock.addSample(sample.blockTime, sample.receivedAt)
 		}
-		for range group {
-			if <-results {
-				return true
-			}
-		}
+		return sample, err
+	})
+	if len(samples) > 0 && expected.Sub(samples[0].blockTime) > maxSampleLag {
+		c.confirmBlockTime(c.ctx, samples[0].height)
+		clock.addSample(samples[0].blockTime, samples[0].receivedAt)
 	}
-	return false
+	return len(samples) > 0
 }
 
-func (c *Client) sampleEndpoint(e *endpoint) (hasSample bool) {
-	sample, err := c.fetchClockSample(e, c.GetVerifiedHeight())
-	if err != nil {
-		return false
-	}
-	// Either the local clock is ahead or a halt has just ended. The next header is right in both cases.
-	if estimate, _ := c.verifier.clock.estimateTime(sample.receivedAt); estimate.Sub(sample.blockTime) > maxSampleLag {
-		if next, err := c.fetchClockSample(e, sample.height+1); err == nil {
-			sample = next
+// confirmBlockTime follows an old header at height. Its node is faulty, the local clock is ahead or a
+// halt has just ended. In each case the latest successor that any endpoint supplies is right.
+func (c *Client) confirmBlockTime(ctx context.Context, height uint64) {
+	clock := &c.verifier.clock
+	done := clock.confirmation.DoChan("", func() (any, error) {
+		all := c.config.newSurvey(c.endpoints)
+		all.groupSize, all.requiredCount, all.awaitsOthers = len(c.endpoints), len(c.endpoints)/2+1, true
+		samples := runSurvey(c.ctx, all, func(e *endpoint) (clockSample, error) { return c.fetchClockSample(e, height+1) })
+		for _, sample := range samples {
+			clock.addSample(sample.blockTime, sample.receivedAt)
 		}
+		if len(samples) >= max(all.requiredCount, 2) {
+			clock.confirmedAt.Store(new(time.Now()))
+		}
+		return struct{}{}, nil
+	})
+	select {
+	case <-done:
+	case <-ctx.Done():
 	}
-	c.verifier.clock.addSample(sample.blockTime, sample.receivedAt)
-	return true
+}
+
+// measureAge returns the age of a block by the estimate or, unless that is confirmed, by the local clock if it is later.
+func (b *blockClock) measureAge(header protocol.Header) (age time.Duration, isConfirmed bool) {
+	now, confirmedAt, blockTime := time.Now(), b.confirmedAt.Load(), time.UnixMilli(int64(header.TimeMs))
+	estimate, hasSample := b.estimateTime(now)
+	if hasSample && confirmedAt != nil && now.Sub(*confirmedAt) < clockSampleLifetime {
+		return estimate.Sub(blockTime), true
+	}
+	return max(estimate.Sub(blockTime), now.Sub(blockTime)), false
+}
+
+// checkAge requires that header, which a node presents as its latest, is within Config.MaxStateAge.
+func (c *Client) checkAge(ctx context.Context, header protocol.Header) error {
+	age, isConfirmed := c.verifier.clock.measureAge(header)
+	if age > c.config.MaxStateAge && !isConfirmed && len(c.endpoints) > 1 {
+		c.confirmBlockTime(ctx, header.Height)
+		age, _ = c.verifier.clock.measureAge(header)
+	}
+	if age > c.config.MaxStateAge {
+		return fmt.Errorf("state at height %d is %s old, expected at most %s; if the local clock is wrong, correct it or list more nodes",
+			header.Height, age.Round(time.Second), c.config.MaxStateAge)
+	}
+	return nil
 }
 
 type clockSample struct {

@@ -21,6 +21,7 @@ const (
 	DefaultRetryTimeout       = 30 * time.Second
 	DefaultMaxOverloadRetries = 3
 	DefaultMaxInFlight        = 500_000
+	DefaultMaxStateAge        = time.Minute
 )
 
 // Config names a network and its nodes. Only Endpoints and Genesis are required.
@@ -42,7 +43,7 @@ type Config struct {
 	// operator never sees the token that another has issued.
 	EndpointTokens map[string]string
 	// TrustsNodeState accepts balances, signers and key statuses without a proof. It is off because
-	// a faulty node could then falsify them. Set it only with a token that is limited to
+	// a faulty node could then falsify them while no other answers. Set it only with a token that is limited to
 	// accounts, which gets no state proofs. See journal/limited-tokens.md.
 	TrustsNodeState bool
 	// TLS configures HTTPS; see LoadTLSConfig. A host:port endpoint uses HTTPS
@@ -59,6 +60,9 @@ type Config struct {
 	// MaxInFlight bounds the submissions in progress. Beyond it, the client
 	// itself refuses with "overloaded".
 	MaxInFlight int
+	// MaxStateAge bounds the age of the block after which a node's current state held. The local
+	// clock measures it, unless most of several endpoints show that this clock is ahead.
+	MaxStateAge time.Duration
 }
 
 func (c *Config) applyDefaults() {
@@ -66,6 +70,7 @@ func (c *Config) applyDefaults() {
 	c.RetryTimeout = cmp.Or(c.RetryTimeout, DefaultRetryTimeout)
 	c.MaxOverloadRetries = cmp.Or(c.MaxOverloadRetries, DefaultMaxOverloadRetries)
 	c.MaxInFlight = cmp.Or(c.MaxInFlight, DefaultMaxInFlight)
+	c.MaxStateAge = cmp.Or(c.MaxStateAge, DefaultMaxStateAge)
 }
 
 func (c *Config) validate() error {
@@ -74,8 +79,8 @@ func (c *Config) validate() error {
 		return errors.New("Config.Endpoints is empty")
 	case c.Genesis == protocol.Hash{}:
 		return errors.New("Config.Genesis is not set")
-	case c.HedgeDelay < 0 || c.RetryTimeout < 0 || c.MaxInFlight < 0:
-		return errors.New("Config.HedgeDelay, RetryTimeout and MaxInFlight must not be negative")
+	case c.HedgeDelay < 0 || c.RetryTimeout < 0 || c.MaxInFlight < 0 || c.MaxStateAge < 0:
+		return errors.New("Config.HedgeDelay, RetryTimeout, MaxInFlight and MaxStateAge must not be negative")
 	case c.TrustedBlock != nil && c.TrustedBlock.CommonHeight >= c.TrustedBlock.Height:
 		return errors.New("Config.TrustedBlock.Height must exceed its CommonHeight")
 	case c.Checkpoint == nil:
@@ -102,6 +107,11 @@ func (c *Config) computeTickInterval() time.Duration { return c.HedgeDelay / 40 
 // computeCallTimeout returns the time that one endpoint has to answer a call,
 // which may include connecting.
 func (c *Config) computeCallTimeout() time.Duration { return 2 * c.HedgeDelay }
+
+// newSurvey returns a survey that ends at the first success.
+func (c *Config) newSurvey(endpoints []*endpoint) survey {
+	return survey{endpoints: endpoints, groupSize: surveyGroupSize, requiredCount: 1, silenceTimeout: c.computeSilenceTimeout()}
+}
 
 // resolveURLs refuses a node that is listed twice, because it could confirm its own claim of a complete statement.
 func (c *Config) resolveURLs() (baseURLs []string, _ error) {
@@ -168,6 +178,7 @@ type requestOptions struct {
 	handleRefusal     func(*protocol.Refusal)
 	// toleratesSilence keeps a read at a silent node until the call's own timeout.
 	toleratesSilence bool
+	outlastsHalt     bool
 }
 
 // WithEndpoint tries Config.Endpoints[index] first, unless it is known to be unhealthy.
@@ -200,6 +211,17 @@ func WithRefusalHandler(handle func(*protocol.Refusal)) Option {
 }
 
 func tolerateSilence(options *requestOptions) { options.toleratesSilence = true }
+
+// WithHaltTolerance repeats a read beyond Config.RetryTimeout while any node answers "unavailable",
+// as all do during a halt. Use it for the reads that accompany a stream.
+func WithHaltTolerance() Option {
+	return func(options *requestOptions) { options.outlastsHalt = true }
+}
+
+// isWaitingForNetwork reports whether a node's failure restarts Config.RetryTimeout.
+func (o requestOptions) isWaitingForNetwork(err error) bool {
+	return errors.Is(err, errNoBlock) || (o.outlastsHalt && hasRefusalCode(err, protocol.RefusalUnavailable))
+}
 
 func (c *Config) resolveOptions(options []Option) (requestOptions, error) {
 	var resolved requestOptions

@@ -93,7 +93,7 @@ func (c *Client) pollCredits(ctx context.Context, query CreditQuery, options []O
 			}
 		}
 		pages.ToHeight = min(lastHeight, c.GetVerifiedHeight())
-		page, err := c.GetStatement(ctx, pages, options...)
+		page, err := c.GetStatement(ctx, pages, append(slices.Clip(options), WithHaltTolerance())...)
 		if err != nil {
 			return err
 		}

@@ -96,14 +96,16 @@ func isPermanent(err error) bool {
 		return refusal.Code != protocol.RefusalUnavailable && refusal.Code != protocol.RefusalOverloaded
 	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	code := connect.CodeOf(err)
-	return isUntrusted || code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied || isUnimplemented(err) ||
+	return isUntrusted || connect.CodeOf(err) == connect.CodeUnauthenticated || isDenied(err) || isUnimplemented(err) ||
 		errors.Is(err, ErrAbandonedBlock) || errors.Is(err, ErrAncestryUnknown) || errors.Is(err, errUnprovenState) ||
 		errors.Is(err, ErrWrongNetwork) || errors.Is(err, ErrConflictingCertificates)
 }
 
 // isUnimplemented reports whether the node's release lacks the call.
 func isUnimplemented(err error) bool { return connect.CodeOf(err) == connect.CodeUnimplemented }
+
+// isDenied reports whether the token does not cover the request.
+func isDenied(err error) bool { return connect.CodeOf(err) == connect.CodePermissionDenied }
 
 // newUnavailableError reports that no endpoint served a request. cause is the last failure.
 func newUnavailableError(cause error) error {

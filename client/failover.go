@@ -65,7 +65,7 @@ func (c *Client) callWithFailover(ctx context.Context, options []Option, call fu
 		// No other node could answer, so a silent one gets the full timeout from now on.
 		lastFailure, resolved.toleratesSilence = err, true
 		// A halted network is no reason to end a block stream.
-		if errors.Is(err, errNoBlock) {
+		if resolved.isWaitingForNetwork(err) {
 			deadline = time.Now().Add(c.config.RetryTimeout)
 		} else if time.Now().After(deadline) {
 			return newUnavailableError(err)
@@ -95,7 +95,7 @@ func (c *Client) callEachEndpoint(ctx context.Context, options requestOptions, c
 		if err == nil || c.checkContext(ctx) != nil {
 			return err
 		}
-		if err = c.recordReadFailure(e, err); failure == nil || isPermanent(failure) || errors.Is(err, errNoBlock) {
+		if err = c.recordReadFailure(e, err); failure == nil || isPermanent(failure) || options.isWaitingForNetwork(err) {
 			failure = err
 		}
 	}
@@ -104,7 +104,7 @@ func (c *Client) callEachEndpoint(ctx context.Context, options requestOptions, c
 
 // recordReadFailure marks e as unhealthy unless it refused only this request.
 func (c *Client) recordReadFailure(e *endpoint, err error) error {
-	if err = e.wrapError(err); isUnimplemented(err) {
+	if err = e.wrapError(err); isUnimplemented(err) || isDenied(err) || errors.Is(err, errUnprovenState) || errors.Is(err, errDisputedState) {
 		return err
 	}
 	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); !isRefusal || refusal.Code == protocol.RefusalUnavailable {

@@ -83,31 +83,25 @@ func getFirstKeyOfRange(key protocol.IdempotencyKey) protocol.IdempotencyKey {
 
 // fetchKeyRanges returns the ranges of a non-empty prefix of keys, which must be in distinct ranges.
 func (c *Client) fetchKeyRanges(ctx context.Context, e *endpoint, account protocol.Address, keys []protocol.IdempotencyKey) ([]provenRange, error) {
-	request := &nerovav1.GetKeyStatusesRequest{Address: account.String(), MinHeight: c.GetVerifiedHeight()}
+	var keyTexts []string
+	query := stateQuery{fetch: func(ctx context.Context, e *endpoint, minHeight uint64) ([]byte, [][]byte, error) {
+		request := &nerovav1.GetKeyStatusesRequest{Address: account.String(), IdempotencyKeys: keyTexts, MinHeight: minHeight}
+		response, err := callWithTimeout(ctx, &c.config, e.service.GetKeyStatuses, request)
+		return response.GetCertifiedHeader(), response.GetProofs(), err
+	}}
 	for _, key := range keys {
-		request.IdempotencyKeys = append(request.IdempotencyKeys, key.String())
+		keyTexts, query.keys = append(keyTexts, key.String()), append(query.keys, keyed.ComputeStateKey(account, key))
 	}
-	response, err := callWithTimeout(ctx, &c.config, e.service.GetKeyStatuses, request)
+	answer, err := c.readCurrentState(ctx, e, query)
 	if err != nil {
 		return nil, err
 	}
-	if count := len(response.GetProofs()); count == 0 || count > len(keys) {
-		return nil, fmt.Errorf("response has %d proofs, expected 1 to %d", count, len(keys))
-	}
-	block, err := c.verifier.verifyStateHeader(ctx, e, response.GetCertifiedHeader(), request.GetMinHeight())
-	if err != nil {
-		return nil, err
-	}
-	ranges := make([]provenRange, len(response.GetProofs()))
-	for index, proof := range response.GetProofs() {
-		value, err := c.verifier.verifyStateProof(proof, block, keyed.ComputeStateKey(account, keys[index]))
-		if err == nil {
-			ranges[index].KeyRange, err = keyed.DecodeKeyRange(value)
-		}
-		if err != nil {
+	ranges := make([]provenRange, len(answer.values))
+	for index, value := range answer.values {
+		if ranges[index].KeyRange, err = keyed.DecodeKeyRange(value); err != nil {
 			return nil, fmt.Errorf("verify idempotency key %s: %w", keys[index], err)
 		}
-		ranges[index].block = block
+		ranges[index].block = answer.block
 	}
 	return ranges, nil
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"nerova.example/ledger/protocol"
@@ -160,39 +159,43 @@ type keyConsumer struct {
 // returns none if every endpoint has pruned the block.
 func (c *Client) fetchConsumers(ctx context.Context, account protocol.Address, height uint64) (map[protocol.IdempotencyKey]keyConsumer, error) {
 	consumers := map[protocol.IdempotencyKey]keyConsumer{}
-	for block, err := range c.StreamBlocks(ctx, BlockRange{From: height, To: height}) {
-		switch {
-		case hasRefusalCode(err, protocol.RefusalPruned):
-			return consumers, nil
-		case connect.CodeOf(err) == connect.CodePermissionDenied:
-			return c.fetchConsumersFromStatement(ctx, account, height)
-		case err != nil:
-			return nil, err
+	stream := c.newBlockStream(BlockRange{From: height, To: height}, requestOptions{isPinned: true}, func(block *Block, _ error) bool {
+		addBlockConsumers(consumers, account, block)
+		return true
+	})
+	// Each node gets both requests, so that a failed one does not hide that the others deny blocks.
+	err := c.callWithFailover(ctx, nil, func(ctx context.Context, e *endpoint) error {
+		if err := stream.followEndpoint(ctx, e); !isDenied(err) {
+			return err
 		}
-		for index, transaction := range block.Transactions {
-			if transaction.Format().Version < keyed.Version || block.Results[index].Code != protocol.ResultSucceeded {
-				continue
-			}
-			// A format of a later release does not decode, which leaves PaymentConsumed.
-			if decoded, err := payment.Decode(transaction.Body()); err == nil && decoded.Account == account && len(decoded.Legs) > 0 {
-				consumers[decoded.Key] = keyConsumer{decoded, func() *CommittedTransaction { return block.copyTransaction(index) }}
-			}
-		}
+		return c.addStatementConsumers(ctx, e, consumers, account, height)
+	})
+	if hasRefusalCode(err, protocol.RefusalPruned, protocol.RefusalNotIndexed) || isDenied(err) {
+		return consumers, nil
 	}
-	return consumers, nil
+	return consumers, err
 }
 
-// fetchConsumersFromStatement serves a token that may read only its accounts. A mint is not in its issuer's statement.
-func (c *Client) fetchConsumersFromStatement(ctx context.Context, account protocol.Address, height uint64) (map[protocol.IdempotencyKey]keyConsumer, error) {
-	consumers := map[protocol.IdempotencyKey]keyConsumer{}
-	err := c.visitStatement(ctx, account, BlockRange{From: height, To: height}, func(entry *StatementEntry) error {
+func addBlockConsumers(consumers map[protocol.IdempotencyKey]keyConsumer, account protocol.Address, block *Block) {
+	for index, transaction := range block.Transactions {
+		if transaction.Format().Version < keyed.Version || block.Results[index].Code != protocol.ResultSucceeded {
+			continue
+		}
+		// A format of a later release does not decode, which leaves PaymentConsumed.
+		if decoded, err := payment.Decode(transaction.Body()); err == nil && decoded.Account == account && len(decoded.Legs) > 0 {
+			consumers[decoded.Key] = keyConsumer{decoded, func() *CommittedTransaction { return block.copyTransaction(index) }}
+		}
+	}
+}
+
+// addStatementConsumers serves a token that may read only its accounts. A mint is not in its issuer's statement.
+func (c *Client) addStatementConsumers(
+	ctx context.Context, e *endpoint, consumers map[protocol.IdempotencyKey]keyConsumer, account protocol.Address, height uint64,
+) error {
+	return visitPages(account, BlockRange{From: height, To: height}, func(entry *StatementEntry) error {
 		if entry.Payment.Account == account && len(entry.MovedLegs) > 0 {
 			consumers[entry.Payment.Key] = keyConsumer{entry.Payment, func() *CommittedTransaction { return new(entry.CommittedTransaction) }}
 		}
 		return nil
-	})
-	if hasRefusalCode(err, protocol.RefusalPruned, protocol.RefusalNotIndexed) || connect.CodeOf(err) == connect.CodePermissionDenied {
-		return consumers, nil
-	}
-	return consumers, err
+	}, func(query StatementQuery) (*StatementPage, error) { return c.fetchStatementPage(ctx, e, query) })
 }

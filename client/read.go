@@ -14,8 +14,8 @@ type Balance struct {
 	Exists bool
 	// IsFrozen means that the issuer blocks debits of the balance.
 	IsFrozen bool
-	// Block is the block after which the account held Amount. A proof cannot
-	// show that no later block exists: check its time if that matters.
+	// Block is the block after which the account held Amount. It is at most
+	// Config.MaxStateAge old, but a proof cannot show that no later block exists.
 	Block *protocol.CertifiedHeader
 }
 
@@ -30,7 +30,15 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address, asset
 // absent, with the block after which that held. Like GetBalance, it reflects
 // everything that this client has returned.
 func (c *Client) GetState(ctx context.Context, key protocol.Hash, options ...Option) (value []byte, block *protocol.CertifiedHeader, err error) {
-	return c.fetchState(ctx, key, c.GetVerifiedHeight(), options)
+	var answer stateAnswer
+	err = c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) (err error) {
+		answer, err = c.readCurrentState(ctx, e, c.newKeyQuery(key))
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return answer.values[0], answer.block, nil
 }
 
 // WaitForHeight returns once the client has verified a block at height or above, so
@@ -38,24 +46,25 @@ func (c *Client) GetState(ctx context.Context, key protocol.Hash, options ...Opt
 // another client obtained. It fails if no node reaches height within Config.RetryTimeout.
 func (c *Client) WaitForHeight(ctx context.Context, height uint64, options ...Option) (err error) {
 	if c.GetVerifiedHeight() < height {
-		_, _, err = c.fetchState(ctx, protocol.Hash{}, height, options)
+		_, err = c.fetchStateAtHeight(ctx, protocol.Hash{}, height, options)
 	}
 	return err
 }
 
-func (c *Client) fetchState(ctx context.Context, key protocol.Hash, minHeight uint64, options []Option) (value []byte, block *protocol.CertifiedHeader, err error) {
-	request := &nerovav1.GetStateRequest{Key: key.String(), MinHeight: minHeight}
-	err = c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
-		response, err := callWithTimeout(ctx, &c.config, e.service.GetState, request)
-		if err == nil {
-			value, block, err = c.verifier.verifyState(ctx, e, response.GetProof(), key, request.GetMinHeight())
-		}
+// fetchStateAtHeight accepts any answer at minHeight or later, whatever its age.
+func (c *Client) fetchStateAtHeight(ctx context.Context, key protocol.Hash, minHeight uint64, options []Option) (answer stateAnswer, err error) {
+	err = c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) (err error) {
+		answer, err = c.fetchStateAnswer(ctx, e, c.newKeyQuery(key), minHeight)
 		return err
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	return value, block, nil
+	return answer, err
+}
+
+func (c *Client) newKeyQuery(key protocol.Hash) stateQuery {
+	return stateQuery{[]protocol.Hash{key}, func(ctx context.Context, e *endpoint, minHeight uint64) ([]byte, [][]byte, error) {
+		response, err := callWithTimeout(ctx, &c.config, e.service.GetState, &nerovav1.GetStateRequest{Key: key.String(), MinHeight: minHeight})
+		return response.GetProof().GetCertifiedHeader(), [][]byte{response.GetProof().GetProof()}, err
+	}}
 }
 
 // GetStatus returns what the node at Config.Endpoints[endpointIndex] reports

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,19 +15,30 @@ var errSilent = errors.New("no response to the call or to a heartbeat request")
 func (d *dispatcher) callUnlessSilent(ctx context.Context, e *endpoint, alternatives []*endpoint, call func(context.Context, *endpoint) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	startedAt := time.Now()
-	timer := time.AfterFunc(d.config.computeProbeLead(), func() {
-		for ctx.Err() == nil && !d.checkReadSilence(e, alternatives, startedAt) {
-			time.Sleep(d.config.computeTickInterval())
-		}
-		cancel(errSilent)
-	})
-	defer timer.Stop()
+	defer d.watchSilence(e, alternatives, 0, cancel)()
 	err := call(ctx, e)
 	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
 		return errSilent
 	}
 	return err
+}
+
+// watchSilence calls cancel if e falls silent, as callUnlessSilent defines it, after a response is due in delay.
+func (d *dispatcher) watchSilence(e *endpoint, alternatives []*endpoint, delay time.Duration, cancel context.CancelCauseFunc) (stop func()) {
+	var isStopped atomic.Bool
+	dueAt := time.Now().Add(delay)
+	timer := time.AfterFunc(delay+d.config.computeProbeLead(), func() {
+		for ; !isStopped.Load(); time.Sleep(d.config.computeTickInterval()) {
+			if d.checkReadSilence(e, alternatives, dueAt) {
+				cancel(errSilent)
+				return
+			}
+		}
+	})
+	return func() {
+		timer.Stop()
+		isStopped.Store(true)
+	}
 }
 
 // checkReadSilence sends the probes that are due, and reports whether a read that began at startedAt should leave e.

@@ -30,6 +30,7 @@ func TestReadReflectsEarlierReceiptOnAnyNode(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
 	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay})
+	c.commitBlocks(1)
 	requireBalance(t, ledger, 0)
 	c.commitBalance(5)
 	results := submitAll(t.Context(), ledger, c.SignTransfers(1))

@@ -68,6 +68,15 @@ type StatementPage struct {
 // requested heights, or an error if none does. Each entry is proven, but the
 // absence of further entries is only the node's claim: Reconcile checks it.
 func (c *Client) GetStatement(ctx context.Context, query StatementQuery, options ...Option) (*StatementPage, error) {
+	var page *StatementPage
+	err := c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) (err error) {
+		page, err = c.fetchStatementPage(ctx, e, query)
+		return err
+	})
+	return page, err
+}
+
+func (c *Client) fetchStatementPage(ctx context.Context, e *endpoint, query StatementQuery) (*StatementPage, error) {
 	// Nodes of releases 1 to 3 shorten a range unless from_height and min_height name its ends.
 	query.From = cmp.Or(query.From, Position{Height: 1})
 	if query.ToHeight == math.MaxUint64 {
@@ -77,17 +86,13 @@ func (c *Client) GetStatement(ctx context.Context, query StatementQuery, options
 		Address: query.Address.String(), FromHeight: query.From.Height, FromIndex: query.From.Index, Reference: query.Reference,
 		ToHeight: query.ToHeight, PageSize: query.PageSize, MinHeight: cmp.Or(query.ToHeight, c.GetVerifiedHeight()),
 	}
-	var page *StatementPage
-	err := c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
-		response, err := callWithTimeout(ctx, &c.config, e.service.GetStatement, request)
-		if err != nil {
-			return err
-		} else if response.GetLatestHeight() < request.GetMinHeight() {
-			return protocol.NewRefusal(protocol.RefusalUnavailable, "statement ends at height %d, expected at least %d", response.GetLatestHeight(), request.GetMinHeight())
-		}
-		page, err = c.verifyStatement(ctx, e, query, response)
-		return err
-	})
+	response, err := callWithTimeout(ctx, &c.config, e.service.GetStatement, request)
+	if err != nil {
+		return nil, err
+	} else if response.GetLatestHeight() < request.GetMinHeight() {
+		return nil, protocol.NewRefusal(protocol.RefusalUnavailable, "statement ends at height %d, expected at least %d", response.GetLatestHeight(), request.GetMinHeight())
+	}
+	page, err := c.verifyStatement(ctx, e, query, response)
 	if err == nil && query.Reference != "" { // Nodes before release 5 do not filter.
 		page.Entries = slices.DeleteFunc(page.Entries, func(entry StatementEntry) bool { return entry.Payment.Reference != query.Reference })
 	}
@@ -96,9 +101,13 @@ func (c *Client) GetStatement(ctx context.Context, query StatementQuery, options
 
 // visitStatement reads every page of heights, whose To must not be 0.
 func (c *Client) visitStatement(ctx context.Context, address protocol.Address, heights BlockRange, visit func(*StatementEntry) error, options ...Option) error {
+	return visitPages(address, heights, visit, func(query StatementQuery) (*StatementPage, error) { return c.GetStatement(ctx, query, options...) })
+}
+
+func visitPages(address protocol.Address, heights BlockRange, visit func(*StatementEntry) error, fetchPage func(StatementQuery) (*StatementPage, error)) error {
 	query := StatementQuery{Address: address, From: Position{Height: heights.From}, ToHeight: heights.To, PageSize: maxStatementPageSize}
 	for hasMore := true; hasMore && query.From.Height <= query.ToHeight; {
-		page, err := c.GetStatement(ctx, query, options...)
+		page, err := fetchPage(query)
 		for index := 0; err == nil && index < len(page.Entries); index++ {
 			err = visit(&page.Entries[index])
 		}
@@ -132,10 +141,8 @@ func (c *Client) verifyStatement(ctx context.Context, e *endpoint, query Stateme
 			page.Next = Position{Height: position.Height, Index: position.Index + 1}
 		}
 	}
-	if header := response.GetLatestCertifiedHeader(); len(header) > 0 {
-		if _, err := c.verifier.verifyHeader(ctx, e, header); err != nil {
-			return nil, err
-		}
+	if err := c.verifyStatementEnd(ctx, e, query, response.GetLatestCertifiedHeader()); err != nil {
+		return nil, err
 	}
 	// Beyond the verified height, one false response could skip the entries of future blocks.
 	next := Position{Height: min(page.LatestHeight, c.GetVerifiedHeight(), cmp.Or(query.ToHeight, math.MaxUint64)) + 1}
@@ -145,10 +152,23 @@ func (c *Client) verifyStatement(ctx context.Context, e *endpoint, query Stateme
 	if page.Next.isBefore(next) {
 		page.Next = next
 	}
-	if page.HasMore && page.Next == query.From {
+	// Only a filter by reference makes a correct node stop within a block without an entry.
+	if page.HasMore && len(page.Entries) == 0 && (page.Next == query.From || (query.Reference == "" && page.Next.Height == query.From.Height)) {
 		return nil, errors.New("statement page is empty and does not advance although has_more is set")
 	}
 	return page, nil
+}
+
+// verifyStatementEnd takes the node's latest header, which releases 1 to 3 do not send.
+func (c *Client) verifyStatementEnd(ctx context.Context, e *endpoint, query StatementQuery, encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	latest, err := c.verifier.verifyHeader(ctx, e, encoded)
+	if err == nil && query.ToHeight == 0 {
+		err = c.checkAge(ctx, latest.Header)
+	}
+	return err
 }
 
 func verifyStatementEntry(message *nerovav1.StatementEntry, block *protocol.CertifiedHeader) (entry StatementEntry, err error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
@@ -17,7 +18,6 @@ import (
 // forged it. To learn of a transition that one node withholds, the client also
 // polls a random sample of its endpoints while it is in use.
 const (
-	pollEndpointCount = 4
 	// After pollInterval without a successful poll, verification waits for one.
 	pollInterval = time.Minute
 	// pollLead is how much earlier a poll starts, so that a busy client does not wait.
@@ -67,23 +67,10 @@ func (v *verifier) runPoll() {
 // pollEndpoints returns soon after the first success, so that a paused node
 // does not delay verification. Slower fetches continue.
 func (v *verifier) pollEndpoints() (hasSucceeded bool) {
-	sample := rand.Perm(len(v.endpoints))[:min(pollEndpointCount, len(v.endpoints))]
-	results := make(chan error, len(sample))
-	for _, index := range sample {
-		go func() { results <- v.fetchTransitions(v.ctx, v.endpoints[index], math.MaxUint64) }()
-	}
-	var timeout <-chan time.Time
-	for range sample {
-		select {
-		case err := <-results:
-			if err == nil && !hasSucceeded {
-				hasSucceeded, timeout = true, time.After(v.config.computeBackoff())
-			}
-		case <-timeout:
-			return true
-		}
-	}
-	return hasSucceeded
+	poll := v.config.newSurvey(slices.Clone(v.endpoints))
+	rand.Shuffle(len(poll.endpoints), func(i, j int) { poll.endpoints[i], poll.endpoints[j] = poll.endpoints[j], poll.endpoints[i] })
+	poll.awaitsOthers = true
+	return len(runSurvey(v.ctx, poll, func(e *endpoint) (struct{}, error) { return struct{}{}, v.fetchTransitions(v.ctx, e, math.MaxUint64) })) > 0
 }
 
 // fetchValidators fetches the transitions that header needs from source. After

@@ -11,3 +11,5 @@
 **Cost.** Memory grows by about 0.4 MB for each day of 1 s blocks. Any bounded cache would have kept the bug.
 
 **Test.** `TestEveryKindOfForkEvidenceStopsTheClient`. The stale header of `TestFalseOrStaleAssetTableIsRejectedAndFailsOver` moved from height 4 to 3, because it was not the parent of that test's header at height 5.
+
+**Open.** A checkpoint below the end of the abandoned chain accepts that chain's later blocks (`TestAbandonedBlockAboveTheCheckpointIsRejected`, expected to fail). Both chains have the same validators, and a header of rules 1 to 5 names only its parent. The only evidence is therefore every header since the checkpoint: 600 MB for each day at 150 validators, which nodes prune and an offline verifier lacks. Linking a fixed number of them moves the same gap to a higher block. A fix needs an accumulator of block hashes in the header.

@@ -11,3 +11,7 @@
 **Cost.** Commands exit with 5 instead of 3 for `feature_not_active`, `unknown_sender` and `overloaded`.
 
 **Tests.** `TestExecutedFirstSubmissionIsNeverReportedAsRefused`; in TypeScript, "a paid transaction is never reported as refused".
+
+**Rerun.** On real processes, the transfer behind the retrying balancer ended as an unknown outcome with the code `unavailable`. With the node that answers for a damaged copy, the command and TypeScript returned the receipt in 4 of 4 payments.
+
+**The outbox example** then stopped at every inconclusive refusal, so a faulty first node, or a stored transaction with a distant expiry, blocked all later payments at every run. It now asks each node, and discards such a transaction. A refusal that every node repeats concerns the payer, and ends with its cause. Tests: `TestOneNodesRefusalDoesNotBlockTheOutbox`, `TestDistantExpiryIsNotSubmittedAgain`.

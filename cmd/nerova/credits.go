@@ -106,7 +106,7 @@ func printCredits(command *cobra.Command, ledger *client.Client, batch client.Cr
 	credits := []committedReport{}
 	for _, entry := range batch.Credits {
 		if entry.Payment.Legs = entry.MovedLegs; int(slices.Max(entry.Payment.ListAssets())) >= len(assets) {
-			current, err := fetchAssetsByID(command.Context(), ledger)
+			current, err := fetchAssetsByID(command.Context(), ledger, client.WithHaltTolerance())
 			if err != nil {
 				return err
 			}

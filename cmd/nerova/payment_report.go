@@ -167,8 +167,8 @@ func (r committedReport) writeText(w io.Writer) {
 	r.paymentReport.writeText(w)
 }
 
-func fetchAssetsByID(ctx context.Context, ledger *client.Client) (map[protocol.AssetID]protocol.Asset, error) {
-	assetList, err := ledger.GetAssets(ctx)
+func fetchAssetsByID(ctx context.Context, ledger *client.Client, options ...client.Option) (map[protocol.AssetID]protocol.Asset, error) {
+	assetList, err := ledger.GetAssets(ctx, options...)
 	assets := map[protocol.AssetID]protocol.Asset{}
 	for id, asset := range assetList {
 		assets[protocol.AssetID(id)] = asset

@@ -54,6 +54,7 @@ func runOutbox() (err error) {
 		return err
 	}
 	defer o.ledger.Close()
+	o.nodeCount = len(config.Endpoints)
 	if err := addInput(o); err != nil {
 		return err
 	}

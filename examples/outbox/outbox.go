@@ -17,10 +17,11 @@ import (
 
 // outbox pays each record of its database exactly once.
 type outbox struct {
-	database *database
-	ledger   *client.Client
-	signer   *protocol.PrivateKey
-	validity time.Duration
+	database  *database
+	ledger    *client.Client
+	nodeCount int
+	signer    *protocol.PrivateKey
+	validity  time.Duration
 	// nextKey is in a series that is new at each start. A stored counter would go back
 	// with a restored database, and give a new payment a key that is already consumed.
 	nextKey    protocol.IdempotencyKey
@@ -69,7 +70,7 @@ func (o *outbox) advanceRecord(ctx context.Context, r *record) error {
 	if err != nil {
 		return err
 	}
-	receipt, err := o.ledger.Submit(ctx, transaction)
+	receipt, err := o.submitTransaction(ctx, transaction)
 	o.reportStep(r, "submitted")
 	switch {
 	case err != nil:
@@ -82,6 +83,19 @@ func (o *outbox) advanceRecord(ctx context.Context, r *record) error {
 	default:
 		return o.cancelRecord(ctx, r, receipt.Result.Code.String())
 	}
+}
+
+// submitTransaction asks the next node after an unproven refusal, because a faulty one could repeat it at every run.
+func (o *outbox) submitTransaction(ctx context.Context, transaction *protocol.Transaction) (receipt *protocol.Receipt, err error) {
+	for index := range o.nodeCount {
+		receipt, err = o.ledger.Submit(ctx, transaction, client.WithEndpoint(index))
+		refusal, isInconclusive := errors.AsType[*client.InconclusiveRefusalError](err)
+		// The client returns these two codes only after it has asked other nodes.
+		if !isInconclusive || refusal.Code == protocol.RefusalUnavailable || refusal.Code == protocol.RefusalExpired {
+			break
+		}
+	}
+	return receipt, err
 }
 
 func (o *outbox) signRecord(ctx context.Context, r *record) error {
@@ -107,6 +121,9 @@ func (o *outbox) resolveByKey(ctx context.Context, r *record, expiryMs uint64, c
 		return o.closeRecord(r, status.Status)
 	case status.Block.Header.TimeMs > expiryMs:
 		return o.signRecord(ctx, r)
+	case client.GetRefusalCode(cause) == protocol.RefusalExpiryTooFar:
+		r.Transaction = nil // The key makes it safe for the next run to sign again.
+		return errors.Join(cause, o.commitStep(r, "discarded"))
 	case errors.Is(cause, client.ErrOutcomeUnknown):
 		return cause
 	default:

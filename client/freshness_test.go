@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/ledger/genesis"
+	"nerova.example/ledger/internal/node/api"
+	"nerova.example/ledger/internal/node/api/apitest"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/trie"
+)
+
+// delayedProver lets other nodes answer first.
+type delayedProver struct{ *apitest.Node }
+
+func (p delayedProver) ProveKey(ctx context.Context, key protocol.Hash, minHeight uint64) (*trie.Proof, *protocol.CertifiedHeader, error) {
+	time.Sleep(50 * time.Millisecond)
+	return p.Node.ProveKey(ctx, key, minHeight)
+}
+
+func computeTimeMs(age time.Duration) uint64 { return uint64(time.Now().Add(-age).UnixMilli()) }
+
+func TestFastNodesThatReplayOldStateSetNeitherABalanceNorTheClock(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.CommitBlock(apitest.BlockOptions{TimeMs: computeTimeMs(10 * time.Minute)})
+	c.commitBalance(5)
+	for _, node := range c.nodes {
+		node.SetBehavior(apitest.Behavior{Lag: 1})
+	}
+	_, err := c.newClient(Config{HedgeDelay: inactiveHedgeDelay, RetryTimeout: time.Nanosecond}).GetBalances(t.Context(), protocol.Address{1}, 0, 1)
+	require.ErrorContains(t, err, "old, expected at most 1m0s")
+	c.startNode(func(node *apitest.Node) api.Backend { return delayedProver{node} })
+	requireBalance(t, c.newClient(Config{HedgeDelay: inactiveHedgeDelay}), 5)
+	require.WithinDuration(t, time.Now(), c.newClient(Config{HedgeDelay: inactiveHedgeDelay}).EstimateBlockTime(t.Context()), 5*time.Minute)
+}
+
+func TestSeveralNodesOverruleALocalClockThatIsAhead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	timeMs := computeTimeMs(10 * time.Minute)
+	c.CommitBlock(apitest.BlockOptions{TimeMs: timeMs})
+	ledger, results := c.newClient(Config{HedgeDelay: inactiveHedgeDelay}), make(chan error, 1)
+	go func() {
+		_, err := ledger.GetBalance(t.Context(), protocol.Address{1}, 0)
+		results <- err
+	}()
+	apitest.WaitUntil(t, func() bool { return ledger.GetVerifiedHeight() > 0 })
+	c.CommitBlock(apitest.BlockOptions{TimeMs: timeMs + 1})
+	require.NoError(t, <-results)
+}
+
+// bareBalanceService sends amount as the balance, without a proof.
+type bareBalanceService struct {
+	nerovav1connect.LedgerServiceClient
+	amount uint64
+}
+
+func (s bareBalanceService) GetBalance(ctx context.Context, request *nerovav1.GetBalanceRequest) (*nerovav1.GetBalanceResponse, error) {
+	response, err := s.LedgerServiceClient.GetBalance(ctx, request)
+	if err == nil {
+		var proof trie.Proof
+		proof.Leaf = proof.Leaf.Append(genesis.NewBalanceEntry(protocol.Address{1}, 0, protocol.NewAmount(s.amount)))
+		response.Proof.Proof = codec.Encode(&proof)
+	}
+	return response, err
+}
+
+// newTrustingClient returns a client with one endpoint for each of amounts, which it reports. The balance is 5.
+func newTrustingClient(t *testing.T, amounts ...uint64) (*cluster, *Client) {
+	c := newCluster(t, len(amounts))
+	c.commitBalance(5)
+	ledger := c.newClient(Config{TrustsNodeState: true, HedgeDelay: inactiveHedgeDelay, RetryTimeout: time.Nanosecond})
+	for index, e := range ledger.endpoints {
+		e.service = bareBalanceService{e.service, amounts[index]}
+	}
+	return c, ledger
+}
+
+func TestOneNodeCannotFalsifyAnUnprovenValueWhileAnotherAnswers(t *testing.T) {
+	t.Parallel()
+	_, ledger := newTrustingClient(t, 999, 5)
+	_, err := ledger.GetBalance(t.Context(), protocol.Address{1}, 0)
+	require.ErrorContains(t, err, "every other node that answered has another")
+	c, ledger := newTrustingClient(t, 999, 5, 5)
+	requireBalance(t, ledger, 5)
+	c.servers[0].Stop()
+	c.servers[1].Stop()
+	requireBalance(t, ledger, 5)
+}

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"nerova.example/ledger/protocol"
+)
+
+var errDisputedState = errors.New("the node sent a value without a proof, and every other node that answered has another")
+
+// stateQuery reads keys at one node. fetch returns the proofs of a prefix of keys.
+type stateQuery struct {
+	keys  []protocol.Hash
+	fetch func(ctx context.Context, e *endpoint, minHeight uint64) (certifiedHeader []byte, proofs [][]byte, _ error)
+}
+
+// stateAnswer holds the values of a non-empty prefix of a query's keys. A nil value is absent.
+type stateAnswer struct {
+	block           *protocol.CertifiedHeader
+	certifiedHeader []byte
+	proofs, values  [][]byte
+	hasBareValue    bool
+}
+
+// readCurrentState returns e's answer if it is recent, reflects the verified height, and is proven or undisputed.
+func (c *Client) readCurrentState(ctx context.Context, e *endpoint, query stateQuery) (stateAnswer, error) {
+	answer, err := c.fetchStateAnswer(ctx, e, query, c.GetVerifiedHeight())
+	if err == nil {
+		err = c.checkAge(ctx, answer.block.Header)
+	}
+	if err == nil && answer.hasBareValue {
+		err = c.confirmBareValues(ctx, e, query, answer)
+	}
+	return answer, err
+}
+
+func (c *Client) fetchStateAnswer(ctx context.Context, e *endpoint, query stateQuery, minHeight uint64) (answer stateAnswer, err error) {
+	if answer.certifiedHeader, answer.proofs, err = query.fetch(ctx, e, minHeight); err != nil {
+		return answer, err
+	} else if count := len(answer.proofs); count == 0 || count > len(query.keys) {
+		return answer, fmt.Errorf("response has %d proofs, expected 1 to %d", count, len(query.keys))
+	}
+	if answer.block, err = c.verifier.verifyStateHeader(ctx, e, answer.certifiedHeader, minHeight); err != nil {
+		return answer, err
+	}
+	for index, proof := range answer.proofs {
+		value, isBare, err := c.verifier.verifyStateProof(proof, answer.block, query.keys[index])
+		if err != nil {
+			return answer, err
+		}
+		answer.values, answer.hasBareValue = append(answer.values, value), answer.hasBareValue || isBare
+	}
+	return answer, nil
+}
+
+// confirmBareValues requires that a second node has the same values, unless no other answers. A
+// block that changes them in between also causes errDisputedState, which a retry resolves.
+func (c *Client) confirmBareValues(ctx context.Context, source *endpoint, query stateQuery, answer stateAnswer) error {
+	others := slices.DeleteFunc(c.dispatcher.orderCandidates(requestOptions{}), func(e *endpoint) bool { return e == source })
+	surveyContext, cancel := context.WithTimeout(ctx, c.config.HedgeDelay)
+	defer cancel()
+	var isDisputed atomic.Bool
+	agreements := runSurvey(surveyContext, c.config.newSurvey(others), func(e *endpoint) (struct{}, error) {
+		other, err := c.fetchStateAnswer(surveyContext, e, query, answer.block.Header.Height)
+		if err == nil && !slices.EqualFunc(answer.values, other.values[:min(len(answer.values), len(other.values))], bytes.Equal) {
+			isDisputed.Store(true)
+			err = errDisputedState
+		}
+		return struct{}{}, err
+	})
+	if len(agreements) == 0 && isDisputed.Load() {
+		return errDisputedState
+	}
+	return ctx.Err()
+}
