@@ -108,7 +108,7 @@ func (d *dispatcher) handleRefusal(a *attempt, answer entryAnswer, now time.Time
 	case refusal.Code == protocol.RefusalExpired:
 		s.expiryRefusal = refusal
 		d.handleExpiry(s, e, now)
-	case refusal.Code == protocol.RefusalUnknown || refusal.Code == protocol.RefusalPruned:
+	case refusal.Code == protocol.RefusalUnknown, refusal.Code == protocol.RefusalPruned, refusal.Code == protocol.RefusalPermissionDenied:
 		s.excluded = append(s.excluded, e)
 	case refusal.Code == protocol.RefusalOverloaded:
 		a.stream.overloadedAt = now

@@ -22,10 +22,12 @@ const (
 
 // withheldRefusal holds the transaction of a submission that waits by ID.
 type withheldRefusal struct {
-	transaction    *protocol.Transaction
-	refusal        *protocol.Refusal
-	source         *endpoint
-	refusedAt      time.Time
+	transaction *protocol.Transaction
+	refusal     *protocol.Refusal
+	source      *endpoint
+	refusedAt   time.Time
+	// verifiedHeight is the client's verified height at refusedAt.
+	verifiedHeight uint64
 	conditions     []stateCondition
 	isBeingChecked bool
 }
@@ -66,6 +68,7 @@ func (d *dispatcher) handleFinalRefusal(s *submission, source *settleStream, ref
 	if s.transaction != nil {
 		s.transaction, s.withheld = nil, &withheldRefusal{
 			transaction: s.transaction, refusal: refusal, source: source.endpoint, refusedAt: now, conditions: d.listRefusalConditions(s, refusal.Code),
+			verifiedHeight: d.verifier.history.getLatest().Height,
 		}
 	}
 }
@@ -79,8 +82,10 @@ func (d *dispatcher) advanceWithheldRefusal(s *submission, now time.Time) {
 	latest, untilMs := d.verifier.history.getLatest(), s.computeUncertainUntilMs()
 	claimsInactive := withheld.refusal.Code == protocol.RefusalFeatureNotActive
 	isActive, isAdmissionOver := latest.NextVersion >= withheld.transaction.Format().Version, latest.TimeMs > untilMs
+	// No correct node admits an inactive format, so a new header proves this refusal whatever other copies exist.
+	awaitsNewHeader := claimsInactive && !isActive && latest.TimeMs <= s.id.ExpiryMs()
 	switch {
-	case claimsInactive && !isActive && isAdmissionOver:
+	case claimsInactive && !isActive && isAdmissionOver, awaitsNewHeader && latest.Height > withheld.verifiedHeight:
 		d.finishSubmission(s, nil, withheld.refusal)
 	case len(withheld.conditions) > 0 && isAdmissionOver:
 		if !now.Before(s.retryAt) && d.refusalCheckCount < maxRefusalChecks {
@@ -91,7 +96,7 @@ func (d *dispatcher) advanceWithheldRefusal(s *submission, now time.Time) {
 	case latest.TimeMs > s.id.ExpiryMs(): // Only the wait by ID gets "expired" for an inactive format.
 	case claimsInactive && isActive && latest.Height > s.minHeight, now.Sub(withheld.refusedAt) >= resubmissionInterval:
 		s.discardRefusal(latest.Height)
-	case !isAdmissionOver && untilMs < s.id.ExpiryMs():
+	case awaitsNewHeader, !isAdmissionOver && untilMs < s.id.ExpiryMs():
 		d.startHeaderFetch()
 	}
 }

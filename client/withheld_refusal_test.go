@@ -132,3 +132,21 @@ func TestIssuerProvesNoRefusalAfterTheAssetsChanged(t *testing.T) {
 		require.Equal(t, tableByte == 1, conditions[0].isMet(apitest.NewAssetEntry(0, "EUR").Value))
 	}
 }
+
+func TestInactiveFeatureIsReportedAlthoughAnAdmittedCopyHasNoDeadline(t *testing.T) {
+	t.Parallel()
+	c, key := newCluster(t, 2), protocol.GenerateKey()
+	c.nodes[0].SetBehavior(apitest.Behavior{IsCensoring: true})
+	c.nodes[1].SetBehavior(newRefusingBehavior(protocol.RefusalFeatureNotActive))
+	c.StartCommitting(testBlockInterval, apitest.BlockOptions{})
+	transaction, err := protocol.Body{
+		Format: protocol.Format{Version: 2}, Genesis: c.Genesis, Signers: []protocol.PublicKey{key.PublicKey()},
+		ExpiryMs: uint64(time.Now().Add(4 * time.Minute).UnixMilli()),
+	}.Sign(key)
+	require.NoError(t, err)
+	results := submitAll(newTestContext(t), c.newClient(Config{}), protocol.Transactions{transaction})
+	c.waitForPending(0, 1)
+	c.nodes[0].SetBehavior(apitest.Behavior{Mode: nodeinfo.ModeDiverged})
+	c.nodes[0].DeliverToPending(nodeinfo.Outcome{Refusal: &protocol.Refusal{Code: protocol.RefusalUnavailable}, WasAdmitted: true})
+	requireInconclusiveRefusal(t, protocol.RefusalFeatureNotActive, (<-results).err)
+}

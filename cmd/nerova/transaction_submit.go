@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -65,12 +64,12 @@ func waitForValidity(command *cobra.Command, ledger *client.Client, draft *offli
 	window, cancel := context.WithTimeout(command.Context(), delay)
 	defer cancel()
 	_, err := ledger.WaitForReceipt(window, draft.Body.ComputeID())
-	switch refusal, isRefusal := errors.AsType[*protocol.Refusal](err); {
-	case err == nil || window.Err() != nil || (isRefusal && refusal.Code != protocol.RefusalExpiryTooFar):
+	switch code := client.GetRefusalCode(err); {
+	case err == nil || window.Err() != nil || code == protocol.RefusalExpired:
 		return nil
 	case shouldWait:
-	case isRefusal:
-		return protocol.NewRefusal(refusal.Code, "the transaction is valid from %s: submit it then, or add --wait", formatUnixMs(validFromMs))
+	case code == protocol.RefusalExpiryTooFar:
+		return protocol.NewRefusal(code, "the transaction is valid from %s: submit it then, or add --wait", formatUnixMs(validFromMs))
 	default:
 		return explainMissingReceipt(draft.Body.ComputeID(), draft.Payment.Key, err)
 	}
