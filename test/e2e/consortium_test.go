@@ -105,7 +105,7 @@ func (c *consortium) createMember(name, operator string, flags ...string) *membe
 // startFollower returns a current follower that only m admits and that knows only m.
 func (m *member) startFollower(name string, flags ...string) *member {
 	follower := m.createMember(name, m.Operator, append(flags, "--seed", m.getDescriptorPath())...)
-	m.runCommand(0, "peer", "add", follower.PublicKey.String())
+	m.runCommand(0, "peer", "add", protocol.ChecksummedKey(follower.PublicKey).String())
 	follower.installGenesis()
 	follower.start(latestRelease)
 	waitUntilCurrent("following", follower)

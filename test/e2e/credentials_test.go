@@ -14,6 +14,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/protocol"
 )
 
 const (
@@ -115,7 +116,7 @@ func (m *member) newTLSTransport(certificateName string) *http.Transport {
 func fetchMetricsOfNodeWithCredentials(t *testing.T) string {
 	validator, node := createFollowerWithTLS(t)
 	defer validator.stop()
-	validator.runCommand(0, "peer", "add", node.PublicKey.String())
+	validator.runCommand(0, "peer", "add", protocol.ChecksummedKey(node.PublicKey).String())
 	token := node.runCommand(0, "token", "create", "--scope", "monitor", "prometheus")
 	node.start(latestRelease)
 	defer node.stop()
@@ -135,7 +136,7 @@ func TestCertificateIsRenewedWithoutARestart(t *testing.T) {
 		_, body := sendHTTPRequest(previous, baseURL+healthCheckPath, "")
 		return strings.Contains(body, "NOT_SERVING")
 	})
-	validator.runCommand(0, "peer", "add", node.PublicKey.String())
+	validator.runCommand(0, "peer", "add", protocol.ChecksummedKey(node.PublicKey).String())
 
 	node.runCommand(0, "certificate", "renew")
 	next := node.newTLSTransport("api.crt.next")

@@ -20,7 +20,7 @@ func TestValidatorSetWithoutALiveQuorumIsNeitherProposedNorApproved(t *testing.T
 
 	// This node is online at the proposal, and hangs or stops before the last approval.
 	joining := first.startFollower("joining")
-	second.runCommand(0, "peer", "add", joining.PublicKey.String())
+	second.runCommand(0, "peer", "add", protocol.ChecksummedKey(joining.PublicKey).String())
 	proposalID := first.runGovernance(0, "propose", "--add-validator", joining.getDescriptorPath()+"=1").ProposalID
 	require.NoError(t, syscall.Kill(joining.process.ID(), syscall.SIGSTOP))
 	settleTransfer(t, network.newClient(nil, second), protocol.Address{1})

@@ -20,6 +20,7 @@ import (
 	"nerova.example/ledger/internal/storage/signer"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/protocol"
 )
 
 // moveToSmallVolume puts the data directory of a validator that has never run on a tmpfs that has availableSize bytes left.
@@ -53,7 +54,7 @@ func (n *agedNetwork) createFollower(name string, index int, flags ...string) *m
 	seed := fmt.Sprintf("%s@%s", validator.PublicKey, settings.Peer.ListenAddress)
 	follower := c.createMember(name, validator.Operator, append(flags, "--from-snapshot", "--seed", seed)...)
 	require.NoError(n.t, n.Genesis.Save(config.GenesisPath(follower.home)))
-	output, err := captureCommand(n.t, "peer", "add", "--home", n.getHome(index), follower.PublicKey.String())
+	output, err := captureCommand(n.t, "peer", "add", "--home", n.getHome(index), protocol.ChecksummedKey(follower.PublicKey).String())
 	require.NoError(n.t, err, output)
 	return follower
 }

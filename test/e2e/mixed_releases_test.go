@@ -107,7 +107,7 @@ func TestMixedReleasesRollBackBesideEveryNewFile(t *testing.T) {
 
 	// The latest release rewrites config.toml, and a restore makes it write the whole state and log.
 	run.editConfig(target, enableStatements)
-	runRelease(latestRelease, "peer", "add", protocol.GenerateKey().PublicKey().String())
+	runRelease(latestRelease, "peer", "add", protocol.ChecksummedKey(protocol.GenerateKey().PublicKey()).String())
 	run.restartOnReleases(1, latestRelease)
 	run.restartOnReleases(target, latestRelease)
 	runRelease(latestRelease, "backup", backup)

@@ -82,7 +82,7 @@ export async function startFollower(
   )!;
   const seed = `${runCommand(seedHome, "status")[0].status.public_key}@${seedAddress}`;
   const flags = `--operator bank --from-snapshot --seed ${seed} --api-address ${apiAddress} --listen-address ${await findFreeAddress()}`;
-  runCommand(seedHome, "peer", "add", runCommand(home, "init", ...flags.split(" ")).public_key);
+  runCommand(seedHome, "peer", "add", runCommand(home, "init", ...flags.split(" ")).descriptor);
   copyFileSync(join(seedHome, "genesis.json"), join(home, "genesis.json"));
   const configPath = join(home, "config.toml");
   writeFileSync(configPath, readFileSync(configPath, "utf8").replace("enabled = false", "enabled = true"));
