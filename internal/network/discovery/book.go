@@ -58,6 +58,13 @@ func loadBook(fileSystem vfs.FS, path string) (book, error) {
 	return codec.Decode(encoded, readBook)
 }
 
+// HasSavedRecord reports whether the book at path is readable and holds a record that key has signed.
+func HasSavedRecord(fileSystem vfs.FS, path string, key protocol.PublicKey) bool {
+	records, _ := loadBook(fileSystem, path) // A damaged book has no records.
+	_, isFound := records[key]
+	return isFound
+}
+
 func verifyRecord(genesis protocol.Hash, record wire.AddressRecord) error {
 	if !record.PublicKey.Verify(record.ComputeDigest(genesis), record.Signature) {
 		return fmt.Errorf("address record of %s has an invalid signature", record.PublicKey)

@@ -61,6 +61,8 @@ type Config struct {
 type Directory struct {
 	config    Config
 	publicKey protocol.PublicKey
+	// isNetworkLocal means that the validators are expected at loopback or link-local addresses.
+	isNetworkLocal bool
 
 	mutex      sync.Mutex
 	records    book
@@ -86,7 +88,7 @@ func New(settings Config) *Directory {
 	}
 	d := &Directory{
 		config: settings, publicKey: settings.Key.PublicKey(), records: records,
-		configured: settings.Settings.Nodes, sessions: map[protocol.PublicKey]*rate.Limiter{},
+		configured: settings.Settings.Nodes, sessions: map[protocol.PublicKey]*rate.Limiter{}, isNetworkLocal: isNetworkLocal(settings),
 	}
 	d.renewOwnRecord()
 	return d
@@ -154,6 +156,7 @@ func (d *Directory) applyPeerList() {
 		peer := transport.Peer{PublicKey: key}
 		if isDialed {
 			peer.Address = cmp.Or(overrides[key], d.records[key].Address, d.config.GenesisAddresses[key])
+			peer.IsRemote = overrides[key] == "" && d.isRemote(peer.Address)
 		}
 		peers = append(peers, peer)
 	}

@@ -1,62 +1,30 @@
 package transport
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"sync"
 	"time"
 
+	"nerova.example/ledger/internal/platform/netaddress"
 	"nerova.example/ledger/protocol"
 )
 
 const (
-	// The limit of unauthenticated inbound connections is one for each lane of
-	// each admitted peer's candidates, plus extraHandshakeCount.
+	// The limit of unauthenticated inbound connections is handshakesPerPeer
+	// for each admitted peer, plus extraHandshakeCount.
 	extraHandshakeCount = 256
 	// acceptRetryDelay follows an error such as running out of file descriptors.
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
-var errTooManyHandshakes = errors.New("evicted by newer handshakes")
-
-// handshakeList bounds unauthenticated connections. It evicts the oldest, since
-// refusing the newest would let idle connections lock out every peer.
-type handshakeList struct {
-	mutex    sync.Mutex
-	timeouts list.List // of *handshakeTimeout, oldest first
-}
-
-func (l *handshakeList) add(cancel context.CancelCauseFunc, maxCount int) (remove func()) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for l.timeouts.Len() >= maxCount {
-		l.timeouts.Remove(l.timeouts.Front()).(*handshakeTimeout).cancel(errTooManyHandshakes)
-	}
-	element := l.timeouts.PushBack(&handshakeTimeout{remainingTicks: handshakeTicks, cancel: cancel})
-	return func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.timeouts.Remove(element)
-	}
-}
-
-func (l *handshakeList) expireEntries() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for element := l.timeouts.Front(); element != nil; element = element.Next() {
-		element.Value.(*handshakeTimeout).advance()
-	}
-}
-
 func (t *Transport) getMaxHandshakeCount() int {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return len(t.peers)*maxCandidateCount*LaneCount + extraHandshakeCount
+	return len(t.peers)*handshakesPerPeer + extraHandshakeCount
 }
 
 func (t *Transport) acceptConnections() {
@@ -71,7 +39,7 @@ func (t *Transport) acceptConnections() {
 			continue
 		}
 		ctx, cancel := context.WithCancelCause(t.ctx)
-		remove := t.handshakes.add(cancel, t.getMaxHandshakeCount())
+		remove := t.handshakes.add(netaddress.ComputeSource(conn.RemoteAddr().String()), cancel, t.getMaxHandshakeCount())
 		t.goroutines.Go(func() {
 			err := t.admitConnection(ctx, conn)
 			cancel(err)
@@ -103,6 +71,7 @@ func (t *Transport) admitConnection(ctx context.Context, conn net.Conn) error {
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	p.inboundSource = netaddress.ComputeSource(conn.RemoteAddr().String())
 	c := t.findOrStartInboundCandidate(p, accepted.remotePreface.sessionID)
 	closeOnCancel(c.ctx, conn)
 	if err := c.addConnection(accepted.remotePreface.lane, accepted); err != nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"testing"
 	"time"
@@ -97,9 +98,9 @@ func TestHandshakeListEvictsOldestPendingEntry(t *testing.T) {
 	var handshakes handshakeList
 	var evicted []int
 	newCancel := func(index int) context.CancelCauseFunc { return func(error) { evicted = append(evicted, index) } }
-	handshakes.add(newCancel(0), 2)()
+	handshakes.add(netip.Prefix{}, newCancel(0), 2)()
 	for index := 1; index <= 4; index++ {
-		handshakes.add(newCancel(index), 2)
+		handshakes.add(netip.Prefix{}, newCancel(index), 2)
 	}
 	require.Equal(t, []int{1, 2}, evicted)
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"slices"
+
+	"nerova.example/ledger/internal/platform/netaddress"
 )
 
 // lookUpFunc returns the IP addresses of a DNS name, or the host itself if it is an IP address.
@@ -23,13 +25,20 @@ func (t *Transport) selectAddress(c *candidate, address string) (string, error) 
 	} else if len(hosts) == 0 {
 		return "", fmt.Errorf("host %s has no address", host)
 	}
-	addresses := make([]string, len(hosts))
-	for index, resolved := range hosts {
-		addresses[index] = net.JoinHostPort(resolved, port)
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return c.peer.rotation.takeNextAddress(addresses), nil
+	var addresses []string
+	for _, resolved := range hosts {
+		if !c.peer.isRemote || !netaddress.IsLocal(resolved) {
+			addresses = append(addresses, net.JoinHostPort(resolved, port))
+		}
+	}
+	if len(addresses) == 0 {
+		return "", fmt.Errorf("host %s has only loopback or link-local addresses, which this node dials only if they are in peer.nodes", host)
+	}
+	selected := c.peer.rotation.takeNextAddress(addresses)
+	c.peer.dialedSource = netaddress.ComputeSource(selected)
+	return selected, nil
 }
 
 // addressRotation dials each address of a name in turn, whatever order the resolver gives.

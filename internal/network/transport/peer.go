@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ type Peer struct {
 	PublicKey protocol.PublicKey
 	// Address is host:port, or empty for a peer that only connects inbound.
 	Address string
+	// IsRemote means that Address must not resolve to a host that netaddress.IsLocal reports.
+	IsRemote bool
 }
 
 // peerState exists for each admitted key. Transport.mutex guards its mutable fields.
@@ -32,6 +35,7 @@ type peerState struct {
 	unreachableLog, refusalLog rate.Sometimes
 
 	address        string
+	isRemote       bool
 	rotation       addressRotation
 	candidates     []*candidate // oldest first
 	dialDelayTicks int64
@@ -40,6 +44,8 @@ type peerState struct {
 	// isStopped means that the host refused or closed the last dial before the peer was
 	// authenticated or, in a large network, closed the last session.
 	isStopped bool
+	// inboundSource is where the peer last authenticated from. Until it has, dialedSource is the best estimate.
+	inboundSource, dialedSource netip.Prefix
 }
 
 func newPeerState(ctx context.Context, key protocol.PublicKey) *peerState {
@@ -54,13 +60,13 @@ func newPeerState(ctx context.Context, key protocol.PublicKey) *peerState {
 // listed more than once, its last non-empty address applies. No connection is
 // accepted before the first call.
 func (t *Transport) SetPeers(peers []Peer) {
-	addresses := make(map[protocol.PublicKey]string, len(peers))
+	listed := make(map[protocol.PublicKey]Peer, len(peers))
 	for _, peer := range peers {
-		if peer.Address != "" || addresses[peer.PublicKey] == "" {
-			addresses[peer.PublicKey] = peer.Address
+		if peer.Address != "" || listed[peer.PublicKey].Address == "" {
+			listed[peer.PublicKey] = peer
 		}
 	}
-	delete(addresses, t.publicKey)
+	delete(listed, t.publicKey)
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -68,17 +74,17 @@ func (t *Transport) SetPeers(peers []Peer) {
 		return
 	}
 	for key, p := range t.peers {
-		if _, isListed := addresses[key]; !isListed {
+		if _, isListed := listed[key]; !isListed {
 			p.cancel(errPeerRemoved)
 			delete(t.peers, key)
 		}
 	}
 	dialedPeerCount := 0
-	for key, address := range addresses {
+	for key, peer := range listed {
 		if t.peers[key] == nil {
 			t.peers[key] = newPeerState(t.ctx, key)
 		}
-		if t.peers[key].address = address; address != "" {
+		if t.peers[key].address, t.peers[key].isRemote = peer.Address, peer.IsRemote; peer.Address != "" {
 			dialedPeerCount++
 		}
 	}

@@ -221,6 +221,7 @@ func (t *Transport) handleInterval(intervalCount int) {
 	defer t.mutex.Unlock()
 	if intervalCount%timeScale == 0 {
 		t.handshakes.expireEntries()
+		t.handshakes.countPeerSources(t.peers)
 		for _, p := range t.peers {
 			p.dialDelayTicks = max(p.dialDelayTicks-1, 0)
 			for _, c := range p.candidates {

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"nerova.example/ledger/internal/platform/netaddress"
 )
 
 // computeMaxConnections leaves the node most of a low RLIMIT_NOFILE, because
@@ -78,20 +80,11 @@ func (l limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &limitedConnection{Conn: accepted, limiter: l.limiter, source: computeSource(accepted.RemoteAddr())}
+	c := &limitedConnection{Conn: accepted, limiter: l.limiter, source: netaddress.ComputeSource(accepted.RemoteAddr().String())}
 	if evicted := l.limiter.addConnection(c); evicted != nil {
 		_ = evicted.Close() // It may have closed meanwhile.
 	}
 	return c, nil
-}
-
-// computeSource groups IPv6 addresses by /64, which one host commonly controls.
-func computeSource(address net.Addr) netip.Prefix {
-	const ipv6PrefixLength = 64
-	parsed, _ := netip.ParseAddrPort(address.String()) // Other kinds of address share the zero source.
-	host := parsed.Addr().Unmap()
-	source, _ := host.Prefix(min(host.BitLen(), ipv6PrefixLength))
-	return source
 }
 
 // addConnection returns the connection that must close to admit c, if any.

@@ -6,13 +6,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/platform/netaddress"
 )
 
 func TestNodeLimitEvictsFromTheAddressWithMostConnections(t *testing.T) {
 	limiter := newConnectionLimiter(Limits{GetMaxConnections: computeMaxConnections, MaxUnauthenticated: 3, MaxUnauthenticatedPerAddress: 3, ReadTimeout: time.Hour})
 	addConnection := func(host string) (added, evicted *limitedConnection) {
 		pipe, _ := net.Pipe()
-		added = &limitedConnection{Conn: pipe, limiter: limiter, source: computeSource(&net.TCPAddr{IP: net.ParseIP(host)})}
+		added = &limitedConnection{Conn: pipe, limiter: limiter, source: netaddress.ComputeSource((&net.TCPAddr{IP: net.ParseIP(host)}).String())}
 		t.Cleanup(func() { _ = added.Close() })
 		return added, limiter.addConnection(added)
 	}

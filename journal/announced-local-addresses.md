@@ -1,0 +1,15 @@
+# A validator could make every node dial that node's own services
+
+**Found by** a model that read [the journal of peer addresses](peer-addresses.md).
+
+**Symptom.** In a unit test, a peer's name that resolved to a loopback or link-local address was selected for dialing. Such a dial sends one TLS ClientHello, and its answer reaches nobody.
+
+**Cause.** Any address that a validator signed, or whatever its DNS name resolved to, was dialed.
+
+**Fix.** After resolving, the transport drops local addresses, unless the operator configured them or the network itself is local. Checking the record instead would miss DNS names.
+
+**Cost.** A peer whose name the operator maps to a local tunnel needs an entry in `peer.nodes`.
+
+**What remains.** A validator can still name a private address or a third party's host. A node cannot learn who answers at an address without dialing it. Refusing private addresses was rejected: consortia run on private networks, and a cloud's DNS resolves a public name to a private address for nodes in the same network, so correct validators would lose their links.
+
+**Tests.** `TestRemotePeerIsNotDialedAtALocalAddress`, `TestOnlyALocalNetworkOrTheOperatorPermitsLocalAddresses`. `TestRemotePeerIsNotDialedInAPrivateNetwork` is expected to fail.
