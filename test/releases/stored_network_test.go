@@ -132,6 +132,7 @@ func TestStoredPeerAddressesAreDialed(t *testing.T) {
 		validators := document.Checkpoint().NextValidators
 		discovery.New(discovery.Config{
 			Key: key, Genesis: document.Hash(), FS: vfs.OS, Path: config.PeerAddressesPath(home), Network: &peers, Logger: slog.Default(),
+			Settings: config.Peer{AdvertisedAddress: "127.0.0.1:1"}, // Only a node of a local network dials loopback addresses.
 		}).SetValidators(validators, validators)
 		require.Contains(t, peers, transport.Peer{PublicKey: expected.PublicKey, Address: expected.PeerAddress})
 	})
