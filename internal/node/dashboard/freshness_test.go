@@ -134,3 +134,13 @@ func TestOpenTabReloadsAfterAnUpgradeAndExplainsAStoppedNode(t *testing.T) {
 	page.SubmitText("#query", "7")
 	page.WaitForText("#search-result", "the connection to the node failed")
 }
+
+func TestNodeThatIsNotCurrentPresentsNoOldVotesOrReadiness(t *testing.T) {
+	node := newFakeNode(t)
+	node.status.IsCurrent = false
+	page := browsertest.OpenPage(t, startFaultyServer(t, node.newConfig()).url)
+	page.WaitForText("#mode", "no recent block")
+	require.Contains(t, page.MustElement("#figures").MustText(), "unknown until votes are seen")
+	require.Contains(t, page.MustElement("#validator-legend").MustText(), "142 votes not observed")
+	require.Contains(t, page.MustElement("#upgrade").MustText(), "is not current. This is its state at height 1,234,567")
+}

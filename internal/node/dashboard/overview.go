@@ -86,7 +86,10 @@ func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (
 	}
 	// A current node lacks the votes of a quorum when it has just started, not because validators failed.
 	if quorum := sample.Topology.ComputeQuorumStatus(); sample.IsCurrent && !quorum.HasQuorum() {
-		response.Node.HasLiveness, response.Validators = false, markLivenessUnknown(sample.Validators)
+		response.Node.HasLiveness, response.Validators = false, markLivenessUnknown(sample.Validators, monitoring.LivenessConnected)
+	} else if !sample.IsCurrent && sample.Mode == nodeinfo.ModeVoting && quorum.HasQuorum() {
+		// Votes age by height, so those of the last block would count for as long as no further one commits.
+		response.Node.HasLiveness, response.Validators = false, markLivenessUnknown(sample.Validators, monitoring.LivenessVoting)
 	} else if sample.HasLiveness {
 		response.Liveness = quorum
 	}
@@ -105,10 +108,11 @@ func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (
 	return response, nil
 }
 
-func markLivenessUnknown(validators []monitoring.Validator) []monitoring.Validator {
+// markLivenessUnknown returns a copy in which no other validator has the liveness replaced.
+func markLivenessUnknown(validators []monitoring.Validator, replaced monitoring.Liveness) []monitoring.Validator {
 	validators = slices.Clone(validators)
 	for index := range validators {
-		if validators[index].Liveness == monitoring.LivenessConnected {
+		if validators[index].Liveness == replaced && !validators[index].IsSelf {
 			validators[index].Liveness = monitoring.LivenessUnknown
 		}
 	}

@@ -61,6 +61,8 @@ export function renderUpgrade(overview, blocks) {
     activation && createElement("strong", { class: "good" },
       `Protocol version ${activation.next_protocol_version} became active after height ${formatNumber(activation.height)}, at ${formatDateTime(activation.time_ms)}.`),
     createHeading(`Readiness for protocol version ${version}`, createScheduleBadge(overview)),
+    !overview.node.is_ready && overview.node.mode !== "draining" &&
+      createElement("p", { class: "warning" }, `This node is not current. This is its state at height ${formatNumber(overview.height)}.`),
     createMeter([{ power: readyPower, color: "good" }], totalPower, requiredPower),
     createNote(`${formatPercent(readyPower, totalPower)} of power is ready. The threshold is ${formatPercent(requiredPower, totalPower)}. `,
       mismatchedPower > 0 && createElement("span", { class: "critical" }, `${formatPercent(mismatchedPower, totalPower)} signals another rules digest.`)));
