@@ -45,6 +45,8 @@ type PaymentResult struct {
 	// Receipt is that of this call's transaction. If Status is PaymentOpen, it has the
 	// reason, and another call can still pay.
 	Receipt *protocol.Receipt
+	// Release4KeyError is the error of CloseRelease4Key after a payment. It does not affect IsPaid.
+	Release4KeyError error
 }
 
 // GenerateSeries returns a random series, whose keys are all unused.
@@ -58,23 +60,36 @@ func GenerateSeries() (series protocol.Series) {
 // ErrPaymentConflict and ErrPaymentConsumed come with a complete result.
 func (c *Client) PayOnce(ctx context.Context, p Payment, signers ...protocol.Signer) (PaymentResult, error) {
 	p.From = selectAccount(p.From, signers)
-	if err := c.SupersedeRelease4Key(ctx, p, signers...); err != nil {
-		return PaymentResult{}, err
-	}
 	operation, contents, err := c.PreparePayment(ctx, p)
 	if err != nil {
 		return PaymentResult{}, err
 	}
-	return c.submitAndResolve(ctx, operation, contents, signers)
+	result, err := c.submitAndResolve(ctx, operation, contents, signers)
+	if result.IsPaid {
+		_, result.Release4KeyError = c.CloseRelease4Key(ctx, p, signers...)
+	}
+	return result, err
 }
 
 // CancelPayment closes the ID of p. The status is then PaymentCanceled, unless a payment
 // succeeded first. For a settlement, signers must be those of its lowest debited address.
 func (c *Client) CancelPayment(ctx context.Context, p Payment, signers ...protocol.Signer) (PaymentResult, error) {
 	p.From = selectAccount(p.From, signers)
-	if err := c.SupersedeRelease4Key(ctx, p, signers...); err != nil {
-		return PaymentResult{}, err
+	result, err := c.cancelSelectedKey(ctx, p, signers)
+	if err != nil || result.IsPaid {
+		return result, err
 	}
+	switch status, err := c.CloseRelease4Key(ctx, p, signers...); {
+	case err != nil:
+		return PaymentResult{}, err
+	case status == keyed.StatusConsumed:
+		return c.cancelSelectedKey(ctx, p, signers)
+	default:
+		return result, nil
+	}
+}
+
+func (c *Client) cancelSelectedKey(ctx context.Context, p Payment, signers []protocol.Signer) (PaymentResult, error) {
 	cancel, contents, err := c.buildCancel(ctx, p)
 	if err != nil {
 		return PaymentResult{}, err
@@ -93,8 +108,8 @@ func (c *Client) CancelPayment(ctx context.Context, p Payment, signers ...protoc
 // Unless p is a settlement, p.From must be set.
 //
 // The clients of release 4 derived the key from the ID and the contents. If that key is
-// closed and not superseded, or a statement shows the ID paid with other contents, the
-// operation carries the old key instead of the key of the ID, so it cannot succeed.
+// consumed, or canceled beside an open ID, or a statement shows the ID paid with other contents,
+// the operation carries the old key instead of the key of the ID, so it cannot succeed.
 func (c *Client) PreparePayment(ctx context.Context, p Payment) (protocol.Operation, payment.Payment, error) {
 	return c.selectKey(ctx, p, false)
 }
@@ -116,33 +131,17 @@ func (c *Client) buildCancel(ctx context.Context, p Payment) (keyed.Cancel, paym
 
 // selectKey ignores a canceled key of release 4 if isCancel, because it closes the ID only for these contents.
 func (c *Client) selectKey(ctx context.Context, p Payment, isCancel bool) (protocol.Operation, payment.Payment, error) {
-	id, err := payment.ParseID(p.ID)
+	keys, err := c.fetchPaymentKeys(ctx, p)
 	if err != nil {
 		return nil, payment.Payment{}, err
 	}
-	operation, contents, err := p.attachKey(payment.OrderLegs(p.Operation), id.Key())
-	if err != nil {
-		return nil, contents, err
-	}
-	oldOperation, oldContents, err := p.attachRelease4Key()
-	if err != nil {
-		return nil, contents, err
-	}
-	oldStatuses, err := c.fetchKeyStatuses(ctx, oldContents.Account, oldContents.Key, payment.DeriveSupersessionKey(oldContents.Key))
-	if err != nil {
-		return nil, contents, err
-	}
-	statuses, err := c.fetchKeyStatuses(ctx, contents.Account, contents.Key)
-	if err != nil {
-		return nil, contents, err
-	}
-	status := statuses[0].Status
-	if isCancel || oldStatuses[1].Status == keyed.StatusCanceled {
+	operation, contents, status := keys.current.operation, keys.current.contents, keys.current.status
+	if isCancel {
 		status = keyed.StatusCanceled
 	}
-	if payment.PrefersRelease4Key(oldStatuses[0].Status, status) {
-		return oldOperation, oldContents, nil
-	} else if statuses[0].Status == keyed.StatusConsumed {
+	if payment.PrefersRelease4Key(keys.release4.status, status) {
+		return keys.release4.operation, keys.release4.contents, nil
+	} else if keys.current.status == keyed.StatusConsumed {
 		return operation, contents, nil
 	}
 	// Release 4 gave the key of a settlement to the payer of whichever leg was first.
@@ -162,11 +161,6 @@ func (p Payment) attachKey(operation protocol.Operation, key protocol.Idempotenc
 		err = errors.New("the payment's From is zero")
 	}
 	return operation, contents, err
-}
-
-func (c *Client) fetchKeyStatuses(ctx context.Context, account protocol.Address, keys ...protocol.IdempotencyKey) ([]KeyStatus, error) {
-	statuses, err := c.GetKeyStatuses(ctx, account, keys)
-	return statuses, convertLookupError(err)
 }
 
 // convertLookupError gives the error of a read the meaning of those of Submit.

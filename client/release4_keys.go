@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"nerova.example/ledger/protocol"
@@ -9,46 +10,69 @@ import (
 	"nerova.example/ledger/protocol/payment"
 )
 
-func (p Payment) attachRelease4Key() (protocol.Operation, payment.Payment, error) {
-	if _, err := payment.ParseID(p.ID); err != nil {
-		return nil, payment.Payment{}, err
-	}
-	return p.attachKey(p.Operation, payment.DeriveRelease4Key(p.ID, p.Operation, p.Reference))
+// paymentKey is a payment under one key, with the status of that key.
+type paymentKey struct {
+	operation protocol.Operation
+	contents  payment.Payment
+	status    keyed.Status
 }
 
-// SupersedeRelease4Key cancels the key with which a client of release 4 would pay p, if it
-// is open, and leaves p.ID open. PayOnce and CancelPayment call it. Call it before
-// PreparePayment, which finds a payment of release 4 that preceded the cancel.
-func (c *Client) SupersedeRelease4Key(ctx context.Context, p Payment, signers ...protocol.Signer) error {
-	p.From = selectAccount(p.From, signers)
-	_, contents, err := p.attachRelease4Key()
+// paymentKeys has the key of a payment's ID, and the key that release 4 derived from the ID and the contents.
+type paymentKeys struct{ current, release4 paymentKey }
+
+func (c *Client) fetchPaymentKeys(ctx context.Context, p Payment) (keys paymentKeys, err error) {
+	id, err := payment.ParseID(p.ID)
 	if err != nil {
-		return err
+		return keys, err
 	}
-	keys := []protocol.IdempotencyKey{payment.DeriveSupersessionKey(contents.Key), contents.Key}
-	statuses, err := c.fetchKeyStatuses(ctx, contents.Account, keys...)
-	if err != nil || statuses[1].Status != keyed.StatusOpen {
-		return err
+	current, old := &keys.current, &keys.release4
+	if current.operation, current.contents, err = p.attachKey(payment.OrderLegs(p.Operation), id.Key()); err != nil {
+		return keys, err
 	}
+	if old.operation, old.contents, err = p.attachKey(p.Operation, payment.DeriveRelease4Key(p.ID, p.Operation, p.Reference)); err != nil {
+		return keys, err
+	}
+	// The keys are read in the reverse order of their closing, or a payment between the reads would look canceled.
+	for _, key := range []*paymentKey{old, current} {
+		status, err := c.GetKeyStatus(ctx, key.contents.Account, key.contents.Key)
+		if err != nil {
+			return keys, convertLookupError(err)
+		}
+		key.status = status.Status
+	}
+	return keys, nil
+}
+
+// CloseRelease4Key cancels the key with which a client of release 4 would pay p, if the key of p.ID is
+// closed. Beside an open ID, every client would take that cancel for one of the payment. It returns the
+// status of the old key, which stays open if signers cannot cancel it. PayOnce and CancelPayment call it.
+func (c *Client) CloseRelease4Key(ctx context.Context, p Payment, signers ...protocol.Signer) (keyed.Status, error) {
+	p.From = selectAccount(p.From, signers)
+	keys, err := c.fetchPaymentKeys(ctx, p)
+	if err != nil || keys.current.status == keyed.StatusOpen || keys.release4.status != keyed.StatusOpen {
+		return keys.release4.status, err
+	}
+	contents := keys.release4.contents
 	if contents.Kind == "settlement" {
 		required, err := c.GetSigners(ctx, contents.Account)
 		if err != nil {
-			return convertLookupError(err)
+			return keyed.StatusOpen, convertLookupError(err)
 		}
 		signers = slices.DeleteFunc(slices.Clone(signers), func(signer protocol.Signer) bool { return !required.HasMember(contents.Account, signer.PublicKey()) })
 		// The key belongs to the first leg's payer, who may not sign the settlement's cancel.
 		if !required.Authorizes(contents.Account, protocol.ListPublicKeys(signers)) {
-			return nil
+			return keyed.StatusOpen, nil
 		}
 	}
 	asset, isHeld, err := c.findCancelAsset(ctx, contents)
-	// The cancels commit in this order, or a crash between them would cancel the payment.
-	for index, key := range keys {
-		if statuses[index].Status == keyed.StatusOpen && isHeld && err == nil {
-			_, err = c.CancelKeyFor(ctx, contents.Account, keyed.Cancel{Key: key, Asset: asset}, signers...)
-		}
+	if err != nil || !isHeld {
+		return keyed.StatusOpen, err
 	}
-	return err
+	status, err := c.CancelKeyFor(ctx, contents.Account, keyed.Cancel{Key: contents.Key, Asset: asset}, signers...)
+	if status == keyed.StatusConsumed && keys.current.status == keyed.StatusConsumed {
+		err = fmt.Errorf("a client of release 4 has paid payment ID %q too, with idempotency key %s", p.ID, contents.Key)
+	}
+	return status, err
 }
 
 // findCancelAsset returns an asset for a cancel, which must name one that the account has held. The

@@ -9,10 +9,12 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// The search of a statement reads backward, in ranges of heights that adapt to the account's activity.
+// The search of a statement reads backward, in growing ranges of heights. A page has the
+// oldest entries of its range, so the rest of a full range is halved, and read newer half first.
 const (
-	searchPageSize           = 100
-	maxSearchPageCount       = 8
+	searchPageSize           = 50
+	maxSearchEntryCount      = 800
+	maxSearchPageCount       = 32
 	initialSearchHeightCount = 256
 	searchGrowthFactor       = 16
 )
@@ -41,12 +43,23 @@ func (c *Client) listSearchEndpoints() []*endpoint {
 }
 
 func (c *Client) searchStatement(ctx context.Context, e *endpoint, account protocol.Address, idText string) (key protocol.IdempotencyKey, _ error) {
-	toHeight, earliestHeight, heightCount := c.GetVerifiedHeight(), uint64(1), uint64(initialSearchHeightCount)
-	for pageCount := 0; pageCount < maxSearchPageCount && toHeight >= earliestHeight; pageCount++ {
-		heightCount = min(heightCount, toHeight-earliestHeight+1)
-		query := StatementQuery{Address: account, From: Position{Height: toHeight - heightCount + 1}, ToHeight: toHeight}
+	// The last element of unread is the newest range.
+	var unread []StatementQuery
+	for toHeight, heightCount := c.GetVerifiedHeight(), uint64(initialSearchHeightCount); toHeight > 0; heightCount *= searchGrowthFactor {
+		fromHeight := toHeight - min(heightCount, toHeight) + 1
+		unread, toHeight = slices.Insert(unread, 0, StatementQuery{Address: account, From: Position{Height: fromHeight}, ToHeight: toHeight}), fromHeight-1
+	}
+	var earliest Position
+	for pageCount, entryCount := 0, 0; len(unread) > 0 && pageCount < maxSearchPageCount && entryCount < maxSearchEntryCount; pageCount++ {
+		query := unread[len(unread)-1]
+		if unread = unread[:len(unread)-1]; query.ToHeight < earliest.Height {
+			break
+		} else if query.From.isBefore(earliest) {
+			query.From = earliest
+		}
 		response, err := callWithTimeout(ctx, &c.config, e.service.GetStatement, &nerovav1.GetStatementRequest{
-			Address: account.String(), FromHeight: query.From.Height, ToHeight: toHeight, MinHeight: toHeight, PageSize: searchPageSize,
+			Address: account.String(), FromHeight: query.From.Height, FromIndex: query.From.Index,
+			ToHeight: query.ToHeight, MinHeight: query.ToHeight, PageSize: searchPageSize,
 		})
 		if err != nil {
 			return key, err
@@ -60,10 +73,12 @@ func (c *Client) searchStatement(ctx context.Context, e *endpoint, account proto
 				return entry.Payment.Key, nil
 			}
 		}
-		if earliestHeight = max(earliestHeight, page.EarliestHeight); page.HasMore && heightCount > 1 {
-			heightCount = max(1, heightCount/searchGrowthFactor)
-		} else {
-			toHeight, heightCount = toHeight-heightCount, heightCount*searchGrowthFactor
+		if earliest.Height, entryCount = page.EarliestHeight, entryCount+len(page.Entries); !page.HasMore || page.Next.Height > query.ToHeight {
+			continue
+		}
+		middleHeight := page.Next.Height + (query.ToHeight-page.Next.Height)/2
+		if unread = append(unread, StatementQuery{Address: account, From: page.Next, ToHeight: middleHeight}); middleHeight < query.ToHeight {
+			unread = append(unread, StatementQuery{Address: account, From: Position{Height: middleHeight + 1}, ToHeight: query.ToHeight})
 		}
 	}
 	return key, nil

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
@@ -31,9 +33,24 @@ func newCancelCommand() *cobra.Command {
 	keyFiles := addSigningFlags(command)
 	contents, build := addCancelFlags(command)
 	setClientAction(command, func(ledger *client.Client, _ []string) error {
-		return submitPayment(command, ledger, *keyFiles, contents, build)
+		if err := submitPayment(command, ledger, *keyFiles, contents, build); err != nil || !command.Flags().Changed(transactionFlag) {
+			return err
+		}
+		return checkCanceledDraft(command, ledger)
 	})
 	return command
+}
+
+// checkCanceledDraft fails for a file of release 4, whose key is not that of its payment ID.
+func checkCanceledDraft(command *cobra.Command, ledger *client.Client) error {
+	draft, err := offline.LoadDraft(command.Flag(transactionFlag).Value.String(), ledger.GetGenesisHash())
+	if err == nil {
+		err = draft.CheckKeyDerivation()
+	}
+	if err != nil {
+		return fmt.Errorf("this file can no longer pay, but its payment ID may be paid or open: %w, and cancel the new file", err)
+	}
+	return nil
 }
 
 func newCancelDraftCommand() *cobra.Command {

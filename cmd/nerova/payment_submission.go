@@ -5,10 +5,11 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
 )
 
-// submitPayment is signAndSubmit for a build that pays or cancels contents. Under
-// --payment-id, it first stops the clients of release 4 from paying those contents.
+// submitPayment is signAndSubmit for a build that pays or cancels contents. Once the key of
+// --payment-id is closed, it stops the clients of release 4 from paying those contents.
 func submitPayment(command *cobra.Command, ledger *client.Client, keyFiles []string, contents *paymentFlags, build buildOperationFunc) error {
 	if !command.Flags().Changed(paymentIDFlag) {
 		return signAndSubmit(command, ledger, keyFiles, build)
@@ -17,41 +18,42 @@ func submitPayment(command *cobra.Command, ledger *client.Client, keyFiles []str
 	if err != nil {
 		return err
 	}
-	// Nothing is signed unless every flag is valid.
-	if _, err := build(command, ledger, sender); err != nil {
-		return err
-	} else if err := checkReceiptFlag(command); err != nil {
-		return err
-	} else if err := contents.supersedeRelease4Keys(command, ledger, sender, signers); err != nil {
-		return err
-	}
-	// A client of release 4 may have paid in the meantime, which changes the operation's key.
 	operation, err := build(command, ledger, sender)
 	if err != nil {
 		return err
 	}
+	cancel, isCancel := operation.(keyed.Cancel)
+	if isCancel {
+		if err = checkReceiptFlag(command); err != nil {
+			return err
+		} else if _, err = ledger.CancelKeyFor(command.Context(), sender, cancel, signers...); err == nil {
+			err = contents.closeRelease4Keys(command, ledger, sender, signers)
+		}
+		if err != nil {
+			return explainMissingReceipt(protocol.TransactionID{}, cancel.Key, err)
+		}
+		// The reported cancel follows both, and has the old key if a client of release 4 has paid in the meantime.
+		if operation, err = build(command, ledger, sender); err != nil {
+			return err
+		}
+	}
 	transaction, err := ledger.SignFor(sender, operation, signers...)
 	if err != nil {
 		return err
-	}
-	return submitTransaction(command, ledger, transaction)
-}
-
-func (f *paymentFlags) supersedeRelease4Keys(command *cobra.Command, ledger *client.Client, sender protocol.Address, signers []protocol.Signer) error {
-	id := command.Flag(paymentIDFlag).Value.String()
-	key, err := parsePaymentID(id)
-	if err != nil {
+	} else if err := submitTransaction(command, ledger, transaction); err != nil || isCancel {
 		return err
 	}
-	operations, err := f.listOperations(command, ledger, sender)
-	if err != nil {
-		return err
-	}
-	for _, operation := range operations {
-		old := client.Payment{ID: id, From: sender, Operation: operation, Reference: f.details.reference}
-		if err := ledger.SupersedeRelease4Key(command.Context(), old, signers...); err != nil {
-			return explainMissingReceipt(protocol.TransactionID{}, key, err)
-		}
+	if err := contents.closeRelease4Keys(command, ledger, sender, signers); err != nil {
+		printWarning(command, "the payment is paid, but its key of release 4 was not canceled; running the command again retries that: "+err.Error())
 	}
 	return nil
+}
+
+func (f *paymentFlags) closeRelease4Keys(command *cobra.Command, ledger *client.Client, sender protocol.Address, signers []protocol.Signer) error {
+	operations, err := f.listOperations(command, ledger, sender)
+	for index := 0; index < len(operations) && err == nil; index++ {
+		old := client.Payment{ID: command.Flag(paymentIDFlag).Value.String(), From: sender, Operation: operations[index], Reference: f.details.reference}
+		_, err = ledger.CloseRelease4Key(command.Context(), old, signers...)
+	}
+	return err
 }

@@ -43,12 +43,13 @@ func newTransactionSubmitCommand() *cobra.Command {
 	return command
 }
 
-// checkDraftKey accepts a draft of release 4 whose key is closed, because it can only report the outcome.
+// checkDraftKey accepts a draft of release 4 whose key is consumed, because it can only report that
+// payment. A canceled key says nothing: it is also canceled after the ID is paid under its current key.
 func checkDraftKey(ctx context.Context, ledger *client.Client, draft *offline.Draft) error {
 	derivationError := draft.CheckKeyDerivation()
 	if derivationError == nil {
 		return nil
-	} else if status, err := ledger.GetKeyStatus(ctx, draft.Payment.Account, draft.Payment.Key); err != nil || status.Status == keyed.StatusOpen {
+	} else if status, err := ledger.GetKeyStatus(ctx, draft.Payment.Account, draft.Payment.Key); err != nil || status.Status != keyed.StatusConsumed {
 		return derivationError
 	}
 	return nil

@@ -110,12 +110,6 @@ func (p Payment) HasRelease4ID(idText string) bool {
 	})
 }
 
-// DeriveSupersessionKey returns the key that a client cancels before it cancels release4Key in favor
-// of the ID's key. Once it is canceled, a canceled release4Key does not mean a canceled payment.
-func DeriveSupersessionKey(release4Key protocol.IdempotencyKey) protocol.IdempotencyKey {
-	return protocol.IdempotencyKey{Series: release4Key.Series, Index: 1}
-}
-
 // PrefersRelease4Key reports whether the status of a payment is that of its key of release 4, and
 // not that of its ID's key. A cancel of either key never hides a payment under the other.
 // To select the key that a cancel must carry, pass keyed.StatusCanceled as idStatus.

@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
@@ -49,6 +52,11 @@ func TestReleases4And5PayOnce(t *testing.T) {
 		p.requireExitCode(exitCodeTransactionFailed, "nerova key create small.key; "+fund+pay+flags)
 		file := writeLines(p.t, "payment_id,to,asset,amount", "failed_payment_stays_open,"+recipient.String()+",EUR,1.00")
 		require.Contains(p.t, p.requireExitCode(0, fund+pay+" --dry-run --file "+file), "not_sent")
+		key, err := keyfile.Load(p.getPath("small.key"))
+		require.NoError(p.t, err)
+		oldKey := payment.DeriveRelease4Key("failed_payment_stays_open", protocol.Transfer{To: recipient, Amount: protocol.NewAmount(100)}, "")
+		require.Regexp(p.t, ":0 +open", p.requireExitCode(0, fmt.Sprint("nerova idempotency-key status ", key.PublicKey().Address(), " ", oldKey)),
+			"earlier builds would report the open ID as canceled")
 		p.requireExitCode(0, readAddress+pay+flags)
 	})
 	runCase("corrected_reference", "100", func(p *payer, flags string) {
@@ -95,6 +103,13 @@ func TestReleases4And5PayOnce(t *testing.T) {
 		require.NoError(p.t, err)
 		require.Equal(p.t, client.PaymentCanceled, result.Status)
 	})
+	runCase("settlement_of_a_new_payer", "100", func(p *payer, _ string) {
+		key, amount := protocol.GenerateKey(), protocol.NewAmount(100)
+		broker := key.PublicKey().Address()
+		legs := []settlement.Leg{{From: broker, To: recipient, Amount: amount}, {From: treasury.PublicKey().Address(), To: broker, Amount: amount}}
+		result, err := p.ledger.PayOnce(p.t.Context(), client.Payment{ID: "brokered", Operation: settlement.Settlement{Legs: legs}}, key, treasury)
+		require.NoError(p.t, errors.Join(err, result.Release4KeyError))
+	})
 	runCase("old_draft", "100", func(p *payer, flags string) {
 		p.requireExitCode(0, oldBinary+createDraft+flags+" --output old.json")
 		p.requireExitCode(0, "nerova"+createDraft+flags+" --output new.json; "+oldBinary+" transaction sign --key treasury.key new.json; nerova transaction submit new.json")
@@ -105,9 +120,24 @@ func TestReleases4And5PayOnce(t *testing.T) {
 	runCase("canceled_draft", "0", func(p *payer, flags string) {
 		p.requireExitCode(0, oldBinary+createDraft+flags+" --output canceled.json; "+oldBinary+" transaction sign --key treasury.key canceled.json")
 		p.requireExitCode(0, "nerova cancel --key treasury.key"+fromFlag+flags)
-		for _, binary := range []string{"nerova", oldBinary} {
-			require.Contains(p.t, p.requireExitCode(exitCodeTransactionFailed, binary+" transaction submit canceled.json"), "key_canceled")
-		}
+		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova transaction submit canceled.json"), "earlier release")
+		require.Contains(p.t, p.requireExitCode(exitCodeTransactionFailed, oldBinary+" transaction submit canceled.json"), "key_canceled")
+	})
+	runCase("draft_of_a_paid_id", "100", func(p *payer, flags string) {
+		p.requireExitCode(0, oldBinary+createDraft+flags+" --output paid.json; "+oldBinary+" transaction sign --key treasury.key paid.json; nerova"+transfer+flags)
+		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova transaction submit paid.json"), "earlier release")
+		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova cancel --key treasury.key --asset EUR --transaction paid.json"), "may be paid or open")
+	})
+	runCase("early_draft", "0", func(p *payer, flags string) {
+		p.requireExitCode(0, "nerova"+createDraft+flags+" --expires 2h --output early.json; nerova transaction sign --key treasury.key early.json")
+		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova transaction submit early.json"), "add --wait")
+	})
+	runCase("after_a_large_block", "100", func(p *payer, flags string) {
+		// Without halving, the search would use up its entries in the block of this file.
+		p.writeInvoices("large.csv", protocol.Address{0, 1}, 1000)
+		p.requireExitCode(0, oldBinary+payLegacyFileArguments+"large.csv; "+oldBinary+transfer+flags+" --reference Rnet")
+		require.NoError(p.t, p.ledger.WaitForHeight(p.t.Context(), p.ledger.GetVerifiedHeight()+20))
+		p.requireExitCode(exitCodeConflict, "nerova"+transfer+flags+" --reference Rent")
 	})
 }
 
@@ -127,4 +157,10 @@ func TestRelease4AndOfflineSignersPayOnce(t *testing.T) {
 	file := " --file " + writeLines(t, "payment_id,to,asset,amount", "approved,"+second.String()+",EUR,1.00")
 	p.requireExitCode(0, "nerova approval create --output a.approval"+file+signer+"; nerova approval sign --key treasury.key a.approval; nerova transfer --approval a.approval"+file)
 	repeatWithRelease4("approved", second)
+	third := protocol.Address{3}
+	contents := " --asset EUR --amount 1 --payment-id canceled --to " + third.String()
+	p.requireExitCode(0, "nerova transaction create cancel --output cancel.json"+contents+signer+
+		"; nerova transaction sign --key treasury.key cancel.json; nerova transaction submit cancel.json; "+getReleasePath(4)+" transfer --key treasury.key"+contents+" || true")
+	units := p.getUnits(third, 0)
+	knownissue.ExpectFailure(t, "paid after its cancel", func(t require.TestingT) { require.Equal(t, "0", units, "paid after its cancel") })
 }

@@ -11,7 +11,7 @@ import { formatAddress, parseAddress, type Signer } from "./keys.js";
 import { waitForReceipt } from "./lookup.js";
 import { NodePool } from "./nodes.js";
 import type { Cancel, Operation, Payment } from "./operations.js";
-import { attachPaymentId, deriveSupersessionKey, type KeyedPayment } from "./payment-id.js";
+import { attachPaymentId, type KeyedPayment } from "./payment-id.js";
 import {
   fetchConsumer,
   hasSameContents,
@@ -132,11 +132,24 @@ export class Client {
   /**
    * Pays at most once for each paymentId of an account. After an error or a crash, call it again.
    * Throws PaymentConflictError or PaymentConsumedError, besides the errors of submitTransaction.
+   * release4KeyError means that it is paid, but that its key of release 4 was not canceled.
    */
-  async payOnce(paymentId: string, payment: Payment, signers: readonly Signer[]): Promise<PaymentResult> {
-    await this.#supersedeRelease4Key(paymentId, payment, signers);
+  async payOnce(
+    paymentId: string,
+    payment: Payment,
+    signers: readonly Signer[],
+  ): Promise<PaymentResult & { release4KeyError?: unknown }> {
     const keyed = await this.#selectKey(paymentId, payment, signers, false);
-    return this.#resolvePayment(keyed, await this.#submitWithKey(keyed.payment, signers), false);
+    const result = await this.#resolvePayment(
+      keyed,
+      await this.#submitWithKey(keyed.payment, signers),
+      false,
+    );
+    if (!result.isPaid) return result;
+    return this.#closeRelease4Key(paymentId, payment, signers).then(
+      () => result,
+      (release4KeyError: unknown) => ({ ...result, release4KeyError }),
+    );
   }
 
   /**
@@ -148,7 +161,17 @@ export class Client {
     payment: Payment,
     signers: readonly Signer[],
   ): Promise<PaymentResult> {
-    await this.#supersedeRelease4Key(paymentId, payment, signers);
+    const result = await this.#cancelSelectedKey(paymentId, payment, signers);
+    if (result.isPaid || (await this.#closeRelease4Key(paymentId, payment, signers)) !== "consumed")
+      return result;
+    return this.#cancelSelectedKey(paymentId, payment, signers);
+  }
+
+  async #cancelSelectedKey(
+    paymentId: string,
+    payment: Payment,
+    signers: readonly Signer[],
+  ): Promise<PaymentResult> {
     const keyed = await this.#selectKey(paymentId, payment, signers, true);
     const {
       account,
@@ -284,31 +307,34 @@ export class Client {
       oldStatus === "open" ||
       (oldStatus === "canceled" &&
         (isCancel ||
-          (await this.#fetchPaymentKeyStatus(release4.account, deriveSupersessionKey(oldKey))) ===
-            "canceled" ||
           (await this.#fetchPaymentKeyStatus(current.account, current.payment.idempotencyKey)) !== "open"));
     return isCurrent ? current : release4;
   }
 
-  /** Cancels the key with which release 4 would pay. */
-  async #supersedeRelease4Key(
+  /**
+   * Cancels the key with which release 4 would pay, and returns its status. The key of paymentId must
+   * be closed: beside an open ID, every client would take that cancel for one of the payment.
+   */
+  async #closeRelease4Key(
     paymentId: string,
     payment: Payment,
     signers: readonly Signer[],
-  ): Promise<void> {
+  ): Promise<KeyStatus["status"]> {
     const { release4 } = attachPaymentId(paymentId, payment, signers);
-    const { account, payment: old } = release4;
-    if ((await this.#fetchPaymentKeyStatus(account, old.idempotencyKey)) !== "open") return;
+    const {
+      account,
+      payment: { idempotencyKey },
+    } = release4;
+    const status = await this.#fetchPaymentKeyStatus(account, idempotencyKey);
+    if (status !== "open") return status;
     // The key of a settlement belongs to the first leg's payer, who may not sign its cancel.
     const accountSigners =
       payment.type === "settlement"
         ? await selectAccountSigners(this.#readPaymentState, account, signers)
         : signers;
     const assetId = await findCancelAsset(this.#readPaymentState, release4);
-    if (!accountSigners || assetId === undefined) return;
-    // The cancels commit in this order, or a crash between them would cancel the payment.
-    for (const idempotencyKey of [deriveSupersessionKey(old.idempotencyKey), old.idempotencyKey])
-      await this.cancelKey({ account, idempotencyKey, assetId }, accountSigners);
+    if (!accountSigners || assetId === undefined) return status;
+    return this.cancelKey({ account, idempotencyKey, assetId }, accountSigners);
   }
 
   readonly #readPaymentState: StateReader = (key) => {

@@ -97,8 +97,3 @@ function orderLegs(payment: Payment): Payment {
   const legs = [first, ...payment.legs.toSpliced(payment.legs.indexOf(first), 1)];
   return { ...payment, legs, account: payment.account && first.from };
 }
-
-/** Once the returned key is canceled, a canceled release4Key does not mean a canceled payment. */
-export function deriveSupersessionKey(release4Key: string): string {
-  return release4Key.replace(/:0$/, ":1");
-}

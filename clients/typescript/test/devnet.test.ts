@@ -349,6 +349,10 @@ test("devnet", { timeout: 300_000 }, async (context) => {
       [{ type: "settlement", legs: createLegs(payeeAddress) }, [issuer, payee]],
       [{ type: "settlement", legs: createLegs(shared), account: shared }, [issuer, member]],
     ];
+    const unfunded = { ...transfer, amount: 1n << 100n };
+    assert.equal((await client.payOnce("unfunded", unfunded, [issuer])).status, "open");
+    const { idempotencyKey } = attachPaymentId("unfunded", unfunded, [issuer]).release4.payment;
+    assert.equal((await client.getKeyStatus(issuerAddress, idempotencyKey)).status, "open");
     for (const [index, [payment, signers]] of cases.entries()) {
       const paymentId = `repeated-${index}`;
       assert.ok((await client.payOnce(paymentId, payment, signers)).isPaid);

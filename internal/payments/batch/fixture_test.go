@@ -193,7 +193,13 @@ func (f *fixture) runBatch(b *Batch) (Summary, error) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
 	done := make(chan error)
-	go func() { done <- b.Run(ctx) }()
+	go func() {
+		err := b.Run(ctx)
+		if err == nil {
+			err = b.CloseRelease4Keys(ctx)
+		}
+		done <- err
+	}()
 	for {
 		select {
 		case err := <-done:
@@ -265,25 +271,8 @@ func (f *fixture) pruneBlocks() {
 	f.node.earliestHeight.Store(f.node.GetLastHeader().Header.Height)
 }
 
-// supersedeKeys closes the rows' keys of release 4, so that a run begins with the payments.
-func (f *fixture) supersedeKeys(rows ...string) {
-	parsed, err := ReadRows(f.formatFile(rows), f.options.Format, f.options.Account)
-	require.NoError(f.t, err)
-	var writes []trie.Entry
-	for _, row := range parsed {
-		key := row.deriveRelease4Key()
-		stateKey, keyRange := keyed.ComputeStateKey(f.options.Account, key), keyed.KeyRange{}
-		for _, index := range []uint64{payment.DeriveSupersessionKey(key).Index, key.Index} {
-			keyRange.CloseKey(index, keyed.StatusCanceled, f.node.GetLastHeader().Header.Height+1)
-		}
-		f.keyRanges[stateKey], writes = keyRange, append(writes, trie.Entry{Key: stateKey, Value: codec.Encode(&keyRange)})
-	}
-	f.CommitBlock(apitest.BlockOptions{Writes: writes})
-}
-
 // leaveUnknown signs the rows, and no block receives them. It returns the last transaction sent.
 func (f *fixture) leaveUnknown(rows ...string) *protocol.Transaction {
-	f.supersedeKeys(rows...)
 	f.node.SetBehavior(apitest.Behavior{Refusal: &protocol.Refusal{Code: protocol.RefusalUnknownSender}})
 	f.requireError("unknown_sender", rows...)
 	f.node.SetBehavior(apitest.Behavior{})

@@ -46,7 +46,7 @@ func TestCopiesPayOnlyTheirNewIDs(t *testing.T) {
 	f.requireStatuses("paid_earlier paid_earlier", "A;1", "b;2;x")
 	require.Equal(t, expectedIDs, f.readResultColumn("transaction_id"))
 	f.requireStatuses("paid paid_earlier", "c;2;x", "b;2;x")
-	require.Len(t, f.node.ListReceived(), 3*3, "each new ID takes two cancels and a payment")
+	require.Len(t, f.node.ListReceived(), 3+4, "each ID takes a payment, and each spelling of one a cancel")
 	f.requirePayments("a;1", "b;2;x", "c;2;x")
 }
 
@@ -119,17 +119,6 @@ func TestRelease4CannotRepeatARow(t *testing.T) {
 	f.requirePayments("a;1", "b;1")
 }
 
-func TestRowThatRelease4PaysDuringTheRunIsNotSent(t *testing.T) {
-	f := newFixture(t)
-	transaction, err := f.options.Ledger.SignFor(f.options.Account, buildRelease4Payment("a"), f.options.Signers...)
-	require.NoError(t, err)
-	f.options.ReportProgress = func(string) { f.admitTransaction(transaction) }
-	f.requireRun("a;1", "b;1")
-	// If the cancel of the supersession key commits in a later block, the range no longer locates the payment.
-	require.Contains(t, []string{"paid_earlier paid", "consumed paid"}, f.readResultColumn("status"))
-	f.requirePayments("a;1", "b;1")
-}
-
 func TestClosedIDDoesNotHideAPaymentOfRelease4(t *testing.T) {
 	f := newFixture(t)
 	transfer := protocol.Transfer{To: recipient, Amount: protocol.NewAmount(1)}
@@ -149,7 +138,6 @@ func TestClosedIDDoesNotHideAPaymentOfRelease4(t *testing.T) {
 func TestSimultaneousCopiesPayOnce(t *testing.T) {
 	f := newFixture(t)
 	rows, done := []string{"a;1", "b;2", "c;2"}, make(chan error, 2)
-	f.supersedeKeys(rows...)
 	var batches []*Batch
 	for range cap(done) {
 		f.useNewMachine()

@@ -7,7 +7,6 @@ import (
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
-	"nerova.example/ledger/protocol/payment"
 )
 
 // checkRelease4Rows rejects new rows whose contents a file of release 4 has paid, because the
@@ -40,33 +39,32 @@ func (b *Batch) checkRelease4Rows(ctx context.Context, rows []*Row) error {
 		"remove the rows that it paid, or pass --repeat-release-4-rows if they are further payments", closed.joinErrors())
 }
 
-// supersedeRelease4Keys is client.SupersedeRelease4Key for each of rows, which the account must be able to pay.
-func (b *Batch) supersedeRelease4Keys(ctx context.Context, rows []*Row) error {
+// CloseRelease4Keys is client.CloseRelease4Key for each paid row. Call it after Run. It does
+// nothing under an approval, which has no signatures for cancels.
+func (b *Batch) CloseRelease4Keys(ctx context.Context) error {
+	if b.options.IsDryRun || b.options.Approval != nil || b.journal.legacy != nil {
+		return nil
+	}
+	rows := b.selectRows(StatusPaid, StatusPaidEarlier)
 	for start := 0; start < len(rows); start += maxInFlight {
-		var keys, supersessionKeys, oldKeys []protocol.IdempotencyKey
+		var keys, openKeys []protocol.IdempotencyKey
 		for _, row := range rows[start:min(start+maxInFlight, len(rows))] {
-			key := row.deriveRelease4Key()
-			keys = append(keys, payment.DeriveSupersessionKey(key), key)
+			keys = append(keys, row.deriveRelease4Key())
 		}
 		statuses, err := b.options.Ledger.GetKeyStatuses(ctx, b.options.Account, keys)
-		for index := 0; index < len(statuses); index += 2 {
-			if statuses[index+1].Status != keyed.StatusOpen {
-				continue
-			} else if oldKeys = append(oldKeys, keys[index+1]); statuses[index].Status == keyed.StatusOpen {
-				supersessionKeys = append(supersessionKeys, keys[index])
-			}
-		}
-		if len(oldKeys) > 0 {
-			b.options.ReportProgress(fmt.Sprintf("Closing the keys of release 4: %d of %d rows done", start, len(rows)))
-		}
-		// The cancels commit in this order, or a crash between them would cancel the rows.
-		for _, keys := range [][]protocol.IdempotencyKey{supersessionKeys, oldKeys} {
-			if err == nil {
-				err = b.cancelKeys(ctx, keys, rows[0].transfer.Asset)
-			}
-		}
 		if err != nil {
-			return fmt.Errorf("%d rows were not sent: close their keys of release 4: %w", len(rows), err)
+			return err
+		}
+		for index, status := range statuses {
+			if status.Status == keyed.StatusOpen {
+				openKeys = append(openKeys, keys[index])
+			}
+		}
+		if len(openKeys) > 0 {
+			b.options.ReportProgress(fmt.Sprintf("Canceling the paid rows' keys of release 4: %d of %d done", start, len(rows)))
+		}
+		if err := b.cancelKeys(ctx, openKeys, rows[0].transfer.Asset); err != nil {
+			return err
 		}
 	}
 	return nil

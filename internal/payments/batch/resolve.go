@@ -70,35 +70,31 @@ const consumedDetail = "a payment with this ID succeeded, and no listed node sup
 // resolveRows finds which of rows have closed keys. No row may have an unknown
 // attempt, whose own success would then count as that of another batch.
 func (b *Batch) resolveRows(ctx context.Context, rows []*Row) error {
-	if err := resolvePayments(ctx, b.options, rows, (*Row).buildOperation, func(row *Row, resolution client.Resolution) {
-		row.closedKey = cmp.Or(b.convertResolution(row, resolution), row.closedKey)
-	}); err != nil {
+	if err := b.resolveCurrentKeys(ctx, rows); err != nil {
 		return err
 	}
 	// Release 4 paid or canceled single payments under another key.
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row *Row) bool { return row.getStatus() == StatusPaidEarlier || row.id == "" })
 	var canceled []*Row
-	var supersessionKeys []protocol.IdempotencyKey
 	if err := resolvePayments(ctx, b.options, rows, func(row *Row) protocol.Operation {
 		return instruction{row.deriveRelease4Key(), row.transfer, row.reference}.buildOperation()
 	}, func(row *Row, resolution client.Resolution) {
-		switch oldKey := b.convertResolution(row, resolution); {
-		case !payment.PrefersRelease4Key(getKeyStatus(oldKey), getKeyStatus(row.closedKey)):
-		case oldKey.status == StatusCanceled:
-			canceled, supersessionKeys = append(canceled, row), append(supersessionKeys, payment.DeriveSupersessionKey(row.deriveRelease4Key()))
-		default:
-			row.closedKey = oldKey
+		if oldKey := b.convertResolution(row, resolution); payment.PrefersRelease4Key(getKeyStatus(oldKey), getKeyStatus(row.closedKey)) {
+			if row.closedKey = oldKey; oldKey.status == StatusCanceled {
+				canceled = append(canceled, row)
+			}
 		}
 	}); err != nil {
 		return err
 	}
-	statuses, err := b.options.Ledger.GetKeyStatuses(ctx, b.options.Account, supersessionKeys)
-	for index, status := range statuses {
-		if status.Status != keyed.StatusCanceled {
-			canceled[index].closedKey = &outcome{status: StatusCanceled}
-		}
-	}
-	return err
+	// A copy may have paid such a row and canceled its old key between the two reads.
+	return b.resolveCurrentKeys(ctx, canceled)
+}
+
+func (b *Batch) resolveCurrentKeys(ctx context.Context, rows []*Row) error {
+	return resolvePayments(ctx, b.options, rows, (*Row).buildOperation, func(row *Row, resolution client.Resolution) {
+		row.closedKey = cmp.Or(b.convertResolution(row, resolution), row.closedKey)
+	})
 }
 
 func (r *Row) deriveRelease4Key() protocol.IdempotencyKey {

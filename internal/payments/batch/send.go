@@ -35,13 +35,6 @@ func (b *Batch) computeExpiry(ctx context.Context) (expiryMs uint64) {
 // sendPayableRows gives each payable row a new transaction and waits for the outcomes.
 func (b *Batch) sendPayableRows(ctx context.Context, includesFailed bool) error {
 	rows, err := b.selectPayableRows(ctx, includesFailed)
-	// An approval has no signatures for cancels.
-	if err == nil && b.options.Approval == nil {
-		if err = b.supersedeRelease4Keys(ctx, rows); err == nil && len(rows) > 0 {
-			// A client of release 4 may have paid a row before the cancel.
-			rows, err = b.selectPayableRows(ctx, includesFailed)
-		}
-	}
 	if err != nil {
 		return err
 	}
