@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,9 @@ import (
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
 )
+
+// ErrPaidByRelease4Too means that payments succeeded under both the key of an ID and its key of release 4.
+var ErrPaidByRelease4Too = errors.New("a client of release 4 has paid this payment ID too")
 
 // paymentKey is a payment under one key, with the status of that key.
 type paymentKey struct {
@@ -49,10 +53,19 @@ func (c *Client) fetchPaymentKeys(ctx context.Context, p Payment) (keys paymentK
 func (c *Client) CloseRelease4Key(ctx context.Context, p Payment, signers ...protocol.Signer) (keyed.Status, error) {
 	p.From = selectAccount(p.From, signers)
 	keys, err := c.fetchPaymentKeys(ctx, p)
-	if err != nil || keys.current.status == keyed.StatusOpen || keys.release4.status != keyed.StatusOpen {
-		return keys.release4.status, err
+	status := keys.release4.status
+	if err == nil && keys.current.status != keyed.StatusOpen && status == keyed.StatusOpen {
+		status, err = c.cancelKeyOfPayment(ctx, keys.release4.contents, signers)
 	}
-	contents := keys.release4.contents
+	if err != nil {
+		return status, fmt.Errorf("cancel the key of release 4, which a repetition tries again: %w", err)
+	} else if status == keyed.StatusConsumed && keys.current.status == keyed.StatusConsumed {
+		return status, fmt.Errorf("%w, with idempotency key %s", ErrPaidByRelease4Too, keys.release4.contents.Key)
+	}
+	return status, nil
+}
+
+func (c *Client) cancelKeyOfPayment(ctx context.Context, contents payment.Payment, signers []protocol.Signer) (keyed.Status, error) {
 	if contents.Kind == "settlement" {
 		required, err := c.GetSigners(ctx, contents.Account)
 		if err != nil {
@@ -68,11 +81,7 @@ func (c *Client) CloseRelease4Key(ctx context.Context, p Payment, signers ...pro
 	if err != nil || !isHeld {
 		return keyed.StatusOpen, err
 	}
-	status, err := c.CancelKeyFor(ctx, contents.Account, keyed.Cancel{Key: contents.Key, Asset: asset}, signers...)
-	if status == keyed.StatusConsumed && keys.current.status == keyed.StatusConsumed {
-		err = fmt.Errorf("a client of release 4 has paid payment ID %q too, with idempotency key %s", p.ID, contents.Key)
-	}
-	return status, err
+	return c.CancelKeyFor(ctx, contents.Account, keyed.Cancel{Key: contents.Key, Asset: asset}, signers...)
 }
 
 // findCancelAsset returns an asset for a cancel, which must name one that the account has held. The

@@ -14,6 +14,6 @@
 | Consume it with a transfer to oneself | paid | a paid ID as a conflict, which also stops files |
 | Cancel after the payment (chosen) | canceled | both correctly |
 
-**Cost.** Release 4 can again pay between the payment and the cancel. That needs a client which the upgrade steps retire, whereas the published build is supported. Its payment files read the ID before the old key, so one can still see `canceled` if a simultaneous run closes both between those reads; a rerun corrects that. A payment takes two transactions instead of three.
+**Cost.** Release 4 can again pay before the cancel, so the second case above now pays twice, which the commands and the Go SDK report. No order avoids both: to exclude that race, the old key must be closed while the ID is open, and the published build reads every closed old key as the outcome. The race needs a client which the upgrade steps retire, whereas the published build is supported. Its payment files read the ID before the old key, so one can still see `canceled` if a simultaneous run closes both between those reads; a rerun corrects that. A payment takes two transactions instead of three.
 
 **Test.** `TestReleases4And5PayOnce/failed_payment_stays_open`, and "release 4 cannot repeat a payment ID" in TypeScript.

@@ -20,4 +20,4 @@
 
 **What failed on the way.** The first fix tried each asset of a settlement until a node did not answer `unknown_sender`. That refusal has since become inconclusive, and a faulty node could have used it to skip the cancel. Both SDKs now choose an asset from proven balances, also for the cancel of the ID, which was refused if the payer had never held the first leg's asset.
 
-**Tests.** `TestReleases4And5PayOnce`, `TestRelease4CannotRepeatARow`, and "release 4 cannot repeat a payment ID" in TypeScript. `TestCorrectedPaymentOfRelease4IsAConflict` and `TestRelease4AndOfflineSignersPayOnce` are expected to fail.
+**Tests.** `TestReleases4And5PayOnce`, `TestRelease4CannotRepeatARow`, and "release 4 cannot repeat a payment ID" in TypeScript. `TestRelease4CannotPayDuringAPayment`, `TestCorrectedPaymentOfRelease4IsAConflict` and `TestRelease4AndOfflineSignersPayOnce` are expected to fail.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
@@ -29,7 +31,7 @@ func submitPayment(command *cobra.Command, ledger *client.Client, keyFiles []str
 		} else if _, err = ledger.CancelKeyFor(command.Context(), sender, cancel, signers...); err == nil {
 			err = contents.closeRelease4Keys(command, ledger, sender, signers)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, client.ErrPaidByRelease4Too) {
 			return explainMissingReceipt(protocol.TransactionID{}, cancel.Key, err)
 		}
 		// The reported cancel follows both, and has the old key if a client of release 4 has paid in the meantime.
@@ -44,7 +46,7 @@ func submitPayment(command *cobra.Command, ledger *client.Client, keyFiles []str
 		return err
 	}
 	if err := contents.closeRelease4Keys(command, ledger, sender, signers); err != nil {
-		printWarning(command, "the payment is paid, but its key of release 4 was not canceled; running the command again retries that: "+err.Error())
+		printWarning(command, "the payment is paid, but a later step failed: "+err.Error())
 	}
 	return nil
 }

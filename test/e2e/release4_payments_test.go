@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -133,10 +134,11 @@ func TestReleases4And5PayOnce(t *testing.T) {
 		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova transaction submit early.json"), "add --wait")
 	})
 	runCase("after_a_large_block", "100", func(p *payer, flags string) {
-		// Without halving, the search would use up its entries in the block of this file.
+		// The file has more entries than the search reads, and the payment follows it closely.
 		p.writeInvoices("large.csv", protocol.Address{0, 1}, 1000)
 		p.requireExitCode(0, oldBinary+payLegacyFileArguments+"large.csv; "+oldBinary+transfer+flags+" --reference Rnet")
-		require.NoError(p.t, p.ledger.WaitForHeight(p.t.Context(), p.ledger.GetVerifiedHeight()+20))
+		require.Equal(p.t, "100", p.getUnits(recipient, 0))
+		require.NoError(p.t, p.ledger.WaitForHeight(p.t.Context(), p.ledger.GetVerifiedHeight()+65))
 		p.requireExitCode(exitCodeConflict, "nerova"+transfer+flags+" --reference Rent")
 	})
 }
@@ -163,4 +165,27 @@ func TestRelease4AndOfflineSignersPayOnce(t *testing.T) {
 		"; nerova transaction sign --key treasury.key cancel.json; nerova transaction submit cancel.json; "+getReleasePath(4)+" transfer --key treasury.key"+contents+" || true")
 	units := p.getUnits(third, 0)
 	knownissue.ExpectFailure(t, "paid after its cancel", func(t require.TestingT) { require.Equal(t, "0", units, "paid after its cancel") })
+}
+
+func TestRelease4CannotPayDuringAPayment(t *testing.T) {
+	t.Parallel()
+	p, recipient := startPayer(t, latestRelease), protocol.Address{1}
+	signer := &delayedSigner{Signer: loadgen.DeriveKey(0), beforeSigning: sync.OnceFunc(func() {
+		p.requireExitCode(0, getReleasePath(4)+" transfer --key treasury.key --asset EUR --amount 1 --payment-id race --to "+recipient.String())
+	})}
+	result, err := p.ledger.PayOnce(t.Context(), client.Payment{ID: "race", Operation: protocol.Transfer{To: recipient, Amount: protocol.NewAmount(100)}}, signer)
+	require.NoError(t, err)
+	require.ErrorIs(t, result.Release4KeyError, client.ErrPaidByRelease4Too)
+	units := p.getUnits(recipient, 0)
+	knownissue.ExpectFailure(t, "paid twice", func(t require.TestingT) { require.Equal(t, "100", units, "paid twice") })
+}
+
+type delayedSigner struct {
+	protocol.Signer
+	beforeSigning func()
+}
+
+func (s *delayedSigner) SignDigest(digest protocol.Hash) (protocol.Signature, error) {
+	s.beforeSigning()
+	return s.Signer.SignDigest(digest)
 }
