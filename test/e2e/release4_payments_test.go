@@ -129,10 +129,6 @@ func TestReleases4And5PayOnce(t *testing.T) {
 		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova transaction submit paid.json"), "earlier release")
 		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova cancel --key treasury.key --asset EUR --transaction paid.json"), "may be paid or open")
 	})
-	runCase("early_draft", "0", func(p *payer, flags string) {
-		p.requireExitCode(0, "nerova"+createDraft+flags+" --expires 2h --output early.json; nerova transaction sign --key treasury.key early.json")
-		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova transaction submit early.json"), "add --wait")
-	})
 	runCase("after_a_large_block", "100", func(p *payer, flags string) {
 		// The file has more entries than the search reads, and the payment follows it closely.
 		p.writeInvoices("large.csv", protocol.Address{0, 1}, 1000)

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 )
 
-// noncePrefix is the upper half of the nonce of every draft since release 5. Unlike
-// a new field, it leaves the file readable for signers who have release 4.
+// noncePrefix is the upper half of the nonce of every new draft. The first build of release 5
+// did not write it. Unlike a new field, it leaves the file readable for signers who have release 4.
 const noncePrefix = 0x6e727635
 
 // GenerateNonce returns the nonce of a new draft.
@@ -18,6 +18,6 @@ func (d *Draft) CheckKeyDerivation() error {
 	if key := d.Payment.Key; len(d.Payment.Legs) == 0 || key.IsZero() || key.Index != 0 || d.Body.Nonce>>32 == noncePrefix {
 		return nil
 	}
-	return fmt.Errorf("an earlier release created transaction %s, whose idempotency key %s could pay a payment ID a second time: "+
-		"run 'nerova transaction create' again with the same --payment-id or --idempotency-key and contents", d.Body.ComputeID(), d.Payment.Key)
+	return fmt.Errorf("an earlier release or build created transaction %s, whose idempotency key %s could pay a payment ID a second time: "+
+		"run 'nerova transaction create' again, with this build and the same --payment-id or --idempotency-key and contents", d.Body.ComputeID(), d.Payment.Key)
 }
