@@ -37,6 +37,8 @@ inline stepAsynchronously() {
 	ROUND_OPTIONS(0) ROUND_OPTIONS(1) ROUND_OPTIONS(2) ROUND_OPTIONS(3)
 	:: d_step { IS_ASYNCHRONOUS && CAN_PRECOMMIT && IS_VALID(BLOCK_OF(self.highest)) -> castPrecommit() }
 	:: d_step { IS_ASYNCHRONOUS && STEP < TIMEOUT -> castTimeout() }
+	/* A validator that skips the next round behaves as if it had entered it and timed out. */
+	:: d_step { IS_ASYNCHRONOUS && STEP < TIMEOUT && self.round + 1 < ASYNCHRONOUS_ROUND_COUNT -> self.round++; castTimeout() }
 	:: d_step { IS_ASYNCHRONOUS && CAN_END_ROUND && self.round + 1 < ASYNCHRONOUS_ROUND_COUNT -> self.round++ }
 	:: d_step { IS_ASYNCHRONOUS -> restartValidator() }
 	fi

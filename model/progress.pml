@@ -129,6 +129,11 @@ inline stepSynchronously() {
 	:: d_step { IS_STABLE && CAN_PRECOMMIT && IS_VALID(BLOCK_OF(self.highest)) -> castPrecommit() }
 	:: d_step { IS_STABLE && CAN_END_ROUND -> enterNextRound() }
 	:: d_step { IS_STABLE && !isDecided && STEP < TIMEOUT && HAS_EXPIRED && IS_COMPLAINT_SUPPORTED -> sendTimeout() }
+	:: d_step {
+		IS_STABLE && !isDecided && STEP < TIMEOUT && HAS_EXPIRED && IS_COMPLAINT_SUPPORTED && IS_LEADERLESS(self.round + 2) ->
+		self.round++;
+		sendTimeout()
+	}
 	:: atomic { timeout && !isDecided && STEP < TIMEOUT && !IS_LEGACY && MUST_COMPLAIN -> sendComplaint() }
 	:: atomic { timeout && !isDecided && STEP < TIMEOUT && IS_LEGACY -> sendTimeout() }
 	fi

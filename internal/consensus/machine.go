@@ -29,8 +29,10 @@ type Machine struct {
 	// step is the last type cast in this round, or zero.
 	step     protocol.VoteType
 	isVoting bool
-	endorsed []protocol.Hash
-	isValid  map[protocol.Hash]bool
+	// skippedRound is the last round that this validator timed out of before entering it, or zero.
+	skippedRound uint32
+	endorsed     []protocol.Hash
+	isValid      map[protocol.Hash]bool
 
 	lock    *protocol.VerifiedCertificate
 	highest *protocol.VerifiedCertificate
@@ -164,9 +166,21 @@ func (m *Machine) Endorse(blockHash protocol.Hash) {
 
 // TimeOut ends this validator's part in the current round (R5).
 func (m *Machine) TimeOut() {
-	if m.isVoting && m.commit == nil && m.step < protocol.VoteTimeout {
+	if m.canTimeOut() {
 		m.castVote(protocol.VoteTimeout, protocol.Hash{}, nil)
 	}
+}
+
+// SkipNextRound is TimeOut with a timeout of the next round, which counts for both (R6).
+func (m *Machine) SkipNextRound() {
+	if m.canTimeOut() {
+		m.step, m.skippedRound = protocol.VoteTimeout, m.round+1
+		m.effects = append(m.effects, CastVote{Ballot: protocol.Ballot{Version: m.version, Height: m.height, Round: m.skippedRound, Type: protocol.VoteTimeout}})
+	}
+}
+
+func (m *Machine) canTimeOut() bool {
+	return m.isVoting && m.commit == nil && m.step < protocol.VoteTimeout
 }
 
 // Round returns the current round.
@@ -252,6 +266,9 @@ func (m *Machine) enterRound(round uint32) {
 		return
 	}
 	m.round, m.step, m.endorsed = round, 0, nil
+	if round == m.skippedRound {
+		m.step = protocol.VoteTimeout // R5
+	}
 	maps.DeleteFunc(m.tallies, func(key tallyKey, _ *voteTally) bool { return !m.isInWindow(key.round) })
 	m.effects = append(m.effects, EnterRound{round})
 }

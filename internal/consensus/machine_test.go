@@ -136,6 +136,21 @@ func TestCertificateWaivesEndorsementButNotExecution(t *testing.T) {
 	f.requireEffects("prevote 0 A", "precommit 0 A")
 }
 
+func TestSkippedRoundGetsNoOtherVote(t *testing.T) {
+	f := newVoter(t, 1, 1, 1, 1)
+	f.SkipNextRound()
+	f.SkipNextRound()
+	f.requireEffects("timeout 1")
+	f.AddCertificate(f.certifyPrevotes(0, blockA))
+	f.addTimeouts(0, 1, 2)
+	f.requireEffects("enter 1") // R5, R6
+	f.AddCertificate(f.certifyPrevotes(1, blockA))
+	f.addTimeouts(1, 1, 2)
+	f.requireEffects("enter 2")
+	f.Endorse(blockA)
+	f.requireEffects("prevote 2 A")
+}
+
 func TestLockYieldsOnlyToLaterCertificate(t *testing.T) {
 	f := newVoter(t, 1, 1, 1, 1)
 	f.AddCertificate(f.certifyPrevotes(1, blockA))

@@ -28,7 +28,7 @@ func (p *Pacemaker) handleExpiry(now, timeOutAt time.Duration, requiredPower uin
 	}
 	p.logger.Warn("round timed out", "height", p.current.Height(), "round", p.state.Round(),
 		"has_proposal", p.round.hasProposal, "has_outline", p.HasAttempt(), "step", int(p.state.Step()))
-	return append(effects, TimeOut{})
+	return append(effects, p.chooseTimeout(now))
 }
 
 // ResendComplaint repeats this node's complaint about the current round, unless its timeout has replaced that.
