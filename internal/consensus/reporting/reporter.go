@@ -37,6 +37,8 @@ const (
 	windowGrowthFactor = 4
 	maxWindowTurnCount = 64
 	resetTurnCount     = windowGrowthFactor * maxWindowTurnCount
+	// warmUpHeights follow a restart. The proposers may have restarted too, as in a power loss, and have cold caches.
+	warmUpHeights = 60
 )
 
 // Turn is what this node measured of a block that committed in round 0.
@@ -75,7 +77,9 @@ type Reporter struct {
 	isLoaded bool
 	// unalignedHeight follows a late block or a failed round, after which the validators disagree on the cutoff.
 	unalignedHeight uint64
-	failureWindows  map[*peers.Peer]failureWindow
+	// No failure counts below warmHeight.
+	warmHeight     uint64
+	failureWindows map[*peers.Peer]failureWindow
 	// suspended holds the suspended validators of the current height.
 	suspended []*peers.Peer
 }
@@ -90,6 +94,9 @@ func NewReporter(key *protocol.PrivateKey, registry *rules.Registry, pool *mempo
 
 // BeginHeight records that the child of parent is being decided, and logs the suspensions that begin or end.
 func (r *Reporter) BeginHeight(parent *chain.Head, current *peers.View) {
+	if r.parent == nil && parent.Header.Height > 0 {
+		r.warmHeight = current.Height() + warmUpHeights
+	}
 	r.parent, r.current = parent, current
 	previous := r.suspended
 	r.suspended = nil
@@ -164,6 +171,9 @@ func (r *Reporter) recordGoodTurn(proposer *peers.Peer) {
 // recordFailure reports proposer if isConclusive and load does not explain the failure, or if its failure window is open.
 func (r *Reporter) recordFailure(proposer *peers.Peer, reason string, isConclusive bool) {
 	previous, height := r.failureWindows[proposer], r.current.Height()
+	if height < r.warmHeight {
+		return
+	}
 	isOpen := previous.goodTurnCount < previous.turnCount
 	if isConclusive && !r.isLoaded || isOpen && height >= previous.failedHeight+minFailureDistance {
 		r.submitReport(proposer, reason)

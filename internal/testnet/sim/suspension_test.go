@@ -106,6 +106,28 @@ func TestOneIncidentSuspendsNoCorrectProposer(t *testing.T) {
 	}
 }
 
+func TestColdProposerIsNotSuspendedAfterAPowerLossOfAllHosts(t *testing.T) {
+	const lossAt, warmAt = 10 * time.Second, 50 * time.Second
+	s := newLoadedScenario(t, 7, release.Number, 50*time.Second)
+	s.scheduleAt(lossAt, func() {
+		for _, target := range s.hosts {
+			s.cutPower(target, time.Second)
+		}
+	})
+	// Only the proposer reads its block's accounts from the disk before the others wait for it.
+	var coldTurnCount int
+	s.observeBlock = func(uint32) {
+		if proposer := s.listNextProposers()[0]; proposer.index < 2 && s.now > lossAt && s.now < warmAt {
+			proposer.workStalledUntil = s.now + 2*time.Second
+			coldTurnCount++
+		}
+	}
+	s.runTicksUntil(warmAt + maxBlockGap)
+	require.Nil(t, s.result.Violation)
+	require.Greater(t, coldTurnCount, 2)
+	require.Zero(t, countSuspended(t, s))
+}
+
 func TestSlowSubstituteGetsNoProposerSuspended(t *testing.T) {
 	for _, killOffset := range []time.Duration{-time.Second, 3 * time.Second} {
 		t.Run(killOffset.String(), func(t *testing.T) {
