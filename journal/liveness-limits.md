@@ -1,0 +1,32 @@
+# Liveness bugs that remain, and why
+
+A model examined each of these documented limits for a fix.
+
+## A new quorum lacks the last block of the outgoing set
+
+The old set commits its last block and stops, and no member of the new quorum has the certificate. Those members cannot tell that from a block that was never committed, in which case the old set may still replace it. Going on would therefore risk a fork. Requiring both sets to sign would be a new protocol version, and would only move the problem to that block. `TestNewQuorumCommitsWithoutTheLastBlockOfTheOutgoingSet` is expected to fail.
+
+A relay that has not replayed its own admission is similar. It does not know the keys of the new set, so it cannot authenticate the two ends, and only its catch-up ends that. Not reproduced again.
+
+## One Byzantine validator splits the leaderless round
+
+It completes a prevote certificate privately, and shows it to some validators just as the round begins. Ignoring late certificates is unsafe for progress, because a correct validator may be locked on one. Deterministic agreement needs one more exchange of messages than there are faulty validators in the worst case, so no fixed time holds for every set. We made no attempt.
+
+## Relayed paths open slowly beside collectors
+
+Seeds 818000591 and 830000268 still failed at the start of this work, and 815000348 no longer did. A star around one hub reproduces the limit: with 9 of 13 validators online, gaps were 2.8 to 10.0 s over four seeds. Idle links have no keepalive, so each validator finds its one working link by trying collectors and neighbors in turn.
+
+Sending link queries only to neighbors that were heard recently shortened one of four failing runs from 10.0 to 6.7 s, passed none, and was dropped. Probing all silent links would find the hub at once. But it adds all-to-all traffic exactly when a large set is overloaded, which [halted 1,000 validators](large-networks.md#link-states-halted-1000-validators) before, and we had no such network to test it on. `TestQuorumWithCollectorsCommitsThroughOneRelay` is expected to fail.
+
+## Scripted scenarios that fail on other seeds
+
+| Scenario | Result | What the trace shows |
+|---|---|---|
+| `TestFaultyProposersDoNotShrinkTheBlocksOfOthers/withhold_block`, seeds 3 and 10 | p99 of 10.4 and 10.9 s, against 10 s | In seed 3, three heights in a row fail round 0, under a protocol version without suspensions. The next blocks take the whole backlog, 13,396 payments in one, so none is shrunk |
+| `TestFloodOfMoreThanABlockDisplacesNoPayment/3000`, seed 1 | p99 of 1.75 s, against 1.7 s | Every block has about one second of the load, and none is refused. The slowest block is 0.15 s late |
+
+Neither breaks a promise, and both tests are unchanged.
+
+## A removed validator does not catch up
+
+Shown on real processes: its former peers refuse its key, and its log says so. That is intended, because removal must end access to the ledger, also for a stolen key. After `nerova peer add` on one validator, it caught up as a follower.
