@@ -142,6 +142,8 @@ type receiver struct {
 	maxVersion    protocol.Version
 	resumeHeight  *uint64
 	hasLocalState bool
+	// stateHeight, unless it is zero, is the height to which the node only extends its log.
+	stateHeight uint64
 	// peerKeys, if set, has a key for each fault.
 	peerKeys []protocol.PublicKey
 }
@@ -207,6 +209,9 @@ func (r *receiver) runClient(ctx context.Context, from source, send sendFunc, co
 		}),
 	})
 	connect(client)
+	if r.stateHeight != 0 {
+		return client.ExtendLog(ctx, r.stateHeight)
+	}
 	return client.Run(ctx)
 }
 

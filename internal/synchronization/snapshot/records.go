@@ -54,6 +54,10 @@ func (c *Client) ExtendLog(ctx context.Context, height uint64) error {
 		if err == nil {
 			break
 		} else if errors.Is(err, ErrNoAnswer) {
+			// The peers that hold the blocks may be waiting for this node's state.
+			if err = c.appendFromRecoveringPeers(ctx, height); !errors.Is(err, ErrNoSource) {
+				return err
+			}
 			err = periodic.Sleep(ctx, selectionInterval)
 		}
 		if err != nil {
@@ -65,6 +69,30 @@ func (c *Client) ExtendLog(ctx context.Context, height uint64) error {
 		return err
 	}
 	return c.appendBlocks(ctx, target.CertifiedHeader)
+}
+
+// appendFromRecoveringPeers extends the log to height. Such peers send no transitions,
+// so it fetches one record at a time, and takes each transition from its record.
+func (c *Client) appendFromRecoveringPeers(ctx context.Context, height uint64) error {
+	for log := c.config.Log; log.Height() < height; {
+		record, err := c.FetchRecord(ctx, log.Height()+1, true)
+		if err != nil {
+			return err
+		}
+		if err := c.checkRecord(record, nil, record.CertifiedHeader); err != nil {
+			return err
+		}
+		if err := log.Append(record); err != nil {
+			return err
+		}
+		if record.Header.IsTransition() {
+			history := c.localHistory.InsertTrusted(protocol.Checkpoint{CertifiedHeader: record.CertifiedHeader, NextValidators: record.NextValidators})
+			if _, err := c.FetchHistory(ctx, history); err != nil && !errors.Is(err, ErrNoAnswer) {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (c *Client) compareWithLog(target protocol.CertifiedHeader) error {
