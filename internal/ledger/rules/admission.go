@@ -63,7 +63,7 @@ func (r *Registry) Admit(system *System, reader StateReader, transactions []*pro
 			continue
 		}
 		if admission.Refusal = step.instruction.Admit(system, stepValues); admission.Refusal == nil {
-			admission.Growth = predictGrowth(step, stepValues, countedKeys)
+			admission.Growth = predictGrowth(system, step, stepValues, countedKeys)
 		}
 	}
 	return admissions, nil
@@ -71,12 +71,12 @@ func (r *Registry) Admit(system *System, reader StateReader, transactions []*pro
 
 // predictGrowth counts each funded entry of a batch once, because 256
 // consecutive idempotency keys share one entry.
-func predictGrowth(step step, values [][]byte, countedKeys map[protocol.Hash]bool) (growth Growth) {
+func predictGrowth(system *System, step step, values [][]byte, countedKeys map[protocol.Hash]bool) (growth Growth) {
 	for keyIndex, key := range step.keys {
 		if values[keyIndex] != nil {
 			continue
 		}
-		switch entry := step.instruction.PredictEntry(keyIndex, values); {
+		switch entry := step.instruction.PredictEntry(system, keyIndex, values); {
 		case entry == FundedEntry && countedKeys[key]:
 			growth.SharedCount++
 		case entry == FundedEntry:

@@ -80,3 +80,12 @@ func TestAdmissionRefusesAccountOperationsWithoutAuthority(t *testing.T) {
 		requireRefusal(t, protocol.RefusalUnknownSender, admission.Refusal)
 	}
 }
+
+func TestCancelOfAnIssuerWithoutABalanceIsFunded(t *testing.T) {
+	chain := newChain(t, 4, 1)
+	commitBlock(t, chain, signTransfer(chain, 0, 1, conformance.OpeningBalance))
+	cancel := chain.SignOperation(keyed.Cancel{Key: protocol.IdempotencyKey{Series: protocol.Series{1}}}, conformance.DeriveAccountKey(0))
+	admissions, err := chain.Registry.Admit(chain.System, chain.State, protocol.Transactions{cancel})
+	require.NoError(t, err)
+	require.Equal(t, []rules.Admission{{Growth: rules.Growth{FundedCount: 1}}}, admissions)
+}

@@ -66,7 +66,7 @@ type Instruction interface {
 	Admit(system *System, values [][]byte) *protocol.Refusal
 	// PredictEntry tells the admission policy what a success would create at
 	// keyIndex, whose element of values is nil.
-	PredictEntry(keyIndex int, values [][]byte) NewEntry
+	PredictEntry(system *System, keyIndex int, values [][]byte) NewEntry
 	// Apply executes the instruction.
 	Apply(context *Context) protocol.ResultCode
 }

@@ -14,7 +14,7 @@ func (n *netting) IsCircular() bool {
 	return !slices.ContainsFunc(n.positions, position.changesBalance)
 }
 
-func (n *netting) PredictEntry(keyIndex int, _ [][]byte) rules.NewEntry {
+func (n *netting) PredictEntry(_ *rules.System, keyIndex int, _ [][]byte) rules.NewEntry {
 	if n.positions[keyIndex].changesBalance() {
 		return rules.FundedEntry
 	}

@@ -2,9 +2,9 @@ package v4
 
 import "nerova.example/ledger/internal/ledger/rules"
 
-func (p *keyedPayment) PredictEntry(keyIndex int, values [][]byte) rules.NewEntry {
+func (p *keyedPayment) PredictEntry(system *rules.System, keyIndex int, values [][]byte) rules.NewEntry {
 	if paymentValues := values[:len(values)-1]; keyIndex < len(paymentValues) {
-		return p.payment.PredictEntry(keyIndex, paymentValues)
+		return p.payment.PredictEntry(system, keyIndex, paymentValues)
 	}
 	if settlement, isSettlement := p.payment.instruction.(interface{ IsCircular() bool }); isSettlement && settlement.IsCircular() {
 		return rules.UnfundedEntry
@@ -12,34 +12,35 @@ func (p *keyedPayment) PredictEntry(keyIndex int, values [][]byte) rules.NewEntr
 	return rules.FundedEntry
 }
 
-func (a *authorization) PredictEntry(keyIndex int, values [][]byte) rules.NewEntry {
+func (a *authorization) PredictEntry(system *rules.System, keyIndex int, values [][]byte) rules.NewEntry {
 	_, isSignerChange := a.instruction.(*signerChange)
 	if ownValues := values[:len(values)-a.countAccounts()]; keyIndex < len(ownValues) || isSignerChange {
-		return a.instruction.PredictEntry(keyIndex, ownValues)
+		return a.instruction.PredictEntry(system, keyIndex, ownValues)
 	}
 	return rules.NoEntry
 }
 
-func (*signerChange) PredictEntry(keyIndex int, values [][]byte) rules.NewEntry {
-	return predictAccountEntry(keyIndex, values)
+func (c *signerChange) PredictEntry(system *rules.System, keyIndex int, values [][]byte) rules.NewEntry {
+	return predictAccountEntry(system, c.balance, keyIndex, values)
 }
 
-func (*cancel) PredictEntry(keyIndex int, values [][]byte) rules.NewEntry {
-	return predictAccountEntry(keyIndex, values)
+func (c *cancel) PredictEntry(system *rules.System, keyIndex int, values [][]byte) rules.NewEntry {
+	return predictAccountEntry(system, c.balance, keyIndex, values)
 }
 
-// predictAccountEntry classifies the entry that follows a balance which is only read.
-func predictAccountEntry(keyIndex int, values [][]byte) rules.NewEntry {
+// predictAccountEntry classifies the entry that follows balance, which is only read.
+// An issuer counts as funded, because its mints can create entries at that rate anyway.
+func predictAccountEntry(system *rules.System, balance rules.Account, keyIndex int, values [][]byte) rules.NewEntry {
 	switch {
 	case keyIndex == 0:
 		return rules.NoEntry
-	case rules.HasFunds(values[0]):
+	case rules.HasFunds(values[0]), system.HasAsset(balance.Asset) && system.Assets[balance.Asset].Issuer == balance.Address:
 		return rules.FundedEntry
 	default:
 		return rules.UnfundedEntry
 	}
 }
 
-func (*freeze) PredictEntry(int, [][]byte) rules.NewEntry { return rules.FundedEntry }
+func (*freeze) PredictEntry(*rules.System, int, [][]byte) rules.NewEntry { return rules.FundedEntry }
 
-func (*pause) PredictEntry(int, [][]byte) rules.NewEntry { return rules.NoEntry }
+func (*pause) PredictEntry(*rules.System, int, [][]byte) rules.NewEntry { return rules.NoEntry }

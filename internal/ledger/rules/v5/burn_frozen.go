@@ -38,7 +38,7 @@ func decodeFrozenBurn(r *codec.Reader, transaction *protocol.Transaction, sender
 	return v4.RequireAuthority(&frozenBurn{Instruction: mint, sender: sender, operation: operation}, transaction, sender)
 }
 
-func (*frozenBurn) PredictEntry(int, [][]byte) rules.NewEntry { return rules.NoEntry }
+func (*frozenBurn) PredictEntry(*rules.System, int, [][]byte) rules.NewEntry { return rules.NoEntry }
 
 func (b *frozenBurn) Apply(context *rules.Context) protocol.ResultCode {
 	const holderKeyIndex = 0
