@@ -24,7 +24,9 @@ const pauseRetryDelay = 5 * time.Second
 func newRetainer(options Options, key protocol.PublicKey, settings history.Config) (*history.Retainer, error) {
 	settings.Self, settings.Logger = wire.ArchiveID{PublicKey: key}, options.Logger
 	settings.Retention, settings.RetainedBlocks = nodeinfo.RetentionBudget, options.Config.History.RetainedBlocks
-	settings.ListVolumes = func() ([]vfs.Volume, error) { return ListVolumes(options.Home) }
+	if settings.ListVolumes == nil {
+		settings.ListVolumes = func() ([]vfs.Volume, error) { return ListVolumes(options.Home) }
+	}
 	settings.ArchiveDirectory, settings.UnarchivedDirectory = options.Config.History.ArchiveDirectory, config.UnarchivedDirectory(options.Home)
 	if settings.RetainedBlocks > 0 {
 		settings.Retention = nodeinfo.RetentionFixed
@@ -38,9 +40,13 @@ func newRetainer(options Options, key protocol.PublicKey, settings history.Confi
 	return history.NewRetainer(settings)
 }
 
+func listWrittenDirectories(home string) []string {
+	return []string{config.BlocksDirectory(home), config.StateDirectory(home), config.SignerDirectory(home)}
+}
+
 // ListVolumes returns each volume of the data directory once, that of the block log first.
 func ListVolumes(home string) (volumes []vfs.Volume, err error) {
-	for _, directory := range []string{config.BlocksDirectory(home), config.StateDirectory(home), config.SignerDirectory(home)} {
+	for _, directory := range listWrittenDirectories(home) {
 		volume, err := vfs.GetVolume(directory)
 		if err != nil {
 			return nil, err

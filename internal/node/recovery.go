@@ -3,9 +3,9 @@ package node
 import (
 	"errors"
 	"slices"
-	"syscall"
 
 	"nerova.example/ledger/internal/operations/datadir"
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/storage/state"
 )
@@ -23,7 +23,7 @@ func PrepareRecovery(home string, cause error) (isRecoverable bool, err error) {
 		return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(cause, target) })
 	}
 	switch {
-	case isAny(syscall.ENOSPC):
+	case vfs.IsSpaceError(cause):
 		return true, nil
 	case isAny(errRepairRequested, datadir.ErrReportDamaged):
 		return true, datadir.RequestRepair(home)

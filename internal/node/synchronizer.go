@@ -23,7 +23,7 @@ import (
 
 // Synchronizer runs instead of a Node while the data directory is unusable: it frees disk space,
 // repairs the block log and loads a snapshot. It has no replica, so it signs nothing and answers
-// no restart handshake: to its peers it is offline. Its exported methods are safe for concurrent use.
+// no restart handshake: to consensus it is offline. Its exported methods are safe for concurrent use.
 type Synchronizer struct {
 	options  Options
 	key      *protocol.PrivateKey
@@ -31,6 +31,11 @@ type Synchronizer struct {
 	genesis  protocol.Checkpoint
 	storage  *storage
 	network  *network
+	replica  *absentReplica
+	// hasLackedSpace means that a write of the previous service failed for lack of space.
+	hasLackedSpace bool
+	// unusableSize is the space on the block log's volume that counted as available when a probe failed, as under a quota.
+	unusableSize atomic.Int64
 	// unlockHome may be called repeatedly.
 	unlockHome func() error
 	// request is nil unless a snapshot is needed.
@@ -44,8 +49,8 @@ type Synchronizer struct {
 	unsupportedReason atomic.Pointer[string]
 }
 
-// OpenSynchronizer listens for peers. It follows a successful PrepareRecovery.
-func OpenSynchronizer(options Options) (*Synchronizer, error) {
+// OpenSynchronizer listens for peers. It follows a successful PrepareRecovery of cause.
+func OpenSynchronizer(options Options, cause error) (*Synchronizer, error) {
 	if _, err := os.Stat(config.ConflictPath(options.Home)); !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(err, newConflictAdvice(options.Home))
 	}
@@ -53,7 +58,7 @@ func OpenSynchronizer(options Options) (*Synchronizer, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Synchronizer{options: options, key: key, document: document, genesis: document.Checkpoint(), storage: &storage{}}
+	s := &Synchronizer{options: options, key: key, document: document, genesis: document.Checkpoint(), storage: &storage{}, hasLackedSpace: vfs.IsSpaceError(cause)}
 	s.reason.Store(new("checking the data directory"))
 	if err := s.open(); err != nil {
 		return nil, errors.Join(err, s.storage.close())
@@ -87,7 +92,7 @@ func (s *Synchronizer) open() error {
 		s.options.Logger.Debug("refused a snapshot request", "error", err)
 	})
 	s.network.retainer, err = newRetainer(s.options, s.key.PublicKey(), history.Config{
-		Log: log, Sender: s.network, GetValidators: func() *protocol.ValidatorSet { return s.GetSystem().Validators },
+		Log: log, ListVolumes: s.listUsableVolumes, Sender: s.network, GetValidators: func() *protocol.ValidatorSet { return s.GetSystem().Validators },
 		Prune: func(belowHeight uint64, directory string) error {
 			return log.Prune(min(belowHeight, s.stateHeight), directory)
 		},
@@ -95,7 +100,8 @@ func (s *Synchronizer) open() error {
 	if err != nil {
 		return err
 	}
-	return s.network.start(s.key, absentReplica{}, s.GetSystem())
+	s.replica = newAbsentReplica(s.network, log)
+	return s.network.start(s.key, s.replica, s.GetSystem())
 }
 
 type closerFunc func() error
@@ -105,7 +111,7 @@ func (f closerFunc) Close() error { return f() }
 // Run returns nil once a Node can open the data directory, or when ctx ends.
 func (s *Synchronizer) Run(ctx context.Context) error {
 	logger, loop := s.options.Logger, s.network.loop
-	loop.workers.Go(func() { _ = loop.run(func() {}) }) // Only Close stops it, without an error.
+	loop.workers.Go(func() { _ = loop.run(s.replica.advance) }) // Only Close stops it, without an error.
 	loop.workers.Go(func() { s.network.snapshots.Run(loop.lifetime) })
 	err := s.runSteps(ctx)
 	switch conflict, isConflict := errors.AsType[*catchup.ConflictError](err); {

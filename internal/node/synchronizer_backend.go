@@ -5,20 +5,10 @@ import (
 	"math"
 
 	"nerova.example/ledger/internal/ledger/rules"
-	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/trie"
 )
-
-// absentReplica replaces the replica, and ignores its messages.
-type absentReplica struct{}
-
-func (absentReplica) HandlePeerChange(protocol.PublicKey, bool) {}
-
-func (absentReplica) HandleMessage(protocol.PublicKey, wire.Message) {}
-
-func (absentReplica) HandleDuplicateKey(protocol.PublicKey) {}
 
 // GetStatus reports the progress. Its header is the last verified transition.
 func (s *Synchronizer) GetStatus() nodeinfo.Status {

@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/operations/datadir"
@@ -20,9 +17,6 @@ import (
 )
 
 const (
-	spaceCheckInterval = 200 * time.Millisecond
-	// pruningTimeout exceeds the time between two pruned block files.
-	pruningTimeout = 3 * time.Second
 	// minVerificationInterval separates two verifications of a state that could not be read.
 	minVerificationInterval = 5 * time.Second
 )
@@ -45,14 +39,10 @@ func readStateHeight(home string, request *datadir.SnapshotRequest) uint64 {
 
 // runSteps skips each step that has nothing to do.
 func (s *Synchronizer) runSteps(ctx context.Context) error {
-	if err := s.waitForSpace(ctx); err != nil {
+	if err := s.openSignerWhenSpaceIsFree(ctx); err != nil {
 		return err
 	}
 	s.reason.Store(new("repairing the block log"))
-	// The signer replaces the lock on its directory only now, because it writes when it is opened.
-	if err := errors.Join(s.unlockHome(), s.storage.openSigner(s.options, s.genesis, s.key)); err != nil {
-		return err
-	}
 	log, committedHeight := s.storage.log, max(s.storage.signer.Record().GetLastBallot().Height, 1)-1
 	repairer := history.NewRepairer(s.genesis, log, s.network.fetcher, s.options.Logger)
 	if err := repairer.Recover(ctx, s.stateHeight, committedHeight, s.options.Config.Sync.AllowSnapshots); err != nil {
@@ -68,27 +58,6 @@ func (s *Synchronizer) runSteps(ctx context.Context) error {
 		}
 	}
 	return s.loadSnapshot(ctx, client)
-}
-
-// waitForSpace returns once the Retainer has pruned, or the operator has freed space. It lets pruning
-// finish first, because the node would fill a single block file's space while it catches up.
-func (s *Synchronizer) waitForSpace(ctx context.Context) error {
-	errorLog, earliestHeight := rate.Sometimes{Interval: time.Minute}, s.storage.log.EarliestHeight()
-	for prunedAt := (time.Time{}); ; {
-		volumes, err := ListVolumes(s.options.Home)
-		if height := s.storage.log.EarliestHeight(); height != earliestHeight {
-			earliestHeight, prunedAt = height, time.Now()
-		}
-		if err != nil || (!slices.ContainsFunc(volumes, history.IsFull) && time.Since(prunedAt) > pruningTimeout) {
-			return err
-		}
-		const reason = "the disk is full; waiting for pruning, for archives or for a larger volume"
-		s.reason.Store(new(reason))
-		errorLog.Do(func() { s.options.Logger.Error(reason) })
-		if err := periodic.Sleep(ctx, spaceCheckInterval); err != nil {
-			return err
-		}
-	}
 }
 
 func (s *Synchronizer) openClient() *snapshot.Client {

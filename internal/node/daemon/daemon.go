@@ -59,7 +59,8 @@ func Run(ctx context.Context, options node.Options) error {
 		if time.Sleep(recoveryDelay); ctx.Err() != nil {
 			return nil
 		}
-		if cause = serve(ctx, options, node.OpenSynchronizer); cause == nil && ctx.Err() == nil {
+		openSynchronizer := func(options node.Options) (*node.Synchronizer, error) { return node.OpenSynchronizer(options, cause) }
+		if cause = serve(ctx, options, openSynchronizer); cause == nil && ctx.Err() == nil {
 			cause = serve(ctx, options, node.Open)
 		}
 	}
