@@ -10,4 +10,4 @@
 
 **Cost.** A client with one endpoint and a clock that is over a minute ahead cannot read state: it cannot tell that from a node that replays the chain with a delay. It still submits.
 
-**Tests.** `TestFastNodesThatReplayOldStateSetNeitherABalanceNorTheClock`, `TestSeveralNodesOverruleALocalClockThatIsAhead`. `TestReadReflectsEarlierReceiptOnAnyNode` read the state of a genesis that was an hour old, and now commits a block first.
+**Tests.** `TestFastNodesThatReplayOldStateSetNeitherABalanceNorTheClock`, `TestSeveralNodesOverruleALocalClockThatIsAhead`; in TypeScript, "fast nodes that replay old state set neither a balance nor the clock". `TestReadReflectsEarlierReceiptOnAnyNode` read the state of a genesis that was an hour old, and now commits a block first.

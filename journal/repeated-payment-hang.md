@@ -8,4 +8,4 @@
 
 **Fix.** Each node gets both requests in one attempt. A timeout renews the deadline only if the block is not known to be committed, or if a part of it arrived. A denied read no longer marks a node as unhealthy.
 
-**Tests.** `TestFailedNodeDoesNotHideThatTheOthersDenyBlocks`, `TestReadOfACommittedBlockEndsAlthoughANodeIsSilent`, `TestDeniedReadLeavesTheNodeHealthy`.
+**Tests.** `TestFailedNodeDoesNotHideThatTheOthersDenyBlocks`, `TestReadOfACommittedBlockEndsAlthoughANodeIsSilent`, `TestDeniedReadLeavesTheNodeHealthy`; in TypeScript, "a failed node does not hide that the others deny blocks".

@@ -14,4 +14,4 @@ Preferring the transition was rejected: a retired interim set and one node could
 
 **Limit.** A poll waits 500 ms after its first answer, as for any silent node. A slower correct answer stops the client when it arrives.
 
-**Tests.** `TestCorrectTransitionEndsTheHeadersOfARetiredSet`, `TestOmittedReturnOfASetNeitherStopsTheClientNorExtendsTheInterimSet`.
+**Tests.** `TestCorrectTransitionEndsTheHeadersOfARetiredSet`, `TestOmittedReturnOfASetNeitherStopsTheClientNorExtendsTheInterimSet`; in TypeScript, "one correct node retires a set at every endpoint", "a transition that contradicts an accepted header stops the client" and "a retired set cannot certify a new transaction offline". The last covers `verifyReceipt`, which checked neither the validity window nor the time of the next transition.

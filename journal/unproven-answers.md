@@ -12,4 +12,4 @@
 
 **Open.** A node that alone answers can still do both, and no client can prevent that under rules 1 to 5. A state leaf hashes several accounts together, so a proof reveals the others. The state commits to no count or hash of an account's entries, so a history with a credit and an equal debit gives a limited token the same provable facts as one without them. Refusing to work with one node would only remove the modes that the user asked for.
 
-**Tests.** `TestOneNodeCannotFalsifyAnUnprovenValueWhileAnotherAnswers`. Expected to fail: `TestOnlyNodeCannotFalsifyAnUnprovenValue`, `TestOnlyNodeCannotOmitEntriesThatSumToZero`.
+**Tests.** `TestOneNodeCannotFalsifyAnUnprovenValueWhileAnotherAnswers`; in TypeScript, "one node cannot falsify an unproven balance while another answers". Expected to fail: `TestOnlyNodeCannotFalsifyAnUnprovenValue`, `TestOnlyNodeCannotOmitEntriesThatSumToZero`.

@@ -1,5 +1,6 @@
 // The JSON form of the API in docs/api.md. The types describe an honest node's
 // responses; the client verifies them and treats any exception as that node's failure.
+import { once } from "node:events";
 import { Reader } from "./encoding.js";
 import { ApiError, requireValid } from "./errors.js";
 
@@ -47,7 +48,7 @@ export interface Heartbeat {
 interface Responses {
   GetHeartbeat: { heartbeat?: Heartbeat };
   GetGenesis: { checkpoint?: string };
-  GetTransitions: { checkpoints?: string[] };
+  GetTransitions: { checkpoints?: string[]; has_more?: boolean };
   GetBalance: { proof?: { proof?: string; certified_header?: string } };
   GetState: Responses["GetBalance"];
   GetKeyStatuses: { statuses?: { proof_index?: number }[]; proofs?: string[]; certified_header?: string };
@@ -58,6 +59,7 @@ interface Responses {
     has_more?: boolean;
     next_height?: string;
     next_index?: number;
+    latest_height?: string;
     latest_certified_header?: string;
   };
 }
@@ -80,6 +82,13 @@ export class NodeConnection {
   ): Promise<Responses[Method]> {
     const response = await this.#post(method, "application/json", JSON.stringify(request));
     return JSON.parse(response.toString());
+  }
+
+  /** Waits for work that several attempts share, but no longer than this attempt lasts. */
+  async waitForSharedWork(work: Promise<unknown>): Promise<void> {
+    this.signal.throwIfAborted();
+    await Promise.race([work, once(this.signal, "abort")]);
+    this.signal.throwIfAborted();
   }
 
   /** Returns the encoded certified headers of a closed range of heights. */

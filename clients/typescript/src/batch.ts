@@ -83,7 +83,15 @@ async function runRequest(pool: NodePool, submissions: Submission[]): Promise<vo
       silentEndpoints.delete(node.endpoint);
       for (const block of outcomes.blocks ?? []) await recordReceipts(pool, node, block, pending);
       await recordRefusals(pool, node, outcomes, pending, verified);
-      if (listPending().length > 0) throw new Error(`${node.endpoint} returned no final outcome`);
+      const unresolved = listPending();
+      if (unresolved.length === 0) return;
+      const deniedIndexes = outcomes.refusals
+        ?.filter(({ code }) => code === "permission_denied")
+        .map(({ entry_index }) => Number(entry_index ?? 0));
+      const denied = new Set(deniedIndexes?.map((index) => pending[index]));
+      if (unresolved.every((submission) => denied.has(submission)))
+        throw new ApiError("permission_denied", `the token of ${node.endpoint} excludes the transactions`);
+      throw new Error(`${node.endpoint} returned no final outcome`);
     })
     .catch((error: unknown) => error);
   for (const submission of submissions) submission.outcome = submission.getFinalOutcome(failure);

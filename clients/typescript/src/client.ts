@@ -1,11 +1,10 @@
 // Signing, submission and verified reads.
 import { validateTrustedBlock, type TrustedBlock } from "./ancestry.js";
-import { decodeBase64, type NodeConnection } from "./api.js";
 import { runSubmissions } from "./batch.js";
-import type { Header } from "./blocks.js";
 import { findCancelAsset, selectAccountSigners, type StateReader } from "./cancels.js";
+import { readCurrentState, type StateQuery } from "./current-state.js";
 import { bytesToHex, encodeBytes32, hexToBytes } from "./encoding.js";
-import { ApiError, OutcomeUnknownError, RefusalError, requireInRange, requireValid } from "./errors.js";
+import { ApiError, OutcomeUnknownError, RefusalError, requireInRange } from "./errors.js";
 import { computeRangeKey, decodeKeyStatus, type KeyStatus } from "./idempotency.js";
 import { formatAddress, parseAddress, type Signer } from "./keys.js";
 import { waitForReceipt } from "./lookup.js";
@@ -21,7 +20,7 @@ import {
 } from "./payments.js";
 import { encodeReceiptFile, type CommittedTransaction } from "./receipt-file.js";
 import { splitReceipt, type Receipt } from "./receipt.js";
-import { computeBalanceKey, decodeBalance, verifyStateProof } from "./state.js";
+import { computeBalanceKey, decodeBalance } from "./state.js";
 import { reconcileStatements, type Reconciliation, type ReconciliationQuery } from "./reconciliation.js";
 import { fetchStatement, type StatementPage, type StatementQuery } from "./statement.js";
 import { Submission, type Outcome, type SubmitOptions } from "./submission.js";
@@ -44,11 +43,11 @@ export interface ClientOptions {
   attemptTimeoutMs?: number;
   /** The number of endpoints that are asked for a receipt before blocks prove "expired". By default up to 2. */
   expiryConfirmations?: number;
-  /** The greatest accepted age of the header of a balance or a key status. 60 s by default. */
+  /** The greatest accepted age of the header of a balance, a key status or a statement. 60 s by default. */
   maxStateAgeMs?: number;
   /**
-   * Accepts balances and key statuses without a proof, so a faulty node can falsify them. Set it
-   * only with a token that is limited to accounts. See journal/limited-tokens.md.
+   * Accepts balances and key statuses without a proof, so a faulty node can falsify them while no other
+   * answers. Set it only with a token that is limited to accounts. See journal/limited-tokens.md.
    */
   trustsNodeState?: boolean;
 }
@@ -60,9 +59,7 @@ export interface Balance {
 }
 
 export class Client {
-  readonly #options: Required<
-    Pick<ClientOptions, "genesisHash" | "maxStateAgeMs" | "expiryConfirmations" | "trustsNodeState">
-  >;
+  readonly #options: Required<Pick<ClientOptions, "genesisHash" | "expiryConfirmations">>;
   readonly #pool: NodePool;
   #clockSampling?: Promise<void>;
 
@@ -85,12 +82,13 @@ export class Client {
     } = options;
     requireInRange("expiryConfirmations", expiryConfirmations, 1, distinctCount);
     const trustedBlock = options.trustedBlock && validateTrustedBlock(options.trustedBlock);
-    this.#options = { genesisHash, maxStateAgeMs, expiryConfirmations, trustsNodeState };
+    this.#options = { genesisHash, expiryConfirmations };
     this.#pool = new NodePool({
       genesisHash,
       trustedBlock,
       trustsNodeState,
       endpoints,
+      maxStateAgeMs,
       timeoutMs,
       attemptTimeoutMs,
     });
@@ -99,7 +97,7 @@ export class Client {
   /** Returns the network's current time, or the local time while no node supplies a header. */
   async estimateBlockTimeMs(): Promise<bigint> {
     if (this.#pool.clock.estimateTimeMs() === undefined) this.#clockSampling = this.#pool.sampleBlockTime();
-    await this.#clockSampling;
+    await this.#pool.waitUntilDeadline(this.#clockSampling);
     return this.#pool.clock.estimateTimeMs() ?? BigInt(Date.now());
   }
 
@@ -126,7 +124,7 @@ export class Client {
       (transaction) =>
         new Submission(transaction, this.#options.genesisHash, this.#options.expiryConfirmations, options),
     );
-    return runSubmissions(this.#pool, submissions);
+    return this.#pool.runWithDeadline(() => runSubmissions(this.#pool, submissions));
   }
 
   /**
@@ -139,17 +137,19 @@ export class Client {
     payment: Payment,
     signers: readonly Signer[],
   ): Promise<PaymentResult & { release4KeyError?: unknown }> {
-    const keyed = await this.#selectKey(paymentId, payment, signers, false);
-    const result = await this.#resolvePayment(
-      keyed,
-      await this.#submitWithKey(keyed.payment, signers),
-      false,
-    );
-    if (!result.isPaid) return result;
-    return this.#closeRelease4Key(paymentId, payment, signers).then(
-      () => result,
-      (release4KeyError: unknown) => ({ ...result, release4KeyError }),
-    );
+    return this.#pool.runWithDeadline(async () => {
+      const keyed = await this.#selectKey(paymentId, payment, signers, false);
+      const result = await this.#resolvePayment(
+        keyed,
+        await this.#submitWithKey(keyed.payment, signers),
+        false,
+      );
+      if (!result.isPaid) return result;
+      return this.#closeRelease4Key(paymentId, payment, signers).then(
+        () => result,
+        (release4KeyError: unknown) => ({ ...result, release4KeyError }),
+      );
+    });
   }
 
   /**
@@ -161,10 +161,12 @@ export class Client {
     payment: Payment,
     signers: readonly Signer[],
   ): Promise<PaymentResult> {
-    const result = await this.#cancelSelectedKey(paymentId, payment, signers);
-    if (result.isPaid || (await this.#closeRelease4Key(paymentId, payment, signers)) !== "consumed")
-      return result;
-    return this.#cancelSelectedKey(paymentId, payment, signers);
+    return this.#pool.runWithDeadline(async () => {
+      const result = await this.#cancelSelectedKey(paymentId, payment, signers);
+      if (result.isPaid || (await this.#closeRelease4Key(paymentId, payment, signers)) !== "consumed")
+        return result;
+      return this.#cancelSelectedKey(paymentId, payment, signers);
+    });
   }
 
   async #cancelSelectedKey(
@@ -190,7 +192,9 @@ export class Client {
    * It does not stop a settlement whose first leg debits another account.
    */
   async cancelKey(cancel: Cancel, signers: readonly Signer[]): Promise<"canceled" | "consumed"> {
-    const { code } = await this.#submitWithKey({ ...cancel, type: "cancel" }, signers);
+    const { code } = await this.#pool.runWithDeadline(() =>
+      this.#submitWithKey({ ...cancel, type: "cancel" }, signers),
+    );
     if (code === "succeeded") return "canceled";
     if (code === "key_consumed") return "consumed";
     throw new Error(`cancel of idempotency key ${cancel.idempotencyKey} failed: ${code}`);
@@ -212,7 +216,8 @@ export class Client {
    * endpoint that has the index. Only entries that sum to zero, and that all of them omit, can be missing.
    */
   async reconcileStatement(query: ReconciliationQuery): Promise<Reconciliation> {
-    return reconcileStatements(this.#pool, { ...query, address: formatAddress(parseAddress(query.address)) });
+    const address = formatAddress(parseAddress(query.address));
+    return this.#pool.runWithDeadline(() => reconcileStatements(this.#pool, { ...query, address }));
   }
 
   /** Returns the contents of a file that `nerova receipt verify` checks without a node. */
@@ -226,27 +231,19 @@ export class Client {
 
   /** Returns a proven balance at minHeight or later, and no older than any earlier result of this client. */
   async getBalance(address: string, assetId: number, minHeight = 0n): Promise<Balance> {
-    const key = computeBalanceKey(address, assetId);
-    if (minHeight < this.#pool.verifiedHeight) minHeight = this.#pool.verifiedHeight;
-    return this.#pool.runWithFailover(async (node) => {
-      const { proof } = await node.callMethod("GetBalance", {
-        address,
-        asset_id: assetId,
-        min_height: `${minHeight}`,
-      });
-      const { height, timeMs, stateRoot } = await this.#verifyStateHeader(
-        node,
-        proof?.certified_header,
-        minHeight,
-      );
-      return {
-        amount: decodeBalance(
-          verifyStateProof(decodeBase64(proof?.proof), key, stateRoot, this.#options.trustsNodeState),
-        ),
-        height,
-        timeMs,
-      };
-    });
+    const query: StateQuery = {
+      keys: [computeBalanceKey(address, assetId)],
+      fetchProofs: async (node, height) => {
+        const { proof } = await node.callMethod("GetBalance", {
+          address,
+          asset_id: assetId,
+          min_height: `${height}`,
+        });
+        return { certifiedHeader: proof?.certified_header, proofs: [proof?.proof] };
+      },
+    };
+    const { header, values } = await readCurrentState(this.#pool, query, minHeight);
+    return { amount: decodeBalance(values[0]), height: header.height, timeMs: header.timeMs };
   }
 
   /** Returns the proven status of an idempotency key of the paying account. Even a pruned node has it. */
@@ -256,40 +253,37 @@ export class Client {
 
   /** Returns one status for each key, in order. The statuses can be of different blocks. */
   async getKeyStatuses(address: string, keys: readonly string[]): Promise<KeyStatus[]> {
-    const statuses: KeyStatus[] = [];
-    while (statuses.length < keys.length) {
-      statuses.push(
-        ...(await this.#fetchKeyStatuses(
-          address,
-          keys.slice(statuses.length, statuses.length + MAX_KEYS_PER_CALL),
-        )),
-      );
-    }
-    return statuses;
+    return this.#pool.runWithDeadline(async () => {
+      const statuses: KeyStatus[] = [];
+      while (statuses.length < keys.length) {
+        statuses.push(
+          ...(await this.#fetchKeyStatuses(
+            address,
+            keys.slice(statuses.length, statuses.length + MAX_KEYS_PER_CALL),
+          )),
+        );
+      }
+      return statuses;
+    });
   }
 
   /** Returns the statuses of a non-empty prefix of keys. */
   async #fetchKeyStatuses(address: string, keys: string[]): Promise<KeyStatus[]> {
-    const rangeKeys = keys.map((key) => computeRangeKey(address, key));
-    const minHeight = this.#pool.verifiedHeight;
-    return this.#pool.runWithFailover(async (node) => {
-      const request = { address, idempotency_keys: keys, min_height: `${minHeight}` };
-      const { statuses = [], proofs, certified_header } = await node.callMethod("GetKeyStatuses", request);
-      requireValid(
-        statuses.length > 0 && statuses.length <= keys.length,
-        `response has ${statuses.length} statuses, expected 1 to ${keys.length}`,
-      );
-      const { height, timeMs, stateRoot } = await this.#verifyStateHeader(node, certified_header, minHeight);
-      return statuses.map(({ proof_index = 0 }, index) => {
-        const value = verifyStateProof(
-          decodeBase64(proofs?.[proof_index]),
-          rangeKeys[index]!,
-          stateRoot,
-          this.#options.trustsNodeState,
-        );
-        return { ...decodeKeyStatus(value, keys[index]!), height, timeMs };
-      });
+    const {
+      header: { height, timeMs },
+      values,
+    } = await readCurrentState(this.#pool, {
+      keys: keys.map((key) => computeRangeKey(address, key)),
+      fetchProofs: async (node, minHeight) => {
+        const request = { address, idempotency_keys: keys, min_height: `${minHeight}` };
+        const { statuses = [], proofs, certified_header } = await node.callMethod("GetKeyStatuses", request);
+        return {
+          certifiedHeader: certified_header,
+          proofs: statuses.map(({ proof_index = 0 }) => proofs?.[proof_index]),
+        };
+      },
     });
+    return values.map((value, index) => ({ ...decodeKeyStatus(value, keys[index]!), height, timeMs }));
   }
 
   /** If the key that release 4 derived is closed, the payment carries it, so it cannot succeed. */
@@ -337,19 +331,17 @@ export class Client {
     return this.cancelKey({ account, idempotencyKey, assetId }, accountSigners);
   }
 
-  readonly #readPaymentState: StateReader = (key) => {
-    const minHeight = this.#pool.verifiedHeight;
-    return this.#pool
-      .runWithFailover(async (node) => {
+  readonly #readPaymentState: StateReader = (key) =>
+    readCurrentState(this.#pool, {
+      keys: [key],
+      fetchProofs: async (node, minHeight) => {
         const { proof } = await node.callMethod("GetState", {
           key: bytesToHex(key),
           min_height: `${minHeight}`,
         });
-        const { stateRoot } = await this.#verifyStateHeader(node, proof?.certified_header, minHeight);
-        return verifyStateProof(decodeBase64(proof?.proof), key, stateRoot, this.#options.trustsNodeState);
-      })
-      .catch(throwLookupError);
-  };
+        return { certifiedHeader: proof?.certified_header, proofs: [proof?.proof] };
+      },
+    }).then(({ values }) => values[0], throwLookupError);
 
   async #fetchPaymentKeyStatus(account: string, key: string): Promise<KeyStatus["status"]> {
     return (await this.getKeyStatus(account, key).catch(throwLookupError)).status;
@@ -381,29 +373,6 @@ export class Client {
         `another transaction with the idempotency key may have succeeded: ${error.message}`,
       );
     }
-  }
-
-  async #verifyStateHeader(
-    node: NodeConnection,
-    encoded: string | undefined,
-    minHeight: bigint,
-  ): Promise<Header> {
-    const header = await this.#pool.verifyHeader(node, decodeBase64(encoded));
-    requireValid(
-      header.height >= minHeight,
-      `state is at height ${header.height}, expected at least ${minHeight}`,
-    );
-    let ageMs = Date.now() - Number(header.timeMs);
-    if (ageMs > this.#options.maxStateAgeMs) {
-      // The local clock may be wrong, so another node's latest block decides.
-      const latest = await this.#pool.fetchAnyLatestHeader(node.endpoint);
-      if (latest) ageMs = Number(latest.timeMs - header.timeMs);
-    }
-    requireValid(
-      ageMs <= this.#options.maxStateAgeMs,
-      `state is ${ageMs} ms old, above maxStateAgeMs, or the local clock is wrong`,
-    );
-    return header;
   }
 }
 

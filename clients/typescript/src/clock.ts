@@ -4,6 +4,18 @@ const SAMPLE_LIFETIME_MS = 60_000;
 /** Extrapolates from a verified header. A node can make the estimate too early, but not too late. */
 export class BlockClock {
   #sample?: { timeMs: bigint; monotonicMs: number; wallMs: number };
+  #confirmedAtMs = -Infinity;
+
+  /** Whether most endpoints have recently contributed to the estimate, which then overrules the local clock. */
+  get isConfirmed(): boolean {
+    return (
+      performance.now() - this.#confirmedAtMs < SAMPLE_LIFETIME_MS && this.estimateTimeMs() !== undefined
+    );
+  }
+
+  confirmEstimate(): void {
+    this.#confirmedAtMs = performance.now();
+  }
 
   /** Returns undefined without a recent sample. */
   estimateTimeMs(): bigint | undefined {

@@ -1,4 +1,5 @@
 // Failover between nodes, and the verification of their headers.
+import { AsyncLocalStorage } from "node:async_hooks";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { TrustedBlock } from "./ancestry.js";
 import { decodeBase64, NodeConnection } from "./api.js";
@@ -8,17 +9,24 @@ import { bytesToHex, decodeExactly } from "./encoding.js";
 import { ApiError, requireValid, VerificationError } from "./errors.js";
 import { HeartbeatMonitor, type Endpoint } from "./heartbeats.js";
 import { verifyStateProof } from "./state.js";
+import { runSurvey, SURVEY_GROUP_SIZE } from "./survey.js";
+import { TransitionUnion } from "./transitions.js";
 import { TrustChain } from "./trust.js";
 
 const MAX_SAMPLE_LAG_MS = 30_000n;
 const RETRY_DELAY_MS = 250;
-const CONCURRENT_ENDPOINT_COUNT = 4;
+const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
+/** After this time without a successful poll for transitions, verification waits for one. */
+const POLL_INTERVAL_MS = 60_000;
+/** A poll starts this much earlier, so that a busy client does not wait. */
+const POLL_LEAD_MS = 10_000;
 
 interface PoolOptions {
   genesisHash: string;
   trustedBlock?: TrustedBlock;
   endpoints: readonly Endpoint[];
   trustsNodeState?: boolean;
+  maxStateAgeMs: number;
   timeoutMs: number;
   attemptTimeoutMs: number;
 }
@@ -28,48 +36,73 @@ export class NodePool {
   readonly #options: PoolOptions;
   // Each endpoint has its own chain, so one that omits transitions cannot invalidate another's headers.
   readonly #chains = new Map<string, TrustChain>();
+  readonly #union: TransitionUnion;
   readonly #heartbeats: HeartbeatMonitor;
+  /** The end of the public call that is in progress, in the time of performance.now. */
+  readonly #callDeadline = new AsyncLocalStorage<number>();
   #preferredIndex = 0;
-  #verified: Header | undefined;
+  #polledAt = { monotonicMs: -Infinity, wallMs: -Infinity };
+  #runningPoll?: Promise<void>;
+  #runningConfirmation?: Promise<void>;
 
   constructor(options: PoolOptions) {
     this.#options = options;
+    this.#union = new TransitionUnion(options.trustedBlock);
     this.#heartbeats = new HeartbeatMonitor(options.endpoints);
   }
 
   /** The highest block that was verified. */
   get verified(): Header | undefined {
-    return this.#verified;
+    return this.#union.latest;
   }
 
   get verifiedHeight(): bigint {
-    return this.#verified?.height ?? 0n;
+    return this.verified?.height ?? 0n;
   }
 
   get attemptTimeoutMs(): number {
     return this.#options.attemptTimeoutMs;
   }
 
-  /** Returns a pool without failover for each URL. */
-  splitByEndpoint(): Map<string, NodePool> {
-    return new Map(
-      this.#options.endpoints.map((endpoint) => [
-        endpoint.url,
-        new NodePool({ ...this.#options, endpoints: [endpoint] }),
-      ]),
-    );
+  get trustsNodeState(): boolean {
+    return this.#options.trustsNodeState ?? false;
   }
 
-  /** Tries the endpoints in turn until the timeout, or until each has failed in a way that a retry cannot fix. */
-  async runWithFailover<T>(runAttempt: (node: NodeConnection) => Promise<T>): Promise<T> {
-    const { endpoints, timeoutMs, attemptTimeoutMs } = this.#options;
-    const deadline = performance.now() + timeoutMs;
+  listUrls(): string[] {
+    return [...new Set(this.#options.endpoints.map(({ url }) => url))];
+  }
+
+  /** Gives all steps of runCall one timeout, which a nested call does not extend. */
+  runWithDeadline<T>(runCall: () => Promise<T>): Promise<T> {
+    return this.#callDeadline.run(this.#getDeadline(), runCall);
+  }
+
+  #getDeadline(): number {
+    return this.#callDeadline.getStore() ?? performance.now() + this.#options.timeoutMs;
+  }
+
+  /** Waits for work that several calls share, but no longer than this call may last. */
+  async waitUntilDeadline(work: Promise<void> | undefined): Promise<void> {
+    let timer: NodeJS.Timeout | undefined;
+    const delayMs = Math.min(this.#getDeadline() - performance.now(), MAX_TIMER_DELAY_MS);
+    await Promise.race([work, new Promise((resolve) => (timer = setTimeout(resolve, Math.max(delayMs, 1))))]);
+    clearTimeout(timer);
+  }
+
+  /**
+   * Tries the endpoints, or only the one with onlyUrl, until the timeout, or until each has failed in a
+   * way that a retry cannot fix. No endpoint is repeated before every other has been tried.
+   */
+  async runWithFailover<T>(runAttempt: (node: NodeConnection) => Promise<T>, onlyUrl?: string): Promise<T> {
+    const { endpoints, attemptTimeoutMs } = this.#options;
+    const deadline = this.#getDeadline();
+    const candidates = onlyUrl ? [endpoints.findIndex(({ url }) => url === onlyUrl)] : [...endpoints.keys()];
     const permanentlyFailedIndexes = new Set<number>();
-    for (let attemptCount = 0, nextIndex = this.#preferredIndex; ; attemptCount++) {
-      if (attemptCount > 0 && attemptCount % endpoints.length === 0)
-        await sleep(RETRY_DELAY_MS * (1 + Math.random()));
-      const index = nextIndex;
-      nextIndex = (index + 1) % endpoints.length;
+    let untried = candidates;
+    for (let nextIndex = this.#preferredIndex; ;) {
+      const index = untried.find((candidate) => candidate >= nextIndex) ?? untried[0]!;
+      untried = untried.filter((candidate) => candidate !== index);
+      nextIndex = index + 1;
       const { url, token } = endpoints[index]!;
       const attempt = new AbortController();
       const limitMs = Math.min(attemptTimeoutMs, Math.max(1, Math.ceil(deadline - performance.now())));
@@ -81,17 +114,24 @@ export class NodePool {
         this.#preferredIndex = nextIndex = substituteIndex;
         attempt.abort(new Error(`${url} is silent or unhealthy`));
       };
-      const stopWatching = endpoints.length > 1 ? this.#heartbeats.watchEndpoint(index, failOver) : undefined;
+      const hasAlternative = candidates.some(
+        (other) => other !== index && !permanentlyFailedIndexes.has(other),
+      );
+      const stopWatching = hasAlternative ? this.#heartbeats.watchEndpoint(index, failOver) : undefined;
       try {
         const result = await runAttempt(new NodeConnection(url, token, attempt.signal));
-        this.#preferredIndex = index;
+        if (!onlyUrl) this.#preferredIndex = index;
         return result;
       } catch (error) {
         if (isPermanentFailure(error)) permanentlyFailedIndexes.add(index);
-        if (permanentlyFailedIndexes.size === endpoints.length || performance.now() >= deadline) throw error;
+        if (permanentlyFailedIndexes.size === candidates.length || performance.now() >= deadline) throw error;
       } finally {
         clearTimeout(timer);
         stopWatching?.();
+      }
+      if (untried.length === 0) {
+        untried = candidates;
+        await this.waitUntilDeadline(sleep(RETRY_DELAY_MS * (1 + Math.random())));
       }
     }
   }
@@ -120,56 +160,129 @@ export class NodePool {
   async fetchLatestHeader(node: NodeConnection, minHeight = 1n): Promise<Header> {
     const { proof } = await node.callMethod("GetState", { key: "0".repeat(64), min_height: `${minHeight}` });
     const header = await this.verifyHeader(node, decodeBase64(proof?.certified_header));
+    requireValid(
+      header.height >= minHeight,
+      `state is at height ${header.height}, expected at least ${minHeight}`,
+    );
     this.clock.addSample(header.timeMs);
     return header;
   }
 
-  /** Returns the first latest header that one of several endpoints supplies, or undefined. */
-  async fetchAnyLatestHeader(excludedUrl?: string, minHeight?: bigint): Promise<Header | undefined> {
-    const { endpoints, attemptTimeoutMs } = this.#options;
-    const signal = AbortSignal.timeout(attemptTimeoutMs);
-    const calls = [...endpoints.slice(this.#preferredIndex), ...endpoints.slice(0, this.#preferredIndex)]
-      .filter(({ url }) => url !== excludedUrl)
-      .slice(0, CONCURRENT_ENDPOINT_COUNT)
-      .map(({ url, token }) => this.fetchLatestHeader(new NodeConnection(url, token, signal), minHeight));
-    return Promise.any(calls).catch(() => undefined);
+  /** Returns a query of each endpoint, from firstIndex on, whose timeout does not depend on any call. */
+  listQueries<T>(
+    query: (node: NodeConnection) => Promise<T>,
+    { firstIndex = this.#preferredIndex, excludedUrl = "", timeoutMs = this.attemptTimeoutMs } = {},
+  ): (() => Promise<T>)[] {
+    const { endpoints } = this.#options;
+    return [...endpoints.slice(firstIndex), ...endpoints.slice(0, firstIndex)]
+      .filter(
+        ({ url }, index, all) => url !== excludedUrl && all.findIndex((other) => other.url === url) === index,
+      )
+      .map(
+        ({ url, token }) =>
+          () =>
+            query(new NodeConnection(url, token, AbortSignal.timeout(timeoutMs))),
+      );
   }
 
-  /** An old header means that the local clock is ahead or a halt has just ended. The next is right in both cases. */
+  /** One header suffices if the local clock agrees with it. */
   async sampleBlockTime(): Promise<void> {
-    const header = await this.fetchAnyLatestHeader();
+    const queries = this.listQueries((node) => this.fetchLatestHeader(node));
+    const [header] = await runSurvey(queries, {
+      groupSize: SURVEY_GROUP_SIZE,
+      requiredCount: 1,
+      awaitsOthers: false,
+    });
     if (header && BigInt(Date.now()) - header.timeMs > MAX_SAMPLE_LAG_MS)
-      await this.fetchAnyLatestHeader(undefined, header.height + 1n);
+      await this.#confirmBlockTime(header);
+  }
+
+  /**
+   * An old header means that its node is faulty, that the local clock is ahead or that a halt has just
+   * ended. In each case the latest successor that any endpoint supplies is right.
+   */
+  #confirmBlockTime(old: Header): Promise<void> {
+    return (this.#runningConfirmation ??= (async () => {
+      const queries = this.listQueries((node) => this.fetchLatestHeader(node, old.height + 1n));
+      const requiredCount = Math.floor(queries.length / 2) + 1;
+      const headers = await runSurvey(queries, {
+        groupSize: queries.length,
+        requiredCount,
+        awaitsOthers: true,
+      });
+      if (headers.length >= Math.max(requiredCount, 2)) this.clock.confirmEstimate();
+      this.#runningConfirmation = undefined;
+    })());
+  }
+
+  /** Requires that header, which node presents as its latest, is within maxStateAgeMs. */
+  async checkAge(node: NodeConnection, header: Header): Promise<void> {
+    const { maxStateAgeMs } = this.#options;
+    const localAgeMs = Date.now() - Number(header.timeMs);
+    if (localAgeMs > maxStateAgeMs && !this.clock.isConfirmed && this.listUrls().length > 1)
+      await node.waitForSharedWork(this.#confirmBlockTime(header));
+    const estimatedAgeMs = Number((this.clock.estimateTimeMs() ?? header.timeMs) - header.timeMs);
+    const ageMs = this.clock.isConfirmed ? estimatedAgeMs : Math.max(estimatedAgeMs, localAgeMs);
+    requireValid(
+      ageMs <= maxStateAgeMs,
+      `state is ${ageMs} ms old, above maxStateAgeMs, or the local clock is wrong`,
+    );
   }
 
   async getChain(node: NodeConnection): Promise<TrustChain> {
-    let chain = this.#chains.get(node.endpoint);
-    if (!chain) {
+    if (!this.#chains.has(node.endpoint)) {
       const { checkpoint } = await node.callMethod("GetGenesis", {});
-      chain = new TrustChain(this.#options.genesisHash, decodeBase64(checkpoint), this.#options.trustedBlock);
-      this.#chains.set(node.endpoint, chain);
+      const { genesisHash, trustedBlock } = this.#options;
+      // A concurrent call may have stored a chain meanwhile, and added transitions to it.
+      if (!this.#chains.has(node.endpoint))
+        this.#chains.set(node.endpoint, new TrustChain(genesisHash, decodeBase64(checkpoint), trustedBlock));
     }
-    return chain;
+    return this.#chains.get(node.endpoint)!;
+  }
+
+  async #fetchTransitions(node: NodeConnection): Promise<void> {
+    const chain = await this.getChain(node);
+    for (let hasMore = true; hasMore;) {
+      const afterHeight = chain.lastCheckpointHeight;
+      const response = await node.callMethod("GetTransitions", { after_height: `${afterHeight}` });
+      for (const checkpoint of response.checkpoints ?? []) chain.addTransition(decodeBase64(checkpoint));
+      hasMore = !!response.has_more && chain.lastCheckpointHeight > afterHeight;
+    }
+    this.#union.addTransitions(chain.listTransitions());
+  }
+
+  /** No header shows that a whole retired quorum forged it, so the client asks other nodes for transitions. */
+  async #waitForRecentPoll(node: NodeConnection): Promise<void> {
+    const ageMs = Math.max(
+      performance.now() - this.#polledAt.monotonicMs,
+      Date.now() - this.#polledAt.wallMs,
+    );
+    if (ageMs > POLL_INTERVAL_MS - POLL_LEAD_MS) this.#runningPoll ??= this.#runPoll();
+    if (ageMs > POLL_INTERVAL_MS) await node.waitForSharedWork(this.#runningPoll!);
+  }
+
+  async #runPoll(): Promise<void> {
+    const firstIndex = Math.floor(Math.random() * this.#options.endpoints.length);
+    const queries = this.listQueries((node) => this.#fetchTransitions(node), { firstIndex });
+    const results = await runSurvey(queries, {
+      groupSize: SURVEY_GROUP_SIZE,
+      requiredCount: 1,
+      awaitsOthers: true,
+    });
+    if (results.length > 0) this.#polledAt = { monotonicMs: performance.now(), wallMs: Date.now() };
+    this.#runningPoll = undefined;
   }
 
   async verifyHeader(node: NodeConnection, encoded: Uint8Array): Promise<Header> {
     const certified = decodeExactly(encoded, readCertifiedHeader);
     const { header } = certified;
     const chain = await this.getChain(node);
-    while (chain.needsTransitions(header)) {
-      const afterHeight = chain.lastCheckpointHeight;
-      const { checkpoints = [] } = await node.callMethod("GetTransitions", {
-        after_height: `${afterHeight}`,
-      });
-      for (const checkpoint of checkpoints) chain.addTransition(decodeBase64(checkpoint));
-      requireValid(
-        chain.lastCheckpointHeight > afterHeight,
-        `no transition leads to the version and validator set of height ${header.height}`,
-      );
-    }
+    await this.#waitForRecentPoll(node);
+    if (chain.needsTransitions(header) || !this.#union.acceptsHeader(header))
+      await this.#fetchTransitions(node);
     await chain.ancestry?.fetchHeaders(node, header.height);
     chain.verifyHeader(certified);
-    if (header.height > this.verifiedHeight) this.#verified = header;
+    this.#union.addHeader(header);
     // Block time jumps after a halt. An arbitrary header can raise an estimate, but cannot start one.
     if (this.clock.estimateTimeMs() !== undefined) this.clock.addSample(header.timeMs);
     return header;

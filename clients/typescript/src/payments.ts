@@ -1,14 +1,14 @@
 // Finding the payment that consumed an idempotency key.
-import { decodeBase64 } from "./api.js";
+import { decodeBase64, type NodeConnection } from "./api.js";
 import { decodeTransaction, type DecodedTransaction } from "./decoding.js";
 import { decodeExactly, equalBytes, Reader } from "./encoding.js";
-import { ApiError, requireValid } from "./errors.js";
+import { ApiError, requireValid, VerificationError } from "./errors.js";
 import { computeHash, formatAddress, parseAddress } from "./keys.js";
 import type { NodePool } from "./nodes.js";
 import type { Payment, SettlementLeg } from "./operations.js";
 import type { KeyedPayment } from "./payment-id.js";
 import { encodeReceipt, RESULT_BYTES, verifyReceipt, type Receipt } from "./receipt.js";
-import { fetchStatementRange } from "./statement.js";
+import { fetchStatement, fetchStatementRange } from "./statement.js";
 
 const KEYED_FORMAT_VERSION = 4;
 const MAX_BLOCK_TRANSACTIONS = 1 << 17;
@@ -76,10 +76,13 @@ export async function fetchConsumer(
   expected: KeyedPayment,
   height: bigint,
 ): Promise<Consumer> {
-  return fetchConsumerFromBlock(pool, expected, height).catch((error) => {
-    if (!(error instanceof ApiError && error.status === "permission_denied")) throw error;
-    return fetchConsumerFromStatement(pool, expected, height);
-  });
+  // Each node gets both requests, so that a silent one does not hide that the others deny blocks.
+  return pool.runWithFailover((node) =>
+    fetchConsumerFromBlock(pool, node, expected, height).catch((error: unknown) => {
+      if (!(error instanceof ApiError && error.status === "permission_denied")) throw error;
+      return fetchConsumerFromStatement(pool, node, expected, height);
+    }),
+  );
 }
 
 /** Returns the operation if it is a payment with the account and the key of expected. */
@@ -96,53 +99,56 @@ function matchPayment(
 /** Serves a token that may read only its accounts. A mint is not in its issuer's statement. */
 async function fetchConsumerFromStatement(
   pool: NodePool,
+  node: NodeConnection,
   expected: KeyedPayment,
   height: bigint,
 ): Promise<Consumer> {
-  for (const { transaction, receipt } of await fetchStatementRange(pool, expected.account, height, height)) {
+  const entries = await fetchStatementRange(expected.account, height, height, (page) =>
+    fetchStatement(pool, node, page),
+  );
+  for (const { transaction, receipt } of entries) {
     const payment = receipt.code === "succeeded" && matchPayment(decodeTransaction(transaction), expected);
     if (payment) return { payment, receipt };
   }
-  throw new Error(
+  throw new VerificationError(
     `the statement of height ${height} has no payment with key ${expected.payment.idempotencyKey}`,
   );
 }
 
 async function fetchConsumerFromBlock(
   pool: NodePool,
+  node: NodeConnection,
   expected: KeyedPayment,
   height: bigint,
 ): Promise<Consumer> {
-  return pool.runWithFailover(async (node) => {
-    const [block] = await node.fetchBlocks(height, height);
-    const certifiedHeader = decodeBase64(block?.certified_header);
-    const payload = decodeBase64(block?.transactions);
-    const { payloadHash } = await pool.verifyHeader(node, certifiedHeader);
-    requireValid(
-      equalBytes(computeHash("payload", payload), payloadHash),
-      `transactions of height ${height} do not match the header`,
-    );
-    const transactions = decodeExactly(payload, (reader) =>
-      reader.readList(MAX_BLOCK_TRANSACTIONS, () => reader.readBytes()),
-    );
-    const results = decodeExactly(decodeBase64(block?.results), (reader) =>
-      reader.readList(MAX_BLOCK_TRANSACTIONS, () => reader.readFixed(RESULT_BYTES)),
-    );
-    for (const [index, transaction] of transactions.entries()) {
-      if (results[index]?.[RESULT_CODE_OFFSET] !== 0) continue;
-      if (new Reader(transaction).readNumber(16) !== KEYED_FORMAT_VERSION) continue;
-      const decoded = decodeTransaction(transaction);
-      const payment = matchPayment(decoded, expected);
-      if (!payment) continue;
-      const encoded = encodeReceipt(results, index, certifiedHeader);
-      return {
-        payment,
-        receipt: verifyReceipt(encoded, decoded.transactionId, await pool.getChain(node)),
-      };
-    }
-    requireValid(
-      false,
-      `height ${height} has no successful payment with key ${expected.payment.idempotencyKey}`,
-    );
-  });
+  const [block] = await node.fetchBlocks(height, height);
+  const certifiedHeader = decodeBase64(block?.certified_header);
+  const payload = decodeBase64(block?.transactions);
+  const { payloadHash } = await pool.verifyHeader(node, certifiedHeader);
+  requireValid(
+    equalBytes(computeHash("payload", payload), payloadHash),
+    `transactions of height ${height} do not match the header`,
+  );
+  const transactions = decodeExactly(payload, (reader) =>
+    reader.readList(MAX_BLOCK_TRANSACTIONS, () => reader.readBytes()),
+  );
+  const results = decodeExactly(decodeBase64(block?.results), (reader) =>
+    reader.readList(MAX_BLOCK_TRANSACTIONS, () => reader.readFixed(RESULT_BYTES)),
+  );
+  for (const [index, transaction] of transactions.entries()) {
+    if (results[index]?.[RESULT_CODE_OFFSET] !== 0) continue;
+    if (new Reader(transaction).readNumber(16) !== KEYED_FORMAT_VERSION) continue;
+    const decoded = decodeTransaction(transaction);
+    const payment = matchPayment(decoded, expected);
+    if (!payment) continue;
+    const encoded = encodeReceipt(results, index, certifiedHeader);
+    return {
+      payment,
+      receipt: verifyReceipt(encoded, decoded.transactionId, await pool.getChain(node)),
+    };
+  }
+  requireValid(
+    false,
+    `height ${height} has no successful payment with key ${expected.payment.idempotencyKey}`,
+  );
 }

@@ -86,6 +86,12 @@ export function verifyInclusion(encoded: Uint8Array, transactionId: string, head
   );
   verifyPath(result, index, path, header);
   const { height, timeMs } = header;
+  // Otherwise a retired set could certify a new transaction at one of its old heights.
+  const validityMs = getExpiryMs(actualId) - timeMs;
+  requireValid(
+    validityMs >= 0n && validityMs <= MAX_VALIDITY_MS,
+    `transaction cannot execute at block time ${timeMs}`,
+  );
   return { transactionId: actualId, code: RESULT_CODES[code] ?? `failure_${code}`, height, timeMs, encoded };
 }
 
@@ -106,14 +112,7 @@ export function verifyReceiptMessage(
     path,
     encodedHeader,
   );
-  const receipt = verifyInclusion(encoded, transactionId, header);
-  // Otherwise a retired set could certify a new transaction at one of its old heights.
-  const validityMs = getExpiryMs(receipt.transactionId) - receipt.timeMs;
-  requireValid(
-    validityMs >= 0n && validityMs <= MAX_VALIDITY_MS,
-    `transaction cannot execute at block time ${receipt.timeMs}`,
-  );
-  return receipt;
+  return verifyInclusion(encoded, transactionId, header);
 }
 
 export function splitReceipt(encoded: Uint8Array) {

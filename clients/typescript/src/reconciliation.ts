@@ -1,7 +1,7 @@
 // The check of a statement against two proven balances.
-import { ApiError, requireInRange, requireValid } from "./errors.js";
+import { ApiError, requireInRange, requireValid, VerificationError } from "./errors.js";
 import type { NodePool } from "./nodes.js";
-import { fetchStatementRange, type StatementEntry } from "./statement.js";
+import { fetchStatement, fetchStatementRange, type StatementEntry } from "./statement.js";
 
 export interface ReconciliationQuery {
   address: string;
@@ -23,7 +23,13 @@ async function fetchCheckedEntries(
   query: ReconciliationQuery,
 ): Promise<StatementEntry[]> {
   const { address, assetId, opening, closing } = query;
-  const entries = await fetchStatementRange(pool, address, opening.height + 1n, closing.height);
+  const entries = await fetchStatementRange(address, opening.height + 1n, closing.height, (page) =>
+    pool.runWithFailover((node) => fetchStatement(pool, node, page), url),
+  ).catch((cause: unknown) => {
+    throw cause instanceof VerificationError
+      ? new VerificationError(`statement of ${url}: ${cause.message}`, { cause })
+      : cause;
+  });
   let balance = opening.amount;
   for (const { movedLegs, receipt } of entries) {
     for (const leg of movedLegs.filter((leg) => leg.assetId === assetId)) {
@@ -50,8 +56,8 @@ export async function reconcileStatements(
   requireInRange("opening.height", query.opening.height, 0, query.closing.height);
   let previous: { url: string; entries: StatementEntry[] } | undefined;
   let statementCount = 0;
-  for (const [url, endpointPool] of pool.splitByEndpoint()) {
-    const entries = await fetchCheckedEntries(endpointPool, url, query).catch((error) => {
+  for (const url of pool.listUrls()) {
+    const entries = await fetchCheckedEntries(pool, url, query).catch((error) => {
       if (!(error instanceof ApiError && error.status === "failed_precondition")) throw error; // not_indexed
     });
     if (!entries) continue;

@@ -30,6 +30,16 @@ export function verifyStateProof(
   stateRoot: Uint8Array,
   trustsNodeState = false,
 ): Uint8Array | undefined {
+  return readStateProof(proof, key, stateRoot, trustsNodeState).value;
+}
+
+/** Is verifyStateProof that also reports whether only trustsNodeState made it accept the value. */
+export function readStateProof(
+  proof: Uint8Array,
+  key: Uint8Array,
+  stateRoot: Uint8Array,
+  trustsNodeState: boolean,
+): { value?: Uint8Array; isBare: boolean } {
   const { siblings, leaf } = decodeExactly(proof, (reader) => ({
     siblings: reader.readList(MAX_SIBLINGS, () => reader.readFixed(32)),
     leaf: reader.readBytes(),
@@ -41,11 +51,12 @@ export function verifyStateProof(
         : computeHash("stateNode", node, sibling),
     computeLeafHash(leaf),
   );
+  const isBare = !equalBytes(actualRoot, stateRoot);
   requireValid(
-    equalBytes(actualRoot, stateRoot) || (trustsNodeState && siblings.length === 0),
+    !isBare || (trustsNodeState && siblings.length === 0),
     `state proof does not lead to state_root${siblings.length === 0 ? "; a token limited to accounts needs trustsNodeState" : ""}`,
   );
-  return findValue(leaf, key);
+  return { value: findValue(leaf, key), isBare };
 }
 
 /** Returns the amount of a proven balance value. An absent balance is 0. */

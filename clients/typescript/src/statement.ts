@@ -85,12 +85,19 @@ export async function fetchStatement(
     page_size: query.pageSize,
     reference,
   });
-  const latest = await pool.verifyHeader(node, decodeBase64(response.latest_certified_header));
+  // Releases 1 to 3 send no header, so the page ends no later than one that a state proof has.
+  const { latest_certified_header: encodedLatest, latest_height: claimedHeight } = response;
+  const latest = await (encodedLatest
+    ? pool.verifyHeader(node, decodeBase64(encodedLatest))
+    : pool.fetchLatestHeader(node));
+  const latestHeight =
+    encodedLatest || latest.height < BigInt(claimedHeight ?? 0) ? latest.height : BigInt(claimedHeight ?? 0);
   requireValid(
-    latest.height >= minHeight,
-    `statement ends at height ${latest.height}, expected at least ${minHeight}`,
+    latestHeight >= minHeight,
+    `statement ends at height ${latestHeight}, expected at least ${minHeight}`,
   );
-  const end = { height: (toHeight || latest.height) + 1n, index: 0 };
+  if (!toHeight) await pool.checkAge(node, latest);
+  const end = { height: (toHeight || latestHeight) + 1n, index: 0 };
   const page: StatementPage = { entries: [], next: from, hasMore: response.has_more ?? false };
   for (const block of response.blocks ?? []) {
     const encodedHeader = decodeBase64(block.certified_header);
@@ -123,10 +130,16 @@ export async function fetchStatement(
   }
   // Beyond the verified height, one false response could skip the entries of future blocks.
   const claimed = { height: BigInt(response.next_height ?? 0), index: Number(response.next_index ?? 0) };
+  requireValid(
+    claimed.index === claimed.index >>> 0,
+    `next_index is ${claimed.index}, expected a 32-bit index`,
+  );
   const next = page.hasMore && isBefore(claimed, end) ? claimed : end;
   if (isBefore(page.next, next)) page.next = next;
+  // Only a filter by reference makes a correct node stop within a block without an entry.
+  const mayEndWithinBlock = !!reference || page.entries.length > 0;
   requireValid(
-    !page.hasMore || isBefore(from, page.next),
+    !page.hasMore || (mayEndWithinBlock ? isBefore(from, page.next) : from.height < page.next.height),
     "statement page does not advance although has_more is set",
   );
   return page;
@@ -134,16 +147,14 @@ export async function fetchStatement(
 
 /** Returns the entries of every page of a closed range of heights. */
 export async function fetchStatementRange(
-  pool: NodePool,
   address: string,
   fromHeight: bigint,
   toHeight: bigint,
+  fetchPage: (query: StatementQuery) => Promise<StatementPage>,
 ): Promise<StatementEntry[]> {
   const entries: StatementEntry[] = [];
   for (let from = { height: fromHeight, index: 0 }; from.height <= toHeight;) {
-    const page = await pool.runWithFailover((node) =>
-      fetchStatement(pool, node, { address, from, toHeight, pageSize: MAX_PAGE_SIZE }),
-    );
+    const page = await fetchPage({ address, from, toHeight, pageSize: MAX_PAGE_SIZE });
     entries.push(...page.entries);
     from = page.next;
   }

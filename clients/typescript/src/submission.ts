@@ -7,7 +7,7 @@ import { hasInvalidBytes, proveRefusal, type StateReader } from "./refusals.js";
 import { computeTransactionId, getExpiryMs } from "./transaction.js";
 
 /** These describe only the node, and say nothing about an earlier submission. */
-const OPEN_OUTCOME_CODES = new Set(["unavailable", "overloaded", "unknown", "pruned"]);
+const OPEN_OUTCOME_CODES = new Set(["unavailable", "overloaded", "unknown", "pruned", "permission_denied"]);
 /** These describe only the bytes, so the client checks them. */
 const STATELESS_CODES = new Set(["malformed", "oversized", "invalid_signature", "wrong_network"]);
 const UNBOUNDED_TIME_MS = 2n ** 64n;
@@ -95,10 +95,13 @@ export class Submission {
     if (this.#copyDeadlinesMs.length > 0) {
       // Another node may have admitted a copy, so the claim needs a proof for a block after its deadline.
       this.#withheldAtMs = performance.now();
-      if (!verified || this.#copyDeadlinesMs.some((deadlineMs) => deadlineMs >= verified.timeMs)) return;
+      if (!verified) return;
+      // No correct node admits an inactive format, so a header proves that refusal whatever copies exist.
+      const mayBeAdmitted = this.#copyDeadlinesMs.some((deadlineMs) => deadlineMs >= verified.timeMs);
+      if (mayBeAdmitted && refusal.code !== "feature_not_active") return;
       const headers = { start: this.#startHeader, end: verified };
       if (!(await proveRefusal(this.transaction, refusal.code, headers, readState))) {
-        this.#withheldAtMs = -Infinity;
+        if (!mayBeAdmitted) this.#withheldAtMs = -Infinity;
         return;
       }
     }
@@ -130,6 +133,8 @@ export class Submission {
   }
 
   getFinalOutcome(cause: unknown): Outcome {
+    if (!this.outcome && this.#lastRefusal?.code === "permission_denied")
+      return new InconclusiveRefusalError(this.#lastRefusal);
     const reason = this.#lastRefusal ? `${cause}; the last refusal was ${this.#lastRefusal.message}` : cause;
     return (
       this.outcome ??

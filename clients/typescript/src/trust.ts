@@ -11,6 +11,7 @@ import {
 } from "./blocks.js";
 import { bytesToHex, concatBytes, decodeExactly, encodeList, equalBytes, type Reader } from "./encoding.js";
 import { requireValid } from "./errors.js";
+import { findContradiction } from "./transitions.js";
 
 const MAX_CACHED_HEADERS = 8;
 
@@ -52,6 +53,10 @@ export class TrustChain {
     return this.#transitions.at(-1)?.header.height ?? 0n;
   }
 
+  listTransitions(): Header[] {
+    return this.#transitions.map(({ header }) => header);
+  }
+
   /** Ignores a height that is already covered, since concurrent calls fetch the same transitions. */
   addTransition(encodedCheckpoint: Uint8Array): void {
     const checkpoint = decodeExactly(encodedCheckpoint, readCheckpoint);
@@ -61,7 +66,7 @@ export class TrustChain {
       header.version !== header.nextVersion || !equalBytes(header.validatorsHash, header.nextValidatorsHash),
       `checkpoint at height ${header.height} is not a transition`,
     );
-    verifyCertifiedHeader(checkpoint, this.#getContext(header.height));
+    this.#verifyCertificate(checkpoint);
     this.#transitions.push(checkpoint);
     this.#verifiedEncodings = [];
   }
@@ -80,13 +85,19 @@ export class TrustChain {
 
   verifyHeader(certified: CertifiedHeader): void {
     if (!this.#verifiedEncodings.some((encoding) => encoding.equals(certified.encoding))) {
-      verifyCertifiedHeader(certified, this.#getContext(certified.header.height));
+      this.#verifyCertificate(certified);
       this.#verifiedEncodings = [Buffer.from(certified.encoding), ...this.#verifiedEncodings].slice(
         0,
         MAX_CACHED_HEADERS,
       );
     }
     this.ancestry?.checkHeader(certified.header);
+  }
+
+  #verifyCertificate(certified: CertifiedHeader): void {
+    verifyCertifiedHeader(certified, this.#getContext(certified.header.height));
+    const contradiction = findContradiction(this.listTransitions(), certified.header);
+    requireValid(!contradiction, `certificate is of a retired validator set: ${contradiction}`);
   }
 
   #getContext(height: bigint): TrustContext {

@@ -607,6 +607,7 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     const options = { attemptTimeoutMs: 60_000, timeoutMs: 60_000 };
     const failoverClient = createClient([urls[0], ...silentUrls, urls[1]], options);
     await getPayeeBalance(failoverClient);
+    receivedPaths.length = 0; // The first read polls random endpoints for transitions.
     process.kill(network.validators[0]!.process_id, "SIGSTOP");
     context.after(() => process.kill(network.validators[0]!.process_id, "SIGCONT"));
     assert.equal((await failoverClient.submitTransaction(await signTransfer())).code, "succeeded");

@@ -1,0 +1,275 @@
+// Runs the client against nodes that are silent, replay old answers or hold the keys of a retired set.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { concatBytes, encodeBytes, encodeUnsigned, hexToBytes } from "../src/encoding.js";
+import {
+  Client,
+  computeTransactionId,
+  decodeTransaction,
+  deriveAddress,
+  generateSeries,
+  OutcomeUnknownError,
+  signTransaction,
+  TrustChain,
+  verifyReceipt,
+  type ClientOptions,
+} from "../src/index.js";
+import { NodePool } from "../src/nodes.js";
+import { attachPaymentId } from "../src/payment-id.js";
+import { fetchConsumer } from "../src/payments.js";
+import { encodeReceipt } from "../src/receipt.js";
+import { computeBalanceKey } from "../src/state.js";
+import { encodeBase64, FakeNetwork, generateSigner, type BlockFields, type FakeBlock } from "./fake-nodes.js";
+
+const SILENT_DELAY_MS = 3_600_000;
+const payer = generateSigner();
+const address = deriveAddress(payer.publicKey);
+const transfer = { type: "transfer", to: address, assetId: 0, amount: 1n } as const;
+
+function createClient(
+  network: FakeNetwork,
+  endpoints: { url: string }[],
+  options?: Partial<ClientOptions>,
+): Client {
+  return new Client({ genesisHash: network.genesisHash, endpoints, timeoutMs: 20_000, ...options });
+}
+
+/** Replaces the founder at height 10, an hour ago. `node` describes a correct node. */
+async function retireFounder(network: FakeNetwork) {
+  const successor = generateSigner();
+  const retirement = await network.certifyBlock({
+    height: 10,
+    ageMs: 3_600_000,
+    signer: network.founder,
+    nextSigner: successor,
+  });
+  const latest = await network.certifyBlock({ height: 20, ageMs: 0, signer: successor });
+  return { successor, retirement, node: { latest, transitions: [retirement] } };
+}
+
+async function certifyTransfer(network: FakeNetwork, fields: BlockFields) {
+  const transaction = await signTransaction(transfer, [payer], { genesisHash: network.genesisHash });
+  const result = concatBytes(hexToBytes(computeTransactionId(transaction)), new Uint8Array(9));
+  const { certifiedHeader } = await network.certifyBlock({ ...fields, result });
+  return { transaction, receipt: { encoded: encodeReceipt([result], 0, certifiedHeader) } };
+}
+
+function createEmptyPage(latest: FakeBlock, fields: object = {}): object {
+  return { latest_certified_header: encodeBase64(latest.certifiedHeader), ...fields };
+}
+
+test("one correct node retires a set at every endpoint", async (context) => {
+  const network = new FakeNetwork(context);
+  const { node } = await retireFounder(network);
+  const correct = await network.startNode(node);
+  for (const height of [5, 30]) {
+    const latest = await network.certifyBlock({ height, ageMs: 0, signer: network.founder });
+    const client = createClient(network, [await network.startNode({ latest }), correct]);
+    // A loaded machine can delay the correct answer beyond the poll, which must then stop the client.
+    const first = await client.getBalance(address, 0);
+    if (first.height !== 20n) await sleep(2000);
+    const second = await client.getBalance(address, 0).catch((error: Error) => error);
+    assert.ok(second instanceof Error ? /conflicting/.test(second.message) : second.height === 20n);
+  }
+});
+
+test("a transition that contradicts an accepted header stops the client", async (context) => {
+  const network = new FakeNetwork(context);
+  const { node } = await retireFounder(network);
+  const { transitions } = node;
+  node.transitions = [];
+  const latest = await network.certifyBlock({ height: 15, ageMs: 1000, signer: network.founder });
+  const client = createClient(network, [await network.startNode({ latest }), await network.startNode(node)]);
+  assert.equal((await client.getBalance(address, 0)).height, 15n);
+  node.transitions = transitions;
+  await assert.rejects(client.getBalance(address, 0, 20n), /conflicting certificates/);
+  await assert.rejects(client.getBalance(address, 0), /conflicting certificates/);
+});
+
+test("a retired set cannot certify a new transaction offline", async (context) => {
+  const network = new FakeNetwork(context);
+  const chain = new TrustChain(network.genesisHash, network.genesisCheckpoint);
+  chain.addTransition((await retireFounder(network)).retirement.checkpoint);
+  for (const [ageMs, expected] of [
+    [0, /retired/],
+    [7_200_000, /cannot execute/],
+  ] as const) {
+    const { transaction, receipt } = await certifyTransfer(network, {
+      height: 5,
+      ageMs,
+      signer: network.founder,
+    });
+    assert.throws(() => verifyReceipt(receipt.encoded, computeTransactionId(transaction), chain), expected);
+  }
+});
+
+test("concurrent calls of a new client accept genuine receipts", async (context) => {
+  const network = new FakeNetwork(context);
+  const { node, successor } = await retireFounder(network);
+  const entry = await certifyTransfer(network, { height: 21, ageMs: 0, signer: successor });
+  let callCount = 0;
+  const endpoint = await network.startNode(
+    { ...node, delayMs: 20 },
+    {
+      GetGenesis: () => sleep(5 * callCount++, { checkpoint: encodeBase64(network.genesisCheckpoint) }),
+    },
+  );
+  const client = createClient(network, [endpoint]);
+  const files = await Promise.all(Array.from({ length: 20 }, () => client.exportReceipts([entry])));
+  for (const file of files) assert.deepEqual(file, files[0]);
+});
+
+test("fast nodes that replay old state set neither a balance nor the clock", async (context) => {
+  const network = new FakeNetwork(context);
+  const old = await network.certifyBlock({ height: 1, ageMs: 130_000, signer: network.founder });
+  const latest = await network.certifyBlock({ height: 130, ageMs: 0, signer: network.founder });
+  const endpoints = await Promise.all(
+    [old, old, old, old, latest].map((block) =>
+      network.startNode({ latest: block, delayMs: block === old ? 0 : 30 }),
+    ),
+  );
+  assert.equal((await createClient(network, endpoints).getBalance(address, 0)).height, 130n);
+  const { expiryMs } = decodeTransaction(
+    await createClient(network, endpoints).signTransaction(transfer, [payer]),
+  );
+  assert.ok(Number(expiryMs) > Date.now() + 60_000);
+  const replaying = await network.startNode({ latest: old }, { GetStatement: () => createEmptyPage(old) });
+  await assert.rejects(createClient(network, [replaying]).getStatement({ address }), /maxStateAgeMs/);
+});
+
+test("failover reaches the nodes after a silent one", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  const client = createClient(network, [
+    await network.startNode({ latest }, { GetStatement: () => ({ code: "failed_precondition" }) }),
+    await network.startNode({ latest, delayMs: SILENT_DELAY_MS }),
+    await network.startNode({ latest, delayMs: 100 }, { GetStatement: () => createEmptyPage(latest) }),
+  ]);
+  assert.equal((await client.getStatement({ address })).next.height, 8n);
+});
+
+test("timeoutMs bounds a call of several steps", { timeout: 20_000 }, async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 1_000_000, ageMs: 0, signer: network.founder });
+  const options = { timeoutMs: 300, attemptTimeoutMs: 60_000 };
+  const silent = createClient(
+    network,
+    [await network.startNode({ latest, delayMs: SILENT_DELAY_MS })],
+    options,
+  );
+  const cancel = { idempotencyKey: `${generateSeries()}:0`, assetId: 0 };
+  await assert.rejects(silent.cancelKey(cancel, [payer]), OutcomeUnknownError);
+  const paging = await network.startNode(
+    { latest },
+    {
+      GetStatement: (request) =>
+        createEmptyPage(latest, { has_more: true, next_height: `${Number(request.from_height) + 1}` }),
+    },
+  );
+  const [opening, closing] = [
+    { amount: 0n, height: 0n },
+    { amount: 0n, height: 1_000_000n },
+  ];
+  await assert.rejects(
+    createClient(network, [paging], options).reconcileStatement({ address, assetId: 0, opening, closing }),
+    new RegExp(paging.url),
+  );
+});
+
+test("an empty statement page must advance to a valid position", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  for (const [next_height, next_index, expected] of [
+    ["1", 1, /does not advance/],
+    ["2", 0.5, /next_index/],
+  ] as const) {
+    const GetStatement = () => createEmptyPage(latest, { has_more: true, next_height, next_index });
+    const client = createClient(network, [await network.startNode({ latest }, { GetStatement })]);
+    await assert.rejects(client.getStatement({ address }), expected);
+  }
+});
+
+test("a statement needs no header, which releases 1 to 3 omit", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  for (const [latest_height, expected] of [
+    ["6", 7n],
+    ["99", 8n],
+  ] as const) {
+    const endpoint = await network.startNode({ latest }, { GetStatement: () => ({ latest_height }) });
+    assert.equal((await createClient(network, [endpoint]).getStatement({ address })).next.height, expected);
+  }
+});
+
+function refuseEntry(code: string): () => object {
+  return () => ({ outcomes: { refusals: [{ code, node_height: "7" }] } });
+}
+
+test("a denied transaction goes to the next node", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  const denying = await network.startNode({ latest }, { SubmitBatch: refuseEntry("permission_denied") });
+  const other = await network.startNode({ latest }, { SubmitBatch: refuseEntry("unknown_asset") });
+  const transaction = await signTransaction(transfer, [payer], { genesisHash: network.genesisHash });
+  for (const [endpoints, refusalCode] of [
+    [[denying], "permission_denied"],
+    [[denying, other], "unknown_asset"],
+  ] as const)
+    await assert.rejects(createClient(network, [...endpoints]).submitTransaction(transaction), {
+      refusalCode,
+    });
+});
+
+test("an inactive feature is reported although a failed node may hold a copy", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  const client = createClient(network, [
+    await network.startNode({ latest }, { SubmitBatch: () => ({ code: "unavailable" }) }),
+    await network.startNode({ latest }, { SubmitBatch: refuseEntry("feature_not_active") }),
+  ]);
+  const transaction = await client.signTransaction({ ...transfer, reference: "rent" }, [payer]);
+  await assert.rejects(client.submitTransaction(transaction), { refusalCode: "feature_not_active" });
+});
+
+test("one node cannot falsify an unproven balance while another answers", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  const leaf = concatBytes(
+    computeBalanceKey(address, 0),
+    Uint8Array.of(16),
+    encodeUnsigned("amount", 999n, 128),
+  );
+  const proof = {
+    certified_header: encodeBase64(latest.certifiedHeader),
+    proof: encodeBase64(concatBytes(new Uint8Array(4), encodeBytes(leaf))),
+  };
+  const faulty = await network.startNode({ latest }, { GetBalance: () => ({ proof }) });
+  const client = createClient(network, [faulty, await network.startNode({ latest })], {
+    trustsNodeState: true,
+  });
+  assert.equal((await client.getBalance(address, 0)).amount, 0n);
+});
+
+test("a failed node does not hide that the others deny blocks", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  let statementCount = 0;
+  const limited = await network.startNode(
+    { latest },
+    {
+      StreamBlocks: () => ({ code: "permission_denied" }),
+      GetStatement: () => (statementCount++, createEmptyPage(latest)),
+    },
+  );
+  const failed = await network.startNode({ latest }, { StreamBlocks: () => ({ code: "unavailable" }) });
+  const pool = new NodePool({
+    genesisHash: network.genesisHash,
+    endpoints: [limited, failed],
+    maxStateAgeMs: 60_000,
+    timeoutMs: 3000,
+    attemptTimeoutMs: 3000,
+  });
+  await assert.rejects(fetchConsumer(pool, attachPaymentId("rent", transfer, [payer]).current, 7n));
+  assert.ok(statementCount > 0);
+});
