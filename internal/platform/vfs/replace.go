@@ -88,17 +88,33 @@ func createReplacementWithAttributes(path string) (File, string, error) {
 	return &osFile{File: file}, targetPath, nil
 }
 
-// copyAttributes fails if only root could keep the owner, because that user would lose access.
-// The exception is the directory's owner, who takes the file over with private permissions.
+// copyAttributes fails if only root could keep the owner, because that user would lose access. The exceptions
+// are a file that its group may read and write, and the directory's owner, who takes the file over with private permissions.
 func copyAttributes(source os.FileInfo, destination *os.File) error {
-	status := source.Sys().(*syscall.Stat_t)
-	err := destination.Chown(int(status.Uid), int(status.Gid))
+	const groupReadWrite, unchangedID = 0o060, -1
+	status, mode := source.Sys().(*syscall.Stat_t), source.Mode().Perm()
+	err := changeOwner(destination, int(status.Uid), int(status.Gid))
+	if err != nil && mode&groupReadWrite == groupReadWrite {
+		err = changeOwner(destination, unchangedID, int(status.Gid))
+	}
 	if err == nil {
-		return destination.Chmod(source.Mode().Perm())
+		return destination.Chmod(mode)
 	}
 	directory, statErr := os.Stat(filepath.Dir(destination.Name()))
 	if statErr == nil && int(directory.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() {
 		return nil
 	}
 	return err
+}
+
+// changeOwner makes no call that would change nothing, because a system call filter may forbid every fchown.
+func changeOwner(file *os.File, userID, groupID int) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if status := info.Sys().(*syscall.Stat_t); (userID < 0 || userID == int(status.Uid)) && groupID == int(status.Gid) {
+		return nil
+	}
+	return file.Chown(userID, groupID)
 }
