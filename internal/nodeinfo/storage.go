@@ -38,7 +38,9 @@ type Storage struct {
 	IsBounded bool
 	// PauseReason says why the node refuses new payments, or is empty.
 	PauseReason string
-	Archives    []Archive
+	// IsNetworkPaused means that every node refuses them, because more than a third of the power is low on space.
+	IsNetworkPaused bool
+	Archives        []Archive
 	// ArchiveOperatorCount counts the operators whose archives claim a common block file of this node.
 	ArchiveOperatorCount, RequiredOperatorCount int
 	// DamageCount counts the files of the block log that await a repair.

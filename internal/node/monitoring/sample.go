@@ -85,5 +85,9 @@ func (s *Sample) classifyLiveness(peer nodeinfo.Peer) Liveness {
 	}
 }
 
-// IsReady reports whether the node admits transactions and serves current state.
-func (s *Sample) IsReady() bool { return s.IsCurrent && s.Mode != nodeinfo.ModeDraining }
+// IsReady reports whether the node admits transactions and serves current state. A pause of the whole
+// network leaves it ready, or a load balancer would cut off reads, governance and freezes too.
+func (s *Sample) IsReady() bool {
+	isPausedAlone := s.Storage != nil && s.Storage.PauseReason != "" && !s.Storage.IsNetworkPaused
+	return s.IsCurrent && s.Mode != nodeinfo.ModeDraining && !isPausedAlone
+}

@@ -66,9 +66,9 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 	o.admissionQuota.Store(blocks.computeAdmissionQuota(view.validators.Len()))
 	o.hasEmergencySpace = !slices.ContainsFunc(spaces, func(s space) bool { return !s.hasEmergencySpace() })
 	o.logDevice, o.DaysLeft = blocks.Device, EstimateDaysLeft(m.Log, blocks.Volume)
-	if m.isSpaceLow {
+	if o.IsNetworkPaused = view.pauseDistance > 0; m.isSpaceLow {
 		o.PauseReason = lowSpaceReason
-	} else if view.pauseDistance > 0 {
+	} else if o.IsNetworkPaused {
 		o.PauseReason = "validators with more than a third of the power are low on disk space"
 	}
 	if m.Retention == nodeinfo.RetentionArchive {

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/nodeinfo"
-	"nerova.example/ledger/internal/testnet/knownissue"
 )
 
 func TestNodeThatRefusesPaymentsIsNotReady(t *testing.T) {
@@ -14,7 +13,7 @@ func TestNodeThatRefusesPaymentsIsNotReady(t *testing.T) {
 	sample.IsCurrent, sample.Mode = true, nodeinfo.ModeVoting
 	require.True(t, sample.IsReady())
 	sample.Storage = &nodeinfo.Storage{PauseReason: "the block volume is full"}
-	knownissue.ExpectFailure(t, "ready despite PauseReason", func(t require.TestingT) {
-		require.False(t, sample.IsReady(), "ready despite PauseReason")
-	})
+	require.False(t, sample.IsReady())
+	sample.Storage.IsNetworkPaused = true
+	require.True(t, sample.IsReady(), "no other node is better, and reads and freezes must still reach one")
 }
