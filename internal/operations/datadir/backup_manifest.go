@@ -95,7 +95,7 @@ func compareWithManifest(backupDirectory string) error {
 	return nil
 }
 
-// isBackup reports whether directory lacks the files that only a node's home has.
+// isBackup reports whether directory lacks the files that only a node's home has. Beside a manifest, a key is only a copy.
 func isBackup(directory string) bool {
-	return !pathExists(config.KeyPath(directory)) && !pathExists(config.SignerDirectory(directory))
+	return (pathExists(getManifestPath(directory)) || !pathExists(config.KeyPath(directory))) && !pathExists(config.SignerDirectory(directory))
 }

@@ -65,3 +65,8 @@ func TestBackupInADirectoryOfTheNodeIsRefused(t *testing.T) {
 		require.NoDirExists(t, backup)
 	}
 }
+
+func TestBackupWithACopyOfTheKeyIsStillABackup(t *testing.T) {
+	require.True(t, isBackup(writeDataFiles(t, "../backup.json= ../node.key= blocks/1=1")))
+	require.False(t, isBackup(writeDataFiles(t, "../backup.json= ../node.key= signer/record=")), "a node has run in it")
+}

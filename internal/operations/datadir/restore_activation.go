@@ -54,10 +54,26 @@ func finishRestore(home string) error {
 	} else if err != nil {
 		return err
 	}
+	if isSuperseded(home, string(suffix)) {
+		return removeStaging(home)
+	}
 	if err := activateStagedCopy(home, string(suffix)); err != nil {
 		return fmt.Errorf("activate the verified backup, which the node tries again at its next start: %w", err)
 	}
 	return removeStaging(home)
+}
+
+// isSuperseded reports whether a release that ignores a pending restore has since written a file
+// that the activation would replace. Its files are then newer than the backup.
+func isSuperseded(home, suffix string) bool {
+	return slices.ContainsFunc(listRestoredStores(home), func(store string) bool {
+		other := filepath.Join(store, incomingName)
+		if pathExists(filepath.Join(store, stagedName)) {
+			other = filepath.Join(store, replacedName+suffix)
+		}
+		names, _ := listStoreFiles(other) // The activation reports an unreadable directory.
+		return slices.ContainsFunc(names, func(name string) bool { return pathExists(filepath.Join(store, name)) })
+	})
 }
 
 // activateStagedCopy can be repeated after a crash at any step. Old and new files never mix.

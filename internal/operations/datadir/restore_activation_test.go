@@ -57,7 +57,11 @@ func TestInterruptedRestoreEndsWithAllOldOrAllNewFiles(t *testing.T) {
 		"while the blocks arrive":  {commit + previousState + previousBlocks + incomingState + "blocks/restore.incoming/1=new blocks/3=new", restored},
 		"while the state arrives":  {commit + newBlocks + "state/restore.incoming/a=new state/b=new", restored},
 		"with a damaged file":      {commit + oldState + oldBlocks + stagedState + stagedBlocks + "blocks/0.damaged=kept", restored + "blocks/0.damaged=kept"},
-		"before the cleanup":       {commit + restored, restored},
+		"after an earlier release has run": {
+			commit + previousState + previousBlocks + incomingState + "blocks/restore.incoming/1=new blocks/1=live state/a=live",
+			previousState + previousBlocks + "blocks/1=live state/a=live",
+		},
+		"before the cleanup": {commit + restored, restored},
 	} {
 		home := writeDataFiles(t, test.files)
 		require.NoError(t, FinishInterruptedRestore(home), name)
