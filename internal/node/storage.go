@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -135,6 +136,9 @@ func openState(options Options, document *genesis.Document, log *blocklog.Log) (
 func importGenesisState(directory string, document *genesis.Document, balancesPath string) error {
 	balances := entryfile.IterateSlice(nil)
 	if balancesPath != "" {
+		if _, err := os.Stat(balancesPath); errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("%w: %w: %w", errSnapshotNeeded, datadir.ErrBalancesMissing, err)
+		}
 		balances = entryfile.Read(balancesPath)
 	}
 	switch root, err := state.Import(vfs.OS, directory, 0, entryfile.Merge(document.SystemEntries(), balances)); {

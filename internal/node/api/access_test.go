@@ -158,3 +158,14 @@ func TestConcurrencyLimitsAreEnforcedAndReleased(t *testing.T) {
 		apitest.WaitUntil(t, func() bool { return followChain(t.Context()) == nil })
 	}
 }
+
+func TestOnlyAnInvalidTokensFileAtTheFirstStartIsFatal(t *testing.T) {
+	backend, settings := apitest.NewNetwork(t, 4).AddNode(), config.API{TokensFile: filepath.Join(t.TempDir(), "tokens")}
+	first, err := api.NewServer(backend, settings, slog.New(slog.DiscardHandler))
+	require.NoError(t, err, "a missing file admits no one")
+	require.NoError(t, os.WriteFile(settings.TokensFile, []byte("invalid line\n"), 0o600))
+	_, err = api.NewServer(backend, settings, slog.New(slog.DiscardHandler))
+	require.ErrorContains(t, err, "load api.tokens_file")
+	_, err = first.NewSuccessor(backend)
+	require.NoError(t, err)
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -66,6 +67,7 @@ type authenticator struct {
 	quotas map[string]*quota
 }
 
+// newAuthenticator returns a usable result also with an error. A missing file admits no one, and each reload logs it.
 func newAuthenticator(path string, newQuota func() *quota, logger *slog.Logger) (*authenticator, error) {
 	a := &authenticator{
 		newQuota: newQuota, logger: logger, file: tokensFile{path: path, readFile: os.ReadFile},
@@ -74,8 +76,8 @@ func newAuthenticator(path string, newQuota func() *quota, logger *slog.Logger) 
 	a.earlyReload.Interval = earlyReloadInterval
 	if path == "" {
 		a.anonymous = &credential{Grant: credentials.Grant{Scopes: credentials.AllScopes}, quota: a.findOrAddQuota(""), validity: context.Background()}
-	} else if err := a.loadTokens(); err != nil {
-		return nil, fmt.Errorf("load api.tokens_file %s: %w", path, err)
+	} else if err := a.loadTokens(); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return a, fmt.Errorf("load api.tokens_file %s: %w", path, err)
 	}
 	return a, nil
 }

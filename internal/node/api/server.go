@@ -56,8 +56,18 @@ func NewServer(backend Backend, settings config.API, logger *slog.Logger) (*Serv
 	return NewServerWithLimits(backend, settings, NewDefaultLimits(), logger)
 }
 
+// NewSuccessor returns the server that replaces s when the node repairs its data directory. As in
+// a reload, an invalid file is no error: the valid tokens apply, and the certificate of s stays in use.
+func (s *Server) NewSuccessor(backend Backend) (*Server, error) {
+	return newServer(backend, s.reloader.settings, s.limits, s.reloader.logger, s)
+}
+
 // NewServerWithLimits returns a server. It reads the files that settings names.
 func NewServerWithLimits(backend Backend, settings config.API, limits Limits, logger *slog.Logger) (*Server, error) {
+	return newServer(backend, settings, limits, logger, nil)
+}
+
+func newServer(backend Backend, settings config.API, limits Limits, logger *slog.Logger, predecessor *Server) (*Server, error) {
 	if settings.TokensFile == "" {
 		limits.MaxUnauthenticatedPerAddress = limits.MaxUnauthenticated // Every caller has the same address.
 	}
@@ -72,11 +82,14 @@ func NewServerWithLimits(backend Backend, settings config.API, limits Limits, lo
 	}
 	s.httpServer = s.newHTTPServer(logger)
 	var err error
-	if s.authenticator, err = newAuthenticator(settings.TokensFile, createQuota, logger); err != nil {
+	if s.authenticator, err = newAuthenticator(settings.TokensFile, createQuota, logger); err != nil && predecessor == nil {
 		return nil, err
 	}
 	s.reloader = &reloader{settings: settings, authenticator: s.authenticator, logger: logger}
-	if err := s.reloader.loadCertificate(); err != nil {
+	if predecessor != nil {
+		s.reloader.certificate.Store(predecessor.reloader.certificate.Load())
+	}
+	if err := s.reloader.loadCertificate(); err != nil && predecessor == nil {
 		return nil, err
 	}
 	if s.reloader.hasTLS() {

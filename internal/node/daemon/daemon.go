@@ -51,7 +51,16 @@ func Run(ctx context.Context, options node.Options) error {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 	background.PostponeSlowSteps(warmUpDelay)
 	go TuneRuntime(ctx, config.StateDirectory(options.Home))
-	for cause := serve(ctx, options, node.Open); cause != nil; {
+	var server *api.Server
+	openServer := func(backend api.Backend) (_ *api.Server, err error) {
+		if server == nil {
+			server, err = api.NewServer(backend, options.Config.API, options.Logger)
+		} else {
+			server, err = server.NewSuccessor(backend)
+		}
+		return server, err
+	}
+	for cause := serve(ctx, options, node.Open, openServer); cause != nil; {
 		if isRecoverable, err := node.PrepareRecovery(options.Home, cause); err != nil || !isRecoverable {
 			return errors.Join(cause, err)
 		}
@@ -60,20 +69,22 @@ func Run(ctx context.Context, options node.Options) error {
 			return nil
 		}
 		openSynchronizer := func(options node.Options) (*node.Synchronizer, error) { return node.OpenSynchronizer(options, cause) }
-		if cause = serve(ctx, options, openSynchronizer); cause == nil && ctx.Err() == nil {
-			cause = serve(ctx, options, node.Open)
+		if cause = serve(ctx, options, openSynchronizer, openServer); cause == nil && ctx.Err() == nil {
+			cause = serve(ctx, options, node.Open, openServer)
 		}
 	}
 	return nil
 }
 
-func serve[Service service](ctx context.Context, options node.Options, open func(node.Options) (Service, error)) (err error) {
+func serve[Service service](
+	ctx context.Context, options node.Options, open func(node.Options) (Service, error), openServer func(api.Backend) (*api.Server, error),
+) (err error) {
 	running, err := open(options)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, running.Close()) }()
-	server, err := api.NewServer(running, options.Config.API, options.Logger)
+	server, err := openServer(running)
 	if err != nil {
 		return err
 	}

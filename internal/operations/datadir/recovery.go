@@ -81,9 +81,12 @@ func RequestRepair(home string) error {
 	return RequestSnapshot(home, repairReason, config.DivergencePath(home))
 }
 
+// ErrBalancesMissing is the reason for a snapshot that the node gives up while no peer offers one, to look for the file again.
+var ErrBalancesMissing = errors.New("the file that genesis_balances names is missing")
+
 // CanKeepState reports whether the request found no damage in the local state, and has not begun to replace it.
 func (r SnapshotRequest) CanKeepState() bool {
-	return r.Reason == repairReason && r.Height == nil
+	return (r.Reason == repairReason || strings.Contains(r.Reason, ErrBalancesMissing.Error())) && r.Height == nil
 }
 
 // CanKeepVerifiedState reports whether the request followed a failed read of the local state, and has
