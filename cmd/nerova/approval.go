@@ -57,6 +57,11 @@ func newApprovalCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if *startText != "" {
+			if terms, err = terms.AlignWindows(); err != nil {
+				return newUsageError("--valid-from and --expires: %w", err)
+			}
+		}
 		if terms.Signers, err = parsePublicKeys("signer", *signerTexts, parsePublicKey); err != nil {
 			return err
 		}

@@ -185,6 +185,8 @@ func TestTwoApproversSignAFileWithoutANode(t *testing.T) {
 	require.Contains(t, p.requireExitCode(3, pay+from+" --dry-run --key ann.key"), "requires 2 of the keys")
 	require.Contains(t, p.requireExitCode(2, pay+from), `"key" not set`)
 
+	require.Contains(t, p.requireExitCode(0, "nerova approval create --asset EUR --id-column reference --file payments.csv --output later.approval --json"+
+		" --valid-from 2100-01-01T00:00:00Z --expires 2100-01-01T00:45:00Z"+from+signers), `"valid_from_ms": 4102444800000`)
 	p.requireExitCode(0, "nerova approval create --asset EUR --id-column reference --file payments.csv --output ann.approval"+from+signers+" && cp ann.approval ben.approval")
 	for _, name := range []string{"ann", "ben"} {
 		sign := fmt.Sprintf("NEROVA_HOME= nerova approval sign --genesis %s --key %s.key %[2]s.approval", p.ledger.GetGenesisHash(), name)

@@ -33,8 +33,20 @@ type ApprovalTerms struct {
 	Genesis protocol.Hash
 	Account protocol.Address
 	Signers []protocol.PublicKey
-	// ValidFromMs and ExpiryMs are block times.
+	// ValidFromMs and ExpiryMs are block times. The first window opens before ValidFromMs: see AlignWindows.
 	ValidFromMs, ExpiryMs uint64
+}
+
+// AlignWindows returns terms whose first transaction becomes valid exactly at t.ValidFromMs. The
+// windows are counted back from the expiry, so it makes the expiry earlier by less than expiryStepMs.
+func (t ApprovalTerms) AlignWindows() (ApprovalTerms, error) {
+	firstExpiryMs := t.ValidFromMs + protocol.MaxValidityMs
+	if t.ExpiryMs < firstExpiryMs {
+		return t, fmt.Errorf("the expiry %s is less than %d minutes after the start %s, and no transaction is valid for a shorter time",
+			formatTime(t.ExpiryMs), protocol.MaxValidityMs/60_000, formatTime(t.ValidFromMs))
+	}
+	t.ValidFromMs, t.ExpiryMs = firstExpiryMs-expiryStepMs, t.ExpiryMs-(t.ExpiryMs-firstExpiryMs)%expiryStepMs
+	return t, nil
 }
 
 // Approval carries the rows of a payment file between signers on different machines. A
@@ -212,14 +224,19 @@ func (a *Approval) HasSignature(signer protocol.PublicKey) bool { return len(a.s
 
 // selectExpiry returns the expiry of the window in which transactions are sent at nowMs.
 func (a *Approval) selectExpiry(nowMs uint64) (uint64, error) {
-	if nowMs >= a.ExpiryMs || nowMs+expiryStepMs+minValidityMs < a.getFirstExpiry() {
-		return 0, fmt.Errorf("the approval is valid from %s to %s, and the block time is %s", formatTime(a.ValidFromMs), formatTime(a.ExpiryMs), formatTime(nowMs))
+	if nowMs >= a.ExpiryMs || nowMs <= a.getStartMs() {
+		return 0, fmt.Errorf("the approval is valid from %s to %s, and the block time is %s", formatTime(a.getStartMs()), formatTime(a.ExpiryMs), formatTime(nowMs))
 	}
 	window := (a.ExpiryMs - min(nowMs+minValidityMs, a.ExpiryMs)) / expiryStepMs
 	return max(a.ExpiryMs-window*expiryStepMs, a.getFirstExpiry()), nil
 }
 
 func (a *Approval) getFirstExpiry() uint64 { return a.ExpiryMs - (a.countWindows()-1)*expiryStepMs }
+
+// getStartMs returns the earliest block time of any of the transactions.
+func (a *Approval) getStartMs() uint64 {
+	return a.getFirstExpiry() - min(a.getFirstExpiry(), protocol.MaxValidityMs)
+}
 
 func (a *Approval) checkSignatures() (err error) {
 	for _, signer := range a.Signers {
@@ -280,8 +297,7 @@ type ApprovalReport struct {
 
 // Describe returns the verified contents.
 func (a *Approval) Describe() ApprovalReport {
-	report := ApprovalReport{Digest: a.computeDigest(), Account: a.Account, ExpiryMs: a.ExpiryMs, Totals: map[string]string{}}
-	report.ValidFromMs = a.getFirstExpiry() - min(a.getFirstExpiry(), protocol.MaxValidityMs)
+	report := ApprovalReport{Digest: a.computeDigest(), Account: a.Account, ValidFromMs: a.getStartMs(), ExpiryMs: a.ExpiryMs, Totals: map[string]string{}}
 	for _, row := range a.rows {
 		report.Rows = append(report.Rows, row.describeContents(a.assets[row.transfer.Asset]))
 	}

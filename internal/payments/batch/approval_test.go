@@ -85,6 +85,23 @@ func TestApprovalHasAValidWindowAtEveryTime(t *testing.T) {
 	}
 }
 
+func TestApprovalIsRefusedBeforeValidFrom(t *testing.T) {
+	const validFromMs = 1_800_000_000_000
+	for durationMs := uint64(protocol.MaxValidityMs); durationMs < 3_600_000; durationMs += 30_000 {
+		terms, err := ApprovalTerms{ValidFromMs: validFromMs, ExpiryMs: validFromMs + durationMs}.AlignWindows()
+		require.NoError(t, err)
+		a := Approval{ApprovalTerms: terms}
+		require.EqualValues(t, validFromMs, a.getFirstExpiry()-protocol.MaxValidityMs)
+		require.Less(t, validFromMs+durationMs-a.ExpiryMs, uint64(expiryStepMs))
+		_, err = a.selectExpiry(validFromMs - 1)
+		require.Error(t, err)
+		_, err = a.selectExpiry(validFromMs + 1)
+		require.NoError(t, err)
+	}
+	_, err := ApprovalTerms{ValidFromMs: validFromMs, ExpiryMs: validFromMs + 60_000}.AlignWindows()
+	require.ErrorContains(t, err, "less than 5 minutes")
+}
+
 func TestChangedApprovalIsRejected(t *testing.T) {
 	f := newFixture(t)
 	f.signApproval(f.useApproval("a;1;first reference")[0])

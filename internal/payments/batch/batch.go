@@ -183,9 +183,15 @@ func (b *Batch) payRows(ctx context.Context) error {
 	}
 	for retriesFailed, idlePassCount := b.options.RetriesFailed, 0; idlePassCount < maxIdlePassCount; {
 		previousCount := b.countRemainingRows()
-		err := b.resubmitUnknown(ctx)
+		rows, err := b.selectPayableRows(ctx, retriesFailed)
+		if err == nil && len(b.journal.listUnknown()) > 0 {
+			// The receipts can show a conflict, which stops the other rows.
+			if err = b.resubmitUnknown(ctx); err == nil {
+				rows, err = b.selectPayableRows(ctx, retriesFailed)
+			}
+		}
 		if err == nil {
-			err, retriesFailed = b.sendPayableRows(ctx, retriesFailed), false
+			err, retriesFailed = b.sendRows(ctx, rows), false
 		}
 		remainingCount := b.countRemainingRows()
 		switch {

@@ -34,6 +34,8 @@ type attempt struct {
 	nonce, expiryMs uint64
 	// isUnkeyed means that release 3 signed the transaction, which does not carry the key.
 	isUnkeyed bool
+	// isKeyOpen is what the ledger last proved about the key of an unknown attempt.
+	isKeyOpen bool
 	// row has the same key. It is nil if the file has dropped that ID.
 	row *Row
 }
@@ -201,7 +203,7 @@ func (j *journal) recordAttempts(rows []*Row, nonce, expiryMs uint64) ([]*attemp
 	attempts := make([]*attempt, len(rows))
 	for index, row := range rows {
 		row.attempt = j.attemptsByKey[row.key]
-		attempts[index] = row.attempt
+		attempts[index], row.attempt.row = row.attempt, row
 	}
 	return attempts, nil
 }

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"time"
 
 	"nerova.example/ledger/protocol"
@@ -18,6 +19,8 @@ const (
 type signingPacer struct {
 	// chunkSize is 0 before the first measurement.
 	chunkSize int
+	// targetTime replaces targetSigningTime unless it is 0.
+	targetTime time.Duration
 }
 
 func (p *signingPacer) getChunkSize(maxSize int) int {
@@ -30,7 +33,7 @@ func (p *signingPacer) getChunkSize(maxSize int) int {
 func (p *signingPacer) signChunk(count int, sign func(index int) (*protocol.Transaction, error)) ([]*protocol.Transaction, error) {
 	startTime := time.Now()
 	transactions, err := signConcurrently(count, sign)
-	affordableCount := int(time.Duration(count) * targetSigningTime / max(time.Since(startTime), time.Microsecond))
+	affordableCount := int(time.Duration(count) * cmp.Or(p.targetTime, targetSigningTime) / max(time.Since(startTime), time.Microsecond))
 	p.chunkSize = max(1, min(affordableCount, max(p.chunkSize, count*chunkGrowthFactor)))
 	return transactions, err
 }

@@ -59,29 +59,48 @@ func (b *Batch) readAccountState(ctx context.Context, rows []*Row) (*accountStat
 	return state, group.Wait()
 }
 
-// selectPayableRows returns the unsent rows whose IDs are open. It requires that the account can pay them all.
+// selectPayableRows returns the unsent rows whose IDs are open. It requires that the
+// account can pay them all, and also the unknown rows, which are sent again.
 func (b *Batch) selectPayableRows(ctx context.Context, includesFailed bool) ([]*Row, error) {
-	rows := b.selectRows(StatusNotSent, StatusFailed)
+	rows := b.selectRows(StatusNotSent, StatusFailed, StatusUnknown)
 	if len(rows) == 0 {
 		return nil, nil
 	}
-	// Balances are read before keys, so a payment by a simultaneous copy is never both spent and due.
+	// Balances are read before keys, so a payment that commits meanwhile is never both spent and due.
 	state, err := b.readAccountState(ctx, rows)
 	if err != nil {
 		return nil, err
 	}
+	pending, err := b.resolveAttempts(ctx, b.journal.listUnknown())
+	if err != nil {
+		return nil, err
+	}
+	rows = b.selectRows(StatusNotSent, StatusFailed)
 	if err := b.resolveRows(ctx, rows); err != nil {
 		return nil, err
 	}
 	rows = slices.DeleteFunc(rows, func(row *Row) bool { return row.isClosed() || (row.getStatus() == StatusFailed && !includesFailed) })
-	if len(rows) == 0 {
+	dueRows := slices.Clone(rows)
+	for _, a := range pending {
+		if a.row != nil && a.isKeyOpen {
+			dueRows = append(dueRows, a.row)
+		}
+	}
+	if len(dueRows) == 0 {
 		return nil, nil
 	} else if b.countRows()[StatusConflict] > 0 {
 		return nil, ErrConflict
-	} else if err := errors.Join(b.checkAccount(ctx, rows, state), b.checkRelease4Rows(ctx, rows)); err != nil {
-		return nil, fmt.Errorf("%d rows were not sent: %w", len(rows), err)
+	} else if err := errors.Join(b.checkAccount(dueRows, state), b.checkApproval(ctx, rows), b.checkRelease4Rows(ctx, rows)); err != nil {
+		return nil, fmt.Errorf("%d rows were not sent: %w", len(dueRows), err)
 	}
 	return rows, nil
+}
+
+func (b *Batch) checkApproval(ctx context.Context, rows []*Row) (err error) {
+	if b.options.Approval != nil && len(rows) > 0 {
+		_, err = b.options.Approval.checkRows(rows, b.estimateTimeMs(ctx))
+	}
+	return err
 }
 
 func sumRows(rows []*Row) assetSums {
@@ -92,16 +111,12 @@ func sumRows(rows []*Row) assetSums {
 	return sums
 }
 
-func (b *Batch) checkAccount(ctx context.Context, rows []*Row, state *accountState) error {
+func (b *Batch) checkAccount(rows []*Row, state *accountState) error {
 	var errs []error
 	if keys := b.journal.signers; len(keys) == 0 {
 		b.options.ReportProgress(fmt.Sprintf("The account requires %s", state.signers))
 	} else if !state.signers.Authorizes(b.options.Account, keys) {
 		errs = append(errs, protocol.NewRefusal(protocol.RefusalUnknownSender, "account %s requires %s", b.options.Account, state.signers))
-	}
-	if approval := b.options.Approval; approval != nil {
-		_, err := approval.checkRows(rows, b.estimateTimeMs(ctx))
-		errs = append(errs, err)
 	}
 	totals := sumRows(rows)
 	for _, asset := range slices.Sorted(maps.Keys(totals)) {

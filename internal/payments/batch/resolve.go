@@ -34,7 +34,7 @@ func (b *Batch) resolveAttempts(ctx context.Context, attempts []*attempt) (pendi
 		case consumer != nil && consumer.Receipt.Result.ID == b.journal.buildBody(a).ComputeID():
 			receipts = append(receipts, *consumer)
 		case consumer == nil && resolution.Status != client.PaymentCanceled && resolution.Block.Header.TimeMs <= a.expiryMs:
-			pending = append(pending, a)
+			pending, a.isKeyOpen = append(pending, a), resolution.Status == client.PaymentOpen
 		case resolution.Status == client.PaymentConsumed:
 			a.outcome = outcome{status: StatusConsumed, detail: consumedDetail}
 		default:

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// chunkSize is the number of transactions signed at once, and of entries per journal record.
+	// chunkSize bounds the transactions signed at once, and the entries per journal record.
 	chunkSize = 4096
 	// maxInFlight is below the capacity of a block, so other clients keep a share.
 	maxInFlight      = 8 * chunkSize
@@ -32,12 +32,8 @@ func (b *Batch) computeExpiry(ctx context.Context) (expiryMs uint64) {
 	return b.estimateTimeMs(ctx) + uint64(validity.Milliseconds())
 }
 
-// sendPayableRows gives each payable row a new transaction and waits for the outcomes.
-func (b *Batch) sendPayableRows(ctx context.Context, includesFailed bool) error {
-	rows, err := b.selectPayableRows(ctx, includesFailed)
-	if err != nil {
-		return err
-	}
+// sendRows gives each of rows a new transaction and waits for the outcomes.
+func (b *Batch) sendRows(ctx context.Context, rows []*Row) error {
 	return b.submitChunks(ctx, len(rows), func(start, end int) ([]*attempt, error) {
 		chunk, approval := rows[start:end], b.options.Approval
 		if approval == nil {
@@ -87,6 +83,8 @@ type pipeline struct {
 	unrecorded    []client.CommittedTransaction
 	// expired holds the attempts that a node claims never executed.
 	expired []*attempt
+	// consumed holds the rows whose keys another transaction has consumed, until checkConflicts resolves them.
+	consumed []*Row
 	// err is the first error. No further chunk is sent after it.
 	err error
 }
@@ -100,10 +98,12 @@ func (b *Batch) submitChunks(ctx context.Context, count int, getChunk func(start
 		return err
 	}
 	p := pipeline{batch: b, responses: make(chan response, min(count, maxInFlight)), progressDue: time.Tick(progressInterval)}
-	for start := 0; start < count && p.err == nil; start += chunkSize {
+	for start, end := 0, 0; start < count && p.err == nil; start = end {
 		var chunk []*attempt
-		if chunk, p.err = getChunk(start, min(start+chunkSize, count)); p.err == nil {
-			p.err = p.submitAttempts(ctx, chunk)
+		end = min(start+b.pacer.getChunkSize(chunkSize), count)
+		if chunk, p.err = getChunk(start, end); p.err == nil {
+			err := p.submitAttempts(ctx, chunk)
+			p.err = cmp.Or(p.err, err)
 			p.collectResponses(maxInFlight - chunkSize)
 		}
 	}
@@ -131,8 +131,10 @@ func signConcurrently[T any](count int, sign func(index int) (T, error)) ([]T, e
 }
 
 func (p *pipeline) submitAttempts(ctx context.Context, attempts []*attempt) error {
-	transactions, err := signConcurrently(len(attempts), func(index int) (*protocol.Transaction, error) { return p.batch.signAttempt(attempts[index]) })
+	transactions, err := p.batch.pacer.signChunk(len(attempts), func(index int) (*protocol.Transaction, error) { return p.batch.signAttempt(attempts[index]) })
 	if err != nil {
+		return err
+	} else if err := p.checkConflicts(ctx); err != nil {
 		return err
 	}
 	p.inFlightCount += len(attempts)
@@ -140,6 +142,23 @@ func (p *pipeline) submitAttempts(ctx context.Context, attempts []*attempt) erro
 		p.batch.options.Ledger.SubmitAsync(ctx, transaction, func(receipt *protocol.Receipt, err error) {
 			p.responses <- response{client.CommittedTransaction{Body: transaction.Body(), Receipt: receipt}, attempts[index], err}
 		})
+	}
+	return nil
+}
+
+// checkConflicts applies the responses that have arrived, and resolves the rows whose keys they found consumed.
+func (p *pipeline) checkConflicts(ctx context.Context) error {
+	if p.collectResponses(p.inFlightCount - len(p.responses)); p.err != nil || len(p.consumed) == 0 {
+		return p.err
+	}
+	rows := p.consumed
+	p.consumed = nil
+	if p.recordReceipts(); p.err != nil {
+		return p.err
+	} else if err := p.batch.resolveRows(ctx, rows); err != nil {
+		return err
+	} else if slices.ContainsFunc(rows, func(row *Row) bool { return row.getStatus() == StatusConflict }) {
+		return ErrConflict
 	}
 	return nil
 }
@@ -164,6 +183,9 @@ func (p *pipeline) collectResponses(maxCount int) {
 func (p *pipeline) applyResponse(received response) {
 	switch {
 	case received.err == nil:
+		if received.Receipt.Result.Code == protocol.ResultKeyConsumed {
+			p.consumed = append(p.consumed, received.attempt.row)
+		}
 		if p.unrecorded = append(p.unrecorded, received.CommittedTransaction); len(p.unrecorded) == chunkSize {
 			p.recordReceipts()
 		}

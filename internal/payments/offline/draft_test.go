@@ -9,8 +9,10 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/node/api/apitest"
+	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/payment"
 )
 
 var testKey = protocol.NewKeyFromSeed([protocol.SeedSize]byte{})
@@ -74,4 +76,12 @@ func FuzzReadDraft(f *testing.F) {
 			require.Equal(t, expected.Body, actual.Body)
 		}
 	})
+}
+
+func TestDraftOfThePublishedRelease5CanBeSigned(t *testing.T) {
+	id, err := payment.ParseID("rent")
+	require.NoError(t, err)
+	draft := newTestDraft(t) // Its nonce has no prefix.
+	draft.Payment.Key = id.Key()
+	knownissue.ExpectFailure(t, "earlier release", func(t require.TestingT) { require.NoError(t, draft.CheckKeyDerivation()) })
 }
