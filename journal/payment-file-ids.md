@@ -50,7 +50,7 @@ The last one reads blocks one after another, so the file in order takes 9.9 s of
 
 A key that is already canceled is not exported: release 4 canceled the unlabeled key of every row that it paid under a label, and users cancel rows that they pay by other means. The migration therefore records which keys were open before it cancels them. Earlier releases fail on that record's kind, which also stops release 3, whose payments no cancel can block.
 
-I meant to delete the markers entirely. But a restored copy of a release 3 directory lists later payments as unpaid, and their cancels succeed. One read of the next sequence marker remains for that case. The refund of marker deposits is gone: a release 3 run that was killed inside its claim leaves one smallest unit in each of its markers, unless release 3 or 4 runs once more.
+I meant to delete the markers entirely. But a restored copy of a release 3 directory lists later payments as unpaid, and their cancels succeed. One read of the next sequence marker remains for that case. The refund of marker deposits is gone: a release 3 run that was killed inside its claim leaves one smallest unit in each of its markers, unless release 3 or 4 runs once more. It was [restored later](marker-deposits-not-refunded.md).
 
 ## What a second trial found
 

@@ -93,5 +93,11 @@ func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client
 	default:
 		report.Paths, err = &outputs, report.explainRunError(err)
 	}
-	return errors.Join(report.addClosedRows(err, payments.CheckConflicts()), printResult(command, report, report.writeText))
+	if printErr := printResult(command, report, report.writeText); printErr != nil && options.IsDryRun {
+		err = errors.Join(err, printErr)
+	} else if printErr != nil {
+		// The exit code must report the payments.
+		printWarning(command, "the summary was not printed: "+printErr.Error())
+	}
+	return report.addClosedRows(errors.Join(err, payments.CheckOmittedRows()), payments.CheckConflicts())
 }

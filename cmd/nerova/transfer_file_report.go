@@ -45,7 +45,8 @@ func (r paymentFileReport) addClosedRows(err, conflicts error) error {
 		err = errors.Join(err, fmt.Errorf("%d rows are canceled: no payment can use their IDs", r.CanceledCount))
 	}
 	if conflicts != nil {
-		err = errors.Join(err, &exitError{code: exitConflict, cause: conflicts})
+		// The first exit code counts, and a conflict needs attention before a failed row.
+		err = errors.Join(&exitError{code: exitConflict, cause: conflicts}, err)
 	}
 	var consumed error
 	if r.PaidEarlierCount > 0 {

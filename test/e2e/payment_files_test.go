@@ -60,6 +60,7 @@ func TestPaymentFilesManual(t *testing.T) {
 	require.Equal(t, "255050", p.getUnits(bank, 0))
 	require.Equal(t, "9950", p.getUnits(bank, 1))
 	require.Contains(t, p.requireExitCode(0, "nerova receipt verify payments.receipts"), "Verified receipts: 4")
+	p.requireExitCode(0, "nerova transfer --key treasury.key --file payments.csv > /dev/full")
 }
 
 func TestKilledAndConcurrentRunsPayEachRowOnce(t *testing.T) {

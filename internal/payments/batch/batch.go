@@ -100,7 +100,7 @@ type Batch struct {
 	// startHeight was committed before this run sent anything.
 	startHeight uint64
 	// exported holds the rows of Paths.Unpaid.
-	exported []*Row
+	exported []exportedRow
 	// outputs names the files that Run has written.
 	outputs Paths
 }

@@ -113,6 +113,16 @@ func (b *Batch) prepareMigration() {
 
 // migrate resolves the rows, and exports those that nothing can pay any more.
 func (b *Batch) migrate(ctx context.Context) error {
+	var refundErr error
+	if !b.options.IsDryRun {
+		if err := b.refundDeposits(ctx); err != nil {
+			refundErr = fmt.Errorf("refund the deposits that release 3 left in its markers: %w", err)
+		}
+	}
+	return errors.Join(b.migrateRows(ctx), refundErr)
+}
+
+func (b *Batch) migrateRows(ctx context.Context) error {
 	// Without the blocks, keys still decide every attempt that has one.
 	scanErr := b.scanBlocks(ctx, b.journal.listUnknown())
 	err := b.waitForOutcomes(ctx, slices.DeleteFunc(b.journal.listUnknown(), func(a *attempt) bool { return a.isUnkeyed }))
@@ -135,14 +145,7 @@ func (b *Batch) migrate(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, row := range b.selectRows(StatusCanceled) {
-		// Any other cancel may stand for a payment by other means, or under a label.
-		if b.journal.legacy.canceledKeys[row.key] {
-			row.closedKey.detail = "exported to " + b.options.Paths.Unpaid
-			b.exported = append(b.exported, row)
-		}
-	}
-	return scanErr
+	return errors.Join(scanErr, b.selectExportedRows(ctx))
 }
 
 // matchIdenticalRows takes the unpaid ones among identical rows to be those that were removed.
@@ -195,16 +198,20 @@ func (b *Batch) scanBlocks(ctx context.Context, attempts []*attempt) error {
 	return b.journal.appendRecord(w)
 }
 
-// cancelRows closes the open keys of rows. Its record also makes every earlier release refuse the state directory.
+// recordCancels also makes every earlier release refuse the state directory.
+func (b *Batch) recordCancels(keys []protocol.IdempotencyKey) error {
+	w := codec.Writer{recordCancels}
+	codec.WriteList(&w, keys)
+	return b.journal.appendRecord(w)
+}
+
+// cancelRows closes the open keys of rows.
 func (b *Batch) cancelRows(ctx context.Context, rows []*Row) error {
-	j, w := b.journal, codec.Writer{recordCancels}
-	w.Uint32(uint32(len(rows)))
-	keys := make([]protocol.IdempotencyKey, len(rows))
+	j, keys := b.journal, make([]protocol.IdempotencyKey, len(rows))
 	for index, row := range rows {
 		keys[index] = row.key
-		row.key.EncodeTo(&w)
 	}
-	if err := j.appendRecord(w); err != nil {
+	if err := b.recordCancels(keys); err != nil {
 		return err
 	}
 	b.options.ReportProgress(fmt.Sprintf("Canceling the old keys of %d unpaid rows", len(rows)))
@@ -221,7 +228,7 @@ func (b *Batch) cancelRows(ctx context.Context, rows []*Row) error {
 // writeUnpaid writes a payment file whose IDs are the old keys. Its references are exact, except that none is a spreadsheet formula.
 func (b *Batch) writeUnpaid(output io.Writer) error {
 	return writeTable(output, "\uFEFF"+idColumnName+",to,asset,amount,reference\n", len(b.exported), func(index int) []string {
-		row := b.describeRow(b.exported[index])
+		row := b.describeRow(b.exported[index].Row)
 		// With exactly three decimals, the point could also separate thousands.
 		if _, decimals, _ := strings.Cut(row.Amount, "."); len(decimals) == 3 {
 			row.Amount += "0"
@@ -230,6 +237,6 @@ func (b *Batch) writeUnpaid(output io.Writer) error {
 		if reference != row.Reference {
 			b.options.ReportProgress(fmt.Sprintf("The reference of line %d is exported as %q, which a spreadsheet does not evaluate", row.Line, reference))
 		}
-		return []string{row.Key.String(), row.To.String(), row.Asset, row.Amount, reference}
+		return []string{b.exported[index].exportedID, row.To.String(), row.Asset, row.Amount, reference}
 	})
 }

@@ -2,8 +2,6 @@ package batch
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -34,8 +32,11 @@ type legacyHistory struct {
 	firstNonce uint64
 	// absentHeights has, for each attempt, a height that precedes its signing.
 	absentHeights map[*attempt]uint64
-	// pendingMarkerCount is the size of the claim that has no outcome, or 0.
-	pendingMarkerCount int
+	// pendingMarkers are those of the claim that has no outcome, and pendingExpiryMs is the expiry of its deposits.
+	pendingMarkers  []marker
+	pendingExpiryMs uint64
+	// hasKeys means that release 4 has signed an attempt.
+	hasKeys bool
 	// sequenceNumber counts the sequence markers that the claims have created.
 	sequenceNumber uint64
 	// isOriginal means that the earlier release has checked that the file is no copy of one that release 3 paid.
@@ -56,15 +57,15 @@ func (j *journal) applyLegacyRecord(kind uint8, r *codec.Reader) error {
 			j.findLegacyAttempt(r, uint64(r.Uint32())).outcome = outcome{}
 		}
 	case recordRelease3Claim:
-		r.Fill(make([]byte, 3*8)) // The nonce, the expiry and a height.
-		h.pendingMarkerCount = len(h.readMarkerKinds(r))
-		h.readMarkerKinds(r)
+		_, h.pendingExpiryMs, _ = r.Uint64(), r.Uint64(), r.Uint64() // The others are the nonce and a height.
+		h.pendingMarkers = h.readMarkers(r)
+		h.readMarkers(r)
 	case recordRelease3ClaimOutcome:
-		created := h.readMarkerKinds(r)
-		if slices.Contains(created, markerSequence) {
+		created := h.readMarkers(r)
+		if slices.ContainsFunc(created, func(m marker) bool { return m.kind == markerSequence }) {
 			h.sequenceNumber++
 		}
-		h.isOriginal, h.pendingMarkerCount = h.isOriginal || len(created) == h.pendingMarkerCount, 0
+		h.isOriginal, h.pendingMarkers = h.isOriginal || len(created) == len(h.pendingMarkers), nil
 	case recordCancels:
 		for range r.Count(MaxRowCount, len(protocol.Series{})) {
 			h.canceledKeys[protocol.ReadIdempotencyKey(r)] = true
@@ -75,14 +76,14 @@ func (j *journal) applyLegacyRecord(kind uint8, r *codec.Reader) error {
 	return nil
 }
 
-// readMarkerKinds also stores the label, which release 3 recorded only in row markers.
-func (h *legacyHistory) readMarkerKinds(r *codec.Reader) []uint8 {
-	return codec.ReadList(r, 2*protocol.MaxAssets, 1, func(r *codec.Reader) uint8 {
-		kind, _, label, _ := r.Uint8(), r.Uint64(), r.ShortBytes(), r.Uint32()
-		if kind == markerRow && len(label) > 0 {
-			h.label = string(label)
+// readMarkers also stores the label, which release 3 recorded only in row markers.
+func (h *legacyHistory) readMarkers(r *codec.Reader) []marker {
+	return codec.ReadList(r, 2*protocol.MaxAssets, 1, func(r *codec.Reader) marker {
+		m := marker{kind: r.Uint8(), value: r.Uint64(), label: string(r.ShortBytes()), asset: protocol.AssetID(r.Uint32())}
+		if m.kind == markerRow && m.label != "" {
+			h.label = m.label
 		}
-		return kind
+		return m
 	})
 }
 
@@ -96,7 +97,7 @@ func (j *journal) applyLegacySigned(r *codec.Reader, isUnkeyed bool) error {
 	} else {
 		account, signers, h.label, h.isOriginal = protocol.ReadAddress(r), readSigners(r), string(r.ShortBytes()), true
 	}
-	h.firstNonce = r.Uint64()
+	h.firstNonce, h.hasKeys = r.Uint64(), h.hasKeys || !isUnkeyed
 	expiryMs, absentHeight := r.Uint64(), r.Uint64()
 	for range r.Count(MaxRowCount, protocol.HashSize) {
 		index := uint64(r.Uint32())
@@ -130,21 +131,11 @@ func (b *Batch) checkRelease3State(ctx context.Context) error {
 	} else if h.sequenceNumber == 0 {
 		return nil
 	}
-	var seed []byte
-	for _, signer := range b.options.Signers {
-		if key, hasSeed := signer.(*protocol.PrivateKey); hasSeed && key.PublicKey().Address() == j.account {
-			seed = new(key.Seed())[:]
-		}
+	key, err := b.deriveMarkerKey(marker{kind: markerSequence, value: h.firstNonce + h.sequenceNumber + uint64(min(len(h.pendingMarkers), 1))})
+	if err != nil {
+		return fmt.Errorf("check that %s records the last run of release 3: %w", j.directory, err)
 	}
-	if seed == nil {
-		return fmt.Errorf("only the account's original key can check that %s records the last run of release 3: give it as a further --key", j.directory)
-	}
-	marker := codec.Writer(slices.Concat([]byte("nerova/batch-marker"), j.genesis[:], []byte{markerSequence}))
-	marker.Uint64(h.firstNonce + h.sequenceNumber + uint64(min(h.pendingMarkerCount, 1)))
-	marker.ShortBytes(nil)
-	mac := hmac.New(sha256.New, seed)
-	mac.Write(marker)
-	address := protocol.NewKeyFromSeed([protocol.SeedSize]byte(mac.Sum(nil))).PublicKey().Address()
+	address := key.PublicKey().Address()
 	for asset := range b.options.Format.Assets {
 		if value, _, err := b.options.Ledger.GetState(ctx, protocol.ComputeBalanceKey(address, protocol.AssetID(asset))); err != nil {
 			return err

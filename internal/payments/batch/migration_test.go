@@ -26,7 +26,7 @@ func (f *fixture) writeLegacyState(release int, rows ...string) (transactions []
 		codec.WriteList(&w, j.signers)
 		w.ShortBytes(nil) // The label.
 	}
-	w.Uint64(1000)
+	w.Uint64(header.Height << 32) // The first nonce differs between state directories.
 	w.Uint64(header.TimeMs + uint64(validity.Milliseconds()))
 	w.Uint64(header.Height)
 	w.Uint32(uint32(len(parsed)))
@@ -187,4 +187,57 @@ func TestMigratedFileWithItsStateElsewhereIsNotPaidAnewWithIDs(t *testing.T) {
 	f.requirePaidOnce(";1")
 	f.hasIDs, f.options.Paths = true, NewPaths("/files/payments.csv", "")
 	f.requireError("has no record of that run", "a;1")
+}
+
+func TestMigrationExportsEqualUnpaidRowsOfTwoFiles(t *testing.T) {
+	f := newFixture(t)
+	for _, rows := range [][]string{{";1", ";900;Rent"}, {";2", ";900;Rent"}} {
+		f.useNewMachine()
+		f.admitTransaction(f.writeLegacyState(3, rows...)[0])
+		f.commitBlock()
+		f.advanceOneDay()
+		for range 2 {
+			f.requireRun(rows...)
+			f.payExportedRows()
+		}
+		// A copy from before the migration must not give the row another ID.
+		f.useCopiedState(f.disk, 1)
+		f.requireRun(rows...)
+		if _, err := vfs.ReadFile(f.disk, f.options.Paths.Unpaid); err == nil {
+			f.payExportedRows()
+		}
+	}
+	f.requirePayments(";1", ";900;Rent", ";2", ";900;Rent")
+}
+
+func TestKeyWithoutLettersIsExportedAsAValidID(t *testing.T) {
+	for text, expectedPrefix := range map[string]string{"45231911854159109643804977730207:0": "key-", "45231911854159109643804977730a07:0": ""} {
+		var key protocol.IdempotencyKey
+		require.NoError(t, key.UnmarshalText([]byte(text)))
+		id := formatExportedID(key)
+		require.Equal(t, expectedPrefix+text, id)
+		require.True(t, isExportedID(id))
+		deriveKey(t, id)
+	}
+}
+
+func TestMigrationRefundsTheDepositsOfAKilledClaim(t *testing.T) {
+	f := newFixture(t)
+	f.admitTransaction(f.writeLegacyState(3, ";1")[0])
+	b, err := f.openFile(";1")
+	require.NoError(t, err)
+	deposit := marker{kind: markerRow, value: 7}
+	w := codec.Writer{recordRelease3Claim}
+	w.Fixed(make([]byte, 3*8))
+	w.Uint32(1)
+	w.Uint8(deposit.kind)
+	w.Uint64(deposit.value)
+	w.Fixed(make([]byte, 1+4+4)) // The label, the asset and the count of conflicting markers.
+	require.NoError(t, b.journal.appendRecord(w))
+	key, err := b.deriveMarkerKey(deposit)
+	require.NoError(t, err)
+	f.commitOperation(protocol.Transfer{To: key.PublicKey().Address(), Amount: protocol.NewAmount(1)})
+	_, err = f.runBatch(b)
+	require.NoError(t, err)
+	require.Equal(t, protocol.NewAmount(10_000-1), f.balances[f.options.Account])
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
@@ -72,5 +73,5 @@ func (b *Batch) CloseRelease4Keys(ctx context.Context) error {
 
 // isExportedID reports whether a migration gave id to a row whose old key it had canceled.
 func isExportedID(id string) bool {
-	return new(protocol.IdempotencyKey).UnmarshalText([]byte(id)) == nil
+	return new(protocol.IdempotencyKey).UnmarshalText([]byte(strings.TrimPrefix(id, exportedIDPrefix))) == nil
 }

@@ -86,7 +86,7 @@ func TestSlowSignerPaysAFile(t *testing.T) {
 	}}
 	b, err := f.openFile(rows...)
 	require.NoError(t, err)
-	b.pacer.targetTime = targetSigningTime / time.Second * signingTime
+	b.pacer.targetTime = time.Duration(targetSigningTime.Milliseconds()/signingTimeMs) * signingTime
 	done := make(chan error)
 	go func() { done <- b.Run(t.Context()) }()
 	for isDone := false; !isDone; {
