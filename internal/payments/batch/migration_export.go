@@ -78,13 +78,8 @@ func (b *Batch) selectExportedRows(ctx context.Context) error {
 		}
 	}
 	if hasSharedKey && !b.options.IsDryRun {
-		if err := b.checkRelease3State(ctx); err != nil {
+		if err := b.stopRelease3(ctx); err != nil {
 			return err
-		} else if len(h.canceledKeys) == 0 {
-			// The record stops release 3.
-			if err := b.recordCancels(nil); err != nil {
-				return err
-			}
 		}
 	}
 	for _, row := range exported {
@@ -99,6 +94,14 @@ func (b *Batch) selectExportedRows(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// stopRelease3 requires that release 3 has paid no unpaid row, and makes it refuse the state directory.
+func (b *Batch) stopRelease3(ctx context.Context) error {
+	if err := b.checkRelease3State(ctx); err != nil || len(b.journal.legacy.canceledKeys) > 0 {
+		return err
+	}
+	return b.recordCancels(nil)
 }
 
 // CheckOmittedRows returns an error that lists the first canceled rows that a migration has not exported, or nil.

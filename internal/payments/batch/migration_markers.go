@@ -68,11 +68,12 @@ func (b *Batch) refundDeposits(ctx context.Context) error {
 func (b *Batch) waitForDeposit(ctx context.Context, address protocol.Address, asset protocol.AssetID) (protocol.Amount, error) {
 	for pollCount, expiryMs := 0, b.journal.legacy.pendingExpiryMs; ; pollCount++ {
 		value, block, err := b.options.Ledger.GetState(ctx, protocol.ComputeBalanceKey(address, asset))
-		if err != nil {
+		switch {
+		case err != nil:
 			return protocol.Amount{}, err
-		} else if value != nil || block.Header.TimeMs > expiryMs {
+		case value != nil || block.Header.TimeMs > expiryMs:
 			return protocol.DecodeBalance(value)
-		} else if pollCount == 0 {
+		case pollCount == 0:
 			b.options.ReportProgress(fmt.Sprintf("Waiting until %s at the latest, for a deposit of release 3", formatTime(expiryMs)))
 		}
 		if periodic.Sleep(ctx, pollInterval) != nil {
