@@ -29,7 +29,9 @@ const (
 // maintenance is the work beside the event loop: serving snapshots, supervising
 // catch-up, pruning, scrubbing, repairs and backups.
 type maintenance struct {
-	options Options
+	// stateDamage is the first error of a read that found damage in the state, or nil.
+	stateDamage atomic.Pointer[error]
+	options     Options
 	// progress is nil unless the node is catching up.
 	progress atomic.Pointer[nodeinfo.Progress]
 	// fileMutex keeps Close from running during a backup.
@@ -65,6 +67,7 @@ func (n *Node) startMaintenance() {
 			n.loop.stop(errRecordReadable)
 		}
 	})
+	n.repeatUntilStopped(time.Second, n.stopForStateDamage)
 	n.repeatUntilStopped(catchUpSampleInterval, func() { n.superviseCatchUp(&monitor, &progressLog) })
 	ctx, log := n.loop.lifetime, n.chain.Log()
 	n.loop.workers.Go(func() {

@@ -37,10 +37,17 @@ func PrepareRecovery(home string, cause error) (isRecoverable bool, err error) {
 func (n *Node) RequestRepair() { n.loop.stop(errRepairRequested) }
 
 // stopIfCorrupt starts a repair when a read for a client or a peer finds damage
-// that execution has not reached yet.
+// that execution has not reached yet. The repair waits while a peer loads the intact parts.
 func (n *Node) stopIfCorrupt(err error) {
 	if errors.Is(err, state.ErrCorrupt) {
-		n.loop.stop(err)
+		n.maintenance.stateDamage.CompareAndSwap(nil, &err)
+		n.stopForStateDamage()
+	}
+}
+
+func (n *Node) stopForStateDamage() {
+	if damage := n.maintenance.stateDamage.Load(); damage != nil && !n.snapshots.IsSnapshotSource() {
+		n.loop.stop(*damage)
 	}
 }
 

@@ -73,6 +73,7 @@ func (s *Synchronizer) openClient() *snapshot.Client {
 		settings.ResumeHeight, settings.HasLocalState = s.request.Height, s.request.CanKeepState()
 		if s.request.CanKeepVerifiedState() {
 			settings.HasLocalState, settings.IsLocalStateIntact = true, s.newStateCheck()
+			settings.CanRunWithDamage = s.stateHeight != math.MaxUint64
 		}
 	}
 	client := snapshot.NewClient(settings)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -45,6 +46,8 @@ type Server struct {
 	// viewMutex keeps a view from being released while a chunk is read from it.
 	viewMutex         sync.Mutex
 	queries, transfer *requestQueue
+	// leasedAt is the time of the last request to retain a state, or nil.
+	leasedAt atomic.Pointer[time.Time]
 }
 
 // NewServer returns a Server, which answers once Run is called. reportError
@@ -84,6 +87,12 @@ func (s *Server) HandleMessage(from protocol.PublicKey, message wire.SnapshotMes
 	case wire.ChunkRequest, wire.RecordRequest:
 		s.transfer.addRequest(request{from, message})
 	}
+}
+
+// IsSnapshotSource reports whether a peer is loading a state from this node.
+func (s *Server) IsSnapshotSource() bool {
+	leasedAt := s.leasedAt.Load()
+	return leasedAt != nil && time.Since(*leasedAt) < renewalInterval*3/2
 }
 
 // HandleCommit must be called after each commit and before the next. It performs no I/O.
@@ -126,6 +135,7 @@ func (s *Server) buildOffer(from protocol.PublicKey, query wire.SnapshotQuery) (
 		return offer, 0, errors.New("this node has no state to offer")
 	}
 	if query.RetainHeight != nil {
+		s.leasedAt.Store(new(time.Now()))
 		s.retention.setLease(from, *query.RetainHeight, time.Now())
 		s.releaseExpired(time.Now())
 		s.retention.retainHead(time.Now())

@@ -3,6 +3,8 @@ package snapshot
 import (
 	"context"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -35,6 +37,8 @@ const (
 func (c *Client) selectTarget(ctx context.Context) (protocol.CertifiedHeader, error) {
 	c.progress.beginStage(StageHistory)
 	var selection targetSelection
+	// The random part lets one node resume first, whose offer then keeps the others here.
+	damagedResumeDelay := comparisonTimeout + rand.N(comparisonTimeout)
 	for startedAt := time.Now(); ; {
 		if err := periodic.Sleep(ctx, selectionInterval); err != nil {
 			return protocol.CertifiedHeader{}, err
@@ -47,6 +51,11 @@ func (c *Client) selectTarget(ctx context.Context) (protocol.CertifiedHeader, er
 		// The peers may be in a repair too, and waiting for this node's state.
 		if c.canKeepState && !awaitsPeers && (len(result.offers) == 0 || time.Since(startedAt) > unusableOfferTimeout) &&
 			(c.config.IsLocalStateIntact == nil || c.config.IsLocalStateIntact(ctx)) {
+			return protocol.CertifiedHeader{}, ErrLocalStateKept
+		}
+		// Nodes with different damage hold the whole state together, but only a running node offers its part.
+		if c.canKeepState && c.config.CanRunWithDamage && len(result.offers) == 0 && time.Since(startedAt) > damagedResumeDelay &&
+			slices.Contains(slices.Collect(maps.Values(result.hasRefused)), true) && c.isNetworkHalted(result) {
 			return protocol.CertifiedHeader{}, ErrLocalStateKept
 		}
 		if len(result.offers) == 0 || awaitsPeers {

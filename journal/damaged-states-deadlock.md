@@ -1,0 +1,15 @@
+# Validators with different damaged pages waited for each other
+
+**Found by** a model that tested storage, from the code. A test then showed it.
+
+**Symptom.** With one damaged page on each validator, all stayed in `comparing_peers`, although any two held the whole state.
+
+**Cause.** A node that finds damage stops, and a stopped node offers nothing. Serving a snapshot also exposed latent damage, which stopped one source after another.
+
+**Fix.** If no peer offers a state, some refuse, and no block can commit, a node resumes on its damaged state after 10 to 20 s. That is safe, because a damaged page gives an error and never a value. The random delay lets one node go first, and the others load from it. A running node postpones its own repair until 15 s after a peer's last lease.
+
+Serving from the stopped node was rejected: savepoints have different heights, so their chunks verify against different roots.
+
+**Cost.** A peer that keeps leasing delays a repair, and reads of the damaged accounts fail at that node meanwhile. Execution that needs a damaged page still stops the node at once. If that holds for the replay of every validator, the deadlock remains.
+
+**Test.** `TestValidatorsWithDifferentDamagedPagesRepairEachOther`.
