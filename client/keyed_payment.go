@@ -194,8 +194,10 @@ func (c *Client) submitAndResolve(ctx context.Context, operation protocol.Operat
 	case code == protocol.ResultKeyConsumed:
 		resolution, err := c.resolvePayment(ctx, contents)
 		if err != nil {
-			result.Status = PaymentConsumed
-			return result, fmt.Errorf("%w: %s", ErrPaymentConsumed, err.Error())
+			if result.Status = PaymentConsumed; errors.As(err, new(*protocol.Refusal)) {
+				err = errors.New(err.Error()) // Wrapped, the refusal of a read would state that the payment has not executed.
+			}
+			return result, fmt.Errorf("%w: %w", ErrPaymentConsumed, err)
 		}
 		result.Resolution = resolution
 	}

@@ -6,6 +6,6 @@
 
 **Cause.** It is the only read without failover, which is where a request's context is bound to the client's.
 
-**Fix.** It binds its context too.
+**Fix.** It binds its context too. `ErrPaymentConsumed` also hid `ErrClosed`, and now wraps every cause but a refusal.
 
-**Test.** `TestCloseEndsGetStatus`.
+**Tests.** `TestCloseEndsGetStatus`, `TestCloseIsReportedWhileAConsumedKeyIsResolved`.

@@ -115,9 +115,9 @@ export class FakeNetwork {
     };
     const server = createServer(async (request, response) => {
       const handle = methods[request.url!.split("/").at(-1)!];
-      if (!handle) return void response.writeHead(404).end();
       const message = await json(request).catch(() => ({}));
       await sleep(node.delayMs ?? 0, undefined, { ref: false });
+      if (!handle) return void response.writeHead(404).end();
       const body = await handle(message as Record<string, string>);
       response
         .writeHead("code" in body ? 400 : 200, { "Content-Type": "application/json" })
