@@ -41,7 +41,7 @@ const (
 )
 
 // TuneRuntime adjusts the scheduler, and the garbage collector until ctx ends.
-// The environment variables GOMAXPROCS, GOGC and GOMEMLIMIT take precedence.
+// The environment variables GOMAXPROCS, GOGC and GOMEMLIMIT take precedence, and the node still sheds load.
 //
 // On a virtual machine the first write to a page can cost 20 µs, several times
 // the work done on it. So the heap is touched ahead of the first burst, and is
@@ -51,6 +51,7 @@ func TuneRuntime(ctx context.Context, stateDirectory string) {
 		runtime.GOMAXPROCS(parallel.WorkerCount() + extraThreadCount)
 	}
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		watchHeapBudget(ctx)
 		return
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
@@ -58,6 +59,22 @@ func TuneRuntime(ctx context.Context, stateDirectory string) {
 	for ticks := time.Tick(heapSampleInterval); ctx.Err() == nil; <-ticks {
 		policy.updateLimit(min(3*state.GetFileSize(vfs.OS, stateDirectory), maxReservedSize), memorybudget.ComputeHeapSize())
 	}
+}
+
+// watchHeapBudget sheds load like a heapPolicy until ctx ends, and leaves the collector's settings alone.
+func watchHeapBudget(ctx context.Context) {
+	collector := rate.Sometimes{Interval: time.Second}
+	for ticks := time.Tick(heapSampleInterval); ctx.Err() == nil; <-ticks {
+		if memorybudget.IsExceeded() {
+			collector.Do(runtime.GC)
+		}
+		liveSize, _, overheadSize := readHeapSizes()
+		memorybudget.SetExceeded(exceedsBudget(liveSize, overheadSize, memorybudget.ComputeHeapSize()))
+	}
+}
+
+func exceedsBudget(liveSize, overheadSize, budgetSize int64) bool {
+	return liveSize*(100+minBudgetGrowthPercent)/100+overheadSize > budgetSize
 }
 
 // heapPolicy sets the memory limit of the runtime.
@@ -103,7 +120,7 @@ func (p *heapPolicy) updateLimit(reservedSize, budgetSize int64) {
 	}
 	p.isOverBudget.Store(p.limit > budgetSize)
 	p.limit = min(p.limit, max(budgetSize, liveSize+liveSize/16+overheadSize))
-	memorybudget.SetExceeded((liveSize-p.reservationSize)*(100+minBudgetGrowthPercent)/100+overheadSize > budgetSize)
+	memorybudget.SetExceeded(exceedsBudget(liveSize-p.reservationSize, overheadSize, budgetSize))
 	if max(p.limit, p.appliedLimit)-min(p.limit, p.appliedLimit) > minHeapGrowthSize/4 {
 		debug.SetMemoryLimit(p.limit)
 		p.appliedLimit = p.limit

@@ -80,3 +80,17 @@ func TestHeapPolicyAppliesUnlessTheEnvironmentOverridesIt(t *testing.T) {
 		})
 	}
 }
+
+func TestLoadSheddingFollowsTheHeapUnderGOMEMLIMIT(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "1TiB")
+	defer runtime.SetDefaultGOMAXPROCS()
+	defer memorybudget.SetExceeded(false)
+	memorybudget.SetExceeded(true)
+	synctest.Test(t, func(t *testing.T) {
+		var tuner sync.WaitGroup
+		t.Cleanup(tuner.Wait)
+		tuner.Go(func() { TuneRuntime(t.Context(), t.TempDir()) })
+		synctest.Wait()
+		require.False(t, memorybudget.IsExceeded(), "nothing measures the heap")
+	})
+}
