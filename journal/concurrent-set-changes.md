@@ -2,7 +2,7 @@
 
 A model that tested the API had two proposals approved in one block. Each added an offline validator, and together they left 40 of 60 online. The quorum check applied only its own proposal, and ran before the passphrase prompt.
 
-The check now runs after signing, and includes the open set changes that the signer, or over a third of the power, has approved. Two quorums share a correct validator, which refuses the second approval. Commands with one key file or signer program take a file lock. From five minutes before a scheduled upgrade, nodes of earlier releases do not count; that case was not run on real processes.
+The check now runs after signing, and includes the open set changes that the signer, or over a third of the power, has approved. Two quorums share a correct validator, which refuses the second approval. Commands with one key file or signer program take a file lock. For a program it is on its directory, because a model that tested operations saw that a script which locks its own file would never run (`TestSignerProgramCanLockItself`). From five minutes before a scheduled upgrade, nodes of earlier releases do not count; that case was not run on real processes.
 
 Including every open proposal was rejected, because one faulty or absent validator could then block all changes. The first version checked pairs, and larger combinations only greedily. Every subset is now checked in every order, so a ninth concurrent change has to wait. Building a `ValidatorSet` for each combination took over a minute in the test, because it validates every key, so the search uses plain lists. Commands of earlier builds, and one key used on two machines at once, remain unchecked: a rule in the ledger would need a new protocol version. The cost is that a second proposal can be refused until the first is withdrawn or its nodes are online.
 

@@ -28,6 +28,6 @@ Some harmless files are refused: a title with an unknown lower-case word, and `R
 
 The first version took `100,19.00` for one amount with a decimal comma. Refusing every title that has an unknown word was rejected, because most titles have a company's name. The grammar alone took a unit that is written like a name, as in `Payroll 2027 Rappen`, for a name, so the names of minor units and multiples are excluded too. A capitalized unit outside that list, with no currency, bracket or "in" before it, cannot be told from a company's name by any program; only a control total detects it.
 
-The first check for a moved amount covered only integers, and paid 27.02 for `Invoices 27.01, 27.02,50.00`. It now also applies if the text ends in a decimal number, or if a space follows only the separator before the amount.
+The first check for a moved amount covered only integers, and paid 27.02 for `Invoices 27.01, 27.02,50.00`. It now also applies if the text ends in a decimal number, or if a space follows only a separator after text, as in `Acme, Inc,19.00,100.00`.
 
 A model that tested the clients then had five more files paid: a comma in the ID column moved the amount, and the titles `Amounts in ¢`, `Amounts in 1,000.00 EUR` and, above rows in EUR, `Amounts in USD` passed. An ID now counts as text, a symbol must belong to an asset of the network, and each row must agree with a title that names currencies.

@@ -14,7 +14,7 @@ import (
 func lockFile(ctx context.Context, path string, openFlag int) (unlock func()) {
 	unlock = func() {}
 	pollUntil(ctx, func() bool {
-		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() && !info.IsDir() {
 			return true
 		}
 		file, err := os.OpenFile(path, openFlag, 0o600)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -53,6 +54,7 @@ func (s *governanceSigner) lockKey() (unlock func()) {
 	path, isProgram := strings.CutPrefix(slices.Min(s.keyFiles), "exec:")
 	if isProgram {
 		path, _ = exec.LookPath(path) // loadSigners reports a missing program.
+		path = filepath.Dir(path)     // A script may lock its own file.
 	}
 	return lockFile(s.command.Context(), path, os.O_RDONLY)
 }

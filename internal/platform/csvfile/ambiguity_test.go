@@ -258,6 +258,7 @@ func TestAmountShiftedByASeparatorInText(t *testing.T) {
 		{header + "Rent May, 2027,5000\n", euroOptions, refusal},
 		{"to,id,amount,reference\n$A,Invoices 1001,1002,5000\n", Options{DefaultAsset: "EUR", IDColumn: "id"}, refusal},
 		{"to,id,amount,reference\n$A,INV1001,1002,50.00\n", Options{DefaultAsset: "EUR", IDColumn: "id"}, refusal},
+		{"to,name,note,amount,reference\n$A,Acme, Inc,19.00,100.00\n", euroOptions, refusal},
 		{header + "Invoices 27.01,27.02,50.00\n", euroOptions, refusal},
 		{header + "Rent for unit B, 2.05,50.00\n", euroOptions, refusal},
 		{header + "Part of 1,250.00,50.00\n", euroOptions, refusal},

@@ -88,9 +88,11 @@ func (t *table) checkShiftedAmount(current record, scale uint8) error {
 	finalDigits := previous[len(strings.TrimRight(previous, "0123456789")):]
 	// Text has commas anywhere, and other separators only in lists.
 	mayBeListItem := isDigits(cells[index]) && (finalDigits != "" || (previous != "" && t.records.parser.Comma == ','))
-	// A number with decimals is an item if the text ends in one, or if a space follows only this separator.
-	mayBeListItem = mayBeListItem || decimalEndPattern.MatchString(previous) ||
-		(index+1 < len(cells) && t.records.followsSpace(current, index) && !t.records.followsSpace(current, index+1))
+	// A number with decimals is an item if the text ends in one, or if a space follows only a separator after text.
+	mayBeListItem = mayBeListItem || decimalEndPattern.MatchString(previous)
+	for next := t.findLastValidatedIndex(current) + 2; next <= index && index+1 < len(cells); next++ {
+		mayBeListItem = mayBeListItem || (t.records.followsSpace(current, next) && !t.records.followsSpace(current, index+1))
+	}
 	if !mayBeListItem && (finalDigits == "" || !t.mayContinueNumber(current, index-1, finalDigits, scale)) {
 		return nil
 	}
