@@ -142,30 +142,97 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Bugs
 
+- [announced-local-addresses](announced-local-addresses.md): A validator could make every node dial that node's own services.
+- [approval-paid-early](approval-paid-early.md): An approval paid before its start.
+- [approval-reported-twice](approval-reported-twice.md): Two runs of one approval both report a new payment.
+- [approvals-of-replaced-keys](approvals-of-replaced-keys.md): Approvals survive the replacement of a governance key.
 - [archived-blocks-overwritten](archived-blocks-overwritten.md): Pruning overwrote archived blocks after a restore.
 - [canceled-id-paid](canceled-id-paid.md): A canceled ID was paid.
 - [catch-up-duplicate-requests](catch-up-duplicate-requests.md): Catch-up filled a slow link with duplicates.
+- [client-verified-both-forks](client-verified-both-forks.md): The Go client verified both sides of a fork.
+- [close-missed-status](close-missed-status.md): `Close` did not end `GetStatus`.
+- [concurrent-client-files](concurrent-client-files.md): Concurrent commands lost a signature, a receipt or results.
 - [concurrent-set-changes](concurrent-set-changes.md): Two safe changes of the validator set halted the network.
 - [csv-ambiguous-amounts](csv-ambiguous-amounts.md): Files with two readings paid wrong amounts.
 - [csv-truncated-row](csv-truncated-row.md): A file that was cut off inside its last row was paid.
+- [damaged-states-deadlock](damaged-states-deadlock.md): Validators with different damaged pages waited for each other.
+- [dashboard-shows-old-votes](dashboard-shows-old-votes.md): The dashboard showed old votes and readiness as current.
+- [denied-entry-stopped-failover](denied-entry-stopped-failover.md): A token's denial at one node ended a submission.
+- [early-submission-reported-unknown](early-submission-reported-unknown.md): An early `transaction submit` said that the transaction may be committed.
 - [enacted-proposal-status](enacted-proposal-status.md): An enacted proposal was reported as closed.
 - [error-reply-size](error-reply-size.md): Error replies took memory outside the budget.
+- [failed-lookup-refuses-all-waiters](failed-lookup-refuses-all-waiters.md): One failed receipt lookup ended the wait of every client.
 - [false-expiry](false-expiry.md): A false expiry was believed.
 - [follower-signing-status](follower-signing-status.md): The quorum check counted a follower that could not sign.
+- [full-validator-served-no-blocks](full-validator-served-no-blocks.md): A full validator served no blocks to the archive that it waited for.
+- [gomemlimit-disabled-shedding](gomemlimit-disabled-shedding.md): GOMEMLIMIT disabled load shedding.
+- [greedy-clients-exhaust-budgets](greedy-clients-exhaust-budgets.md): A few clients together left no memory or connection for the others.
+- [handshake-flood-evicts-peers](handshake-flood-evicts-peers.md): A flood of connections evicted the handshakes of validators.
+- [inactive-feature-refusal-withheld](inactive-feature-refusal-withheld.md): The refusal of an inactive feature was withheld until the expiry.
 - [incomplete-backup-verified](incomplete-backup-verified.md): A backup that had lost its newest blocks verified.
+- [issuer-cancels-count-as-unfunded](issuer-cancels-count-as-unfunded.md): An issuer's cancels were limited to 100 a second.
 - [json-block-part-size](json-block-part-size.md): JSON parts of a block exceeded max_message_size.
+- [limited-token-expiry-hidden](limited-token-expiry-hidden.md): A limited token expired without notice.
 - [limited-token-fails-stream](limited-token-fails-stream.md): One excluded transaction failed a limited token's other payments.
+- [limits-without-a-fix](limits-without-a-fix.md): Limits that have no fix.
+- [links-to-release-3](links-to-release-3.md): can-restart ignored missing links to release 3.
+- [liveness-limits](liveness-limits.md): Liveness bugs that remain, and why.
+- [local-month-ids](local-month-ids.md): A spreadsheet could respell an ID with a non-English month.
 - [log-reader-failures](log-reader-failures.md): A log reader that exits or stalls stopped a validator.
+- [marker-deposits-not-refunded](marker-deposits-not-refunded.md): Deposits of a killed run of release 3 were not refunded.
+- [migration-omitted-rows](migration-omitted-rows.md): A migration omitted an unpaid row, or exported an invalid ID.
+- [missing-home-files](missing-home-files.md): A node could not start after a disk replacement, or survive a repair beside a bad tokens file.
+- [needless-fchown](needless-fchown.md): A needless fchown stopped the node.
+- [old-state-accepted](old-state-accepted.md): Clients accepted old state as current.
+- [open-id-reported-canceled](open-id-reported-canceled.md): The published release 5 reported an open ID as canceled.
+- [outgoing-quorum-proves-freshness](outgoing-quorum-proves-freshness.md): An outgoing quorum could prove a state current.
 - [override-with-read-only-mark](override-with-read-only-mark.md): A fence override had no effect with a read-only mark.
 - [oversized-request-status](oversized-request-status.md): A request above 4 MiB was answered like an overload.
+- [payment-file-exit-codes](payment-file-exit-codes.md): A payment file's exit code hid its outcome.
 - [payments-across-releases](payments-across-releases.md): Payments made twice across releases 4 and 5.
+- [peer-add-mistyped-key](peer-add-mistyped-key.md): `peer add` accepted a mistyped key.
+- [pending-restore-overwrote-blocks](pending-restore-overwrote-blocks.md): A pending restore overwrote live blocks at an upgrade.
+- [permanent-state-of-one-client](permanent-state-of-one-client.md): One client can add about 40 GB of permanent state a day.
+- [plain-key-conflict](plain-key-conflict.md): --idempotency-key reported other contents as an earlier payment.
+- [pruning-without-a-verified-copy](pruning-without-a-verified-copy.md): Pruning deleted blocks of which no verified copy existed.
+- [read-error-disowned-blocks](read-error-disowned-blocks.md): A transient read error made a node disown its older blocks.
+- [readmitted-validator-governance](readmitted-validator-governance.md): Admitting a key again returned its governance to the voting key.
+- [ready-while-paused](ready-while-paused.md): /readyz passed on a node that refused every payment.
+- [receipt-lookups-charged-wrongly](receipt-lookups-charged-wrongly.md): Receipt lookups were free while pending, and delayed payments once answered.
+- [recovering-nodes-exchange-no-blocks](recovering-nodes-exchange-no-blocks.md): Recovering nodes did not exchange their last blocks.
+- [refused-signatures-stall-other-clients](refused-signatures-stall-other-clients.md): One client's refused transactions delayed the payments of all others.
+- [release-4-draft-reported-canceled](release-4-draft-reported-canceled.md): A transaction file of release 4 reported a paid ID as canceled.
 - [release-4-transaction-files](release-4-transaction-files.md): A transaction file of release 4 paid an ID again.
 - [repair-truncated-block-file](repair-truncated-block-file.md): The repair deleted intact blocks after a read error.
+- [repeated-payment-hang](repeated-payment-hang.md): One failed node made a repeated payment hang.
 - [repeated-restore](repeated-restore.md): A repeated restore named the wrong previous files.
 - [restore-dropped-archive-history](restore-dropped-archive-history.md): A restore removed an archive's old blocks.
+- [restore-dropped-newer-blocks](restore-dropped-newer-blocks.md): A restore dropped the last copy of newer blocks.
 - [restored-validator-old-state](restored-validator-old-state.md): A restored validator served old state as current.
+- [retired-set-outranks-transition](retired-set-outranks-transition.md): One header of a retired quorum outranked the correct transition.
+- [revoked-token-returns-after-rollback](revoked-token-returns-after-rollback.md): A token of release 4 worked again after a revocation by release 3.
+- [rows-sent-despite-checks](rows-sent-despite-checks.md): A payment file sent rows after a conflict or without funds.
+- [seed-follower-never-snapshots](seed-follower-never-snapshots.md): A follower that seeded another never loaded a snapshot.
+- [settlement-of-new-payer](settlement-of-new-payer.md): A settlement of a new payer was never submitted.
+- [signer-omits-account](signer-omits-account.md): A co-signer who omitted --from paid an ID again.
+- [skipped-round-cost](skipped-round-cost.md): A skipped round still cost an fsync and a message delay.
+- [slow-archive-fences-validator](slow-archive-fences-validator.md): A slow archive could fence a needed validator.
 - [slow-fsync-livelock](slow-fsync-livelock.md): No block committed if a needed validator's fsync took over 2 s.
+- [slow-signer-never-paid](slow-signer-never-paid.md): A slow signer never paid a file.
+- [snapshot-leases](snapshot-leases.md): Peers' leases can take every snapshot slot.
+- [statement-search-oscillated](statement-search-oscillated.md): The search for a payment of release 4 missed the newest entry.
 - [stream-refusal-of-paid-transfer](stream-refusal-of-paid-transfer.md): A stream ended with a final refusal, and its transfer was paid.
-- [timeouts-never-grow](timeouts-never-grow.md): Timeouts never grew when round 0 failed at every height.
+- [stream-stayed-at-slow-node](stream-stayed-at-slow-node.md): A block stream never left a slow node.
+- [suspended-machine-old-state](suspended-machine-old-state.md): Old state counted as current after a suspension.
+- [suspension-after-power-loss](suspension-after-power-loss.md): Correct proposers were suspended after a power loss.
+- [timeouts-never-grow](timeouts-never-grow.md): Timeouts grew and shrank too slowly.
 - [transient-state-read-error](transient-state-read-error.md): A transient read error on every validator halted the network.
+- [typescript-calls-never-ended](typescript-calls-never-ended.md): TypeScript calls skipped nodes and outlasted their timeout.
+- [typescript-rejected-genuine-receipts](typescript-rejected-genuine-receipts.md): Concurrent calls of a new TypeScript client rejected genuine receipts.
+- [undecodable-request-lacks-refusal](undecodable-request-lacks-refusal.md): An undecodable request had no refusal detail.
+- [undetected-restores](undetected-restores.md): Restores that escaped the fence.
+- [unmeasured-space-shortage](unmeasured-space-shortage.md): A quota ended the process, and other shortages closed the API in a loop.
+- [unproven-answers](unproven-answers.md): One node could falsify an answer that has no proof.
 - [unproven-refusals](unproven-refusals.md): Refusals without proof.
+- [unreadable-small-files](unreadable-small-files.md): An unreadable manifest or signer file ended every start.
+- [wrong-clock-empty-blocks](wrong-clock-empty-blocks.md): Only empty blocks committed if a needed validator's clock was wrong.
