@@ -36,6 +36,7 @@ type Client struct {
 	endpoints  []*endpoint
 	verifier   *verifier
 	dispatcher *dispatcher
+	searches   searchCache
 }
 
 // New returns a client. It connects to each node on first use.

@@ -146,7 +146,7 @@ func (c *Client) selectKey(ctx context.Context, p Payment, isCancel bool) (proto
 	}
 	// Release 4 gave the key of a settlement to the payer of whichever leg was first.
 	for _, account := range payment.ListAuthorizingAccounts(p.Operation, p.From) {
-		if key := c.findRelease4Key(ctx, account, p.ID); !key.IsZero() {
+		if key := c.findRelease4Key(ctx, account, p); !key.IsZero() {
 			return p.attachKey(payment.MoveLegToFront(p.Operation, account), key)
 		}
 	}

@@ -2,11 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
 )
 
 // The search of a statement reads backward, in growing ranges of heights. A page has the
@@ -19,18 +22,85 @@ const (
 	searchGrowthFactor       = 16
 )
 
-// findRelease4Key returns the key of a recent payment that release 4 made for account under idText,
-// with any contents. A zero key proves nothing: the key hashes the contents, so only a statement
-// shows it, and nodes need not keep one.
-func (c *Client) findRelease4Key(ctx context.Context, account protocol.Address, idText string) protocol.IdempotencyKey {
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	for _, e := range c.listSearchEndpoints() {
-		if key, err := c.searchStatement(ctx, e, account, idText); err == nil {
-			return key
+// maxSearchedAccountCount bounds the statements that a client keeps.
+const maxSearchedAccountCount = 64
+
+// searchCache lets all payments of an account share one reading of its statement.
+type searchCache struct {
+	mutex      sync.Mutex
+	statements map[protocol.Address]*searchedStatement
+}
+
+type searchedStatement struct {
+	// semaphore guards the other fields, and is held during a read.
+	semaphore chan struct{}
+	// readHeight ends the last successful read, and attemptedHeight the last of any outcome.
+	readHeight, attemptedHeight uint64
+	// payments succeeded with a key of index 0. Those of later reads come first.
+	payments []payment.Payment
+}
+
+func (s *searchCache) getStatement(address protocol.Address) *searchedStatement {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.statements[address] == nil {
+		if s.statements == nil || len(s.statements) == maxSearchedAccountCount {
+			s.statements = map[protocol.Address]*searchedStatement{}
+		}
+		s.statements[address] = &searchedStatement{semaphore: make(chan struct{}, 1)}
+	}
+	return s.statements[address]
+}
+
+// findRelease4Key returns the key of a recent payment that release 4 made for account under the ID
+// of p, with any contents. A zero key proves nothing: the key hashes the contents, so only a
+// statement shows it, and nodes need not keep one.
+func (c *Client) findRelease4Key(ctx context.Context, account protocol.Address, p Payment) protocol.IdempotencyKey {
+	address := account
+	if mint, isMint := p.Operation.(protocol.Mint); isMint {
+		// A mint is not in its issuer's statement.
+		address = mint.To
+	}
+	for _, earlier := range c.listRecentPayments(ctx, address) {
+		if earlier.Account == account && earlier.HasRelease4ID(p.ID) {
+			return earlier.Key
 		}
 	}
 	return protocol.IdempotencyKey{}
+}
+
+func (c *Client) listRecentPayments(ctx context.Context, address protocol.Address) []payment.Payment {
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	statement, minHeight := c.searches.getStatement(address), c.GetVerifiedHeight()
+	select {
+	case statement.semaphore <- struct{}{}:
+		defer func() { <-statement.semaphore }()
+	case <-ctx.Done():
+		return nil
+	}
+	if statement.attemptedHeight >= minHeight {
+		return statement.payments
+	}
+	heights, endpoints := BlockRange{From: statement.readHeight + 1, To: c.GetVerifiedHeight()}, c.listSearchEndpoints()
+	for index, e := range endpoints {
+		var payments []payment.Payment
+		err := c.dispatcher.callUnlessSilent(ctx, e, slices.Concat(endpoints[:index], endpoints[index+1:]), func(ctx context.Context, e *endpoint) (err error) {
+			payments, err = c.searchStatement(ctx, e, address, heights)
+			return err
+		})
+		if err == nil {
+			payments = append(payments, statement.payments...)
+			statement.payments, statement.readHeight = payments[:min(len(payments), maxSearchEntryCount+searchPageSize)], heights.To
+			break
+		} else if errors.Is(err, errSilent) {
+			c.dispatcher.reportFailure(e, err)
+		}
+	}
+	if ctx.Err() == nil {
+		statement.attemptedHeight = heights.To
+	}
+	return statement.payments
 }
 
 // listSearchEndpoints omits unhealthy endpoints, which would delay every payment.
@@ -42,11 +112,11 @@ func (c *Client) listSearchEndpoints() []*endpoint {
 	return slices.DeleteFunc(candidates, func(e *endpoint) bool { return !c.dispatcher.checkEndpoint(e, time.Now()) })
 }
 
-func (c *Client) searchStatement(ctx context.Context, e *endpoint, account protocol.Address, idText string) (key protocol.IdempotencyKey, _ error) {
+func (c *Client) searchStatement(ctx context.Context, e *endpoint, account protocol.Address, heights BlockRange) (payments []payment.Payment, _ error) {
 	// The last element of unread is the newest range.
 	var unread []StatementQuery
-	for toHeight, heightCount := c.GetVerifiedHeight(), uint64(initialSearchHeightCount); toHeight > 0; heightCount *= searchGrowthFactor {
-		fromHeight := toHeight - min(heightCount, toHeight) + 1
+	for toHeight, heightCount := heights.To, uint64(initialSearchHeightCount); toHeight >= heights.From; heightCount *= searchGrowthFactor {
+		fromHeight := toHeight - min(heightCount, toHeight-heights.From+1) + 1
 		unread, toHeight = slices.Insert(unread, 0, StatementQuery{Address: account, From: Position{Height: fromHeight}, ToHeight: toHeight}), fromHeight-1
 	}
 	var earliest Position
@@ -62,15 +132,15 @@ func (c *Client) searchStatement(ctx context.Context, e *endpoint, account proto
 			ToHeight: query.ToHeight, MinHeight: query.ToHeight, PageSize: searchPageSize,
 		})
 		if err != nil {
-			return key, err
+			return nil, err
 		}
 		page, err := c.verifyStatement(ctx, e, query, response)
 		if err != nil {
-			return key, err
+			return nil, err
 		}
 		for _, entry := range page.Entries {
-			if len(entry.MovedLegs) > 0 && entry.Payment.Account == account && entry.Payment.HasRelease4ID(idText) {
-				return entry.Payment.Key, nil
+			if key := entry.Payment.Key; len(entry.MovedLegs) > 0 && !key.IsZero() && key.Index == 0 {
+				payments = append(payments, entry.Payment)
 			}
 		}
 		if earliest.Height, entryCount = page.EarliestHeight, entryCount+len(page.Entries); !page.HasMore || page.Next.Height > query.ToHeight {
@@ -81,5 +151,5 @@ func (c *Client) searchStatement(ctx context.Context, e *endpoint, account proto
 			unread = append(unread, StatementQuery{Address: account, From: Position{Height: middleHeight + 1}, ToHeight: query.ToHeight})
 		}
 	}
-	return key, nil
+	return payments, nil
 }

@@ -8,6 +8,6 @@
 
 **Fix.** The search keeps the unread ranges. It halves the rest of a full range, reads the newer half first, and reads no entry twice.
 
-**Cost.** Up to 32 requests instead of 8, for the same 800 entries. It still waits for a silent node, which may be the only one with an index.
+**Cost.** Up to 32 requests instead of 8, for the same 800 entries.
 
 **Test.** `TestReleases4And5PayOnce/after_a_large_block`.

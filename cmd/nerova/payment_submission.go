@@ -8,6 +8,7 @@ import (
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/payment"
 )
 
 // submitPayment is signAndSubmit for a build that pays or cancels contents. Once the key of
@@ -26,7 +27,7 @@ func submitPayment(command *cobra.Command, ledger *client.Client, keyFiles []str
 	}
 	cancel, isCancel := operation.(keyed.Cancel)
 	if isCancel {
-		if err = checkReceiptFlag(command); err != nil {
+		if err = checkReceiptFlagFor(command, ledger, payment.Payment{Kind: "cancel", Account: sender, Key: cancel.Key}); err != nil {
 			return err
 		} else if _, err = ledger.CancelKeyFor(command.Context(), sender, cancel, signers...); err == nil {
 			err = contents.closeRelease4Keys(command, ledger, sender, signers)

@@ -47,6 +47,41 @@ func checkReceiptFlag(command *cobra.Command) error {
 	return nil
 }
 
+// hasSavedReceipt reports whether --receipt already proves that contents succeeded with their idempotency key.
+func hasSavedReceipt(command *cobra.Command, ledger *client.Client, contents payment.Payment) bool {
+	path := getReceiptPath(command)
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || contents.Key.IsZero() {
+		return false
+	}
+	input, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer input.Close()
+	file, err := client.OpenReceiptFile(input, ledger.GetGenesisHash())
+	if err != nil {
+		return false
+	}
+	for committed, err := range file.VerifyReceipts() {
+		if err != nil {
+			break
+		}
+		saved := decodeContents(committed.Body)
+		if committed.Receipt.Result.Code == protocol.ResultSucceeded && saved.Account == contents.Account && saved.Key == contents.Key && saved.HasSameContents(contents) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkReceiptFlagFor is checkReceiptFlag, and lets a command that has succeeded be repeated.
+func checkReceiptFlagFor(command *cobra.Command, ledger *client.Client, contents payment.Payment) error {
+	if hasSavedReceipt(command, ledger, contents) {
+		return nil
+	}
+	return checkReceiptFlag(command)
+}
+
 // checkNewFile requires that path can be created without replacing a file.
 func checkNewFile(flagName, path string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -71,7 +106,7 @@ func writeNewFile(path string, contents []byte) error {
 // saveReceipt writes the file that --receipt names, if any.
 func saveReceipt(command *cobra.Command, ledger *client.Client, committed client.CommittedTransaction) error {
 	path := getReceiptPath(command)
-	if path == "" {
+	if path == "" || hasSavedReceipt(command, ledger, decodeContents(committed.Body)) {
 		return nil
 	}
 	proof, err := fetchChainProof(command, ledger, committed.Body)

@@ -42,7 +42,7 @@ func decodeContents(body protocol.Body) payment.Payment {
 }
 
 func submitTransaction(command *cobra.Command, ledger *client.Client, transaction *protocol.Transaction, options ...client.Option) error {
-	if err := checkReceiptFlag(command); err != nil {
+	if err := checkReceiptFlagFor(command, ledger, decodeContents(transaction.Body())); err != nil {
 		return err
 	}
 	printNotice(command, "Submitting transaction "+transaction.ID().String())

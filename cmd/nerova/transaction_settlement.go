@@ -1,15 +1,20 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/settlement"
 )
 
@@ -33,12 +38,40 @@ func newSettlementDraftCommand() *cobra.Command {
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", *path, err)
 		}
+		if command.Flags().Changed(idempotencyKeyFlag) {
+			if operation, err = selectKeyOwner(command.Context(), ledger, operation, details.keyText); err != nil {
+				return nil, nil, err
+			}
+		}
 		detailed, err := details.attachDetails(command, ledger, operation, operation.Legs[0].From)
 		if err != nil {
 			return nil, nil, err
 		}
 		return authorizeOperation(command, ledger, detailed, operation.Legs[0].From, keys)
 	})
+}
+
+// selectKeyOwner puts a payer who has closed the key in front, so that reordered legs cannot pay it again.
+func selectKeyOwner(ctx context.Context, ledger *client.Client, operation settlement.Settlement, keyText string) (settlement.Settlement, error) {
+	key, err := parseIdempotencyKey(keyText)
+	if err != nil {
+		return operation, err
+	}
+	ordered := operation
+	for _, payer := range slices.Backward(operation.ListSigners()) {
+		status, err := ledger.GetKeyStatus(ctx, payer, key)
+		switch {
+		case connect.CodeOf(err) == connect.CodePermissionDenied:
+			// A limited token cannot read the other payers.
+		case err != nil:
+			return operation, fmt.Errorf("read the status of --%s for account %s: %w", idempotencyKeyFlag, payer, err)
+		case status.Status == keyed.StatusConsumed:
+			return payment.MoveLegToFront(operation, payer).(settlement.Settlement), nil
+		case status.Status == keyed.StatusCanceled:
+			ordered = payment.MoveLegToFront(operation, payer).(settlement.Settlement)
+		}
+	}
+	return ordered, nil
 }
 
 func readLegs(path string, format csvfile.Options) (operation settlement.Settlement, err error) {

@@ -64,6 +64,17 @@ func TestReleases4And5PayOnce(t *testing.T) {
 		p.requireExitCode(0, oldBinary+transfer+flags+" --reference Rnet")
 		require.Contains(p.t, p.requireExitCode(exitCodeConflict, "nerova"+transfer+flags+" --reference Rent"), "Rnet")
 	})
+	runCase("corrected_mint", "100", func(p *payer, flags string) {
+		mint := " mint --key treasury.key" + fromFlag + flags
+		p.requireExitCode(0, oldBinary+mint+" --reference Rnet")
+		p.requireExitCode(exitCodeConflict, "nerova"+mint+" --reference Rent")
+	})
+	runCase("repeated_with_a_receipt", "100", func(p *payer, flags string) {
+		const exitCodeUsage, receipt = 2, " --receipt repeated.receipts"
+		p.requireExitCode(0, "nerova"+transfer+flags+receipt+"; cp repeated.receipts expected.receipts")
+		require.NotContains(p.t, p.requireExitCode(0, "nerova"+transfer+flags+receipt+"; cmp repeated.receipts expected.receipts"), "warning")
+		p.requireExitCode(exitCodeUsage, "nerova"+transfer+flags+"-2"+receipt)
+	})
 	runCase("file_with_added_ids", "200", func(p *payer, _ string) {
 		row := recipient.String() + ",EUR,1.00"
 		p.requireExitCode(0, oldBinary+transfer+" --file "+writeLines(p.t, "to,asset,amount", row))
