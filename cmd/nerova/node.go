@@ -21,6 +21,8 @@ func newNodeCommand() *cobra.Command {
 			"SIGHUP reads the API certificate and the tokens file again, as the node also does every second.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			stderr := command.ErrOrStderr()
+			command.SetErr(logqueue.TimeoutWriter{Output: stderr})
 			if err := privilege.DropCaller(); err != nil {
 				return err
 			}
@@ -28,7 +30,7 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			logger, stopLogger := logqueue.NewLogger(command.ErrOrStderr(), settings.Log.Level)
+			logger, stopLogger := logqueue.NewLogger(stderr, settings.Log.Level)
 			defer stopLogger()
 			return daemon.Run(command.Context(), node.Options{
 				Home: *home, Config: settings, Registry: release.NewRegistry(), Release: release.Number, Logger: logger,

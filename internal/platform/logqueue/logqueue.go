@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"time"
 )
@@ -52,5 +53,22 @@ func (q *queue) forwardLines(output io.Writer) {
 		if droppedCount := q.droppedCount.Swap(0); droppedCount > 0 {
 			slog.New(slog.NewJSONHandler(output, nil)).Warn("dropped log lines because the log reader stalled", "line_count", droppedCount)
 		}
+	}
+}
+
+// TimeoutWriter abandons a write to Output after flushTimeout, so that the last error does not keep a process from exiting.
+type TimeoutWriter struct{ Output io.Writer }
+
+func (w TimeoutWriter) Write(line []byte) (int, error) {
+	line, done := bytes.Clone(line), make(chan error, 1)
+	go func() {
+		_, err := w.Output.Write(line)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return len(line), err
+	case <-time.After(flushTimeout):
+		return 0, os.ErrDeadlineExceeded
 	}
 }
