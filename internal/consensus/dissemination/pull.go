@@ -14,6 +14,9 @@ import (
 // pullInterval separates the requests for a missing segment, body or result.
 const pullInterval = 250 * time.Millisecond
 
+// backlogTimeout is how long a shard of an old height shows that its link has a backlog.
+const backlogTimeout = 5 * time.Second
+
 // Pull is the retry state of a request for missing data of a block. The zero value is due at once.
 type Pull struct {
 	nextAt       time.Duration
@@ -61,6 +64,16 @@ func (a *Assembler) ListHolders(blockHash protocol.Hash) []int {
 	return slices.DeleteFunc(slices.Compact(holders), func(index int) bool { return index == view.SelfIndex() || !view.At(index).IsConnected() })
 }
 
+// RecordShardHeight notes whether the link from sender still delivers the shards of a height before the parent.
+// Each reply to a pull would lengthen that queue, and a faulty sender can only exclude itself.
+func (a *Assembler) RecordShardHeight(now time.Duration, sender *peers.Peer, height uint64) {
+	if currentHeight := a.store.current.view.Height(); height+1 < currentHeight {
+		a.backloggedUntil[sender] = now + backlogTimeout
+	} else if height >= currentHeight {
+		delete(a.backloggedUntil, sender)
+	}
+}
+
 func (a *Assembler) pullSegments(now time.Duration, proposed *Proposal) effect.List {
 	set := a.store.current
 	var requests []wire.Message
@@ -77,6 +90,7 @@ func (a *Assembler) pullSegments(now time.Duration, proposed *Proposal) effect.L
 		return effect.WakeAt(max(stalledAt, proposed.segmentPull.nextAt))
 	}
 	holders := a.ListHolders(proposed.Vote.BlockHash)
+	holders = slices.DeleteFunc(holders, func(index int) bool { return now < a.backloggedUntil[set.view.At(index)] })
 	// Relays that withhold their shards are the first to prevote, so they may be nearly all other holders.
 	if proposerIndex := int(proposed.Vote.ValidatorIndex); proposed.segmentPull.attemptCount == 1 && slices.Contains(holders, proposerIndex) {
 		holders = []int{proposerIndex}
