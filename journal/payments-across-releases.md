@@ -6,7 +6,7 @@
 
 **Cause.** The releases derive different keys. Release 5 read the old key for equal contents only, and left it open.
 
-**Fix.** Once the ID's key is consumed or canceled, the commands, payment files with `--key` and both SDKs cancel the old key. For a settlement they use its payer's own signers. The Go client also searches each paying account's recent statement for a key that the ID and an entry's contents derive. A file reads release 4's key of each new row's contents, and is refused if one is closed.
+**Fix.** Once the ID's key is consumed or canceled, the commands, payment files with `--key` and both SDKs cancel the old key. For a settlement they use its payer's own signers. The Go client also searches each paying account's recent statement for a key that the ID and an entry's contents derive. A file reads release 4's key of each new row's contents, and is refused if one is closed. For a row without a reference it also tries the ID as the reference, because a model that tested the clients suspected, rightly, that renaming that column evaded the check.
 
 **Rejected.** Canceling the old key first left no gap, but [made the published release 5 call open IDs canceled](open-id-reported-canceled.md). Paying under the old key lets two clients pay different contents.
 

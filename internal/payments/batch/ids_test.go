@@ -119,6 +119,15 @@ func TestRelease4CannotRepeatARow(t *testing.T) {
 	f.requirePayments("a;1", "b;1")
 }
 
+func TestReferencesOfRelease4ThatBecomeIDsAreNotPaidAgain(t *testing.T) {
+	f := newFixture(t)
+	paid := instruction{transfer: protocol.Transfer{To: recipient, Amount: protocol.NewAmount(1)}, reference: "INV-1"}
+	paid.key = newKeyAssigner("")(paid)
+	f.commitOperation(paid.buildOperation())
+	f.requireError("line 3", "INV-0;1", "INV-1;1")
+	f.requirePayments(";1;INV-1")
+}
+
 func TestClosedIDDoesNotHideAPaymentOfRelease4(t *testing.T) {
 	f := newFixture(t)
 	transfer := protocol.Transfer{To: recipient, Amount: protocol.NewAmount(1)}

@@ -19,9 +19,15 @@ func (b *Batch) checkRelease4Rows(ctx context.Context, rows []*Row) error {
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row *Row) bool {
 		return isExportedID(row.id) || (row.attempt != nil && row.attempt.instruction == row.instruction)
 	})
-	keys, assignKey := make([]protocol.IdempotencyKey, len(rows)), newKeyAssigner("")
-	for index, row := range rows {
-		keys[index] = assignKey(row.instruction)
+	var keys []protocol.IdempotencyKey
+	var keyRows []*Row
+	assignKey := newKeyAssigner("")
+	for _, row := range rows {
+		keys, keyRows = append(keys, assignKey(row.instruction)), append(keyRows, row)
+		if row.reference == "" {
+			// The column of references may have been renamed to that of the IDs.
+			keys, keyRows = append(keys, assignKey(instruction{transfer: row.transfer, reference: row.id})), append(keyRows, row)
+		}
 	}
 	statuses, err := b.options.Ledger.GetKeyStatuses(ctx, b.options.Account, keys)
 	if err != nil {
@@ -29,8 +35,8 @@ func (b *Batch) checkRelease4Rows(ctx context.Context, rows []*Row) error {
 	}
 	var closed errorList
 	for index, status := range statuses {
-		if status.Status != keyed.StatusOpen {
-			closed.addError(fmt.Errorf("line %d: %s, at height %d or earlier", rows[index].line, b.formatInstruction(rows[index].instruction), status.LastWriteHeight))
+		if row := keyRows[index]; status.Status != keyed.StatusOpen {
+			closed.addError(fmt.Errorf("line %d: %s, at height %d or earlier", row.line, b.formatInstruction(row.instruction), status.LastWriteHeight))
 		}
 	}
 	if closed.count == 0 {
