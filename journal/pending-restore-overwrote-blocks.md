@@ -8,6 +8,8 @@
 
 **Fix.** If a store holds a name that the activation would replace, the pending restore is discarded. The state's manifest leaves first and arrives last, so any release that ran in between has written such a name. A directory with a manifest and no signer is a backup.
 
-**Not done.** A restore that was killed between its commit and its first rename still finishes at the upgrade. It overwrites nothing: the live files become previous files, without a message.
+If no file has moved yet, a block file that is newer than the commit discards the restore too.
 
-**Test.** `TestInterruptedRestoreEndsWithAllOldOrAllNewFiles`, case "after an earlier release has run", and `TestBackupWithACopyOfTheKeyIsStillABackup`.
+**Cost.** The operator repeats a discarded restore.
+
+**Test.** `TestInterruptedRestoreEndsWithAllOldOrAllNewFiles`, the two cases "after an earlier release has run", and `TestBackupWithACopyOfTheKeyIsStillABackup`.

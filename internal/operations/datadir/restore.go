@@ -35,7 +35,7 @@ func Restore(ctx context.Context, backupDirectory, home string, options RestoreO
 		return result, err
 	}
 	defer keySigner.Close()
-	if err := finishRestore(home); err != nil {
+	if err := finishEarlierRestore(home); err != nil {
 		return result, err
 	}
 	if err := checkNetwork(backupDirectory, home); err != nil {

@@ -43,7 +43,15 @@ func FinishInterruptedRestore(home string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(finishRestore(home), lock.Close())
+	return errors.Join(finishEarlierRestore(home), lock.Close())
+}
+
+// finishEarlierRestore is finishRestore for the restore of another process, after which a node may have run.
+func finishEarlierRestore(home string) error {
+	if suffix, err := os.ReadFile(getCommitPath(home)); err == nil && isSuperseded(home, string(suffix)) {
+		return removeStaging(home)
+	}
+	return finishRestore(home)
 }
 
 // finishRestore activates the staged copy if it is committed, and removes what remains of it.
@@ -54,9 +62,6 @@ func finishRestore(home string) error {
 	} else if err != nil {
 		return err
 	}
-	if isSuperseded(home, string(suffix)) {
-		return removeStaging(home)
-	}
 	if err := activateStagedCopy(home, string(suffix)); err != nil {
 		return fmt.Errorf("activate the verified backup, which the node tries again at its next start: %w", err)
 	}
@@ -66,6 +71,11 @@ func finishRestore(home string) error {
 // isSuperseded reports whether a release that ignores a pending restore has since written a file
 // that the activation would replace. Its files are then newer than the backup.
 func isSuperseded(home, suffix string) bool {
+	if state := config.StateDirectory(home); pathExists(filepath.Join(state, stagedName)) &&
+		!pathExists(filepath.Join(state, replacedName+suffix)) && !pathExists(state+suffix) {
+		// No file has moved yet, so a wrong clock can only undo the whole restore.
+		return hasFileNewerThan(config.BlocksDirectory(home), getCommitPath(home))
+	}
 	return slices.ContainsFunc(listRestoredStores(home), func(store string) bool {
 		other := filepath.Join(store, incomingName)
 		if pathExists(filepath.Join(store, stagedName)) {
@@ -73,6 +83,15 @@ func isSuperseded(home, suffix string) bool {
 		}
 		names, _ := listStoreFiles(other) // The activation reports an unreadable directory.
 		return slices.ContainsFunc(names, func(name string) bool { return pathExists(filepath.Join(store, name)) })
+	})
+}
+
+func hasFileNewerThan(store, referencePath string) bool {
+	reference, err := os.Stat(referencePath)
+	names, _ := listStoreFiles(store) // The activation reports an unreadable directory.
+	return err == nil && slices.ContainsFunc(names, func(name string) bool {
+		file, err := os.Stat(filepath.Join(store, name))
+		return err == nil && file.ModTime().After(reference.ModTime())
 	})
 }
 

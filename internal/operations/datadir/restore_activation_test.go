@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -19,6 +20,9 @@ func writeDataFiles(t *testing.T, files string) string {
 		path := filepath.Join(home, "data", name)
 		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 		require.NoError(t, os.WriteFile(path, []byte(contents), 0o600))
+		if contents != "live" { // Only such a file was written after the commit.
+			require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1e9, 0)))
+		}
 	}
 	return home
 }
@@ -57,6 +61,9 @@ func TestInterruptedRestoreEndsWithAllOldOrAllNewFiles(t *testing.T) {
 		"while the blocks arrive":  {commit + previousState + previousBlocks + incomingState + "blocks/restore.incoming/1=new blocks/3=new", restored},
 		"while the state arrives":  {commit + newBlocks + "state/restore.incoming/a=new state/b=new", restored},
 		"with a damaged file":      {commit + oldState + oldBlocks + stagedState + stagedBlocks + "blocks/0.damaged=kept", restored + "blocks/0.damaged=kept"},
+		"after an earlier release has run on the previous files": {
+			commit + oldState + "blocks/1=live " + stagedState + stagedBlocks, oldState + "blocks/1=live",
+		},
 		"after an earlier release has run": {
 			commit + previousState + previousBlocks + incomingState + "blocks/restore.incoming/1=new blocks/1=live state/a=live",
 			previousState + previousBlocks + "blocks/1=live state/a=live",
