@@ -1,0 +1,49 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/knownissue"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+)
+
+func TestArchiveFollowsAfterItsOnlySeedHasLoadedASnapshot(t *testing.T) {
+	t.Parallel()
+	network := createAgedNetwork(t, testAccounts)
+	archive := network.createFollower("archive", returning, "--archive")
+	network.editConfig(returning, func(seed *config.Config) {
+		editConfig(t, archive.home, func(settings *config.Config) { settings.GenesisBalances = seed.GenesisBalances })
+		seed.GenesisBalances, seed.Sync.MinSnapshotGap = "", 1
+	})
+	require.NoError(t, os.RemoveAll(config.StateDirectory(network.getHome(returning))))
+	firstPath := listBlockFiles(t, config.BlocksDirectory(network.getHome(1)))[0]
+	contents, err := os.ReadFile(firstPath)
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(config.BlocksDirectory(archive.home), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(config.BlocksDirectory(archive.home), filepath.Base(firstPath)), contents, 0o600))
+	network.startWithoutLoad()
+	network.applyAction(scenario.Start, returning)
+	network.waitUntilVoting(returning)
+
+	archive.start(latestRelease)
+	var firstHeight, laterHeight uint64
+	archive.waitForStatus(func(status *nerovav1.GetStatusResponse) bool {
+		firstHeight = status.GetHeight()
+		return firstHeight > 0 && status.GetNetworkHeight() > generatedBlockCount
+	})
+	deadline := time.Now().Add(5 * time.Second)
+	archive.waitForStatus(func(status *nerovav1.GetStatusResponse) bool {
+		laterHeight = status.GetHeight()
+		return laterHeight > firstHeight || time.Now().After(deadline)
+	})
+	knownissue.ExpectFailure(t, "no peer sends the skipped blocks", func(t require.TestingT) {
+		require.Greater(t, laterHeight, firstHeight, "no peer sends the skipped blocks")
+	})
+}
