@@ -9,6 +9,7 @@ var scenarioByMutation = map[string]string{
 	"any_failure_lowers_capacity":  "TestFaultyProposersDoNotShrinkTheBlocksOfOthers",
 	"first_sender_fills_block":     "TestFloodOfMoreThanABlockDisplacesNoPayment",
 	"copy_displaces_original":      "TestWronglySignedCopiesDelayNoOriginal",
+	"lock_ignored":                 "TestLockedValidatorPrevotesNoOtherBlock",
 	"suspensions_ignored":          "TestFaultyProposersAreSuspended",
 	"minority_suspends_proposer":   "TestFaultyValidatorsSuspendNoCorrectOne",
 }
