@@ -216,7 +216,7 @@ func TestOverloadBacklogIsBounded(t *testing.T) {
 	c := newCluster(t, 1)
 	c.nodes[0].SetBehavior(apitest.Behavior{Refusal: &protocol.Refusal{Code: protocol.RefusalOverloaded, RetryAfter: time.Hour}})
 	ledger := c.newClient(Config{MaxOverloadRetries: 1, HedgeDelay: time.Hour, RetryTimeout: time.Hour})
-	results := submitAll(t.Context(), ledger, slices.Repeat(c.SignTransfers(1), backlogPerOverloadRetry+excessCount), WithFirstSubmission())
+	results := submitAll(t.Context(), ledger, slices.Repeat(c.SignTransfers(1), backlogPerOverloadRetry+excessCount))
 	for range excessCount {
 		requireInconclusiveRefusal(t, protocol.RefusalOverloaded, (<-results).err)
 	}
