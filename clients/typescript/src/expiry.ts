@@ -9,11 +9,65 @@ import { computeTransactionId, getExpiryMs } from "./transaction.js";
 
 const MAX_VALIDITY_MS = 300_000n;
 
+/** A scan that has not begun, which later calls can join. */
+interface QueuedScan {
+  transactionIds: string[];
+  afterHeight: bigint;
+  executedIds: Promise<Set<string>>;
+}
+
+/** One scan of each pool runs at a time, because a halt makes hundreds of calls expire together. */
+const scanQueues = new WeakMap<NodePool, { queued: Set<QueuedScan>; last: Promise<unknown> }>();
+
+/** A missing block fails a whole scan, so only transactions whose windows overlap share one. */
+function hasSimilarExpiry(firstId: string, otherId: string): boolean {
+  const differenceMs = getExpiryMs(firstId) - getExpiryMs(otherId);
+  return differenceMs <= MAX_VALIDITY_MS && -differenceMs <= MAX_VALIDITY_MS;
+}
+
+function enqueueScan(pool: NodePool, transactionIds: string[], afterHeight: bigint): Promise<Set<string>> {
+  const queue = scanQueues.get(pool) ?? { queued: new Set<QueuedScan>(), last: Promise.resolve() };
+  scanQueues.set(pool, queue);
+  for (const scan of queue.queued) {
+    if (
+      ![...transactionIds, ...scan.transactionIds].every((id) =>
+        hasSimilarExpiry(scan.transactionIds[0]!, id),
+      )
+    )
+      continue;
+    scan.transactionIds = scan.transactionIds.concat(transactionIds);
+    if (afterHeight < scan.afterHeight) scan.afterHeight = afterHeight;
+    return scan.executedIds;
+  }
+  const scan: QueuedScan = {
+    transactionIds,
+    afterHeight,
+    executedIds: queue.last.then(() => {
+      queue.queued.delete(scan);
+      return pool.runSharedWork(() => scanBlocks(pool, scan.transactionIds, scan.afterHeight));
+    }),
+  };
+  queue.queued.add(scan);
+  queue.last = scan.executedIds.catch(() => {});
+  return scan.executedIds;
+}
+
 /**
- * Returns those of transactionIds that a block above afterHeight contains. It requires a verified
+ * Returns a set with those of transactionIds that a block above afterHeight contains. It requires a verified
  * header after every expiry, and throws unless the nodes supply all blocks of the validity windows.
  */
 export async function findExecutedIds(
+  pool: NodePool,
+  transactionIds: string[],
+  afterHeight: bigint,
+): Promise<Set<string>> {
+  if (transactionIds.length === 0) return new Set();
+  const executedIds = await pool.waitUntilDeadline(enqueueScan(pool, transactionIds, afterHeight));
+  if (!executedIds) throw new Error("the blocks of the validity window were not read within timeoutMs");
+  return executedIds;
+}
+
+async function scanBlocks(
   pool: NodePool,
   transactionIds: string[],
   afterHeight: bigint,

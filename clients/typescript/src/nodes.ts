@@ -15,6 +15,9 @@ import { TrustChain } from "./trust.js";
 
 const MAX_SAMPLE_LAG_MS = 30_000n;
 const RETRY_DELAY_MS = 250;
+/** All calls together begin at most about one round of retries in this time, or a halt would saturate the event loop. */
+const SHARED_RETRY_INTERVAL_MS = 50;
+const MAX_RETRY_DELAY_MS = 10_000;
 const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 /** After this time without a successful poll for transitions, verification waits for one. */
 const POLL_INTERVAL_MS = 60_000;
@@ -41,6 +44,7 @@ export class NodePool {
   /** The end of the public call that is in progress, in the time of performance.now. */
   readonly #callDeadline = new AsyncLocalStorage<number>();
   #preferredIndex = 0;
+  #waitingCallCount = 0;
   #polledAt = { monotonicMs: -Infinity, wallMs: -Infinity };
   #runningPoll?: Promise<void>;
   #runningConfirmation?: Promise<void>;
@@ -77,16 +81,23 @@ export class NodePool {
     return this.#callDeadline.run(this.#getDeadline(), runCall);
   }
 
+  /** Gives work that several calls share its own timeout, instead of that of the call which starts it. */
+  runSharedWork<T>(runWork: () => Promise<T>): Promise<T> {
+    return this.#callDeadline.run(performance.now() + this.#options.timeoutMs, runWork);
+  }
+
   #getDeadline(): number {
     return this.#callDeadline.getStore() ?? performance.now() + this.#options.timeoutMs;
   }
 
-  /** Waits for work that several calls share, but no longer than this call may last. */
-  async waitUntilDeadline(work: Promise<void> | undefined): Promise<void> {
+  /** Waits for work that several calls share. Returns undefined once this call may last no longer. */
+  async waitUntilDeadline<T>(work: Promise<T> | undefined): Promise<T | undefined> {
     let timer: NodeJS.Timeout | undefined;
     const delayMs = Math.min(this.#getDeadline() - performance.now(), MAX_TIMER_DELAY_MS);
-    await Promise.race([work, new Promise((resolve) => (timer = setTimeout(resolve, Math.max(delayMs, 1))))]);
-    clearTimeout(timer);
+    const timeout = new Promise<undefined>(
+      (resolve) => (timer = setTimeout(() => resolve(undefined), Math.max(delayMs, 1))),
+    );
+    return Promise.race([work, timeout]).finally(() => clearTimeout(timer));
   }
 
   /**
@@ -131,9 +142,16 @@ export class NodePool {
       }
       if (untried.length === 0) {
         untried = candidates;
-        await this.waitUntilDeadline(sleep(RETRY_DELAY_MS * (1 + Math.random())));
+        await this.#waitForRetry(deadline);
       }
     }
+  }
+
+  async #waitForRetry(deadline: number): Promise<void> {
+    const sharedDelayMs = Math.min(++this.#waitingCallCount * SHARED_RETRY_INTERVAL_MS, MAX_RETRY_DELAY_MS);
+    const delayMs = Math.max(RETRY_DELAY_MS, sharedDelayMs) * (1 + Math.random());
+    await sleep(Math.max(1, Math.min(delayMs, deadline - performance.now())));
+    this.#waitingCallCount--;
   }
 
   /** Returns the proven value of key at the verified height or later. */

@@ -15,6 +15,7 @@ import {
   verifyReceipt,
   type ClientOptions,
 } from "../src/index.js";
+import { findExecutedIds } from "../src/expiry.js";
 import { NodePool } from "../src/nodes.js";
 import { attachPaymentId } from "../src/payment-id.js";
 import { fetchConsumer } from "../src/payments.js";
@@ -33,6 +34,16 @@ function createClient(
   options?: Partial<ClientOptions>,
 ): Client {
   return new Client({ genesisHash: network.genesisHash, endpoints, timeoutMs: 20_000, ...options });
+}
+
+function createPool({ genesisHash }: FakeNetwork, endpoints: { url: string }[], timeoutMs: number): NodePool {
+  return new NodePool({
+    genesisHash,
+    endpoints,
+    maxStateAgeMs: 60_000,
+    timeoutMs,
+    attemptTimeoutMs: timeoutMs,
+  });
 }
 
 /** Replaces the founder at height 10, an hour ago. `node` describes a correct node. */
@@ -263,13 +274,42 @@ test("a failed node does not hide that the others deny blocks", async (context) 
     },
   );
   const failed = await network.startNode({ latest }, { StreamBlocks: () => ({ code: "unavailable" }) });
-  const pool = new NodePool({
-    genesisHash: network.genesisHash,
-    endpoints: [limited, failed],
-    maxStateAgeMs: 60_000,
-    timeoutMs: 3000,
-    attemptTimeoutMs: 3000,
-  });
+  const pool = createPool(network, [limited, failed], 3000);
   await assert.rejects(fetchConsumer(pool, attachPaymentId("rent", transfer, [payer]).current, 7n));
   assert.ok(statementCount > 0);
+});
+
+test("the calls that wait for a halted network share a rate of retries", async (context) => {
+  const callCount = 60;
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  let requestCount = 0;
+  const endpoint = await network.startNode(
+    { latest },
+    { GetBalance: () => (requestCount++, { code: "unavailable" }) },
+  );
+  const client = createClient(network, [endpoint], { timeoutMs: 4000 });
+  await Promise.all(Array.from({ length: callCount }, () => assert.rejects(client.getBalance(address, 0))));
+  assert.ok(requestCount < 6 * callCount, `${requestCount} requests`);
+});
+
+test("concurrent proofs of an expiry share their reads", async (context) => {
+  const callCount = 20;
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 1, ageMs: 0, signer: network.founder });
+  let requestCount = 0;
+  const endpoint = await network.startNode(
+    { latest },
+    { StreamBlocks: () => (requestCount++, { code: "not_found" }) },
+  );
+  const pool = createPool(network, [endpoint], 20_000);
+  await pool.runWithFailover((node) => pool.fetchLatestHeader(node));
+  const expiryMs = BigInt(Date.now() - 1000);
+  const id = computeTransactionId(
+    await signTransaction(transfer, [payer], { genesisHash: network.genesisHash, expiryMs }),
+  );
+  await Promise.all(
+    Array.from({ length: callCount }, () => assert.rejects(findExecutedIds(pool, [id], 0n), /not_found/)),
+  );
+  assert.ok(requestCount <= 2, `${requestCount} requests`);
 });
