@@ -146,6 +146,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [approval-paid-early](approval-paid-early.md): An approval paid before its start.
 - [approval-reported-twice](approval-reported-twice.md): Two runs of one approval both report a new payment.
 - [approvals-of-replaced-keys](approvals-of-replaced-keys.md): Approvals survive the replacement of a governance key.
+- [archive-behind-a-snapshot](archive-behind-a-snapshot.md): An archive stalls once its only seed has loaded a snapshot.
 - [archived-blocks-overwritten](archived-blocks-overwritten.md): Pruning overwrote archived blocks after a restore.
 - [canceled-id-paid](canceled-id-paid.md): A canceled ID was paid.
 - [catch-up-duplicate-requests](catch-up-duplicate-requests.md): Catch-up filled a slow link with duplicates.
@@ -195,6 +196,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [permanent-state-of-one-client](permanent-state-of-one-client.md): One client can add about 40 GB of permanent state a day.
 - [plain-key-conflict](plain-key-conflict.md): --idempotency-key reported other contents as an earlier payment.
 - [pruning-without-a-verified-copy](pruning-without-a-verified-copy.md): Pruning deleted blocks of which no verified copy existed.
+- [pulls-fill-slow-link](pulls-fill-slow-link.md): Pulls kept a slow link saturated.
 - [read-error-disowned-blocks](read-error-disowned-blocks.md): A transient read error made a node disown its older blocks.
 - [readmitted-validator-governance](readmitted-validator-governance.md): Admitting a key again returned its governance to the voting key.
 - [ready-while-paused](ready-while-paused.md): /readyz passed on a node that refused every payment.
@@ -203,7 +205,9 @@ One entry for each design decision: the problem, the options with their numbers,
 - [refused-signatures-stall-other-clients](refused-signatures-stall-other-clients.md): One client's refused transactions delayed the payments of all others.
 - [release-4-draft-reported-canceled](release-4-draft-reported-canceled.md): A transaction file of release 4 reported a paid ID as canceled.
 - [release-4-transaction-files](release-4-transaction-files.md): A transaction file of release 4 paid an ID again.
+- [reordered-settlement-with-plain-key](reordered-settlement-with-plain-key.md): A settlement with a plain key paid again with reordered legs.
 - [repair-truncated-block-file](repair-truncated-block-file.md): The repair deleted intact blocks after a read error.
+- [repeated-command-with-receipt](repeated-command-with-receipt.md): A repeated payment failed on its own receipt file.
 - [repeated-payment-hang](repeated-payment-hang.md): One failed node made a repeated payment hang.
 - [repeated-restore](repeated-restore.md): A repeated restore named the wrong previous files.
 - [restore-dropped-archive-history](restore-dropped-archive-history.md): A restore removed an archive's old blocks.
@@ -220,6 +224,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [slow-fsync-livelock](slow-fsync-livelock.md): No block committed if a needed validator's fsync took over 2 s.
 - [slow-signer-never-paid](slow-signer-never-paid.md): A slow signer never paid a file.
 - [snapshot-leases](snapshot-leases.md): Peers' leases can take every snapshot slot.
+- [statement-search-cost](statement-search-cost.md): The search for a payment of release 4 slowed every payment, and missed mints.
 - [statement-search-oscillated](statement-search-oscillated.md): The search for a payment of release 4 missed the newest entry.
 - [stream-refusal-of-paid-transfer](stream-refusal-of-paid-transfer.md): A stream ended with a final refusal, and its transfer was paid.
 - [stream-stayed-at-slow-node](stream-stayed-at-slow-node.md): A block stream never left a slow node.
