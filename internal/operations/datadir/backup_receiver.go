@@ -46,7 +46,7 @@ func (b Backup) Receive(openStream func(request io.Reader) (io.Reader, error)) (
 		if err := checkNetwork(b.BaseDirectory, b.Home); err != nil {
 			return 0, err
 		}
-		if r.request.KnownFiles, err = computeFileDigests(config.BlocksDirectory(b.BaseDirectory)); err != nil {
+		if r.request.KnownFiles, err = computeIntactFileDigests(config.BlocksDirectory(b.BaseDirectory), b.Progress); err != nil {
 			return 0, err
 		}
 	}

@@ -4,10 +4,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/blocklog"
 )
 
 const digestSampleSize = 4096
@@ -42,6 +46,31 @@ func computeFileDigests(directory string) (fileDigests, error) {
 		}
 		if digests[name], err = computeFileDigest(path, file.Size()); err != nil {
 			return nil, err
+		}
+	}
+	return digests, nil
+}
+
+// computeIntactFileDigests reads every file completely and omits the damaged ones, so that a backup copies those again.
+func computeIntactFileDigests(directory string, progress ProgressFunc) (fileDigests, error) {
+	digests, err := computeFileDigests(directory)
+	if err != nil {
+		return nil, err
+	}
+	log, err := blocklog.Open(vfs.OS, directory, blocklog.Options{ReadOnly: true, ForRepair: true})
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	if _, err := log.ReadTransitions(0, math.MaxInt); err != nil {
+		maps.DeleteFunc(digests, func(name string, _ [sha256.Size]byte) bool { return !isBlockFileName(name) })
+	}
+	extents := log.ListExtents()
+	for index, extent := range extents {
+		progress.report("verifying the base", float64(index)/float64(len(extents)))
+		if _, err := log.VerifyBlockFile(extent.FirstHeight, func(int64) error { return nil }); err != nil {
+			prefix := fmt.Sprintf("%020d-", extent.FirstHeight)
+			maps.DeleteFunc(digests, func(name string, _ [sha256.Size]byte) bool { return strings.HasPrefix(name, prefix) })
 		}
 	}
 	return digests, nil
