@@ -12,6 +12,6 @@
 
 **Cost.** For a minute after half of the power has restarted, faulty proposers are not suspended either.
 
-**What remains.** A proposer that clients saturate for two of its turns is still suspended. Its peers see the same late blocks as from a faulty one, and taking its turns away is also the right reaction. We did not trace the validator that proposed nothing for 70 heights behind a slow link. No report named it, which fits the pause of 30 heights that a lagging validator takes by itself.
+**What remains.** A proposer that clients saturate for two of its turns is still suspended. Its peers see the same late blocks as from a faulty one, and taking its turns away also protects the other clients. `TestProposerThatClientsSaturateIsNotSuspended` is expected to fail. We did not trace the validator that proposed nothing for 70 heights behind a slow link. No report named it, which fits the pause of 30 heights that a lagging validator takes by itself.
 
 **Test.** `TestColdProposerIsNotSuspendedAfterAPowerLossOfAllHosts`.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/network/wire"
 	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/protocol"
@@ -65,5 +66,21 @@ func TestNewQuorumCommitsWithoutTheLastBlockOfTheOutgoingSet(t *testing.T) {
 	require.Nil(t, s.result.Violation)
 	knownissue.ExpectFailure(t, "no block follows", func(t require.TestingT) {
 		require.Greater(t, s.ledger.header.Height, height, "no block follows")
+	})
+}
+
+func TestProposerThatClientsSaturateIsNotSuspended(t *testing.T) {
+	const saturatedAt, endAt = 10 * time.Second, 90 * time.Second
+	s := newLoadedScenario(t, 7, release.Number, endAt)
+	s.observeBlock = func(uint32) {
+		if proposer := s.listNextProposers()[0]; proposer.index < 2 && s.now > saturatedAt {
+			proposer.workStalledUntil = s.now + 2*time.Second
+		}
+	}
+	s.runTicksUntil(endAt)
+
+	require.Nil(t, s.result.Violation)
+	knownissue.ExpectFailure(t, "a correct proposer is suspended", func(t require.TestingT) {
+		require.Zero(t, s.result.Counters["log/a proposer is suspended"], "a correct proposer is suspended")
 	})
 }
