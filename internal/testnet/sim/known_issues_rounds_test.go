@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/ledger/release"
+	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/testnet/knownissue"
+	"nerova.example/ledger/protocol"
+)
+
+// The Byzantine validator is otherwise silent, and at every eighth height the prevotes of rounds 0 and 1 are lost.
+// That height reaches the leaderless round, which keeps the bound unless a certificate is revealed late.
+func TestLateCertificateDoesNotSplitTheLeaderlessRound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a scenario runs on one goroutine, so the race detector adds nothing")
+	}
+	const duration, lossPeriod = time.Minute, 8
+	silence := behavior{name: "stay_silent", replace: func(p *process, _ wire.Message, _ []protocol.PublicKey) bool {
+		return p.simulation.now >= scenarioStart-maxBlockGap
+	}}
+	var longestGaps [2]time.Duration
+	t.Run("behavior", func(t *testing.T) {
+		for index, added := range []behavior{{name: "none"}, {name: "reveal_certificate_late", react: revealCertificateLate}} {
+			t.Run(added.name, func(t *testing.T) {
+				s := newLoadedScenario(t, 4, release.Number, scenarioStart+duration, silence, added)
+				s.dropsMessage = func(_, _ *host, message wire.Message) bool {
+					vote, _ := extractVote(message)
+					isLost := vote.Type == protocol.VotePrevote && vote.Round < 2 || message.Kind() == wire.KindVotes
+					return isLost && s.now >= scenarioStart && s.ledger.header.Height%lossPeriod == 0
+				}
+				s.runTicksUntil(scenarioStart)
+				longestGaps[index] = measureLongestGap(s, scenarioStart+duration)
+			})
+		}
+	})
+	require.LessOrEqual(t, longestGaps[0], maxBlockGap)
+	knownissue.ExpectFailure(t, "the gap exceeds the bound", func(t require.TestingT) {
+		require.LessOrEqual(t, longestGaps[1], maxBlockGap, "the gap exceeds the bound")
+	})
+}
