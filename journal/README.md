@@ -148,6 +148,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [approvals-of-replaced-keys](approvals-of-replaced-keys.md): Approvals survive the replacement of a governance key.
 - [archive-behind-a-snapshot](archive-behind-a-snapshot.md): An archive stalls once its only seed has loaded a snapshot.
 - [archived-blocks-overwritten](archived-blocks-overwritten.md): Pruning overwrote archived blocks after a restore.
+- [backup-linked-damage](backup-linked-damage.md): An incremental backup linked a damaged file.
 - [canceled-id-paid](canceled-id-paid.md): A canceled ID was paid.
 - [catch-up-duplicate-requests](catch-up-duplicate-requests.md): Catch-up filled a slow link with duplicates.
 - [client-verified-both-forks](client-verified-both-forks.md): The Go client verified both sides of a fork.
@@ -234,6 +235,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [transient-state-read-error](transient-state-read-error.md): A transient read error on every validator halted the network.
 - [typescript-calls-never-ended](typescript-calls-never-ended.md): TypeScript calls skipped nodes and outlasted their timeout.
 - [typescript-rejected-genuine-receipts](typescript-rejected-genuine-receipts.md): Concurrent calls of a new TypeScript client rejected genuine receipts.
+- [typescript-slow-after-halt](typescript-slow-after-halt.md): A TypeScript client stayed unusable for a minute after a halt.
 - [undecodable-request-lacks-refusal](undecodable-request-lacks-refusal.md): An undecodable request had no refusal detail.
 - [undetected-restores](undetected-restores.md): Restores that escaped the fence.
 - [unmeasured-space-shortage](unmeasured-space-shortage.md): A quota ended the process, and other shortages closed the API in a loop.

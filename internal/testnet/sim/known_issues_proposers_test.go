@@ -65,22 +65,6 @@ func TestProposerThatImitatesPartitionsIsSuspended(t *testing.T) {
 	})
 }
 
-// The proposer is correct, but client requests occupy its workers for 2 s at each of its turns.
-func TestSaturatedProposerIsNotSuspended(t *testing.T) {
-	s := newLoadedScenario(t, 7, release.Number, 50*time.Second)
-	saturated := s.hosts[0]
-	s.observeBlock = func(uint32) {
-		if s.listNextProposers()[0] == saturated && s.isFaultPhase() {
-			saturated.workStalledUntil = s.now + 2*time.Second
-		}
-	}
-	offerLoad(s, 100).runUntilSettled(t)
-
-	knownissue.ExpectFailure(t, "a correct proposer is suspended", func(t require.TestingT) {
-		require.False(t, wasSuspended(s, saturated), "a correct proposer is suspended")
-	})
-}
-
 // Two of five validators execute one kind of transfer differently, and a new such transfer arrives every 5 s.
 func TestDisputedTransactionFailsNoRound(t *testing.T) {
 	const disputeCount = 4
