@@ -114,7 +114,7 @@ func (c *Client) visitPayments(
 		}
 	}
 	for _, height := range slices.Sorted(maps.Keys(indexesByHeight)) {
-		consumers, err := c.fetchConsumers(ctx, account, height)
+		consumers, err := c.fetchConsumers(ctx, account, height, listMintRecipients(indexesByHeight[height], getPayment)...)
 		if err != nil {
 			return fmt.Errorf("read the block at height %d: %w", height, err)
 		}
@@ -132,6 +132,17 @@ func (c *Client) visitPayments(
 		}
 	}
 	return nil
+}
+
+// listMintRecipients returns the accounts whose statements have the mints, which that of the issuer lacks.
+func listMintRecipients(indexes []int, getPayment func(index int) (payment.Payment, error)) []protocol.Address {
+	recipients := map[protocol.Address]bool{}
+	for _, index := range indexes {
+		if contents, err := getPayment(index); err == nil && contents.Kind == "mint" {
+			recipients[*contents.Legs[0].To] = true
+		}
+	}
+	return slices.Collect(maps.Keys(recipients))
 }
 
 func (c *Client) getKeyStatusesConcurrently(ctx context.Context, account protocol.Address, keys []protocol.IdempotencyKey) ([]KeyStatus, error) {
@@ -156,8 +167,10 @@ type keyConsumer struct {
 }
 
 // fetchConsumers returns the payments that consumed keys of account at height. It
-// returns none if every endpoint has pruned the block.
-func (c *Client) fetchConsumers(ctx context.Context, account protocol.Address, height uint64) (map[protocol.IdempotencyKey]keyConsumer, error) {
+// returns none if every endpoint has pruned the block. A limited token reads the statements of account and recipients.
+func (c *Client) fetchConsumers(
+	ctx context.Context, account protocol.Address, height uint64, recipients ...protocol.Address,
+) (map[protocol.IdempotencyKey]keyConsumer, error) {
 	consumers := map[protocol.IdempotencyKey]keyConsumer{}
 	stream := c.newBlockStream(BlockRange{From: height, To: height}, requestOptions{isPinned: true}, func(block *Block, _ error) bool {
 		addBlockConsumers(consumers, account, block)
@@ -168,7 +181,12 @@ func (c *Client) fetchConsumers(ctx context.Context, account protocol.Address, h
 		if err := stream.followEndpoint(ctx, e); !isDenied(err) {
 			return err
 		}
-		return c.addStatementConsumers(ctx, e, consumers, account, height)
+		for _, address := range append(recipients, account) {
+			if err := c.addStatementConsumers(ctx, e, consumers, account, address, height); err != nil && (address == account || !isDenied(err)) {
+				return err
+			}
+		}
+		return nil
 	})
 	if hasRefusalCode(err, protocol.RefusalPruned, protocol.RefusalNotIndexed) || isDenied(err) {
 		return consumers, nil
@@ -188,11 +206,11 @@ func addBlockConsumers(consumers map[protocol.IdempotencyKey]keyConsumer, accoun
 	}
 }
 
-// addStatementConsumers serves a token that may read only its accounts. A mint is not in its issuer's statement.
+// addStatementConsumers serves a token that may read only its accounts.
 func (c *Client) addStatementConsumers(
-	ctx context.Context, e *endpoint, consumers map[protocol.IdempotencyKey]keyConsumer, account protocol.Address, height uint64,
+	ctx context.Context, e *endpoint, consumers map[protocol.IdempotencyKey]keyConsumer, account, address protocol.Address, height uint64,
 ) error {
-	return visitPages(account, BlockRange{From: height, To: height}, func(entry *StatementEntry) error {
+	return visitPages(address, BlockRange{From: height, To: height}, func(entry *StatementEntry) error {
 		if entry.Payment.Account == account && len(entry.MovedLegs) > 0 {
 			consumers[entry.Payment.Key] = keyConsumer{entry.Payment, func() *CommittedTransaction { return new(entry.CommittedTransaction) }}
 		}

@@ -1,6 +1,6 @@
 # A payment file's exit code hid its outcome
 
-**Found by** the model that listed the known bugs, by reading.
+**Found by** models that read and tested the commands, as leads.
 
 **Symptom.** A file with a conflict and a failed row exited with 4 instead of 7. A paid file exited with 1 if its summary could not be printed.
 

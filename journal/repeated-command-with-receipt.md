@@ -1,6 +1,6 @@
 # A repeated payment failed on its own receipt file
 
-**Found by** the model that listed the known bugs, by reading.
+**Found by** models that read and tested the commands, as leads.
 
 **Symptom.** Repeating a paid command with `--payment-id` and `--receipt` exited with 2, because the file existed.
 

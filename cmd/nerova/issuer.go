@@ -15,6 +15,7 @@ type issuerCommand struct {
 	name, summary string
 	version       protocol.Version
 	hasHolder     bool
+	hasProposal   bool
 	build         buildIssuerOperationFunc
 }
 
@@ -37,7 +38,7 @@ var issuerCommands = []issuerCommand{
 	{name: "unfreeze", summary: "Allow the payments from a frozen balance", version: 4, hasHolder: true, build: newFreezeBuilder(false)},
 	{name: "pause", summary: "Block every payment of an asset", version: 4, build: newPauseBuilder(true)},
 	{name: "unpause", summary: "Allow the payments of a paused asset", version: 4, build: newPauseBuilder(false)},
-	{name: "burn-frozen", summary: "Burn the amount of a frozen balance that governance has approved", version: 5, hasHolder: true, build: findApprovedBurn},
+	{name: "burn-frozen", summary: "Burn the amount of a frozen balance that governance has approved", version: 5, hasHolder: true, hasProposal: true, build: findApprovedBurn},
 }
 
 func (c issuerCommand) newCommand() *cobra.Command {
@@ -62,6 +63,9 @@ func (c issuerCommand) describeCommand(flagUsage, example string) *cobra.Command
 	}
 	if c.hasHolder {
 		command.Use, command.Example, command.Args = command.Use+" ADDRESS", command.Example+" nrv5c1e...", cobra.ExactArgs(1)
+	}
+	if c.hasProposal {
+		command.Flags().String(proposalFlag, "", "`ID` of the proposal; required if several authorize different amounts")
 	}
 	command.Flags().String("asset", "", "asset `code` or ID; optional if the network has one asset")
 	return command
