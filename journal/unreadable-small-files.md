@@ -6,8 +6,8 @@
 
 **Cause.** These readers classified wrong contents as damage, but returned a failed read as fatal.
 
-**Fix.** Each treats `EIO` like wrong contents. A failed read proves no damage, so nothing that matters is overwritten for it. A state whose manifest is readable again is verified and kept. A validator without a readable record signs nothing, and reopens its data if the record returns before a fence replaces it; otherwise an outage of shared storage would leave a third of the power waiting for an override. An unreadable body keeps its file until its height has passed. The evidence file is renamed. The mark and a reused body file are truncated, because a partial write must read the bad block.
+**Fix.** Each treats `EIO` like wrong contents. A failed read proves no damage, so nothing that matters is overwritten for it. A state whose manifest is readable again is verified and kept. A validator without a readable record signs nothing, and reopens its data if the record returns before a fence replaces it; otherwise an outage of shared storage would leave a third of the power waiting for an override. An unreadable body keeps its file until its height has passed. The evidence file is renamed. A replaced mark and a reused body file are truncated, because a partial write must read the bad block.
 
-**Cost.** An unreadable mark counts as missing for that start.
+**Cost.** A mark that stays unreadable costs a fence. The first version of this fix had [three defects](transient-read-errors.md).
 
-**Test.** `TestUnreadableRecordDoesNotPreventTheStart`, `TestUnreadableMarkOrBodyDoesNotPreventSigning`, `TestBodySurvivesATransientReadError`, `TestUnreadableManifestIsDamageThatAnImportRepairs` and `TestUnreadableReportsDoNotPreventTheStart`.
+**Test.** `TestUnreadableRecordDoesNotPreventTheStart`, `TestUnreadableBodyDoesNotPreventSigning`, `TestBodySurvivesATransientReadError`, `TestUnreadableManifestIsDamageThatAnImportRepairs` and `TestUnreadableReportsDoNotPreventTheStart`.

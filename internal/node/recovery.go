@@ -13,7 +13,7 @@ import (
 var (
 	errSnapshotNeeded  = errors.New("a snapshot is needed")
 	errRepairRequested = errors.New("the operator requested a repair")
-	errRecordReadable  = errors.New("the signing record is readable again")
+	errRecordReadable  = errors.New("the signing record, its mark or a saved block body is readable again")
 )
 
 // PrepareRecovery reports whether a Synchronizer can remove cause, an error from a Node or

@@ -66,8 +66,11 @@ func (s *storage) open(options Options, document *genesis.Document, key *protoco
 }
 
 func (s *storage) openChain(options Options, document *genesis.Document, log *blocklog.Log) (replayedCount uint64, err error) {
-	if request, err := datadir.LoadSnapshotRequest(options.Home); err != nil || request != nil {
-		return 0, cmp.Or(err, errSnapshotNeeded)
+	if request, err := datadir.LoadSnapshotRequest(options.Home); err != nil {
+		return 0, err
+	} else if request != nil {
+		// PrepareRecovery stores this text as the reason if the request came from a failed lookup.
+		return 0, fmt.Errorf("%w: %s", errSnapshotNeeded, request.Reason)
 	}
 	if s.state, err = openState(options, document, log); err != nil {
 		return 0, err
@@ -95,6 +98,9 @@ func (s *storage) openSigner(options Options, genesis protocol.Checkpoint, key *
 	s.closers = append(s.closers, s.signer)
 	if err := s.signer.MarkAccessError(); err != nil {
 		options.Logger.Warn("the high-water mark is not writable, so a restored volume image is not detected; set signing_mark", "error", err)
+	}
+	if paths := s.signer.ListUnreadableBodies(); len(paths) > 0 {
+		options.Logger.Error("cannot read saved block bodies; the read is retried until their height commits", "paths", paths)
 	}
 	if defect := s.signer.Defect(); defect != nil {
 		options.Logger.Error("the signing record may lack votes, so a validator signs nothing before a fence", "error", defect)

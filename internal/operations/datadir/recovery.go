@@ -36,10 +36,13 @@ func (r SnapshotRequest) Save(home string) error {
 
 // LoadSnapshotRequest returns nil if there is no request.
 func LoadSnapshotRequest(home string) (*SnapshotRequest, error) {
-	data, err := os.ReadFile(config.SnapshotRequestPath(home))
+	data, err := readOptionalFile(config.SnapshotRequestPath(home))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	} else if err != nil && !errors.Is(err, syscall.EIO) {
+	}
+	if errors.Is(err, syscall.EIO) {
+		return &SnapshotRequest{Reason: unreadableReason}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	var request SnapshotRequest
@@ -74,7 +77,10 @@ func RequestSnapshot(home, reason string, obsoletePaths ...string) error {
 	return renameWithTimestamp(obsoletePaths...)
 }
 
-const repairReason = "the operator requested a repair"
+const (
+	repairReason     = "the operator requested a repair"
+	unreadableReason = "the snapshot request is unreadable"
+)
 
 // RequestRepair is RequestSnapshot that also ends the stop after a divergence.
 func RequestRepair(home string) error {
@@ -89,10 +95,10 @@ func (r SnapshotRequest) CanKeepState() bool {
 	return (r.Reason == repairReason || strings.Contains(r.Reason, ErrBalancesMissing.Error())) && r.Height == nil
 }
 
-// CanKeepVerifiedState reports whether the request followed a failed read of the local state, and has
-// not begun to replace it. The failure may have been transient.
+// CanKeepVerifiedState reports whether the request followed a failed read of the local state or of
+// the request, and has not begun to replace it. The failure may have been transient.
 func (r SnapshotRequest) CanKeepVerifiedState() bool {
-	return strings.Contains(r.Reason, state.ErrCorrupt.Error()) && r.Height == nil
+	return (strings.Contains(r.Reason, state.ErrCorrupt.Error()) || strings.Contains(r.Reason, unreadableReason)) && r.Height == nil
 }
 
 // renameWithTimestamp durably appends the current time to the name of each file that exists.
@@ -111,6 +117,15 @@ func renameDurably(oldPath, newPath string) error {
 		return err
 	}
 	return vfs.OS.SyncDirectory(filepath.Dir(newPath))
+}
+
+// readOptionalFile is os.ReadFile that returns fs.ErrNotExist if the open of an absent file fails with EIO.
+func readOptionalFile(path string) ([]byte, error) {
+	contents, err := os.ReadFile(path)
+	if errors.Is(err, syscall.EIO) && !pathExists(path) {
+		return nil, fs.ErrNotExist
+	}
+	return contents, err
 }
 
 func pathExists(path string) bool {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"syscall"
 
 	"nerova.example/ledger/internal/config"
@@ -19,7 +18,7 @@ import (
 // damaged file, because no peer can replace it. The node must hold the lock of home.
 func RepairEvidence(home string, genesis protocol.Hash) (isRepaired bool, err error) {
 	path := config.EvidencePath(home)
-	contents, err := os.ReadFile(path) // The node reports any other error when it loads the file.
+	contents, err := readOptionalFile(path) // The node reports any other error when it loads the file.
 	if errors.Is(err, syscall.EIO) {
 		return true, renameDurably(path, path+formatTimestampSuffix()+blocklog.DamagedSuffix)
 	}
@@ -38,7 +37,7 @@ var ErrReportDamaged = errors.New("the divergence report is damaged")
 
 // CheckDivergenceReport returns ErrReportDamaged or nil.
 func CheckDivergenceReport(home string) error {
-	contents, err := os.ReadFile(config.DivergencePath(home))
+	contents, err := readOptionalFile(config.DivergencePath(home))
 	if err != nil && !errors.Is(err, syscall.EIO) {
 		return nil // As for the evidence file.
 	}

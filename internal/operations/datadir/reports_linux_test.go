@@ -20,6 +20,7 @@ func TestUnreadableReportsDoNotPreventTheStart(t *testing.T) {
 	request, err := LoadSnapshotRequest(home)
 	require.NoError(t, err)
 	require.NotNil(t, request)
+	require.True(t, request.CanKeepVerifiedState(), "a failed read proves no damage to the state")
 	require.ErrorIs(t, CheckDivergenceReport(home), ErrReportDamaged)
 
 	isRepaired, err := RepairEvidence(home, protocol.Hash{})

@@ -191,7 +191,9 @@ func (s *bodyStore) loadBlocks(height uint64) ([]*protocol.Block, error) {
 			continue
 		}
 		contents, err := vfs.ReadFile(s.fs, s.getPath(index))
-		if err != nil && !errors.Is(err, syscall.EIO) {
+		if errors.Is(err, syscall.EIO) {
+			s.files[index].hash = protocol.Hash{}
+		} else if err != nil {
 			return nil, err
 		}
 		if block := decodeBody(contents); block != nil && block.Header.Height == height {
@@ -199,6 +201,17 @@ func (s *bodyStore) loadBlocks(height uint64) ([]*protocol.Block, error) {
 		}
 	}
 	return blocks, nil
+}
+
+func (s *bodyStore) listUnreadablePaths() (paths []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, id := range s.files {
+		if id.height > 0 && id.hash == (protocol.Hash{}) && !s.isObsolete(id) {
+			paths = append(paths, s.getPath(index))
+		}
+	}
+	return paths
 }
 
 func (s *bodyStore) close() {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 
 	"nerova.example/ledger/internal/platform/vfs"
@@ -54,14 +55,15 @@ type markFile struct {
 	accessErr error
 	// step is zero if the file is missing or unreadable, or a power loss has torn it.
 	step protocol.Ballot
+	// isUnreadable is set from an EIO in open until the next write. The file may be ahead of the record.
+	isUnreadable atomic.Bool
 }
 
 // open loads the mark of key, and durably creates a missing file where that is permitted.
 func (f *markFile) open(key protocol.PublicKey) error {
 	contents, err := vfs.ReadFile(f.fs, f.path)
-	mode := vfs.OpenOrCreate
 	if errors.Is(err, syscall.EIO) {
-		mode = vfs.CreateOrTruncate // A write of less than a block would have to read it first.
+		f.isUnreadable.Store(true)
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, os.ErrPermission) {
 		return err
 	}
@@ -72,7 +74,7 @@ func (f *markFile) open(key protocol.PublicKey) error {
 		}
 		f.step = stored.step
 	}
-	if f.file, err = f.fs.Open(f.path, mode); errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) {
+	if f.file, err = f.fs.Open(f.path, vfs.OpenOrCreate); errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) {
 		f.accessErr = err
 		return nil
 	} else if err != nil {
@@ -81,8 +83,22 @@ func (f *markFile) open(key protocol.PublicKey) error {
 	return f.fs.SyncDirectory(filepath.Dir(f.path))
 }
 
+// checkReadable returns an error while the stored mark is unknown.
+func (f *markFile) checkReadable() error {
+	if f.isUnreadable.Load() {
+		return fmt.Errorf("read high-water mark %s: %w", f.path, syscall.EIO)
+	}
+	return nil
+}
+
 func (f *markFile) write(value mark) error {
-	if f.file == nil {
+	if f.isUnreadable.Load() && f.file != nil {
+		// A write of less than a block would have to read it first.
+		if err := f.file.Truncate(0); err != nil {
+			return err
+		}
+	}
+	if f.isUnreadable.Store(false); f.file == nil {
 		return nil
 	}
 	w := codec.Writer(codec.Encode(value))

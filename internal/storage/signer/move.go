@@ -95,5 +95,5 @@ func (s *Signer) checkDestination() error {
 	if !s.HasRecord() {
 		return fmt.Errorf("signing record %s is missing or corrupt: copy the home again", s.recordFile.path)
 	}
-	return s.checkMark(s.Record())
+	return errors.Join(s.markFile.checkReadable(), s.checkMark(s.Record()))
 }

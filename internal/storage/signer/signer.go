@@ -86,6 +86,7 @@ func ReadRecord(fs vfs.FS, directory string) (Record, error) {
 // Open locks directory until Close and loads its record. A missing, unreadable or corrupt record is not an
 // error: HasRecord is false, and nothing is signed until SetFence or OverrideFence. A record that
 // was copied or restored, or is behind the high-water mark in the file at markPath, is marked as stale.
+// It also counts as stale while that file is unreadable.
 func Open(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
 	if err := fs.MkdirAll(directory); err != nil {
 		return nil, err
@@ -130,6 +131,11 @@ func (s *Signer) recoverRecord() error {
 	}
 	if s.defect = cmp.Or(record.checkReaches(s.markFile.step, s.markFile.path), record.detectRestore(stepFiles)); s.defect != nil {
 		record.IsStale, record.IsOverridden = true, false
+	} else if s.defect = s.markFile.checkReadable(); s.defect != nil {
+		// The flag is not stored, so an Open that can read the mark needs no fence.
+		record.IsStale, record.IsOverridden = true, false
+		s.record.Store(&record.storedRecord)
+		return nil
 	} else if record.isUnconfirmedCopy = record.isCopyOfUnusedRecord(); record.isUnconfirmedCopy {
 		s.record.Store(&record.storedRecord)
 		return nil
@@ -190,8 +196,21 @@ func (s *Signer) getRecordOrZero() storedRecord {
 // HasRecord reports whether a usable record exists.
 func (s *Signer) HasRecord() bool { return s.record.Load() != nil }
 
-// IsRecordReadableAgain reports whether Open would now find the record that it could not read.
+// ListUnreadableBodies returns the paths of the bodies that returned EIO and may still be needed.
+func (s *Signer) ListUnreadableBodies() []string { return s.bodies.listUnreadablePaths() }
+
+// IsRecordReadableAgain reports whether Open would now find the record, its high-water mark or
+// one of its bodies, which returned EIO and has not been replaced since.
 func (s *Signer) IsRecordReadableAgain() bool {
+	paths := s.ListUnreadableBodies()
+	if s.markFile.isUnreadable.Load() {
+		paths = append(paths, s.markFile.path)
+	}
+	for _, path := range paths {
+		if _, err := vfs.ReadFile(s.recordFile.fs, path); err == nil || errors.Is(err, os.ErrNotExist) {
+			return true
+		}
+	}
 	if s.HasRecord() || !errors.Is(s.defect, syscall.EIO) {
 		return false
 	}
@@ -335,7 +354,7 @@ func (s *Signer) Close() error {
 	if s.isClosed {
 		return nil
 	}
-	if record := s.record.Load(); record != nil && !record.isUnconfirmedCopy && s.recordFile.close() == nil {
+	if record := s.record.Load(); record != nil && !record.isUnconfirmedCopy && !s.markFile.isUnreadable.Load() && s.recordFile.close() == nil {
 		_ = s.storeRecord(*record) // After an error, such as a full disk, the record is still durable.
 	}
 	s.isClosed = true
