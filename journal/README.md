@@ -149,6 +149,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [archive-behind-a-snapshot](archive-behind-a-snapshot.md): An archive stalls once its only seed has loaded a snapshot.
 - [archived-blocks-overwritten](archived-blocks-overwritten.md): Pruning overwrote archived blocks after a restore.
 - [backup-linked-damage](backup-linked-damage.md): An incremental backup linked a damaged file.
+- [burn-took-oldest-amount](burn-took-oldest-amount.md): `burn-frozen` took the oldest approved amount.
 - [canceled-id-paid](canceled-id-paid.md): A canceled ID was paid.
 - [catch-up-duplicate-requests](catch-up-duplicate-requests.md): Catch-up filled a slow link with duplicates.
 - [client-verified-both-forks](client-verified-both-forks.md): The Go client verified both sides of a fork.
@@ -209,6 +210,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [reordered-settlement-with-plain-key](reordered-settlement-with-plain-key.md): A settlement with a plain key paid again with reordered legs.
 - [repair-truncated-block-file](repair-truncated-block-file.md): The repair deleted intact blocks after a read error.
 - [repeated-command-with-receipt](repeated-command-with-receipt.md): A repeated payment failed on its own receipt file.
+- [repeated-mint-consumed](repeated-mint-consumed.md): A repeated mint read as consumed under a limited token.
 - [repeated-payment-hang](repeated-payment-hang.md): One failed node made a repeated payment hang.
 - [repeated-restore](repeated-restore.md): A repeated restore named the wrong previous files.
 - [restore-dropped-archive-history](restore-dropped-archive-history.md): A restore removed an archive's old blocks.
@@ -232,6 +234,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [suspended-machine-old-state](suspended-machine-old-state.md): Old state counted as current after a suspension.
 - [suspension-after-power-loss](suspension-after-power-loss.md): Correct proposers were suspended after a power loss.
 - [timeouts-never-grow](timeouts-never-grow.md): Timeouts grew and shrank too slowly.
+- [transient-read-errors](transient-read-errors.md): A transient read error erased the mark or halted the network.
 - [transient-state-read-error](transient-state-read-error.md): A transient read error on every validator halted the network.
 - [typescript-calls-never-ended](typescript-calls-never-ended.md): TypeScript calls skipped nodes and outlasted their timeout.
 - [typescript-rejected-genuine-receipts](typescript-rejected-genuine-receipts.md): Concurrent calls of a new TypeScript client rejected genuine receipts.
