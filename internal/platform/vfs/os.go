@@ -36,6 +36,8 @@ func (osFS) Open(path string, mode OpenMode) (File, error) {
 
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 
+func (osFS) Link(oldPath, newPath string) error { return os.Link(oldPath, newPath) }
+
 func (osFS) Remove(path string) error { return os.Remove(path) }
 
 func (osFS) RemoveAll(path string) error { return os.RemoveAll(path) }

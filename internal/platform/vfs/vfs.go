@@ -50,6 +50,8 @@ type FS interface {
 	// Rename moves a file or directory and replaces a file at newPath. Across file systems the
 	// error matches syscall.EXDEV.
 	Rename(oldPath, newPath string) error
+	// Link creates newPath as a hard link to the file at oldPath. Some file systems refuse that.
+	Link(oldPath, newPath string) error
 	// Remove deletes a file or an empty directory. Open handles stay usable.
 	Remove(path string) error
 	// RemoveAll deletes path and everything below it. A missing path is not an error.

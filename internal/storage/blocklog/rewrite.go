@@ -251,7 +251,7 @@ func (r *rewrite) publishBlockFile(written *blockFile) error {
 		}
 		if r.next == nil && r.replaced.mayHoldLaterRecords {
 			var err error
-			if r.damagedPath, err = l.renameDamagedFile(r.replaced.path); err != nil {
+			if r.damagedPath, err = l.linkDamagedFile(r.replaced.path); err != nil {
 				return err
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -268,6 +269,21 @@ func (l *Log) DetachNewestBlockFile() (string, error) {
 
 // renameDamagedFile durably gives the file at path an unused name that ends with DamagedSuffix.
 func (l *Log) renameDamagedFile(path string) (newPath string, err error) {
+	return l.addDamagedName(path, l.fs.Rename)
+}
+
+// linkDamagedFile is renameDamagedFile that also keeps path, so that no crash removes the file from
+// the log before its replacement is in place. It renames the file if the link is not permitted.
+func (l *Log) linkDamagedFile(path string) (newPath string, err error) {
+	return l.addDamagedName(path, func(oldPath, newPath string) error {
+		if err := l.fs.Link(oldPath, newPath); !errors.Is(err, os.ErrPermission) && !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+		return l.fs.Rename(oldPath, newPath)
+	})
+}
+
+func (l *Log) addDamagedName(path string, createName func(oldPath, newPath string) error) (newPath string, err error) {
 	fileNames, err := l.fs.List(l.directory)
 	if err != nil {
 		return "", err
@@ -276,5 +292,5 @@ func (l *Log) renameDamagedFile(path string) (newPath string, err error) {
 	for number := 2; slices.Contains(fileNames, filepath.Base(newPath)); number++ {
 		newPath = fmt.Sprintf("%s.%d%s", path, number, DamagedSuffix)
 	}
-	return newPath, errors.Join(l.fs.Rename(path, newPath), l.fs.SyncDirectory(l.directory))
+	return newPath, errors.Join(createName(path, newPath), l.fs.SyncDirectory(l.directory))
 }

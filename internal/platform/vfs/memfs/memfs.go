@@ -159,6 +159,27 @@ func (fs *FS) Rename(oldPath, newPath string) error {
 	})
 }
 
+// Link implements vfs.FS.
+func (fs *FS) Link(oldPath, newPath string) error {
+	return fs.runLocked("link", oldPath, func() error {
+		source, sourceErr := fs.resolvePath(oldPath)
+		destination, destinationErr := fs.resolvePath(newPath)
+		switch {
+		case sourceErr != nil || destinationErr != nil || source.target == nil:
+			return syscall.ENOENT
+		case source.target.isDirectory():
+			return syscall.EPERM
+		case destination.target != nil:
+			return syscall.EEXIST
+		}
+		if err := fs.countOperation(); err != nil {
+			return err
+		}
+		fs.applyLinks(destination.withTarget(source.target))
+		return nil
+	})
+}
+
 // Remove implements vfs.FS.
 func (fs *FS) Remove(path string) error { return fs.removeEntry(path, false) }
 
