@@ -5,6 +5,7 @@ import (
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/synchronization/history"
 )
 
 const (
@@ -20,7 +21,9 @@ func computeBackupReserve(home, directory string, backupSize int64) int64 {
 	target, _ := vfs.GetVolume(directory) // checkSpace reports the error.
 	for _, path := range append(config.ListStoreDirectories(home), config.DataDirectory(home), home) {
 		if volume, err := vfs.GetVolume(path); err == nil && volume.MayShareSpace(target) {
-			return min(volume.TotalSize/100*backupReservePercent, backupSize+backupReserveMargin)
+			// An incremental or state-only backup is far smaller than the log, whose size determines the node's reserve.
+			logSize, _ := measureStore(config.BlocksDirectory(home)) // A missing directory has no size.
+			return min(volume.TotalSize/100*backupReservePercent, max(backupSize, history.ComputeReserveBound(logSize))+backupReserveMargin)
 		}
 	}
 	return 0

@@ -38,7 +38,27 @@ func (p *restorePlan) selectBlockLog() error {
 		return fmt.Errorf("the archive holds blocks %d to %d and the backup blocks %d to %d, which leaves a gap",
 			own.EarliestHeight, own.LastHeight, backup.EarliestHeight, backup.LastHeight)
 	}
-	return nil
+	p.stagedRange = staged
+	return p.measureAppendedBlocks(staged.LastHeight)
+}
+
+// measureAppendedBlocks sets appendedSize to the size of the other log's blocks after stagedHeight.
+// The file that holds stagedHeight counts in proportion to its later blocks.
+func (p *restorePlan) measureAppendedBlocks(stagedHeight uint64) error {
+	extents, err := privilege.LoadAsCaller(func(directory string) ([]blocklog.Extent, error) {
+		log, err := blocklog.Open(vfs.OS, directory, blocklog.Options{ReadOnly: true, ForRepair: true})
+		if err != nil {
+			return nil, err
+		}
+		defer log.Close()
+		return log.ListExtents(), nil
+	}, config.BlocksDirectory(p.getAppendedHome()))
+	for _, extent := range extents {
+		if firstHeight := max(extent.FirstHeight, stagedHeight+1); firstHeight <= extent.LastHeight {
+			p.appendedSize += extent.Size * int64(extent.LastHeight-firstHeight+1) / int64(extent.LastHeight-extent.FirstHeight+1)
+		}
+	}
+	return err
 }
 
 // getAppendedHome returns the directory whose log extends the staged one.
@@ -59,9 +79,13 @@ func (p *restorePlan) explainFailure(err error) error {
 }
 
 // verifyKeptBlocks checks those blocks of the archive that the backup cannot repair, before its state is deleted.
-func (p *restorePlan) verifyKeptBlocks(ctx context.Context) error {
+// The staged log must also continue the backup's state, which is at stateHeight.
+func (p *restorePlan) verifyKeptBlocks(ctx context.Context, stateHeight uint64) error {
 	if !p.joinsLogs {
 		return nil
+	}
+	if err := checkLogContinuesState(stateHeight, p.stagedRange.EarliestHeight); err != nil {
+		return err
 	}
 	own, err := openSourceLog(p.home)
 	if err != nil {

@@ -28,8 +28,9 @@ type restorePlan struct {
 	files                 []restoredFile
 	// joinsLogs keeps the blocks of both logs. keepsBlocks then stages that of home instead of that of the backup.
 	joinsLogs, keepsBlocks bool
-	// backupRange is set if joinsLogs is.
-	backupRange BlockRange
+	// backupRange, stagedRange and appendedSize, in bytes, are set if joinsLogs is.
+	backupRange, stagedRange BlockRange
+	appendedSize             int64
 }
 
 type restoredFile struct {
@@ -85,6 +86,14 @@ func (p *restorePlan) sumCopiedSize(stores ...string) (size int64) {
 	return size
 }
 
+// sumRequiredSize covers the copies in store and the blocks that are appended to them.
+func (p *restorePlan) sumRequiredSize(store string) int64 {
+	if store == config.BlocksDirectory(p.home) {
+		return p.sumCopiedSize(store) + p.appendedSize
+	}
+	return p.sumCopiedSize(store)
+}
+
 // ensureDiskSpace checks that the copies fit their volumes, and then deletes the state if it may.
 func (p *restorePlan) ensureDiskSpace(ctx context.Context) error {
 	stateDirectory, sizeByDevice := config.StateDirectory(p.home), map[uint64]int64{}
@@ -93,7 +102,7 @@ func (p *restorePlan) ensureDiskSpace(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if sizeByDevice[volume.Device] += p.sumCopiedSize(store); p.DeletesState && store == stateDirectory {
+		if sizeByDevice[volume.Device] += p.sumRequiredSize(store); p.DeletesState && store == stateDirectory {
 			deletedSize, _ := measureStore(store) // A missing directory frees nothing.
 			sizeByDevice[volume.Device] -= deletedSize
 		}
@@ -107,10 +116,11 @@ func (p *restorePlan) ensureDiskSpace(ctx context.Context) error {
 	if resolveLinks(stateDirectory) == resolveLinks(config.StateDirectory(p.backupDirectory)) {
 		return fmt.Errorf("%s is the state of the backup itself", stateDirectory)
 	}
-	if _, err := privilege.LoadAsCaller(func(path string) (Summary, error) { return VerifyWithProgress(ctx, path, p.Progress) }, p.backupDirectory); err != nil {
+	backup, err := privilege.LoadAsCaller(func(path string) (Summary, error) { return VerifyWithProgress(ctx, path, p.Progress) }, p.backupDirectory)
+	if err != nil {
 		return fmt.Errorf("verify backup %s: %w", p.backupDirectory, err)
 	}
-	if err := p.verifyKeptBlocks(ctx); err != nil {
+	if err := p.verifyKeptBlocks(ctx, backup.StateHeight); err != nil {
 		return err
 	}
 	// The manifest is the first name, so a node that starts after a crash finds no state.

@@ -118,8 +118,13 @@ func (v *logVerifier) verifyStateRoot(stored state.Summary) error {
 		return fmt.Errorf("read the header of the state at height %d: %w", stored.Height, err)
 	case header.StateRoot != stored.Root:
 		return fmt.Errorf("%w: root at height %d is %s, expected %s", state.ErrCorrupt, stored.Height, stored.Root, header.StateRoot)
-	case stored.Height+1 < v.log.EarliestHeight():
-		return fmt.Errorf("the state is at height %d, but the blocks start at height %d", stored.Height, v.log.EarliestHeight())
+	}
+	return checkLogContinuesState(stored.Height, v.log.EarliestHeight())
+}
+
+func checkLogContinuesState(stateHeight, earliestHeight uint64) error {
+	if stateHeight+1 < earliestHeight {
+		return fmt.Errorf("the state is at height %d, but the blocks start at height %d", stateHeight, earliestHeight)
 	}
 	return nil
 }

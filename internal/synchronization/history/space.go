@@ -12,6 +12,7 @@ const (
 	// blocks of 150 validators. The minimum is lower on a volume of less than 2 GiB.
 	minReserveSize = 256 << 20
 	maxReserveSize = 64 << 30
+	reserveDivisor = 10
 	// ticksUntilCommit bounds the measurements that miss an admitted payment.
 	ticksUntilCommit = 4
 	// blockFilesPerBudget keeps the unit of pruning small on a small volume.
@@ -31,8 +32,12 @@ func (s space) computeMinReserve() int64 { return min(s.TotalSize/8, minReserveS
 
 // computeReserve returns the space that only blocks without payments may use.
 func (s space) computeReserve() int64 {
-	return max(min(s.getCapacity()/10, maxReserveSize), s.computeMinReserve())
+	return max(min(s.getCapacity()/reserveDivisor, maxReserveSize), s.computeMinReserve())
 }
+
+// ComputeReserveBound returns the free bytes above which a log of logSize bytes is outside the part
+// of its reserve that grows with its capacity.
+func ComputeReserveBound(logSize int64) int64 { return min(logSize/(reserveDivisor-1), maxReserveSize) }
 
 // computeBudget leaves half of the capacity for growth of the state and for an outage of the archives.
 func (s space) computeBudget() int64 {
