@@ -31,7 +31,7 @@ func newRestoreCommand() *cobra.Command {
 				printNotice(command, "The previous files are in "+directory+". Delete them once "+formatDeletionCondition(previous.BlockRange, result.Summary)+".")
 			}
 		}
-		return printDataSummary(command, result.Summary)
+		return printDataSummary(command, result, result.Summary)
 	}
 	return command
 }

@@ -21,13 +21,14 @@ func newVerifyDataCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printDataSummary(command, summary)
+		return printDataSummary(command, summary, summary)
 	}
 	return command
 }
 
-func printDataSummary(command *cobra.Command, summary datadir.Summary) error {
-	return printResult(command, summary, func(w io.Writer) {
+// printDataSummary prints jsonValue with --json, and otherwise summary as text.
+func printDataSummary(command *cobra.Command, jsonValue any, summary datadir.Summary) error {
+	return printResult(command, jsonValue, func(w io.Writer) {
 		fmt.Fprintf(w, "Height:\t%d\nBlock hash:\t%s\nValidators hash:\t%s\n", summary.Height, summary.BlockHash, summary.ValidatorsHash)
 		fmt.Fprintf(w, "Verified blocks:\t%d, complete from height %d\n", summary.RecordCount, summary.EarliestHeight)
 		fmt.Fprintf(w, "Verified state:\t%d entries at height %d\n", summary.EntryCount, summary.StateHeight)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
@@ -68,6 +70,15 @@ func TestRestoreLosesNoBlock(t *testing.T) {
 		output := restoreBackup(t, home, base)
 		require.Contains(t, output, fmt.Sprintf("%s. Delete them once the node runs and an archive or this node holds blocks %d to %d,",
 			previous[0], verifyBackup(t, base).Height+1, height))
+
+		output, err = captureCommand(t, "restore", "--json", "--home", home, base)
+		require.NoError(t, err, output)
+		var restored datadir.Restoration
+		require.NoError(t, json.Unmarshal([]byte(output), &restored))
+		require.Equal(t, verifyBackup(t, base).Height, restored.Height)
+		require.Len(t, restored.Previous, 3)
+		require.Contains(t, restored.Previous[0].Directories, previous[0])
+		require.Equal(t, height, restored.Previous[0].LastHeight)
 	})
 }
 

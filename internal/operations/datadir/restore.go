@@ -16,7 +16,7 @@ import (
 type Restoration struct {
 	Summary
 	// Previous lists the files that this restore and earlier ones have replaced, oldest first.
-	Previous []PreviousFiles
+	Previous []PreviousFiles `json:"previous,omitempty"`
 }
 
 // RestoreOptions holds the optional arguments of Restore.

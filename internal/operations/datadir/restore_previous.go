@@ -16,7 +16,9 @@ import (
 // BlockRange describes a block log that may be damaged. It is zero if the log is empty.
 type BlockRange struct {
 	// FirstHeight is below EarliestHeight if the log has a gap.
-	FirstHeight, EarliestHeight, LastHeight uint64
+	FirstHeight    uint64 `json:"first_height"`
+	EarliestHeight uint64 `json:"earliest_height"`
+	LastHeight     uint64 `json:"last_height"`
 }
 
 func readBlockRange(directory string) (BlockRange, error) {
@@ -33,7 +35,7 @@ func readBlockRange(directory string) (BlockRange, error) {
 
 // PreviousFiles are the state and the blocks that one restore replaced.
 type PreviousFiles struct {
-	Directories []string
+	Directories []string `json:"directories"`
 	BlockRange
 }
 
