@@ -3,7 +3,8 @@
 package memorybudget
 
 import (
-	"math"
+	"io/fs"
+	"os"
 	"sync"
 	"sync/atomic"
 
@@ -20,15 +21,17 @@ const (
 	minHeapSize = 512 << 20
 )
 
-var readLimit = sync.OnceValue(func() int64 {
-	limit := uint64(math.MaxInt64)
+var readLimit = sync.OnceValue(func() int64 { return readLowestLimit(os.DirFS("/")) })
+
+func readLowestLimit(root fs.FS) int64 {
+	limit := readThrottleLimit(root)
 	for _, readSize := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem} {
 		if size, err := readSize(); err == nil {
 			limit = min(limit, size)
 		}
 	}
 	return int64(limit)
-})
+}
 
 // ComputeHeapSize returns what the caches outside the heap leave of the cgroup's or the machine's memory.
 func ComputeHeapSize() int64 {
