@@ -3,6 +3,7 @@ package blocklog
 import (
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -11,8 +12,13 @@ import (
 
 const rangeMarkerFormat = "%d-%d-%d.range"
 
+// rollbackSentinelName is an empty file that earlier releases take for a temporary block file, and
+// so delete before they can prune. No real block file has that height.
+var rollbackSentinelName = blockFileName{firstHeight: math.MaxInt64}.String() + vfs.TemporarySuffix
+
 // rangeMarker is an empty file whose name distinguishes lost oldest block files from pruned ones.
-// Earlier releases prune without updating it, so it counts only while it names the newest block file.
+// Earlier releases prune without updating it, so it counts only while it names the newest block file
+// and the file rollbackSentinelName exists.
 type rangeMarker struct {
 	oldest            blockFileName
 	newestFirstHeight uint64
@@ -32,6 +38,9 @@ func (l *Log) listBlockFiles() ([]blockFileName, error) {
 	names, err := listFiles(l, parseBlockFileName)
 	if err != nil || len(names) == 0 {
 		return nil, err
+	}
+	if fileNames, err := l.fs.List(l.directory); err != nil || !slices.Contains(fileNames, rollbackSentinelName) {
+		return names, err
 	}
 	// Pruning removes the marker first, so this order is also right beside a running node.
 	markers, err := listFiles(l, parseRangeMarker)
@@ -62,11 +71,16 @@ func (l *Log) UpdateRangeMarker() error {
 	if err := l.removeRangeMarkers(); err != nil {
 		return err
 	}
-	file, err := l.fs.Open(filepath.Join(l.directory, marker.String()), vfs.OpenOrCreate)
-	if err != nil {
-		return err
+	for _, fileName := range []string{rollbackSentinelName, marker.String()} {
+		file, err := l.fs.Open(filepath.Join(l.directory, fileName), vfs.OpenOrCreate)
+		if err != nil {
+			return err
+		} else if err := file.Close(); err != nil {
+			return err
+		}
 	}
-	if err = errors.Join(file.Close(), l.fs.SyncDirectory(l.directory)); err == nil {
+	err := l.fs.SyncDirectory(l.directory)
+	if err == nil {
 		l.storedMarker = marker
 	}
 	return err

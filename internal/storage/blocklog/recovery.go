@@ -54,7 +54,7 @@ func listFiles[T any](l *Log, parse func(fileName string) (T, bool)) ([]T, error
 		switch value, isValid := parse(finalName); {
 		case isValid && !isTemporary:
 			values = append(values, value)
-		case isValid && !l.options.ReadOnly:
+		case isValid && !l.options.ReadOnly && fileName != rollbackSentinelName:
 			if err := l.fs.Remove(filepath.Join(l.directory, fileName)); err != nil {
 				return nil, err
 			}

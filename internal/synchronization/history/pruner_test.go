@@ -55,6 +55,27 @@ func TestRetainedBlocksDeletesOnlyWhatArchivesProve(t *testing.T) {
 	})
 }
 
+func TestPruningByAnEarlierReleaseIsNoDamage(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		n := c.validators[0]
+		time.Sleep(settlingTime)
+		stopped := n.fs.Clone()
+		names, err := stopped.List("/blocks")
+		require.NoError(t, err)
+		// An earlier release deletes the temporary block files when it starts.
+		for _, name := range names {
+			if filepath.Ext(name) == ".tmp" {
+				require.NoError(t, stopped.Remove("/blocks/"+name))
+			}
+		}
+		require.NoError(t, stopped.Remove(n.listBlockFiles(t, "/blocks")[0]))
+		log, err := blocklog.Open(stopped, "/blocks", blocklog.Options{})
+		require.NoError(t, err)
+		_, err = log.ReadRecord(n.log.EarliestHeight())
+		require.ErrorIs(t, err, blocklog.ErrPruned)
+	})
+}
+
 func TestLostOldestBlockFileIsDamageAfterARestart(t *testing.T) {
 	runCluster(t, func(c *cluster) {
 		for _, n := range []*testNode{c.validators[0], c.startNode(nodeinfo.RetentionFixed, "", 0)} {
