@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -27,7 +28,9 @@ func readBlockRange(directory string) (BlockRange, error) {
 		return BlockRange{}, err
 	}
 	defer log.Close()
-	if log.Height() == 0 {
+	if err := log.CheckEndReadable(); err != nil {
+		return BlockRange{}, fmt.Errorf("the last height in %s is unknown: %w", directory, err)
+	} else if log.Height() == 0 {
 		return BlockRange{}, nil
 	}
 	return BlockRange{log.ListExtents()[0].FirstHeight, log.EarliestHeight(), log.Height()}, nil

@@ -132,6 +132,14 @@ func TestRepairKeepsAFileWhoseEndStaysUnreadable(t *testing.T) {
 	require.Equal(t, expected, readFile(t, fs, active.path+DamagedSuffix))
 }
 
+func TestUnreadableEndOfTheLogIsReported(t *testing.T) {
+	fs, _, active := createStoppedLog(t)
+	options := Options{ReadOnly: true, ForRepair: true}
+	require.NoError(t, openLog(t, fs, options).CheckEndReadable())
+	log := openLog(t, &unreadableFS{fs, active.path, active.summaries[10].offset, math.MaxInt64}, options)
+	require.ErrorIs(t, log.CheckEndReadable(), syscall.EIO)
+}
+
 // outageFS fails the next failureCount reads of any file.
 type outageFS struct {
 	vfs.FS

@@ -164,7 +164,7 @@ func (l *Log) loadForRepair() (err error) {
 			if err != nil {
 				return err
 			}
-			v.active = &salvaged.blockFile
+			v.active, v.endReadErr = &salvaged.blockFile, salvaged.endReadErr
 		} else if err != nil {
 			return err
 		}
@@ -178,6 +178,10 @@ func (l *Log) loadForRepair() (err error) {
 	l.updateView(func(published *view) { *published = *v })
 	return nil
 }
+
+// CheckEndReadable returns the read error, if any, for which a log that was opened with ForRepair
+// may have blocks above Height.
+func (l *Log) CheckEndReadable() error { return l.view.Load().endReadErr }
 
 // inferBounds replaces the lost header of the active block file, which has the given records. Only
 // evidence of a snapshot raises the bounds. Too low ones make a repair fetch skipped blocks, but too

@@ -11,6 +11,8 @@ import (
 // view is the log's metadata at one moment. A published view is immutable, so readers hold no
 // lock during I/O and never delay Append.
 type view struct {
+	// endReadErr is set only by loadForRepair.
+	endReadErr error
 	// names lists every block file, oldest first. The last one is active.
 	names             []blockFileName
 	active            *blockFile
