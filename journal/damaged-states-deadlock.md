@@ -13,3 +13,5 @@ Serving from the stopped node was rejected: savepoints have different heights, s
 **Cost.** A peer that keeps leasing delays a repair, and reads of the damaged accounts fail at that node meanwhile. Execution that needs a damaged page still stops the node at once. If that holds for the replay of every validator, the deadlock remains.
 
 **Test.** `TestValidatorsWithDifferentDamagedPagesRepairEachOther`.
+
+`TestValidatorsRecoverIfEveryReplayNeedsADamagedPage` shows the remainder, and is expected to fail.

@@ -13,3 +13,5 @@
 **Cost.** A shortage lasts at least 3 s.
 
 **Test.** `TestExhaustedQuotaIsRecoverable` and `TestShortageThatFreeBytesDoNotShowKeepsTheAPIOpen`.
+
+`TestPaymentsPauseBeforeAHiddenQuotaIsExhausted` shows the remainder, and is expected to fail.
