@@ -6,4 +6,6 @@ The check now runs after signing, and includes the open set changes that the sig
 
 Including every open proposal was rejected, because one faulty or absent validator could then block all changes. The first version checked pairs, and larger combinations only greedily. Every subset is now checked in every order, so a ninth concurrent change has to wait. Building a `ValidatorSet` for each combination took over a minute in the test, because it validates every key, so the search uses plain lists. Commands of earlier builds, and one key used on two machines at once, remain unchecked: a rule in the ledger would need a new protocol version. The cost is that a second proposal can be refused until the first is withdrawn or its nodes are online.
 
-Tests: `TestEveryCombinationOfSetChangesIsChecked`, `TestValidatorDoesNotSupportSetChangesThatHaltTogether` and `TestEarlierReleaseDoesNotCountShortlyBeforeAnUpgrade`. The original case now ends in its set-up, where the second proposal is refused.
+A model that tested this fix halted a network with a proposal that set a current power: it changed nothing alone, and was skipped. Proposals are now selected by the kinds of their actions.
+
+Tests: `TestProposalThatChangesNothingAloneIsChecked`, `TestEveryCombinationOfSetChangesIsChecked`, `TestValidatorDoesNotSupportSetChangesThatHaltTogether` and `TestEarlierReleaseDoesNotCountShortlyBeforeAnUpgrade`. The original case now ends in its set-up, where the second proposal is refused.

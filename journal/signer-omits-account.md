@@ -10,8 +10,10 @@
 
 Requiring `--from` of everybody would be complete, but breaks every documented payment command for the sake of few keys. Looking the ID up in the recorded accounts misses a payment that is still pending. Searching the recipient's statement needs an index and a token for the recipient.
 
-**Cost.** A script that uses one key for both accounts must add `--from`.
+The first version recorded only at `--from`. A model that tested it paid twice with a key that had signed offline, so `transaction sign` and `approval sign` record too.
 
-**Test.** `TestSignerOfAnotherAccountMustNameThePayer`.
+**Cost.** A script that uses one key for both accounts must add `--from`. So must a key that was once given a wrong `--from`, because a refusal does not prove that nothing was paid.
+
+**Test.** `TestSignerOfAnotherAccountMustNameThePayer` and `TestOfflineSignerOfAnotherAccountMustNameThePayer`.
 
 **What remains.** On another machine, or without a writable home directory, there is no record. The command is then exactly that of a user who pays their own invoice with the same number, so nothing can tell the two apart. `TestSignerOnAnotherMachineMustNameThePayer` is expected to fail.

@@ -119,6 +119,7 @@ func newApprovalSignCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		recordSharedAccount(approval.Genesis, approval.Account, []protocol.PublicKey{key.PublicKey()})
 		return vfs.WriteFileAtomically(vfs.OS, path, approval.Encode())
 	}))
 }

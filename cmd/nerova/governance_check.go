@@ -26,7 +26,7 @@ func (s *governanceSigner) checkProposal(proposal *protocol.Proposal, approver p
 	}
 	// The state is read last, so it includes every enacted proposal that openProposals lacks.
 	state, err := governance.FetchState(ctx, s.ledger)
-	if err := cmp.Or(err, state.CheckConflicts(proposal, openProposals)); err != nil || state.FindNewValidators(proposal.Actions) == nil {
+	if err := cmp.Or(err, state.CheckConflicts(proposal, openProposals)); err != nil || !governance.HasValidatorAction(proposal.Actions) {
 		return err
 	}
 	concurrent, startHeight := state.SelectConcurrentProposals(proposal, openProposals, approver), s.ledger.GetVerifiedHeight()

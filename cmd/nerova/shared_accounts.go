@@ -33,7 +33,7 @@ func checkImplicitSender(command *cobra.Command, genesisHash protocol.Hash, sign
 	directory, err := getSharedAccountsDirectory(genesisHash, signer)
 	isRepeatable := slices.ContainsFunc([]string{paymentIDFlag, idempotencyKeyFlag, "file"}, command.Flags().Changed)
 	if accounts, _ := os.ReadDir(directory); err == nil && isRepeatable && len(accounts) > 0 {
-		return newUsageError("--%s is required, because this key also signs for account %s, and each account pays an ID once: "+
+		return newUsageError("--%s is required, because this key was also used for account %s, and each account pays an ID once: "+
 			"pass that address, or the key's own, %s", fromFlag, accounts[0].Name(), signer.Address())
 	}
 	return nil

@@ -63,7 +63,14 @@ func addSignature(command *cobra.Command, draft *offline.Draft, keyFile, signatu
 	if err != nil {
 		return err
 	}
-	return draft.Sign(key)
+	if err := draft.Sign(key); err != nil {
+		return err
+	}
+	// The signers of a settlement act for different accounts, and its file does not say for which.
+	if draft.Payment.Kind != "settlement" && draft.Payment.Account != (protocol.Address{}) {
+		recordSharedAccount(draft.Body.Genesis, draft.Payment.Account, []protocol.PublicKey{key.PublicKey()})
+	}
+	return nil
 }
 
 func newTransactionCombineCommand() *cobra.Command {

@@ -21,15 +21,24 @@ type QuorumCheck func(validators []protocol.Validator) error
 func (s State) SelectConcurrentProposals(proposal *protocol.Proposal, openProposals []*protocol.Proposal, approver protocol.PublicKey) []*protocol.Proposal {
 	return slices.DeleteFunc(slices.Clone(openProposals), func(other *protocol.Proposal) bool {
 		isSupported := slices.Contains(other.Approvals, approver) || s.Validators.ExceedsOneThird(other.ApprovedPower)
-		return other.ID == proposal.ID || !isSupported || s.FindNewValidators(other.Actions) == nil
+		return other.ID == proposal.ID || !isSupported || !HasValidatorAction(other.Actions)
+	})
+}
+
+// HasValidatorAction ignores the state, because an action that fails or changes nothing now can change the set after another proposal.
+func HasValidatorAction(actions []protocol.Action) bool {
+	return slices.ContainsFunc(actions, func(action protocol.Action) bool {
+		switch action.(type) {
+		case protocol.AddValidator, protocol.RemoveValidator, protocol.SetPower, protocol.RotateKey:
+			return true
+		}
+		return false
 	})
 }
 
 // CheckSetChanges applies check to the set that actions would install, alone and in every order with every subset of concurrent.
 func (s State) CheckSetChanges(actions []protocol.Action, concurrent []*protocol.Proposal, check QuorumCheck) error {
-	if s.FindNewValidators(actions) == nil {
-		return nil
-	} else if len(concurrent) > maxConcurrentChangeCount {
+	if len(concurrent) > maxConcurrentChangeCount {
 		return fmt.Errorf("%d other open proposals may change the validators at the same time, and at most %d can be checked: wait until some are enacted or withdrawn",
 			len(concurrent), maxConcurrentChangeCount)
 	}

@@ -59,3 +59,32 @@ func TestReaddedValidatorDoesNotLoseItsGovernanceKeys(t *testing.T) {
 		require.ErrorContains(t, state.CheckConflicts(proposal, nil), "would return its governance to the voting key")
 	}
 }
+
+func TestProposalThatChangesNothingAloneIsChecked(t *testing.T) {
+	state := newEqualPowerState(t, 4)
+	approver, offlineKey := state.Validators.At(0).PublicKey, state.Validators.At(3).PublicKey
+	scaling := &protocol.Proposal{ID: protocol.Hash{1}, Approvals: []protocol.PublicKey{approver}}
+	for _, validator := range state.Validators.Validators() {
+		scaling.Actions = append(scaling.Actions, protocol.SetPower{PublicKey: validator.PublicKey, Power: 4})
+	}
+	unchanged := &protocol.Proposal{ID: protocol.Hash{2}, Approvals: scaling.Approvals, Actions: []protocol.Action{protocol.SetPower{PublicKey: offlineKey, Power: 10}}}
+	checkQuorum := func(validators []protocol.Validator) error {
+		var onlinePower, offlinePower uint64
+		for _, validator := range validators {
+			if validator.PublicKey == offlineKey {
+				offlinePower += validator.Power
+			} else {
+				onlinePower += validator.Power
+			}
+		}
+		if onlinePower <= 2*offlinePower {
+			return errors.New("no quorum")
+		}
+		return nil
+	}
+	openProposals := []*protocol.Proposal{scaling, unchanged}
+	for _, proposal := range openProposals {
+		require.NoError(t, state.CheckSetChanges(proposal.Actions, nil, checkQuorum))
+		require.ErrorContains(t, state.CheckSetChanges(proposal.Actions, state.SelectConcurrentProposals(proposal, openProposals, approver), checkQuorum), "no quorum")
+	}
+}
