@@ -73,6 +73,11 @@ func (b *Block) copyTransaction(index int) *CommittedTransaction {
 // ends the sequence.
 func (c *Client) StreamBlocks(ctx context.Context, blockRange BlockRange, options ...Option) iter.Seq2[*Block, error] {
 	return func(yield func(*Block, error) bool) {
+		options := slices.Clip(options)
+		// A halt delays only heights that may not be committed yet.
+		if blockRange.To == 0 || blockRange.To > c.GetVerifiedHeight() {
+			options = append(options, WithHaltTolerance())
+		}
 		resolved, err := c.config.resolveOptions(options)
 		for stream := c.newBlockStream(blockRange, resolved, yield); err == nil && !stream.isComplete(); {
 			// The stream itself detects silence between blocks.

@@ -11,3 +11,5 @@
 **Cost.** Such a node gets no reads through the load balancer.
 
 **Test.** `TestNodeThatRefusesPaymentsIsNotReady`.
+
+The dashboard shared the readiness check, and so reported "no recent block" for a node that only refused payments. `TestLowSparePowerRefusedPaymentsAndAFenceAreShown` caught that, and the dashboard now asks whether the node is current.

@@ -11,3 +11,5 @@
 Three more reads stayed at a node or ended too early. An empty statement page must now advance by a block, unless it is filtered. `GetChainProof` verifies each node's transitions before it accepts them. `credits` waits through a halt also while it reads a statement or the assets.
 
 **Tests.** `TestBlockStreamLeavesANodeThatFallsBehind`, `TestBlockStreamLeavesASilentNodeBeforeItsTimeout`, `TestEmptyStatementPagesCannotHoldAReadWithinOneBlock`, `TestChainProofFailsOverFromANodeThatOmitsTransitions`, `TestCreditStreamWithTheIndexOutlastsAHalt`.
+
+A model that tested the clients then saw `credits` still exit 30 s after the quorum was killed: real nodes refuse the block stream itself with `unavailable`. A stream that waits for an unverified height now outlasts that too (`TestBlockStreamOutlastsALossOfTheQuorum`).

@@ -72,7 +72,7 @@ func (s *server) getOverview(request *http.Request, sample *monitoring.Sample) (
 		PageVersion: s.pageVersion, Genesis: system.Genesis, Parameters: system.Parameters, ProtocolVersion: system.Version,
 		Height: sample.Header.Height, NetworkHeight: sample.NetworkHeight,
 		Node: nodeSummary{
-			Release: sample.Release, Mode: sample.Mode, Reason: sample.Reason, IsReady: sample.IsReady(), HasLiveness: sample.HasLiveness,
+			Release: sample.Release, Mode: sample.Mode, Reason: sample.Reason, IsReady: sample.IsServingState(), HasLiveness: sample.HasLiveness,
 			Round: sample.Round, PeerCount: sample.ConnectedPeerCount, PendingCount: sample.PendingCount, ClockSkewMs: sample.ClockSkew.Milliseconds(),
 		},
 		Upgrade: upgradeSummary{

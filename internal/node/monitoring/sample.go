@@ -89,5 +89,8 @@ func (s *Sample) classifyLiveness(peer nodeinfo.Peer) Liveness {
 // network leaves it ready, or a load balancer would cut off reads, governance and freezes too.
 func (s *Sample) IsReady() bool {
 	isPausedAlone := s.Storage != nil && s.Storage.PauseReason != "" && !s.Storage.IsNetworkPaused
-	return s.IsCurrent && s.Mode != nodeinfo.ModeDraining && !isPausedAlone
+	return s.IsServingState() && !isPausedAlone
 }
+
+// IsServingState reports whether the node is current and not shutting down, whether or not it admits payments.
+func (s *Sample) IsServingState() bool { return s.IsCurrent && s.Mode != nodeinfo.ModeDraining }

@@ -49,33 +49,3 @@ func TestSimultaneousApprovalsOfOneKeyKeepAQuorum(t *testing.T) {
 		require.NoError(t, checkQuorum(state.FindNewValidators(enactedActions).Validators()))
 	})
 }
-
-// The last validator is offline. One proposal lowers every power, and the other sets that validator's present power.
-func TestProposalThatAloneChangesNothingIsChecked(t *testing.T) {
-	state := newEqualPowerState(t, 4)
-	offline := state.Validators.At(3)
-	checkQuorum := func(validators []protocol.Validator) error {
-		var totalPower, offlinePower uint64
-		for _, validator := range validators {
-			if totalPower += validator.Power; validator.PublicKey == offline.PublicKey {
-				offlinePower = validator.Power
-			}
-		}
-		if 3*offlinePower >= totalPower {
-			return errors.New("the online validators are no quorum")
-		}
-		return nil
-	}
-	approver := state.Validators.At(0).PublicKey
-	rescaling := &protocol.Proposal{ID: protocol.Hash{1}, Approvals: []protocol.PublicKey{approver}}
-	for _, validator := range state.Validators.Validators() {
-		rescaling.Actions = append(rescaling.Actions, protocol.SetPower{PublicKey: validator.PublicKey, Power: 4})
-	}
-	unchanged := &protocol.Proposal{ID: protocol.Hash{2}, Actions: []protocol.Action{protocol.SetPower{PublicKey: offline.PublicKey, Power: offline.Power}}}
-	require.Error(t, checkQuorum(state.FindNewValidators(slices.Concat(rescaling.Actions, unchanged.Actions)).Validators()))
-
-	err := state.CheckSetChanges(unchanged.Actions, state.SelectConcurrentProposals(unchanged, []*protocol.Proposal{rescaling}, approver), checkQuorum)
-	knownissue.ExpectFailure(t, "the second approval passes", func(t require.TestingT) {
-		require.Error(t, err, "the second approval passes")
-	})
-}

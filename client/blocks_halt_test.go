@@ -10,7 +10,6 @@ import (
 
 	"nerova.example/ledger/internal/node/api"
 	"nerova.example/ledger/internal/node/api/apitest"
-	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/protocol"
 )
 
@@ -40,5 +39,5 @@ func TestBlockStreamOutlastsALossOfTheQuorum(t *testing.T) {
 	for _, err := range ledger.StreamBlocks(newTestContext(t), BlockRange{From: 1, To: 1}) {
 		streamErr = err
 	}
-	knownissue.ExpectFailure(t, "no more than two thirds of power", func(t require.TestingT) { require.NoError(t, streamErr) })
+	require.NoError(t, streamErr)
 }
