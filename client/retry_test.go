@@ -44,7 +44,7 @@ func TestRefusalsThatFailOver(t *testing.T) {
 			ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay, Checkpoint: new(c.CommitBlock(apitest.BlockOptions{}))})
 			c.nodes[0].SetBehavior(behavior)
 			results := submitAll(t.Context(), ledger, c.SignTransfers(1))
-			apitest.WaitUntil(t, func() bool { return c.nodes[1].CountPending() > 0 || len(results) > 0 })
+			c.waitForPending(1, 1)
 			c.commitBlocks(1)
 			c.requireReceipts(results, c.GenesisCommittee)
 			require.Len(t, c.nodes[0].ListReceived(), 1)

@@ -94,7 +94,7 @@ func TestGovernanceKeysStayThroughARotation(t *testing.T) {
 	founder.runGovernance(0, append(proposeAsCouncil, "--rotate-key", founder.Operator+"="+successor.getDescriptorPath())...)
 	waitUntilAllLive(successor)
 
-	successor.runCommand(exitCodeNoAnswer, "governance", "propose", "--set-parameter", "activation_delay=50")
+	successor.requireUnknownSender("requires 1 of the keys", "governance", "propose", "--set-parameter", "activation_delay=50")
 	successor.runGovernance(0, append(proposeAsCouncil, "--set-parameter", "activation_delay=50")...)
 	successor.runCommand(0, append(setSigners, protocol.ChecksummedKey(successor.PublicKey).String(), "--key", councilPath)...)
 	successor.runGovernance(0, "propose", "--set-parameter", "activation_delay=60")

@@ -127,12 +127,26 @@ func (m *member) stop() { require.NoError(m.tb, m.process.Stop(waitTimeout)) }
 // runCommand runs the latest release on m's home directory and returns its standard output.
 func (m *member) runCommand(expectedExitCode int, arguments ...string) string {
 	m.tb.Helper()
+	stdout, _ := m.captureStreams(expectedExitCode, arguments...)
+	return stdout
+}
+
+// requireUnknownSender checks standard error too, because a timeout has the same exit code.
+func (m *member) requireUnknownSender(expectedMessage string, arguments ...string) {
+	m.tb.Helper()
+	_, stderr := m.captureStreams(exitCodeNoAnswer, arguments...)
+	require.Contains(m.tb, stderr, string(protocol.RefusalUnknownSender))
+	require.Contains(m.tb, stderr, expectedMessage)
+}
+
+func (m *member) captureStreams(expectedExitCode int, arguments ...string) (standardOutput, standardError string) {
+	m.tb.Helper()
 	var stdout, stderr strings.Builder
 	command := exec.CommandContext(m.tb.Context(), getReleasePath(latestRelease), append(arguments, "--home", m.home)...)
 	command.Stdout, command.Stderr = &stdout, &stderr
 	err := command.Run()
 	require.Equal(m.tb, expectedExitCode, command.ProcessState.ExitCode(), "%v: %v\n%s%s", command.Args, err, &stdout, &stderr)
-	return stdout.String()
+	return stdout.String(), stderr.String()
 }
 
 type governanceOutput struct {

@@ -184,7 +184,7 @@ func TestInvalidValidatorSetsFailWithReceipts(t *testing.T) {
 		require.Equal(t, []string{"invalid_validator_set", "closed"}, []string{output.ResultCode, output.Status}, name)
 		require.NotEmpty(t, output.Receipt, name)
 	}
-	first.runCommand(exitCodeNoAnswer, "governance", "propose", "--set-power", "operator-1=2", "--key", config.KeyPath(nonmember.home))
+	first.requireUnknownSender("is not a validator", "governance", "propose", "--set-power", "operator-1=2", "--key", config.KeyPath(nonmember.home))
 
 	// A proposal that another has made invalid fails at its last approval.
 	enactProposal(founders, "--set-power", "operator-0=10", "--set-power", "operator-1=10")
