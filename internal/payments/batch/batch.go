@@ -191,7 +191,7 @@ func (b *Batch) payRows(ctx context.Context) error {
 			}
 		}
 		if err == nil {
-			err, retriesFailed = b.sendRows(ctx, rows), false
+			err, retriesFailed = b.sendRowsKeepingFunds(ctx, rows), false
 		}
 		remainingCount := b.countRemainingRows()
 		switch {

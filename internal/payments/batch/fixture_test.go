@@ -57,6 +57,8 @@ type fixture struct {
 	nextHeight    uint64
 	// paidRows has each successful payment to recipient, as a row of formatFile without its ID.
 	paidRows []string
+	// unfundedCancelCount counts the cancels that executed while their account had a balance of 0.
+	unfundedCancelCount int
 }
 
 func newFixture(t *testing.T) *fixture { return newFixtureWithVersion(t, keyed.Version) }
@@ -137,6 +139,9 @@ func (f *fixture) executeTransaction(transaction *protocol.Transaction) (code pr
 	case status == keyed.StatusConsumed:
 		return protocol.ResultKeyConsumed, nil
 	case decoded.Kind == "cancel":
+		if f.balances[decoded.Account].IsZero() {
+			f.unfundedCancelCount++
+		}
 	case status == keyed.StatusCanceled:
 		return protocol.ResultKeyCanceled, nil
 	default:

@@ -10,6 +10,9 @@ import (
 	"nerova.example/ledger/protocol/keyed"
 )
 
+// maxUnfundedCancelCount is half of the burst of entries without funds that a node admits from one client.
+const maxUnfundedCancelCount = 1000
+
 // checkRelease4Rows rejects new rows whose contents a file of release 4 has paid, because the
 // file may be that one with IDs added. Under a label, release 4 canceled the unlabeled key.
 func (b *Batch) checkRelease4Rows(ctx context.Context, rows []*Row) error {
@@ -49,10 +52,45 @@ func (b *Batch) checkRelease4Rows(ctx context.Context, rows []*Row) error {
 // CloseRelease4Keys is client.CloseRelease4Key for each paid row. Call it after Run. It does
 // nothing under an approval, which has no signatures for cancels.
 func (b *Batch) CloseRelease4Keys(ctx context.Context) error {
-	if b.options.IsDryRun || b.options.Approval != nil || b.journal.legacy != nil {
+	rows := b.selectRows(StatusPaid, StatusPaidEarlier)
+	if len(rows) == 0 || !b.canCancelRelease4Keys() {
 		return nil
 	}
-	rows := b.selectRows(StatusPaid, StatusPaidEarlier)
+	return b.cancelRelease4Keys(ctx, rows, rows[0].transfer.Asset)
+}
+
+func (b *Batch) canCancelRelease4Keys() bool {
+	return !b.options.IsDryRun && b.options.Approval == nil && b.journal.legacy == nil
+}
+
+// sendRowsKeepingFunds is sendRows, except that if rows empty a balance, it cancels the paid rows' keys
+// of release 4 before it sends the last row. Nodes admit the cancels of an empty balance at a low rate.
+func (b *Batch) sendRowsKeepingFunds(ctx context.Context, rows []*Row) error {
+	if len(rows) == 0 || len(b.rows) <= maxUnfundedCancelCount || !b.canCancelRelease4Keys() {
+		return b.sendRows(ctx, rows)
+	}
+	state, err := b.readAccountState(ctx, rows)
+	if err != nil {
+		return err
+	}
+	totals, lastIndex := sumRows(rows), len(rows)-1
+	if !slices.ContainsFunc(rows, func(row *Row) bool {
+		return state.balances[row.transfer.Asset].Amount.Compare(totals[row.transfer.Asset]) <= 0
+	}) {
+		return b.sendRows(ctx, rows)
+	} else if err := b.sendRows(ctx, rows[:lastIndex]); err != nil {
+		return err
+	}
+	// A failed cancel must not block the last row. CloseRelease4Keys retries it and returns its error.
+	_ = b.cancelRelease4Keys(ctx, b.selectRows(StatusPaid, StatusPaidEarlier), rows[lastIndex].transfer.Asset)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return b.sendRows(ctx, rows[lastIndex:])
+}
+
+// cancelRelease4Keys cancels the open keys of rows. Nodes admit each cancel by the account's balance of asset.
+func (b *Batch) cancelRelease4Keys(ctx context.Context, rows []*Row, asset protocol.AssetID) error {
 	for start := 0; start < len(rows); start += maxInFlight {
 		var keys, openKeys []protocol.IdempotencyKey
 		for _, row := range rows[start:min(start+maxInFlight, len(rows))] {
@@ -70,7 +108,7 @@ func (b *Batch) CloseRelease4Keys(ctx context.Context) error {
 		if len(openKeys) > 0 {
 			b.options.ReportProgress(fmt.Sprintf("Canceling the paid rows' keys of release 4: %d of %d done", start, len(rows)))
 		}
-		if err := b.cancelKeys(ctx, openKeys, rows[0].transfer.Asset); err != nil {
+		if err := b.cancelKeys(ctx, openKeys, asset); err != nil {
 			return err
 		}
 	}
