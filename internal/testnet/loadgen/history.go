@@ -2,7 +2,6 @@ package loadgen
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"iter"
 
@@ -72,7 +71,7 @@ func (r *HistoryRecord) Nonce() uint64 {
 
 func (r *HistoryRecord) setAnswer(receipt *protocol.Receipt, err error) {
 	// An inconclusive refusal counts as one, so that the checker reports it if the transaction executes.
-	if code := client.GetRefusalCode(err); code != "" && !errors.Is(err, client.ErrExpiryUnconfirmed) {
+	if code := client.GetRefusalCode(err); code != "" {
 		r.Outcome, r.Code = OutcomeRefused, string(code)
 		return
 	}
