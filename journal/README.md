@@ -71,6 +71,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [memory-first-touch](memory-first-touch.md): populating memory before a burst needs it, but not before a restarted validator votes.
 - [slow-validator](slow-validator.md): background work and download timeouts on a machine that is short of CPU.
 - [memory-budget](memory-budget.md): keeping the heap within the cgroup, and shedding load near it.
+- [cost-of-corrections](cost-of-corrections.md): What the corrections cost on the main job.
 
 ## Network
 
@@ -162,6 +163,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [dashboard-shows-old-votes](dashboard-shows-old-votes.md): The dashboard showed old votes and readiness as current.
 - [denied-entry-stopped-failover](denied-entry-stopped-failover.md): A token's denial at one node ended a submission.
 - [early-submission-reported-unknown](early-submission-reported-unknown.md): An early `transaction submit` said that the transaction may be committed.
+- [emptied-account-cancels-throttled](emptied-account-cancels-throttled.md): A payment file that emptied its account ran at 100 rows a second.
 - [enacted-proposal-status](enacted-proposal-status.md): An enacted proposal was reported as closed.
 - [error-reply-size](error-reply-size.md): Error replies took memory outside the budget.
 - [failed-lookup-refuses-all-waiters](failed-lookup-refuses-all-waiters.md): One failed receipt lookup ended the wait of every client.
@@ -172,7 +174,9 @@ One entry for each design decision: the problem, the options with their numbers,
 - [greedy-clients-exhaust-budgets](greedy-clients-exhaust-budgets.md): A few clients together left no memory or connection for the others.
 - [handshake-flood-evicts-peers](handshake-flood-evicts-peers.md): A flood of connections evicted the handshakes of validators.
 - [inactive-feature-refusal-withheld](inactive-feature-refusal-withheld.md): The refusal of an inactive feature was withheld until the expiry.
+- [incomplete-backup-and-restore-checks](incomplete-backup-and-restore-checks.md): Backup and restore omitted three checks.
 - [incomplete-backup-verified](incomplete-backup-verified.md): A backup that had lost its newest blocks verified.
+- [interrupted-tail-repair](interrupted-tail-repair.md): An interrupted repair dropped the newest block file.
 - [issuer-cancels-count-as-unfunded](issuer-cancels-count-as-unfunded.md): An issuer's cancels were limited to 100 a second.
 - [json-block-part-size](json-block-part-size.md): JSON parts of a block exceeded max_message_size.
 - [limited-token-expiry-hidden](limited-token-expiry-hidden.md): A limited token expired without notice.
@@ -183,6 +187,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [local-month-ids](local-month-ids.md): A spreadsheet could respell an ID with a non-English month.
 - [log-reader-failures](log-reader-failures.md): A log reader that exits or stalls stopped a validator.
 - [marker-deposits-not-refunded](marker-deposits-not-refunded.md): Deposits of a killed run of release 3 were not refunded.
+- [memory-high-ignored](memory-high-ignored.md): The memory budget ignored `memory.high`.
 - [migration-omitted-rows](migration-omitted-rows.md): A migration omitted an unpaid row, or exported an invalid ID.
 - [missing-home-files](missing-home-files.md): A node could not start after a disk replacement, or survive a repair beside a bad tokens file.
 - [needless-fchown](needless-fchown.md): A needless fchown stopped the node.
@@ -215,9 +220,12 @@ One entry for each design decision: the problem, the options with their numbers,
 - [repeated-restore](repeated-restore.md): A repeated restore named the wrong previous files.
 - [restore-dropped-archive-history](restore-dropped-archive-history.md): A restore removed an archive's old blocks.
 - [restore-dropped-newer-blocks](restore-dropped-newer-blocks.md): A restore dropped the last copy of newer blocks.
+- [restore-ignored-read-error](restore-ignored-read-error.md): A read error during a restore dropped an archive's newer blocks.
+- [restore-json-omitted-previous-files](restore-json-omitted-previous-files.md): `restore --json` named no previous files.
 - [restored-validator-old-state](restored-validator-old-state.md): A restored validator served old state as current.
 - [retired-set-outranks-transition](retired-set-outranks-transition.md): One header of a retired quorum outranked the correct transition.
 - [revoked-token-returns-after-rollback](revoked-token-returns-after-rollback.md): A token of release 4 worked again after a revocation by release 3.
+- [rollback-pruning-reported-as-damage](rollback-pruning-reported-as-damage.md): Pruning during a rollback was reported as damage.
 - [rows-sent-despite-checks](rows-sent-despite-checks.md): A payment file sent rows after a conflict or without funds.
 - [seed-follower-never-snapshots](seed-follower-never-snapshots.md): A follower that seeded another never loaded a snapshot.
 - [settlement-of-new-payer](settlement-of-new-payer.md): A settlement of a new payer was never submitted.
