@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/ledger/release"
-	"nerova.example/ledger/internal/testnet/knownissue"
 )
 
 // Three of four validators are online, and the one with the wrong clock reaches one of the others only through a relay.
@@ -26,8 +25,5 @@ func TestPaymentSettlesWithARelayedClockThatIsDaysOff(t *testing.T) {
 		return s.ledger.isExecuted[payment.ID()]
 	}
 	require.True(t, isSettledWith(-23*time.Hour))
-	isSettled := isSettledWith(-48 * time.Hour)
-	knownissue.ExpectFailure(t, "only empty blocks commit", func(t require.TestingT) {
-		require.True(t, isSettled, "only empty blocks commit")
-	})
+	require.True(t, isSettledWith(-48*time.Hour), "only empty blocks commit")
 }
