@@ -35,6 +35,8 @@ const (
 	// The interval between path measurements doubles up to maxMeasurementTicks.
 	minMeasurementTicks = ticksPerSecond
 	maxMeasurementTicks = 30 * ticksPerSecond
+	// A step of the local wall clock by more than maxIgnoredClockStep causes a path measurement at the next tick.
+	maxIgnoredClockStep = 100 * time.Millisecond
 )
 
 var errUnresponsive = errors.New("peer is unresponsive")
@@ -55,6 +57,8 @@ type liveness struct {
 	// Only checkLiveness uses these fields.
 	ageTicks            int64
 	nextMeasurementTick int64
+	// wallClockGain is the result of measureWallClockGain at the last detected step.
+	wallClockGain time.Duration
 }
 
 // monitoredReader records progress within a frame, so that a large frame on a
@@ -81,7 +85,7 @@ func (s *session) checkLiveness() {
 		l.silentTicks.Add(1)
 	}
 	// A blocked reader answers no pings, but its own pings show that it is alive.
-	if l.idleTicks.Add(1)%(idlePingTicks*s.getPingFactor()) == 0 || l.scheduleMeasurement(s.getPingFactor()) {
+	if l.idleTicks.Add(1)%(idlePingTicks*s.getPingFactor()) == 0 || l.scheduleMeasurement(s.getPingFactor()) || l.detectClockStep() {
 		s.sendPing()
 	}
 	shouldQueryKernel := l.ageTicks%ticksPerSecond == 0 || l.stalledTicks.Load() > 0
@@ -101,6 +105,17 @@ func (l *liveness) scheduleMeasurement(factor int64) (isDue bool) {
 	}
 	interval := min(l.ageTicks*factor, maxMeasurementTicks)
 	l.nextMeasurementTick = l.ageTicks + interval + rand.Int64N(interval/2)
+	return true
+}
+
+// detectClockStep reports each step of the local wall clock once. The measured ClockOffset is then invalid,
+// and cannot be corrected locally: after a suspension, the peer's clock has advanced as well.
+func (l *liveness) detectClockStep() (hasStepped bool) {
+	gain := measureWallClockGain()
+	if (gain - l.wallClockGain).Abs() <= maxIgnoredClockStep {
+		return false
+	}
+	l.wallClockGain = gain
 	return true
 }
 

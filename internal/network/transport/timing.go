@@ -34,6 +34,12 @@ var processStartTime = time.Now()
 
 func getTimestamp() timestamp { return timestamp(time.Since(processStartTime)) }
 
+// measureWallClockGain returns the elapsed wall time minus the elapsed monotonic time since processStartTime.
+func measureWallClockGain() time.Duration {
+	now := time.Now()
+	return now.Round(0).Sub(processStartTime) - now.Sub(processStartTime)
+}
+
 func (t timestamp) getElapsed() time.Duration { return time.Duration(getTimestamp() - t) }
 
 func (t timestamp) EncodeTo(w *codec.Writer) { w.Uint64(uint64(t)) }
