@@ -91,7 +91,10 @@ func (v *View) hasHeardMajority(since time.Duration) bool {
 // so the certified block time must agree, within what its proposer's clock may be wrong by.
 func (p *Prober) computeFollowerDeadline(now, headAge, maxAge time.Duration) (deadline time.Duration) {
 	// Truncation keeps the jitter between the clocks from changing the result at each call.
-	headExpiresAt := (now + maxAge - headAge + p.table.measureSkewAgainst(p.table.others)).Truncate(followerProbeInterval)
+	computeHeadExpiry := func(skew time.Duration) time.Duration {
+		return (now + maxAge - headAge + skew).Truncate(followerProbeInterval)
+	}
+	headExpiresAt := computeHeadExpiry(p.table.measureSkewAgainst(p.table.others))
 	for _, other := range p.table.others {
 		results := other.probeResults
 		deadline = max(deadline, results.leasedUntil)
@@ -103,6 +106,10 @@ func (p *Prober) computeFollowerDeadline(now, headAge, maxAge time.Duration) (de
 	// A validator that has just left the set has no lease yet.
 	if p.provenAt > 0 {
 		deadline = max(deadline, p.provenAt+maxAge)
+	}
+	// A sole peer that forges a lease can also forge its clock, so only the local clock can refute that lease.
+	if len(p.table.ListConnectedKeys()) == 1 {
+		headExpiresAt = computeHeadExpiry(0)
 	}
 	return min(deadline, headExpiresAt+ClockTolerance)
 }

@@ -166,6 +166,16 @@ func TestFollowerNeedsALeaseAndPassesOnItsRemainder(t *testing.T) {
 	require.Empty(t, n.HandleHello(n.getPeer(5), hello, 0))
 }
 
+func TestFollowerIsCurrentAlthoughTheClockOfItsSeedIsAhead(t *testing.T) {
+	for _, seedOffset := range []time.Duration{-30 * time.Second, 0, 30 * time.Second} {
+		n := newProbedNode(t, 4, 5, 1)
+		n.clockError = -seedOffset
+		n.HandleLease(n.now, n.getPeer(1), wire.Lease{Nonce: n.sendProbe(), Height: 10, DurationMs: 5000})
+		require.Positive(t, n.getRemainingTime(seedOffset), "the local clock agrees with the block time; seedOffset is %s", seedOffset)
+		require.Zero(t, n.getRemainingTime(seedOffset+16*time.Second), "the block time refutes the lease; seedOffset is %s", seedOffset)
+	}
+}
+
 func TestFollowerOfRelease3ComparesBlockTimeWithTheMedianClock(t *testing.T) {
 	for clockError, peerIndexes := range map[time.Duration][]int{0: {1}, -time.Hour: {1}, time.Hour: {1, 2}} {
 		n := newProbedNode(t, 4, 3, peerIndexes...)
