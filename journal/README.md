@@ -71,7 +71,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [memory-first-touch](memory-first-touch.md): populating memory before a burst needs it, but not before a restarted validator votes.
 - [slow-validator](slow-validator.md): background work and download timeouts on a machine that is short of CPU.
 - [memory-budget](memory-budget.md): keeping the heap within the cgroup, and shedding load near it.
-- [cost-of-corrections](cost-of-corrections.md): What the corrections cost on the main job.
+- [cost-of-corrections](cost-of-corrections.md): what the corrections cost on the main job.
 
 ## Network
 
@@ -154,6 +154,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [canceled-id-paid](canceled-id-paid.md): A canceled ID was paid.
 - [catch-up-duplicate-requests](catch-up-duplicate-requests.md): Catch-up filled a slow link with duplicates.
 - [client-verified-both-forks](client-verified-both-forks.md): The Go client verified both sides of a fork.
+- [clock-step-stops-payments](clock-step-stops-payments.md): A step of a needed validator's clock stopped payments for up to 45 s.
 - [close-missed-status](close-missed-status.md): `Close` did not end `GetStatus`.
 - [concurrent-client-files](concurrent-client-files.md): Concurrent commands lost a signature, a receipt or results.
 - [concurrent-set-changes](concurrent-set-changes.md): Two safe changes of the validator set halted the network.
@@ -210,6 +211,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [receipt-lookups-charged-wrongly](receipt-lookups-charged-wrongly.md): Receipt lookups were free while pending, and delayed payments once answered.
 - [recovering-nodes-exchange-no-blocks](recovering-nodes-exchange-no-blocks.md): Recovering nodes did not exchange their last blocks.
 - [refused-signatures-stall-other-clients](refused-signatures-stall-other-clients.md): One client's refused transactions delayed the payments of all others.
+- [relayed-clock-offset-saturates](relayed-clock-offset-saturates.md): A clock that was over a day off stopped payments if a link was relayed.
 - [release-4-draft-reported-canceled](release-4-draft-reported-canceled.md): A transaction file of release 4 reported a paid ID as canceled.
 - [release-4-transaction-files](release-4-transaction-files.md): A transaction file of release 4 paid an ID again.
 - [reordered-settlement-with-plain-key](reordered-settlement-with-plain-key.md): A settlement with a plain key paid again with reordered legs.
@@ -227,6 +229,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [revoked-token-returns-after-rollback](revoked-token-returns-after-rollback.md): A token of release 4 worked again after a revocation by release 3.
 - [rollback-pruning-reported-as-damage](rollback-pruning-reported-as-damage.md): Pruning during a rollback was reported as damage.
 - [rows-sent-despite-checks](rows-sent-despite-checks.md): A payment file sent rows after a conflict or without funds.
+- [seed-clock-stops-follower](seed-clock-stops-follower.md): A follower refused every client if the clock of its only seed was ahead.
 - [seed-follower-never-snapshots](seed-follower-never-snapshots.md): A follower that seeded another never loaded a snapshot.
 - [settlement-of-new-payer](settlement-of-new-payer.md): A settlement of a new payer was never submitted.
 - [signer-omits-account](signer-omits-account.md): A co-signer who omitted --from paid an ID again.
