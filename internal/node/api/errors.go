@@ -101,8 +101,11 @@ func (s *service) convertError(ctx context.Context, err error) error {
 	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
 		return newRefusalError(refusal)
 	}
-	if ctx.Err() != nil {
-		return ctx.Err()
+	// Connect assigns these codes only to the errors of a handler, and a call can end before its handler starts.
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())
+	} else if ctx.Err() != nil {
+		return connect.NewError(connect.CodeCanceled, ctx.Err())
 	}
 	s.logger.Error("API call failed", "error", err)
 	return connect.NewError(connect.CodeInternal, errInternal)

@@ -2,11 +2,14 @@ package api_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -168,5 +171,29 @@ func TestUndecodableRequestHasARefusalDetail(t *testing.T) {
 		_, reply := f.postBody(http.DefaultClient, test.path, test.contentType, test.body)
 		require.Contains(t, reply, "nerova.v1.Refusal", test.path)
 		require.Contains(t, reply, `"`+test.expectedCode+`"`, test.path)
+	}
+}
+
+func TestCallThatEndsBeforeItsHandlerIsNoServerError(t *testing.T) {
+	target := newFixture(t, nil)
+	expiredContext, cancel := context.WithDeadline(t.Context(), time.Time{})
+	defer cancel()
+	canceledContext, cancel := context.WithCancel(t.Context())
+	cancel()
+	methods := nerovav1.File_nerova_v1_ledger_proto.Services().Get(0).Methods()
+	for expectedCode, ctx := range map[connect.Code]context.Context{
+		connect.CodeDeadlineExceeded: expiredContext, connect.CodeCanceled: canceledContext,
+	} {
+		for index := range methods.Len() {
+			if methods.Get(index).IsStreamingServer() {
+				continue
+			}
+			path := "/nerova.v1.LedgerService/" + string(methods.Get(index).Name())
+			request := httptest.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+path, strings.NewReader("{}"))
+			request.Header.Set("Content-Type", "application/json")
+			recorder := httptest.NewRecorder()
+			target.server.ServeRequest(recorder, request)
+			require.Contains(t, recorder.Body.String(), `"code":"`+expectedCode.String()+`"`, path)
+		}
 	}
 }
