@@ -114,7 +114,11 @@ func (c *Client) visitPayments(
 		}
 	}
 	for _, height := range slices.Sorted(maps.Keys(indexesByHeight)) {
-		consumers, err := c.fetchConsumers(ctx, account, height, listMintRecipients(indexesByHeight[height], getPayment)...)
+		search := consumerSearch{account: account, height: height, mintRecipients: listMintRecipients(indexesByHeight[height], getPayment)}
+		for _, index := range indexesByHeight[height] {
+			search.keys = append(search.keys, keys[index])
+		}
+		consumers, err := c.fetchConsumers(ctx, search)
 		if err != nil {
 			return fmt.Errorf("read the block at height %d: %w", height, err)
 		}
@@ -166,14 +170,20 @@ type keyConsumer struct {
 	buildTransaction func() *CommittedTransaction
 }
 
-// fetchConsumers returns the payments that consumed keys of account at height. It
-// returns none if every endpoint has pruned the block. A limited token reads the statements of account and recipients.
-func (c *Client) fetchConsumers(
-	ctx context.Context, account protocol.Address, height uint64, recipients ...protocol.Address,
-) (map[protocol.IdempotencyKey]keyConsumer, error) {
+// consumerSearch names keys of account whose ranges were last written at height.
+type consumerSearch struct {
+	account        protocol.Address
+	height         uint64
+	keys           []protocol.IdempotencyKey
+	mintRecipients []protocol.Address
+}
+
+// fetchConsumers returns the payments that consumed keys of the account at the height of
+// search. It returns none if every endpoint has pruned the block.
+func (c *Client) fetchConsumers(ctx context.Context, search consumerSearch) (map[protocol.IdempotencyKey]keyConsumer, error) {
 	consumers := map[protocol.IdempotencyKey]keyConsumer{}
-	stream := c.newBlockStream(BlockRange{From: height, To: height}, requestOptions{isPinned: true}, func(block *Block, _ error) bool {
-		addBlockConsumers(consumers, account, block)
+	stream := c.newBlockStream(BlockRange{From: search.height, To: search.height}, requestOptions{isPinned: true}, func(block *Block, _ error) bool {
+		addBlockConsumers(consumers, search.account, block)
 		return true
 	})
 	// Each node gets both requests, so that a failed one does not hide that the others deny blocks.
@@ -181,12 +191,7 @@ func (c *Client) fetchConsumers(
 		if err := stream.followEndpoint(ctx, e); !isDenied(err) {
 			return err
 		}
-		for _, address := range append(recipients, account) {
-			if err := c.addStatementConsumers(ctx, e, consumers, account, address, height); err != nil && (address == account || !isDenied(err)) {
-				return err
-			}
-		}
-		return nil
+		return c.addStatementConsumers(ctx, e, consumers, search)
 	})
 	if hasRefusalCode(err, protocol.RefusalPruned, protocol.RefusalNotIndexed) || isDenied(err) {
 		return consumers, nil
@@ -206,14 +211,29 @@ func addBlockConsumers(consumers map[protocol.IdempotencyKey]keyConsumer, accoun
 	}
 }
 
-// addStatementConsumers serves a token that may read only its accounts.
-func (c *Client) addStatementConsumers(
-	ctx context.Context, e *endpoint, consumers map[protocol.IdempotencyKey]keyConsumer, account, address protocol.Address, height uint64,
-) error {
-	return visitPages(address, BlockRange{From: height, To: height}, func(entry *StatementEntry) error {
-		if entry.Payment.Account == account && len(entry.MovedLegs) > 0 {
-			consumers[entry.Payment.Key] = keyConsumer{entry.Payment, func() *CommittedTransaction { return new(entry.CommittedTransaction) }}
+// addStatementConsumers serves a token that may read only its accounts. Until it has every key, it reads the account's
+// statement, its mints, and the statements of the recipients, which are the only source of mints at an earlier build.
+func (c *Client) addStatementConsumers(ctx context.Context, e *endpoint, consumers map[protocol.IdempotencyKey]keyConsumer, search consumerSearch) error {
+	sources := []StatementQuery{{Address: search.account}, {Address: search.account, selectsMints: true}}
+	for _, recipient := range search.mintRecipients {
+		sources = append(sources, StatementQuery{Address: recipient})
+	}
+	var denial error
+	for _, source := range sources {
+		err := visitPages(source.Address, BlockRange{From: search.height, To: search.height}, func(entry *StatementEntry) error {
+			if entry.Payment.Account == search.account && len(entry.MovedLegs) > 0 {
+				consumers[entry.Payment.Key] = keyConsumer{entry.Payment, func() *CommittedTransaction { return new(entry.CommittedTransaction) }}
+			}
+			return nil
+		}, func(query StatementQuery) (*StatementPage, error) {
+			query.selectsMints = source.selectsMints
+			return c.fetchStatementPage(ctx, e, query)
+		})
+		if isDenied(err) {
+			denial = err
+		} else if err != nil || !slices.ContainsFunc(search.keys, func(key protocol.IdempotencyKey) bool { return consumers[key].buildTransaction == nil }) {
+			return err
 		}
-		return nil
-	}, func(query StatementQuery) (*StatementPage, error) { return c.fetchStatementPage(ctx, e, query) })
+	}
+	return denial // Another endpoint may list the mints.
 }

@@ -40,6 +40,12 @@ type StatementQuery struct {
 	PageSize uint32
 	// Reference, unless empty, selects the entries with exactly this reference.
 	Reference string
+	// selectsMints asks for the mints that Address issued. Earlier builds return its statement instead.
+	selectsMints bool
+}
+
+func (q StatementQuery) coversPayment(contents payment.Payment) bool {
+	return contents.Involves(q.Address) || (q.selectsMints && contents.Account == q.Address)
 }
 
 // StatementEntry is a verified transaction that names the account. The result
@@ -84,7 +90,7 @@ func (c *Client) fetchStatementPage(ctx context.Context, e *endpoint, query Stat
 	}
 	request := &nerovav1.GetStatementRequest{
 		Address: query.Address.String(), FromHeight: query.From.Height, FromIndex: query.From.Index, Reference: query.Reference,
-		ToHeight: query.ToHeight, PageSize: query.PageSize, MinHeight: cmp.Or(query.ToHeight, c.GetVerifiedHeight()),
+		ToHeight: query.ToHeight, PageSize: query.PageSize, MinHeight: cmp.Or(query.ToHeight, c.GetVerifiedHeight()), SelectsMints: query.selectsMints,
 	}
 	response, err := callWithTimeout(ctx, &c.config, e.service.GetStatement, request)
 	if err != nil {
@@ -134,7 +140,7 @@ func (c *Client) verifyStatement(ctx context.Context, e *endpoint, query Stateme
 				return nil, err
 			}
 			position := getPosition(entry.Receipt)
-			if position.isBefore(page.Next) || (query.ToHeight != 0 && position.Height > query.ToHeight) || !entry.Payment.Involves(query.Address) {
+			if position.isBefore(page.Next) || (query.ToHeight != 0 && position.Height > query.ToHeight) || !query.coversPayment(entry.Payment) {
 				return nil, fmt.Errorf("statement entry at height %d, index %d is repeated, out of order or outside the query", position.Height, position.Index)
 			}
 			page.Entries = append(page.Entries, entry)

@@ -6,8 +6,10 @@
 
 **Cause.** Such a token cannot read blocks, and the client looked for the mint in its issuer's statement, which does not list it.
 
-**Fix.** The Go client also reads the recipient's statement.
+**Fix.** With `selects_mints`, `GetStatement` reads the blocks of its range and returns the mints that the account issued. Both SDKs ask for them, at the one height that the key's status names, if the statement lacks the key. The token could already read those receipts by their IDs. Nodes of earlier builds lack the field, so the clients then read the recipient's statement or ask another node.
 
-**Still open.** A token that does not cover the recipient may read neither, so nodes would have to index a mint under its issuer. TypeScript reads only the issuer's statement.
+**What failed on the way.** The first fix read only the recipient's statement, which the token need not cover. Indexing a mint under its issuer was rejected: existing tables lack those entries, and after a rollback the node would return them to clients that reject the page.
 
-**Test.** `TestRepeatedMintIsPaidUnderALimitedToken`, whose second case is expected to fail.
+**Cost.** One more request, and the read of one block, which is charged to the client.
+
+**Test.** `TestRepeatedMintIsPaidUnderALimitedToken`; in TypeScript, "a repeated mint is paid under a limited token".

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/platform/keyfile"
-	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
 )
@@ -30,6 +29,5 @@ func TestRepeatedMintIsPaidUnderALimitedToken(t *testing.T) {
 	}
 	const expected = "paid by an earlier transaction"
 	require.Contains(t, repeatMint("first", listed), expected)
-	output := repeatMint("second", unlisted)
-	knownissue.ExpectFailure(t, "consumed: no node", func(t require.TestingT) { require.Contains(t, output, expected) })
+	require.Contains(t, repeatMint("second", unlisted), expected)
 }

@@ -96,19 +96,30 @@ function matchPayment(
     : undefined;
 }
 
-/** Serves a token that may read only its accounts. A mint is not in its issuer's statement. */
+/**
+ * Serves a token that may read only its accounts. It reads the account's statement, its mints, and the
+ * statement of a mint's recipient, which is the only source of that mint at an earlier build.
+ */
 async function fetchConsumerFromStatement(
   pool: NodePool,
   node: NodeConnection,
   expected: KeyedPayment,
   height: bigint,
 ): Promise<Consumer> {
-  const entries = await fetchStatementRange(expected.account, height, height, (page) =>
-    fetchStatement(pool, node, page),
-  );
-  for (const { transaction, receipt } of entries) {
-    const payment = receipt.code === "succeeded" && matchPayment(decodeTransaction(transaction), expected);
-    if (payment) return { payment, receipt };
+  const sources: [address: string, selectsMints?: true][] = [[expected.account], [expected.account, true]];
+  if (expected.payment.type === "mint") sources.push([formatAddress(parseAddress(expected.payment.to))]);
+  for (const [address, selectsMints] of sources) {
+    const entries = await fetchStatementRange(address, height, height, (page) =>
+      fetchStatement(pool, node, page, selectsMints),
+    ).catch((error: unknown) => {
+      // Earlier builds reject the field selects_mints.
+      if (selectsMints && error instanceof ApiError && error.status === "invalid_argument") return [];
+      throw error;
+    });
+    for (const { transaction, receipt } of entries) {
+      const payment = receipt.code === "succeeded" && matchPayment(decodeTransaction(transaction), expected);
+      if (payment) return { payment, receipt };
+    }
   }
   throw new VerificationError(
     `the statement of height ${height} has no payment with key ${expected.payment.idempotencyKey}`,

@@ -69,10 +69,12 @@ function listLegs({ account, operation }: DecodedTransaction): Leg[] {
   }
 }
 
+/** With selectsMints, the page has the mints that the address issued, which its statement lacks. */
 export async function fetchStatement(
   pool: NodePool,
   node: NodeConnection,
   query: StatementQuery,
+  selectsMints?: true,
 ): Promise<StatementPage> {
   const { address, from = { height: 1n, index: 0 }, toHeight, reference } = query;
   const minHeight = toHeight || pool.verifiedHeight;
@@ -84,6 +86,7 @@ export async function fetchStatement(
     min_height: `${minHeight}`,
     page_size: query.pageSize,
     reference,
+    selects_mints: selectsMints,
   });
   // Releases 1 to 3 send no header, so the page ends no later than one that a state proof has.
   const { latest_certified_header: encodedLatest, latest_height: claimedHeight } = response;
@@ -115,7 +118,9 @@ export async function fetchStatement(
       requireValid(
         !isBefore(position, page.next) &&
           isBefore(position, end) &&
-          legs.some((leg) => leg.from === address || leg.to === address),
+          (selectsMints
+            ? decoded.account === address
+            : legs.some((leg) => leg.from === address || leg.to === address)),
         `statement entry at height ${position.height}, index ${position.index} is repeated, out of order or outside the query`,
       );
       if (!reference || ("reference" in operation && operation.reference === reference))

@@ -585,6 +585,20 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     await assert.rejects(limited.getBalance(issuerAddress, 0), /permission_denied/);
   });
 
+  await context.test("a repeated mint is paid under a limited token", async (context) => {
+    const endpoints = [await startFollower(context, network, issuerAddress)];
+    const limited = createClient([], { endpoints, trustsNodeState: true });
+    const mint = {
+      ...transfer,
+      type: "mint",
+      to: deriveAddress(createSigner(randomBytes(32)).publicKey),
+    } as const;
+    const { receipt } = await limited.payOnce("issue", mint, [issuer]);
+    const { paidReceipt } = await limited.payOnce("issue", mint, [issuer]);
+    assert.equal(paidReceipt?.transactionId, receipt.transactionId);
+    await assert.rejects(limited.payOnce("issue", transfer, [issuer]), PaymentConflictError);
+  });
+
   await context.test("a batch above the body limit of a proxy is split", async (context) => {
     const proxy = await startProxy(context, urls[0], "SubmitBatch", () => {});
     const transaction = await client.signTransaction({ ...transfer, reference: "x".repeat(140) }, [issuer]);

@@ -74,7 +74,7 @@ export async function startFollower(
   account: string,
 ): Promise<{ url: string; token: string }> {
   const seedHome = network.validators[0]!.home;
-  const [home, apiAddress] = [join(seedHome, "../follower"), await findFreeAddress()];
+  const [home, apiAddress] = [join(seedHome, `../follower-${account}`), await findFreeAddress()];
   const runCommand = (home: string, ...flags: string[]) =>
     JSON.parse(execFileSync(BINARY_PATH, [...flags, "--home", home, "--json"], { encoding: "utf8" }));
   const [, seedAddress] = /listen_address = .([\d.:]+)/.exec(

@@ -59,7 +59,7 @@ func (s *service) GetStatement(ctx context.Context, request *nerovav1.GetStateme
 		return nil, s.convertError(ctx, err)
 	}
 	cost := time.Since(startedAt)
-	if query.Reference == "" { // Otherwise the page lacks most of the entries that were read.
+	if query.Reference == "" && !query.SelectsMints { // Otherwise the page lacks most of the entries that were read.
 		cost = min(cost, estimateStatementCost(page))
 	}
 	getQuota(ctx).cpu.chargeRead(cost)
@@ -71,6 +71,7 @@ func decodeStatementQuery(request *nerovav1.GetStatementRequest) (nodeinfo.State
 	address, err := protocol.ParseAddress(request.GetAddress())
 	query := nodeinfo.StatementQuery{
 		Address: address, FromHeight: max(request.GetFromHeight(), 1), FromIndex: request.GetFromIndex(), Reference: request.GetReference(),
+		SelectsMints:  request.GetSelectsMints(),
 		ToHeight:      cmp.Or(request.GetToHeight(), math.MaxUint64),
 		MaxEntryCount: int(min(cmp.Or(request.GetPageSize(), defaultStatementPageSize), maxStatementPageSize)),
 	}

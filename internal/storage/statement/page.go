@@ -2,6 +2,7 @@ package statement
 
 import (
 	"context"
+	"iter"
 	"math"
 	"time"
 
@@ -49,7 +50,7 @@ func (r *pageReader) advancePosition(ctx context.Context) error {
 		return protocol.NewRefusal(protocol.RefusalPruned,
 			"the statement needs height %d, but the node's earliest height is %d: ask an archive node, or start the statement at a later height", page.NextHeight, earliestHeight)
 	}
-	switch scan, lastHeight := r.index.catalog.findScanner(page.NextHeight); {
+	switch scan, lastHeight := r.findScanner(page.NextHeight); {
 	case scan != nil:
 		return r.index.discardIfDamaged(r.appendEntries(scan, min(lastHeight, r.query.ToHeight)))
 	case !r.isPastDeadline():
@@ -60,6 +61,32 @@ func (r *pageReader) advancePosition(ctx context.Context) error {
 		return nil
 	default:
 		return protocol.NewRefusal(protocol.RefusalUnavailable, "the statement index does not cover height %d yet", page.NextHeight)
+	}
+}
+
+// findScanner reads mints from the block at height, because the index lists them only under their recipients.
+func (r *pageReader) findScanner(height uint64) (_ scanFunc, lastHeight uint64) {
+	if !r.query.SelectsMints {
+		return r.index.catalog.findScanner(height)
+	}
+	return r.scanMints, height
+}
+
+func (r *pageReader) scanMints(first, _ positionKey) iter.Seq2[positionKey, error] {
+	return func(yield func(positionKey, error) bool) {
+		height, firstIndex := decodeKey(first)
+		block, _, err := readBlock(r.index.source, height)
+		if err != nil {
+			yield(first, err)
+			return
+		}
+		for index := firstIndex; int(index) < len(block.Transactions); index++ {
+			decoded, err := payment.Decode(block.Transactions[index].Body())
+			isSelected := err == nil && decoded.Kind == "mint" && decoded.Account == r.query.Address
+			if isSelected && !yield(encodeKey(r.query.Address, height, index), nil) {
+				return
+			}
+		}
 	}
 }
 

@@ -36,7 +36,10 @@ type GetStatementRequest struct {
 	// As in GetBalanceRequest.
 	MinHeight uint64 `protobuf:"varint,6,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
 	// Unless empty, selects the entries with exactly this reference. Releases before 5 lack this field.
-	Reference     string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	// Selects the mints that address issued, which its statement lacks, instead of that statement.
+	// The node reads every block of the range. Earlier builds lack this field.
+	SelectsMints  bool `protobuf:"varint,8,opt,name=selects_mints,json=selectsMints,proto3" json:"selects_mints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +121,13 @@ func (x *GetStatementRequest) GetReference() string {
 		return x.Reference
 	}
 	return ""
+}
+
+func (x *GetStatementRequest) GetSelectsMints() bool {
+	if x != nil {
+		return x.SelectsMints
+	}
+	return false
 }
 
 type GetStatementResponse struct {
@@ -462,7 +472,7 @@ var File_nerova_v1_statement_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_statement_proto_rawDesc = "" +
 	"\n" +
-	"\x19nerova/v1/statement.proto\x12\tnerova.v1\x1a\x1anerova/v1/submission.proto\"\xe6\x01\n" +
+	"\x19nerova/v1/statement.proto\x12\tnerova.v1\x1a\x1anerova/v1/submission.proto\"\x8b\x02\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vfrom_height\x18\x02 \x01(\x04R\n" +
@@ -473,7 +483,8 @@ const file_nerova_v1_statement_proto_rawDesc = "" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x06 \x01(\x04R\tminHeight\x12\x1c\n" +
-	"\treference\x18\a \x01(\tR\treference\"\xaa\x02\n" +
+	"\treference\x18\a \x01(\tR\treference\x12#\n" +
+	"\rselects_mints\x18\b \x01(\bR\fselectsMints\"\xaa\x02\n" +
 	"\x14GetStatementResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.nerova.v1.StatementBlockR\x06blocks\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12'\n" +
