@@ -20,11 +20,17 @@ func createLogWithDamagedEnd(t *testing.T) (fs *unreadableFS, chain *testChain, 
 }
 
 func TestInterruptedRepairKeepsTheNewestBlockFile(t *testing.T) {
+	t.Run("hard links", func(t *testing.T) { checkInterruptedRepairs(t, func(fs vfs.FS) vfs.FS { return fs }) })
+	t.Run("no hard links", func(t *testing.T) { checkInterruptedRepairs(t, func(fs vfs.FS) vfs.FS { return noHardLinkFS{fs} }) })
+}
+
+func checkInterruptedRepairs(t *testing.T, wrapFS func(vfs.FS) vfs.FS) {
+	t.Helper()
 	damaged, chain, expectedContents := createLogWithDamagedEnd(t)
 	for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
 		fs := damaged.Clone()
 		fs.FailAfter(operationCount)
-		_, _, err := chain.openAndRepair(fs)
+		_, _, err := chain.openAndRepair(wrapFS(fs))
 		isComplete = err == nil
 		fs.Crash(uint64(operationCount))
 		log, _, err := chain.openAndRepair(fs)
@@ -44,4 +50,15 @@ func TestRepairKeepsTheDamagedFileWithoutHardLinks(t *testing.T) {
 	require.NoError(t, err)
 	chain.requireMatches(log)
 	require.Equal(t, expectedContents, readFile(t, damaged.FS, damaged.path+DamagedSuffix))
+}
+
+func TestRepairWithoutHardLinksCopiesAroundAnUnreadablePage(t *testing.T) {
+	damaged, chain, expectedContents := createLogWithDamagedEnd(t)
+	damagedPath := damaged.path + DamagedSuffix
+	damaged.start, damaged.end = readErrorSize, 2*readErrorSize
+	log, _, err := chain.openAndRepair(noHardLinkFS{damaged})
+	require.NoError(t, err)
+	chain.requireMatches(log)
+	clear(expectedContents[damaged.start:damaged.end])
+	require.Equal(t, expectedContents, readFile(t, damaged.FS, damagedPath))
 }

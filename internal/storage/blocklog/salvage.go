@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 )
@@ -277,14 +278,30 @@ func (l *Log) renameDamagedFile(path string) (newPath string, err error) {
 }
 
 // linkDamagedFile is renameDamagedFile that also keeps path, so that no crash removes the file from
-// the log before its replacement is in place. It renames the file if the link is not permitted.
+// the log before its replacement is in place. It copies the file if the link is not permitted.
 func (l *Log) linkDamagedFile(path string) (newPath string, err error) {
 	return l.addDamagedName(path, func(oldPath, newPath string) error {
 		if err := l.fs.Link(oldPath, newPath); !errors.Is(err, os.ErrPermission) && !errors.Is(err, errors.ErrUnsupported) {
 			return err
 		}
-		return l.fs.Rename(oldPath, newPath)
+		_, err := readBlockFile(l.fs, oldPath, func(file blockFileReader) (any, error) {
+			return nil, vfs.ReplaceFile(l.fs, newPath, file.copyAvailableBytes)
+		})
+		if IsReadError(err) {
+			return l.fs.Rename(oldPath, newPath) // The file does not open, so the log loses no readable block.
+		}
+		return err
 	})
+}
+
+// copyAvailableBytes writes zeros for the bytes that it cannot read.
+func (f blockFileReader) copyAvailableBytes(destination vfs.File) error {
+	size, err := f.Size()
+	for offset := int64(0); offset < size && err == nil; offset += rewriteSyncSize {
+		data, _ := f.readAvailableRange(offset, min(size-offset, rewriteSyncSize))
+		_, err = destination.WriteAt(data, offset)
+	}
+	return err
 }
 
 func (l *Log) addDamagedName(path string, createName func(oldPath, newPath string) error) (newPath string, err error) {
