@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"nerova.example/ledger/internal/config"
@@ -92,7 +93,9 @@ func (s *storage) openChain(options Options, document *genesis.Document, log *bl
 
 func (s *storage) openSigner(options Options, genesis protocol.Checkpoint, key *protocol.PrivateKey) (err error) {
 	markPath := options.Config.SigningMarkPath(options.Home)
-	if s.signer, err = signer.Open(vfs.OS, config.SignerDirectory(options.Home), markPath, key, genesis.Header.ComputeHash()); err != nil {
+	runtimeDirectory, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":") // systemd sets it to the unit's list.
+	s.signer, err = signer.OpenWithRuntimeDirectory(vfs.OS, config.SignerDirectory(options.Home), markPath, runtimeDirectory, key, genesis.Header.ComputeHash())
+	if err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.signer)

@@ -31,6 +31,8 @@ type FileOrigin struct {
 	// IsBackdated means that the modification time precedes the birth time, as in a copy
 	// by tar, rsync -a or cp -a.
 	IsBackdated bool
+	// HasPreallocation means that the file has the blocks that Preallocate adds.
+	HasPreallocation bool
 }
 
 func (f *osFile) GetOrigin() (origin FileOrigin, err error) {
@@ -47,5 +49,19 @@ func (f *osFile) GetOrigin() (origin FileOrigin, err error) {
 	}
 	// Some file systems round only the modification time down to a second.
 	origin.IsBackdated = time.Unix(0, int64(origin.BirthTimeNs)).Sub(info.ModTime()) > time.Second
+	const statBlockSize = 512
+	origin.HasPreallocation = status.Blocks*statBlockSize >= info.Size()+preallocationSize*3/4
 	return origin, nil
+}
+
+// preallocationSize exceeds the metadata and the padding that count as blocks of a small file.
+const preallocationSize = 128 << 10
+
+// Preallocate adds unwritten blocks beyond the end of file, if its file system keeps them through a
+// power loss and has the space. They are durable after Sync. Any truncation frees them, even to the
+// same size, so GetOrigin shows whether a copy has been written into the file since.
+func Preallocate(file File) {
+	if allocator, isSupported := file.(interface{ Preallocate() }); isSupported {
+		allocator.Preallocate()
+	}
 }

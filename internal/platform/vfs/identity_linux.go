@@ -22,3 +22,23 @@ func (f *osFile) getGeneration() (generation uint32) {
 	})
 	return generation
 }
+
+func (f *osFile) Preallocate() {
+	// The gap keeps the blocks out of the extent that later writes change.
+	const gapSize = 1 << 20
+	size, err := f.Size()
+	if err != nil {
+		return
+	}
+	_ = f.callWithDescriptor(func(descriptor int) error { // GetOrigin shows the result.
+		var volume unix.Statfs_t
+		if err := unix.Fstatfs(descriptor, &volume); err != nil {
+			return err
+		}
+		switch uint32(volume.Type) {
+		case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC:
+			return unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, size+gapSize, preallocationSize)
+		}
+		return nil
+	})
+}

@@ -124,6 +124,7 @@ func TestCorruptionNeverRevertsRecordSilently(t *testing.T) {
 		fs := initial.CloneImage()
 		file, err := fs.Open(recordPath, vfs.CreateOrTruncate)
 		require.NoError(t, err)
+		vfs.Preallocate(file) // Damage to the medium frees no block, unlike the truncation above.
 		require.NoError(t, vfs.WriteDurably(file, damaged, 0))
 		recovered := openSigner(t, fs)
 		if recovered.HasRecord() {

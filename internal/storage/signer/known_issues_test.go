@@ -6,23 +6,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/protocol"
 )
 
-func TestBackupFromJustBeforeAPowerLossIsDetected(t *testing.T) {
-	fs, signer := createSigner(t)
-	require.NoError(t, errors.Join(signBallot(signer, newPrevote(1)), signer.SyncMark()))
-	backup := fs.Clone()
-	require.NoError(t, signBallot(signer, newPrevote(2)))
-	fs.Crash(0)
-	inPlaceRestore{deletesOtherFiles: true}.applyTo(t, fs, backup)
-	err := signBallot(openSigner(t, fs), newBallot(2, 0, protocol.VotePrevote, 2))
+func TestBackupFromJustBeforeAPowerLossIsDetectedWithoutATruncation(t *testing.T) {
+	fs, backup := crashAfterBackup(t)
+	contents, readErr := vfs.ReadFile(backup, recordPath)
+	file, err := fs.Open(recordPath, vfs.ReadWrite)
+	require.NoError(t, errors.Join(readErr, err))
+	require.NoError(t, vfs.WriteDurably(file, contents, 0))
+	err = signBallot(openSigner(t, fs), newBallot(2, 0, protocol.VotePrevote, 2))
 	knownissue.ExpectFailure(t, "signed a second block at height 2", func(t require.TestingT) {
 		require.Error(t, err, "signed a second block at height 2")
 	})
 }
 
+// The image is opened after a reboot, so no runtime directory holds a mark.
 func TestRestoredDiskImageDoesNotSignTwice(t *testing.T) {
 	fs, signer := createSigner(t)
 	require.NoError(t, signBallot(signer, newPrevote(1)))

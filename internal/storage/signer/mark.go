@@ -138,6 +138,7 @@ func (s *Signer) writeMark(step protocol.Ballot) error {
 	if err := errors.Join(s.stepFile.renameTo(step), s.markFile.write(mark{s.key.PublicKey(), step})); err != nil {
 		return fmt.Errorf("store high-water mark: %w", err)
 	}
+	s.volatileMark.write(mark{s.key.PublicKey(), step})
 	return nil
 }
 

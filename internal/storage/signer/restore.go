@@ -18,6 +18,8 @@ type fileBinding struct {
 	record vfs.FileIdentity
 	// stepFile is zero if a release before 5 wrote the record.
 	stepFile vfs.FileIdentity
+	// hasPreallocation means that the record's file had the blocks of vfs.Preallocate.
+	hasPreallocation bool
 }
 
 // loadedRecord is a record as Open found it.
@@ -67,6 +69,8 @@ func (r loadedRecord) detectRestore(stepFiles []stepFile) error {
 		return fmt.Errorf("%w: its file was created after its last modification", ErrRestored)
 	case isBound && !r.binding.record.Matches(r.readFrom.FileIdentity):
 		return fmt.Errorf("%w: it was written to file %+v and is now in file %+v", ErrRestored, r.binding.record, r.readFrom.FileIdentity)
+	case isBound && r.binding.hasPreallocation && !r.readFrom.HasPreallocation:
+		return fmt.Errorf("%w: another program has overwritten its file", ErrRestored)
 	case isBound && r.binding.stepFile == vfs.FileIdentity{}:
 		// Release 4 created this file after the last rename, and its override may have lowered the record.
 		return nil

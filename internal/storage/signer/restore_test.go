@@ -266,3 +266,35 @@ func TestCopyOfAnInterruptedStartIsDetected(t *testing.T) {
 		require.NoError(t, openSigner(t, fs).Defect(), "after %d operations", operationCount)
 	}
 }
+
+// crashAfterBackup returns a disk whose record alone holds the prevote of height 2, which backup lacks.
+func crashAfterBackup(t *testing.T) (fs, backup *memfs.FS) {
+	t.Helper()
+	fs, signer := createSigner(t)
+	require.NoError(t, errors.Join(signBallot(signer, newPrevote(1)), signer.SyncMark()))
+	backup = fs.Clone()
+	require.NoError(t, signBallot(signer, newPrevote(2)))
+	fs.Crash(0)
+	return fs, backup
+}
+
+func TestBackupFromJustBeforeAPowerLossIsDetected(t *testing.T) {
+	fs, backup := crashAfterBackup(t)
+	requireIntact(t, fs)
+	inPlaceRestore{deletesOtherFiles: true}.applyTo(t, fs, backup)
+	requireDetected(t, fs, "has overwritten its file")
+}
+
+func TestFreedPreallocationOfARunningSignerIsNoEvidence(t *testing.T) {
+	fs, signer := createSigner(t)
+	require.NoError(t, errors.Join(signer.recordFile.file.Truncate(2*minSlotSize), signBallot(signer, newPrevote(1))))
+	fs.Crash(0)
+	requireIntact(t, fs)
+}
+
+func TestCurrentBackupOfAStoppedNodeIsIntactInPlace(t *testing.T) {
+	fs, signer := createSigner(t)
+	require.NoError(t, errors.Join(signBallot(signer, newPrevote(1)), signer.Close()))
+	inPlaceRestore{}.applyTo(t, fs, fs.Clone())
+	requireIntact(t, fs)
+}

@@ -46,10 +46,11 @@ type Signer struct {
 	// record is the immutable durable record, or nil if there is none.
 	record atomic.Pointer[storedRecord]
 
-	writeMutex sync.Mutex
-	recordFile slotFile
-	markFile   markFile
-	stepFile   stepFile
+	writeMutex   sync.Mutex
+	recordFile   slotFile
+	markFile     markFile
+	stepFile     stepFile
+	volatileMark volatileMark
 	// needsMarkSync means that the mark was lowered, and a power loss could still undo that.
 	needsMarkSync bool
 	isClosed      bool
@@ -88,6 +89,12 @@ func ReadRecord(fs vfs.FS, directory string) (Record, error) {
 // was copied or restored, or is behind the high-water mark in the file at markPath, is marked as stale.
 // It also counts as stale while that file is unreadable.
 func Open(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
+	return OpenWithRuntimeDirectory(fs, directory, markPath, "", key, genesis)
+}
+
+// OpenWithRuntimeDirectory is Open that keeps a second mark in runtimeDirectory, unless that is empty.
+// The directory should be in memory and outlast the process, so that no disk image includes it.
+func OpenWithRuntimeDirectory(fs vfs.FS, directory, markPath, runtimeDirectory string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
 	if err := fs.MkdirAll(directory); err != nil {
 		return nil, err
 	}
@@ -97,9 +104,10 @@ func Open(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genes
 	}
 	s := &Signer{
 		key: key, genesis: genesis, directoryLock: directoryLock,
-		bodies:     bodyStore{fs: fs, directory: directory},
-		recordFile: slotFile{fs: fs, path: filepath.Join(directory, recordFileName)},
-		markFile:   markFile{fs: fs, path: markPath},
+		bodies:       bodyStore{fs: fs, directory: directory},
+		recordFile:   slotFile{fs: fs, path: filepath.Join(directory, recordFileName), shouldPreallocate: true},
+		markFile:     markFile{fs: fs, path: markPath},
+		volatileMark: volatileMark{directory: runtimeDirectory, file: markFile{fs: fs}},
 	}
 	recordErr := s.recoverRecord()
 	if err := errors.Join(recordErr, s.bodies.recoverFiles(s.Record().GetLastBallot().Height)); err != nil {
@@ -126,10 +134,11 @@ func (s *Signer) recoverRecord() error {
 		return err
 	}
 	s.recordFile.binding.stepFile = s.stepFile.identity
+	s.volatileMark.open(s.key.PublicKey(), s.stepFile.identity)
 	if record == nil {
 		return nil
 	}
-	if s.defect = cmp.Or(record.checkReaches(s.markFile.step, s.markFile.path), record.detectRestore(stepFiles)); s.defect != nil {
+	if s.defect = cmp.Or(record.checkReaches(s.markFile.step, s.markFile.path), record.detectRestore(stepFiles), s.volatileMark.checkRecord(*record)); s.defect != nil {
 		record.IsStale, record.IsOverridden = true, false
 	} else if s.defect = s.markFile.checkReadable(); s.defect != nil {
 		// The flag is not stored, so an Open that can read the mark needs no fence.
@@ -354,9 +363,10 @@ func (s *Signer) Close() error {
 	if s.isClosed {
 		return nil
 	}
+	s.recordFile.shouldPreallocate = false
 	if record := s.record.Load(); record != nil && !record.isUnconfirmedCopy && !s.markFile.isUnreadable.Load() && s.recordFile.close() == nil {
 		_ = s.storeRecord(*record) // After an error, such as a full disk, the record is still durable.
 	}
 	s.isClosed = true
-	return errors.Join(s.recordFile.close(), s.markFile.close(), s.directoryLock.Close())
+	return errors.Join(s.recordFile.close(), s.markFile.close(), s.volatileMark.file.close(), s.directoryLock.Close())
 }

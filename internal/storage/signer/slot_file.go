@@ -17,7 +17,7 @@ const (
 	sectorPayloadSize = sectorSize - 8 - checksum.Size
 	// minSlotSize keeps the two slots in separate file system blocks.
 	minSlotSize = 4096
-	bindingSize = 40
+	bindingSize = 41
 )
 
 // slotFile stores one value in two slots that are overwritten alternately. Every sector of a slot
@@ -35,6 +35,8 @@ type slotFile struct {
 	binding  fileBinding
 	slotSize int
 	sequence uint64
+	// shouldPreallocate is set while votes may overwrite the file, and so outdate a backup of it.
+	shouldPreallocate bool
 }
 
 // read returns the value, the binding that was stored with it, and the origin of the file.
@@ -59,6 +61,10 @@ func (f *slotFile) write(value []byte) error {
 		if err := f.replaceFile(value, slotSize); err != nil {
 			return errors.Join(err, f.close())
 		}
+	} else if f.binding.hasPreallocation {
+		// A defragmentation may free the blocks.
+		origin, err := f.file.GetOrigin()
+		f.binding.hasPreallocation = err == nil && origin.HasPreallocation
 	}
 	f.sequence++
 	err := vfs.WriteDurably(f.file, encodeSlot(value, f.binding, f.sequence, f.slotSize), int64(f.sequence%2)*int64(f.slotSize))
@@ -73,11 +79,14 @@ func (f *slotFile) replaceFile(value []byte, slotSize int) (err error) {
 	if err := f.close(); err != nil {
 		return err
 	}
-	f.slotSize, f.sequence = slotSize, 1
+	f.slotSize, f.sequence, f.binding.hasPreallocation = slotSize, 1, false
 	if err := vfs.ReplaceFile(f.fs, f.path, func(file vfs.File) error {
 		origin, err := file.GetOrigin()
 		if f.binding.record = origin.FileIdentity; err == nil {
 			_, err = file.WriteAt(slices.Concat(encodeSlot(value, f.binding, 0, slotSize), encodeSlot(value, f.binding, 1, slotSize)), 0)
+		}
+		if err == nil && f.shouldPreallocate {
+			vfs.Preallocate(file)
 		}
 		return err
 	}); err != nil {
@@ -87,7 +96,7 @@ func (f *slotFile) replaceFile(value []byte, slotSize int) (err error) {
 		return err
 	}
 	origin, err := f.file.GetOrigin()
-	f.binding.record = origin.FileIdentity
+	f.binding.record, f.binding.hasPreallocation = origin.FileIdentity, f.shouldPreallocate && origin.HasPreallocation
 	return err
 }
 
@@ -118,6 +127,7 @@ func encodeSlot(value []byte, binding fileBinding, sequence uint64, slotSize int
 		payload.Uint64(identity.BirthTimeNs)
 		payload.Uint32(identity.Generation)
 	}
+	payload.Bool(binding.hasPreallocation)
 	w := make(codec.Writer, 0, slotSize)
 	for chunk := range slices.Chunk(payload[:cap(payload)], sectorPayloadSize) {
 		start := len(w)
@@ -163,7 +173,7 @@ func decodeSlot(encoded []byte) decodedSlot {
 	readIdentity := func() vfs.FileIdentity {
 		return vfs.FileIdentity{Inode: r.Uint64(), BirthTimeNs: r.Uint64(), Generation: r.Uint32()}
 	}
-	if binding := (fileBinding{readIdentity(), readIdentity()}); r.Err() == nil {
+	if binding := (fileBinding{readIdentity(), readIdentity(), r.Bool()}); r.Err() == nil {
 		slot.binding = binding
 	}
 	return slot

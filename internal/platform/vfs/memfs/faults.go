@@ -190,7 +190,7 @@ func (n *inode) cloneDurableEntries() *inode {
 	for name, child := range entries {
 		entries[name] = child.cloneDurableEntries()
 	}
-	return &inode{durableEntries: entries, data: slices.Clone(n.data), unsyncedWrites: n.unsyncedWrites, number: n.number}
+	return &inode{durableEntries: entries, data: slices.Clone(n.data), unsyncedWrites: n.unsyncedWrites, number: n.number, hasPreallocation: n.hasPreallocation}
 }
 
 // FlipBit inverts one stored bit of the file at path, like a media error.

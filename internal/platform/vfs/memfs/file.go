@@ -46,6 +46,7 @@ func (n *inode) truncate(size int) {
 		offset: size, isTruncation: true, oldSize: len(n.data), oldData: n.cloneRange(size, len(n.data)),
 	})
 	n.resize(size)
+	n.hasPreallocation = false
 }
 
 type file struct {

@@ -14,10 +14,18 @@ func (f *file) GetOrigin() (origin vfs.FileOrigin, err error) {
 		if f.inode.number == 0 {
 			f.inode.number = lastInodeNumber.Add(1)
 		}
-		origin.Inode = f.inode.number
+		origin.Inode, origin.HasPreallocation = f.inode.number, f.inode.hasPreallocation
 		return nil
 	})
 	return origin, err
+}
+
+// Preallocate implements vfs.Preallocate. It uses no capacity.
+func (f *file) Preallocate() {
+	_ = f.runIfOpen("fallocate", func() error { // GetOrigin shows the result.
+		f.inode.hasPreallocation = true
+		return nil
+	})
 }
 
 // CloneImage is Clone that preserves the identity of each file, like a block-level image.
@@ -31,7 +39,7 @@ func (fs *FS) CloneImage() *FS {
 }
 
 func (n *inode) copyNumbers(original *inode) {
-	n.number = original.number
+	n.number, n.hasPreallocation = original.number, original.hasPreallocation
 	for name, child := range n.entries {
 		child.copyNumbers(original.entries[name])
 	}

@@ -39,6 +39,8 @@ type inode struct {
 	unsyncedWrites          []unsyncedWrite
 	// number is zero until GetOrigin assigns it.
 	number uint64
+	// hasPreallocation holds from Preallocate until a truncation.
+	hasPreallocation bool
 }
 
 // link binds name in directory to target. A nil target means that the name is absent.

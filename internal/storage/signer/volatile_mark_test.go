@@ -1,0 +1,69 @@
+package signer
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/platform/vfs/memfs"
+)
+
+const runtimeDirectory = "/run"
+
+func openWithVolatileMark(t *testing.T, fs vfs.FS) *Signer {
+	t.Helper()
+	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, runtimeDirectory, testKey, testGenesis)
+	require.NoError(t, err)
+	return signer
+}
+
+func createWithVolatileMark(t *testing.T) (*memfs.FS, *Signer) {
+	t.Helper()
+	fs := memfs.New()
+	require.NoError(t, errors.Join(fs.MkdirAll(runtimeDirectory), CreateRecord(fs, signerDirectory, testKey.PublicKey())))
+	signer := openWithVolatileMark(t, fs)
+	require.NoError(t, signBallot(signer, newPrevote(5)))
+	return fs, signer
+}
+
+func TestImageRestoredWithoutARebootIsDetected(t *testing.T) {
+	for _, lacksMark := range []bool{false, true} {
+		fs, signer := createWithVolatileMark(t)
+		image := fs.CloneImage()
+		require.NoError(t, signer.Close())
+		signer = openWithVolatileMark(t, fs)
+		require.NoError(t, signBallot(signer, newPrevote(6)))
+		contents, err := vfs.ReadFile(fs, signer.volatileMark.file.path)
+		require.NoError(t, errors.Join(err, vfs.WriteFileAtomically(image, signer.volatileMark.file.path, contents)))
+		if lacksMark {
+			require.NoError(t, image.Remove(markPath))
+		}
+		require.ErrorIs(t, signBallot(openWithVolatileMark(t, image), newPrevote(6)), ErrFenced)
+	}
+}
+
+func TestVolatileMarkFencesNoIntactRecord(t *testing.T) {
+	for name, change := range map[string]func(*memfs.FS) error{
+		"kill":              func(*memfs.FS) error { return nil },
+		"reboot":            func(fs *memfs.FS) error { return vfs.RemoveContents(fs, runtimeDirectory) },
+		"missing directory": func(fs *memfs.FS) error { return fs.RemoveAll(runtimeDirectory) },
+		"override by a command": func(fs *memfs.FS) error {
+			signer := openSigner(t, fs)
+			return errors.Join(signer.DiscardVotes(), signer.Close())
+		},
+		"override by release 4": func(fs *memfs.FS) error {
+			signAsRelease4(t, fs, newPrevote(1))
+			return nil
+		},
+		"new home": func(fs *memfs.FS) error {
+			return errors.Join(fs.RemoveAll(signerDirectory), fs.Remove(markPath), CreateRecord(fs, signerDirectory, testKey.PublicKey()))
+		},
+	} {
+		fs, _ := createWithVolatileMark(t)
+		fs.Kill()
+		require.NoError(t, change(fs), name)
+		require.NoError(t, signBallot(openWithVolatileMark(t, fs), newPrevote(6)), name)
+	}
+}
