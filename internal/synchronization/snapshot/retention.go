@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -14,10 +15,12 @@ import (
 
 // A retained view keeps the store from reusing the pages that later blocks
 // replace, so both the count and the age of views are bounded. A request beyond
-// the count is ignored, and the requester uses a view that exists.
+// the count is ignored unless a view can be evicted, and the requester uses a view that exists.
 const (
 	maxRetainedViews = 3
 	maxViewLifetime  = 6 * time.Hour
+	// minEvictionAge keeps new requests from ending a download again and again.
+	minEvictionAge = time.Hour
 	// leaseDuration lets a requester restart and resume with the same root.
 	leaseDuration = 5 * time.Minute
 )
@@ -25,6 +28,7 @@ const (
 type retainedView struct {
 	*state.View
 	header    *protocol.CertifiedHeader
+	activity  *activity
 	expiresAt time.Time
 }
 
@@ -40,16 +44,41 @@ type retention struct {
 	mutex  sync.Mutex
 	leases map[protocol.PublicKey]lease
 	views  map[uint64]retainedView
+	// leasedAt is the time of the last lease. activity covers all views since the last leaseDuration without one.
+	leasedAt time.Time
+	activity *activity
 }
 
 func newRetention(source *chain.Chain) *retention {
-	return &retention{chain: source, leases: map[protocol.PublicKey]lease{}, views: map[uint64]retainedView{}}
+	return &retention{chain: source, leases: map[protocol.PublicKey]lease{}, views: map[uint64]retainedView{}, activity: &activity{}}
 }
 
 func (r *retention) setLease(peer protocol.PublicKey, height uint64, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.leases[peer] = lease{height: height, expiresAt: now.Add(leaseDuration)}
+	if now.Sub(r.leasedAt) >= leaseDuration {
+		r.activity = newActivity(now)
+	}
+	r.leasedAt = now
+}
+
+// recordRead attributes a reply of size bytes to the view that peer has leased, if any.
+func (r *retention) recordRead(peer protocol.PublicKey, size int, now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	leased, hasLease := r.leases[peer]
+	if view, isRetained := r.views[leased.height]; hasLease && isRetained {
+		view.activity.recordRead(size, now)
+		r.activity.recordRead(size, now)
+	}
+}
+
+// isServing reports whether a peer renews a lease, and is not idle.
+func (r *retention) isServing(now time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return now.Sub(r.leasedAt) < renewalInterval*3/2 && !r.activity.isIdle(now)
 }
 
 func (r *retention) isLeased(height uint64) bool {
@@ -66,7 +95,7 @@ func (r *retention) retainHead(now time.Time) {
 		view.Release()
 		return
 	}
-	r.views[height] = retainedView{View: view, header: head.CertifiedHeader, expiresAt: now.Add(maxViewLifetime)}
+	r.views[height] = retainedView{View: view, header: head.CertifiedHeader, activity: newActivity(now), expiresAt: now.Add(maxViewLifetime)}
 }
 
 // releaseExpired must not run while a result of findView is in use.
@@ -75,10 +104,37 @@ func (r *retention) releaseExpired(now time.Time) {
 	defer r.mutex.Unlock()
 	maps.DeleteFunc(r.leases, func(_ protocol.PublicKey, l lease) bool { return !now.Before(l.expiresAt) })
 	for height, view := range r.views {
-		if !now.Before(view.expiresAt) || !r.isLeased(height) {
-			view.Release()
-			delete(r.views, height)
+		if !now.Before(view.expiresAt) || !r.isLeased(height) || view.activity.isIdle(now) {
+			r.releaseView(height)
 		}
+	}
+	if len(r.views) == maxRetainedViews && r.hasWaitingLease() {
+		r.evictSlowestView(now)
+	}
+}
+
+func (r *retention) releaseView(height uint64) {
+	r.views[height].Release()
+	delete(r.views, height)
+}
+
+// hasWaitingLease reports whether retainHead still needs a slot for a leased height.
+func (r *retention) hasWaitingLease() bool {
+	for _, leased := range r.leases {
+		if _, isRetained := r.views[leased.height]; !isRetained && leased.height >= r.chain.Head().Header.Height {
+			return true
+		}
+	}
+	return false
+}
+
+// evictSlowestView releases the least read of the views that have reached minEvictionAge, if any.
+func (r *retention) evictSlowestView(now time.Time) {
+	views := slices.DeleteFunc(slices.Collect(maps.Values(r.views)), func(view retainedView) bool { return now.Sub(view.activity.startedAt) < minEvictionAge })
+	if len(views) > 0 {
+		r.releaseView(slices.MinFunc(views, func(a, b retainedView) int {
+			return cmp.Compare(a.activity.computeReadRate(now), b.activity.computeReadRate(now))
+		}).header.Header.Height)
 	}
 }
 

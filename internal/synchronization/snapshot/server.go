@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -46,8 +45,6 @@ type Server struct {
 	// viewMutex keeps a view from being released while a chunk is read from it.
 	viewMutex         sync.Mutex
 	queries, transfer *requestQueue
-	// leasedAt is the time of the last request to retain a state, or nil.
-	leasedAt atomic.Pointer[time.Time]
 }
 
 // NewServer returns a Server, which answers once Run is called. reportError
@@ -90,10 +87,7 @@ func (s *Server) HandleMessage(from protocol.PublicKey, message wire.SnapshotMes
 }
 
 // IsSnapshotSource reports whether a peer is loading a state from this node.
-func (s *Server) IsSnapshotSource() bool {
-	leasedAt := s.leasedAt.Load()
-	return leasedAt != nil && time.Since(*leasedAt) < renewalInterval*3/2
-}
+func (s *Server) IsSnapshotSource() bool { return s.retention.isServing(time.Now()) }
 
 // HandleCommit must be called after each commit and before the next. It performs no I/O.
 func (s *Server) HandleCommit() { s.retention.retainHead(time.Now()) }
@@ -119,8 +113,10 @@ func (s *Server) answerRequest(received request) (size int) {
 		reply, size, err = s.buildOffer(received.from, message)
 	case wire.ChunkRequest:
 		reply, size, err = s.readChunk(message)
+		s.retention.recordRead(received.from, size, time.Now())
 	case wire.RecordRequest:
 		reply, size, err = s.readRecord(message)
+		s.retention.recordRead(received.from, size, time.Now())
 	}
 	if err != nil {
 		s.reportError(err)
@@ -135,7 +131,6 @@ func (s *Server) buildOffer(from protocol.PublicKey, query wire.SnapshotQuery) (
 		return offer, 0, errors.New("this node has no state to offer")
 	}
 	if query.RetainHeight != nil {
-		s.leasedAt.Store(new(time.Now()))
 		s.retention.setLease(from, *query.RetainHeight, time.Now())
 		s.releaseExpired(time.Now())
 		s.retention.retainHead(time.Now())
