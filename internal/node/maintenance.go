@@ -71,7 +71,7 @@ func (n *Node) startMaintenance() {
 	n.repeatUntilStopped(catchUpSampleInterval, func() { n.superviseCatchUp(&monitor, &progressLog) })
 	ctx, log := n.loop.lifetime, n.chain.Log()
 	n.loop.workers.Go(func() {
-		history.NewRepairer(n.chain.Genesis(), log, n.network.fetcher, n.logger).Run(ctx, n.shouldBackfill)
+		history.NewRepairer(n.chain.Genesis(), log, n.network.fetcher, n.logger).Run(ctx, n.network.retainer.ShouldBackfill)
 	})
 	n.loop.workers.Go(func() { history.ScrubLog(ctx, log, n.logger) })
 	n.loop.workers.Go(func() {
@@ -80,12 +80,6 @@ func (n *Node) startMaintenance() {
 			n.stopIfCorrupt(err)
 		})
 	})
-}
-
-// shouldBackfill stops well before the reserve, so that a backfill never pauses payments.
-func (n *Node) shouldBackfill() bool {
-	storage := n.network.retainer.GetStorage()
-	return storage.Retention == nodeinfo.RetentionArchive && storage.AvailableSize > 2*storage.ReserveSize
 }
 
 func (n *Node) repeatUntilStopped(interval time.Duration, task func()) {

@@ -4,13 +4,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
-	"nerova.example/ledger/internal/testnet/knownissue"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
 
@@ -33,17 +31,8 @@ func TestArchiveFollowsAfterItsOnlySeedHasLoadedASnapshot(t *testing.T) {
 	network.waitUntilVoting(returning)
 
 	archive.start(latestRelease)
-	var firstHeight, laterHeight uint64
 	archive.waitForStatus(func(status *nerovav1.GetStatusResponse) bool {
-		firstHeight = status.GetHeight()
-		return firstHeight > 0 && status.GetNetworkHeight() > generatedBlockCount
+		return status.GetHeight() > generatedBlockCount && status.GetStorage().GetEarliestHeight() == 1
 	})
-	deadline := time.Now().Add(5 * time.Second)
-	archive.waitForStatus(func(status *nerovav1.GetStatusResponse) bool {
-		laterHeight = status.GetHeight()
-		return laterHeight > firstHeight || time.Now().After(deadline)
-	})
-	knownissue.ExpectFailure(t, "no peer sends the skipped blocks", func(t require.TestingT) {
-		require.Greater(t, laterHeight, firstHeight, "no peer sends the skipped blocks")
-	})
+	network.waitForLogLine(returning, "backfilled blocks")
 }

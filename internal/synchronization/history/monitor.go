@@ -39,6 +39,8 @@ type observation struct {
 	hasEmergencySpace bool
 	// firstArchivedHeight starts the oldest block file that archives of ArchiveOperatorCount operators claim.
 	firstArchivedHeight uint64
+	// hasStalledArchive means that a connected archive waits for a block below EarliestHeight.
+	hasStalledArchive bool
 }
 
 // spaceMonitor derives observations from the volumes, the log and the peers, and logs their changes.
@@ -46,6 +48,7 @@ type spaceMonitor struct {
 	Config
 	isSpaceLow, isPaused bool
 	startedAt, warnedAt  time.Time
+	archives             archiveTracker
 }
 
 func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
@@ -75,6 +78,8 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 		o.ownStatus.Archives = []wire.Archive{{ID: m.Self, EarliestHeight: o.EarliestHeight, Height: m.Log.Height()}}
 	}
 	o.addArchives(extents)
+	m.archives.recordHeights(peers.listArchiveHeights())
+	o.hasStalledArchive = m.archives.isAnyStalledBelow(o.EarliestHeight)
 	hasArchives := o.ArchiveOperatorCount >= o.RequiredOperatorCount
 	o.IsBounded = m.Retention != nodeinfo.RetentionArchive && (hasArchives || m.ArchiveDirectory != "") && o.LogSize <= o.BudgetSize+o.BudgetSize/4
 	m.logChanges(o)

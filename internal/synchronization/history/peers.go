@@ -49,6 +49,19 @@ func (t *peerTable) recordStatus(peer protocol.PublicKey, status wire.StorageSta
 	}
 }
 
+// listArchiveHeights returns the height of each connected peer that is an archive itself.
+func (t *peerTable) listArchiveHeights() map[protocol.PublicKey]uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	heights := map[protocol.PublicKey]uint64{}
+	for peer, status := range t.connected {
+		if status != nil && len(status.Archives) > 0 && status.Archives[0].ID.PublicKey == peer {
+			heights[peer] = status.Archives[0].Height
+		}
+	}
+	return heights
+}
+
 // peerView is what a node believes of its peers' statuses. It is immutable.
 type peerView struct {
 	validators *protocol.ValidatorSet

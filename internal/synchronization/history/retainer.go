@@ -71,7 +71,7 @@ type announcement struct {
 // NewRetainer measures the volumes once, so that GetStorage is valid before Run.
 func NewRetainer(config Config) (*Retainer, error) {
 	r := &Retainer{
-		config: config, peers: newPeerTable(), monitor: spaceMonitor{Config: config, startedAt: time.Now()},
+		config: config, peers: newPeerTable(), monitor: spaceMonitor{Config: config, startedAt: time.Now(), archives: archiveTracker{}},
 		pruner: pruner{Config: config, errorLog: rate.Sometimes{Interval: errorLogInterval}},
 		prover: prover{Config: config, queue: make(chan receivedChallenge, maxQueuedChallenges), verifiedUntil: map[blocklog.Extent]time.Time{}},
 	}
