@@ -41,7 +41,7 @@ func openStorage(options Options, document *genesis.Document, key *protocol.Priv
 
 func (s *storage) open(options Options, document *genesis.Document, key *protocol.PrivateKey) (err error) {
 	checkpoint, startedAt := document.Checkpoint(), time.Now()
-	if err := s.openSigner(options, checkpoint, key); err != nil {
+	if err := s.openSigner(vfs.OS, options, checkpoint, key); err != nil {
 		return err
 	}
 	reportsErr := checkReports(options, document.Hash())
@@ -91,10 +91,10 @@ func (s *storage) openChain(options Options, document *genesis.Document, log *bl
 	return s.chain.Head().Header.Height - stateHeight, nil
 }
 
-func (s *storage) openSigner(options Options, genesis protocol.Checkpoint, key *protocol.PrivateKey) (err error) {
+func (s *storage) openSigner(fs vfs.FS, options Options, genesis protocol.Checkpoint, key *protocol.PrivateKey) (err error) {
 	markPath := options.Config.SigningMarkPath(options.Home)
 	runtimeDirectory, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":") // systemd sets it to the unit's list.
-	s.signer, err = signer.OpenWithRuntimeDirectory(vfs.OS, config.SignerDirectory(options.Home), markPath, runtimeDirectory, key, genesis.Header.ComputeHash())
+	s.signer, err = signer.OpenWithRuntimeDirectory(fs, config.SignerDirectory(options.Home), markPath, runtimeDirectory, key, genesis.Header.ComputeHash())
 	if err != nil {
 		return err
 	}

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
-	"sync"
 	"sync/atomic"
 
 	"nerova.example/ledger/internal/config"
@@ -36,8 +36,6 @@ type Synchronizer struct {
 	hasLackedSpace bool
 	// unusableSize is the space on the block log's volume that counted as available when a probe failed, as under a quota.
 	unusableSize atomic.Int64
-	// unlockHome may be called repeatedly.
-	unlockHome func() error
 	// request is nil unless a snapshot is needed.
 	request     *datadir.SnapshotRequest
 	stateHeight uint64
@@ -73,8 +71,7 @@ func (s *Synchronizer) open() error {
 	if err != nil {
 		return err
 	}
-	s.unlockHome = sync.OnceValue(lock.Close)
-	s.storage.closers = append(s.storage.closers, closerFunc(s.unlockHome))
+	s.storage.closers = append(s.storage.closers, lock)
 	if s.request, err = datadir.LoadSnapshotRequest(home); err != nil {
 		return err
 	}
@@ -104,9 +101,10 @@ func (s *Synchronizer) open() error {
 	return s.network.start(s.key, s.replica, s.GetSystem())
 }
 
-type closerFunc func() error
+// lockedFS is for a signer whose directory the Synchronizer has locked, and keeps locked if the signer fails to open.
+type lockedFS struct{ vfs.FS }
 
-func (f closerFunc) Close() error { return f() }
+func (lockedFS) LockDirectory(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 // Run returns nil once a Node can open the data directory, or when ctx ends.
 func (s *Synchronizer) Run(ctx context.Context) error {

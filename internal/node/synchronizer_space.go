@@ -42,8 +42,8 @@ func (s *Synchronizer) openSignerWhenSpaceIsFree(ctx context.Context) error {
 		if err == nil && time.Now().Before(resumesAt) {
 			err = errSpaceIsLow
 		} else if err == nil {
-			// The signer replaces the lock on its directory only now, because it writes, also to the volume of the mark.
-			err = errors.Join(s.unlockHome(), s.storage.openSigner(s.options, s.genesis, s.key))
+			// The signer opens only now, because it writes, also to the volume of the mark.
+			err = s.storage.openSigner(lockedFS{vfs.OS}, s.options, s.genesis, s.key)
 		}
 		if !errors.Is(err, errSpaceIsLow) && !vfs.IsSpaceError(err) {
 			return err

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 )
@@ -70,6 +71,8 @@ func TestShortageThatFreeBytesDoNotShowKeepsTheAPIOpen(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			require.Equal(t, 1, network.countLogLines(1, "recovering the data directory"))
 			network.waitForStatus(1, isWaitingForSpace)
+			_, err := vfs.OS.LockDirectory(config.SignerDirectory(network.getHome(1)))
+			require.ErrorIs(t, err, vfs.ErrLocked, "the waiting node has released its home")
 
 			remountVolume(t, directory, "size=1g,nr_inodes=100000")
 			network.waitForStatus(1, func(status *nerovav1.GetStatusResponse) bool { return status.GetHeight() >= generatedBlockCount })
