@@ -12,4 +12,4 @@
 
 **Cost.** An archive reads each file about once more, at up to 48 MiB/s, and the first proof of 1 GiB takes 21 s (calculated). With `retained_blocks` and neither archives nor `archive_directory`, the volume fills, as it does by default. A file in `unarchived/` that is damaged or holds only a snapshot's records stays. Archives of earlier releases still answer from samples. A loss within a second of a seal or of pruning, followed by a stop, is not detected.
 
-**Test.** `TestArchiveProvesNoRangeWithADamagedBlockOutsideTheSamples`, `TestRetainedBlocksDeletesOnlyWhatArchivesProve` and `TestLostOldestBlockFileIsDamageAfterARestart`. `TestRestartOnFullVolumePrunesFirst` has no archive, so it now sets `archive_directory` to another volume.
+**Test.** `TestArchiveProvesNoRangeWithADamagedBlockOutsideTheSamples`, `TestRetainedBlocksDeletesOnlyWhatArchivesProve` and `TestLostOldestBlockFileIsDamageAfterARestart`. `TestRestartOnFullVolumePrunesFirst` frees space on its only volume once archives have started, and `TestRestartOnFullVolumeMovesBlocksToAnotherVolumeFirst` without archives.

@@ -150,7 +150,17 @@ func TestArchivesEndPauseOfPaymentsAndSurviveLossOfOne(t *testing.T) {
 	}
 }
 
+// Pruned files stay on the full volume until the archives have proven them.
 func TestRestartOnFullVolumePrunesFirst(t *testing.T) {
+	t.Parallel()
+	network := restartOnFullVolumeBeforeArchives(t, config.History{RetainedBlocks: 350})
+	network.waitForCommits(3)
+	status := network.getStatus(returning)
+	require.Greater(t, status.GetStorage().GetEarliestHeight(), uint64(1))
+	require.GreaterOrEqual(t, status.GetHeight()-status.GetStorage().GetEarliestHeight()+1, uint64(350))
+}
+
+func TestRestartOnFullVolumeMovesBlocksToAnotherVolumeFirst(t *testing.T) {
 	t.Parallel()
 	network := createAgedNetwork(t, testAccounts)
 	network.moveToSmallVolume(1, 0)
@@ -167,7 +177,14 @@ func TestRestartOnFullVolumePrunesFirst(t *testing.T) {
 
 func TestDefaultsOnFullVolumeWaitForArchives(t *testing.T) {
 	t.Parallel()
+	restartOnFullVolumeBeforeArchives(t, config.Default().History)
+}
+
+// restartOnFullVolumeBeforeArchives returns once the returning validator, which had to wait for space, votes.
+func restartOnFullVolumeBeforeArchives(t *testing.T, history config.History) *agedNetwork {
+	t.Helper()
 	network := createAgedNetwork(t, testAccounts)
+	network.editConfig(returning, func(settings *config.Config) { settings.History = history })
 	for _, getDirectory := range []func(string) string{config.BlocksDirectory, config.StateDirectory} {
 		directory := getDirectory(network.getHome(returning))
 		require.NoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(getDirectory(network.getHome(1))))))
@@ -176,11 +193,12 @@ func TestDefaultsOnFullVolumeWaitForArchives(t *testing.T) {
 	network.startWithoutLoad()
 	network.applyAction(scenario.Start, returning)
 	network.waitForStatus(returning, func(status *nerovav1.GetStatusResponse) bool {
-		return strings.Contains(status.GetReason(), "the disk is full") && status.GetStorage().GetEarliestHeight() == 1
+		return strings.Contains(status.GetReason(), "the disk is full") && (history.RetainedBlocks > 0 || status.GetStorage().GetEarliestHeight() == 1)
 	})
 	network.createFollower("archive-1", 1, "--archive").start(latestRelease)
 	network.createFollower("archive-2", 2, "--archive").start(latestRelease)
 	network.waitUntilVoting(returning)
+	return network
 }
 
 func TestArchivesJoinANetworkWhoseEarlyBlocksAreLostAndRecoverThemFromABackup(t *testing.T) {
