@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/periodic"
@@ -42,6 +43,7 @@ type maintenance struct {
 func (n *Node) openMaintenance(key protocol.PublicKey) (err error) {
 	options := n.maintenance.options
 	n.snapshots = snapshot.NewServer(n.chain, n.network, n.reportServingError)
+	n.snapshots.UnarchivedDirectory = config.UnarchivedDirectory(options.Home)
 	n.network.snapshots = n.snapshots
 	n.network.fetcher = snapshot.NewFetcher(snapshot.FetcherConfig{
 		History: snapshot.NewGenesisChain(n.chain.Genesis()), Settings: options.Config.Sync, HandleTransition: func() {}, Sender: n.network, Logger: n.logger,

@@ -88,6 +88,7 @@ func (s *Synchronizer) open() error {
 	s.network.snapshots = snapshot.NewRecordServer(log, s.network, func(err error) {
 		s.options.Logger.Debug("refused a snapshot request", "error", err)
 	})
+	s.network.snapshots.UnarchivedDirectory = config.UnarchivedDirectory(home)
 	s.network.retainer, err = newRetainer(s.options, s.key.PublicKey(), history.Config{
 		Log: log, ListVolumes: s.listUsableVolumes, Sender: s.network, GetValidators: func() *protocol.ValidatorSet { return s.GetSystem().Validators },
 		Prune: func(belowHeight uint64, directory string) error {

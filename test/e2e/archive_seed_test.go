@@ -36,3 +36,13 @@ func TestArchiveFollowsAfterItsOnlySeedHasLoadedASnapshot(t *testing.T) {
 	})
 	network.waitForLogLine(returning, "backfilled blocks")
 }
+
+func TestArchiveBackfillsFromTheUnarchivedFilesOfItsSeed(t *testing.T) {
+	t.Parallel()
+	network := createAgedNetwork(t, testAccounts)
+	network.editConfig(1, func(settings *config.Config) { settings.History.RetainedBlocks = 10 })
+	network.startWithoutLoad()
+	network.waitForStorage(func(s *nerovav1.Storage) bool { return s.GetEarliestHeight() > 1 }, 1)
+	archive := network.createFollower("archive", 1, "--archive").startFollowing()
+	archive.waitForStatus(func(status *nerovav1.GetStatusResponse) bool { return status.GetStorage().GetEarliestHeight() == 1 })
+}

@@ -207,7 +207,9 @@ func TestArchivesJoinANetworkWhoseEarlyBlocksAreLostAndRecoverThemFromABackup(t 
 	require.NoError(t, os.CopyFS(config.DataDirectory(backup), os.DirFS(config.DataDirectory(network.getHome(1)))))
 	require.NoError(t, network.Genesis.Save(config.GenesisPath(backup)))
 	for index := 1; index < 4; index++ {
-		network.editConfig(index, func(settings *config.Config) { settings.History.RetainedBlocks = 10 })
+		network.editConfig(index, func(settings *config.Config) {
+			settings.History = config.History{RetainedBlocks: 10, ArchiveDirectory: t.TempDir()} // No node serves that directory.
+		})
 	}
 	network.startWithoutLoad()
 	network.waitForStorage(func(s *nerovav1.Storage) bool { return s.GetEarliestHeight() > 1 }, 1, 2, 3)

@@ -157,7 +157,9 @@ func TestDamagedBlocksThatPeersHavePrunedAreSkipped(t *testing.T) {
 	invertBytes(t, paths[2], 4096)
 	require.NoError(t, os.WriteFile(config.DivergencePath(home), []byte("{damaged"), 0o600))
 	for index := 1; index < 4; index++ {
-		network.editConfig(index, func(settings *config.Config) { settings.History.RetainedBlocks = 1 })
+		network.editConfig(index, func(settings *config.Config) {
+			settings.History = config.History{RetainedBlocks: 1, ArchiveDirectory: t.TempDir()} // No node serves that directory.
+		})
 	}
 	network.startWithoutLoad()
 	for index := 1; index < 4; index++ {

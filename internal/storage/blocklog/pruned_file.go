@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"nerova.example/ledger/internal/platform/vfs"
@@ -32,6 +33,26 @@ func (l *Log) ListPrunedFiles(archiveDirectory string) (files []PrunedFile, err 
 		}
 	}
 	return files, err
+}
+
+// ReadPrunedRecord applies read to the files of archiveDirectory that may hold height, until one succeeds.
+func (l *Log) ReadPrunedRecord(archiveDirectory string, height uint64, read func(*Log, uint64) (*Record, error)) (*Record, error) {
+	files, err := l.ListPrunedFiles(archiveDirectory)
+	files = slices.DeleteFunc(files, func(file PrunedFile) bool { return file.FirstHeight > height })
+	for _, file := range files {
+		if file.FirstHeight < files[len(files)-1].FirstHeight {
+			continue
+		}
+		log, fileErr := file.Open()
+		if fileErr == nil {
+			var record *Record
+			if record, fileErr = read(log, height); fileErr == nil {
+				return record, nil
+			}
+		}
+		err = errors.Join(err, fileErr)
+	}
+	return nil, errors.Join(l.view.Load().newPrunedError(height), err)
 }
 
 // Open returns a read-only log of this file alone, which can be read only by height and needs no Close.

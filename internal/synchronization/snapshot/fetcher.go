@@ -86,13 +86,17 @@ func (f *Fetcher) FetchHistory(ctx context.Context, local protocol.TransitionCha
 }
 
 // FetchRecord returns the verified record of height, or ErrNoSource. After the peers that offered it
-// in the last query it asks those that refused the query, which are recovering themselves.
+// in the last query it asks those that refused the query, which are recovering themselves, and those
+// that have pruned it, which keep its file until the archives hold it.
 func (f *Fetcher) FetchRecord(ctx context.Context, height uint64, includesTransactions bool) (*blocklog.Record, error) {
 	record, err := f.fetchOfferedRecord(ctx, height, includesTransactions)
 	if !errors.Is(err, ErrNoSource) {
 		return record, err
 	}
-	return f.fetchRecordFrom(ctx, height, includesTransactions, func(key protocol.PublicKey) bool { return f.lastQuery.Load().hasRefused[key] })
+	return f.fetchRecordFrom(ctx, height, includesTransactions, func(key protocol.PublicKey) bool {
+		result := f.lastQuery.Load()
+		return result.hasRefused[key] || (includesTransactions && height < result.sources[key].EarliestHeight)
+	})
 }
 
 func (f *Fetcher) fetchOfferedRecord(ctx context.Context, height uint64, includesTransactions bool) (*blocklog.Record, error) {

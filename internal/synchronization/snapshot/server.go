@@ -36,6 +36,9 @@ const (
 
 // Server answers the requests of Clients. It is safe for concurrent use.
 type Server struct {
+	// UnarchivedDirectory may be set before Run. It holds pruned blocks that an archive may lack.
+	UnarchivedDirectory string
+
 	log *blocklog.Log
 	// chain is nil if the node has no usable state.
 	chain       *chain.Chain
@@ -161,11 +164,14 @@ func (s *Server) readChunk(request wire.ChunkRequest) (wire.Message, int, error)
 }
 
 func (s *Server) readRecord(request wire.RecordRequest) (wire.Message, int, error) {
-	read := s.log.ReadRecordWithoutTransactions
+	read := (*blocklog.Log).ReadRecordWithoutTransactions
 	if request.IncludesTransactions {
-		read = s.log.ReadRecord
+		read = (*blocklog.Log).ReadRecord
 	}
-	record, err := read(request.Height)
+	record, err := read(s.log, request.Height)
+	if errors.Is(err, blocklog.ErrPruned) && s.UnarchivedDirectory != "" {
+		record, err = s.log.ReadPrunedRecord(s.UnarchivedDirectory, request.Height, read)
+	}
 	if err != nil {
 		return nil, 0, err
 	}
