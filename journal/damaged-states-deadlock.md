@@ -10,8 +10,18 @@
 
 Serving from the stopped node was rejected: savepoints have different heights, so their chunks verify against different roots.
 
-**Cost.** A peer that keeps leasing delays a repair, and reads of the damaged accounts fail at that node meanwhile. Execution that needs a damaged page still stops the node at once. If that holds for the replay of every validator, the deadlock remains.
+**Cost.** A peer that keeps downloading delays a repair, and reads of the damaged accounts fail at that node meanwhile. Execution that needs a damaged page still stops the node at once.
 
 **Test.** `TestValidatorsWithDifferentDamagedPagesRepairEachOther`.
 
-`TestValidatorsRecoverIfEveryReplayNeedsADamagedPage` shows the remainder, and is expected to fail.
+## If every start needs a damaged page
+
+No node could then resume, so the deadlock remained.
+
+**Fix.** Such a node executes its block log from genesis into a staged state, and activates that as a restore does. By default some node has every block, since pruning waits for archives. Meanwhile it keeps asking its peers and reading its own state again, and uses whichever succeeds first.
+
+**Rejected.** A stopped node could offer its savepoint. An import discards the receiver's unreadable pages, however, so a read error that would have ended becomes a loss if the source lacks the same page.
+
+**Cost.** Space for a second state, and the time of a full replay. If no node has every block, the genesis balances and that space, the network still needs a backup.
+
+**Test.** `TestValidatorsRecoverIfEveryReplayNeedsADamagedPage`.

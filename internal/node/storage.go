@@ -22,6 +22,9 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// errOpen starts the message of every error of openStorage.
+var errOpen = errors.New("open")
+
 // storage is an open data directory.
 type storage struct {
 	chain   *chain.Chain
@@ -34,7 +37,7 @@ type storage struct {
 func openStorage(options Options, document *genesis.Document, key *protocol.PrivateKey) (*storage, error) {
 	s := &storage{}
 	if err := s.open(options, document, key); err != nil {
-		return nil, errors.Join(fmt.Errorf("open %s: %w", config.DataDirectory(options.Home), err), s.close())
+		return nil, errors.Join(fmt.Errorf("%w %s: %w", errOpen, config.DataDirectory(options.Home), err), s.close())
 	}
 	return s, nil
 }

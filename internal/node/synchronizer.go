@@ -15,6 +15,7 @@ import (
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/internal/storage/state"
 	"nerova.example/ledger/internal/synchronization/catchup"
 	"nerova.example/ledger/internal/synchronization/history"
 	"nerova.example/ledger/internal/synchronization/snapshot"
@@ -34,6 +35,9 @@ type Synchronizer struct {
 	replica  *absentReplica
 	// hasLackedSpace means that a write of the previous service failed for lack of space.
 	hasLackedSpace bool
+	// hasFailedToOpenState means that a start needs a damaged part of the state.
+	hasFailedToOpenState bool
+	rebuild              stateRebuild
 	// unusableSize is the space on the block log's volume that counted as available when a probe failed, as under a quota.
 	unusableSize atomic.Int64
 	// request is nil unless a snapshot is needed.
@@ -57,6 +61,7 @@ func OpenSynchronizer(options Options, cause error) (*Synchronizer, error) {
 		return nil, err
 	}
 	s := &Synchronizer{options: options, key: key, document: document, genesis: document.Checkpoint(), storage: &storage{}, hasLackedSpace: vfs.IsSpaceError(cause)}
+	s.hasFailedToOpenState = errors.Is(cause, errOpen) && errors.Is(cause, state.ErrCorrupt)
 	s.reason.Store(new("checking the data directory"))
 	if err := s.open(); err != nil {
 		return nil, errors.Join(err, s.storage.close())

@@ -73,7 +73,7 @@ func (s *Synchronizer) openClient() *snapshot.Client {
 		settings.ResumeHeight, settings.HasLocalState = s.request.Height, s.request.CanKeepState()
 		if s.request.CanKeepVerifiedState() {
 			settings.HasLocalState, settings.IsLocalStateIntact = true, s.newStateCheck()
-			settings.CanRunWithDamage = s.stateHeight != math.MaxUint64
+			settings.CanRunWithDamage = func() bool { return s.stateHeight != math.MaxUint64 && !s.rebuild.isRunning.Load() }
 		}
 	}
 	client := snapshot.NewClient(settings)
@@ -82,17 +82,19 @@ func (s *Synchronizer) openClient() *snapshot.Client {
 }
 
 // newStateCheck returns a function that reads the whole local state. After a failure it returns
-// false for at least as long as that took, so that a peer's offer is noticed.
+// false for at least as long as that took, so that a peer's offer is noticed. It returns true
+// once a rebuilt state is ready.
 func (s *Synchronizer) newStateCheck() func(context.Context) bool {
 	var retryAt time.Time
 	return func(ctx context.Context) bool {
 		startedAt := time.Now()
-		if startedAt.Before(retryAt) {
-			return false
+		if isRebuilt := s.rebuild.isComplete.Load(); isRebuilt || startedAt.Before(retryAt) {
+			return isRebuilt
 		}
 		_, err := state.VerifyWithProgress(vfs.OS, config.StateDirectory(s.options.Home), func(float64) error { return ctx.Err() })
 		if err != nil && ctx.Err() == nil {
 			s.options.Logger.Warn("no peer offers a state, and the local one does not verify", "error", err)
+			s.startRebuild(ctx)
 		}
 		retryAt = time.Now().Add(max(time.Since(startedAt), minVerificationInterval))
 		return err == nil
@@ -126,7 +128,11 @@ func (s *Synchronizer) loadSnapshot(ctx context.Context, client *snapshot.Client
 	go periodic.RunTask(logContext, progressLogInterval, func() {
 		logger.Info("loading a snapshot", "progress", client.GetProgress().String(), "peer_count", len(client.ListConnected()))
 	})
-	switch err := client.Run(ctx); {
+	err := client.Run(ctx)
+	if err := s.finishRebuild(errors.Is(err, snapshot.ErrLocalStateKept)); err != nil {
+		return err
+	}
+	switch {
 	case errors.Is(err, snapshot.ErrLocalStateKept):
 		// Open compares the state with the certified headers, and a corrupt one causes a new request.
 		logger.Warn("ended the repair and kept the local state", "cause", err)

@@ -4,20 +4,18 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
-	"nerova.example/ledger/internal/testnet/knownissue"
 )
 
 // Each page is intact on one of the two validators, but each start needs a damaged one.
 func TestValidatorsRecoverIfEveryReplayNeedsADamagedPage(t *testing.T) {
 	t.Parallel()
-	// A node that can run on its damaged state resumes after at most 20 s.
-	const pageSize, recoveryTimeout = 4096, 25 * time.Second
+	const pageSize = 4096
 	n := startTestNetwork(t, newFastScenario(2, latestRelease))
 	n.waitForHeight(3, 0, 1)
 	n.applyAction(scenario.Kill, 0, 1)
@@ -31,12 +29,13 @@ func TestValidatorsRecoverIfEveryReplayNeedsADamagedPage(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, pages, 0o600))
 	}
 	n.applyAction(scenario.Start, 0, 1)
+	height := n.waitForMode(nodeinfo.ModeVoting, 0).GetHeight()
+	n.waitForHeight(height+3, 0, 1)
+	const message = "rebuilt the state from genesis"
+	require.NotEmpty(t, append(n.findLogEntries(0, message), n.findLogEntries(1, message)...))
 	for index := range 2 {
-		n.waitForLogLine(index, "loading a snapshot")
+		leftovers, err := filepath.Glob(config.StateDirectory(n.getHome(index)) + ".*")
+		require.NoError(t, err)
+		require.Empty(t, leftovers)
 	}
-	knownissue.ExpectFailure(t, "no validator recovers", func(t require.TestingT) {
-		require.Eventually(t, func() bool {
-			return len(n.findLogEntries(0, "loaded a snapshot"))+len(n.findLogEntries(1, "loaded a snapshot")) > 0
-		}, recoveryTimeout, pollInterval, "no validator recovers")
-	})
 }

@@ -3,6 +3,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -55,6 +56,11 @@ type Chain struct {
 // which is the store's write-ahead log. If this release lacks the rules of such
 // a block, the head stays below the log's height and CheckSupport says why.
 func Open(genesis protocol.Checkpoint, registry *rules.Registry, store *state.Store, log *blocklog.Log) (*Chain, error) {
+	return OpenUnlessCanceled(genesis, registry, store, log, func() error { return nil })
+}
+
+// OpenUnlessCanceled is Open that ends the replay once checkCanceled returns an error.
+func OpenUnlessCanceled(genesis protocol.Checkpoint, registry *rules.Registry, store *state.Store, log *blocklog.Log, checkCanceled func() error) (*Chain, error) {
 	chain := &Chain{
 		genesis: genesis, registry: registry, store: store, log: log,
 		executions: semaphore.NewWeighted(totalWeight), computeBudget: computeExecutionBudget,
@@ -63,7 +69,7 @@ func Open(genesis protocol.Checkpoint, registry *rules.Registry, store *state.St
 		return nil, err
 	}
 	for chain.canReplay() {
-		if err := chain.replayRange(); err != nil {
+		if err := cmp.Or(chain.replayRange(), checkCanceled()); err != nil {
 			return nil, err
 		}
 	}

@@ -35,8 +35,9 @@ type Config struct {
 	HasLocalState bool
 	// IsLocalStateIntact, unless nil, must return true before that state is kept. It is called repeatedly.
 	IsLocalStateIntact func(context.Context) bool
-	// CanRunWithDamage keeps a state that is not intact while no validator can offer one and no block can commit.
-	CanRunWithDamage bool
+	// CanRunWithDamage, if it is set and returns true,
+	// keeps a state that is not intact while no validator can offer one and no block can commit.
+	CanRunWithDamage func() bool
 	// ResumeHeight is the last argument of SaveTarget in an earlier process, or nil.
 	ResumeHeight *uint64
 	// SaveTarget durably records the height of the state that is being downloaded.

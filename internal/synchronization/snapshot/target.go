@@ -54,7 +54,7 @@ func (c *Client) selectTarget(ctx context.Context) (protocol.CertifiedHeader, er
 			return protocol.CertifiedHeader{}, ErrLocalStateKept
 		}
 		// Nodes with different damage hold the whole state together, but only a running node offers its part.
-		if c.canKeepState && c.config.CanRunWithDamage && len(result.offers) == 0 && time.Since(startedAt) > damagedResumeDelay &&
+		if c.canKeepState && c.config.CanRunWithDamage != nil && c.config.CanRunWithDamage() && len(result.offers) == 0 && time.Since(startedAt) > damagedResumeDelay &&
 			slices.Contains(slices.Collect(maps.Values(result.hasRefused)), true) && c.isNetworkHalted(result) {
 			return protocol.CertifiedHeader{}, ErrLocalStateKept
 		}
