@@ -71,7 +71,7 @@ func (s *Synchronizer) checkSpace() error {
 		return err
 	}
 	for index, directory := range listWrittenDirectories(s.options.Home) {
-		volume, err := vfs.GetVolume(directory)
+		volume, err := vfs.GetVolumeWithinQuota(directory)
 		if err == nil {
 			err = vfs.ProbeSpace(directory, probeFileCount, min(volume.TotalSize/probeDivisor, maxProbeSize)/probeFileCount)
 		}

@@ -39,6 +39,15 @@ func GetVolume(path string) (Volume, error) {
 	return Volume{Device: device, TotalSize: int64(volume.Blocks) * blockSize, AvailableSize: int64(volume.Bavail) * blockSize}, nil
 }
 
+// GetVolumeWithinQuota is GetVolume whose sizes also respect the quota of a Btrfs subvolume, which statfs omits.
+func GetVolumeWithinQuota(path string) (Volume, error) {
+	volume, err := GetVolume(path)
+	if err == nil {
+		applyQuota(findExistingAncestor(path), &volume)
+	}
+	return volume, err
+}
+
 // CheckWritableDirectory checks that the effective user can create files in directory,
 // or can create directory if it is missing. It writes nothing.
 func CheckWritableDirectory(directory string) error {

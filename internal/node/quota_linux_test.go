@@ -1,0 +1,34 @@
+package node
+
+import (
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestVolumesReflectTheQuotaOfABtrfsSubvolume(t *testing.T) {
+	mountPoint := t.TempDir()
+	home := filepath.Join(mountPoint, "home")
+	runScript := func(script string) ([]byte, error) {
+		return exec.CommandContext(t.Context(), "sh", "-ec", script, filepath.Join(t.TempDir(), "image"), mountPoint, home).CombinedOutput()
+	}
+	if output, err := runScript(`truncate -s 512m "$0"; mkfs.btrfs -q "$0"; mount -o loop "$0" "$1"`); err != nil {
+		t.Skipf("cannot mount a Btrfs volume: %s", output)
+	}
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(mountPoint, syscall.MNT_DETACH)) })
+	for _, script := range []string{
+		`btrfs quota enable "$1"; btrfs quota rescan -w "$1"; btrfs subvolume create "$2"; btrfs qgroup limit 64m "$2"
+		dd if=/dev/urandom of="$2/filler" bs=1M count=20 conv=fsync`,
+		`sync --file-system "$2"`,
+	} {
+		output, err := runScript(script)
+		require.NoError(t, err, string(output))
+		volumes, err := ListVolumes(home)
+		require.NoError(t, err)
+		require.EqualValues(t, 64<<20, volumes[0].TotalSize)
+		require.InDelta(t, 44<<20, volumes[0].AvailableSize, 2<<20)
+	}
+}
