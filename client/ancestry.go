@@ -41,16 +41,69 @@ func (a *ancestors) addHashes(firstIndex int, hashes []protocol.Hash) {
 
 // CheckAncestry returns ErrAbandonedBlock if the certified header of a stored receipt is not in
 // the chain of Config.TrustedBlock. Every block that the Client itself returns has passed it.
+// A header above the TrustedBlock is compared with that of a node, unless every node has pruned it.
 func (c *Client) CheckAncestry(ctx context.Context, header protocol.Header, options ...Option) error {
+	if trusted := c.config.TrustedBlock; trusted != nil && header.Height > trusted.Height {
+		return c.compareWithKeptChain(ctx, header, options)
+	}
 	return c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
 		return c.verifier.checkAncestry(ctx, e, header)
 	})
+}
+
+func (c *Client) compareWithKeptChain(ctx context.Context, header protocol.Header, options []Option) error {
+	var kept *protocol.CertifiedHeader
+	err := c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) error {
+		blocks, err := c.verifier.fetchHeaders(ctx, e, header.Height, header.Height)
+		if err == nil {
+			kept, err = c.verifier.verifyHeader(ctx, e, codec.Encode(&blocks[0]))
+		}
+		return err
+	})
+	if hasRefusalCode(err, protocol.RefusalPruned) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("read height %d of the checkpoint's chain: %w", header.Height, err)
+	}
+	return TrustedBlock{Height: header.Height, Hash: kept.Certificate.BlockHash}.CheckHeader(header)
+}
+
+// checkEndpointChain requires that source holds Config.TrustedBlock, unless it has pruned that height.
+// The certificates of a node that has stayed on the abandoned chain are valid above the checkpoint too.
+func (v *verifier) checkEndpointChain(ctx context.Context, source *endpoint) error {
+	if source.isOnKeptChain.Load() {
+		return nil
+	}
+	// Concurrent calls share one request, because a node limits the block streams of a client.
+	results := source.chainCheck.DoChan("", func() (any, error) {
+		trusted := v.config.TrustedBlock
+		blocks, err := v.fetchHeaders(v.ctx, source, trusted.Height, trusted.Height)
+		switch {
+		case err == nil:
+			err = trusted.CheckHeader(blocks[0].Header)
+		case hasRefusalCode(source.wrapError(err), protocol.RefusalPruned):
+			err = nil
+		default:
+			// A wrapped refusal of this call would pass for a refusal of the caller's transaction.
+			err = fmt.Errorf("read the checkpoint's height %d: %s", trusted.Height, err.Error())
+		}
+		source.isOnKeptChain.Store(err == nil)
+		return nil, err
+	})
+	select {
+	case result := <-results:
+		return result.Err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 func (v *verifier) checkAncestry(ctx context.Context, source *endpoint, header protocol.Header) error {
 	trusted := v.config.TrustedBlock
 	if trusted == nil {
 		return nil
+	} else if header.Height > trusted.Height {
+		return v.checkEndpointChain(ctx, source)
 	}
 	for {
 		known := v.ancestors.listHashes()
@@ -78,6 +131,22 @@ func (v *verifier) checkAncestry(ctx context.Context, source *endpoint, header p
 func (v *verifier) fetchParentHashes(
 	ctx context.Context, source *endpoint, firstHeight, lastHeight uint64, lastHash protocol.Hash,
 ) (parents []protocol.Hash, err error) {
+	blocks, err := v.fetchHeaders(ctx, source, firstHeight, lastHeight)
+	if err != nil {
+		return nil, err
+	}
+	for _, block := range slices.Backward(blocks) {
+		if actual := block.Header.ComputeHash(); actual != lastHash {
+			return nil, fmt.Errorf("the node has block %s at height %d, expected %s", actual, block.Header.Height, lastHash)
+		}
+		lastHash = block.Header.ParentHash
+		parents = append(parents, lastHash)
+	}
+	return parents, nil
+}
+
+// fetchHeaders returns the headers of firstHeight to lastHeight, of which it verifies only the heights.
+func (v *verifier) fetchHeaders(ctx context.Context, source *endpoint, firstHeight, lastHeight uint64) ([]protocol.CertifiedHeader, error) {
 	ctx, cancel := context.WithTimeout(ctx, v.config.computeCallTimeout())
 	defer cancel()
 	call, err := source.service.StreamBlocks(ctx, &nerovav1.StreamBlocksRequest{FromHeight: firstHeight, ToHeight: lastHeight, HeadersOnly: true})
@@ -85,23 +154,15 @@ func (v *verifier) fetchParentHashes(
 		return nil, err
 	}
 	defer call.Close()
-	headers := make([]protocol.Header, lastHeight-firstHeight+1)
-	for index := range headers {
+	blocks := make([]protocol.CertifiedHeader, lastHeight-firstHeight+1)
+	for index := range blocks {
 		if !call.Receive() {
 			return nil, cmp.Or(call.Err(), io.ErrUnexpectedEOF)
-		}
-		block, err := codec.Decode(call.Msg().GetCertifiedHeader(), protocol.ReadCertifiedHeader)
-		if err != nil {
+		} else if blocks[index], err = codec.Decode(call.Msg().GetCertifiedHeader(), protocol.ReadCertifiedHeader); err != nil {
 			return nil, err
+		} else if actual, expected := blocks[index].Header.Height, firstHeight+uint64(index); actual != expected {
+			return nil, fmt.Errorf("header has height %d, expected %d", actual, expected)
 		}
-		headers[index] = block.Header
 	}
-	for _, header := range slices.Backward(headers) {
-		if actual := header.ComputeHash(); actual != lastHash {
-			return nil, fmt.Errorf("the node has block %s at height %d, expected %s", actual, header.Height, lastHash)
-		}
-		lastHash = header.ParentHash
-		parents = append(parents, lastHash)
-	}
-	return parents, nil
+	return blocks, nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/node/api"
 	"nerova.example/ledger/internal/node/api/apitest"
 	"nerova.example/ledger/protocol"
 )
@@ -35,6 +36,46 @@ func TestTrustedBlockRejectsCertifiedBlocksOfAnotherChain(t *testing.T) {
 	require.ErrorContains(t, checkHeader(t, ofOtherChain, 0, new(kept[5])), "the node has block")
 	distant := c.newClient(Config{TrustedBlock: &TrustedBlock{Height: 2 * maxAncestorCount}})
 	require.ErrorIs(t, distant.CheckAncestry(t.Context(), kept[5].Header), ErrAncestryUnknown)
+}
+
+// prunedHeaderSource lacks the headers below earliestHeight.
+type prunedHeaderSource struct {
+	*apitest.Node
+	earliestHeight uint64
+}
+
+func (s prunedHeaderSource) ReadHeader(height uint64) (protocol.CertifiedHeader, error) {
+	if height < s.earliestHeight {
+		return protocol.CertifiedHeader{}, protocol.NewRefusal(protocol.RefusalPruned, "height %d is pruned", height)
+	}
+	return s.Node.ReadHeader(height)
+}
+
+func TestCheckpointRejectsLaterBlocksOfAnAbandonedNodeOrReceipt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	trusted := c.CommitBlock(apitest.BlockOptions{})
+	c.commitBlocks(1)
+	kept := c.CommitBlock(apitest.BlockOptions{})
+	ledger := c.newClient(Config{TrustedBlock: &TrustedBlock{Height: 1, Hash: trusted.Certificate.BlockHash}, HedgeDelay: inactiveHedgeDelay})
+	abandoned := kept.Header
+	abandoned.ParentHash[0]++
+	require.ErrorIs(t, ledger.CheckAncestry(t.Context(), abandoned), ErrAbandonedBlock)
+	require.NoError(t, ledger.CheckAncestry(t.Context(), kept.Header))
+
+	ofOtherChain := c.newClient(Config{TrustedBlock: &TrustedBlock{Height: 1, Hash: protocol.Hash{1}}, HedgeDelay: inactiveHedgeDelay})
+	require.ErrorIs(t, checkHeader(t, ofOtherChain, 0, &kept.CertifiedHeader), ErrAbandonedBlock)
+}
+
+func TestPrunedCheckpointKeepsLaterBlocksValid(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0)
+	c.startNode(func(node *apitest.Node) api.Backend { return prunedHeaderSource{node, 3} })
+	trusted := c.CommitBlock(apitest.BlockOptions{})
+	ledger := c.newClient(Config{TrustedBlock: &TrustedBlock{Height: 1, Hash: trusted.Certificate.BlockHash}, HedgeDelay: inactiveHedgeDelay})
+	for range 2 {
+		require.NoError(t, ledger.CheckAncestry(t.Context(), c.CommitBlock(apitest.BlockOptions{}).Header))
+	}
 }
 
 func TestParseTrustedBlock(t *testing.T) {

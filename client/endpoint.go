@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
 )
@@ -27,6 +29,9 @@ type endpoint struct {
 	// reportedHeight is that of the last transition that this node has supplied. Later requests
 	// start there, because the transitions of another node may belong to another history.
 	reportedHeight atomic.Uint64
+	// isOnKeptChain is set once checkEndpointChain has succeeded.
+	isOnKeptChain atomic.Bool
+	chainCheck    singleflight.Group
 
 	// The dispatcher's mutex guards the remaining fields.
 	stream *settleStream

@@ -19,6 +19,6 @@ The common height defaults to 0, so omitting it costs fetches or gives an error,
 
 ## Limits
 
-Blocks above the checkpoint are accepted on their certificates, so it must be at or above the end of the abandoned chain. Linking them too would need every later header.
+Blocks above the checkpoint are [only compared with a node](checkpoint-below-abandoned-end.md), so it must be at or above the end of the abandoned chain. Linking them too would need every later header.
 
 Transitions are not linked. The headers after an old transition are pruned, and every client would then fail. Nodes keep the validator set's hash in the checkpoint for the same reason: it can be checked after pruning.

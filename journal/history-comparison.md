@@ -32,3 +32,12 @@ Not in general. To the restored quorum, an absent up-to-date node looks like a c
 
 - A node that restarts after replaying a retired quorum's history trusts those blocks, as does one that meets no correct peer during the replay. That needs a checkpoint.
 - If the signers of a fork leave the set on one side before the sides meet, only the other side may stop.
+
+## Why that side cannot stop
+
+Let set S certify height h, and let it later be replaced, so that its signers hold at most a third of the current power. Compare two runs at a correct node of that chain:
+
+1. S forked at h, and a correct peer from the other side sends its header of h.
+2. There was no fork. The keys of S leaked after its retirement, and one faulty peer uses them to compute the other side of run 1 and to send the same bytes.
+
+The node receives the same messages in both runs, so it acts the same in both. In run 2 the faulty power is below a third, so the network must keep committing, and the node must not stop. It therefore cannot stop in run 1. Counting the peers that present the other block does not help: up to a third of the power may be faulty, and if more than a third is on the other chain, this one has no quorum and commits nothing anyway. The node logs the header as rejected. `TestForkStopsTheSideThatHasReplacedItsSigners` stays expected to fail.

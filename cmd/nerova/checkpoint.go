@@ -2,10 +2,11 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"os"
+
+	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
@@ -50,6 +51,9 @@ type ancestryChecker struct {
 	// unnamedHeight is the height of a checkpoint that lacks its block hash, or zero.
 	unnamedHeight uint64
 	ledger        *client.Client
+	// acceptedHash is the last block that a node confirmed. Consecutive receipts often share it.
+	acceptedHash                 protocol.Hash
+	hasProbedNode, isNodeCurrent bool
 }
 
 func (f *networkFlags) newAncestryChecker() (*ancestryChecker, error) {
@@ -61,24 +65,51 @@ func (f *networkFlags) newAncestryChecker() (*ancestryChecker, error) {
 	return &ancestryChecker{unnamedHeight: sync.CheckpointHeight}, err
 }
 
-func (a *ancestryChecker) checkHeader(ctx context.Context, header protocol.Header) (err error) {
+func (a *ancestryChecker) checkHeader(command *cobra.Command, header protocol.Header) (err error) {
 	if header.Height <= a.unnamedHeight {
 		return fmt.Errorf("the receipt has height %d, and the checkpoint at height %d names no block: "+
 			"set sync.checkpoint_block_hash, or use only --genesis if the network never forked", header.Height, a.unnamedHeight)
-	} else if a.trusted == nil {
+	} else if a.trusted == nil || header.ComputeHash() == a.acceptedHash {
 		return nil
 	}
-	if err = a.trusted.CheckHeader(header); !errors.Is(err, client.ErrAncestryUnknown) {
+	if header.Height > a.trusted.Height {
+		if !a.hasCurrentNode(command) {
+			return nil
+		}
+	} else if err = a.trusted.CheckHeader(header); !errors.Is(err, client.ErrAncestryUnknown) {
 		return err
-	} else if len(a.network.nodes) == 0 && a.network.home == "" {
+	} else if !a.hasNodeFlag() {
 		return fmt.Errorf("%w; name a node that holds them with --node", err)
+	} else if err = a.openClient(); err != nil {
+		return err
 	}
+	if err = a.ledger.CheckAncestry(command.Context(), header); err == nil {
+		a.acceptedHash = header.ComputeHash()
+	}
+	return err
+}
+
+func (a *ancestryChecker) hasNodeFlag() bool { return len(a.network.nodes) > 0 || a.network.home != "" }
+
+func (a *ancestryChecker) openClient() (err error) {
 	if a.ledger == nil {
-		if a.ledger, err = a.network.openClient(); err != nil {
-			return err
+		a.ledger, err = a.network.openClient()
+	}
+	return err
+}
+
+// hasCurrentNode asks once. Without a node, a receipt above the checkpoint verifies by its certificate alone.
+func (a *ancestryChecker) hasCurrentNode(command *cobra.Command) bool {
+	if a.hasNodeFlag() && !a.hasProbedNode {
+		err := a.openClient()
+		if err == nil {
+			_, _, err = a.ledger.GetState(command.Context(), protocol.Hash{})
+		}
+		if a.hasProbedNode, a.isNodeCurrent = true, err == nil; !a.isNodeCurrent {
+			printWarning(command, "the receipts above the checkpoint are not compared with a node: "+err.Error())
 		}
 	}
-	return a.ledger.CheckAncestry(ctx, header)
+	return a.isNodeCurrent
 }
 
 func (a *ancestryChecker) close() {

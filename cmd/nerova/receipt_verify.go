@@ -23,7 +23,7 @@ func newReceiptVerifyCommand() *cobra.Command {
 			"--genesis. With --json it prints one line per receipt. The exit code is 0 only if\n" +
 			"the whole file verifies and every transaction shown succeeded. After a fork,\n" +
 			"--checkpoint rejects the abandoned chain; a receipt of the disputed heights then needs\n" +
-			"--node or --home for the headers that link it to the checkpoint.\n\n" +
+			"--node or --home for the headers that link it to the checkpoint. With either flag, a later\nreceipt is compared with the node's block.\n\n" +
 			"Each leg always has asset_id and units. It has asset and amount only if the file, a genesis\n" +
 			"file or --node proves the asset's code and decimals; otherwise a warning says so.",
 		Example: "  nerova receipt verify --genesis genesis.json rent.receipts",
@@ -72,7 +72,7 @@ func printReceipts(
 	receiptCount, failedCount, consumedCount := 0, 0, 0
 	for committed, err := range file.VerifyReceipts() {
 		if err == nil {
-			err = ancestry.checkHeader(command.Context(), committed.Receipt.Block.Header)
+			err = ancestry.checkHeader(command, committed.Receipt.Block.Header)
 		}
 		if err := errors.Join(err, command.Context().Err()); err != nil {
 			return err

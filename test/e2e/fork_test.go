@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/network/wire"
@@ -121,6 +122,16 @@ func TestForkRunbookRejectsReceiptsOfTheAbandonedChain(t *testing.T) {
 	requireRejected("--node", abandoned, offline...)
 	requireRejected("abandoned chain", abandoned, append(offline, "--node", n.ListEndpoints()[0])...)
 	require.NoError(t, newCommand(t, append([]string{"receipt", "verify", common}, offline...)...).Run())
+
+	reader, err := n.NewClient()
+	require.NoError(t, err)
+	for block, err := range reader.StreamBlocks(t.Context(), client.BlockRange{From: 1, To: 1, HeadersOnly: true}) {
+		require.NoError(t, err)
+		low := []string{"--genesis", n.Genesis.Hash().String(), "--checkpoint", fmt.Sprintf("1:%s", block.Certificate.BlockHash), "--node", n.ListEndpoints()[0]}
+		n.waitForStatus(0, (*nerovav1.GetStatusResponse).GetIsCurrent)
+		requireRejected("abandoned chain", abandoned, low...)
+		require.NoError(t, newCommand(t, append([]string{"receipt", "verify", kept}, low...)...).Run())
+	}
 
 	// A node stops if it holds another block at the checkpoint, and if it replays one.
 	n.applyAction(scenario.Kill, 3)

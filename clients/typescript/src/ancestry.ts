@@ -2,7 +2,7 @@
 import type { NodeConnection } from "./api.js";
 import { readCertifiedHeader, type Header } from "./blocks.js";
 import { bytesToHex, decodeExactly, encodeBytes32, hexToBytes } from "./encoding.js";
-import { requireInRange, requireValid } from "./errors.js";
+import { ApiError, requireInRange, requireValid } from "./errors.js";
 
 const MAX_ANCESTOR_COUNT = 100_000n;
 const HEADERS_PER_CALL = 256n;
@@ -19,6 +19,22 @@ export interface TrustedBlock {
 export function validateTrustedBlock(block: TrustedBlock): TrustedBlock {
   requireInRange("trustedBlock.commonHeight", block.commonHeight, 0n, block.height - 1n);
   return { ...block, hash: bytesToHex(encodeBytes32("trustedBlock.hash", hexToBytes(block.hash))) };
+}
+
+/**
+ * Requires that node holds the trusted block, unless it has pruned that height. The certificates of a
+ * node that has stayed on the abandoned chain are valid above the checkpoint too.
+ */
+export async function checkKeptChain(node: NodeConnection, block: TrustedBlock): Promise<void> {
+  try {
+    const [encoded = new Uint8Array()] = await node.fetchHeaders(block.height, block.height);
+    requireValid(
+      bytesToHex(decodeExactly(encoded, readCertifiedHeader).header.hash) === block.hash,
+      `${node.endpoint} has a block of an abandoned chain at height ${block.height}`,
+    );
+  } catch (error) {
+    if (!(error instanceof ApiError && error.status === "not_found")) throw error; // pruned
+  }
 }
 
 /** The known ancestors of a trusted block. */

@@ -76,6 +76,10 @@ export class NodeConnection {
     private readonly signal: AbortSignal,
   ) {}
 
+  withSignal(signal: AbortSignal): NodeConnection {
+    return new NodeConnection(this.endpoint, this.token, signal);
+  }
+
   async callMethod<Method extends keyof Responses>(
     method: Method,
     request: object,

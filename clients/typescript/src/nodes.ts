@@ -1,7 +1,7 @@
 // Failover between nodes, and the verification of their headers.
 import { AsyncLocalStorage } from "node:async_hooks";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { TrustedBlock } from "./ancestry.js";
+import { checkKeptChain, type TrustedBlock } from "./ancestry.js";
 import { decodeBase64, NodeConnection } from "./api.js";
 import { readCertifiedHeader, type Header } from "./blocks.js";
 import { BlockClock } from "./clock.js";
@@ -39,7 +39,10 @@ export class NodePool {
   readonly #options: PoolOptions;
   // Each endpoint has its own chain, so one that omits transitions cannot invalidate another's headers.
   readonly #chains = new Map<string, TrustChain>();
+  /** The running or successful checkKeptChain of each endpoint. */
+  readonly #chainChecks = new Map<string, Promise<void>>();
   readonly #union: TransitionUnion;
+  readonly #keptChainUrls = new Set<string>();
   readonly #heartbeats: HeartbeatMonitor;
   /** The end of the public call that is in progress, in the time of performance.now. */
   readonly #callDeadline = new AsyncLocalStorage<number>();
@@ -134,6 +137,7 @@ export class NodePool {
         if (!onlyUrl) this.#preferredIndex = index;
         return result;
       } catch (error) {
+        this.#union.requireSingleChain();
         if (isPermanentFailure(error)) permanentlyFailedIndexes.add(index);
         if (permanentlyFailedIndexes.size === candidates.length || performance.now() >= deadline) throw error;
       } finally {
@@ -291,6 +295,20 @@ export class NodePool {
     this.#runningPoll = undefined;
   }
 
+  /** Concurrent calls share one request, because a node limits the block streams of a client. */
+  async #checkEndpointChain(node: NodeConnection, trustedBlock: TrustedBlock): Promise<void> {
+    let check = this.#chainChecks.get(node.endpoint);
+    if (!check) {
+      check = checkKeptChain(node.withSignal(AbortSignal.timeout(this.attemptTimeoutMs)), trustedBlock);
+      this.#chainChecks.set(node.endpoint, check);
+      check.then(
+        () => this.#keptChainUrls.add(node.endpoint),
+        () => this.#chainChecks.delete(node.endpoint),
+      );
+    }
+    if (!this.#keptChainUrls.has(node.endpoint)) await node.waitForSharedWork(check);
+  }
+
   async verifyHeader(node: NodeConnection, encoded: Uint8Array): Promise<Header> {
     const certified = decodeExactly(encoded, readCertifiedHeader);
     const { header } = certified;
@@ -298,6 +316,9 @@ export class NodePool {
     await this.#waitForRecentPoll(node);
     if (chain.needsTransitions(header) || !this.#union.acceptsHeader(header))
       await this.#fetchTransitions(node);
+    const { trustedBlock } = this.#options;
+    if (trustedBlock && header.height > trustedBlock.height)
+      await this.#checkEndpointChain(node, trustedBlock);
     await chain.ancestry?.fetchHeaders(node, header.height);
     chain.verifyHeader(certified);
     this.#union.addHeader(header);

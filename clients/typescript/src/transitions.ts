@@ -3,6 +3,7 @@ import type { TrustedBlock } from "./ancestry.js";
 import type { Header } from "./blocks.js";
 import { equalBytes } from "./encoding.js";
 import { requireValid } from "./errors.js";
+import { BlockFingerprints } from "./fingerprints.js";
 
 /** Returns why header does not fit between transitions, which are in ascending order, or undefined. */
 export function findContradiction(transitions: readonly Header[], header: Header): string | undefined {
@@ -34,6 +35,9 @@ export class TransitionUnion {
   /** A fork that the trusted block decides is no contradiction, so nothing up to its height is compared. */
   #ignoredHeight = 0n;
   #contradiction?: string;
+  readonly #fingerprints = new BlockFingerprints();
+  /** Set once two blocks of one height are certified, and never cleared. */
+  #forkHeight?: bigint;
 
   constructor(private readonly trustedBlock?: TrustedBlock) {}
 
@@ -51,6 +55,7 @@ export class TransitionUnion {
     this.#transitions = [...this.#transitions, ...headers.filter(isNew)]
       .filter(({ height }) => height > this.#ignoredHeight)
       .sort((a, b) => Number(a.height - b.height));
+    for (const { height, hash } of headers) if (height > this.#ignoredHeight) this.#recordHash(height, hash);
     this.#contradiction = [...this.#transitions, ...(this.#latest ? [this.#latest] : [])]
       .map((header) => findContradiction(this.#transitions, header))
       .find(Boolean);
@@ -63,8 +68,25 @@ export class TransitionUnion {
   /** Takes a header that its endpoint's own transitions verify. */
   addHeader(header: Header): void {
     requireValid(!this.#contradiction, `conflicting certificates: ${this.#contradiction}`);
+    const transition = this.#transitions.find(({ height }) => height === header.height);
     const contradiction = findContradiction(this.#transitions, header);
+    // The set that certified a transition was eligible at its height.
+    if (!contradiction || (transition && equalBytes(transition.validatorsHash, header.validatorsHash)))
+      this.#recordHash(header.height, header.hash);
     requireValid(!contradiction, `certificate is of a retired validator set: ${contradiction}`);
+    this.#recordHash(header.height - 1n, header.parentHash);
     if (header.height > (this.#latest?.height ?? 0n)) this.#latest = header;
+  }
+
+  requireSingleChain(): void {
+    requireValid(
+      this.#forkHeight === undefined,
+      `conflicting certificates: height ${this.#forkHeight} has two blocks`,
+    );
+  }
+
+  #recordHash(height: bigint, hash: Uint8Array): void {
+    if (!this.#fingerprints.addHash(height, hash)) this.#forkHeight ??= height;
+    this.requireSingleChain();
   }
 }

@@ -10,7 +10,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
-import { Ancestry } from "../src/ancestry.js";
+import { Ancestry, type TrustedBlock } from "../src/ancestry.js";
 import { NodeConnection } from "../src/api.js";
 import { readCertifiedHeader } from "../src/blocks.js";
 import { bytesToHex, decodeExactly } from "../src/encoding.js";
@@ -106,6 +106,11 @@ test("devnet", { timeout: 300_000 }, async (context) => {
       createClient(urls, { trustedBlock: otherBlock, timeoutMs: 2_000 }).submitTransaction(transaction),
       (error) => inspect(error, { depth: null }).includes("abandoned chain"),
     );
+
+    const readLaterBalance = (trustedBlock: TrustedBlock) =>
+      createClient(urls, { trustedBlock }).getBalance(payeeAddress, 0, last.height + 1n);
+    await readLaterBalance(trustedBlock);
+    await assert.rejects(readLaterBalance(otherBlock), /abandoned chain/);
 
     const ancestry = new Ancestry(trustedBlock);
     assert.throws(() => ancestry.checkHeader(first), /are missing/);

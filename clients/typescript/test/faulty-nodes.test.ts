@@ -98,6 +98,34 @@ test("a transition that contradicts an accepted header stops the client", async 
   await assert.rejects(client.getBalance(address, 0), /conflicting certificates/);
 });
 
+test("two blocks of one height stop the client", async (context) => {
+  const network = new FakeNetwork(context);
+  const certifyBlock = (height: number, ageMs: number) =>
+    network.certifyBlock({ height, ageMs, signer: network.founder });
+  // The parent hash of a fake block is zero, so the block at height 8 does not follow the one at 7.
+  for (const otherHeight of [7, 8]) {
+    const node = { latest: await certifyBlock(7, 1000) };
+    const client = createClient(network, [await network.startNode(node)]);
+    assert.equal((await client.getBalance(address, 0)).height, 7n);
+    for (const height of [otherHeight, 20]) {
+      node.latest = await certifyBlock(height, 0);
+      await assert.rejects(client.getBalance(address, 0), /conflicting certificates: height 7/);
+    }
+  }
+});
+
+test("a second block at the height of a transition stops the client", async (context) => {
+  const network = new FakeNetwork(context);
+  const endpoints = [await network.startNode((await retireFounder(network)).node)];
+  const other = await network.certifyBlock({ height: 10, ageMs: 0, signer: network.founder });
+  endpoints.push(await network.startNode({ latest: other }));
+  const pool = createPool(network, endpoints, 20_000);
+  const fetchHeader = (index: number) =>
+    pool.runWithFailover((node) => pool.fetchLatestHeader(node), endpoints[index]!.url);
+  await fetchHeader(0);
+  for (const index of [1, 0]) await assert.rejects(fetchHeader(index), /conflicting certificates: height 10/);
+});
+
 test("a retired set cannot certify a new transaction offline", async (context) => {
   const network = new FakeNetwork(context);
   const chain = new TrustChain(network.genesisHash, network.genesisCheckpoint);
