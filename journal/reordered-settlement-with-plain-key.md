@@ -6,10 +6,10 @@
 
 **Cause.** The frozen rules give the key to the first leg's payer.
 
-**Fix.** `transaction create settlement` reads the key's status for every payer, and puts one who has consumed or canceled it first. The new file then cannot succeed.
+**Fix.** `transaction create settlement` reads the key's status for every payer, and puts one who has consumed or canceled it first. The new file then cannot succeed. `transaction submit` reads them again, and submits nothing if only another payer has closed the key. It must not do that for a payment ID, which two payers may both use for unrelated payments, so one bit of a new file's nonce marks a plain key.
 
-**Still open.** Two files that exist before either is submitted both pay, and another payer's cancel does not stop an existing file. The same holds for settlements that a program signs itself. Only a rule that closes the key for every payer prevents that, which needs a new protocol version. A fixed order of the legs would move the key of a pending settlement of an earlier build to another account. A payment ID has no such gap.
+**What no client can do under rules 1 to 5.** Two files still both pay if they are submitted at once or by a program, as do settlements that a program signs itself. Execution reads one key, that of the first leg's payer. Two signed settlements with different first payers therefore share no key, and whoever holds their bytes can submit both. The only remedy is that they never both get signed, so the first payer would have to be independent of the order. But the released builds take the payer that the user lists first. Any fixed choice differs from theirs for some order, and the same unchanged file of legs would then pay twice across two builds, which is the documented safe use. A rule that closes the key for every payer needs a new protocol version. A payment ID has no such gap.
 
-**Cost.** One read for each payer.
+**Cost.** One read for each payer, at the creation and at the submission. With a limited token, submitting a settlement of several payers with a plain key needs `--trust-node-state`.
 
-**Test.** `TestReorderedSettlementWithAPlainKeyPaysOnce`, whose second case is expected to fail.
+**Tests.** `TestReorderedSettlementWithAPlainKeyPaysOnce`, whose last case is expected to fail, and `TestSettlementIgnoresAnEqualPaymentIDOfAnotherPayer`.

@@ -101,7 +101,8 @@ func setCreateAction(command *cobra.Command, build buildDraftFunc) *cobra.Comman
 		if err != nil {
 			return err
 		}
-		return createDraft(command, ledger, protocol.NewBody(ledger.GetGenesisHash(), expiryMs, offline.GenerateNonce(), operation, signers...), *outputPath)
+		nonce := offline.GenerateNonce(flags.Changed(idempotencyKeyFlag))
+		return createDraft(command, ledger, protocol.NewBody(ledger.GetGenesisHash(), expiryMs, nonce, operation, signers...), *outputPath)
 	})
 	return command
 }

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/payments/offline"
 	"nerova.example/ledger/internal/platform/csvfile"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
@@ -57,21 +57,62 @@ func selectKeyOwner(ctx context.Context, ledger *client.Client, operation settle
 	if err != nil {
 		return operation, err
 	}
-	ordered := operation
-	for _, payer := range slices.Backward(operation.ListSigners()) {
+	owner, _, err := findKeyOwner(ctx, ledger, operation, key)
+	return payment.MoveLegToFront(operation, owner).(settlement.Settlement), err
+}
+
+// findKeyOwner returns the first payer who has consumed key, or else canceled it, or else the first leg's payer.
+func findKeyOwner(ctx context.Context, ledger *client.Client, operation settlement.Settlement, key protocol.IdempotencyKey) (protocol.Address, keyed.Status, error) {
+	owner, ownerStatus := operation.Legs[0].From, keyed.StatusOpen
+	for _, payer := range operation.ListSigners() {
 		status, err := ledger.GetKeyStatus(ctx, payer, key)
 		switch {
 		case connect.CodeOf(err) == connect.CodePermissionDenied:
 			// A limited token cannot read the other payers.
 		case err != nil:
-			return operation, fmt.Errorf("read the status of --%s for account %s: %w", idempotencyKeyFlag, payer, err)
+			return owner, ownerStatus, fmt.Errorf("read the status of --%s for account %s: %w", idempotencyKeyFlag, payer, err)
 		case status.Status == keyed.StatusConsumed:
-			return payment.MoveLegToFront(operation, payer).(settlement.Settlement), nil
-		case status.Status == keyed.StatusCanceled:
-			ordered = payment.MoveLegToFront(operation, payer).(settlement.Settlement)
+			return payer, status.Status, nil
+		case status.Status == keyed.StatusCanceled && ownerStatus == keyed.StatusOpen:
+			owner, ownerStatus = payer, status.Status
 		}
 	}
-	return ordered, nil
+	return owner, ownerStatus, nil
+}
+
+// checkOtherPayers rejects a settlement whose plain key another payer has closed since the draft was
+// created. The ledger would execute it, because it reads only the key of the first leg's payer.
+func checkOtherPayers(ctx context.Context, ledger *client.Client, draft *offline.Draft) error {
+	contents := draft.Payment
+	if contents.Kind != "settlement" || !draft.HasPlainKey() {
+		return nil
+	}
+	var operation settlement.Settlement
+	for _, leg := range contents.Legs {
+		operation.Legs = append(operation.Legs, settlement.Leg{From: *leg.From, To: *leg.To, Asset: leg.Asset, Amount: leg.Amount})
+	}
+	if len(operation.ListSigners()) == 1 {
+		return nil
+	}
+	owner, status, err := findKeyOwner(ctx, ledger, operation, contents.Key)
+	switch {
+	case err != nil:
+		return explainMissingReceipt(draft.Body.ComputeID(), contents.Key, fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, err.Error()))
+	case owner == contents.Account:
+		return nil
+	case status == keyed.StatusCanceled:
+		return fmt.Errorf("nothing was submitted, because payer %s has canceled idempotency key %s; "+
+			"the signed file stays valid until it expires or account %s runs 'nerova cancel --transaction'", owner, contents.Key, contents.Account)
+	}
+	reordered, err := payment.AttachDetails(payment.MoveLegToFront(operation, owner), contents.Key, contents.Reference)
+	if err != nil {
+		return err
+	}
+	code, subject := exitKeyConsumed, "an earlier payment"
+	if resolutions, err := ledger.ResolvePayments(ctx, owner, []protocol.Operation{reordered}); err == nil && resolutions[0].Status == client.PaymentConflict {
+		code, subject = exitConflict, "a payment with other contents"
+	}
+	return &exitError{code: code, cause: fmt.Errorf("nothing was submitted, because %s has consumed idempotency key %s of payer %s", subject, contents.Key, owner)}
 }
 
 func readLegs(path string, format csvfile.Options) (operation settlement.Settlement, err error) {

@@ -36,6 +36,8 @@ func newTransactionSubmitCommand() *cobra.Command {
 			return err
 		} else if err := waitForValidity(command, ledger, draft, *shouldWait); err != nil {
 			return err
+		} else if err := checkOtherPayers(command.Context(), ledger, draft); err != nil {
+			return err
 		}
 		return submitTransaction(command, ledger, transaction)
 	})

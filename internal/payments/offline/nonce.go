@@ -9,8 +9,22 @@ import (
 // did not write it. Unlike a new field, it leaves the file readable for signers who have release 4.
 const noncePrefix = 0x6e727635
 
+// plainKeyBit is set in a nonce with noncePrefix if the user chose the idempotency key, instead of a payment ID.
+const plainKeyBit = 1
+
 // GenerateNonce returns the nonce of a new draft.
-func GenerateNonce() uint64 { return noncePrefix<<32 | uint64(rand.Uint32()) }
+func GenerateNonce(hasPlainKey bool) uint64 {
+	nonce := noncePrefix<<32 | uint64(rand.Uint32()&^plainKeyBit)
+	if hasPlainKey {
+		nonce |= plainKeyBit
+	}
+	return nonce
+}
+
+// HasPlainKey reports whether the draft has an idempotency key that is certainly not that of a payment ID.
+func (d *Draft) HasPlainKey() bool {
+	return d.Payment.Key.Index != 0 || (d.Body.Nonce>>32 == noncePrefix && d.Body.Nonce&plainKeyBit != 0)
+}
 
 // CheckKeyDerivation rejects a payment whose key release 4 may have derived from a payment ID.
 // The file lacks that ID, so nothing shows whether it is paid or canceled under its current key.
