@@ -95,5 +95,13 @@ func (c *Client) findCancelAsset(ctx context.Context, contents payment.Payment) 
 			return asset, value != nil, convertLookupError(err)
 		}
 	}
-	return contents.Legs[0].Asset, false, nil
+	assets, err := c.GetAssets(ctx)
+	if err != nil {
+		return 0, false, convertLookupError(err)
+	}
+	balances, err := c.GetBalances(ctx, contents.Account, 0, len(assets))
+	if index := slices.IndexFunc(balances, func(balance *Balance) bool { return balance.Exists }); index >= 0 {
+		return protocol.AssetID(index), true, nil
+	}
+	return contents.Legs[0].Asset, false, convertLookupError(err)
 }

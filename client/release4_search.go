@@ -69,6 +69,31 @@ func (c *Client) findRelease4Key(ctx context.Context, account protocol.Address, 
 	return protocol.IdempotencyKey{}
 }
 
+// FindRelease4Payments returns, by payment ID, the recent payments that release 4 made from account under
+// ids, with any contents. A missing ID proves nothing: the search needs a statement index, and covers at
+// most 800 entries. For over 1,000 ids it covers fewer, because each pair takes up to three hashes.
+func (c *Client) FindRelease4Payments(ctx context.Context, account protocol.Address, ids []string) map[string]payment.Payment {
+	const maxPairCount = 1000 * (maxSearchEntryCount + searchPageSize)
+	if len(ids) == 0 {
+		return nil
+	}
+	found, pairCount := map[string]payment.Payment{}, 0
+	for _, earlier := range c.listRecentPayments(ctx, account) {
+		if earlier.Account != account {
+			continue
+		}
+		for _, id := range ids {
+			if earlier.HasRelease4ID(id) {
+				found[id] = earlier
+			}
+		}
+		if pairCount += len(ids); pairCount >= maxPairCount {
+			break
+		}
+	}
+	return found
+}
+
 func (c *Client) listRecentPayments(ctx context.Context, address protocol.Address) []payment.Payment {
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()

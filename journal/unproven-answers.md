@@ -10,6 +10,8 @@
 
 **Cost.** One more request for each read, and up to 2 s if all other nodes are silent.
 
-**Open.** A node that alone answers can still do both, and no client can prevent that under rules 1 to 5. A state leaf hashes several accounts together, so a proof reveals the others. The state commits to no count or hash of an account's entries, so a history with a credit and an equal debit gives a limited token the same provable facts as one without them. Refusing to work with one node would only remove the modes that the user asked for.
+**Open.** A node that alone answers can still do both, and no client can prevent that under rules 1 to 5. A state leaf hashes several accounts together, so a proof reveals the others. The state commits to no count or hash of an account's entries, so a history with a credit and an equal debit gives a limited token the same provable facts as one without them.
+
+So for each false answer there is another ledger for which it is true, and whose messages differ only in hashes that the client cannot open. A client that rejects the false answer rejects that true one too. It cannot wait for a second node either, because a slow correct node looks like a crashed one, and reads must survive the crash of all listed nodes but one. Both modes are off by default, and without them the client uses proofs and whole blocks.
 
 **Tests.** `TestOneNodeCannotFalsifyAnUnprovenValueWhileAnotherAnswers`; in TypeScript, "one node cannot falsify an unproven balance while another answers". Expected to fail: `TestOnlyNodeCannotFalsifyAnUnprovenValue`, `TestOnlyNodeCannotOmitEntriesThatSumToZero`.

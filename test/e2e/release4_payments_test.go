@@ -64,6 +64,15 @@ func TestReleases4And5PayOnce(t *testing.T) {
 		p.requireExitCode(0, oldBinary+transfer+flags+" --reference Rnet")
 		require.Contains(p.t, p.requireExitCode(exitCodeConflict, "nerova"+transfer+flags+" --reference Rent"), "Rnet")
 	})
+	runCase("corrected_row", "100", func(p *payer, flags string) {
+		p.requireExitCode(0, oldBinary+transfer+flags+" --reference Rnet")
+		formatCommand := func(reference string) string {
+			return "nerova" + transfer + " --file " + writeLines(p.t, "payment_id,to,asset,amount,reference", "corrected_row,"+recipient.String()+",EUR,1.00,"+reference)
+		}
+		require.Contains(p.t, p.requireExitCode(exitCodeError, formatCommand("Rent")), "with other contents")
+		const exitCodePaidEarlier = 6
+		p.requireExitCode(exitCodePaidEarlier, formatCommand("Rnet"))
+	})
 	runCase("corrected_mint", "100", func(p *payer, flags string) {
 		mint := " mint --key treasury.key" + fromFlag + flags
 		p.requireExitCode(0, oldBinary+mint+" --reference Rnet")
@@ -111,9 +120,11 @@ func TestReleases4And5PayOnce(t *testing.T) {
 		_, err := p.ledger.PayOnce(p.t.Context(), client.Payment{ID: "funds", Operation: protocol.Transfer{To: owner, Asset: heldAsset, Amount: one}}, treasury)
 		require.NoError(p.t, err)
 		legs := []settlement.Leg{{From: owner, To: recipient, Asset: newAsset, Amount: one}, {From: owner, To: recipient, Asset: heldAsset, Amount: one}}
-		result, err := p.ledger.CancelPayment(p.t.Context(), client.Payment{ID: "trade", Operation: settlement.Settlement{Legs: legs}}, key)
-		require.NoError(p.t, err)
-		require.Equal(p.t, client.PaymentCanceled, result.Status)
+		for id, legs := range map[string][]settlement.Leg{"trade": legs, "only-new-asset": {legs[0], legs[0]}} {
+			result, err := p.ledger.CancelPayment(p.t.Context(), client.Payment{ID: id, Operation: settlement.Settlement{Legs: legs}}, key)
+			require.NoError(p.t, err, id)
+			require.Equal(p.t, client.PaymentCanceled, result.Status, id)
+		}
 	})
 	runCase("settlement_of_a_new_payer", "100", func(p *payer, _ string) {
 		key, amount := protocol.GenerateKey(), protocol.NewAmount(100)

@@ -59,6 +59,7 @@ interface Responses {
     has_more?: boolean;
     next_height?: string;
     next_index?: number;
+    earliest_height?: string;
     latest_height?: string;
     latest_certified_header?: string;
   };

@@ -3,7 +3,7 @@ import { readTypedKey } from "./decoding.js";
 import { decodeExactly, equalBytes, type Reader } from "./encoding.js";
 import { computeHash, deriveAddress, parseAddress, type Signer } from "./keys.js";
 import type { KeyedPayment } from "./payment-id.js";
-import { computeBalanceKey } from "./state.js";
+import { computeAssetKey, computeBalanceKey } from "./state.js";
 
 const KIND_SIGNERS = 14;
 const SIGNERS_PREFIX_BYTES = 4;
@@ -43,6 +43,8 @@ export async function findCancelAsset(
 ): Promise<number | undefined> {
   if (payment.type !== "settlement") return payment.assetId;
   for (const assetId of new Set(payment.legs.map((leg) => leg.assetId)))
+    if (await readState(computeBalanceKey(account, assetId))) return assetId;
+  for (let assetId = 0; await readState(computeAssetKey(assetId)); assetId++)
     if (await readState(computeBalanceKey(account, assetId))) return assetId;
   return undefined;
 }

@@ -10,16 +10,18 @@ import { formatAddress, parseAddress, type Signer } from "./keys.js";
 import { waitForReceipt } from "./lookup.js";
 import { NodePool } from "./nodes.js";
 import type { Cancel, Operation, Payment } from "./operations.js";
-import { attachPaymentId, type KeyedPayment } from "./payment-id.js";
+import { adoptKey, attachPaymentId, type KeyedPayment } from "./payment-id.js";
 import {
   fetchConsumer,
   hasSameContents,
+  PaidByRelease4TooError,
   PaymentConflictError,
   PaymentConsumedError,
   type PaymentResult,
 } from "./payments.js";
 import { encodeReceiptFile, type CommittedTransaction } from "./receipt-file.js";
 import { splitReceipt, type Receipt } from "./receipt.js";
+import { Release4Search } from "./release4-search.js";
 import { computeBalanceKey, decodeBalance } from "./state.js";
 import { reconcileStatements, type Reconciliation, type ReconciliationQuery } from "./reconciliation.js";
 import { fetchStatement, type StatementPage, type StatementQuery } from "./statement.js";
@@ -61,6 +63,7 @@ export interface Balance {
 export class Client {
   readonly #options: Required<Pick<ClientOptions, "genesisHash" | "expiryConfirmations">>;
   readonly #pool: NodePool;
+  readonly #release4Search: Release4Search;
   #clockSampling?: Promise<void>;
 
   constructor(options: ClientOptions) {
@@ -92,6 +95,7 @@ export class Client {
       timeoutMs,
       attemptTimeoutMs,
     });
+    this.#release4Search = new Release4Search(this.#pool);
   }
 
   /** Returns the network's current time, or the local time while no node supplies a header. */
@@ -130,7 +134,8 @@ export class Client {
   /**
    * Pays at most once for each paymentId of an account. After an error or a crash, call it again.
    * Throws PaymentConflictError or PaymentConsumedError, besides the errors of submitTransaction.
-   * release4KeyError means that it is paid, but that its key of release 4 was not canceled.
+   * release4KeyError means that it is paid, but that its key of release 4 was not canceled. If it is a
+   * PaidByRelease4TooError, the ID was paid twice.
    */
   async payOnce(
     paymentId: string,
@@ -145,10 +150,17 @@ export class Client {
         false,
       );
       if (!result.isPaid) return result;
-      return this.#closeRelease4Key(paymentId, payment, signers).then(
-        () => result,
-        (release4KeyError: unknown) => ({ ...result, release4KeyError }),
-      );
+      try {
+        const { current } = attachPaymentId(paymentId, payment, signers);
+        if (
+          (await this.#closeRelease4Key(paymentId, payment, signers)) === "consumed" &&
+          (await this.#isConsumed(current))
+        )
+          throw new PaidByRelease4TooError();
+        return result;
+      } catch (release4KeyError) {
+        return { ...result, release4KeyError };
+      }
     });
   }
 
@@ -214,10 +226,11 @@ export class Client {
   /**
    * Returns the entries between two balances. They must add up to the difference, and be equal at every
    * endpoint that has the index. Only entries that sum to zero, and that all of them omit, can be missing.
+   * timeoutMs limits the time between two entries, so a statement can have any length.
    */
   async reconcileStatement(query: ReconciliationQuery): Promise<Reconciliation> {
     const address = formatAddress(parseAddress(query.address));
-    return this.#pool.runWithDeadline(() => reconcileStatements(this.#pool, { ...query, address }));
+    return reconcileStatements(this.#pool, { ...query, address });
   }
 
   /** Returns the contents of a file that `nerova receipt verify` checks without a node. */
@@ -286,7 +299,10 @@ export class Client {
     return values.map((value, index) => ({ ...decodeKeyStatus(value, keys[index]!), height, timeMs }));
   }
 
-  /** If the key that release 4 derived is closed, the payment carries it, so it cannot succeed. */
+  /**
+   * If the key that release 4 derived is closed, or a statement shows that release 4 paid the ID with other
+   * contents, the payment carries that key, so it cannot succeed.
+   */
   async #selectKey(
     paymentId: string,
     payment: Payment,
@@ -302,7 +318,15 @@ export class Client {
       (oldStatus === "canceled" &&
         (isCancel ||
           (await this.#fetchPaymentKeyStatus(current.account, current.payment.idempotencyKey)) !== "open"));
-    return isCurrent ? current : release4;
+    if (!isCurrent) return release4;
+    for (const earlier of await this.#release4Search.findPayments(paymentId, current).catch(throwLookupError))
+      if ((await this.#isConsumed(earlier)) && !(await this.#isConsumed(current)))
+        return adoptKey(payment, earlier);
+    return current;
+  }
+
+  async #isConsumed({ account, payment }: KeyedPayment): Promise<boolean> {
+    return (await this.#fetchPaymentKeyStatus(account, payment.idempotencyKey)) === "consumed";
   }
 
   /**

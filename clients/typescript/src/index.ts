@@ -27,7 +27,12 @@ export {
   type SignerChange,
 } from "./operations.js";
 export { deriveIdempotencyKey } from "./payment-id.js";
-export { PaymentConflictError, PaymentConsumedError, type PaymentResult } from "./payments.js";
+export {
+  PaidByRelease4TooError,
+  PaymentConflictError,
+  PaymentConsumedError,
+  type PaymentResult,
+} from "./payments.js";
 export { encodeReceiptFile, type CommittedTransaction } from "./receipt-file.js";
 export { verifyReceipt, type Receipt } from "./receipt.js";
 export type { Reconciliation, ReconciliationQuery } from "./reconciliation.js";

@@ -79,9 +79,9 @@ export class NodePool {
     return [...new Set(this.#options.endpoints.map(({ url }) => url))];
   }
 
-  /** Gives all steps of runCall one timeout, which a nested call does not extend. */
-  runWithDeadline<T>(runCall: () => Promise<T>): Promise<T> {
-    return this.#callDeadline.run(this.#getDeadline(), runCall);
+  /** Gives all steps of runCall one timeout from startMs, which a nested call does not extend. */
+  runWithDeadline<T>(runCall: () => Promise<T>, startMs?: number): Promise<T> {
+    return this.#callDeadline.run(this.#getDeadline(startMs), runCall);
   }
 
   /** Gives work that several calls share its own timeout, instead of that of the call which starts it. */
@@ -89,8 +89,8 @@ export class NodePool {
     return this.#callDeadline.run(performance.now() + this.#options.timeoutMs, runWork);
   }
 
-  #getDeadline(): number {
-    return this.#callDeadline.getStore() ?? performance.now() + this.#options.timeoutMs;
+  #getDeadline(startMs: number = performance.now()): number {
+    return this.#callDeadline.getStore() ?? startMs + this.#options.timeoutMs;
   }
 
   /** Waits for work that several calls share. Returns undefined once this call may last no longer. */
@@ -108,7 +108,7 @@ export class NodePool {
    * way that a retry cannot fix. No endpoint is repeated before every other has been tried.
    */
   async runWithFailover<T>(runAttempt: (node: NodeConnection) => Promise<T>, onlyUrl?: string): Promise<T> {
-    const { endpoints, attemptTimeoutMs } = this.#options;
+    const { endpoints } = this.#options;
     const deadline = this.#getDeadline();
     const candidates = onlyUrl ? [endpoints.findIndex(({ url }) => url === onlyUrl)] : [...endpoints.keys()];
     const permanentlyFailedIndexes = new Set<number>();
@@ -117,37 +117,77 @@ export class NodePool {
       const index = untried.find((candidate) => candidate >= nextIndex) ?? untried[0]!;
       untried = untried.filter((candidate) => candidate !== index);
       nextIndex = index + 1;
-      const { url, token } = endpoints[index]!;
-      const attempt = new AbortController();
-      const limitMs = Math.min(attemptTimeoutMs, Math.max(1, Math.ceil(deadline - performance.now())));
-      const timer = setTimeout(
-        () => attempt.abort(new Error(`${url} did not answer within ${limitMs} ms`)),
-        limitMs,
-      );
-      const failOver = (substituteIndex: number) => {
-        this.#preferredIndex = nextIndex = substituteIndex;
-        attempt.abort(new Error(`${url} is silent or unhealthy`));
-      };
+      const selectSubstitute = (substituteIndex: number) =>
+        (this.#preferredIndex = nextIndex = substituteIndex);
       const hasAlternative = candidates.some(
         (other) => other !== index && !permanentlyFailedIndexes.has(other),
       );
-      const stopWatching = hasAlternative ? this.#heartbeats.watchEndpoint(index, failOver) : undefined;
       try {
-        const result = await runAttempt(new NodeConnection(url, token, attempt.signal));
+        const result = await this.#runAttempt(
+          index,
+          deadline,
+          runAttempt,
+          hasAlternative ? selectSubstitute : undefined,
+        );
         if (!onlyUrl) this.#preferredIndex = index;
         return result;
       } catch (error) {
         this.#union.requireSingleChain();
         if (isPermanentFailure(error)) permanentlyFailedIndexes.add(index);
         if (permanentlyFailedIndexes.size === candidates.length || performance.now() >= deadline) throw error;
-      } finally {
-        clearTimeout(timer);
-        stopWatching?.();
       }
       if (untried.length === 0) {
         untried = candidates;
         await this.#waitForRetry(deadline);
       }
+    }
+  }
+
+  /** Serves an optional read: it tries each endpoint once, and returns undefined if all fail. */
+  async tryEachEndpoint<T>(runAttempt: (node: NodeConnection) => Promise<T>): Promise<T | undefined> {
+    const [count, firstIndex, deadline] = [
+      this.#options.endpoints.length,
+      this.#preferredIndex,
+      this.#getDeadline(),
+    ];
+    const ignoreSubstitute = count > 1 ? () => {} : undefined;
+    for (let offset = 0; offset < count; offset++) {
+      const result = await this.#runAttempt(
+        (firstIndex + offset) % count,
+        deadline,
+        runAttempt,
+        ignoreSubstitute,
+      ).catch(() => undefined);
+      if (result !== undefined) return result;
+    }
+    return undefined;
+  }
+
+  /** With reportSubstitute, the attempt also ends once its endpoint is unhealthy and another is healthy. */
+  async #runAttempt<T>(
+    index: number,
+    deadline: number,
+    runAttempt: (node: NodeConnection) => Promise<T>,
+    reportSubstitute?: (substituteIndex: number) => void,
+  ): Promise<T> {
+    const { url, token } = this.#options.endpoints[index]!;
+    const attempt = new AbortController();
+    const limitMs = Math.min(this.attemptTimeoutMs, Math.max(1, Math.ceil(deadline - performance.now())));
+    const timer = setTimeout(
+      () => attempt.abort(new Error(`${url} did not answer within ${limitMs} ms`)),
+      limitMs,
+    );
+    const stopWatching =
+      reportSubstitute &&
+      this.#heartbeats.watchEndpoint(index, (substituteIndex) => {
+        reportSubstitute(substituteIndex);
+        attempt.abort(new Error(`${url} is silent or unhealthy`));
+      });
+    try {
+      return await runAttempt(new NodeConnection(url, token, attempt.signal));
+    } finally {
+      clearTimeout(timer);
+      stopWatching?.();
     }
   }
 

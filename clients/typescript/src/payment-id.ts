@@ -1,6 +1,6 @@
 // Payment IDs and their idempotency keys: docs/exactly-once.md.
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, concatBytes, encodeBytes, encodeText } from "./encoding.js";
+import { bytesToHex, concatBytes, encodeBytes, encodeText, equalBytes } from "./encoding.js";
 import { deriveAddress, formatAddress, parseAddress, type Signer } from "./keys.js";
 import { encodeMovement, OPERATION_KINDS, type Payment } from "./operations.js";
 
@@ -57,6 +57,27 @@ export function deriveIdempotencyKey(paymentId: string): string {
   return hashToKey(ID_DOMAIN, encodeText("paymentId", paymentId.toLowerCase()));
 }
 
+export function encodeRelease4Contents(payment: Payment): Uint8Array {
+  return concatBytes(
+    Uint8Array.of(OPERATION_KINDS[payment.type]),
+    encodeBytes(encodeMovement(payment)),
+    encodeBytes(encodeText("reference", payment.reference ?? "")),
+  );
+}
+
+export function deriveRelease4Key(paymentId: string, encodedContents: Uint8Array): string {
+  return hashToKey(RELEASE_4_ID_DOMAIN, encodeBytes(encodeText("paymentId", paymentId)), encodedContents);
+}
+
+/** Returns payment with the idempotency key of earlier, whose account must be a payer of it. */
+export function adoptKey(payment: Payment, earlier: KeyedPayment): KeyedPayment {
+  const { account } = earlier;
+  return {
+    account,
+    payment: { ...moveLegToFront(payment, account), idempotencyKey: earlier.payment.idempotencyKey },
+  };
+}
+
 /** Returns the payment with the key of paymentId, and as the clients of release 4 signed it. */
 export function attachPaymentId(
   paymentId: string,
@@ -66,13 +87,7 @@ export function attachPaymentId(
   const key = deriveIdempotencyKey(paymentId);
   if (payment.idempotencyKey !== undefined)
     throw new RangeError("a payment with a paymentId cannot have an idempotencyKey");
-  const release4Key = hashToKey(
-    RELEASE_4_ID_DOMAIN,
-    encodeBytes(encodeText("paymentId", paymentId)),
-    Uint8Array.of(OPERATION_KINDS[payment.type]),
-    encodeBytes(encodeMovement(payment)),
-    encodeBytes(encodeText("reference", payment.reference ?? "")),
-  );
+  const release4Key = deriveRelease4Key(paymentId, encodeRelease4Contents(payment));
   return {
     current: attachKey(orderLegs(payment), key, signers),
     release4: attachKey(payment, release4Key, signers),
@@ -94,6 +109,12 @@ function orderLegs(payment: Payment): Payment {
   const first = payment.legs.toSorted((a, b) =>
     Buffer.compare(parseAddress(a.from), parseAddress(b.from)),
   )[0]!;
+  return moveLegToFront(payment, first.from);
+}
+
+function moveLegToFront(payment: Payment, payer: string): Payment {
+  if (payment.type !== "settlement") return payment;
+  const first = payment.legs.find(({ from }) => equalBytes(parseAddress(from), parseAddress(payer)))!;
   const legs = [first, ...payment.legs.toSpliced(payment.legs.indexOf(first), 1)];
   return { ...payment, legs, account: payment.account && first.from };
 }

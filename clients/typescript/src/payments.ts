@@ -12,7 +12,7 @@ import { fetchStatement, fetchStatementRange } from "./statement.js";
 
 const KEYED_FORMAT_VERSION = 4;
 const MAX_BLOCK_TRANSACTIONS = 1 << 17;
-const RESULT_CODE_OFFSET = 40;
+export const RESULT_CODE_OFFSET = 40;
 
 export interface PaymentResult {
   /** If it is "open", receipt has the reason, and another call can still pay. */
@@ -44,6 +44,14 @@ export class PaymentConsumedError extends Error {
   override name = "PaymentConsumedError";
   constructor(cause: unknown) {
     super(`the payment ID was paid, but no endpoint shows with which contents: ${cause}`, { cause });
+  }
+}
+
+/** Payments succeeded under both the key of an ID and its key of release 4. */
+export class PaidByRelease4TooError extends Error {
+  override name = "PaidByRelease4TooError";
+  constructor() {
+    super("a client of release 4 has paid this payment ID too");
   }
 }
 

@@ -23,8 +23,18 @@ async function fetchCheckedEntries(
   query: ReconciliationQuery,
 ): Promise<StatementEntry[]> {
   const { address, assetId, opening, closing } = query;
-  const entries = await fetchStatementRange(address, opening.height + 1n, closing.height, (page) =>
-    pool.runWithFailover((node) => fetchStatement(pool, node, page), url),
+  // Only a verified entry restarts the timeout, so a faulty node cannot prolong the call with empty pages.
+  let progressMs = performance.now();
+  const entries = await fetchStatementRange(
+    address,
+    opening.height + 1n,
+    closing.height,
+    async (pageQuery) => {
+      const fetchPage = () => pool.runWithFailover((node) => fetchStatement(pool, node, pageQuery), url);
+      const page = await pool.runWithDeadline(fetchPage, progressMs);
+      if (page.entries.length > 0) progressMs = performance.now();
+      return page;
+    },
   ).catch((cause: unknown) => {
     throw cause instanceof VerificationError
       ? new VerificationError(`statement of ${url}: ${cause.message}`, { cause })

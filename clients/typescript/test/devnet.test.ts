@@ -23,6 +23,7 @@ import {
   generateSeries,
   InconclusiveRefusalError,
   OutcomeUnknownError,
+  PaidByRelease4TooError,
   parseKeyFile,
   PaymentConflictError,
   PaymentConsumedError,
@@ -366,6 +367,40 @@ test("devnet", { timeout: 300_000 }, async (context) => {
       assert.equal((await client.submitTransaction(copy)).code, "key_canceled");
       assert.ok((await client.payOnce(paymentId, payment, signers)).isPaid);
     }
+  });
+
+  await context.test("an ID of release 4 is not paid again with other contents", async () => {
+    const legs = [payeeAddress, issuerAddress].map((from) => ({ ...transfer, from }));
+    const cases: [Payment, Signer[]][] = [
+      [transfer, [issuer]],
+      [{ ...transfer, type: "mint" }, [issuer]],
+      [{ type: "settlement", legs }, [payee, issuer]],
+    ];
+    for (const [payment, signers] of cases) {
+      const paymentId = `corrected-${payment.type}`;
+      await settleOperation(attachPaymentId(paymentId, payment, signers).release4.payment, ...signers);
+      await assert.rejects(
+        client.payOnce(paymentId, { ...payment, reference: "May" }, signers),
+        PaymentConflictError,
+      );
+    }
+    const reordered = { type: "settlement", legs: legs.toReversed() } as const;
+    const { isPaid, receipt } = await createClient(urls).payOnce("corrected-settlement", reordered, [
+      payee,
+      issuer,
+    ]);
+    assert.deepEqual([isPaid, receipt.code], [true, "key_consumed"]);
+  });
+
+  await context.test("a simultaneous payment of release 4 is reported", async () => {
+    const signDigest = async (digest: Uint8Array) => {
+      await settleOperation(attachPaymentId("raced", transfer, [issuer]).release4.payment, issuer);
+      return issuer.signDigest(digest);
+    };
+    const { release4KeyError } = await client.payOnce("raced", transfer, [
+      { publicKey: issuer.publicKey, signDigest },
+    ]);
+    assert.ok(release4KeyError instanceof PaidByRelease4TooError);
   });
 
   await context.test("a paid transaction is never reported as refused", async (context) => {

@@ -2,7 +2,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { concatBytes, encodeBytes, encodeUnsigned, hexToBytes } from "../src/encoding.js";
+import { findCancelAsset } from "../src/cancels.js";
+import { concatBytes, encodeBytes, encodeUnsigned, equalBytes, hexToBytes } from "../src/encoding.js";
 import {
   Client,
   computeTransactionId,
@@ -20,7 +21,7 @@ import { NodePool } from "../src/nodes.js";
 import { attachPaymentId } from "../src/payment-id.js";
 import { fetchConsumer } from "../src/payments.js";
 import { encodeReceipt } from "../src/receipt.js";
-import { computeBalanceKey } from "../src/state.js";
+import { computeAssetKey, computeBalanceKey } from "../src/state.js";
 import { encodeBase64, FakeNetwork, generateSigner, type BlockFields, type FakeBlock } from "./fake-nodes.js";
 
 const SILENT_DELAY_MS = 3_600_000;
@@ -63,7 +64,12 @@ async function certifyTransfer(network: FakeNetwork, fields: BlockFields) {
   const transaction = await signTransaction(transfer, [payer], { genesisHash: network.genesisHash });
   const result = concatBytes(hexToBytes(computeTransactionId(transaction)), new Uint8Array(9));
   const { certifiedHeader } = await network.certifyBlock({ ...fields, result });
-  return { transaction, receipt: { encoded: encodeReceipt([result], 0, certifiedHeader) } };
+  return {
+    transaction,
+    result,
+    certifiedHeader,
+    receipt: { encoded: encodeReceipt([result], 0, certifiedHeader) },
+  };
 }
 
 function createEmptyPage(latest: FakeBlock, fields: object = {}): object {
@@ -216,6 +222,39 @@ test("timeoutMs bounds a call of several steps", { timeout: 20_000 }, async (con
   );
 });
 
+test("a reconciliation outlasts timeoutMs while entries arrive", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 40, ageMs: 0, signer: network.founder });
+  const readTimeMs = performance.now.bind(performance);
+  let offsetMs = 0;
+  context.mock.method(performance, "now", () => readTimeMs() + offsetMs);
+  const GetStatement = async (request: Record<string, string>) => {
+    const height = Number(request.from_height) + 1;
+    const entry = await certifyTransfer(network, { height, ageMs: 0, signer: network.founder });
+    const entries = [
+      { transaction: encodeBase64(entry.transaction), receipt: { result: encodeBase64(entry.result) } },
+    ];
+    offsetMs += 45_000;
+    return createEmptyPage(latest, {
+      blocks: [{ certified_header: encodeBase64(entry.certifiedHeader), entries }],
+      has_more: true,
+      next_height: `${height + 9}`,
+    });
+  };
+  const client = createClient(network, [await network.startNode({ latest, delayMs: 20 }, { GetStatement })], {
+    timeoutMs: 60_000,
+    attemptTimeoutMs: 60_000,
+  });
+  const [opening, closing] = [
+    { amount: 0n, height: 0n },
+    { amount: 0n, height: 40n },
+  ];
+  assert.equal(
+    (await client.reconcileStatement({ address, assetId: 0, opening, closing })).entries.length,
+    4,
+  );
+});
+
 test("an empty statement page must advance to a valid position", async (context) => {
   const network = new FakeNetwork(context);
   const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
@@ -340,4 +379,12 @@ test("concurrent proofs of an expiry share their reads", async (context) => {
     Array.from({ length: callCount }, () => assert.rejects(findExecutedIds(pool, [id], 0n), /not_found/)),
   );
   assert.ok(requestCount <= 2, `${requestCount} requests`);
+});
+
+test("a payer who has held none of a settlement's assets cancels it with another", async () => {
+  const stateKeys = [...[0, 1, 2].map(computeAssetKey), computeBalanceKey(address, 2)];
+  const readState = async (key: Uint8Array) => stateKeys.find((stored) => equalBytes(stored, key));
+  const leg = { from: address, to: address, assetId: 1, amount: 1n };
+  const { current } = attachPaymentId("trade", { type: "settlement", legs: [leg, leg] }, [payer]);
+  assert.equal(await findCancelAsset(readState, current), 2);
 });

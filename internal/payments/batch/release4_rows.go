@@ -49,6 +49,24 @@ func (b *Batch) checkRelease4Rows(ctx context.Context, rows []*Row) error {
 		"remove the rows that it paid, or pass --repeat-release-4-rows if they are further payments", closed.joinErrors())
 }
 
+// checkRelease4IDs rejects open rows whose IDs a statement shows paid by release 4. The contents
+// then differ, or the row's own key of release 4 would be consumed.
+func (b *Batch) checkRelease4IDs(ctx context.Context, rows []*Row) error {
+	ids := make([]string, len(rows))
+	for index, row := range rows {
+		ids[index] = row.id
+	}
+	var paid errorList
+	earlierPayments := b.options.Ledger.FindRelease4Payments(ctx, b.options.Account, ids)
+	for _, row := range rows {
+		if earlier, isPaid := earlierPayments[row.id]; isPaid {
+			paid.addError(fmt.Errorf("line %d: release 4 has paid payment ID %q with other contents or letter case, under idempotency key %s: "+
+				"see 'nerova statement', then remove the row or give it a new ID", row.line, row.id, earlier.Key))
+		}
+	}
+	return paid.joinErrors()
+}
+
 // CloseRelease4Keys is client.CloseRelease4Key for each paid row. Call it after Run. It does
 // nothing under an approval, which has no signatures for cancels.
 func (b *Batch) CloseRelease4Keys(ctx context.Context) error {

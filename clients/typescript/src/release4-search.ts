@@ -1,0 +1,170 @@
+// Finds a payment that release 4 made under a payment ID with any contents. Its key hashes those contents.
+import { decodeBase64, type NodeConnection } from "./api.js";
+import { decodeTransaction } from "./decoding.js";
+import { ApiError } from "./errors.js";
+import { formatAddress, parseAddress } from "./keys.js";
+import type { NodePool } from "./nodes.js";
+import { deriveRelease4Key, encodeRelease4Contents, type KeyedPayment } from "./payment-id.js";
+import { RESULT_CODE_OFFSET } from "./payments.js";
+import type { Position } from "./statement.js";
+
+// The search reads backward, in growing ranges of heights. A page has the oldest entries of its range,
+// so the rest of a full range is halved, and read newer half first.
+const PAGE_SIZE = 50;
+const MAX_ENTRY_COUNT = 800;
+const MAX_PAGE_COUNT = 32;
+const INITIAL_HEIGHT_COUNT = 256n;
+const GROWTH_FACTOR = 16n;
+const MAX_ACCOUNT_COUNT = 64;
+/** An endpoint that did not answer is omitted for this long, or it would delay every payment. */
+const EXCLUSION_MS = 10_000;
+
+interface Candidate extends KeyedPayment {
+  encodedContents: Uint8Array;
+}
+
+interface SearchedStatement {
+  /** The ends of the last successful read, and of the last read of any outcome. */
+  readHeight: bigint;
+  attemptedHeight: bigint;
+  /** Those of later reads come first. */
+  candidates: Candidate[];
+  runningRead?: Promise<void>;
+}
+
+/** Entries are not verified: the caller must prove that the key of a match is consumed. */
+export class Release4Search {
+  readonly #statements = new Map<string, SearchedStatement>();
+  readonly #excludedUntilMs = new Map<string, number>();
+
+  constructor(private readonly pool: NodePool) {}
+
+  /** An empty result proves nothing, because nodes need not keep a statement index. */
+  async findPayments(paymentId: string, { account, payment }: KeyedPayment): Promise<KeyedPayment[]> {
+    const normalizeAddress = (address: string): string => formatAddress(parseAddress(address));
+    const spellings = [...new Set([paymentId, paymentId.toLowerCase(), paymentId.toUpperCase()])];
+    // Release 4 gave the key of a settlement to the payer of whichever leg was first.
+    const payers =
+      payment.type === "settlement" ? payment.legs.map(({ from }) => normalizeAddress(from)) : [account];
+    const matches: KeyedPayment[] = [];
+    for (const payer of new Set(payers)) {
+      // A mint is not in its issuer's statement.
+      const candidates = await this.#listCandidates(
+        payment.type === "mint" ? normalizeAddress(payment.to) : payer,
+      );
+      const match = candidates.find(
+        (candidate) =>
+          candidate.account === payer &&
+          spellings.some(
+            (text) => deriveRelease4Key(text, candidate.encodedContents) === candidate.payment.idempotencyKey,
+          ),
+      );
+      if (match) matches.push(match);
+    }
+    return matches;
+  }
+
+  /** Concurrent payments of an account share one read, which covers only new heights. */
+  async #listCandidates(address: string): Promise<Candidate[]> {
+    const statement = this.#statements.get(address) ?? {
+      readHeight: 0n,
+      attemptedHeight: 0n,
+      candidates: [],
+    };
+    if (!this.#statements.has(address) && this.#statements.size === MAX_ACCOUNT_COUNT)
+      this.#statements.clear();
+    this.#statements.set(address, statement);
+    for (const minHeight = this.pool.verifiedHeight; statement.attemptedHeight < minHeight;) {
+      statement.runningRead ??= this.pool.runSharedWork(() => this.#readNewEntries(address, statement));
+      if (!(await this.pool.waitUntilDeadline(statement.runningRead.then(() => true))))
+        throw new Error(`the statement of ${address} was not read within timeoutMs`);
+    }
+    return statement.candidates;
+  }
+
+  async #readNewEntries(address: string, statement: SearchedStatement): Promise<void> {
+    const toHeight = this.pool.verifiedHeight;
+    const readAt = async (node: NodeConnection): Promise<Candidate[]> => {
+      if (performance.now() < (this.#excludedUntilMs.get(node.endpoint) ?? 0))
+        throw new Error(`${node.endpoint} did not answer an earlier search`);
+      return searchStatement(node, address, statement.readHeight + 1n, toHeight).catch((error: unknown) => {
+        if (!(error instanceof ApiError))
+          this.#excludedUntilMs.set(node.endpoint, performance.now() + EXCLUSION_MS);
+        throw error;
+      });
+    };
+    const found = await this.pool.tryEachEndpoint(readAt);
+    if (found) {
+      statement.candidates = [...found, ...statement.candidates].slice(0, MAX_ENTRY_COUNT + PAGE_SIZE);
+      statement.readHeight = toHeight;
+    }
+    statement.attemptedHeight = toHeight;
+    statement.runningRead = undefined;
+  }
+}
+
+async function searchStatement(
+  node: NodeConnection,
+  address: string,
+  firstHeight: bigint,
+  lastHeight: bigint,
+): Promise<Candidate[]> {
+  /** The last element is the newest range. */
+  const unread: { from: Position; toHeight: bigint }[] = [];
+  for (
+    let toHeight = lastHeight, count = INITIAL_HEIGHT_COUNT;
+    toHeight >= firstHeight;
+    count *= GROWTH_FACTOR
+  ) {
+    const height = toHeight - count < firstHeight ? firstHeight : toHeight - count + 1n;
+    unread.unshift({ from: { height, index: 0 }, toHeight });
+    toHeight = height - 1n;
+  }
+  const candidates: Candidate[] = [];
+  let earliestHeight = 0n;
+  for (
+    let pageCount = 0, entryCount = 0;
+    pageCount < MAX_PAGE_COUNT && entryCount < MAX_ENTRY_COUNT;
+    pageCount++
+  ) {
+    const range = unread.pop();
+    if (!range || range.toHeight < earliestHeight) break;
+    const { toHeight } = range;
+    const from = range.from.height < earliestHeight ? { height: earliestHeight, index: 0 } : range.from;
+    const page = await node.callMethod("GetStatement", {
+      address,
+      from_height: `${from.height}`,
+      from_index: from.index,
+      to_height: `${toHeight}`,
+      min_height: `${toHeight}`,
+      page_size: PAGE_SIZE,
+    });
+    for (const { transaction, receipt } of page.blocks?.flatMap((block) => block.entries ?? []) ?? []) {
+      entryCount++;
+      const candidate =
+        decodeBase64(receipt.result)[RESULT_CODE_OFFSET] === 0 && decodeCandidate(decodeBase64(transaction));
+      if (candidate) candidates.push(candidate);
+    }
+    earliestHeight = BigInt(page.earliest_height ?? 0);
+    const next = { height: BigInt(page.next_height ?? 0), index: page.next_index ?? 0 };
+    if (!page.has_more || next.height > toHeight) continue;
+    const middleHeight = (next.height + toHeight) / 2n;
+    unread.push({ from: next, toHeight: middleHeight });
+    if (middleHeight < toHeight) unread.push({ from: { height: middleHeight + 1n, index: 0 }, toHeight });
+  }
+  return candidates;
+}
+
+/** Returns a payment whose key has index 0, as every key of a payment ID does. */
+function decodeCandidate(transaction: Uint8Array): Candidate | undefined {
+  const { account, operation } = decodeTransaction(transaction);
+  if (!account || !operation || operation.type === "cancel" || !("idempotencyKey" in operation))
+    return undefined;
+  const { idempotencyKey } = operation;
+  if (!idempotencyKey?.endsWith(":0")) return undefined;
+  return {
+    account,
+    payment: { ...operation, idempotencyKey },
+    encodedContents: encodeRelease4Contents(operation),
+  };
+}
