@@ -11,3 +11,5 @@
 **Cost.** The seed downloads and stores those blocks. It stops short of its budget, and does nothing under `history.retained_blocks`, because it would prune them again. An archive that is further behind than its seed's retention needs another archive, as it does after pruning.
 
 **Test.** `TestArchiveFollowsAfterItsOnlySeedHasLoadedASnapshot`.
+
+**Original case.** The archive follows again, and its seed's log starts at height 1.

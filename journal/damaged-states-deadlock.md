@@ -24,4 +24,4 @@ No node could then resume, so the deadlock remained.
 
 **Cost.** Space for a second state, and the time of a full replay. If no node has every block, the genesis balances and that space, the network still needs a backup.
 
-**Test.** `TestValidatorsRecoverIfEveryReplayNeedsADamagedPage`.
+**Test.** `TestValidatorsRecoverIfEveryReplayNeedsADamagedPage`. `TestDamagedValidatorsRecoverWithoutTheGenesisBalances` shows the remainder, and is expected to fail.

@@ -13,3 +13,5 @@ Joining on every node was rejected: a validator is restored because its disk is 
 **Cost.** The archive replays from the backup's state at its next start. The restore is refused if the two logs leave a gap, or if a block that only the archive has is damaged.
 
 **Test.** `TestRestoreLosesNoBlock`, cases `archive` and `repeated`. The latter asserted the wrong advice, and now asserts the missing range.
+
+**Original cases.** In both testers' scripts for the advice, `restore` now requires that an archive or the node holds the skipped range (blocks 55 to 4511, and 15 to 4812). Neither script deletes the previous files any more, because each waits for the old wording. Both still exit with 1, since they ask the running nodes for a block that is only in the kept files and in the peer's `unarchived/`.

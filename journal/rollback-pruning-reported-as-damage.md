@@ -11,3 +11,5 @@
 **Cost.** One empty file.
 
 **Test.** `TestPruningByAnEarlierReleaseIsNoDamage`.
+
+**Original case.** After the rollback and the upgrade, `verify` and `backup` succeed, and block 5 is reported as pruned.

@@ -41,7 +41,7 @@ On loop devices with ext4, XFS and Btrfs, a file kept its 272 sectors through `c
 
 **Cost.** One write to memory for each vote. An installed unit must be replaced.
 
-**Test.** `TestImageRestoredWithoutARebootIsDetected` and `TestVolatileMarkFencesNoIntactRecord`.
+**Test.** `TestImageRestoredWithoutARebootIsDetected` and `TestVolatileMarkFencesNoIntactRecord`. A real validator on ext4, XFS and Btrfs was fenced after a rollback of its volume, and after `cp -a` into its record, but not after a power loss alone. The first build of release 5, on ext4, was fenced in none of the three.
 
 ## A disk image after a reboot: no fix is possible
 

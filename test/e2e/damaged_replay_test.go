@@ -4,17 +4,19 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
+	"nerova.example/ledger/internal/testnet/knownissue"
 )
 
-// Each page is intact on one of the two validators, but each start needs a damaged one.
-func TestValidatorsRecoverIfEveryReplayNeedsADamagedPage(t *testing.T) {
-	t.Parallel()
+// stopAndDamageBothStates leaves each page intact on one of two validators, but each start needs a damaged one.
+func stopAndDamageBothStates(t *testing.T) *testNetwork {
+	t.Helper()
 	const pageSize = 4096
 	n := startTestNetwork(t, newFastScenario(2, latestRelease))
 	n.waitForHeight(3, 0, 1)
@@ -28,6 +30,12 @@ func TestValidatorsRecoverIfEveryReplayNeedsADamagedPage(t *testing.T) {
 		}
 		require.NoError(t, os.WriteFile(path, pages, 0o600))
 	}
+	return n
+}
+
+func TestValidatorsRecoverIfEveryReplayNeedsADamagedPage(t *testing.T) {
+	t.Parallel()
+	n := stopAndDamageBothStates(t)
 	n.applyAction(scenario.Start, 0, 1)
 	height := n.waitForMode(nodeinfo.ModeVoting, 0).GetHeight()
 	n.waitForHeight(height+3, 0, 1)
@@ -38,4 +46,23 @@ func TestValidatorsRecoverIfEveryReplayNeedsADamagedPage(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, leftovers)
 	}
+}
+
+func TestDamagedValidatorsRecoverWithoutTheGenesisBalances(t *testing.T) {
+	t.Parallel()
+	// A node that can run on its damaged state resumes after at most 20 s.
+	const recoveryTimeout = 25 * time.Second
+	n := stopAndDamageBothStates(t)
+	for index := range 2 {
+		editConfig(t, n.getHome(index), func(settings *config.Config) { settings.GenesisBalances = "" })
+	}
+	n.applyAction(scenario.Start, 0, 1)
+	for index := range 2 {
+		n.waitForLogLine(index, "cannot rebuild the state from genesis")
+	}
+	knownissue.ExpectFailure(t, "no validator recovers", func(t require.TestingT) {
+		require.Eventually(t, func() bool {
+			return len(n.findLogEntries(0, "loaded a snapshot"))+len(n.findLogEntries(1, "loaded a snapshot")) > 0
+		}, recoveryTimeout, pollInterval, "no validator recovers")
+	})
 }
