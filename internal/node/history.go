@@ -10,6 +10,7 @@ import (
 	"nerova.example/ledger/internal/nodeinfo"
 	"nerova.example/ledger/internal/operations/setup"
 	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/storage/blocklog"
 	"nerova.example/ledger/internal/synchronization/history"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/account"
@@ -38,6 +39,12 @@ func newRetainer(options Options, key protocol.PublicKey, settings history.Confi
 		settings.Retention, settings.Self.Operator = nodeinfo.RetentionArchive, descriptor.Operator
 	}
 	return history.NewRetainer(settings)
+}
+
+func newPrunedBlockReader(home string, log *blocklog.Log) func(height uint64) ([]byte, error) {
+	return func(height uint64) ([]byte, error) {
+		return blocklog.ReadPruned(log, config.UnarchivedDirectory(home), height, (*blocklog.Log).ReadEncodedBlock)
+	}
 }
 
 func listWrittenDirectories(home string) []string {

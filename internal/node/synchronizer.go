@@ -104,6 +104,7 @@ func (s *Synchronizer) open() error {
 		return err
 	}
 	s.replica = newAbsentReplica(s.network, log)
+	s.replica.server.ReadPrunedBlock = newPrunedBlockReader(home, log)
 	return s.network.start(s.key, s.replica, s.GetSystem())
 }
 

@@ -21,11 +21,7 @@ func TestArchiveFollowsAfterItsOnlySeedHasLoadedASnapshot(t *testing.T) {
 		seed.GenesisBalances, seed.Sync.MinSnapshotGap = "", 1
 	})
 	require.NoError(t, os.RemoveAll(config.StateDirectory(network.getHome(returning))))
-	firstPath := listBlockFiles(t, config.BlocksDirectory(network.getHome(1)))[0]
-	contents, err := os.ReadFile(firstPath)
-	require.NoError(t, err)
-	require.NoError(t, os.MkdirAll(config.BlocksDirectory(archive.home), 0o700))
-	require.NoError(t, os.WriteFile(filepath.Join(config.BlocksDirectory(archive.home), filepath.Base(firstPath)), contents, 0o600))
+	copyFirstBlockFile(t, network, archive)
 	network.startWithoutLoad()
 	network.applyAction(scenario.Start, returning)
 	network.waitUntilVoting(returning)
@@ -45,4 +41,31 @@ func TestArchiveBackfillsFromTheUnarchivedFilesOfItsSeed(t *testing.T) {
 	network.waitForStorage(func(s *nerovav1.Storage) bool { return s.GetEarliestHeight() > 1 }, 1)
 	archive := network.createFollower("archive", 1, "--archive").startFollowing()
 	archive.waitForStatus(func(status *nerovav1.GetStatusResponse) bool { return status.GetStorage().GetEarliestHeight() == 1 })
+}
+
+func TestArchiveCatchesUpFromTheUnarchivedFilesOfItsSeed(t *testing.T) {
+	t.Parallel()
+	network := createAgedNetwork(t, testAccounts)
+	archive := network.createFollower("archive", 1, "--archive")
+	copyFirstBlockFile(t, network, archive)
+	archiveHeight := openBlockLog(t, archive.home).Height()
+	network.editConfig(1, func(seed *config.Config) {
+		editConfig(t, archive.home, func(settings *config.Config) { settings.GenesisBalances = seed.GenesisBalances })
+		seed.History.RetainedBlocks = 10
+	})
+	network.startWithoutLoad()
+	network.waitForStorage(func(s *nerovav1.Storage) bool { return s.GetEarliestHeight() > archiveHeight+1 }, 1)
+	archive.startFollowing()
+	archive.waitForStatus(func(status *nerovav1.GetStatusResponse) bool {
+		return status.GetHeight() > generatedBlockCount && status.GetStorage().GetEarliestHeight() == 1
+	})
+}
+
+func copyFirstBlockFile(t *testing.T, network *agedNetwork, archive *member) {
+	t.Helper()
+	firstPath := listBlockFiles(t, config.BlocksDirectory(network.getHome(1)))[0]
+	contents, err := os.ReadFile(firstPath)
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(config.BlocksDirectory(archive.home), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(config.BlocksDirectory(archive.home), filepath.Base(firstPath)), contents, 0o600))
 }

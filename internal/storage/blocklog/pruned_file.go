@@ -35,8 +35,8 @@ func (l *Log) ListPrunedFiles(archiveDirectory string) (files []PrunedFile, err 
 	return files, err
 }
 
-// ReadPrunedRecord applies read to the files of archiveDirectory that may hold height, until one succeeds.
-func (l *Log) ReadPrunedRecord(archiveDirectory string, height uint64, read func(*Log, uint64) (*Record, error)) (*Record, error) {
+// ReadPruned applies read to the files of archiveDirectory that may hold height, until one succeeds.
+func ReadPruned[T any](l *Log, archiveDirectory string, height uint64, read func(*Log, uint64) (T, error)) (value T, err error) {
 	files, err := l.ListPrunedFiles(archiveDirectory)
 	files = slices.DeleteFunc(files, func(file PrunedFile) bool { return file.FirstHeight > height })
 	for _, file := range files {
@@ -45,14 +45,13 @@ func (l *Log) ReadPrunedRecord(archiveDirectory string, height uint64, read func
 		}
 		log, fileErr := file.Open()
 		if fileErr == nil {
-			var record *Record
-			if record, fileErr = read(log, height); fileErr == nil {
-				return record, nil
+			if value, fileErr = read(log, height); fileErr == nil {
+				return value, nil
 			}
 		}
 		err = errors.Join(err, fileErr)
 	}
-	return nil, errors.Join(l.view.Load().newPrunedError(height), err)
+	return value, errors.Join(l.view.Load().newPrunedError(height), err)
 }
 
 // Open returns a read-only log of this file alone, which can be read only by height and needs no Close.

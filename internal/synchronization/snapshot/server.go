@@ -170,7 +170,7 @@ func (s *Server) readRecord(request wire.RecordRequest) (wire.Message, int, erro
 	}
 	record, err := read(s.log, request.Height)
 	if errors.Is(err, blocklog.ErrPruned) && s.UnarchivedDirectory != "" {
-		record, err = s.log.ReadPrunedRecord(s.UnarchivedDirectory, request.Height, read)
+		record, err = blocklog.ReadPruned(s.log, s.UnarchivedDirectory, request.Height, read)
 	}
 	if err != nil {
 		return nil, 0, err
