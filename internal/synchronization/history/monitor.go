@@ -49,6 +49,17 @@ type spaceMonitor struct {
 	isSpaceLow, isPaused bool
 	startedAt, warnedAt  time.Time
 	archives             archiveTracker
+	// hasSeparateArchiveVolume means that a move to ArchiveDirectory frees space for the log.
+	hasSeparateArchiveVolume bool
+}
+
+// compareArchiveVolume runs once, because a network volume that hangs must not stop the measurements.
+func (m *spaceMonitor) compareArchiveVolume() {
+	if m.ArchiveDirectory != "" {
+		volumes, err := m.ListVolumes()
+		archiveVolume, archiveErr := vfs.GetVolume(m.ArchiveDirectory)
+		m.hasSeparateArchiveVolume = err == nil && archiveErr == nil && !archiveVolume.MayShareSpace(volumes[0])
+	}
 }
 
 func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
@@ -81,7 +92,8 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 	m.archives.recordHeights(peers.listArchiveHeights())
 	o.hasStalledArchive = m.archives.isAnyStalledBelow(o.EarliestHeight)
 	hasArchives := o.ArchiveOperatorCount >= o.RequiredOperatorCount
-	o.IsBounded = m.Retention != nodeinfo.RetentionArchive && (hasArchives || m.ArchiveDirectory != "") && o.LogSize <= o.BudgetSize+o.BudgetSize/4
+	canFreeSpace := m.hasSeparateArchiveVolume || (hasArchives && m.ArchiveDirectory == "")
+	o.IsBounded = m.Retention != nodeinfo.RetentionArchive && canFreeSpace && o.LogSize <= o.BudgetSize+o.BudgetSize/4
 	m.logChanges(o)
 	return o, nil
 }
@@ -140,6 +152,11 @@ func EstimateDaysLeft(log *blocklog.Log, volume vfs.Volume) float64 {
 	startHeight := min(max(height-min(height, growthBlockCount), log.EarliestHeight()), height)
 	extents = extents[sort.Search(len(extents), func(index int) bool { return extents[index].LastHeight >= startHeight }):]
 	first, firstErr := log.ReadHeader(extents[0].FirstHeight)
+	// This runs at each measurement, so it tries few files.
+	for attempt := 0; firstErr != nil && len(extents) > 1; attempt++ {
+		extents = extents[min(1<<attempt, len(extents)-1):]
+		first, firstErr = log.ReadHeader(extents[0].FirstHeight)
+	}
 	last, lastErr := log.ReadHeader(height)
 	if firstErr != nil || lastErr != nil || first.Header.Height == height {
 		return maxDaysLeft

@@ -75,6 +75,7 @@ func NewRetainer(config Config) (*Retainer, error) {
 		pruner: pruner{Config: config, errorLog: rate.Sometimes{Interval: errorLogInterval}},
 		prover: prover{Config: config, queue: make(chan receivedChallenge, maxQueuedChallenges), verifiedUntil: map[blocklog.Extent]time.Time{}},
 	}
+	r.monitor.compareArchiveVolume()
 	return r, r.updateObservation()
 }
 
