@@ -36,3 +36,14 @@ func TestOnlyPeersThatConfirmTheHeadHideTheHeightOfASeed(t *testing.T) {
 		require.Equal(t, test.expectedHeight, n.table.NetworkHeight(), name)
 	}
 }
+
+func TestPeerWithoutAStatusHidesTheHeightOfASeedOnlyBriefly(t *testing.T) {
+	const silentIndex, seedIndex, seedHeight = 5, 6, 373
+	n := newProbedNode(t, 4, 5, seedIndex, silentIndex)
+	n.table.HandleSession(n.getPeer(silentIndex).Key(), true)
+	n.table.HandleStatus(n.now, n.getPeer(seedIndex), wire.Status{Height: seedHeight, Versions: []protocol.VersionDigest{{}}})
+	n.table.Advance(n.now, false, 0)
+	require.EqualValues(t, 10, n.table.NetworkHeight())
+	n.table.Advance(n.now+firstStatusTimeout, false, 0)
+	require.EqualValues(t, seedHeight, n.table.NetworkHeight())
+}
