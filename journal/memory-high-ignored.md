@@ -10,6 +10,8 @@
 
 **Cost.** A node with `memory.high` refuses payments earlier.
 
-**Not done.** The heap budget is still at least 512 MiB, because a lower one would refuse a node's usual load. `TestHeapBudgetFitsASmallMemoryLimit` is expected to fail.
+**Small limits.** The heap's budget was also at least 512 MiB, so under a lower limit the kernel would end a node before it refused payments. That minimum now applies only as far as the limit has room for it. Limits from 736 MiB are unaffected. This was not run in a real cgroup either.
 
-**Test.** `TestLimitIncludesMemoryHighOfTheCgroupAndItsAncestors`.
+**What remains.** The state's caches are sized by the state, not by the limit, so a large state can still exceed a small limit.
+
+**Tests.** `TestLimitIncludesMemoryHighOfTheCgroupAndItsAncestors` and `TestHeapBudgetFitsASmallMemoryLimit`.

@@ -17,7 +17,7 @@ const (
 	// systemSize is left for the program's text, socket buffers and the page cache of the block log.
 	// Without it the kernel evicts the text, and the process all but stops.
 	systemSize = 224 << 20
-	// minHeapSize holds a node's usual load, which a lower limit must not refuse.
+	// minHeapSize holds a node's usual load, which full caches must not make it refuse.
 	minHeapSize = 512 << 20
 )
 
@@ -34,8 +34,10 @@ func readLowestLimit(root fs.FS) int64 {
 }
 
 // ComputeHeapSize returns what the caches outside the heap leave of the cgroup's or the machine's memory.
+// The result is at least minHeapSize, unless the limit leaves less even without caches.
 func ComputeHeapSize() int64 {
-	return max(readLimit()-offheap.GetMappedSize()-systemSize, minHeapSize)
+	usableSize := max(readLimit()-systemSize, readLimit()/2)
+	return max(usableSize-offheap.GetMappedSize(), min(usableSize, minHeapSize))
 }
 
 var isExceeded atomic.Bool

@@ -4,18 +4,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"nerova.example/ledger/internal/testnet/knownissue"
 )
 
 // A node refuses payments only near ComputeHeapSize, so the kernel ends it first if that exceeds the limit.
 func TestHeapBudgetFitsASmallMemoryLimit(t *testing.T) {
-	const limit = 400 << 20
 	originalReadLimit := readLimit
 	t.Cleanup(func() { readLimit = originalReadLimit })
-	readLimit = func() int64 { return limit }
-
-	knownissue.ExpectFailure(t, "the heap budget exceeds the memory limit", func(t require.TestingT) {
-		require.Less(t, ComputeHeapSize(), int64(limit), "the heap budget exceeds the memory limit")
-	})
+	for limitMiB, expectedMiB := range map[int64]int64{200: 100, 400: 200, 512: 288, 736: 512, 4096: 3872} {
+		readLimit = func() int64 { return limitMiB << 20 }
+		require.Equal(t, expectedMiB<<20, ComputeHeapSize(), "limit of %d MiB", limitMiB)
+	}
 }
