@@ -33,6 +33,4 @@ Shown on real processes: its former peers refuse its key, and its log says so. T
 
 ## A validator knows none of the current keys
 
-A model that tested the core found this after rotating every other key. A validator with an empty disk, or one that was away meanwhile, admits only the validators of its own head, and refuses their successors. On real processes, `nerova peer add` of one current validator on that node let it catch up and vote within 12 s.
-
-Saving the last known keys outside `data/` would cover neither a lost disk nor a node that was away. A full fix lets an unknown key present the transitions that prove it a validator, which needs a new handshake that is open to anyone. We did not attempt that. `TestValidatorWithAnEmptyDiskAdmitsTheSuccessorsOfItsGenesisPeers` is expected to fail.
+Fixed: see [validator-knows-no-current-key.md](validator-knows-no-current-key.md).

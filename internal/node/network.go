@@ -53,22 +53,23 @@ func newNetwork(options Options, document *genesis.Document, loop *eventLoop) *n
 	return n
 }
 
-func (n *network) start(key *protocol.PrivateKey, target peerHandler, system *rules.System) error {
+func (n *network) start(key *protocol.PrivateKey, target peerHandler, system *rules.System, origin protocol.Checkpoint, log discovery.TransitionLog) error {
 	listener, err := net.Listen("tcp", n.settings.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
 	n.replica = target
+	n.directory = discovery.New(discovery.Config{
+		Key: key, Genesis: system.Genesis, Settings: n.settings, GenesisAddresses: n.addresses, GenesisCheckpoint: origin, Log: log,
+		FS: vfs.OS, Path: config.PeerAddressesPath(n.home), Network: n, Logger: n.logger,
+	})
 	n.transport, err = transport.New(transport.Config{
 		Key: key, Genesis: system.Genesis, Capabilities: wire.GetOfferedCapabilities(n.release, n.needsHints), Listener: listener, Logger: n.logger, Handler: n,
+		Transitions: n.directory,
 	})
 	if err != nil {
 		return err
 	}
-	n.directory = discovery.New(discovery.Config{
-		Key: key, Genesis: system.Genesis, Settings: n.settings, GenesisAddresses: n.addresses,
-		FS: vfs.OS, Path: config.PeerAddressesPath(n.home), Network: n, Logger: n.logger,
-	})
 	n.updatePeers(system)
 	n.loop.workers.Go(func() { n.directory.Run(n.loop.lifetime) })
 	n.loop.workers.Go(func() { n.retainer.Run(n.loop.lifetime) })

@@ -101,7 +101,7 @@ func Open(options Options) (*Node, error) {
 		err = n.openMaintenance(key.PublicKey())
 	}
 	if err == nil {
-		err = n.network.start(key, n.replica, n.chain.Head().System)
+		err = n.network.start(key, n.replica, n.chain.Head().System, n.chain.Genesis(), n.chain.Log())
 	}
 	if err != nil {
 		return nil, errors.Join(err, storage.close())

@@ -105,7 +105,7 @@ func (s *Synchronizer) open() error {
 	}
 	s.replica = newAbsentReplica(s.network, log)
 	s.replica.server.ReadPrunedBlock = newPrunedBlockReader(home, log)
-	return s.network.start(s.key, s.replica, s.GetSystem())
+	return s.network.start(s.key, s.replica, s.GetSystem(), s.genesis, log)
 }
 
 // lockedFS is for a signer whose directory the Synchronizer has locked, and keeps locked if the signer fails to open.

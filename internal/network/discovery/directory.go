@@ -50,6 +50,9 @@ type Config struct {
 	Settings config.Peer
 	// GenesisAddresses apply to keys that have neither an override nor a record.
 	GenesisAddresses map[protocol.PublicKey]string
+	// GenesisCheckpoint and Log are the history from which offered transitions are verified.
+	GenesisCheckpoint protocol.Checkpoint
+	Log               TransitionLog
 	// FS and Path locate the saved records.
 	FS      vfs.FS
 	Path    string
@@ -70,6 +73,8 @@ type Directory struct {
 	// retired is the set before current, or nil once its grace period has ended.
 	retired, current, next *protocol.ValidatorSet
 	retiredUntilTick       int
+	// committed is the last transition that was read from the log. proven is a later one from an offer, or zero.
+	committed, proven protocol.Checkpoint
 	// admitted maps each admitted key to whether this node dials it.
 	admitted map[protocol.PublicKey]bool
 	// sessions maps each connected key to the rate limit of its messages.
@@ -87,7 +92,7 @@ func New(settings Config) *Directory {
 		records = book{}
 	}
 	d := &Directory{
-		config: settings, publicKey: settings.Key.PublicKey(), records: records,
+		config: settings, publicKey: settings.Key.PublicKey(), records: records, committed: settings.GenesisCheckpoint,
 		configured: settings.Settings.Nodes, sessions: map[protocol.PublicKey]*rate.Limiter{}, isNetworkLocal: isNetworkLocal(settings),
 	}
 	d.renewOwnRecord()
@@ -121,6 +126,7 @@ func (d *Directory) Run(ctx context.Context) {
 }
 
 func (d *Directory) handleTick() {
+	d.expireProvenSet()
 	d.mutex.Lock()
 	if d.tickCount++; d.tickCount == d.retiredUntilTick {
 		d.retired, d.isPeerListStale = nil, true
@@ -141,7 +147,7 @@ func (d *Directory) handleTick() {
 func (d *Directory) applyPeerList() {
 	dialsValidators := d.isValidator(d.publicKey) || !slices.ContainsFunc(d.configured, d.isConnectedSeed)
 	d.admitted, d.isPeerListStale = make(map[protocol.PublicKey]bool, len(d.admitted)), false
-	for _, set := range [...]*protocol.ValidatorSet{cmp.Or(d.retired, d.current), d.current, d.next} {
+	for _, set := range [...]*protocol.ValidatorSet{cmp.Or(d.retired, d.current), d.current, d.next, cmp.Or(d.proven.NextValidators, d.next)} {
 		for index := range set.Len() {
 			d.admitted[set.At(index).PublicKey] = dialsValidators
 		}

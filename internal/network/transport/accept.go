@@ -53,7 +53,7 @@ func (t *Transport) acceptConnections() {
 
 // logRefusal omits connections that the dialer abandoned, as overlapping dials do.
 func (t *Transport) logRefusal(address net.Addr, err error) {
-	if t.ctx.Err() == nil && !isClosedByPeer(err) {
+	if t.ctx.Err() == nil && !isClosedByPeer(err) && !errors.Is(err, errOfferDeclined) {
 		t.refusalLog.Do(func() { t.logger.Warn("refused a peer connection", "address", address, "error", err) })
 	}
 }
@@ -64,6 +64,9 @@ func (t *Transport) admitConnection(ctx context.Context, conn net.Conn) error {
 	p, accepted, err := t.authenticateDialer(conn)
 	if err != nil && ctx.Err() == nil {
 		return err
+	}
+	if err == nil && p == nil {
+		return t.receiveOffer(accepted)
 	}
 	if err != nil || !keepOpen() {
 		return context.Cause(ctx)
@@ -80,6 +83,7 @@ func (t *Transport) admitConnection(ctx context.Context, conn net.Conn) error {
 	return nil
 }
 
+// authenticateDialer returns no peer for an offer of transitions.
 func (t *Transport) authenticateDialer(conn net.Conn) (*peerState, *connection, error) {
 	buffered, err := newSocket(conn, t.getTimeScale())
 	if err != nil {
@@ -96,15 +100,23 @@ func (t *Transport) authenticateDialer(conn net.Conn) (*peerState, *connection, 
 		if err != nil {
 			return nil, err
 		}
-		if p = t.recordClientHello(key); p == nil {
+		config := newTLSConfig(t.certificate, key)
+		if isOffer(clientHello) {
+			if !t.allowOffer() {
+				return nil, errOfferDeclined
+			}
+			config.NextProtos = []string{offerProtocol}
+		} else if p = t.recordClientHello(key); p == nil {
 			return nil, fmt.Errorf("key %s is neither a validator nor a configured peer", key)
 		}
-		return newTLSConfig(t.certificate, key), nil
+		return config, nil
 	}
 	config := &tls.Config{GetConfigForClient: selectConfig, SessionTicketsDisabled: true}
 	accepted := &connection{socket: buffered, tls: tls.Server(buffered, config)}
 	if err := accepted.tls.Handshake(); err != nil {
 		return nil, nil, err
+	} else if p == nil {
+		return nil, accepted, nil
 	}
 	return p, accepted, t.exchangePrefaces(accepted, randomID{}, 0, t.getOfferedCapabilities())
 }

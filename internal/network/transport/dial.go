@@ -183,6 +183,7 @@ func (t *Transport) authenticateListener(c *candidate, dialed *connection, addre
 		c.peer.dialDelayTicks = slowRedialTicks
 	}
 	if isRemoteAlert(err) {
+		t.goroutines.Go(func() { t.offerTransitions(c.peer, address) })
 		return fmt.Errorf("peer does not admit key %s: %w", t.publicKey, err)
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -33,6 +34,7 @@ type peerState struct {
 	key    protocol.PublicKey
 	// Separate limits keep failed dials from hiding a refusal.
 	unreachableLog, refusalLog rate.Sometimes
+	isOfferRunning             atomic.Bool
 
 	address        string
 	isRemote       bool

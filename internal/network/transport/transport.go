@@ -55,6 +55,8 @@ type Config struct {
 	// Logger defaults to slog.Default().
 	Logger  *slog.Logger
 	Handler Handler
+	// Transitions may be nil, which disables offers of transitions in both directions.
+	Transitions TransitionExchange
 
 	// lookUpHost defaults to the system's resolver.
 	lookUpHost lookUpFunc
@@ -71,6 +73,8 @@ type Transport struct {
 	logger       *slog.Logger
 	handler      Handler
 	lookUpHost   lookUpFunc
+	transitions  TransitionExchange
+	offerLimiter *rate.Limiter
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -110,6 +114,8 @@ func New(config Config) (*Transport, error) {
 		logger:       cmp.Or(config.Logger, slog.Default()),
 		handler:      config.Handler,
 		lookUpHost:   config.lookUpHost,
+		transitions:  config.Transitions,
+		offerLimiter: rate.NewLimiter(maxOffersPerSecond, 1),
 		refusalLog:   rate.Sometimes{Interval: failureLogInterval},
 		peers:        make(map[protocol.PublicKey]*peerState),
 		sessions:     make(map[protocol.PublicKey]*session),
