@@ -54,7 +54,9 @@ func (f *Forwarder) AdoptTransactions(sender *peers.Peer, batch sigverify.Hinted
 		return nil
 	}
 	batch = slices.DeleteFunc(slices.Clone(batch), func(entry sigverify.Hinted) bool {
-		return !f.config.Chain.CanInclude(head, max(wallTimeMs, head.Header.TimeMs+1), entry.Transaction)
+		// As in admission, the local clock can allow a later expiry, but expires nothing.
+		timeMs := max(min(wallTimeMs, entry.Transaction.ID().ExpiryMs()), head.Header.TimeMs+1)
+		return !f.config.Chain.CanInclude(head, timeMs, entry.Transaction)
 	})
 	transactions, hints := batch.Unzip()
 	units := flowcontrol.CountUnits(transactions...)

@@ -65,6 +65,12 @@ func buildBatch(n *consensustest.Node, a consensustest.Arguments) sigverify.Hint
 		require.NoError(n.T, err)
 		transactions = append(transactions, invalid)
 	}
+	for nonce := range uint64(a.GetInt("expired")) {
+		payer := n.GetKey("payer")
+		expired, err := protocol.NewBody(n.Genesis, n.Chain.Head().Header.TimeMs, nonce, protocol.Transfer{Amount: protocol.NewAmount(1)}, payer.PublicKey()).Sign(payer)
+		require.NoError(n.T, err)
+		transactions = append(transactions, expired)
+	}
 	for nonce := range uint64(a.GetInt("unfunded")) {
 		sender := n.GetKey("f1")
 		unfunded, err := protocol.NewBody(n.Genesis, n.WallTimeMs()+10_000, nonce, protocol.Transfer{Amount: protocol.NewAmount(1)}, sender.PublicKey()).Sign(sender)

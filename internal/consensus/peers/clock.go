@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -18,26 +19,44 @@ func measureClockStep(originMs uint64, now time.Duration, wallTimeMs uint64) tim
 }
 
 // MeasureClockSkew updates ClockSkew from the sessions with the current validators.
-func (t *Table) MeasureClockSkew() { t.clockSkew = t.measureSkewAgainst(t.current.members) }
+func (t *Table) MeasureClockSkew() {
+	v := t.current
+	t.clockSkew = t.measureSkewAgainst(v.members, func(peer *Peer) uint64 {
+		if !v.IsValidator() {
+			return getEqualWeight(peer)
+		}
+		index, _ := v.FindIndex(peer)
+		return v.validators.At(index).Power
+	})
+}
 
-// measureSkewAgainst returns the local clock minus the median clock of this node and the
+// getEqualWeight weights the clocks of a follower, which has no power, and of its peers.
+func getEqualWeight(*Peer) uint64 { return 1 }
+
+// measureSkewAgainst returns the local clock minus the weighted median clock of this node and the
 // connected ones among others. Of two median clocks it takes the later one.
-func (t *Table) measureSkewAgainst(others []*Peer) time.Duration {
-	offsets := []time.Duration{0}
+func (t *Table) measureSkewAgainst(others []*Peer, getWeight func(*Peer) uint64) time.Duration {
+	totalWeight := getWeight(t.self)
+	weightsByOffset := map[time.Duration]uint64{0: totalWeight}
 	for _, other := range others {
 		if info, isConnected := t.network.GetPeerInfo(other.key); isConnected {
-			offsets = append(offsets, info.ClockOffset)
+			weight := getWeight(other)
+			weightsByOffset[info.ClockOffset] += weight
+			totalWeight += weight
 		}
 	}
-	slices.Sort(offsets)
-	return -offsets[len(offsets)/2]
+	offsets := slices.Sorted(maps.Keys(weightsByOffset))
+	for weight := weightsByOffset[offsets[0]]; 2*weight <= totalWeight; weight += weightsByOffset[offsets[0]] {
+		offsets = offsets[1:]
+	}
+	return -offsets[0]
 }
 
 // ClockSkew returns the local clock minus the median clock of this node and the validators.
 func (t *Table) ClockSkew() time.Duration { return t.clockSkew }
 
 // AcceptsBlockTime reports whether blockTimeMs is within ClockTolerance of wallTimeMs, or else of the clocks of
-// most of the connected power. That power must exceed one third of the total, so that it includes a correct validator.
+// over one third of the power. The connected validators that disagree must have at most one third, so that all of them can be wrong.
 func (v *View) AcceptsBlockTime(wallTimeMs, blockTimeMs uint64) bool {
 	isWithinTolerance := func(clockOffset time.Duration) bool {
 		return ComputeBlockAge(wallTimeMs+uint64(clockOffset.Milliseconds()), blockTimeMs).Abs() <= ClockTolerance
@@ -45,8 +64,8 @@ func (v *View) AcceptsBlockTime(wallTimeMs, blockTimeMs uint64) bool {
 	if isWithinTolerance(0) {
 		return true
 	}
-	acceptingPower := v.SumPower(func(index int) bool { return isWithinTolerance(v.members[index].ClockOffset()) })
-	return v.validators.ExceedsOneThird(acceptingPower) && 2*acceptingPower > v.SumPower(func(index int) bool { return v.members[index].isConnected })
+	isAgreeing := func(index int) bool { return isWithinTolerance(v.members[index].ClockOffset()) }
+	return v.ExceedsOneThird(isAgreeing) && !v.ExceedsOneThird(func(index int) bool { return v.members[index].isConnected && !isAgreeing(index) })
 }
 
 // ComputeBlockAge returns wallTimeMs minus blockTimeMs, saturated at one day either way.

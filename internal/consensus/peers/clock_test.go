@@ -41,3 +41,38 @@ func TestBlockTimeNeedsTheLocalClockOrMostOfTheConnectedPower(t *testing.T) {
 		require.Equal(t, test.isExpected, view.AcceptsBlockTime(wallTimeMs, wallTimeMs+hourMs), name)
 	}
 }
+
+// newClockView returns the view of validator 0. Validator i+1 is connected if peerOffsets has index i.
+func newClockView(t *testing.T, powers []uint64, peerOffsets ...time.Duration) *View {
+	var validators []protocol.Validator
+	for index, power := range powers {
+		validators = append(validators, protocol.Validator{PublicKey: deriveProbedKey(index), Power: power, Operator: "operator"})
+	}
+	set, err := protocol.NewValidatorSet(validators)
+	require.NoError(t, err)
+	network := clockOffsets{}
+	table := NewTable(deriveProbedKey(0), 5, nil, network)
+	view := table.NewView(1, set)
+	table.BeginHeight(0, view, view.PredictNext())
+	for index, offset := range peerOffsets {
+		network[deriveProbedKey(index+1)] = offset
+		table.HandleSession(deriveProbedKey(index+1), true)
+	}
+	return view
+}
+
+func TestClockSkewIsWeightedByPower(t *testing.T) {
+	const offset = 30 * time.Second
+	correct := newClockView(t, []uint64{30, 30, 30, 1, 1, 1}, 0, 0, offset, offset, offset).table
+	correct.MeasureClockSkew()
+	require.Zero(t, correct.ClockSkew())
+	wrong := newClockView(t, []uint64{1, 1, 1, 30, 30, 30}, 0, 0, -offset, -offset, -offset).table
+	wrong.MeasureClockSkew()
+	require.Equal(t, offset, wrong.ClockSkew())
+}
+
+func TestClocksOfOverOneThirdAreNotOverruled(t *testing.T) {
+	const wallTimeMs, hourMs = 1_800_000_000_000, 3_600_000
+	require.False(t, newClockView(t, []uint64{17, 17, 33, 33}, 0, time.Hour, time.Hour).AcceptsBlockTime(wallTimeMs, wallTimeMs+hourMs))
+	require.True(t, newClockView(t, []uint64{16, 17, 34, 33}, 0, time.Hour).AcceptsBlockTime(wallTimeMs, wallTimeMs+hourMs))
+}
