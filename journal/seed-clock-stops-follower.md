@@ -13,3 +13,5 @@
 **Cost.** If the local clock is behind, a sole peer's false lease is accepted for that much longer, even if the peer reports its true time. A follower whose own clock is over 15 s ahead of the block times still refuses clients while it has one peer, and its status names that cause.
 
 **Test.** `TestFollowerIsCurrentAlthoughTheClockOfItsSeedIsAhead`.
+
+**What remains.** A follower whose clock is 30 s ahead of an honest sole peer receives the same messages as a correct follower whose sole peer delays the chain by 30 s and forges its clock and leases. It must refuse both, as the first build of release 5 did, which took the later of the two clocks. The same holds within the tolerance of 10 s: each second of false lease that it rejects is a second of clock error or commit latency that it no longer tolerates. `TestFollowerWithOnePeerIsCurrentAlthoughItsClockIsAhead` and `TestFalseLeaseDoesNotKeepAnOldStateCurrent` are expected to fail.

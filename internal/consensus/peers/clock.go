@@ -55,9 +55,10 @@ func (t *Table) measureSkewAgainst(others []*Peer, getWeight func(*Peer) uint64)
 // ClockSkew returns the local clock minus the median clock of this node and the validators.
 func (t *Table) ClockSkew() time.Duration { return t.clockSkew }
 
-// AcceptsBlockTime reports whether blockTimeMs is within ClockTolerance of wallTimeMs, or else of the clocks of
-// over one third of the power. The connected validators that disagree must have at most one third, so that all of them can be wrong.
-func (v *View) AcceptsBlockTime(wallTimeMs, blockTimeMs uint64) bool {
+// AcceptsBlockTime reports whether blockTimeMs is within ClockTolerance of wallTimeMs, or else of the clocks of a quorum.
+// If confirmedTimeMs, the reading of a ConfirmedClock, agrees, over one third of the power suffices, unless over one third
+// is connected and disagrees. Less than a quorum therefore never overrules a clock that has not stepped.
+func (v *View) AcceptsBlockTime(wallTimeMs, confirmedTimeMs, blockTimeMs uint64) bool {
 	isWithinTolerance := func(clockOffset time.Duration) bool {
 		return ComputeBlockAge(wallTimeMs+uint64(clockOffset.Milliseconds()), blockTimeMs).Abs() <= ClockTolerance
 	}
@@ -65,6 +66,9 @@ func (v *View) AcceptsBlockTime(wallTimeMs, blockTimeMs uint64) bool {
 		return true
 	}
 	isAgreeing := func(index int) bool { return isWithinTolerance(v.members[index].ClockOffset()) }
+	if ComputeBlockAge(confirmedTimeMs, blockTimeMs).Abs() > ClockTolerance {
+		return v.IsQuorum(isAgreeing)
+	}
 	return v.ExceedsOneThird(isAgreeing) && !v.ExceedsOneThird(func(index int) bool { return v.members[index].isConnected && !isAgreeing(index) })
 }
 

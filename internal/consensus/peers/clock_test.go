@@ -25,6 +25,7 @@ func TestBlockTimeNeedsTheLocalClockOrMostOfTheConnectedPower(t *testing.T) {
 		isExpected  bool
 	}{
 		"two of three":         {[]time.Duration{time.Hour, time.Hour + time.Second}, true},
+		"quorum":               {[]time.Duration{time.Hour, time.Hour, time.Hour}, true},
 		"two of four":          {[]time.Duration{time.Hour, time.Hour, 0}, false},
 		"one of four":          {[]time.Duration{time.Hour}, false},
 		"clocks that disagree": {[]time.Duration{time.Hour, 2 * time.Hour}, false},
@@ -37,8 +38,9 @@ func TestBlockTimeNeedsTheLocalClockOrMostOfTheConnectedPower(t *testing.T) {
 			network[deriveProbedKey(index+1)] = offset
 			table.HandleSession(deriveProbedKey(index+1), true)
 		}
-		require.True(t, view.AcceptsBlockTime(wallTimeMs, wallTimeMs), name)
-		require.Equal(t, test.isExpected, view.AcceptsBlockTime(wallTimeMs, wallTimeMs+hourMs), name)
+		require.True(t, view.AcceptsBlockTime(wallTimeMs, wallTimeMs+hourMs, wallTimeMs), name)
+		require.Equal(t, test.isExpected, view.AcceptsBlockTime(wallTimeMs, wallTimeMs+hourMs, wallTimeMs+hourMs), name)
+		require.Equal(t, name == "quorum", view.AcceptsBlockTime(wallTimeMs, wallTimeMs, wallTimeMs+hourMs), "%s, without a local clock step", name)
 	}
 }
 
@@ -73,6 +75,6 @@ func TestClockSkewIsWeightedByPower(t *testing.T) {
 
 func TestClocksOfOverOneThirdAreNotOverruled(t *testing.T) {
 	const wallTimeMs, hourMs = 1_800_000_000_000, 3_600_000
-	require.False(t, newClockView(t, []uint64{17, 17, 33, 33}, 0, time.Hour, time.Hour).AcceptsBlockTime(wallTimeMs, wallTimeMs+hourMs))
-	require.True(t, newClockView(t, []uint64{16, 17, 34, 33}, 0, time.Hour).AcceptsBlockTime(wallTimeMs, wallTimeMs+hourMs))
+	require.False(t, newClockView(t, []uint64{17, 17, 33, 33}, 0, time.Hour, time.Hour).AcceptsBlockTime(wallTimeMs, wallTimeMs+hourMs, wallTimeMs+hourMs))
+	require.True(t, newClockView(t, []uint64{16, 17, 34, 33}, 0, time.Hour).AcceptsBlockTime(wallTimeMs, wallTimeMs+hourMs, wallTimeMs+hourMs))
 }

@@ -97,11 +97,11 @@ func (s *Selector) SelectOwnBlock() effect.List {
 
 // EndorsesProposal applies to an accepted proposer's block the checks that are no
 // validity rules, because they depend on this node. A prevote certificate waives them.
-func (s *Selector) EndorsesProposal(wallTimeMs uint64, proposed wire.Proposal) bool {
+func (s *Selector) EndorsesProposal(wallTimeMs, confirmedTimeMs uint64, proposed wire.Proposal) bool {
 	header, blockHash := proposed.Header, proposed.Vote.BlockHash
 	return s.state.IsCertified(blockHash) ||
 		header.ProposerIndex == proposed.Vote.ValidatorIndex &&
-			s.current.AcceptsBlockTime(wallTimeMs, header.TimeMs) &&
+			s.current.AcceptsBlockTime(wallTimeMs, confirmedTimeMs, header.TimeMs) &&
 			(header.NextVersion == header.Version || s.acceptsConfirmation(blockHash))
 }
 

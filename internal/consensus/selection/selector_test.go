@@ -49,7 +49,7 @@ func newComponent(n *consensustest.Node) consensustest.Component {
 				header.NextVersion++
 			}
 			vote := n.SignVote(a.GetString("from"), protocol.VoteProposal, 0, n.GetBlockHash("a"))
-			n.Printf("endorsed: %t", s.EndorsesProposal(n.WallTimeMs(), wire.Proposal{Header: header, Vote: vote}))
+			n.Printf("endorsed: %t", s.EndorsesProposal(n.WallTimeMs(), n.WallTimeMs(), wire.Proposal{Header: header, Vote: vote}))
 		},
 	}
 	return consensustest.Component{

@@ -19,6 +19,8 @@ const (
 	maxByzantineBlockGap = 20 * time.Second
 	// maxSettlementDelay bounds the time from admission to commit while a quorum is online.
 	maxSettlementDelay = 20 * time.Second
+	// clockConfirmationHeights is the number of heights after its start within which a process sees a proposal commit.
+	clockConfirmationHeights = 3
 	// maxCatchUpDelay bounds the time that a connected node takes to reach the network's height.
 	maxCatchUpDelay = 20 * time.Second
 	// maxRecoveryDelay bounds the time from the end of the fault phase to the end of
@@ -43,6 +45,8 @@ func (s *simulation) checkLiveness() {
 	if gap > bound {
 		s.reportViolation("block_gap", "height %d is not committed after %s with a quorum online", s.ledger.header.Height+1, gap)
 	}
+	// A validator that started with a wrong clock may prevote only the empty block, so it counts for block_gap alone.
+	quorumSince, _ = s.findQuorumStart(func(member *host) time.Duration { return max(member.onlineSince, member.wrongClockAt) })
 	if len(s.plan.behaviors) > 0 {
 		quorumSince = max(quorumSince, s.plan.faultsEndAt)
 	}
@@ -85,6 +89,12 @@ func (s *simulation) updateOnlineStatus(target *host) {
 	p := target.process
 	if target.connectedSince == 0 {
 		return
+	}
+	if target.clockStep == 0 && p.votedHeight > p.startHeight+clockConfirmationHeights {
+		p.hasConfirmedClock = true
+	}
+	if target.clockStep != 0 && !p.hasConfirmedClock {
+		target.wrongClockAt = s.now
 	}
 	if target.hasLostDisk && p.isPastFence() {
 		target.hasLostDisk = false

@@ -11,7 +11,7 @@ func (s *simulation) checkByzantineSettlement() {
 	if len(s.plan.behaviors) == 0 {
 		return
 	}
-	quorumSince, hasQuorum := s.findQuorumStart(func(member *host) time.Duration { return member.onlineSince })
+	quorumSince, hasQuorum := s.findQuorumStart(func(member *host) time.Duration { return max(member.onlineSince, member.wrongClockAt) })
 	if hasQuorum {
 		s.checkSettlement(quorumSince, maxByzantineSettlementDelay)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/internal/ledger/release"
 	"nerova.example/ledger/internal/network/wire"
+	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/protocol"
 )
 
@@ -45,4 +46,30 @@ func TestTransactionsSettleWhileANeededValidatorHasAWrongClock(t *testing.T) {
 			require.Zero(t, runScenario(t, s).Counters["branch/empty_leaderless_block"])
 		})
 	}
+}
+
+// Half of the power has the same wrong clock, which is most of the online power.
+func TestWrongClocksOfHalfThePowerCommitNoWrongBlockTime(t *testing.T) {
+	s := newScenario(t, 4, func(p *plan) { p.faultsEndAt = scenarioStart + maxSettlementDelay })
+	s.scheduleAt(scenarioStart+maxBlockGap, func() {
+		s.killHost(s.hosts[3], s.plan.faultsEndAt-s.now)
+		s.hosts[0].clockStep, s.hosts[1].clockStep = time.Hour, time.Hour
+	})
+	s.scheduleAt(s.plan.faultsEndAt, func() { s.hosts[0].clockStep, s.hosts[1].clockStep = 0, 0 })
+	runScenario(t, s)
+}
+
+func TestTransactionsSettleIfANeededValidatorStartsWithAWrongClock(t *testing.T) {
+	s := newScenario(t, 4, func(p *plan) { p.faultsEndAt = scenarioStart + 3*maxSettlementDelay })
+	s.scheduleAt(scenarioStart+maxBlockGap, func() {
+		s.killHost(s.hosts[3], s.plan.faultsEndAt-s.now)
+		s.killHost(s.hosts[0], time.Second)
+		s.hosts[0].clockStep = time.Hour
+	})
+	s.scheduleAt(s.plan.faultsEndAt, func() { s.hosts[0].clockStep = 0 })
+	result := runScenario(t, s)
+	t.Logf("longest gap %s, %d empty blocks", result.MaxBlockGap, result.Counters["branch/empty_leaderless_block"])
+	knownissue.ExpectFailure(t, "empty blocks commit", func(t require.TestingT) {
+		require.Zero(t, result.Counters["branch/empty_leaderless_block"], "empty blocks commit")
+	})
 }

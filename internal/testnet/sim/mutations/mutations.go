@@ -61,7 +61,7 @@ var mutations = []mutation{
 	{"confirmation_without_support", "internal/consensus/selection/selector.go",
 		"|| s.acceptsConfirmation(", "|| true || s.acceptsConfirmation("},
 	{"block_time_unchecked", "internal/consensus/selection/selector.go",
-		"s.current.AcceptsBlockTime(wallTimeMs, header.TimeMs)", "true"},
+		"s.current.AcceptsBlockTime(wallTimeMs, confirmedTimeMs, header.TimeMs)", "true"},
 	{"transaction_signatures_unchecked", "internal/consensus/dissemination/payload.go",
 		"range part.invalidIndexes", "range part.invalidIndexes[:0]"},
 	{"replay_protection_off", "internal/storage/chain/execute.go",
