@@ -33,6 +33,8 @@ type networkFlags struct {
 	timeout                          time.Duration
 	minHeight                        uint64
 	trustsNodeState                  bool
+	// serverName replaces the dialed host in the verification of the home's own node.
+	serverName string
 	// genesisAssets is set once a genesis file has been loaded.
 	genesisAssets []genesis.Asset
 	// isLongRunning selects the settings of a long, unattended run: no default timeout,
@@ -141,6 +143,9 @@ func (f *networkFlags) applyHome() error {
 	if len(f.nodes) == 0 {
 		f.nodes = ownNode
 	}
+	if slices.Equal(f.nodes, ownNode) {
+		f.serverName = selectServerName(settings.API.TLSCertificate, host)
+	}
 	// The operator's token goes only to the node that issued it.
 	tokenPath := filepath.Join(f.home, setup.OperatorTokenFileName)
 	if _, err := os.Stat(tokenPath); err == nil && slices.Equal(f.nodes, ownNode) {
@@ -160,7 +165,9 @@ func (f *networkFlags) loadCredentials(settings *client.Config) (err error) {
 		}
 	}
 	if f.caFile != "" {
-		settings.TLS, err = client.LoadTLSConfig(f.caFile)
+		if settings.TLS, err = client.LoadTLSConfig(f.caFile); err == nil {
+			settings.TLS.ServerName = f.serverName
+		}
 	}
 	return err
 }
