@@ -45,6 +45,9 @@ func Restore(ctx context.Context, backupDirectory, home string, options RestoreO
 		return result, err
 	}
 	plan := restorePlan{RestoreOptions: options, backupDirectory: backupDirectory, home: home}
+	if err := plan.compareBackupWithCheckpoint(); err != nil {
+		return result, err
+	}
 	if err := plan.selectBlockLog(); err != nil {
 		return result, plan.explainFailure(err)
 	}

@@ -26,10 +26,16 @@ func (p *restorePlan) selectBlockLog() error {
 		return err
 	}
 	hasOlderBlocks := backup.LastHeight == 0 || own.FirstHeight < backup.FirstHeight || own.EarliestHeight < backup.EarliestHeight
-	if p.joinsLogs = hasOlderBlocks || own.LastHeight > backup.LastHeight; !p.joinsLogs {
+	p.lastKeptHeight = computeLastKeptHeight(p.home, own.LastHeight, settings.Sync)
+	// A longer backup decides whether the blocks are abandoned, because it must continue them.
+	if hasOlderBlocks && p.lastKeptHeight < own.LastHeight && backup.LastHeight <= own.LastHeight {
+		return fmt.Errorf("the checkpoint does not confirm the archive's blocks after height %d, and the backup lacks its oldest blocks; "+
+			"restore a backup that starts at height %d, or move %s away", p.lastKeptHeight, own.FirstHeight, config.BlocksDirectory(p.home))
+	}
+	if p.joinsLogs = hasOlderBlocks || p.lastKeptHeight > backup.LastHeight; !p.joinsLogs {
 		return nil
 	}
-	p.keepsBlocks, p.backupRange = hasOlderBlocks || own == BlockRange{backup.FirstHeight, backup.EarliestHeight, own.LastHeight}, backup
+	p.keepsBlocks, p.backupRange = hasOlderBlocks || own == BlockRange{backup.FirstHeight, backup.EarliestHeight, p.lastKeptHeight}, backup
 	staged, appended := backup, own
 	if p.keepsBlocks {
 		staged, appended = own, backup
@@ -127,12 +133,13 @@ func (p *restorePlan) extendStagedLog(ctx context.Context) error {
 	if err == nil {
 		err = repairAllDamage(log, source)
 	}
-	for startHeight := log.Height(); err == nil && log.Height() < other.log.Height(); {
+	lastHeight := max(p.lastKeptHeight, p.backupRange.LastHeight)
+	for startHeight := log.Height(); err == nil && log.Height() < lastHeight; {
 		var record *blocklog.Record
 		if record, err = source.FetchRecord(log.Height()+1, true); err == nil {
 			err = errors.Join(log.Append(record), ctx.Err())
 		}
-		p.Progress.report("appending blocks", float64(log.Height()-startHeight)/float64(other.log.Height()-startHeight))
+		p.Progress.report("appending blocks", float64(log.Height()-startHeight)/float64(lastHeight-startHeight))
 	}
 	return errors.Join(err, log.Close())
 }

@@ -31,6 +31,8 @@ type restorePlan struct {
 	// backupRange, stagedRange and appendedSize, in bytes, are set if joinsLogs is.
 	backupRange, stagedRange BlockRange
 	appendedSize             int64
+	// lastKeptHeight is the last block of home that the joined log may hold.
+	lastKeptHeight uint64
 }
 
 type restoredFile struct {

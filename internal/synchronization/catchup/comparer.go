@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/network/effect"
@@ -20,6 +21,8 @@ const (
 	replayAge = time.Minute
 	// unprovenDifferenceDelay is how long a peer's headers are ignored after one differed without proving a conflict.
 	unprovenDifferenceDelay = 10 * time.Second
+	// stallTimeout is how long the head may stay at one height below a checkpoint that a peer claims to have reached.
+	stallTimeout = 10 * time.Second
 )
 
 // ConflictFound reports two certified blocks that cannot be on one chain.
@@ -60,6 +63,10 @@ type Comparer struct {
 	commonHeights map[protocol.PublicKey]uint64
 	isComparing   map[protocol.PublicKey]bool
 	ignoredUntil  map[protocol.PublicKey]time.Duration
+	// isStalled means that no peer has extended the local chain toward the checkpoint by stallDeadline.
+	// That chain may be the one that the checkpoint excludes, so none of its blocks is trusted.
+	isStalled     bool
+	stallDeadline time.Duration
 }
 
 // NewComparer returns a Comparer that trusts the chain up to headHeight. SetHead must precede any other event.
@@ -74,7 +81,7 @@ func NewComparer(now time.Duration, config ComparerConfig, headHeight uint64) *C
 // operator's checkpoint, it halts the node, which has replayed a forged or abandoned history.
 func (c *Comparer) SetHead(height uint64, validators *protocol.ValidatorSet) effect.List {
 	hasReachedCheckpoint := c.headHeight < c.config.CheckpointHeight && c.config.CheckpointHeight <= height
-	c.headHeight, c.validators = height, validators
+	c.headHeight, c.validators, c.isStalled, c.stallDeadline = height, validators, false, 0
 	if expected := c.config.CheckpointValidatorsHash; height+1 == c.config.CheckpointHeight && validators.Hash() != expected {
 		return effect.List{effect.Halt{Mode: nodeinfo.ModeDiverged, Reason: fmt.Sprintf(
 			"height %d has validator set %s, but sync.checkpoint_validators_hash is %s", height+1, validators.Hash(), expected)}}
@@ -101,9 +108,22 @@ func (c *Comparer) compareCheckpointBlock() effect.List {
 
 // GetLocalHistory returns the committed chain as of now.
 func (c *Comparer) GetLocalHistory() LocalHistory {
-	return LocalHistory{
-		Genesis: c.config.Genesis, Log: c.config.Log, Validators: c.validators, TrustedHeight: max(c.trustedHeight, c.config.CheckpointHeight),
+	history := LocalHistory{Genesis: c.config.Genesis, Log: c.config.Log, Validators: c.validators}
+	if !c.isStalled {
+		history.TrustedHeight = max(c.trustedHeight, c.config.CheckpointHeight)
 	}
+	return history
+}
+
+func (c *Comparer) claimsCheckpoint(peer protocol.PublicKey) bool {
+	return c.config.Peers.GetClaimedHeight(peer) >= c.config.CheckpointHeight
+}
+
+func (c *Comparer) detectStall(now time.Duration, peers []protocol.PublicKey) {
+	if c.stallDeadline == 0 || c.headHeight >= c.config.CheckpointHeight || !slices.ContainsFunc(peers, c.claimsCheckpoint) {
+		c.stallDeadline = now + stallTimeout
+	}
+	c.isStalled = now >= c.stallDeadline
 }
 
 // Advance asks the next peer for a header when its turn is due. headAge is the local wall time minus the head's block time.
@@ -119,6 +139,7 @@ func (c *Comparer) Advance(now, headAge time.Duration) effect.List {
 	}
 	c.requestedAt = now
 	keys := c.config.Peers.ListKeys()
+	c.detectStall(now, keys)
 	for range keys {
 		c.turnCount++
 		if key := keys[(c.config.Nonce+c.turnCount)%uint64(len(keys))]; c.config.Peers.GetClaimedHeight(key) > 0 {
@@ -147,8 +168,11 @@ func (c *Comparer) requestHeader(peer protocol.PublicKey) effect.List {
 
 // HandleHeaders compares headers in order. It ignores them while an earlier comparison with sender is running.
 func (c *Comparer) HandleHeaders(now time.Duration, sender protocol.PublicKey, headers []protocol.CertifiedHeader) effect.List {
-	// A checkpoint is the operator's decision on every conflict up to its height.
-	if len(headers) == 0 || headers[0].Header.Height <= c.config.CheckpointHeight || c.isComparing[sender] || now < c.ignoredUntil[sender] {
+	if len(headers) == 0 || c.isComparing[sender] || now < c.ignoredUntil[sender] {
+		return nil
+	}
+	// A checkpoint is the operator's decision on every conflict up to its height, so only a chain that cannot reach it is refuted.
+	if headers[0].Header.Height <= c.config.CheckpointHeight && (!c.isStalled || !c.claimsCheckpoint(sender)) {
 		return nil
 	}
 	c.isComparing[sender] = true

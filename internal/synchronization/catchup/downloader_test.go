@@ -140,3 +140,15 @@ func TestSlowLinkCarriesFewDuplicates(t *testing.T) {
 	}
 	require.EqualValues(t, blockCount, height-1, "height after 1.5 times the transfer time")
 }
+
+func TestRepeatedlyRejectedBlockIsRequestedAfterADelay(t *testing.T) {
+	downloader := newDownloader(t)
+	var requests []catchup.Request
+	for _, peer := range []protocol.PublicKey{faultyPeer, correctPeer} {
+		require.True(t, downloader.AddBlock(0, peer, firstBlock))
+		downloader.RejectBlock(0, 1)
+		requests = downloader.PlanRequests(0, 1)
+	}
+	require.Empty(t, requests)
+	require.EqualValues(t, 1, downloader.PlanRequests(time.Second, 1)[0].Height)
+}
