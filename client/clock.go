@@ -184,15 +184,20 @@ type clockSample struct {
 	blockTime, receivedAt time.Time
 }
 
-func (c *Client) fetchClockSample(e *endpoint, minHeight uint64) (clockSample, error) {
+func (c *Client) fetchLatestHeader(ctx context.Context, e *endpoint, minHeight uint64) (block *protocol.CertifiedHeader, receivedAt time.Time, err error) {
 	// Any state proof has the latest header, and only a current node returns one.
-	response, err := callWithTimeout(c.ctx, &c.config, e.service.GetState, &nerovav1.GetStateRequest{Key: protocol.Hash{}.String(), MinHeight: minHeight})
+	response, err := callWithTimeout(ctx, &c.config, e.service.GetState, &nerovav1.GetStateRequest{Key: protocol.Hash{}.String(), MinHeight: minHeight})
 	if err != nil {
-		return clockSample{}, err
+		return nil, receivedAt, err
 	}
-	receivedAt := time.Now()
+	receivedAt = time.Now()
 	// The time of genesis is arbitrary.
-	block, err := c.verifier.verifyStateHeader(c.ctx, e, response.GetProof().GetCertifiedHeader(), max(1, minHeight))
+	block, err = c.verifier.verifyStateHeader(ctx, e, response.GetProof().GetCertifiedHeader(), max(1, minHeight))
+	return block, receivedAt, err
+}
+
+func (c *Client) fetchClockSample(e *endpoint, minHeight uint64) (clockSample, error) {
+	block, receivedAt, err := c.fetchLatestHeader(c.ctx, e, minHeight)
 	if err != nil {
 		return clockSample{}, err
 	}

@@ -42,6 +42,24 @@ func TestFastNodesThatReplayOldStateSetNeitherABalanceNorTheClock(t *testing.T) 
 	require.WithinDuration(t, time.Now(), c.newClient(Config{HedgeDelay: inactiveHedgeDelay}).EstimateBlockTime(t.Context()), 5*time.Minute)
 }
 
+func TestStatementWithoutAHeaderMustBeRecent(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	readStatement := func(age time.Duration) error {
+		service := statementService{latest: c.CommitBlock(apitest.BlockOptions{TimeMs: computeTimeMs(age)})}
+		service.editPage = func(_ *nerovav1.GetStatementRequest, page *nerovav1.GetStatementResponse) error {
+			page.LatestCertifiedHeader = nil
+			return nil
+		}
+		ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay, RetryTimeout: time.Nanosecond})
+		service.installAt(ledger.endpoints[0])
+		_, err := ledger.GetStatement(t.Context(), StatementQuery{Address: protocol.Address{1}})
+		return err
+	}
+	require.ErrorContains(t, readStatement(10*time.Minute), "old, expected at most 1m0s")
+	require.NoError(t, readStatement(0))
+}
+
 func TestSeveralNodesOverruleALocalClockThatIsAhead(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)

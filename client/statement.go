@@ -167,10 +167,13 @@ func (c *Client) verifyStatement(ctx context.Context, e *endpoint, query Stateme
 
 // verifyStatementEnd takes the node's latest header, which releases 1 to 3 do not send.
 func (c *Client) verifyStatementEnd(ctx context.Context, e *endpoint, query StatementQuery, encoded []byte) error {
-	if len(encoded) == 0 {
-		return nil
+	var latest *protocol.CertifiedHeader
+	var err error
+	if len(encoded) > 0 {
+		latest, err = c.verifier.verifyHeader(ctx, e, encoded)
+	} else if query.ToHeight == 0 {
+		latest, _, err = c.fetchLatestHeader(ctx, e, 0)
 	}
-	latest, err := c.verifier.verifyHeader(ctx, e, encoded)
 	if err == nil && query.ToHeight == 0 {
 		err = c.checkAge(ctx, latest.Header)
 	}
