@@ -82,6 +82,28 @@ func TestRestoreLosesNoBlock(t *testing.T) {
 	})
 }
 
+func TestRestoreRepairsTheTransitionsOfAnArchive(t *testing.T) {
+	t.Parallel()
+	n := createAgedNetwork(t, testAccounts)
+	home := n.getHome(1)
+	editConfig(t, home, func(settings *config.Config) { settings.Sync.AllowSnapshots = false })
+	n.startWithoutLoad()
+	backup := t.TempDir()
+	n.runCommand(1, "backup", backup)
+	n.waitForHeight(verifyBackup(t, backup).Height+3, 1)
+	require.NoError(t, n.Close())
+	expected := verifyBackup(t, home)
+	paths, err := filepath.Glob(filepath.Join(config.BlocksDirectory(home), "*.transition"))
+	require.NoError(t, err)
+	// Without its oldest block file, the archive extends the backup's log instead of its own.
+	for _, removedPath := range []string{paths[1], listBlockFiles(t, config.BlocksDirectory(home))[0]} {
+		flipBit(t, paths[0])
+		require.NoError(t, os.Remove(removedPath))
+		n.runCommand(1, "restore", "--delete-state", backup)
+		require.Equal(t, expected.BlockHash, verifyBackup(t, home).BlockHash)
+	}
+}
+
 func restoreBackup(t *testing.T, home, backup string) (output string) {
 	t.Helper()
 	output, err := captureCommand(t, "restore", "--home", home, backup)

@@ -54,6 +54,9 @@ func Restore(ctx context.Context, backupDirectory, home string, options RestoreO
 	if err := privilege.RunAsCaller(func() error { return plan.addFiles(ctx) }); err != nil {
 		return result, err
 	}
+	if err := plan.loadJoinedHistory(ctx); err != nil {
+		return result, plan.explainFailure(err)
+	}
 	if err := plan.ensureDiskSpace(ctx); err != nil {
 		return result, plan.explainFailure(err)
 	}

@@ -93,7 +93,7 @@ func (p *restorePlan) verifyKeptBlocks(ctx context.Context, stateHeight uint64) 
 	if err := checkLogContinuesState(stateHeight, p.stagedRange.EarliestHeight); err != nil {
 		return err
 	}
-	own, err := openSourceLog(p.home)
+	own, err := p.openSourceLog(p.home)
 	if err != nil {
 		return err
 	}
@@ -103,21 +103,14 @@ func (p *restorePlan) verifyKeptBlocks(ctx context.Context, stateHeight uint64) 
 }
 
 // openSourceLog opens a log of which only some blocks need to be intact.
-func openSourceLog(home string) (*logVerifier, error) {
-	source := &logVerifier{toleratesDamage: true}
-	err := source.openLog(config.GenesisPath(home), home)
-	if err != nil {
-		return nil, err
-	}
-	if source.history, err = snapshot.LoadTransitions(snapshot.NewGenesisChain(source.genesis), source.log); err != nil {
-		return nil, errors.Join(err, source.log.Close())
-	}
-	return source, nil
+func (p *restorePlan) openSourceLog(home string) (*logVerifier, error) {
+	source := &logVerifier{toleratesDamage: true, history: p.history}
+	return source, source.openLog(config.GenesisPath(home), home)
 }
 
 // extendStagedLog repairs the staged log from the other one, and appends that log's later blocks.
 func (p *restorePlan) extendStagedLog(ctx context.Context) error {
-	other, err := privilege.LoadAsCaller(openSourceLog, p.getAppendedHome())
+	other, err := privilege.LoadAsCaller(p.openSourceLog, p.getAppendedHome())
 	if err != nil {
 		return err
 	}
@@ -129,6 +122,11 @@ func (p *restorePlan) extendStagedLog(ctx context.Context) error {
 	source := newBackupSource(ctx, other)
 	if err = log.RepairTail(log.Height(), source, func(blocklog.Damage, blocklog.Rewritten) {}); err == nil {
 		err = log.Recover()
+	}
+	for _, transition := range p.history.ListTransitions() {
+		if err == nil {
+			_, err = log.RestoreTransition(transition)
+		}
 	}
 	if err == nil {
 		err = repairAllDamage(log, source)

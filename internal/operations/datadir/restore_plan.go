@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/platform/privilege"
 	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/internal/storage/blocklog"
+	"nerova.example/ledger/protocol"
 )
 
 // A restore leaves restoreReservePercent of each volume free, or maxRestoreReserve
@@ -33,6 +34,8 @@ type restorePlan struct {
 	appendedSize             int64
 	// lastKeptHeight is the last block of home that the joined log may hold.
 	lastKeptHeight uint64
+	// history holds the verified transitions of the joined log.
+	history protocol.TransitionChain
 }
 
 type restoredFile struct {
