@@ -50,7 +50,7 @@ func registerBackup(mux *http.ServeMux, running *node.Node) {
 func FetchBackup(ctx context.Context, backup datadir.Backup) (uint64, error) {
 	response := &http.Response{Body: http.NoBody}
 	defer func() { _ = response.Body.Close() }()
-	height, err := backup.Receive(func(request io.Reader) (io.Reader, error) {
+	height, err := backup.Receive(ctx, func(request io.Reader) (io.Reader, error) {
 		_ = response.Body.Close()
 		next, err := postAdministration(ctx, backup.Home, backupStreamPath, nil, request) //nolint:bodyclose // The next call or the deferred one closes it.
 		if err != nil {
@@ -77,7 +77,7 @@ func requestBackupFromEarlierRelease(ctx context.Context, home, directory string
 	if directory, err = filepath.Abs(directory); err != nil {
 		return 0, err
 	}
-	err = datadir.SuperviseBackup(home, directory, func() error {
+	err = datadir.SuperviseBackup(ctx, home, directory, func() error {
 		body, err := CallAdministration(ctx, home, backupWritePath, url.Values{"directory": {directory}})
 		if err == nil {
 			height, err = strconv.ParseUint(string(body), 10, 64)

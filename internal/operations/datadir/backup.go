@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -13,7 +14,7 @@ import (
 
 // SuperviseBackup gives the guarantees of Backup.Receive to a backup that the node in
 // home writes itself during writeFiles, as releases 1 to 3 do.
-func SuperviseBackup(home, directory string, writeFiles func() error) error {
+func SuperviseBackup(ctx context.Context, home, directory string, writeFiles func() error) error {
 	blocksSize, blocksErr := measureStore(config.BlocksDirectory(home))
 	stateSize, stateErr := measureStore(config.StateDirectory(home))
 	if err := errors.Join(blocksErr, stateErr); err != nil {
@@ -23,10 +24,20 @@ func SuperviseBackup(home, directory string, writeFiles func() error) error {
 		if err := writeFiles(); err != nil {
 			return err
 		} else if pathExists(config.GenesisPath(directory)) {
-			return writeManifest(directory)
+			return Backup{Home: home, Directory: directory}.verifyAndWriteManifest(ctx)
 		}
 		return fmt.Errorf("the node wrote to a private %s that only its service sees; choose a directory that it shares", directory)
 	})
+}
+
+// verifyAndWriteManifest makes the checks of a restore, because files are copied and linked without any.
+func (b Backup) verifyAndWriteManifest(ctx context.Context) error {
+	if _, err := (&logVerifier{progress: b.Progress}).verifyHome(ctx, config.GenesisPath(b.Home), b.Directory); ctx.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		return fmt.Errorf("verify backup %s: %w; repeat it without --reuse-state, after the node's repair, or on another node", b.Directory, err)
+	}
+	return writeManifest(b.Directory)
 }
 
 func fillBackupDirectory(home, directory string, estimatedSize int64, writeFiles func() error) error {

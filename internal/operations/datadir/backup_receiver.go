@@ -3,6 +3,7 @@ package datadir
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -39,7 +40,7 @@ func (b Backup) IsFull() bool { return b.BaseDirectory == "" && !b.IsStateOnly }
 
 // Receive stores what SendBackup answers to the requests that it passes to openStream, and returns
 // the height of the node's state. genesis.json is written last.
-func (b Backup) Receive(openStream func(request io.Reader) (io.Reader, error)) (height uint64, err error) {
+func (b Backup) Receive(ctx context.Context, openStream func(request io.Reader) (io.Reader, error)) (height uint64, err error) {
 	r := backupReceiver{Backup: b, openStream: openStream}
 	r.request = backupRequest{IsPreliminary: true, OmitsState: b.ReusesState, OmitsOlderBlocks: b.IsStateOnly}
 	if b.BaseDirectory != "" {
@@ -55,7 +56,7 @@ func (b Backup) Receive(openStream func(request io.Reader) (io.Reader, error)) (
 	} else if !r.header.HasReadRequest && !b.IsFull() {
 		return 0, ErrOnlyFullBackups
 	}
-	err = fillBackupDirectory(b.Home, b.Directory, r.header.EstimatedSize, r.receiveFiles)
+	err = fillBackupDirectory(b.Home, b.Directory, r.header.EstimatedSize, func() error { return r.receiveFiles(ctx) })
 	return r.header.StateHeight, err
 }
 
@@ -87,7 +88,7 @@ func (r *backupReceiver) sendRequest() error {
 	return nil
 }
 
-func (r *backupReceiver) receiveFiles() error {
+func (r *backupReceiver) receiveFiles(ctx context.Context) error {
 	r.reservedSize = computeBackupReserve(r.Home, r.Directory, r.header.EstimatedSize)
 	steps := []func() error{func() error { return vfs.OS.MkdirAll(config.BlocksDirectory(r.Directory)) }}
 	if r.header.HasReadRequest {
@@ -106,7 +107,7 @@ func (r *backupReceiver) receiveFiles() error {
 	if err := vfs.OS.SyncDirectory(config.BlocksDirectory(r.Directory)); err != nil {
 		return err
 	}
-	if err := writeManifest(r.Directory); err != nil {
+	if err := r.verifyAndWriteManifest(ctx); err != nil {
 		return err
 	}
 	return vfs.WriteFileAtomically(vfs.OS, config.GenesisPath(r.Directory), r.header.Genesis)

@@ -63,7 +63,7 @@ func Restore(ctx context.Context, backupDirectory, home string, options RestoreO
 	missingStores := slices.DeleteFunc(listRestoredStores(home), pathExists)
 	verifier := logVerifier{progress: options.Progress}
 	if err = plan.stageFiles(ctx); err == nil {
-		if result.Summary, err = verifier.verifyHome(ctx, getStagingHome(home)); err != nil {
+		if result.Summary, err = verifier.verifyHome(ctx, config.GenesisPath(home), getStagingHome(home)); err != nil {
 			err = fmt.Errorf("verify backup %s: %w", backupDirectory, err)
 		}
 	}

@@ -56,7 +56,7 @@ func VerifyWithProgress(ctx context.Context, home string, progress ProgressFunc)
 			return Summary{}, err
 		}
 	}
-	return (&logVerifier{progress: progress}).verifyHome(ctx, home)
+	return (&logVerifier{progress: progress}).verifyHome(ctx, config.GenesisPath(home), home)
 }
 
 func (v *logVerifier) openLog(genesisPath, home string) error {
@@ -69,8 +69,8 @@ func (v *logVerifier) openLog(genesisPath, home string) error {
 	return err
 }
 
-func (v *logVerifier) verifyHome(ctx context.Context, home string) (Summary, error) {
-	if err := v.openLog(config.GenesisPath(home), home); err != nil {
+func (v *logVerifier) verifyHome(ctx context.Context, genesisPath, home string) (Summary, error) {
+	if err := v.openLog(genesisPath, home); err != nil {
 		return Summary{}, err
 	}
 	log := v.log
