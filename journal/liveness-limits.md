@@ -25,7 +25,7 @@ Sending link queries only to neighbors that were heard recently shortened one of
 | `TestFaultyProposersDoNotShrinkTheBlocksOfOthers/withhold_block`, seeds 3 and 10 | p99 of 10.4 and 10.9 s, against 10 s | In seed 3, three heights in a row fail round 0, under a protocol version without suspensions. The next blocks take the whole backlog, 13,396 payments in one, so none is shrunk |
 | `TestFloodOfMoreThanABlockDisplacesNoPayment/3000`, seed 1 | p99 of 1.75 s, against 1.7 s | Every block has about one second of the load, and none is refused. The slowest block is 0.15 s late |
 
-Neither breaks a promise, and both tests are unchanged.
+Neither breaks a promise, and both tests are unchanged. `TestConsecutiveWithheldBlocksKeepTheLatencyLimit` runs seed 3 and is expected to fail.
 
 ## A removed validator does not catch up
 

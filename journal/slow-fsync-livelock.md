@@ -13,3 +13,5 @@
 **Cost.** Timeouts reach their maximum of 20 s after 9 failed leaderless rounds instead of 40.
 
 **Test.** `TestTimeoutsAdaptToTheDiskOfANeededValidator/2.3s` requires that round 0 commits every block of a minute.
+
+**What remains.** `TestFirstHeightsAfterADiskSlowsDownKeepTheGapBound` shows a gap of 13 s. The slow validator is the next proposer, so round 0 fails, and each later round change waits for its fsync. We tried tolerating 0.8 s more silence from the first height on, and then also 2 s more for a half-prevoted round of a bare quorum. Neither changed the gap, because rounds 0 and 1 end before any prevote.

@@ -91,3 +91,15 @@ func TestDisputedTransactionFailsNoRound(t *testing.T) {
 		require.Zero(t, failedRoundCount, "disputes fail rounds")
 	})
 }
+
+// This is a case of TestFaultyProposersDoNotShrinkTheBlocksOfOthers, with a seed that gives the faulty proposers three consecutive turns.
+func TestConsecutiveWithheldBlocksKeepTheLatencyLimit(t *testing.T) {
+	const seed = 3
+	scenario := newLoadedScenario(t, 7, 3, 30*time.Second, behavior{name: "withhold_block", replace: withholdData})
+	load := offerLoad(newSimulation(Options{Seed: seed}, newRandom(seed), scenario.plan), 2000)
+	load.runUntilSettled(t)
+
+	knownissue.ExpectFailure(t, "p99 exceeds the limit", func(t require.TestingT) {
+		require.Less(t, load.computeP99(0), 2*maxBlockGap, "p99 exceeds the limit")
+	})
+}
