@@ -22,6 +22,8 @@ type KeyStatus struct {
 	// Block is the block after which the key had Status. If the key is open, a
 	// transaction with it whose expiry is before the block's time will never succeed.
 	Block *protocol.CertifiedHeader
+	// hasOtherClosedKeys means that a consumed key may have been consumed below LastWriteHeight.
+	hasOtherClosedKeys bool
 }
 
 // provenRange is a key range with the block after which it had that value.
@@ -72,6 +74,11 @@ func (c *Client) GetKeyStatuses(ctx context.Context, account protocol.Address, k
 	for index, key := range keys {
 		proven := &ranges[rangeIndexes[getFirstKeyOfRange(key)]]
 		statuses[index] = KeyStatus{Status: proven.GetStatus(key.Index), LastWriteHeight: proven.LastWriteHeight, Block: proven.block}
+		if statuses[index].Status == keyed.StatusConsumed {
+			var singleKeyRange keyed.KeyRange
+			singleKeyRange.CloseKey(key.Index, keyed.StatusConsumed, proven.LastWriteHeight)
+			statuses[index].hasOtherClosedKeys = singleKeyRange != proven.KeyRange
+		}
 	}
 	return statuses, nil
 }

@@ -42,10 +42,11 @@ type Resolution struct {
 }
 
 // ResolvePayments returns the status of each of operations, which must have idempotency
-// keys of account. It reads each block that consumed one of the keys once.
+// keys of account.
 //
 // The state records one height for keyed.RangeSize keys of a series. That always locates
-// the consumer of a payment ID's key, but only the latest consumers of a shared range.
+// the consumer of a payment ID's key. Earlier consumers of a shared range need a backward
+// search, which leaves PaymentConsumed for those that it has not found after 30 s, or Config.RetryTimeout if longer.
 func (c *Client) ResolvePayments(ctx context.Context, account protocol.Address, operations []protocol.Operation) ([]Resolution, error) {
 	resolutions := make([]Resolution, len(operations))
 	err := c.VisitPayments(ctx, account, len(operations), func(index int) protocol.Operation { return operations[index] },
@@ -102,7 +103,7 @@ func (c *Client) visitPayments(
 	if err != nil {
 		return err
 	}
-	indexesByHeight := map[uint64][]int{}
+	indexesByHeight, unresolvedIndexes := map[uint64][]int{}, map[protocol.IdempotencyKey][]int{}
 	for index, status := range statuses {
 		switch status.Status {
 		case keyed.StatusOpen:
@@ -111,10 +112,24 @@ func (c *Client) visitPayments(
 			visit(index, Resolution{Status: PaymentCanceled, Block: status.Block})
 		case keyed.StatusConsumed:
 			indexesByHeight[status.LastWriteHeight] = append(indexesByHeight[status.LastWriteHeight], index)
+			unresolvedIndexes[keys[index]] = append(unresolvedIndexes[keys[index]], index)
 		}
 	}
+	visitConsumer := func(found keyConsumer) error {
+		for _, index := range unresolvedIndexes[found.contents.Key] {
+			resolution := Resolution{Status: PaymentConflict, Consumer: found.buildTransaction(), Block: statuses[index].Block}
+			if contents, err := getPayment(index); err != nil {
+				return err
+			} else if found.contents.HasSameContents(contents) {
+				resolution.Status = PaymentPaid
+			}
+			visit(index, resolution)
+		}
+		delete(unresolvedIndexes, found.contents.Key)
+		return nil
+	}
 	for _, height := range slices.Sorted(maps.Keys(indexesByHeight)) {
-		search := consumerSearch{account: account, height: height, mintRecipients: listMintRecipients(indexesByHeight[height], getPayment)}
+		search := consumerSearch{account: account, heights: BlockRange{From: height, To: height}, mintRecipients: listMintRecipients(indexesByHeight[height], getPayment)}
 		for _, index := range indexesByHeight[height] {
 			search.keys = append(search.keys, keys[index])
 		}
@@ -122,18 +137,27 @@ func (c *Client) visitPayments(
 		if err != nil {
 			return fmt.Errorf("read the block at height %d: %w", height, err)
 		}
-		for _, index := range indexesByHeight[height] {
-			resolution := Resolution{Status: PaymentConsumed, Block: statuses[index].Block}
-			if found, isFound := consumers[keys[index]]; isFound {
-				resolution.Status, resolution.Consumer = PaymentConflict, found.buildTransaction()
-				if contents, err := getPayment(index); err != nil {
+		for _, key := range search.keys {
+			if found, isFound := consumers[key]; isFound {
+				if err := visitConsumer(found); err != nil {
 					return err
-				} else if found.contents.HasSameContents(contents) {
-					resolution.Status = PaymentPaid
 				}
 			}
-			visit(index, resolution)
 		}
+	}
+	listUnresolved := func() []int { return slices.Concat(slices.Collect(maps.Values(unresolvedIndexes))...) }
+	lastWriteHeights := map[protocol.IdempotencyKey]uint64{}
+	for _, index := range listUnresolved() {
+		if statuses[index].hasOtherClosedKeys {
+			lastWriteHeights[keys[index]] = statuses[index].LastWriteHeight
+		}
+	}
+	search := consumerSearch{account: account, mintRecipients: listMintRecipients(listUnresolved(), getPayment)}
+	if err := c.searchEarlierConsumers(ctx, search, lastWriteHeights, visitConsumer); err != nil {
+		return err
+	}
+	for _, index := range listUnresolved() {
+		visit(index, Resolution{Status: PaymentConsumed, Block: statuses[index].Block})
 	}
 	return nil
 }
@@ -170,59 +194,40 @@ type keyConsumer struct {
 	buildTransaction func() *CommittedTransaction
 }
 
-// consumerSearch names keys of account whose ranges were last written at height.
+// consumerSearch names keys of account and the heights in which to look for their consumers.
 type consumerSearch struct {
 	account        protocol.Address
-	height         uint64
+	heights        BlockRange
 	keys           []protocol.IdempotencyKey
 	mintRecipients []protocol.Address
 }
 
-// fetchConsumers returns the payments that consumed keys of the account at the height of
-// search. It returns none if every endpoint has pruned the block.
-func (c *Client) fetchConsumers(ctx context.Context, search consumerSearch) (map[protocol.IdempotencyKey]keyConsumer, error) {
-	consumers := map[protocol.IdempotencyKey]keyConsumer{}
-	stream := c.newBlockStream(BlockRange{From: search.height, To: search.height}, requestOptions{isPinned: true}, func(block *Block, _ error) bool {
-		addBlockConsumers(consumers, search.account, block)
-		return true
-	})
-	// Each node gets both requests, so that a failed one does not hide that the others deny blocks.
-	err := c.callWithFailover(ctx, nil, func(ctx context.Context, e *endpoint) error {
-		if err := stream.followEndpoint(ctx, e); !isDenied(err) {
-			return err
-		}
-		return c.addStatementConsumers(ctx, e, consumers, search)
-	})
-	if hasRefusalCode(err, protocol.RefusalPruned, protocol.RefusalNotIndexed) || isDenied(err) {
-		return consumers, nil
-	}
-	return consumers, err
-}
-
-func addBlockConsumers(consumers map[protocol.IdempotencyKey]keyConsumer, account protocol.Address, block *Block) {
+func addBlockConsumers(addConsumer func(keyConsumer), account protocol.Address, block *Block) {
 	for index, transaction := range block.Transactions {
 		if transaction.Format().Version < keyed.Version || block.Results[index].Code != protocol.ResultSucceeded {
 			continue
 		}
 		// A format of a later release does not decode, which leaves PaymentConsumed.
 		if decoded, err := payment.Decode(transaction.Body()); err == nil && decoded.Account == account && len(decoded.Legs) > 0 {
-			consumers[decoded.Key] = keyConsumer{decoded, func() *CommittedTransaction { return block.copyTransaction(index) }}
+			addConsumer(keyConsumer{decoded, func() *CommittedTransaction { return block.copyTransaction(index) }})
 		}
 	}
 }
 
 // addStatementConsumers serves a token that may read only its accounts. Until it has every key, it reads the account's
 // statement, its mints, and the statements of the recipients, which are the only source of mints at an earlier build.
-func (c *Client) addStatementConsumers(ctx context.Context, e *endpoint, consumers map[protocol.IdempotencyKey]keyConsumer, search consumerSearch) error {
+func (c *Client) addStatementConsumers(
+	ctx context.Context, e *endpoint, addConsumer func(keyConsumer), missingKeys map[protocol.IdempotencyKey]bool, search consumerSearch,
+) error {
 	sources := []StatementQuery{{Address: search.account}, {Address: search.account, selectsMints: true}}
 	for _, recipient := range search.mintRecipients {
 		sources = append(sources, StatementQuery{Address: recipient})
 	}
 	var denial error
 	for _, source := range sources {
-		err := visitPages(source.Address, BlockRange{From: search.height, To: search.height}, func(entry *StatementEntry) error {
+		err := visitPages(source.Address, search.heights, func(entry *StatementEntry) error {
 			if entry.Payment.Account == search.account && len(entry.MovedLegs) > 0 {
-				consumers[entry.Payment.Key] = keyConsumer{entry.Payment, func() *CommittedTransaction { return new(entry.CommittedTransaction) }}
+				addConsumer(keyConsumer{entry.Payment, func() *CommittedTransaction { return new(entry.CommittedTransaction) }})
 			}
 			return nil
 		}, func(query StatementQuery) (*StatementPage, error) {
@@ -231,7 +236,7 @@ func (c *Client) addStatementConsumers(ctx context.Context, e *endpoint, consume
 		})
 		if isDenied(err) {
 			denial = err
-		} else if err != nil || !slices.ContainsFunc(search.keys, func(key protocol.IdempotencyKey) bool { return consumers[key].buildTransaction == nil }) {
+		} else if err != nil || len(missingKeys) == 0 {
 			return err
 		}
 	}

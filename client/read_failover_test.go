@@ -58,7 +58,7 @@ func TestFailedNodeDoesNotHideThatTheOthersDenyBlocks(t *testing.T) {
 	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay, RetryTimeout: time.Nanosecond})
 	statementService{latest: c.CommitBlock(apitest.BlockOptions{}), isLimited: true}.installAt(ledger.endpoints[0])
 	c.servers[1].Stop()
-	_, err := ledger.fetchConsumers(newTestContext(t), consumerSearch{account: protocol.Address{1}, height: 1})
+	_, err := ledger.fetchConsumers(newTestContext(t), consumerSearch{account: protocol.Address{1}, heights: BlockRange{From: 1, To: 1}})
 	require.NoError(t, err)
 }
 

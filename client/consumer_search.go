@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"math"
+
+	"nerova.example/ledger/protocol"
+)
+
+// maxScannedBlockCount is the longest range for which whole blocks are preferred to a statement index.
+const maxScannedBlockCount = 16
+
+// searchEarlierConsumers finds the payments that consumed keys before the last write to their ranges, whose height
+// is in lastWriteHeights. It reads backward in doubling ranges of heights, and deletes each key that it visits.
+// It ends at pruned history or at its timeout, and returns only the errors of visit and ctx.
+func (c *Client) searchEarlierConsumers(
+	ctx context.Context, search consumerSearch, lastWriteHeights map[protocol.IdempotencyKey]uint64, visit func(keyConsumer) error,
+) error {
+	searchContext, cancel := context.WithTimeout(ctx, max(c.config.RetryTimeout, DefaultRetryTimeout))
+	defer cancel()
+	for lowestReadHeight, heightCount := uint64(math.MaxUint64), uint64(1); ; {
+		var endHeight uint64
+		search.keys = nil
+		for key, height := range lastWriteHeights {
+			search.keys, endHeight = append(search.keys, key), max(endHeight, min(height, lowestReadHeight))
+		}
+		if endHeight <= 1 {
+			return nil
+		} else if endHeight < lowestReadHeight {
+			heightCount = 1
+		}
+		heightCount = min(heightCount, endHeight-1)
+		search.heights = BlockRange{From: endHeight - heightCount, To: endHeight - 1}
+		consumers, err := c.readConsumers(searchContext, search)
+		for key, consumer := range consumers {
+			delete(lastWriteHeights, key)
+			if err := visit(consumer); err != nil {
+				return err
+			}
+		}
+		switch {
+		case err == nil:
+			lowestReadHeight, heightCount = search.heights.From, 2*heightCount
+		case isHistoryMissing(err) && heightCount > 1:
+			heightCount /= 2
+		default:
+			return c.checkContext(ctx)
+		}
+	}
+}
+
+func isHistoryMissing(err error) bool {
+	return hasRefusalCode(err, protocol.RefusalPruned, protocol.RefusalNotIndexed) || isDenied(err)
+}
+
+// fetchConsumers is readConsumers, but returns no error if every endpoint has pruned or denies the heights.
+func (c *Client) fetchConsumers(ctx context.Context, search consumerSearch) (map[protocol.IdempotencyKey]keyConsumer, error) {
+	consumers, err := c.readConsumers(ctx, search)
+	if isHistoryMissing(err) {
+		return consumers, nil
+	}
+	return consumers, err
+}
+
+// readConsumers returns the payments that consumed search.keys within search.heights. With an error, it returns those found before it.
+func (c *Client) readConsumers(ctx context.Context, search consumerSearch) (map[protocol.IdempotencyKey]keyConsumer, error) {
+	consumers, missingKeys := map[protocol.IdempotencyKey]keyConsumer{}, map[protocol.IdempotencyKey]bool{}
+	for _, key := range search.keys {
+		missingKeys[key] = true
+	}
+	addConsumer := func(consumer keyConsumer) {
+		if key := consumer.contents.Key; missingKeys[key] {
+			consumers[key] = consumer
+			delete(missingKeys, key)
+		}
+	}
+	stream := c.newBlockStream(search.heights, requestOptions{isPinned: true}, func(block *Block, _ error) bool {
+		addBlockConsumers(addConsumer, search.account, block)
+		return len(missingKeys) > 0
+	})
+	readStatement := func(ctx context.Context, e *endpoint) error {
+		err := c.addStatementConsumers(ctx, e, addConsumer, missingKeys, search)
+		stream.isStopped = err == nil
+		return err
+	}
+	var err error
+	for err == nil && !stream.isComplete() {
+		// Each node gets both requests, so that a failed one does not hide that the others deny blocks.
+		err = c.callWithFailover(ctx, nil, func(ctx context.Context, e *endpoint) error {
+			if search.heights.To-search.heights.From >= maxScannedBlockCount && readStatement(ctx, e) == nil {
+				return nil
+			}
+			if err := stream.followEndpoint(ctx, e); !isDenied(err) {
+				return err
+			}
+			return readStatement(ctx, e)
+		})
+	}
+	return consumers, err
+}
