@@ -47,36 +47,53 @@ func checkReceiptFlag(command *cobra.Command) error {
 	return nil
 }
 
-// hasSavedReceipt reports whether --receipt already proves that contents succeeded with their idempotency key.
-func hasSavedReceipt(command *cobra.Command, ledger *client.Client, contents payment.Payment) bool {
+// receiptFileState is what the file of --receipt holds about a transaction with an idempotency key.
+type receiptFileState int
+
+const (
+	// receiptUnrelated covers a missing file too.
+	receiptUnrelated receiptFileState = iota
+	// receiptReplaceable is a file with only failures of the same contents, or the empty file of an interrupted write.
+	receiptReplaceable
+	receiptSucceeded
+)
+
+func inspectReceiptFile(command *cobra.Command, ledger *client.Client, contents payment.Payment) receiptFileState {
 	path := getReceiptPath(command)
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || contents.Key.IsZero() {
-		return false
+		return receiptUnrelated
+	}
+	state := receiptReplaceable
+	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() {
+		state = receiptUnrelated // A rename would replace the symbolic link.
+	} else if info.Size() == 0 {
+		return state
 	}
 	input, err := os.Open(path)
 	if err != nil {
-		return false
+		return receiptUnrelated
 	}
 	defer input.Close()
 	file, err := client.OpenReceiptFile(input, ledger.GetGenesisHash())
 	if err != nil {
-		return false
+		return receiptUnrelated
 	}
 	for committed, err := range file.VerifyReceipts() {
 		if err != nil {
-			break
+			return receiptUnrelated
 		}
-		saved := decodeContents(committed.Body)
-		if committed.Receipt.Result.Code == protocol.ResultSucceeded && saved.Account == contents.Account && saved.Key == contents.Key && saved.HasSameContents(contents) {
-			return true
+		if saved := decodeContents(committed.Body); saved.Account != contents.Account || saved.Key != contents.Key || !saved.HasSameContents(contents) {
+			state = receiptUnrelated
+		} else if committed.Receipt.Result.Code == protocol.ResultSucceeded {
+			return receiptSucceeded
 		}
 	}
-	return false
+	return state
 }
 
-// checkReceiptFlagFor is checkReceiptFlag, and lets a command that has succeeded be repeated.
+// checkReceiptFlagFor is checkReceiptFlag, and lets a command with an idempotency key be repeated.
 func checkReceiptFlagFor(command *cobra.Command, ledger *client.Client, contents payment.Payment) error {
-	if hasSavedReceipt(command, ledger, contents) {
+	if inspectReceiptFile(command, ledger, contents) != receiptUnrelated {
 		return nil
 	}
 	return checkReceiptFlag(command)
@@ -105,8 +122,8 @@ func writeNewFile(path string, contents []byte) error {
 
 // saveReceipt writes the file that --receipt names, if any.
 func saveReceipt(command *cobra.Command, ledger *client.Client, committed client.CommittedTransaction) error {
-	path := getReceiptPath(command)
-	if path == "" || hasSavedReceipt(command, ledger, decodeContents(committed.Body)) {
+	path, state := getReceiptPath(command), inspectReceiptFile(command, ledger, decodeContents(committed.Body))
+	if path == "" || state == receiptSucceeded {
 		return nil
 	}
 	proof, err := fetchChainProof(command, ledger, committed.Body)
@@ -122,6 +139,9 @@ func saveReceipt(command *cobra.Command, ledger *client.Client, committed client
 	groups := func(yield func(client.ReceiptGroup, error) bool) { yield(client.ReceiptGroup{committed}, nil) }
 	if err := client.WriteReceiptFile(&contents, proof, groups); err != nil {
 		return err
+	}
+	if state == receiptReplaceable {
+		return vfs.WriteFileAtomically(vfs.OS, path, contents.Bytes())
 	}
 	return writeNewFile(path, contents.Bytes())
 }
