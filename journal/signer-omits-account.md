@@ -12,7 +12,7 @@ Requiring `--from` of everybody would be complete, but breaks every documented p
 
 The first version recorded only at `--from`. A model that tested it paid twice with a key that had signed offline, so `transaction sign` and `approval sign` record too.
 
-**Cost.** A script that uses one key for both accounts must add `--from`. So must a key that was once given a wrong `--from`, because a refusal does not prove that nothing was paid.
+**Cost.** A script that uses one key for both accounts must add `--from`.
 
 **Test.** `TestSignerOfAnotherAccountMustNameThePayer` and `TestOfflineSignerOfAnotherAccountMustNameThePayer`.
 

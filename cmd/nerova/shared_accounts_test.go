@@ -19,7 +19,7 @@ import (
 
 func TestSignerOfAnotherAccountMustNameThePayer(t *testing.T) {
 	network, node, transfer := startFakeNode(t)
-	network.CommitBlock(apitest.BlockOptions{NextVersion: 4})
+	network.CommitBlock(apitest.BlockOptions{NextVersion: 4, Writes: newSignerWrites(t, protocol.Address{2}, transfer[2])})
 	network.StartCommitting(5*time.Millisecond, apitest.BlockOptions{})
 	sharedAccount := protocol.Address{2}.String()
 	requireExitCode(t, exitSuccess, append(transfer, "1", "--from", sharedAccount)...)
@@ -35,7 +35,7 @@ func TestSignerOfAnotherAccountMustNameThePayer(t *testing.T) {
 
 func TestSignerOnAnotherMachineMustNameThePayer(t *testing.T) {
 	network, _, transfer := startFakeNode(t)
-	network.CommitBlock(apitest.BlockOptions{NextVersion: 4})
+	network.CommitBlock(apitest.BlockOptions{NextVersion: 4, Writes: newSignerWrites(t, protocol.Address{2}, transfer[2])})
 	network.StartCommitting(5*time.Millisecond, apitest.BlockOptions{})
 	transfer = append(transfer, "1", "--idempotency-key", strings.Repeat("1", 32)+":0")
 	requireExitCode(t, exitSuccess, append(transfer, "--from", protocol.Address{2}.String())...)
@@ -63,4 +63,25 @@ func TestOfflineSignerOfAnotherAccountMustNameThePayer(t *testing.T) {
 	requireExitCode(t, exitSuccess, "transaction", "sign", "--key", transfer[2], draftPath)
 	_, stderr := requireExitCode(t, exitUsage, append(transfer, "1", "--idempotency-key", strings.Repeat("1", 32)+":0")...)
 	require.Contains(t, stderr, sharedAccount.String())
+}
+
+func TestWrongAccountIsIgnoredUntilTheKeySignsForIt(t *testing.T) {
+	network, _, transfer := startFakeNode(t)
+	network.CommitBlock(apitest.BlockOptions{NextVersion: 4})
+	network.StartCommitting(5*time.Millisecond, apitest.BlockOptions{})
+	requireExitCode(t, exitUsage, append(transfer, "invalid", "--from", protocol.Address{2}.String())...)
+
+	transfer = append(transfer, "1", "--idempotency-key", strings.Repeat("1", 32)+":0")
+	requireExitCode(t, exitSuccess, transfer...)
+	network.CommitBlock(apitest.BlockOptions{Writes: newSignerWrites(t, protocol.Address{2}, transfer[2])})
+	_, stderr := requireExitCode(t, exitUsage, transfer...)
+	require.Contains(t, stderr, "--from is required")
+}
+
+func newSignerWrites(t *testing.T, account protocol.Address, keyPath string) []trie.Entry {
+	key, err := keyfile.Load(keyPath)
+	require.NoError(t, err)
+	signers, err := protocol.NewSignerSet(1, key.PublicKey())
+	require.NoError(t, err)
+	return []trie.Entry{{Key: protocol.ComputeSignersKey(account), Value: codec.Encode(signers)}}
 }

@@ -32,13 +32,13 @@ func parseSender(command *cobra.Command, ledger *client.Client, signers []protoc
 		if len(signers) != 1 {
 			return protocol.Address{}, newUsageError("there are %d signers, expected 1 unless --from names their account", len(signers))
 		}
-		return signers[0].Address(), checkImplicitSender(command, ledger.GetGenesisHash(), signers[0])
+		return signers[0].Address(), checkImplicitSender(command, ledger, signers[0])
 	}
 	sender, err := protocol.ParseAddress(command.Flag(fromFlag).Value.String())
 	if err != nil {
 		return sender, newUsageError("--from: %w", err)
 	}
-	recordSharedAccount(ledger.GetGenesisHash(), sender, signers)
+	recordNamedAccount(command.Context(), ledger, sender, signers)
 	return sender, nil
 }
 
