@@ -84,7 +84,7 @@ func (c *Client) pollCredits(ctx context.Context, query CreditQuery, options []O
 	if len(query.Accounts) != 1 {
 		return fmt.Errorf("query has %d accounts, expected 1 with the statement index", len(query.Accounts))
 	}
-	pages := StatementQuery{Address: slices.Collect(maps.Keys(query.Accounts))[0], From: query.From, PageSize: maxStatementPageSize}
+	pages := StatementQuery{Address: slices.Collect(maps.Keys(query.Accounts))[0], From: query.From, adaptsPageSize: true}
 	for lastHeight := cmp.Or(query.ToHeight, math.MaxUint64); pages.From.Height <= lastHeight; {
 		// Unlike a statement, a block stream waits for a height even while the network is halted.
 		for _, err := range c.StreamBlocks(ctx, BlockRange{From: pages.From.Height, To: pages.From.Height, HeadersOnly: true}, options...) {

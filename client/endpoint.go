@@ -29,6 +29,8 @@ type endpoint struct {
 	// reportedHeight is that of the last transition that this node has supplied. Later requests
 	// start there, because the transitions of another node may belong to another history.
 	reportedHeight atomic.Uint64
+	// statementPageSize is the size of the next adaptive page, or 0 before the first adjustment.
+	statementPageSize atomic.Uint32
 	// isOnKeptChain is set once checkEndpointChain has succeeded.
 	isOnKeptChain atomic.Bool
 	chainCheck    singleflight.Group

@@ -42,6 +42,8 @@ type StatementQuery struct {
 	Reference string
 	// selectsMints asks for the mints that Address issued. Earlier builds return its statement instead.
 	selectsMints bool
+	// adaptsPageSize replaces PageSize by a size that suits the link to the node.
+	adaptsPageSize bool
 }
 
 func (q StatementQuery) coversPayment(contents payment.Payment) bool {
@@ -92,7 +94,7 @@ func (c *Client) fetchStatementPage(ctx context.Context, e *endpoint, query Stat
 		Address: query.Address.String(), FromHeight: query.From.Height, FromIndex: query.From.Index, Reference: query.Reference,
 		ToHeight: query.ToHeight, PageSize: query.PageSize, MinHeight: cmp.Or(query.ToHeight, c.GetVerifiedHeight()), SelectsMints: query.selectsMints,
 	}
-	response, err := callWithTimeout(ctx, &c.config, e.service.GetStatement, request)
+	response, err := c.requestStatement(ctx, e, request, query.adaptsPageSize)
 	if err != nil {
 		return nil, err
 	} else if response.GetLatestHeight() < request.GetMinHeight() {
@@ -111,7 +113,7 @@ func (c *Client) visitStatement(ctx context.Context, address protocol.Address, h
 }
 
 func visitPages(address protocol.Address, heights BlockRange, visit func(*StatementEntry) error, fetchPage func(StatementQuery) (*StatementPage, error)) error {
-	query := StatementQuery{Address: address, From: Position{Height: heights.From}, ToHeight: heights.To, PageSize: maxStatementPageSize}
+	query := StatementQuery{Address: address, From: Position{Height: heights.From}, ToHeight: heights.To, adaptsPageSize: true}
 	for hasMore := true; hasMore && query.From.Height <= query.ToHeight; {
 		page, err := fetchPage(query)
 		for index := 0; err == nil && index < len(page.Entries); index++ {

@@ -75,6 +75,7 @@ export class NodeConnection {
     readonly endpoint: string,
     private readonly token: string | undefined,
     private readonly signal: AbortSignal,
+    private readonly reportPartialResponse?: () => void,
   ) {}
 
   withSignal(signal: AbortSignal): NodeConnection {
@@ -130,7 +131,10 @@ export class NodeConnection {
       redirect: "error",
       signal: this.signal,
     });
-    const responseBody = await readBody(response);
+    const responseBody = await readBody(response).catch((error: unknown) => {
+      if (this.signal.aborted) this.reportPartialResponse?.();
+      throw error;
+    });
     if (response.ok) return responseBody;
     if (response.headers.get("Content-Type")?.includes("json"))
       throw this.#createError(method, JSON.parse(responseBody.toString()));

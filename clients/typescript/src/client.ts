@@ -41,7 +41,7 @@ export interface ClientOptions {
   endpoints: readonly { url: string; token?: string }[];
   /** The limit of one call, failover included. 180 s by default, which outlasts the default expiry. */
   timeoutMs?: number;
-  /** The limit at one node before the next is tried. 5 s by default. */
+  /** The limit at one node before the next is tried. 5 s by default, and doubled after a partial response. */
   attemptTimeoutMs?: number;
   /** The number of endpoints that are asked for a receipt before blocks prove "expired". By default up to 2. */
   expiryConfirmations?: number;

@@ -112,6 +112,8 @@ export class NodePool {
     const deadline = this.#getDeadline();
     const candidates = onlyUrl ? [endpoints.findIndex(({ url }) => url === onlyUrl)] : [...endpoints.keys()];
     const permanentlyFailedIndexes = new Set<number>();
+    // An attempt that ends within a response doubles its endpoint's timeout, or a slow link would never complete it.
+    const timeoutsMs = endpoints.map(() => this.attemptTimeoutMs);
     let untried = candidates;
     for (let nextIndex = this.#preferredIndex; ;) {
       const index = untried.find((candidate) => candidate >= nextIndex) ?? untried[0]!;
@@ -128,6 +130,8 @@ export class NodePool {
           deadline,
           runAttempt,
           hasAlternative ? selectSubstitute : undefined,
+          timeoutsMs[index],
+          () => (timeoutsMs[index]! *= 2),
         );
         if (!onlyUrl) this.#preferredIndex = index;
         return result;
@@ -169,10 +173,12 @@ export class NodePool {
     deadline: number,
     runAttempt: (node: NodeConnection) => Promise<T>,
     reportSubstitute?: (substituteIndex: number) => void,
+    timeoutMs: number = this.attemptTimeoutMs,
+    reportPartialResponse?: () => void,
   ): Promise<T> {
     const { url, token } = this.#options.endpoints[index]!;
     const attempt = new AbortController();
-    const limitMs = Math.min(this.attemptTimeoutMs, Math.max(1, Math.ceil(deadline - performance.now())));
+    const limitMs = Math.min(timeoutMs, Math.max(1, Math.ceil(deadline - performance.now())));
     const timer = setTimeout(
       () => attempt.abort(new Error(`${url} did not answer within ${limitMs} ms`)),
       limitMs,
@@ -184,7 +190,7 @@ export class NodePool {
         attempt.abort(new Error(`${url} is silent or unhealthy`));
       });
     try {
-      return await runAttempt(new NodeConnection(url, token, attempt.signal));
+      return await runAttempt(new NodeConnection(url, token, attempt.signal, reportPartialResponse));
     } finally {
       clearTimeout(timer);
       stopWatching?.();
