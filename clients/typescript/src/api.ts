@@ -131,7 +131,7 @@ export class NodeConnection {
       redirect: "error",
       signal: this.signal,
     });
-    const responseBody = await readBody(response).catch((error: unknown) => {
+    const responseBody = await readBody(response, this.signal).catch((error: unknown) => {
       if (this.signal.aborted) this.reportPartialResponse?.();
       throw error;
     });
@@ -148,10 +148,12 @@ export class NodeConnection {
   }
 }
 
-async function readBody(response: Response): Promise<Buffer> {
+async function readBody(response: Response, signal: AbortSignal): Promise<Buffer> {
   const chunks: Uint8Array[] = [];
   let byteCount = 0;
-  for await (const chunk of response.body ?? []) {
+  // The signal of fetch stops reaching the body once Node.js has garbage-collected the request.
+  const body = response.body?.pipeThrough(new TransformStream<Uint8Array, Uint8Array>(), { signal });
+  for await (const chunk of body ?? []) {
     byteCount += chunk.length;
     requireValid(byteCount <= MAX_RESPONSE_BYTES, `response exceeds ${MAX_RESPONSE_BYTES} bytes`);
     chunks.push(chunk);
