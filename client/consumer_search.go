@@ -32,11 +32,11 @@ func (c *Client) searchEarlierConsumers(
 		heightCount = min(heightCount, endHeight-1)
 		search.heights = BlockRange{From: endHeight - heightCount, To: endHeight - 1}
 		consumers, err := c.readConsumers(searchContext, search)
-		for key, consumer := range consumers {
+		for key := range consumers {
 			delete(lastWriteHeights, key)
-			if err := visit(consumer); err != nil {
-				return err
-			}
+		}
+		if err := visitConsumers(consumers, visit); err != nil {
+			return err
 		}
 		switch {
 		case err == nil:
@@ -47,6 +47,26 @@ func (c *Client) searchEarlierConsumers(
 			return c.checkContext(ctx)
 		}
 	}
+}
+
+// mapSharedRangeHeights returns the last write height of each key at indexes whose range has other closed keys.
+func mapSharedRangeHeights(indexes []int, keys []protocol.IdempotencyKey, statuses []KeyStatus) map[protocol.IdempotencyKey]uint64 {
+	heights := map[protocol.IdempotencyKey]uint64{}
+	for _, index := range indexes {
+		if statuses[index].hasOtherClosedKeys {
+			heights[keys[index]] = statuses[index].LastWriteHeight
+		}
+	}
+	return heights
+}
+
+func visitConsumers(consumers map[protocol.IdempotencyKey]keyConsumer, visit func(keyConsumer) error) error {
+	for _, consumer := range consumers {
+		if err := visit(consumer); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func isHistoryMissing(err error) bool {

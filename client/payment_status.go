@@ -137,23 +137,13 @@ func (c *Client) visitPayments(
 		if err != nil {
 			return fmt.Errorf("read the block at height %d: %w", height, err)
 		}
-		for _, key := range search.keys {
-			if found, isFound := consumers[key]; isFound {
-				if err := visitConsumer(found); err != nil {
-					return err
-				}
-			}
+		if err := visitConsumers(consumers, visitConsumer); err != nil {
+			return err
 		}
 	}
 	listUnresolved := func() []int { return slices.Concat(slices.Collect(maps.Values(unresolvedIndexes))...) }
-	lastWriteHeights := map[protocol.IdempotencyKey]uint64{}
-	for _, index := range listUnresolved() {
-		if statuses[index].hasOtherClosedKeys {
-			lastWriteHeights[keys[index]] = statuses[index].LastWriteHeight
-		}
-	}
 	search := consumerSearch{account: account, mintRecipients: listMintRecipients(listUnresolved(), getPayment)}
-	if err := c.searchEarlierConsumers(ctx, search, lastWriteHeights, visitConsumer); err != nil {
+	if err := c.searchEarlierConsumers(ctx, search, mapSharedRangeHeights(listUnresolved(), keys, statuses), visitConsumer); err != nil {
 		return err
 	}
 	for _, index := range listUnresolved() {
