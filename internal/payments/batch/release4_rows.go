@@ -99,6 +99,13 @@ func (b *Batch) sendRowsKeepingFunds(ctx context.Context, rows []*Row) error {
 	} else if err := b.sendRows(ctx, rows[:lastIndex]); err != nil {
 		return err
 	}
+	// sendRows checks for conflicts only before each of its own chunks.
+	unpaidRows := slices.DeleteFunc(slices.Clone(rows[:lastIndex]), func(row *Row) bool { return row.getStatus() != StatusNotSent && row.getStatus() != StatusFailed })
+	if err := b.resolveRows(ctx, unpaidRows); err != nil {
+		return err
+	} else if b.countRows()[StatusConflict] > 0 {
+		return ErrConflict
+	}
 	// A failed cancel must not block the last row. CloseRelease4Keys retries it and returns its error.
 	_ = b.cancelRelease4Keys(ctx, b.selectRows(StatusPaid, StatusPaidEarlier), rows[lastIndex].transfer.Asset)
 	if err := ctx.Err(); err != nil {

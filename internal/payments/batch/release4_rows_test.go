@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/protocol"
 )
 
 func TestFileThatEmptiesItsAccountCancelsWhileItHasFunds(t *testing.T) {
@@ -22,4 +24,25 @@ func TestFileThatEmptiesItsAccountCancelsWhileItHasFunds(t *testing.T) {
 		f.commitOperation(buildRelease4Payment(fmt.Sprintf("id-%d", index)))
 	}
 	f.requirePayments(rows...)
+}
+
+func TestConflictInTheFinalChunkStopsTheLastRow(t *testing.T) {
+	const rowCount = maxUnfundedCancelCount + 1
+	var rows []string
+	for index := range rowCount {
+		rows = append(rows, fmt.Sprintf("id-%d;1", index))
+	}
+	f := newFixture(t)
+	f.setBalance(rowCount)
+	other := instruction{key: deriveKey(t, fmt.Sprintf("id-%d", rowCount-2)), transfer: protocol.Transfer{To: protocol.Address{2}, Amount: protocol.NewAmount(1)}}
+	transaction, err := f.options.Ledger.SignFor(f.options.Account, other.buildOperation(), f.options.Signers...)
+	require.NoError(t, err)
+	f.options.Signers[0] = &hookedSigner{Signer: f.options.Signers[0], beforeSigning: func(index int) {
+		if index == 0 {
+			f.admitTransaction(transaction)
+		}
+	}}
+	summary, err := f.payFile(rows...)
+	require.Equal(t, rowCount-2, summary.PaidCount)
+	require.ErrorIs(t, err, ErrConflict)
 }
