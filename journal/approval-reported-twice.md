@@ -8,6 +8,8 @@
 
 **Not fixed.** The holders have no key, so they can send nothing that the other cannot, and neither the block nor a receipt records who submitted a transaction. A run that was refused cannot prove that its copy was not the one that committed.
 
+No rule in the client can be right. Let run A send a row and lose its connection. In one history its copy commits. In another its copy is lost, and run B's equal bytes commit at the same position. A's state directory, the blocks and the state are equal in both, so A reports the same status: `paid` counts the row twice in the second history, and `paid_earlier` never counts it in the first. Only bytes that differ between the runs separate the two, and the approval's signature covers the whole transaction, so that needs a new transaction format.
+
 | Option | Why not |
 |---|---|
 | Ask the node whether the transaction was new | Two nodes both say yes, and the answer has no proof. |

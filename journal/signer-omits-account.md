@@ -16,4 +16,6 @@ The first version recorded only at `--from`. A model that tested it paid twice w
 
 **Test.** `TestSignerOfAnotherAccountMustNameThePayer` and `TestOfflineSignerOfAnotherAccountMustNameThePayer`.
 
-**What remains.** On another machine, or without a writable home directory, there is no record. The command is then exactly that of a user who pays their own invoice with the same number, so nothing can tell the two apart. `TestSignerOnAnotherMachineMustNameThePayer` is expected to fail.
+**What remains.** On another machine, or without a writable home directory, there is no record. The command is then exactly that of a user who pays their own invoice with the same number, so nothing can tell the two apart.
+
+The client cannot detect the risk either. It can prove state only by key, and the state keys of a signer set and of an ID are hashes that include the account, which is the missing input. Blocks name the account, but nodes prune them, statement indexes are optional, and a limited token reads neither blocks nor the recipient's statement. At such a node, every answer is equally consistent with a key that has never signed for another account, whose documented command must pay. A complete fix needs a provable index from keys to accounts, which is a change of the rules. A search of recent statements would narrow the gap, and was not implemented. `TestSignerOnAnotherMachineMustNameThePayer` is expected to fail.
