@@ -26,7 +26,9 @@ Some harmless files are refused: a title with an unknown lower-case word, and `R
 
 ## What failed, and what remains
 
-The first version took `100,19.00` for one amount with a decimal comma. Refusing every title that has an unknown word was rejected, because most titles have a company's name. The grammar alone took a unit that is written like a name, as in `Payroll 2027 Rappen`, for a name, so the names of minor units and multiples are excluded too. A capitalized unit outside that list, with no currency, bracket or "in" before it, cannot be told from a company's name by any program; only a control total detects it.
+The first version took `100,19.00` for one amount with a decimal comma. Refusing every title that has an unknown word was rejected, because most titles have a company's name. The grammar alone took a unit that is written like a name, as in `Payroll 2027 Rappen`, for a name, so the names of minor units and multiples are excluded too. A capitalized unit outside that list, with no currency, bracket or "in" before it, cannot be told from a company's name by any program; only a control total detects it. The list has since gained the minor units of most currencies, such as `Santims`, and the words for cents and thousands in more European languages (`TestTitleWithTheMinorUnitOfAnyCurrencyIsRefused`). It omits those that are common names, such as `Luma`.
+
+No list completes that. `Payroll 2027 Maelfu` states thousands in Swahili, and is also the ordinary title of a company named Maelfu. The two files have equal bytes, so a reader either pays the first or refuses the second. Refusing every name after the date would refuse `Payroll 2027 Acme` too. `TestTitleWithAnUncommonUnitIsRefused` has that title, and is expected to fail.
 
 The first check for a moved amount covered only integers, and paid 27.02 for `Invoices 27.01, 27.02,50.00`. It now also applies if the text ends in a decimal number, or if a space follows only a separator after text, as in `Acme, Inc,19.00,100.00`.
 

@@ -310,3 +310,24 @@ func TestExpectedTotalsAndRowCount(t *testing.T) {
 		{mixed, Options{ExpectedTotals: []string{"EUR=10"}}, "rows in KWD sum to 12.000"},
 	})
 }
+
+func TestTotalRowWithAnAddressIsNotPaid(t *testing.T) {
+	const header, rows = "reference,to,asset,amount\n", "x,$A,EUR,1\ny,$A,EUR,2\n"
+	const amounts, refusal = "1.00 EUR 2.00 EUR ", "either a total or a payment"
+	requireRefusals(t, []readingCase{
+		{text: header + rows + "Total,$A,EUR,3\n", expected: refusal},
+		{text: header + "Total,$A,EUR,3\n" + rows, expected: refusal},
+		{text: header + rows + "Subtotal,,EUR,3\n" + rows + "Subtotal,$A,EUR,3\n", expected: refusal},
+	})
+	requireAmounts(t, []readingCase{
+		{text: header + rows + "Total,$A,EUR,40\n", expected: amounts + "40.00 EUR"},
+		{text: header + "Total,$A,EUR,1\nTotal,$A,EUR,2\nTotal,$A,EUR,3\n", expected: amounts + "3.00 EUR"},
+		{header + rows + "Total,$A,EUR,3\n", Options{ExpectedTotals: []string{"6"}}, amounts + "3.00 EUR"},
+	})
+}
+
+func TestTitleWithTheMinorUnitOfAnyCurrencyIsRefused(t *testing.T) {
+	for _, unit := range []string{"Santims", "Santīmi", "Tambala", "Chetrums", "Ngwee", "Qəpik", "Centai", "Senttiä", "Λεπτά", "Tūkstoši"} {
+		requireRefusals(t, []readingCase{{text: "Payroll 2027 " + unit + "\nto;asset;amount\n$A;EUR;1250\n", expected: "may give the amounts another unit"}})
+	}
+}

@@ -95,6 +95,9 @@ func (t *table) addRow(current record) (Row, error) {
 	if err == nil && t.holdsPayments {
 		err = validatePayment(row)
 	}
+	if err == nil && len(t.options.ExpectedTotals) == 0 && t.holdsPayments && slices.ContainsFunc(current.cells, isTotalLabel) {
+		err = t.totals.addLabeledRow(row)
+	}
 	if err != nil {
 		return row, err
 	}

@@ -33,6 +33,12 @@ var (
 		cêntimos centy ct cts fen fillér fils groschen grosz grosze groszy halala halalas haléře haléřů heller jiao kobo kopeck kopecks kopek
 		kopeks kurus kuruş lepta lipa millime millimes minor ore øre öre paisa paise penny pesewas pfennig piaster piasters piastre piastres
 		rappen rp satang satoshi satoshis sats sen sent sentti stotinki subunit subunits tetri tiyin units копеек копейки
+		butut bututs centai centais centesimos centésimo centésimos centi centiem centov centów centů cenți centų chetrum chetrums chhertum
+		dirams eyrir haliere halierov iraimbilanja kapeyka khoums kopeken kopiyka kopiyky laari lisente lumas möngö ngwee oyra paras
+		pesewa poisha pyas qapik qəpik qindarka qirsh santeem santim santimat santimi santims santīmi santīmos santīms seniti senti
+		sentimo sentimos sentit senttiä stotin stotinka stotinov tambala tennesi tiyn toea tyiyn λεπτά копійки копійок стотинки центов центы
+		miliony miljoni miljoonaa milyon tisíc tisíce tisoč tisuća tuhandetes tuhansina tuhat tuhatta tūkst tūkstančiais tūkstoši tūkstošos
+		tysiące tysiącach tysięcy þúsund χιλιάδες εκατομμύρια тис тисяч хиляди
 		billion billions bn crore crores duizend duizenden ezer hundert hundred hundreds hundredths kilo lac lacs lakh lakhs mia migliaia mil mila
 		miles milhares milhões miliardi milioni miljoen miljoenen miljoner mill mille milliarden milliards millier milliers million millionen
 		millioner millones mio mld mln mn mrd tausend tausende thous thousand thousandths ths tis tsd tusen tusind tys млн тыс тысяч`)

@@ -38,6 +38,14 @@ func findTotalLabel(cells []string, addressCell string) []string {
 	return nil
 }
 
+// isTotalLabel skips the pattern for addresses and other long cells, because it runs for every row.
+func isTotalLabel(cell string) bool {
+	return len(cell) <= protocol.HashSize && totalLabelPattern.MatchString(cell)
+}
+
+var errTotalWithAddress = errors.New("the row is either a total or a payment, because it has a total's label and amount, but also an address: " +
+	"remove that address, or pass the sum of all rows in --expect-total to pay it")
+
 type assetSums map[protocol.AssetID]protocol.Amount
 
 // selectAsset returns all sums if asset is nil.
@@ -68,6 +76,9 @@ type controlTotals struct {
 	leadingTotals []totalRow
 	// lastTotalLines has the line of the last row that stated each asset's total.
 	lastTotalLines map[protocol.AssetID]int
+	// firstLabeledRow is the first payment with a label such as "Total", which can be a name too.
+	firstLabeledRow Row
+	labeledRowCount int
 }
 
 func newControlTotals(assets []protocol.Asset) controlTotals {
@@ -82,6 +93,18 @@ func (c *controlTotals) addRow(row Row) error {
 	c.rowCount++
 	c.sums[row.Asset] = sum
 	c.sectionSums[row.Asset], _ = c.sectionSums[row.Asset].Add(row.Amount)
+	return nil
+}
+
+// addLabeledRow precedes addRow for a payment with a total's label. It rejects one that
+// sums the rows above it, unless all of those have such a label too.
+func (c *controlTotals) addLabeledRow(row Row) error {
+	if c.labeledRowCount++; c.labeledRowCount == 1 {
+		c.firstLabeledRow = row
+	}
+	if c.labeledRowCount <= c.rowCount && (row.Amount == c.sums[row.Asset] || row.Amount == c.sectionSums[row.Asset]) {
+		return errTotalWithAddress
+	}
 	return nil
 }
 
@@ -106,6 +129,11 @@ func (c *controlTotals) addTotalRow(total totalRow) error {
 
 // checkTotalRows is called after the last row.
 func (c *controlTotals) checkTotalRows() error {
+	if row := c.firstLabeledRow; c.labeledRowCount > 0 && c.labeledRowCount < c.rowCount {
+		if doubled, isInRange := row.Amount.Add(row.Amount); isInRange && doubled == c.sums[row.Asset] {
+			return fmt.Errorf("line %d: %w", row.Line, errTotalWithAddress)
+		}
+	}
 	for _, total := range c.leadingTotals {
 		if sum := c.sums.selectAsset(total.asset).formatSum(c.assets); sum != total.sum {
 			return fmt.Errorf("line %d: total is %s, but the rows below it sum to %s", total.line, total.sum, sum)
