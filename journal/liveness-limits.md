@@ -27,6 +27,16 @@ Sending link queries only to neighbors that were heard recently shortened one of
 
 Neither breaks a promise, and both tests are unchanged. `TestConsecutiveWithheldBlocksKeepTheLatencyLimit` runs seed 3 and is expected to fail.
 
+The whole suite has also run on seeds 1 and 2. These failures are not traced:
+
+| Scenario | Seeds | Result |
+|---|---|---|
+| `TestTimeoutsAdaptToTheDiskOfANeededValidator` | 1, 2 | Round 0 still fails once or twice in the measured minute |
+| `TestWronglySignedCopiesDelayNoOriginal` | 1, 2 | A transaction of the first heights is forwarded twice to correct validators |
+| `TestApprovedBurnOfAFrozenBalanceSucceedsOnce` | 2 | Version 5 is not active after 60 s, which its set-up requires |
+| `TestSlowValidatorsThatBecomeNeededKeepTheGapBound` | 1 | A gap of 3 s precedes the fault, against 2 s |
+| `TestLateCertificateDoesNotSplitTheLeaderlessRound` | 1 | The expected failure does not occur |
+
 ## A removed validator does not catch up
 
 Shown on real processes: its former peers refuse its key, and its log says so. That is intended, because removal must end access to the ledger, also for a stolen key. After `nerova peer add` on one validator, it caught up as a follower.
