@@ -45,10 +45,10 @@ func newCancelCommand() *cobra.Command {
 func checkCanceledDraft(command *cobra.Command, ledger *client.Client) error {
 	draft, err := offline.LoadDraft(command.Flag(transactionFlag).Value.String(), ledger.GetGenesisHash())
 	if err == nil {
-		err = draft.CheckKeyDerivation()
+		err = draft.CheckKeyDerivation(protocol.IdempotencyKey{})
 	}
 	if err != nil {
-		return fmt.Errorf("this file can no longer pay, but its payment ID may be paid or open: %w, and cancel the new file", err)
+		return fmt.Errorf("this file can no longer pay, but its payment ID may be paid or open: %w: %s, and cancel the new file", err, recreateDraftAdvice)
 	}
 	return nil
 }

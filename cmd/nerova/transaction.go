@@ -41,8 +41,9 @@ func newTransactionSignCommand() *cobra.Command {
 	signatureText := command.Flags().String("signature", "", "`hexadecimal` Ed25519 signature of the 32-byte digest, made elsewhere")
 	command.MarkFlagsOneRequired("key", "signature")
 	command.MarkFlagsMutuallyExclusive("key", "signature")
+	addExpectedKeyFlags(command)
 	return lockFirstArgument(setDraftAction(command, func(draft *offline.Draft, arguments []string) error {
-		if err := draft.CheckKeyDerivation(); err != nil {
+		if err := checkExpectedKey(command, draft); err != nil {
 			return err
 		} else if err := addSignature(command, draft, *keyFile, *signatureText); err != nil {
 			return err

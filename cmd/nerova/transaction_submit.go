@@ -23,6 +23,7 @@ func newTransactionSubmitCommand() *cobra.Command {
 	}
 	shouldWait := command.Flags().Bool("wait", false, "wait until the transaction's validity window opens")
 	addReceiptFlag(command)
+	addExpectedKeyFlags(command)
 	network := setClientAction(command, func(ledger *client.Client, arguments []string) error {
 		draft, err := offline.LoadDraft(arguments[0], ledger.GetGenesisHash())
 		if err != nil {
@@ -32,7 +33,7 @@ func newTransactionSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := checkDraftKey(command.Context(), ledger, draft); err != nil {
+		if err := checkDraftKey(command, ledger, draft); err != nil {
 			return err
 		} else if err := waitForValidity(command, ledger, draft, *shouldWait); err != nil {
 			return err
@@ -47,11 +48,11 @@ func newTransactionSubmitCommand() *cobra.Command {
 
 // checkDraftKey accepts a draft of release 4 whose key is consumed, because it can only report that
 // payment. A canceled key says nothing: it is also canceled after the ID is paid under its current key.
-func checkDraftKey(ctx context.Context, ledger *client.Client, draft *offline.Draft) error {
-	derivationError := draft.CheckKeyDerivation()
-	if derivationError == nil {
-		return nil
-	} else if status, err := ledger.GetKeyStatus(ctx, draft.Payment.Account, draft.Payment.Key); err != nil || status.Status != keyed.StatusConsumed {
+func checkDraftKey(command *cobra.Command, ledger *client.Client, draft *offline.Draft) error {
+	derivationError := checkExpectedKey(command, draft)
+	if derivationError == nil || command.Flags().Changed(paymentIDFlag) || command.Flags().Changed(idempotencyKeyFlag) {
+		return derivationError
+	} else if status, err := ledger.GetKeyStatus(command.Context(), draft.Payment.Account, draft.Payment.Key); err != nil || status.Status != keyed.StatusConsumed {
 		return derivationError
 	}
 	return nil

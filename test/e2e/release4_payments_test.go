@@ -139,6 +139,7 @@ func TestReleases4And5PayOnce(t *testing.T) {
 		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova transaction sign --key treasury.key old.json"), "earlier release")
 		p.requireExitCode(0, oldBinary+" transaction sign --key treasury.key old.json")
 		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova transaction submit old.json"), "earlier release")
+		require.Contains(p.t, p.requireExitCode(exitCodeError, "nerova transaction submit old.json --payment-id old_draft"), "release 4 created it")
 	})
 	runCase("canceled_draft", "0", func(p *payer, flags string) {
 		p.requireExitCode(0, oldBinary+createDraft+flags+" --output canceled.json; "+oldBinary+" transaction sign --key treasury.key canceled.json")

@@ -9,7 +9,6 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/node/api/apitest"
-	"nerova.example/ledger/internal/testnet/knownissue"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/payment"
@@ -83,5 +82,9 @@ func TestDraftOfThePublishedRelease5CanBeSigned(t *testing.T) {
 	require.NoError(t, err)
 	draft := newTestDraft(t) // Its nonce has no prefix.
 	draft.Payment.Key = id.Key()
-	knownissue.ExpectFailure(t, "earlier release", func(t require.TestingT) { require.NoError(t, draft.CheckKeyDerivation()) })
+	require.NoError(t, draft.CheckKeyDerivation(id.Key()))
+
+	draft.Payment.Key = payment.DeriveRelease4Key("rent", protocol.Transfer{Amount: protocol.NewAmount(1)}, "")
+	require.ErrorContains(t, draft.CheckKeyDerivation(id.Key()), "release 4 created it")
+	require.ErrorContains(t, draft.CheckKeyDerivation(protocol.IdempotencyKey{}), "earlier release")
 }

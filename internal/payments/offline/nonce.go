@@ -3,6 +3,8 @@ package offline
 import (
 	"fmt"
 	"math/rand/v2"
+
+	"nerova.example/ledger/protocol"
 )
 
 // noncePrefix is the upper half of the nonce of every new draft. The first build of release 5
@@ -28,10 +30,15 @@ func (d *Draft) HasPlainKey() bool {
 
 // CheckKeyDerivation rejects a payment whose key release 4 may have derived from a payment ID.
 // The file lacks that ID, so nothing shows whether it is paid or canceled under its current key.
-func (d *Draft) CheckKeyDerivation() error {
-	if key := d.Payment.Key; len(d.Payment.Legs) == 0 || key.IsZero() || key.Index != 0 || d.Body.Nonce>>32 == noncePrefix {
+// expectedKey is zero, or the plain key or the current key of the payment ID that the user has named.
+func (d *Draft) CheckKeyDerivation(expectedKey protocol.IdempotencyKey) error {
+	switch key := d.Payment.Key; {
+	case key == expectedKey:
+		return nil
+	case !expectedKey.IsZero():
+		return fmt.Errorf("transaction %s has another payment ID or idempotency key, or release 4 created it", d.Body.ComputeID())
+	case len(d.Payment.Legs) == 0 || key.Index != 0 || d.Body.Nonce>>32 == noncePrefix:
 		return nil
 	}
-	return fmt.Errorf("an earlier release or build created transaction %s, whose idempotency key %s could pay a payment ID a second time: "+
-		"run 'nerova transaction create' again, with this build and the same --payment-id or --idempotency-key and contents", d.Body.ComputeID(), d.Payment.Key)
+	return fmt.Errorf("an earlier release or build created transaction %s, whose idempotency key could pay a payment ID a second time", d.Body.ComputeID())
 }
