@@ -17,6 +17,7 @@ func serveAdministration(options node.Options, running service, metrics http.Han
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	registerStorageWarnings(mux, running)
 	if running, isNode := running.(*node.Node); isNode {
 		registerMaintenance(mux, running)
 		registerBackup(mux, running)

@@ -14,7 +14,6 @@ import (
 const repairPath = "/repair"
 
 func registerMaintenance(mux *http.ServeMux, running *node.Node) {
-	registerStorageWarnings(mux, running)
 	mux.HandleFunc("POST "+repairPath, func(w http.ResponseWriter, _ *http.Request) {
 		if isNeededForQuorum(running.GetStatus(), running.GetSystem().NextValidators) {
 			http.Error(w, "nothing was changed: this validator is voting, and the network has no quorum without it; "+

@@ -17,7 +17,7 @@ import (
 // Other releases call this path, so its encoding, a JSON array of strings, never changes.
 const storageWarningsPath = "/storage/warnings"
 
-func registerStorageWarnings(mux *http.ServeMux, running *node.Node) {
+func registerStorageWarnings(mux *http.ServeMux, running service) {
 	mux.HandleFunc("POST "+storageWarningsPath, func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(running.GetStatus().Storage.ListWarnings()) // The caller detects a truncated response.
 	})
