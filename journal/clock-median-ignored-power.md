@@ -8,6 +8,8 @@
 
 **Fix.** A validator weights the median by power. A follower has no power, and still counts each peer and itself once.
 
-**Cost.** None measured; the median is computed once in each round.
+**What failed.** The first fix used only the weighted median. A second model then set the clock of a release 4 validator with half of the power 7 s ahead. That validator deferred to the three others by count, they deferred to it by power, and nobody proposed. So within 10 s of the weighted median, the nearer of the two medians counts.
 
-**Test.** `TestClockSkewIsWeightedByPower`.
+**Cost.** None measured; the medians are computed once in each round.
+
+**Test.** `TestClockSkewIsWeightedByPower` and `TestAcceptableClockOfMostValidatorsIsNotSkewed`.

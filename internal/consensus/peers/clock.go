@@ -21,16 +21,21 @@ func measureClockStep(originMs uint64, now time.Duration, wallTimeMs uint64) tim
 // MeasureClockSkew updates ClockSkew from the sessions with the current validators.
 func (t *Table) MeasureClockSkew() {
 	v := t.current
-	t.clockSkew = t.measureSkewAgainst(v.members, func(peer *Peer) uint64 {
-		if !v.IsValidator() {
-			return getEqualWeight(peer)
-		}
+	t.clockSkew = t.measureSkewAgainst(v.members, getEqualWeight)
+	if !v.IsValidator() {
+		return
+	}
+	weightedSkew := t.measureSkewAgainst(v.members, func(peer *Peer) uint64 {
 		index, _ := v.FindIndex(peer)
 		return v.validators.At(index).Power
 	})
+	// Power decides whether a block's time is accepted. Within that tolerance either median suffices:
+	// earlier builds use the unweighted one, and two groups that deferred to each other would leave no proposer.
+	if weightedSkew.Abs() > ClockTolerance || weightedSkew.Abs() < t.clockSkew.Abs() {
+		t.clockSkew = weightedSkew
+	}
 }
 
-// getEqualWeight weights the clocks of a follower, which has no power, and of its peers.
 func getEqualWeight(*Peer) uint64 { return 1 }
 
 // measureSkewAgainst returns the local clock minus the weighted median clock of this node and the

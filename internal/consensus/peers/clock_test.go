@@ -78,3 +78,9 @@ func TestClocksOfOverOneThirdAreNotOverruled(t *testing.T) {
 	require.False(t, newClockView(t, []uint64{17, 17, 33, 33}, 0, time.Hour, time.Hour).AcceptsBlockTime(wallTimeMs, wallTimeMs+hourMs, wallTimeMs+hourMs))
 	require.True(t, newClockView(t, []uint64{16, 17, 34, 33}, 0, time.Hour).AcceptsBlockTime(wallTimeMs, wallTimeMs+hourMs, wallTimeMs+hourMs))
 }
+
+func TestAcceptableClockOfMostValidatorsIsNotSkewed(t *testing.T) {
+	table := newClockView(t, []uint64{10, 10, 10, 40}, 0, 0, 7*time.Second).table
+	table.MeasureClockSkew()
+	require.Zero(t, table.ClockSkew())
+}
