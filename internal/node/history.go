@@ -54,7 +54,7 @@ func listWrittenDirectories(home string) []string {
 // ListVolumes returns each volume of the data directory once, that of the block log first.
 func ListVolumes(home string) (volumes []vfs.Volume, err error) {
 	for _, directory := range listWrittenDirectories(home) {
-		volume, err := vfs.GetVolumeWithinQuota(directory)
+		volume, err := vfs.GetVolume(directory)
 		if err != nil {
 			return nil, err
 		}
@@ -67,7 +67,7 @@ func ListVolumes(home string) (volumes []vfs.Volume, err error) {
 
 // MeasureSpareSize implements statement.Source.
 func (n *Node) MeasureSpareSize(directory string) (int64, error) {
-	volume, err := vfs.GetVolumeWithinQuota(directory)
+	volume, err := vfs.GetVolume(directory)
 	return n.network.retainer.ComputeSpareSize(volume), err
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/platform/vfs"
 )
 
 func TestVolumesReflectTheQuotaOfABtrfsSubvolume(t *testing.T) {
@@ -30,5 +32,12 @@ func TestVolumesReflectTheQuotaOfABtrfsSubvolume(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 64<<20, volumes[0].TotalSize)
 		require.InDelta(t, 44<<20, volumes[0].AvailableSize, 2<<20)
+		// Backups and restores measure the same sizes, and the subvolume still shares the space of its pool.
+		subvolume, err := vfs.GetVolume(filepath.Join(home, "backup"))
+		require.NoError(t, err)
+		require.InDelta(t, 44<<20, subvolume.AvailableSize, 2<<20)
+		pool, err := vfs.GetVolume(mountPoint)
+		require.NoError(t, err)
+		require.True(t, subvolume.MayShareSpace(pool))
 	}
 }

@@ -71,7 +71,7 @@ func (s *Synchronizer) checkSpace() error {
 		return err
 	}
 	for index, directory := range listWrittenDirectories(s.options.Home) {
-		volume, err := vfs.GetVolumeWithinQuota(directory)
+		volume, err := vfs.GetVolume(directory)
 		if err == nil {
 			err = vfs.ProbeSpace(directory, probeFileCount, min(volume.TotalSize/probeDivisor, maxProbeSize)/probeFileCount)
 		}

@@ -17,17 +17,21 @@ type Volume struct {
 	Device uint64
 	// AvailableSize excludes the bytes that are reserved for root.
 	TotalSize, AvailableSize int64
+	// sizeBeyondQuota is the available space of the pool that AvailableSize excludes.
+	sizeBeyondQuota int64
 }
 
 // MayShareSpace reports whether a write to v may reduce the space of other. Btrfs subvolumes, ZFS
 // datasets and overlays each have their own device, but report the available size of their pool.
 // The tolerance covers the writes between the two measurements.
 func (v Volume) MayShareSpace(other Volume) bool {
-	smaller, larger := min(v.AvailableSize, other.AvailableSize), max(v.AvailableSize, other.AvailableSize)
+	poolSize, otherPoolSize := v.AvailableSize+v.sizeBeyondQuota, other.AvailableSize+other.sizeBeyondQuota
+	smaller, larger := min(poolSize, otherPoolSize), max(poolSize, otherPoolSize)
 	return v.Device == other.Device || larger-smaller <= larger/100
 }
 
 // GetVolume returns the volume that holds path, or that would hold it once created.
+// Its sizes respect the quota of a Btrfs subvolume, which statfs omits.
 func GetVolume(path string) (Volume, error) {
 	path = findExistingAncestor(path)
 	var file unix.Stat_t
@@ -36,16 +40,11 @@ func GetVolume(path string) (Volume, error) {
 		return Volume{}, &os.PathError{Op: "statfs", Path: path, Err: err}
 	}
 	device, blockSize := uint64(file.Dev), getBlockSize(&volume) //nolint:unconvert // The type of Dev depends on the system.
-	return Volume{Device: device, TotalSize: int64(volume.Blocks) * blockSize, AvailableSize: int64(volume.Bavail) * blockSize}, nil
-}
-
-// GetVolumeWithinQuota is GetVolume whose sizes also respect the quota of a Btrfs subvolume, which statfs omits.
-func GetVolumeWithinQuota(path string) (Volume, error) {
-	volume, err := GetVolume(path)
-	if err == nil {
-		applyQuota(findExistingAncestor(path), &volume)
-	}
-	return volume, err
+	poolSize := int64(volume.Bavail) * blockSize
+	result := Volume{Device: device, TotalSize: int64(volume.Blocks) * blockSize, AvailableSize: poolSize}
+	applyQuota(path, &result)
+	result.sizeBeyondQuota = poolSize - result.AvailableSize
+	return result, nil
 }
 
 // CheckWritableDirectory checks that the effective user can create files in directory,
