@@ -148,12 +148,18 @@ One entry for each design decision: the problem, the options with their numbers,
 - [approval-reported-twice](approval-reported-twice.md): Two runs of one approval both report a new payment.
 - [approvals-of-replaced-keys](approvals-of-replaced-keys.md): Approvals survive the replacement of a governance key.
 - [archive-behind-a-snapshot](archive-behind-a-snapshot.md): An archive stalls once its only seed has loaded a snapshot.
+- [archive-restore-transitions](archive-restore-transitions.md): A damaged transition file kept an archive from restoring.
 - [archived-blocks-overwritten](archived-blocks-overwritten.md): Pruning overwrote archived blocks after a restore.
+- [authority-certificate-home-commands](authority-certificate-home-commands.md): Commands with `--home` rejected an authority's certificate.
 - [backup-linked-damage](backup-linked-damage.md): An incremental backup linked a damaged file.
+- [backup-was-not-verified](backup-was-not-verified.md): `backup` succeeded although `restore` refused its result.
 - [burn-took-oldest-amount](burn-took-oldest-amount.md): `burn-frozen` took the oldest approved amount.
+- [cancel-without-settlement-assets](cancel-without-settlement-assets.md): A payer who had held none of a settlement's assets could not cancel it.
 - [canceled-id-paid](canceled-id-paid.md): A canceled ID was paid.
 - [catch-up-duplicate-requests](catch-up-duplicate-requests.md): Catch-up filled a slow link with duplicates.
+- [checkpoint-below-abandoned-end](checkpoint-below-abandoned-end.md): A low checkpoint accepted the abandoned chain's later blocks.
 - [client-verified-both-forks](client-verified-both-forks.md): The Go client verified both sides of a fork.
+- [clock-median-ignored-power](clock-median-ignored-power.md): Wrong clocks on 3% of the power stopped all payments.
 - [clock-step-stops-payments](clock-step-stops-payments.md): A step of a needed validator's clock stopped payments for up to 45 s.
 - [close-missed-status](close-missed-status.md): `Close` did not end `GetStatus`.
 - [concurrent-client-files](concurrent-client-files.md): Concurrent commands lost a signature, a receipt or results.
@@ -166,20 +172,24 @@ One entry for each design decision: the problem, the options with their numbers,
 - [early-submission-reported-unknown](early-submission-reported-unknown.md): An early `transaction submit` said that the transaction may be committed.
 - [emptied-account-cancels-throttled](emptied-account-cancels-throttled.md): A payment file that emptied its account ran at 100 rows a second.
 - [enacted-proposal-status](enacted-proposal-status.md): An enacted proposal was reported as closed.
+- [ended-call-reported-as-server-error](ended-call-reported-as-server-error.md): A call that ended before its handler got HTTP status 500.
 - [error-reply-size](error-reply-size.md): Error replies took memory outside the budget.
 - [failed-lookup-refuses-all-waiters](failed-lookup-refuses-all-waiters.md): One failed receipt lookup ended the wait of every client.
+- [failure-receipt-blocked-repetition](failure-receipt-blocked-repetition.md): A failure receipt blocked the repetition of a payment.
 - [false-expiry](false-expiry.md): A false expiry was believed.
 - [follower-signing-status](follower-signing-status.md): The quorum check counted a follower that could not sign.
 - [full-validator-served-no-blocks](full-validator-served-no-blocks.md): A full validator served no blocks to the archive that it waited for.
 - [gomemlimit-disabled-shedding](gomemlimit-disabled-shedding.md): GOMEMLIMIT disabled load shedding.
 - [greedy-clients-exhaust-budgets](greedy-clients-exhaust-budgets.md): A few clients together left no memory or connection for the others.
 - [handshake-flood-evicts-peers](handshake-flood-evicts-peers.md): A flood of connections evicted the handshakes of validators.
+- [home-unlocked-while-waiting-for-space](home-unlocked-while-waiting-for-space.md): A node that waited for space under its mark released its home.
 - [inactive-feature-refusal-withheld](inactive-feature-refusal-withheld.md): The refusal of an inactive feature was withheld until the expiry.
 - [incomplete-backup-and-restore-checks](incomplete-backup-and-restore-checks.md): Backup and restore omitted three checks.
 - [incomplete-backup-verified](incomplete-backup-verified.md): A backup that had lost its newest blocks verified.
 - [interrupted-tail-repair](interrupted-tail-repair.md): An interrupted repair dropped the newest block file.
 - [issuer-cancels-count-as-unfunded](issuer-cancels-count-as-unfunded.md): An issuer's cancels were limited to 100 a second.
 - [json-block-part-size](json-block-part-size.md): JSON parts of a block exceeded max_message_size.
+- [last-row-after-conflict](last-row-after-conflict.md): A file sent its last row after a conflict.
 - [limited-token-expiry-hidden](limited-token-expiry-hidden.md): A limited token expired without notice.
 - [limited-token-fails-stream](limited-token-fails-stream.md): One excluded transaction failed a limited token's other payments.
 - [limits-without-a-fix](limits-without-a-fix.md): Limits that have no fix.
@@ -190,6 +200,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [marker-deposits-not-refunded](marker-deposits-not-refunded.md): Deposits of a killed run of release 3 were not refunded.
 - [memory-high-ignored](memory-high-ignored.md): The memory budget ignored `memory.high`.
 - [migration-omitted-rows](migration-omitted-rows.md): A migration omitted an unpaid row, or exported an invalid ID.
+- [minority-clocks-set-block-time](minority-clocks-set-block-time.md): Wrong clocks on less than a quorum committed a wrong block time.
 - [missing-home-files](missing-home-files.md): A node could not start after a disk replacement, or survive a repair beside a bad tokens file.
 - [needless-fchown](needless-fchown.md): A needless fchown stopped the node.
 - [old-state-accepted](old-state-accepted.md): Clients accepted old state as current.
@@ -204,11 +215,13 @@ One entry for each design decision: the problem, the options with their numbers,
 - [permanent-state-of-one-client](permanent-state-of-one-client.md): One client can add about 40 GB of permanent state a day.
 - [plain-key-conflict](plain-key-conflict.md): --idempotency-key reported other contents as an earlier payment.
 - [pruning-without-a-verified-copy](pruning-without-a-verified-copy.md): Pruning deleted blocks of which no verified copy existed.
+- [published-release-5-draft-refused](published-release-5-draft-refused.md): Transaction files of the published release 5 were refused.
 - [pulls-fill-slow-link](pulls-fill-slow-link.md): Pulls kept a slow link saturated.
 - [read-error-disowned-blocks](read-error-disowned-blocks.md): A transient read error made a node disown its older blocks.
 - [readmitted-validator-governance](readmitted-validator-governance.md): Admitting a key again returned its governance to the voting key.
 - [ready-while-paused](ready-while-paused.md): /readyz passed on a node that refused every payment.
 - [receipt-lookups-charged-wrongly](receipt-lookups-charged-wrongly.md): Receipt lookups were free while pending, and delayed payments once answered.
+- [recovering-node-taken-for-release-3](recovering-node-taken-for-release-3.md): A recovering node was taken for release 3.
 - [recovering-nodes-exchange-no-blocks](recovering-nodes-exchange-no-blocks.md): Recovering nodes did not exchange their last blocks.
 - [refused-signatures-stall-other-clients](refused-signatures-stall-other-clients.md): One client's refused transactions delayed the payments of all others.
 - [relayed-clock-offset-saturates](relayed-clock-offset-saturates.md): A clock that was over a day off stopped payments if a link was relayed.
@@ -220,6 +233,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [repeated-mint-consumed](repeated-mint-consumed.md): A repeated mint read as consumed under a limited token.
 - [repeated-payment-hang](repeated-payment-hang.md): One failed node made a repeated payment hang.
 - [repeated-restore](repeated-restore.md): A repeated restore named the wrong previous files.
+- [restore-accepted-abandoned-chain](restore-accepted-abandoned-chain.md): A restore installed an abandoned chain, and the node hung.
 - [restore-dropped-archive-history](restore-dropped-archive-history.md): A restore removed an archive's old blocks.
 - [restore-dropped-newer-blocks](restore-dropped-newer-blocks.md): A restore dropped the last copy of newer blocks.
 - [restore-ignored-read-error](restore-ignored-read-error.md): A read error during a restore dropped an archive's newer blocks.
@@ -229,15 +243,21 @@ One entry for each design decision: the problem, the options with their numbers,
 - [revoked-token-returns-after-rollback](revoked-token-returns-after-rollback.md): A token of release 4 worked again after a revocation by release 3.
 - [rollback-pruning-reported-as-damage](rollback-pruning-reported-as-damage.md): Pruning during a rollback was reported as damage.
 - [rows-sent-despite-checks](rows-sent-despite-checks.md): A payment file sent rows after a conflict or without funds.
+- [seed-clock-dropped-payments](seed-clock-dropped-payments.md): A seed whose clock was ahead dropped its follower's payments.
 - [seed-clock-stops-follower](seed-clock-stops-follower.md): A follower refused every client if the clock of its only seed was ahead.
 - [seed-follower-never-snapshots](seed-follower-never-snapshots.md): A follower that seeded another never loaded a snapshot.
 - [settlement-of-new-payer](settlement-of-new-payer.md): A settlement of a new payer was never submitted.
+- [shared-range-conflict](shared-range-conflict.md): A reused key's conflict was missed in a shared range.
 - [signer-omits-account](signer-omits-account.md): A co-signer who omitted --from paid an ID again.
+- [silenced-disk-alert](silenced-disk-alert.md): The alert for a filling disk could not fire.
+- [silent-peer-hid-the-network-height](silent-peer-hid-the-network-height.md): A follower that waited for a snapshot kept its seed from loading one.
 - [skipped-round-cost](skipped-round-cost.md): A skipped round still cost an fsync and a message delay.
 - [slow-archive-fences-validator](slow-archive-fences-validator.md): A slow archive could fence a needed validator.
 - [slow-fsync-livelock](slow-fsync-livelock.md): No block committed if a needed validator's fsync took over 2 s.
+- [slow-link-statement](slow-link-statement.md): A slow link never completed a page of a statement.
 - [slow-signer-never-paid](slow-signer-never-paid.md): A slow signer never paid a file.
-- [snapshot-leases](snapshot-leases.md): Peers' leases can take every snapshot slot.
+- [snapshot-leases](snapshot-leases.md): Peers' leases could take every snapshot slot.
+- [statement-age-without-header](statement-age-without-header.md): The Go SDK accepted an outdated statement without a header.
 - [statement-search-cost](statement-search-cost.md): The search for a payment of release 4 slowed every payment, and missed mints.
 - [statement-search-oscillated](statement-search-oscillated.md): The search for a payment of release 4 missed the newest entry.
 - [stream-refusal-of-paid-transfer](stream-refusal-of-paid-transfer.md): A stream ended with a final refusal, and its transfer was paid.
@@ -245,15 +265,21 @@ One entry for each design decision: the problem, the options with their numbers,
 - [suspended-machine-old-state](suspended-machine-old-state.md): Old state counted as current after a suspension.
 - [suspension-after-power-loss](suspension-after-power-loss.md): Correct proposers were suspended after a power loss.
 - [timeouts-never-grow](timeouts-never-grow.md): Timeouts grew and shrank too slowly.
+- [total-row-with-address](total-row-with-address.md): A total row with an address was read as a payment.
 - [transient-read-errors](transient-read-errors.md): A transient read error erased the mark or halted the network.
 - [transient-state-read-error](transient-state-read-error.md): A transient read error on every validator halted the network.
 - [typescript-calls-never-ended](typescript-calls-never-ended.md): TypeScript calls skipped nodes and outlasted their timeout.
+- [typescript-reconciliation-timeout](typescript-reconciliation-timeout.md): A long statement could not be reconciled in TypeScript.
 - [typescript-rejected-genuine-receipts](typescript-rejected-genuine-receipts.md): Concurrent calls of a new TypeScript client rejected genuine receipts.
 - [typescript-slow-after-halt](typescript-slow-after-halt.md): A TypeScript client stayed unusable for a minute after a halt.
+- [typescript-stalled-response](typescript-stalled-response.md): A stalled response outlasted TypeScript's timeouts.
+- [unarchived-blocks-not-served](unarchived-blocks-not-served.md): An archive could not fetch the blocks that peers kept for it.
 - [undecodable-request-lacks-refusal](undecodable-request-lacks-refusal.md): An undecodable request had no refusal detail.
 - [undetected-restores](undetected-restores.md): Restores that escaped the fence.
 - [unmeasured-space-shortage](unmeasured-space-shortage.md): A quota ended the process, and other shortages closed the API in a loop.
 - [unproven-answers](unproven-answers.md): One node could falsify an answer that has no proof.
 - [unproven-refusals](unproven-refusals.md): Refusals without proof.
 - [unreadable-small-files](unreadable-small-files.md): An unreadable manifest or signer file ended every start.
+- [validator-knows-no-current-key](validator-knows-no-current-key.md): A validator that knew no current key never reconnected.
+- [wrong-account-recorded](wrong-account-recorded.md): One wrong --from made a key need the flag for ever.
 - [wrong-clock-empty-blocks](wrong-clock-empty-blocks.md): Only empty blocks committed if a needed validator's clock was wrong.
