@@ -33,16 +33,43 @@ func newCancelCommand() *cobra.Command {
 	keyFiles := addSigningFlags(command)
 	contents, build := addCancelFlags(command)
 	setClientAction(command, func(ledger *client.Client, _ []string) error {
-		if err := submitPayment(command, ledger, *keyFiles, contents, build); err != nil || !command.Flags().Changed(transactionFlag) {
-			return err
+		if command.Flags().Changed(transactionFlag) {
+			return cancelDraft(command, ledger, *keyFiles, build)
 		}
-		return checkCanceledDraft(command, ledger)
+		return submitPayment(command, ledger, *keyFiles, contents, build)
 	})
 	return command
 }
 
-// checkCanceledDraft fails for a file of release 4, whose key is not that of its payment ID.
-func checkCanceledDraft(command *cobra.Command, ledger *client.Client) error {
+// cancelDraft cancels the key of --transaction, and then release 4's key of its payment ID.
+// It fails for a file of release 4, whose key is not that of its payment ID.
+func cancelDraft(command *cobra.Command, ledger *client.Client, keyFiles []string, build buildOperationFunc) error {
+	sender, signers, err := loadSender(command, ledger, keyFiles)
+	if err != nil {
+		return err
+	}
+	operation, err := build(command, ledger, sender)
+	if err != nil {
+		return err
+	}
+	transaction, err := ledger.SignFor(sender, operation, signers...)
+	if err != nil {
+		return err
+	}
+	cancel, err := buildDraft(command, ledger, transaction.Body(), nil)
+	if err != nil {
+		return err
+	}
+	for _, oldCancel := range cancel.Release4Cancels {
+		for _, signer := range signers {
+			if err := oldCancel.Sign(signer); err != nil {
+				return err
+			}
+		}
+	}
+	if err := submitDraft(command, ledger, cancel, transaction); err != nil {
+		return err
+	}
 	draft, err := offline.LoadDraft(command.Flag(transactionFlag).Value.String(), ledger.GetGenesisHash())
 	if err == nil {
 		err = draft.CheckKeyDerivation(protocol.IdempotencyKey{})
@@ -59,8 +86,8 @@ func newCancelDraftCommand() *cobra.Command {
 		Short:   "Write an unsigned cancel of a payment ID or an idempotency key",
 		Example: "  nerova transaction create cancel --from nrv5c1e... --signer nrvpub3b6a... --payment-id rent-2027-01 --to nrv7d2a... --amount 900 --asset EUR --output cancel.json",
 	}
-	_, build := addCancelFlags(command)
-	return setAccountDraftAction(command, build)
+	contents, build := addCancelFlags(command)
+	return setPaymentDraftAction(command, contents.listOperations, build)
 }
 
 func addCancelFlags(command *cobra.Command) (*paymentFlags, buildOperationFunc) {

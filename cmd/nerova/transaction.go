@@ -143,13 +143,20 @@ func printDraft(command *cobra.Command, draft *offline.Draft) error {
 		ValidFromMs uint64                 `json:"valid_from_ms"`
 		ExpiryMs    uint64                 `json:"expiry_ms"`
 		paymentReport
-		Signers signerReports `json:"signers"`
+		Signers       signerReports   `json:"signers"`
+		CancelDigests []protocol.Hash `json:"release_4_cancel_digests,omitempty"`
 	}{ID: id, Digest: id.Digest(), ValidFromMs: draft.GetValidFromMs(), ExpiryMs: id.ExpiryMs()}
 	report.paymentReport = describePayment(draft.Payment, draft.Assets)
 	report.Signers = describeSigners(draft.Body.Signers, draft.HasSignature)
+	for _, cancel := range draft.Release4Cancels {
+		report.CancelDigests = append(report.CancelDigests, cancel.Body.ComputeID().Digest())
+	}
 	return printResult(command, report, func(w io.Writer) {
 		fmt.Fprintf(w, "Transaction:\t%s\nValid:\tfrom %s to %s\n", id, formatUnixMs(report.ValidFromMs), formatUnixMs(report.ExpiryMs))
 		report.writeText(w)
+		if len(draft.Release4Cancels) > 0 {
+			fmt.Fprintf(w, "Payment ID:\t%s, which the file also closes for release 4\n", draft.Release4Cancels[0].Target.ID)
+		}
 		report.Signers.writeText(w)
 	})
 }

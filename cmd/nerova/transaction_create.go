@@ -32,12 +32,18 @@ func newPaymentDraftCommand(kind protocol.Kind, name, exampleRecipient string) *
 		Short:   "Write an unsigned " + name,
 		Example: "  nerova transaction create " + name + " --signer nrvpub3b6a..." + exampleRecipient + " --amount 12.50 --asset EUR --expires 2h --output " + name + ".json",
 	}
-	return setAccountDraftAction(command, addPaymentFlags(command, kind).buildOperation)
+	contents := addPaymentFlags(command, kind)
+	return setPaymentDraftAction(command, contents.listOperations, contents.buildOperation)
 }
 
 func setAccountDraftAction(command *cobra.Command, build buildOperationFunc) *cobra.Command {
+	return setPaymentDraftAction(command, nil, build)
+}
+
+// setPaymentDraftAction needs listOperations if command has --payment-id.
+func setPaymentDraftAction(command *cobra.Command, listOperations listOperationsFunc, build buildOperationFunc) *cobra.Command {
 	addFromFlag(command)
-	return setCreateAction(command, func(ledger *client.Client, signers []protocol.PublicKey) (protocol.Operation, []protocol.PublicKey, error) {
+	return setCreateAction(command, listOperations, func(ledger *client.Client, signers []protocol.PublicKey) (protocol.Operation, []protocol.PublicKey, error) {
 		sender, err := parseSender(command, ledger, signers)
 		if err != nil {
 			return nil, nil, err
@@ -77,7 +83,7 @@ func authorizeOperation(
 // buildDraftFunc returns an operation and its signers in the required order.
 type buildDraftFunc func(ledger *client.Client, signers []protocol.PublicKey) (protocol.Operation, []protocol.PublicKey, error)
 
-func setCreateAction(command *cobra.Command, build buildDraftFunc) *cobra.Command {
+func setCreateAction(command *cobra.Command, listOperations listOperationsFunc, build buildDraftFunc) *cobra.Command {
 	if command.Args == nil {
 		command.Args = cobra.NoArgs
 	}
@@ -102,20 +108,28 @@ func setCreateAction(command *cobra.Command, build buildDraftFunc) *cobra.Comman
 			return err
 		}
 		nonce := offline.GenerateNonce(flags.Changed(idempotencyKeyFlag))
-		return createDraft(command, ledger, protocol.NewBody(ledger.GetGenesisHash(), expiryMs, nonce, operation, signers...), *outputPath)
+		return createDraft(command, ledger, protocol.NewBody(ledger.GetGenesisHash(), expiryMs, nonce, operation, signers...), listOperations, *outputPath)
 	})
 	return command
 }
 
-func createDraft(command *cobra.Command, ledger *client.Client, body protocol.Body, path string) error {
+func buildDraft(command *cobra.Command, ledger *client.Client, body protocol.Body, listOperations listOperationsFunc) (*offline.Draft, error) {
+	proof, err := fetchChainProof(command, ledger, body)
+	if err != nil {
+		return nil, err
+	}
+	draft, err := offline.NewDraft(body, proof)
+	if err != nil {
+		return nil, err
+	}
+	return draft, addRelease4Cancels(command, ledger, draft, listOperations)
+}
+
+func createDraft(command *cobra.Command, ledger *client.Client, body protocol.Body, listOperations listOperationsFunc, path string) error {
 	if err := checkNewFile("output", path); err != nil {
 		return err
 	}
-	proof, err := fetchChainProof(command, ledger, body)
-	if err != nil {
-		return err
-	}
-	draft, err := offline.NewDraft(body, proof)
+	draft, err := buildDraft(command, ledger, body, listOperations)
 	if err != nil {
 		return err
 	}

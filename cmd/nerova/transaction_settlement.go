@@ -30,12 +30,15 @@ func newSettlementDraftCommand() *cobra.Command {
 	path := command.Flags().String("file", "", "CSV `file` of the legs")
 	cobra.CheckErr(command.MarkFlagRequired("file"))
 	format, details := addCSVFlags(command), addDetailFlags(command, settlement.Kind)
-	return setCreateAction(command, func(ledger *client.Client, keys []protocol.PublicKey) (_ protocol.Operation, _ []protocol.PublicKey, err error) {
+	var operation settlement.Settlement
+	listOperations := func(*cobra.Command, *client.Client, protocol.Address) ([]protocol.Operation, error) {
+		return []protocol.Operation{operation}, nil
+	}
+	return setCreateAction(command, listOperations, func(ledger *client.Client, keys []protocol.PublicKey) (_ protocol.Operation, _ []protocol.PublicKey, err error) {
 		if format.Assets, err = fetchAssets(command, ledger); err != nil {
 			return nil, nil, err
 		}
-		operation, err := readLegs(*path, *format)
-		if err != nil {
+		if operation, err = readLegs(*path, *format); err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", *path, err)
 		}
 		if command.Flags().Changed(idempotencyKeyFlag) {

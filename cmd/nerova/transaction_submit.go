@@ -40,7 +40,7 @@ func newTransactionSubmitCommand() *cobra.Command {
 		} else if err := checkOtherPayers(command.Context(), ledger, draft); err != nil {
 			return err
 		}
-		return submitTransaction(command, ledger, transaction)
+		return submitDraft(command, ledger, draft, transaction)
 	})
 	command.PreRun = func(*cobra.Command, []string) { network.isLongRunning = *shouldWait }
 	return command

@@ -174,7 +174,8 @@ func TestRelease4AndOfflineSignersPayOnce(t *testing.T) {
 	first, second := protocol.Address{1}, protocol.Address{2}
 	p.requireExitCode(0, "nerova transaction create transfer --asset EUR --amount 1 --payment-id draft --output draft.json --to "+first.String()+signer+
 		"; nerova transaction sign --key treasury.key draft.json; nerova transaction submit draft.json")
-	repeatWithRelease4("draft", first)
+	p.requireExitCode(exitCodeTransactionFailed, getReleasePath(4)+" transfer --key treasury.key --asset EUR --amount 1 --payment-id draft --to "+first.String())
+	require.Equal(t, "100", p.getUnits(first, 0))
 	file := " --file " + writeLines(t, "payment_id,to,asset,amount", "approved,"+second.String()+",EUR,1.00")
 	p.requireExitCode(0, "nerova approval create --output a.approval"+file+signer+"; nerova approval sign --key treasury.key a.approval; nerova transfer --approval a.approval"+file)
 	repeatWithRelease4("approved", second)
@@ -182,8 +183,25 @@ func TestRelease4AndOfflineSignersPayOnce(t *testing.T) {
 	contents := " --asset EUR --amount 1 --payment-id canceled --to " + third.String()
 	p.requireExitCode(0, "nerova transaction create cancel --output cancel.json"+contents+signer+
 		"; nerova transaction sign --key treasury.key cancel.json; nerova transaction submit cancel.json; "+getReleasePath(4)+" transfer --key treasury.key"+contents+" || true")
-	units := p.getUnits(third, 0)
-	knownissue.ExpectFailure(t, "paid after its cancel", func(t require.TestingT) { require.Equal(t, "0", units, "paid after its cancel") })
+	require.Equal(t, "0", p.getUnits(third, 0), "paid after its cancel")
+
+	const exitCodeKeyConsumed = 6
+	payWithRelease4 := getReleasePath(4) + " transfer --key treasury.key"
+	contents = " --asset EUR --amount 1 --to " + third.String() + " --payment-id "
+	p.requireExitCode(0, "nerova transaction create transfer --output stopped.json"+contents+"stopped"+signer+
+		"; nerova cancel --key treasury.key --asset EUR --transaction stopped.json")
+	p.requireExitCode(exitCodeTransactionFailed, payWithRelease4+contents+"stopped")
+	p.requireExitCode(0, "nerova transaction create cancel --output late.json"+contents+"late"+signer+
+		"; nerova transaction sign --key treasury.key late.json; "+payWithRelease4+contents+"late")
+	p.requireExitCode(exitCodeKeyConsumed, "nerova transaction submit late.json")
+
+	fourth := protocol.Address{4}
+	leg := treasury.Address().String() + "," + fourth.String() + ",EUR,1.00"
+	create := " transaction create settlement --payment-id swap --signer " + treasury.String() + " --file " + writeLines(t, "from,to,asset,amount", leg, leg)
+	p.requireExitCode(0, getReleasePath(4)+create+" --output old.json; "+getReleasePath(4)+" transaction sign --key treasury.key old.json; "+
+		"nerova"+create+" --output new.json; nerova transaction sign --key treasury.key new.json; nerova transaction submit new.json")
+	p.requireExitCode(exitCodeTransactionFailed, getReleasePath(4)+" transaction submit old.json")
+	require.Equal(t, "200", p.getUnits(fourth, 0))
 }
 
 func TestRelease4CannotPayDuringAPayment(t *testing.T) {

@@ -25,10 +25,13 @@ const (
 // document has no readable copy of the payment, which could differ from the
 // bytes that are signed.
 type document struct {
-	Format     string                                    `json:"format"`
-	Body       []byte                                    `json:"body"`
-	Signatures map[protocol.PublicKey]protocol.Signature `json:"signatures"`
-	ChainProof []byte                                    `json:"chain_proof"`
+	Format string `json:"format"`
+	// Earlier builds reject unknown names, but ignore letter case. They read this field
+	// as Body and then overwrite it, so it must come first.
+	Release4Cancels []byte                                    `json:"BODY,omitempty"`
+	Body            []byte                                    `json:"body"`
+	Signatures      map[protocol.PublicKey]protocol.Signature `json:"signatures"`
+	ChainProof      []byte                                    `json:"chain_proof"`
 }
 
 // Draft is an operation of an account with the verified signatures that it has so far.
@@ -37,6 +40,8 @@ type Draft struct {
 	Payment payment.Payment
 	// Assets holds the proven definition of every asset of Payment.
 	Assets map[protocol.AssetID]protocol.Asset
+	// Release4Cancels stop release 4 from paying the payment ID of Body, and are signed with it.
+	Release4Cancels []Release4Cancel
 
 	proof      *client.ChainProof
 	signatures map[protocol.PublicKey]protocol.Signature
@@ -89,44 +94,67 @@ func ReadDraft(input io.Reader) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	for signer, signature := range stored.Signatures {
-		if !slices.Contains(body.Signers, signer) || !signer.Verify(body.ComputeID().Digest(), signature) {
-			return nil, fmt.Errorf("signature of %s does not match the transaction", signer)
-		}
-		draft.signatures[signer] = signature
+	if err := draft.restoreSignatures(stored.Signatures); err != nil {
+		return nil, err
+	} else if err := draft.decodeRelease4Cancels(stored.Release4Cancels); err != nil {
+		return nil, fmt.Errorf("cancels for release 4: %w", err)
 	}
 	return draft, nil
 }
 
+func (d *Draft) restoreSignatures(signatures map[protocol.PublicKey]protocol.Signature) error {
+	for signer, signature := range signatures {
+		if !slices.Contains(d.Body.Signers, signer) || !signer.Verify(d.Body.ComputeID().Digest(), signature) {
+			return fmt.Errorf("signature of %s does not match the transaction", signer)
+		}
+		d.signatures[signer] = signature
+	}
+	return nil
+}
+
 // Encode returns the contents of the transaction file.
 func (d *Draft) Encode() ([]byte, error) {
-	stored := document{Format: fmt.Sprintf(fileFormat, d.proof.FormatVersion()), Body: codec.Encode(d.Body), Signatures: d.signatures, ChainProof: codec.Encode(d.proof)}
+	cancels, err := d.encodeRelease4Cancels()
+	if err != nil {
+		return nil, err
+	}
+	stored := document{
+		Format: fmt.Sprintf(fileFormat, d.proof.FormatVersion()), Release4Cancels: cancels,
+		Body: codec.Encode(d.Body), Signatures: d.signatures, ChainProof: codec.Encode(d.proof),
+	}
 	encoded, err := json.MarshalIndent(stored, "", "  ")
 	return append(encoded, '\n'), err
 }
 
-// Sign adds the signature of key.
+// Sign adds the signatures of key to the transaction and to its cancels.
 func (d *Draft) Sign(key protocol.Signer) error {
 	if !slices.Contains(d.Body.Signers, key.PublicKey()) {
 		return fmt.Errorf("account %s is not a signer of the transaction", key.PublicKey().Address())
 	}
-	signature, err := key.SignDigest(d.Body.ComputeID().Digest())
-	if err == nil {
-		d.signatures[key.PublicKey()] = signature
+	for _, draft := range d.listDrafts() {
+		if !slices.Contains(draft.Body.Signers, key.PublicKey()) {
+			continue
+		}
+		signature, err := key.SignDigest(draft.Body.ComputeID().Digest())
+		if err != nil {
+			return err
+		}
+		draft.signatures[key.PublicKey()] = signature
 	}
-	return err
+	return nil
 }
 
-// AddSignature adds a signature of the transaction's digest by any of its signers.
+// AddSignature adds a signer's signature of the digest of the transaction or of one of its cancels.
 func (d *Draft) AddSignature(signature protocol.Signature) error {
-	digest := d.Body.ComputeID().Digest()
-	for _, signer := range d.Body.Signers {
-		if signer.Verify(digest, signature) {
-			d.signatures[signer] = signature
-			return nil
+	for _, draft := range d.listDrafts() {
+		for _, signer := range draft.Body.Signers {
+			if signer.Verify(draft.Body.ComputeID().Digest(), signature) {
+				draft.signatures[signer] = signature
+				return nil
+			}
 		}
 	}
-	return fmt.Errorf("signature is not that of a signer over digest %s", digest)
+	return fmt.Errorf("signature is not that of a signer over digest %s", d.Body.ComputeID().Digest())
 }
 
 // MergeSignatures adds the signatures of another copy of the transaction.
@@ -134,7 +162,17 @@ func (d *Draft) MergeSignatures(other *Draft) error {
 	if actual, expected := other.Body.ComputeID(), d.Body.ComputeID(); actual != expected {
 		return fmt.Errorf("transaction is %s, expected %s", actual, expected)
 	}
-	maps.Copy(d.signatures, other.signatures)
+	if len(d.Release4Cancels) == 0 {
+		// An earlier build drops the cancels when it signs.
+		d.Release4Cancels = other.Release4Cancels
+	}
+	for _, draft := range d.listDrafts() {
+		for _, source := range other.listDrafts() {
+			if source.Body.ComputeID() == draft.Body.ComputeID() {
+				maps.Copy(draft.signatures, source.signatures)
+			}
+		}
+	}
 	return nil
 }
 

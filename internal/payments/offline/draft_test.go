@@ -12,6 +12,7 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/settlement"
 )
 
 var testKey = protocol.NewKeyFromSeed([protocol.SeedSize]byte{})
@@ -87,4 +88,36 @@ func TestDraftOfThePublishedRelease5CanBeSigned(t *testing.T) {
 	draft.Payment.Key = payment.DeriveRelease4Key("rent", protocol.Transfer{Amount: protocol.NewAmount(1)}, "")
 	require.ErrorContains(t, draft.CheckKeyDerivation(id.Key()), "release 4 created it")
 	require.ErrorContains(t, draft.CheckKeyDerivation(protocol.IdempotencyKey{}), "earlier release")
+}
+
+func TestDraftCancelsOnlyTheRelease4KeyOfItsOwnPayment(t *testing.T) {
+	template, otherKey, amount := newTestDraft(t), protocol.GenerateKey(), protocol.NewAmount(1)
+	owner, other := testKey.PublicKey().Address(), otherKey.PublicKey().Address()
+	original := settlement.Settlement{Legs: []settlement.Leg{{From: other, To: owner, Amount: amount}, {From: owner, To: other, Amount: amount}}}
+	id, err := payment.ParseID("swap")
+	require.NoError(t, err)
+	operation, err := payment.AttachDetails(payment.MoveLegToFront(original, owner), id.Key(), "")
+	require.NoError(t, err)
+	draft, err := NewDraft(protocol.NewBody(template.Body.Genesis, 1, 1, operation, testKey.PublicKey(), otherKey.PublicKey()), template.proof)
+	require.NoError(t, err)
+	addCancel := func(id, reference string) error {
+		target, err := NewRelease4Payment(id, owner, original, reference)
+		require.NoError(t, err)
+		return draft.AddRelease4Cancel(target, 0, []protocol.PublicKey{otherKey.PublicKey()})
+	}
+	require.ErrorContains(t, addCancel("rent", ""), "is not release 4's key")
+	require.ErrorContains(t, addCancel("swap", "other contents"), "is not release 4's key")
+	require.NoError(t, addCancel("swap", ""))
+
+	signedCopy, err := reloadDraft(t, draft)
+	require.NoError(t, err)
+	require.NoError(t, signedCopy.Sign(otherKey))
+	require.NoError(t, draft.Sign(testKey))
+	require.NoError(t, draft.MergeSignatures(signedCopy))
+	draft, err = reloadDraft(t, draft)
+	require.NoError(t, err)
+	cancel, err := draft.Release4Cancels[0].BuildTransaction()
+	require.NoError(t, err)
+	require.True(t, cancel.VerifySignatures())
+	require.Equal(t, payment.Payment{Kind: "cancel", Account: other, Key: payment.DeriveRelease4Key("swap", original, "")}, draft.Release4Cancels[0].Payment)
 }

@@ -1,0 +1,149 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/payments/offline"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
+)
+
+// listOperationsFunc returns the operations, without details, that --payment-id may name.
+type listOperationsFunc func(command *cobra.Command, ledger *client.Client, sender protocol.Address) ([]protocol.Operation, error)
+
+// listRelease4Payments returns what release 4 could pay under the payment ID that draft pays or cancels.
+func listRelease4Payments(command *cobra.Command, ledger *client.Client, draft *offline.Draft, listOperations listOperationsFunc) (targets []offline.Release4Payment, _ error) {
+	if command.Flags().Changed(transactionFlag) {
+		canceled, err := offline.LoadDraft(command.Flag(transactionFlag).Value.String(), ledger.GetGenesisHash())
+		if err != nil {
+			return nil, err
+		}
+		for _, cancel := range listOwnCancels(canceled) {
+			targets = append(targets, cancel.Target)
+		}
+		return targets, nil
+	} else if !command.Flags().Changed(paymentIDFlag) {
+		return nil, nil
+	}
+	id := command.Flag(paymentIDFlag).Value.String()
+	// A draft has another key only if release 4 has closed that one.
+	if key, err := parsePaymentID(id); err != nil || key != draft.Payment.Key {
+		return nil, err
+	}
+	operations, err := listOperations(command, ledger, draft.Payment.Account)
+	for _, operation := range operations {
+		target, err := offline.NewRelease4Payment(id, draft.Payment.Account, operation, command.Flag("reference").Value.String())
+		if err != nil {
+			return nil, err
+		}
+		targets = append(targets, target)
+	}
+	return targets, err
+}
+
+// listOwnCancels omits a cancel that another payer of a settlement must sign.
+func listOwnCancels(draft *offline.Draft) []offline.Release4Cancel {
+	return slices.DeleteFunc(slices.Clone(draft.Release4Cancels), func(cancel offline.Release4Cancel) bool { return cancel.Payment.Account != draft.Payment.Account })
+}
+
+func addRelease4Cancels(command *cobra.Command, ledger *client.Client, draft *offline.Draft, listOperations listOperationsFunc) error {
+	targets, err := listRelease4Payments(command, ledger, draft, listOperations)
+	for _, target := range targets {
+		required, err := ledger.GetSigners(command.Context(), target.Account)
+		if err != nil {
+			return err
+		}
+		signers := slices.DeleteFunc(slices.Clone(draft.Body.Signers), func(key protocol.PublicKey) bool { return !required.HasMember(target.Account, key) })
+		if asset, err := selectCancelAsset(command, ledger, draft, target.Account); err != nil {
+			return err
+		} else if err := draft.AddRelease4Cancel(target, asset, signers); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// selectCancelAsset returns an asset that account has held or issues if draft succeeds.
+func selectCancelAsset(command *cobra.Command, ledger *client.Client, draft *offline.Draft, account protocol.Address) (protocol.AssetID, error) {
+	for _, leg := range draft.Payment.Legs {
+		if leg.From == nil || leg.Debits(account) {
+			return leg.Asset, nil
+		}
+	}
+	assets, err := fetchAssets(command, ledger)
+	if err != nil {
+		return 0, err
+	}
+	return findAsset(assets, command.Flag("asset").Value.String())
+}
+
+// submitDraft is submitTransaction, and submits the draft's cancels once the key of its payment ID is closed.
+func submitDraft(command *cobra.Command, ledger *client.Client, draft *offline.Draft, transaction *protocol.Transaction) error {
+	if draft.Payment.Kind != "cancel" || len(draft.Release4Cancels) == 0 {
+		if err := submitTransaction(command, ledger, transaction); err != nil {
+			return err
+		}
+		if isPaid, err := submitRelease4Cancels(command, ledger, draft); isPaid {
+			printWarning(command, "the payment is paid, but "+client.ErrPaidByRelease4Too.Error())
+		} else if err != nil {
+			printWarning(command, "the payment is paid, but a later step failed: "+err.Error())
+		}
+		return nil
+	}
+	// A cancel is reported last, because release 4 may have paid since the file was created.
+	if err := checkReceiptFlagFor(command, ledger, draft.Payment); err != nil {
+		return err
+	}
+	receipt, err := ledger.Submit(command.Context(), transaction)
+	if err != nil {
+		return explainMissingReceipt(protocol.TransactionID{}, draft.Payment.Key, err)
+	} else if receipt.Result.Code == protocol.ResultSucceeded {
+		if isPaid, err := submitRelease4Cancels(command, ledger, draft); isPaid {
+			return convertResultCode(protocol.ResultKeyConsumed, draft.Payment.Key)
+		} else if err != nil {
+			return explainMissingReceipt(protocol.TransactionID{}, draft.Payment.Key, err)
+		}
+	}
+	return submitTransaction(command, ledger, transaction)
+}
+
+// submitRelease4Cancels reports whether release 4 has paid the ID of draft.
+func submitRelease4Cancels(command *cobra.Command, ledger *client.Client, draft *offline.Draft) (isPaid bool, err error) {
+	for _, cancel := range draft.Release4Cancels {
+		status, cancelError := submitRelease4Cancel(command.Context(), ledger, cancel)
+		if isPaid = isPaid || status == keyed.StatusConsumed; cancelError != nil {
+			err = errors.Join(err, fmt.Errorf("cancel release 4's idempotency key %s: %w", cancel.Payment.Key, cancelError))
+		} else if status == keyed.StatusOpen {
+			printWarning(command, fmt.Sprintf("release 4 can still pay this ID, because the cancel of its idempotency key %s lacks a signature", cancel.Payment.Key))
+		}
+	}
+	return isPaid, err
+}
+
+// submitRelease4Cancel returns the status of the key, which stays open if cancel lacks a signature.
+func submitRelease4Cancel(ctx context.Context, ledger *client.Client, cancel offline.Release4Cancel) (keyed.Status, error) {
+	status, err := ledger.GetKeyStatus(ctx, cancel.Payment.Account, cancel.Payment.Key)
+	if err != nil {
+		return keyed.StatusOpen, err
+	}
+	transaction, _ := cancel.BuildTransaction()
+	if status.Status != keyed.StatusOpen || transaction == nil {
+		return status.Status, nil
+	}
+	switch receipt, err := ledger.Submit(ctx, transaction); {
+	case err != nil:
+		return keyed.StatusOpen, err
+	case receipt.Result.Code == protocol.ResultSucceeded:
+		return keyed.StatusCanceled, nil
+	case receipt.Result.Code == protocol.ResultKeyConsumed:
+		return keyed.StatusConsumed, nil
+	default:
+		return keyed.StatusOpen, fmt.Errorf("transaction %s failed: %s", transaction.ID(), receipt.Result.Code)
+	}
+}

@@ -1,0 +1,113 @@
+package offline
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/payment"
+)
+
+// maxRelease4CancelCount covers a cancel by an issuer, whose ID may name a transfer, a mint or a burn.
+const maxRelease4CancelCount = 3
+
+// Release4Payment is the operation with which release 4 would pay an ID. It proves
+// to a signer that a cancel closes a key of that ID, and not that of another payment.
+type Release4Payment struct {
+	ID      string           `json:"payment_id"`
+	Account protocol.Address `json:"account"`
+	Format  protocol.Format  `json:"format"`
+	Payload []byte           `json:"payload"`
+}
+
+// NewRelease4Payment takes an operation of sender without details.
+func NewRelease4Payment(id string, sender protocol.Address, operation protocol.Operation, reference string) (Release4Payment, error) {
+	detailed, err := payment.AttachDetails(operation, payment.DeriveRelease4Key(id, operation, reference), reference)
+	if err != nil {
+		return Release4Payment{}, err
+	}
+	return Release4Payment{id, payment.ListAuthorizingAccounts(operation, sender)[0], detailed.Format(), codec.Encode(detailed)}, nil
+}
+
+// Release4Cancel closes the key of Target. Submit it only after the key of the ID is closed.
+type Release4Cancel struct {
+	*Draft
+	Target    Release4Payment
+	Operation keyed.Cancel
+}
+
+type storedCancel struct {
+	Target     Release4Payment                           `json:"target"`
+	Asset      protocol.AssetID                          `json:"asset"`
+	Signers    []protocol.PublicKey                      `json:"signers"`
+	Signatures map[protocol.PublicKey]protocol.Signature `json:"signatures"`
+}
+
+// AddRelease4Cancel adds an unsigned cancel of target by signers, who must be signers of d.
+// The account must have held asset.
+func (d *Draft) AddRelease4Cancel(target Release4Payment, asset protocol.AssetID, signers []protocol.PublicKey) error {
+	id, err := payment.ParseID(target.ID)
+	if err != nil {
+		return err
+	}
+	old, err := new(payment.Decoder).DecodePayload(target.Format, target.Payload, target.Account)
+	if err != nil {
+		return err
+	}
+	isPayer := old.Account == d.Payment.Account || slices.ContainsFunc(d.Payment.Legs, func(leg payment.Leg) bool { return leg.Debits(old.Account) })
+	if id.Key() != d.Payment.Key || !isPayer || !old.HasRelease4ID(target.ID) || (d.Payment.Kind != "cancel" && !old.HasSameContents(d.Payment)) {
+		return fmt.Errorf("idempotency key %s is not release 4's key of this payment", old.Key)
+	}
+	signers = slices.DeleteFunc(slices.Clone(d.Body.Signers), func(signer protocol.PublicKey) bool { return !slices.Contains(signers, signer) })
+	if len(signers) == 0 || len(d.Release4Cancels) == maxRelease4CancelCount {
+		return fmt.Errorf("a transaction has at most %d cancels for release 4, each by some of its own signers", maxRelease4CancelCount)
+	}
+	operation := keyed.Cancel{Key: old.Key, Asset: asset}
+	body := protocol.NewBody(d.Body.Genesis, d.Body.ExpiryMs, d.Body.Nonce, payment.AttachAccount(operation, old.Account, signers), signers...)
+	draft, err := NewDraft(body, d.proof)
+	if err == nil {
+		d.Release4Cancels = append(d.Release4Cancels, Release4Cancel{draft, target, operation})
+	}
+	return err
+}
+
+func (d *Draft) encodeRelease4Cancels() ([]byte, error) {
+	if len(d.Release4Cancels) == 0 {
+		return nil, nil
+	}
+	var stored []storedCancel
+	for _, cancel := range d.Release4Cancels {
+		stored = append(stored, storedCancel{cancel.Target, cancel.Operation.Asset, cancel.Body.Signers, cancel.signatures})
+	}
+	return json.Marshal(stored)
+}
+
+func (d *Draft) decodeRelease4Cancels(encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	var stored []storedCancel
+	if err := json.Unmarshal(encoded, &stored); err != nil {
+		return err
+	}
+	for index, cancel := range stored {
+		if err := d.AddRelease4Cancel(cancel.Target, cancel.Asset, cancel.Signers); err != nil {
+			return err
+		} else if err := d.Release4Cancels[index].restoreSignatures(cancel.Signatures); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listDrafts returns d and its cancels.
+func (d *Draft) listDrafts() []*Draft {
+	drafts := []*Draft{d}
+	for _, cancel := range d.Release4Cancels {
+		drafts = append(drafts, cancel.Draft)
+	}
+	return drafts
+}

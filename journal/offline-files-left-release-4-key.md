@@ -1,0 +1,17 @@
+# Release 4 paid an ID that offline signers had paid or canceled
+
+**Found by** a model that tested the clients.
+
+**Symptom.** After `transaction submit` had paid or canceled an ID, a client or a signed file of release 4 paid it.
+
+**Cause.** Only commands with `--key` [canceled release 4's key](payments-across-releases.md). Whoever submits a file has no key.
+
+**Fix.** A transaction file carries the ID, release 4's operation and the signatures of a cancel of its key. A signer verifies offline that both keys follow from the ID, so a file cannot cancel another payment. `submit` sends the cancel once the ID's key is closed. A cancel exits with 6 if release 4 has paid since the file was created. `cancel --transaction` takes the old key from the file too.
+
+Earlier builds reject unknown JSON members, but match names in any letter case and keep the last value. The new member is therefore `BODY`, before `body`, and they still open the file.
+
+**Cost.** One more signature, transaction and block, or three for an issuer's cancel. The file reveals its payment ID.
+
+**Still open.** The old key stays open if an earlier build creates, signs or submits the file, or if `sign --signature` covers only the payment, about which `submit` warns. The cancel of a settlement closes it only if the canceling account is the first leg's payer.
+
+**Tests.** `TestRelease4AndOfflineSignersPayOnce`, `TestDraftCancelsOnlyTheRelease4KeyOfItsOwnPayment`, and `TestReleases4And5PayOnce/old_draft`, in which release 4 signs a new file.
