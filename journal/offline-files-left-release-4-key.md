@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the clients.
 
-**Symptom.** After `transaction submit` had paid or canceled an ID, a client or a signed file of release 4 paid it.
+**Symptom.** After `transaction submit` or an approval had paid or canceled an ID, a client or a signed file of release 4 paid it.
 
 **Cause.** Only commands with `--key` [canceled release 4's key](payments-across-releases.md). Whoever submits a file has no key.
 
@@ -10,8 +10,10 @@
 
 Earlier builds reject unknown JSON members, but match names in any letter case and keep the last value. The new member is therefore `BODY`, before `body`, and they still open the file.
 
-**Cost.** One more signature, transaction and block, or three for an issuer's cancel. The file reveals its payment ID.
+An approval has a signature for each row's cancel in each window, and the run sends those of the paid rows.
+
+**Cost.** An approval takes twice the signatures and space. Its format had no room for them, so the first build of release 5 cannot open a new approval. A transaction file takes one more signature, transaction and block, or three for an issuer's cancel. The file reveals its payment ID.
 
 **Still open.** The old key stays open if an earlier build creates, signs or submits the file, or if `sign --signature` covers only the payment, about which `submit` warns. The cancel of a settlement closes it only if the canceling account is the first leg's payer.
 
-**Tests.** `TestRelease4AndOfflineSignersPayOnce`, `TestDraftCancelsOnlyTheRelease4KeyOfItsOwnPayment`, and `TestReleases4And5PayOnce/old_draft`, in which release 4 signs a new file.
+**Tests.** `TestRelease4AndOfflineSignersPayOnce`, `TestRelease4CannotRepeatAnApprovedRow`, `TestDraftCancelsOnlyTheRelease4KeyOfItsOwnPayment`, and `TestReleases4And5PayOnce/old_draft`, in which release 4 signs a new file.

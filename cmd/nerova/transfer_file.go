@@ -81,7 +81,7 @@ func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client
 	defer payments.Close()
 	if err = payments.Run(command.Context()); err == nil {
 		if err := payments.CloseRelease4Keys(command.Context()); err != nil {
-			printWarning(command, "the paid rows' keys of release 4 were not all canceled; running the command again retries that: "+err.Error())
+			printWarning(command, err.Error())
 		}
 	}
 	report := paymentFileReport{Account: options.Account, Summary: payments.Summarize()}

@@ -168,14 +168,12 @@ func TestRelease4AndOfflineSignersPayOnce(t *testing.T) {
 	signer := " --signer " + treasury.String() + " --from " + treasury.Address().String()
 	repeatWithRelease4 := func(id string, recipient protocol.Address) {
 		p.requireExitCode(0, getReleasePath(4)+" transfer --key treasury.key --asset EUR --amount 1 --to "+recipient.String()+" --payment-id "+id+" || true")
-		units := p.getUnits(recipient, 0)
-		knownissue.ExpectFailure(t, "paid twice", func(t require.TestingT) { require.Equal(t, "100", units, "paid twice") })
+		require.Equal(t, "100", p.getUnits(recipient, 0), "paid twice")
 	}
 	first, second := protocol.Address{1}, protocol.Address{2}
 	p.requireExitCode(0, "nerova transaction create transfer --asset EUR --amount 1 --payment-id draft --output draft.json --to "+first.String()+signer+
 		"; nerova transaction sign --key treasury.key draft.json; nerova transaction submit draft.json")
-	p.requireExitCode(exitCodeTransactionFailed, getReleasePath(4)+" transfer --key treasury.key --asset EUR --amount 1 --payment-id draft --to "+first.String())
-	require.Equal(t, "100", p.getUnits(first, 0))
+	repeatWithRelease4("draft", first)
 	file := " --file " + writeLines(t, "payment_id,to,asset,amount", "approved,"+second.String()+",EUR,1.00")
 	p.requireExitCode(0, "nerova approval create --output a.approval"+file+signer+"; nerova approval sign --key treasury.key a.approval; nerova transfer --approval a.approval"+file)
 	repeatWithRelease4("approved", second)

@@ -15,12 +15,15 @@ import (
 	"nerova.example/ledger/internal/platform/vfs/checksum"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
 )
 
 const (
-	approvalMagic = "nerova-approval-1\n"
-	// maxSignatureCount bounds the signatures of one signer, which take 128 MB.
+	approvalMagic = "nerova-approval-2\n"
+	// firstApprovalMagic starts an approval that has no cancels.
+	firstApprovalMagic = "nerova-approval-1\n"
+	// maxSignatureCount bounds one signer's signatures of payments. With those of the cancels they take 256 MB.
 	maxSignatureCount = 2_000_000
 	// expiryStepMs separates the expiries of a row's transactions, so that their windows overlap by a minute.
 	expiryStepMs = protocol.MaxValidityMs - 60_000
@@ -60,7 +63,9 @@ type Approval struct {
 	proof   *client.ChainProof
 	assets  map[protocol.AssetID]protocol.Asset
 	sums    assetSums
-	// signatures has, for each signer, one for each row of each window, and last one of the digest.
+	// hasCancels is true if each payment has a cancel of its row's key of release 4.
+	hasCancels bool
+	// signatures has, for each signer, one for each index of buildBody, and last one of the digest.
 	signatures map[protocol.PublicKey][]protocol.Signature
 }
 
@@ -75,7 +80,7 @@ func ListAssets(rows []Row) []protocol.AssetID {
 
 // NewApproval returns an unsigned approval of the result of ReadRows.
 func NewApproval(terms ApprovalTerms, rows []Row, proof *client.ChainProof) (*Approval, error) {
-	a := &Approval{ApprovalTerms: terms, nonce: rand.Uint64(), rows: rows, proof: proof, signatures: map[protocol.PublicKey][]protocol.Signature{}}
+	a := &Approval{ApprovalTerms: terms, nonce: rand.Uint64(), rows: rows, proof: proof, hasCancels: true, signatures: map[protocol.PublicKey][]protocol.Signature{}}
 	return a, a.verifyContents()
 }
 
@@ -111,10 +116,20 @@ func (a *Approval) verifyContents() error {
 
 func (a *Approval) countWindows() uint64 { return (a.ExpiryMs-a.ValidFromMs-1)/expiryStepMs + 1 }
 
-func (a *Approval) countTransactions() int { return int(a.countWindows()) * len(a.rows) }
+func (a *Approval) countPayments() int { return int(a.countWindows()) * len(a.rows) }
+
+func (a *Approval) countTransactions() int {
+	if a.hasCancels {
+		return 2 * a.countPayments()
+	}
+	return a.countPayments()
+}
 
 func (a *Approval) encodeContents() codec.Writer {
 	w := codec.Writer(approvalMagic)
+	if !a.hasCancels {
+		w = codec.Writer(firstApprovalMagic)
+	}
 	a.Genesis.EncodeTo(&w)
 	a.Account.EncodeTo(&w)
 	codec.WriteList(&w, a.Signers)
@@ -149,11 +164,11 @@ func (a *Approval) Encode() []byte {
 // verifies only the signature of the digest, and leaves those of the transactions to the nodes.
 func DecodeApproval(encoded []byte, genesis protocol.Hash) (*Approval, error) {
 	contents, isValid := checksum.Strip(encoded)
-	contents, hasMagic := bytes.CutPrefix(contents, []byte(approvalMagic))
-	if !isValid || !hasMagic {
+	hasCancels := bytes.HasPrefix(contents, []byte(approvalMagic))
+	if !isValid || (!hasCancels && !bytes.HasPrefix(contents, []byte(firstApprovalMagic))) {
 		return nil, errors.New("not an approval file, or a damaged one")
 	}
-	r, a := codec.NewReader(contents), &Approval{signatures: map[protocol.PublicKey][]protocol.Signature{}}
+	r, a := codec.NewReader(contents[len(approvalMagic):]), &Approval{hasCancels: hasCancels, signatures: map[protocol.PublicKey][]protocol.Signature{}}
 	a.ApprovalTerms = ApprovalTerms{Genesis: protocol.ReadHash(r), Account: protocol.ReadAddress(r), Signers: readSigners(r), ValidFromMs: r.Uint64(), ExpiryMs: r.Uint64()}
 	a.nonce = r.Uint64()
 	proof, err := codec.Decode(r.Bytes(len(contents)), client.ReadChainProof)
@@ -161,7 +176,7 @@ func DecodeApproval(encoded []byte, genesis protocol.Hash) (*Approval, error) {
 		return Row{line: int(r.Uint32()), id: string(r.ShortBytes()), instruction: readContents(r)}
 	})
 	for _, signer := range a.Signers {
-		a.signatures[signer] = codec.ReadList(r, maxSignatureCount+1, protocol.SignatureSize, func(r *codec.Reader) (signature protocol.Signature) {
+		a.signatures[signer] = codec.ReadList(r, 2*maxSignatureCount+1, protocol.SignatureSize, func(r *codec.Reader) (signature protocol.Signature) {
 			r.Fill(signature[:])
 			return signature
 		})
@@ -182,10 +197,14 @@ func DecodeApproval(encoded []byte, genesis protocol.Hash) (*Approval, error) {
 	return a, nil
 }
 
-// buildBody returns the transaction at index. The first window is the one that expires last.
+// buildBody returns the transaction at index. The cancels follow the payments, in the same order. The first window is the one that expires last.
 func (a *Approval) buildBody(index int) protocol.Body {
-	operation := payment.AttachAccount(a.rows[index%len(a.rows)].buildOperation(), a.Account, a.Signers)
-	return protocol.NewBody(a.Genesis, a.ExpiryMs-uint64(index/len(a.rows))*expiryStepMs, a.nonce, operation, a.Signers...)
+	row, window := &a.rows[index%len(a.rows)], index%a.countPayments()/len(a.rows)
+	operation := row.buildOperation()
+	if index >= a.countPayments() {
+		operation = keyed.Cancel{Key: row.deriveRelease4Key(), Asset: row.transfer.Asset}
+	}
+	return protocol.NewBody(a.Genesis, a.ExpiryMs-uint64(window)*expiryStepMs, a.nonce, payment.AttachAccount(operation, a.Account, a.Signers), a.Signers...)
 }
 
 // Sign adds the signatures of key.
@@ -275,7 +294,24 @@ func (a *Approval) hasTransaction(sent *attempt) bool {
 
 // buildTransaction requires hasTransaction, which checkRows ensures for new attempts.
 func (a *Approval) buildTransaction(sent *attempt) (*protocol.Transaction, error) {
-	index := int((a.ExpiryMs-sent.expiryMs)/expiryStepMs)*len(a.rows) + a.indexes[sent.key]
+	return a.attachSignatures(a.findPaymentIndex(sent.key, sent.expiryMs))
+}
+
+// buildCancel requires hasCancel and a result of selectExpiry.
+func (a *Approval) buildCancel(row *Row, expiryMs uint64) (*protocol.Transaction, error) {
+	return a.attachSignatures(a.countPayments() + a.findPaymentIndex(row.key, expiryMs))
+}
+
+// hasCancel compares the spelling of the ID too, because release 4's key depends on its letter case.
+func (a *Approval) hasCancel(row *Row) bool {
+	return a.hasCancels && a.hasInstruction(row.instruction) && a.rows[a.indexes[row.key]].id == row.id && a.checkSignatures() == nil
+}
+
+func (a *Approval) findPaymentIndex(key protocol.IdempotencyKey, expiryMs uint64) int {
+	return int((a.ExpiryMs-expiryMs)/expiryStepMs)*len(a.rows) + a.indexes[key]
+}
+
+func (a *Approval) attachSignatures(index int) (*protocol.Transaction, error) {
 	signatures := make([]protocol.Signature, len(a.Signers))
 	for position, signer := range a.Signers {
 		signatures[position] = a.signatures[signer][index]

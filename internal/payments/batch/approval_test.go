@@ -129,3 +129,29 @@ func FuzzDecodeApproval(f *testing.F) {
 		require.Error(t, err, "no chain proof has a zero genesis hash")
 	})
 }
+
+func TestRelease4CannotRepeatAnApprovedRow(t *testing.T) {
+	f := newFixture(t)
+	originalSigners := f.options.Signers
+	f.signApproval(f.useApproval("a;1", "b;1", "unsent;1")...)
+	f.CommitBlock(apitest.BlockOptions{TimeMs: f.node.GetLastHeader().Header.TimeMs + expiryStepMs})
+	f.requirePaidOnce("b;1", "a;1")
+	for _, transaction := range f.node.ListReceived() {
+		require.True(t, transaction.VerifySignatures())
+	}
+	f.options.Signers = originalSigners
+	f.commitOperation(buildRelease4Payment("a"))
+	f.commitOperation(buildRelease4Payment("b"))
+	require.Len(t, f.paidRows, 2)
+	f.commitOperation(buildRelease4Payment("unsent"))
+	require.Len(t, f.paidRows, 3)
+}
+
+func TestApprovalOfTheFirstFormatStillPays(t *testing.T) {
+	f := newFixture(t)
+	keys := f.useApproval("a;1")
+	f.options.Approval.hasCancels = false
+	f.signApproval(keys...)
+	require.True(t, bytes.HasPrefix(f.options.Approval.Encode(), []byte("nerova-approval-1\n")))
+	f.requirePaidOnce("a;1")
+}

@@ -3,6 +3,7 @@ package batch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,19 +16,38 @@ import (
 
 // cancelKeys returns nil once each of keys is canceled or consumed. The account must have held asset.
 func (b *Batch) cancelKeys(ctx context.Context, keys []protocol.IdempotencyKey, asset protocol.AssetID) error {
-	j := b.journal
-	for idleCount := 0; len(keys) > 0; {
-		chunk, expiryMs := keys[:min(b.pacer.getChunkSize(maxInFlight), len(keys))], b.computeExpiry(ctx)
-		cancels, err := b.pacer.signChunk(len(chunk), func(index int) (*protocol.Transaction, error) {
-			operation := payment.AttachAccount(keyed.Cancel{Key: chunk[index], Asset: asset}, j.account, j.signers)
+	_, err := b.closeKeys(ctx, keys, b.newCancelSigner(asset))
+	return err
+}
+
+// signCancelsFunc returns a cancel that is valid now for each of keys.
+type signCancelsFunc func(ctx context.Context, keys []protocol.IdempotencyKey) ([]*protocol.Transaction, error)
+
+func (b *Batch) newCancelSigner(asset protocol.AssetID) signCancelsFunc {
+	return func(ctx context.Context, keys []protocol.IdempotencyKey) ([]*protocol.Transaction, error) {
+		j, expiryMs := b.journal, b.computeExpiry(ctx)
+		return b.pacer.signChunk(len(keys), func(index int) (*protocol.Transaction, error) {
+			operation := payment.AttachAccount(keyed.Cancel{Key: keys[index], Asset: asset}, j.account, j.signers)
 			return protocol.SignBody(protocol.NewBody(j.genesis, expiryMs, rand.Uint64(), operation, j.signers...), b.options.Signers)
 		})
+	}
+}
+
+var errKeyConsumed = errors.New("a payment has consumed the key")
+
+// closeKeys is cancelKeys, and also returns the keys that it found consumed.
+func (b *Batch) closeKeys(ctx context.Context, keys []protocol.IdempotencyKey, signCancels signCancelsFunc) (consumed []protocol.IdempotencyKey, _ error) {
+	for idleCount := 0; len(keys) > 0; {
+		chunk := keys[:min(b.pacer.getChunkSize(maxInFlight), len(keys))]
+		cancels, err := signCancels(ctx, chunk)
 		if err != nil {
-			return err
+			return consumed, err
 		}
 		var undecided []protocol.IdempotencyKey
 		for index, cancelErr := range b.submitCancels(ctx, cancels) {
-			if cancelErr != nil {
+			if errors.Is(cancelErr, errKeyConsumed) {
+				consumed = append(consumed, chunk[index])
+			} else if cancelErr != nil {
 				undecided, err = append(undecided, chunk[index]), cmp.Or(err, cancelErr)
 			}
 		}
@@ -38,16 +58,16 @@ func (b *Batch) cancelKeys(ctx context.Context, keys []protocol.IdempotencyKey, 
 		case isExpiryClaim(err) && idleCount+1 < maxIdlePassCount:
 			idleCount++
 		default:
-			return err
+			return consumed, err
 		}
 		if keys = keys[len(chunk):]; len(undecided) > 0 {
 			keys = slices.Concat(undecided, keys)
 		}
 	}
-	return nil
+	return consumed, nil
 }
 
-// submitCancels returns an error for each cancel whose key may still be open.
+// submitCancels returns an error for each cancel that may not have succeeded.
 func (b *Batch) submitCancels(ctx context.Context, cancels []*protocol.Transaction) []error {
 	errs := make([]error, len(cancels))
 	var group sync.WaitGroup
@@ -55,7 +75,9 @@ func (b *Batch) submitCancels(ctx context.Context, cancels []*protocol.Transacti
 	for index, cancel := range cancels {
 		b.options.Ledger.SubmitAsync(ctx, cancel, func(receipt *protocol.Receipt, err error) {
 			defer group.Done()
-			if err == nil && receipt.Result.Code != protocol.ResultSucceeded && receipt.Result.Code != protocol.ResultKeyConsumed {
+			if err == nil && receipt.Result.Code == protocol.ResultKeyConsumed {
+				err = errKeyConsumed
+			} else if err == nil && receipt.Result.Code != protocol.ResultSucceeded {
 				err = fmt.Errorf("cancel %s failed: %s", cancel.ID(), receipt.Result.Code)
 			}
 			errs[index] = err

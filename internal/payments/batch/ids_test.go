@@ -140,7 +140,8 @@ func TestClosedIDDoesNotHideAPaymentOfRelease4(t *testing.T) {
 	}
 	f.commitOperation(keyed.Cancel{Key: keys[0]})
 	f.commitOperation(instruction{key: keys[1], transfer: transfer, reference: "y"}.buildOperation())
-	summary := f.requireRun("canceled;1;x", "reused;1;x")
+	summary, err := f.payFile("canceled;1;x", "reused;1;x")
+	require.EqualError(t, err, "line 3: a client of release 4 has paid this payment ID too, with idempotency key "+payment.DeriveRelease4Key("reused", transfer, "x").String())
 	require.Equal(t, []int{0, 2, 0}, []int{summary.PaidCount, summary.PaidEarlierCount, summary.CanceledCount})
 }
 

@@ -1,11 +1,14 @@
 package batch
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
 )
@@ -67,8 +70,7 @@ func (b *Batch) checkRelease4IDs(ctx context.Context, rows []*Row) error {
 	return paid.joinErrors()
 }
 
-// CloseRelease4Keys is client.CloseRelease4Key for each paid row. Call it after Run. It does
-// nothing under an approval, which has no signatures for cancels.
+// CloseRelease4Keys is client.CloseRelease4Key for each paid row. Call it after Run.
 func (b *Batch) CloseRelease4Keys(ctx context.Context) error {
 	rows := b.selectRows(StatusPaid, StatusPaidEarlier)
 	if len(rows) == 0 || !b.canCancelRelease4Keys() {
@@ -78,7 +80,7 @@ func (b *Batch) CloseRelease4Keys(ctx context.Context) error {
 }
 
 func (b *Batch) canCancelRelease4Keys() bool {
-	return !b.options.IsDryRun && b.options.Approval == nil && b.journal.legacy == nil
+	return !b.options.IsDryRun && b.journal.legacy == nil
 }
 
 // sendRowsKeepingFunds is sendRows, except that if rows empty a balance, it cancels the paid rows' keys
@@ -92,7 +94,8 @@ func (b *Batch) sendRowsKeepingFunds(ctx context.Context, rows []*Row) error {
 		return err
 	}
 	totals, lastIndex := sumRows(rows), len(rows)-1
-	if !slices.ContainsFunc(rows, func(row *Row) bool {
+	// The cancels of an approval name each row's own asset, and the last row keeps funds in only one.
+	if (b.options.Approval != nil && len(totals) > 1) || !slices.ContainsFunc(rows, func(row *Row) bool {
 		return state.balances[row.transfer.Asset].Amount.Compare(totals[row.transfer.Asset]) <= 0
 	}) {
 		return b.sendRows(ctx, rows)
@@ -116,25 +119,71 @@ func (b *Batch) sendRowsKeepingFunds(ctx context.Context, rows []*Row) error {
 
 // cancelRelease4Keys cancels the open keys of rows. Nodes admit each cancel by the account's balance of asset.
 func (b *Batch) cancelRelease4Keys(ctx context.Context, rows []*Row, asset protocol.AssetID) error {
+	var paidTwice errorList
 	for start := 0; start < len(rows); start += maxInFlight {
-		var keys, openKeys []protocol.IdempotencyKey
-		for _, row := range rows[start:min(start+maxInFlight, len(rows))] {
-			keys = append(keys, row.deriveRelease4Key())
+		consumed, err := b.cancelRelease4Chunk(ctx, rows[start:min(start+maxInFlight, len(rows))], asset,
+			fmt.Sprintf("Canceling the paid rows' keys of release 4: %d of %d done", start, len(rows)))
+		if err := cmp.Or(err, b.findDoublePayments(ctx, consumed, &paidTwice)); err != nil {
+			return errors.Join(paidTwice.joinErrors(), fmt.Errorf("the paid rows' keys of release 4 were not all canceled; running the command again retries that: %w", err))
 		}
-		statuses, err := b.options.Ledger.GetKeyStatuses(ctx, b.options.Account, keys)
-		if err != nil {
-			return err
+	}
+	return paidTwice.joinErrors()
+}
+
+// cancelRelease4Chunk returns the rows whose keys of release 4 are consumed.
+func (b *Batch) cancelRelease4Chunk(ctx context.Context, rows []*Row, asset protocol.AssetID, progressMessage string) (consumed []*Row, _ error) {
+	var keys, openKeys []protocol.IdempotencyKey
+	rowsByKey, approval := map[protocol.IdempotencyKey]*Row{}, b.options.Approval
+	for _, row := range rows {
+		key := row.deriveRelease4Key()
+		keys, rowsByKey[key] = append(keys, key), row
+	}
+	statuses, err := b.options.Ledger.GetKeyStatuses(ctx, b.options.Account, keys)
+	if err != nil {
+		return nil, err
+	}
+	for index, status := range statuses {
+		if status.Status == keyed.StatusConsumed {
+			consumed = append(consumed, rows[index])
+		} else if status.Status == keyed.StatusOpen && (approval == nil || approval.hasCancel(rows[index])) {
+			openKeys = append(openKeys, keys[index])
 		}
-		for index, status := range statuses {
-			if status.Status == keyed.StatusOpen {
-				openKeys = append(openKeys, keys[index])
+	}
+	if len(openKeys) > 0 {
+		b.options.ReportProgress(progressMessage)
+	}
+	signCancels := b.newCancelSigner(asset)
+	if approval != nil {
+		signCancels = func(ctx context.Context, keys []protocol.IdempotencyKey) ([]*protocol.Transaction, error) {
+			expiryMs, err := approval.selectExpiry(b.estimateTimeMs(ctx))
+			if err != nil {
+				return nil, err
 			}
+			return b.pacer.signChunk(len(keys), func(index int) (*protocol.Transaction, error) {
+				return approval.buildCancel(rowsByKey[keys[index]], expiryMs)
+			})
 		}
-		if len(openKeys) > 0 {
-			b.options.ReportProgress(fmt.Sprintf("Canceling the paid rows' keys of release 4: %d of %d done", start, len(rows)))
-		}
-		if err := b.cancelKeys(ctx, openKeys, asset); err != nil {
-			return err
+	}
+	consumedKeys, err := b.closeKeys(ctx, openKeys, signCancels)
+	for _, key := range consumedKeys {
+		consumed = append(consumed, rowsByKey[key])
+	}
+	return consumed, err
+}
+
+// findDoublePayments takes rows that release 4 has paid, and adds those whose current keys are consumed too to paidTwice.
+func (b *Batch) findDoublePayments(ctx context.Context, rows []*Row, paidTwice *errorList) error {
+	var keys []protocol.IdempotencyKey
+	for _, row := range rows {
+		keys = append(keys, row.key)
+	}
+	statuses, err := b.options.Ledger.GetKeyStatuses(ctx, b.options.Account, keys)
+	if err != nil {
+		return err
+	}
+	for index, status := range statuses {
+		if row := rows[index]; status.Status == keyed.StatusConsumed {
+			paidTwice.addError(fmt.Errorf("line %d: %w, with idempotency key %s", row.line, client.ErrPaidByRelease4Too, row.deriveRelease4Key()))
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
 )
 
@@ -45,4 +46,24 @@ func TestConflictInTheFinalChunkStopsTheLastRow(t *testing.T) {
 	summary, err := f.payFile(rows...)
 	require.Equal(t, rowCount-2, summary.PaidCount)
 	require.ErrorIs(t, err, ErrConflict)
+}
+
+func TestRowThatRelease4PaysTooIsReported(t *testing.T) {
+	// Signature 0 is that of the payment, and 1 that of its cancel.
+	for signatureIndex := range 2 {
+		f := newFixture(t)
+		transaction, err := f.options.Ledger.SignFor(f.options.Account, buildRelease4Payment("a"), f.options.Signers...)
+		require.NoError(t, err)
+		f.options.Signers[0] = &hookedSigner{Signer: f.options.Signers[0], beforeSigning: func(index int) {
+			if index == signatureIndex {
+				f.admitTransaction(transaction)
+			}
+		}}
+		_, err = f.payFile("a;1")
+		require.ErrorIs(t, err, client.ErrPaidByRelease4Too)
+		require.ErrorContains(t, err, "line 2")
+	}
+	f := newFixture(t)
+	f.commitOperation(buildRelease4Payment("a"))
+	f.requireStatuses("paid_earlier", "a;1")
 }
