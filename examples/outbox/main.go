@@ -25,6 +25,7 @@ import (
 var (
 	nodes             = flag.String("nodes", "", "comma-separated API addresses; $NEROVA_TOKEN is their token")
 	genesisHash       = flag.String("genesis", "", "trusted genesis hash")
+	trustsNodeState   = flag.Bool("trust-node-state", false, "accept key statuses without proofs, which a token that is limited to accounts needs")
 	keyPath           = flag.String("key", "", "key file of the paying account")
 	databaseDirectory = flag.String("database", "", "existing directory of the database")
 	validity          = flag.Duration("validity", 2*time.Minute, "time from signing to expiry")
@@ -40,25 +41,30 @@ func main() {
 
 func runOutbox() (err error) {
 	o := &outbox{validity: *validity, nextKey: protocol.IdempotencyKey{Series: client.GenerateSeries()}, reportStep: printStep}
-	config := client.Config{Endpoints: strings.Split(*nodes, ","), Token: os.Getenv("NEROVA_TOKEN")}
-	if err := config.Genesis.UnmarshalText([]byte(*genesisHash)); err != nil {
-		return fmt.Errorf("-genesis: %w", err)
-	}
 	if o.signer, err = loadKey(*keyPath); err != nil {
 		return fmt.Errorf("-key: %w", err)
 	}
 	if o.database, err = openDatabase(*databaseDirectory); err != nil {
 		return fmt.Errorf("-database: %w", err)
 	}
-	if o.ledger, err = client.New(config); err != nil {
+	if err := o.connectLedger(); err != nil {
 		return err
 	}
 	defer o.ledger.Close()
-	o.nodeCount = len(config.Endpoints)
 	if err := addInput(o); err != nil {
 		return err
 	}
 	return o.payPending(context.Background())
+}
+
+func (o *outbox) connectLedger() (err error) {
+	config := client.Config{Endpoints: strings.Split(*nodes, ","), Token: os.Getenv("NEROVA_TOKEN"), TrustsNodeState: *trustsNodeState}
+	if err := config.Genesis.UnmarshalText([]byte(*genesisHash)); err != nil {
+		return fmt.Errorf("-genesis: %w", err)
+	}
+	o.nodeCount = len(config.Endpoints)
+	o.ledger, err = client.New(config)
+	return err
 }
 
 // addInput reads rows of a payment ID, an address and a count of the smallest unit of asset 0.
