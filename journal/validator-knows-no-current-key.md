@@ -10,7 +10,7 @@
 
 Saving the known keys outside `data/` was rejected, because it covers neither a lost disk nor a stopped node. A session with restricted messages was rejected, because every handler would have to check the restriction.
 
-**Cost.** A node without a connected quorum completes up to two TLS handshakes a second with unknown keys. They learn its public key and the height of its last transition, and can make it verify one invalid certificate each.
+**Cost.** A node without a connected quorum or [a recent block](founder-declines-offers.md) completes up to two TLS handshakes a second with unknown keys. They learn its public key and the height of its last transition, and can make it verify one invalid certificate each.
 
 **What remains.** One current validator must run this build and know the node's address. Otherwise the node still needs `peer add`.
 

@@ -73,6 +73,8 @@ type Directory struct {
 	// retired is the set before current, or nil once its grace period has ended.
 	retired, current, next *protocol.ValidatorSet
 	retiredUntilTick       int
+	// lastCommitTick is the tickCount at the last call of SetValidators.
+	lastCommitTick int
 	// committed is the last transition that was read from the log. proven is a later one from an offer, or zero.
 	committed, proven protocol.Checkpoint
 	// admitted maps each admitted key to whether this node dials it.
@@ -99,10 +101,11 @@ func New(settings Config) *Directory {
 	return d
 }
 
-// SetValidators admits the validators of the next height and of the one after.
+// SetValidators admits the validators of the next height and of the one after. The node calls it after each commit.
 func (d *Directory) SetValidators(current, next *protocol.ValidatorSet) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.lastCommitTick = d.tickCount
 	if d.current != nil && d.current.Hash() != current.Hash() {
 		d.retired, d.retiredUntilTick = d.current, d.tickCount+retirementTicks
 	} else if d.next != nil && d.next.Hash() == next.Hash() {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
@@ -15,6 +16,8 @@ const (
 	maxOfferedTransitionCount = 64
 	// maxTransitionSize exceeds a header with the certificate and the members of the largest set.
 	maxTransitionSize = 512 * protocol.MaxValidators
+	// maxCommitGapTicks is the time within which a connected quorum of the current set commits a block.
+	maxCommitGapTicks = int(5 * time.Second / tickInterval)
 )
 
 // TransitionLog holds the committed changes of the validator set and the protocol version.
@@ -29,7 +32,8 @@ func (d *Directory) CanOfferTransitions() bool {
 	return d.isValidator(d.publicKey)
 }
 
-// NeedsTransitions implements transport.TransitionExchange. A connected quorum supplies them with its blocks.
+// NeedsTransitions implements transport.TransitionExchange. A connected quorum supplies them with its blocks,
+// unless all its members are behind and therefore commit nothing.
 func (d *Directory) NeedsTransitions() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -39,7 +43,7 @@ func (d *Directory) NeedsTransitions() bool {
 			connectedPower += validator.Power
 		}
 	}
-	return !d.current.IsQuorum(connectedPower)
+	return !d.current.IsQuorum(connectedPower) || d.tickCount-d.lastCommitTick >= maxCommitGapTicks
 }
 
 // SendTransitions implements transport.TransitionExchange.

@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -78,4 +79,16 @@ func TestRetiredQuorumCannotProveASuccessor(t *testing.T) {
 	self.config.Log = transitionList{signTransition(10, genesis, current, nodes...)}
 	require.ErrorIs(t, self.receiveOffer(forged), protocol.ErrIneligible)
 	require.NotContains(t, self.addresses, nodes[3].publicKey)
+}
+
+func TestConnectedQuorumAcceptsOffersWhileItCommitsNothing(t *testing.T) {
+	nodes, genesis := createNodes(t, 1, 1)
+	founder := nodes[0]
+	for range int(5 * time.Second / tickInterval) {
+		founder.handleTick()
+	}
+	require.True(t, founder.NeedsTransitions())
+
+	founder.SetValidators(genesis, genesis)
+	require.False(t, founder.NeedsTransitions())
 }
