@@ -86,7 +86,9 @@ func TestForkRunbookRejectsReceiptsOfTheAbandonedChain(t *testing.T) {
 	n.applyAction(scenario.Kill, 0, 1, 2, 3)
 	abandonedHeight := readStoredHeight(t, n.getHome(3))
 	n.applyAction(scenario.RestoreDisk, 0, 1, 2)
-	n.overrideFences(0, 1, 2)
+	for index := range 3 {
+		n.runCommand(index, "fence", "override", overrideFlag, "--abandon-blocks-after", fmt.Sprint(readStoredHeight(t, n.getHome(index))))
+	}
 	n.applyAction(scenario.Start, 0, 1, 2)
 	var err error
 	n.client, err = n.NewClient()

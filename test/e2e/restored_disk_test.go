@@ -65,8 +65,9 @@ func TestRestoredAndLaggingValidatorsCommitNoSecondChain(t *testing.T) {
 	require.Error(t, err, "a second chain has settled the transfer")
 	n.waitForReason("signing record", 0, 1, 2)
 
+	storedHeight := readStoredHeight(t, n.getHome(3))
 	n.applyAction(scenario.Start, 3, 4)
-	n.waitForHeight(paidHeight, 0)
+	n.waitForHeight(max(paidHeight, storedHeight), 0)
 	n.applyAction(scenario.Kill, 0)
 	n.overrideFences(0)
 	n.applyAction(scenario.Start, 0)

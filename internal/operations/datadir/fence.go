@@ -13,7 +13,8 @@ import (
 
 // OverrideFence lets the stopped validator of home sign again, although its
 // signing record may lack votes. It refuses a validator that is not fenced,
-// because the override would disable the check at its next start.
+// because the override would disable the check at its next start. It also refuses to lower
+// a mark that proves a block whose parent the log lacks, which no lock of another validator restores.
 func OverrideFence(home string) (protocol.PublicKey, error) {
 	return editSigningRecord(home, func(opened *signer.Signer) error {
 		if record := opened.Record(); opened.HasRecord() && !record.IsStale {
@@ -23,12 +24,20 @@ func OverrideFence(home string) (protocol.PublicKey, error) {
 				return fmt.Errorf("the validator in %s is not fenced; after a restore, start the node once and read its status", home)
 			}
 		}
+		if committedHeight := opened.GetForgottenCommitHeight(); committedHeight > 0 {
+			if height, err := readLogHeight(home); err != nil {
+				return err
+			} else if committedHeight > height+1 {
+				return fmt.Errorf("the high-water mark shows that block %d was committed, but the blocks in %s end at height %d; "+
+					"run the node until it has caught up, or see docs/runbooks/lost-history.md", committedHeight, home, height)
+			}
+		}
 		return opened.OverrideFence()
 	})
 }
 
 // AbandonBlocks lets the stopped validator of home sign the heights after lastHeight again. It
-// requires that the block log ends at lastHeight, and that the signing record shows a later block.
+// requires that the block log ends at lastHeight, and that the signing record or its mark shows a later block.
 func AbandonBlocks(home string, lastHeight uint64) (protocol.PublicKey, error) {
 	return editSigningRecord(home, func(opened *signer.Signer) error {
 		switch height, err := readLogHeight(home); {
@@ -36,7 +45,7 @@ func AbandonBlocks(home string, lastHeight uint64) (protocol.PublicKey, error) {
 			return err
 		case height != lastHeight:
 			return fmt.Errorf("the blocks in %s end at height %d, not %d", home, height, lastHeight)
-		case opened.Record().GetLastBallot().Height <= lastHeight+1:
+		case opened.Record().GetLastBallot().Height <= lastHeight+1 && opened.GetForgottenCommitHeight() <= lastHeight:
 			return fmt.Errorf("the signing record in %s shows no committed block after height %d", home, lastHeight)
 		}
 		return opened.DiscardVotes()

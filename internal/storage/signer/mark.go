@@ -169,3 +169,20 @@ func (s *Signer) SyncMark() error {
 // MarkAccessError returns why the mark file is not written, or nil. Without it, a block-level
 // image of the data directory looks like a power loss.
 func (s *Signer) MarkAccessError() error { return s.markFile.accessErr }
+
+// GetForgottenCommitHeight returns the last height that a mark ahead of the record proves committed, or 0.
+func (s *Signer) GetForgottenCommitHeight() (height uint64) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	for _, step := range []protocol.Ballot{s.markFile.step, s.stepFile.step} {
+		// A ballot is one height above the head, and a fence two.
+		distance := uint64(1)
+		if step.Round == math.MaxUint32 {
+			distance = 2
+		}
+		if step.Height > max(distance, s.Record().getHighestStep().Height) {
+			height = max(height, step.Height-distance)
+		}
+	}
+	return height
+}
