@@ -15,14 +15,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/time/rate"
 
 	"nerova.example/ledger/internal/operations/credentials"
 	"nerova.example/ledger/protocol"
 )
-
-// earlyReloadInterval bounds the reloads that unknown tokens cause.
-const earlyReloadInterval = 100 * time.Millisecond
 
 // credential is one token of the tokens file.
 type credential struct {
@@ -56,7 +52,7 @@ type authenticator struct {
 	newQuota  func() *quota
 	logger    *slog.Logger
 
-	earlyReload rate.Sometimes
+	fileWatch fileWatch
 	// loadMutex guards file, and keeps an earlier read from replacing a later one.
 	loadMutex sync.Mutex
 	file      tokensFile
@@ -73,7 +69,6 @@ func newAuthenticator(path string, newQuota func() *quota, logger *slog.Logger) 
 		newQuota: newQuota, logger: logger, file: tokensFile{path: path, readFile: os.ReadFile},
 		credentials: make(map[protocol.Hash]*credential), quotas: make(map[string]*quota),
 	}
-	a.earlyReload.Interval = earlyReloadInterval
 	if path == "" {
 		a.anonymous = &credential{Grant: credentials.Grant{Scopes: credentials.AllScopes}, quota: a.findOrAddQuota(""), validity: context.Background()}
 	} else if err := a.loadTokens(); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -97,8 +92,8 @@ func (a *authenticator) authenticate(request *http.Request) (*credential, error)
 		return nil, newAuthenticationError(`request lacks the header "Authorization: Bearer TOKEN"`)
 	}
 	if a.findCredential(token) == nil {
-		// The token may be newer than the last reload. The periodic reload logs any error.
-		a.earlyReload.Do(func() { _ = a.loadTokens() })
+		// The token may be newer than the last reload.
+		a.fileWatch.reloadIfChanged(a.file.path, a.loadTokens)
 	}
 	caller := a.findCredential(token)
 	if caller == nil {

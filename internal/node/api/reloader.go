@@ -26,7 +26,10 @@ type reloader struct {
 	authenticator *authenticator
 	logger        *slog.Logger
 	// certificate holds nil without TLS.
-	certificate atomic.Pointer[tls.Certificate]
+	certificate      atomic.Pointer[tls.Certificate]
+	certificateWatch fileWatch
+	// loadMutex keeps an earlier read of the certificate from replacing a later one.
+	loadMutex sync.Mutex
 
 	mutex sync.Mutex
 	// loggedAt has the conditions of this reload, and previousLoggedAt those of the one before.
@@ -36,6 +39,7 @@ type reloader struct {
 func (r *reloader) hasTLS() bool { return r.settings.TLSCertificate != "" || r.settings.TLSKey != "" }
 
 func (r *reloader) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	r.certificateWatch.reloadIfChanged(r.settings.TLSCertificate, r.loadCertificate)
 	return r.certificate.Load(), nil
 }
 
@@ -45,6 +49,8 @@ func (r *reloader) loadCertificate() error {
 	if !r.hasTLS() {
 		return nil
 	}
+	r.loadMutex.Lock()
+	defer r.loadMutex.Unlock()
 	loaded, err := credentials.LoadCertificate(r.settings.TLSCertificate, r.settings.TLSKey)
 	if err != nil {
 		return fmt.Errorf("load api.tls_certificate and api.tls_key: %w", err)

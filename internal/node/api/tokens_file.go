@@ -35,7 +35,7 @@ func (f *tokensFile) loadGrants() (map[protocol.Hash]credentials.Grant, error) {
 	case err == nil:
 		f.info = info
 		f.grants, err = credentials.ParseTokens(string(text))
-	case !os.SameFile(info, f.info) || info.Size() != f.info.Size() || !info.ModTime().Equal(f.info.ModTime()):
+	case !isSameFileVersion(info, f.info):
 		f.info, f.grants = nil, nil
 	}
 	return f.grants, err
