@@ -44,7 +44,7 @@ func EvaluateRestart(status *nerovav1.GetStatusResponse, selectors []string, res
 		selectors = []string{status.GetPublicKey()}
 	}
 	before := topology.ComputeQuorumStatus()
-	stoppingOperators, err := stopValidators(topology, selectors)
+	stoppingOperators, err := stopValidators(topology, selectors, status.GetPeers())
 	if err != nil {
 		return nil, err
 	}
@@ -76,14 +76,19 @@ func findLargestOtherOperator(quorum *nodeinfo.QuorumStatus, stoppingOperators [
 	return largest
 }
 
-// stopValidators clears IsLive of the validators that selectors match, and returns the operators of those that were live.
-func stopValidators(topology nodeinfo.Topology, selectors []string) (operators []string, _ error) {
+// stopValidators clears IsLive of the validators that selectors match, and returns the operators of those that may be voting.
+// That includes a disconnected peer, whose votes may reach every node but the reporting one.
+func stopValidators(topology nodeinfo.Topology, selectors []string, peers []*nerovav1.Peer) (operators []string, _ error) {
+	isDisconnected := make(map[string]bool, len(peers))
+	for _, peer := range peers {
+		isDisconnected[peer.GetPublicKey()] = !peer.GetIsConnected()
+	}
 	for _, selector := range selectors {
 		hasMatch := false
 		for index, node := range topology {
 			if !governance.MatchesSelector(selector, node.Operator, node.PublicKey.String()) {
 				continue
-			} else if node.IsLive {
+			} else if node.IsLive || isDisconnected[node.PublicKey.String()] {
 				operators = append(operators, node.Operator)
 			}
 			hasMatch, topology[index].IsLive = true, false

@@ -144,3 +144,13 @@ func TestThreeOperatorsAreNotToldToRestartAtOnce(t *testing.T) {
 		require.LessOrEqual(t, approvedCount, 2, "the approved restarts leave no quorum")
 	})
 }
+
+func TestRestartOfAnUnreachableValidatorKeepsTheReserve(t *testing.T) {
+	for _, isConnected := range []bool{true, false} {
+		status := newEqualOperatorsStatus()
+		status.Peers[0].IsLive, status.Peers[0].IsConnected, status.Peers[1].IsLive = false, isConnected, false
+		verdict, err := EvaluateRestart(status, []string{"operator-0"}, nil)
+		require.NoError(t, err)
+		require.Equal(t, isConnected, verdict.CanRestart, verdict.Reason)
+	}
+}
