@@ -12,4 +12,4 @@
 
 **Cost.** In such a file, the last row and the results wait for the cancels. Each file of over 1,000 rows reads its balances once more. If the account is empty for another reason, such as a concurrent payment, the remaining cancels still run at the low rate.
 
-**Test.** `TestFileThatEmptiesItsAccountCancelsWhileItHasFunds`.
+**Test.** `TestFileThatEmptiesItsAccountCancelsWhileItHasFunds`. `TestFileCancelsWithFundsAlthoughAnotherPaymentEmptiesItsAccount` is expected to fail: a cancel must follow its payment, and a client cannot keep others from spending the balance in between.

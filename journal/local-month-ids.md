@@ -10,6 +10,8 @@
 
 The SDKs and `--payment-id` keep their syntax. No spreadsheet touches those IDs, and a program that retries a paid `set-1` or `out-5` would have been told to rename it, and so to pay it again.
 
-**Cost.** A file with an ID such as `gen-1` is refused.
+**Cost.** A new file with an ID such as `gen-1` is refused.
 
-**Test.** `TestFileIDWithALocalMonthIsRefused`. No real spreadsheet was run.
+**Regression.** The check first ran when a file was read, so a file or approval with which the first build of release 5 had paid `PRO-19` could not be run again. It now covers only the rows that a run would send or a new approval lists. A batch that has already sent such an ID may finish, because its journal detects a respelled one.
+
+**Tests.** `TestFileIDWithALocalMonthIsRefused`, `TestIDWithALocalMonthIsRefusedOnlyInANewPayment` and `TestBegunFileWithLocalMonthsIsCompleted`. No real spreadsheet was run.

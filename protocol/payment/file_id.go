@@ -28,7 +28,7 @@ var localDateSyntax = regexp.MustCompile(`^(` + formatDatePattern(`(`+strings.Jo
 func ParseFileID(text string) (ID, error) {
 	if localDateSyntax.MatchString(strings.ToLower(text)) {
 		return ID{}, fmt.Errorf("payment ID %q reads as a date in some languages, so a spreadsheet would respell it: "+
-			"if it was never paid, add a prefix such as \"inv-\"; otherwise repeat that payment with --payment-id", text)
+			"if it was never paid, add a prefix such as \"inv-\"; otherwise restore the spelling with which it was paid", text)
 	}
 	return ParseID(text)
 }

@@ -80,6 +80,13 @@ func ListAssets(rows []Row) []protocol.AssetID {
 
 // NewApproval returns an unsigned approval of the result of ReadRows.
 func NewApproval(terms ApprovalTerms, rows []Row, proof *client.ChainProof) (*Approval, error) {
+	newRows := make([]*Row, len(rows))
+	for index := range rows {
+		newRows[index] = &rows[index]
+	}
+	if err := checkNewIDs(newRows); err != nil {
+		return nil, err
+	}
 	a := &Approval{ApprovalTerms: terms, nonce: rand.Uint64(), rows: rows, proof: proof, hasCancels: true, signatures: map[protocol.PublicKey][]protocol.Signature{}}
 	return a, a.verifyContents()
 }

@@ -231,3 +231,25 @@ func TestResultRowOfAnOpenOutcomeIsExact(t *testing.T) {
 	_, actual, _ := strings.Cut(string(results), "\n")
 	require.Regexp(t, fmt.Sprintf("^2,%s,EUR,7,,unknown,unknown_sender[^,]*,%s,,,,,%s,17\n$", recipient, transaction.ID(), deriveKey(t, "17")), actual)
 }
+
+func TestIDWithALocalMonthIsRefusedOnlyInANewPayment(t *testing.T) {
+	f := newFixture(t)
+	f.requireError("reads as a date", "a;1", "PRO-19;1")
+	require.Empty(t, f.node.ListReceived())
+
+	// The first build of release 5 paid such IDs.
+	f.commitOperation(instruction{key: deriveKey(t, "PRO-19"), transfer: protocol.Transfer{To: recipient, Amount: protocol.NewAmount(1)}}.buildOperation())
+	f.requireStatuses("paid paid_earlier", "a;1", "PRO-19;1")
+	f.requireError("reads as a date", "a;1", "PRO 19;1")
+}
+
+func TestBegunFileWithLocalMonthsIsCompleted(t *testing.T) {
+	f := newFixture(t)
+	b, err := f.openFile("PRO-19;1")
+	require.NoError(t, err)
+	_, err = b.journal.recordAttempts([]*Row{&b.rows[0]}, 1, b.computeExpiry(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, b.Close())
+	f.requirePaidOnce("PRO-19;1", "PRO-20;2")
+	f.requireError("no longer contains", "PRO 19;1", "PRO 20;2")
+}

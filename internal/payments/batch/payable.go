@@ -90,10 +90,22 @@ func (b *Batch) selectPayableRows(ctx context.Context, includesFailed bool) ([]*
 		return nil, nil
 	} else if b.countRows()[StatusConflict] > 0 {
 		return nil, ErrConflict
-	} else if err := errors.Join(b.checkAccount(dueRows, state), b.checkApproval(ctx, rows), b.checkRelease4Rows(ctx, rows), b.checkRelease4IDs(ctx, rows)); err != nil {
+	} else if err := errors.Join(b.checkIDs(rows), b.checkAccount(dueRows, state),
+		b.checkApproval(ctx, rows), b.checkRelease4Rows(ctx, rows), b.checkRelease4IDs(ctx, rows)); err != nil {
 		return nil, fmt.Errorf("%d rows were not sent: %w", len(dueRows), err)
 	}
 	return rows, nil
+}
+
+// checkIDs is checkNewIDs, unless a respelled ID would be detected: by the approval,
+// or by checkDroppedRows in a batch that has already sent such an ID.
+func (b *Batch) checkIDs(rows []*Row) error {
+	if b.options.Approval != nil {
+		return nil
+	} else if err := checkNewIDs(rows); err != nil && checkNewIDs(b.selectRows(StatusPaid, StatusUnknown)) == nil {
+		return err
+	}
+	return nil
 }
 
 func (b *Batch) checkApproval(ctx context.Context, rows []*Row) (err error) {

@@ -66,7 +66,7 @@ func ReadRows(input io.Reader, format csvfile.Options, sender protocol.Address) 
 func newIDParser() func(*Row) error {
 	lines := map[protocol.Series]int{}
 	return func(row *Row) error {
-		id, err := payment.ParseFileID(row.id)
+		id, err := payment.ParseID(row.id)
 		if err != nil {
 			return err
 		}
@@ -77,6 +77,18 @@ func newIDParser() func(*Row) error {
 		lines[row.key.Series] = row.line
 		return nil
 	}
+}
+
+// checkNewIDs rejects IDs that a spreadsheet could respell. ReadRows accepts
+// them, because the first build of release 5 has paid and approved such rows.
+func checkNewIDs(rows []*Row) error {
+	var invalid errorList
+	for _, row := range rows {
+		if _, err := payment.ParseFileID(row.id); err != nil {
+			invalid.addError(&csvfile.RowError{Line: row.line, Cause: err})
+		}
+	}
+	return invalid.joinErrors()
 }
 
 func readRows(input io.Reader, format csvfile.Options, sender protocol.Address, assignKey func(*Row) error) ([]Row, error) {
