@@ -22,6 +22,8 @@ No node could then resume, so the deadlock remained.
 
 **Rejected.** A stopped node could offer its savepoint. An import discards the receiver's unreadable pages, however, so a read error that would have ended becomes a loss if the source lacks the same page.
 
+**What failed.** A model that tested the fix restarted the nodes during the repair, and added space after a failure. Neither began another rebuild, because it depended on this process's first error and ran once. It now follows every failed verification, after a pause as long as the last attempt. A node that may run on its state waits 30 s first, or the rebuild would preempt the mutual repair.
+
 **Cost.** Space for a second state, and the time of a full replay. If no node has every block, the genesis balances and that space, the network still needs a backup.
 
-**Test.** `TestValidatorsRecoverIfEveryReplayNeedsADamagedPage`. `TestDamagedValidatorsRecoverWithoutTheGenesisBalances` shows the remainder, and is expected to fail.
+**Test.** `TestRebuildIsRepeatedAfterARestartAndAFailure` and `TestValidatorsRecoverIfEveryReplayNeedsADamagedPage`. `TestDamagedValidatorsRecoverWithoutTheGenesisBalances` shows the remainder, and is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"nerova.example/ledger/internal/operations/datadir"
 	"nerova.example/ledger/internal/platform/vfs"
@@ -19,20 +20,26 @@ type stateRebuild struct {
 	cancel                context.CancelFunc
 	worker                sync.WaitGroup
 	isRunning, isComplete atomic.Bool
+	// retryAt belongs to the worker while isRunning is true.
+	retryAt time.Time
 }
 
-// startRebuild does nothing if the node can start on its damaged state, lacks blocks or has already tried.
+// startRebuild does nothing if the node lacks blocks, or a rebuild is running, is complete or has just failed.
 func (s *Synchronizer) startRebuild(ctx context.Context) {
 	r, home, logger := &s.rebuild, s.options.Home, s.options.Logger
-	if r.cancel != nil || !s.hasFailedToOpenState || s.storage.log.EarliestHeight() > 1 {
+	if r.isRunning.Load() || r.isComplete.Load() || time.Now().Before(r.retryAt) || s.storage.log.EarliestHeight() > 1 {
 		return
 	}
 	logger.Warn("rebuilding the state from genesis", "height", s.storage.log.Height())
-	ctx, r.cancel = context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	r.cancel = cancel
 	r.isRunning.Store(true)
 	r.worker.Go(func() {
 		defer r.isRunning.Store(false)
+		defer cancel()
+		startedAt := time.Now()
 		err := datadir.StageState(home, func(directory string) error { return s.executeLog(ctx, directory) })
+		r.retryAt = time.Now().Add(time.Since(startedAt))
 		if r.isComplete.Store(err == nil); err != nil && ctx.Err() == nil {
 			logger.Error("cannot rebuild the state from genesis", "error", errors.Join(err, datadir.DiscardStagedState(home)))
 		}

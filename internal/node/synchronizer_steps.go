@@ -19,6 +19,8 @@ import (
 const (
 	// minVerificationInterval separates two verifications of a state that could not be read.
 	minVerificationInterval = 5 * time.Second
+	// rebuildDelay lets nodes that may run on their damaged states first try to repair each other, which is cheaper.
+	rebuildDelay = 30 * time.Second
 )
 
 // readStateHeight returns the height after which a start replays the log, or math.MaxUint64 if a
@@ -73,7 +75,9 @@ func (s *Synchronizer) openClient() *snapshot.Client {
 		settings.ResumeHeight, settings.HasLocalState = s.request.Height, s.request.CanKeepState()
 		if s.request.CanKeepVerifiedState() {
 			settings.HasLocalState, settings.IsLocalStateIntact = true, s.newStateCheck()
-			settings.CanRunWithDamage = func() bool { return s.stateHeight != math.MaxUint64 && !s.rebuild.isRunning.Load() }
+			settings.CanRunWithDamage = func() bool {
+				return s.stateHeight != math.MaxUint64 && (!s.hasFailedToOpenState || !s.rebuild.isRunning.Load())
+			}
 		}
 	}
 	client := snapshot.NewClient(settings)
@@ -86,6 +90,7 @@ func (s *Synchronizer) openClient() *snapshot.Client {
 // once a rebuilt state is ready.
 func (s *Synchronizer) newStateCheck() func(context.Context) bool {
 	var retryAt time.Time
+	rebuildAt := time.Now().Add(rebuildDelay)
 	return func(ctx context.Context) bool {
 		startedAt := time.Now()
 		if isRebuilt := s.rebuild.isComplete.Load(); isRebuilt || startedAt.Before(retryAt) {
@@ -94,7 +99,9 @@ func (s *Synchronizer) newStateCheck() func(context.Context) bool {
 		_, err := state.VerifyWithProgress(vfs.OS, config.StateDirectory(s.options.Home), func(float64) error { return ctx.Err() })
 		if err != nil && ctx.Err() == nil {
 			s.options.Logger.Warn("no peer offers a state, and the local one does not verify", "error", err)
-			s.startRebuild(ctx)
+			if s.hasFailedToOpenState || s.stateHeight == math.MaxUint64 || time.Now().After(rebuildAt) {
+				s.startRebuild(ctx)
+			}
 		}
 		retryAt = time.Now().Add(max(time.Since(startedAt), minVerificationInterval))
 		return err == nil

@@ -48,6 +48,30 @@ func TestValidatorsRecoverIfEveryReplayNeedsADamagedPage(t *testing.T) {
 	}
 }
 
+func TestRebuildIsRepeatedAfterARestartAndAFailure(t *testing.T) {
+	t.Parallel()
+	n := startTestNetwork(t, newFastScenario(1, latestRelease))
+	n.waitForHeight(3, 0)
+	n.applyAction(scenario.Kill, 0)
+	require.NoError(t, os.WriteFile(filepath.Join(config.StateDirectory(n.getHome(0)), "manifest"), []byte("damaged"), 0o600))
+	var balancesPath string
+	linkPath := filepath.Join(t.TempDir(), "balances")
+	editConfig(t, n.getHome(0), func(settings *config.Config) {
+		balancesPath, settings.GenesisBalances = settings.GenesisBalances, linkPath
+	})
+	countFailures := func() int { return len(n.findLogEntries(0, "cannot rebuild the state from genesis")) }
+	startAndWaitForFailure := func() {
+		previousCount := countFailures()
+		n.applyAction(scenario.Start, 0)
+		require.Eventually(t, func() bool { return countFailures() > previousCount }, time.Minute, pollInterval, "no rebuild starts")
+	}
+	startAndWaitForFailure()
+	n.applyAction(scenario.Kill, 0)
+	startAndWaitForFailure()
+	require.NoError(t, os.Symlink(balancesPath, linkPath))
+	n.waitForHeight(n.waitForMode(nodeinfo.ModeVoting, 0).GetHeight()+3, 0)
+}
+
 func TestDamagedValidatorsRecoverWithoutTheGenesisBalances(t *testing.T) {
 	t.Parallel()
 	// A node that can run on its damaged state resumes after at most 20 s.
