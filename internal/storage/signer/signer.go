@@ -134,7 +134,7 @@ func (s *Signer) recoverRecord() error {
 		return err
 	}
 	s.recordFile.binding.stepFile = s.stepFile.identity
-	s.volatileMark.open(s.key.PublicKey(), s.stepFile.identity)
+	s.volatileMark.open(s.key.PublicKey(), s.genesis)
 	if record == nil {
 		return nil
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"nerova.example/ledger/internal/platform/vfs"
 	"nerova.example/ledger/protocol"
 )
 
@@ -16,20 +15,20 @@ type volatileMark struct {
 	file      markFile
 }
 
-// open names the file after the identity of the step file, which an image keeps and a new home does not.
-func (m *volatileMark) open(key protocol.PublicKey, stepFile vfs.FileIdentity) {
+// open names the file after the key and the network, so that no file of an image selects it.
+func (m *volatileMark) open(key protocol.PublicKey, genesis protocol.Hash) {
 	if m.directory != "" {
-		m.file.path = filepath.Join(m.directory, fmt.Sprintf("signing-%d-%d-%d.mark", stepFile.Inode, stepFile.BirthTimeNs, stepFile.Generation))
+		m.file.path = filepath.Join(m.directory, fmt.Sprintf("signing-%x-%x.mark", key[:], genesis[:]))
 		_ = m.file.open(key)
 	}
 }
 
 func (m *volatileMark) write(value mark) { _ = m.file.write(value) }
 
-// checkRecord returns ErrRestored if record is behind the mark. An override by a command, and any
-// release before 5, can lower the record without lowering this mark.
+// checkRecord returns ErrRestored if record is behind the mark. An override by a command
+// lowers the record without lowering this mark.
 func (m *volatileMark) checkRecord(record loadedRecord) error {
-	if record.IsOverridden || record.binding.stepFile == (vfs.FileIdentity{}) {
+	if record.IsOverridden {
 		return nil
 	}
 	return record.checkReaches(m.file.step, m.file.path)

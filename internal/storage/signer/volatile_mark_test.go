@@ -49,21 +49,34 @@ func TestVolatileMarkFencesNoIntactRecord(t *testing.T) {
 		"kill":              func(*memfs.FS) error { return nil },
 		"reboot":            func(fs *memfs.FS) error { return vfs.RemoveContents(fs, runtimeDirectory) },
 		"missing directory": func(fs *memfs.FS) error { return fs.RemoveAll(runtimeDirectory) },
+		"rollback to release 4": func(fs *memfs.FS) error {
+			signAsRelease4(t, fs, newPrevote(5))
+			return nil
+		},
 		"override by a command": func(fs *memfs.FS) error {
 			signer := openSigner(t, fs)
 			return errors.Join(signer.DiscardVotes(), signer.Close())
-		},
-		"override by release 4": func(fs *memfs.FS) error {
-			signAsRelease4(t, fs, newPrevote(1))
-			return nil
-		},
-		"new home": func(fs *memfs.FS) error {
-			return errors.Join(fs.RemoveAll(signerDirectory), fs.Remove(markPath), CreateRecord(fs, signerDirectory, testKey.PublicKey()))
 		},
 	} {
 		fs, _ := createWithVolatileMark(t)
 		fs.Kill()
 		require.NoError(t, change(fs), name)
 		require.NoError(t, signBallot(openWithVolatileMark(t, fs), newPrevote(6)), name)
+	}
+}
+
+func TestImageFromBeforeTheUpgradeOrTheFirstStartIsDetected(t *testing.T) {
+	for _, hasRunRelease4 := range []bool{true, false} {
+		fs := memfs.New()
+		require.NoError(t, errors.Join(fs.MkdirAll(runtimeDirectory), CreateRecord(fs, signerDirectory, testKey.PublicKey())))
+		if hasRunRelease4 {
+			signAsRelease4(t, fs, newPrevote(5))
+		}
+		image := fs.CloneImage()
+		signer := openWithVolatileMark(t, fs)
+		require.NoError(t, signBallot(signer, newPrevote(6)))
+		contents, err := vfs.ReadFile(fs, signer.volatileMark.file.path)
+		require.NoError(t, errors.Join(err, vfs.WriteFileAtomically(image, signer.volatileMark.file.path, contents)))
+		require.ErrorIs(t, signBallot(openWithVolatileMark(t, image), newPrevote(6)), ErrFenced)
 	}
 }
