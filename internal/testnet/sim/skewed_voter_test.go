@@ -48,6 +48,19 @@ func TestTransactionsSettleWhileANeededValidatorHasAWrongClock(t *testing.T) {
 	}
 }
 
+func TestTransactionsSettleIfAClockStepsBeforeTheFirstCommit(t *testing.T) {
+	s := newScenario(t, 4, func(p *plan) { p.faultsEndAt = scenarioStart + 3*maxSettlementDelay })
+	s.scheduleAt(scenarioStart+maxBlockGap, func() {
+		s.killHost(s.hosts[3], s.plan.faultsEndAt-s.now)
+		s.killHost(s.hosts[2], 4*time.Second)
+		s.killHost(s.hosts[0], time.Second)
+		s.scheduleAfter(3*time.Second, func() { s.hosts[0].clockStep = time.Hour })
+	})
+	s.scheduleAt(s.plan.faultsEndAt, func() { s.hosts[0].clockStep = 0 })
+	// The outage itself can end in a leaderless round.
+	require.LessOrEqual(t, runScenario(t, s).Counters["branch/empty_leaderless_block"], 1)
+}
+
 // Half of the power has the same wrong clock, which is most of the online power.
 func TestWrongClocksOfHalfThePowerCommitNoWrongBlockTime(t *testing.T) {
 	s := newScenario(t, 4, func(p *plan) { p.faultsEndAt = scenarioStart + maxSettlementDelay })
