@@ -121,6 +121,9 @@ func (n *Node) addToPool(submissions []submission, head *chain.Head, state rules
 		} else if entry.Refusal = admissions[position].Refusal; entry.Refusal == nil {
 			entry.Refusal = growth.chargeTransaction(entry.id, admissions[position].Growth)
 		}
+		if entry.Refusal == nil && options.ChargeCopy != nil && n.pool.Contains(entry.id) {
+			options.ChargeCopy(entry.CheckedSignatureCount)
+		}
 		if entry.Refusal == nil && n.pool.AddWithPriority(entry.transaction, entry.hints, options.HasPriority) != nil {
 			entry.Refusal = newOverloadedRefusal(head)
 		}

@@ -353,3 +353,16 @@ func TestFailedReceiptLookupRefusesOnlyItsOwnID(t *testing.T) {
 	require.True(t, outcomes[0].WasAdmitted)
 	require.Len(t, outcomes, 1)
 }
+
+func TestAdmissionChargesEachCopyOfAPendingTransaction(t *testing.T) {
+	t.Parallel()
+	n := startTestNode(t)
+	// A block can remove the original between two entries, and a later batch then shows the charge.
+	for signatureCount, batchCount := 0, 0; signatureCount != 2; batchCount++ {
+		require.Less(t, batchCount, 20, "no batch was charged for its two copies")
+		encoded := n.signMint(time.Minute - time.Duration(batchCount)*time.Second).Bytes()
+		signatureCount = 0
+		options := nodeinfo.SubmitOptions{ChargeCopy: func(count int) { signatureCount += count }}
+		n.Submit([][]byte{encoded, encoded, encoded}, func([]nodeinfo.Outcome) {}, options)()
+	}
+}

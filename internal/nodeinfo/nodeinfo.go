@@ -20,6 +20,8 @@ type SubmitOptions struct {
 	// then depends on whether a recipient's balance exists: unfunded entries are of the debited accounts.
 	IsFundedGrowthCharged bool
 	AllowBlockLoad        BlockLoadLimit
+	// ChargeCopy, unless nil, is called before Submit returns for each admitted transaction that was already pending.
+	ChargeCopy func(signatureCount int)
 	// Sequencer, unless nil, orders this batch among concurrent ones.
 	Sequencer AdmissionSequencer
 }

@@ -101,10 +101,13 @@ func (t *tracker) admitTransactions(ctx context.Context, reserved reservation, t
 	return admitBatch(ctx, t.quota.submissions.selectLane(len(reserved.transactions)), ticket, func() time.Duration {
 		defer endReservation()
 		entryUsage := usage{memorySize: estimateTransactionSize(reserved.transactions), transactionCount: 1}
+		var copyCost time.Duration
+		chargeCopy := func(signatureCount int) { copyCost += time.Duration(signatureCount) * resubmissionCost }
 		submit := func(encoded [][]byte, deliver func([]nodeinfo.Outcome)) func() {
-			return t.submitTransactions(encoded, deliver, reserved.maxBlockTimeMs, ticket)
+			return t.submitTransactions(encoded, deliver, reserved.maxBlockTimeMs, ticket, chargeCopy)
 		}
-		return subscribeEntries(t, reserved.firstTransactionIndex, reserved.transactions, entryUsage, excludeRefused(reserved.transactionRefusals, submit))
+		answerCost := subscribeEntries(t, reserved.firstTransactionIndex, reserved.transactions, entryUsage, excludeRefused(reserved.transactionRefusals, submit))
+		return answerCost + copyCost
 	})
 }
 

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -153,4 +154,14 @@ func TestEachClientHasOneBudgetForLoadingOldBlocks(t *testing.T) {
 			require.Greater(t, server.GetCPUBacklog(token), initialBacklog)
 		}
 	}
+}
+
+func TestCopiesOfAPendingTransactionAreChargedToTheirClient(t *testing.T) {
+	t.Parallel()
+	f := newBusyFixture(t)
+	copies := slices.Repeat(f.encodeTransfers(1), 2000)
+	f.StartCommitting(50*time.Millisecond, apitest.BlockOptions{})
+	_, err := f.newService("first").SubmitBatch(t.Context(), &nerovav1.SubmitBatchRequest{Transactions: copies})
+	require.NoError(t, err)
+	require.Greater(t, f.server.GetCPUBacklog("first"), 10*time.Millisecond)
 }

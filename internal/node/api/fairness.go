@@ -29,12 +29,12 @@ func (t *tracker) computeShare(inFlightCount int) int {
 }
 
 // submitTransactions gives priority to a light client.
-func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.Outcome), maxBlockTimeMs uint64, ticket *admissionTicket) (cancel func()) {
+func (t *tracker) submitTransactions(encoded [][]byte, deliver func([]nodeinfo.Outcome), maxBlockTimeMs uint64, ticket *admissionTicket, chargeCopy func(int)) (cancel func()) {
 	pendingCount, _ := t.backend.GetPoolOccupancy()
 	isLight := t.quota.inFlight.getUsedCount() <= pendingCount/lightClientDivisor
 	return t.backend.Submit(encoded, deliver, nodeinfo.SubmitOptions{
 		HasPriority: isLight, MaxBlockTimeMs: maxBlockTimeMs, AllowBlockLoad: t.quota.submissions.bulk.debt.allowBlockLoad, Sequencer: ticket,
-		ChargeGrowth: t.quota.chargeGrowth, IsFundedGrowthCharged: t.call.isLimited(),
+		ChargeGrowth: t.quota.chargeGrowth, IsFundedGrowthCharged: t.call.isLimited(), ChargeCopy: chargeCopy,
 	})
 }
 

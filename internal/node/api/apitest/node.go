@@ -128,6 +128,7 @@ func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), option
 	}
 	defer n.lock()()
 	n.batchCount++
+	isInBatch := make(map[protocol.TransactionID]bool)
 	added := &wait{ids: make(map[int]protocol.TransactionID), deliver: deliver}
 	for index, data := range encoded {
 		transaction, err := protocol.DecodeTransaction(data)
@@ -140,6 +141,10 @@ func (n *Node) Submit(encoded [][]byte, deliver func([]nodeinfo.Outcome), option
 			deliver([]nodeinfo.Outcome{{Index: index, Refusal: n.behavior.Refusal}})
 			continue
 		}
+		if isInBatch[transaction.ID()] && options.ChargeCopy != nil {
+			options.ChargeCopy(transaction.SignerCount())
+		}
+		isInBatch[transaction.ID()] = true
 		if added.ids[index] = transaction.ID(); !n.behavior.IsCensoring {
 			n.network.pool = append(n.network.pool, transaction)
 		}
