@@ -12,4 +12,6 @@
 
 **What remains.** A validator can still name a private address or a third party's host. A node cannot learn who answers at an address without dialing it. Refusing private addresses was rejected: consortia run on private networks, and a cloud's DNS resolves a public name to a private address for nodes in the same network, so correct validators would lose their links.
 
+A narrower rule fails in the same way. Permitting private addresses only in a wholly private network cuts those cloud links, and permitting the node's own subnets permits the hosts that most need protection. A correct validator that moved to a private address and a faulty one that names it sign the same record.
+
 **Tests.** `TestRemotePeerIsNotDialedAtALocalAddress`, `TestOnlyALocalNetworkOrTheOperatorPermitsLocalAddresses`. `TestRemotePeerIsNotDialedInAPrivateNetwork` is expected to fail.

@@ -9,3 +9,5 @@ Including every open proposal was rejected, because one faulty or absent validat
 A model that tested this fix halted a network with a proposal that set a current power: it changed nothing alone, and was skipped. Proposals are now selected by the kinds of their actions.
 
 Tests: `TestProposalThatChangesNothingAloneIsChecked`, `TestEveryCombinationOfSetChangesIsChecked`, `TestValidatorDoesNotSupportSetChangesThatHaltTogether` and `TestEarlierReleaseDoesNotCountShortlyBeforeAnUpgrade`. The original case now ends in its set-up, where the second proposal is refused.
+
+**Why no command can cover two machines.** Let two proposals each have one approval, and be safe alone but not together. A machine that approves the first cannot tell whether the second is being approved with its key elsewhere, or belongs to a faulty validator that never withdraws it: the committed state is the same. Refusing gives that validator a veto, also over its own removal. An order by age or ID does not help, because it can propose first and choose its ID. A check after the commit is too late, because the last approval enacts the proposal.
