@@ -10,7 +10,7 @@ A relay that has not replayed its own admission is similar. It does not know the
 
 ## One Byzantine validator splits the leaderless round
 
-It completes a prevote certificate privately, and shows it to some validators just as the round begins. Ignoring late certificates is unsafe for progress, because a correct validator may be locked on one. Deterministic agreement needs one more exchange of messages than there are faulty validators in the worst case, so no fixed time holds for every set. We made no attempt.
+It completes a prevote certificate privately, and shows it to some validators just as the round begins. Ignoring late certificates is unsafe for progress, because a correct validator may be locked on one. Deterministic agreement needs one more exchange of messages than there are faulty validators in the worst case, so no fixed time holds for every set. In `TestLateCertificateDoesNotSplitTheLeaderlessRound`, a leaderless timeout of 0.5 s instead of 1.3 s shortened the gap from 6.4 to 5.6 s, and one of 3.9 s lengthened it to 9.1 s. Neither was kept.
 
 ## Relayed paths open slowly beside collectors
 
@@ -36,6 +36,41 @@ The whole suite has also run on seeds 1 and 2. These failures are not traced:
 | `TestApprovedBurnOfAFrozenBalanceSucceedsOnce` | 2 | Version 5 is not active after 60 s, which its set-up requires |
 | `TestSlowValidatorsThatBecomeNeededKeepTheGapBound` | 1 | A gap of 3 s precedes the fault, against 2 s |
 | `TestLateCertificateDoesNotSplitTheLeaderlessRound` | 1 | The expected failure does not occur |
+
+## Attempts under load and on slow hardware
+
+A model tried these changes in the simulator, on seed 0 unless another is named. None was kept. Those that passed their own test have not run on the whole suite, the mutations or a soak.
+
+### Repeated pulls fill a slow link
+
+In `TestBlocksAdaptToTheSlowLinkOfANeededValidator`, the slow validator asks one holder for the same 12 segments six times in 2.3 s. The replies queue ahead of the next blocks. The test counts the heights that fail 10 to 30 s after the burst.
+
+| Change | Failed heights |
+|---|---|
+| None | 4 |
+| No segment pulls, which confirms the cause but leaves withheld shards unrepaired | 0 |
+| Pull intervals of 0.25, 1 and 4 s | 4 |
+| `retryLimit` doubles after a commit instead of being reset | 4 |
+| Each holder is asked once for a proposal | 2 |
+| A repeated request to a holder names one segment | 3 |
+| A shard of the parent height also marks its link as backlogged | 4 |
+| Every pull names one segment | 2 |
+| The last two together | 0 |
+
+The table gives the count at the end of that period less the count at its start, which was 4 in each failing run. The last row is the best lead. As tried, it repairs only two segments a second, too few for a large block whose relays withhold their shards. A request window that grows with each reply is untried.
+
+### Other scenarios
+
+| Test | What the trace shows | Change | Result |
+|---|---|---|---|
+| `TestProposerThatClientsSaturateIsNotSuspended` | Peers report `late_block` and `failed_round` | The first-ranked proposer pauses its offer when round 0 fails | Both proposers are still suspended at 24.5 s |
+| `TestRestartedValidatorVotesInTimeForASecondFault` | The replay of 19 blocks takes 6.7 s | Commit single blocks instead of a range | Gap of 7.0 s instead of 6.9 s |
+| `TestSlowValidatorsThatBecomeNeededKeepTheGapBound` | The slow validators are eight blocks behind at the fault, and must execute them before they vote | The same | 10.6 s with and without |
+| `TestExcessLoadOnAnExactQuorumKeepsTheGapBound` | Rounds end without an outline, which lowers no block limit | Limit blocks to 125 units after any leaderless block | Passes, from 5.5 s. But faulty proposers could then shrink the blocks of others. Limiting only the proposer that failed is untried |
+| `TestFirstHeightsAfterADiskSlowsDownKeepTheGapBound` | The leaderless round times out before the slow validator prevotes | Triple that round's timeout | 7.2 s instead of 13.0 s, but a split leaderless round takes 9.1 s instead of 6.4 s |
+| `TestConsecutiveWithheldBlocksKeepTheLatencyLimit` | Not traced again | Remove `firstRoundExtension` | Passes, from a p99 of 10.4 s. But it takes 0.4 s from the round of every correct large block |
+
+`HasBareQuorum` is false for three of four equal validators, because it requires less than 75% of the power. Three further changes depended on it, and so had no effect on the scenarios with four validators.
 
 ## A removed validator does not catch up
 
