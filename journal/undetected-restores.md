@@ -39,7 +39,7 @@ On loop devices with ext4, XFS and Btrfs, a file kept its 272 sectors through `c
 
 **Fix.** The node writes the mark to `$RUNTIME_DIRECTORY` too, which the systemd unit keeps in memory across restarts. A power loss empties it, and a missing mark is no evidence, so nobody is fenced then. `/dev/shm` would need no unit, but any local user could plant a mark there, and `RemoveIPC` empties it at each stop.
 
-**What failed.** The mark first exempted records of release 4, whose override cannot lower it. A model that tested the fix rolled back to an image from just before the upgrade, and the validator signed again. The exemption is gone.
+**What failed.** The mark first exempted records of release 4, whose override cannot lower it. A model that tested the fix rolled back to an image from just before the upgrade, and the validator signed again. The exemption is gone. The same model found that `fence override` did not see this mark, so a node that detects a rollback copies it to `signing.mark`.
 
 **Cost.** One write to memory for each vote. An installed unit must be replaced. A validator that abandons blocks under release 4 is fenced if it upgrades below its former height without a reboot.
 

@@ -138,7 +138,14 @@ func (s *Signer) recoverRecord() error {
 	if record == nil {
 		return nil
 	}
-	if s.defect = cmp.Or(record.checkReaches(s.markFile.step, s.markFile.path), record.detectRestore(stepFiles), s.volatileMark.checkRecord(*record)); s.defect != nil {
+	rollbackErr := s.volatileMark.checkRecord(*record)
+	if step := s.volatileMark.file.step; rollbackErr != nil && s.markFile.checkReadable() == nil && s.markFile.step.CompareStep(step) < 0 {
+		// Commands read only the mark file, and so does a start after a reboot.
+		if err := s.markFile.write(mark{s.key.PublicKey(), step}); err != nil {
+			return fmt.Errorf("store high-water mark: %w", err)
+		}
+	}
+	if s.defect = cmp.Or(rollbackErr, record.checkReaches(s.markFile.step, s.markFile.path), record.detectRestore(stepFiles)); s.defect != nil {
 		record.IsStale, record.IsOverridden = true, false
 	} else if s.defect = s.markFile.checkReadable(); s.defect != nil {
 		// The flag is not stored, so an Open that can read the mark needs no fence.

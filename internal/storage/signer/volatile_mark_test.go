@@ -40,7 +40,10 @@ func TestImageRestoredWithoutARebootIsDetected(t *testing.T) {
 		if lacksMark {
 			require.NoError(t, image.Remove(markPath))
 		}
-		require.ErrorIs(t, signBallot(openWithVolatileMark(t, image), newPrevote(6)), ErrFenced)
+		signer = openWithVolatileMark(t, image)
+		require.ErrorIs(t, signBallot(signer, newPrevote(6)), ErrFenced)
+		require.NoError(t, signer.Close())
+		require.EqualValues(t, 5, openSigner(t, image).GetForgottenCommitHeight(), "a command has no runtime directory")
 	}
 }
 
