@@ -21,6 +21,8 @@ const (
 	maxSettlementDelay = 20 * time.Second
 	// clockConfirmationHeights is the number of heights after its start within which a process sees a proposal commit.
 	clockConfirmationHeights = 3
+	// maxPrevotingClockOffset is the offset up to which a clock accepts the block times of every correct one.
+	maxPrevotingClockOffset = 8 * time.Second
 	// maxCatchUpDelay bounds the time that a connected node takes to reach the network's height.
 	maxCatchUpDelay = 20 * time.Second
 	// maxRecoveryDelay bounds the time from the end of the fault phase to the end of
@@ -93,7 +95,7 @@ func (s *simulation) updateOnlineStatus(target *host) {
 	if target.clockStep == 0 && p.votedHeight > p.startHeight+clockConfirmationHeights {
 		p.hasConfirmedClock = true
 	}
-	if target.clockStep != 0 && !p.hasConfirmedClock {
+	if target.getClockOffset().Abs() > maxPrevotingClockOffset && !p.hasConfirmedClock {
 		target.wrongClockAt = s.now
 	}
 	if target.hasLostDisk && p.isPastFence() {
