@@ -7,6 +7,7 @@ import (
 
 	"nerova.example/ledger/internal/node/api"
 	"nerova.example/ledger/internal/node/api/apitest"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 )
 
@@ -76,6 +77,31 @@ func TestPrunedCheckpointKeepsLaterBlocksValid(t *testing.T) {
 	for range 2 {
 		require.NoError(t, ledger.CheckAncestry(t.Context(), c.CommitBlock(apitest.BlockOptions{}).Header))
 	}
+}
+
+// streamLimitSource refuses every header like an earlier build whose client has no free block stream.
+type streamLimitSource struct{ *apitest.Node }
+
+func (streamLimitSource) ReadHeader(uint64) (protocol.CertifiedHeader, error) {
+	return protocol.CertifiedHeader{}, protocol.NewRefusal(protocol.RefusalOverloaded, "client has reached its limit of 16 block streams")
+}
+
+func TestCheckpointNeedsNoFreeBlockStream(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.startNode(func(node *apitest.Node) api.Backend { return streamLimitSource{node} })
+	trusted, later := c.CommitBlock(apitest.BlockOptions{}), c.CommitBlock(apitest.BlockOptions{})
+	ledger := c.newClient(Config{TrustedBlock: &TrustedBlock{Height: 1, Hash: trusted.Certificate.BlockHash}, HedgeDelay: inactiveHedgeDelay})
+	for range 16 {
+		stream, err := ledger.endpoints[0].service.StreamBlocks(t.Context(), &nerovav1.StreamBlocksRequest{HeadersOnly: true})
+		require.NoError(t, err)
+		require.True(t, stream.Receive())
+	}
+	require.NoError(t, checkHeader(t, ledger, 0, &later.CertifiedHeader))
+	require.NoError(t, checkHeader(t, ledger, 1, &later.CertifiedHeader))
+	require.False(t, ledger.endpoints[1].isOnKeptChain.Load())
+	ofOtherChain := c.newClient(Config{TrustedBlock: &TrustedBlock{Height: 1, Hash: protocol.Hash{1}}, HedgeDelay: inactiveHedgeDelay})
+	require.ErrorIs(t, checkHeader(t, ofOtherChain, 0, &later.CertifiedHeader), ErrAbandonedBlock)
 }
 
 func TestParseTrustedBlock(t *testing.T) {

@@ -23,9 +23,10 @@ export function validateTrustedBlock(block: TrustedBlock): TrustedBlock {
 
 /**
  * Requires that node holds the trusted block, unless it has pruned that height. The certificates of a
- * node that has stayed on the abandoned chain are valid above the checkpoint too.
+ * node that has stayed on the abandoned chain are valid above the checkpoint too. Returns false if the
+ * check must be repeated, because an earlier build counts it against the limit of block streams.
  */
-export async function checkKeptChain(node: NodeConnection, block: TrustedBlock): Promise<void> {
+export async function checkKeptChain(node: NodeConnection, block: TrustedBlock): Promise<boolean> {
   try {
     const [encoded = new Uint8Array()] = await node.fetchHeaders(block.height, block.height);
     requireValid(
@@ -33,8 +34,11 @@ export async function checkKeptChain(node: NodeConnection, block: TrustedBlock):
       `${node.endpoint} has a block of an abandoned chain at height ${block.height}`,
     );
   } catch (error) {
-    if (!(error instanceof ApiError && error.status === "not_found")) throw error; // pruned
+    if (!(error instanceof ApiError)) throw error;
+    if (error.status === "resource_exhausted" && error.message.includes("block streams")) return false;
+    if (error.status !== "not_found") throw error; // pruned
   }
+  return true;
 }
 
 /** The known ancestors of a trusted block. */

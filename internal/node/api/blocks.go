@@ -39,11 +39,14 @@ func (s *service) StreamBlocks(
 	case maxMessageSize < minBlockMessageSize:
 		return newRefusalError(protocol.NewRefusal(protocol.RefusalMalformed, "max_message_size is %d, expected 0 or at least %d", maxMessageSize, minBlockMessageSize))
 	}
-	streams := &getQuota(ctx).blockStreams
-	if streams.acquire(1) == 0 {
-		return newRefusalError(newOverloadRefusal(streams.limit, "block streams"))
+	// One committed header costs no more than a unary read, and a client with a checkpoint needs it for any call.
+	isHeaderLookup := request.GetHeadersOnly() && firstHeight == lastHeight && lastHeight <= s.backend.GetLastHeader().Header.Height
+	if streams := &getQuota(ctx).blockStreams; !isHeaderLookup {
+		if streams.acquire(1) == 0 {
+			return newRefusalError(newOverloadRefusal(streams.limit, "block streams"))
+		}
+		defer streams.release(1)
 	}
-	defer streams.release(1)
 	for height := firstHeight; ; height++ {
 		message, err := s.readBlock(ctx, height, request.GetHeadersOnly())
 		if err == nil {
