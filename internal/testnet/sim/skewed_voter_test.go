@@ -69,8 +69,10 @@ func TestCorrectedClockAcceptsNoBlockWithItsFormerTime(t *testing.T) {
 	s.scheduleAt(scenarioStart+maxBlockGap, func() {
 		s.killHost(s.hosts[3], s.plan.faultsEndAt-s.now)
 		s.killHost(s.hosts[0], time.Second)
-		s.hosts[0].clockStep = time.Hour
-		s.scheduleAfter(2*time.Second, func() { s.hosts[0].clockStep, s.hosts[1].clockStep, s.hosts[2].clockStep = 0, time.Hour, time.Hour })
+		s.killHost(s.hosts[1], 5*time.Second)
+		s.killHost(s.hosts[2], 5*time.Second)
+		s.hosts[0].clockStep, s.hosts[1].clockStep, s.hosts[2].clockStep = time.Hour, time.Hour, time.Hour
+		s.scheduleAfter(4*time.Second, func() { s.hosts[0].clockStep = 0 })
 	})
 	s.scheduleAt(s.plan.faultsEndAt, func() { s.hosts[1].clockStep, s.hosts[2].clockStep = 0, 0 })
 	runScenario(t, s)
