@@ -40,6 +40,15 @@ type searchedStatement struct {
 	payments []payment.Payment
 }
 
+// addPayments omits duplicates, because the heights of a failed read are read again.
+func (s *searchedStatement) addPayments(newer []payment.Payment) {
+	older := slices.DeleteFunc(slices.Clone(s.payments), func(stored payment.Payment) bool {
+		return slices.ContainsFunc(newer, func(p payment.Payment) bool { return p.Key == stored.Key && p.Account == stored.Account })
+	})
+	merged := slices.Concat(newer, older)
+	s.payments = merged[:min(len(merged), maxSearchEntryCount+searchPageSize)]
+}
+
 func (s *searchCache) getStatement(address protocol.Address) *searchedStatement {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -114,9 +123,9 @@ func (c *Client) listRecentPayments(ctx context.Context, address protocol.Addres
 			payments, err = c.searchStatement(ctx, e, address, heights)
 			return err
 		})
+		statement.addPayments(payments)
 		if err == nil {
-			payments = append(payments, statement.payments...)
-			statement.payments, statement.readHeight = payments[:min(len(payments), maxSearchEntryCount+searchPageSize)], heights.To
+			statement.readHeight = heights.To
 			break
 		} else if errors.Is(err, errSilent) {
 			c.dispatcher.reportFailure(e, err)
@@ -137,6 +146,7 @@ func (c *Client) listSearchEndpoints() []*endpoint {
 	return slices.DeleteFunc(candidates, func(e *endpoint) bool { return !c.dispatcher.checkEndpoint(e, time.Now()) })
 }
 
+// searchStatement returns the payments of the earlier pages with the error of a later one.
 func (c *Client) searchStatement(ctx context.Context, e *endpoint, account protocol.Address, heights BlockRange) (payments []payment.Payment, _ error) {
 	// The last element of unread is the newest range.
 	var unread []StatementQuery
@@ -157,11 +167,11 @@ func (c *Client) searchStatement(ctx context.Context, e *endpoint, account proto
 			ToHeight: query.ToHeight, MinHeight: query.ToHeight, PageSize: searchPageSize,
 		})
 		if err != nil {
-			return nil, err
+			return payments, err
 		}
 		page, err := c.verifyStatement(ctx, e, query, response)
 		if err != nil {
-			return nil, err
+			return payments, err
 		}
 		for _, entry := range page.Entries {
 			if key := entry.Payment.Key; len(entry.MovedLegs) > 0 && !key.IsZero() && key.Index == 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +12,8 @@ import (
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/codec"
+	"nerova.example/ledger/protocol/keyed"
 )
 
 type statementCounter struct {
@@ -39,5 +42,40 @@ func TestPaymentsShareOneReadOfAStatement(t *testing.T) {
 			ledger.listRecentPayments(t.Context(), protocol.Address{1})
 		}
 		require.Equal(t, expectedCount+1, counter.callCount.Load())
+	}
+}
+
+// commitStatementBlock commits operation alone in a block, which it returns as a part of a statement.
+func (c *cluster) commitStatementBlock(payer *protocol.PrivateKey, operation protocol.Operation) []*nerovav1.StatementBlock {
+	transaction, err := protocol.NewBody(c.Genesis, uint64(time.Now().Add(time.Minute).UnixMilli()), 0, operation, payer.PublicKey()).Sign(payer)
+	require.NoError(c.t, err)
+	results := submitAll(c.t.Context(), c.newClient(Config{HedgeDelay: inactiveHedgeDelay}), protocol.Transactions{transaction})
+	c.waitForPending(0, 1)
+	c.CommitBlock(apitest.BlockOptions{})
+	result := <-results
+	require.NoError(c.t, result.err)
+	entry := &nerovav1.StatementEntry{Transaction: transaction.Bytes(), Receipt: &nerovav1.Receipt{Result: codec.Encode(result.receipt.Result)}}
+	return []*nerovav1.StatementBlock{{CertifiedHeader: codec.Encode(result.receipt.Block), Entries: []*nerovav1.StatementEntry{entry}}}
+}
+
+func TestSearchKeepsItsPaymentsWhenALaterPageFails(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	ledger, payer := c.newClient(Config{HedgeDelay: inactiveHedgeDelay}), protocol.NewKeyFromSeed([32]byte{1})
+	blocks := c.commitStatementBlock(payer, keyed.Transfer{
+		Transfer: protocol.Transfer{To: protocol.Address{1}, Amount: protocol.NewAmount(1)},
+		Details:  keyed.Details{Key: protocol.IdempotencyKey{Series: [16]byte{1}}},
+	})
+	statementService{latest: c.CommitBlock(apitest.BlockOptions{}), editPage: func(request *nerovav1.GetStatementRequest, page *nerovav1.GetStatementResponse) error {
+		if request.GetFromHeight() > 1 {
+			return protocol.NewRefusal(protocol.RefusalUnavailable, "test")
+		}
+		page.Blocks, page.HasMore, page.NextHeight = blocks, true, 2
+		return nil
+	}}.installAt(ledger.endpoints[0])
+	for range 2 {
+		latest := c.CommitBlock(apitest.BlockOptions{})
+		require.NoError(t, ledger.WaitForHeight(t.Context(), latest.Header.Height))
+		require.Len(t, ledger.listRecentPayments(t.Context(), payer.PublicKey().Address()), 1)
 	}
 }

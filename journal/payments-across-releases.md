@@ -20,4 +20,6 @@
 
 **What failed on the way.** The first fix tried each asset of a settlement until a node did not answer `unknown_sender`. That refusal has since become inconclusive, and a faulty node could have used it to skip the cancel. Both SDKs now choose an asset from proven balances, among all assets if necessary, also for the cancel of the ID, which was refused if the payer had never held the first leg's asset.
 
+TypeScript first read all pages of the search in one attempt of 5 s, and both SDKs discarded their matches when a later page failed. A model that tested the fix paid an ID again over a round trip of 300 ms. Each page now has its own timeout, matches are kept, and a search that outlasts `timeoutMs` fails the call before it pays (`TestSearchKeepsItsPaymentsWhenALaterPageFails`, "each page of a search has its own timeout", "a search keeps its match when a later page fails").
+
 **Tests.** `TestReleases4And5PayOnce`, `TestRelease4CannotRepeatARow`, and in TypeScript "release 4 cannot repeat a payment ID", "an ID of release 4 is not paid again with other contents" and "a simultaneous payment of release 4 is reported". `TestRelease4CannotPayDuringAPayment`, `TestCorrectedPaymentOfRelease4IsAConflict` and `TestRelease4AndOfflineSignersPayOnce` are expected to fail.

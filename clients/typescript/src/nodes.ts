@@ -24,6 +24,8 @@ const POLL_INTERVAL_MS = 60_000;
 /** A poll starts this much earlier, so that a busy client does not wait. */
 const POLL_LEAD_MS = 10_000;
 
+export type RequestRunner = <T>(runAttempt: (node: NodeConnection) => Promise<T>) => Promise<T>;
+
 interface PoolOptions {
   genesisHash: string;
   trustedBlock?: TrustedBlock;
@@ -147,24 +149,31 @@ export class NodePool {
     }
   }
 
-  /** Serves an optional read: it tries each endpoint once, and returns undefined if all fail. */
-  async tryEachEndpoint<T>(runAttempt: (node: NodeConnection) => Promise<T>): Promise<T | undefined> {
-    const [count, firstIndex, deadline] = [
-      this.#options.endpoints.length,
-      this.#preferredIndex,
-      this.#getDeadline(),
-    ];
-    const ignoreSubstitute = count > 1 ? () => {} : undefined;
-    for (let offset = 0; offset < count; offset++) {
-      const result = await this.#runAttempt(
-        (firstIndex + offset) % count,
-        deadline,
-        runAttempt,
-        ignoreSubstitute,
-      ).catch(() => undefined);
-      if (result !== undefined) return result;
+  /**
+   * Serves an optional read of several requests, each of which is one attempt. It tries each endpoint once,
+   * until one has completed the read.
+   */
+  async tryEachEndpoint(
+    runRead: (url: string, runRequest: RequestRunner) => Promise<void>,
+  ): Promise<"completed" | "failed" | "timeout"> {
+    const { endpoints } = this.#options;
+    const [firstIndex, deadline] = [this.#preferredIndex, this.#getDeadline()];
+    const ignoreSubstitute = endpoints.length > 1 ? () => {} : undefined;
+    for (const offset of endpoints.keys()) {
+      const index = (firstIndex + offset) % endpoints.length;
+      // The deadline shortens no attempt, because a timer that fires early would pass for a failed endpoint.
+      const runRequest: RequestRunner = async (runAttempt) => {
+        if (performance.now() >= deadline) throw new Error("the read exceeded timeoutMs");
+        return this.#runAttempt(index, Infinity, runAttempt, ignoreSubstitute);
+      };
+      try {
+        await runRead(endpoints[index]!.url, runRequest);
+        return "completed";
+      } catch {
+        if (performance.now() >= deadline) return "timeout";
+      }
     }
-    return undefined;
+    return "failed";
   }
 
   /** With reportSubstitute, the attempt also ends once its endpoint is unhealthy and another is healthy. */

@@ -1,9 +1,9 @@
 // Finds a payment that release 4 made under a payment ID with any contents. Its key hashes those contents.
-import { decodeBase64, type NodeConnection } from "./api.js";
+import { decodeBase64 } from "./api.js";
 import { decodeTransaction } from "./decoding.js";
 import { ApiError } from "./errors.js";
 import { formatAddress, parseAddress } from "./keys.js";
-import type { NodePool } from "./nodes.js";
+import type { NodePool, RequestRunner } from "./nodes.js";
 import { deriveRelease4Key, encodeRelease4Contents, type KeyedPayment } from "./payment-id.js";
 import { RESULT_CODE_OFFSET } from "./payments.js";
 import type { Position } from "./statement.js";
@@ -84,31 +84,52 @@ export class Release4Search {
 
   async #readNewEntries(address: string, statement: SearchedStatement): Promise<void> {
     const toHeight = this.pool.verifiedHeight;
-    const readAt = async (node: NodeConnection): Promise<Candidate[]> => {
-      if (performance.now() < (this.#excludedUntilMs.get(node.endpoint) ?? 0))
-        throw new Error(`${node.endpoint} did not answer an earlier search`);
-      return searchStatement(node, address, statement.readHeight + 1n, toHeight).catch((error: unknown) => {
-        if (!(error instanceof ApiError))
-          this.#excludedUntilMs.set(node.endpoint, performance.now() + EXCLUSION_MS);
-        throw error;
-      });
-    };
-    const found = await this.pool.tryEachEndpoint(readAt);
-    if (found) {
-      statement.candidates = [...found, ...statement.candidates].slice(0, MAX_ENTRY_COUNT + PAGE_SIZE);
-      statement.readHeight = toHeight;
-    }
-    statement.attemptedHeight = toHeight;
+    const outcome = await this.pool.tryEachEndpoint(async (url, runRequest) => {
+      if (performance.now() < (this.#excludedUntilMs.get(url) ?? 0))
+        throw new Error(`${url} did not answer an earlier search`);
+      const runOrExclude: RequestRunner = (runAttempt) =>
+        runRequest((node) =>
+          runAttempt(node).catch((error: unknown) => {
+            if (!(error instanceof ApiError))
+              this.#excludedUntilMs.set(url, performance.now() + EXCLUSION_MS);
+            throw error;
+          }),
+        );
+      const found: Candidate[] = [];
+      try {
+        for await (const candidate of searchStatement(
+          runOrExclude,
+          address,
+          statement.readHeight + 1n,
+          toHeight,
+        ))
+          found.push(candidate);
+      } finally {
+        statement.candidates = mergeCandidates(found, statement.candidates);
+      }
+    });
+    if (outcome === "completed") statement.readHeight = toHeight;
+    if (outcome !== "timeout") statement.attemptedHeight = toHeight;
     statement.runningRead = undefined;
   }
 }
 
-async function searchStatement(
-  node: NodeConnection,
+/** Omits duplicates, because the heights of a failed read are read again. */
+function mergeCandidates(newer: Candidate[], older: Candidate[]): Candidate[] {
+  const formatKey = ({ account, payment }: Candidate): string => `${account} ${payment.idempotencyKey}`;
+  const newerKeys = new Set(newer.map(formatKey));
+  return [...newer, ...older.filter((candidate) => !newerKeys.has(formatKey(candidate)))].slice(
+    0,
+    MAX_ENTRY_COUNT + PAGE_SIZE,
+  );
+}
+
+async function* searchStatement(
+  runRequest: RequestRunner,
   address: string,
   firstHeight: bigint,
   lastHeight: bigint,
-): Promise<Candidate[]> {
+): AsyncGenerator<Candidate> {
   /** The last element is the newest range. */
   const unread: { from: Position; toHeight: bigint }[] = [];
   for (
@@ -120,7 +141,6 @@ async function searchStatement(
     unread.unshift({ from: { height, index: 0 }, toHeight });
     toHeight = height - 1n;
   }
-  const candidates: Candidate[] = [];
   let earliestHeight = 0n;
   for (
     let pageCount = 0, entryCount = 0;
@@ -131,19 +151,21 @@ async function searchStatement(
     if (!range || range.toHeight < earliestHeight) break;
     const { toHeight } = range;
     const from = range.from.height < earliestHeight ? { height: earliestHeight, index: 0 } : range.from;
-    const page = await node.callMethod("GetStatement", {
-      address,
-      from_height: `${from.height}`,
-      from_index: from.index,
-      to_height: `${toHeight}`,
-      min_height: `${toHeight}`,
-      page_size: PAGE_SIZE,
-    });
+    const page = await runRequest((node) =>
+      node.callMethod("GetStatement", {
+        address,
+        from_height: `${from.height}`,
+        from_index: from.index,
+        to_height: `${toHeight}`,
+        min_height: `${toHeight}`,
+        page_size: PAGE_SIZE,
+      }),
+    );
     for (const { transaction, receipt } of page.blocks?.flatMap((block) => block.entries ?? []) ?? []) {
       entryCount++;
       const candidate =
         decodeBase64(receipt.result)[RESULT_CODE_OFFSET] === 0 && decodeCandidate(decodeBase64(transaction));
-      if (candidate) candidates.push(candidate);
+      if (candidate) yield candidate;
     }
     earliestHeight = BigInt(page.earliest_height ?? 0);
     const next = { height: BigInt(page.next_height ?? 0), index: page.next_index ?? 0 };
@@ -152,7 +174,6 @@ async function searchStatement(
     unread.push({ from: next, toHeight: middleHeight });
     if (middleHeight < toHeight) unread.push({ from: { height: middleHeight + 1n, index: 0 }, toHeight });
   }
-  return candidates;
 }
 
 /** Returns a payment whose key has index 0, as every key of a payment ID does. */
