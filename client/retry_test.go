@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -219,6 +220,25 @@ func TestOverloadBacklogIsBounded(t *testing.T) {
 	results := submitAll(t.Context(), ledger, slices.Repeat(c.SignTransfers(1), backlogPerOverloadRetry+excessCount))
 	for range excessCount {
 		requireInconclusiveRefusal(t, protocol.RefusalOverloaded, (<-results).err)
+	}
+	ledger.dispatcher.handleTick()
+	require.Empty(t, results)
+}
+
+func TestOverloadBacklogOfFirstSubmissionsIsBounded(t *testing.T) {
+	t.Parallel()
+	const excessCount = 10
+	c := newCluster(t, 1)
+	c.nodes[0].SetBehavior(apitest.Behavior{Refusal: &protocol.Refusal{Code: protocol.RefusalOverloaded, RetryAfter: time.Hour}})
+	ledger := c.newClient(Config{MaxOverloadRetries: 1, HedgeDelay: time.Hour, RetryTimeout: time.Hour})
+	results := submitAll(t.Context(), ledger, slices.Repeat(c.SignTransfers(1), backlogPerOverloadRetry+excessCount), WithFirstSubmission())
+	for range excessCount {
+		// The refusal is final only if the transaction had not been sent yet, which depends on the schedule.
+		if err := (<-results).err; errors.Is(err, ErrOutcomeUnknown) {
+			requireInconclusiveRefusal(t, protocol.RefusalOverloaded, err)
+		} else {
+			requireRefusal(t, protocol.RefusalOverloaded, err)
+		}
 	}
 	ledger.dispatcher.handleTick()
 	require.Empty(t, results)
