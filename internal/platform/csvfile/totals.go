@@ -38,9 +38,12 @@ func findTotalLabel(cells []string, addressCell string) []string {
 	return nil
 }
 
-// isTotalLabel skips the pattern for addresses and other long cells, because it runs for every row.
+// isTotalLabel reports whether cell or its first word is a total's label.
+// It skips the pattern for addresses and other long text, because it runs for every row.
 func isTotalLabel(cell string) bool {
-	return len(cell) <= protocol.HashSize && totalLabelPattern.MatchString(cell)
+	isLabel := func(text string) bool { return len(text) <= protocol.HashSize && totalLabelPattern.MatchString(text) }
+	firstWord, _, hasMoreWords := strings.Cut(cell, " ")
+	return isLabel(cell) || hasMoreWords && isLabel(firstWord)
 }
 
 var errTotalWithAddress = errors.New("the row is either a total or a payment, because it has a total's label and amount, but also an address: " +
