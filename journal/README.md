@@ -177,7 +177,9 @@ One entry for each design decision: the problem, the options with their numbers,
 - [failed-lookup-refuses-all-waiters](failed-lookup-refuses-all-waiters.md): One failed receipt lookup ended the wait of every client.
 - [failure-receipt-blocked-repetition](failure-receipt-blocked-repetition.md): A failure receipt blocked the repetition of a payment.
 - [false-expiry](false-expiry.md): A false expiry was believed.
+- [file-hid-double-payment](file-hid-double-payment.md): A payment file did not report a row that release 4 had paid too.
 - [follower-signing-status](follower-signing-status.md): The quorum check counted a follower that could not sign.
+- [founder-declines-offers](founder-declines-offers.md): A founder that lost its data declined every offer of transitions.
 - [full-validator-served-no-blocks](full-validator-served-no-blocks.md): A full validator served no blocks to the archive that it waited for.
 - [gomemlimit-disabled-shedding](gomemlimit-disabled-shedding.md): GOMEMLIMIT disabled load shedding.
 - [greedy-clients-exhaust-budgets](greedy-clients-exhaust-budgets.md): A few clients together left no memory or connection for the others.
@@ -203,9 +205,13 @@ One entry for each design decision: the problem, the options with their numbers,
 - [minority-clocks-set-block-time](minority-clocks-set-block-time.md): Wrong clocks on less than a quorum committed a wrong block time.
 - [missing-home-files](missing-home-files.md): A node could not start after a disk replacement, or survive a repair beside a bad tokens file.
 - [needless-fchown](needless-fchown.md): A needless fchown stopped the node.
+- [new-credentials-refused](new-credentials-refused.md): A new token or certificate did not work at once.
+- [offline-files-left-release-4-key](offline-files-left-release-4-key.md): Release 4 paid an ID that offline signers had paid or canceled.
 - [old-state-accepted](old-state-accepted.md): Clients accepted old state as current.
 - [open-id-reported-canceled](open-id-reported-canceled.md): The published release 5 reported an open ID as canceled.
+- [outbox-limited-token](outbox-limited-token.md): The outbox could not resolve a record under a limited token.
 - [outgoing-quorum-proves-freshness](outgoing-quorum-proves-freshness.md): An outgoing quorum could prove a state current.
+- [override-lowers-mark](override-lowers-mark.md): `fence override` erased the proof of later blocks.
 - [override-with-read-only-mark](override-with-read-only-mark.md): A fence override had no effect with a read-only mark.
 - [oversized-request-status](oversized-request-status.md): A request above 4 MiB was answered like an overload.
 - [payment-file-exit-codes](payment-file-exit-codes.md): A payment file's exit code hid its outcome.
@@ -233,6 +239,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [repeated-mint-consumed](repeated-mint-consumed.md): A repeated mint read as consumed under a limited token.
 - [repeated-payment-hang](repeated-payment-hang.md): One failed node made a repeated payment hang.
 - [repeated-restore](repeated-restore.md): A repeated restore named the wrong previous files.
+- [restart-of-unreachable-validator](restart-of-unreachable-validator.md): `can-restart` kept no reserve for an unreachable validator.
 - [restore-accepted-abandoned-chain](restore-accepted-abandoned-chain.md): A restore installed an abandoned chain, and the node hung.
 - [restore-dropped-archive-history](restore-dropped-archive-history.md): A restore removed an archive's old blocks.
 - [restore-dropped-newer-blocks](restore-dropped-newer-blocks.md): A restore dropped the last copy of newer blocks.
