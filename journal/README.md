@@ -217,6 +217,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [payment-file-exit-codes](payment-file-exit-codes.md): A payment file's exit code hid its outcome.
 - [payments-across-releases](payments-across-releases.md): Payments made twice across releases 4 and 5.
 - [peer-add-mistyped-key](peer-add-mistyped-key.md): `peer add` accepted a mistyped key.
+- [pending-copies-not-charged](pending-copies-not-charged.md): Copies of pending transactions cost a client no CPU time.
 - [pending-restore-overwrote-blocks](pending-restore-overwrote-blocks.md): A pending restore overwrote live blocks at an upgrade.
 - [permanent-state-of-one-client](permanent-state-of-one-client.md): One client can add about 40 GB of permanent state a day.
 - [plain-key-conflict](plain-key-conflict.md): --idempotency-key reported other contents as an earlier payment.
