@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math"
 
 	"nerova.example/ledger/protocol"
@@ -9,6 +10,10 @@ import (
 
 // maxScannedBlockCount is the longest range for which whole blocks are preferred to a statement index.
 const maxScannedBlockCount = 16
+
+// errRecipientDenied reports that a node served only the issuer's statement and mints. That answer
+// is complete unless the node is an earlier build, which ignores the request for mints.
+var errRecipientDenied = errors.New("read the statement of a mint's recipient")
 
 // searchEarlierConsumers finds the payments that consumed keys before the last write to their ranges, whose height
 // is in lastWriteHeights. It reads backward in doubling ranges of heights, and deletes each key that it visits.
@@ -103,18 +108,30 @@ func (c *Client) readConsumers(ctx context.Context, search consumerSearch) (map[
 		stream.isStopped = err == nil
 		return err
 	}
+	// An answer with errRecipientDenied counts once every other endpoint has had one attempt.
+	issuerOnlyEndpoints := map[*endpoint]bool{}
 	var err error
 	for err == nil && !stream.isComplete() {
 		// Each node gets both requests, so that a failed one does not hide that the others deny blocks.
 		err = c.callWithFailover(ctx, nil, func(ctx context.Context, e *endpoint) error {
-			if search.heights.To-search.heights.From >= maxScannedBlockCount && readStatement(ctx, e) == nil {
+			if issuerOnlyEndpoints[e] {
+				stream.isStopped = true
+				return nil
+			} else if search.heights.To-search.heights.From >= maxScannedBlockCount && readStatement(ctx, e) == nil {
 				return nil
 			}
 			if err := stream.followEndpoint(ctx, e); !isDenied(err) {
 				return err
 			}
-			return readStatement(ctx, e)
+			err := readStatement(ctx, e)
+			if errors.Is(err, errRecipientDenied) {
+				issuerOnlyEndpoints[e] = true
+			}
+			return err
 		})
+	}
+	if len(issuerOnlyEndpoints) > 0 && isHistoryMissing(err) {
+		return consumers, nil
 	}
 	return consumers, err
 }

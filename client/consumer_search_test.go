@@ -1,13 +1,16 @@
 package client
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/node/api"
 	"nerova.example/ledger/internal/node/api/apitest"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
@@ -57,5 +60,32 @@ func TestPaymentsOfASharedRangeAreResolved(t *testing.T) {
 	require.NoError(t, err)
 	for index, expected := range []PaymentStatus{PaymentConsumed, PaymentPaid, PaymentConflict, PaymentConflict, PaymentPaid, PaymentOpen} {
 		require.Equal(t, expected, resolutions[index].Status, index)
+	}
+}
+
+func TestSearchForAMintContinuesAfterADeniedRecipient(t *testing.T) {
+	t.Parallel()
+	for _, stoppedCount := range []int{0, 1} {
+		c, issuer := newCluster(t, 1), protocol.NewKeyFromSeed([32]byte{1})
+		key, recipient := protocol.IdempotencyKey{Series: [16]byte{1}}, protocol.Address{1}
+		blocks := c.commitStatementBlock(issuer, keyed.Mint{Mint: protocol.Mint{To: recipient, Amount: protocol.NewAmount(1)}, Details: keyed.Details{Key: key}})
+		for range stoppedCount {
+			c.startNode(nil)
+			c.servers[1].Stop()
+		}
+		c.commitBlocks(3)
+		ledger := c.newClient(Config{})
+		statementService{latest: c.CommitBlock(apitest.BlockOptions{}), isLimited: true, editPage: func(request *nerovav1.GetStatementRequest, page *nerovav1.GetStatementResponse) error {
+			if request.GetAddress() == recipient.String() {
+				return connect.NewError(connect.CodePermissionDenied, errors.New("token is limited"))
+			} else if request.GetSelectsMints() && request.GetFromHeight() == 1 {
+				page.Blocks = blocks
+			}
+			return nil
+		}}.installAt(ledger.endpoints[0])
+		search := consumerSearch{account: issuer.PublicKey().Address(), mintRecipients: []protocol.Address{recipient}}
+		missingKeys := map[protocol.IdempotencyKey]uint64{key: 5}
+		require.NoError(t, ledger.searchEarlierConsumers(t.Context(), search, missingKeys, func(keyConsumer) error { return nil }))
+		require.Empty(t, missingKeys)
 	}
 }

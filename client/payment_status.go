@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -225,7 +226,10 @@ func (c *Client) addStatementConsumers(
 			return c.fetchStatementPage(ctx, e, query)
 		})
 		if isDenied(err) {
-			denial = err
+			if source.Address != search.account {
+				err = fmt.Errorf("%w: %w", errRecipientDenied, err)
+			}
+			denial = cmp.Or(denial, err)
 		} else if err != nil || len(missingKeys) == 0 {
 			return err
 		}

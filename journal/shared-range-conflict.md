@@ -12,4 +12,6 @@
 
 **Test.** `TestPaymentsOfASharedRangeAreResolved`.
 
+**What failed.** Under a token that covers only an issuer, the search took the denial of a recipient's statement for missing history, and stopped at the first height without the mint. A model that tested the fix got exit code 6 for a conflict. The search now asks the other nodes once, because an earlier build lists no mints, and then continues (`TestSearchForAMintContinuesAfterADeniedRecipient`). TypeScript has no such search.
+
 **What remains.** The search ends at pruned history, or after 30 s (or a longer `RetryTimeout`), because a scan of months of blocks would hang the command. The status is then `consumed`, whose exit code is 6 too.
