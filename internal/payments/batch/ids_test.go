@@ -252,4 +252,5 @@ func TestBegunFileWithLocalMonthsIsCompleted(t *testing.T) {
 	require.NoError(t, b.Close())
 	f.requirePaidOnce("PRO-19;1", "PRO-20;2")
 	f.requireError("no longer contains", "PRO 19;1", "PRO 20;2")
+	f.requireError("reads as a date", "PRO-19;1", "PRO-20;2", "PRO 19;1")
 }

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"unicode"
 
 	"golang.org/x/sync/errgroup"
 
@@ -104,8 +106,22 @@ func (b *Batch) checkIDs(rows []*Row) error {
 		return nil
 	} else if err := checkNewIDs(rows); err != nil && checkNewIDs(b.selectRows(StatusPaid, StatusUnknown)) == nil {
 		return err
+	} else if err != nil {
+		return checkNewIDs(b.selectRespelledRows(rows))
 	}
 	return nil
+}
+
+// selectRespelledRows returns those of rows whose ID differs from another in the file only by separators.
+func (b *Batch) selectRespelledRows(rows []*Row) []*Row {
+	normalizeID := func(id string) string {
+		return strings.Join(strings.FieldsFunc(strings.ToLower(id), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }), "")
+	}
+	spellingCounts := map[string]int{}
+	for index := range b.rows {
+		spellingCounts[normalizeID(b.rows[index].id)]++
+	}
+	return slices.DeleteFunc(slices.Clone(rows), func(row *Row) bool { return spellingCounts[normalizeID(row.id)] < 2 })
 }
 
 func (b *Batch) checkApproval(ctx context.Context, rows []*Row) (err error) {
