@@ -14,6 +14,6 @@ An approval has a signature for each row's cancel in each window, and the run se
 
 **Cost.** An approval takes twice the signatures and space. Its format had no room for them, so the first build of release 5 cannot open a new approval. A transaction file takes one more signature, transaction and block, or three for an issuer's cancel. The file reveals its payment ID.
 
-**Still open.** The old key stays open if an earlier build creates, signs or submits the file, or if `sign --signature` covers only the payment, about which `submit` warns. The cancel of a settlement closes it only if the canceling account is the first leg's payer.
+**Still open.** The old key stays open if an earlier build creates, signs or submits the file.
 
 **Tests.** `TestRelease4AndOfflineSignersPayOnce`, `TestRelease4CannotRepeatAnApprovedRow`, `TestDraftCancelsOnlyTheRelease4KeyOfItsOwnPayment`, and `TestReleases4And5PayOnce/old_draft`, in which release 4 signs a new file.

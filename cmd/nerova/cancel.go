@@ -61,6 +61,9 @@ func cancelDraft(command *cobra.Command, ledger *client.Client, keyFiles []strin
 		return err
 	}
 	for _, oldCancel := range cancel.Release4Cancels {
+		if oldCancel.IsInherited {
+			continue
+		}
 		for _, signer := range signers {
 			if err := oldCancel.Sign(signer); err != nil {
 				return err

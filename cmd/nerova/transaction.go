@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -32,33 +34,38 @@ func newTransactionInspectCommand() *cobra.Command {
 
 func newTransactionSignCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "sign FILE (--key FILE | --signature HEX)",
+		Use:     "sign FILE (--key FILE | --signature HEX...)",
 		Short:   "Add a signature to a transaction file, offline",
 		Example: "  nerova transaction sign --genesis genesis.json --key vault.key payment.json",
 		Args:    cobra.ExactArgs(1),
 	}
 	keyFile := command.Flags().String("key", "", "key `file` or exec:PROGRAM of a signer")
-	signatureText := command.Flags().String("signature", "", "`hexadecimal` Ed25519 signature of the 32-byte digest, made elsewhere")
+	signatureTexts := command.Flags().StringArray("signature", nil, "`hexadecimal` Ed25519 signature of a 32-byte digest, made elsewhere; repeat it for each digest of the signer")
 	command.MarkFlagsOneRequired("key", "signature")
 	command.MarkFlagsMutuallyExclusive("key", "signature")
 	addExpectedKeyFlags(command)
 	return lockFirstArgument(setDraftAction(command, func(draft *offline.Draft, arguments []string) error {
 		if err := checkExpectedKey(command, draft); err != nil {
 			return err
-		} else if err := addSignature(command, draft, *keyFile, *signatureText); err != nil {
+		} else if err := addSignature(command, draft, *keyFile, *signatureTexts); err != nil {
 			return err
 		}
 		return draft.Save(arguments[0])
 	}))
 }
 
-func addSignature(command *cobra.Command, draft *offline.Draft, keyFile, signatureText string) error {
-	if keyFile == "" {
-		var signature protocol.Signature
-		if err := signature.UnmarshalText([]byte(signatureText)); err != nil {
-			return newUsageError("--signature: %w", err)
+func addSignature(command *cobra.Command, draft *offline.Draft, keyFile string, signatureTexts []string) error {
+	if len(signatureTexts) > 0 {
+		unsignedKeys := slices.DeleteFunc(slices.Clone(draft.Body.Signers), draft.HasSignature)
+		for _, signatureText := range signatureTexts {
+			var signature protocol.Signature
+			if err := signature.UnmarshalText([]byte(signatureText)); err != nil {
+				return newUsageError("--signature: %w", err)
+			} else if err := draft.AddSignature(signature); err != nil {
+				return err
+			}
 		}
-		return draft.AddSignature(signature)
+		return checkCancelSignatures(draft, unsignedKeys)
 	}
 	key, err := loadSigner(command.Context(), keyFile)
 	if err != nil {
@@ -72,6 +79,19 @@ func addSignature(command *cobra.Command, draft *offline.Draft, keyFile, signatu
 		recordSharedAccount(draft.Body.Genesis, draft.Payment.Account, []protocol.PublicKey{key.PublicKey()})
 	}
 	return nil
+}
+
+// checkCancelSignatures requires that each of signers who has signed draft has signed its cancels too.
+func checkCancelSignatures(draft *offline.Draft, signers []protocol.PublicKey) (err error) {
+	for _, cancel := range draft.Release4Cancels {
+		for _, signer := range cancel.Body.Signers {
+			if !cancel.IsInherited && slices.Contains(signers, signer) && draft.HasSignature(signer) && !cancel.HasSignature(signer) {
+				err = errors.Join(err, fmt.Errorf("nothing was saved: add a --signature of account %s over digest %s, which stops release 4 from paying this payment ID",
+					signer.Address(), cancel.Body.ComputeID().Digest()))
+			}
+		}
+	}
+	return err
 }
 
 func newTransactionCombineCommand() *cobra.Command {

@@ -6,29 +6,22 @@ import (
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/payments/offline"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/payment"
 )
 
 // listOperationsFunc returns the operations, without details, that --payment-id may name.
 type listOperationsFunc func(command *cobra.Command, ledger *client.Client, sender protocol.Address) ([]protocol.Operation, error)
 
-// listRelease4Payments returns what release 4 could pay under the payment ID that draft pays or cancels.
+// listRelease4Payments returns what release 4 could pay under the --payment-id that draft pays or cancels.
 func listRelease4Payments(command *cobra.Command, ledger *client.Client, draft *offline.Draft, listOperations listOperationsFunc) (targets []offline.Release4Payment, _ error) {
-	if command.Flags().Changed(transactionFlag) {
-		canceled, err := offline.LoadDraft(command.Flag(transactionFlag).Value.String(), ledger.GetGenesisHash())
-		if err != nil {
-			return nil, err
-		}
-		for _, cancel := range listOwnCancels(canceled) {
-			targets = append(targets, cancel.Target)
-		}
-		return targets, nil
-	} else if !command.Flags().Changed(paymentIDFlag) {
+	if !command.Flags().Changed(paymentIDFlag) {
 		return nil, nil
 	}
 	id := command.Flag(paymentIDFlag).Value.String()
@@ -47,13 +40,28 @@ func listRelease4Payments(command *cobra.Command, ledger *client.Client, draft *
 	return targets, err
 }
 
-// listOwnCancels omits a cancel that another payer of a settlement must sign.
-func listOwnCancels(draft *offline.Draft) []offline.Release4Cancel {
-	return slices.DeleteFunc(slices.Clone(draft.Release4Cancels), func(cancel offline.Release4Cancel) bool { return cancel.Payment.Account != draft.Payment.Account })
+// inheritRelease4Cancels copies the cancels of other payers from the file at path, which draft cancels.
+// It returns the targets of the remaining cancels, which the signers of draft can sign again.
+func inheritRelease4Cancels(draft *offline.Draft, path string) (targets []offline.Release4Payment, _ error) {
+	canceled, err := offline.LoadDraft(path, draft.Body.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	for _, cancel := range canceled.Release4Cancels {
+		if cancel.Payment.Account == draft.Payment.Account {
+			targets = append(targets, cancel.Target)
+		} else if err := draft.InheritRelease4Cancel(cancel); err != nil {
+			return nil, err
+		}
+	}
+	return targets, nil
 }
 
 func addRelease4Cancels(command *cobra.Command, ledger *client.Client, draft *offline.Draft, listOperations listOperationsFunc) error {
 	targets, err := listRelease4Payments(command, ledger, draft, listOperations)
+	if command.Flags().Changed(transactionFlag) {
+		targets, err = inheritRelease4Cancels(draft, command.Flag(transactionFlag).Value.String())
+	}
 	for _, target := range targets {
 		required, err := ledger.GetSigners(command.Context(), target.Account)
 		if err != nil {
@@ -81,6 +89,34 @@ func selectCancelAsset(command *cobra.Command, ledger *client.Client, draft *off
 		return 0, err
 	}
 	return findAsset(assets, command.Flag("asset").Value.String())
+}
+
+// checkRelease4Key rejects a payment whose ID release 4 has paid or canceled since draft was created.
+func checkRelease4Key(ctx context.Context, ledger *client.Client, draft *offline.Draft) error {
+	if draft.Payment.Kind == "cancel" || len(draft.Release4Cancels) == 0 {
+		return nil
+	}
+	// The keys are read in the reverse order of their closing, or a payment between the reads would look canceled.
+	old := draft.Release4Cancels[0].Payment
+	var statuses [2]keyed.Status
+	for index, contents := range []payment.Payment{old, draft.Payment} {
+		status, err := ledger.GetKeyStatus(ctx, contents.Account, contents.Key)
+		if connect.CodeOf(err) == connect.CodePermissionDenied {
+			return nil // A limited token can submit for a payer whose keys it cannot read.
+		} else if err != nil {
+			return explainMissingReceipt(draft.Body.ComputeID(), draft.Payment.Key, fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, err.Error()))
+		}
+		statuses[index] = status.Status
+	}
+	switch oldStatus, currentStatus := statuses[0], statuses[1]; {
+	case currentStatus == keyed.StatusConsumed || !payment.PrefersRelease4Key(oldStatus, currentStatus):
+		return nil
+	case oldStatus == keyed.StatusConsumed:
+		return fmt.Errorf("nothing was submitted, because release 4 has paid this ID with idempotency key %s: %w", old.Key, convertResultCode(protocol.ResultKeyConsumed, old.Key))
+	default:
+		return fmt.Errorf("nothing was submitted, because release 4's idempotency key %s of this ID is canceled; "+
+			"the signed file stays valid until it expires or account %s runs 'nerova cancel --transaction'", old.Key, draft.Payment.Account)
+	}
 }
 
 // submitDraft is submitTransaction, and submits the draft's cancels once the key of its payment ID is closed.
@@ -117,7 +153,11 @@ func submitDraft(command *cobra.Command, ledger *client.Client, draft *offline.D
 func submitRelease4Cancels(command *cobra.Command, ledger *client.Client, draft *offline.Draft) (isPaid bool, err error) {
 	for _, cancel := range draft.Release4Cancels {
 		status, cancelError := submitRelease4Cancel(command.Context(), ledger, cancel)
-		if isPaid = isPaid || status == keyed.StatusConsumed; cancelError != nil {
+		isPaid = isPaid || status == keyed.StatusConsumed
+		if cancelError != nil && cancel.IsInherited && !errors.Is(cancelError, client.ErrOutcomeUnknown) {
+			// A repetition cannot help: only the other payer can replace a cancel that has failed or expired.
+			printWarning(command, fmt.Sprintf("release 4 may pay this ID until account %s cancels idempotency key %s: %v", cancel.Payment.Account, cancel.Payment.Key, cancelError))
+		} else if cancelError != nil {
 			err = errors.Join(err, fmt.Errorf("cancel release 4's idempotency key %s: %w", cancel.Payment.Key, cancelError))
 		} else if status == keyed.StatusOpen {
 			printWarning(command, fmt.Sprintf("release 4 can still pay this ID, because the cancel of its idempotency key %s lacks a signature", cancel.Payment.Key))
@@ -129,8 +169,10 @@ func submitRelease4Cancels(command *cobra.Command, ledger *client.Client, draft 
 // submitRelease4Cancel returns the status of the key, which stays open if cancel lacks a signature.
 func submitRelease4Cancel(ctx context.Context, ledger *client.Client, cancel offline.Release4Cancel) (keyed.Status, error) {
 	status, err := ledger.GetKeyStatus(ctx, cancel.Payment.Account, cancel.Payment.Key)
-	if err != nil {
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
 		return keyed.StatusOpen, err
+	} else if err != nil {
+		return keyed.StatusOpen, fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, err.Error())
 	}
 	transaction, _ := cancel.BuildTransaction()
 	if status.Status != keyed.StatusOpen || transaction == nil {

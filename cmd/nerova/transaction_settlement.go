@@ -85,9 +85,11 @@ func findKeyOwner(ctx context.Context, ledger *client.Client, operation settleme
 
 // checkOtherPayers rejects a settlement whose plain key another payer has closed since the draft was
 // created. The ledger would execute it, because it reads only the key of the first leg's payer.
-func checkOtherPayers(ctx context.Context, ledger *client.Client, draft *offline.Draft) error {
-	contents := draft.Payment
-	if contents.Kind != "settlement" || !draft.HasPlainKey() {
+func checkOtherPayers(command *cobra.Command, ledger *client.Client, draft *offline.Draft) error {
+	ctx, contents, flags := command.Context(), draft.Payment, command.Flags()
+	// The flags take precedence, because the file of an earlier build does not record the kind of its key.
+	hasPlainKey := flags.Changed(idempotencyKeyFlag) || (draft.HasPlainKey() && !flags.Changed(paymentIDFlag))
+	if contents.Kind != "settlement" || !hasPlainKey {
 		return nil
 	}
 	var operation settlement.Settlement

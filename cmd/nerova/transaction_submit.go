@@ -37,7 +37,9 @@ func newTransactionSubmitCommand() *cobra.Command {
 			return err
 		} else if err := waitForValidity(command, ledger, draft, *shouldWait); err != nil {
 			return err
-		} else if err := checkOtherPayers(command.Context(), ledger, draft); err != nil {
+		} else if err := checkOtherPayers(command, ledger, draft); err != nil {
+			return err
+		} else if err := checkRelease4Key(command.Context(), ledger, draft); err != nil {
 			return err
 		}
 		return submitDraft(command, ledger, draft, transaction)

@@ -37,6 +37,9 @@ type Release4Cancel struct {
 	*Draft
 	Target    Release4Payment
 	Operation keyed.Cancel
+	// IsInherited means that the cancel is another payer's, from the settlement file that the draft
+	// cancels. It has the validity window and the signatures of that file, and gains no signatures.
+	IsInherited bool
 }
 
 type storedCancel struct {
@@ -44,11 +47,32 @@ type storedCancel struct {
 	Asset      protocol.AssetID                          `json:"asset"`
 	Signers    []protocol.PublicKey                      `json:"signers"`
 	Signatures map[protocol.PublicKey]protocol.Signature `json:"signatures"`
+	// ExpiryMs and Nonce are set only for an inherited cancel.
+	ExpiryMs uint64 `json:"expiry_ms,omitempty"`
+	Nonce    uint64 `json:"nonce,omitempty"`
+}
+
+func (c Release4Cancel) convertToStored(isInherited bool) storedCancel {
+	stored := storedCancel{Target: c.Target, Asset: c.Operation.Asset, Signers: c.Body.Signers, Signatures: c.signatures}
+	if isInherited {
+		stored.ExpiryMs, stored.Nonce = c.Body.ExpiryMs, c.Body.Nonce
+	}
+	return stored
 }
 
 // AddRelease4Cancel adds an unsigned cancel of target by signers, who must be signers of d.
 // The account must have held asset.
 func (d *Draft) AddRelease4Cancel(target Release4Payment, asset protocol.AssetID, signers []protocol.PublicKey) error {
+	return d.addStoredCancel(storedCancel{Target: target, Asset: asset, Signers: signers})
+}
+
+// InheritRelease4Cancel adds another payer's cancel from the settlement file that d cancels.
+func (d *Draft) InheritRelease4Cancel(cancel Release4Cancel) error {
+	return d.addStoredCancel(cancel.convertToStored(true))
+}
+
+func (d *Draft) addStoredCancel(stored storedCancel) error {
+	target, signers, isInherited := stored.Target, stored.Signers, stored.ExpiryMs != 0 && d.Payment.Kind == "cancel"
 	id, err := payment.ParseID(target.ID)
 	if err != nil {
 		return err
@@ -57,21 +81,25 @@ func (d *Draft) AddRelease4Cancel(target Release4Payment, asset protocol.AssetID
 	if err != nil {
 		return err
 	}
-	isPayer := old.Account == d.Payment.Account || slices.ContainsFunc(d.Payment.Legs, func(leg payment.Leg) bool { return leg.Debits(old.Account) })
+	isPayer := isInherited || old.Account == d.Payment.Account || slices.ContainsFunc(d.Payment.Legs, func(leg payment.Leg) bool { return leg.Debits(old.Account) })
 	if id.Key() != d.Payment.Key || !isPayer || !old.HasRelease4ID(target.ID) || (d.Payment.Kind != "cancel" && !old.HasSameContents(d.Payment)) {
 		return fmt.Errorf("idempotency key %s is not release 4's key of this payment", old.Key)
 	}
-	signers = slices.DeleteFunc(slices.Clone(d.Body.Signers), func(signer protocol.PublicKey) bool { return !slices.Contains(signers, signer) })
+	if !isInherited {
+		stored.ExpiryMs, stored.Nonce = d.Body.ExpiryMs, d.Body.Nonce
+		signers = slices.DeleteFunc(slices.Clone(d.Body.Signers), func(signer protocol.PublicKey) bool { return !slices.Contains(signers, signer) })
+	}
 	if len(signers) == 0 || len(d.Release4Cancels) == maxRelease4CancelCount {
 		return fmt.Errorf("a transaction has at most %d cancels for release 4, each by some of its own signers", maxRelease4CancelCount)
 	}
-	operation := keyed.Cancel{Key: old.Key, Asset: asset}
-	body := protocol.NewBody(d.Body.Genesis, d.Body.ExpiryMs, d.Body.Nonce, payment.AttachAccount(operation, old.Account, signers), signers...)
+	operation := keyed.Cancel{Key: old.Key, Asset: stored.Asset}
+	body := protocol.NewBody(d.Body.Genesis, stored.ExpiryMs, stored.Nonce, payment.AttachAccount(operation, old.Account, signers), signers...)
 	draft, err := NewDraft(body, d.proof)
-	if err == nil {
-		d.Release4Cancels = append(d.Release4Cancels, Release4Cancel{draft, target, operation})
+	if err != nil {
+		return err
 	}
-	return err
+	d.Release4Cancels = append(d.Release4Cancels, Release4Cancel{draft, target, operation, isInherited})
+	return draft.restoreSignatures(stored.Signatures)
 }
 
 func (d *Draft) encodeRelease4Cancels() ([]byte, error) {
@@ -80,7 +108,7 @@ func (d *Draft) encodeRelease4Cancels() ([]byte, error) {
 	}
 	var stored []storedCancel
 	for _, cancel := range d.Release4Cancels {
-		stored = append(stored, storedCancel{cancel.Target, cancel.Operation.Asset, cancel.Body.Signers, cancel.signatures})
+		stored = append(stored, cancel.convertToStored(cancel.IsInherited))
 	}
 	return json.Marshal(stored)
 }
@@ -93,21 +121,21 @@ func (d *Draft) decodeRelease4Cancels(encoded []byte) error {
 	if err := json.Unmarshal(encoded, &stored); err != nil {
 		return err
 	}
-	for index, cancel := range stored {
-		if err := d.AddRelease4Cancel(cancel.Target, cancel.Asset, cancel.Signers); err != nil {
-			return err
-		} else if err := d.Release4Cancels[index].restoreSignatures(cancel.Signatures); err != nil {
+	for _, cancel := range stored {
+		if err := d.addStoredCancel(cancel); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// listDrafts returns d and its cancels.
+// listDrafts returns d and the cancels that its signers sign.
 func (d *Draft) listDrafts() []*Draft {
 	drafts := []*Draft{d}
 	for _, cancel := range d.Release4Cancels {
-		drafts = append(drafts, cancel.Draft)
+		if !cancel.IsInherited {
+			drafts = append(drafts, cancel.Draft)
+		}
 	}
 	return drafts
 }

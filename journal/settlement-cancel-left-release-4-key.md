@@ -1,0 +1,15 @@
+# A settlement's cancel left release 4's key open
+
+**Found by** a model that tested the clients.
+
+**Symptom.** `cancel --transaction` succeeded, and release 4 then paid the ID.
+
+**Cause.** The old key belongs to the first leg's payer, and the command dropped the cancels of other accounts.
+
+**Fix.** The cancel, also as a file, inherits that payer's signed cancel from the settlement file, and exits with 6 if release 4 has paid.
+
+**Cost.** One more transaction.
+
+**Test.** `TestSettlementFilesOfSeveralBuildsPayOnce`.
+
+**Still open.** No other account can close the key if that payer has not signed, or outside the file's validity window. The command then warns.
