@@ -30,6 +30,8 @@ func TestValidatorsWithDifferentDamagedPagesRepairEachOther(t *testing.T) {
 		_, damage := state.Verify(vfs.OS, directory)
 		require.ErrorIs(t, damage, state.ErrCorrupt)
 		require.NoError(t, datadir.RequestSnapshot(n.getHome(index), damage.Error()))
+		// With the balances, a validator could instead rebuild its state from genesis.
+		editConfig(t, n.getHome(index), func(settings *config.Config) { settings.GenesisBalances = "" })
 	}
 	require.NoError(t, n.Start())
 	for index := range 2 {

@@ -165,7 +165,7 @@ func TestRestartOnFullVolumeMovesBlocksToAnotherVolumeFirst(t *testing.T) {
 	network := createAgedNetwork(t, testAccounts)
 	network.moveToSmallVolume(1, 0)
 	network.editConfig(1, func(settings *config.Config) {
-		settings.History = config.History{RetainedBlocks: 350, ArchiveDirectory: t.TempDir()}
+		settings.History = config.History{RetainedBlocks: 350, ArchiveDirectory: "old-blocks"}
 	})
 	network.startWithoutLoad()
 	network.waitForMode(nodeinfo.ModeVoting, 1)
@@ -208,7 +208,7 @@ func TestArchivesJoinANetworkWhoseEarlyBlocksAreLostAndRecoverThemFromABackup(t 
 	require.NoError(t, network.Genesis.Save(config.GenesisPath(backup)))
 	for index := 1; index < 4; index++ {
 		network.editConfig(index, func(settings *config.Config) {
-			settings.History = config.History{RetainedBlocks: 10, ArchiveDirectory: t.TempDir()} // No node serves that directory.
+			settings.History = config.History{RetainedBlocks: 10, ArchiveDirectory: "old-blocks"} // No node serves that directory.
 		})
 	}
 	network.startWithoutLoad()

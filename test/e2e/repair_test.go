@@ -158,7 +158,7 @@ func TestDamagedBlocksThatPeersHavePrunedAreSkipped(t *testing.T) {
 	require.NoError(t, os.WriteFile(config.DivergencePath(home), []byte("{damaged"), 0o600))
 	for index := 1; index < 4; index++ {
 		network.editConfig(index, func(settings *config.Config) {
-			settings.History = config.History{RetainedBlocks: 1, ArchiveDirectory: t.TempDir()} // No node serves that directory.
+			settings.History = config.History{RetainedBlocks: 1, ArchiveDirectory: "old-blocks"} // No node serves that directory.
 		})
 	}
 	network.startWithoutLoad()
