@@ -153,6 +153,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [authority-certificate-home-commands](authority-certificate-home-commands.md): Commands with `--home` rejected an authority's certificate.
 - [backup-linked-damage](backup-linked-damage.md): An incremental backup linked a damaged file.
 - [backup-was-not-verified](backup-was-not-verified.md): `backup` succeeded although `restore` refused its result.
+- [begun-file-paid-respelled-id](begun-file-paid-respelled-id.md): A begun file paid a respelled copy of its ID.
 - [burn-took-oldest-amount](burn-took-oldest-amount.md): `burn-frozen` took the oldest approved amount.
 - [cancel-without-settlement-assets](cancel-without-settlement-assets.md): A payer who had held none of a settlement's assets could not cancel it.
 - [canceled-id-paid](canceled-id-paid.md): A canceled ID was paid.
@@ -174,6 +175,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [enacted-proposal-status](enacted-proposal-status.md): An enacted proposal was reported as closed.
 - [ended-call-reported-as-server-error](ended-call-reported-as-server-error.md): A call that ended before its handler got HTTP status 500.
 - [error-reply-size](error-reply-size.md): Error replies took memory outside the budget.
+- [external-signature-omitted-cancel](external-signature-omitted-cancel.md): An external signature left release 4's key open.
 - [failed-lookup-refuses-all-waiters](failed-lookup-refuses-all-waiters.md): One failed receipt lookup ended the wait of every client.
 - [failure-receipt-blocked-repetition](failure-receipt-blocked-repetition.md): A failure receipt blocked the repetition of a payment.
 - [false-expiry](false-expiry.md): A false expiry was believed.
@@ -254,6 +256,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [seed-clock-dropped-payments](seed-clock-dropped-payments.md): A seed whose clock was ahead dropped its follower's payments.
 - [seed-clock-stops-follower](seed-clock-stops-follower.md): A follower refused every client if the clock of its only seed was ahead.
 - [seed-follower-never-snapshots](seed-follower-never-snapshots.md): A follower that seeded another never loaded a snapshot.
+- [settlement-cancel-left-release-4-key](settlement-cancel-left-release-4-key.md): A settlement's cancel left release 4's key open.
 - [settlement-of-new-payer](settlement-of-new-payer.md): A settlement of a new payer was never submitted.
 - [shared-range-conflict](shared-range-conflict.md): A reused key's conflict was missed in a shared range.
 - [signer-omits-account](signer-omits-account.md): A co-signer who omitted --from paid an ID again.
@@ -270,6 +273,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [statement-search-oscillated](statement-search-oscillated.md): The search for a payment of release 4 missed the newest entry.
 - [stream-refusal-of-paid-transfer](stream-refusal-of-paid-transfer.md): A stream ended with a final refusal, and its transfer was paid.
 - [stream-stayed-at-slow-node](stream-stayed-at-slow-node.md): A block stream never left a slow node.
+- [submit-ignored-closed-keys](submit-ignored-closed-keys.md): `transaction submit` paid although a related key was closed.
 - [suspended-machine-old-state](suspended-machine-old-state.md): Old state counted as current after a suspension.
 - [suspension-after-power-loss](suspension-after-power-loss.md): Correct proposers were suspended after a power loss.
 - [timeouts-never-grow](timeouts-never-grow.md): Timeouts grew and shrank too slowly.

@@ -154,12 +154,13 @@ func submitRelease4Cancels(command *cobra.Command, ledger *client.Client, draft 
 	for _, cancel := range draft.Release4Cancels {
 		status, cancelError := submitRelease4Cancel(command.Context(), ledger, cancel)
 		isPaid = isPaid || status == keyed.StatusConsumed
-		if cancelError != nil && cancel.IsInherited && !errors.Is(cancelError, client.ErrOutcomeUnknown) {
+		switch {
+		case cancelError != nil && cancel.IsInherited && !errors.Is(cancelError, client.ErrOutcomeUnknown):
 			// A repetition cannot help: only the other payer can replace a cancel that has failed or expired.
 			printWarning(command, fmt.Sprintf("release 4 may pay this ID until account %s cancels idempotency key %s: %v", cancel.Payment.Account, cancel.Payment.Key, cancelError))
-		} else if cancelError != nil {
+		case cancelError != nil:
 			err = errors.Join(err, fmt.Errorf("cancel release 4's idempotency key %s: %w", cancel.Payment.Key, cancelError))
-		} else if status == keyed.StatusOpen {
+		case status == keyed.StatusOpen:
 			printWarning(command, fmt.Sprintf("release 4 can still pay this ID, because the cancel of its idempotency key %s lacks a signature", cancel.Payment.Key))
 		}
 	}
