@@ -162,10 +162,11 @@ func TestRestartOnFullVolumePrunesFirst(t *testing.T) {
 
 func TestRestartOnFullVolumeMovesBlocksToAnotherVolumeFirst(t *testing.T) {
 	t.Parallel()
+	archiveDirectory := t.TempDir() // Its cleanup must follow that of the network.
 	network := createAgedNetwork(t, testAccounts)
 	network.moveToSmallVolume(1, 0)
 	network.editConfig(1, func(settings *config.Config) {
-		settings.History = config.History{RetainedBlocks: 350, ArchiveDirectory: "old-blocks"}
+		settings.History = config.History{RetainedBlocks: 350, ArchiveDirectory: archiveDirectory}
 	})
 	network.startWithoutLoad()
 	network.waitForMode(nodeinfo.ModeVoting, 1)
