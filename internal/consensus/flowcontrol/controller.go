@@ -29,7 +29,7 @@ type Controller struct {
 	estimator capacityEstimator
 	// roundLimit bounds the block of a later round of the current height.
 	roundLimit int
-	// retryLimit bounds every block from a round that its voters failed until a proposer's block commits.
+	// retryLimit bounds every block from a round that its voters or this node's block failed until a proposer's block commits.
 	retryLimit int
 	// committedUnits is the size of the largest recent block. It decays with each block and each failed round.
 	committedUnits int
@@ -64,9 +64,14 @@ func (c *Controller) HandleFailedRound(units int, hasHalfPrevoted bool) {
 	c.committedUnits = c.committedUnits * 3 / 4
 	c.estimator.addFailure(units, hasHalfPrevoted)
 	if hasHalfPrevoted {
-		// They may be arbitrarily slow, and there is time for only one more block within the bound on block gaps.
-		c.retryLimit = max(minCapacity, units/retryDivisor)
+		c.LimitRetry(units)
 	}
+}
+
+// LimitRetry shrinks this node's blocks after a block of failedUnits timed out. Its proposer or its voters
+// may be arbitrarily slow, and there is time for only one more block within the bound on block gaps.
+func (c *Controller) LimitRetry(failedUnits int) {
+	c.retryLimit = max(minCapacity, failedUnits/retryDivisor)
 }
 
 // HandleCommit takes the block of the current height, and sets the admission limit.

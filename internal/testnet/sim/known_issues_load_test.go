@@ -53,11 +53,8 @@ func TestExcessLoadOnAnExactQuorumKeepsTheGapBound(t *testing.T) {
 	}
 	offerLoad(s, 4000)
 	s.plan.faultsEndAt = time.Hour
-	longestGap := measureLongestGap(s, time.Minute)
 
-	knownissue.ExpectFailure(t, "the gap exceeds the bound", func(t require.TestingT) {
-		require.LessOrEqual(t, longestGap, maxBlockGap, "the gap exceeds the bound")
-	})
+	require.LessOrEqual(t, measureLongestGap(s, time.Minute), maxBlockGap, "the gap exceeds the bound")
 }
 
 // The task costs are scaled so that 300 tx/s need the CPU time of 10,000 tx/s. Two validators have 7% of the
