@@ -21,13 +21,15 @@ const backlogTimeout = 5 * time.Second
 type Pull struct {
 	nextAt       time.Duration
 	attemptCount int
+	// holder is the recipient of the last attempt.
+	holder *peers.Peer
 }
 
 // AttemptCount returns how often the request was sent.
 func (p *Pull) AttemptCount() int { return p.attemptCount }
 
 // Advance sends requests, when due, to the next of holders, which are validator indexes in view.
-func (p *Pull) Advance(now time.Duration, view *peers.View, holders []int, requests ...wire.Message) (effects effect.List) {
+func (p *Pull) Advance(now time.Duration, view *peers.View, holders []int, requests ...wire.Message) effect.List {
 	if now < p.nextAt {
 		return effect.WakeAt(p.nextAt)
 	}
@@ -35,13 +37,17 @@ func (p *Pull) Advance(now time.Duration, view *peers.View, holders []int, reque
 		return nil
 	}
 	// Starting at the own index spreads the requests of all validators.
-	holder := view.At(holders[(view.SelfIndex()+1+p.attemptCount)%len(holders)])
-	for _, request := range requests {
-		effects.Send(request, holder.Key())
-	}
+	p.holder = view.At(holders[(view.SelfIndex()+1+p.attemptCount)%len(holders)])
 	// The answers may be queued on a saturated link, so the third and later requests wait twice as long.
 	p.nextAt = now + pullInterval<<min(p.attemptCount, 1)
 	p.attemptCount++
+	return p.sendRequests(requests)
+}
+
+func (p *Pull) sendRequests(requests []wire.Message) (effects effect.List) {
+	for _, request := range requests {
+		effects.Send(request, p.holder.Key())
+	}
 	return effects
 }
 
@@ -64,16 +70,18 @@ func (a *Assembler) ListHolders(blockHash protocol.Hash) []int {
 	return slices.DeleteFunc(slices.Compact(holders), func(index int) bool { return index == view.SelfIndex() || !view.At(index).IsConnected() })
 }
 
-// RecordShardHeight notes whether the link from sender still delivers the shards of a height before the parent.
+// RecordShardHeight notes whether the link from sender still delivers the shards of an earlier height.
 // Each reply to a pull would lengthen that queue, and a faulty sender can only exclude itself.
 func (a *Assembler) RecordShardHeight(now time.Duration, sender *peers.Peer, height uint64) {
-	if currentHeight := a.store.current.view.Height(); height+1 < currentHeight {
+	if height < a.store.current.view.Height() {
 		a.backloggedUntil[sender] = now + backlogTimeout
-	} else if height >= currentHeight {
+	} else {
 		delete(a.backloggedUntil, sender)
 	}
 }
 
+// pullSegments first requests only the last missing segment, as a probe. On a slow link the reply
+// follows the queued shards of the other segments, so it shows that those still missing were lost.
 func (a *Assembler) pullSegments(now time.Duration, proposed *Proposal) effect.List {
 	set := a.store.current
 	var requests []wire.Message
@@ -85,6 +93,10 @@ func (a *Assembler) pullSegments(now time.Duration, proposed *Proposal) effect.L
 	if proposed.hasAllShards = len(requests) == 0; proposed.hasAllShards {
 		return nil
 	}
+	if proposed.probe != nil && !proposed.isProbeAnswered && !slices.Contains(requests, proposed.probe) {
+		proposed.isProbeAnswered = true
+		return append(proposed.segmentPull.sendRequests(requests), effect.Wake{At: now + pullInterval})
+	}
 	// While shards arrive, the link is the limit, and a pull would put copies ahead of the rest.
 	if stalledAt := set.progressAt + pullInterval; set.progressAt != 0 && now < stalledAt {
 		return effect.WakeAt(max(stalledAt, proposed.segmentPull.nextAt))
@@ -95,7 +107,15 @@ func (a *Assembler) pullSegments(now time.Duration, proposed *Proposal) effect.L
 	if proposerIndex := int(proposed.Vote.ValidatorIndex); proposed.segmentPull.attemptCount == 1 && slices.Contains(holders, proposerIndex) {
 		holders = []int{proposerIndex}
 	}
-	return proposed.segmentPull.Advance(now, set.view, holders, requests...)
+	if proposed.isProbeAnswered {
+		return proposed.segmentPull.Advance(now, set.view, holders, requests...)
+	}
+	probe := requests[len(requests)-1]
+	effects := proposed.segmentPull.Advance(now, set.view, holders, probe)
+	if proposed.segmentPull.attemptCount > 0 {
+		proposed.probe = probe
+	}
+	return effects
 }
 
 // FindCompleteSegment returns the shards of a segment of the current height, or nil if too few have arrived.

@@ -216,9 +216,13 @@ func TestAssemblerScripts(t *testing.T) {
 				if a.HasKey("copy") {
 					addProposal = assembler.AddProposalCopy
 				}
+				var segmentIDs []protocol.Hash
+				for _, name := range a.GetStrings("segment") {
+					segmentIDs = append(segmentIDs, segments[name].id)
+				}
 				n.RecordEffects(addProposal(n.Now, wire.Proposal{
 					Vote:   n.SignVote(a.GetString("from"), protocol.VoteProposal, 0, block.Hash),
-					Header: block.Header, Segments: []protocol.Hash{segments[a.GetString("segment")].id},
+					Header: block.Header, Segments: segmentIDs,
 				}))
 			},
 			"advance": func(a consensustest.Arguments) {

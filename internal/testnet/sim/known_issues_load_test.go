@@ -29,7 +29,7 @@ func newExactQuorum(t *testing.T, loadDuration time.Duration) *simulation {
 }
 
 // One needed validator receives bulk messages at 2 Mbit/s, which is about half of the burst's rate.
-// Small blocks would fit that link, but heights keep ending in an empty block 10 to 30 s after the burst.
+// Small blocks fit that link, so no height may end in an empty block 10 to 30 s after the burst.
 func TestBlocksAdaptToTheSlowLinkOfANeededValidator(t *testing.T) {
 	const burstDuration = 10 * time.Second
 	s := newExactQuorum(t, burstDuration)
@@ -40,9 +40,7 @@ func TestBlocksAdaptToTheSlowLinkOfANeededValidator(t *testing.T) {
 	earlierCount := s.result.Counters["branch/empty_leaderless_block"]
 	s.runTicksUntil(loadStartAt + 4*burstDuration)
 
-	knownissue.ExpectFailure(t, "heights still fail after the burst", func(t require.TestingT) {
-		require.Equal(t, earlierCount, s.result.Counters["branch/empty_leaderless_block"], "heights still fail after the burst")
-	})
+	require.Equal(t, earlierCount, s.result.Counters["branch/empty_leaderless_block"], "heights still fail after the burst")
 }
 
 // Each validator needs about 2.5 ms for a transaction, so the burst is ten times the capacity.
