@@ -57,7 +57,7 @@ In `TestBlocksAdaptToTheSlowLinkOfANeededValidator`, the slow validator asks one
 | Every pull names one segment | 2 |
 | The last two together | 0 |
 
-The table gives the count at the end of that period less the count at its start, which was 4 in each failing run. The last row is the best lead. As tried, it repairs only two segments a second, too few for a large block whose relays withhold their shards. A request window that grows with each reply is untried.
+The table gives the count at the end of that period less the count at its start, which was 4 in each failing run. The last row is the best lead. As tried, it repairs only two segments a second, too few for a large block whose relays withhold their shards. A later change [probes with one segment](pulls-fill-a-slow-link.md), and was kept.
 
 ### Other scenarios
 
@@ -66,7 +66,7 @@ The table gives the count at the end of that period less the count at its start,
 | `TestProposerThatClientsSaturateIsNotSuspended` | Peers report `late_block` and `failed_round` | The first-ranked proposer pauses its offer when round 0 fails | Both proposers are still suspended at 24.5 s |
 | `TestRestartedValidatorVotesInTimeForASecondFault` | The replay of 19 blocks takes 6.7 s | Commit single blocks instead of a range | Gap of 7.0 s instead of 6.9 s |
 | `TestSlowValidatorsThatBecomeNeededKeepTheGapBound` | The slow validators are eight blocks behind at the fault, and must execute them before they vote | The same | 10.6 s with and without |
-| `TestExcessLoadOnAnExactQuorumKeepsTheGapBound` | Rounds end without an outline, which lowers no block limit | Limit blocks to 125 units after any leaderless block | Passes, from 5.5 s. But faulty proposers could then shrink the blocks of others. Limiting only the proposer that failed is untried |
+| `TestExcessLoadOnAnExactQuorumKeepsTheGapBound` | Rounds end without an outline, which lowers no block limit | Limit blocks to 125 units after any leaderless block | Passes, from 5.5 s. But faulty proposers could then shrink the blocks of others. A later change [limits only the proposer that failed](late-proposer-keeps-its-block-size.md), and was kept |
 | `TestFirstHeightsAfterADiskSlowsDownKeepTheGapBound` | The leaderless round times out before the slow validator prevotes | Triple that round's timeout | 7.2 s instead of 13.0 s, but a split leaderless round takes 9.1 s instead of 6.4 s |
 | `TestConsecutiveWithheldBlocksKeepTheLatencyLimit` | Not traced again | Remove `firstRoundExtension` | Passes, from a p99 of 10.4 s. But it takes 0.4 s from the round of every correct large block |
 

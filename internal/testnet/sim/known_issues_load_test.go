@@ -134,3 +134,17 @@ func TestRestartedValidatorVotesInTimeForASecondFault(t *testing.T) {
 		require.LessOrEqual(t, longestGap, maxBlockGap, "the gap exceeds the bound")
 	})
 }
+
+// One needed validator receives bulk messages at 2 Mbit/s, so the first blocks of the burst exceed its link.
+func TestBurstOverASlowLinkCausesNoEmptyBlock(t *testing.T) {
+	const burstDuration = 10 * time.Second
+	s := newExactQuorum(t, burstDuration)
+	s.hosts[2].ingressTimePerByte = 4 * time.Microsecond
+	offerLoad(s, 3000)
+	s.plan.faultsEndAt = time.Hour
+	s.runTicksUntil(loadStartAt + 2*burstDuration)
+
+	knownissue.ExpectFailure(t, "heights end in an empty block", func(t require.TestingT) {
+		require.Zero(t, s.result.Counters["branch/empty_leaderless_block"], "heights end in an empty block")
+	})
+}
