@@ -194,6 +194,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [issuer-cancels-count-as-unfunded](issuer-cancels-count-as-unfunded.md): An issuer's cancels were limited to 100 a second.
 - [json-block-part-size](json-block-part-size.md): JSON parts of a block exceeded max_message_size.
 - [last-row-after-conflict](last-row-after-conflict.md): A file sent its last row after a conflict.
+- [late-proposer-keeps-its-block-size](late-proposer-keeps-its-block-size.md): An overloaded proposer kept its block size after missing its round.
 - [limited-token-expiry-hidden](limited-token-expiry-hidden.md): A limited token expired without notice.
 - [limited-token-fails-stream](limited-token-fails-stream.md): One excluded transaction failed a limited token's other payments.
 - [limits-without-a-fix](limits-without-a-fix.md): Limits that have no fix.
@@ -225,6 +226,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [plain-key-conflict](plain-key-conflict.md): --idempotency-key reported other contents as an earlier payment.
 - [pruning-without-a-verified-copy](pruning-without-a-verified-copy.md): Pruning deleted blocks of which no verified copy existed.
 - [published-release-5-draft-refused](published-release-5-draft-refused.md): Transaction files of the published release 5 were refused.
+- [pulls-fill-a-slow-link](pulls-fill-a-slow-link.md): Segment pulls filled the slow link of a needed validator.
 - [pulls-fill-slow-link](pulls-fill-slow-link.md): Pulls kept a slow link saturated.
 - [read-error-disowned-blocks](read-error-disowned-blocks.md): A transient read error made a node disown its older blocks.
 - [readmitted-validator-governance](readmitted-validator-governance.md): Admitting a key again returned its governance to the voting key.
