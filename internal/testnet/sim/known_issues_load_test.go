@@ -43,16 +43,30 @@ func TestBlocksAdaptToTheSlowLinkOfANeededValidator(t *testing.T) {
 	require.Equal(t, earlierCount, s.result.Counters["branch/empty_leaderless_block"], "heights still fail after the burst")
 }
 
-// Each validator needs about 2.5 ms for a transaction, so the burst is ten times the capacity.
-func TestExcessLoadOnAnExactQuorumKeepsTheGapBound(t *testing.T) {
+// offerExcessLoad gives each validator about 2.5 ms of work for a transaction, so the burst is ten times the capacity.
+func offerExcessLoad(t *testing.T) *offeredLoad {
+	t.Helper()
 	s := newExactQuorum(t, 10*time.Second)
 	for _, target := range s.hosts {
 		target.coreCount, target.speedPercent, target.taskPenalty = 1, 100, 100
 	}
-	offerLoad(s, 4000)
+	load := offerLoad(s, 4000)
 	s.plan.faultsEndAt = time.Hour
+	return load
+}
 
-	require.LessOrEqual(t, measureLongestGap(s, time.Minute), maxBlockGap, "the gap exceeds the bound")
+func TestExcessLoadOnAnExactQuorumKeepsTheGapBound(t *testing.T) {
+	require.LessOrEqual(t, measureLongestGap(offerExcessLoad(t).simulation, time.Minute), maxBlockGap, "the gap exceeds the bound")
+}
+
+func TestExcessLoadOnAnExactQuorumKeepsTheLatencyLimit(t *testing.T) {
+	load := offerExcessLoad(t)
+	load.simulation.runTicksUntil(time.Minute)
+	t.Logf("p99 is %s", load.computeP99(0))
+
+	knownissue.ExpectFailure(t, "p99 exceeds the limit", func(t require.TestingT) {
+		require.Less(t, load.computeP99(0), 2*maxBlockGap, "p99 exceeds the limit")
+	})
 }
 
 // The task costs are scaled so that 300 tx/s need the CPU time of 10,000 tx/s. Two validators have 7% of the
