@@ -8,6 +8,8 @@
 
 **Fix.** The cancel, also as a file, inherits that payer's signed cancel from the settlement file, and exits with 6 if release 4 has paid.
 
+**What failed.** A model that tested the fix canceled a settlement that was not yet valid. The inherited cancel was refused, and the command reported an unknown outcome instead of the warning.
+
 **Cost.** One more transaction.
 
 **Test.** `TestSettlementFilesOfSeveralBuildsPayOnce`.

@@ -154,9 +154,11 @@ func submitRelease4Cancels(command *cobra.Command, ledger *client.Client, draft 
 	for _, cancel := range draft.Release4Cancels {
 		status, cancelError := submitRelease4Cancel(command.Context(), ledger, cancel)
 		isPaid = isPaid || status == keyed.StatusConsumed
+		refusal, isRefused := errors.AsType[*client.InconclusiveRefusalError](cancelError)
+		isTooEarly := isRefused && refusal.Code == protocol.RefusalExpiryTooFar
 		switch {
-		case cancelError != nil && cancel.IsInherited && !errors.Is(cancelError, client.ErrOutcomeUnknown):
-			// A repetition cannot help: only the other payer can replace a cancel that has failed or expired.
+		case cancelError != nil && cancel.IsInherited && (isTooEarly || !errors.Is(cancelError, client.ErrOutcomeUnknown)):
+			// A repetition cannot help: only the other payer can replace a cancel that has failed or is outside its validity window.
 			printWarning(command, fmt.Sprintf("release 4 may pay this ID until account %s cancels idempotency key %s: %v", cancel.Payment.Account, cancel.Payment.Key, cancelError))
 		case cancelError != nil:
 			err = errors.Join(err, fmt.Errorf("cancel release 4's idempotency key %s: %w", cancel.Payment.Key, cancelError))

@@ -61,6 +61,10 @@ func TestSettlementFilesOfSeveralBuildsPayOnce(t *testing.T) {
 		p.requireExitCode(0, cancel+signFile(p, "nerova", newFile))
 		require.Contains(p.t, p.requireExitCode(exitCodeTransactionFailed, oldBinary+submit+oldFile), "key_canceled")
 	})
+	runCase("canceled_before_validity", func(p *payer, _, _ string) {
+		laterFile := signFile(p, "nerova", createFile(p, "nerova", "--payment-id later --expires 2h", 0))
+		require.Contains(p.t, p.requireExitCode(0, cancel+laterFile), "release 4 may pay this ID")
+	})
 	runCase("canceled_offline", func(p *payer, oldFile, newFile string) {
 		owner, err := keyfile.Load(p.getPath(keyFiles[1]))
 		require.NoError(p.t, err)
