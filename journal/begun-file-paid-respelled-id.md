@@ -8,6 +8,8 @@
 
 **Fix.** The check still applies to a row whose ID differs from another in the file only by separators.
 
+**What failed.** The first fix ignored only separators, and a model that tested it got `26. Okt` paid after `Okt-26`.
+
 **Cost.** None.
 
 **Test.** `TestBegunFileWithLocalMonthsIsCompleted`.

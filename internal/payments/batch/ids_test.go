@@ -253,4 +253,5 @@ func TestBegunFileWithLocalMonthsIsCompleted(t *testing.T) {
 	f.requirePaidOnce("PRO-19;1", "PRO-20;2")
 	f.requireError("no longer contains", "PRO 19;1", "PRO 20;2")
 	f.requireError("reads as a date", "PRO-19;1", "PRO-20;2", "PRO 19;1")
+	f.requireError("reads as a date", "PRO-19;1", "PRO-20;2", "19. Pro;1")
 }

@@ -112,10 +112,13 @@ func (b *Batch) checkIDs(rows []*Row) error {
 	return nil
 }
 
-// selectRespelledRows returns those of rows whose ID differs from another in the file only by separators.
+// selectRespelledRows returns those of rows whose ID differs from another in the file only by separators,
+// or by the order of its letters and digits.
 func (b *Batch) selectRespelledRows(rows []*Row) []*Row {
 	normalizeID := func(id string) string {
-		return strings.Join(strings.FieldsFunc(strings.ToLower(id), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }), "")
+		letters := strings.FieldsFunc(strings.ToLower(id), func(r rune) bool { return !unicode.IsLetter(r) })
+		digits := strings.FieldsFunc(id, func(r rune) bool { return !unicode.IsDigit(r) })
+		return strings.Join(append(letters, digits...), "")
 	}
 	spellingCounts := map[string]int{}
 	for index := range b.rows {

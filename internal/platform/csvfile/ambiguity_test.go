@@ -317,6 +317,7 @@ func TestTotalRowWithAnAddressIsNotPaid(t *testing.T) {
 	requireRefusals(t, []readingCase{
 		{text: header + rows + "Total,$A,EUR,3\n", expected: refusal},
 		{text: header + "Total,$A,EUR,3\n" + rows, expected: refusal},
+		{text: header + rows + "Grand total for March,$A,EUR,3\n", expected: refusal},
 		{text: header + rows + "Total January 2027,$A,EUR,3\n", expected: refusal},
 		{text: header + rows + "Subtotal,,EUR,3\n" + rows + "Subtotal,$A,EUR,3\n", expected: refusal},
 	})

@@ -38,12 +38,13 @@ func findTotalLabel(cells []string, addressCell string) []string {
 	return nil
 }
 
-// isTotalLabel reports whether cell or its first word is a total's label.
+// isTotalLabel reports whether cell or its first one or two words are a total's label.
 // It skips the pattern for addresses and other long text, because it runs for every row.
 func isTotalLabel(cell string) bool {
 	isLabel := func(text string) bool { return len(text) <= protocol.HashSize && totalLabelPattern.MatchString(text) }
-	firstWord, _, hasMoreWords := strings.Cut(cell, " ")
-	return isLabel(cell) || hasMoreWords && isLabel(firstWord)
+	firstWord, rest, hasMoreWords := strings.Cut(cell, " ")
+	secondWord, _, _ := strings.Cut(rest, " ")
+	return isLabel(cell) || hasMoreWords && (isLabel(firstWord) || isLabel(firstWord+" "+secondWord))
 }
 
 var errTotalWithAddress = errors.New("the row is either a total or a payment, because it has a total's label and amount, but also an address: " +
