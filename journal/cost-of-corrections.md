@@ -4,7 +4,7 @@
 
 | Commit | p99 in ms | Cores per validator | Peak memory in MiB |
 |---|---|---|---|
-| `7948301` | 1,034; 1,040; 1,036 | 0.19; 0.18; 0.18 | 376; 387; 379 |
-| `cd341a4` | 1,032; 1,030; 1,030 | 0.17; 0.17; 0.17 | 389; 401; 399 |
+| `7948301` | 1,038; 1,030; 1,032 | 0.20; 0.18; 0.19 | 380; 406; 395 |
+| `b4a909e` | 1,032; 1,033; 1,034 | 0.19; 0.19; 0.20 | 394; 426; 382 |
 
-No run had a failed round, a refusal or a violation. Latency is unchanged, and memory is about 20 MiB higher. The fixes were measured only together, and the load uses no payment IDs, whose second transaction is described in [payments-across-releases.md](payments-across-releases.md).
+No run had a failed round, a refusal or a violation. The ranges of latency, CPU time and memory overlap. The fixes were measured only together, and the load uses no payment IDs, whose second transaction is described in [payments-across-releases.md](payments-across-releases.md).

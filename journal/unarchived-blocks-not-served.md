@@ -11,3 +11,5 @@
 **Cost.** A few refused requests at each retry if nobody holds a block. A backup still holds only the log. The files are sealed, so `cp` copies them safely, and the runbook for lost blocks names them.
 
 **Test.** `TestArchiveBackfillsFromTheUnarchivedFilesOfItsSeed` and `TestArchiveCatchesUpFromTheUnarchivedFilesOfItsSeed`.
+
+**What failed.** Catch-up first served every such block. An empty node that asked before it knew its peer's range then replayed a few, and `TestPruningFreesSpaceAndReturningValidatorLoadsSnapshot` failed once. Catch-up therefore never serves a pruned block 1.
