@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
@@ -84,9 +83,6 @@ func (v *verifier) checkEndpointChain(ctx context.Context, source *endpoint) err
 			err = trusted.CheckHeader(blocks[0].Header)
 		case hasRefusalCode(source.wrapError(err), protocol.RefusalPruned):
 			err = nil
-		case isBlockStreamLimit(err):
-			// Earlier builds count this request as a stream. The next header repeats the check.
-			return struct{}{}, nil
 		default:
 			// A wrapped refusal of this call would pass for a refusal of the caller's transaction.
 			err = fmt.Errorf("read the checkpoint's height %d: %s", trusted.Height, err.Error())
@@ -100,11 +96,6 @@ func (v *verifier) checkEndpointChain(ctx context.Context, source *endpoint) err
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-}
-
-func isBlockStreamLimit(err error) bool {
-	refusal := findRefusal(err)
-	return refusal != nil && refusal.Code == protocol.RefusalOverloaded && strings.Contains(refusal.Error(), "block streams")
 }
 
 func (v *verifier) checkAncestry(ctx context.Context, source *endpoint, header protocol.Header) error {

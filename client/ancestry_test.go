@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -86,10 +87,25 @@ func (streamLimitSource) ReadHeader(uint64) (protocol.CertifiedHeader, error) {
 	return protocol.CertifiedHeader{}, protocol.NewRefusal(protocol.RefusalOverloaded, "client has reached its limit of 16 block streams")
 }
 
+func TestStreamLimitDoesNotBypassTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0)
+	c.startNode(func(node *apitest.Node) api.Backend { return streamLimitSource{node} })
+	trusted := c.CommitBlock(apitest.BlockOptions{})
+	c.commitBlocks(1)
+	c.commitBalance(5)
+	config := Config{TrustedBlock: &TrustedBlock{Height: 1, Hash: protocol.Hash{1}}, HedgeDelay: inactiveHedgeDelay, RetryTimeout: time.Nanosecond}
+	_, err := c.newClient(config).GetBalance(t.Context(), protocol.Address{1}, 0)
+	require.ErrorContains(t, err, "limit of 16 block streams")
+
+	c.startNode(nil)
+	config.TrustedBlock = &TrustedBlock{Height: 1, Hash: trusted.Certificate.BlockHash}
+	requireBalance(t, c.newClient(config), 5)
+}
+
 func TestCheckpointNeedsNoFreeBlockStream(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
-	c.startNode(func(node *apitest.Node) api.Backend { return streamLimitSource{node} })
 	trusted, later := c.CommitBlock(apitest.BlockOptions{}), c.CommitBlock(apitest.BlockOptions{})
 	ledger := c.newClient(Config{TrustedBlock: &TrustedBlock{Height: 1, Hash: trusted.Certificate.BlockHash}, HedgeDelay: inactiveHedgeDelay})
 	for range 16 {
@@ -98,8 +114,6 @@ func TestCheckpointNeedsNoFreeBlockStream(t *testing.T) {
 		require.True(t, stream.Receive())
 	}
 	require.NoError(t, checkHeader(t, ledger, 0, &later.CertifiedHeader))
-	require.NoError(t, checkHeader(t, ledger, 1, &later.CertifiedHeader))
-	require.False(t, ledger.endpoints[1].isOnKeptChain.Load())
 	ofOtherChain := c.newClient(Config{TrustedBlock: &TrustedBlock{Height: 1, Hash: protocol.Hash{1}}, HedgeDelay: inactiveHedgeDelay})
 	require.ErrorIs(t, checkHeader(t, ofOtherChain, 0, &later.CertifiedHeader), ErrAbandonedBlock)
 }

@@ -10,7 +10,7 @@
 
 **Cost.** One request for each endpoint of a client that has a checkpoint, and one for each block of a receipt file.
 
-**What failed.** Nodes counted the request for that header as one of a client's 16 block streams. A model that tested the fix ran 16 `credits` commands, after which `transfer` and `balance` with a checkpoint failed. A node no longer counts a request for one committed header. Earlier builds still do, so on that refusal the SDKs accept the certificate, as released clients do, and repeat the check with the next header. `CheckAncestry` reports the refusal, because the comparison is its only purpose. The tests are `TestCheckpointNeedsNoFreeBlockStream` and "only the limit of block streams defers the check of a checkpoint".
+**What failed.** Nodes counted the request for that header as one of a client's 16 block streams. A model that tested the fix ran 16 `credits` commands, after which `transfer` and `balance` with a checkpoint failed. A node no longer counts a request for one committed header. The test is `TestCheckpointNeedsNoFreeBlockStream`. Earlier builds [still count it](stream-limit-bypassed-the-checkpoint.md).
 
 **What no client can do under rules 1 to 5.** The block is still accepted offline, from a node that lies about the checkpoint's height, and after the nodes have pruned the height in question. Take a certified header H at least two heights above the checkpoint C. Its only reference to history is the hash of its parent, which tells nothing without that parent's header. A verifier that lacks one header between C and H therefore has inputs of the same form whether or not H descends from C, and must accept both or reject both. Rejecting both refuses every genuine receipt offline, and every read once one of those headers is pruned. Until then each new client would download 600 MB for each day since C, at 150 validators. Linking a fixed number of headers moves the gap to a higher block. A short proof needs an accumulator of block hashes in the header, which is a new protocol version.
 

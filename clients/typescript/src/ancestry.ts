@@ -23,10 +23,9 @@ export function validateTrustedBlock(block: TrustedBlock): TrustedBlock {
 
 /**
  * Requires that node holds the trusted block, unless it has pruned that height. The certificates of a
- * node that has stayed on the abandoned chain are valid above the checkpoint too. Returns false if the
- * check must be repeated, because an earlier build counts it against the limit of block streams.
+ * node that has stayed on the abandoned chain are valid above the checkpoint too.
  */
-export async function checkKeptChain(node: NodeConnection, block: TrustedBlock): Promise<boolean> {
+export async function checkKeptChain(node: NodeConnection, block: TrustedBlock): Promise<void> {
   try {
     const [encoded = new Uint8Array()] = await node.fetchHeaders(block.height, block.height);
     requireValid(
@@ -34,11 +33,8 @@ export async function checkKeptChain(node: NodeConnection, block: TrustedBlock):
       `${node.endpoint} has a block of an abandoned chain at height ${block.height}`,
     );
   } catch (error) {
-    if (!(error instanceof ApiError)) throw error;
-    if (error.status === "resource_exhausted" && error.message.includes("block streams")) return false;
-    if (error.status !== "not_found") throw error; // pruned
+    if (!(error instanceof ApiError && error.status === "not_found")) throw error; // pruned
   }
-  return true;
 }
 
 /** The known ancestors of a trusted block. */

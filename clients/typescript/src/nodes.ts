@@ -42,7 +42,7 @@ export class NodePool {
   // Each endpoint has its own chain, so one that omits transitions cannot invalidate another's headers.
   readonly #chains = new Map<string, TrustChain>();
   /** The running or successful checkKeptChain of each endpoint. */
-  readonly #chainChecks = new Map<string, Promise<boolean>>();
+  readonly #chainChecks = new Map<string, Promise<void>>();
   readonly #union: TransitionUnion;
   readonly #keptChainUrls = new Set<string>();
   readonly #heartbeats: HeartbeatMonitor;
@@ -357,8 +357,7 @@ export class NodePool {
       check = checkKeptChain(node.withSignal(AbortSignal.timeout(this.attemptTimeoutMs)), trustedBlock);
       this.#chainChecks.set(node.endpoint, check);
       check.then(
-        (isChecked) =>
-          isChecked ? this.#keptChainUrls.add(node.endpoint) : this.#chainChecks.delete(node.endpoint),
+        () => this.#keptChainUrls.add(node.endpoint),
         () => this.#chainChecks.delete(node.endpoint),
       );
     }

@@ -1,17 +1,22 @@
 // Checks a checkpoint at a node that refuses the request for its header.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { checkKeptChain } from "../src/ancestry.js";
-import { NodeConnection } from "../src/api.js";
-import { ApiError } from "../src/errors.js";
+import { Client, deriveAddress } from "../src/index.js";
+import { FakeNetwork } from "./fake-nodes.js";
 
-test("only the limit of block streams defers the check of a checkpoint", async (context) => {
-  const checkAtLimit = (limit: string): Promise<boolean> => {
-    const node = new NodeConnection("http://127.0.0.1", undefined, context.signal);
-    node.fetchHeaders = () =>
-      Promise.reject(new ApiError("resource_exhausted", `client has reached its limit of ${limit}`));
-    return checkKeptChain(node, { height: 1n, hash: "0".repeat(64), commonHeight: 0n });
-  };
-  assert.equal(await checkAtLimit("16 block streams"), false);
-  await assert.rejects(checkAtLimit("1024 bytes"), /1024 bytes/);
+test("the limit of block streams does not bypass the checkpoint", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  const refusals = [
+    { code: "resource_exhausted", message: "client has reached its limit of 16 block streams" },
+    { code: "not_found", message: "height 1 is pruned" },
+  ];
+  const client = new Client({
+    genesisHash: network.genesisHash,
+    endpoints: [await network.startNode({ latest }, { StreamBlocks: () => refusals.shift()! })],
+    trustedBlock: { height: 1n, hash: "0".repeat(64), commonHeight: 0n },
+    attemptTimeoutMs: 60_000,
+  });
+  await client.getBalance(deriveAddress(network.founder.publicKey), 0);
+  assert.deepEqual(refusals, [], "the balance was returned before the check had ended");
 });
