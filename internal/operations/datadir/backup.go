@@ -20,13 +20,17 @@ func SuperviseBackup(ctx context.Context, home, directory string, writeFiles fun
 	if err := errors.Join(blocksErr, stateErr); err != nil {
 		return err
 	}
-	return fillBackupDirectory(home, directory, blocksSize+stateSize, func() error {
+	backup := Backup{Home: home, Directory: directory}
+	size := blocksSize + stateSize + backup.estimateUnarchivedSize()
+	return fillBackupDirectory(home, directory, size, func() error {
 		if err := writeFiles(); err != nil {
 			return err
-		} else if pathExists(config.GenesisPath(directory)) {
-			return Backup{Home: home, Directory: directory}.verifyAndWriteManifest(ctx)
+		} else if !pathExists(config.GenesisPath(directory)) {
+			return fmt.Errorf("the node wrote to a private %s that only its service sees; choose a directory that it shares", directory)
+		} else if err := backup.copyUnarchivedFiles(ctx, computeBackupReserve(home, directory, size)); err != nil {
+			return err
 		}
-		return fmt.Errorf("the node wrote to a private %s that only its service sees; choose a directory that it shares", directory)
+		return backup.verifyAndWriteManifest(ctx)
 	})
 }
 

@@ -20,6 +20,8 @@ type backupManifest struct {
 	Height uint64 `json:"height"`
 	// FileSizes maps the name of each file of the block log to its size in bytes.
 	FileSizes map[string]int64 `json:"file_sizes"`
+	// UnarchivedSizes does so for the unarchived block files.
+	UnarchivedSizes map[string]int64 `json:"unarchived_sizes,omitempty"`
 }
 
 func getManifestPath(backupDirectory string) string {
@@ -35,6 +37,9 @@ func computeManifest(backupDirectory string) (manifest backupManifest, err error
 	}
 	defer log.Close()
 	manifest = backupManifest{Height: log.Height(), FileSizes: map[string]int64{}}
+	if manifest.UnarchivedSizes, err = measureUnarchivedFiles(backupDirectory); err != nil {
+		return manifest, err
+	}
 	return manifest, log.UseFiles(0, func(files []blocklog.File) error {
 		for _, file := range files {
 			if stored, err := os.Stat(file.Path); err != nil {
@@ -87,9 +92,13 @@ func compareWithManifest(backupDirectory string) error {
 	if actual.Height != expected.Height {
 		return fmt.Errorf("its blocks end at height %d, but %s names height %d", actual.Height, path, expected.Height)
 	}
-	for _, name := range slices.Sorted(maps.Keys(expected.FileSizes)) {
-		if size := expected.FileSizes[name]; actual.FileSizes[name] != size {
-			return fmt.Errorf("it holds %d bytes of %s, but %s names %d", actual.FileSizes[name], name, path, size)
+	return errors.Join(compareFileSizes(expected.FileSizes, actual.FileSizes, path), compareFileSizes(expected.UnarchivedSizes, actual.UnarchivedSizes, path))
+}
+
+func compareFileSizes(expected, actual map[string]int64, manifestPath string) error {
+	for _, name := range slices.Sorted(maps.Keys(expected)) {
+		if actual[name] != expected[name] {
+			return fmt.Errorf("it holds %d bytes of %s, but %s names %d", actual[name], name, manifestPath, expected[name])
 		}
 	}
 	return nil

@@ -56,6 +56,7 @@ func (b Backup) Receive(ctx context.Context, openStream func(request io.Reader) 
 	} else if !r.header.HasReadRequest && !b.IsFull() {
 		return 0, ErrOnlyFullBackups
 	}
+	r.header.EstimatedSize += b.estimateUnarchivedSize()
 	err = fillBackupDirectory(b.Home, b.Directory, r.header.EstimatedSize, func() error { return r.receiveFiles(ctx) })
 	return r.header.StateHeight, err
 }
@@ -99,6 +100,7 @@ func (r *backupReceiver) receiveFiles(ctx context.Context) error {
 	} else {
 		steps = append(steps, r.receiveBlocksAndState)
 	}
+	steps = append(steps, func() error { return r.copyUnarchivedFiles(ctx, r.reservedSize) })
 	for _, runStep := range steps {
 		if err := runStep(); err != nil {
 			return err

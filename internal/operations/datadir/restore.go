@@ -73,6 +73,9 @@ func Restore(ctx context.Context, backupDirectory, home string, options RestoreO
 			snapshot.RecordSkippedCertificates(verifier.history, keySigner, key, 1, max(result.Height, 1)-1))
 	}
 	if err == nil {
+		err = mergeUnarchivedFiles(home)
+	}
+	if err == nil {
 		err = commitRestore(home)
 	}
 	if err != nil {

@@ -42,13 +42,15 @@ type restoredFile struct {
 	sourcePath string
 	// store is the directory of home that receives the file.
 	store string
-	size  int64
+	// parentName is the subdirectory of store that holds the file, if any.
+	parentName string
+	size       int64
 	// isLinked means that store holds an equal file, which needs no second copy.
 	isLinked bool
 }
 
 func (f restoredFile) getPath(subdirectory string) string {
-	return filepath.Join(f.store, subdirectory, filepath.Base(f.sourcePath))
+	return filepath.Join(f.store, subdirectory, f.parentName, filepath.Base(f.sourcePath))
 }
 
 func (p *restorePlan) addFiles(ctx context.Context) error {
@@ -76,7 +78,7 @@ func (p *restorePlan) addFiles(ctx context.Context) error {
 			p.files = append(p.files, file)
 		}
 	}
-	return ctx.Err()
+	return errors.Join(p.addUnarchivedFiles(), ctx.Err())
 }
 
 func isBlockFileName(name string) bool { return filepath.Ext(name) == ".blocks" }
@@ -168,6 +170,11 @@ func (p *restorePlan) stageFiles(ctx context.Context) error {
 func (p *restorePlan) copyFiles(ctx context.Context) (err error) {
 	copiedSize, totalSize := 0, p.sumCopiedSize(listRestoredStores(p.home)...)
 	for _, file := range p.files {
+		if file.parentName != "" {
+			if err := vfs.OS.MkdirAll(filepath.Dir(file.getPath(stagedName))); err != nil {
+				return err
+			}
+		}
 		if file.isLinked {
 			err = os.Link(file.getPath(""), file.getPath(stagedName))
 		} else {
@@ -190,11 +197,15 @@ func (f restoredFile) copyToStore(recordStep func(size int) error) error {
 		return err
 	}
 	defer source.Close()
-	destination, err := vfs.OS.Open(f.getPath(stagedName), vfs.CreateOrTruncate)
+	return copyInSteps(source, f.size, f.getPath(stagedName), recordStep)
+}
+
+func copyInSteps(source vfs.File, size int64, destinationPath string, recordStep func(size int) error) error {
+	destination, err := vfs.OS.Open(destinationPath, vfs.CreateOrTruncate)
 	if err != nil {
 		return err
 	}
-	return errors.Join(readInSteps(source, f.size, func(data []byte, offset int64) error {
+	return errors.Join(readInSteps(source, size, func(data []byte, offset int64) error {
 		return errors.Join(recordStep(len(data)), vfs.WriteDurably(destination, data, offset))
 	}), destination.Close())
 }

@@ -85,6 +85,9 @@ func (v *logVerifier) verifyHome(ctx context.Context, genesisPath, home string) 
 	if err := errors.Join(v.verifyLog(ctx), v.verifyStateRoot(stored)); err != nil {
 		return Summary{}, err
 	}
+	if err := v.verifyUnarchivedFiles(ctx, home); err != nil {
+		return Summary{}, err
+	}
 	last, err := v.readHeader(log.Height())
 	return Summary{
 		Height: last.Height, BlockHash: last.ComputeHash(), ValidatorsHash: last.ValidatorsHash, EarliestHeight: log.EarliestHeight(),

@@ -21,15 +21,20 @@ type PrunedFile struct {
 }
 
 // ListPrunedFiles returns the block files in archiveDirectory, oldest first. The directory may be missing.
-func (l *Log) ListPrunedFiles(archiveDirectory string) (files []PrunedFile, err error) {
-	fileNames, err := l.fs.List(archiveDirectory)
+func (l *Log) ListPrunedFiles(archiveDirectory string) ([]PrunedFile, error) {
+	return ListPrunedFiles(l.fs, archiveDirectory)
+}
+
+// ListPrunedFiles is Log.ListPrunedFiles without an open log.
+func ListPrunedFiles(fs vfs.FS, archiveDirectory string) (files []PrunedFile, err error) {
+	fileNames, err := fs.List(archiveDirectory)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	}
 	for _, fileName := range fileNames {
 		stem, suffix, hasExtension := strings.Cut(fileName, blockFileExtension)
 		if name, isValid := parseBlockFileName(stem + blockFileExtension); isValid && hasExtension && strings.Trim(suffix, ".0123456789") == "" {
-			files = append(files, PrunedFile{name.firstHeight, l.fs, archiveDirectory, name, suffix})
+			files = append(files, PrunedFile{name.firstHeight, fs, archiveDirectory, name, suffix})
 		}
 	}
 	return files, err
@@ -57,7 +62,7 @@ func ReadPruned[T any](l *Log, archiveDirectory string, height uint64, read func
 // Open returns a read-only log of this file alone, which can be read only by height and needs no Close.
 func (f PrunedFile) Open() (*Log, error) {
 	l := &Log{fs: f.fs, directory: f.directory, writeErr: ErrReadOnly}
-	stored, err := readBlockFile(f.fs, f.getPath(), func(file blockFileReader) (*blockFile, error) {
+	stored, err := readBlockFile(f.fs, f.GetPath(), func(file blockFileReader) (*blockFile, error) {
 		return file.readSealedBlockFile(f.FirstHeight)
 	})
 	if err != nil {
@@ -67,7 +72,36 @@ func (f PrunedFile) Open() (*Log, error) {
 	return l, nil
 }
 
-// Remove deletes the file.
-func (f PrunedFile) Remove() error { return f.fs.Remove(f.getPath()) }
+// VerifyChecksums checks every byte of the file. An error of checkCanceled ends the work.
+func (f PrunedFile) VerifyChecksums(checkCanceled func() error) error {
+	_, err := readBlockFile(f.fs, f.GetPath(), func(file blockFileReader) (*blockFile, error) {
+		stored, err := file.readSealedBlockFile(f.FirstHeight)
+		for index := 0; err == nil && index < len(stored.summaries); index++ {
+			_, err = file.verifyRecord(&stored.summaries[index], stored.marker)
+			err = errors.Join(err, checkCanceled())
+		}
+		return stored, err
+	})
+	return err
+}
 
-func (f PrunedFile) getPath() string { return filepath.Join(f.directory, f.name.String()+f.suffix) }
+// WithDirectory returns the file that has the same name in directory. It may not exist.
+func (f PrunedFile) WithDirectory(directory string) PrunedFile {
+	f.directory = directory
+	return f
+}
+
+// MoveTo durably moves the file to archiveDirectory. Like Prune, it replaces no different file.
+func (f PrunedFile) MoveTo(archiveDirectory string) error {
+	if err := f.fs.MkdirAll(archiveDirectory); err != nil {
+		return err
+	}
+	err := (&Log{fs: f.fs}).moveBlockFile(f.GetPath(), filepath.Join(archiveDirectory, f.name.String()))
+	return errors.Join(err, f.fs.SyncDirectory(archiveDirectory))
+}
+
+// Remove deletes the file.
+func (f PrunedFile) Remove() error { return f.fs.Remove(f.GetPath()) }
+
+// GetPath returns the path of the file.
+func (f PrunedFile) GetPath() string { return filepath.Join(f.directory, f.name.String()+f.suffix) }
