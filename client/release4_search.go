@@ -116,25 +116,41 @@ func (c *Client) listRecentPayments(ctx context.Context, address protocol.Addres
 	if statement.attemptedHeight >= minHeight {
 		return statement.payments
 	}
-	heights, endpoints := BlockRange{From: statement.readHeight + 1, To: c.GetVerifiedHeight()}, c.listSearchEndpoints()
-	for index, e := range endpoints {
+	heights := BlockRange{From: statement.readHeight + 1, To: c.GetVerifiedHeight()}
+	err := c.searchEndpoints(ctx, address, heights, func(entries []StatementEntry) {
 		var payments []payment.Payment
-		err := c.dispatcher.callUnlessSilent(ctx, e, slices.Concat(endpoints[:index], endpoints[index+1:]), func(ctx context.Context, e *endpoint) (err error) {
-			payments, err = c.searchStatement(ctx, e, address, heights)
-			return err
-		})
-		statement.addPayments(payments)
-		if err == nil {
-			statement.readHeight = heights.To
-			break
-		} else if errors.Is(err, errSilent) {
-			c.dispatcher.reportFailure(e, err)
+		for _, entry := range entries {
+			if entry.Payment.Key.Index == 0 {
+				payments = append(payments, entry.Payment)
+			}
 		}
+		statement.addPayments(payments)
+	})
+	if err == nil {
+		statement.readHeight = heights.To
 	}
 	if ctx.Err() == nil {
 		statement.attemptedHeight = heights.To
 	}
 	return statement.payments
+}
+
+// searchEndpoints passes each result of searchStatement to visit, also a partial one, until an endpoint completes the search.
+func (c *Client) searchEndpoints(ctx context.Context, address protocol.Address, heights BlockRange, visit func([]StatementEntry)) error {
+	endpoints, err := c.listSearchEndpoints(), errors.New("no endpoint is healthy")
+	for index, e := range endpoints {
+		err = c.dispatcher.callUnlessSilent(ctx, e, slices.Concat(endpoints[:index], endpoints[index+1:]), func(ctx context.Context, e *endpoint) error {
+			entries, err := c.searchStatement(ctx, e, address, heights)
+			visit(entries)
+			return err
+		})
+		if err == nil {
+			break
+		} else if errors.Is(err, errSilent) {
+			c.dispatcher.reportFailure(e, err)
+		}
+	}
+	return err
 }
 
 // listSearchEndpoints omits unhealthy endpoints, which would delay every payment.
@@ -146,8 +162,8 @@ func (c *Client) listSearchEndpoints() []*endpoint {
 	return slices.DeleteFunc(candidates, func(e *endpoint) bool { return !c.dispatcher.checkEndpoint(e, time.Now()) })
 }
 
-// searchStatement returns the payments of the earlier pages with the error of a later one.
-func (c *Client) searchStatement(ctx context.Context, e *endpoint, account protocol.Address, heights BlockRange) (payments []payment.Payment, _ error) {
+// searchStatement returns the successful payments that have a key. With an error, it returns those of the earlier pages.
+func (c *Client) searchStatement(ctx context.Context, e *endpoint, account protocol.Address, heights BlockRange) (entries []StatementEntry, _ error) {
 	// The last element of unread is the newest range.
 	var unread []StatementQuery
 	for toHeight, heightCount := heights.To, uint64(initialSearchHeightCount); toHeight >= heights.From; heightCount *= searchGrowthFactor {
@@ -167,15 +183,15 @@ func (c *Client) searchStatement(ctx context.Context, e *endpoint, account proto
 			ToHeight: query.ToHeight, MinHeight: query.ToHeight, PageSize: searchPageSize,
 		})
 		if err != nil {
-			return payments, err
+			return entries, err
 		}
 		page, err := c.verifyStatement(ctx, e, query, response)
 		if err != nil {
-			return payments, err
+			return entries, err
 		}
 		for _, entry := range page.Entries {
-			if key := entry.Payment.Key; len(entry.MovedLegs) > 0 && !key.IsZero() && key.Index == 0 {
-				payments = append(payments, entry.Payment)
+			if len(entry.MovedLegs) > 0 && !entry.Payment.Key.IsZero() {
+				entries = append(entries, entry)
 			}
 		}
 		if earliest.Height, entryCount = page.EarliestHeight, entryCount+len(page.Entries); !page.HasMore || page.Next.Height > query.ToHeight {
@@ -186,5 +202,5 @@ func (c *Client) searchStatement(ctx context.Context, e *endpoint, account proto
 			unread = append(unread, StatementQuery{Address: account, From: Position{Height: middleHeight + 1}, ToHeight: query.ToHeight})
 		}
 	}
-	return payments, nil
+	return entries, nil
 }

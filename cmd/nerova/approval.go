@@ -88,6 +88,8 @@ func createApproval(command *cobra.Command, ledger *client.Client, terms batch.A
 	rows, err := batch.ReadRows(input, *source.format, terms.Account)
 	if err != nil {
 		return fmt.Errorf("%s is invalid:\n%w", source.path, err)
+	} else if err := checkRecipientStatements(command, ledger, terms.Account, batch.SampleRecipientKeys(rows)); err != nil {
+		return err
 	}
 	proof, err := ledger.GetChainProof(command.Context(), batch.ListAssets(rows))
 	if err != nil {

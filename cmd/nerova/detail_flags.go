@@ -58,6 +58,16 @@ func (f *detailFlags) attachDetails(
 	return operation, err
 }
 
+// listKeys returns the idempotency keys under which any release pays operation with these flags.
+func (f *detailFlags) listKeys(operation protocol.Operation) []protocol.IdempotencyKey {
+	if key, err := parsePaymentID(f.paymentID); err == nil {
+		return []protocol.IdempotencyKey{key, payment.DeriveRelease4Key(f.paymentID, operation, f.reference)}
+	} else if key, err := parseIdempotencyKey(f.keyText); err == nil {
+		return []protocol.IdempotencyKey{key}
+	}
+	return nil
+}
+
 // parsePaymentID returns the idempotency key of the value of --payment-id.
 func parsePaymentID(text string) (protocol.IdempotencyKey, error) {
 	id, err := payment.ParseID(text)

@@ -34,7 +34,11 @@ func (f *paymentFlags) buildOperation(command *cobra.Command, ledger *client.Cli
 	if err != nil {
 		return nil, err
 	}
-	return f.details.attachDetails(command, ledger, operations[0], sender)
+	detailed, err := f.details.attachDetails(command, ledger, operations[0], sender)
+	if transfer, isTransfer := operations[0].(protocol.Transfer); isTransfer && err == nil {
+		err = checkRecipientStatements(command, ledger, sender, map[protocol.Address][]protocol.IdempotencyKey{transfer.To: f.details.listKeys(transfer)})
+	}
+	return detailed, err
 }
 
 // listOperations returns the payment without its details. For a cancel, whose flags

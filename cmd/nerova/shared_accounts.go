@@ -73,9 +73,25 @@ func checkImplicitSender(command *cobra.Command, ledger *client.Client, signer p
 	for _, record := range records {
 		account, err := protocol.ParseAddress(record.Name())
 		if err != nil || !hasNonMemberRecord(filepath.Join(directory, record.Name())) || !newNonMemberCheck(command.Context(), ledger, account)(signer) {
-			return newUsageError("--%s is required, because this key was also used for account %s, and each account pays an ID once: "+
-				"pass that address, or the key's own, %s", fromFlag, record.Name(), signer.Address())
+			return newMissingSenderError("this key was also used for account "+record.Name(), signer.Address())
 		}
 	}
 	return nil
+}
+
+// checkRecipientStatements is checkImplicitSender for a machine without a record. It rejects a command
+// without --from if another account of the key of sender has made one of its payments.
+func checkRecipientStatements(
+	command *cobra.Command, ledger *client.Client, sender protocol.Address, keysByRecipient map[protocol.Address][]protocol.IdempotencyKey,
+) error {
+	if command.Flags().Changed(fromFlag) {
+		return nil
+	} else if payer, isFound := ledger.FindSharedPayer(command.Context(), sender, keysByRecipient); isFound {
+		return newMissingSenderError("this key also signs for account "+payer.String()+", which has paid the same ID or idempotency key to this recipient", sender)
+	}
+	return nil
+}
+
+func newMissingSenderError(reason string, ownAccount protocol.Address) error {
+	return newUsageError("--%s is required, because %s, and each account pays an ID once: pass that address, or the key's own, %s", fromFlag, reason, ownAccount)
 }

@@ -79,6 +79,11 @@ func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client
 		return err
 	}
 	defer payments.Close()
+	if options.Approval == nil {
+		if err := checkRecipientStatements(command, ledger, options.Account, payments.SampleRecipientKeys()); err != nil {
+			return err
+		}
+	}
 	if err = payments.Run(command.Context()); err == nil {
 		if err := payments.CloseRelease4Keys(command.Context()); err != nil {
 			printWarning(command, err.Error())

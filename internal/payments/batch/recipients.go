@@ -1,0 +1,27 @@
+package batch
+
+import "nerova.example/ledger/protocol"
+
+// sampledRowCount bounds the statements that are searched for one file.
+const sampledRowCount = 8
+
+// SampleRecipientKeys selects the recipients of evenly spaced rows, including the first and the last. It returns
+// the current keys and the keys of release 4 of all rows that pay those recipients. rows must not be empty.
+func SampleRecipientKeys(rows []Row) map[protocol.Address][]protocol.IdempotencyKey {
+	keysByRecipient := map[protocol.Address][]protocol.IdempotencyKey{}
+	for index := range sampledRowCount {
+		keysByRecipient[rows[index*(len(rows)-1)/(sampledRowCount-1)].transfer.To] = nil
+	}
+	for index := range rows {
+		row := &rows[index]
+		if keys, isSampled := keysByRecipient[row.transfer.To]; isSampled {
+			keysByRecipient[row.transfer.To] = append(keys, row.key, row.deriveRelease4Key())
+		}
+	}
+	return keysByRecipient
+}
+
+// SampleRecipientKeys applies the function of that name to the rows of b.
+func (b *Batch) SampleRecipientKeys() map[protocol.Address][]protocol.IdempotencyKey {
+	return SampleRecipientKeys(b.rows)
+}
