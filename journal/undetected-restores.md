@@ -41,7 +41,7 @@ On loop devices with ext4, XFS and Btrfs, a file kept its 272 sectors through `c
 
 **What failed.** The mark first exempted records of release 4, whose override cannot lower it. A model that tested the fix rolled back to an image from just before the upgrade, and the validator signed again. The exemption is gone. The same model found that `fence override` did not see this mark, so a node that detects a rollback copies it to `signing.mark`.
 
-**Cost.** One write to memory for each vote. An installed unit must be replaced. A validator that abandons blocks under release 4 is fenced if it upgrades below its former height without a reboot.
+**Cost.** One write to memory for each vote. An installed unit must be replaced. [Overrides](runtime-mark-and-overrides.md) needed a later fix.
 
 **Test.** `TestImageRestoredWithoutARebootIsDetected`, `TestImageFromBeforeTheUpgradeOrTheFirstStartIsDetected` and `TestVolatileMarkFencesNoIntactRecord`. A real validator on ext4, XFS and Btrfs was fenced after a rollback of its volume, and after `cp -a` into its record, but not after a power loss alone. The first build of release 5, on ext4, was fenced in none of the three.
 

@@ -34,29 +34,3 @@ func TestRestoredDiskImageDoesNotSignTwice(t *testing.T) {
 		require.Error(t, err, "signed a second block at height 2")
 	})
 }
-
-func TestImageOfAnOverriddenRecordIsDetectedWithoutAReboot(t *testing.T) {
-	fs, signer := createWithVolatileMark(t)
-	require.NoError(t, errors.Join(signer.DiscardVotes(), signer.Close()))
-	image := fs.CloneImage()
-	signer = openWithVolatileMark(t, fs)
-	require.NoError(t, signBallot(signer, newPrevote(6)))
-	contents, err := vfs.ReadFile(fs, signer.volatileMark.file.path)
-	require.NoError(t, errors.Join(err, vfs.WriteFileAtomically(image, signer.volatileMark.file.path, contents)))
-	err = signBallot(openWithVolatileMark(t, image), newPrevote(6))
-
-	knownissue.ExpectFailure(t, "the image signs again", func(t require.TestingT) {
-		require.ErrorIs(t, err, ErrFenced, "the image signs again")
-	})
-}
-
-func TestUpgradeAfterAbandonedBlocksIsNotFenced(t *testing.T) {
-	fs, _ := createWithVolatileMark(t)
-	fs.Kill()
-	signAsRelease4(t, fs, newPrevote(1))
-	err := signBallot(openWithVolatileMark(t, fs), newPrevote(6))
-
-	knownissue.ExpectFailure(t, "the validator is fenced", func(t require.TestingT) {
-		require.NoError(t, err, "the validator is fenced")
-	})
-}

@@ -59,8 +59,8 @@ type markFile struct {
 	isUnreadable atomic.Bool
 }
 
-// open loads the mark of key, and durably creates a missing file where that is permitted.
-func (f *markFile) open(key protocol.PublicKey) error {
+// load reads the mark of key.
+func (f *markFile) load(key protocol.PublicKey) error {
 	contents, err := vfs.ReadFile(f.fs, f.path)
 	if errors.Is(err, syscall.EIO) {
 		f.isUnreadable.Store(true)
@@ -73,6 +73,14 @@ func (f *markFile) open(key protocol.PublicKey) error {
 			return fmt.Errorf("%s belongs to key %s, but the node key is %s", f.path, stored.publicKey, key)
 		}
 		f.step = stored.step
+	}
+	return nil
+}
+
+// open loads the mark of key, and durably creates a missing file where that is permitted.
+func (f *markFile) open(key protocol.PublicKey) (err error) {
+	if err := f.load(key); err != nil {
+		return err
 	}
 	if f.file, err = f.fs.Open(f.path, vfs.OpenOrCreate); errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) {
 		f.accessErr = err

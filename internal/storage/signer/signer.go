@@ -94,6 +94,7 @@ func Open(fs vfs.FS, directory, markPath string, key *protocol.PrivateKey, genes
 
 // OpenWithRuntimeDirectory is Open that keeps a second mark in runtimeDirectory, unless that is empty.
 // The directory should be in memory and outlast the process, so that no disk image includes it.
+// A later Open reads that mark too.
 func OpenWithRuntimeDirectory(fs vfs.FS, directory, markPath, runtimeDirectory string, key *protocol.PrivateKey, genesis protocol.Hash) (*Signer, error) {
 	if err := fs.MkdirAll(directory); err != nil {
 		return nil, err
@@ -134,13 +135,13 @@ func (s *Signer) recoverRecord() error {
 		return err
 	}
 	s.recordFile.binding.stepFile = s.stepFile.identity
-	s.volatileMark.open(s.key.PublicKey(), s.genesis)
+	s.volatileMark.open(s.key.PublicKey(), s.genesis, s.bodies.directory)
 	if record == nil {
 		return nil
 	}
 	rollbackErr := s.volatileMark.checkRecord(*record)
 	if step := s.volatileMark.file.step; rollbackErr != nil && s.markFile.checkReadable() == nil && s.markFile.step.CompareStep(step) < 0 {
-		// Commands read only the mark file, and so does a start after a reboot.
+		// A start after a reboot reads only the mark file.
 		if err := s.markFile.write(mark{s.key.PublicKey(), step}); err != nil {
 			return fmt.Errorf("store high-water mark: %w", err)
 		}
@@ -192,6 +193,7 @@ func (s *Signer) storeRecord(record storedRecord) error {
 	if err := s.recordFile.write(codec.Encode(record)); err != nil {
 		return fmt.Errorf("store signing record: %w", err)
 	}
+	s.volatileMark.writeOrigin(markOrigin{s.recordFile.binding.record.BirthTimeNs, record.clearedFenceHeight})
 	// The mark stays ahead of a stale record, and so detects a second restore of it.
 	if !record.IsStale {
 		if err := s.writeMark(record.getHighestStep()); err != nil {

@@ -91,6 +91,10 @@ func signAsRelease4(t *testing.T, fs vfs.FS, ballot protocol.Ballot) {
 	t.Helper()
 	record := storedRecord{Record: Record{Ballots: []protocol.Ballot{ballot}}, publicKey: testKey.PublicKey(), genesis: testGenesis}
 	recordFile, highWater := slotFile{fs: fs, path: recordPath}, markFile{fs: fs, path: markPath}
+	value, _, _, _ := recordFile.read()
+	if previous, err := codec.Decode(value, readStoredRecord); err == nil {
+		record.clearedFenceHeight = previous.clearedFenceHeight
+	}
 	require.NoError(t, errors.Join(recordFile.write(codec.Encode(record)),
 		highWater.open(record.publicKey), highWater.write(mark{record.publicKey, record.getHighestStep()})))
 }

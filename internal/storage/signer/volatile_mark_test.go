@@ -2,6 +2,7 @@ package signer
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,4 +83,65 @@ func TestImageFromBeforeTheUpgradeOrTheFirstStartIsDetected(t *testing.T) {
 		require.NoError(t, errors.Join(err, vfs.WriteFileAtomically(image, signer.volatileMark.file.path, contents)))
 		require.ErrorIs(t, signBallot(openWithVolatileMark(t, image), newPrevote(6)), ErrFenced)
 	}
+}
+
+// copyRuntimeDirectory makes image a rollback of fs without a reboot.
+func copyRuntimeDirectory(t *testing.T, fs, image vfs.FS) {
+	t.Helper()
+	names, err := fs.List(runtimeDirectory)
+	require.NoError(t, err)
+	for _, name := range names {
+		contents, err := vfs.ReadFile(fs, filepath.Join(runtimeDirectory, name))
+		require.NoError(t, errors.Join(err, vfs.WriteFileAtomically(image, filepath.Join(runtimeDirectory, name), contents)))
+	}
+}
+
+func TestImageOfAnOverriddenRecordIsDetectedWithoutAReboot(t *testing.T) {
+	for _, runsCommandFirst := range []bool{false, true} {
+		fs, signer := createWithVolatileMark(t)
+		require.NoError(t, signer.Close())
+		signer = openSigner(t, fs)
+		require.NoError(t, errors.Join(signer.DiscardVotes(), signer.Close()))
+		image := fs.CloneImage()
+		require.NoError(t, signBallot(openWithVolatileMark(t, fs), newPrevote(6)))
+		copyRuntimeDirectory(t, fs, image)
+		if runsCommandFirst {
+			require.NoError(t, openSigner(t, image).Close())
+		}
+		signer = openWithVolatileMark(t, image)
+		require.ErrorIs(t, signBallot(signer, newPrevote(6)), ErrFenced)
+
+		require.NoError(t, signer.Close())
+		signer = openSigner(t, image)
+		require.NoError(t, errors.Join(signer.OverrideFence(), signer.Close()))
+		require.NoError(t, signBallot(openWithVolatileMark(t, image), newPrevote(6)), "a new override ends the fence")
+	}
+}
+
+func TestUpgradeAfterAbandonedBlocksIsNotFenced(t *testing.T) {
+	for _, abandonsBlocks := range []bool{true, false} {
+		fs, _ := createWithVolatileMark(t)
+		fs.Kill()
+		expectedErr := ErrFenced
+		if abandonsBlocks {
+			signer := openSigner(t, fs)
+			require.NoError(t, errors.Join(signer.DiscardVotes(), signer.Close()))
+			expectedErr = nil
+		}
+		signAsRelease4(t, fs, newPrevote(1))
+		require.ErrorIs(t, signBallot(openWithVolatileMark(t, fs), newPrevote(2)), expectedErr)
+		fs.Kill()
+		require.ErrorIs(t, signBallot(openWithVolatileMark(t, fs), newPrevote(3)), expectedErr, "after a restart")
+	}
+}
+
+func TestRolledBackRecordCannotBeMoved(t *testing.T) {
+	fs, signer := createWithVolatileMark(t)
+	image := fs.CloneImage()
+	require.NoError(t, signBallot(signer, newPrevote(6)))
+	destinationID, err := openSigner(t, image.Clone()).PrepareMove()
+	require.NoError(t, err)
+	copyRuntimeDirectory(t, fs, image)
+	_, err = openSigner(t, image).BeginMove(destinationID)
+	require.ErrorContains(t, err, "stale")
 }

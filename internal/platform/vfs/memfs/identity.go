@@ -15,6 +15,7 @@ func (f *file) GetOrigin() (origin vfs.FileOrigin, err error) {
 			f.inode.number = lastInodeNumber.Add(1)
 		}
 		origin.Inode, origin.HasPreallocation = f.inode.number, f.inode.hasPreallocation
+		origin.BirthTimeNs = f.inode.number // The numbers ascend like birth times.
 		return nil
 	})
 	return origin, err
