@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"nerova.example/ledger/client"
 	"nerova.example/ledger/internal/operations/governance"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/protocol"
@@ -18,16 +20,22 @@ import (
 const livenessTimeout = 5 * time.Second
 
 // checkProposal returns an error if enacting proposal with the support of approver could undo another or halt the network.
-func (s *governanceSigner) checkProposal(proposal *protocol.Proposal, approver protocol.PublicKey) error {
+// The proposals of announcedIDs count as approved by approver.
+func (s *governanceSigner) checkProposal(proposal *protocol.Proposal, approver protocol.PublicKey, announcedIDs []protocol.Hash) (needsAnnouncement bool, _ error) {
 	ctx := s.command.Context()
 	openProposals, err := s.ledger.ListProposals(ctx)
 	if err != nil {
-		return err
+		return false, err
+	}
+	for _, other := range openProposals {
+		if slices.Contains(announcedIDs, other.ID) {
+			other.Approvals = append(other.Approvals, approver)
+		}
 	}
 	// The state is read last, so it includes every enacted proposal that openProposals lacks.
 	state, err := governance.FetchState(ctx, s.ledger)
 	if err := cmp.Or(err, state.CheckConflicts(proposal, openProposals)); err != nil || !governance.HasValidatorAction(proposal.Actions) {
-		return err
+		return false, err
 	}
 	concurrent, startHeight := state.SelectConcurrentProposals(proposal, openProposals, approver), s.ledger.GetVerifiedHeight()
 	deadline := time.Now().Add(livenessTimeout + time.Duration(state.Parameters.BlockIntervalMs)*time.Millisecond)
@@ -45,6 +53,30 @@ func (s *governanceSigner) checkProposal(proposal *protocol.Proposal, approver p
 		err = state.CheckSetChanges(proposal.Actions, concurrent, observation.CheckLiveQuorum)
 		return err == nil || time.Now().After(deadline)
 	})
+	return state.NeedsAnnouncement(proposal, openProposals, approver), err
+}
+
+// checkConcurrentApprovals commits an announcement of the signed approval, and repeats checkProposal
+// with the earlier announcements, whose approvals other machines may still submit.
+func (s *governanceSigner) checkConcurrentApprovals(approval *protocol.Transaction, proposal *protocol.Proposal, approver protocol.PublicKey, signers []protocol.Signer) error {
+	printNotice(s.command, "Another change of the validators is open, so a second transaction announces this approval first")
+	announcement, err := s.ledger.SignForValidator(approver, governance.NewAnnouncement(proposal.ID), signers...)
+	if err != nil {
+		return err
+	}
+	receipt, err := s.ledger.Submit(s.command.Context(), announcement, client.WithFirstSubmission())
+	if err != nil {
+		return fmt.Errorf("the approval was not submitted, because its announcement has no receipt: %w", err)
+	} else if code := receipt.Result.Code; code != protocol.ResultUnknownProposal {
+		return newGovernanceFailure(code)
+	}
+	if expiryMs, endMs := approval.ID().ExpiryMs(), receipt.Block.Header.TimeMs+uint64(governance.AnnouncementLifetime.Milliseconds()); expiryMs > endMs {
+		return fmt.Errorf("the approval was not submitted, because it expires at %s and its announcement at %s: repeat the command", formatUnixMs(expiryMs), formatUnixMs(endMs))
+	}
+	announcedIDs, err := governance.FetchEarlierAnnouncements(s.command.Context(), s.ledger, approver, receipt)
+	if err == nil {
+		_, err = s.checkProposal(proposal, approver, announcedIDs)
+	}
 	return err
 }
 

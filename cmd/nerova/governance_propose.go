@@ -70,7 +70,8 @@ func newProposeCommand() *cobra.Command {
 		if *isDryRun {
 			review := state.ReviewActions(actions)
 			_, err := state.ApplyActions(actions)
-			return cmp.Or(printResult(command, review, func(w io.Writer) { writeReview(w, review) }), err, signer.checkProposal(proposal, protocol.PublicKey{}))
+			_, checkErr := signer.checkProposal(proposal, protocol.PublicKey{}, nil)
+			return cmp.Or(printResult(command, review, func(w io.Writer) { writeReview(w, review) }), err, checkErr)
 		}
 		return signer.submitOperation(protocol.Propose{Actions: actions}, state, governance.ProposalSnapshot{Proposal: proposal})
 	})

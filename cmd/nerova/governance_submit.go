@@ -98,12 +98,16 @@ func (s *governanceSigner) submitOperation(operation protocol.Operation, before 
 		printWarning(s.command, fmt.Sprintf("the result %s of proposal %s was not printed: %v", code, result.ProposalID, err))
 	}
 	if code != protocol.ResultSucceeded {
-		return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s: %s", code, governance.ExplainResultCode(code))}
+		return newGovernanceFailure(code)
 	}
 	if result.Status != governance.StatusOpen && before.FindNewValidators(proposal.Actions) != nil {
 		return governance.WaitForNewValidators(s.command.Context(), s.ledger, result.Height)
 	}
 	return nil
+}
+
+func newGovernanceFailure(code protocol.ResultCode) error {
+	return &exitError{code: exitTransactionFailed, cause: fmt.Errorf("transaction failed: %s: %s", code, governance.ExplainResultCode(code))}
 }
 
 // signOperation checks proposal last, because a passphrase prompt or an external signer may take any time.
@@ -120,7 +124,11 @@ func (s *governanceSigner) signOperation(operation protocol.Operation, state gov
 	if _, isWithdrawal := operation.(protocol.Withdraw); err != nil || isWithdrawal {
 		return transaction, err
 	}
-	return transaction, s.checkProposal(proposal, validator)
+	needsAnnouncement, err := s.checkProposal(proposal, validator, nil)
+	if _, isApproval := operation.(protocol.Approve); err == nil && isApproval && needsAnnouncement {
+		err = s.checkConcurrentApprovals(transaction, proposal, validator, signers)
+	}
+	return transaction, err
 }
 
 func (s *governanceSigner) commitOperation(operation protocol.Operation, state governance.State, proposal *protocol.Proposal) (*protocol.Receipt, error) {

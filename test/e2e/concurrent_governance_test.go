@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/ledger/genesis"
 )
 
@@ -54,4 +57,22 @@ func TestProposalsEnactedTogetherAreReportedAsEnacted(t *testing.T) {
 	for _, output := range outputs {
 		require.Regexp(t, `Status: +enacted`, output)
 	}
+}
+
+// Each proposal adds an offline validator. A copy of the key file stands for another machine, because it has its own lock.
+func TestSimultaneousApprovalsOfOneKeyKeepAQuorum(t *testing.T) {
+	t.Parallel()
+	network, founders := foundConsortium(t, 4, latestRelease, setSlowBlocks)
+	key, err := os.ReadFile(config.KeyPath(founders[2].home))
+	require.NoError(t, err)
+	var approvals [][]string
+	for index, name := range []string{"first", "second"} {
+		proposal := founders[index].runGovernance(0, "propose", "--add-validator", network.createMember(name, name).getDescriptorPath()+"=1")
+		keyPath := filepath.Join(t.TempDir(), "node.key")
+		require.NoError(t, os.WriteFile(keyPath, key, 0o600))
+		approvals = append(approvals, []string{"approve", proposal.ProposalID, "--key", keyPath})
+	}
+	output := runGovernanceConcurrently(t, founders[2], approvals...)
+	require.Equal(t, 1, strings.Count(output, "succeeded at height"), output)
+	require.Contains(t, output, "they may be enacted at once")
 }

@@ -28,11 +28,17 @@ func newClosure(proposal *protocol.Proposal, before State) *closure {
 	return c
 }
 
-func (c *closure) recordTransaction(body protocol.Body, code protocol.ResultCode) {
+// readGovernancePayload returns the operation's payload, validator and format, also if it is delegated.
+func readGovernancePayload(body protocol.Body) (*codec.Reader, protocol.PublicKey, protocol.Format) {
 	reader, validator, format := codec.NewReader(body.Payload), body.Signers[0], body.Format
 	if format.Kind == protocol.KindDelegatedGovernance {
 		validator, format = account.ReadGovernancePrefix(reader)
 	}
+	return reader, validator, format
+}
+
+func (c *closure) recordTransaction(body protocol.Body, code protocol.ResultCode) {
+	reader, validator, format := readGovernancePayload(body)
 	hasSucceeded := code == protocol.ResultSucceeded
 	switch {
 	case format.Kind == protocol.KindPropose && protocol.ComputeProposalID(body.ComputeID()) == c.proposal.ID:

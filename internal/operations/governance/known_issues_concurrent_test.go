@@ -11,9 +11,9 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// Each proposal adds an offline validator. Two machines with one key check their approvals
-// before either approval has committed, so both read the same state.
-func TestSimultaneousApprovalsOfOneKeyKeepAQuorum(t *testing.T) {
+// Each proposal adds an offline validator. Commands of earlier builds announce no approval,
+// so two with one key that run at once both check only the same state.
+func TestUnannouncedApprovalsKeepAQuorum(t *testing.T) {
 	state := newEqualPowerState(t, 4)
 	checkQuorum := func(validators []protocol.Validator) error {
 		var totalPower uint64
