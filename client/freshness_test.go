@@ -106,10 +106,44 @@ func TestOneNodeCannotFalsifyAnUnprovenValueWhileAnotherAnswers(t *testing.T) {
 	t.Parallel()
 	_, ledger := newTrustingClient(t, 999, 5)
 	_, err := ledger.GetBalance(t.Context(), protocol.Address{1}, 0)
-	require.ErrorContains(t, err, "every other node that answered has another")
+	require.ErrorContains(t, err, "no other listed node confirms")
 	c, ledger := newTrustingClient(t, 999, 5, 5)
 	requireBalance(t, ledger, 5)
 	c.servers[0].Stop()
-	c.servers[1].Stop()
 	requireBalance(t, ledger, 5)
+}
+
+func (s bareBalanceService) GetState(ctx context.Context, request *nerovav1.GetStateRequest) (*nerovav1.GetStateResponse, error) {
+	response, err := s.GetBalance(ctx, &nerovav1.GetBalanceRequest{Address: protocol.Address{1}.String(), MinHeight: request.GetMinHeight()})
+	return &nerovav1.GetStateResponse{Proof: response.GetProof()}, err
+}
+
+func TestOneNodeCannotFalsifyAnUnprovenValueWhileTheOthersAreDown(t *testing.T) {
+	t.Parallel()
+	c, ledger := newTrustingClient(t, 999, 5)
+	c.servers[1].Stop()
+	_, err := ledger.GetBalance(t.Context(), protocol.Address{1}, 0)
+	require.ErrorContains(t, err, "no other listed node confirms")
+}
+
+func TestOneNodeCannotFalsifyTheStateThatProvesARefusal(t *testing.T) {
+	t.Parallel()
+	_, ledger := newTrustingClient(t, 999, 5, 5)
+	value, err := ledger.dispatcher.fetchState(protocol.ComputeBalanceKey(protocol.Address{1}, 0))
+	require.NoError(t, err)
+	amount, err := protocol.DecodeBalance(value)
+	require.NoError(t, err)
+	require.Equal(t, protocol.NewAmount(5), amount)
+}
+
+func TestOnlyIndexedNodeOfSeveralCannotReconcile(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	ledger, latest := c.newClient(Config{HedgeDelay: inactiveHedgeDelay}), c.CommitBlock(apitest.BlockOptions{})
+	statementService{latest: latest}.installAt(ledger.endpoints[0])
+	statementService{latest: latest, editPage: func(*nerovav1.GetStatementRequest, *nerovav1.GetStatementResponse) error {
+		return protocol.NewRefusal(protocol.RefusalNotIndexed, "no index")
+	}}.installAt(ledger.endpoints[1])
+	_, err := ledger.Reconcile(t.Context(), ReconciliationQuery{Closing: Balance{Block: &latest.CertifiedHeader}, UsesIndex: true}, nil)
+	requireRefusal(t, protocol.RefusalNotIndexed, err)
 }

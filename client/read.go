@@ -54,8 +54,11 @@ func (c *Client) WaitForHeight(ctx context.Context, height uint64, options ...Op
 // fetchStateAtHeight accepts any answer at minHeight or later, whatever its age.
 func (c *Client) fetchStateAtHeight(ctx context.Context, key protocol.Hash, minHeight uint64, options []Option) (answer stateAnswer, err error) {
 	err = c.callWithFailover(ctx, options, func(ctx context.Context, e *endpoint) (err error) {
-		answer, err = c.fetchStateAnswer(ctx, e, c.newKeyQuery(key), minHeight)
-		return err
+		query := c.newKeyQuery(key)
+		if answer, err = c.fetchStateAnswer(ctx, e, query, minHeight); err != nil {
+			return err
+		}
+		return c.confirmBareValues(ctx, e, query, answer)
 	})
 	return answer, err
 }

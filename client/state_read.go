@@ -6,12 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"nerova.example/ledger/protocol"
 )
 
-var errDisputedState = errors.New("the node sent a value without a proof, and every other node that answered has another")
+var errDisputedState = errors.New("the node sent a value without a proof, and no other listed node confirms it")
 
 // stateQuery reads keys at one node. fetch returns the proofs of a prefix of keys.
 type stateQuery struct {
@@ -27,13 +26,13 @@ type stateAnswer struct {
 	hasBareValue    bool
 }
 
-// readCurrentState returns e's answer if it is recent, reflects the verified height, and is proven or undisputed.
+// readCurrentState returns e's answer if it is recent, reflects the verified height, and is proven or confirmed.
 func (c *Client) readCurrentState(ctx context.Context, e *endpoint, query stateQuery) (stateAnswer, error) {
 	answer, err := c.fetchStateAnswer(ctx, e, query, c.GetVerifiedHeight())
 	if err == nil {
 		err = c.checkAge(ctx, answer.block.Header)
 	}
-	if err == nil && answer.hasBareValue {
+	if err == nil {
 		err = c.confirmBareValues(ctx, e, query, answer)
 	}
 	return answer, err
@@ -58,23 +57,29 @@ func (c *Client) fetchStateAnswer(ctx context.Context, e *endpoint, query stateQ
 	return answer, nil
 }
 
-// confirmBareValues requires that a second node has the same values, unless no other answers. A
-// block that changes them in between also causes errDisputedState, which a retry resolves.
+// confirmBareValues requires that a second node has the same values, unless they are proven or only one node
+// is listed. A block that changes them in between also causes errDisputedState, which a retry resolves.
 func (c *Client) confirmBareValues(ctx context.Context, source *endpoint, query stateQuery, answer stateAnswer) error {
+	if !answer.hasBareValue || len(c.endpoints) == 1 {
+		return nil
+	}
 	others := slices.DeleteFunc(c.dispatcher.orderCandidates(requestOptions{}), func(e *endpoint) bool { return e == source })
-	surveyContext, cancel := context.WithTimeout(ctx, c.config.HedgeDelay)
+	surveyContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var isDisputed atomic.Bool
+	failures := make(chan error, len(others))
 	agreements := runSurvey(surveyContext, c.config.newSurvey(others), func(e *endpoint) (struct{}, error) {
 		other, err := c.fetchStateAnswer(surveyContext, e, query, answer.block.Header.Height)
 		if err == nil && !slices.EqualFunc(answer.values, other.values[:min(len(answer.values), len(other.values))], bytes.Equal) {
-			isDisputed.Store(true)
-			err = errDisputedState
+			err = errors.New("it has another value")
+		}
+		if err != nil {
+			failures <- e.wrapError(err)
 		}
 		return struct{}{}, err
 	})
-	if len(agreements) == 0 && isDisputed.Load() {
-		return errDisputedState
+	if len(agreements) > 0 || ctx.Err() != nil {
+		return ctx.Err()
 	}
-	return ctx.Err()
+	// A wrapped failure of another node would pass for one of source.
+	return fmt.Errorf("%w: %s", errDisputedState, (<-failures).Error())
 }

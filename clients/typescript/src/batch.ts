@@ -1,6 +1,7 @@
 // Sends submissions to one node after another until each has its outcome.
 import { decodeBase64, type BlockReceipts, type NodeConnection, type Outcomes } from "./api.js";
 import type { Header } from "./blocks.js";
+import { fetchState } from "./current-state.js";
 import { ApiError, OutcomeUnknownError, requireValid } from "./errors.js";
 import { findExecutedIds } from "./expiry.js";
 import { waitForReceipt } from "./lookup.js";
@@ -151,7 +152,7 @@ async function recordRefusals(
   const refusals = new Map(outcomes.refusals?.map((refusal) => [Number(refusal.entry_index ?? 0), refusal]));
   for (const [index, submission] of submissions.entries())
     submission.resolveCopy(!refusals.has(index) || !!refusals.get(index)?.was_admitted);
-  const readState = (key: Uint8Array) => pool.fetchState(node, key);
+  const readState = (key: Uint8Array) => fetchState(pool, node, key);
   let expiryHeader: Header | undefined;
   for (const [index, submission] of submissions.entries()) {
     const refusal = refusals.get(index);

@@ -2,8 +2,8 @@
 import { validateTrustedBlock, type TrustedBlock } from "./ancestry.js";
 import { runSubmissions } from "./batch.js";
 import { findCancelAsset, selectAccountSigners, type StateReader } from "./cancels.js";
-import { readCurrentState, type StateQuery } from "./current-state.js";
-import { bytesToHex, encodeBytes32, hexToBytes } from "./encoding.js";
+import { createKeyQuery, readCurrentState, type StateQuery } from "./current-state.js";
+import { encodeBytes32, hexToBytes } from "./encoding.js";
 import { ApiError, OutcomeUnknownError, RefusalError, requireInRange } from "./errors.js";
 import { computeRangeKey, decodeKeyStatus, type KeyStatus } from "./idempotency.js";
 import { formatAddress, parseAddress, type Signer } from "./keys.js";
@@ -48,8 +48,8 @@ export interface ClientOptions {
   /** The greatest accepted age of the header of a balance, a key status or a statement. 60 s by default. */
   maxStateAgeMs?: number;
   /**
-   * Accepts balances and key statuses without a proof, so a faulty node can falsify them while no other
-   * answers. Set it only with a token that is limited to accounts. See journal/limited-tokens.md.
+   * Accepts balances and key statuses without a proof, so two faulty nodes, or the only listed one, can falsify
+   * them. Set it only with a token that is limited to accounts. See journal/limited-tokens.md.
    */
   trustsNodeState?: boolean;
 }
@@ -225,8 +225,9 @@ export class Client {
 
   /**
    * Returns the entries between two balances. They must add up to the difference, and be equal at every
-   * endpoint that has the index. Only entries that sum to zero, and that all of them omit, can be missing.
-   * timeoutMs limits the time between two entries, so a statement can have any length.
+   * endpoint that has the index, which two of several must. Only entries that sum to zero, and that all of
+   * them omit, can be missing. timeoutMs limits the time between two entries, so a statement can have any
+   * length.
    */
   async reconcileStatement(query: ReconciliationQuery): Promise<Reconciliation> {
     const address = formatAddress(parseAddress(query.address));
@@ -356,16 +357,7 @@ export class Client {
   }
 
   readonly #readPaymentState: StateReader = (key) =>
-    readCurrentState(this.#pool, {
-      keys: [key],
-      fetchProofs: async (node, minHeight) => {
-        const { proof } = await node.callMethod("GetState", {
-          key: bytesToHex(key),
-          min_height: `${minHeight}`,
-        });
-        return { certifiedHeader: proof?.certified_header, proofs: [proof?.proof] };
-      },
-    }).then(({ values }) => values[0], throwLookupError);
+    readCurrentState(this.#pool, createKeyQuery(key)).then(({ values }) => values[0], throwLookupError);
 
   async #fetchPaymentKeyStatus(account: string, key: string): Promise<KeyStatus["status"]> {
     return (await this.getKeyStatus(account, key).catch(throwLookupError)).status;

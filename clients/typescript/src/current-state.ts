@@ -1,13 +1,11 @@
 // Reads of the state that a node presents as its latest.
 import { decodeBase64, type NodeConnection } from "./api.js";
 import type { Header } from "./blocks.js";
-import { equalBytes } from "./encoding.js";
+import { bytesToHex, equalBytes } from "./encoding.js";
 import { requireValid } from "./errors.js";
 import type { NodePool } from "./nodes.js";
 import { readStateProof } from "./state.js";
 import { runSurvey, SURVEY_GROUP_SIZE } from "./survey.js";
-
-const CONFIRMATION_TIMEOUT_MS = 2_000;
 
 export interface StateQuery {
   keys: Uint8Array[];
@@ -25,7 +23,7 @@ export interface StateAnswer {
   hasBareValue: boolean;
 }
 
-/** Returns an answer that is recent, reflects the verified height, and is proven or undisputed. */
+/** Returns an answer that is recent, reflects the verified height, and is proven or confirmed. */
 export function readCurrentState(pool: NodePool, query: StateQuery, minHeight = 0n): Promise<StateAnswer> {
   if (minHeight < pool.verifiedHeight) minHeight = pool.verifiedHeight;
   return pool.runWithFailover(async (node) => {
@@ -34,6 +32,31 @@ export function readCurrentState(pool: NodePool, query: StateQuery, minHeight = 
     if (answer.hasBareValue) await confirmBareValues(pool, node, query, answer);
     return answer;
   });
+}
+
+export function createKeyQuery(key: Uint8Array): StateQuery {
+  return {
+    keys: [key],
+    fetchProofs: async (node, minHeight) => {
+      const { proof } = await node.callMethod("GetState", {
+        key: bytesToHex(key),
+        min_height: `${minHeight}`,
+      });
+      return { certifiedHeader: proof?.certified_header, proofs: [proof?.proof] };
+    },
+  };
+}
+
+/** Returns the proven or confirmed value of key at the verified height or later, whatever its age. */
+export async function fetchState(
+  pool: NodePool,
+  node: NodeConnection,
+  key: Uint8Array,
+): Promise<{ value?: Uint8Array; header: Header }> {
+  const query = createKeyQuery(key);
+  const answer = await fetchAnswer(pool, node, query, pool.verifiedHeight);
+  if (answer.hasBareValue) await confirmBareValues(pool, node, query, answer);
+  return { value: answer.values[0], header: answer.header };
 }
 
 async function fetchAnswer(
@@ -63,7 +86,7 @@ async function fetchAnswer(
 }
 
 /**
- * Requires that a second node has the same values, unless no other answers. A block that changes them
+ * Requires that a second node has the same values, unless only one is listed. A block that changes them
  * in between also causes the error, so it is not a VerificationError, which would prevent a retry.
  */
 async function confirmBareValues(
@@ -72,26 +95,25 @@ async function confirmBareValues(
   query: StateQuery,
   answer: StateAnswer,
 ): Promise<void> {
-  let isDisputed = false;
+  if (pool.listUrls().length === 1) return;
+  const compareValues = async (node: NodeConnection): Promise<void> => {
+    const { values } = await fetchAnswer(pool, node, query, answer.header.height);
+    const agrees = answer.values.every(
+      (value, index) =>
+        index < values.length && equalBytes(value ?? new Uint8Array(), values[index] ?? new Uint8Array()),
+    );
+    requireValid(agrees, `${node.endpoint} has another value`);
+  };
+  let failure: unknown;
   const queries = pool.listQueries(
-    async (node) => {
-      const { values } = await fetchAnswer(pool, node, query, answer.header.height);
-      const agrees = answer.values.every(
-        (value, index) =>
-          index < values.length && equalBytes(value ?? new Uint8Array(), values[index] ?? new Uint8Array()),
-      );
-      isDisputed ||= !agrees;
-      requireValid(agrees, `${node.endpoint} has another value`);
-    },
-    {
-      excludedUrl: source.endpoint,
-      timeoutMs: Math.min(CONFIRMATION_TIMEOUT_MS, Math.ceil(pool.attemptTimeoutMs / 2)),
-    },
+    (node) => compareValues(node).catch((error: unknown) => Promise.reject((failure = error))),
+    // The queries must end before the attempt, so that its error names their failure.
+    { excludedUrl: source.endpoint, timeoutMs: Math.ceil(pool.attemptTimeoutMs * 0.8) },
   );
   const survey = runSurvey(queries, { groupSize: SURVEY_GROUP_SIZE, requiredCount: 1, awaitsOthers: false });
   await source.waitForSharedWork(survey);
-  if ((await survey).length === 0 && isDisputed)
+  if ((await survey).length === 0)
     throw new Error(
-      `${source.endpoint} sent a value without a proof, and every other node that answered has another`,
+      `${source.endpoint} sent a value without a proof, and no other listed node confirms it: ${failure}`,
     );
 }

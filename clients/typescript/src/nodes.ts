@@ -5,10 +5,9 @@ import { checkKeptChain, type TrustedBlock } from "./ancestry.js";
 import { decodeBase64, NodeConnection } from "./api.js";
 import { readCertifiedHeader, type Header } from "./blocks.js";
 import { BlockClock } from "./clock.js";
-import { bytesToHex, decodeExactly } from "./encoding.js";
+import { decodeExactly } from "./encoding.js";
 import { ApiError, requireValid, VerificationError } from "./errors.js";
 import { HeartbeatMonitor, type Endpoint } from "./heartbeats.js";
-import { verifyStateProof } from "./state.js";
 import { runSurvey, SURVEY_GROUP_SIZE } from "./survey.js";
 import { TransitionUnion } from "./transitions.js";
 import { TrustChain } from "./trust.js";
@@ -211,26 +210,6 @@ export class NodePool {
     const delayMs = Math.max(RETRY_DELAY_MS, sharedDelayMs) * (1 + Math.random());
     await sleep(Math.max(1, Math.min(delayMs, deadline - performance.now())));
     this.#waitingCallCount--;
-  }
-
-  /** Returns the proven value of key at the verified height or later. */
-  async fetchState(node: NodeConnection, key: Uint8Array): Promise<{ value?: Uint8Array; header: Header }> {
-    const minHeight = this.verifiedHeight;
-    const { proof } = await node.callMethod("GetState", { key: bytesToHex(key), min_height: `${minHeight}` });
-    const header = await this.verifyHeader(node, decodeBase64(proof?.certified_header));
-    requireValid(
-      header.height >= minHeight,
-      `state is at height ${header.height}, expected at least ${minHeight}`,
-    );
-    return {
-      value: verifyStateProof(
-        decodeBase64(proof?.proof),
-        key,
-        header.stateRoot,
-        this.#options.trustsNodeState,
-      ),
-      header,
-    };
   }
 
   /** Any state proof has the latest header, and only a current node returns one. */

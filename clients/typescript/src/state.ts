@@ -28,9 +28,8 @@ export function verifyStateProof(
   proof: Uint8Array,
   key: Uint8Array,
   stateRoot: Uint8Array,
-  trustsNodeState = false,
 ): Uint8Array | undefined {
-  return readStateProof(proof, key, stateRoot, trustsNodeState).value;
+  return readStateProof(proof, key, stateRoot, false).value;
 }
 
 /** Is verifyStateProof that also reports whether only trustsNodeState made it accept the value. */

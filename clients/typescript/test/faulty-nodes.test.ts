@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { findCancelAsset } from "../src/cancels.js";
+import { fetchState } from "../src/current-state.js";
 import { concatBytes, encodeBytes, encodeUnsigned, equalBytes, hexToBytes } from "../src/encoding.js";
 import {
   Client,
@@ -37,8 +38,14 @@ function createClient(
   return new Client({ genesisHash: network.genesisHash, endpoints, timeoutMs: 20_000, ...options });
 }
 
-function createPool({ genesisHash }: FakeNetwork, endpoints: { url: string }[], timeoutMs: number): NodePool {
+function createPool(
+  { genesisHash }: FakeNetwork,
+  endpoints: { url: string }[],
+  timeoutMs: number,
+  trustsNodeState = false,
+): NodePool {
   return new NodePool({
+    trustsNodeState,
     genesisHash,
     endpoints,
     maxStateAgeMs: 60_000,
@@ -327,6 +334,43 @@ test("one node cannot falsify an unproven balance while another answers", async 
     trustsNodeState: true,
   });
   assert.equal((await client.getBalance(address, 0)).amount, 0n);
+  const failed = await network.startNode({ latest }, { GetBalance: () => ({ code: "unavailable" }) });
+  await assert.rejects(
+    createClient(network, [faulty, failed], { trustsNodeState: true, timeoutMs: 1000 }).getBalance(
+      address,
+      0,
+    ),
+  );
+});
+
+test("one node cannot falsify the state that proves a refusal", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  const leaf = concatBytes(computeAssetKey(0), Uint8Array.of(1, 0));
+  const proof = {
+    certified_header: encodeBase64(latest.certifiedHeader),
+    proof: encodeBase64(concatBytes(new Uint8Array(4), encodeBytes(leaf))),
+  };
+  const faulty = await network.startNode({ latest }, { GetState: () => ({ proof }) });
+  const pool = createPool(network, [faulty, await network.startNode({ latest })], 60_000, true);
+  const { value } = await pool.runWithFailover((node) => fetchState(pool, node, computeAssetKey(0)));
+  assert.equal(value, undefined);
+});
+
+test("the only indexed node of several cannot reconcile", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  const client = createClient(network, [
+    await network.startNode({ latest }, { GetStatement: () => createEmptyPage(latest) }),
+    await network.startNode({ latest }, { GetStatement: () => ({ code: "failed_precondition" }) }),
+  ]);
+  const query = {
+    address,
+    assetId: 0,
+    opening: { amount: 0n, height: 0n },
+    closing: { amount: 0n, height: 7n },
+  };
+  await assert.rejects(client.reconcileStatement(query), /only .* keeps a statement index/);
 });
 
 test("a failed node does not hide that the others deny blocks", async (context) => {
