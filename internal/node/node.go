@@ -45,6 +45,7 @@ type Node struct {
 	verifier *sigverify.Verifier
 	waiters  *waiters
 	receipts *receiptReader
+	fork     *forkCheckpoint
 	metrics  *metrics
 	// deliveries carries outcomes from the event loop to the waiters.
 	deliveries     chan func()
@@ -78,10 +79,11 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	fork := &forkCheckpoint{settings: options.Config.Sync, log: storage.log}
 	n := &Node{
 		logger: options.Logger, storage: storage, chain: storage.chain,
 		pool: mempool.New(), verifier: sigverify.New(), waiters: newWaiters(),
-		receipts: newReceiptReader(storage.chain.Log()), metrics: newMetrics(), loop: newEventLoop(),
+		receipts: newReceiptReader(storage.chain.Log(), fork), fork: fork, metrics: newMetrics(), loop: newEventLoop(),
 		deliveries: make(chan func(), deliveryQueueLength), signatureSlots: newSignatureSlots(),
 	}
 	n.maintenance.options = options

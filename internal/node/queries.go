@@ -84,12 +84,12 @@ func (n *Node) ReadHeader(height uint64) (protocol.CertifiedHeader, error) {
 	if height == 0 {
 		return n.chain.Genesis().CertifiedHeader, nil
 	}
-	return refuseIfUnreadable(n.chain.Log().ReadHeader(height))
+	return readForClient(n, height, n.chain.Log().ReadHeader)
 }
 
 // ReadEncodedBlock returns the certified header and the transactions at height, encoded.
 func (n *Node) ReadEncodedBlock(height uint64) ([]byte, error) {
-	return refuseIfUnreadable(n.chain.Log().ReadEncodedBlock(height))
+	return readForClient(n, height, n.chain.Log().ReadEncodedBlock)
 }
 
 // GetEarliestHeight returns the first height whose transactions the node holds.
@@ -97,22 +97,28 @@ func (n *Node) GetEarliestHeight() uint64 { return n.chain.Log().EarliestHeight(
 
 // ReadResults returns the results of the block at height.
 func (n *Node) ReadResults(height uint64) ([]protocol.Result, error) {
-	return refuseIfUnreadable(n.chain.Log().ReadResults(height))
+	return readForClient(n, height, n.chain.Log().ReadResults)
 }
 
 // ReadBlockPart returns a part of the block at height, which the caller must verify.
 func (n *Node) ReadBlockPart(height uint64, selected blocklog.PartRange) (*blocklog.BlockPart, error) {
-	return refuseIfUnreadable(n.chain.Log().ReadBlockPart(height, selected))
+	return readForClient(n, height, func(height uint64) (*blocklog.BlockPart, error) { return n.chain.Log().ReadBlockPart(height, selected) })
 }
 
 // ReadRecord returns the block at height with its results.
 func (n *Node) ReadRecord(height uint64) (*blocklog.Record, error) {
-	return refuseIfUnreadable(n.chain.Log().ReadRecord(height))
+	return readForClient(n, height, n.chain.Log().ReadRecord)
 }
 
 // ReadTransitions returns up to maxCount changes of validator set or version above afterHeight.
 func (n *Node) ReadTransitions(afterHeight uint64, maxCount int) ([]protocol.Checkpoint, error) {
-	return refuseIfUnreadable(n.chain.Log().ReadTransitions(afterHeight, maxCount))
+	transitions, err := refuseIfUnreadable(n.chain.Log().ReadTransitions(afterHeight, maxCount))
+	if len(transitions) > 0 {
+		if err := n.fork.checkHeight(transitions[len(transitions)-1].Header.Height); err != nil {
+			return nil, err
+		}
+	}
+	return transitions, err
 }
 
 // refuseIfUnreadable sends the client to another node for a block that is pruned or damaged here.

@@ -33,15 +33,16 @@ func (b *blockReceipts) buildReceipt(index int) *protocol.Receipt {
 // receiptReader finds the receipts of earlier blocks. It rebuilds one tree at a
 // time, so that a burst of resubmissions cannot occupy every core.
 type receiptReader struct {
-	log *blocklog.Log
+	log  *blocklog.Log
+	fork *forkCheckpoint
 	// loadMutex is held during disk reads, and mutex is not.
 	loadMutex, mutex sync.Mutex
 	blocks           map[uint64]*blockReceipts
 	resultCount      int
 }
 
-func newReceiptReader(log *blocklog.Log) *receiptReader {
-	return &receiptReader{log: log, blocks: map[uint64]*blockReceipts{}}
+func newReceiptReader(log *blocklog.Log, fork *forkCheckpoint) *receiptReader {
+	return &receiptReader{log: log, fork: fork, blocks: map[uint64]*blockReceipts{}}
 }
 
 // findReceipt returns nil if no retained block holds the transaction.
@@ -51,6 +52,9 @@ func (r *receiptReader) findReceipt(id protocol.TransactionID, allowLoad nodeinf
 		return block != nil && int(candidate.Index) < len(block.results) && block.results[candidate.Index].ID == id
 	})
 	if err != nil || !found {
+		return nil, err
+	}
+	if err := r.fork.checkHeight(location.Height); err != nil {
 		return nil, err
 	}
 	block, err := r.loadBlock(location.Height, allowLoad)

@@ -49,7 +49,7 @@ func (n *Node) GetStatus() nodeinfo.Status {
 func (n *Node) checkAvailability() *protocol.Refusal {
 	availability := n.availability.Load()
 	if availability.Mode != nodeinfo.ModeDraining && availability.GetRemainingTime(n.loop.Now(), n.loop.WallTimeMs()) > 0 {
-		return nil
+		return n.fork.checkChain()
 	}
 	reason := availability.Reason
 	if availability.CurrentUntil != 0 && availability.Mode != nodeinfo.ModeDraining {
