@@ -53,7 +53,7 @@ The nodes that await a checkpoint are the other large consumer. While the budget
 
 - The four-machine run has not been repeated with these bounds.
 - One block that exceeds the quarter runs alone, but it runs; see [below](#one-oversized-block).
-- Candidates' bodies and results, prefetches and catch-up buffers are outside the quarter, and the caches do not shrink.
+- Candidates' bodies and results, prefetches and catch-up buffers are outside the quarter. The caches, the send queues and the catch-up window were [bounded later](send-queues-outside-memory-budget.md).
 
 The run of four machines was later repeated with the bound. No node ran out of memory in 750 s of overload ([release-5-fleet](release-5-fleet.md#cold-state)).
 

@@ -11,7 +11,10 @@ const frameOverheadBytes = 64
 // sendQueue is the byte-bounded output queue of one lane. Its goroutine exists
 // only while there is output, and writes everything queued as one batch.
 type sendQueue struct {
-	maxBytes   int
+	maxBytes int
+	budget   *queueBudget
+	// isExempt means that the queue counts toward budget, but is not limited by it.
+	isExempt   bool
 	counters   *laneCounters
 	writeBatch func([]frame) error
 
@@ -20,19 +23,22 @@ type sendQueue struct {
 	messages []frame
 	// byteCount includes the batch that is being written.
 	byteCount int
-	isWriting bool
-	isClosed  bool
-	writer    sync.WaitGroup
+	// writeTicks is the age of the batch that is being written.
+	writeTicks int64
+	isWriting  bool
+	isClosed   bool
+	writer     sync.WaitGroup
 }
 
-// pushMessage returns false if the queue is full or closed.
+// pushMessage returns false if the queue is full or closed, or the budget is exhausted.
 func (q *sendQueue) pushMessage(kind uint8, payload []byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	byteCount := q.byteCount + frameOverheadBytes + len(payload)
-	if q.isClosed || byteCount > q.maxBytes {
+	if q.isClosed || byteCount > q.maxBytes || !q.isExempt && !q.budget.allowsQueueSize(byteCount) {
 		return false
 	}
+	q.budget.byteCount.Add(int64(byteCount - q.byteCount))
 	q.byteCount = byteCount
 	q.messages = append(q.messages, frame{frameType: frameMessage, kind: kind, payload: payload})
 	q.startWriter()
@@ -43,6 +49,19 @@ func (q *sendQueue) isHalfFull() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.byteCount >= q.maxBytes/2
+}
+
+// advanceWriteTicks returns the size of the queue if its write has exceeded maxBlockedTicks, or else 0.
+func (q *sendQueue) advanceWriteTicks() (blockedBytes int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isWriting {
+		q.writeTicks++
+	}
+	if q.writeTicks <= maxBlockedTicks {
+		return 0
+	}
+	return int64(q.byteCount)
 }
 
 // pushControl queues f ahead of all messages. It replaces a queued frame of the
@@ -95,6 +114,8 @@ func (q *sendQueue) takeBatch(releasedBytes int) []frame {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.byteCount -= releasedBytes
+	q.budget.byteCount.Add(-int64(releasedBytes))
+	q.writeTicks = 0
 	batch := slices.Insert(q.messages, 0, q.controls...)
 	q.controls, q.messages = nil, nil
 	q.isWriting = len(batch) > 0

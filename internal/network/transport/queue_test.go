@@ -9,7 +9,7 @@ import (
 
 func TestQueueCoalescesFramesAndCountsFailedBatchAsDropped(t *testing.T) {
 	batches, results := make(chan []frame), make(chan error)
-	queue := sendQueue{maxBytes: 3 * frameOverheadBytes, counters: &laneCounters{}, writeBatch: func(batch []frame) error {
+	queue := sendQueue{maxBytes: 3 * frameOverheadBytes, budget: &queueBudget{}, isExempt: true, counters: &laneCounters{}, writeBatch: func(batch []frame) error {
 		batches <- batch
 		return <-results
 	}}

@@ -36,7 +36,7 @@ type session struct {
 	done chan struct{}
 }
 
-func newSession(c *candidate, counters *[LaneCount]laneCounters) *session {
+func newSession(c *candidate, counters *[LaneCount]laneCounters, budget *queueBudget) *session {
 	s := &session{
 		ctx: c.ctx, cancel: c.cancel, peerKey: c.peer.key,
 		connections: c.connections, counters: counters, verdictWritten: make(chan struct{}), done: make(chan struct{}),
@@ -44,6 +44,8 @@ func newSession(c *candidate, counters *[LaneCount]laneCounters) *session {
 	for lane := range Lane(LaneCount) {
 		s.queues[lane] = sendQueue{
 			maxBytes:   laneProperties[lane].maxQueueBytes,
+			budget:     budget,
+			isExempt:   lane == LaneConsensus,
 			counters:   &counters[lane],
 			writeBatch: func(batch []frame) error { return s.writeBatch(lane, batch) },
 		}

@@ -25,6 +25,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"nerova.example/ledger/internal/platform/memorybudget"
 	"nerova.example/ledger/protocol"
 )
 
@@ -60,6 +61,8 @@ type Config struct {
 
 	// lookUpHost defaults to the system's resolver.
 	lookUpHost lookUpFunc
+	// computeHeapSize defaults to memorybudget.ComputeHeapSize.
+	computeHeapSize func() int64
 }
 
 // Transport maintains a session with each admitted peer. It is safe for concurrent use.
@@ -83,6 +86,9 @@ type Transport struct {
 	handshakes handshakeList
 	refusalLog rate.Sometimes
 	counters   [LaneCount]laneCounters
+
+	computeHeapSize func() int64
+	queueBudget     queueBudget
 
 	// mutex is never held during I/O or a call to the handler.
 	mutex sync.RWMutex
@@ -124,6 +130,10 @@ func New(config Config) (*Transport, error) {
 	if t.lookUpHost == nil {
 		t.lookUpHost = net.DefaultResolver.LookupHost
 	}
+	if t.computeHeapSize = config.computeHeapSize; t.computeHeapSize == nil {
+		t.computeHeapSize = memorybudget.ComputeHeapSize
+	}
+	t.queueBudget.setLimits(t.computeHeapSize(), 0)
 	warnIfCongestionControlIsUnavailable(t.logger, congestionControl)
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.goroutines.Go(t.runTicker)
@@ -131,7 +141,7 @@ func New(config Config) (*Transport, error) {
 }
 
 // Send queues a message without blocking. It returns false, and drops the
-// message, if the peer is disconnected, the lane's queue is full or payload
+// message, if the peer is disconnected, the lane's queue or the budget of all queues is full, or payload
 // exceeds lane.MaxPayloadBytes(). The caller must not modify payload afterwards.
 func (t *Transport) Send(to protocol.PublicKey, lane Lane, kind uint8, payload []byte) bool {
 	s := t.findOpenSession(to)
@@ -217,8 +227,12 @@ func (t *Transport) runTicker() {
 
 // handleInterval spreads the work of a tick over its timeScale intervals.
 func (t *Transport) handleInterval(intervalCount int) {
-	timeScale := t.getTimeScale()
-	for _, s := range t.listSessions() {
+	timeScale, sessions := t.getTimeScale(), t.listSessions()
+	t.queueBudget.setLimits(t.computeHeapSize(), len(sessions))
+	if intervalCount%timeScale == 0 {
+		t.queueBudget.closeBlockedSessions(sessions)
+	}
+	for _, s := range sessions {
 		if (intervalCount+int(s.peerKey[0]^t.publicKey[0]))%timeScale == 0 {
 			s.checkLiveness()
 		}

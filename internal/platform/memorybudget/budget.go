@@ -36,9 +36,14 @@ func readLowestLimit(root fs.FS) int64 {
 // ComputeHeapSize returns what the caches outside the heap leave of the cgroup's or the machine's memory.
 // The result is at least minHeapSize, unless the limit leaves less even without caches.
 func ComputeHeapSize() int64 {
-	usableSize := max(readLimit()-systemSize, readLimit()/2)
+	usableSize := computeUsableSize()
 	return max(usableSize-offheap.GetMappedSize(), min(usableSize, minHeapSize))
 }
+
+// ComputeCacheSize returns the bytes that caches outside the heap may take without exceeding the memory limit.
+func ComputeCacheSize() int64 { return max(computeUsableSize()-minHeapSize, 0) }
+
+func computeUsableSize() int64 { return max(readLimit()-systemSize, readLimit()/2) }
 
 var isExceeded atomic.Bool
 

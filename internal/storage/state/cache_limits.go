@@ -18,6 +18,8 @@ const (
 	largeStateCacheSize = 512 << 20
 	// importCacheSize bounds each cache during an import, which revisits few nodes.
 	importCacheSize = 32 << 20
+	// minCacheSize applies to each cache under any memory limit. A cache of less than one chunk could not grow later.
+	minCacheSize = chunkSize
 
 	// The branch cache holds half of the pages of a savepoint, and one more for every
 	// livePagesPerBranch pages. That keeps it near 2.5% of the size of the entries.
@@ -42,13 +44,21 @@ func (s *Store) computeMaxUpdateSize() int64 {
 	return cmp.Or(s.options.maxUpdateSize, memorybudget.ComputeHeapSize()/100*updateHeapPercent)
 }
 
-func (s *Store) setCacheLimits() {
+func (s *Store) setCacheLimits() { s.setCacheLimitsWithin(memorybudget.ComputeCacheSize()) }
+
+// setCacheLimitsWithin shrinks both caches in proportion until their frames fit budgetSize.
+func (s *Store) setCacheLimitsWithin(budgetSize int64) {
 	liveSize := s.liveSize.Load()
 	leafSize, branchSize := int64(smallStateCacheSize), savepointPageCount/2*pageSize+liveSize/livePagesPerBranch
 	if s.options.isImporting {
 		leafSize, branchSize = importCacheSize, importCacheSize
 	} else if liveSize > largeStateSize {
 		leafSize = largeStateCacheSize
+	}
+	availableSize := budgetSize / int64(pageSize+s.pages.branches.maxHashesSize+frameHeaderSize) * pageSize
+	if fraction := float64(availableSize) / float64(leafSize+branchSize); fraction < 1 {
+		leafSize = max(min(int64(fraction*float64(leafSize)), availableSize-minCacheSize), minCacheSize)
+		branchSize = max(availableSize-leafSize, minCacheSize)
 	}
 	s.pages.leaves.setMaxCount(cmp.Or(s.options.CacheSize, leafSize) / pageSize)
 	s.pages.branches.setMaxCount(cmp.Or(s.options.branchCacheSize, branchSize) / pageSize)
