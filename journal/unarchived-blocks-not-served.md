@@ -12,4 +12,4 @@
 
 **Test.** `TestArchiveBackfillsFromTheUnarchivedFilesOfItsSeed` and `TestArchiveCatchesUpFromTheUnarchivedFilesOfItsSeed`.
 
-**What failed.** Catch-up first served every such block. An empty node that asked before it knew its peer's range then replayed a few, and `TestPruningFreesSpaceAndReturningValidatorLoadsSnapshot` failed once. Catch-up therefore never serves a pruned block 1.
+**What failed.** Catch-up first served every such block, [even block 1](empty-node-replayed-pruned-blocks.md).
