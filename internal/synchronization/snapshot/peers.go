@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -45,6 +46,8 @@ type peer struct {
 	hasSentInvalidData atomic.Bool
 	// calls holds the unanswered requests, oldest first. The mutex of peerSet guards it.
 	calls []*call
+	// replyDelays holds the latency of the last reply of each type to callPeer, even if it was late. That mutex guards it too.
+	replyDelays map[reflect.Type]time.Duration
 }
 
 // peerSet matches replies to requests, and serializes the use of the scheduler.
@@ -71,7 +74,7 @@ func (s *peerSet) HandlePeerChange(key protocol.PublicKey, isConnected bool) {
 		s.scheduler.RemovePeer(key)
 	}
 	if isConnected {
-		added := &peer{key: key}
+		added := &peer{key: key, replyDelays: map[reflect.Type]time.Duration{}}
 		added.session, added.endSession = context.WithCancel(context.Background())
 		s.peers[key] = added
 		s.scheduler.AddPeer(key, initialLatency)
@@ -91,6 +94,8 @@ func (s *peerSet) HandleMessage(from protocol.PublicKey, message wire.SnapshotMe
 		sender.calls = slices.Delete(sender.calls, index, index+1)
 		if _, isRefusal := message.(wire.SnapshotRefusal); answered.scheduled != nil && !isRefusal {
 			s.scheduler.RecordReply(s.readClock(), answered.scheduled)
+		} else if answered.scheduled == nil {
+			sender.replyDelays[reflect.TypeOf(message)] = time.Since(answered.openedAt)
 		}
 		answered.reply <- message
 	}
@@ -120,11 +125,12 @@ type call struct {
 	reply chan wire.SnapshotMessage
 	// scheduled is nil unless the scheduler has selected the peer.
 	scheduled *download.Request
+	openedAt  time.Time
 }
 
 // openCall requires the mutex. A canceled call stays open, because its late reply shows that the link is not idle.
 func (p *peer) openCall(scheduled *download.Request) *call {
-	opened := &call{id: wire.RequestID(rand.Uint64()), peer: p, reply: make(chan wire.SnapshotMessage, 1), scheduled: scheduled}
+	opened := &call{id: wire.RequestID(rand.Uint64()), peer: p, reply: make(chan wire.SnapshotMessage, 1), scheduled: scheduled, openedAt: time.Now()}
 	p.calls = append(p.calls[max(0, len(p.calls)+1-maxOpenCalls):], opened)
 	return opened
 }
@@ -145,19 +151,38 @@ func completeCall[Reply wire.SnapshotMessage](ctx context.Context, sender Sender
 	}
 }
 
+// estimateReplyDelay returns the lower median over the peers that have sent replyType. This node's own
+// link delays all of them, whereas neither a stalled peer nor a slow minority affects the result.
+func (s *peerSet) estimateReplyDelay(replyType reflect.Type) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var delays []time.Duration
+	for _, connected := range s.peers {
+		if delay, hasReplied := connected.replyDelays[replyType]; hasReplied {
+			delays = append(delays, delay)
+		}
+	}
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
+}
+
 // callPeer is completeCall for a request that only target can answer.
 func callPeer[Reply wire.SnapshotMessage](
-	ctx context.Context, s *peerSet, target *peer, timeout time.Duration, buildRequest func(wire.RequestID) wire.Message,
+	ctx context.Context, s *peerSet, target *peer, minTimeout time.Duration, buildRequest func(wire.RequestID) wire.Message,
 ) (Reply, error) {
+	timeout := min(max(minTimeout, 2*s.estimateReplyDelay(reflect.TypeFor[Reply]())), idleTimeout)
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errUnanswered)
 	defer cancel()
 	s.mutex.Lock()
-	opened, startedAt := target.openCall(nil), time.Now()
+	opened := target.openCall(nil)
 	s.mutex.Unlock()
 	reply, err := completeCall[Reply](ctx, s.sender, opened, buildRequest(opened.id))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.scheduler.RaiseLatency(target.key, time.Since(startedAt))
+	s.scheduler.RaiseLatency(target.key, time.Since(opened.openedAt))
 	return reply, err
 }
 

@@ -17,7 +17,7 @@ import (
 // allows one transition a day for 40 years.
 const maxTransitionCount = 1 << 14
 
-// checkpointBlockTimeout bounds the request for the block at sync.checkpoint_height.
+// checkpointBlockTimeout is the least timeout of the request for the block at sync.checkpoint_height.
 const checkpointBlockTimeout = 2 * minRequestTimeout
 
 // queryResult is the verified answer of the connected peers to one query. It is immutable.
@@ -88,7 +88,6 @@ func (f *Fetcher) queryPeer(ctx context.Context, queried *peer, retainHeight *ui
 		result.history = history
 	}
 	for hasMore := true; hasMore; hasMore = len(result.offer.Transitions) == wire.MaxOfferTransitions {
-		// A stalled peer delays the whole query, so its timeout does not grow.
 		result.offer, result.err = callPeer[wire.SnapshotOffer](ctx, &f.peerSet, queried, minRequestTimeout, func(id wire.RequestID) wire.Message {
 			return wire.SnapshotQuery{RequestID: id, AfterHeight: result.history.GetLatest().Header.Height, RetainHeight: retainHeight}
 		})

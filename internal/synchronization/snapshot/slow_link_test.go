@@ -72,3 +72,28 @@ func TestSnapshotQueuesOneChunkOnSlowLink(t *testing.T) {
 		require.Equal(t, link.maxTransferTime, link.maxDelay)
 	})
 }
+
+func TestSnapshotLoadsIfEachOfferTakesFourSeconds(t *testing.T) {
+	from := newCompleteSource(t, shortHistory, 0)
+	for _, delay := range []time.Duration{4 * time.Second, 15 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			delayOffers := modifyReplies(func(*wire.SnapshotOffer) { time.Sleep(delay) })
+			require.NoError(t, newReceiver(t, 0).synchronize(t, from, delayOffers))
+			require.NoError(t, newReceiver(t, 0).synchronize(t, from, delayOffers, delayOffers, func(wire.Message) wire.Message { return nil }))
+		})
+	}
+}
+
+func TestSnapshotLoadsIfTheCheckpointBlockTakesTenSeconds(t *testing.T) {
+	from := newCompleteSource(t, shortHistory, 0)
+	synctest.Test(t, func(t *testing.T) {
+		node, head := newReceiver(t, 0), from.Head()
+		node.settings.CheckpointHeight, node.settings.CheckpointValidatorsHash = shortHistory, head.Header.ValidatorsHash
+		node.settings.CheckpointBlockHash = &head.Hash
+		require.NoError(t, node.synchronize(t, from, modifyReplies(func(record *wire.Record) {
+			if record.Block.Header.Height == shortHistory {
+				time.Sleep(10 * time.Second)
+			}
+		})))
+	})
+}
