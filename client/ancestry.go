@@ -147,9 +147,13 @@ func (v *verifier) fetchParentHashes(
 
 // fetchHeaders returns the headers of firstHeight to lastHeight, of which it verifies only the heights.
 func (v *verifier) fetchHeaders(ctx context.Context, source *endpoint, firstHeight, lastHeight uint64) ([]protocol.CertifiedHeader, error) {
-	ctx, cancel := context.WithTimeout(ctx, v.config.computeCallTimeout())
-	defer cancel()
-	call, err := source.service.StreamBlocks(ctx, &nerovav1.StreamBlocksRequest{FromHeight: firstHeight, ToHeight: lastHeight, HeadersOnly: true})
+	request := &nerovav1.StreamBlocksRequest{FromHeight: firstHeight, ToHeight: lastHeight, HeadersOnly: true}
+	return callWithTimeout(ctx, v.config, source.receiveHeaders, request)
+}
+
+func (e *endpoint) receiveHeaders(ctx context.Context, request *nerovav1.StreamBlocksRequest) ([]protocol.CertifiedHeader, error) {
+	firstHeight, lastHeight := request.GetFromHeight(), request.GetToHeight()
+	call, err := e.service.StreamBlocks(ctx, request)
 	if err != nil {
 		return nil, err
 	}

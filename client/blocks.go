@@ -22,6 +22,9 @@ import (
 // after each timeout, because the block may be large or the network idle.
 const maxBlockTimeout = 30 * time.Second
 
+// maxBlockTransferTimeout applies instead after a part of the block has arrived. It suffices for the largest block at 1 Mbit/s.
+const maxBlockTransferTimeout = 8 * time.Minute
+
 // maxBoundedBlockCount is the size of a bounded request; see blockStream.isBounded.
 const maxBoundedBlockCount = 16
 
@@ -143,7 +146,7 @@ func (s *blockStream) followEndpoint(ctx context.Context, e *endpoint) error {
 	err := s.receiveBlocks(callContext, e, timer, cancel)
 	switch cause := context.Cause(callContext); {
 	case err != nil && errors.Is(cause, errNoBlock):
-		err, s.timeout, s.isBounded = errNoBlock, min(2*s.timeout, maxBlockTimeout), true
+		err, s.timeout, s.isBounded = errNoBlock, s.computeNextTimeout(), true
 		if !s.isReceiving && s.remaining.From <= s.client.GetVerifiedHeight() {
 			err = errNoCommittedBlock
 		}
@@ -161,6 +164,13 @@ func (s *blockStream) followEndpoint(ctx context.Context, e *endpoint) error {
 		_ = s.client.recordReadFailure(e, err) // The stream continues at another node.
 	}
 	return nil
+}
+
+func (s *blockStream) computeNextTimeout() time.Duration {
+	if s.isReceiving {
+		return min(2*s.timeout, maxBlockTransferTimeout)
+	}
+	return min(2*s.timeout, maxBlockTimeout)
 }
 
 func (s *blockStream) receiveBlocks(ctx context.Context, e *endpoint, timer *time.Timer, cancel context.CancelCauseFunc) error {

@@ -213,7 +213,8 @@ func WithRefusalHandler(handle func(*protocol.Refusal)) Option {
 func tolerateSilence(options *requestOptions) { options.toleratesSilence = true }
 
 // WithHaltTolerance repeats a read beyond Config.RetryTimeout while any node answers "unavailable",
-// as all do during a halt. Use it for the reads that accompany a stream.
+// as all do during a halt, unless other nodes deny the read and report no halt.
+// Use it for the reads that accompany a stream.
 func WithHaltTolerance() Option {
 	return func(options *requestOptions) { options.outlastsHalt = true }
 }

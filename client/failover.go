@@ -13,13 +13,13 @@ import (
 // callWithTimeout makes one unary call. Its own timeout is not reported as
 // context.DeadlineExceeded, which callers attribute to their context.
 func callWithTimeout[Request, Response any](
-	ctx context.Context, config *Config, call func(context.Context, *Request) (*Response, error), request *Request,
-) (*Response, error) {
-	callContext, cancel := context.WithTimeout(ctx, config.computeCallTimeout())
+	ctx context.Context, config *Config, call func(context.Context, *Request) (Response, error), request *Request,
+) (Response, error) {
+	callContext, cancel := withTransferTimeout(ctx, config.computeCallTimeout())
 	defer cancel()
 	response, err := call(callContext, request)
 	if err != nil && callContext.Err() != nil && ctx.Err() == nil {
-		return nil, fmt.Errorf("no response for %s", config.computeCallTimeout())
+		return response, fmt.Errorf("no response for %s", config.computeCallTimeout())
 	}
 	return response, err
 }
@@ -53,7 +53,8 @@ func (c *Client) callWithFailover(ctx context.Context, options []Option, call fu
 	defer cancel()
 	var lastFailure error
 	for deadline := time.Now().Add(c.config.RetryTimeout); ; {
-		err := c.callEachEndpoint(ctx, resolved, call)
+		var round failoverRound
+		err := c.callEachEndpoint(ctx, resolved, &round, call)
 		if err == nil || isPermanent(err) {
 			return err
 		}
@@ -65,10 +66,10 @@ func (c *Client) callWithFailover(ctx context.Context, options []Option, call fu
 		// No other node could answer, so a silent one gets the full timeout from now on.
 		lastFailure, resolved.toleratesSilence = err, true
 		// A halted network is no reason to end a block stream.
-		if resolved.isWaitingForNetwork(err) {
+		if resolved.isWaitingForNetwork(err) && c.canBeHalted(ctx, round) {
 			deadline = time.Now().Add(c.config.RetryTimeout)
 		} else if time.Now().After(deadline) {
-			return newUnavailableError(err)
+			return round.explainTimeout(err)
 		}
 		select {
 		case <-time.After(c.config.computeBackoff()):
@@ -79,7 +80,7 @@ func (c *Client) callWithFailover(ctx context.Context, options []Option, call fu
 
 // callEachEndpoint returns nil at the first success. Its error is permanent
 // only if every endpoint's is, or if certificates conflict.
-func (c *Client) callEachEndpoint(ctx context.Context, options requestOptions, call func(context.Context, *endpoint) error) error {
+func (c *Client) callEachEndpoint(ctx context.Context, options requestOptions, round *failoverRound, call func(context.Context, *endpoint) error) error {
 	if err := c.checkContext(ctx); err != nil {
 		return err
 	}
@@ -98,6 +99,7 @@ func (c *Client) callEachEndpoint(ctx context.Context, options requestOptions, c
 		if err = c.recordReadFailure(e, err); failure == nil || isPermanent(failure) || options.isWaitingForNetwork(err) {
 			failure = err
 		}
+		round.addFailure(e, err, options)
 	}
 	return cmp.Or(c.verifier.history.getInconsistency(), failure)
 }

@@ -1,11 +1,8 @@
 package client
 
 import (
-	"context"
 	"testing"
-	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/node/api/apitest"
@@ -54,23 +51,5 @@ func TestOnlyNodeCannotFalsifyAnUnprovenValue(t *testing.T) {
 	balance, err := ledger.GetBalance(t.Context(), protocol.Address{1}, 0)
 	knownissue.ExpectFailure(t, "accepted a false balance", func(t require.TestingT) {
 		require.True(t, err != nil || balance.Amount == protocol.NewAmount(5), "accepted a false balance")
-	})
-}
-
-func TestBlockStreamReportsADenialAlthoughANodeLags(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 2)
-	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay, RetryTimeout: time.Nanosecond})
-	statementService{isLimited: true}.installAt(ledger.endpoints[0])
-	c.nodes[1].SetBehavior(apitest.Behavior{Refusal: protocol.NewRefusal(protocol.RefusalUnavailable, "node is catching up")})
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	var streamError error
-	for _, err := range ledger.StreamBlocks(ctx, BlockRange{From: 1}) {
-		streamError = err
-	}
-	knownissue.ExpectFailure(t, "the stream hides the denial", func(t require.TestingT) {
-		require.NoError(t, ctx.Err(), "the stream hides the denial")
-		require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(streamError))
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -61,7 +60,7 @@ func newTransport(tlsConfig *tls.Config) *http.Transport {
 	return &http.Transport{
 		Protocols:           new(http.Protocols),
 		MaxIdleConnsPerHost: maxIdleConnections,
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:         dialMeteredConnection,
 		TLSClientConfig:     tlsConfig.Clone(),
 		TLSHandshakeTimeout: dialTimeout,
 		IdleConnTimeout:     idleTimeout,
