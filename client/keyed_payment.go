@@ -45,7 +45,7 @@ type PaymentResult struct {
 	// Receipt is that of this call's transaction. If Status is PaymentOpen, it has the
 	// reason, and another call can still pay.
 	Receipt *protocol.Receipt
-	// Release4KeyError is the error of CloseRelease4Key after a payment. It does not affect IsPaid.
+	// Release4KeyError is the error of CloseRelease4Key, which PayOnce calls unless Status is PaymentOpen. It does not affect IsPaid.
 	Release4KeyError error
 }
 
@@ -65,7 +65,8 @@ func (c *Client) PayOnce(ctx context.Context, p Payment, signers ...protocol.Sig
 		return PaymentResult{}, err
 	}
 	result, err := c.submitAndResolve(ctx, operation, contents, signers)
-	if result.IsPaid {
+	// An earlier build may have paid or canceled the ID, and left the old key open.
+	if result.Receipt != nil && result.Status != PaymentOpen {
 		_, result.Release4KeyError = c.CloseRelease4Key(ctx, p, signers...)
 	}
 	return result, err

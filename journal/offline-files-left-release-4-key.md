@@ -14,6 +14,6 @@ An approval has a signature for each row's cancel in each window, and the run se
 
 **Cost.** An approval takes twice the signatures and space. Its format had no room for them, so the first build of release 5 cannot open a new approval. A transaction file takes one more signature, transaction and block, or three for an issuer's cancel. The file reveals its payment ID.
 
-**Still open.** The old key stays open if an earlier build creates, signs or submits the file.
+**Still open.** The old key stays open if an earlier build signs or submits the file, or creates a cancel. A payment that it created [gets its cancels when it is signed](earlier-build-left-release-4-key.md).
 
 **Tests.** `TestRelease4AndOfflineSignersPayOnce`, `TestRelease4CannotRepeatAnApprovedRow`, `TestDraftCancelsOnlyTheRelease4KeyOfItsOwnPayment`, and `TestReleases4And5PayOnce/old_draft`, in which release 4 signs a new file.

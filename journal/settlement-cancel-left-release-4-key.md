@@ -14,4 +14,4 @@
 
 **Test.** `TestSettlementFilesOfSeveralBuildsPayOnce`.
 
-**Still open.** No other account can close the key if that payer has not signed, or outside the file's validity window. The command then warns.
+**Still open.** No other account can close the key if that payer has not signed, or outside the file's validity window. The command then warns, and the cases `canceled_unsigned` and `canceled_outside_validity` are expected to fail. The rules accept a cancel only with its account's signatures, and only in the five minutes before its signed expiry. The payer could sign one for every window up to the file's expiry, which is 360 digests for each day, but a cancel may come at any later time, which no finite set of windows covers.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -43,13 +44,26 @@ func submitPayment(command *cobra.Command, ledger *client.Client, keyFiles []str
 	transaction, err := ledger.SignFor(sender, operation, signers...)
 	if err != nil {
 		return err
-	} else if err := submitTransaction(command, ledger, transaction); err != nil || isCancel {
-		return err
 	}
-	if err := contents.closeRelease4Keys(command, ledger, sender, signers); err != nil {
-		printWarning(command, "the payment is paid, but a later step failed: "+err.Error())
+	outcome := submitTransaction(command, ledger, transaction)
+	if !isCancel && isCommittedOutcome(outcome) {
+		warnOfLaterStep(command, outcome, contents.closeRelease4Keys(command, ledger, sender, signers))
 	}
-	return nil
+	return outcome
+}
+
+// isCommittedOutcome reports whether outcome, a result of submitTransaction, comes from a receipt.
+func isCommittedOutcome(outcome error) bool {
+	return outcome == nil || slices.Contains([]int{exitTransactionFailed, exitKeyConsumed, exitConflict}, selectExitCode(outcome))
+}
+
+// warnOfLaterStep prints any stepError as a warning, because the exit code must report outcome.
+func warnOfLaterStep(command *cobra.Command, outcome, stepError error) {
+	if stepError != nil && outcome == nil {
+		printWarning(command, "the payment is paid, but a later step failed: "+stepError.Error())
+	} else if stepError != nil {
+		printWarning(command, "a later step failed: "+stepError.Error())
+	}
 }
 
 func (f *paymentFlags) closeRelease4Keys(command *cobra.Command, ledger *client.Client, sender protocol.Address, signers []protocol.Signer) error {

@@ -47,6 +47,8 @@ func newTransactionSignCommand() *cobra.Command {
 	return lockFirstArgument(setDraftAction(command, func(draft *offline.Draft, arguments []string) error {
 		if err := checkExpectedKey(command, draft); err != nil {
 			return err
+		} else if err := restoreRelease4Cancels(command, draft); err != nil {
+			return err
 		} else if err := addSignature(command, draft, *keyFile, *signatureTexts); err != nil {
 			return err
 		}

@@ -79,10 +79,8 @@ func addRelease4Cancels(command *cobra.Command, ledger *client.Client, draft *of
 
 // selectCancelAsset returns an asset that account has held or issues if draft succeeds.
 func selectCancelAsset(command *cobra.Command, ledger *client.Client, draft *offline.Draft, account protocol.Address) (protocol.AssetID, error) {
-	for _, leg := range draft.Payment.Legs {
-		if leg.From == nil || leg.Debits(account) {
-			return leg.Asset, nil
-		}
+	if asset, isFound := draft.FindCancelAsset(account); isFound {
+		return asset, nil
 	}
 	assets, err := fetchAssets(command, ledger)
 	if err != nil {
@@ -93,11 +91,23 @@ func selectCancelAsset(command *cobra.Command, ledger *client.Client, draft *off
 
 // checkRelease4Key rejects a payment whose ID release 4 has paid or canceled since draft was created.
 func checkRelease4Key(ctx context.Context, ledger *client.Client, draft *offline.Draft) error {
-	if draft.Payment.Kind == "cancel" || len(draft.Release4Cancels) == 0 {
+	if draft.Payment.Kind == "cancel" {
 		return nil
 	}
+	var canceledError error
+	for _, cancel := range draft.Release4Cancels {
+		// A canceled key must not hide a payment under another one.
+		if err := checkRelease4Status(ctx, ledger, draft, cancel.Payment); err != nil && selectExitCode(err) != exitFailure {
+			return err
+		} else if err != nil {
+			canceledError = err
+		}
+	}
+	return canceledError
+}
+
+func checkRelease4Status(ctx context.Context, ledger *client.Client, draft *offline.Draft, old payment.Payment) error {
 	// The keys are read in the reverse order of their closing, or a payment between the reads would look canceled.
-	old := draft.Release4Cancels[0].Payment
 	var statuses [2]keyed.Status
 	for index, contents := range []payment.Payment{old, draft.Payment} {
 		status, err := ledger.GetKeyStatus(ctx, contents.Account, contents.Key)
@@ -122,15 +132,21 @@ func checkRelease4Key(ctx context.Context, ledger *client.Client, draft *offline
 // submitDraft is submitTransaction, and submits the draft's cancels once the key of its payment ID is closed.
 func submitDraft(command *cobra.Command, ledger *client.Client, draft *offline.Draft, transaction *protocol.Transaction) error {
 	if draft.Payment.Kind != "cancel" || len(draft.Release4Cancels) == 0 {
-		if err := submitTransaction(command, ledger, transaction); err != nil {
-			return err
+		outcome := submitTransaction(command, ledger, transaction)
+		if len(draft.Release4Cancels) == 0 || !isCommittedOutcome(outcome) {
+			return outcome
+		} else if outcome != nil {
+			// An earlier build may have paid or canceled the ID, and left the old key open.
+			if status, err := ledger.GetKeyStatus(command.Context(), draft.Payment.Account, draft.Payment.Key); err != nil || status.Status == keyed.StatusOpen {
+				return outcome
+			}
 		}
 		if isPaid, err := submitRelease4Cancels(command, ledger, draft); isPaid {
 			printWarning(command, "the payment is paid, but "+client.ErrPaidByRelease4Too.Error())
-		} else if err != nil {
-			printWarning(command, "the payment is paid, but a later step failed: "+err.Error())
+		} else {
+			warnOfLaterStep(command, outcome, err)
 		}
-		return nil
+		return outcome
 	}
 	// A cancel is reported last, because release 4 may have paid since the file was created.
 	if err := checkReceiptFlagFor(command, ledger, draft.Payment); err != nil {

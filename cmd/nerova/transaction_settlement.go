@@ -92,10 +92,7 @@ func checkOtherPayers(command *cobra.Command, ledger *client.Client, draft *offl
 	if contents.Kind != "settlement" || !hasPlainKey {
 		return nil
 	}
-	var operation settlement.Settlement
-	for _, leg := range contents.Legs {
-		operation.Legs = append(operation.Legs, settlement.Leg{From: *leg.From, To: *leg.To, Asset: leg.Asset, Amount: leg.Amount})
-	}
+	operation := contents.BuildOperation().(settlement.Settlement)
 	if len(operation.ListSigners()) == 1 {
 		return nil
 	}

@@ -35,6 +35,8 @@ func newTransactionSubmitCommand() *cobra.Command {
 		}
 		if err := checkDraftKey(command, ledger, draft); err != nil {
 			return err
+		} else if err := restoreRelease4Cancels(command, draft); err != nil {
+			return err
 		} else if err := waitForValidity(command, ledger, draft, *shouldWait); err != nil {
 			return err
 		} else if err := checkOtherPayers(command, ledger, draft); err != nil {

@@ -84,7 +84,7 @@ func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client
 			return err
 		}
 	}
-	if err = payments.Run(command.Context()); err == nil {
+	if err = payments.Run(command.Context()); err == nil || errors.Is(err, batch.ErrConflict) {
 		if err := payments.CloseRelease4Keys(command.Context()); err != nil {
 			printWarning(command, err.Error())
 		}

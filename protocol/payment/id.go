@@ -86,26 +86,30 @@ func DeriveRelease4Key(idText string, operation protocol.Operation, reference st
 	return hashToKey(w)
 }
 
-// HasRelease4ID reports whether release 4 derived the key of p from idText: as it is, in lower case or in upper case.
-func (p Payment) HasRelease4ID(idText string) bool {
-	var operation protocol.Operation
+// BuildOperation returns the transfer, mint, burn or settlement of p without its details, or nil for another kind.
+func (p Payment) BuildOperation() protocol.Operation {
 	switch p.Kind {
 	case "transfer":
-		operation = protocol.Transfer{To: *p.Legs[0].To, Asset: p.Legs[0].Asset, Amount: p.Legs[0].Amount}
+		return protocol.Transfer{To: *p.Legs[0].To, Asset: p.Legs[0].Asset, Amount: p.Legs[0].Amount}
 	case "mint":
-		operation = protocol.Mint{To: *p.Legs[0].To, Asset: p.Legs[0].Asset, Amount: p.Legs[0].Amount}
+		return protocol.Mint{To: *p.Legs[0].To, Asset: p.Legs[0].Asset, Amount: p.Legs[0].Amount}
 	case "burn":
-		operation = protocol.Burn{Asset: p.Legs[0].Asset, Amount: p.Legs[0].Amount}
+		return protocol.Burn{Asset: p.Legs[0].Asset, Amount: p.Legs[0].Amount}
 	case "settlement":
 		var legs []settlement.Leg
 		for _, leg := range p.Legs {
 			legs = append(legs, settlement.Leg{From: *leg.From, To: *leg.To, Asset: leg.Asset, Amount: leg.Amount})
 		}
-		operation = settlement.Settlement{Legs: legs}
+		return settlement.Settlement{Legs: legs}
 	default:
-		return false
+		return nil
 	}
-	return slices.ContainsFunc([]string{idText, strings.ToLower(idText), strings.ToUpper(idText)}, func(text string) bool {
+}
+
+// HasRelease4ID reports whether release 4 derived the key of p from idText: as it is, in lower case or in upper case.
+func (p Payment) HasRelease4ID(idText string) bool {
+	operation := p.BuildOperation()
+	return operation != nil && slices.ContainsFunc([]string{idText, strings.ToLower(idText), strings.ToUpper(idText)}, func(text string) bool {
 		return DeriveRelease4Key(text, operation, p.Reference) == p.Key
 	})
 }

@@ -12,12 +12,18 @@ import (
 	"nerova.example/ledger/internal/testnet/devnet/scenario"
 )
 
-func TestCorrectedReleaseVotesBesideItsPinnedBuild(t *testing.T) {
-	prepareDirectory(t)
+// getPinnedPath requires prepareDirectory.
+func getPinnedPath(t *testing.T) string {
 	pinnedPath := getReleasePath(latestRelease) + "-pinned"
 	if _, err := os.Stat(pinnedPath); err != nil {
 		t.Skip("the git history lacks the commits of releases.toml")
 	}
+	return pinnedPath
+}
+
+func TestCorrectedReleaseVotesBesideItsPinnedBuild(t *testing.T) {
+	prepareDirectory(t)
+	pinnedPath := getPinnedPath(t)
 	run := startMixedRun(t, previousRelease)
 	switchToPinnedBuild := func(index int) {
 		event := newUpgrade(0, latestRelease, index)

@@ -93,6 +93,16 @@ func TestSettlementFilesOfSeveralBuildsPayOnce(t *testing.T) {
 		p.requireExitCode(0, "nerova"+submit+signFile(p, "nerova", first))
 		p.requireExitCode(exitCodeKeyConsumed, "nerova"+submit+signFile(p, "nerova", second))
 	})
+	runCase("created_by_the_pinned_build", func(p *payer, oldFile, _ string) {
+		const flag = " --payment-id created_by_the_pinned_build"
+		p.requireExitCode(0, "nerova"+submit+signFile(p, "nerova", createFile(p, getPinnedPath(p.t), flag, 0)+flag))
+		require.Contains(p.t, p.requireExitCode(exitCodeTransactionFailed, oldBinary+submit+oldFile), "key_canceled")
+	})
+	runCase("paid_before_a_file_without_cancels", func(p *payer, oldFile, newFile string) {
+		p.requireExitCode(0, oldBinary+submit+oldFile)
+		p.requireExitCode(exitCodeKeyConsumed, "nerova"+submit+signFile(p, oldBinary, newFile)+" --payment-id paid_before_a_file_without_cancels")
+		require.Equal(p.t, "200", p.getUnits(recipient, 0))
+	})
 	expectSecondOutcome := func(p *payer, oldFile, expectedUnits string) {
 		p.requireExitCode(0, oldBinary+submit+oldFile+" || true")
 		units := p.getUnits(recipient, 0)
@@ -109,5 +119,59 @@ func TestSettlementFilesOfSeveralBuildsPayOnce(t *testing.T) {
 	runCase("canceled_unsigned", func(p *payer, oldFile, newFile string) {
 		require.Contains(p.t, p.requireExitCode(0, cancel+newFile), "release 4 can still pay")
 		expectSecondOutcome(p, oldFile, "0")
+	})
+	runCase("canceled_outside_validity", func(p *payer, oldFile, _ string) {
+		p.requireExitCode(0, cancel+signFile(p, "nerova", createFile(p, "nerova", "--payment-id canceled_outside_validity --expires 2h", 0)))
+		expectSecondOutcome(p, oldFile, "0")
+	})
+}
+
+func TestRelease4CannotPayAnIDOfThePinnedBuild(t *testing.T) {
+	t.Parallel()
+	const exitCodeError, exitCodeKeyConsumed, exitCodeConflict = 1, 6, 7
+	shared, treasury := startPayer(t, latestRelease), loadgen.DeriveKey(0)
+	pinnedBinary, keyFlags := getPinnedPath(t), " --key treasury.key --from "+treasury.PublicKey().Address().String()
+	transfer, cancel, create := " transfer"+keyFlags, pinnedBinary+" cancel"+keyFlags, " transaction create transfer --signer "+treasury.PublicKey().String()
+	var recipient protocol.Address
+	// runCase passes the flags of a payment to a new recipient, which release 4 then repeats.
+	runCase := func(name string, run func(p *payer, flags string)) {
+		recipient[0]++
+		t.Run(name, func(t *testing.T) {
+			p, flags := *shared, " --asset EUR --amount 1 --to "+recipient.String()+" --payment-id "+name
+			p.t = t
+			run(&p, flags)
+			require.Contains(t, p.requireExitCode(exitCodeTransactionFailed, getReleasePath(4)+transfer+flags), "key_canceled")
+		})
+	}
+	runCase("created", func(p *payer, flags string) {
+		p.requireExitCode(0, pinnedBinary+create+flags+" --output created.json; "+
+			"nerova transaction sign created.json --payment-id created --key treasury.key; nerova transaction submit created.json --payment-id created")
+	})
+	runCase("paid_before_a_file", func(p *payer, flags string) {
+		p.requireExitCode(0, "nerova"+create+flags+" --output paid.json; nerova transaction sign paid.json --key treasury.key; "+pinnedBinary+transfer+flags)
+		p.requireExitCode(exitCodeKeyConsumed, "nerova transaction submit paid.json")
+	})
+	runCase("paid_with_other_contents", func(p *payer, flags string) {
+		p.requireExitCode(exitCodeConflict, pinnedBinary+transfer+flags+" --reference other; nerova"+transfer+flags)
+	})
+	runCase("canceled_before_a_command", func(p *payer, flags string) {
+		p.requireExitCode(exitCodeTransactionFailed, cancel+flags+"; nerova"+transfer+flags)
+	})
+	runCase("canceled_before_a_row", func(p *payer, flags string) {
+		p.requireExitCode(0, cancel+flags)
+		p.requireExitCode(exitCodeError, "nerova"+transfer+" --file "+writeLines(p.t, "payment_id,to,asset,amount", "canceled_before_a_row,"+recipient.String()+",EUR,1.00"))
+	})
+	runCase("row_beside_a_conflict", func(p *payer, flags string) {
+		p.requireExitCode(0, pinnedBinary+transfer+flags)
+		suffix := "," + recipient.String() + ",EUR,1.00"
+		p.requireExitCode(exitCodeConflict, pinnedBinary+transfer+flags+"-2 --reference other; nerova"+transfer+" --file "+
+			writeLines(p.t, "payment_id,to,asset,amount", "row_beside_a_conflict"+suffix, "row_beside_a_conflict-2"+suffix, "open"+suffix))
+	})
+	runCase("canceled_before_a_call", func(p *payer, flags string) {
+		p.requireExitCode(0, cancel+flags)
+		call := client.Payment{ID: "canceled_before_a_call", Operation: protocol.Transfer{To: recipient, Amount: protocol.NewAmount(100)}}
+		result, err := p.ledger.PayOnce(p.t.Context(), call, treasury)
+		require.NoError(p.t, err)
+		require.Equal(p.t, client.PaymentCanceled, result.Status)
 	})
 }

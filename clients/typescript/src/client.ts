@@ -134,7 +134,7 @@ export class Client {
   /**
    * Pays at most once for each paymentId of an account. After an error or a crash, call it again.
    * Throws PaymentConflictError or PaymentConsumedError, besides the errors of submitTransaction.
-   * release4KeyError means that it is paid, but that its key of release 4 was not canceled. If it is a
+   * release4KeyError means that the ID is closed, but that its key of release 4 was not canceled. If it is a
    * PaidByRelease4TooError, the ID was paid twice.
    */
   async payOnce(
@@ -144,14 +144,23 @@ export class Client {
   ): Promise<PaymentResult & { release4KeyError?: unknown }> {
     return this.#pool.runWithDeadline(async () => {
       const keyed = await this.#selectKey(paymentId, payment, signers, false);
+      const { current } = attachPaymentId(paymentId, payment, signers);
       const result = await this.#resolvePayment(
         keyed,
         await this.#submitWithKey(keyed.payment, signers),
         false,
-      );
-      if (!result.isPaid) return result;
+      ).catch(async (error: unknown) => {
+        try {
+          // keyed may carry a consumed key of release 4 beside an open ID.
+          if (await this.#isConsumed(current)) await this.#closeRelease4Key(paymentId, payment, signers);
+        } catch {
+          // error is the outcome of the payment, and a repetition retries the cancel.
+        }
+        throw error;
+      });
+      // An earlier build may have paid or canceled the ID, and left the old key open.
+      if (result.status === "open") return result;
       try {
-        const { current } = attachPaymentId(paymentId, payment, signers);
         if (
           (await this.#closeRelease4Key(paymentId, payment, signers)) === "consumed" &&
           (await this.#isConsumed(current))

@@ -369,6 +369,19 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     }
   });
 
+  await context.test("a repetition closes the old key that an earlier build left open", async () => {
+    const getKeys = (paymentId: string) => attachPaymentId(paymentId, transfer, [issuer]);
+    const { idempotencyKey } = getKeys("canceled-earlier").current.payment;
+    await client.cancelKey({ idempotencyKey, assetId: 0 }, [issuer]);
+    assert.equal((await client.payOnce("canceled-earlier", transfer, [issuer])).status, "canceled");
+    await settleOperation({ ...getKeys("paid-earlier").current.payment, reference: "May" }, issuer);
+    await assert.rejects(client.payOnce("paid-earlier", transfer, [issuer]), PaymentConflictError);
+    for (const paymentId of ["canceled-earlier", "paid-earlier"]) {
+      const oldKey = getKeys(paymentId).release4.payment.idempotencyKey;
+      assert.equal((await client.getKeyStatus(issuerAddress, oldKey)).status, "canceled");
+    }
+  });
+
   await context.test("an ID of release 4 is not paid again with other contents", async () => {
     const legs = [payeeAddress, issuerAddress].map((from) => ({ ...transfer, from }));
     const cases: [Payment, Signer[]][] = [

@@ -70,9 +70,10 @@ func (b *Batch) checkRelease4IDs(ctx context.Context, rows []*Row) error {
 	return paid.joinErrors()
 }
 
-// CloseRelease4Keys is client.CloseRelease4Key for each paid row. Call it after Run.
+// CloseRelease4Keys is client.CloseRelease4Key for each paid, consumed or canceled row. Call it after Run.
 func (b *Batch) CloseRelease4Keys(ctx context.Context) error {
-	rows := b.selectRows(StatusPaid, StatusPaidEarlier)
+	// The paid rows come first, because the account has certainly held their assets.
+	rows := append(b.selectRows(StatusPaid, StatusPaidEarlier), b.selectRows(StatusConsumed, StatusCanceled)...)
 	if len(rows) == 0 || !b.canCancelRelease4Keys() {
 		return nil
 	}

@@ -39,6 +39,8 @@ func (d *Draft) CheckKeyDerivation(expectedKey protocol.IdempotencyKey) error {
 		return fmt.Errorf("transaction %s has another payment ID or idempotency key, or release 4 created it", d.Body.ComputeID())
 	case len(d.Payment.Legs) == 0 || key.Index != 0 || d.Body.Nonce>>32 == noncePrefix:
 		return nil
+	case len(d.Release4Cancels) > 0:
+		return nil // addStoredCancel has verified that key is the current key of the cancel's payment ID.
 	}
 	return fmt.Errorf("an earlier release or build created transaction %s, whose idempotency key could pay a payment ID a second time", d.Body.ComputeID())
 }

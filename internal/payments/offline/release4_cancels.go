@@ -9,10 +9,11 @@ import (
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/settlement"
 )
 
-// maxRelease4CancelCount covers a cancel by an issuer, whose ID may name a transfer, a mint or a burn.
-const maxRelease4CancelCount = 3
+// maxRelease4CancelCount covers the result of listOriginalOperations, and a cancel by an issuer, whose ID may name a transfer, a mint or a burn.
+const maxRelease4CancelCount = settlement.MaxLegs
 
 // Release4Payment is the operation with which release 4 would pay an ID. It proves
 // to a signer that a cancel closes a key of that ID, and not that of another payment.
@@ -64,6 +65,47 @@ func (c Release4Cancel) convertToStored(isInherited bool) storedCancel {
 // The account must have held asset.
 func (d *Draft) AddRelease4Cancel(target Release4Payment, asset protocol.AssetID, signers []protocol.PublicKey) error {
 	return d.addStoredCancel(storedCancel{Target: target, Asset: asset, Signers: signers})
+}
+
+// RestoreRelease4Cancels adds unsigned cancels for id to a payment that has none. Each is by all signers of d,
+// because the file of a settlement does not say for which account a signer acts.
+func (d *Draft) RestoreRelease4Cancels(id string) error {
+	ordered := d.Payment.BuildOperation()
+	if ordered == nil || len(d.Release4Cancels) > 0 {
+		return nil
+	}
+	for _, operation := range listOriginalOperations(ordered) {
+		target, err := NewRelease4Payment(id, d.Payment.Account, operation, d.Payment.Reference)
+		if err != nil {
+			return err
+		}
+		asset, _ := d.FindCancelAsset(target.Account)
+		if err := d.AddRelease4Cancel(target, asset, d.Body.Signers); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listOriginalOperations returns each operation for which payment.OrderLegs returns ordered.
+func listOriginalOperations(ordered protocol.Operation) []protocol.Operation {
+	operations := []protocol.Operation{ordered}
+	if original, isSettlement := ordered.(settlement.Settlement); isSettlement {
+		for index, legs := 1, original.Legs; index < len(legs) && legs[index].From != legs[0].From; index++ {
+			operations = append(operations, settlement.Settlement{Legs: slices.Concat(legs[1:index+1], legs[:1], legs[index+1:])})
+		}
+	}
+	return operations
+}
+
+// FindCancelAsset returns an asset of the legs of d that account has held or issues if d succeeds.
+func (d *Draft) FindCancelAsset(account protocol.Address) (_ protocol.AssetID, isFound bool) {
+	for _, leg := range d.Payment.Legs {
+		if leg.From == nil || leg.Debits(account) {
+			return leg.Asset, true
+		}
+	}
+	return 0, false
 }
 
 // InheritRelease4Cancel adds another payer's cancel from the settlement file that d cancels.
