@@ -56,7 +56,12 @@ func VerifyWithProgress(ctx context.Context, home string, progress ProgressFunc)
 			return Summary{}, err
 		}
 	}
-	return (&logVerifier{progress: progress}).verifyHome(ctx, config.GenesisPath(home), home)
+	verifier := logVerifier{progress: progress}
+	// A former archive may have pruned since, and a backup has no settings.
+	if settings, err := config.Load(home); err == nil {
+		verifier.isArchive = settings.IsArchive()
+	}
+	return verifier.verifyHome(ctx, config.GenesisPath(home), home)
 }
 
 func (v *logVerifier) openLog(genesisPath, home string) error {
@@ -75,6 +80,11 @@ func (v *logVerifier) verifyHome(ctx context.Context, genesisPath, home string) 
 	}
 	log := v.log
 	defer log.Close()
+	if v.isArchive {
+		if err := log.CheckArchiveMarker(); err != nil {
+			return Summary{}, err
+		}
+	}
 	stored, err := state.VerifyWithProgress(vfs.OS, config.StateDirectory(home), func(fraction float64) error {
 		v.progress.report("verifying the state", fraction)
 		return ctx.Err()
@@ -103,6 +113,8 @@ type logVerifier struct {
 	progress    ProgressFunc
 	// toleratesDamage lets openLog succeed although the newest blocks are damaged.
 	toleratesDamage bool
+	// isArchive makes missing oldest blocks an error.
+	isArchive bool
 	// head is the last header of the log, once it is verified.
 	head protocol.CertifiedHeader
 }

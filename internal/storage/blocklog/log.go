@@ -80,6 +80,8 @@ type Log struct {
 	directoryLock io.Closer
 	// storedMarker is zero unless UpdateRangeMarker has made it durable.
 	storedMarker rangeMarker
+	// markedArchiveHeight is the first stored height at the last UpdateArchiveMarker.
+	markedArchiveHeight uint64
 
 	writeMutex sync.Mutex
 	activeFile vfs.File

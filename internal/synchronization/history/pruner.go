@@ -44,6 +44,9 @@ func (p *pruner) advance(observed *observation) {
 		p.Log.RequestSeal()
 	}
 	if p.Retention == nodeinfo.RetentionArchive {
+		if err := p.Log.UpdateArchiveMarker(); err != nil {
+			p.errorLog.Do(func() { p.Logger.Warn("cannot record the archive's first height", "error", err) })
+		}
 		return
 	}
 	var err error
