@@ -67,9 +67,7 @@ func (s *Synchronizer) openClient() *snapshot.Client {
 	settings := snapshot.Config{
 		Genesis: s.genesis, MaxVersion: supported[len(supported)-1].Version, Fetcher: s.network.fetcher,
 		FS: vfs.OS, StateDirectory: config.StateDirectory(home), Log: s.storage.log, Signer: s.storage.signer, PublicKey: s.key.PublicKey(),
-		SaveTarget: func(height uint64) error {
-			return datadir.SnapshotRequest{Reason: s.request.Reason, Height: &height}.Save(home)
-		},
+		SaveTarget: s.saveSnapshotTarget,
 	}
 	if s.request != nil {
 		settings.ResumeHeight, settings.HasLocalState = s.request.Height, s.request.CanKeepState()
@@ -83,6 +81,14 @@ func (s *Synchronizer) openClient() *snapshot.Client {
 	client := snapshot.NewClient(settings)
 	s.client.Store(client)
 	return client
+}
+
+// saveSnapshotTarget also ends a rebuild, whose result is no longer usable and whose space the download may need.
+func (s *Synchronizer) saveSnapshotTarget(height uint64) error {
+	if err := s.finishRebuild(false); err != nil {
+		return err
+	}
+	return datadir.SnapshotRequest{Reason: s.request.Reason, Height: &height}.Save(s.options.Home)
 }
 
 // newStateCheck returns a function that reads the whole local state. After a failure it returns

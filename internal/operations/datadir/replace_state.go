@@ -21,6 +21,9 @@ func StageState(home string, build func(directory string) error) error {
 	if err := errors.Join(err, checkSpace(store, size, 0), vfs.OS.MkdirAll(getStagingHome(home))); err != nil {
 		return err
 	}
+	if err := vfs.WriteFileAtomically(vfs.OS, getRebuildMarkerPath(home), nil); err != nil {
+		return err
+	}
 	return build(filepath.Join(store, stagedName))
 }
 
@@ -30,12 +33,19 @@ func ActivateStagedState(home string) error {
 	if err := commitRestore(home); err != nil {
 		return err
 	}
-	suffix, err := os.ReadFile(getCommitPath(home))
-	if err := errors.Join(err, finishRestore(home)); err != nil {
-		return err
+	return finishRestore(home)
+}
+
+// getRebuildMarkerPath returns the file that distinguishes the result of StageState from a staged backup.
+func getRebuildMarkerPath(home string) string { return filepath.Join(getStagingHome(home), "rebuild") }
+
+// removeStateReplacedByRebuild does nothing after a restore, whose previous files the operator deletes.
+func removeStateReplacedByRebuild(home, suffix string) error {
+	if suffix == "" || !pathExists(getRebuildMarkerPath(home)) {
+		return nil
 	}
 	store := config.StateDirectory(home)
-	return errors.Join(os.RemoveAll(store+string(suffix)), os.RemoveAll(filepath.Join(store, replacedName+string(suffix))))
+	return errors.Join(os.RemoveAll(store+suffix), os.RemoveAll(filepath.Join(store, replacedName+suffix)))
 }
 
 // DiscardStagedState deletes what StageState has written, if anything.

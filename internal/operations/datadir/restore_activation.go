@@ -65,7 +65,7 @@ func finishRestore(home string) error {
 	if err := activateStagedCopy(home, string(suffix)); err != nil {
 		return fmt.Errorf("activate the verified backup, which the node tries again at its next start: %w", err)
 	}
-	return removeStaging(home)
+	return errors.Join(removeStateReplacedByRebuild(home, string(suffix)), removeStaging(home))
 }
 
 // isSuperseded reports whether a release that ignores a pending restore has since written a file

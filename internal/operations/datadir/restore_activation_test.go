@@ -91,3 +91,15 @@ func TestStoreIsMovedAsideWithoutReplacingItsLink(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, previous, 1)
 }
+
+func TestInterruptedActivationOfARebuiltStateDeletesThePreviousOne(t *testing.T) {
+	home := writeDataFiles(t, "state/a=old blocks/1=old")
+	require.NoError(t, StageState(home, func(directory string) error {
+		require.NoError(t, os.Mkdir(directory, 0o700))
+		return os.WriteFile(filepath.Join(directory, "a"), []byte("new"), 0o600)
+	}))
+	require.NoError(t, commitRestore(home))
+
+	require.NoError(t, FinishInterruptedRestore(home))
+	require.ElementsMatch(t, []string{"state/a=new", "blocks/1=old"}, readDataFiles(t, home))
+}
