@@ -9,6 +9,7 @@ import (
 
 	"nerova.example/ledger/client"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/account"
 	"nerova.example/ledger/protocol/codec"
 	"nerova.example/ledger/protocol/payment"
 )
@@ -33,7 +34,11 @@ func signAndSubmit(command *cobra.Command, ledger *client.Client, keyFiles []str
 		// An earlier run may have paid, so a node that cannot answer leaves the outcome unknown.
 		return submitTransaction(command, ledger, transaction)
 	}
-	return submitTransaction(command, ledger, transaction, client.WithFirstSubmission())
+	submit := func() error { return submitTransaction(command, ledger, transaction, client.WithFirstSubmission()) }
+	if change, isSignerChange := operation.(account.SetSigners); isSignerChange {
+		return replaceSigners(command, ledger, sender, signers, change.Signers, submit)
+	}
+	return submit()
 }
 
 func decodeContents(body protocol.Body) payment.Payment {
