@@ -65,7 +65,8 @@ type Directory struct {
 	config    Config
 	publicKey protocol.PublicKey
 	// isNetworkLocal means that the validators are expected at loopback or link-local addresses.
-	isNetworkLocal bool
+	isNetworkLocal   bool
+	isNetworkPrivate bool
 
 	mutex      sync.Mutex
 	records    book
@@ -96,6 +97,7 @@ func New(settings Config) *Directory {
 	d := &Directory{
 		config: settings, publicKey: settings.Key.PublicKey(), records: records, committed: settings.GenesisCheckpoint,
 		configured: settings.Settings.Nodes, sessions: map[protocol.PublicKey]*rate.Limiter{}, isNetworkLocal: isNetworkLocal(settings),
+		isNetworkPrivate: isNetworkPrivate(settings),
 	}
 	d.renewOwnRecord()
 	return d
@@ -165,7 +167,9 @@ func (d *Directory) applyPeerList() {
 		peer := transport.Peer{PublicKey: key}
 		if isDialed {
 			peer.Address = cmp.Or(overrides[key], d.records[key].Address, d.config.GenesisAddresses[key])
-			peer.IsRemote = overrides[key] == "" && d.isRemote(peer.Address)
+			if peer.IsRemote = overrides[key] == "" && d.isRemote(peer.Address); peer.IsRemote && !d.isNetworkPrivate && d.isValidator(d.publicKey) {
+				peer.OwnHost = getHost(d.config.Settings.AdvertisedAddress)
+			}
 		}
 		peers = append(peers, peer)
 	}
