@@ -78,6 +78,7 @@ func TestPrunedCheckpointKeepsLaterBlocksValid(t *testing.T) {
 	for range 2 {
 		require.NoError(t, ledger.CheckAncestry(t.Context(), c.CommitBlock(apitest.BlockOptions{}).Header))
 	}
+	require.NoError(t, checkHeader(t, ledger, 0, new(c.CommitBlock(apitest.BlockOptions{}).CertifiedHeader)))
 }
 
 // streamLimitSource refuses every header like an earlier build whose client has no free block stream.
