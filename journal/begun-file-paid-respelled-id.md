@@ -13,5 +13,3 @@
 **Cost.** None.
 
 **Test.** `TestBegunFileWithLocalMonthsIsCompleted`.
-
-**Still open.** `approval create` refuses such an ID even if it is paid.

@@ -90,6 +90,8 @@ func createApproval(command *cobra.Command, ledger *client.Client, terms batch.A
 		return fmt.Errorf("%s is invalid:\n%w", source.path, err)
 	} else if err := checkRecipientStatements(command, ledger, terms.Account, batch.SampleRecipientKeys(rows)); err != nil {
 		return err
+	} else if err := batch.CheckOpenIDs(command.Context(), ledger, terms.Account, rows); err != nil {
+		return err
 	}
 	proof, err := ledger.GetChainProof(command.Context(), batch.ListAssets(rows))
 	if err != nil {

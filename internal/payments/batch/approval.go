@@ -78,15 +78,8 @@ func ListAssets(rows []Row) []protocol.AssetID {
 	return slices.Sorted(maps.Keys(sums))
 }
 
-// NewApproval returns an unsigned approval of the result of ReadRows.
+// NewApproval returns an unsigned approval of the result of ReadRows, which must have passed CheckOpenIDs.
 func NewApproval(terms ApprovalTerms, rows []Row, proof *client.ChainProof) (*Approval, error) {
-	newRows := make([]*Row, len(rows))
-	for index := range rows {
-		newRows[index] = &rows[index]
-	}
-	if err := checkNewIDs(newRows); err != nil {
-		return nil, err
-	}
 	a := &Approval{ApprovalTerms: terms, nonce: rand.Uint64(), rows: rows, proof: proof, hasCancels: true, signatures: map[protocol.PublicKey][]protocol.Signature{}}
 	return a, a.verifyContents()
 }

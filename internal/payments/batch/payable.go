@@ -99,6 +99,27 @@ func (b *Batch) selectPayableRows(ctx context.Context, includesFailed bool) ([]*
 	return rows, nil
 }
 
+// CheckOpenIDs is checkNewIDs for those of rows that account has neither paid nor canceled.
+func CheckOpenIDs(ctx context.Context, ledger *client.Client, account protocol.Address, rows []Row) error {
+	var dateRows, openRows []*Row
+	var keys []protocol.IdempotencyKey
+	for index := range rows {
+		if row := &rows[index]; checkNewIDs([]*Row{row}) != nil {
+			dateRows, keys = append(dateRows, row), append(keys, row.key, row.deriveRelease4Key())
+		}
+	}
+	statuses, err := ledger.GetKeyStatuses(ctx, account, keys)
+	if err != nil {
+		return fmt.Errorf("read the statuses of the payment IDs: %w", err)
+	}
+	for index, row := range dateRows {
+		if statuses[2*index].Status == keyed.StatusOpen && statuses[2*index+1].Status == keyed.StatusOpen {
+			openRows = append(openRows, row)
+		}
+	}
+	return checkNewIDs(openRows)
+}
+
 // checkIDs is checkNewIDs, unless a respelled ID would be detected: by the approval,
 // or by checkDroppedRows in a batch that has already sent such an ID.
 func (b *Batch) checkIDs(rows []*Row) error {
