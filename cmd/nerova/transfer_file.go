@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -60,6 +61,9 @@ func (f *paymentFileFlags) payFile(command *cobra.Command, ledger *client.Client
 	options := f.options
 	options.FS, options.Ledger, options.Paths = vfs.OS, ledger, batch.NewPaths(f.path, f.stateDirectory)
 	options.ReportProgress = func(message string) { printNotice(command, message) }
+	if directory, err := os.UserConfigDir(); err == nil {
+		options.ClaimDirectory = filepath.Join(directory, "nerova", "approval-claims")
+	}
 	if options.Approval, err = loadApproval(f.approvalPaths, ledger.GetGenesisHash()); err != nil {
 		return err
 	} else if options.Approval != nil {

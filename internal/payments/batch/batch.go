@@ -73,6 +73,8 @@ type Options struct {
 	Signers []protocol.Signer
 	// Approval, unless it is nil, replaces Signers.
 	Approval *Approval
+	// ClaimDirectory, unless it is empty, is shared by runs of Approval, of which only one then reports a row as StatusPaid.
+	ClaimDirectory string
 	// RetriesFailed sends the rows again that failed in an earlier run.
 	RetriesFailed bool
 	// RepeatsRelease4Rows pays rows although a file of release 4 has paid equal contents.

@@ -62,12 +62,14 @@ type journal struct {
 	attemptsByKey map[protocol.IdempotencyKey]*attempt
 	// legacy is nil unless an earlier release began the journal.
 	legacy *legacyHistory
+	claims claimStore
 }
 
 func newJournal(options Options) *journal {
 	return &journal{
 		fs: options.FS, directory: options.Paths.StateDirectory, genesis: options.Ledger.GetGenesisHash(), account: options.Account,
 		signers: options.listSignerKeys(), isReadOnly: options.IsDryRun, attemptsByKey: map[protocol.IdempotencyKey]*attempt{},
+		claims: newClaimStore(options),
 	}
 }
 
@@ -218,14 +220,36 @@ func (j *journal) recordReceipts(entries []client.CommittedTransaction) error {
 		for count < len(entries) && entries[count].Receipt.Block.Header.Height == entries[0].Receipt.Block.Header.Height {
 			count++
 		}
-		w := codec.Writer{recordReceipts}
-		client.ReceiptGroup(entries[:count]).EncodeTo(&w)
-		if err := j.appendRecord(w); err != nil {
-			return err
+		if group := j.selectOwnReceipts(entries[:count]); len(group) > 0 {
+			w := codec.Writer{recordReceipts}
+			group.EncodeTo(&w)
+			if err := j.appendRecord(w); err != nil {
+				return err
+			}
 		}
 		entries = entries[count:]
 	}
 	return nil
+}
+
+// selectOwnReceipts omits the payments that another state directory has claimed, and gives their attempts StatusPaidEarlier.
+func (j *journal) selectOwnReceipts(group client.ReceiptGroup) (own client.ReceiptGroup) {
+	var paidIndexes []uint32
+	for _, entry := range group {
+		if entry.Receipt.Result.Code == protocol.ResultSucceeded {
+			paidIndexes = append(paidIndexes, entry.Receipt.Index)
+		}
+	}
+	foreignIndexes := j.claims.claimTransactions(group[0].Receipt.Block.Header.ComputeHash(), paidIndexes)
+	for _, entry := range group {
+		if !foreignIndexes[entry.Receipt.Index] {
+			own = append(own, entry)
+			continue
+		}
+		paid, _ := payment.Decode(entry.Body) // The body is a result of buildBody.
+		j.attemptsByKey[paid.Key].outcome = newOutcome(StatusPaidEarlier, entry.Receipt)
+	}
+	return own
 }
 
 func (j *journal) listUnknown() []*attempt {
