@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"nerova.example/ledger/protocol"
 )
@@ -65,11 +66,37 @@ func (l *Log) isOpenForRepair() bool {
 }
 
 // Backfill writes one block file toward an EarliestHeight of 1, newest first. It starts with the
-// existing block files whose index runs lack the IDs of the missing blocks.
+// existing block files whose index runs lack the IDs of the missing blocks. If source lacks the oldest
+// blocks, it fails only once EarliestHeight is the first one that source holds.
 func (l *Log) Backfill(source Source) (Rewritten, error) {
 	l.rewriteMutex.Lock()
 	defer l.rewriteMutex.Unlock()
-	r := &rewrite{log: l, view: l.view.Load(), source: source, isBackfill: true}
+	v := l.view.Load()
+	r := &rewrite{log: l, view: v, source: source, isBackfill: true, floorHeight: v.backfillFloor}
+	rewritten, err := r.runBackfill()
+	if err == nil || r.failedHeight == 0 {
+		return rewritten, err
+	}
+	floorHeight := source.findFirstHeight(r.failedHeight+1, v.getEarliestHeight())
+	if floorHeight == v.getEarliestHeight() {
+		return Rewritten{}, err
+	}
+	return (&rewrite{log: l, view: v, source: source, isBackfill: true, floorHeight: floorHeight}).runBackfill()
+}
+
+// findFirstHeight returns the lowest height from minHeight on from which s holds the blocks below endHeight.
+func (s Source) findFirstHeight(minHeight, endHeight uint64) uint64 {
+	isHeld := func(height uint64) bool {
+		_, err := s.FetchRecord(height, true)
+		return err == nil
+	}
+	if minHeight >= endHeight || !isHeld(endHeight-1) {
+		return endHeight
+	}
+	return minHeight + uint64(sort.Search(int(endHeight-1-minHeight), func(offset int) bool { return isHeld(minHeight + uint64(offset)) }))
+}
+
+func (r *rewrite) runBackfill() (Rewritten, error) {
 	if err := r.planBackfill(); err != nil {
 		return Rewritten{}, err
 	}
@@ -77,8 +104,8 @@ func (l *Log) Backfill(source Source) (Rewritten, error) {
 	if err != nil {
 		return Rewritten{}, err
 	}
-	if rewritten.FirstHeight == 1 {
-		l.RequestSeal() // The next block file's header stores the bounds.
+	if rewritten.FirstHeight <= max(r.floorHeight, 1) {
+		r.log.RequestSeal() // The next block file's header stores the bounds.
 	}
 	return rewritten, nil
 }
@@ -115,7 +142,7 @@ func (r *rewrite) planBackfill() error {
 		return err
 	}
 	r.header.previousHeight = r.name.firstHeight - 1
-	r.header.bounds = bounds{min(v.firstContiguousHeight, r.name.firstHeight), min(v.firstBodyHeight, r.name.firstHeight)}
+	r.header.bounds = bounds{min(v.firstContiguousHeight, r.name.firstHeight), min(v.firstBodyHeight, max(r.name.firstHeight, r.floorHeight))}
 	return nil
 }
 
@@ -123,7 +150,7 @@ func (r *rewrite) planBackfill() error {
 func (r *rewrite) planInsertion(nextIndex int, previous summary) {
 	r.next = &r.view.names[nextIndex]
 	r.lastHeight = r.next.firstHeight - 1
-	r.name.firstHeight = r.next.firstHeight - min(r.lastHeight-previous.height, r.log.options.insertedRecordCount)
+	r.name.firstHeight = max(r.next.firstHeight-min(r.lastHeight-previous.height, r.log.options.insertedRecordCount), r.floorHeight)
 	r.name.firstPendingBucket, r.closesGap = previous.firstPendingBucket, r.name.firstHeight == previous.height+1
 	r.header = r.newHeader()
 }

@@ -28,6 +28,8 @@ type rewrite struct {
 	source Source
 	// isBackfill also indexes the IDs of preceding blocks that the log does not hold.
 	isBackfill bool
+	// floorHeight, unless 0, is the oldest block that the Source of a backfill holds.
+	floorHeight uint64
 
 	name       blockFileName
 	header     blockFileHeader
@@ -42,6 +44,8 @@ type rewrite struct {
 	index        *pendingIndex
 	fetchedCount atomic.Int64
 	damagedPath  string
+	// failedHeight is that of the record that could not be loaded, or 0.
+	failedHeight uint64
 }
 
 func (r *rewrite) run() (Rewritten, error) {
@@ -146,6 +150,8 @@ func (r *rewrite) indexPrecedingBlocks(child protocol.Header) error {
 func (r *rewrite) findPrecedingHeight(height uint64) uint64 {
 	index := r.view.findBlockFileIndex(height - 1)
 	switch {
+	case height <= min(r.floorHeight, max(r.view.getFirstStoredHeight(), r.view.firstContiguousHeight)):
+		return 0
 	case r.isBackfill:
 	case index < 0:
 		return 0
@@ -195,14 +201,19 @@ func (r *rewrite) loadRecords(height uint64, findNext func(uint64) uint64) iter.
 		for height != 0 {
 			var records [loadBatchSize]*Record
 			var errs [loadBatchSize]error
+			var heights [loadBatchSize]uint64
 			var workers sync.WaitGroup
 			count := 0
 			for ; count < loadBatchSize && height != 0; count, height = count+1, findNext(height) {
 				index, loadedHeight := count, height
+				heights[index] = height
 				workers.Go(func() { records[index], errs[index] = r.loadRecord(loadedHeight) })
 			}
 			workers.Wait()
 			for index := range count {
+				if errs[index] != nil {
+					r.failedHeight = heights[index]
+				}
 				if !yield(records[index], errs[index]) {
 					return
 				}
@@ -267,10 +278,7 @@ func (r *rewrite) publishBlockFile(written *blockFile) error {
 			v.active = &blockFile{written.blockFileHeader, l.getBlockFilePath(r.name), written.summaries}
 			v.bounds = written.bounds // They were inferred if the header was unreadable at Open.
 		}
-		// A repair omits the IDs of blocks that are not held, so Backfill then cannot rely on its earlier work.
-		if v.backfilledHeight = 0; r.isBackfill {
-			v.backfilledHeight = r.name.firstHeight
-		}
+		v.backfilledHeight, v.backfillFloor = r.getBackfillProgress()
 		l.damage.causes.Delete(r.name.firstHeight)
 		if index := v.findBlockFileIndex(r.name.firstHeight - 1); r.closesGap && index >= 0 {
 			l.damage.causes.Delete(v.names[index].firstHeight)
@@ -286,6 +294,15 @@ func (r *rewrite) publishBlockFile(written *blockFile) error {
 	coverageStartMs, _ := l.readCoverageStart(&extended, 0)
 	l.updateView(func(v *view) { v.bounds, v.coverageStartMs = extended.bounds, coverageStartMs })
 	return nil
+}
+
+// getBackfillProgress returns zeros if the next Backfill cannot rely on its earlier work. A repair omits
+// the IDs of blocks that are not held, and a backfill that has reached floorHeight those below it.
+func (r *rewrite) getBackfillProgress() (backfilledHeight, floorHeight uint64) {
+	if r.isBackfill && r.name.firstHeight > r.floorHeight {
+		return r.name.firstHeight, r.floorHeight
+	}
+	return 0, 0
 }
 
 // renameBlockFile durably gives the file at path the block file's name, and applies modify to the view that lists it.

@@ -23,6 +23,8 @@ type view struct {
 	bounds
 	// backfilledHeight is the first height of the block file that Backfill wrote last, or 0.
 	backfilledHeight uint64
+	// backfillFloor is the rewrite.floorHeight of that block file.
+	backfillFloor uint64
 	// cache is replaced whenever a file is.
 	cache *blockFileCache
 }
