@@ -23,6 +23,7 @@ The backup must be written into the existing files, and the power loss must have
 | Sync the directory before each signature leaves | It closes the case. `BenchmarkSign` went from 0.45 to 1.35 ms (medians of three, on a loaded machine). With 1 s fsyncs on a needed validator, `TestTimeoutsAdaptToTheDiskOfANeededValidator` fell from 15 blocks a minute to 7, and with 1.5 s from 11 to 3. That breaks the 5 s promise in a far more common situation, so it was undone. |
 | Sync the name and the record concurrently (not built) | A power loss can then leave the name one vote ahead, exactly as such a restore does. Validators vote at the same moment, so a common power loss would fence a third of them. |
 | The record's change time (not built) | `cp -a` changes it exactly as the `chown -R` of a container's start does. |
+| A copy of the record in an extended attribute, under the same sync (prototype on ext4) | An overwrite leaves it, so a start could use the newer copy without a fence. A write took 0.65 to 0.94 ms instead of 0.2 ms, because it commits the journal. An image of the mounted volume had the attribute ahead of the data, so the last step alone would fence after a power loss. The whole record is needed, but ext4 refused 7,000 bytes, which is less than the lock of a large set. |
 | Unwritten blocks beyond the end of the record (chosen) | The other attempts tried to make the last vote's evidence durable. This one detects the overwrite itself: `cp` truncates the file before it writes and `rsync --inplace` afterwards, and both free the blocks. |
 
 On loop devices with ext4, XFS and Btrfs, a file kept its 272 sectors through `chown`, `chmod`, `touch`, a remount and a copy of the mounted image. It had 16 after `cp`, `cp -a` or a truncation to its own size, and on ext4 after `rsync --inplace`.

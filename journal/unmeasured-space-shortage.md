@@ -10,7 +10,9 @@
 
 The budget and the reserve also respect the limit of a Btrfs subvolume, which any user can read from sysfs (`TestVolumesReflectTheQuotaOfABtrfsSubvolume`). At first only the node measured that way, and a model that tested the fix exhausted the quota with backups. Every measurement now includes it.
 
-**Not done.** The reserve still ignores any other quota that `statfs` does not show, so such a node stops voting at the limit without pausing payments first. `quotactl` covers only some file systems, and a system call filter can kill a process for it. Allocating the reserve as a probe would take the space from the votes that it protects.
+sysfs also shows the limit of a group of subvolumes, but not its members. Once less than 1 GiB of such a limit remains, the node therefore tries to allocate slightly more, every 10 s. In an experiment, Btrfs refused 200 such allocations in a median of 12 ms, took no space, and failed none of 204 concurrent writes. A node outside the group allocates that space for a moment (`TestVolumesReflectTheQuotaOfAGroupOfBtrfsSubvolumes`).
+
+**Not done.** The reserve still ignores any other quota that `statfs` does not show, so such a node stops voting at the limit without pausing payments first. `quotactl` covers only some file systems, and the systemd unit filters it. The test machine's kernel supports no user quotas, so neither that call nor the allocation could be tried against one. Allocating the reserve as a probe would take the space from the votes that it protects.
 
 **Cost.** A shortage lasts at least 3 s.
 

@@ -11,12 +11,24 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// applyQuota lowers the sizes of volume to the limits of the Btrfs quota group of path. A limit that it cannot read does not apply.
+// applyQuota lowers the sizes of volume to the limits of the Btrfs quota groups of path. A limit that it cannot read does not apply.
 func applyQuota(path string, volume *Volume) {
 	group, isFound := findQuotaGroup(path)
 	if !isFound {
 		return
 	}
+	applyGroupLimits(group, volume)
+	parents, _ := filepath.Glob(filepath.Join(filepath.Dir(group), "[1-9]*_*"))
+	for _, parent := range parents {
+		limited := *volume
+		if applyGroupLimits(parent, &limited); limited != *volume && isInQuotaGroup(path, group, parent, limited.AvailableSize, volume.AvailableSize) {
+			*volume = limited
+		}
+	}
+}
+
+// applyGroupLimits expects the sysfs directory of a quota group as group.
+func applyGroupLimits(group string, volume *Volume) {
 	readSize := func(name string) int64 {
 		text, _ := os.ReadFile(filepath.Join(group, name))
 		if size, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
