@@ -7,7 +7,8 @@
 //	R1  Prevote at most once per round, for a valid block that is endorsed in
 //	    the round or has a prevote certificate of the round.
 //	R2  A locked validator prevotes another block only if that block has a
-//	    prevote certificate from a later round than the lock.
+//	    prevote certificate from a later round than the lock. A prevote certificate
+//	    or lock is void once its block is known to have another parent than the head.
 //	R3  On a prevote certificate of the current round for a valid block, lock
 //	    the block and precommit it.
 //	R4  A precommit certificate of any round commits its block.

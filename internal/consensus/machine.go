@@ -39,6 +39,8 @@ type Machine struct {
 	commit  *protocol.VerifiedCertificate
 	// certifiedRound is the highest round of a prevote certificate, by block.
 	certifiedRound map[protocol.Hash]uint32
+	// discarded holds the arguments of DiscardBlock.
+	discarded []protocol.Hash
 
 	tallies    map[tallyKey]*voteTally
 	timeouts   timeoutTally
@@ -156,6 +158,21 @@ func (m *Machine) MarkValid(blockHash protocol.Hash) {
 	m.applyVotingRules()
 }
 
+// DiscardBlock reports that the block's parent is not the head, so no vote for it can decide this chain.
+// Its prevote certificates, and a lock on it, are ignored from now on. They exist only after a fork.
+func (m *Machine) DiscardBlock(blockHash protocol.Hash) {
+	m.discarded = append(m.discarded, blockHash)
+	if m.lock != nil && m.lock.Ballot().BlockHash == blockHash {
+		m.lock = nil
+	}
+	// The peers resend any other certificate, which is applied only if it is unknown.
+	clear(m.certifiedRound)
+	if m.highest = nil; m.lock != nil {
+		m.recordCertificate(m.lock)
+	}
+	m.applyVotingRules()
+}
+
 // Endorse reports that local policy accepts the block in the current round.
 func (m *Machine) Endorse(blockHash protocol.Hash) {
 	if !slices.Contains(m.endorsed, blockHash) {
@@ -252,6 +269,9 @@ func (m *Machine) recordCertificate(certificate *protocol.VerifiedCertificate) {
 			m.commit = certificate
 			m.effects = append(m.effects, Commit{certificate})
 		}
+		return
+	}
+	if slices.Contains(m.discarded, ballot.BlockHash) {
 		return
 	}
 	m.certifiedRound[ballot.BlockHash] = max(m.certifiedRound[ballot.BlockHash], ballot.Round)

@@ -250,3 +250,18 @@ func TestPredictLockAgreesWithTheNextEffect(t *testing.T) {
 		})
 	}
 }
+
+func TestDiscardedBlockReleasesOnlyItsOwnLock(t *testing.T) {
+	for discarded, expected := range map[protocol.Hash]string{blockA: "prevote 2 B", {'C'}: "prevote 2 A"} {
+		f := newObserver(t, 1, 1, 1, 1)
+		f.StartVoting(new(newBallot(protocol.VotePrecommit, 0, blockA)), f.certifyPrevotes(0, blockA))
+		f.AddCertificate(f.certifyPrevotes(2, discarded))
+		f.DiscardBlock(discarded)
+		f.AddCertificate(f.certifyPrevotes(3, discarded))
+		f.MarkValid(blockA)
+		f.MarkValid(blockB)
+		f.Endorse(blockB)
+		f.Endorse(blockA)
+		f.requireEffects("enter 2", expected)
+	}
+}

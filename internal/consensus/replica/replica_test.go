@@ -122,3 +122,18 @@ func TestCertificateWithAnUnrecordedOwnVoteMarksTheRecordAsStale(t *testing.T) {
 	require.Equal(t, nodeinfo.ModeStarting, f.availability.Mode)
 	require.True(t, f.openSigner(f.disk.CloneDurable()).Record().IsStale)
 }
+
+// A validator that missed the abandonment of lost blocks still has its lock at their last height, and sends that certificate.
+func TestPrevoteCertificateOfAnotherChainDoesNotStopTheHeight(t *testing.T) {
+	f := newFixture(t)
+	f.answerHandshake("v1", "v2")
+	abandoned := f.buildBlock()
+	abandoned.Header.ParentHash[0]++
+	f.receiveCertifiedBlock(protocol.VotePrevote, abandoned)
+
+	for round := 2; round < 8; round++ {
+		f.receiveVotes(protocol.VoteTimeout, round, protocol.Hash{}, "v1", "v2")
+		f.runFor(500 * time.Millisecond)
+	}
+	require.Contains(t, f.events, "prevote 8")
+}
