@@ -18,13 +18,18 @@ func measureClockStep(originMs uint64, now time.Duration, wallTimeMs uint64) tim
 	return ComputeBlockAge(wallTimeMs, originMs+uint64(now.Milliseconds()))
 }
 
-// MeasureClockSkew updates ClockSkew from the sessions with the current validators.
+// MeasureClockSkew updates ClockSkew from the sessions with the current validators or, on a follower, with all peers.
 func (t *Table) MeasureClockSkew() {
 	v := t.current
-	t.clockSkew = t.measureSkewAgainst(v.members, getEqualWeight)
 	if !v.IsValidator() {
+		t.clockSkew = t.measureSkewAgainst(t.others, getEqualWeight)
+		// The median of two clocks may be the local one.
+		if keys := t.ListConnectedKeys(); len(keys) == 1 {
+			t.clockSkew = -t.byKey[keys[0]].ClockOffset()
+		}
 		return
 	}
+	t.clockSkew = t.measureSkewAgainst(v.members, getEqualWeight)
 	weightedSkew := t.measureSkewAgainst(v.members, func(peer *Peer) uint64 {
 		index, _ := v.FindIndex(peer)
 		return v.validators.At(index).Power
@@ -57,7 +62,7 @@ func (t *Table) measureSkewAgainst(others []*Peer, getWeight func(*Peer) uint64)
 	return -offsets[0]
 }
 
-// ClockSkew returns the local clock minus the median clock of this node and the validators.
+// ClockSkew returns the local clock minus the median clock of the last MeasureClockSkew.
 func (t *Table) ClockSkew() time.Duration { return t.clockSkew }
 
 // AcceptsBlockTime reports whether blockTimeMs is within ClockTolerance of wallTimeMs, or else of the clocks of a quorum.

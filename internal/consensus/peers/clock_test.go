@@ -84,3 +84,14 @@ func TestAcceptableClockOfMostValidatorsIsNotSkewed(t *testing.T) {
 	table.MeasureClockSkew()
 	require.Zero(t, table.ClockSkew())
 }
+
+func TestFollowerMeasuresItsClockAgainstAnyPeers(t *testing.T) {
+	for _, peerIndexes := range [][]int{{1}, {5}, {5, 6}} {
+		for _, clockError := range []time.Duration{-3 * time.Second, 3 * time.Second} {
+			n := newProbedNode(t, 4, 5, peerIndexes...)
+			n.clockError = clockError
+			n.table.MeasureClockSkew()
+			require.Equal(t, clockError, n.table.ClockSkew(), "peers %v", peerIndexes)
+		}
+	}
+}
