@@ -2,6 +2,7 @@ package peers
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,4 +47,34 @@ func TestPeerWithoutAStatusHidesTheHeightOfASeedOnlyBriefly(t *testing.T) {
 	require.EqualValues(t, 10, n.table.NetworkHeight())
 	n.table.Advance(n.now+firstStatusTimeout, false, 0)
 	require.EqualValues(t, seedHeight, n.table.NetworkHeight())
+}
+
+func TestStalledSeedHidesTheHeightOfAnotherOnlyBriefly(t *testing.T) {
+	const seedIndex, seedHeight = 6, 373
+	versions := []protocol.VersionDigest{{}}
+	for name, stalledIndex := range map[string]int{"validator": 1, "follower": 5} {
+		n := newProbedNode(t, 4, 5, seedIndex, stalledIndex)
+		n.table.HandleStatus(n.now, n.getPeer(stalledIndex), wire.Status{Height: 11, ProposeFrom: 1, ProposeUntil: NoProposeLimit, Versions: versions})
+		n.commitHeight(11)
+		n.table.HandleStatus(n.now, n.getPeer(seedIndex), wire.Status{Height: seedHeight, Versions: versions})
+		n.table.Advance(n.now+10*time.Second, true, 0)
+		require.EqualValues(t, 11, n.table.NetworkHeight(), name)
+		n.table.Advance(n.now+15*time.Second, true, 0)
+		require.EqualValues(t, seedHeight, n.table.NetworkHeight(), name)
+	}
+}
+
+func TestValidatorWithoutAConnectedQuorumFollowsMostOfItsPeers(t *testing.T) {
+	const aheadIndex, aheadHeight = 1, 373
+	for _, test := range []struct {
+		peerIndexes    []int
+		expectedHeight uint64
+	}{{[]int{aheadIndex}, aheadHeight}, {[]int{aheadIndex, 2}, 10}, {[]int{aheadIndex, 2, 3}, 10}} {
+		n := newProbedNode(t, 0, 5, test.peerIndexes...)
+		n.table.HandleStatus(n.now, n.getPeer(aheadIndex), wire.Status{Height: aheadHeight, Versions: []protocol.VersionDigest{{}}})
+		n.table.Advance(n.now+10*time.Second, true, 0)
+		require.EqualValues(t, 10, n.table.NetworkHeight())
+		n.table.Advance(n.now+15*time.Second, true, 0)
+		require.Equal(t, test.expectedHeight, n.table.NetworkHeight(), "peers %v", test.peerIndexes)
+	}
 }
