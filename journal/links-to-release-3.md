@@ -16,6 +16,4 @@ Removing those validators from `missing` was rejected: after a rollback, the lin
 
 **What remains.** A link between release 3 and another uncorrected build is reported by neither end. Counting every such link as missing would refuse each restart of a network that still needs release 3, and so prevent its upgrade.
 
-Three operators who ask in the same second get the same answer from the same facts. Excluding one needs a reservation that all nodes agree on, which is a rule of a new protocol version; [maintenance-commands.md](maintenance-commands.md) has the designs. `TestThreeOperatorsAreNotToldToRestartAtOnce` is expected to fail.
-
-The command cannot do better alone. Its question changes no state, so each of seven equal operators gets the answer that it would get if nobody else asked. At most two may stop, so five must be refused at any moment in a healthy, idle network. Such turns are safe only if every operator stops within a known time of the answer, which the command does not control.
+Three operators who ask at once have [their own entry](concurrent-restart-questions.md).

@@ -1,18 +1,26 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
+	"nerova.example/ledger/internal/config"
 	"nerova.example/ledger/internal/operations/upgrade"
+	"nerova.example/ledger/internal/platform/keyfile"
+	"nerova.example/ledger/internal/platform/periodic"
 )
 
 const smallNetworkAdvice = "agree on a time with the other operators and pass --reserve-percent 0"
+
+// reservationRetryInterval is long because each attempt reads the blocks of upgrade.ReservationLifetime.
+const reservationRetryInterval = 5 * time.Second
 
 func newCanRestartCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -21,7 +29,9 @@ func newCanRestartCommand() *cobra.Command {
 		Long: "Exit with 0 if stopping these validators now leaves a quorum and a reserve, and with 1 if not.\n" +
 			"VALIDATOR is a public key, at least its first 16 digits, or an operator. The default is the node asked.\n\n" +
 			"The reserve keeps the quorum if any one other operator stops at the same moment.\n" +
-			"In a network too small for that, " + smallNetworkAdvice + ".",
+			"In a network too small for that, " + smallNetworkAdvice + ".\n\n" +
+			"With --home and the default reserve, the command also commits a reservation, and counts\n" +
+			"the operators that reserved within the last " + upgrade.ReservationLifetime.String() + " as stopped.",
 		Example: "  nerova upgrade can-restart --home alpha --wait && systemctl restart nerova",
 	}
 	reservePercent := command.Flags().Uint64("reserve-percent", 0,
@@ -39,6 +49,9 @@ func newCanRestartCommand() *cobra.Command {
 		var err error
 		pollUntil(command.Context(), func() bool {
 			verdict, err = fetchRestartVerdict(command, ledger, selectors, reservePercent)
+			if err == nil && verdict.CanRestart && reservePercent == nil && network.home != "" && len(verdict.StoppingOperators) > 0 {
+				verdict, err = reserveRestart(command, ledger, network.home, selectors, verdict, *waits)
+			}
 			return !*waits || (err == nil && (verdict.CanRestart || verdict.IsFinal)) || (err != nil && selectExitCode(err) == exitUsage)
 		})
 		if err != nil {
@@ -65,6 +78,22 @@ func fetchRestartVerdict(command *cobra.Command, ledger *client.Client, selector
 		return nil, newUsageError("%w", err)
 	}
 	return verdict, nil
+}
+
+// reserveRestart returns approval, unless the reservations of other validators contradict it.
+func reserveRestart(command *cobra.Command, ledger *client.Client, home string, selectors []string, approval *upgrade.RestartVerdict, willRetry bool) (*upgrade.RestartVerdict, error) {
+	key, err := keyfile.Load(config.KeyPath(home))
+	if err != nil {
+		return nil, newUsageError("a reservation needs the voting key; without it, pass --reserve-percent: %w", err)
+	}
+	refusal, err := upgrade.ReserveRestart(command.Context(), ledger, key, selectors, approval.StoppingOperators)
+	if willRetry && (err != nil || refusal != nil) {
+		_ = periodic.Sleep(command.Context(), reservationRetryInterval) // pollUntil ends with the context.
+	}
+	if err != nil {
+		return nil, &exitError{code: exitNoAnswer, cause: fmt.Errorf("reserve the restart: %w", err)}
+	}
+	return cmp.Or(refusal, approval), nil
 }
 
 func writeRestartVerdict(w io.Writer, verdict *upgrade.RestartVerdict) {

@@ -18,6 +18,8 @@ type RestartVerdict struct {
 	Reason     string `json:"reason"`
 	// IsFinal means that the answer is no although every validator is live and no link is missing, so waiting cannot change it.
 	IsFinal bool `json:"is_final"`
+	// StoppingOperators are those whose validators would stop voting.
+	StoppingOperators []string `json:"-"`
 	*nodeinfo.QuorumStatus
 }
 
@@ -61,7 +63,7 @@ func EvaluateRestart(status *nerovav1.GetStatusResponse, selectors []string, res
 	}
 	isHealthy := len(before.NotLive) == 0 && !slices.ContainsFunc(topology, func(node nodeinfo.TopologyNode) bool { return len(node.MissingLinks) > 0 })
 	return &RestartVerdict{
-		CanRestart: after.ConnectedPower >= requiredPower, IsFinal: after.ConnectedPower < requiredPower && isHealthy, QuorumStatus: before,
+		CanRestart: after.ConnectedPower >= requiredPower, IsFinal: after.ConnectedPower < requiredPower && isHealthy, QuorumStatus: before, StoppingOperators: stoppingOperators,
 		Reason: fmt.Sprintf("power %d of %d would remain live, and %d is required%s", after.ConnectedPower, after.TotalPower, requiredPower, explanation),
 	}, nil
 }

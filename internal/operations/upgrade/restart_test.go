@@ -91,7 +91,7 @@ func TestRestartCountsOnlyValidatorsThatStayConnected(t *testing.T) {
 		t.Helper()
 		verdict, err := EvaluateRestart(status, selectors, nil)
 		require.NoError(t, err)
-		require.Equal(t, RestartVerdict{CanRestart: expected, Reason: expectedReason, QuorumStatus: verdict.QuorumStatus}, *verdict)
+		require.Equal(t, RestartVerdict{CanRestart: expected, Reason: expectedReason, StoppingOperators: verdict.StoppingOperators, QuorumStatus: verdict.QuorumStatus}, *verdict)
 	}
 	requireVerdict(true, "power 9 of 10 would remain live, and 8 is required to keep a quorum if operator operator-0 stops too")
 	requireVerdict(false, "power 9 of 10 would remain live, and 11 is required to keep a quorum if operator operator-4 stops too", "operator-3")
@@ -131,7 +131,8 @@ func TestRestartCountsMissingLinksOfValidatorsThatCannotRelay(t *testing.T) {
 	require.True(t, canRestart("operator-1"))
 }
 
-func TestThreeOperatorsAreNotToldToRestartAtOnce(t *testing.T) {
+// A command without a voting key cannot reserve a restart, and has only EvaluateRestart.
+func TestThreeOperatorsWithoutKeysAreNotToldToRestartAtOnce(t *testing.T) {
 	approvedCount := 0
 	for _, operator := range []string{"operator-0", "operator-1", "operator-2"} {
 		verdict, err := EvaluateRestart(newEqualOperatorsStatus(), []string{operator}, nil)
