@@ -188,3 +188,15 @@ func TestRevocationDuringRollbackAppliesToRestrictedTokens(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, entries)
 }
+
+// Release 4 ignores markers, so it accepts any token whose line remains.
+func TestTokenThatRelease3RevokedIsRemovedForRelease4(t *testing.T) {
+	path, kept := filepath.Join(t.TempDir(), "tokens"), addMarkers([]byte(formatLine(ComputeTokenHash("kept"), Grant{Client: "auditor", Scopes: ScopeRead})))
+	revoked := addMarkers([]byte(formatLine(ComputeTokenHash("revoked"), Grant{Client: "bank", Scopes: ScopeRead})))
+	require.NoError(t, os.WriteFile(path, []byte(revokeAsRelease3(append(revoked, kept...), "bank")), 0o600))
+	require.True(t, LacksRevocationMarkers(path))
+	require.NoError(t, AddRevocationMarkers(path))
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, string(kept), string(text))
+}

@@ -50,13 +50,13 @@ func RegisterGrant(path, token string, grant Grant) error {
 }
 
 // LacksRevocationMarkers reports whether the tokens file at path is readable, and has a
-// token that `token revoke` of releases 1 to 3 would leave valid.
+// token that `token revoke` of releases 1 to 3 would leave valid, or has left valid for release 4.
 func LacksRevocationMarkers(path string) bool {
 	text, err := os.ReadFile(path)
 	return err == nil && !bytes.Equal(text, addMarkers(text))
 }
 
-// AddRevocationMarkers gives each such token its marker.
+// AddRevocationMarkers gives each such token its marker, or removes it if it is revoked.
 func AddRevocationMarkers(path string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {

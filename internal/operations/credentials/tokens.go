@@ -114,10 +114,14 @@ func parseLine(text string) (line *tokenLine, isValid bool) {
 }
 
 // addMarkers gives a revocation marker to each restricted token that never had one.
+// It removes the tokens that have lost theirs, which release 4 would accept.
 func addMarkers(text []byte) (result []byte) {
+	grants, _ := ParseTokens(string(text)) // Invalid lines are kept.
 	for lineText := range strings.Lines(string(text)) {
 		if line, _ := parseLine(lineText); line != nil && line.isRestricted && !line.requiresMarker {
 			lineText = fmt.Sprintf("%s %s\n%s %s #marker\n", strings.TrimSpace(lineText), markerComment, computeMarkerHash(line.hash), line.grant.Client)
+		} else if line != nil && line.requiresMarker && grants[line.hash].Client == "" {
+			continue
 		}
 		result = append(result, lineText...)
 	}
