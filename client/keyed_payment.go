@@ -133,6 +133,9 @@ func (c *Client) buildCancel(ctx context.Context, p Payment) (keyed.Cancel, paym
 // selectKey ignores a canceled key of release 4 if isCancel, because it closes the ID only for these contents.
 func (c *Client) selectKey(ctx context.Context, p Payment, isCancel bool) (protocol.Operation, payment.Payment, error) {
 	keys, err := c.fetchPaymentKeys(ctx, p)
+	if err == nil && !isCancel {
+		err = keys.release4Denial
+	}
 	if err != nil {
 		return nil, payment.Payment{}, err
 	}
@@ -145,11 +148,8 @@ func (c *Client) selectKey(ctx context.Context, p Payment, isCancel bool) (proto
 	} else if keys.current.status == keyed.StatusConsumed {
 		return operation, contents, nil
 	}
-	// Release 4 gave the key of a settlement to the payer of whichever leg was first.
-	for _, account := range payment.ListAuthorizingAccounts(p.Operation, p.From) {
-		if key := c.findRelease4Key(ctx, account, p); !key.IsZero() {
-			return p.attachKey(payment.MoveLegToFront(p.Operation, account), key)
-		}
+	if account, key := c.findRelease4Key(ctx, p); !key.IsZero() {
+		return p.attachKey(payment.MoveLegToFront(p.Operation, account), key)
 	}
 	return operation, contents, nil
 }

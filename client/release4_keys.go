@@ -22,7 +22,11 @@ type paymentKey struct {
 }
 
 // paymentKeys has the key of a payment's ID, and the key that release 4 derived from the ID and the contents.
-type paymentKeys struct{ current, release4 paymentKey }
+type paymentKeys struct {
+	current, release4 paymentKey
+	// release4Denial is set if the token excludes the payer of a settlement's first leg. release4.status is then unknown.
+	release4Denial error
+}
 
 func (c *Client) fetchPaymentKeys(ctx context.Context, p Payment) (keys paymentKeys, err error) {
 	id, err := payment.ParseID(p.ID)
@@ -39,7 +43,9 @@ func (c *Client) fetchPaymentKeys(ctx context.Context, p Payment) (keys paymentK
 	// The keys are read in the reverse order of their closing, or a payment between the reads would look canceled.
 	for _, key := range []*paymentKey{old, current} {
 		status, err := c.GetKeyStatus(ctx, key.contents.Account, key.contents.Key)
-		if err != nil {
+		if isDenied(err) && key.contents.Account != current.contents.Account {
+			keys.release4Denial, status.Status = convertLookupError(err), keyed.StatusOpen
+		} else if err != nil {
 			return keys, convertLookupError(err)
 		}
 		key.status = status.Status
@@ -49,12 +55,12 @@ func (c *Client) fetchPaymentKeys(ctx context.Context, p Payment) (keys paymentK
 
 // CloseRelease4Key cancels the key with which a client of release 4 would pay p, if the key of p.ID is
 // closed. Beside an open ID, every client would take that cancel for one of the payment. It returns the
-// status of the old key, which stays open if signers cannot cancel it. PayOnce and CancelPayment call it.
+// status of the old key, which stays open if signers or the token cannot cancel it. PayOnce and CancelPayment call it.
 func (c *Client) CloseRelease4Key(ctx context.Context, p Payment, signers ...protocol.Signer) (keyed.Status, error) {
 	p.From = selectAccount(p.From, signers)
 	keys, err := c.fetchPaymentKeys(ctx, p)
 	status := keys.release4.status
-	if err == nil && keys.current.status != keyed.StatusOpen && status == keyed.StatusOpen {
+	if err == nil && keys.release4Denial == nil && keys.current.status != keyed.StatusOpen && status == keyed.StatusOpen {
 		status, err = c.cancelKeyOfPayment(ctx, keys.release4.contents, signers)
 	}
 	if err != nil {

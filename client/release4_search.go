@@ -61,21 +61,25 @@ func (s *searchCache) getStatement(address protocol.Address) *searchedStatement 
 	return s.statements[address]
 }
 
-// findRelease4Key returns the key of a recent payment that release 4 made for account under the ID
+// findRelease4Key returns the account and key of a recent payment that release 4 made under the ID
 // of p, with any contents. A zero key proves nothing: the key hashes the contents, so only a
 // statement shows it, and nodes need not keep one.
-func (c *Client) findRelease4Key(ctx context.Context, account protocol.Address, p Payment) protocol.IdempotencyKey {
-	address := account
-	if mint, isMint := p.Operation.(protocol.Mint); isMint {
-		// A mint is not in its issuer's statement.
-		address = mint.To
-	}
-	for _, earlier := range c.listRecentPayments(ctx, address) {
-		if earlier.Account == account && earlier.HasRelease4ID(p.ID) {
-			return earlier.Key
+func (c *Client) findRelease4Key(ctx context.Context, p Payment) (account protocol.Address, key protocol.IdempotencyKey) {
+	// Release 4 gave the key of a settlement to the payer of whichever leg was first.
+	// A limited token finds it in the statement of another payer.
+	accounts := payment.ListAuthorizingAccounts(p.Operation, p.From)
+	for _, address := range accounts {
+		if mint, isMint := p.Operation.(protocol.Mint); isMint {
+			// A mint is not in its issuer's statement.
+			address = mint.To
+		}
+		for _, earlier := range c.listRecentPayments(ctx, address) {
+			if slices.Contains(accounts, earlier.Account) && earlier.HasRelease4ID(p.ID) {
+				return earlier.Account, earlier.Key
+			}
 		}
 	}
-	return protocol.IdempotencyKey{}
+	return account, key
 }
 
 // FindRelease4Payments returns, by payment ID, the recent payments that release 4 made from account under

@@ -320,8 +320,8 @@ export class Client {
     isCancel: boolean,
   ): Promise<KeyedPayment> {
     const { current, release4 } = attachPaymentId(paymentId, payment, signers);
-    const oldKey = release4.payment.idempotencyKey;
-    const oldStatus = await this.#fetchPaymentKeyStatus(release4.account, oldKey);
+    const toleratesDenial = isCancel && release4.account !== current.account;
+    const oldStatus = (await this.#fetchRelease4Status(release4, toleratesDenial)) ?? "open";
     // A cancel of the old key must neither hide a payment under the new one nor leave it open.
     const isCurrent =
       oldStatus === "open" ||
@@ -348,13 +348,13 @@ export class Client {
     payment: Payment,
     signers: readonly Signer[],
   ): Promise<KeyStatus["status"]> {
-    const { release4 } = attachPaymentId(paymentId, payment, signers);
+    const { current, release4 } = attachPaymentId(paymentId, payment, signers);
     const {
       account,
       payment: { idempotencyKey },
     } = release4;
-    const status = await this.#fetchPaymentKeyStatus(account, idempotencyKey);
-    if (status !== "open") return status;
+    const status = await this.#fetchRelease4Status(release4, account !== current.account);
+    if (status !== "open") return status ?? "open";
     // The key of a settlement belongs to the first leg's payer, who may not sign its cancel.
     const accountSigners =
       payment.type === "settlement"
@@ -367,6 +367,20 @@ export class Client {
 
   readonly #readPaymentState: StateReader = (key) =>
     readCurrentState(this.#pool, createKeyQuery(key)).then(({ values }) => values[0], throwLookupError);
+
+  /** With toleratesDenial, returns undefined if the token excludes the payer of a settlement's first leg. */
+  async #fetchRelease4Status(
+    { account, payment }: KeyedPayment,
+    toleratesDenial: boolean,
+  ): Promise<KeyStatus["status"] | undefined> {
+    try {
+      return (await this.getKeyStatus(account, payment.idempotencyKey)).status;
+    } catch (error) {
+      if (toleratesDenial && error instanceof ApiError && error.status === "permission_denied")
+        return undefined;
+      throwLookupError(error);
+    }
+  }
 
   async #fetchPaymentKeyStatus(account: string, key: string): Promise<KeyStatus["status"]> {
     return (await this.getKeyStatus(account, key).catch(throwLookupError)).status;

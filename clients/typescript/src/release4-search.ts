@@ -54,7 +54,7 @@ export class Release4Search {
       );
       const match = candidates.find(
         (candidate) =>
-          candidate.account === payer &&
+          payers.includes(candidate.account) &&
           spellings.some(
             (text) => deriveRelease4Key(text, candidate.encodedContents) === candidate.payment.idempotencyKey,
           ),

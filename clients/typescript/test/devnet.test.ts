@@ -35,6 +35,7 @@ import {
   type Payment,
   type Signer,
 } from "../src/index.js";
+import { formatAddress, parseAddress } from "../src/keys.js";
 import { attachPaymentId } from "../src/payment-id.js";
 import { BINARY_PATH, OPENING_BALANCE, startFollower, startNetwork, startProxy } from "./harness.js";
 
@@ -636,6 +637,10 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     );
     assert.equal(await getPayeeBalance(limited), expected);
     await assert.rejects(limited.getBalance(issuerAddress, 0), /permission_denied/);
+    const higherAddress = formatAddress(parseAddress(payeeAddress).fill(0xff, 16));
+    const legs = [higherAddress, payeeAddress].map((from: string) => ({ ...refund, from }));
+    const { status } = await limited.cancelPayment("limited-swap", { type: "settlement", legs }, [payee]);
+    assert.equal(status, "canceled");
   });
 
   await context.test("a repeated mint is paid under a limited token", async (context) => {

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/node/api/apitest"
+	nerovav1 "nerova.example/ledger/proto/nerova/v1"
+	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
+	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/settlement"
+)
+
+// limitedKeyService denies the key statuses of all accounts but one.
+type limitedKeyService struct {
+	nerovav1connect.LedgerServiceClient
+	account protocol.Address
+}
+
+func (s limitedKeyService) GetKeyStatuses(ctx context.Context, request *nerovav1.GetKeyStatusesRequest) (*nerovav1.GetKeyStatusesResponse, error) {
+	if request.GetAddress() != s.account.String() {
+		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("the token excludes the account"))
+	}
+	return s.LedgerServiceClient.GetKeyStatuses(ctx, request)
+}
+
+func TestLimitedTokenCancelsASettlementWithAnotherFirstPayer(t *testing.T) {
+	t.Parallel()
+	c, key, amount := newCluster(t, 1), protocol.NewKeyFromSeed([32]byte{1}), protocol.NewAmount(1)
+	c.CommitBlock(apitest.BlockOptions{NextVersion: keyed.Version})
+	c.StartCommitting(5*time.Millisecond, apitest.BlockOptions{})
+	owner, other := key.PublicKey().Address(), protocol.Address{0xff, 0xfe}
+	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay})
+	ledger.endpoints[0].service = limitedKeyService{ledger.endpoints[0].service, owner}
+	swap := Payment{ID: "swap", Operation: settlement.Settlement{Legs: []settlement.Leg{{From: other, To: owner, Amount: amount}, {From: owner, To: other, Amount: amount}}}}
+
+	_, _, err := ledger.PreparePayment(t.Context(), swap)
+	require.ErrorIs(t, err, ErrOutcomeUnknown, "a payment requires the status of release 4's key")
+	result, err := ledger.CancelPayment(t.Context(), swap, key)
+	require.NoError(t, err)
+	require.Equal(t, PaymentCanceled, result.Status)
+	require.Equal(t, owner, result.Account)
+
+	_, paid, err := swap.attachKey(swap.Operation, payment.DeriveRelease4Key(swap.ID, swap.Operation, ""))
+	require.NoError(t, err)
+	ledger.searches.getStatement(owner).addPayments([]payment.Payment{paid})
+	cancel, err := ledger.PrepareCancel(t.Context(), swap)
+	require.NoError(t, err)
+	require.Equal(t, paid.Key, cancel.Key, "the owner's statement shows a payment of release 4")
+}
