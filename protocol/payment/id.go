@@ -53,6 +53,7 @@ type ID struct{ lowerCase string }
 // ParseID rejects text that has a second spelling, which would be paid again:
 // invisible characters, and values that a spreadsheet converts when it saves a file.
 func ParseID(text string) (ID, error) {
+	const prefixAdvice = `which a spreadsheet would respell: unless release 4 has paid it, add a prefix such as "inv-"`
 	lowerCase := strings.ToLower(text)
 	switch {
 	case text == "":
@@ -64,10 +65,9 @@ func ParseID(text string) (ID, error) {
 	case !idSyntax.MatchString(text):
 		return ID{}, fmt.Errorf("payment ID %+q must start with a letter or a digit, and have only printable ASCII characters and single spaces", text)
 	case dateSyntax.MatchString(lowerCase):
-		return ID{}, fmt.Errorf("payment ID %q reads as a date or a time, which a spreadsheet would respell: add a prefix such as \"inv-\"", text)
+		return ID{}, fmt.Errorf("payment ID %q reads as a date or a time, %s", text, prefixAdvice)
 	case numberSyntax.MatchString(lowerCase) && !integerSyntax.MatchString(lowerCase):
-		return ID{}, fmt.Errorf("payment ID %q is a number with leading zeros, a separator, an exponent or over 15 digits, "+
-			"which a spreadsheet would respell: add a prefix such as \"inv-\"", text)
+		return ID{}, fmt.Errorf("payment ID %q is a number with leading zeros, a separator, an exponent or over 15 digits, %s", text, prefixAdvice)
 	}
 	return ID{lowerCase}, nil
 }

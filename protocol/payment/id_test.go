@@ -68,3 +68,10 @@ func TestCancelOfEitherKeyHidesNoPayment(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedIDIsNotAdvisedToBeRenamedIfRelease4PaidIt(t *testing.T) {
+	for _, text := range []string{"007", "2027-01"} {
+		_, err := ParseID(text)
+		require.ErrorContains(t, err, "unless release 4 has paid it, add a prefix")
+	}
+}

@@ -33,7 +33,8 @@ export interface KeyedPayment {
 
 /** Describes why the ID has a second spelling, which would be paid again. */
 function findIdError(paymentId: string): string | undefined {
-  const advice = 'which a spreadsheet would respell: add a prefix such as "inv-"';
+  const advice =
+    'which a spreadsheet would respell: unless release 4 has paid it, add a prefix such as "inv-"';
   if (!paymentId) return "is empty";
   if (paymentId.length > MAX_ID_LENGTH)
     return `has ${paymentId.length} characters, maximum is ${MAX_ID_LENGTH}`;
