@@ -13,3 +13,5 @@
 **Cost.** In such a file, the last row and the results wait for the cancels. Each file of over 1,000 rows reads its balances once more. If the account is empty for another reason, such as a concurrent payment, the remaining cancels still run at the low rate.
 
 **Test.** `TestFileThatEmptiesItsAccountCancelsWhileItHasFunds`. `TestFileCancelsWithFundsAlthoughAnotherPaymentEmptiesItsAccount` is expected to fail: a cancel must follow its payment, and a client cannot keep others from spending the balance in between.
+
+Delaying the last row of every large file until the cancels end would cover that test's case, and was rejected. A transfer that sweeps the account during the cancels would then take the last row's funds, which turns a slow run into an unpaid row.

@@ -10,6 +10,8 @@
 
 **What no client can do under rules 1 to 5.** Two files still both pay if they are submitted at once or by a program, as do settlements that a program signs itself. Execution reads one key, that of the first leg's payer. Two signed settlements with different first payers therefore share no key, and whoever holds their bytes can submit both. The only remedy is that they never both get signed, so the first payer would have to be independent of the order. But the released builds take the payer that the user lists first. Any fixed choice differs from theirs for some order, and the same unchanged file of legs would then pay twice across two builds, which is the documented safe use. A rule that closes the key for every payer needs a new protocol version. A payment ID has no such gap.
 
+Cancels of the key by the other payers do not close the gap either. A program that submits only the settlement's bytes sends none. After the payment, they come too late for a simultaneous copy. Before it, two copies cancel each other, and after a failed payment a released build reads the reordered copy as `key_canceled` while the first can still pay, which [has caused double payments](open-id-reported-canceled.md).
+
 **Cost.** One read for each payer, at the creation and at the submission. With a limited token, submitting a settlement of several payers with a plain key needs `--trust-node-state`.
 
 **Tests.** `TestReorderedSettlementWithAPlainKeyPaysOnce`, whose last case is expected to fail, and `TestSettlementIgnoresAnEqualPaymentIDOfAnotherPayer`.
