@@ -49,7 +49,9 @@ func (s *governanceSigner) checkProposal(proposal *protocol.Proposal, approver p
 		for index := range statuses {
 			statuses[index], _ = s.ledger.GetStatus(ctx, index)
 		}
-		observation := governance.Observation{Statuses: statuses, StartHeight: startHeight, MinRelease: state.FindRequiredRelease(upgrade)}
+		observation := governance.Observation{
+			Statuses: statuses, StartHeight: startHeight, MinRelease: state.FindRequiredRelease(upgrade), IsLastApproval: state.CompletesQuorum(proposal, approver),
+		}
 		err = state.CheckSetChanges(proposal.Actions, concurrent, observation.CheckLiveQuorum)
 		return err == nil || time.Now().After(deadline)
 	})

@@ -20,6 +20,17 @@ type Observation struct {
 	StartHeight uint64
 	// MinRelease is the earliest release that counts, or 0.
 	MinRelease uint32
+	// IsLastApproval means that no other validator will repeat the check at its node.
+	IsLastApproval bool
+}
+
+// CompletesQuorum reports whether the support of approver would enact proposal.
+func (s State) CompletesQuorum(proposal *protocol.Proposal, approver protocol.PublicKey) bool {
+	power := proposal.ApprovedPower
+	if index, isValidator := s.Validators.FindIndex(approver); isValidator && !slices.Contains(proposal.Approvals, approver) {
+		power += s.Validators.At(index).Power
+	}
+	return s.Validators.IsQuorum(power)
 }
 
 // FindRequiredRelease returns the release of an upgrade that may be confirmed before a transaction that is signed now expires, or 0.
@@ -54,6 +65,9 @@ func (o Observation) CheckLiveQuorum(validators []protocol.Validator) error {
 	}
 	topology := nodeinfo.BuildTopology(validators, current...)
 	quorum := topology.ComputeQuorumStatus()
+	if quorum.HasQuorum() && o.IsLastApproval {
+		return o.checkFollowerLinks(topology)
+	}
 	if quorum.HasQuorum() {
 		return nil
 	} else if quorum.LivePower >= quorum.QuorumPower {

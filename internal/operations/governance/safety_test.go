@@ -44,3 +44,26 @@ func TestEarlierReleaseDoesNotCountShortlyBeforeAnUpgrade(t *testing.T) {
 		require.Equal(t, isSafe, err == nil, "scheduled height %d", scheduledHeight)
 	}
 }
+
+func TestLastApprovalNeedsALinkFromTheFollowerToARemainingValidator(t *testing.T) {
+	members := newEqualPowerState(t, 4).Validators.Validators()
+	getKey := func(index int) string { return members[index].PublicKey.String() }
+	alpha, bravo := &nerovav1.Peer{PublicKey: getKey(0), Power: 10, IsLive: true, IsConnected: true}, &nerovav1.Peer{PublicKey: getKey(1), Power: 10, IsLive: true}
+	follower := &nerovav1.Peer{PublicKey: getKey(3), IsConnected: true, CanSign: true, Height: 1}
+	outgoing := &nerovav1.GetStatusResponse{PublicKey: protocol.PublicKey{1}.String(), IsCurrent: true, Mode: "voting", Power: 10, Peers: []*nerovav1.Peer{alpha, bravo, follower}}
+	checkLastApproval := func(validators []protocol.Validator, others ...*nerovav1.GetStatusResponse) error {
+		return Observation{Statuses: append(others, outgoing), IsLastApproval: true}.CheckLiveQuorum(validators)
+	}
+
+	require.ErrorContains(t, checkLastApproval(members), "last approval")
+	require.NoError(t, Observation{Statuses: []*nerovav1.GetStatusResponse{outgoing}}.CheckLiveQuorum(members))
+	require.NoError(t, checkLastApproval(members[3:]), "the follower needs no other validator")
+	require.NoError(t, checkLastApproval(members, &nerovav1.GetStatusResponse{PublicKey: getKey(0), IsCurrent: true, Mode: "voting", Power: 10, Peers: []*nerovav1.Peer{follower}}))
+	followerStatus := &nerovav1.GetStatusResponse{PublicKey: getKey(3), IsCurrent: true, CanSign: true}
+	require.ErrorContains(t, checkLastApproval(members, followerStatus), "last approval")
+	followerStatus.Peers = []*nerovav1.Peer{alpha}
+	require.NoError(t, checkLastApproval(members, followerStatus))
+
+	outgoing.Peers = append(outgoing.Peers, &nerovav1.Peer{PublicKey: getKey(2), Power: 10, IsLive: true})
+	require.NoError(t, checkLastApproval(members), "the remaining validators are a quorum")
+}
