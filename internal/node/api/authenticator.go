@@ -137,7 +137,8 @@ func (a *authenticator) replaceCredentials(grants map[protocol.Hash]credentials.
 		}
 	}
 	for hash, grant := range grants {
-		if a.credentials[hash] == nil {
+		// An expired token is valid again after the wall clock has stepped back.
+		if existing := a.credentials[hash]; existing == nil || (existing.validity.Err() != nil && existing.checkExpiry() == nil) {
 			added := &credential{Grant: grant, quota: a.findOrAddQuota(grant.Client)}
 			added.validity, added.revoke = context.WithCancelCause(context.Background())
 			a.credentials[hash] = added
