@@ -109,7 +109,7 @@ type blockStream struct {
 	// isBounded follows a timeout. Each request then ends after a few committed blocks
 	// or the next new one, because a proxy may withhold a response until it is complete.
 	isBounded bool
-	// isReceiving means that the current request has delivered a part of the next block.
+	// isReceiving means that the current request has begun to deliver the next block.
 	isReceiving     bool
 	hasAlternatives bool
 	// sourceIndex is the endpoint that the next request tries first, and whose stream pace measures.
@@ -188,6 +188,8 @@ func (s *blockStream) receiveBlocks(ctx context.Context, e *endpoint, timer *tim
 		return err
 	}
 	defer call.Close()
+	// A node sends the response's header together with the first part, which may itself take long.
+	s.isReceiving = len(call.ResponseHeader()) > 0
 	for !s.isStopped && !s.isFallingBehind() && (toHeight == 0 || s.remaining.From <= toHeight) {
 		message, err := s.receiveBlock(call)
 		if err != nil {

@@ -120,7 +120,13 @@ func (c *Client) readConsumers(ctx context.Context, search consumerSearch) (map[
 			} else if search.heights.To-search.heights.From >= maxScannedBlockCount && readStatement(ctx, e) == nil {
 				return nil
 			}
-			if err := stream.followEndpoint(ctx, e); !isDenied(err) {
+			if err := stream.followEndpoint(ctx, e); errors.Is(err, errNoBlock) {
+				// The block is large for this link. A statement can omit entries, so only one with every key replaces it.
+				if stream.isStopped = readStatement(ctx, e) == nil && len(missingKeys) == 0; stream.isStopped {
+					return nil
+				}
+				return err
+			} else if !isDenied(err) {
 				return err
 			}
 			err := readStatement(ctx, e)

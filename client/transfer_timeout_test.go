@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"nerova.example/ledger/internal/node/api/apitest"
 	nerovav1 "nerova.example/ledger/proto/nerova/v1"
 	"nerova.example/ledger/proto/nerova/v1/nerovav1connect"
 	"nerova.example/ledger/protocol"
@@ -62,4 +64,24 @@ func TestLargeResponseOutlastsTheCallTimeout(t *testing.T) {
 func TestBlockTimeoutKeepsGrowingOnlyWhilePartsArrive(t *testing.T) {
 	require.Equal(t, maxBlockTimeout, (&blockStream{timeout: time.Minute}).computeNextTimeout())
 	require.Equal(t, 2*time.Minute, (&blockStream{timeout: time.Minute, isReceiving: true}).computeNextTimeout())
+}
+
+func TestBlockWhoseFirstPartIsIncompleteCountsAsArriving(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", request.Header.Get("Content-Type"))
+		_ = http.NewResponseController(writer).Flush() // It fails if the client has timed out.
+		<-request.Context().Done()
+	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	defer server.Close()
+	c := newCluster(t, 0)
+	ledger := c.newClient(Config{Endpoints: []string{server.URL}, Checkpoint: new(c.CommitBlock(apitest.BlockOptions{})), HedgeDelay: 50 * time.Millisecond})
+	defer ledger.Close()
+	stream := ledger.newBlockStream(BlockRange{To: 1}, requestOptions{}, nil)
+	for !errors.Is(stream.followEndpoint(t.Context(), ledger.endpoints[0]), errNoBlock) {
+		require.Less(t, stream.timeout, maxBlockTimeout)
+	}
 }
