@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/payment"
@@ -26,6 +27,25 @@ func (c *Client) GetPausedAssets(ctx context.Context, options ...Option) (protoc
 // A settlement ignores account, and needs enough signers of each account that it debits.
 func (c *Client) SignFor(account protocol.Address, operation protocol.Operation, signers ...protocol.Signer) (*protocol.Transaction, error) {
 	return signOperation(c, payment.AttachAccount(operation, account, protocol.ListPublicKeys(signers)), signers)
+}
+
+// signUntilCanceled is SignFor for an operation with an idempotency key. It discards signatures that arrive after ctx has ended.
+func (c *Client) signUntilCanceled(ctx context.Context, account protocol.Address, operation protocol.Operation, signers []protocol.Signer) (*protocol.Transaction, error) {
+	boundContext, cancel := c.bindContext(ctx)
+	defer cancel()
+	var transaction *protocol.Transaction
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		transaction, err = c.SignFor(account, operation, signers...)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return transaction, err
+	case <-boundContext.Done():
+		return nil, fmt.Errorf("%w: wait for the signers: %w", ErrOutcomeUnknown, c.checkContext(ctx))
+	}
 }
 
 // SignForValidator is Sign for a proposal, an approval or a withdrawal by the governance keys of validator.

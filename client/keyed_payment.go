@@ -246,7 +246,7 @@ func selectAccount(account protocol.Address, signers []protocol.Signer) protocol
 // signAndSubmit requires that operation has an idempotency key. The expiry of its
 // transaction says nothing about other transactions with that key.
 func (c *Client) signAndSubmit(ctx context.Context, account protocol.Address, operation protocol.Operation, signers []protocol.Signer) (CommittedTransaction, error) {
-	transaction, err := c.SignFor(account, operation, signers...)
+	transaction, err := c.signUntilCanceled(ctx, account, operation, signers)
 	if err != nil {
 		return CommittedTransaction{}, err
 	}

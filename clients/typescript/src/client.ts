@@ -405,7 +405,9 @@ export class Client {
 
   async #submitWithKey(operation: Operation, signers: readonly Signer[]): Promise<Receipt> {
     try {
-      return await this.submitTransaction(await this.signTransaction(operation, signers));
+      const transaction = await this.#pool.waitUntilDeadline(this.signTransaction(operation, signers));
+      if (!transaction) throw new OutcomeUnknownError("the signers did not answer within timeoutMs");
+      return await this.submitTransaction(transaction);
     } catch (error) {
       if (!(error instanceof RefusalError && error.code === "expired")) throw error;
       throw new OutcomeUnknownError(

@@ -35,6 +35,9 @@ interface PoolOptions {
   attemptTimeoutMs: number;
 }
 
+/** A node's latest header is too old, but a retry may get a recent one. */
+class OutdatedStateError extends VerificationError {}
+
 export class NodePool {
   readonly clock = new BlockClock();
   readonly #options: PoolOptions;
@@ -279,10 +282,14 @@ export class NodePool {
       await node.waitForSharedWork(this.#confirmBlockTime(header));
     const estimatedAgeMs = Number((this.clock.estimateTimeMs() ?? header.timeMs) - header.timeMs);
     const ageMs = this.clock.isConfirmed ? estimatedAgeMs : Math.max(estimatedAgeMs, localAgeMs);
-    requireValid(
-      ageMs <= maxStateAgeMs,
-      `state is ${ageMs} ms old, above maxStateAgeMs, or the local clock is wrong`,
+    if (ageMs <= maxStateAgeMs) return;
+    // After a halt, a node is current before the next commit, and that block may have been proposed before the halt.
+    const isTransient = await this.fetchLatestHeader(node, header.height + 2n).then(
+      ({ timeMs }) => ageMs - Number(timeMs - header.timeMs) <= maxStateAgeMs,
+      (error: unknown) => !isPermanentFailure(error),
     );
+    const message = `state is ${ageMs} ms old, above maxStateAgeMs, or the local clock is wrong`;
+    throw isTransient ? new OutdatedStateError(message) : new VerificationError(message);
   }
 
   async getChain(node: NodeConnection): Promise<TrustChain> {
@@ -364,7 +371,7 @@ export class NodePool {
 
 function isPermanentFailure(error: unknown): boolean {
   return (
-    error instanceof VerificationError ||
+    (error instanceof VerificationError && !(error instanceof OutdatedStateError)) ||
     (error instanceof ApiError &&
       [
         "unauthenticated",

@@ -1,7 +1,7 @@
 // Pages of an account's transactions.
 import { decodeBase64, type NodeConnection } from "./api.js";
 import { decodeTransaction, type DecodedTransaction } from "./decoding.js";
-import { requireValid } from "./errors.js";
+import { ApiError, requireValid } from "./errors.js";
 import type { NodePool } from "./nodes.js";
 import type { AssetAmount, Operation } from "./operations.js";
 import { verifyReceiptMessage, type Receipt } from "./receipt.js";
@@ -78,16 +78,23 @@ export async function fetchStatement(
 ): Promise<StatementPage> {
   const { address, from = { height: 1n, index: 0 }, toHeight, reference } = query;
   const minHeight = toHeight || pool.verifiedHeight;
-  const response = await node.callMethod("GetStatement", {
+  const request = {
     address,
     from_height: `${from.height}`,
     from_index: from.index,
     to_height: `${toHeight ?? 0}`,
     min_height: `${minHeight}`,
     page_size: query.pageSize,
-    reference,
     selects_mints: selectsMints,
-  });
+  };
+  const response = await node
+    .callMethod("GetStatement", { ...request, reference })
+    .catch((error: unknown) => {
+      // Releases before 5 reject the field. The entries are filtered below in any case.
+      if (reference === undefined || !(error instanceof ApiError && error.status === "invalid_argument"))
+        throw error;
+      return node.callMethod("GetStatement", request);
+    });
   // Releases 1 to 3 send no header, so the page ends no later than one that a state proof has.
   const { latest_certified_header: encodedLatest, latest_height: claimedHeight } = response;
   const latest = await (encodedLatest

@@ -432,3 +432,35 @@ test("a payer who has held none of a settlement's assets cancels it with another
   const { current } = attachPaymentId("trade", { type: "settlement", legs: [leg, leg] }, [payer]);
   assert.equal(await findCancelAsset(readState, current), 2);
 });
+
+test("timeoutMs ends the wait for a signer", { timeout: 20_000 }, async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  const client = createClient(network, [await network.startNode({ latest })], { timeoutMs: 100 });
+  const stalled = { publicKey: payer.publicKey, signDigest: () => new Promise<Uint8Array>(() => {}) };
+  const cancel = { idempotencyKey: `${generateSeries()}:0`, assetId: 0 };
+  await assert.rejects(
+    client.cancelKey(cancel, [stalled]),
+    /OutcomeUnknownError: the signers did not answer/,
+  );
+});
+
+test("a read outlasts the old header that follows a halt", async (context) => {
+  const network = new FakeNetwork(context);
+  const node = { latest: await network.certifyBlock({ height: 7, ageMs: 70_000, signer: network.founder }) };
+  const GetState = async () => {
+    node.latest = await network.certifyBlock({ height: 9, ageMs: 0, signer: network.founder });
+    return { code: "unavailable" };
+  };
+  const client = createClient(network, [await network.startNode(node, { GetState })]);
+  assert.equal((await client.getBalance(address, 0)).height, 9n);
+});
+
+test("a statement omits the reference that releases 3 and 4 reject", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  const GetStatement = (request: object) =>
+    "reference" in request ? { code: "invalid_argument" } : createEmptyPage(latest);
+  const client = createClient(network, [await network.startNode({ latest }, { GetStatement })]);
+  assert.equal((await client.getStatement({ address, reference: "rent" })).next.height, 8n);
+});
