@@ -10,6 +10,6 @@
 
 **Cost.** Only empty blocks commit while a needed validator has had its wrong clock since its start, or has drifted to it. No safe rule avoids that. The validator sees two peers that agree with each other and not with it, exactly as a correct one does after an outage beside two wrong clocks. The simulator's check of settlement excuses a process whose clock is wrong from its first heights.
 
-**What failed.** A model that tested the fix stepped a clock between a restart and the next commit, and payments stopped. Confirming the clock at the start fixed that, and was undone: the same model then showed that a clock that is corrected after the start accepts its former time (`TestCorrectedClockAcceptsNoBlockWithItsFormerTime`). A validator cannot tell the two steps apart. `TestTransactionsSettleIfAClockStepsBeforeTheFirstCommit` is expected to fail.
+**What failed.** A model that tested the fix stepped a clock between a restart and the next commit, and payments stopped. Confirming the clock at the start fixed that, and was undone: the same model then showed that a clock that is corrected after the start accepts its former time (`TestCorrectedClockAcceptsNoBlockWithItsFormerTime`). A validator cannot tell the two steps apart. A later change [keeps the confirmed time across restarts](restart-forgot-confirmed-clock.md).
 
-**Tests.** `TestWrongClocksOfHalfThePowerCommitNoWrongBlockTime` fails without the fix. `TestTransactionsSettleWhileANeededValidatorHasAWrongClock` passes unchanged. `TestTransactionsSettleIfANeededValidatorStartsWithAWrongClock` is expected to fail.
+**Tests.** `TestWrongClocksOfHalfThePowerCommitNoWrongBlockTime` fails without the fix. `TestTransactionsSettleWhileANeededValidatorHasAWrongClock` passes unchanged. `TestTransactionsSettleIfANeededValidatorBootsWithAWrongClock` is expected to fail.

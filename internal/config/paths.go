@@ -42,6 +42,11 @@ func (c *Config) SigningMarkPath(home string) string {
 // EvidencePath returns the path of the log of conflicting votes.
 func EvidencePath(home string) string { return filepath.Join(DataDirectory(home), "evidence.jsonl") }
 
+// ConfirmedClockPath returns the path of the time that commits have confirmed since the last reboot.
+func ConfirmedClockPath(home string) string {
+	return filepath.Join(DataDirectory(home), "confirmed_clock")
+}
+
 // DivergencePath returns the path of the divergence report.
 func DivergencePath(home string) string { return filepath.Join(DataDirectory(home), "divergence.json") }
 

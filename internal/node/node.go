@@ -93,7 +93,7 @@ func Open(options Options) (*Node, error) {
 	n.health.recordDecision(n.chain.Head().Header.Height)
 	n.replica, err = replica.New(replica.Config{
 		Key: key, Chain: n.chain, Signer: storage.signer, Pool: n.pool, Verifier: n.verifier,
-		FS: vfs.OS, Home: options.Home, Release: options.Release, NeedsHints: n.network.needsHints,
+		FS: vfs.OS, Home: options.Home, Release: options.Release, NeedsHints: n.network.needsHints, Boot: readBoot(n.loop.Now()),
 		CheckpointHeight: options.Config.Sync.CheckpointHeight, CheckpointValidatorsHash: options.Config.Sync.CheckpointValidatorsHash,
 		CheckpointBlockHash: options.Config.Sync.CheckpointBlockHash,
 		MaxSignalVersion:    options.Config.Upgrade.MaxSignalVersion, Nonce: rand.Uint64(), Logger: options.Logger,

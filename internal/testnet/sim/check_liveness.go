@@ -93,9 +93,9 @@ func (s *simulation) updateOnlineStatus(target *host) {
 		return
 	}
 	if target.clockStep == 0 && p.votedHeight > p.startHeight+clockConfirmationHeights {
-		p.hasConfirmedClock = true
+		target.hasConfirmedClock = true
 	}
-	if target.getClockOffset().Abs() > maxPrevotingClockOffset && !p.hasConfirmedClock {
+	if target.getClockOffset().Abs() > maxPrevotingClockOffset && !target.hasConfirmedClock {
 		target.wrongClockAt = s.now
 	}
 	if target.hasLostDisk && p.isPastFence() {

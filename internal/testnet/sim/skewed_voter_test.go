@@ -58,10 +58,8 @@ func TestTransactionsSettleIfAClockStepsBeforeTheFirstCommit(t *testing.T) {
 	})
 	s.scheduleAt(s.plan.faultsEndAt, func() { s.hosts[0].clockStep = 0 })
 	result := runScenario(t, s)
-	knownissue.ExpectFailure(t, "empty blocks commit", func(t require.TestingT) {
-		// The outage itself can end in a leaderless round.
-		require.LessOrEqual(t, result.Counters["branch/empty_leaderless_block"], 1, "empty blocks commit")
-	})
+	// The outage itself can end in a leaderless round.
+	require.LessOrEqual(t, result.Counters["branch/empty_leaderless_block"], 1, "empty blocks commit")
 }
 
 func TestCorrectedClockAcceptsNoBlockWithItsFormerTime(t *testing.T) {
@@ -89,17 +87,27 @@ func TestWrongClocksOfHalfThePowerCommitNoWrongBlockTime(t *testing.T) {
 	runScenario(t, s)
 }
 
-func TestTransactionsSettleIfANeededValidatorStartsWithAWrongClock(t *testing.T) {
+// countEmptyBlocksAfterWrongStart ends a needed validator with stopHost, and starts it with a clock that is an hour ahead.
+func countEmptyBlocksAfterWrongStart(t *testing.T, stopHost func(*simulation, *host, time.Duration)) int {
+	t.Helper()
 	s := newScenario(t, 4, func(p *plan) { p.faultsEndAt = scenarioStart + 3*maxSettlementDelay })
 	s.scheduleAt(scenarioStart+maxBlockGap, func() {
 		s.killHost(s.hosts[3], s.plan.faultsEndAt-s.now)
-		s.killHost(s.hosts[0], time.Second)
+		stopHost(s, s.hosts[0], time.Second)
 		s.hosts[0].clockStep = time.Hour
 	})
 	s.scheduleAt(s.plan.faultsEndAt, func() { s.hosts[0].clockStep = 0 })
-	result := runScenario(t, s)
-	t.Logf("longest gap %s, %d empty blocks", result.MaxBlockGap, result.Counters["branch/empty_leaderless_block"])
+	return runScenario(t, s).Counters["branch/empty_leaderless_block"]
+}
+
+func TestTransactionsSettleIfANeededValidatorStartsWithAWrongClock(t *testing.T) {
+	require.Zero(t, countEmptyBlocksAfterWrongStart(t, (*simulation).killHost), "empty blocks commit")
+}
+
+func TestTransactionsSettleIfANeededValidatorBootsWithAWrongClock(t *testing.T) {
+	emptyCount := countEmptyBlocksAfterWrongStart(t, (*simulation).cutPower)
 	knownissue.ExpectFailure(t, "empty blocks commit", func(t require.TestingT) {
-		require.Zero(t, result.Counters["branch/empty_leaderless_block"], "empty blocks commit")
+		// The outage itself can end in a leaderless round.
+		require.LessOrEqual(t, emptyCount, 1, "empty blocks commit")
 	})
 }
