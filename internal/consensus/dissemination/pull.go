@@ -14,8 +14,11 @@ import (
 // pullInterval separates the requests for a missing segment, body or result.
 const pullInterval = 250 * time.Millisecond
 
-// backlogTimeout is how long a shard of an old height shows that its link has a backlog.
+// backlogTimeout is how long a shard of an old height, or an unanswered probe, shows that its link has a backlog.
 const backlogTimeout = 5 * time.Second
+
+// slowLinkPullDelay replaces pullInterval on a slow link, where one shard can take that long. It leaves a reply 1 s of the round.
+const slowLinkPullDelay = 1500 * time.Millisecond
 
 // Pull is the retry state of a request for missing data of a block. The zero value is due at once.
 type Pull struct {
@@ -82,7 +85,7 @@ func (a *Assembler) RecordShardHeight(now time.Duration, sender *peers.Peer, hei
 
 // pullSegments first requests only the last missing segment, as a probe. On a slow link the reply
 // follows the queued shards of the other segments, so it shows that those still missing were lost.
-func (a *Assembler) pullSegments(now time.Duration, proposed *Proposal) effect.List {
+func (a *Assembler) pullSegments(now time.Duration, proposed *Proposal, hasSlowLink bool) effect.List {
 	set := a.store.current
 	var requests []wire.Message
 	for _, id := range proposed.Segments {
@@ -101,8 +104,14 @@ func (a *Assembler) pullSegments(now time.Duration, proposed *Proposal) effect.L
 	if stalledAt := set.progressAt + pullInterval; set.progressAt != 0 && now < stalledAt {
 		return effect.WakeAt(max(stalledAt, proposed.segmentPull.nextAt))
 	}
+	slowDelay := slowLinkPullDelay << min(proposed.segmentPull.attemptCount, 2)
+	if pullAt := max(proposed.ReceivedAt, set.progressAt) + slowDelay; hasSlowLink && now < pullAt {
+		return effect.WakeAt(pullAt)
+	}
 	holders := a.ListHolders(proposed.Vote.BlockHash)
-	holders = slices.DeleteFunc(holders, func(index int) bool { return now < a.backloggedUntil[set.view.At(index)] })
+	holders = slices.DeleteFunc(holders, func(index int) bool {
+		return now < a.backloggedUntil[set.view.At(index)] || !proposed.isProbeAnswered && now < proposed.probedUntil[set.view.At(index)]
+	})
 	// Relays that withhold their shards are the first to prevote, so they may be nearly all other holders.
 	if proposerIndex := int(proposed.Vote.ValidatorIndex); proposed.segmentPull.attemptCount == 1 && slices.Contains(holders, proposerIndex) {
 		holders = []int{proposerIndex}
@@ -111,7 +120,12 @@ func (a *Assembler) pullSegments(now time.Duration, proposed *Proposal) effect.L
 		return proposed.segmentPull.Advance(now, set.view, holders, requests...)
 	}
 	probe := requests[len(requests)-1]
+	attemptCount := proposed.segmentPull.attemptCount
 	effects := proposed.segmentPull.Advance(now, set.view, holders, probe)
+	// The first request may be repeated once, in case it was lost.
+	if proposed.segmentPull.attemptCount > max(attemptCount, 1) {
+		proposed.probedUntil[proposed.segmentPull.holder] = now + backlogTimeout
+	}
 	if proposed.segmentPull.attemptCount > 0 {
 		proposed.probe = probe
 	}

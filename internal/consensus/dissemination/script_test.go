@@ -226,7 +226,8 @@ func TestAssemblerScripts(t *testing.T) {
 				}))
 			},
 			"advance": func(a consensustest.Arguments) {
-				n.RecordEffects(slices.Concat(assembler.AdvanceProposals(n.Now), assembler.AdvanceOutline(false), assembler.AdvanceSegments(n.Now, a.HasKey("executing"))))
+				effects := assembler.AdvanceProposals(n.Now, a.HasKey("slow-link"))
+				n.RecordEffects(slices.Concat(effects, assembler.AdvanceOutline(false), assembler.AdvanceSegments(n.Now, a.HasKey("executing"))))
 			},
 			"announce": func(a consensustest.Arguments) {
 				for range max(1, a.GetInt("repeat")) {

@@ -104,7 +104,7 @@ func (f *fixture) proposeBlock(block *chain.Executed) {
 	f.assembler.AddProposal(f.Now, wire.Proposal{Vote: f.SignVote("v1", protocol.VoteProposal, 0, block.Hash), Header: block.Header, Segments: []protocol.Hash{id}})
 	f.completeTasks(f.assembler.HandleShard(0, wire.Shard{Shard: shards[0]}))
 	f.completeTasks(f.assembler.AdvanceSegments(f.Now, false))
-	f.completeTasks(f.assembler.AdvanceProposals(f.Now))
+	f.completeTasks(f.assembler.AdvanceProposals(f.Now, false))
 	f.pipeline.AddBlock(f.Now, block.Block())
 	f.completeTasks(f.pipeline.Advance(f.Now))
 }

@@ -68,10 +68,17 @@ func (c *Controller) HandleFailedRound(units int, hasHalfPrevoted bool) {
 	}
 }
 
+// HandleFailedOwnBlock follows HandleFailedRound if this node proposed the block, and half of the power prevoted it.
+// No faulty proposer explains that failure, and on a slow link its cost per unit can exceed the range of the filter.
+func (c *Controller) HandleFailedOwnBlock(units int) {
+	c.estimator.restartBelow(units)
+	c.retryLimit = min(c.retryLimit, max(minOwnRetryLimit, units/retryDivisor))
+}
+
 // LimitRetry shrinks this node's blocks after a block of failedUnits timed out. Its proposer or its voters
 // may be arbitrarily slow, and there is time for only one more block within the bound on block gaps.
 func (c *Controller) LimitRetry(failedUnits int) {
-	c.retryLimit = max(minCapacity, failedUnits/retryDivisor)
+	c.retryLimit = min(c.retryLimit, max(minCapacity, failedUnits/retryDivisor))
 }
 
 // HandleCommit takes the block of the current height, and sets the admission limit.

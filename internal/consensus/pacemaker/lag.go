@@ -1,19 +1,20 @@
 package pacemaker
 
 import (
+	"slices"
 	"time"
 
 	"nerova.example/ledger/internal/consensus/peers"
 )
 
-// MeasureLag reports whether this node's disk is slow, or it is still executing a block that a quorum decided
+// MeasureLag reports whether this node's disk or link is slow, or it is still executing a block that a quorum decided
 // a while ago, or for which a bare quorum waits. The next proposer keeps its turn: it lags
 // because it is collecting its block, which a replacement would have to start from nothing.
 func (p *Pacemaker) MeasureLag(now time.Duration, progress BlockProgress) peers.Lag {
 	if !p.state.IsVoting() || progress.IsCommitting || progress.WasBodyMissing || p.IsNextProposer() {
 		return peers.Lag{}
 	}
-	if p.slowSyncCount >= minSlowSyncCount {
+	if p.slowSyncCount >= minSlowSyncCount || p.HasSlowLink() {
 		return peers.Lag{IsLagging: true}
 	}
 	deadline, isDecided := p.decidedAt+maxExecutionLag, p.state.CommitCertificate() != nil
@@ -29,4 +30,26 @@ func (p *Pacemaker) MeasureLag(now time.Duration, progress BlockProgress) peers.
 		return peers.Lag{RecheckAt: deadline}
 	}
 	return peers.Lag{IsLagging: isDecided || 5*p.computeLeadingPrevotePower(progress) > 3*p.current.Validators().TotalPower()}
+}
+
+// RecordDelivery notes the proposer of the current round if the quorum waits for this
+// node, which still lacks shards of a block that half of the power has prevoted.
+func (p *Pacemaker) RecordDelivery(now time.Duration, progress BlockProgress) {
+	if !p.HasAttempt() || now < p.round.attempt.seenAt+maxDeliveryDelay || !p.state.IsVoting() || p.state.LeadingCertificate() != nil {
+		return
+	}
+	if slices.ContainsFunc(progress.Proposals, p.isDeliveryPending) && (p.current.HasBareQuorum() || p.current.IsNeeded(p.current.SelfIndex())) {
+		p.lateDeliveryHeights[p.current.At(int(p.round.attempt.proposerIndex))] = p.current.Height()
+	}
+}
+
+// isDeliveryPending reports whether proposed is the attempt of the current round, and lacks shards although half of the power has prevoted it.
+func (p *Pacemaker) isDeliveryPending(proposed ProposalProgress) bool {
+	return proposed.LacksShards && p.HasAttempt() && proposed.ProposerIndex == p.round.attempt.proposerIndex && p.isHalfPrevoted(proposed)
+}
+
+// HasSlowLink reports late deliveries from proposers with over a third of the power. Faulty ones can delay their own blocks.
+// The blocks of a validator with a slow inbound link commit fast, so its turns would raise the capacity to sizes that it cannot receive.
+func (p *Pacemaker) HasSlowLink() bool {
+	return len(p.lateDeliveryHeights) > 0 && p.current.ExceedsOneThird(func(index int) bool { return p.lateDeliveryHeights[p.current.At(index)] != 0 })
 }

@@ -16,7 +16,9 @@ type Availability = peers.Availability
 func (r *Replica) Drain() { r.perform(r.table.Drain(r.now())) }
 
 func (r *Replica) announceOffer() {
-	lag := r.pacemaker.MeasureLag(r.now(), r.getBlockProgress())
+	progress := r.getBlockProgress()
+	r.pacemaker.RecordDelivery(r.now(), progress)
+	lag := r.pacemaker.MeasureLag(r.now(), progress)
 	r.perform(r.table.UpdateOffer(peers.OfferConditions{CanSign: r.canSign(), IsVoting: r.machine.IsVoting(), Lag: lag}))
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -22,23 +23,28 @@ func TestLateCertificateDoesNotSplitTheLeaderlessRound(t *testing.T) {
 	silence := behavior{name: "stay_silent", replace: func(p *process, _ wire.Message, _ []protocol.PublicKey) bool {
 		return p.simulation.now >= scenarioStart-maxBlockGap
 	}}
-	var longestGaps [2]time.Duration
+	// The timing of the Byzantine validator works on about half of the seeds.
+	var longestGaps [2][8]time.Duration
 	t.Run("behavior", func(t *testing.T) {
 		for index, added := range []behavior{{name: "none"}, {name: "reveal_certificate_late", react: revealCertificateLate}} {
 			t.Run(added.name, func(t *testing.T) {
-				s := newLoadedScenario(t, 4, release.Number, scenarioStart+duration, silence, added)
-				s.dropsMessage = func(_, _ *host, message wire.Message) bool {
-					vote, _ := extractVote(message)
-					isLost := vote.Type == protocol.VotePrevote && vote.Round < 2 || message.Kind() == wire.KindVotes
-					return isLost && s.now >= scenarioStart && s.ledger.header.Height%lossPeriod == 0
+				scenario := newLoadedScenario(t, 4, release.Number, scenarioStart+duration, silence, added)
+				for offset := range longestGaps[index] {
+					seed := *scenarioSeed + uint64(offset)
+					s := newSimulation(Options{Seed: seed}, newRandom(seed), scenario.plan)
+					s.dropsMessage = func(_, _ *host, message wire.Message) bool {
+						vote, _ := extractVote(message)
+						isLost := vote.Type == protocol.VotePrevote && vote.Round < 2 || message.Kind() == wire.KindVotes
+						return isLost && s.now >= scenarioStart && s.ledger.header.Height%lossPeriod == 0
+					}
+					s.runTicksUntil(scenarioStart)
+					longestGaps[index][offset] = measureLongestGap(s, scenarioStart+duration)
 				}
-				s.runTicksUntil(scenarioStart)
-				longestGaps[index] = measureLongestGap(s, scenarioStart+duration)
 			})
 		}
 	})
-	require.LessOrEqual(t, longestGaps[0], maxBlockGap)
+	require.LessOrEqual(t, slices.Max(longestGaps[0][:]), maxBlockGap)
 	knownissue.ExpectFailure(t, "the gap exceeds the bound", func(t require.TestingT) {
-		require.LessOrEqual(t, longestGaps[1], maxBlockGap, "the gap exceeds the bound")
+		require.LessOrEqual(t, slices.Max(longestGaps[1][:]), maxBlockGap, "the gap exceeds the bound")
 	})
 }

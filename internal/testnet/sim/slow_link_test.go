@@ -26,3 +26,46 @@ func TestBurstSettlesOverTheSlowLinkOfANeededValidator(t *testing.T) {
 	require.Nil(t, s.result.Violation)
 	require.Greater(t, len(s.ledger.isExecuted), burstCount)
 }
+
+// offerLoadOverSlowLink offers 1,000 tx/s to an exact quorum of validatorCount, and slows one inbound link to timePerByte after 10 s.
+func offerLoadOverSlowLink(t *testing.T, validatorCount int, timePerByte time.Duration) *offeredLoad {
+	t.Helper()
+	s := newLoadedScenario(t, validatorCount, release.Number, 90*time.Second)
+	s.scheduleAt(loadStartAt-time.Second, func() {
+		for _, target := range s.hosts[validatorCount*2/3+1:] {
+			s.killHost(target, time.Hour)
+		}
+	})
+	load := offerLoad(s, 1000)
+	s.plan.faultsEndAt = time.Hour
+	s.runTicksUntil(10 * time.Second)
+	s.hosts[2].ingressTimePerByte = timePerByte
+	s.hosts[2].markImpaired(time.Hour)
+	return load
+}
+
+// A link of 1 Mbit/s carries about 600 tx/s, because each of the two other validators sends every segment.
+func TestNetworkCommitsWhatASlowLinkCarries(t *testing.T) {
+	const period, minRatePerSecond = 20 * time.Second, 350
+	load := offerLoadOverSlowLink(t, 4, 8*time.Microsecond)
+	s := load.simulation
+	s.runTicksUntil(30 * time.Second)
+	for range 3 {
+		earlierCount := len(load.settled)
+		require.LessOrEqual(t, measureLongestGap(s, s.now+period), maxBlockGap)
+		require.Greater(t, len(load.settled)-earlierCount, minRatePerSecond*int(period.Seconds()))
+	}
+
+	require.Nil(t, s.result.Violation)
+	require.Positive(t, load.refusedCount)
+	require.Less(t, len(load.pending), 60*minRatePerSecond, "the mempools hold over a minute of payments")
+}
+
+// At 0.5 Mbit/s even the smallest blocks fail at first, which raises the timeouts.
+func TestVerySlowLinkKeepsTheGapBound(t *testing.T) {
+	load := offerLoadOverSlowLink(t, 4, 16*time.Microsecond)
+	earlierCount := len(load.settled)
+
+	require.LessOrEqual(t, measureLongestGap(load.simulation, 80*time.Second), maxBlockGap)
+	require.Greater(t, len(load.settled)-earlierCount, 4000)
+}
