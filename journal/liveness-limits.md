@@ -27,15 +27,23 @@ Sending link queries only to neighbors that were heard recently shortened one of
 
 Neither breaks a promise, and both tests are unchanged. `TestConsecutiveWithheldBlocksKeepTheLatencyLimit` runs seed 3 and is expected to fail.
 
-The whole suite has also run on seeds 1 and 2. These failures are not traced:
+The whole suite has also run on further seeds. `TestScenariosPassOnOtherSeeds` runs the flood and each of these on a failing seed, and is expected to fail.
 
-| Scenario | Seeds | Result |
+| Scenario | Seed | What the trace shows |
 |---|---|---|
-| `TestTimeoutsAdaptToTheDiskOfANeededValidator` | 1, 2 | Round 0 still fails once or twice in the measured minute |
-| `TestWronglySignedCopiesDelayNoOriginal` | 1, 2 | A transaction of the first heights is forwarded twice to correct validators |
-| `TestApprovedBurnOfAFrozenBalanceSucceedsOnce` | 2 | Version 5 is not active after 60 s, which its set-up requires |
-| `TestSlowValidatorsThatBecomeNeededKeepTheGapBound` | 1 | A gap of 3 s precedes the fault, against 2 s |
-| `TestLateCertificateDoesNotSplitTheLeaderlessRound` | 1 | The expected failure does not occur |
+| `TestTimeoutsAdaptToTheDiskOfANeededValidator` | 2 | The set-up upgrades the slow validator at 81 s, which restarts it with the initial timeouts. They are still adapting when the measured minute begins |
+| `TestWronglySignedCopiesDelayNoOriginal` | 1 | After a censoring proposer's block, two transactions go to the next proposer before the current one has closed its block. A node sends such copies after two misses, and the test counts them as omissions |
+| `TestSlowValidatorsThatBecomeNeededKeepTheGapBound` | 1 | A slow validator has the first turn under load, before it has measured any lag. Two heights fail round 0, so a gap of 3 s precedes the fault, against 2 s |
+| `TestFaultyProposersAreSuspended/abandon_outline` | 4 | The second faulty proposer first fails a round at 36 s, inside the measured period, and is suspended for it. The p99 is 2.87 s, against 2 s |
+| `TestFaultyValidatorsSuspendNoCorrectOne/announce_early_to_next_proposer` | 4 | Six validators are close together. The seventh learns of a decision with its proposal, executes the block after that, and pauses its turns as lagging |
+| `TestMissingLinksCauseNoLinkStatesWhileEveryValidatorIsLinkedToAQuorum` | 3 | A validator with three missing links finds no quorum in `hasLinkedQuorum`, and sends link states. Blocks keep their interval. Why it finds none is not traced |
+| `TestOneIncidentSuspendsNoCorrectProposer/longer_round_trip` | 5 | A proposer whose messages take 450 ms longer fails round 0 twice in three turns, and is suspended |
+
+Three failures were faults of their tests:
+
+- `TestApprovedBurnOfAFrozenBalanceSucceedsOnce` required version 5 at 60 s, but its set-up draws the upgrades until 60 s, and on seed 2 the last came at 55 s. It now waits up to 20 s for the activation, and passes on seeds 0, 2 and 4.
+- `TestLateCertificateDoesNotSplitTheLeaderlessRound` showed its bug on four of eight seeds. It now runs eight.
+- `TestBurstIsNotRefusedDuringConcurrentCheckpoints` does not show its bug on seeds 4 and 5. It is unchanged.
 
 ## Attempts under load and on slow hardware
 
@@ -70,7 +78,27 @@ The table gives the count at the end of that period less the count at its start,
 | `TestFirstHeightsAfterADiskSlowsDownKeepTheGapBound` | The leaderless round times out before the slow validator prevotes | Triple that round's timeout | 7.2 s instead of 13.0 s, but a split leaderless round takes 9.1 s instead of 6.4 s |
 | `TestConsecutiveWithheldBlocksKeepTheLatencyLimit` | Not traced again | Remove `firstRoundExtension` | Passes, from a p99 of 10.4 s. But it takes 0.4 s from the round of every correct large block |
 
-`HasBareQuorum` is false for three of four equal validators, because it requires less than 75% of the power. Three further changes depended on it, and so had no effect on the scenarios with four validators.
+`HasBareQuorum` was false for three of four equal validators during these attempts. That is [fixed](slow-link-starves-payments.md).
+
+## Suspensions, disputes and checkpoints
+
+A model tried each of these changes in the simulator, and kept none.
+
+| Test | Change | Result |
+|---|---|---|
+| `TestProposerThatOmitsAMinorityOfSendersIsSuspended` | A validator joins the committed reports of over a third of the power | No suspension: too few senders report one turn |
+| | It joins the reports of two of seven | Passes, but false reports then suspend a correct validator in `TestFaultyValidatorsSuspendNoCorrectOne` |
+| `TestProposerThatImitatesPartitionsIsSuspended` | The window after a failure grows 16-fold, to 255 turns | Passes. But the proposer can then waste one turn in 256, and three short partitions that are hours apart in a large set suspend a correct one |
+| `TestProposerThatClientsSaturateIsNotSuspended` | A proposer that was late pauses its offer for 16 turns | A proposer is still suspended. The pause is also as long as the suspension that it should avoid |
+| `TestBurstIsNotRefusedDuringConcurrentCheckpoints` | Twice the admission limit of a burst | Passes. But a longer stall is refused as before, and on real processes a [shorter queue](capacity-filter.md#ten-times-the-capacity-missed) raised the throughput under overload from 16,900 to 28,900 tx/s |
+
+The first three tests ask validators to tell apart runs in which they receive the same messages:
+
+- Only a sender and the proposer see a forwarded batch. To all others, a proposer that omits the senders of under a third of the power equals a correct one that those senders report falsely.
+- The proposer that imitates partitions is a correct process whose links the test cuts.
+- A proposer that clients delay at every turn sends what the late proposer of `TestFaultyProposersAreSuspended` can send.
+
+`TestDisputedTransactionFailsNoRound` has no fix within the voting rules, so no code was tried. A difference between builds first shows when a validator executes the proposal. By then the 60% that agree with the proposer may prevote it. They cannot prevote another block in that round, and the other 40% are no quorum. Avoiding the failed round needs a quorum to compare results before any prevote, which is one more phase in every block, and earlier releases would not wait for it.
 
 ## A removed validator does not catch up
 

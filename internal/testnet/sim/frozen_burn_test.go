@@ -18,7 +18,14 @@ func TestApprovedBurnOfAFrozenBalanceSucceedsOnce(t *testing.T) {
 		s.submitTransaction(transaction)
 	}
 	burn := account.BurnFrozen{AuthorizeBurn: protocol.AuthorizeBurn{Holder: getAddress(sharedAccountIndex), Asset: restrictedAsset, Amount: protocol.NewAmount(1)}}
-	s.scheduleAt(60*time.Second, func() {
+	// The last host can upgrade as late as upgradesEndAt.
+	const upgradesEndAt, activationTimeout = 60 * time.Second, 20 * time.Second
+	var proposeBurn func()
+	proposeBurn = func() {
+		if s.ledger.system.Version < 5 && s.now < upgradesEndAt+activationTimeout {
+			s.scheduleAfter(time.Second, proposeBurn)
+			return
+		}
 		require.EqualValues(t, 5, s.ledger.system.Version)
 		proposal := s.signOperation(protocol.Propose{Actions: []protocol.Action{burn.AuthorizeBurn}}, longValidity, s.hosts[0].key)
 		burn.ProposalID = protocol.ComputeProposalID(proposal.ID())
@@ -32,7 +39,8 @@ func TestApprovedBurnOfAFrozenBalanceSucceedsOnce(t *testing.T) {
 				submitAsIssuer(burn)
 			})
 		}
-	})
+	}
+	s.scheduleAt(upgradesEndAt, proposeBurn)
 	counters := runScenario(t, s).Counters
 	require.Equal(t, 1, counters["branch/frozen_burn_succeeded"])
 	require.Positive(t, counters["branch/frozen_burn_unauthorized"])
