@@ -54,12 +54,16 @@ func readArchive(r *codec.Reader) Archive {
 	return Archive{ID: readArchiveID(r), EarliestHeight: r.Uint64(), Height: r.Uint64(), HopCount: r.Uint8()}
 }
 
+// UnconfirmedPauseDistance is the PauseDistance of a validator that lacks the links to confirm or refute a
+// reported pause. No follower adopts it, because it exceeds MaxArchiveHops.
+const UnconfirmedPauseDistance = 255
+
 // StorageStatus replaces the sender's previous one.
 type StorageStatus struct {
 	// IsSpaceLow means that the sender writes into its reserved disk space.
 	IsSpaceLow bool
 	// PauseDistance is 0 unless that holds for more than a third of the power. It is then 1 from a
-	// validator, and one more from each follower.
+	// validator that observes it, and one more from each node that adopts it.
 	PauseDistance uint8
 	// Archives are those to which the sender relays an ArchiveChallenge.
 	Archives []Archive

@@ -100,6 +100,7 @@ func (t *peerTable) computeView(self protocol.PublicKey, isSpaceLow bool, valida
 	}
 	if view.operator = view.findOperator(self); view.operator != "" {
 		t.fillValidatorView(view)
+		view.pauseDistance = t.computePauseDistance(self, validators)
 	} else {
 		t.fillFollowerView(view)
 	}
@@ -125,15 +126,37 @@ func (t *peerTable) fillValidatorView(view *peerView) {
 			}
 		}
 	}
-	var lowPower uint64
-	for index := range view.validators.Len() {
-		if validator := view.validators.At(index); t.isSpaceLow[validator.PublicKey] {
+}
+
+// computePauseDistance lets a validator that lacks links to the low ones adopt the pause of another.
+// That needs the support of more than a third of the power, or of all its connected validators.
+func (t *peerTable) computePauseDistance(self protocol.PublicKey, validators *protocol.ValidatorSet) uint8 {
+	var lowPower, unknownPower, supportingPower uint64
+	isReported, isUnanimous := false, true
+	for _, validator := range validators.Validators() {
+		status, isConnected := t.connected[validator.PublicKey]
+		if t.isSpaceLow[validator.PublicKey] {
 			lowPower += validator.Power
+		} else if !isConnected && validator.PublicKey != self {
+			unknownPower += validator.Power
+		}
+		switch {
+		case !isConnected:
+		case status != nil && (status.IsSpaceLow || status.PauseDistance > 0):
+			supportingPower, isReported = supportingPower+validator.Power, isReported || status.PauseDistance == 1
+		default:
+			isUnanimous = false
 		}
 	}
-	if view.validators.ExceedsOneThird(lowPower) {
-		view.pauseDistance = 1
+	switch {
+	case validators.ExceedsOneThird(lowPower):
+		return 1
+	case !isReported || !validators.ExceedsOneThird(lowPower+unknownPower):
+		return 0
+	case isUnanimous || validators.ExceedsOneThird(supportingPower):
+		return 2
 	}
+	return wire.UnconfirmedPauseDistance
 }
 
 // fillFollowerView believes the connected validators, or if there is none the other peers. A pause

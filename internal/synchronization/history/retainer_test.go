@@ -263,6 +263,46 @@ func TestPaymentsPauseEverywhereOnceOverOneThirdIsLow(t *testing.T) {
 	})
 }
 
+func TestPaymentsPauseDespiteMissingLinks(t *testing.T) {
+	for _, missingLinks := range [][][2]int{{{0, 3}}, {{0, 2}, {0, 3}}, {{0, 3}, {1, 2}}} {
+		t.Run(fmt.Sprint(missingLinks), func(t *testing.T) {
+			runCluster(t, func(c *cluster) {
+				for _, link := range missingLinks {
+					setLink(c.validators[link[0]], c.validators[link[1]], false)
+				}
+				nodes := append([]*testNode{c.startNode(nodeinfo.RetentionBudget, "", 0, c.validators[0])}, c.validators...)
+				for _, foreignSize := range []int64{c.validators[2].fs.UsedSize() / 8, 0} {
+					c.validators[2].foreignSize.Store(foreignSize)
+					c.validators[3].foreignSize.Store(foreignSize)
+					time.Sleep(settlingTime)
+					for index, n := range nodes {
+						require.Equal(c.t, foreignSize > 0, n.GetStorage().PauseReason != "", "node %d", index)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestOneValidatorCannotPausePaymentsOverAMissingLink(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		setLink(c.validators[0], c.validators[1], false)
+		faulty := c.validators[3]
+		for _, n := range c.validators[:3] {
+			faulty.links.Delete(n.key)
+		}
+		time.Sleep(settlingTime)
+		for _, n := range c.validators[:3] {
+			n.HandleMessage(faulty.key, wire.StorageStatus{IsSpaceLow: true, PauseDistance: 1})
+		}
+		follower := c.startNode(nodeinfo.RetentionBudget, "", 0, c.validators[0])
+		time.Sleep(settlingTime)
+		for index, n := range append([]*testNode{follower}, c.validators[:3]...) {
+			require.Empty(c.t, n.GetStorage().PauseReason, "node %d", index)
+		}
+	})
+}
+
 func TestSpaceFollowsTheVolume(t *testing.T) {
 	const gigabyte = 1_000_000_000
 	recommended := space{vfs.Volume{TotalSize: 1000 * gigabyte, AvailableSize: 400 * gigabyte}, 20 * gigabyte}
