@@ -42,8 +42,8 @@ type Config struct {
 	// EndpointTokens maps elements of Endpoints to their tokens, so that one
 	// operator never sees the token that another has issued.
 	EndpointTokens map[string]string
-	// TrustsNodeState accepts balances, signers and key statuses without a proof, if two nodes agree or only one is
-	// listed. It is off because those could falsify them. Set it only with a token that is limited to
+	// TrustsNodeState accepts balances, signers and key statuses without a proof, if two nodes agree, or one of at
+	// most two answers. It is off because those could falsify them. Set it only with a token that is limited to
 	// accounts, which gets no state proofs. See journal/limited-tokens.md.
 	TrustsNodeState bool
 	// TLS configures HTTPS; see LoadTLSConfig. A host:port endpoint uses HTTPS

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"nerova.example/ledger/internal/ledger/genesis"
@@ -120,8 +121,9 @@ func (s bareBalanceService) GetState(ctx context.Context, request *nerovav1.GetS
 
 func TestOneNodeCannotFalsifyAnUnprovenValueWhileTheOthersAreDown(t *testing.T) {
 	t.Parallel()
-	c, ledger := newTrustingClient(t, 999, 5)
+	c, ledger := newTrustingClient(t, 999, 5, 5)
 	c.servers[1].Stop()
+	c.servers[2].Stop()
 	_, err := ledger.GetBalance(t.Context(), protocol.Address{1}, 0)
 	require.ErrorContains(t, err, "no other listed node confirms")
 }
@@ -136,14 +138,18 @@ func TestOneNodeCannotFalsifyTheStateThatProvesARefusal(t *testing.T) {
 	require.Equal(t, protocol.NewAmount(5), amount)
 }
 
-func TestOnlyIndexedNodeOfSeveralCannotReconcile(t *testing.T) {
+type rejectingService struct {
+	nerovav1connect.LedgerServiceClient
+}
+
+func (rejectingService) GetBalance(context.Context, *nerovav1.GetBalanceRequest) (*nerovav1.GetBalanceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnauthenticated, nil)
+}
+
+func TestUnprovenValuesAreReadDespiteOneFailedNode(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 2)
-	ledger, latest := c.newClient(Config{HedgeDelay: inactiveHedgeDelay}), c.CommitBlock(apitest.BlockOptions{})
-	statementService{latest: latest}.installAt(ledger.endpoints[0])
-	statementService{latest: latest, editPage: func(*nerovav1.GetStatementRequest, *nerovav1.GetStatementResponse) error {
-		return protocol.NewRefusal(protocol.RefusalNotIndexed, "no index")
-	}}.installAt(ledger.endpoints[1])
-	_, err := ledger.Reconcile(t.Context(), ReconciliationQuery{Closing: Balance{Block: &latest.CertifiedHeader}, UsesIndex: true}, nil)
-	requireRefusal(t, protocol.RefusalNotIndexed, err)
+	c, ledger := newTrustingClient(t, 5, 5, 5)
+	ledger.endpoints[2].service = rejectingService{ledger.endpoints[2].service}
+	c.servers[1].Stop()
+	requireBalance(t, ledger, 5)
 }

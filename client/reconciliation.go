@@ -29,9 +29,8 @@ type ReconciliationQuery struct {
 	Asset   protocol.AssetID
 	// An Opening without a Block is the balance at genesis.
 	Opening, Closing Balance
-	// UsesIndex reads the account's statement from every endpoint that has the index, which two of
-	// several must, instead of whole blocks.
-	// That transfers only the account's entries and suits a limited token. It is off by
+	// UsesIndex reads the account's statement from every endpoint that has the index, instead of
+	// whole blocks. That transfers only the account's entries and suits a limited token. It is off by
 	// default because it misses movements that sum to zero if all those endpoints omit them. See
 	// journal/reconciliation.md.
 	UsesIndex bool
@@ -83,9 +82,6 @@ func (c *Client) reconcileStatements(ctx context.Context, query ReconciliationQu
 	}
 	if statementCount == 0 {
 		return 0, protocol.NewRefusal(protocol.RefusalNotIndexed, "no endpoint keeps a statement index")
-	} else if statementCount == 1 && len(c.endpoints) > 1 {
-		return 0, protocol.NewRefusal(protocol.RefusalNotIndexed,
-			"only %s keeps a statement index; list a second node with one, or list that node alone to trust it", previousEndpoint)
 	}
 	return statementCount, nil
 }

@@ -6,6 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"nerova.example/ledger/protocol"
 )
@@ -57,8 +61,9 @@ func (c *Client) fetchStateAnswer(ctx context.Context, e *endpoint, query stateQ
 	return answer, nil
 }
 
-// confirmBareValues requires that a second node has the same values, unless they are proven or only one node
-// is listed. A block that changes them in between also causes errDisputedState, which a retry resolves.
+// confirmBareValues requires that a second node has the same values, unless they are proven. Reads must outlast
+// the failure of one node, so undisputed values pass if at most two listed nodes may accept the token.
+// A block that changes the values in between also causes errDisputedState, which a retry resolves.
 func (c *Client) confirmBareValues(ctx context.Context, source *endpoint, query stateQuery, answer stateAnswer) error {
 	if !answer.hasBareValue || len(c.endpoints) == 1 {
 		return nil
@@ -66,18 +71,26 @@ func (c *Client) confirmBareValues(ctx context.Context, source *endpoint, query 
 	others := slices.DeleteFunc(c.dispatcher.orderCandidates(requestOptions{}), func(e *endpoint) bool { return e == source })
 	surveyContext, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if len(others) == 1 {
+		defer time.AfterFunc(c.config.HedgeDelay, cancel).Stop()
+	}
+	var isDisputed atomic.Bool
+	var rejectionCount atomic.Int64
 	failures := make(chan error, len(others))
 	agreements := runSurvey(surveyContext, c.config.newSurvey(others), func(e *endpoint) (struct{}, error) {
 		other, err := c.fetchStateAnswer(surveyContext, e, query, answer.block.Header.Height)
 		if err == nil && !slices.EqualFunc(answer.values, other.values[:min(len(answer.values), len(other.values))], bytes.Equal) {
+			isDisputed.Store(true)
 			err = errors.New("it has another value")
+		} else if connect.CodeOf(err) == connect.CodeUnauthenticated || isDenied(err) {
+			rejectionCount.Add(1)
 		}
 		if err != nil {
 			failures <- e.wrapError(err)
 		}
 		return struct{}{}, err
 	})
-	if len(agreements) > 0 || ctx.Err() != nil {
+	if len(agreements) > 0 || ctx.Err() != nil || !isDisputed.Load() && len(others)-int(rejectionCount.Load()) <= 1 {
 		return ctx.Err()
 	}
 	// A wrapped failure of another node would pass for one of source.

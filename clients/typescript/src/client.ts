@@ -48,7 +48,7 @@ export interface ClientOptions {
   /** The greatest accepted age of the header of a balance, a key status or a statement. 60 s by default. */
   maxStateAgeMs?: number;
   /**
-   * Accepts balances and key statuses without a proof, so two faulty nodes, or the only listed one, can falsify
+   * Accepts balances and key statuses without a proof, so two faulty nodes, or one of at most two, can falsify
    * them. Set it only with a token that is limited to accounts. See journal/limited-tokens.md.
    */
   trustsNodeState?: boolean;

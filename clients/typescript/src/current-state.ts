@@ -2,10 +2,12 @@
 import { decodeBase64, type NodeConnection } from "./api.js";
 import type { Header } from "./blocks.js";
 import { bytesToHex, equalBytes } from "./encoding.js";
-import { requireValid } from "./errors.js";
+import { ApiError, requireValid } from "./errors.js";
 import type { NodePool } from "./nodes.js";
 import { readStateProof } from "./state.js";
 import { runSurvey, SURVEY_GROUP_SIZE } from "./survey.js";
+
+const OPTIONAL_CONFIRMATION_TIMEOUT_MS = 2000;
 
 export interface StateQuery {
   keys: Uint8Array[];
@@ -86,7 +88,8 @@ async function fetchAnswer(
 }
 
 /**
- * Requires that a second node has the same values, unless only one is listed. A block that changes them
+ * Requires that a second node has the same values, unless they are undisputed and at most two listed
+ * nodes may accept the token: reads must outlast the failure of one. A block that changes the values
  * in between also causes the error, so it is not a VerificationError, which would prevent a retry.
  */
 async function confirmBareValues(
@@ -95,24 +98,36 @@ async function confirmBareValues(
   query: StateQuery,
   answer: StateAnswer,
 ): Promise<void> {
-  if (pool.listUrls().length === 1) return;
+  let usableCount = pool.listUrls().length;
+  if (usableCount === 1) return;
+  let isDisputed = false;
   const compareValues = async (node: NodeConnection): Promise<void> => {
     const { values } = await fetchAnswer(pool, node, query, answer.header.height);
     const agrees = answer.values.every(
       (value, index) =>
         index < values.length && equalBytes(value ?? new Uint8Array(), values[index] ?? new Uint8Array()),
     );
+    isDisputed ||= !agrees;
     requireValid(agrees, `${node.endpoint} has another value`);
   };
   let failure: unknown;
-  const queries = pool.listQueries(
-    (node) => compareValues(node).catch((error: unknown) => Promise.reject((failure = error))),
-    // The queries must end before the attempt, so that its error names their failure.
-    { excludedUrl: source.endpoint, timeoutMs: Math.ceil(pool.attemptTimeoutMs * 0.8) },
+  const recordFailure = (error: unknown): never => {
+    if (error instanceof ApiError && ["unauthenticated", "permission_denied"].includes(error.status))
+      usableCount--;
+    throw (failure = error);
+  };
+  // The queries must end before the attempt, so that its error names their failure.
+  const timeoutMs = Math.min(
+    Math.ceil(pool.attemptTimeoutMs * 0.8),
+    usableCount === 2 ? OPTIONAL_CONFIRMATION_TIMEOUT_MS : Infinity,
   );
+  const queries = pool.listQueries((node) => compareValues(node).catch(recordFailure), {
+    excludedUrl: source.endpoint,
+    timeoutMs,
+  });
   const survey = runSurvey(queries, { groupSize: SURVEY_GROUP_SIZE, requiredCount: 1, awaitsOthers: false });
   await source.waitForSharedWork(survey);
-  if ((await survey).length === 0)
+  if ((await survey).length === 0 && (isDisputed || usableCount > 2))
     throw new Error(
       `${source.endpoint} sent a value without a proof, and no other listed node confirms it: ${failure}`,
     );

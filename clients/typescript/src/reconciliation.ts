@@ -83,10 +83,5 @@ export async function reconcileStatements(
     statementCount++;
   }
   if (!previous) throw new ApiError("failed_precondition", "no endpoint keeps a statement index");
-  if (statementCount === 1 && pool.listUrls().length > 1)
-    throw new ApiError(
-      "failed_precondition",
-      `only ${previous.url} keeps a statement index; list a second node with one, or list that node alone to trust it`,
-    );
   return { entries: previous.entries, statementCount };
 }

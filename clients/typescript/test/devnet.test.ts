@@ -611,7 +611,7 @@ test("devnet", { timeout: 300_000 }, async (context) => {
         for (const block of body.blocks)
           block.entries = block.entries.filter((entry: any) => entry.reference !== reference);
       });
-    const { entries, statementCount } = await createClient([urls[1]]).reconcileStatement(query);
+    const { entries, statementCount } = await client.reconcileStatement(query);
     assert.deepEqual([entries.length, statementCount], [3, 1]);
     await assert.rejects(
       createClient([await startOmittingNode("7")]).reconcileStatement(query),

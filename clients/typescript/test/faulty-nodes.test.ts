@@ -334,12 +334,13 @@ test("one node cannot falsify an unproven balance while another answers", async 
     trustsNodeState: true,
   });
   assert.equal((await client.getBalance(address, 0)).amount, 0n);
-  const failed = await network.startNode({ latest }, { GetBalance: () => ({ code: "unavailable" }) });
-  await assert.rejects(
-    createClient(network, [faulty, failed], { trustsNodeState: true, timeoutMs: 1000 }).getBalance(
-      address,
-      0,
-    ),
+  const startFailedNode = () =>
+    network.startNode({ latest }, { GetBalance: () => ({ code: "unavailable" }) });
+  const failed = [await startFailedNode(), await startFailedNode()];
+  const options = { trustsNodeState: true, timeoutMs: 1000 };
+  await assert.rejects(createClient(network, [faulty, ...failed], options).getBalance(address, 0));
+  await assert.doesNotReject(
+    createClient(network, [faulty, ...failed.slice(1)], { trustsNodeState: true }).getBalance(address, 0),
   );
 });
 
@@ -355,22 +356,6 @@ test("one node cannot falsify the state that proves a refusal", async (context) 
   const pool = createPool(network, [faulty, await network.startNode({ latest })], 60_000, true);
   const { value } = await pool.runWithFailover((node) => fetchState(pool, node, computeAssetKey(0)));
   assert.equal(value, undefined);
-});
-
-test("the only indexed node of several cannot reconcile", async (context) => {
-  const network = new FakeNetwork(context);
-  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
-  const client = createClient(network, [
-    await network.startNode({ latest }, { GetStatement: () => createEmptyPage(latest) }),
-    await network.startNode({ latest }, { GetStatement: () => ({ code: "failed_precondition" }) }),
-  ]);
-  const query = {
-    address,
-    assetId: 0,
-    opening: { amount: 0n, height: 0n },
-    closing: { amount: 0n, height: 7n },
-  };
-  await assert.rejects(client.reconcileStatement(query), /only .* keeps a statement index/);
 });
 
 test("a failed node does not hide that the others deny blocks", async (context) => {
