@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -84,4 +85,36 @@ func TestBlockWhoseFirstPartIsIncompleteCountsAsArriving(t *testing.T) {
 	for !errors.Is(stream.followEndpoint(t.Context(), ledger.endpoints[0]), errNoBlock) {
 		require.Less(t, stream.timeout, maxBlockTimeout)
 	}
+}
+
+// slowKeyService takes 200 ms for each call, and records whether two overlap.
+type slowKeyService struct {
+	nerovav1connect.LedgerServiceClient
+	runningCount atomic.Int64
+	hasOverlap   atomic.Bool
+}
+
+func (s *slowKeyService) GetKeyStatuses(ctx context.Context, request *nerovav1.GetKeyStatusesRequest) (*nerovav1.GetKeyStatusesResponse, error) {
+	if s.runningCount.Add(1) > 1 {
+		s.hasOverlap.Store(true)
+	}
+	defer s.runningCount.Add(-1)
+	time.Sleep(200 * time.Millisecond)
+	return s.LedgerServiceClient.GetKeyStatuses(context.WithoutCancel(ctx), request)
+}
+
+func TestKeyStatusCallsDoNotShareASlowLink(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.commitBlocks(1)
+	ledger := c.newClient(Config{HedgeDelay: 250 * time.Millisecond, RetryTimeout: time.Minute})
+	service := &slowKeyService{LedgerServiceClient: ledger.endpoints[0].service}
+	ledger.endpoints[0].service = service
+	keys := make([]protocol.IdempotencyKey, 3*maxKeysPerCall)
+	for index := range keys {
+		keys[index].Series[0] = 1
+	}
+	_, err := ledger.getKeyStatusesConcurrently(t.Context(), protocol.Address{1}, keys)
+	require.NoError(t, err)
+	require.False(t, service.hasOverlap.Load())
 }

@@ -8,6 +8,8 @@
 
 **Fix.** A response must begin within 4 s, and may then take 32 s while its connection receives 32 kbit/s. The client counts bytes at the connection, because Go delivers an HTTP/2 frame of 512 KiB only as a whole. A block's timeout doubles up to 8 minutes while each attempt begins to receive it. After such a timeout, the search for a payment also tries the statement index. TypeScript already doubled its timeout after a partial response.
 
+**What failed.** That sufficed for the payment file at 4 Mbit/s, but not at 1 Mbit/s, where the last of its eight concurrent reads of key statuses had not begun after 4 s. The client now starts with one such call, and doubles their number while they are fast. That adds up to three round trips.
+
 **Cost.** A node that sends slowly on purpose holds a read for up to 32 s instead of 4 s, and then counts as unhealthy.
 
-**Tests.** `TestLargeResponseOutlastsTheCallTimeout`, `TestBlockTimeoutKeepsGrowingOnlyWhilePartsArrive`, `TestBlockWhoseFirstPartIsIncompleteCountsAsArriving`.
+**Tests.** `TestLargeResponseOutlastsTheCallTimeout`, `TestKeyStatusCallsDoNotShareASlowLink`, `TestBlockTimeoutKeepsGrowingOnlyWhilePartsArrive`, `TestBlockWhoseFirstPartIsIncompleteCountsAsArriving`.
