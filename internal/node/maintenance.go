@@ -90,8 +90,16 @@ func (n *Node) repeatUntilStopped(interval time.Duration, task func()) {
 
 func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Sometimes) {
 	var status nodeinfo.Status
-	if n.availability.Load().Mode == nodeinfo.ModeCatchingUp {
+	if mode := n.availability.Load().Mode; mode == nodeinfo.ModeCatchingUp {
 		status = n.GetStatus()
+	} else if mode == nodeinfo.ModeStarting && n.mayHaveLostBlocks() {
+		// Most validators may have lost the same blocks, so the claim of any peer counts.
+		status = n.GetStatus()
+		for _, peer := range status.Peers {
+			if peer.IsConnected {
+				status.NetworkHeight = max(status.NetworkHeight, peer.Height)
+			}
+		}
 	}
 	if status.NetworkHeight <= status.Header.Height {
 		*monitor = catchup.Monitor{}
@@ -108,6 +116,12 @@ func (n *Node) superviseCatchUp(monitor *catchup.Monitor, progressLog *rate.Some
 	if reason := monitor.FindSnapshotReason(settings, status.Peers, stateSize); reason != "" {
 		n.loop.stop(fmt.Errorf("%w: %s", errSnapshotNeeded, reason))
 	}
+}
+
+// mayHaveLostBlocks reports whether the signing record is missing or stale, or shows a block above the log.
+func (n *Node) mayHaveLostBlocks() bool {
+	record := n.storage.signer.Record()
+	return !n.storage.signer.HasRecord() || record.IsStale || record.GetLastBallot().Height > n.chain.Log().Height()+1
 }
 
 // pruneBlocks keeps the blocks from the durable state savepoint on, and what the receivers of a snapshot need.

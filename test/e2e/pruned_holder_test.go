@@ -1,0 +1,42 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nerova.example/ledger/internal/config"
+	"nerova.example/ledger/internal/platform/vfs"
+	"nerova.example/ledger/internal/testnet/devnet/scenario"
+)
+
+func TestStateOnlyBackupOnOneValidatorResumesTheChain(t *testing.T) {
+	t.Parallel()
+	n, backup := createAgedNetwork(t, testAccounts), t.TempDir()
+	n.startWithoutLoad()
+	n.applyAction(scenario.Kill, 1, 2, 3)
+	holder := 1
+	for _, index := range []int{2, 3} {
+		if readStoredHeight(t, n.getHome(index)) > readStoredHeight(t, n.getHome(holder)) {
+			holder = index
+		}
+	}
+	height := readStoredHeight(t, n.getHome(holder))
+	n.applyAction(scenario.Start, holder)
+	n.waitForHeight(height, holder)
+	n.runCommand(holder, "backup", "--state-only", backup)
+	require.Greater(t, verifyBackup(t, backup).EarliestHeight, uint64(1))
+	n.applyAction(scenario.Kill, holder)
+	for _, index := range []int{1, 2, 3} {
+		require.NoError(t, vfs.RemoveContents(vfs.OS, config.BlocksDirectory(n.getHome(index))))
+		require.NoError(t, vfs.RemoveContents(vfs.OS, config.StateDirectory(n.getHome(index))))
+	}
+	// The others first confirm each other's height, so that the holder is a minority of their peers.
+	others := []int{(holder + 1) % 4, (holder + 2) % 4, (holder + 3) % 4}
+	n.applyAction(scenario.Start, others...)
+	n.waitForReason("that no connected validator stores", others...)
+
+	n.runCommand(holder, "restore", backup)
+	n.applyAction(scenario.Start, holder)
+	n.waitForHeight(height+3, 1, 2, 3)
+}
