@@ -32,7 +32,9 @@ func (r *failoverRound) addFailure(e *endpoint, err error, options requestOption
 
 // explainTimeout returns the error of a request whose last round ended with failure.
 func (r *failoverRound) explainTimeout(failure error) error {
-	if r.denial == nil || r.unavailableCount == 0 {
+	// A failed node must not hide the limits of the token, which callers handle.
+	isTokenLimit := isDenied(r.denial) || errors.Is(r.denial, errUnprovenState)
+	if r.denial == nil || (r.unavailableCount == 0 && !isTokenLimit) {
 		return newUnavailableError(failure)
 	}
 	return fmt.Errorf("%w; %s", r.denial, failure.Error())

@@ -55,3 +55,21 @@ func TestLimitedTokenCancelsASettlementWithAnotherFirstPayer(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, paid.Key, cancel.Key, "the owner's statement shows a payment of release 4")
 }
+
+type failedKeyService struct {
+	nerovav1connect.LedgerServiceClient
+}
+
+func (failedKeyService) GetKeyStatuses(context.Context, *nerovav1.GetKeyStatusesRequest) (*nerovav1.GetKeyStatusesResponse, error) {
+	return nil, errors.New("connection refused")
+}
+
+func TestFailedNodeDoesNotHideTheDenialOfAKeyStatus(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay, RetryTimeout: time.Nanosecond})
+	ledger.endpoints[0].service = limitedKeyService{ledger.endpoints[0].service, protocol.Address{1}}
+	ledger.endpoints[1].service = failedKeyService{ledger.endpoints[1].service}
+	_, err := ledger.GetKeyStatus(t.Context(), protocol.Address{2}, protocol.IdempotencyKey{Series: protocol.Series{1}})
+	require.True(t, isDenied(err), "error is %v", err)
+}

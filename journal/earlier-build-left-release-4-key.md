@@ -8,7 +8,7 @@
 
 **Fix.** `sign --payment-id` and `submit --payment-id` derive the cancels from the ID and the file. The old key of a settlement depends on the original order of its legs, which the file has lost. Only one leg was moved, so there are at most 16 candidates, and each gets a cancel. The commands and both SDKs cancel the old key after every committed outcome that leaves the ID closed. A payment file does so for its paid, consumed and canceled rows, also after a conflict. It omits conflicting rows, because shifted IDs would add a useless state entry for every row.
 
-**Cost.** `sign --signature` needs the signatures of the added cancels. A settlement takes up to 16 more blocks. With a limited token, `submit --payment-id` reads the old key as it does for a new file.
+**Cost.** `sign --signature` needs the signatures of the added cancels. A settlement takes up to 16 more blocks.
 
 **Tests.** `TestRelease4CannotPayAnIDOfThePinnedBuild`, `TestSettlementFilesOfSeveralBuildsPayOnce`, and "a repetition closes the old key that an earlier build left open" in TypeScript.
 

@@ -12,6 +12,6 @@
 
 Cancels of the key by the other payers do not close the gap either. A program that submits only the settlement's bytes sends none. After the payment, they come too late for a simultaneous copy. Before it, two copies cancel each other, and after a failed payment a released build reads the reordered copy as `key_canceled` while the first can still pay, which [has caused double payments](open-id-reported-canceled.md).
 
-**Cost.** One read for each payer, at the creation and at the submission. With a limited token, submitting a settlement of several payers with a plain key needs `--trust-node-state`.
+**Cost.** One read for each payer, at the creation and at the submission.
 
 **Tests.** `TestReorderedSettlementWithAPlainKeyPaysOnce`, whose last case is expected to fail, and `TestSettlementIgnoresAnEqualPaymentIDOfAnotherPayer`.

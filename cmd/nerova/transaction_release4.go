@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
+	"nerova.example/ledger/protocol/trie"
 )
 
 // listOperationsFunc returns the operations, without details, that --payment-id may name.
@@ -114,7 +115,7 @@ func checkRelease4Status(ctx context.Context, ledger *client.Client, draft *offl
 		if connect.CodeOf(err) == connect.CodePermissionDenied {
 			return nil // A limited token can submit for a payer whose keys it cannot read.
 		} else if err != nil {
-			return explainMissingReceipt(draft.Body.ComputeID(), draft.Payment.Key, fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, err.Error()))
+			return explainFailedKeyRead(draft, err)
 		}
 		statuses[index] = status.Status
 	}
@@ -188,9 +189,12 @@ func submitRelease4Cancels(command *cobra.Command, ledger *client.Client, draft 
 // submitRelease4Cancel returns the status of the key, which stays open if cancel lacks a signature.
 func submitRelease4Cancel(ctx context.Context, ledger *client.Client, cancel offline.Release4Cancel) (keyed.Status, error) {
 	status, err := ledger.GetKeyStatus(ctx, cancel.Payment.Account, cancel.Payment.Key)
-	if connect.CodeOf(err) == connect.CodePermissionDenied {
+	switch {
+	case connect.CodeOf(err) == connect.CodePermissionDenied:
 		return keyed.StatusOpen, err
-	} else if err != nil {
+	case errors.Is(err, trie.ErrInvalidProof):
+		status.Status = keyed.StatusOpen // A limited token gets no proof, but the receipt of the cancel proves the status.
+	case err != nil:
 		return keyed.StatusOpen, fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, err.Error())
 	}
 	transaction, _ := cancel.BuildTransaction()

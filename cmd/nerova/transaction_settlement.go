@@ -99,7 +99,7 @@ func checkOtherPayers(command *cobra.Command, ledger *client.Client, draft *offl
 	owner, status, err := findKeyOwner(ctx, ledger, operation, contents.Key)
 	switch {
 	case err != nil:
-		return explainMissingReceipt(draft.Body.ComputeID(), contents.Key, fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, err.Error()))
+		return explainFailedKeyRead(draft, err)
 	case owner == contents.Account:
 		return nil
 	case status == keyed.StatusCanceled:

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"nerova.example/ledger/internal/payments/offline"
 	"nerova.example/ledger/protocol"
 	"nerova.example/ledger/protocol/keyed"
+	"nerova.example/ledger/protocol/trie"
 )
 
 func newTransactionSubmitCommand() *cobra.Command {
@@ -24,7 +26,8 @@ func newTransactionSubmitCommand() *cobra.Command {
 	shouldWait := command.Flags().Bool("wait", false, "wait until the transaction's validity window opens")
 	addReceiptFlag(command)
 	addExpectedKeyFlags(command)
-	network := setClientAction(command, func(ledger *client.Client, arguments []string) error {
+	var network *networkFlags
+	network = setClientAction(command, func(ledger *client.Client, arguments []string) error {
 		draft, err := offline.LoadDraft(arguments[0], ledger.GetGenesisHash())
 		if err != nil {
 			return err
@@ -39,15 +42,51 @@ func newTransactionSubmitCommand() *cobra.Command {
 			return err
 		} else if err := waitForValidity(command, ledger, draft, *shouldWait); err != nil {
 			return err
-		} else if err := checkOtherPayers(command, ledger, draft); err != nil {
-			return err
-		} else if err := checkRelease4Key(command.Context(), ledger, draft); err != nil {
+		} else if err := checkRelatedKeys(command, *network, ledger, draft); err != nil {
 			return err
 		}
 		return submitDraft(command, ledger, draft, transaction)
 	})
 	command.PreRun = func(*cobra.Command, []string) { network.isLongRunning = *shouldWait }
 	return command
+}
+
+// checkRelatedKeys rejects draft if its payment is closed under a key that the ledger does not check.
+func checkRelatedKeys(command *cobra.Command, network networkFlags, ledger *client.Client, draft *offline.Draft) error {
+	checkKeys := func(ledger *client.Client) error {
+		if err := checkOtherPayers(command, ledger, draft); err != nil {
+			return err
+		}
+		return checkRelease4Key(command.Context(), ledger, draft)
+	}
+	checkError := checkKeys(ledger)
+	if errors.Is(checkError, trie.ErrInvalidProof) && !network.trustsNodeState {
+		// A limited token gets no proofs. Its values can permit the submission, but are never reported as the outcome.
+		network.trustsNodeState = true
+		if trustingLedger, err := network.openClient(); err == nil {
+			defer trustingLedger.Close()
+			if checkKeys(trustingLedger) == nil {
+				return nil
+			}
+		}
+	}
+	if errors.Is(checkError, client.ErrOutcomeUnknown) {
+		// A committed transaction cannot pay again, and nodes serve its receipt without a quorum.
+		ctx, cancel := context.WithTimeout(command.Context(), commandRetryTimeout)
+		defer cancel()
+		if _, err := ledger.WaitForReceipt(ctx, draft.Body.ComputeID()); err == nil {
+			return nil
+		}
+	}
+	return checkError
+}
+
+// explainFailedKeyRead reports the outcome of draft as unknown. It hides a refusal in err, which would pass for that of draft.
+func explainFailedKeyRead(draft *offline.Draft, err error) error {
+	if !errors.Is(err, trie.ErrInvalidProof) {
+		err = errors.New(err.Error())
+	}
+	return explainMissingReceipt(draft.Body.ComputeID(), draft.Payment.Key, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err))
 }
 
 // checkDraftKey accepts a draft of release 4 whose key is consumed, because it can only report that

@@ -13,6 +13,7 @@ import (
 	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/testnet/loadgen"
 	"nerova.example/ledger/protocol"
+	"nerova.example/ledger/protocol/payment"
 )
 
 func TestLimitedTokenServesOnlyItsAccountsAlsoAfterARollback(t *testing.T) {
@@ -30,7 +31,7 @@ func TestLimitedTokenServesOnlyItsAccountsAlsoAfterARollback(t *testing.T) {
 
 	variables := map[string]string{
 		"OWN": own, "OTHER": other, "KEY": keyPath, "DIRECTORY": directory, "SIGNER": protocol.ChecksummedKey(key.PublicKey()).String(),
-		"FILE": writeLines(t, "payment_id,to,asset,amount", "rent,"+other+",X0,5"),
+		"THIRD": protocol.Address{2}.String(), "FILE": writeLines(t, "payment_id,to,asset,amount", "rent,"+other+",X0,5"),
 	}
 	runLimited := func(expectedCode int, command string) string {
 		t.Helper()
@@ -61,9 +62,21 @@ func TestLimitedTokenServesOnlyItsAccountsAlsoAfterARollback(t *testing.T) {
 		{1, "^$", "balance $OTHER --trust-node-state"},
 		{1, "^$", "statement $OTHER"},
 		{1, "^$", "credits $OWN --to-height 2"},
+		{0, "Not signed", "transaction create transfer --signer $SIGNER --to $THIRD --amount 1 --asset X0 --payment-id draft --output $DIRECTORY/draft --trust-node-state"},
+		{0, "Not signed", "transaction create transfer --signer $SIGNER --to $THIRD --amount 1 --asset X0 --payment-id draft --output $DIRECTORY/copy --trust-node-state"},
 	} {
 		require.Regexp(t, step.expectedOutput, runLimited(step.expectedCode, step.command), step.command)
 	}
+
+	for _, name := range []string{"draft", "copy"} {
+		node.runCommand(0, "transaction", "sign", filepath.Join(directory, name), "--key", keyPath)
+	}
+	for range 2 {
+		require.Contains(t, runLimited(0, "transaction submit $DIRECTORY/draft"), "succeeded")
+	}
+	require.Contains(t, runLimited(6, "transaction submit $DIRECTORY/copy"), "key_consumed")
+	oldKey := payment.DeriveRelease4Key("draft", protocol.Transfer{To: protocol.Address{2}, Amount: protocol.NewAmount(1)}, "")
+	require.Contains(t, node.runCommand(0, "idempotency-key", "status", own, oldKey.String()), "canceled")
 
 	// The first restart writes the entries to a table with layouts, which release 4 then reads.
 	for _, release := range []int{latestRelease, 4} {

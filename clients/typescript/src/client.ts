@@ -8,7 +8,8 @@ import { ApiError, OutcomeUnknownError, RefusalError, requireInRange } from "./e
 import { computeRangeKey, decodeKeyStatus, type KeyStatus } from "./idempotency.js";
 import { formatAddress, parseAddress, type Signer } from "./keys.js";
 import { waitForReceipt } from "./lookup.js";
-import { NodePool } from "./nodes.js";
+import type { NodeConnection } from "./api.js";
+import { NodePool, type RequestRunner } from "./nodes.js";
 import type { Cancel, Operation, Payment } from "./operations.js";
 import { adoptKey, attachPaymentId, type KeyedPayment } from "./payment-id.js";
 import {
@@ -373,13 +374,21 @@ export class Client {
     { account, payment }: KeyedPayment,
     toleratesDenial: boolean,
   ): Promise<KeyStatus["status"] | undefined> {
-    try {
-      return (await this.getKeyStatus(account, payment.idempotencyKey)).status;
-    } catch (error) {
-      if (toleratesDenial && error instanceof ApiError && error.status === "permission_denied")
-        return undefined;
-      throwLookupError(error);
+    if (toleratesDenial) {
+      // A read with failover would retry a failed endpoint until the call's deadline.
+      const request = { address: account, idempotency_keys: [payment.idempotencyKey], min_height: "0" };
+      let isDenied = false;
+      const outcome = await this.#pool.tryEachEndpoint(async (_url: string, runRequest: RequestRunner) => {
+        try {
+          await runRequest((node: NodeConnection) => node.callMethod("GetKeyStatuses", request));
+        } catch (error) {
+          isDenied ||= error instanceof ApiError && error.status === "permission_denied";
+          throw error;
+        }
+      });
+      if (isDenied && outcome !== "completed") return undefined;
     }
+    return this.#fetchPaymentKeyStatus(account, payment.idempotencyKey);
   }
 
   async #fetchPaymentKeyStatus(account: string, key: string): Promise<KeyStatus["status"]> {

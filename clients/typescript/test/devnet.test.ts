@@ -4,7 +4,7 @@ import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
-import { createServer } from "node:http";
+import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -641,6 +641,19 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     const legs = [higherAddress, payeeAddress].map((from: string) => ({ ...refund, from }));
     const { status } = await limited.cancelPayment("limited-swap", { type: "settlement", legs }, [payee]);
     assert.equal(status, "canceled");
+
+    // A proxy is the second endpoint that confirms the follower's unproven values.
+    const alias = {
+      ...endpoints[0]!,
+      url: await startProxy(context, endpoints[0]!.url, "GetState", () => {}),
+    };
+    const failedServer = createServer((request: IncomingMessage) => request.socket.destroy());
+    await once(failedServer.listen(0, "127.0.0.1"), "listening");
+    context.after(() => void failedServer.close());
+    const failed = { url: `http://127.0.0.1:${(failedServer.address() as AddressInfo).port}` };
+    const degraded = createClient([], { endpoints: [...endpoints, alias, failed], trustsNodeState: true });
+    const result = await degraded.cancelPayment("degraded-swap", { type: "settlement", legs }, [payee]);
+    assert.equal(result.status, "canceled");
   });
 
   await context.test("a repeated mint is paid under a limited token", async (context) => {

@@ -107,9 +107,10 @@ export async function startProxy(
   const server = createServer(async (request, response) => {
     const requestBody = await text(request);
     if (requestBody.length > PROXY_BODY_LIMIT) return void response.writeHead(413).end();
+    const { authorization } = request.headers;
     const upstream = await fetch(target + request.url, {
       method: "POST",
-      headers: { "Content-Type": "application/json" },
+      headers: { "Content-Type": "application/json", ...(authorization && { authorization }) },
       body: requestBody,
     }).catch(() => undefined);
     // A later test may kill the target while a request that its client abandoned is still open.
