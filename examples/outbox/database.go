@@ -24,9 +24,16 @@ const (
 	statusCanceled = "canceled"
 )
 
-// record is one row of the outbox. ID, Transfer and Key are written together and never change.
+// payer is the scope of an idempotency key. For any other, the same key is still open.
+type payer struct {
+	Genesis protocol.Hash    `json:"genesis"`
+	Account protocol.Address `json:"account"`
+}
+
+// record is one row of the outbox. ID, Payer, Transfer and Key are written together and never change.
 type record struct {
 	ID       string                  `json:"id"`
+	Payer    payer                   `json:"payer"`
 	Transfer protocol.Transfer       `json:"transfer"`
 	Key      protocol.IdempotencyKey `json:"idempotency_key"`
 	Status   string                  `json:"status"`

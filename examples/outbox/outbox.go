@@ -28,6 +28,32 @@ type outbox struct {
 	reportStep func(r *record, step string)
 }
 
+func (o *outbox) getPayer() payer {
+	return payer{o.ledger.GetGenesisHash(), o.signer.PublicKey().Address()}
+}
+
+// checkPayers refuses a run with another network or account than those of the pending records.
+func (o *outbox) checkPayers() error {
+	current := o.getPayer()
+	for _, r := range o.database.records {
+		if r.Status != statusPending {
+			continue
+		}
+		// Earlier builds stored no payer.
+		if r.Payer == (payer{}) {
+			r.Payer = current
+			if transaction, err := protocol.DecodeTransaction(r.Transaction); err == nil {
+				body := transaction.Body()
+				r.Payer = payer{body.Genesis, body.Signers[0].Address()}
+			}
+		}
+		if r.Payer != current {
+			return fmt.Errorf("payment %q is pending for account %s with genesis %s, which -key and -genesis must select", r.ID, r.Payer.Account, r.Payer.Genesis)
+		}
+	}
+	return nil
+}
+
 // addPayment ignores a payment that the database already has, in any letter case of id.
 func (o *outbox) addPayment(id string, transfer protocol.Transfer) error {
 	if index := slices.IndexFunc(o.database.records, func(r *record) bool { return strings.EqualFold(r.ID, id) }); index >= 0 {
@@ -36,7 +62,10 @@ func (o *outbox) addPayment(id string, transfer protocol.Transfer) error {
 		}
 		return nil
 	}
-	added := &record{ID: id, Transfer: transfer, Key: o.nextKey, Status: statusPending}
+	if err := o.checkPayers(); err != nil {
+		return err
+	}
+	added := &record{ID: id, Payer: o.getPayer(), Transfer: transfer, Key: o.nextKey, Status: statusPending}
 	o.nextKey.Index++
 	o.database.records = append(o.database.records, added)
 	return o.commitStep(added, "added")
@@ -52,6 +81,9 @@ func (o *outbox) commitStep(r *record, step string) error {
 
 // payPending stops at the first payment whose outcome is unknown. The next run continues there.
 func (o *outbox) payPending(ctx context.Context) error {
+	if err := o.checkPayers(); err != nil {
+		return err
+	}
 	for _, r := range o.database.records {
 		for r.Status == statusPending {
 			if err := o.advanceRecord(ctx, r); err != nil {

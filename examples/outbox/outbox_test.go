@@ -49,3 +49,23 @@ func TestDistantExpiryIsNotSubmittedAgain(t *testing.T) {
 	require.Equal(t, statusPending, o.database.records[0].Status)
 	require.Nil(t, o.database.records[0].Transaction)
 }
+
+func TestPendingRecordIsBoundToItsNetworkAndAccount(t *testing.T) {
+	o := startOutbox(t, protocol.RefusalUnknownSender, 2)
+	otherAccount, otherNetwork, pending := *o, *o, o.database.records[0]
+	otherAccount.signer = protocol.GenerateKey()
+	ledger, err := client.New(client.Config{Genesis: protocol.Hash{1}, Endpoints: []string{"127.0.0.1:0"}})
+	require.NoError(t, err)
+	ledger.Close()
+	otherNetwork.ledger = ledger
+	for range 2 {
+		require.ErrorContains(t, otherAccount.payPending(t.Context()), "is pending for account")
+		require.ErrorContains(t, otherNetwork.payPending(t.Context()), "is pending for account")
+		require.ErrorContains(t, otherNetwork.addPayment("fee", pending.Transfer), "is pending for account")
+		// The second iteration has a record of an earlier build, in which only the transaction names them.
+		require.NoError(t, o.signRecord(t.Context(), pending))
+		*pending = record{ID: pending.ID, Transfer: pending.Transfer, Key: pending.Key, Status: pending.Status, Transaction: pending.Transaction}
+	}
+	require.NoError(t, o.payPending(t.Context()))
+	require.Equal(t, statusPaid, pending.Status)
+}
