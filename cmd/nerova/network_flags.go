@@ -113,10 +113,10 @@ func (f *networkFlags) openClient() (*client.Client, error) {
 // applyEnvironment fills unset flags. The flag --home overrides the variables
 // that it replaces, or it would not select the network that it names.
 func (f *networkFlags) applyEnvironment() {
-	f.tokenFile = cmp.Or(f.tokenFile, os.Getenv("NEROVA_TOKEN_FILE"))
 	if f.home != "" {
 		return
 	}
+	f.tokenFile = cmp.Or(f.tokenFile, os.Getenv("NEROVA_TOKEN_FILE"))
 	f.home = os.Getenv("NEROVA_HOME")
 	f.genesis = cmp.Or(f.genesis, os.Getenv("NEROVA_GENESIS"))
 	f.caFile = cmp.Or(f.caFile, os.Getenv("NEROVA_CA_FILE"))
@@ -151,6 +151,7 @@ func (f *networkFlags) applyHome() error {
 	if _, err := os.Stat(tokenPath); err == nil && slices.Equal(f.nodes, ownNode) {
 		f.tokenFile = cmp.Or(f.tokenFile, tokenPath)
 	}
+	f.tokenFile = cmp.Or(f.tokenFile, os.Getenv("NEROVA_TOKEN_FILE"))
 	return err
 }
 
