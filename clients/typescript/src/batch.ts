@@ -5,7 +5,7 @@ import { fetchState } from "./current-state.js";
 import { ApiError, OutcomeUnknownError, requireValid } from "./errors.js";
 import { findExecutedIds } from "./expiry.js";
 import { waitForReceipt } from "./lookup.js";
-import type { NodePool } from "./nodes.js";
+import { AttemptTimeoutError, type NodePool } from "./nodes.js";
 import { verifyReceiptMessage } from "./receipt.js";
 import type { Outcome, Submission } from "./submission.js";
 import { getExpiryMs } from "./transaction.js";
@@ -13,6 +13,8 @@ import { getExpiryMs } from "./transaction.js";
 // In base64, a request stays below 1 MiB, the default limit of nginx.
 const MAX_REQUEST_BYTES = 750_000;
 const MAX_REQUEST_ENTRIES = 2048;
+/** After a timeout, which a slow link causes, requests have at most this fraction of both limits. */
+const SMALL_REQUEST_FRACTION = 1 / 4;
 /** How long after it is sent a request can be admitted, in block time. */
 const ADMISSION_WINDOW_MS = 6_000n;
 
@@ -20,7 +22,19 @@ export async function runSubmissions(pool: NodePool, submissions: Submission[]):
   const startHeight = submissions.every(({ options }) => options.isFirstSubmission)
     ? pool.verifiedHeight
     : 0n;
-  await Promise.all(splitIntoRequests(submissions).map((request) => runRequest(pool, request)));
+  let previousResponse: Promise<unknown> = Promise.resolve();
+  // Each small request waits only for a response to the previous one, whose outcomes may take until their expiry.
+  const enqueueRequest = (request: Submission[]): Promise<unknown> => {
+    const turn = previousResponse;
+    let reportResponse!: () => void;
+    previousResponse = new Promise<void>((resolve) => (reportResponse = resolve));
+    return turn.then(() => runRequest(pool, request, reportResponse)).finally(reportResponse);
+  };
+  await Promise.all(
+    splitIntoRequests(submissions).map(async (request) =>
+      Promise.all((await runRequest(pool, request)).map(enqueueRequest)),
+    ),
+  );
   await proveExpiries(pool, submissions, startHeight);
   return submissions.map(({ outcome }) => outcome!);
 }
@@ -47,12 +61,15 @@ async function proveExpiries(pool: NodePool, submissions: Submission[], afterHei
       : submission.expiryClaim;
 }
 
-function splitIntoRequests(submissions: Submission[]): Submission[][] {
+function splitIntoRequests(submissions: Submission[], fraction = 1): Submission[][] {
   const requests: Submission[][] = [];
   let byteCount = Infinity;
   for (const submission of submissions) {
     byteCount += submission.transaction.length;
-    if (byteCount > MAX_REQUEST_BYTES || requests.at(-1)!.length === MAX_REQUEST_ENTRIES) {
+    if (
+      byteCount > fraction * MAX_REQUEST_BYTES ||
+      requests.at(-1)!.length === fraction * MAX_REQUEST_ENTRIES
+    ) {
       requests.push([]);
       byteCount = submission.transaction.length;
     }
@@ -61,7 +78,13 @@ function splitIntoRequests(submissions: Submission[]): Submission[][] {
   return requests;
 }
 
-async function runRequest(pool: NodePool, submissions: Submission[]): Promise<void> {
+/** Sets every outcome, unless a large request times out. It then returns the small requests that replace it. */
+async function runRequest(
+  pool: NodePool,
+  submissions: Submission[],
+  reportResponse?: () => void,
+): Promise<Submission[][]> {
+  let smallRequests: Submission[][] = [];
   const listPending = () => submissions.filter((submission) => !submission.outcome);
   const silentEndpoints = new Set<string>();
   let attemptCount = 0;
@@ -80,7 +103,15 @@ async function runRequest(pool: NodePool, submissions: Submission[]): Promise<vo
       const pending = listPending();
       const timeMs = pool.clock.estimateTimeMs();
       silentEndpoints.add(node.endpoint);
-      const outcomes = await sendCopies(pool, node, pending, timeMs && timeMs + ADMISSION_WINDOW_MS);
+      const outcomes = await sendCopies(pool, node, pending, timeMs && timeMs + ADMISSION_WINDOW_MS).catch(
+        (error: unknown) => {
+          const parts = splitIntoRequests(pending, SMALL_REQUEST_FRACTION);
+          if (!(error instanceof AttemptTimeoutError) || parts.length === 1) throw error;
+          smallRequests = parts;
+        },
+      );
+      if (!outcomes) return;
+      reportResponse?.();
       silentEndpoints.delete(node.endpoint);
       for (const block of outcomes.blocks ?? []) await recordReceipts(pool, node, block, pending);
       await recordRefusals(pool, node, outcomes, pending, verified);
@@ -95,7 +126,9 @@ async function runRequest(pool: NodePool, submissions: Submission[]): Promise<vo
       throw new Error(`${node.endpoint} returned no final outcome`);
     })
     .catch((error: unknown) => error);
-  for (const submission of submissions) submission.outcome = submission.getFinalOutcome(failure);
+  if (smallRequests.length === 0)
+    for (const submission of submissions) submission.outcome = submission.getFinalOutcome(failure);
+  return smallRequests;
 }
 
 /** A node that proves no state, as without a quorum, still returns its stored receipts. */

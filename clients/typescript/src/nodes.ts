@@ -38,6 +38,8 @@ interface PoolOptions {
 /** A node's latest header is too old, but a retry may get a recent one. */
 class OutdatedStateError extends VerificationError {}
 
+export class AttemptTimeoutError extends Error {}
+
 export class NodePool {
   readonly clock = new BlockClock();
   readonly #options: PoolOptions;
@@ -191,7 +193,7 @@ export class NodePool {
     const attempt = new AbortController();
     const limitMs = Math.min(timeoutMs, Math.max(1, Math.ceil(deadline - performance.now())));
     const timer = setTimeout(
-      () => attempt.abort(new Error(`${url} did not answer within ${limitMs} ms`)),
+      () => attempt.abort(new AttemptTimeoutError(`${url} did not answer within ${limitMs} ms`)),
       limitMs,
     );
     const stopWatching =

@@ -449,3 +449,24 @@ test("a statement omits the reference that releases 3 and 4 reject", async (cont
   const client = createClient(network, [await network.startNode({ latest }, { GetStatement })]);
   assert.equal((await client.getStatement({ address, reference: "rent" })).next.height, 8n);
 });
+
+test("a batch that times out is sent again in small requests", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  const SubmitBatch = ({ transactions }: Record<string, { length: number }>) => {
+    if (transactions!.length > 512) return new Promise<object>(() => {});
+    const refusals = Array.from(transactions!, (_, index) => ({
+      code: "feature_not_active",
+      node_height: "7",
+      entry_index: `${index}`,
+    }));
+    return { outcomes: { refusals } };
+  };
+  const client = createClient(network, [await network.startNode({ latest }, { SubmitBatch })], {
+    attemptTimeoutMs: 1000,
+    timeoutMs: 30_000,
+  });
+  const transaction = await client.signTransaction({ ...transfer, reference: "rent" }, [payer]);
+  for (const outcome of await client.submitBatch(Array(600).fill(transaction)))
+    assert.match(`${outcome}`, /feature_not_active/);
+});
