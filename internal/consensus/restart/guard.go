@@ -104,10 +104,15 @@ func (g *Guard) HandleHelloReply(now time.Duration, sender protocol.PublicKey, r
 	}
 	// Every reply follows this process's start, so the lowest suffices. A false height
 	// must not keep its sender from counting once that is repaired.
-	if height, hasReplied := g.replyHeights[sender]; !hasReplied || reply.Height < height {
+	height, hasReplied := g.replyHeights[sender]
+	if !hasReplied || reply.Height < height {
 		g.replyHeights[sender] = reply.Height
 	}
 	if vote := reply.LastVote; vote != nil && g.config.Key.Verify(vote.ComputeDigest(g.config.Genesis), vote.Signature) {
+		// The handshake does not bound the votes of an abandoned chain, which a peer returns at its first contact.
+		if g.isOverridden && !hasReplied && !g.config.Signer.Covers(vote.Ballot) {
+			g.maxForgottenHeight = max(g.maxForgottenHeight, vote.Height)
+		}
 		effects = g.HandleOwnBallot(vote.Ballot)
 	}
 	return append(effects, effect.Wake{At: now})
@@ -117,7 +122,7 @@ func (g *Guard) HandleHelloReply(now time.Duration, sender protocol.PublicKey, r
 func (g *Guard) HandleOwnBallot(ballot protocol.Ballot) effect.List {
 	switch {
 	case g.config.Signer.Covers(ballot):
-	case g.isComplete && ballot.Height > g.maxForgottenHeight:
+	case ballot.Height > g.GetMaxForgottenHeight():
 		return effect.List{effect.Halt{Mode: nodeinfo.ModeDuplicateKey, Reason: fmt.Sprintf(
 			"another process signed a %s at height %d, round %d with this node's key", ballot.Type, ballot.Height, ballot.Round)}}
 	case g.isOverridden && ballot.CompareStep(g.forgottenBallot) > 0:
