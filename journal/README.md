@@ -143,15 +143,20 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Bugs
 
+- [abandoned-lock-halts-network](abandoned-lock-halts-network.md): A lock from an abandoned chain halted the network.
+- [abandoned-votes-cause-duplicate-key](abandoned-votes-cause-duplicate-key.md): Votes of an abandoned chain stopped validators as duplicates.
 - [announced-local-addresses](announced-local-addresses.md): A validator could make every node dial that node's own services.
 - [approval-paid-early](approval-paid-early.md): An approval paid before its start.
+- [approval-refused-paid-id](approval-refused-paid-id.md): `approval create` refused an ID that was already paid.
 - [approval-reported-twice](approval-reported-twice.md): Two runs of one approval both report a new payment.
 - [approvals-of-replaced-keys](approvals-of-replaced-keys.md): Approvals survive the replacement of a governance key.
 - [archive-behind-a-snapshot](archive-behind-a-snapshot.md): An archive stalls once its only seed has loaded a snapshot.
 - [archive-restore-transitions](archive-restore-transitions.md): A damaged transition file kept an archive from restoring.
 - [archived-blocks-overwritten](archived-blocks-overwritten.md): Pruning overwrote archived blocks after a restore.
 - [authority-certificate-home-commands](authority-certificate-home-commands.md): Commands with `--home` rejected an authority's certificate.
+- [backfill-stopped-above-surviving-blocks](backfill-stopped-above-surviving-blocks.md): A backfill stopped above the oldest surviving blocks.
 - [backup-linked-damage](backup-linked-damage.md): An incremental backup linked a damaged file.
+- [backup-omitted-unarchived-blocks](backup-omitted-unarchived-blocks.md): A backup omitted the unarchived block files.
 - [backup-was-not-verified](backup-was-not-verified.md): `backup` succeeded although `restore` refused its result.
 - [begun-file-paid-respelled-id](begun-file-paid-respelled-id.md): A begun file paid a respelled copy of its ID.
 - [burn-took-oldest-amount](burn-took-oldest-amount.md): `burn-frozen` took the oldest approved amount.
@@ -164,22 +169,28 @@ One entry for each design decision: the problem, the options with their numbers,
 - [clock-step-stops-payments](clock-step-stops-payments.md): A step of a needed validator's clock stopped payments for up to 45 s.
 - [close-missed-status](close-missed-status.md): `Close` did not end `GetStatus`.
 - [concurrent-client-files](concurrent-client-files.md): Concurrent commands lost a signature, a receipt or results.
+- [concurrent-restart-questions](concurrent-restart-questions.md): can-restart approved three operators at once.
 - [concurrent-set-changes](concurrent-set-changes.md): Two safe changes of the validator set halted the network.
 - [csv-ambiguous-amounts](csv-ambiguous-amounts.md): Files with two readings paid wrong amounts.
 - [csv-truncated-row](csv-truncated-row.md): A file that was cut off inside its last row was paid.
 - [damaged-states-deadlock](damaged-states-deadlock.md): Validators with different damaged pages waited for each other.
 - [dashboard-shows-old-votes](dashboard-shows-old-votes.md): The dashboard showed old votes and readiness as current.
 - [denied-entry-stopped-failover](denied-entry-stopped-failover.md): A token's denial at one node ended a submission.
+- [earlier-build-left-release-4-key](earlier-build-left-release-4-key.md): Release 4 paid an ID although this build had reported it closed.
 - [early-submission-reported-unknown](early-submission-reported-unknown.md): An early `transaction submit` said that the transaction may be committed.
 - [emptied-account-cancels-throttled](emptied-account-cancels-throttled.md): A payment file that emptied its account ran at 100 rows a second.
+- [empty-node-replayed-pruned-blocks](empty-node-replayed-pruned-blocks.md): An empty node replayed pruned blocks instead of loading a snapshot.
 - [enacted-proposal-status](enacted-proposal-status.md): An enacted proposal was reported as closed.
 - [ended-call-reported-as-server-error](ended-call-reported-as-server-error.md): A call that ended before its handler got HTTP status 500.
 - [error-reply-size](error-reply-size.md): Error replies took memory outside the budget.
 - [external-signature-omitted-cancel](external-signature-omitted-cancel.md): An external signature left release 4's key open.
 - [failed-lookup-refuses-all-waiters](failed-lookup-refuses-all-waiters.md): One failed receipt lookup ended the wait of every client.
+- [failed-node-hid-a-token-limit](failed-node-hid-a-token-limit.md): A failed node hid the success of a settlement's cancel.
 - [failure-receipt-blocked-repetition](failure-receipt-blocked-repetition.md): A failure receipt blocked the repetition of a payment.
 - [false-expiry](false-expiry.md): A false expiry was believed.
 - [file-hid-double-payment](file-hid-double-payment.md): A payment file did not report a row that release 4 had paid too.
+- [follower-hides-clock-skew](follower-hides-clock-skew.md): A follower reported no clock skew.
+- [follower-relays-to-isolated-seed](follower-relays-to-isolated-seed.md): A follower relayed payments only to a seed that was cut off.
 - [follower-signing-status](follower-signing-status.md): The quorum check counted a follower that could not sign.
 - [founder-declines-offers](founder-declines-offers.md): A founder that lost its data declined every offer of transitions.
 - [full-validator-served-no-blocks](full-validator-served-no-blocks.md): A full validator served no blocks to the archive that it waited for.
@@ -187,14 +198,19 @@ One entry for each design decision: the problem, the options with their numbers,
 - [greedy-clients-exhaust-budgets](greedy-clients-exhaust-budgets.md): A few clients together left no memory or connection for the others.
 - [handshake-flood-evicts-peers](handshake-flood-evicts-peers.md): A flood of connections evicted the handshakes of validators.
 - [home-unlocked-while-waiting-for-space](home-unlocked-while-waiting-for-space.md): A node that waited for space under its mark released its home.
+- [hung-validator-counts-as-live](hung-validator-counts-as-live.md): A hung validator counted as live throughout a halt.
 - [inactive-feature-refusal-withheld](inactive-feature-refusal-withheld.md): The refusal of an inactive feature was withheld until the expiry.
 - [incomplete-backup-and-restore-checks](incomplete-backup-and-restore-checks.md): Backup and restore omitted three checks.
 - [incomplete-backup-verified](incomplete-backup-verified.md): A backup that had lost its newest blocks verified.
 - [interrupted-tail-repair](interrupted-tail-repair.md): An interrupted repair dropped the newest block file.
+- [isolated-validator-never-snapshots](isolated-validator-never-snapshots.md): A validator that was removed during a partition never caught up.
 - [issuer-cancels-count-as-unfunded](issuer-cancels-count-as-unfunded.md): An issuer's cancels were limited to 100 a second.
 - [json-block-part-size](json-block-part-size.md): JSON parts of a block exceeded max_message_size.
+- [lagging-node-hid-a-denial](lagging-node-hid-a-denial.md): A lagging node hid that the others deny a block stream.
+- [large-reads-on-a-slow-link](large-reads-on-a-slow-link.md): Large reads of the Go client never completed on a slow link.
 - [last-row-after-conflict](last-row-after-conflict.md): A file sent its last row after a conflict.
 - [late-proposer-keeps-its-block-size](late-proposer-keeps-its-block-size.md): An overloaded proposer kept its block size after missing its round.
+- [limited-token-could-not-cancel-settlement](limited-token-could-not-cancel-settlement.md): A limited token could not cancel a settlement that it owned.
 - [limited-token-expiry-hidden](limited-token-expiry-hidden.md): A limited token expired without notice.
 - [limited-token-fails-stream](limited-token-fails-stream.md): One excluded transaction failed a limited token's other payments.
 - [limits-without-a-fix](limits-without-a-fix.md): Limits that have no fix.
@@ -207,12 +223,14 @@ One entry for each design decision: the problem, the options with their numbers,
 - [migration-omitted-rows](migration-omitted-rows.md): A migration omitted an unpaid row, or exported an invalid ID.
 - [minority-clocks-set-block-time](minority-clocks-set-block-time.md): Wrong clocks on less than a quorum committed a wrong block time.
 - [missing-home-files](missing-home-files.md): A node could not start after a disk replacement, or survive a repair beside a bad tokens file.
+- [missing-link-defeated-pause](missing-link-defeated-pause.md): One missing link defeated the pause of payments.
 - [needless-fchown](needless-fchown.md): A needless fchown stopped the node.
 - [new-credentials-refused](new-credentials-refused.md): A new token or certificate did not work at once.
 - [offline-files-left-release-4-key](offline-files-left-release-4-key.md): Release 4 paid an ID that offline signers had paid or canceled.
 - [old-state-accepted](old-state-accepted.md): Clients accepted old state as current.
 - [open-id-reported-canceled](open-id-reported-canceled.md): The published release 5 reported an open ID as canceled.
 - [outbox-limited-token](outbox-limited-token.md): The outbox could not resolve a record under a limited token.
+- [outbox-on-another-network](outbox-on-another-network.md): The outbox recorded a paid row as canceled on another network.
 - [outgoing-quorum-proves-freshness](outgoing-quorum-proves-freshness.md): An outgoing quorum could prove a state current.
 - [override-lowers-mark](override-lowers-mark.md): `fence override` erased the proof of later blocks.
 - [override-with-read-only-mark](override-with-read-only-mark.md): A fence override had no effect with a read-only mark.
@@ -224,6 +242,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [pending-restore-overwrote-blocks](pending-restore-overwrote-blocks.md): A pending restore overwrote live blocks at an upgrade.
 - [permanent-state-of-one-client](permanent-state-of-one-client.md): One client can add about 40 GB of permanent state a day.
 - [plain-key-conflict](plain-key-conflict.md): --idempotency-key reported other contents as an earlier payment.
+- [pruned-holder-did-not-resume-network](pruned-holder-did-not-resume-network.md): One pruned copy of the latest blocks did not resume the network.
 - [pruning-without-a-verified-copy](pruning-without-a-verified-copy.md): Pruning deleted blocks of which no verified copy existed.
 - [published-release-5-draft-refused](published-release-5-draft-refused.md): Transaction files of the published release 5 were refused.
 - [pulls-fill-a-slow-link](pulls-fill-a-slow-link.md): Segment pulls filled the slow link of a needed validator.
@@ -231,6 +250,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [read-error-disowned-blocks](read-error-disowned-blocks.md): A transient read error made a node disown its older blocks.
 - [readmitted-validator-governance](readmitted-validator-governance.md): Admitting a key again returned its governance to the voting key.
 - [ready-while-paused](ready-while-paused.md): /readyz passed on a node that refused every payment.
+- [rebuild-kept-disk-space](rebuild-kept-disk-space.md): A rebuild of the state kept disk space that the node needed.
 - [receipt-lookups-charged-wrongly](receipt-lookups-charged-wrongly.md): Receipt lookups were free while pending, and delayed payments once answered.
 - [recovering-node-taken-for-release-3](recovering-node-taken-for-release-3.md): A recovering node was taken for release 3.
 - [recovering-nodes-exchange-no-blocks](recovering-nodes-exchange-no-blocks.md): Recovering nodes did not exchange their last blocks.
@@ -244,6 +264,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [repeated-mint-consumed](repeated-mint-consumed.md): A repeated mint read as consumed under a limited token.
 - [repeated-payment-hang](repeated-payment-hang.md): One failed node made a repeated payment hang.
 - [repeated-restore](repeated-restore.md): A repeated restore named the wrong previous files.
+- [restart-forgot-confirmed-clock](restart-forgot-confirmed-clock.md): A restart forgot the confirmed clock.
 - [restart-of-unreachable-validator](restart-of-unreachable-validator.md): `can-restart` kept no reserve for an unreachable validator.
 - [restore-accepted-abandoned-chain](restore-accepted-abandoned-chain.md): A restore installed an abandoned chain, and the node hung.
 - [restore-dropped-archive-history](restore-dropped-archive-history.md): A restore removed an archive's old blocks.
@@ -254,10 +275,13 @@ One entry for each design decision: the problem, the options with their numbers,
 - [retired-set-outranks-transition](retired-set-outranks-transition.md): One header of a retired quorum outranked the correct transition.
 - [revoked-token-returns-after-rollback](revoked-token-returns-after-rollback.md): A token of release 4 worked again after a revocation by release 3.
 - [rollback-pruning-reported-as-damage](rollback-pruning-reported-as-damage.md): Pruning during a rollback was reported as damage.
+- [rotation-to-unreachable-node](rotation-to-unreachable-node.md): A rotation to a node that reached only its seed halted the network.
 - [rows-sent-despite-checks](rows-sent-despite-checks.md): A payment file sent rows after a conflict or without funds.
+- [runtime-mark-and-overrides](runtime-mark-and-overrides.md): The mark in memory misjudged overrides.
 - [seed-clock-dropped-payments](seed-clock-dropped-payments.md): A seed whose clock was ahead dropped its follower's payments.
 - [seed-clock-stops-follower](seed-clock-stops-follower.md): A follower refused every client if the clock of its only seed was ahead.
 - [seed-follower-never-snapshots](seed-follower-never-snapshots.md): A follower that seeded another never loaded a snapshot.
+- [send-queues-outside-memory-budget](send-queues-outside-memory-budget.md): Send queues and caches could exceed the memory limit.
 - [settlement-cancel-left-release-4-key](settlement-cancel-left-release-4-key.md): A settlement's cancel left release 4's key open.
 - [settlement-of-new-payer](settlement-of-new-payer.md): A settlement of a new payer was never submitted.
 - [shared-range-conflict](shared-range-conflict.md): A reused key's conflict was missed in a shared range.
@@ -267,23 +291,34 @@ One entry for each design decision: the problem, the options with their numbers,
 - [skipped-round-cost](skipped-round-cost.md): A skipped round still cost an fsync and a message delay.
 - [slow-archive-fences-validator](slow-archive-fences-validator.md): A slow archive could fence a needed validator.
 - [slow-fsync-livelock](slow-fsync-livelock.md): No block committed if a needed validator's fsync took over 2 s.
+- [slow-link-starves-payments](slow-link-starves-payments.md): Few payments settled while the load exceeded a needed validator's link.
 - [slow-link-statement](slow-link-statement.md): A slow link never completed a page of a statement.
 - [slow-signer-never-paid](slow-signer-never-paid.md): A slow signer never paid a file.
+- [slow-snapshot-offers](slow-snapshot-offers.md): A node loaded no snapshot if every offer took over 3 s.
 - [snapshot-leases](snapshot-leases.md): Peers' leases could take every snapshot slot.
+- [stalled-seed-hides-network-height](stalled-seed-hides-network-height.md): A stalled seed kept a follower from loading a snapshot.
+- [stalled-signer-held-a-call](stalled-signer-held-a-call.md): A stalled signer held a payment call without end.
 - [statement-age-without-header](statement-age-without-header.md): The Go SDK accepted an outdated statement without a header.
 - [statement-search-cost](statement-search-cost.md): The search for a payment of release 4 slowed every payment, and missed mints.
 - [statement-search-oscillated](statement-search-oscillated.md): The search for a payment of release 4 missed the newest entry.
+- [stream-limit-bypassed-the-checkpoint](stream-limit-bypassed-the-checkpoint.md): A node's stream limit bypassed the client's checkpoint.
 - [stream-refusal-of-paid-transfer](stream-refusal-of-paid-transfer.md): A stream ended with a final refusal, and its transfer was paid.
 - [stream-stayed-at-slow-node](stream-stayed-at-slow-node.md): A block stream never left a slow node.
 - [submit-ignored-closed-keys](submit-ignored-closed-keys.md): `transaction submit` paid although a related key was closed.
+- [submit-required-a-proven-read](submit-required-a-proven-read.md): `transaction submit` failed without a proven read of the state.
 - [suspended-machine-old-state](suspended-machine-old-state.md): Old state counted as current after a suspension.
 - [suspension-after-power-loss](suspension-after-power-loss.md): Correct proposers were suspended after a power loss.
 - [timeouts-never-grow](timeouts-never-grow.md): Timeouts grew and shrank too slowly.
+- [token-stayed-expired](token-stayed-expired.md): A token stayed expired after the node's clock was corrected.
+- [token-variable-overrode-home](token-variable-overrode-home.md): `NEROVA_TOKEN_FILE` overrode the token of `--home`.
 - [total-row-with-address](total-row-with-address.md): A total row with an address was read as a payment.
 - [transient-read-errors](transient-read-errors.md): A transient read error erased the mark or halted the network.
 - [transient-state-read-error](transient-state-read-error.md): A transient read error on every validator halted the network.
+- [typescript-batch-on-a-slow-link](typescript-batch-on-a-slow-link.md): A full TypeScript batch got no outcome on a slow link.
 - [typescript-calls-never-ended](typescript-calls-never-ended.md): TypeScript calls skipped nodes and outlasted their timeout.
+- [typescript-failed-when-a-halt-ended](typescript-failed-when-a-halt-ended.md): TypeScript calls that had waited through a halt failed at its end.
 - [typescript-reconciliation-timeout](typescript-reconciliation-timeout.md): A long statement could not be reconciled in TypeScript.
+- [typescript-reference-at-release-4](typescript-reference-at-release-4.md): TypeScript could not search by reference at releases 3 and 4.
 - [typescript-rejected-genuine-receipts](typescript-rejected-genuine-receipts.md): Concurrent calls of a new TypeScript client rejected genuine receipts.
 - [typescript-slow-after-halt](typescript-slow-after-halt.md): A TypeScript client stayed unusable for a minute after a halt.
 - [typescript-stalled-response](typescript-stalled-response.md): A stalled response outlasted TypeScript's timeouts.
@@ -295,5 +330,6 @@ One entry for each design decision: the problem, the options with their numbers,
 - [unproven-refusals](unproven-refusals.md): Refusals without proof.
 - [unreadable-small-files](unreadable-small-files.md): An unreadable manifest or signer file ended every start.
 - [validator-knows-no-current-key](validator-knows-no-current-key.md): A validator that knew no current key never reconnected.
+- [verify-missed-lost-oldest-file](verify-missed-lost-oldest-file.md): `verify` passed an archive that had lost its oldest block file.
 - [wrong-account-recorded](wrong-account-recorded.md): One wrong --from made a key need the flag for ever.
 - [wrong-clock-empty-blocks](wrong-clock-empty-blocks.md): Only empty blocks committed if a needed validator's clock was wrong.
