@@ -13,6 +13,8 @@ import (
 const (
 	// staleDelay plus the block interval is the greatest age of a state that counts as current.
 	staleDelay = 4 * time.Second
+	// maxFollowerLag is the duration of the announced blocks that a current follower may still be downloading.
+	maxFollowerLag = 2 * time.Second
 	// A validator appears cut off once a block is overdue by maxBlockDelay, and it has heard at
 	// most half of the power within peerSilenceTimeout. See journal/client-failover.md.
 	maxBlockDelay      = 300 * time.Millisecond
@@ -69,7 +71,7 @@ func (p *Prober) ComputeAvailability(now time.Duration, conditions AvailabilityC
 	switch {
 	case v.ExceedsOneThird(func(index int) bool { return v.members[index].reportsDuplicate }):
 		availability = Availability{Mode: nodeinfo.ModeDuplicateKey, Reason: "peers are connected to another process with this node's key"}
-	case t.networkHeight > v.height:
+	case t.networkHeight > v.height && !p.isTrailingFollowerCurrent(now, conditions):
 		availability = Availability{Mode: nodeinfo.ModeCatchingUp, Reason: fmt.Sprintf("height is %d of %d", t.getHeadHeight(), t.networkHeight)}
 	case !v.IsValidator():
 		return p.computeFollowerAvailability(now, conditions)
@@ -81,6 +83,16 @@ func (p *Prober) ComputeAvailability(now time.Duration, conditions AvailabilityC
 	}
 	availability.IsCutOff = v.IsValidator() && now > t.progressAt+conditions.BlockInterval+maxBlockDelay && !v.hasHeardMajority(now-peerSilenceTimeout)
 	return availability, nil
+}
+
+// isTrailingFollowerCurrent allows for the round trip between the announcement of a block and its arrival.
+func (p *Prober) isTrailingFollowerCurrent(now time.Duration, conditions AvailabilityConditions) bool {
+	t := p.table
+	if t.current.IsValidator() || t.getHeadHeight() < t.minNetworkHeight || t.networkHeight-t.getHeadHeight() >= uint64(maxFollowerLag/conditions.BlockInterval) {
+		return false
+	}
+	availability, _ := p.computeFollowerAvailability(now, conditions)
+	return availability.CurrentUntil > now
 }
 
 func (v *View) hasHeardMajority(since time.Duration) bool {

@@ -223,3 +223,25 @@ func TestVoteThatAProposalIntentImpliesIsNotAcknowledged(t *testing.T) {
 	require.True(t, n.table.current.HasVotedAtParent(2))
 	require.Equal(t, wire.Bitmap{0b10}, n.PreparePrevote(n.now, 0))
 }
+
+func TestFollowerWithALeaseMayTrailByAFewShortBlocks(t *testing.T) {
+	for _, test := range []struct {
+		blockInterval time.Duration
+		seedHeight    uint64
+		leaseMs       uint32
+		expectedMode  nodeinfo.Mode
+	}{
+		{100 * time.Millisecond, 15, 4000, nodeinfo.ModeFollowing},
+		{100 * time.Millisecond, 15, 0, nodeinfo.ModeCatchingUp},
+		{100 * time.Millisecond, 30, 4000, nodeinfo.ModeCatchingUp},
+		{100 * time.Millisecond, math.MaxUint64, 4000, nodeinfo.ModeCatchingUp},
+		{time.Second, 12, 4000, nodeinfo.ModeCatchingUp},
+	} {
+		n := newProbedNode(t, 4, 5, 0)
+		n.HandleLease(n.now, n.getPeer(0), wire.Lease{Nonce: n.sendProbe(), Height: 10, DurationMs: test.leaseMs})
+		n.table.HandleStatus(n.now, n.getPeer(0), wire.Status{Height: test.seedHeight, Versions: []protocol.VersionDigest{{}}})
+		n.table.Advance(n.now, true, 0)
+		availability, _ := n.ComputeAvailability(n.now, AvailabilityConditions{BlockInterval: test.blockInterval, HasCommitted: true})
+		require.Equal(t, test.expectedMode, availability.Mode, "%+v", test)
+	}
+}
