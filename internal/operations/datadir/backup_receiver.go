@@ -46,6 +46,8 @@ func (b Backup) Receive(ctx context.Context, openStream func(request io.Reader) 
 	if b.BaseDirectory != "" {
 		if err := checkNetwork(b.BaseDirectory, b.Home); err != nil {
 			return 0, err
+		} else if !isBackup(b.BaseDirectory) {
+			return 0, fmt.Errorf("base %s is the home of a node, which modifies its files; name an earlier backup", b.BaseDirectory)
 		}
 		if r.request.KnownFiles, err = computeIntactFileDigests(config.BlocksDirectory(b.BaseDirectory), b.Progress); err != nil {
 			return 0, err

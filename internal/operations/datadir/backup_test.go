@@ -97,3 +97,22 @@ func TestBackupWithACopyOfTheKeyIsStillABackup(t *testing.T) {
 	require.True(t, isBackup(writeDataFiles(t, "../backup.json= ../node.key= blocks/1=1")))
 	require.False(t, isBackup(writeDataFiles(t, "../backup.json= ../node.key= signer/record=")), "a node has run in it")
 }
+
+func TestRestoreIgnoresAForeignDirectoryInABackup(t *testing.T) {
+	source := createPrunedNode(t)
+	backup, _ := source.writeBackup(t, Backup{})
+	require.NoError(t, os.MkdirAll(filepath.Join(config.BlocksDirectory(backup), ".snapshot", "daily"), 0o700))
+	home := source.createEmptyHome(t)
+	for range 2 {
+		_, err := Restore(t.Context(), backup, home, RestoreOptions{DeletesState: true})
+		require.NoError(t, err)
+	}
+}
+
+func TestHomeOfANodeIsRefusedAsTheBaseOfABackup(t *testing.T) {
+	source := createPrunedNode(t)
+	require.NoError(t, vfs.OS.MkdirAll(config.SignerDirectory(source.home)))
+	_, err := Backup{Home: source.home, BaseDirectory: source.home, Directory: t.TempDir()}.Receive(t.Context(),
+		func(io.Reader) (io.Reader, error) { return nil, io.ErrClosedPipe })
+	require.ErrorContains(t, err, "is the home of a node")
+}

@@ -130,12 +130,25 @@ func (p *restorePlan) ensureDiskSpace(ctx context.Context) error {
 	if err := p.verifyKeptBlocks(ctx, backup.StateHeight); err != nil {
 		return err
 	}
+	if err := privilege.RunAsCaller(p.checkFilesReadable); err != nil {
+		return err
+	}
 	// The manifest is the first name, so a node that starts after a crash finds no state.
 	names, err := listStoreFiles(stateDirectory)
 	for index := 0; index < len(names) && err == nil; index++ {
 		err = errors.Join(os.Remove(filepath.Join(stateDirectory, names[index])), vfs.OS.SyncDirectory(stateDirectory))
 	}
 	return err
+}
+
+// checkFilesReadable includes the files that verification ignores.
+func (p *restorePlan) checkFilesReadable() error {
+	for _, file := range p.files {
+		if _, err := computeFileDigest(file.sourcePath, file.size); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // stageFiles puts each store into a subdirectory of its destination. Symbolic links

@@ -30,6 +30,9 @@ const copyStepSize = 8 << 20
 func listStoreFiles(directory string) ([]string, error) {
 	names, err := vfs.OS.List(directory)
 	return slices.DeleteFunc(names, func(name string) bool {
+		if file, err := os.Stat(filepath.Join(directory, name)); err == nil && !file.Mode().IsRegular() {
+			return true // A file server may add directories such as .snapshot.
+		}
 		return slices.Contains([]string{vfs.LostAndFoundName, config.UnarchivedName, stagedName, incomingName}, name) ||
 			strings.HasPrefix(name, replacedName+".") || strings.HasSuffix(name, blocklog.DamagedSuffix)
 	}), err

@@ -74,8 +74,16 @@ func (n prunedNode) writeBackup(t *testing.T, backup Backup) (directory, copyPat
 	return backup.Directory, filepath.Join(backup.Directory, "data", "unarchived", n.name)
 }
 
+func (n prunedNode) createEmptyHome(t *testing.T) string {
+	t.Helper()
+	home := t.TempDir()
+	require.NoError(t, errors.Join(n.document.Save(config.GenesisPath(home)), keyfile.Create(config.KeyPath(home), protocol.GenerateKey()),
+		os.WriteFile(config.FilePath(home), []byte("[sync]\nallow_snapshots = true\n"), 0o600)))
+	return home
+}
+
 func TestBackupIncludesUnarchivedBlocks(t *testing.T) {
-	source, home := createPrunedNode(t), t.TempDir()
+	source := createPrunedNode(t)
 	base, basePath := source.writeBackup(t, Backup{})
 	require.FileExists(t, basePath)
 	backup, copyPath := source.writeBackup(t, Backup{BaseDirectory: base})
@@ -86,8 +94,7 @@ func TestBackupIncludesUnarchivedBlocks(t *testing.T) {
 	_, omittedPath := source.writeBackup(t, Backup{IsStateOnly: true})
 	require.NoFileExists(t, omittedPath)
 
-	require.NoError(t, errors.Join(source.document.Save(config.GenesisPath(home)), keyfile.Create(config.KeyPath(home), protocol.GenerateKey()),
-		os.WriteFile(config.FilePath(home), []byte("[sync]\nallow_snapshots = true\n"), 0o600)))
+	home := source.createEmptyHome(t)
 	restoreFiles := func() (contents []string) {
 		_, err := Restore(t.Context(), backup, home, RestoreOptions{})
 		require.NoError(t, err)

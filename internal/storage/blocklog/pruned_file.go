@@ -45,7 +45,8 @@ func ReadPruned[T any](l *Log, archiveDirectory string, height uint64, read func
 	files, err := l.ListPrunedFiles(archiveDirectory)
 	files = slices.DeleteFunc(files, func(file PrunedFile) bool { return file.FirstHeight > height })
 	for _, file := range files {
-		if file.FirstHeight < files[len(files)-1].FirstHeight {
+		// After a restore, an earlier file may extend beyond a later one.
+		if file.FirstHeight < files[len(files)-1].FirstHeight && file.FirstHeight+maxBlockFileRecords <= height {
 			continue
 		}
 		log, fileErr := file.Open()

@@ -66,6 +66,9 @@ func (s *Signer) BeginMove(destinationID string) (code string, err error) {
 	if len(id) != 2*moveDigestLength || id[moveDigestLength:] != record.computeMoveDigest(id[:moveDigestLength]) {
 		return "", fmt.Errorf("destination ID %q does not match signing record %s: check the ID, or copy and prepare the home again", destinationID, s.recordFile.path)
 	}
+	if ownID, err := s.readDestinationID(vfs.ReadOnly); err == nil && ownID == id {
+		return "", fmt.Errorf("the destination shares signing record %s, as after a copy of a symbolic link: start it without a move, or copy the link's target too", s.recordFile.path)
+	}
 	record.IsStale = true
 	return record.computeMoveDigest(id), s.storeRecord(record)
 }

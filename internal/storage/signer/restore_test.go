@@ -298,3 +298,12 @@ func TestCurrentBackupOfAStoppedNodeIsIntactInPlace(t *testing.T) {
 	inPlaceRestore{}.applyTo(t, fs, fs.Clone())
 	requireIntact(t, fs)
 }
+
+func TestMoveToAHomeThatSharesTheRecordIsRefused(t *testing.T) {
+	_, signer := createSigner(t)
+	destinationID, err := signer.PrepareMove()
+	require.NoError(t, err)
+	_, err = signer.BeginMove(destinationID)
+	require.ErrorContains(t, err, "shares signing record")
+	require.NoError(t, signBallot(signer, newPrevote(1)))
+}
