@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,7 +54,7 @@ func (p *pruner) advance(observed *observation) {
 	if p.Retention == nodeinfo.RetentionFixed {
 		err = p.pruneBelow(p.computeFirstRetainedHeight(), cmp.Or(p.ArchiveDirectory, p.UnarchivedDirectory))
 	}
-	if err = errors.Join(err, p.deleteProvenBlockFiles(observed), p.Log.UpdateRangeMarker()); err != nil {
+	if err = errors.Join(err, p.deleteProvenBlockFiles(observed), p.Log.UpdateRangeMarker()); err != nil && !errors.Is(err, context.Canceled) {
 		p.errorLog.Do(func() { p.Logger.Error("cannot prune blocks", "error", err) })
 	}
 }

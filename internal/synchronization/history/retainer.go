@@ -84,6 +84,9 @@ func (r *Retainer) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { r.prover.run(ctx) })
+	r.pruner.Prune = func(belowHeight uint64, directory string) error {
+		return r.pruneUntilCanceled(ctx, belowHeight, directory)
+	}
 	// Pruning waits for a backup, and the measurements must not.
 	workers.Go(func() { periodic.RunTask(ctx, tickInterval, func() { r.pruner.advance(r.latest.Load()) }) })
 	periodic.RunTask(ctx, tickInterval, func() {
@@ -92,6 +95,18 @@ func (r *Retainer) Run(ctx context.Context) {
 		}
 		r.announceStatus(r.latest.Load())
 	})
+}
+
+// pruneUntilCanceled prunes one block file at a time, because a move to a slow directory must not delay a stop.
+func (r *Retainer) pruneUntilCanceled(ctx context.Context, belowHeight uint64, directory string) error {
+	extents := r.config.Log.ListExtents()
+	for index := 1; index < len(extents) && extents[index].FirstHeight <= belowHeight && ctx.Err() == nil; index++ {
+		height := extents[index].FirstHeight
+		if err := r.config.Prune(height, directory); err != nil || r.config.Log.ListExtents()[0].FirstHeight < height {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 // GetStorage returns the latest measurement, which is immutable. It never waits.

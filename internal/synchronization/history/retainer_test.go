@@ -303,6 +303,24 @@ func TestOneValidatorCannotPausePaymentsOverAMissingLink(t *testing.T) {
 	})
 }
 
+func TestStopWaitsForOnlyOnePrunedFile(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		ctx, cancel := context.WithCancel(c.ctx)
+		defer cancel()
+		n := c.validators[0]
+		config, fileCount := n.config, len(n.log.ListExtents())
+		config.Retention, config.RetainedBlocks = nodeinfo.RetentionFixed, 1
+		config.Prune = func(belowHeight uint64, directory string) error {
+			cancel()
+			return n.log.Prune(belowHeight, directory)
+		}
+		retainer, err := NewRetainer(config)
+		require.NoError(c.t, err)
+		retainer.Run(ctx)
+		require.Len(c.t, n.log.ListExtents(), fileCount-1)
+	})
+}
+
 func TestSpaceFollowsTheVolume(t *testing.T) {
 	const gigabyte = 1_000_000_000
 	recommended := space{vfs.Volume{TotalSize: 1000 * gigabyte, AvailableSize: 400 * gigabyte}, 20 * gigabyte}
