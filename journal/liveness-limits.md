@@ -38,12 +38,24 @@ The whole suite has also run on further seeds. `TestScenariosPassOnOtherSeeds` r
 | `TestFaultyValidatorsSuspendNoCorrectOne/announce_early_to_next_proposer` | 4 | Six validators are close together. The seventh learns of a decision with its proposal, executes the block after that, and pauses its turns as lagging |
 | `TestMissingLinksCauseNoLinkStatesWhileEveryValidatorIsLinkedToAQuorum` | 3 | A validator with three missing links finds no quorum in `hasLinkedQuorum`, and sends link states. Blocks keep their interval. Why it finds none is not traced |
 | `TestOneIncidentSuspendsNoCorrectProposer/longer_round_trip` | 5 | A proposer whose messages take 450 ms longer fails round 0 twice in three turns, and is suspended |
+| `TestOneIncidentSuspendsNoCorrectProposer/partitions_of_1.5s` | 39 | Two of the three partitions fail rounds of one correct proposer, which is suspended |
+| `TestFaultyProposersAreSuspended/propose_without_offer` | 7 | No turn of the second faulty proposer gets more than two reports |
+| `TestFaultyProposersAreSuspended/forge_proposal` and `propose_late` | 13 | Not traced. The p99 is up to 4.6 s, against 2 s |
+| `TestEarlyTimeoutsEndNoRoundWhileAVoterHasNoOffer` | 9 | Two validators propose height 2, before any offer has begun, and split the prevotes |
+| `TestReceiptsStayFastWhenLinksFailInFiveRegions/asia_from_europe_at_0s` | 8 | After the cut, a validator on each side proposes, which fails one round. The p99 is 3.11 s, against 2.5 s |
+| `TestBlocksAdaptToTheSlowLinkOfANeededValidator` | 39 | The slow validator proposes ten of the first eleven blocks under load. The next proposer then sends the whole backlog, 19,281 payments |
+| `TestNetworkCommitsWhatASlowLinkCarries`, `TestVerySlowLinkKeepsTheGapBound` | 36 | Not traced. They settle 71% and 79% of what they require |
+| `TestSegmentThatEveryRelayWithholdsFailsNoRound` | 34 | Not traced. One round fails |
+| `TestBacklogOfAnOutageSettlesWithoutRefusals` | 39 | Not traced. The recovery takes 8.3 s, against 8 s |
+| `TestFirstTimeoutIncrementKeepsTheBound` | 36 | The set-up needs a second empty block, but a proposal commits |
+| `TestDelayedValidatorStopsAnsweringAndRecovers` | 32 | The test reads the status of a process that its set-up has just stopped for an upgrade |
+| `TestLateReplyWithForgottenPrecommitStopsVoting` | 11 | The validator first precommits in round 1, after the timeout that the test waits for. The test then uses its stopped process |
 
-Three failures were faults of their tests:
+These failures needed no such test:
 
 - `TestApprovedBurnOfAFrozenBalanceSucceedsOnce` required version 5 at 60 s, but its set-up draws the upgrades until 60 s, and on seed 2 the last came at 55 s. It now waits up to 20 s for the activation, and passes on seeds 0, 2 and 4.
 - `TestLateCertificateDoesNotSplitTheLeaderlessRound` showed its bug on four of eight seeds. It now runs eight.
-- `TestBurstIsNotRefusedDuringConcurrentCheckpoints` does not show its bug on seeds 4 and 5. It is unchanged.
+- `TestBurstIsNotRefusedDuringConcurrentCheckpoints` does not show its bug on seed 4, `TestBurstOverASlowLinkCausesNoEmptyBlock` on seed 34, and `TestProposerThatImitatesPartitionsIsSuspended` on seed 35. They are unchanged.
 
 ## Attempts under load and on slow hardware
 

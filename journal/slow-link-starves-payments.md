@@ -30,4 +30,4 @@ The simulator settles about 600 tx/s at 1 Mbit/s, 200 at 0.5 and 70 at 0.25, wit
 
 **What failed.** The pause alone stopped all payments at 0.5 Mbit/s: timeouts grew until each height counted as an outage, which lifts the block limit. Extending the threshold of an outage gave gaps of 15 s. Resetting the filter, clamping durations to its range, and stopping growth after a slow block each left gaps of 9 to 10 s there. Without the one retry of a probe, a ring of seven missed its latency limit.
 
-**What remains.** One to three heights fail before the link is recognized, and more below 1 Mbit/s, where settlement pauses for up to 40 s. `TestBurstOverASlowLinkCausesNoEmptyBlock` is still expected to fail. In a set of about 75 or more equal validators, too few propose within 30 heights for a slow link to be recognized.
+**What remains.** Usually one to three heights fail before the link is recognized, and more below 1 Mbit/s, where settlement pauses for up to 40 s. `TestBurstOverASlowLinkCausesNoEmptyBlock` is still expected to fail. In a set of about 75 or more equal validators, too few propose within 30 heights for a slow link to be recognized.

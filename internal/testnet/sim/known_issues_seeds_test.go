@@ -24,13 +24,27 @@ func TestScenariosPassOnOtherSeeds(t *testing.T) {
 		failingSeed     int
 		expectedMessage string
 	}{
+		{"TestBacklogOfAnOutageSettlesWithoutRefusals", 39, `is not less than "8s"`},
+		{"TestBlocksAdaptToTheSlowLinkOfANeededValidator", 39, "heights still fail"},
+		{"TestDelayedValidatorStopsAnsweringAndRecovers/release_2_clock_step_0s", 32, "at 35.000 s: runtime error"},
+		{"TestEarlyTimeoutsEndNoRoundWhileAVoterHasNoOffer", 9, "Should be zero"},
 		{"TestFaultyProposersAreSuspended/abandon_outline", 4, `is not less than "2s"`},
+		{"TestFaultyProposersAreSuspended/forge_proposal", 13, `is not less than "2s"`},
+		{"TestFaultyProposersAreSuspended/propose_late", 13, `is not less than "2s"`},
+		{"TestFaultyProposersAreSuspended/propose_without_offer", 7, "expected: 2"},
 		{"TestFaultyValidatorsSuspendNoCorrectOne/announce_early_to_next_proposer", 4, "withdrew their offers"},
+		{"TestFirstTimeoutIncrementKeepsTheBound", 36, "expected: 0xffff"},
 		{"TestFloodOfMoreThanABlockDisplacesNoPayment/3000", 1, `is not less than "1.7s"`},
+		{"TestLateReplyWithForgottenPrecommitStopsVoting", 11, "nil pointer dereference"},
 		{"TestMissingLinksCauseNoLinkStatesWhileEveryValidatorIsLinkedToAQuorum", 3, "Should be empty"},
+		{"TestNetworkCommitsWhatASlowLinkCarries", 36, `is not greater than "7000"`},
 		{"TestOneIncidentSuspendsNoCorrectProposer/longer_round_trip", 5, "is correct, but suspended"},
+		{"TestOneIncidentSuspendsNoCorrectProposer/partitions_of_1.5s", 39, "is correct, but suspended"},
+		{"TestReceiptsStayFastWhenLinksFailInFiveRegions/asia_from_europe_at_0s", 8, `is not less than "2.5s"`},
+		{"TestSegmentThatEveryRelayWithholdsFailsNoRound", 34, "Should be zero"},
 		{"TestSlowValidatorsThatBecomeNeededKeepTheGapBound", 1, `is not less than "2s"`},
 		{"TestTimeoutsAdaptToTheDiskOfANeededValidator/1.5s", 2, "round 0 still fails"},
+		{"TestVerySlowLinkKeepsTheGapBound", 36, `is not greater than "4000"`},
 		{"TestWronglySignedCopiesDelayNoOriginal", 1, "left out a transaction"},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
