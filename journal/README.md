@@ -301,6 +301,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [statement-age-without-header](statement-age-without-header.md): The Go SDK accepted an outdated statement without a header.
 - [statement-search-cost](statement-search-cost.md): The search for a payment of release 4 slowed every payment, and missed mints.
 - [statement-search-oscillated](statement-search-oscillated.md): The search for a payment of release 4 missed the newest entry.
+- [stop-waited-for-pruning](stop-waited-for-pruning.md): A stop waited until every due block file had moved.
 - [stream-limit-bypassed-the-checkpoint](stream-limit-bypassed-the-checkpoint.md): A node's stream limit bypassed the client's checkpoint.
 - [stream-refusal-of-paid-transfer](stream-refusal-of-paid-transfer.md): A stream ended with a final refusal, and its transfer was paid.
 - [stream-stayed-at-slow-node](stream-stayed-at-slow-node.md): A block stream never left a slow node.
@@ -312,6 +313,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [token-stayed-expired](token-stayed-expired.md): A token stayed expired after the node's clock was corrected.
 - [token-variable-overrode-home](token-variable-overrode-home.md): `NEROVA_TOKEN_FILE` overrode the token of `--home`.
 - [total-row-with-address](total-row-with-address.md): A total row with an address was read as a payment.
+- [trailing-follower-never-current](trailing-follower-never-current.md): A follower was never current if its round trip spanned two blocks.
 - [transient-read-errors](transient-read-errors.md): A transient read error erased the mark or halted the network.
 - [transient-state-read-error](transient-state-read-error.md): A transient read error on every validator halted the network.
 - [typescript-batch-on-a-slow-link](typescript-batch-on-a-slow-link.md): A full TypeScript batch got no outcome on a slow link.
@@ -325,6 +327,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [unarchived-blocks-not-served](unarchived-blocks-not-served.md): An archive could not fetch the blocks that peers kept for it.
 - [undecodable-request-lacks-refusal](undecodable-request-lacks-refusal.md): An undecodable request had no refusal detail.
 - [undetected-restores](undetected-restores.md): Restores that escaped the fence.
+- [unexpected-files-in-operations](unexpected-files-in-operations.md): Four operations assumed too much about their files.
 - [unmeasured-space-shortage](unmeasured-space-shortage.md): A quota ended the process, and other shortages closed the API in a loop.
 - [unproven-answers](unproven-answers.md): One node could falsify an answer that has no proof.
 - [unproven-refusals](unproven-refusals.md): Refusals without proof.

@@ -12,4 +12,4 @@
 
 TypeScript has no block streams and no halt tolerance: `timeoutMs` ends each of its reads.
 
-**Test.** `TestBlockStreamReportsADenialAlthoughANodeLags`.
+**Test.** `TestBlockStreamReportsADenialAlthoughANodeLags`. `TestBlockStreamReportsARejectedTokenAlthoughTwoNodesLag` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a cancel reports `canceled` for a settlement that release 4 paid before the owner's last 800 entries.
 
-**Tests.** `TestLimitedTokenCancelsASettlementWithAnotherFirstPayer`, and "a limited token reads state only with trustsNodeState" in TypeScript.
+**Tests.** `TestLimitedTokenCancelsASettlementWithAnotherFirstPayer`, and "a limited token reads state only with trustsNodeState" in TypeScript. `TestLimitedTokenDoesNotReportAPaidSettlementAsCanceled` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** A faulty validator can pause validators that lack several links. If no validator has links to enough of the low ones, none observes the shortage.
 
-**Test.** `TestPaymentsPauseDespiteMissingLinks` and `TestOneValidatorCannotPausePaymentsOverAMissingLink`.
+**Test.** `TestPaymentsPauseDespiteMissingLinks` and `TestOneValidatorCannotPausePaymentsOverAMissingLink`. `TestPaymentsPauseAlthoughNoValidatorObservesEnoughLowDisks` is expected to fail.

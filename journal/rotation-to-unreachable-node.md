@@ -12,4 +12,4 @@
 
 **What remains.** Followers that are a quorum by themselves, as when the whole set is replaced, are still assumed to reach each other. They have no reason to connect before the change.
 
-**Test.** `TestLastApprovalNeedsALinkFromTheFollowerToARemainingValidator`.
+**Test.** `TestLastApprovalNeedsALinkFromTheFollowerToARemainingValidator`. `TestLastApprovalNeedsLinksWithinAQuorumOfFollowers` is expected to fail.

@@ -16,4 +16,4 @@
 
 **Cost.** Two small files. A file system without birth times keeps the former behavior. If the clock steps back between a start and an override, the override may have to be repeated.
 
-**Test.** `TestImageOfAnOverriddenRecordIsDetectedWithoutAReboot`, `TestUpgradeAfterAbandonedBlocksIsNotFenced` and `TestRolledBackRecordCannotBeMoved`.
+**Test.** `TestImageOfAnOverriddenRecordIsDetectedWithoutAReboot`, `TestUpgradeAfterAbandonedBlocksIsNotFenced` and `TestRolledBackRecordCannotBeMoved`. `TestImageOfAnOverriddenRecordIsDetectedWithoutBirthTimes` is expected to fail.

@@ -18,4 +18,4 @@
 
 **What remains.** Candidates' bodies, received messages and the four blocks of the smallest catch-up window have no share of their own. They count toward the live heap, so the node refuses payments, but blocks near the 40 MiB limit can still exceed a heap of a few hundred MiB. A node cannot refuse a block that a quorum commits.
 
-**Tests.** `TestSendQueuesOfStalledPeersFitTheMemoryBudget`, `TestPeerThatDoesNotReadReleasesTheQueueBudget`, `TestCachesFitASmallMemoryLimit` and `TestDownloadWindowFitsASmallMemoryLimit`.
+**Tests.** `TestSendQueuesOfStalledPeersFitTheMemoryBudget`, `TestPeerThatDoesNotReadReleasesTheQueueBudget`, `TestCachesFitASmallMemoryLimit` and `TestDownloadWindowFitsASmallMemoryLimit`. `TestDownloadWindowOfLargeBlocksFitsTheHeap` is expected to fail.

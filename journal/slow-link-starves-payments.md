@@ -26,7 +26,7 @@ The simulator settles about 600 tx/s at 1 Mbit/s, 200 at 0.5 and 70 at 0.25, wit
 
 **Cost.** A paused validator proposes again up to 60 heights after its link recovers, and repairs a lost shard later until then. With three of four validators online, the rules for a bare quorum now apply: no reports of late blocks, and a sixth of the rate for serving catch-up. A node refuses sooner while its capacity is too low: on one of four seeds with a slow disk, 22,869 payments instead of 9,722, measured on a prototype.
 
-**Tests.** `TestNetworkCommitsWhatASlowLinkCarries` and `TestQuorumWithoutASpareVoterIsBare` fail without the fixes. `TestVerySlowLinkKeepsTheGapBound` fails with all but the bound on timeouts and the blocks of 125 units.
+**Tests.** `TestNetworkCommitsWhatASlowLinkCarries` and `TestQuorumWithoutASpareVoterIsBare` fail without the fixes. `TestVerySlowLinkKeepsTheGapBound` fails with all but the bound on timeouts and the blocks of 125 units. `TestSettlementContinuesWhenALinkBecomesVerySlow` and `TestSlowLinkIsRecognizedInALargeSet` are expected to fail.
 
 **What failed.** The pause alone stopped all payments at 0.5 Mbit/s: timeouts grew until each height counted as an outage, which lifts the block limit. Extending the threshold of an outage gave gaps of 15 s. Resetting the filter, clamping durations to its range, and stopping growth after a slow block each left gaps of 9 to 10 s there. Without the one retry of a probe, a ring of seven missed its latency limit.
 
