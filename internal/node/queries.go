@@ -18,6 +18,12 @@ func (n *Node) GetPoolOccupancy() (count, limit int) { return n.pool.GetOccupanc
 // GetSystem returns the system state after the last committed block.
 func (n *Node) GetSystem() *rules.System { return n.chain.Head().System }
 
+// GetHead returns the last committed header and the system state after it.
+func (n *Node) GetHead() (protocol.Header, *rules.System) {
+	head := n.chain.Head()
+	return head.Header, head.System
+}
+
 // GetLastHeader returns the last committed header.
 func (n *Node) GetLastHeader() *protocol.CertifiedHeader { return n.chain.Head().CertifiedHeader }
 

@@ -38,9 +38,15 @@ func (s *Synchronizer) GetStatus() nodeinfo.Status {
 
 // GetSystem returns the verified version and validator set, with the parameters of genesis.
 func (s *Synchronizer) GetSystem() *rules.System {
+	_, system := s.GetHead()
+	return system
+}
+
+// GetHead returns the last verified transition together with the result of GetSystem.
+func (s *Synchronizer) GetHead() (protocol.Header, *rules.System) {
 	history, _ := s.network.fetcher.GetHistory()
 	latest := history.GetLatest()
-	return &rules.System{
+	return latest.Header, &rules.System{
 		Genesis: s.genesis.Header.ComputeHash(), Version: latest.Header.NextVersion,
 		Validators: latest.NextValidators, NextValidators: latest.NextValidators, Parameters: s.document.Parameters,
 	}

@@ -29,6 +29,8 @@ type Backend interface {
 	GetHealth() nodeinfo.Health
 	GetStatus() nodeinfo.Status
 	GetSystem() *rules.System
+	// GetHead returns the last header together with the system state after it.
+	GetHead() (protocol.Header, *rules.System)
 	GetGenesis() protocol.Checkpoint
 	// GetLastHeader returns the header of the state that admission uses. It is
 	// called for every batch, and is updated before "expired" is delivered.

@@ -81,6 +81,16 @@ func TestBatchReturnsPartialOutcomesAtItsTimeout(t *testing.T) {
 	f.waitUntilMemoryIsReleased()
 }
 
+func TestUpgradeStatusNamesTheHeightOfItsSchedule(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	header := f.CommitBlock(apitest.BlockOptions{}).Header
+	f.node.SetBehavior(apitest.Behavior{StatusLag: 1})
+	status, err := f.service.GetUpgradeStatus(t.Context(), &nerovav1.GetUpgradeStatusRequest{})
+	require.NoError(t, err)
+	require.Equal(t, header.Height, status.GetHeight())
+}
+
 func TestUpgradeStatusTalliesTheLeadingDigest(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)

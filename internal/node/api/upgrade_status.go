@@ -12,13 +12,12 @@ import (
 
 // GetUpgradeStatus implements nerovav1connect.LedgerServiceHandler.
 func (s *service) GetUpgradeStatus(context.Context, *nerovav1.GetUpgradeStatusRequest) (*nerovav1.GetUpgradeStatusResponse, error) {
-	// In this order, system is at least as recent as the header.
 	status := s.backend.GetStatus()
-	system := s.backend.GetSystem()
+	header, system := s.backend.GetHead()
 	leading := system.SummarizeReadiness()
 	parameters, totalPower, requiredPower := system.Parameters, leading.TotalPower, leading.RequiredPower
 	response := &nerovav1.GetUpgradeStatusResponse{
-		GenesisHash: s.genesisHash, Height: status.Header.Height, IsCurrent: status.IsCurrent,
+		GenesisHash: s.genesisHash, Height: header.Height, IsCurrent: status.IsCurrent,
 		ActiveVersion: uint32(system.Version), NextVersion: uint32(leading.Version),
 		TotalPower: totalPower, ReadyPower: leading.Power,
 		RequiredPower: requiredPower, MissingPower: requiredPower - min(leading.Power, requiredPower),
@@ -27,8 +26,8 @@ func (s *service) GetUpgradeStatus(context.Context, *nerovav1.GetUpgradeStatusRe
 	if leading.Power > 0 {
 		response.RulesDigest = leading.Digest.String()
 	}
-	if system.Schedule.Height > status.Header.Height {
-		response.EstimatedTimeMs = status.Header.TimeMs + (system.Schedule.Height-status.Header.Height)*parameters.BlockIntervalMs
+	if system.Schedule.Height > header.Height {
+		response.EstimatedTimeMs = header.TimeMs + (system.Schedule.Height-header.Height)*parameters.BlockIntervalMs
 	}
 	return response, nil
 }

@@ -26,6 +26,8 @@ type Behavior struct {
 	IsCensoring bool
 	// Lag is subtracted from the height that the node reports and proves.
 	Lag int
+	// StatusLag is subtracted from the height of the status alone, as if that were cached.
+	StatusLag int
 	// EditOutcome modifies each outcome. The receipt and its header are copies.
 	EditOutcome func(*nodeinfo.Outcome)
 	// EditSystem modifies the result of GetSystem.
@@ -217,7 +219,7 @@ func (n *Node) GetStatus() nodeinfo.Status {
 	defer n.lock()()
 	return nodeinfo.Status{
 		Release: 3, Mode: cmp.Or(n.behavior.Mode, nodeinfo.ModeVoting), Reason: n.behavior.Reason,
-		IsCurrent: true, Header: n.getHeader(n.getHeight()).Header,
+		IsCurrent: true, Header: n.getHeader(n.getHeight() - n.behavior.StatusLag).Header,
 		Peers: []nodeinfo.Peer{{PublicKey: n.network.committee.Set.At(2).PublicKey, IsConnected: true}},
 	}
 }
@@ -239,6 +241,10 @@ func (n *Node) GetSystem() *rules.System {
 		n.behavior.EditSystem(system)
 	}
 	return system
+}
+
+func (n *Node) GetHead() (protocol.Header, *rules.System) {
+	return n.GetLastHeader().Header, n.GetSystem()
 }
 
 func (n *Node) GetGenesis() protocol.Checkpoint {
