@@ -332,6 +332,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [unproven-answers](unproven-answers.md): One node could falsify an answer that has no proof.
 - [unproven-refusals](unproven-refusals.md): Refusals without proof.
 - [unreadable-small-files](unreadable-small-files.md): An unreadable manifest or signer file ended every start.
+- [upgrade-status-mixed-heights](upgrade-status-mixed-heights.md): The upgrade status mixed two heights.
 - [validator-knows-no-current-key](validator-knows-no-current-key.md): A validator that knew no current key never reconnected.
 - [verify-missed-lost-oldest-file](verify-missed-lost-oldest-file.md): `verify` passed an archive that had lost its oldest block file.
 - [wrong-account-recorded](wrong-account-recorded.md): One wrong --from made a key need the flag for ever.

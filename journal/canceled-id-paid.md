@@ -6,7 +6,7 @@
 
 **Cause.** The cancel closed only the ID's new key.
 
-**Fix.** The command and `CancelPayment` also [cancel the old key](payments-across-releases.md), and report a payment that release 4 made before that. A cancel in a transaction file still closes only the ID's key, as a model that tested the clients showed: `TestRelease4AndOfflineSignersPayOnce` is expected to fail.
+**Fix.** The command and `CancelPayment` also [cancel the old key](payments-across-releases.md), and report a payment that release 4 made before that. A cancel in a transaction file needed [its own fix](offline-files-left-release-4-key.md).
 
 **Cost.** Two more transactions, or four for the asset's issuer, because the command does not name the payment's kind.
 
