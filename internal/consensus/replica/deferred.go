@@ -94,6 +94,12 @@ func (d *deferredMessages) dropMessage(sender *peers.Peer, index int) {
 	d.messages[sender] = slices.Delete(d.messages[sender], index, index+1)
 }
 
+func (d *deferredMessages) dropMessages(sender *peers.Peer) {
+	d.totalBulkSize -= d.bulkSizes[sender]
+	delete(d.messages, sender)
+	delete(d.bulkSizes, sender)
+}
+
 func (d *deferredMessages) addBulkSize(sender *peers.Peer, size int) {
 	d.bulkSizes[sender] += size
 	d.totalBulkSize += size
@@ -115,9 +121,7 @@ func computeBulkSize(message wire.Message) int {
 func (d *deferredMessages) replayMessages(handle func(*peers.Peer, wire.Message)) {
 	for _, sender := range d.listSenders() {
 		messages := d.messages[sender]
-		d.totalBulkSize -= d.bulkSizes[sender]
-		delete(d.messages, sender)
-		delete(d.bulkSizes, sender)
+		d.dropMessages(sender)
 		for _, message := range messages {
 			handle(sender, message)
 		}

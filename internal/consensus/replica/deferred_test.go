@@ -105,3 +105,16 @@ func TestOwnEarlyBatchReachesOwnBlock(t *testing.T) {
 type fixedClock struct{ Environment }
 
 func (fixedClock) Now() time.Duration { return 0 }
+
+func TestNewSessionDiscardsTheEarlyMessagesOfItsPeer(t *testing.T) {
+	f := newFixture(t)
+	f.answerHandshake("v1", "v2")
+	for _, name := range []string{"v1", "v2"} {
+		f.receiveMessage(name, wire.Vote{Vote: protocol.Vote{Ballot: protocol.Ballot{Height: 42, Type: protocol.VotePrecommit}}})
+	}
+	f.replica.HandlePeerChange(f.getKey("v1"), false)
+	f.answerHandshake("v1")
+	var senders []protocol.PublicKey
+	f.replica.deferred.replayMessages(func(sender *peers.Peer, _ wire.Message) { senders = append(senders, sender.Key()) })
+	require.Equal(t, []protocol.PublicKey{f.getKey("v2")}, senders)
+}
