@@ -10,12 +10,10 @@
 
 **Cost.** A peer whose name the operator maps to a local tunnel needs an entry in `peer.nodes`.
 
-**Private addresses.** Refusing all private addresses was rejected: consortia run on private networks, and a cloud's DNS resolves a public name to a private address for nodes in the same network, so correct validators would lose their links.
+**What remains.** A validator can still name a private address or a third party's host. A node cannot learn who answers at an address without dialing it. Refusing private addresses was rejected: consortia run on private networks, and a cloud's DNS resolves a public name to a private address for nodes in the same network, so correct validators would lose their links.
 
 A narrower rule fails in the same way. Permitting private addresses only in a wholly private network cuts those cloud links, and permitting the node's own subnets permits the hosts that most need protection. A correct validator that moved to a private address and a faulty one that names it sign the same record.
 
-Both arguments overlooked that either end dials. A validator now skips private addresses only if its own advertised host resolves to public ones alone, so a correct peer at a private address opens the link itself. In a cloud whose DNS gives private answers, the node's own name has one too, and nothing is skipped. Nor is it if the genesis has a private IP address, or if the lookup fails. The cost is an entry in `peer.nodes` where a firewall permits only the direction from the public to the private address.
+**A fix that was reverted.** Either end of a link dials, so we made a validator with only public addresses skip private ones, and relied on a correct peer to open the link. A model that tested this moved one validator from a private to a public address. It skipped every peer, and the peers knew only its old address, because a new one arrives only over a session. A network of three validators then committed no block. That is worse than an unsolicited handshake, and the moved node cannot distinguish its peers' addresses from those that a faulty validator names.
 
-**What remains.** A validator can still name a third party's public host. It can name any private address to a follower without a connected seed, and to the nodes of a private network. A node cannot learn who answers at an address without dialing it.
-
-**Tests.** `TestRemotePeerIsNotDialedAtALocalAddress`, `TestOnlyALocalNetworkOrTheOperatorPermitsLocalAddresses`, `TestRemotePeerIsNotDialedInAPrivateNetwork`, `TestNodeWithoutAPublicAddressDialsPrivateAddresses` and `TestPrivateGenesisOrTheOperatorPermitsPrivateAddresses`. `TestThirdPartyAddressIsNotDialed` is expected to fail.
+**Tests.** `TestRemotePeerIsNotDialedAtALocalAddress`, `TestOnlyALocalNetworkOrTheOperatorPermitsLocalAddresses`. `TestRemotePeerIsNotDialedInAPrivateNetwork` is expected to fail.

@@ -65,8 +65,7 @@ type Directory struct {
 	config    Config
 	publicKey protocol.PublicKey
 	// isNetworkLocal means that the validators are expected at loopback or link-local addresses.
-	isNetworkLocal   bool
-	isNetworkPrivate bool
+	isNetworkLocal bool
 
 	mutex      sync.Mutex
 	records    book
@@ -97,7 +96,6 @@ func New(settings Config) *Directory {
 	d := &Directory{
 		config: settings, publicKey: settings.Key.PublicKey(), records: records, committed: settings.GenesisCheckpoint,
 		configured: settings.Settings.Nodes, sessions: map[protocol.PublicKey]*rate.Limiter{}, isNetworkLocal: isNetworkLocal(settings),
-		isNetworkPrivate: isNetworkPrivate(settings),
 	}
 	d.renewOwnRecord()
 	return d
@@ -167,9 +165,7 @@ func (d *Directory) applyPeerList() {
 		peer := transport.Peer{PublicKey: key}
 		if isDialed {
 			peer.Address = cmp.Or(overrides[key], d.records[key].Address, d.config.GenesisAddresses[key])
-			if peer.IsRemote = overrides[key] == "" && d.isRemote(peer.Address); peer.IsRemote && !d.isNetworkPrivate && d.isValidator(d.publicKey) {
-				peer.OwnHost = getHost(d.config.Settings.AdvertisedAddress)
-			}
+			peer.IsRemote = overrides[key] == "" && d.isRemote(peer.Address)
 		}
 		peers = append(peers, peer)
 	}

@@ -27,16 +27,6 @@ func isNetworkLocal(settings Config) bool {
 	return (localCount > 0 && localCount == addressCount) || netaddress.IsLocal(getHost(settings.Settings.AdvertisedAddress))
 }
 
-// isNetworkPrivate reports whether the founders have accepted a private IP address in the genesis.
-func isNetworkPrivate(settings Config) bool {
-	for _, address := range settings.GenesisAddresses {
-		if netaddress.IsPrivate(getHost(address)) {
-			return true
-		}
-	}
-	return false
-}
-
 // isRemote reports whether an address that a peer chose must not lead to this machine's own
 // services. The node's own host name may, because many systems resolve it to a loopback address.
 func (d *Directory) isRemote(address string) bool {

@@ -47,26 +47,3 @@ func TestOnlyALocalNetworkOrTheOperatorPermitsLocalAddresses(t *testing.T) {
 		require.Equal(t, test.isRemote, recorder.isRemote[peer], "%+v", test)
 	}
 }
-
-type peerListRecorder struct {
-	Network
-	peers []transport.Peer
-}
-
-func (r *peerListRecorder) SetPeers(peers []transport.Peer) { r.peers = peers }
-
-func TestPrivateGenesisOrTheOperatorPermitsPrivateAddresses(t *testing.T) {
-	nodes, validators := createNodes(t, 2, 2)
-	own, peer := nodes[0], nodes[1].publicKey
-	for _, test := range []struct{ peerAddress, override, expectedOwnHost string }{
-		{"peer.test:2", "", "own.test"}, {"10.0.0.1:2", "", ""}, {"peer.test:2", "10.0.0.1:2", ""},
-	} {
-		recorder := &peerListRecorder{}
-		New(Config{
-			Key: own.key, FS: own.fs, Path: bookPath, Network: recorder, Logger: slog.New(slog.DiscardHandler),
-			Settings:         config.Peer{AdvertisedAddress: "own.test:1", Nodes: []config.PeerNode{{PublicKey: peer, Address: test.override}}},
-			GenesisAddresses: map[protocol.PublicKey]string{peer: test.peerAddress},
-		}).SetValidators(validators, validators)
-		require.Equal(t, test.expectedOwnHost, recorder.peers[0].OwnHost, "%+v", test)
-	}
-}

@@ -9,9 +9,6 @@ import (
 	"nerova.example/ledger/internal/platform/netaddress"
 )
 
-// ownHostLookupTimeout leaves most of a candidate's timeout for the dial.
-const ownHostLookupTimeout = tickInterval
-
 // lookUpFunc returns the IP addresses of a DNS name, or the host itself if it is an IP address.
 type lookUpFunc func(ctx context.Context, host string) ([]string, error)
 
@@ -28,11 +25,6 @@ func (t *Transport) selectAddress(c *candidate, address string) (string, error) 
 	} else if len(hosts) == 0 {
 		return "", fmt.Errorf("host %s has no address", host)
 	}
-	if slices.ContainsFunc(hosts, netaddress.IsPrivate) && t.hasPublicOwnHost(c) {
-		if hosts = slices.DeleteFunc(slices.Clone(hosts), netaddress.IsPrivate); len(hosts) == 0 {
-			return "", fmt.Errorf("host %s has only private addresses, which a node with a public address dials only if they are in peer.nodes", host)
-		}
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var addresses []string
@@ -47,20 +39,6 @@ func (t *Transport) selectAddress(c *candidate, address string) (string, error) 
 	selected := c.peer.rotation.takeNextAddress(addresses)
 	c.peer.dialedSource = netaddress.ComputeSource(selected)
 	return selected, nil
-}
-
-// hasPublicOwnHost is false if the lookup fails, so that a fault of DNS cannot partition a private network.
-func (t *Transport) hasPublicOwnHost(c *candidate) bool {
-	t.mutex.RLock()
-	ownHost := c.peer.ownHost
-	t.mutex.RUnlock()
-	if ownHost == "" {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, ownHostLookupTimeout)
-	defer cancel()
-	hosts, _ := t.lookUpHost(ctx, ownHost)
-	return len(hosts) > 0 && !slices.ContainsFunc(hosts, netaddress.IsPrivate) && !slices.ContainsFunc(hosts, netaddress.IsLocal)
 }
 
 // addressRotation dials each address of a name in turn, whatever order the resolver gives.

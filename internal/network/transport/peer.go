@@ -25,9 +25,6 @@ type Peer struct {
 	Address string
 	// IsRemote means that Address must not resolve to a host that netaddress.IsLocal reports.
 	IsRemote bool
-	// OwnHost is empty, or the host at which the peer can dial this node. If that resolves only to
-	// public addresses, Address is not dialed at one that netaddress.IsPrivate reports.
-	OwnHost string
 }
 
 // peerState exists for each admitted key. Transport.mutex guards its mutable fields.
@@ -41,7 +38,6 @@ type peerState struct {
 
 	address        string
 	isRemote       bool
-	ownHost        string
 	rotation       addressRotation
 	candidates     []*candidate // oldest first
 	dialDelayTicks int64
@@ -90,7 +86,6 @@ func (t *Transport) SetPeers(peers []Peer) {
 		if t.peers[key] == nil {
 			t.peers[key] = newPeerState(t.ctx, key)
 		}
-		t.peers[key].ownHost = peer.OwnHost
 		if t.peers[key].address, t.peers[key].isRemote = peer.Address, peer.IsRemote; peer.Address != "" {
 			dialedPeerCount++
 		}

@@ -25,12 +25,3 @@ func IsLocal(host string) bool {
 	address = address.Unmap()
 	return address.IsLoopback() || address.IsUnspecified() || address.IsLinkLocalUnicast()
 }
-
-// sharedAddressSpace is the range of RFC 6598, which carriers and overlay networks use privately.
-var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
-
-// IsPrivate reports whether host is an IP address that is routed only within a private network.
-func IsPrivate(host string) bool {
-	address, _ := netip.ParseAddr(host)
-	return address.IsPrivate() || sharedAddressSpace.Contains(address.Unmap())
-}
