@@ -11,3 +11,5 @@
 **Cost.** After a reconnection, a lagging node may download a block whose votes it had.
 
 **Test.** `TestNewSessionDiscardsTheEarlyMessagesOfItsPeer` fails without the fix.
+
+**Rerun.** The original case passed twice. In a third run all four validators stopped on conflicting certificates at height 8. The paused one had apparently stored a block above the backup, which is a real fork.
