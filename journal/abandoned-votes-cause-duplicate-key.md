@@ -10,6 +10,6 @@
 
 **Cost.** One failed round at the old chain's last height. After an override, a second process is detected by its next vote instead of by a peer's first reply.
 
-**Test.** The script `abandoned_votes` of `TestScripts` in `internal/consensus/restart` fails without the fix.
+**Test.** The script `abandoned_votes` of `TestScripts` in `internal/consensus/restart` fails without the fix. `TestAbandonedVoteIsNoDuplicateAfterARestart` is expected to fail.
 
 **What remains.** An override of a lost record ends with the first vote, because no old height is known. After one more restart, the old vote stops the validator again. Ignoring every vote far above the peer's height would end that. But without an override, such a vote is the only sign that the key signs a second chain, so we kept the stop. Restarting the peer that holds the vote removes it.
