@@ -97,7 +97,7 @@ func (c *Client) callEachEndpoint(ctx context.Context, options requestOptions, r
 			return err
 		}
 		if err = c.recordReadFailure(e, err); failure == nil || isPermanent(failure) || options.isWaitingForNetwork(err) {
-			failure = err
+			failure = selectFailure(failure, err)
 		}
 		round.addFailure(e, err, options)
 	}

@@ -10,7 +10,7 @@ import (
 
 // failoverRound summarizes one failed call at each endpoint, to distinguish a halt from nodes that lag.
 type failoverRound struct {
-	// deniers have failed permanently, the last of them with denial.
+	// deniers have failed permanently, one of them with denial.
 	deniers []*endpoint
 	denial  error
 	// unavailableCount is the number of refusals that WithHaltTolerance tolerates.
@@ -22,7 +22,7 @@ type failoverRound struct {
 func (r *failoverRound) addFailure(e *endpoint, err error, options requestOptions) {
 	switch {
 	case isPermanent(err):
-		r.deniers, r.denial = append(r.deniers, e), err
+		r.deniers, r.denial = append(r.deniers, e), selectFailure(r.denial, err)
 	case errors.Is(err, errNoBlock):
 		r.isAwaitingBlock = true
 	case options.isWaitingForNetwork(err):
@@ -30,11 +30,18 @@ func (r *failoverRound) addFailure(e *endpoint, err error, options requestOption
 	}
 }
 
+// selectFailure returns next, unless it is permanent and would hide that an earlier node has an unproven answer.
+func selectFailure(previous, next error) error {
+	if errors.Is(previous, errUnprovenState) && isPermanent(next) {
+		return previous
+	}
+	return next
+}
+
 // explainTimeout returns the error of a request whose last round ended with failure.
 func (r *failoverRound) explainTimeout(failure error) error {
-	// A failed node must not hide the limits of the token, which callers handle.
-	isTokenLimit := isDenied(r.denial) || errors.Is(r.denial, errUnprovenState)
-	if r.denial == nil || (r.unavailableCount == 0 && !isTokenLimit) {
+	// A failed node may permit what another denies, but it must not hide an unproven answer.
+	if r.denial == nil || (r.unavailableCount == 0 && !errors.Is(r.denial, errUnprovenState)) {
 		return newUnavailableError(failure)
 	}
 	return fmt.Errorf("%w; %s", r.denial, failure.Error())

@@ -134,7 +134,7 @@ func (c *Client) buildCancel(ctx context.Context, p Payment) (keyed.Cancel, paym
 func (c *Client) selectKey(ctx context.Context, p Payment, isCancel bool) (protocol.Operation, payment.Payment, error) {
 	keys, err := c.fetchPaymentKeys(ctx, p)
 	if err == nil && !isCancel {
-		err = keys.release4Denial
+		err = keys.release4ReadError
 	}
 	if err != nil {
 		return nil, payment.Payment{}, err

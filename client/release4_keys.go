@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,8 +25,9 @@ type paymentKey struct {
 // paymentKeys has the key of a payment's ID, and the key that release 4 derived from the ID and the contents.
 type paymentKeys struct {
 	current, release4 paymentKey
-	// release4Denial is set if the token excludes the payer of a settlement's first leg. release4.status is then unknown.
-	release4Denial error
+	// release4ReadError is set if the old key belongs to another payer and is unreadable. release4.status is
+	// then unknown, which permits only the submission of a cancel, and no report of its outcome.
+	release4ReadError error
 }
 
 func (c *Client) fetchPaymentKeys(ctx context.Context, p Payment) (keys paymentKeys, err error) {
@@ -43,8 +45,9 @@ func (c *Client) fetchPaymentKeys(ctx context.Context, p Payment) (keys paymentK
 	// The keys are read in the reverse order of their closing, or a payment between the reads would look canceled.
 	for _, key := range []*paymentKey{old, current} {
 		status, err := c.GetKeyStatus(ctx, key.contents.Account, key.contents.Key)
-		if isDenied(err) && key.contents.Account != current.contents.Account {
-			keys.release4Denial, status.Status = convertLookupError(err), keyed.StatusOpen
+		if err != nil && key.contents.Account != current.contents.Account {
+			keys.release4ReadError = fmt.Errorf("%w; release 4 may have paid this ID with idempotency key %s: repeat the call with a node and a token that serve account %s",
+				convertLookupError(err), key.contents.Key, key.contents.Account)
 		} else if err != nil {
 			return keys, convertLookupError(err)
 		}
@@ -55,12 +58,12 @@ func (c *Client) fetchPaymentKeys(ctx context.Context, p Payment) (keys paymentK
 
 // CloseRelease4Key cancels the key with which a client of release 4 would pay p, if the key of p.ID is
 // closed. Beside an open ID, every client would take that cancel for one of the payment. It returns the
-// status of the old key, which stays open if signers or the token cannot cancel it. PayOnce and CancelPayment call it.
+// status of the old key, which stays open if signers cannot cancel it. PayOnce and CancelPayment call it.
 func (c *Client) CloseRelease4Key(ctx context.Context, p Payment, signers ...protocol.Signer) (keyed.Status, error) {
 	p.From = selectAccount(p.From, signers)
 	keys, err := c.fetchPaymentKeys(ctx, p)
 	status := keys.release4.status
-	if err == nil && keys.release4Denial == nil && keys.current.status != keyed.StatusOpen && status == keyed.StatusOpen {
+	if err = cmp.Or(err, keys.release4ReadError); err == nil && keys.current.status != keyed.StatusOpen && status == keyed.StatusOpen {
 		status, err = c.cancelKeyOfPayment(ctx, keys.release4.contents, signers)
 	}
 	if err != nil {

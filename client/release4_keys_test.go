@@ -16,6 +16,7 @@ import (
 	"nerova.example/ledger/protocol/keyed"
 	"nerova.example/ledger/protocol/payment"
 	"nerova.example/ledger/protocol/settlement"
+	"nerova.example/ledger/protocol/trie"
 )
 
 // limitedKeyService denies the key statuses of all accounts but one.
@@ -43,10 +44,9 @@ func TestLimitedTokenCancelsASettlementWithAnotherFirstPayer(t *testing.T) {
 
 	_, _, err := ledger.PreparePayment(t.Context(), swap)
 	require.ErrorIs(t, err, ErrOutcomeUnknown, "a payment requires the status of release 4's key")
-	result, err := ledger.CancelPayment(t.Context(), swap, key)
-	require.NoError(t, err)
-	require.Equal(t, PaymentCanceled, result.Status)
-	require.Equal(t, owner, result.Account)
+	_, err = ledger.CancelPayment(t.Context(), swap, key)
+	require.ErrorIs(t, err, ErrOutcomeUnknown, "release 4 may have paid")
+	require.NotEmpty(t, c.nodes[0].ListReceived(), "the cancel is submitted")
 
 	_, paid, err := swap.attachKey(swap.Operation, payment.DeriveRelease4Key(swap.ID, swap.Operation, ""))
 	require.NoError(t, err)
@@ -56,20 +56,56 @@ func TestLimitedTokenCancelsASettlementWithAnotherFirstPayer(t *testing.T) {
 	require.Equal(t, paid.Key, cancel.Key, "the owner's statement shows a payment of release 4")
 }
 
+// The first leg's payer has consumed the key of release 4, and no recent statement shows that payment.
+func TestLimitedTokenDoesNotReportAPaidSettlementAsCanceled(t *testing.T) {
+	t.Parallel()
+	c, key, amount := newCluster(t, 1), protocol.NewKeyFromSeed([32]byte{1}), protocol.NewAmount(1)
+	owner, other := key.PublicKey().Address(), protocol.Address{0xff, 0xfe}
+	swap := Payment{ID: "swap", Operation: settlement.Settlement{Legs: []settlement.Leg{{From: other, To: owner, Amount: amount}, {From: owner, To: other, Amount: amount}}}}
+	paidKey := payment.DeriveRelease4Key(swap.ID, swap.Operation, "")
+	c.CommitBlock(apitest.BlockOptions{NextVersion: keyed.Version, Writes: []trie.Entry{newKeyEntry(other, paidKey, keyed.StatusConsumed)}})
+	c.StartCommitting(5*time.Millisecond, apitest.BlockOptions{})
+	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay})
+	cancel, err := ledger.PrepareCancel(t.Context(), swap)
+	require.NoError(t, err)
+	require.Equal(t, paidKey, cancel.Key, "an unlimited token reads the key of release 4")
+
+	ledger = c.newClient(Config{HedgeDelay: inactiveHedgeDelay})
+	ledger.endpoints[0].service = limitedKeyService{ledger.endpoints[0].service, owner}
+	result, err := ledger.CancelPayment(t.Context(), swap, key)
+	require.ErrorIs(t, err, ErrOutcomeUnknown)
+	require.ErrorContains(t, err, other.String())
+	require.NotEqual(t, PaymentCanceled, result.Status)
+}
+
 type failedKeyService struct {
 	nerovav1connect.LedgerServiceClient
+	failure error
 }
 
-func (failedKeyService) GetKeyStatuses(context.Context, *nerovav1.GetKeyStatusesRequest) (*nerovav1.GetKeyStatusesResponse, error) {
-	return nil, errors.New("connection refused")
+func (s failedKeyService) GetKeyStatuses(context.Context, *nerovav1.GetKeyStatusesRequest) (*nerovav1.GetKeyStatusesResponse, error) {
+	return nil, s.failure
 }
 
-func TestFailedNodeDoesNotHideTheDenialOfAKeyStatus(t *testing.T) {
+func TestKeyStatusIsNotDeniedWhileAFailedNodeMayServeIt(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
 	ledger := c.newClient(Config{HedgeDelay: inactiveHedgeDelay, RetryTimeout: time.Nanosecond})
 	ledger.endpoints[0].service = limitedKeyService{ledger.endpoints[0].service, protocol.Address{1}}
-	ledger.endpoints[1].service = failedKeyService{ledger.endpoints[1].service}
+	ledger.endpoints[1].service = failedKeyService{ledger.endpoints[1].service, errors.New("connection refused")}
 	_, err := ledger.GetKeyStatus(t.Context(), protocol.Address{2}, protocol.IdempotencyKey{Series: protocol.Series{1}})
-	require.True(t, isDenied(err), "error is %v", err)
+	require.Equal(t, protocol.RefusalUnavailable, GetRefusalCode(err), "error is %v", err)
+}
+
+func TestDenialDoesNotHideAnUnprovenKeyStatus(t *testing.T) {
+	t.Parallel()
+	denial := connect.NewError(connect.CodePermissionDenied, errors.New("the token has no scope"))
+	for _, failures := range [][]error{{errUnprovenState, denial}, {denial, errUnprovenState}, {errUnprovenState, denial, errors.New("connection refused")}} {
+		ledger := newCluster(t, len(failures)).newClient(Config{HedgeDelay: inactiveHedgeDelay, RetryTimeout: time.Nanosecond})
+		for index, failure := range failures {
+			ledger.endpoints[index].service = failedKeyService{ledger.endpoints[index].service, failure}
+		}
+		_, err := ledger.GetKeyStatus(t.Context(), protocol.Address{2}, protocol.IdempotencyKey{Series: protocol.Series{1}})
+		require.ErrorIs(t, err, errUnprovenState)
+	}
 }

@@ -4,10 +4,10 @@
 
 **Symptom.** With a limited token and one listed node down, `cancel --transaction` committed its cancel, but every run exited with 5.
 
-**Cause.** The command tolerates a denied read of another payer's key. The Go client returned a denial only if every endpoint denied the read, and otherwise `unavailable`.
+**Cause.** The command tolerated a denied read of another payer's key. The Go client returned a denial only if every endpoint denied the read, and otherwise `unavailable`.
 
-**Fix.** When the retries end, a read returns a node's denial, or its lack of a proof, together with the other failure. It still retries until then, because the failed node may permit the read. All steps of a TypeScript call share one deadline, so `cancelPayment` first asks each endpoint once, and skips the key if one denies it and none serves it.
+**Fix.** Undone. Returning a denial beside a failed node [caused double payments](denial-skipped-the-key-check.md), and exit code 0 was [unproven](limited-cancel-hid-a-payment.md) even with every node up. The command and both SDKs close the ID, and report an unknown outcome that names the unreadable key and its account. All steps of a TypeScript call share one deadline, so `cancelPayment` asks each endpoint for that key only once.
 
-**Cost.** A denied read beside a failed node exits with 1 instead of 5.
+**Cost.** Exit code 0 needs a token that covers the first leg's payer.
 
-**Tests.** `TestFailedNodeDoesNotHideTheDenialOfAKeyStatus`, and "a limited token reads state only with trustsNodeState" in TypeScript.
+**Tests.** `TestKeyStatusIsNotDeniedWhileAFailedNodeMayServeIt`, and "a limited token reads state only with trustsNodeState" in TypeScript.

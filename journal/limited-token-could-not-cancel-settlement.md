@@ -8,6 +8,6 @@
 
 **Fix.** A cancel tolerates a denial of another payer's key. The search for payments of release 4 accepts a settlement of any of the payers from each statement, so the owner's own statement shows a recent one. A payment still requires the old key's status, because it could otherwise pay twice.
 
-**Cost.** Such a cancel reports `canceled` for a settlement that release 4 paid before the owner's last 800 entries.
+**Cost.** Such a cancel closes the ID, but its outcome [stays unknown](limited-cancel-hid-a-payment.md).
 
-**Tests.** `TestLimitedTokenCancelsASettlementWithAnotherFirstPayer`, and "a limited token reads state only with trustsNodeState" in TypeScript. `TestLimitedTokenDoesNotReportAPaidSettlementAsCanceled` is expected to fail.
+**Tests.** `TestLimitedTokenCancelsASettlementWithAnotherFirstPayer`, and "a limited token reads state only with trustsNodeState" in TypeScript.

@@ -8,6 +8,6 @@
 
 **Fix.** If the node sends no proof, the command repeats the check with unproven values. Those can permit the submission, but a closed key is not reported without `--trust-node-state`. Skipping the check was rejected, because it would pay an ID of release 4 again. The cancel of the old key is then sent without a status, since its receipt proves one. If the check has no answer, the command looks for the file's own receipt for 5 s, and continues if there is one.
 
-**Cost.** A node that is listed alone can pass the check with a false value, as it already could with a denial. During a halt, the command takes 10 s and warns that it could not read the old key.
+**Cost.** A node that is listed alone can pass the check with a false value. During a halt, the command takes 10 s and warns that it could not read the old key.
 
 **Tests.** `TestResubmissionReturnsTheReceiptAlthoughKeysAreUnreadable` and `TestLimitedTokenServesOnlyItsAccountsAlsoAfterARollback`.

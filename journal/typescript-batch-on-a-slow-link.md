@@ -8,6 +8,6 @@
 
 **Fix.** A large request that times out is replaced by requests of at most 512 entries, each of which waits for a response to the previous one. A longer timeout would not suffice, because a request is admitted only within 6 s of its start. Small requests from the start would cost every batch one block for each of them.
 
-**Cost.** After a timeout for another reason, a full batch takes about 20 blocks.
+**Cost.** After a timeout for another reason, a full batch takes [several more blocks](typescript-batch-after-a-pause.md).
 
 **Test.** "a batch that times out is sent again in small requests".

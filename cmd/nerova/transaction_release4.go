@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
@@ -112,10 +111,10 @@ func checkRelease4Status(ctx context.Context, ledger *client.Client, draft *offl
 	var statuses [2]keyed.Status
 	for index, contents := range []payment.Payment{old, draft.Payment} {
 		status, err := ledger.GetKeyStatus(ctx, contents.Account, contents.Key)
-		if connect.CodeOf(err) == connect.CodePermissionDenied {
-			return nil // A limited token can submit for a payer whose keys it cannot read.
-		} else if err != nil {
-			return explainFailedKeyRead(draft, err)
+		if err != nil {
+			return explainFailedKeyRead(draft, describeUnreadableKey(contents.Account, contents.Key, err))
+		} else if index == 0 && status.Status == keyed.StatusOpen {
+			return nil // The ledger checks the key of draft.
 		}
 		statuses[index] = status.Status
 	}
@@ -190,12 +189,10 @@ func submitRelease4Cancels(command *cobra.Command, ledger *client.Client, draft 
 func submitRelease4Cancel(ctx context.Context, ledger *client.Client, cancel offline.Release4Cancel) (keyed.Status, error) {
 	status, err := ledger.GetKeyStatus(ctx, cancel.Payment.Account, cancel.Payment.Key)
 	switch {
-	case connect.CodeOf(err) == connect.CodePermissionDenied:
-		return keyed.StatusOpen, err
 	case errors.Is(err, trie.ErrInvalidProof):
 		status.Status = keyed.StatusOpen // A limited token gets no proof, but the receipt of the cancel proves the status.
 	case err != nil:
-		return keyed.StatusOpen, fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, err.Error())
+		return keyed.StatusOpen, fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, describeUnreadableKey(cancel.Payment.Account, cancel.Payment.Key, err).Error())
 	}
 	transaction, _ := cancel.BuildTransaction()
 	if status.Status != keyed.StatusOpen || transaction == nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,26 +62,36 @@ func selectKeyOwner(ctx context.Context, ledger *client.Client, operation settle
 		return operation, err
 	}
 	owner, _, err := findKeyOwner(ctx, ledger, operation, key)
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		err = nil // An unsigned file pays nothing, and its submission requires the check.
+	}
 	return payment.MoveLegToFront(operation, owner).(settlement.Settlement), err
 }
 
 // findKeyOwner returns the first payer who has consumed key, or else canceled it, or else the first leg's payer.
+// It also returns the denial of a read if that could hide a payment.
 func findKeyOwner(ctx context.Context, ledger *client.Client, operation settlement.Settlement, key protocol.IdempotencyKey) (protocol.Address, keyed.Status, error) {
 	owner, ownerStatus := operation.Legs[0].From, keyed.StatusOpen
+	var firstPayerDenial, otherPayerDenial error
 	for _, payer := range operation.ListSigners() {
 		status, err := ledger.GetKeyStatus(ctx, payer, key)
-		switch {
-		case connect.CodeOf(err) == connect.CodePermissionDenied:
-			// A limited token cannot read the other payers.
+		switch isDenied := connect.CodeOf(err) == connect.CodePermissionDenied; {
+		case isDenied && payer == operation.Legs[0].From:
+			firstPayerDenial = describeUnreadableKey(payer, key, err)
+		case isDenied:
+			otherPayerDenial = describeUnreadableKey(payer, key, err)
 		case err != nil:
-			return owner, ownerStatus, fmt.Errorf("read the status of --%s for account %s: %w", idempotencyKeyFlag, payer, err)
+			return owner, ownerStatus, describeUnreadableKey(payer, key, err)
 		case status.Status == keyed.StatusConsumed:
 			return payer, status.Status, nil
 		case status.Status == keyed.StatusCanceled && ownerStatus == keyed.StatusOpen:
 			owner, ownerStatus = payer, status.Status
 		}
 	}
-	return owner, ownerStatus, nil
+	if ownerStatus == keyed.StatusOpen {
+		return owner, ownerStatus, otherPayerDenial // The ledger checks the key of the first leg's payer.
+	}
+	return owner, ownerStatus, cmp.Or(otherPayerDenial, firstPayerDenial)
 }
 
 // checkOtherPayers rejects a settlement whose plain key another payer has closed since the draft was

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"nerova.example/ledger/client"
@@ -79,6 +80,15 @@ func checkRelatedKeys(command *cobra.Command, network networkFlags, ledger *clie
 		}
 	}
 	return checkError
+}
+
+// describeUnreadableKey adds the key and the remedy to err, the error of a read of its status.
+func describeUnreadableKey(account protocol.Address, key protocol.IdempotencyKey, err error) error {
+	remedy := "a listed node must serve that account"
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		remedy = "use a token that covers that account"
+	}
+	return fmt.Errorf("cannot check whether account %s has paid with idempotency key %s (%s): %w", account, key, remedy, err)
 }
 
 // explainFailedKeyRead reports the outcome of draft as unknown. It hides a refusal in err, which would pass for that of draft.

@@ -22,14 +22,7 @@ export async function runSubmissions(pool: NodePool, submissions: Submission[]):
   const startHeight = submissions.every(({ options }) => options.isFirstSubmission)
     ? pool.verifiedHeight
     : 0n;
-  let previousResponse: Promise<unknown> = Promise.resolve();
-  // Each small request waits only for a response to the previous one, whose outcomes may take until their expiry.
-  const enqueueRequest = (request: Submission[]): Promise<unknown> => {
-    const turn = previousResponse;
-    let reportResponse!: () => void;
-    previousResponse = new Promise<void>((resolve) => (reportResponse = resolve));
-    return turn.then(() => runRequest(pool, request, reportResponse)).finally(reportResponse);
-  };
+  const enqueueRequest = createRequestQueue(pool);
   await Promise.all(
     splitIntoRequests(submissions).map(async (request) =>
       Promise.all((await runRequest(pool, request)).map(enqueueRequest)),
@@ -59,6 +52,33 @@ async function proveExpiries(pool: NodePool, submissions: Submission[], afterHei
     submission.outcome = executedIds.has(submission.transactionId)
       ? await waitForReceipt(pool, submission.transactionId).catch((error: OutcomeUnknownError) => error)
       : submission.expiryClaim;
+}
+
+/**
+ * Returns a function that runs small requests, at first one at a time. Each response starts the next one,
+ * although its outcomes may take until their expiry. A fast response starts two, because the link has capacity.
+ */
+function createRequestQueue(pool: NodePool): (request: Submission[]) => Promise<void> {
+  const fastResponseMs = Math.min(pool.attemptTimeoutMs, Number(ADMISSION_WINDOW_MS)) / 3;
+  const waiters: (() => void)[] = [];
+  let freeSlotCount = 1;
+  const releaseSlot = (): void => {
+    if (waiters.length > 0) waiters.shift()!();
+    else freeSlotCount++;
+  };
+  return async (request: Submission[]): Promise<void> => {
+    if (freeSlotCount > 0) freeSlotCount--;
+    else await new Promise<void>((resolve) => waiters.push(resolve));
+    const startMs = performance.now();
+    let isReleased = false;
+    const reportResponse = (): void => {
+      if (isReleased) return;
+      isReleased = true;
+      releaseSlot();
+      if (performance.now() - startMs < fastResponseMs) releaseSlot();
+    };
+    await runRequest(pool, request, reportResponse).finally(reportResponse);
+  };
 }
 
 function splitIntoRequests(submissions: Submission[], fraction = 1): Submission[][] {

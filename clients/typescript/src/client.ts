@@ -355,7 +355,12 @@ export class Client {
       payment: { idempotencyKey },
     } = release4;
     const status = await this.#fetchRelease4Status(release4, account !== current.account);
-    if (status !== "open") return status ?? "open";
+    if (status === undefined)
+      throw new OutcomeUnknownError(
+        `the payment ID is closed, but release 4 may have paid it with idempotency key ${idempotencyKey}, ` +
+          `whose read got permission_denied: repeat the call with a node and a token that serve account ${account}`,
+      );
+    if (status !== "open") return status;
     // The key of a settlement belongs to the first leg's payer, who may not sign its cancel.
     const accountSigners =
       payment.type === "settlement"

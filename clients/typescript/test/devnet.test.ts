@@ -639,8 +639,16 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     await assert.rejects(limited.getBalance(issuerAddress, 0), /permission_denied/);
     const higherAddress = formatAddress(parseAddress(payeeAddress).fill(0xff, 16));
     const legs = [higherAddress, payeeAddress].map((from: string) => ({ ...refund, from }));
-    const { status } = await limited.cancelPayment("limited-swap", { type: "settlement", legs }, [payee]);
-    assert.equal(status, "canceled");
+    const assertUnprovenCancel = async (client: Client, paymentId: string): Promise<void> => {
+      const swap: Payment = { type: "settlement", legs };
+      await assert.rejects(
+        client.cancelPayment(paymentId, swap, [payee]),
+        /OutcomeUnknownError.*release 4 may have paid/,
+      );
+      const { idempotencyKey } = attachPaymentId(paymentId, swap, [payee]).current.payment;
+      assert.equal((await client.getKeyStatus(payeeAddress, idempotencyKey)).status, "canceled");
+    };
+    await assertUnprovenCancel(limited, "limited-swap");
 
     // A proxy is the second endpoint that confirms the follower's unproven values.
     const alias = {
@@ -652,8 +660,7 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     context.after(() => void failedServer.close());
     const failed = { url: `http://127.0.0.1:${(failedServer.address() as AddressInfo).port}` };
     const degraded = createClient([], { endpoints: [...endpoints, alias, failed], trustsNodeState: true });
-    const result = await degraded.cancelPayment("degraded-swap", { type: "settlement", legs }, [payee]);
-    assert.equal(result.status, "canceled");
+    await assertUnprovenCancel(degraded, "degraded-swap");
   });
 
   await context.test("a repeated mint is paid under a limited token", async (context) => {

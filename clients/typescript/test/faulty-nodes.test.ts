@@ -470,3 +470,44 @@ test("a batch that times out is sent again in small requests", async (context) =
   for (const outcome of await client.submitBatch(Array(600).fill(transaction)))
     assert.match(`${outcome}`, /feature_not_active/);
 });
+
+test(
+  "a fast response makes the small requests of a batch concurrent",
+  { timeout: 180_000 },
+  async (context) => {
+    const network = new FakeNetwork(context);
+    const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+    let reportLastRequest!: () => void;
+    const lastRequest = new Promise<void>((resolve) => (reportLastRequest = resolve));
+    // Of the three small requests, the second gets its response only once the third has arrived.
+    const SubmitBatch = async (request: Record<string, unknown>): Promise<object> => {
+      const transactions = request.transactions as string[];
+      if (transactions.length > 512) return new Promise<object>(() => {});
+      const transaction = Buffer.from(transactions[0]!, "base64");
+      if (transaction.includes("final")) reportLastRequest();
+      if (!transaction.includes("first")) await lastRequest;
+      const refusals = transactions.map((_, index) => ({
+        code: "feature_not_active",
+        node_height: "7",
+        entry_index: `${index}`,
+      }));
+      return { outcomes: { refusals } };
+    };
+    const client = createClient(network, [await network.startNode({ latest }, { SubmitBatch })], {
+      attemptTimeoutMs: 1000,
+      timeoutMs: 30_000,
+    });
+    const first = await client.signTransaction({ ...transfer, reference: "first" }, [payer]);
+    const later = await client.signTransaction({ ...transfer, reference: "later" }, [payer]);
+    const final = await client.signTransaction({ ...transfer, reference: "final" }, [payer]);
+    // With a constant clock, every response is fast.
+    const nowMs = performance.now();
+    context.mock.method(performance, "now", () => nowMs);
+    for (const outcome of await client.submitBatch([
+      ...Array(512).fill(first),
+      ...Array(512).fill(later),
+      final,
+    ]))
+      assert.match(`${outcome}`, /feature_not_active/);
+  },
+);
