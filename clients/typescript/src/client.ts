@@ -235,9 +235,8 @@ export class Client {
 
   /**
    * Returns the entries between two balances. They must add up to the difference, and be equal at every
-   * endpoint that has the index, which two of several must. Only entries that sum to zero, and that all of
-   * them omit, can be missing. timeoutMs limits the time between two entries, so a statement can have any
-   * length.
+   * endpoint that has the index. Only entries that sum to zero, and that all of them omit, can be missing.
+   * timeoutMs limits the time between two entries, so a statement can have any length.
    */
   async reconcileStatement(query: ReconciliationQuery): Promise<Reconciliation> {
     const address = formatAddress(parseAddress(query.address));
