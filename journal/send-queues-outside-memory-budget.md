@@ -6,16 +6,17 @@
 
 **Cause.** Each send queue, each cache and the catch-up window had only its own fixed bound.
 
-**Fix.** The queues share a quarter of the heap's budget. Beyond it each bulk or sync queue keeps an equal part of another tenth, so stalled peers cannot exclude the others, and the node closes the largest sessions whose write has been blocked for 3 s. The consensus lane counts toward the total but is never refused for it. The caches shrink in proportion to what the limit leaves beside the minimum heap, and the catch-up window takes at most a fifth of the heap.
+**Fix.** The queues share a quarter of the heap's budget. Beyond it each bulk or sync queue keeps an equal part of another tenth, so stalled peers cannot exclude the others, and the node closes the largest sessions that receive less than 64 KiB of a write in 3 s. The consensus lane counts toward the total but is never refused for it. The caches shrink in proportion to what the limit leaves beside the minimum heap, and the catch-up window takes at most a fifth of the heap.
 
 | Rejected | Why |
 |---|---|
 | One shared bound | Two stalled peers would stop the shards to all others. |
 | Always accept a message for an empty queue | That is 40 MiB for each peer. |
+| Close any session whose write takes 3 s | That was the first fix. A model that tested it had six followers on 1 Mbit/s reconnect for ever without completing a block. |
 | Only refuse messages | A peer that answers pings but reads no replies would retain the shared part for ever, and no large block could be served. |
 
-**Cost.** While the shared part is full, a slow peer with a large backlog must reconnect. Under a limit below about 2 GiB, more reads miss the caches.
+**Cost.** While the shared part is full, a stalled peer with a large backlog must reconnect, and slow readers delay large replies to others. Under a limit below about 2 GiB, more reads miss the caches.
 
 **What remains.** Candidates' bodies, received messages and the four blocks of the smallest catch-up window have no share of their own. They count toward the live heap, so the node refuses payments, but blocks near the 40 MiB limit can still exceed a heap of a few hundred MiB. A node cannot refuse a block that a quorum commits.
 
-**Tests.** `TestSendQueuesOfStalledPeersFitTheMemoryBudget`, `TestPeerThatDoesNotReadReleasesTheQueueBudget`, `TestCachesFitASmallMemoryLimit` and `TestDownloadWindowFitsASmallMemoryLimit`. `TestDownloadWindowOfLargeBlocksFitsTheHeap` is expected to fail.
+**Tests.** `TestSendQueuesOfStalledPeersFitTheMemoryBudget`, `TestPeerThatDoesNotReadReleasesTheQueueBudget`, `TestSlowReaderKeepsItsSessionWhileTheQueueBudgetIsExhausted`, `TestCachesFitASmallMemoryLimit` and `TestDownloadWindowFitsASmallMemoryLimit`. `TestDownloadWindowOfLargeBlocksFitsTheHeap` is expected to fail.

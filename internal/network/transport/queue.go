@@ -23,11 +23,14 @@ type sendQueue struct {
 	messages []frame
 	// byteCount includes the batch that is being written.
 	byteCount int
-	// writeTicks is the age of the batch that is being written.
+	// writeTicks is the time for which the batch that is being written has made no progress.
 	writeTicks int64
-	isWriting  bool
-	isClosed   bool
-	writer     sync.WaitGroup
+	// getAcknowledgedBytes counts what the peer has received. acknowledgedBytes is its result at the last progress.
+	getAcknowledgedBytes func() uint64
+	acknowledgedBytes    uint64
+	isWriting            bool
+	isClosed             bool
+	writer               sync.WaitGroup
 }
 
 // pushMessage returns false if the queue is full or closed, or the budget is exhausted.
@@ -59,6 +62,10 @@ func (q *sendQueue) advanceWriteTicks() (blockedBytes int64) {
 		q.writeTicks++
 	}
 	if q.writeTicks <= maxBlockedTicks {
+		return 0
+	}
+	if acknowledgedBytes := q.getAcknowledgedBytes(); acknowledgedBytes >= q.acknowledgedBytes+minProgressBytes {
+		q.acknowledgedBytes, q.writeTicks = acknowledgedBytes, 0
 		return 0
 	}
 	return int64(q.byteCount)

@@ -12,8 +12,9 @@ const (
 	sharedQueuePercent = 25
 	// reservedQueuePercent more is divided among the sessions, so that stalled peers cannot exclude the others.
 	reservedQueuePercent = 10
-	// maxBlockedTicks is how long one write may retain the shared bytes while they are exhausted.
-	maxBlockedTicks = 3 * ticksPerSecond
+	// maxBlockedTicks is how long a write may take for minProgressBytes while the shared bytes are exhausted.
+	maxBlockedTicks  = 3 * ticksPerSecond
+	minProgressBytes = 64 << 10
 )
 
 var errQueueBudgetExhausted = errors.New("peer does not read its messages, and the send queues exceed their memory budget")

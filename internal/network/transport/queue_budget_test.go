@@ -15,7 +15,7 @@ func newBlockedSession(t *testing.T, budget *queueBudget) *session {
 	c.ctx, c.cancel = context.WithCancelCause(t.Context())
 	s := newSession(c, &[LaneCount]laneCounters{}, budget)
 	for lane := range s.queues {
-		s.queues[lane].isWriting = true
+		s.queues[lane].isWriting, s.queues[lane].getAcknowledgedBytes = true, func() uint64 { return 0 }
 	}
 	return s
 }
@@ -65,4 +65,24 @@ func TestPeerThatDoesNotReadReleasesTheQueueBudget(t *testing.T) {
 	require.True(t, sender.Send(receiver.publicKey, LaneSync, 0, nil))
 	require.True(t, sender.Send(receiver.publicKey, LaneSync, 0, make([]byte, LaneSync.MaxPayloadBytes())))
 	waitUntil(t, func() bool { return sender.queueBudget.byteCount.Load() == 0 })
+}
+
+func TestSlowReaderKeepsItsSessionWhileTheQueueBudgetIsExhausted(t *testing.T) {
+	const bytesPerSecond = 125_000
+	var budget queueBudget
+	budget.setLimits(16<<20, 1)
+	s := newBlockedSession(t, &budget)
+	var acknowledgedBytes uint64
+	s.queues[LaneSync].getAcknowledgedBytes = func() uint64 { return acknowledgedBytes }
+	require.True(t, s.queues[LaneSync].pushMessage(0, make([]byte, 8<<20)))
+	for range 10 * maxBlockedTicks {
+		acknowledgedBytes += bytesPerSecond / uint64(ticksPerSecond)
+		budget.closeBlockedSessions([]*session{s})
+	}
+	require.NoError(t, s.ctx.Err())
+
+	for range 2 * (maxBlockedTicks + 1) {
+		budget.closeBlockedSessions([]*session{s})
+	}
+	require.ErrorIs(t, context.Cause(s.ctx), errQueueBudgetExhausted)
 }

@@ -43,11 +43,12 @@ func newSession(c *candidate, counters *[LaneCount]laneCounters, budget *queueBu
 	}
 	for lane := range Lane(LaneCount) {
 		s.queues[lane] = sendQueue{
-			maxBytes:   laneProperties[lane].maxQueueBytes,
-			budget:     budget,
-			isExempt:   lane == LaneConsensus,
-			counters:   &counters[lane],
-			writeBatch: func(batch []frame) error { return s.writeBatch(lane, batch) },
+			maxBytes:             laneProperties[lane].maxQueueBytes,
+			budget:               budget,
+			isExempt:             lane == LaneConsensus,
+			counters:             &counters[lane],
+			getAcknowledgedBytes: func() uint64 { return s.connections[lane].socket.getAcknowledgedBytes() },
+			writeBatch:           func(batch []frame) error { return s.writeBatch(lane, batch) },
 		}
 	}
 	return s

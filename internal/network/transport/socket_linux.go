@@ -49,3 +49,12 @@ func (s *socket) getStatus() (status tcpStatus) {
 	})
 	return status
 }
+
+func (s *socket) getAcknowledgedBytes() (byteCount uint64) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			byteCount = info.Bytes_acked
+		}
+	})
+	return byteCount
+}

@@ -13,4 +13,6 @@ func tuneSocket(syscall.RawConn, int) {}
 
 func (*socket) getStatus() tcpStatus { return tcpStatus{} }
 
+func (*socket) getAcknowledgedBytes() uint64 { return 0 }
+
 func warnIfCongestionControlIsUnavailable(*slog.Logger, string) {}
