@@ -19,4 +19,6 @@
 
 **What remains.** Candidates' bodies, received messages and the four blocks of the smallest catch-up window have no share of their own. They count toward the live heap, so the node refuses payments, but blocks near the 40 MiB limit can still exceed a heap of a few hundred MiB. A node cannot refuse a block that a quorum commits.
 
+The shared part is not divided fairly. With six followers on 1 Mbit/s and a limit of 400 MiB, five made progress, and the sixth got no block in 100 s.
+
 **Tests.** `TestSendQueuesOfStalledPeersFitTheMemoryBudget`, `TestPeerThatDoesNotReadReleasesTheQueueBudget`, `TestSlowReaderKeepsItsSessionWhileTheQueueBudgetIsExhausted`, `TestCachesFitASmallMemoryLimit` and `TestDownloadWindowFitsASmallMemoryLimit`. `TestDownloadWindowOfLargeBlocksFitsTheHeap` is expected to fail.
