@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -30,13 +29,14 @@ func newCanRestartCommand() *cobra.Command {
 			"VALIDATOR is a public key, at least its first 16 digits, or an operator. The default is the node asked.\n\n" +
 			"The reserve keeps the quorum if any one other operator stops at the same moment.\n" +
 			"In a network too small for that, " + smallNetworkAdvice + ".\n\n" +
-			"With --home and the default reserve, the command also commits a reservation, and counts\n" +
-			"the operators that reserved within the last " + upgrade.ReservationLifetime.String() + " as stopped.",
+			"With --wait and the default reserve, the command also commits a reservation with the voting key in --home,\n" +
+			"and counts the operators that reserved within the last " + upgrade.ReservationLifetime.String() + " as stopped. It warns if it cannot reserve.\n" +
+			"Without --wait, it only reads the node's status.",
 		Example: "  nerova upgrade can-restart --home alpha --wait && systemctl restart nerova",
 	}
 	reservePercent := command.Flags().Uint64("reserve-percent", 0,
 		"`percent` of total power that must remain live beyond the quorum (default: the power of the largest other operator)")
-	waits := command.Flags().Bool("wait", false, "ask again until the answer is yes, or until --timeout")
+	waits := command.Flags().Bool("wait", false, "ask again until the answer is yes, or until --timeout, and reserve the restart")
 	var network *networkFlags
 	network = setClientAction(command, func(ledger *client.Client, selectors []string) error {
 		if len(network.nodes) != 1 || *reservePercent > 33 || slices.Contains(selectors, "") {
@@ -47,13 +47,11 @@ func newCanRestartCommand() *cobra.Command {
 		}
 		var verdict *upgrade.RestartVerdict
 		var err error
-		pollUntil(command.Context(), func() bool {
+		if *waits {
+			verdict, err = waitForRestartVerdict(command, ledger, network.home, selectors, reservePercent)
+		} else {
 			verdict, err = fetchRestartVerdict(command, ledger, selectors, reservePercent)
-			if err == nil && verdict.CanRestart && reservePercent == nil && network.home != "" && len(verdict.StoppingOperators) > 0 {
-				verdict, err = reserveRestart(command, ledger, network.home, selectors, verdict, *waits)
-			}
-			return !*waits || (err == nil && (verdict.CanRestart || verdict.IsFinal)) || (err != nil && selectExitCode(err) == exitUsage)
-		})
+		}
 		if err != nil {
 			return err
 		}
@@ -80,20 +78,37 @@ func fetchRestartVerdict(command *cobra.Command, ledger *client.Client, selector
 	return verdict, nil
 }
 
-// reserveRestart returns approval, unless the reservations of other validators contradict it.
-func reserveRestart(command *cobra.Command, ledger *client.Client, home string, selectors []string, approval *upgrade.RestartVerdict, willRetry bool) (*upgrade.RestartVerdict, error) {
+// waitForRestartVerdict polls until the answer is yes or final. With the default reserve, it reserves the restart or warns.
+func waitForRestartVerdict(command *cobra.Command, ledger *client.Client, home string, selectors []string, reservePercent *uint64) (verdict *upgrade.RestartVerdict, err error) {
+	pollUntil(command.Context(), func() bool {
+		verdict, err = fetchRestartVerdict(command, ledger, selectors, reservePercent)
+		if err == nil && verdict.CanRestart && reservePercent == nil && len(verdict.StoppingOperators) > 0 {
+			switch refusal, reservationErr := reserveRestart(command, ledger, home, selectors, verdict.StoppingOperators); {
+			case reservationErr != nil:
+				// The status may have changed during the attempt.
+				if verdict, err = fetchRestartVerdict(command, ledger, selectors, nil); err == nil && verdict.CanRestart {
+					printWarning(command, "nothing was reserved, so other operators may get a yes at the same time: "+reservationErr.Error())
+				}
+			case refusal != nil:
+				verdict = refusal
+				_ = periodic.Sleep(command.Context(), reservationRetryInterval) // pollUntil ends with the context.
+			}
+		}
+		return (err == nil && (verdict.CanRestart || verdict.IsFinal)) || (err != nil && selectExitCode(err) == exitUsage)
+	})
+	return verdict, err
+}
+
+// reserveRestart calls upgrade.ReserveRestart with the voting key in home.
+func reserveRestart(command *cobra.Command, ledger *client.Client, home string, selectors, stoppingOperators []string) (refusal *upgrade.RestartVerdict, _ error) {
+	if home == "" {
+		return nil, errors.New("no --home supplies a voting key")
+	}
 	key, err := keyfile.Load(config.KeyPath(home))
 	if err != nil {
-		return nil, newUsageError("a reservation needs the voting key; without it, pass --reserve-percent: %w", err)
+		return nil, err
 	}
-	refusal, err := upgrade.ReserveRestart(command.Context(), ledger, key, selectors, approval.StoppingOperators)
-	if willRetry && (err != nil || refusal != nil) {
-		_ = periodic.Sleep(command.Context(), reservationRetryInterval) // pollUntil ends with the context.
-	}
-	if err != nil {
-		return nil, &exitError{code: exitNoAnswer, cause: fmt.Errorf("reserve the restart: %w", err)}
-	}
-	return cmp.Or(refusal, approval), nil
+	return upgrade.ReserveRestart(command.Context(), ledger, key, selectors, stoppingOperators)
 }
 
 func writeRestartVerdict(w io.Writer, verdict *upgrade.RestartVerdict) {

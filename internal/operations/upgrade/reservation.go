@@ -26,12 +26,12 @@ func ReserveRestart(ctx context.Context, ledger *client.Client, key *protocol.Pr
 	if err != nil {
 		return nil, err
 	}
+	if index, isValidator := latest.NextValidators.FindIndex(key.PublicKey()); !isValidator || !slices.Contains(stoppingOperators, latest.NextValidators.At(index).Operator) {
+		return nil, fmt.Errorf("key %s is not a voting key of %s", key.PublicKey(), strings.Join(stoppingOperators, " or "))
+	}
 	// Without this first search, waiting operators would keep renewing reservations that exclude each other.
 	if refusal, err := checkReservations(ctx, ledger, latest.NextValidators, key.PublicKey(), selectors, latest.Header, protocol.TransactionID{}); refusal != nil || err != nil {
 		return refusal, err
-	}
-	if index, isValidator := latest.NextValidators.FindIndex(key.PublicKey()); !isValidator || !slices.Contains(stoppingOperators, latest.NextValidators.At(index).Operator) {
-		return nil, nil // A key reserves only for its own operator.
 	}
 	reservation, err := ledger.Sign(protocol.Signal{}, key)
 	if err != nil {
