@@ -6,14 +6,13 @@
 
 **Cause.** An approval names the validator, not the keys that signed it, and a change of signers does not touch proposals.
 
-**Partial fix.** Before `account set-signers` removes a key of a governance account, it withdraws the validator's approvals with the old keys. After the replacement it names each approval that still counts, with the command that withdraws it. That includes one that a thief has repeated in between. We had first rejected this because it delays the replacement, which is a race with the thief. The delay is one block, at most 10 s, and only if approvals are open.
+**Status.** Open. After a replacement, `account set-signers` names each approval that still counts, with the command that withdraws it.
 
-**Cost.** After a routine replacement, the operator approves again. An external signer signs each withdrawal.
+**A fix that was reverted.** The command first withdrew the approvals with the old keys. A model that tested this found that a replacement which then failed had already closed proposals. With a slow external signer, the further signatures also let the replacement expire, so a stolen key could not be removed at all.
 
-**What remains.** Dropping the approvals in the rules changes the state root, so it needs protocol version 6. Until then:
+Dropping the approvals in the rules changes the state root, so it needs protocol version 6. No command can substitute for that rule:
 
-- A transaction file or an SDK call is one signed transaction, and withdraws nothing.
-- The validator's own proposal stays if others have approved it, because a proposer's withdrawal would discard their approvals too.
+- Withdrawals before the replacement are not atomic with it, and delay it in a race with the thief. Afterwards, the command lacks the keys.
 - Another validator's `approve` cannot discount an approval, because the state records neither its height nor that of the change of signers, and nodes need not retain the 30 days of blocks that would show them.
 
-**Tests.** `TestSetSignersWithdrawsTheApprovalsOfReplacedKeys`. `TestReplacingGovernanceKeysWithdrawsTheirApprovals` tests the rules, and is expected to fail.
+**Tests.** `TestSetSignersNamesTheApprovalsOfReplacedKeys`. `TestReplacingGovernanceKeysWithdrawsTheirApprovals` tests the rules, and is expected to fail.

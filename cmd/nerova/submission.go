@@ -34,11 +34,11 @@ func signAndSubmit(command *cobra.Command, ledger *client.Client, keyFiles []str
 		// An earlier run may have paid, so a node that cannot answer leaves the outcome unknown.
 		return submitTransaction(command, ledger, transaction)
 	}
-	submit := func() error { return submitTransaction(command, ledger, transaction, client.WithFirstSubmission()) }
-	if change, isSignerChange := operation.(account.SetSigners); isSignerChange {
-		return replaceSigners(command, ledger, sender, signers, change.Signers, submit)
+	err = submitTransaction(command, ledger, transaction, client.WithFirstSubmission())
+	if _, isSignerChange := operation.(account.SetSigners); isSignerChange && err == nil {
+		reportOpenApprovals(command, ledger, sender)
 	}
-	return submit()
+	return err
 }
 
 func decodeContents(body protocol.Body) payment.Payment {
