@@ -58,28 +58,32 @@ func (s *governanceSigner) checkProposal(proposal *protocol.Proposal, approver p
 	return state.NeedsAnnouncement(proposal, openProposals, approver), err
 }
 
-// checkConcurrentApprovals commits an announcement of the signed approval, and repeats checkProposal
-// with the earlier announcements, whose approvals other machines may still submit.
-func (s *governanceSigner) checkConcurrentApprovals(approval *protocol.Transaction, proposal *protocol.Proposal, approver protocol.PublicKey, signers []protocol.Signer) error {
-	printNotice(s.command, "Another change of the validators is open, so a second transaction announces this approval first")
+// signAnnouncedApproval commits an announcement before it signs the approval, so each signature has a whole validity window.
+// It then repeats checkProposal with the earlier announcements, whose approvals other machines may still submit.
+func (s *governanceSigner) signAnnouncedApproval(proposal *protocol.Proposal, approver protocol.PublicKey, signers []protocol.Signer) (*protocol.Transaction, error) {
+	printNotice(s.command, "Another change of the validators is open, so a second transaction announces this approval first; --timeout covers both signatures")
 	announcement, err := s.ledger.SignForValidator(approver, governance.NewAnnouncement(proposal.ID), signers...)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	receipt, err := s.ledger.Submit(s.command.Context(), announcement, client.WithFirstSubmission())
 	if err != nil {
-		return fmt.Errorf("the approval was not submitted, because its announcement has no receipt: %w", err)
+		return nil, fmt.Errorf("the approval was not submitted, because its announcement has no receipt: %w", err)
 	} else if code := receipt.Result.Code; code != protocol.ResultUnknownProposal {
-		return newGovernanceFailure(code)
+		return nil, newGovernanceFailure(code)
+	}
+	approval, err := s.ledger.SignForValidator(approver, protocol.Approve{ProposalID: proposal.ID}, signers...)
+	if err != nil {
+		return nil, err
 	}
 	if expiryMs, endMs := approval.ID().ExpiryMs(), receipt.Block.Header.TimeMs+uint64(governance.AnnouncementLifetime.Milliseconds()); expiryMs > endMs {
-		return fmt.Errorf("the approval was not submitted, because it expires at %s and its announcement at %s: repeat the command", formatUnixMs(expiryMs), formatUnixMs(endMs))
+		return nil, fmt.Errorf("the approval was not submitted, because it expires at %s and its announcement at %s: repeat the command", formatUnixMs(expiryMs), formatUnixMs(endMs))
 	}
 	announcedIDs, err := governance.FetchEarlierAnnouncements(s.command.Context(), s.ledger, approver, receipt)
 	if err == nil {
 		_, err = s.checkProposal(proposal, approver, announcedIDs)
 	}
-	return err
+	return approval, err
 }
 
 // lockKey serializes the commands that sign with the same key file or program, so that each sees the

@@ -120,13 +120,21 @@ func (s *governanceSigner) signOperation(operation protocol.Operation, state gov
 	if err != nil {
 		return nil, newUsageError("--validator: %w", err)
 	}
+	_, isApproval := operation.(protocol.Approve)
+	if isApproval && governance.HasValidatorAction(proposal.Actions) {
+		if needsAnnouncement, err := s.checkProposal(proposal, validator, nil); err != nil {
+			return nil, err
+		} else if needsAnnouncement {
+			return s.signAnnouncedApproval(proposal, validator, signers)
+		}
+	}
 	transaction, err := s.ledger.SignForValidator(validator, operation, signers...)
 	if _, isWithdrawal := operation.(protocol.Withdraw); err != nil || isWithdrawal {
 		return transaction, err
 	}
 	needsAnnouncement, err := s.checkProposal(proposal, validator, nil)
-	if _, isApproval := operation.(protocol.Approve); err == nil && isApproval && needsAnnouncement {
-		err = s.checkConcurrentApprovals(transaction, proposal, validator, signers)
+	if err == nil && isApproval && needsAnnouncement { // Another change was proposed during the signature.
+		return s.signAnnouncedApproval(proposal, validator, signers)
 	}
 	return transaction, err
 }
