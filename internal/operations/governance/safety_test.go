@@ -49,6 +49,7 @@ func TestLastApprovalNeedsALinkFromTheFollowerToARemainingValidator(t *testing.T
 	members := newEqualPowerState(t, 4).Validators.Validators()
 	getKey := func(index int) string { return members[index].PublicKey.String() }
 	alpha, bravo := &nerovav1.Peer{PublicKey: getKey(0), Power: 10, IsLive: true, IsConnected: true}, &nerovav1.Peer{PublicKey: getKey(1), Power: 10, IsLive: true}
+	alpha.CanRelay, bravo.CanRelay = true, true
 	follower := &nerovav1.Peer{PublicKey: getKey(3), IsConnected: true, CanSign: true, Height: 1}
 	outgoing := &nerovav1.GetStatusResponse{PublicKey: protocol.PublicKey{1}.String(), IsCurrent: true, Mode: "voting", Power: 10, Peers: []*nerovav1.Peer{alpha, bravo, follower}}
 	checkLastApproval := func(validators []protocol.Validator, others ...*nerovav1.GetStatusResponse) error {
@@ -66,4 +67,24 @@ func TestLastApprovalNeedsALinkFromTheFollowerToARemainingValidator(t *testing.T
 
 	outgoing.Peers = append(outgoing.Peers, &nerovav1.Peer{PublicKey: getKey(2), Power: 10, IsLive: true})
 	require.NoError(t, checkLastApproval(members), "the remaining validators are a quorum")
+}
+
+func TestLastApprovalNeedsADirectLinkToAValidatorThatCannotRelay(t *testing.T) {
+	members := newEqualPowerState(t, 4).Validators.Validators()
+	getKey := func(index int) string { return members[index].PublicKey.String() }
+	bravo := &nerovav1.Peer{PublicKey: getKey(1), Power: 10, IsLive: true, IsConnected: true, Release: 3}
+	follower := &nerovav1.Peer{PublicKey: getKey(3), IsConnected: true, CanSign: true, Height: 1}
+	alpha := &nerovav1.GetStatusResponse{PublicKey: getKey(0), IsCurrent: true, Mode: "voting", Power: 10, Release: 5, Peers: []*nerovav1.Peer{bravo, follower}}
+	checkLastApproval := func(others ...*nerovav1.GetStatusResponse) error {
+		return Observation{Statuses: append(others, alpha), IsLastApproval: true}.CheckLiveQuorum(members)
+	}
+
+	require.ErrorContains(t, checkLastApproval(), "needs a direct link")
+	require.NoError(t, checkLastApproval(&nerovav1.GetStatusResponse{PublicKey: getKey(3), IsCurrent: true, CanSign: true, Peers: []*nerovav1.Peer{bravo}}))
+
+	alpha.Peers = append(alpha.Peers, &nerovav1.Peer{PublicKey: getKey(2), Power: 10, IsLive: true, IsConnected: true, Release: 3})
+	require.NoError(t, checkLastApproval(), "the remaining validators are a quorum")
+
+	alpha.Peers = []*nerovav1.Peer{follower, {PublicKey: getKey(2), IsConnected: true, CanSign: true, Height: 1}}
+	require.NoError(t, checkLastApproval(), "the only validator relays between two followers")
 }
