@@ -176,6 +176,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [damaged-states-deadlock](damaged-states-deadlock.md): Validators with different damaged pages waited for each other.
 - [dashboard-shows-old-votes](dashboard-shows-old-votes.md): The dashboard showed old votes and readiness as current.
 - [deferred-votes-of-abandoned-chain](deferred-votes-of-abandoned-chain.md): Early votes of an abandoned chain stopped a validator.
+- [denial-skipped-the-key-check](denial-skipped-the-key-check.md): A denied read made `transaction submit` pay twice.
 - [denied-entry-stopped-failover](denied-entry-stopped-failover.md): A token's denial at one node ended a submission.
 - [earlier-build-left-release-4-key](earlier-build-left-release-4-key.md): Release 4 paid an ID although this build had reported it closed.
 - [early-submission-reported-unknown](early-submission-reported-unknown.md): An early `transaction submit` said that the transaction may be committed.
@@ -211,11 +212,13 @@ One entry for each design decision: the problem, the options with their numbers,
 - [large-reads-on-a-slow-link](large-reads-on-a-slow-link.md): Large reads of the Go client never completed on a slow link.
 - [last-row-after-conflict](last-row-after-conflict.md): A file sent its last row after a conflict.
 - [late-proposer-keeps-its-block-size](late-proposer-keeps-its-block-size.md): An overloaded proposer kept its block size after missing its round.
+- [limited-cancel-hid-a-payment](limited-cancel-hid-a-payment.md): A cancel with a limited token reported a paid settlement as canceled.
 - [limited-token-could-not-cancel-settlement](limited-token-could-not-cancel-settlement.md): A limited token could not cancel a settlement that it owned.
 - [limited-token-expiry-hidden](limited-token-expiry-hidden.md): A limited token expired without notice.
 - [limited-token-fails-stream](limited-token-fails-stream.md): One excluded transaction failed a limited token's other payments.
 - [limits-without-a-fix](limits-without-a-fix.md): Limits that have no fix.
 - [links-to-release-3](links-to-release-3.md): can-restart ignored missing links to release 3.
+- [live-shards-starve-catch-up](live-shards-starve-catch-up.md): A restarted validator on a slow link stays behind.
 - [liveness-limits](liveness-limits.md): Liveness bugs that remain, and why.
 - [local-month-ids](local-month-ids.md): A spreadsheet could respell an ID with a non-English month.
 - [log-reader-failures](log-reader-failures.md): A log reader that exits or stalls stopped a validator.
@@ -317,6 +320,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [trailing-follower-never-current](trailing-follower-never-current.md): A follower was never current if its round trip spanned two blocks.
 - [transient-read-errors](transient-read-errors.md): A transient read error erased the mark or halted the network.
 - [transient-state-read-error](transient-state-read-error.md): A transient read error on every validator halted the network.
+- [typescript-batch-after-a-pause](typescript-batch-after-a-pause.md): One pause left a TypeScript batch without outcomes.
 - [typescript-batch-on-a-slow-link](typescript-batch-on-a-slow-link.md): A full TypeScript batch got no outcome on a slow link.
 - [typescript-calls-never-ended](typescript-calls-never-ended.md): TypeScript calls skipped nodes and outlasted their timeout.
 - [typescript-failed-when-a-halt-ended](typescript-failed-when-a-halt-ended.md): TypeScript calls that had waited through a halt failed at its end.
