@@ -21,4 +21,4 @@
 
 The shared part is not divided fairly. With six followers on 1 Mbit/s and a limit of 400 MiB, five made progress, and the sixth got no block in 100 s.
 
-**Tests.** `TestSendQueuesOfStalledPeersFitTheMemoryBudget`, `TestPeerThatDoesNotReadReleasesTheQueueBudget`, `TestSlowReaderKeepsItsSessionWhileTheQueueBudgetIsExhausted`, `TestCachesFitASmallMemoryLimit` and `TestDownloadWindowFitsASmallMemoryLimit`. `TestDownloadWindowOfLargeBlocksFitsTheHeap` is expected to fail.
+**Tests.** `TestSendQueuesOfStalledPeersFitTheMemoryBudget`, `TestPeerThatDoesNotReadReleasesTheQueueBudget`, `TestSlowReaderKeepsItsSessionWhileTheQueueBudgetIsExhausted`, `TestCachesFitASmallMemoryLimit` and `TestDownloadWindowFitsASmallMemoryLimit`. `TestDownloadWindowOfLargeBlocksFitsTheHeap` and `TestBacklogsOfOtherPeersLeaveQueueBudgetForABlock` are expected to fail.
