@@ -6,10 +6,10 @@
 
 **Cause.** A validator counted only the low disks that it heard of directly, and ignored the pauses that other validators reported.
 
-**Fix.** A validator considers such a report if the low validators and those without a link exceed a third of the power. It announces that, and pauses once more than a third of the power, or every connected validator, is low or announces the same. Only a direct observation counts as a report, so the pause ends with it.
+**Fix.** A validator considers such a report if the low validators and those without a link exceed a third of the power. It pauses once validators with more than a third of the power observe the shortage. The first version let [one report confirm itself](one-report-paused-all.md).
 
 **What was rejected.** Believing any single report would let one faulty validator pause both ends of every missing link.
 
-**Cost.** A faulty validator can pause validators that lack several links. If no validator has links to enough of the low ones, none observes the shortage.
+**Cost.** If no validator has links to enough of the low ones, none observes the shortage.
 
 **Test.** `TestPaymentsPauseDespiteMissingLinks` and `TestOneValidatorCannotPausePaymentsOverAMissingLink`. `TestPaymentsPauseAlthoughNoValidatorObservesEnoughLowDisks` is expected to fail.

@@ -54,9 +54,9 @@ func readArchive(r *codec.Reader) Archive {
 	return Archive{ID: readArchiveID(r), EarliestHeight: r.Uint64(), Height: r.Uint64(), HopCount: r.Uint8()}
 }
 
-// UnconfirmedPauseDistance is the PauseDistance of a validator that lacks the links to confirm or refute a
-// reported pause. No follower adopts it, because it exceeds MaxArchiveHops.
-const UnconfirmedPauseDistance = 255
+// RelayedObserverOffset plus a validator's index is the PauseDistance with which one validator tells another
+// that it has received distance 1 from that validator. No follower adopts it, because it exceeds MaxArchiveHops.
+const RelayedObserverOffset = 128
 
 // StorageStatus replaces the sender's previous one.
 type StorageStatus struct {

@@ -80,7 +80,7 @@ func (m *spaceMonitor) observeStorage(peers *peerTable) (*observation, error) {
 	o.admissionQuota.Store(blocks.computeAdmissionQuota(view.validators.Len()))
 	o.hasEmergencySpace = !slices.ContainsFunc(spaces, func(s space) bool { return !s.hasEmergencySpace() })
 	o.logDevice, o.DaysLeft = blocks.Device, EstimateDaysLeft(m.Log, blocks.Volume)
-	if o.IsNetworkPaused = view.pauseDistance > 0 && view.pauseDistance != wire.UnconfirmedPauseDistance; m.isSpaceLow {
+	if o.IsNetworkPaused = view.pauseDistance > 0; m.isSpaceLow {
 		o.PauseReason = lowSpaceReason
 	} else if o.IsNetworkPaused {
 		o.PauseReason = "validators with more than a third of the power are low on disk space"

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -72,6 +73,8 @@ type peerView struct {
 	routes []route
 	// pauseDistance is this node's wire.StorageStatus.PauseDistance.
 	pauseDistance uint8
+	// relayedObservation replaces pauseDistance in a status for a validator, unless it is 0.
+	relayedObservation uint8
 }
 
 // findOperator returns "" unless key is a validator.
@@ -100,7 +103,7 @@ func (t *peerTable) computeView(self protocol.PublicKey, isSpaceLow bool, valida
 	}
 	if view.operator = view.findOperator(self); view.operator != "" {
 		t.fillValidatorView(view)
-		view.pauseDistance = t.computePauseDistance(self, validators)
+		view.pauseDistance, view.relayedObservation = t.computePauseDistance(self, validators)
 	} else {
 		t.fillFollowerView(view)
 	}
@@ -128,35 +131,41 @@ func (t *peerTable) fillValidatorView(view *peerView) {
 	}
 }
 
-// computePauseDistance lets a validator that lacks links to the low ones adopt the pause of another.
-// That needs the support of more than a third of the power, or of all its connected validators.
-func (t *peerTable) computePauseDistance(self protocol.PublicKey, validators *protocol.ValidatorSet) uint8 {
-	var lowPower, unknownPower, supportingPower uint64
-	isReported, isUnanimous := false, true
-	for _, validator := range validators.Validators() {
+// computePauseDistance lets a validator that lacks links to the low ones adopt a pause that distinct
+// validators with more than a third of the power observe. A relayed observation counts only without a
+// link to its observer, and for at most the relay's power, so no validator adds more than its own.
+func (t *peerTable) computePauseDistance(self protocol.PublicKey, validators *protocol.ValidatorSet) (distance, relayedObservation uint8) {
+	var lowPower, unknownPower, observingPower uint64
+	relayPowers := map[int]uint64{}
+	for _, relay := range validators.Validators() {
+		if status := t.connected[relay.PublicKey]; status != nil && status.PauseDistance >= wire.RelayedObserverOffset {
+			relayPowers[int(status.PauseDistance-wire.RelayedObserverOffset)] += relay.Power
+		}
+	}
+	for index, validator := range validators.Validators() {
 		status, isConnected := t.connected[validator.PublicKey]
+		isUnreachable := !isConnected && validator.PublicKey != self
 		if t.isSpaceLow[validator.PublicKey] {
 			lowPower += validator.Power
-		} else if !isConnected && validator.PublicKey != self {
+		} else if isUnreachable {
 			unknownPower += validator.Power
 		}
-		switch {
-		case !isConnected:
-		case status != nil && (status.IsSpaceLow || status.PauseDistance > 0):
-			supportingPower, isReported = supportingPower+validator.Power, isReported || status.PauseDistance == 1
-		default:
-			isUnanimous = false
+		if isUnreachable {
+			observingPower += min(validator.Power, relayPowers[index])
+		} else if status != nil && status.PauseDistance == 1 {
+			observingPower += validator.Power
+			if code := wire.RelayedObserverOffset + index; code <= math.MaxUint8 {
+				relayedObservation = uint8(code)
+			}
 		}
 	}
 	switch {
 	case validators.ExceedsOneThird(lowPower):
-		return 1
-	case !isReported || !validators.ExceedsOneThird(lowPower+unknownPower):
-		return 0
-	case isUnanimous || validators.ExceedsOneThird(supportingPower):
-		return 2
+		return 1, 0
+	case validators.ExceedsOneThird(lowPower+unknownPower) && validators.ExceedsOneThird(observingPower):
+		return 2, relayedObservation
 	}
-	return wire.UnconfirmedPauseDistance
+	return 0, relayedObservation
 }
 
 // fillFollowerView believes the connected validators, or if there is none the other peers. A pause
@@ -184,6 +193,9 @@ func (t *peerTable) fillFollowerView(view *peerView) {
 func (v *peerView) buildStatus(own wire.StorageStatus, recipient protocol.PublicKey) wire.StorageStatus {
 	own.PauseDistance, own.Archives = v.pauseDistance, slices.Clip(own.Archives)
 	isForValidator, counts := v.findOperator(recipient) != "", map[string]int{}
+	if isForValidator {
+		own.PauseDistance = cmp.Or(v.relayedObservation, v.pauseDistance)
+	}
 	for _, known := range v.routes {
 		isOwnFollower := v.operator != "" && v.findOperator(known.relay) == ""
 		isListed := slices.ContainsFunc(own.Archives, func(archive wire.Archive) bool { return archive.ID == known.ID })

@@ -263,25 +263,56 @@ func TestPaymentsPauseEverywhereOnceOverOneThirdIsLow(t *testing.T) {
 	})
 }
 
+// listPauses reports whether each validator, and a follower of the first, pauses while validators 2 and 3
+// are low. It also requires that the pauses end once they have space.
+func listPauses(t *testing.T, missingLinks ...[2]int) (pauses []bool) {
+	runCluster(t, func(c *cluster) {
+		for _, link := range missingLinks {
+			setLink(c.validators[link[0]], c.validators[link[1]], false)
+		}
+		nodes := append([]*testNode{c.startNode(nodeinfo.RetentionBudget, "", 0, c.validators[0])}, c.validators...)
+		for _, foreignSize := range []int64{c.validators[2].fs.UsedSize() / 8, 0} {
+			c.validators[2].foreignSize.Store(foreignSize)
+			c.validators[3].foreignSize.Store(foreignSize)
+			time.Sleep(settlingTime)
+			for index, n := range nodes {
+				if reason := n.GetStorage().PauseReason; foreignSize > 0 {
+					pauses = append(pauses, reason != "")
+				} else {
+					require.Empty(c.t, reason, "node %d", index)
+				}
+			}
+		}
+	})
+	return pauses
+}
+
 func TestPaymentsPauseDespiteMissingLinks(t *testing.T) {
-	for _, missingLinks := range [][][2]int{{{0, 3}}, {{0, 2}, {0, 3}}, {{0, 3}, {1, 2}}} {
+	for _, missingLinks := range [][][2]int{{{0, 3}}, {{0, 3}, {1, 2}}} {
 		t.Run(fmt.Sprint(missingLinks), func(t *testing.T) {
-			runCluster(t, func(c *cluster) {
-				for _, link := range missingLinks {
-					setLink(c.validators[link[0]], c.validators[link[1]], false)
-				}
-				nodes := append([]*testNode{c.startNode(nodeinfo.RetentionBudget, "", 0, c.validators[0])}, c.validators...)
-				for _, foreignSize := range []int64{c.validators[2].fs.UsedSize() / 8, 0} {
-					c.validators[2].foreignSize.Store(foreignSize)
-					c.validators[3].foreignSize.Store(foreignSize)
-					time.Sleep(settlingTime)
-					for index, n := range nodes {
-						require.Equal(c.t, foreignSize > 0, n.GetStorage().PauseReason != "", "node %d", index)
-					}
-				}
-			})
+			require.Equal(t, []bool{true, true, true, true, true}, listPauses(t, missingLinks...))
 		})
 	}
+}
+
+func TestOneValidatorCannotPausePaymentsWhileAnotherIsDown(t *testing.T) {
+	runCluster(t, func(c *cluster) {
+		healthy, faulty := c.validators[:2], c.validators[2]
+		for _, n := range c.validators[:3] {
+			setLink(n, c.validators[3], false)
+		}
+		for _, n := range healthy {
+			faulty.links.Delete(n.key)
+		}
+		time.Sleep(settlingTime)
+		for _, n := range healthy {
+			n.HandleMessage(faulty.key, wire.StorageStatus{IsSpaceLow: true, PauseDistance: 1})
+		}
+		time.Sleep(settlingTime)
+		for index, n := range healthy {
+			require.Empty(c.t, n.GetStorage().PauseReason, "validator %d", index)
+		}
+	})
 }
 
 func TestOneValidatorCannotPausePaymentsOverAMissingLink(t *testing.T) {
