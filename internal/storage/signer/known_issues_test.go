@@ -34,3 +34,10 @@ func TestRestoredDiskImageDoesNotSignTwice(t *testing.T) {
 		require.Error(t, err, "signed a second block at height 2")
 	})
 }
+
+func TestRolledBackRecordCannotBeMovedWithAnotherRuntimeDirectory(t *testing.T) {
+	err := moveImageFromBeforeUpgrade(t, "/run/other")
+	knownissue.ExpectFailure(t, "moved a rolled-back record", func(t require.TestingT) {
+		require.Error(t, err, "moved a rolled-back record")
+	})
+}

@@ -344,7 +344,9 @@ func (s *Signer) DiscardVotes() error {
 	if err := s.bodies.discardBlocks(); err != nil {
 		return fmt.Errorf("discard block bodies: %w", err)
 	}
-	return s.storeRecord(storedRecord{Record: Record{IsOverridden: true}, clearedFenceHeight: s.Record().getHighestStep().Height})
+	// If the record was lost, only the volatile mark has the height that precedesOverride needs.
+	clearedHeight := max(s.Record().getHighestStep().Height, s.volatileMark.file.step.Height)
+	return s.storeRecord(storedRecord{Record: Record{IsOverridden: true}, clearedFenceHeight: clearedHeight})
 }
 
 // SaveBlock makes block durable before it is voted on. It never delays Sign. It discards the

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -9,6 +10,8 @@ import (
 )
 
 const (
+	// defaultRuntimeDirectory is that of the systemd unit. An image from before an upgrade names none.
+	defaultRuntimeDirectory = "/run/nerova"
 	// runtimeDirectoryFileName is beside the record, and holds the path of the node's runtime directory.
 	runtimeDirectoryFileName = "runtime-directory"
 	originSuffix             = ".origin"
@@ -35,17 +38,14 @@ type markOrigin struct {
 func (m *volatileMark) open(key protocol.PublicKey, genesis protocol.Hash, signerDirectory string) {
 	name, pointerPath := fmt.Sprintf("signing-%x-%x.mark", key[:], genesis[:]), filepath.Join(signerDirectory, runtimeDirectoryFileName)
 	storedDirectory, _ := vfs.ReadFile(m.file.fs, pointerPath)
-	switch {
-	case m.directory != "":
+	if m.directory != "" {
 		m.file.path = filepath.Join(m.directory, name)
 		if _ = m.file.open(key); string(storedDirectory) != m.directory {
 			_ = vfs.WriteFileAtomically(m.file.fs, pointerPath, []byte(m.directory))
 		}
-	case len(storedDirectory) > 0:
-		m.file.path = filepath.Join(string(storedDirectory), name)
+	} else {
+		m.file.path = filepath.Join(cmp.Or(string(storedDirectory), defaultRuntimeDirectory), name)
 		_ = m.file.load(key)
-	default:
-		return
 	}
 	contents, _ := vfs.ReadFile(m.file.fs, m.file.path+originSuffix)
 	_, _ = fmt.Sscanf(string(contents), originFormat, &m.origin.birthTimeNs, &m.origin.clearedFenceHeight)
@@ -72,10 +72,12 @@ func (m *volatileMark) checkRecord(record loadedRecord) error {
 // precedesOverride reports whether a command has overridden record since the node wrote the mark.
 // Every process moves the record to a new file, so that of an image is not newer than the origin.
 func (m *volatileMark) precedesOverride(record loadedRecord) bool {
-	if m.origin.birthTimeNs == 0 || record.readFrom.BirthTimeNs == 0 {
+	// A copy is in a new file, but its binding names the original. Releases before 4 store no binding.
+	birthTimeNs := cmp.Or(record.binding.record.BirthTimeNs, record.readFrom.BirthTimeNs)
+	if m.origin.birthTimeNs == 0 || birthTimeNs == 0 {
 		return record.IsOverridden
 	}
 	// A vote of an earlier release clears IsOverridden, but keeps clearedFenceHeight.
-	return record.readFrom.BirthTimeNs > m.origin.birthTimeNs &&
+	return birthTimeNs > m.origin.birthTimeNs &&
 		(record.IsOverridden || (record.clearedFenceHeight != 0 && record.clearedFenceHeight != m.origin.clearedFenceHeight))
 }

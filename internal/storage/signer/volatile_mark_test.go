@@ -145,3 +145,52 @@ func TestRolledBackRecordCannotBeMoved(t *testing.T) {
 	_, err = openSigner(t, image).BeginMove(destinationID)
 	require.ErrorContains(t, err, "stale")
 }
+
+func TestFileCopyOfAnOverriddenRecordKeepsTheVolatileMark(t *testing.T) {
+	fs, signer := createWithVolatileMark(t)
+	require.NoError(t, signer.Close())
+	signer = openSigner(t, fs)
+	require.NoError(t, errors.Join(signer.DiscardVotes(), signer.Close()))
+	fileCopy := fs.Clone()
+	require.NoError(t, signBallot(openWithVolatileMark(t, fs), newPrevote(9)))
+	copyRuntimeDirectory(t, fs, fileCopy)
+	require.NoError(t, openWithVolatileMark(t, fileCopy).Close())
+	require.EqualValues(t, 8, openSigner(t, fileCopy).GetForgottenCommitHeight())
+}
+
+func TestRestartAfterAbandoningBlocksWithoutARecordIsNotFenced(t *testing.T) {
+	for _, votesAsRelease4 := range []bool{false, true} {
+		fs, signer := createWithVolatileMark(t)
+		require.NoError(t, errors.Join(signer.Close(), fs.RemoveAll(signerDirectory)))
+		require.NoError(t, openWithVolatileMark(t, fs).Close())
+		signer = openSigner(t, fs)
+		require.NoError(t, errors.Join(signer.DiscardVotes(), signer.Close()))
+		if votesAsRelease4 {
+			signAsRelease4(t, fs, newPrevote(1))
+		} else {
+			signer = openSigner(t, fs)
+			require.NoError(t, errors.Join(signBallot(signer, newPrevote(1)), signer.Close()))
+		}
+		require.NoError(t, signBallot(openWithVolatileMark(t, fs), newPrevote(2)))
+	}
+}
+
+func moveImageFromBeforeUpgrade(t *testing.T, unitDirectory string) error {
+	fs := memfs.New()
+	require.NoError(t, errors.Join(fs.MkdirAll(unitDirectory), CreateRecord(fs, signerDirectory, testKey.PublicKey())))
+	signAsRelease4(t, fs, newPrevote(5))
+	image := fs.CloneImage()
+	signer, err := OpenWithRuntimeDirectory(fs, signerDirectory, markPath, unitDirectory, testKey, testGenesis)
+	require.NoError(t, err)
+	require.NoError(t, signBallot(signer, newPrevote(6)))
+	destinationID, err := openSigner(t, image.Clone()).PrepareMove()
+	require.NoError(t, err)
+	contents, err := vfs.ReadFile(fs, signer.volatileMark.file.path)
+	require.NoError(t, errors.Join(err, vfs.WriteFileAtomically(image, signer.volatileMark.file.path, contents)))
+	_, err = openSigner(t, image).BeginMove(destinationID)
+	return err
+}
+
+func TestRecordRolledBackToBeforeTheUpgradeCannotBeMoved(t *testing.T) {
+	require.ErrorContains(t, moveImageFromBeforeUpgrade(t, "/run/nerova"), "stale")
+}
