@@ -14,7 +14,7 @@ func TestNodeServesNoBlockAfterAForkUntilItHoldsTheCheckpoint(t *testing.T) {
 	t.Parallel()
 	n := startTestNode(t)
 	require.NoError(t, n.WaitForHeight(t.Context(), 1))
-	mint := n.signMint(time.Minute)
+	mint, expiredID := n.signMint(time.Minute), n.signMint(-time.Minute).ID()
 	height := n.requireSuccess(n.submitBytes(mint.Bytes()))
 	require.NoError(t, n.WaitForHeight(t.Context(), height))
 	stored, err := n.ReadHeader(height)
@@ -39,6 +39,11 @@ func TestNodeServesNoBlockAfterAForkUntilItHoldsTheCheckpoint(t *testing.T) {
 			defer opened.Close()
 
 			require.Equal(t, checkpoint.isServed, opened.FindTransaction(mint.ID()).Receipt != nil)
+			expectedCode := protocol.RefusalUnavailable
+			if checkpoint.isServed {
+				expectedCode = protocol.RefusalExpired
+			}
+			require.Equal(t, expectedCode, opened.FindTransaction(expiredID).Refusal.Code)
 			_, headerErr := opened.ReadHeader(height)
 			_, blockErr := opened.ReadEncodedBlock(height)
 			_, resultsErr := opened.ReadResults(height)

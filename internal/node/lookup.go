@@ -42,10 +42,10 @@ func (n *Node) lookUpOutcome(entry *submission, head *chain.Head, unavailable *p
 }
 
 // checkExpired returns the final answer for an ID that is in no block up to head,
-// or nil if a later block can include it.
+// or nil if a later block can include it or head may be abandoned.
 func (n *Node) checkExpired(id protocol.TransactionID, head *chain.Head) *protocol.Refusal {
 	switch {
-	case id.ExpiryMs() >= head.Header.TimeMs:
+	case id.ExpiryMs() >= head.Header.TimeMs, n.fork.checkHeight(head.Header.Height) != nil:
 		return nil
 	case !n.chain.Log().CoversValidityWindow(id):
 		return protocol.NewRefusal(protocol.RefusalUnknown, "this node does not hold every block before expiry %d", id.ExpiryMs())
