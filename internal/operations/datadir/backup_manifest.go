@@ -104,7 +104,9 @@ func compareFileSizes(expected, actual map[string]int64, manifestPath string) er
 	return nil
 }
 
-// isBackup reports whether directory lacks the files that only a node's home has. Beside a manifest, a key is only a copy.
+// isBackup reports whether directory lacks the files that only a node's home has. Beside a manifest, or
+// without config.toml, a key is only a copy.
 func isBackup(directory string) bool {
-	return (pathExists(getManifestPath(directory)) || !pathExists(config.KeyPath(directory))) && !pathExists(config.SignerDirectory(directory))
+	hasActiveKey := pathExists(config.KeyPath(directory)) && pathExists(config.FilePath(directory)) && !pathExists(getManifestPath(directory))
+	return !hasActiveKey && !pathExists(config.SignerDirectory(directory))
 }

@@ -95,6 +95,8 @@ func TestBackupInADirectoryOfTheNodeIsRefused(t *testing.T) {
 
 func TestBackupWithACopyOfTheKeyIsStillABackup(t *testing.T) {
 	require.True(t, isBackup(writeDataFiles(t, "../backup.json= ../node.key= blocks/1=1")))
+	require.True(t, isBackup(writeDataFiles(t, "../node.key= blocks/1=1")), "an earlier build writes no manifest")
+	require.False(t, isBackup(writeDataFiles(t, "../config.toml= ../node.key= blocks/1=1")), "a node can start in it")
 	require.False(t, isBackup(writeDataFiles(t, "../backup.json= ../node.key= signer/record=")), "a node has run in it")
 }
 
