@@ -143,6 +143,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Bugs
 
+- [abandoned-chain-answered-expired](abandoned-chain-answered-expired.md): A node on an abandoned chain answered `expired` for a paid transaction.
 - [abandoned-lock-halts-network](abandoned-lock-halts-network.md): A lock from an abandoned chain halted the network.
 - [abandoned-votes-cause-duplicate-key](abandoned-votes-cause-duplicate-key.md): Votes of an abandoned chain stopped validators as duplicates.
 - [announced-local-addresses](announced-local-addresses.md): A validator could make every node dial that node's own services.
@@ -158,6 +159,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [backup-linked-damage](backup-linked-damage.md): An incremental backup linked a damaged file.
 - [backup-omitted-unarchived-blocks](backup-omitted-unarchived-blocks.md): A backup omitted the unarchived block files.
 - [backup-was-not-verified](backup-was-not-verified.md): `backup` succeeded although `restore` refused its result.
+- [base-with-key-was-refused](base-with-key-was-refused.md): `backup --base` refused an older backup with a copy of the key.
 - [begun-file-paid-respelled-id](begun-file-paid-respelled-id.md): A begun file paid a respelled copy of its ID.
 - [burn-took-oldest-amount](burn-took-oldest-amount.md): `burn-frozen` took the oldest approved amount.
 - [cancel-without-settlement-assets](cancel-without-settlement-assets.md): A payer who had held none of a settlement's assets could not cancel it.
@@ -191,6 +193,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [failure-receipt-blocked-repetition](failure-receipt-blocked-repetition.md): A failure receipt blocked the repetition of a payment.
 - [false-expiry](false-expiry.md): A false expiry was believed.
 - [file-hid-double-payment](file-hid-double-payment.md): A payment file did not report a row that release 4 had paid too.
+- [file-restore-erased-runtime-mark](file-restore-erased-runtime-mark.md): A file copy lowered the mark in memory.
 - [follower-hides-clock-skew](follower-hides-clock-skew.md): A follower reported no clock skew.
 - [follower-relays-to-isolated-seed](follower-relays-to-isolated-seed.md): A follower relayed payments only to a seed that was cut off.
 - [follower-signing-status](follower-signing-status.md): The quorum check counted a follower that could not sign.
@@ -201,6 +204,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [handshake-flood-evicts-peers](handshake-flood-evicts-peers.md): A flood of connections evicted the handshakes of validators.
 - [home-unlocked-while-waiting-for-space](home-unlocked-while-waiting-for-space.md): A node that waited for space under its mark released its home.
 - [hung-validator-counts-as-live](hung-validator-counts-as-live.md): A hung validator counted as live throughout a halt.
+- [image-before-upgrade-moved-intact](image-before-upgrade-moved-intact.md): `move begin` accepted an image from before the upgrade.
 - [inactive-feature-refusal-withheld](inactive-feature-refusal-withheld.md): The refusal of an inactive feature was withheld until the expiry.
 - [incomplete-backup-and-restore-checks](incomplete-backup-and-restore-checks.md): Backup and restore omitted three checks.
 - [incomplete-backup-verified](incomplete-backup-verified.md): A backup that had lost its newest blocks verified.
@@ -232,6 +236,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [new-credentials-refused](new-credentials-refused.md): A new token or certificate did not work at once.
 - [offline-files-left-release-4-key](offline-files-left-release-4-key.md): Release 4 paid an ID that offline signers had paid or canceled.
 - [old-state-accepted](old-state-accepted.md): Clients accepted old state as current.
+- [one-report-paused-all](one-report-paused-all.md): One validator's outdated report paused every node.
 - [open-id-reported-canceled](open-id-reported-canceled.md): The published release 5 reported an open ID as canceled.
 - [outbox-limited-token](outbox-limited-token.md): The outbox could not resolve a record under a limited token.
 - [outbox-on-another-network](outbox-on-another-network.md): The outbox recorded a paid row as canceled on another network.
@@ -268,6 +273,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [repeated-mint-consumed](repeated-mint-consumed.md): A repeated mint read as consumed under a limited token.
 - [repeated-payment-hang](repeated-payment-hang.md): One failed node made a repeated payment hang.
 - [repeated-restore](repeated-restore.md): A repeated restore named the wrong previous files.
+- [restart-after-abandon-was-fenced](restart-after-abandon-was-fenced.md): A restart fenced a validator that had abandoned blocks without a record.
 - [restart-forgot-confirmed-clock](restart-forgot-confirmed-clock.md): A restart forgot the confirmed clock.
 - [restart-of-unreachable-validator](restart-of-unreachable-validator.md): `can-restart` kept no reserve for an unreachable validator.
 - [restore-accepted-abandoned-chain](restore-accepted-abandoned-chain.md): A restore installed an abandoned chain, and the node hung.
