@@ -8,4 +8,4 @@
 
 **Fix.** The comparison uses the birth time that the record stores of its own file. A record that release 3 wrote last stores none, and is judged as before.
 
-**Test.** `TestFileCopyOfAnOverriddenRecordKeepsTheVolatileMark`.
+**Test.** `TestFileCopyOfAnOverriddenRecordKeepsTheVolatileMark`. `TestFileCopyOfARecordThatRelease3OverrodeKeepsTheVolatileMark` is expected to fail.
