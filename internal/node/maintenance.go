@@ -73,7 +73,9 @@ func (n *Node) startMaintenance() {
 	n.repeatUntilStopped(catchUpSampleInterval, func() { n.superviseCatchUp(&monitor, &progressLog) })
 	ctx, log := n.loop.lifetime, n.chain.Log()
 	n.loop.workers.Go(func() {
-		history.NewRepairer(n.chain.Genesis(), log, n.network.fetcher, n.logger).Run(ctx, n.network.retainer.ShouldBackfill)
+		repairer := history.NewRepairer(n.chain.Genesis(), log, n.network.fetcher, n.logger)
+		repairer.UnarchivedDirectory = n.snapshots.UnarchivedDirectory
+		repairer.Run(ctx, n.network.retainer.ShouldBackfill)
 	})
 	n.loop.workers.Go(func() { history.ScrubLog(ctx, log, n.logger) })
 	n.loop.workers.Go(func() {

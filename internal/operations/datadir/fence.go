@@ -48,6 +48,9 @@ func AbandonBlocks(home string, lastHeight uint64) (protocol.PublicKey, error) {
 		case opened.Record().GetLastBallot().Height <= lastHeight+1 && opened.GetForgottenCommitHeight() <= lastHeight:
 			return fmt.Errorf("the signing record in %s shows no committed block after height %d", home, lastHeight)
 		}
+		if err := moveAbandonedFiles(home, lastHeight); err != nil {
+			return err
+		}
 		return opened.DiscardVotes()
 	})
 }

@@ -162,3 +162,16 @@ func mergeUnarchivedFiles(home string) error {
 	}
 	return err
 }
+
+// moveAbandonedFiles moves the unarchived files with a block after lastHeight to a subdirectory, which
+// is neither served nor backed up. They would hide the blocks that the kept chain has at those heights.
+func moveAbandonedFiles(home string, lastHeight uint64) error {
+	directory := config.UnarchivedDirectory(home)
+	files, err := blocklog.ListPrunedFiles(vfs.OS, directory)
+	for _, file := range files {
+		if log, openErr := file.Open(); file.FirstHeight > lastHeight || (openErr == nil && log.Height() > lastHeight) {
+			err = errors.Join(err, file.MoveTo(filepath.Join(directory, "abandoned")))
+		}
+	}
+	return err
+}

@@ -24,6 +24,9 @@ const (
 
 // Repairer removes the damage of a block log, and completes that of an archive.
 type Repairer struct {
+	// UnarchivedDirectory may be set before Run. Its files supply the blocks that no peer does.
+	UnarchivedDirectory string
+
 	log         *blocklog.Log
 	fetcher     *snapshot.Fetcher
 	logger      *slog.Logger
@@ -117,13 +120,21 @@ func (r *Repairer) newSource(ctx context.Context, bytesPerSecond int64) blocklog
 		_, err := r.fetcher.FetchHistory(ctx, r.transitions.verified)
 		return err
 	})
+	verifyRecord := func(record *blocklog.Record, includesTransactions bool) error {
+		transitions, _ := r.fetcher.GetHistory()
+		return snapshot.VerifyRecord(transitions, record, includesTransactions)
+	}
 	return blocklog.Source{Throttle: newThrottle(ctx, bytesPerSecond), FetchRecord: func(height uint64, includesTransactions bool) (*blocklog.Record, error) {
 		if err := queryPeers(); err != nil && !errors.Is(err, snapshot.ErrNoAnswer) {
 			return nil, err
 		}
-		return r.fetcher.FetchRecord(ctx, height, includesTransactions)
-	}, VerifyRecord: func(record *blocklog.Record, includesTransactions bool) error {
-		transitions, _ := r.fetcher.GetHistory()
-		return snapshot.VerifyRecord(transitions, record, includesTransactions)
-	}}
+		record, err := r.fetcher.FetchRecord(ctx, height, includesTransactions)
+		if err != nil && ctx.Err() == nil && r.UnarchivedDirectory != "" {
+			stored, readErr := blocklog.ReadPruned(r.log, r.UnarchivedDirectory, height, (*blocklog.Log).ReadRecord)
+			if readErr == nil && verifyRecord(stored, true) == nil {
+				return stored, nil
+			}
+		}
+		return record, err
+	}, VerifyRecord: verifyRecord}
 }
