@@ -187,17 +187,26 @@ func submitRelease4Cancels(command *cobra.Command, ledger *client.Client, draft 
 
 // submitRelease4Cancel returns the status of the key, which stays open if cancel lacks a signature.
 func submitRelease4Cancel(ctx context.Context, ledger *client.Client, cancel offline.Release4Cancel) (keyed.Status, error) {
-	status, err := ledger.GetKeyStatus(ctx, cancel.Payment.Account, cancel.Payment.Key)
-	switch {
-	case errors.Is(err, trie.ErrInvalidProof):
-		status.Status = keyed.StatusOpen // A limited token gets no proof, but the receipt of the cancel proves the status.
-	case err != nil:
-		return keyed.StatusOpen, fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, describeUnreadableKey(cancel.Payment.Account, cancel.Payment.Key, err).Error())
-	}
 	transaction, _ := cancel.BuildTransaction()
-	if status.Status != keyed.StatusOpen || transaction == nil {
-		return status.Status, nil
+	status, readErr := ledger.GetKeyStatus(ctx, cancel.Payment.Account, cancel.Payment.Key)
+	// A limited token gets no proof, but the receipt of the cancel proves the status.
+	if errors.Is(readErr, trie.ErrInvalidProof) && transaction != nil {
+		if provenStatus, err := submitKeyCancel(ctx, ledger, transaction); err == nil {
+			return provenStatus, nil
+		}
 	}
+	switch {
+	case readErr != nil:
+		return keyed.StatusOpen, fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, describeUnreadableKey(cancel.Payment.Account, cancel.Payment.Key, readErr).Error())
+	case status.Status != keyed.StatusOpen || transaction == nil:
+		return status.Status, nil
+	case transaction.ID().ExpiryMs() < status.Block.Header.TimeMs:
+		return keyed.StatusOpen, fmt.Errorf("transaction %s has expired", transaction.ID())
+	}
+	return submitKeyCancel(ctx, ledger, transaction)
+}
+
+func submitKeyCancel(ctx context.Context, ledger *client.Client, transaction *protocol.Transaction) (keyed.Status, error) {
 	switch receipt, err := ledger.Submit(ctx, transaction); {
 	case err != nil:
 		return keyed.StatusOpen, err

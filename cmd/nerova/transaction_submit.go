@@ -87,6 +87,8 @@ func describeUnreadableKey(account protocol.Address, key protocol.IdempotencyKey
 	remedy := "a listed node must serve that account"
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
 		remedy = "use a token that covers that account"
+	} else if errors.Is(err, trie.ErrInvalidProof) {
+		remedy = "a limited token needs --trust-node-state"
 	}
 	return fmt.Errorf("cannot check whether account %s has paid with idempotency key %s (%s): %w", account, key, remedy, err)
 }

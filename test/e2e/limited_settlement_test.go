@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,4 +51,25 @@ func TestUnreadableKeyOfAnotherPayerLeavesTheOutcomeUnknown(t *testing.T) {
 	const cancel = "cancel --transaction $DIRECTORY/id --key $DIRECTORY/owner --asset X0 "
 	require.Contains(t, runCommand(exitCodeNoAnswer, cancel+limitedFlags), expectedRemedy)
 	runCommand(0, cancel)
+
+	runCommand(0, "token create both --account %s,%s --output $DIRECTORY/both", owner.PublicKey().Address(), other.PublicKey().Address())
+	// prepareCancel returns the command that cancels a new settlement file with a token for both payers.
+	prepareCancel := func(id, expiry string, signers ...string) string {
+		runCommand(0, "transaction create settlement --file %s --payment-id %s --expires %s --signer %s --signer %s --output $DIRECTORY/%[2]s",
+			legsPaths["id"], id, expiry, owner.PublicKey(), other.PublicKey())
+		for _, signer := range signers {
+			runCommand(0, "transaction sign $DIRECTORY/%s --key $DIRECTORY/%s", id, signer)
+		}
+		return "cancel --transaction $DIRECTORY/" + id + " --key $DIRECTORY/owner --asset X0 --token-file $DIRECTORY/both"
+	}
+	const validity = 20 * time.Second
+	cancelExpired := prepareCancel("expired", validity.String(), "owner", "other")
+	expiresAt := time.Now().Add(validity + 6*time.Second) // A current node may serve a block that is 5 s old.
+	// No receipt proves the status of the other payer's key.
+	for _, command := range []string{prepareCancel("unsigned", "5m", "owner"), prepareCancel("future", "24h", "owner", "other")} {
+		require.Contains(t, runCommand(exitCodeNoAnswer, "%s", command), "--trust-node-state")
+		runCommand(0, "%s --trust-node-state", command)
+	}
+	time.Sleep(time.Until(expiresAt))
+	require.Contains(t, runCommand(0, "%s --trust-node-state", cancelExpired), "release 4 may pay this ID")
 }
