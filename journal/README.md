@@ -145,6 +145,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [abandoned-chain-answered-expired](abandoned-chain-answered-expired.md): A node on an abandoned chain answered `expired` for a paid transaction.
 - [abandoned-lock-halts-network](abandoned-lock-halts-network.md): A lock from an abandoned chain halted the network.
+- [abandoned-unarchived-blocks](abandoned-unarchived-blocks.md): Abandoned blocks in `unarchived/` hid those of the kept chain.
 - [abandoned-votes-cause-duplicate-key](abandoned-votes-cause-duplicate-key.md): Votes of an abandoned chain stopped validators as duplicates.
 - [announced-local-addresses](announced-local-addresses.md): A validator could make every node dial that node's own services.
 - [approval-paid-early](approval-paid-early.md): An approval paid before its start.
@@ -152,6 +153,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [approval-reported-twice](approval-reported-twice.md): Two runs of one approval both report a new payment.
 - [approvals-of-replaced-keys](approvals-of-replaced-keys.md): Approvals survive the replacement of a governance key.
 - [archive-behind-a-snapshot](archive-behind-a-snapshot.md): An archive stalls once its only seed has loaded a snapshot.
+- [archive-ignored-own-unarchived-files](archive-ignored-own-unarchived-files.md): An archive ignored the unarchived files that it had restored.
 - [archive-restore-transitions](archive-restore-transitions.md): A damaged transition file kept an archive from restoring.
 - [archived-blocks-overwritten](archived-blocks-overwritten.md): Pruning overwrote archived blocks after a restore.
 - [authority-certificate-home-commands](authority-certificate-home-commands.md): Commands with `--home` rejected an authority's certificate.
@@ -187,6 +189,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [enacted-proposal-status](enacted-proposal-status.md): An enacted proposal was reported as closed.
 - [ended-call-reported-as-server-error](ended-call-reported-as-server-error.md): A call that ended before its handler got HTTP status 500.
 - [error-reply-size](error-reply-size.md): Error replies took memory outside the budget.
+- [expired-settlement-could-not-be-canceled](expired-settlement-could-not-be-canceled.md): A limited token could not cancel an expired settlement.
 - [external-signature-omitted-cancel](external-signature-omitted-cancel.md): An external signature left release 4's key open.
 - [failed-lookup-refuses-all-waiters](failed-lookup-refuses-all-waiters.md): One failed receipt lookup ended the wait of every client.
 - [failed-node-hid-a-token-limit](failed-node-hid-a-token-limit.md): A failed node hid the success of a settlement's cancel.
@@ -341,6 +344,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [unexpected-files-in-operations](unexpected-files-in-operations.md): Four operations assumed too much about their files.
 - [unmeasured-space-shortage](unmeasured-space-shortage.md): A quota ended the process, and other shortages closed the API in a loop.
 - [unproven-answers](unproven-answers.md): One node could falsify an answer that has no proof.
+- [unproven-key-hid-a-payment](unproven-key-hid-a-payment.md): A cancel took an unproven key for an open one.
 - [unproven-refusals](unproven-refusals.md): Refusals without proof.
 - [unreadable-small-files](unreadable-small-files.md): An unreadable manifest or signer file ended every start.
 - [upgrade-status-mixed-heights](upgrade-status-mixed-heights.md): The upgrade status mixed two heights.
