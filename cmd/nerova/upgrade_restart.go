@@ -14,6 +14,7 @@ import (
 	"nerova.example/ledger/internal/operations/upgrade"
 	"nerova.example/ledger/internal/platform/keyfile"
 	"nerova.example/ledger/internal/platform/periodic"
+	"nerova.example/ledger/protocol"
 )
 
 const smallNetworkAdvice = "agree on a time with the other operators and pass --reserve-percent 0"
@@ -101,14 +102,13 @@ func waitForRestartVerdict(command *cobra.Command, ledger *client.Client, home s
 
 // reserveRestart calls upgrade.ReserveRestart with the voting key in home.
 func reserveRestart(command *cobra.Command, ledger *client.Client, home string, selectors, stoppingOperators []string) (refusal *upgrade.RestartVerdict, _ error) {
-	if home == "" {
-		return nil, errors.New("no --home supplies a voting key")
+	loadKey := func() (*protocol.PrivateKey, error) {
+		if home == "" {
+			return nil, errors.New("no --home supplies a voting key")
+		}
+		return keyfile.Load(config.KeyPath(home))
 	}
-	key, err := keyfile.Load(config.KeyPath(home))
-	if err != nil {
-		return nil, err
-	}
-	return upgrade.ReserveRestart(command.Context(), ledger, key, selectors, stoppingOperators)
+	return upgrade.ReserveRestart(command.Context(), ledger, loadKey, selectors, stoppingOperators)
 }
 
 func writeRestartVerdict(w io.Writer, verdict *upgrade.RestartVerdict) {

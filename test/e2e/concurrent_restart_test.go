@@ -37,6 +37,19 @@ func TestThreeOperatorsAreNotToldToRestartAtOnce(t *testing.T) {
 	require.Greater(t, time.Since(time.UnixMilli(int64(checkpoint.Header.TimeMs))), upgrade.ReservationLifetime)
 }
 
+func TestOperatorWithoutAVotingKeyRespectsReservations(t *testing.T) {
+	t.Parallel()
+	network, founders := foundConsortium(t, 7, latestRelease, setSlowBlocks)
+	waitUntilAllLive(founders...)
+	checkpoint, err := network.newClient(nil, founders[0]).GetCheckpoint(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(config.KeyPath(founders[2].home)))
+	for _, founder := range founders[:3] {
+		founder.captureStreams(0, "upgrade", "can-restart", "--wait")
+	}
+	require.Greater(t, time.Since(time.UnixMilli(int64(checkpoint.Header.TimeMs))), upgrade.ReservationLifetime)
+}
+
 func TestCanRestartAnswersWithoutAReservation(t *testing.T) {
 	t.Parallel()
 	_, founders := foundConsortium(t, 7, latestRelease, setSlowBlocks)

@@ -21,17 +21,24 @@ const ReservationLifetime = 30 * time.Second
 //
 // A reservation is a readiness signal with counter 0 and no version. The rules reject it as stale,
 // or store it where there was no signal, so it changes no readiness.
-func ReserveRestart(ctx context.Context, ledger *client.Client, key *protocol.PrivateKey, selectors, stoppingOperators []string) (refusal *RestartVerdict, _ error) {
+func ReserveRestart(ctx context.Context, ledger *client.Client, loadKey func() (*protocol.PrivateKey, error), selectors, stoppingOperators []string) (refusal *RestartVerdict, _ error) {
 	latest, err := ledger.GetCheckpoint(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if index, isValidator := latest.NextValidators.FindIndex(key.PublicKey()); !isValidator || !slices.Contains(stoppingOperators, latest.NextValidators.At(index).Operator) {
-		return nil, fmt.Errorf("key %s is not a voting key of %s", key.PublicKey(), strings.Join(stoppingOperators, " or "))
+	var ownKey protocol.PublicKey
+	key, keyErr := loadKey()
+	if keyErr == nil {
+		ownKey = key.PublicKey()
 	}
 	// Without this first search, waiting operators would keep renewing reservations that exclude each other.
-	if refusal, err := checkReservations(ctx, ledger, latest.NextValidators, key.PublicKey(), selectors, latest.Header, protocol.TransactionID{}); refusal != nil || err != nil {
+	if refusal, err := checkReservations(ctx, ledger, latest.NextValidators, ownKey, selectors, latest.Header, protocol.TransactionID{}); refusal != nil || err != nil {
 		return refusal, err
+	} else if keyErr != nil {
+		return nil, keyErr
+	}
+	if index, isValidator := latest.NextValidators.FindIndex(key.PublicKey()); !isValidator || !slices.Contains(stoppingOperators, latest.NextValidators.At(index).Operator) {
+		return nil, fmt.Errorf("key %s is not a voting key of %s", key.PublicKey(), strings.Join(stoppingOperators, " or "))
 	}
 	reservation, err := ledger.Sign(protocol.Signal{}, key)
 	if err != nil {
