@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** The last step of `TestUnreadableKeyOfAnotherPayerLeavesTheOutcomeUnknown` fails without the fix.
+
+**What failed.** The first fix returned a plain error, so a file's own expired cancel exited with 1 instead of 3. A second model found that.

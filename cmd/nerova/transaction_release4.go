@@ -201,7 +201,7 @@ func submitRelease4Cancel(ctx context.Context, ledger *client.Client, cancel off
 	case status.Status != keyed.StatusOpen || transaction == nil:
 		return status.Status, nil
 	case transaction.ID().ExpiryMs() < status.Block.Header.TimeMs:
-		return keyed.StatusOpen, fmt.Errorf("transaction %s has expired", transaction.ID())
+		return keyed.StatusOpen, protocol.NewRefusal(protocol.RefusalExpired, "the key is still open after the expiry of transaction %s", transaction.ID())
 	}
 	return submitKeyCancel(ctx, ledger, transaction)
 }

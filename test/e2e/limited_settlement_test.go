@@ -71,5 +71,5 @@ func TestUnreadableKeyOfAnotherPayerLeavesTheOutcomeUnknown(t *testing.T) {
 		runCommand(0, "%s --trust-node-state", command)
 	}
 	time.Sleep(time.Until(expiresAt))
-	require.Contains(t, runCommand(0, "%s --trust-node-state", cancelExpired), "release 4 may pay this ID")
+	require.Regexp(t, "release 4 may pay this ID.*: expired: ", runCommand(0, "%s --trust-node-state", cancelExpired))
 }
