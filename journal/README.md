@@ -347,6 +347,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [unproven-key-hid-a-payment](unproven-key-hid-a-payment.md): A cancel took an unproven key for an open one.
 - [unproven-refusals](unproven-refusals.md): Refusals without proof.
 - [unreadable-small-files](unreadable-small-files.md): An unreadable manifest or signer file ended every start.
+- [unreserved-restart-ignored-reservations](unreserved-restart-ignored-reservations.md): can-restart ignored reservations if it could not reserve.
 - [upgrade-status-mixed-heights](upgrade-status-mixed-heights.md): The upgrade status mixed two heights.
 - [validator-knows-no-current-key](validator-knows-no-current-key.md): A validator that knew no current key never reconnected.
 - [verify-missed-lost-oldest-file](verify-missed-lost-oldest-file.md): `verify` passed an archive that had lost its oldest block file.

@@ -27,7 +27,7 @@ Sending link queries only to neighbors that were heard recently shortened one of
 
 Neither breaks a promise, and both tests are unchanged. `TestConsecutiveWithheldBlocksKeepTheLatencyLimit` runs seed 3 and is expected to fail.
 
-The whole suite has also run on further seeds. `TestScenariosPassOnOtherSeeds` runs the flood and each of these on a failing seed, and is expected to fail.
+The whole suite has run on seeds 1 to 39 at commit aeaee5e. Every seed failed at least one test, but none violated a safety or liveness check of the simulator. `TestScenariosPassOnOtherSeeds` runs the flood and each of these on a failing seed, and is expected to fail.
 
 | Scenario | Seed | What the trace shows |
 |---|---|---|
@@ -47,6 +47,10 @@ The whole suite has also run on further seeds. `TestScenariosPassOnOtherSeeds` r
 | `TestNetworkCommitsWhatASlowLinkCarries`, `TestVerySlowLinkKeepsTheGapBound` | 36 | Not traced. They settle 71% and 79% of what they require |
 | `TestSegmentThatEveryRelayWithholdsFailsNoRound` | 34 | Not traced. One round fails |
 | `TestBacklogOfAnOutageSettlesWithoutRefusals` | 39 | Not traced. The recovery takes 8.3 s, against 8 s |
+| `TestAnotherProposerCommitsTheRoundAfterAFailedOne/abandon_outline` | 22 | Not traced. One height commits an empty leaderless block |
+| `TestApprovedBurnOfAFrozenBalanceSucceedsOnce` | 20 | Not traced. None of the 15 burns succeeds |
+| `TestDisputeInBareQuorumDoesNotRaiseTimeouts` | 26 | Not traced. The gap is 4.49 s, against 4.42 s |
+| `TestFaultyProposersDoNotShrinkTheBlocksOfOthers/abandon_outline` | 38 | Not traced. The p99 is 13.4 s, against 10 s |
 | `TestFirstTimeoutIncrementKeepsTheBound` | 36 | The set-up needs a second empty block, but a proposal commits |
 | `TestDelayedValidatorStopsAnsweringAndRecovers` | 32 | The test reads the status of a process that its set-up has just stopped for an upgrade |
 | `TestLateReplyWithForgottenPrecommitStopsVoting` | 11 | The validator first precommits in round 1, after the timeout that the test waits for. The test then uses its stopped process |

@@ -24,14 +24,18 @@ func TestScenariosPassOnOtherSeeds(t *testing.T) {
 		failingSeed     int
 		expectedMessage string
 	}{
+		{"TestAnotherProposerCommitsTheRoundAfterAFailedOne/abandon_outline", 22, "Should be zero"},
+		{"TestApprovedBurnOfAFrozenBalanceSucceedsOnce", 20, "expected: 1"},
 		{"TestBacklogOfAnOutageSettlesWithoutRefusals", 39, `is not less than "8s"`},
 		{"TestBlocksAdaptToTheSlowLinkOfANeededValidator", 39, "heights still fail"},
 		{"TestDelayedValidatorStopsAnsweringAndRecovers/release_2_clock_step_0s", 32, "at 35.000 s: runtime error"},
+		{"TestDisputeInBareQuorumDoesNotRaiseTimeouts", 26, `is not less than "4.42s"`},
 		{"TestEarlyTimeoutsEndNoRoundWhileAVoterHasNoOffer", 9, "Should be zero"},
 		{"TestFaultyProposersAreSuspended/abandon_outline", 4, `is not less than "2s"`},
 		{"TestFaultyProposersAreSuspended/forge_proposal", 13, `is not less than "2s"`},
 		{"TestFaultyProposersAreSuspended/propose_late", 13, `is not less than "2s"`},
 		{"TestFaultyProposersAreSuspended/propose_without_offer", 7, "expected: 2"},
+		{"TestFaultyProposersDoNotShrinkTheBlocksOfOthers/abandon_outline", 38, `is not less than "10s"`},
 		{"TestFaultyValidatorsSuspendNoCorrectOne/announce_early_to_next_proposer", 4, "withdrew their offers"},
 		{"TestFirstTimeoutIncrementKeepsTheBound", 36, "expected: 0xffff"},
 		{"TestFloodOfMoreThanABlockDisplacesNoPayment/3000", 1, `is not less than "1.7s"`},
