@@ -8,6 +8,6 @@
 
 **Fix.** `fence override --abandon-blocks-after` first moves each file with a later block to `unarchived/abandoned/`, which is neither served nor backed up.
 
-**What remains.** A node that changes chains without that command, such as a follower, keeps its files. A checkpoint alone does not tell to which chain a file below it belongs.
+**What remains.** A node that changes chains without that command, such as a follower, keeps its files. A checkpoint alone does not tell to which chain a file below it belongs. A second model found that restoring a backup from before the override puts the files back; no fix for that has been tried.
 
-**Test.** `TestAbandonedBlocksLeaveTheUnarchivedFiles`. `TestFollowerServesNoAbandonedUnarchivedBlock` is expected to fail.
+**Test.** `TestAbandonedBlocksLeaveTheUnarchivedFiles`. `TestFollowerServesNoAbandonedUnarchivedBlock` and `TestRestoreReinstatesNoAbandonedUnarchivedFile` are expected to fail.

@@ -36,3 +36,19 @@ func TestFollowerServesNoAbandonedUnarchivedBlock(t *testing.T) {
 		require.NotEqual(t, abandoned.Header, served.Header, "served the abandoned block")
 	})
 }
+
+func TestRestoreReinstatesNoAbandonedUnarchivedFile(t *testing.T) {
+	source := createPrunedNode(t)
+	backup, _ := source.writeBackup(t, Backup{})
+	home := source.createEmptyHome(t)
+	_, err := Restore(t.Context(), backup, home, RestoreOptions{})
+	require.NoError(t, err)
+	require.NoError(t, moveAbandonedFiles(home, 0))
+	_, err = Restore(t.Context(), backup, home, RestoreOptions{})
+	require.NoError(t, err)
+	files, err := listUnarchivedFiles(home)
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, "the abandoned file is back", func(t require.TestingT) {
+		require.Empty(t, files, "the abandoned file is back")
+	})
+}
