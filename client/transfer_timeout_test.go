@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,12 +22,27 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
-// throttledListener accepts connections that send at most 320 KiB a second.
-type throttledListener struct{ net.Listener }
+// throttledListener accepts connections in memory that send at most 320 KiB a second.
+type throttledListener chan net.Conn
 
 func (l throttledListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	return throttledConnection{connection}, err
+	if connection, isOpen := <-l; isOpen {
+		return throttledConnection{connection}, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l throttledListener) Close() error {
+	close(l)
+	return nil
+}
+
+func (throttledListener) Addr() net.Addr { return new(net.TCPAddr) }
+
+func (l throttledListener) dialConnection(context.Context, string, string) (net.Conn, error) {
+	dialed, accepted := net.Pipe()
+	l <- accepted
+	return &meteredConnection{Conn: dialed}, nil
 }
 
 type throttledConnection struct{ net.Conn }
@@ -45,21 +61,40 @@ func TestLargeResponseOutlastsTheCallTimeout(t *testing.T) {
 	t.Parallel()
 	incompressible := make([]byte, 480<<10)
 	_, _ = rand.Read(incompressible) // It never fails.
-	server := httptest.NewUnstartedServer(connect.NewUnaryHandlerSimple(nerovav1connect.LedgerServiceGetTransitionsProcedure,
-		func(context.Context, *nerovav1.GetTransitionsRequest) (*nerovav1.GetTransitionsResponse, error) {
-			return &nerovav1.GetTransitionsResponse{Checkpoints: [][]byte{incompressible}}, nil
+	synctest.Test(t, func(t *testing.T) {
+		server := &http.Server{Protocols: new(http.Protocols), ReadHeaderTimeout: time.Minute}
+		server.Protocols.SetUnencryptedHTTP2(true)
+		server.Handler = connect.NewUnaryHandlerSimple(nerovav1connect.LedgerServiceGetTransitionsProcedure,
+			func(context.Context, *nerovav1.GetTransitionsRequest) (*nerovav1.GetTransitionsResponse, error) {
+				return &nerovav1.GetTransitionsResponse{Checkpoints: [][]byte{incompressible}}, nil
+			})
+		listener := make(throttledListener)
+		go func() { _ = server.Serve(listener) }() // It returns http.ErrServerClosed.
+		defer server.Close()
+		ledger, err := New(Config{Endpoints: []string{"127.0.0.1:1"}, Genesis: protocol.Hash{1}, HedgeDelay: 500 * time.Millisecond})
+		require.NoError(t, err)
+		defer ledger.Close()
+		ledger.transports.cleartext.DialContext, ledger.transports.standard.DialContext = listener.dialConnection, listener.dialConnection
+		startedAt := time.Now()
+		require.NoError(t, ledger.callWithFailover(t.Context(), nil, func(ctx context.Context, e *endpoint) error {
+			_, err := callWithTimeout(ctx, &ledger.config, e.service.GetTransitions, &nerovav1.GetTransitionsRequest{})
+			return err
 		}))
-	server.Listener, server.Config.Protocols = throttledListener{server.Listener}, new(http.Protocols)
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
-	server.Start()
+		require.Greater(t, time.Since(startedAt), ledger.config.computeCallTimeout())
+		time.Sleep(time.Minute) // The server's last write ends.
+	})
+}
+
+func TestTransportsMeterTheirConnections(t *testing.T) {
+	server := httptest.NewServer(nil)
 	defer server.Close()
-	ledger, err := New(Config{Endpoints: []string{server.URL}, Genesis: protocol.Hash{1}, HedgeDelay: 500 * time.Millisecond})
-	require.NoError(t, err)
-	defer ledger.Close()
-	require.NoError(t, ledger.callWithFailover(t.Context(), nil, func(ctx context.Context, e *endpoint) error {
-		_, err := callWithTimeout(ctx, &ledger.config, e.service.GetTransitions, &nerovav1.GetTransitionsRequest{})
-		return err
-	}))
+	transports := newTransports(nil)
+	for _, transport := range []*http.Transport{transports.standard, transports.cleartext} {
+		connection, err := transport.DialContext(t.Context(), "tcp", server.Listener.Addr().String())
+		require.NoError(t, err)
+		require.IsType(t, &meteredConnection{}, connection)
+		require.NoError(t, connection.Close())
+	}
 }
 
 func TestBlockTimeoutKeepsGrowingOnlyWhilePartsArrive(t *testing.T) {

@@ -322,6 +322,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [submit-required-a-proven-read](submit-required-a-proven-read.md): `transaction submit` failed without a proven read of the state.
 - [suspended-machine-old-state](suspended-machine-old-state.md): Old state counted as current after a suspension.
 - [suspension-after-power-loss](suspension-after-power-loss.md): Correct proposers were suspended after a power loss.
+- [tests-starved-under-the-race-detector](tests-starved-under-the-race-detector.md): Two tests failed when they lacked CPU time.
 - [timeouts-never-grow](timeouts-never-grow.md): Timeouts grew and shrank too slowly.
 - [token-stayed-expired](token-stayed-expired.md): A token stayed expired after the node's clock was corrected.
 - [token-variable-overrode-home](token-variable-overrode-home.md): `NEROVA_TOKEN_FILE` overrode the token of `--home`.

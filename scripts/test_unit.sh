@@ -12,8 +12,11 @@ isolated_packages=''
 for package in $packages; do
 	case $package in
 	*/test/e2e) ;;
-	# Hundreds of TLS handshakes must complete within the transport's real timeouts.
-	*/internal/network/transport) isolated_packages+=" $package" ;;
+	# These use sockets or processes with real timeouts, so each has the cores to itself.
+	*/client | */cmd/nerova | */examples/* | */internal/network/discovery | */internal/network/transport | \
+		*/internal/node | */internal/node/* | */internal/payments/* | */internal/testnet/devnet* | */test/releases)
+		isolated_packages+=" $package"
+		;;
 	*) concurrent_packages+=" $package" ;;
 	esac
 done

@@ -69,6 +69,17 @@ func withKey(key *protocol.PrivateKey) func(*Config) {
 	return func(config *Config) { config.Key = key }
 }
 
+// withLongFlushTimeout keeps a lack of CPU time from ending the flush of Close.
+func withLongFlushTimeout(config *Config) { config.flushTimeout = testTimeout }
+
+// requireFlush requires that Close ends by the peer's confirmation, and not by withLongFlushTimeout.
+func (n *testNode) requireFlush() {
+	n.tb.Helper()
+	startedAt := time.Now()
+	require.NoError(n.tb, n.Close())
+	require.Less(n.tb, time.Since(startedAt), n.flushTimeout)
+}
+
 func (n *testNode) HandleMessage(from protocol.PublicKey, lane Lane, kind uint8, payload []byte) {
 	n.handlerLocks[lane].RLock()
 	defer n.handlerLocks[lane].RUnlock()

@@ -175,7 +175,7 @@ func (t *Transport) installSession(p *peerState, s *session) {
 func (t *Transport) serveSession(p *peerState, s *session) {
 	t.logger.Debug("peer connected", "peer", s.peerKey)
 	t.handler.HandlePeerChange(s.peerKey, true)
-	s.deliverMessages(t.handler)
+	s.deliverMessages(t.handler, t.flushTimeout)
 	t.handler.HandlePeerChange(s.peerKey, false)
 
 	t.mutex.Lock()

@@ -10,8 +10,9 @@ import (
 	"nerova.example/ledger/protocol"
 )
 
+// These tests are not parallel, because their handshakes saturate the cores and the others have real timeouts.
+
 func TestLargeNetworkCountsUnansweredDialsAgainstTheLimit(t *testing.T) {
-	t.Parallel()
 	node, silent := startNode(t), listenOnLoopback(t)
 	peers := make([]Peer, 499)
 	for index := range peers {
@@ -34,7 +35,6 @@ func TestLargeNetworkCountsUnansweredDialsAgainstTheLimit(t *testing.T) {
 }
 
 func TestStoppedPeersAreDialedFewAtATimeInTurn(t *testing.T) {
-	t.Parallel()
 	node, closed := startNode(t), listenOnLoopback(t)
 	go closeAcceptedConnections(closed)
 	peers := make([]Peer, 10*maxStoppedDialsPerInterval)
@@ -73,7 +73,6 @@ func TestStoppedPeersAreDialedFewAtATimeInTurn(t *testing.T) {
 }
 
 func TestDialOfAStoppedPeerIsPostponedForALimitedTime(t *testing.T) {
-	t.Parallel()
 	node, peers := startNode(t), make([]Peer, minPostponingPeerCount)
 	for index := range peers {
 		peers[index].PublicKey = protocol.GenerateKey().PublicKey()
@@ -90,7 +89,6 @@ func TestDialOfAStoppedPeerIsPostponedForALimitedTime(t *testing.T) {
 }
 
 func TestLargeNetworkLeavesTheNextDialToAPeerThatHasExited(t *testing.T) {
-	t.Parallel()
 	node, exiting := startNode(t), startNode(t)
 	exiting.SetPeers([]Peer{{PublicKey: node.publicKey}})
 	node.SetPeers(append(generateLargeNetwork(t), exiting.asPeer()))
@@ -105,7 +103,6 @@ func TestLargeNetworkLeavesTheNextDialToAPeerThatHasExited(t *testing.T) {
 }
 
 func TestLargeNetworkDialsStoppedPeersAtOnceOnlyIfTheyExceedAThird(t *testing.T) {
-	t.Parallel()
 	peers := generateLargeNetwork(t)
 	node := startNode(t)
 	node.SetPeers(peers)
@@ -137,15 +134,13 @@ func TestLargeNetworkDialsStoppedPeersAtOnceOnlyIfTheyExceedAThird(t *testing.T)
 }
 
 func TestLanesShareOneConnectionOnlyIfBothNetworksAreLarge(t *testing.T) {
-	t.Parallel()
 	large := generateLargeNetwork(t)
 	for name, test := range map[string]struct {
 		dialerPeers, listenerPeers []Peer
 		expectedCount              int
 	}{"both": {large, large, 1}, "dialer": {large, nil, LaneCount}, "listener": {nil, large, LaneCount}} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			dialer, listener := startNode(t), startNode(t)
+			dialer, listener := startNode(t, withLongFlushTimeout), startNode(t, withLongFlushTimeout)
 			listener.SetPeers(append([]Peer{{PublicKey: dialer.publicKey}}, test.listenerPeers...))
 			dialer.SetPeers(append([]Peer{listener.asPeer()}, test.dialerPeers...))
 			waitForBothSides(dialer, listener, true)
@@ -156,7 +151,7 @@ func TestLanesShareOneConnectionOnlyIfBothNetworksAreLarge(t *testing.T) {
 			for lane := range Lane(LaneCount) {
 				require.True(t, dialer.Send(listener.publicKey, lane, uint8(lane), make([]byte, LaneConsensus.MaxPayloadBytes()+int(lane))))
 			}
-			require.NoError(t, dialer.Close())
+			dialer.requireFlush()
 			for range LaneCount {
 				actual := listener.receiveMessage()
 				require.Equal(t, Lane(actual.kind), actual.lane)
@@ -167,7 +162,6 @@ func TestLanesShareOneConnectionOnlyIfBothNetworksAreLarge(t *testing.T) {
 }
 
 func TestUnknownLaneEndsAMultiplexedSession(t *testing.T) {
-	t.Parallel()
 	dialer, listener := startNode(t), startNode(t)
 	listener.SetPeers(append(generateLargeNetwork(t), Peer{PublicKey: dialer.publicKey}))
 	dialer.SetPeers(append(generateLargeNetwork(t), listener.asPeer()))

@@ -80,7 +80,7 @@ func (s *session) writeBatch(lane Lane, batch []frame) error {
 }
 
 // deliverMessages reads every lane until the session ends.
-func (s *session) deliverMessages(handler Handler) {
+func (s *session) deliverMessages(handler Handler, flushTimeout time.Duration) {
 	var readers sync.WaitGroup
 	for lane := range Lane(len(s.listConnections())) {
 		readers.Go(func() {
@@ -128,7 +128,7 @@ func (s *session) readConnection(lane Lane, handler Handler) error {
 
 // closeGracefully sends what is queued, half-closes each lane and waits for the
 // peer to close, which shows that it has read everything.
-func (s *session) closeGracefully() {
+func (s *session) closeGracefully(flushTimeout time.Duration) {
 	timer := time.AfterFunc(flushTimeout, func() { s.cancel(errTransportClosed) })
 	defer timer.Stop()
 	var lanes sync.WaitGroup

@@ -63,6 +63,8 @@ type Config struct {
 	lookUpHost lookUpFunc
 	// computeHeapSize defaults to memorybudget.ComputeHeapSize.
 	computeHeapSize func() int64
+	// flushTimeout defaults to the constant of that name.
+	flushTimeout time.Duration
 }
 
 // Transport maintains a session with each admitted peer. It is safe for concurrent use.
@@ -89,6 +91,7 @@ type Transport struct {
 
 	computeHeapSize func() int64
 	queueBudget     queueBudget
+	flushTimeout    time.Duration
 
 	// mutex is never held during I/O or a call to the handler.
 	mutex sync.RWMutex
@@ -126,6 +129,7 @@ func New(config Config) (*Transport, error) {
 		peers:        make(map[protocol.PublicKey]*peerState),
 		sessions:     make(map[protocol.PublicKey]*session),
 		timeScale:    1,
+		flushTimeout: cmp.Or(config.flushTimeout, flushTimeout),
 	}
 	if t.lookUpHost == nil {
 		t.lookUpHost = net.DefaultResolver.LookupHost
@@ -186,7 +190,7 @@ func (t *Transport) Close() error {
 	err := t.listener.Close()
 	var flushes sync.WaitGroup
 	for _, s := range t.listSessions() {
-		flushes.Go(s.closeGracefully)
+		flushes.Go(func() { s.closeGracefully(t.flushTimeout) })
 	}
 	flushes.Wait()
 	t.cancel(errTransportClosed)
