@@ -144,11 +144,12 @@ func (c *Client) selectKey(ctx context.Context, p Payment, isCancel bool) (proto
 		status = keyed.StatusCanceled
 	}
 	if payment.PrefersRelease4Key(keys.release4.status, status) {
-		return keys.release4.operation, keys.release4.contents, nil
-	} else if keys.current.status == keyed.StatusConsumed {
+		operation, contents = keys.release4.operation, keys.release4.contents
+	}
+	if keys.release4.status == keyed.StatusConsumed || keys.current.status == keyed.StatusConsumed {
 		return operation, contents, nil
 	}
-	if account, key := c.findRelease4Key(ctx, p); !key.IsZero() {
+	if account, key := c.FindRelease4Key(ctx, p); !key.IsZero() {
 		return p.attachKey(payment.MoveLegToFront(p.Operation, account), key)
 	}
 	return operation, contents, nil

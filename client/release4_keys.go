@@ -97,20 +97,34 @@ func (c *Client) cancelKeyOfPayment(ctx context.Context, contents payment.Paymen
 // payer of a settlement may receive an asset only in that settlement, and may have held none of its assets.
 func (c *Client) findCancelAsset(ctx context.Context, contents payment.Payment) (_ protocol.AssetID, isHeld bool, _ error) {
 	if contents.Kind != "settlement" {
-		return contents.Legs[0].Asset, true, nil
+		return c.SelectCancelAsset(ctx, contents.Account, contents.Legs[0].Asset), true, nil
 	}
 	for _, asset := range slices.Compact(contents.ListAssets()) {
 		if value, _, err := c.GetState(ctx, protocol.ComputeBalanceKey(contents.Account, asset)); err != nil || value != nil {
 			return asset, value != nil, convertLookupError(err)
 		}
 	}
+	return c.findHeldAsset(ctx, contents.Account, contents.Legs[0].Asset)
+}
+
+// SelectCancelAsset returns asset, unless account has never held it and has held another, which a cancel
+// must then name. It ignores a failed read, because a wrong asset only makes nodes refuse the cancel.
+func (c *Client) SelectCancelAsset(ctx context.Context, account protocol.Address, asset protocol.AssetID) protocol.AssetID {
+	if balance, err := c.GetBalance(ctx, account, asset); err == nil && !balance.Exists {
+		asset, _, _ = c.findHeldAsset(ctx, account, asset)
+	}
+	return asset
+}
+
+// findHeldAsset returns the first asset that account has held, or else fallback.
+func (c *Client) findHeldAsset(ctx context.Context, account protocol.Address, fallback protocol.AssetID) (_ protocol.AssetID, isHeld bool, _ error) {
 	assets, err := c.GetAssets(ctx)
 	if err != nil {
-		return 0, false, convertLookupError(err)
+		return fallback, false, convertLookupError(err)
 	}
-	balances, err := c.GetBalances(ctx, contents.Account, 0, len(assets))
+	balances, err := c.GetBalances(ctx, account, 0, len(assets))
 	if index := slices.IndexFunc(balances, func(balance *Balance) bool { return balance.Exists }); index >= 0 {
 		return protocol.AssetID(index), true, nil
 	}
-	return contents.Legs[0].Asset, false, convertLookupError(err)
+	return fallback, false, convertLookupError(err)
 }

@@ -61,20 +61,23 @@ func (s *searchCache) getStatement(address protocol.Address) *searchedStatement 
 	return s.statements[address]
 }
 
-// findRelease4Key returns the account and key of a recent payment that release 4 made under the ID
+// FindRelease4Key returns the account and key of a recent payment that release 4 made under the ID
 // of p, with any contents. A zero key proves nothing: the key hashes the contents, so only a
-// statement shows it, and nodes need not keep one.
-func (c *Client) findRelease4Key(ctx context.Context, p Payment) (account protocol.Address, key protocol.IdempotencyKey) {
+// statement shows it, and nodes need not keep one. Unless p is a settlement, p.From must be set.
+func (c *Client) FindRelease4Key(ctx context.Context, p Payment) (account protocol.Address, key protocol.IdempotencyKey) {
 	// Release 4 gave the key of a settlement to the payer of whichever leg was first.
 	// A limited token finds it in the statement of another payer.
 	accounts := payment.ListAuthorizingAccounts(p.Operation, p.From)
+	owner := payment.ListAuthorizingAccounts(payment.OrderLegs(p.Operation), p.From)[0]
 	for _, address := range accounts {
 		if mint, isMint := p.Operation.(protocol.Mint); isMint {
 			// A mint is not in its issuer's statement.
 			address = mint.To
 		}
 		for _, earlier := range c.listRecentPayments(ctx, address) {
-			if slices.Contains(accounts, earlier.Account) && earlier.HasRelease4ID(p.ID) {
+			// A payment that does not debit the owner has another account's ID.
+			involvesOwner := earlier.Account == owner || slices.ContainsFunc(earlier.Legs, func(leg payment.Leg) bool { return leg.Debits(owner) })
+			if involvesOwner && slices.Contains(accounts, earlier.Account) && earlier.HasRelease4ID(p.ID) {
 				return earlier.Account, earlier.Key
 			}
 		}

@@ -164,6 +164,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [base-with-key-was-refused](base-with-key-was-refused.md): `backup --base` refused an older backup with a copy of the key.
 - [begun-file-paid-respelled-id](begun-file-paid-respelled-id.md): A begun file paid a respelled copy of its ID.
 - [burn-took-oldest-amount](burn-took-oldest-amount.md): `burn-frozen` took the oldest approved amount.
+- [cancel-in-unheld-asset](cancel-in-unheld-asset.md): A transfer of an asset that the payer never held could not be canceled.
+- [cancel-of-recreated-file](cancel-of-recreated-file.md): A cancel of a recreated file succeeded and left its ID open.
 - [cancel-without-settlement-assets](cancel-without-settlement-assets.md): A payer who had held none of a settlement's assets could not cancel it.
 - [canceled-id-paid](canceled-id-paid.md): A canceled ID was paid.
 - [catch-up-duplicate-requests](catch-up-duplicate-requests.md): Catch-up filled a slow link with duplicates.
@@ -175,6 +177,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [concurrent-client-files](concurrent-client-files.md): Concurrent commands lost a signature, a receipt or results.
 - [concurrent-restart-questions](concurrent-restart-questions.md): can-restart approved three operators at once.
 - [concurrent-set-changes](concurrent-set-changes.md): Two safe changes of the validator set halted the network.
+- [counterparty-id-was-a-conflict](counterparty-id-was-a-conflict.md): A counterparty's own ID made a settlement a conflict.
 - [csv-ambiguous-amounts](csv-ambiguous-amounts.md): Files with two readings paid wrong amounts.
 - [csv-truncated-row](csv-truncated-row.md): A file that was cut off inside its last row was paid.
 - [damaged-states-deadlock](damaged-states-deadlock.md): Validators with different damaged pages waited for each other.
@@ -237,6 +240,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [missing-link-defeated-pause](missing-link-defeated-pause.md): One missing link defeated the pause of payments.
 - [needless-fchown](needless-fchown.md): A needless fchown stopped the node.
 - [new-credentials-refused](new-credentials-refused.md): A new token or certificate did not work at once.
+- [offline-cancel-of-release-4-file](offline-cancel-of-release-4-file.md): An offline cancel succeeded for a paid ID.
 - [offline-files-left-release-4-key](offline-files-left-release-4-key.md): Release 4 paid an ID that offline signers had paid or canceled.
 - [old-state-accepted](old-state-accepted.md): Clients accepted old state as current.
 - [one-report-paused-all](one-report-paused-all.md): One validator's outdated report paused every node.
@@ -319,6 +323,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [stream-refusal-of-paid-transfer](stream-refusal-of-paid-transfer.md): A stream ended with a final refusal, and its transfer was paid.
 - [stream-stayed-at-slow-node](stream-stayed-at-slow-node.md): A block stream never left a slow node.
 - [submit-ignored-closed-keys](submit-ignored-closed-keys.md): `transaction submit` paid although a related key was closed.
+- [submit-omitted-release-4-search](submit-omitted-release-4-search.md): `transaction submit` paid an ID that a statement showed as paid.
 - [submit-required-a-proven-read](submit-required-a-proven-read.md): `transaction submit` failed without a proven read of the state.
 - [suspended-machine-old-state](suspended-machine-old-state.md): Old state counted as current after a suspension.
 - [suspension-after-power-loss](suspension-after-power-loss.md): Correct proposers were suspended after a power loss.
@@ -333,6 +338,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [typescript-batch-after-a-pause](typescript-batch-after-a-pause.md): One pause left a TypeScript batch without outcomes.
 - [typescript-batch-on-a-slow-link](typescript-batch-on-a-slow-link.md): A full TypeScript batch got no outcome on a slow link.
 - [typescript-calls-never-ended](typescript-calls-never-ended.md): TypeScript calls skipped nodes and outlasted their timeout.
+- [typescript-canceled-a-paid-id](typescript-canceled-a-paid-id.md): TypeScript made a paid ID read as canceled.
 - [typescript-failed-when-a-halt-ended](typescript-failed-when-a-halt-ended.md): TypeScript calls that had waited through a halt failed at its end.
 - [typescript-reconciliation-timeout](typescript-reconciliation-timeout.md): A long statement could not be reconciled in TypeScript.
 - [typescript-reference-at-release-4](typescript-reference-at-release-4.md): TypeScript could not search by reference at releases 3 and 4.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -15,6 +16,9 @@ const (
 	transactionFlag   = "transaction"
 	cancelTargetUsage = "(--transaction FILE | --from ADDRESS (--payment-id ID --to ADDRESS --amount AMOUNT | --idempotency-key SERIES:INDEX))"
 )
+
+var errOnlyRelease4KeyCanceled = errors.New("the canceled file can no longer pay, but it may have a key of release 4, so its payment ID may be paid or open: " +
+	"run 'nerova cancel' with the file's --payment-id or --idempotency-key; for the ID of a settlement, pass its lowest debited address as --from, and the contents of any leg")
 
 func newCancelCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -73,12 +77,20 @@ func cancelDraft(command *cobra.Command, ledger *client.Client, keyFiles []strin
 	if err := submitDraft(command, ledger, cancel, transaction); err != nil {
 		return err
 	}
+	return checkCanceledKey(command, ledger)
+}
+
+// checkCanceledKey returns the outcome of a successful cancel of --transaction, which is
+// an error unless the key of that file is a plain key or the key of its payment ID.
+func checkCanceledKey(command *cobra.Command, ledger *client.Client) error {
 	draft, err := offline.LoadDraft(command.Flag(transactionFlag).Value.String(), ledger.GetGenesisHash())
 	if err == nil {
 		err = draft.CheckKeyDerivation(protocol.IdempotencyKey{})
 	}
 	if err != nil {
 		return fmt.Errorf("this file can no longer pay, but its payment ID may be paid or open: %w: %s, and cancel the new file", err, recreateDraftAdvice)
+	} else if draft.IsMarkedWithRelease4Key() {
+		return errOnlyRelease4KeyCanceled
 	}
 	return nil
 }
@@ -102,7 +114,7 @@ func addCancelFlags(command *cobra.Command) (*paymentFlags, buildOperationFunc) 
 	flags.StringVar(&contents.recipient, "to", "", "`address` of the payment's recipient, with --payment-id")
 	flags.StringVar(&contents.amount, "amount", "", "`decimal` amount of the payment, with --payment-id")
 	flags.StringVar(&contents.details.reference, "reference", "", "reference `text` of the payment, with --payment-id")
-	flags.StringVar(&contents.asset, "asset", "", "`code` or ID of the payment's asset, which the account has held or issues; optional if the network has one")
+	flags.StringVar(&contents.asset, "asset", "", "`code` or ID of the payment's asset; without --payment-id, of any that the account has held or issues; optional if the network has one")
 	command.MarkFlagsOneRequired(paymentIDFlag, transactionFlag, idempotencyKeyFlag)
 	command.MarkFlagsMutuallyExclusive(paymentIDFlag, transactionFlag, idempotencyKeyFlag)
 	for _, name := range []string{"to", "amount", "reference"} {
@@ -113,13 +125,23 @@ func addCancelFlags(command *cobra.Command) (*paymentFlags, buildOperationFunc) 
 		if err != nil {
 			return nil, err
 		}
-		assets, err := fetchAssets(command, ledger)
-		if err != nil {
-			return nil, err
-		}
-		asset, err := findAsset(assets, contents.asset)
+		asset, err := parseCancelAsset(command, ledger, sender)
 		return keyed.Cancel{Key: key, Asset: asset}, err
 	}
+}
+
+// parseCancelAsset returns the asset that a cancel by account names. With --payment-id,
+// --asset is that of the payment, which account need not have held.
+func parseCancelAsset(command *cobra.Command, ledger *client.Client, account protocol.Address) (protocol.AssetID, error) {
+	assets, err := fetchAssets(command, ledger)
+	if err != nil {
+		return 0, err
+	}
+	asset, err := findAsset(assets, command.Flag("asset").Value.String())
+	if err == nil && command.Flags().Changed(paymentIDFlag) {
+		asset = ledger.SelectCancelAsset(command.Context(), account, asset)
+	}
+	return asset, err
 }
 
 // parseCancelTarget returns the idempotency key of sender that the flags name.

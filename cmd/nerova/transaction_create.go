@@ -107,7 +107,10 @@ func setCreateAction(command *cobra.Command, listOperations listOperationsFunc, 
 		if err != nil {
 			return err
 		}
-		nonce := offline.GenerateNonce(flags.Changed(idempotencyKeyFlag))
+		nonce, err := generateDraftNonce(command, ledger, operation)
+		if err != nil {
+			return err
+		}
 		return createDraft(command, ledger, protocol.NewBody(ledger.GetGenesisHash(), expiryMs, nonce, operation, signers...), listOperations, *outputPath)
 	})
 	return command

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,11 +83,33 @@ func selectCancelAsset(command *cobra.Command, ledger *client.Client, draft *off
 	if asset, isFound := draft.FindCancelAsset(account); isFound {
 		return asset, nil
 	}
-	assets, err := fetchAssets(command, ledger)
-	if err != nil {
-		return 0, err
+	return parseCancelAsset(command, ledger, account)
+}
+
+// generateDraftNonce marks a draft whose operation may have release 4's key of a payment ID, whose cancel leaves that ID open.
+func generateDraftNonce(command *cobra.Command, ledger *client.Client, operation protocol.Operation) (uint64, error) {
+	switch flags := command.Flags(); {
+	case flags.Changed(transactionFlag) && checkCanceledKey(command, ledger) != nil:
+		return offline.GenerateRelease4KeyNonce(), nil
+	case flags.Changed(paymentIDFlag):
+		key, keyError := parsePaymentID(command.Flag(paymentIDFlag).Value.String())
+		contents, decodeError := payment.DecodeOperation(operation, protocol.Address{})
+		if err := errors.Join(keyError, decodeError); err != nil || contents.Key != key {
+			return offline.GenerateRelease4KeyNonce(), err
+		}
 	}
-	return findAsset(assets, command.Flag("asset").Value.String())
+	return offline.GenerateNonce(command.Flags().Changed(idempotencyKeyFlag)), nil
+}
+
+// searchRelease4Payment returns the account and key with which a statement shows that release 4 has paid the ID of draft.
+func searchRelease4Payment(ctx context.Context, ledger *client.Client, draft *offline.Draft) (found payment.Payment, isFound bool) {
+	for _, cancel := range draft.Release4Cancels {
+		target := client.Payment{ID: cancel.Target.ID, From: cancel.Target.Account, Operation: cancel.TargetOperation}
+		if found.Account, found.Key = ledger.FindRelease4Key(ctx, target); !found.Key.IsZero() {
+			return found, true
+		}
+	}
+	return found, false
 }
 
 // checkRelease4Key rejects a payment whose ID release 4 has paid or canceled since draft was created.
@@ -102,6 +125,9 @@ func checkRelease4Key(ctx context.Context, ledger *client.Client, draft *offline
 		} else if err != nil {
 			canceledError = err
 		}
+	}
+	if old, isFound := searchRelease4Payment(ctx, ledger, draft); isFound {
+		return cmp.Or(checkRelease4Status(ctx, ledger, draft, old), canceledError)
 	}
 	return canceledError
 }
@@ -156,7 +182,8 @@ func submitDraft(command *cobra.Command, ledger *client.Client, draft *offline.D
 	if err != nil {
 		return explainMissingReceipt(protocol.TransactionID{}, draft.Payment.Key, err)
 	} else if receipt.Result.Code == protocol.ResultSucceeded {
-		if isPaid, err := submitRelease4Cancels(command, ledger, draft); isPaid {
+		isPaid, err := submitRelease4Cancels(command, ledger, draft)
+		if _, isFound := searchRelease4Payment(command.Context(), ledger, draft); isPaid || isFound {
 			return convertResultCode(protocol.ResultKeyConsumed, draft.Payment.Key)
 		} else if err != nil {
 			return explainMissingReceipt(protocol.TransactionID{}, draft.Payment.Key, err)

@@ -46,7 +46,10 @@ func newTransactionSubmitCommand() *cobra.Command {
 		} else if err := checkRelatedKeys(command, *network, ledger, draft); err != nil {
 			return err
 		}
-		return submitDraft(command, ledger, draft, transaction)
+		if err := submitDraft(command, ledger, draft, transaction); err != nil || draft.Payment.Kind != "cancel" || !draft.IsMarkedWithRelease4Key() {
+			return err
+		}
+		return errOnlyRelease4KeyCanceled
 	})
 	command.PreRun = func(*cobra.Command, []string) { network.isLongRunning = *shouldWait }
 	return command

@@ -1,4 +1,4 @@
-// What the account of a settlement's idempotency key needs to cancel that key.
+// What the account of an idempotency key needs to cancel that key.
 import { readTypedKey } from "./decoding.js";
 import { decodeExactly, equalBytes, type Reader } from "./encoding.js";
 import { computeHash, deriveAddress, parseAddress, type Signer } from "./keys.js";
@@ -41,8 +41,20 @@ export async function findCancelAsset(
   readState: StateReader,
   { account, payment }: KeyedPayment,
 ): Promise<number | undefined> {
-  if (payment.type !== "settlement") return payment.assetId;
-  for (const assetId of new Set(payment.legs.map((leg) => leg.assetId)))
+  if (payment.type === "settlement")
+    return findHeldAsset(readState, account, new Set(payment.legs.map((leg) => leg.assetId)));
+  // A failed read is ignored, because a wrong asset only makes nodes refuse the cancel.
+  const heldAssetId = await findHeldAsset(readState, account, [payment.assetId]).catch(() => undefined);
+  return heldAssetId ?? payment.assetId;
+}
+
+/** Returns an asset that account has held, if possible one of preferredAssetIds. */
+async function findHeldAsset(
+  readState: StateReader,
+  account: string,
+  preferredAssetIds: Iterable<number>,
+): Promise<number | undefined> {
+  for (const assetId of preferredAssetIds)
     if (await readState(computeBalanceKey(account, assetId))) return assetId;
   for (let assetId = 0; await readState(computeAssetKey(assetId)); assetId++)
     if (await readState(computeBalanceKey(account, assetId))) return assetId;

@@ -328,11 +328,11 @@ export class Client {
       (oldStatus === "canceled" &&
         (isCancel ||
           (await this.#fetchPaymentKeyStatus(current.account, current.payment.idempotencyKey)) !== "open"));
-    if (!isCurrent) return release4;
+    if (oldStatus === "consumed") return release4;
     for (const earlier of await this.#release4Search.findPayments(paymentId, current).catch(throwLookupError))
       if ((await this.#isConsumed(earlier)) && !(await this.#isConsumed(current)))
         return adoptKey(payment, earlier);
-    return current;
+    return isCurrent ? current : release4;
   }
 
   async #isConsumed({ account, payment }: KeyedPayment): Promise<boolean> {
@@ -340,8 +340,8 @@ export class Client {
   }
 
   /**
-   * Cancels the key with which release 4 would pay, and returns its status. The key of paymentId must
-   * be closed: beside an open ID, every client would take that cancel for one of the payment.
+   * Cancels the key with which release 4 would pay, and returns its status. It does nothing until the key
+   * of paymentId is closed: beside an open ID, every client would take that cancel for one of the payment.
    */
   async #closeRelease4Key(
     paymentId: string,
@@ -359,7 +359,11 @@ export class Client {
         `the payment ID is closed, but release 4 may have paid it with idempotency key ${idempotencyKey}, ` +
           `whose read got permission_denied: repeat the call with a node and a token that serve account ${account}`,
       );
-    if (status !== "open") return status;
+    if (
+      status !== "open" ||
+      (await this.#fetchPaymentKeyStatus(current.account, current.payment.idempotencyKey)) === "open"
+    )
+      return status;
     // The key of a settlement belongs to the first leg's payer, who may not sign its cancel.
     const accountSigners =
       payment.type === "settlement"

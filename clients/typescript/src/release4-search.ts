@@ -44,8 +44,9 @@ export class Release4Search {
     const normalizeAddress = (address: string): string => formatAddress(parseAddress(address));
     const spellings = [...new Set([paymentId, paymentId.toLowerCase(), paymentId.toUpperCase()])];
     // Release 4 gave the key of a settlement to the payer of whichever leg was first.
-    const payers =
+    const listPayers = ({ account, payment }: KeyedPayment): string[] =>
       payment.type === "settlement" ? payment.legs.map(({ from }) => normalizeAddress(from)) : [account];
+    const payers = listPayers({ account, payment });
     const matches: KeyedPayment[] = [];
     for (const payer of new Set(payers)) {
       // A mint is not in its issuer's statement.
@@ -55,6 +56,8 @@ export class Release4Search {
       const match = candidates.find(
         (candidate) =>
           payers.includes(candidate.account) &&
+          // A payment that does not debit the owner has another account's ID.
+          listPayers(candidate).includes(account) &&
           spellings.some(
             (text) => deriveRelease4Key(text, candidate.encodedContents) === candidate.payment.idempotencyKey,
           ),

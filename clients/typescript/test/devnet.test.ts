@@ -406,6 +406,31 @@ test("devnet", { timeout: 300_000 }, async (context) => {
     assert.deepEqual([isPaid, receipt.code], [true, "key_consumed"]);
   });
 
+  await context.test("an ID that release 4 paid never reads as canceled", async () => {
+    await settleOperation(attachPaymentId("respelled", transfer, [issuer]).release4.payment, issuer);
+    assert.equal((await client.payOnce("RESPELLED", transfer, [issuer])).status, "paid");
+    const { idempotencyKey } = attachPaymentId("RESPELLED", transfer, [issuer]).release4.payment;
+    assert.equal((await client.getKeyStatus(issuerAddress, idempotencyKey)).status, "open");
+    await client.cancelKey({ idempotencyKey, assetId: 0 }, [issuer]);
+    assert.equal((await client.payOnce("RESPELLED", transfer, [issuer])).status, "paid");
+  });
+
+  await context.test("a counterparty's own ID of release 4 is no conflict", async () => {
+    const legs = [payeeAddress, issuerAddress].map((from) => ({ ...transfer, from }));
+    const swap = { type: "settlement", legs } as const;
+    const counterparty =
+      attachPaymentId("shared", swap, [payee]).current.account === payeeAddress ? issuer : payee;
+    await settleOperation(attachPaymentId("shared", transfer, [counterparty]).release4.payment, counterparty);
+    assert.equal((await client.payOnce("shared", swap, [payee, issuer])).receipt.code, "succeeded");
+  });
+
+  await context.test("a transfer of an asset that the payer never held is canceled", async () => {
+    const payer = createSigner(randomBytes(32));
+    await settleOperation({ ...transfer, to: deriveAddress(payer.publicKey) }, issuer);
+    const { status } = await client.cancelPayment("unheld", { ...transfer, assetId: 1 }, [payer]);
+    assert.equal(status, "canceled");
+  });
+
   await context.test("a simultaneous payment of release 4 is reported", async () => {
     const signDigest = async (digest: Uint8Array) => {
       await settleOperation(attachPaymentId("raced", transfer, [issuer]).release4.payment, issuer);

@@ -11,6 +11,10 @@ import (
 // did not write it. Unlike a new field, it leaves the file readable for signers who have release 4.
 const noncePrefix = 0x6e727635
 
+// release4KeyNoncePrefix replaces noncePrefix if the draft's key may be release 4's key of a payment ID.
+// Such a payment cannot succeed, because that key was closed when the draft was created.
+const release4KeyNoncePrefix = 0x6e727634
+
 // plainKeyBit is set in a nonce with noncePrefix if the user chose the idempotency key, instead of a payment ID.
 const plainKeyBit = 1
 
@@ -22,6 +26,12 @@ func GenerateNonce(hasPlainKey bool) uint64 {
 	}
 	return nonce
 }
+
+// GenerateRelease4KeyNonce returns the nonce of a new draft whose key may be release 4's key of a payment ID.
+func GenerateRelease4KeyNonce() uint64 { return release4KeyNoncePrefix<<32 | uint64(rand.Uint32()) }
+
+// IsMarkedWithRelease4Key reports whether the draft has a result of GenerateRelease4KeyNonce.
+func (d *Draft) IsMarkedWithRelease4Key() bool { return d.Body.Nonce>>32 == release4KeyNoncePrefix }
 
 // HasPlainKey reports whether the draft has an idempotency key that is certainly not that of a payment ID.
 func (d *Draft) HasPlainKey() bool {
@@ -37,7 +47,7 @@ func (d *Draft) CheckKeyDerivation(expectedKey protocol.IdempotencyKey) error {
 		return nil
 	case !expectedKey.IsZero():
 		return fmt.Errorf("transaction %s has another payment ID or idempotency key, or release 4 created it", d.Body.ComputeID())
-	case len(d.Payment.Legs) == 0 || key.Index != 0 || d.Body.Nonce>>32 == noncePrefix:
+	case len(d.Payment.Legs) == 0 || key.Index != 0 || d.Body.Nonce>>32 == noncePrefix || d.IsMarkedWithRelease4Key():
 		return nil
 	case len(d.Release4Cancels) > 0:
 		return nil // addStoredCancel has verified that key is the current key of the cancel's payment ID.

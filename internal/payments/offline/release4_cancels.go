@@ -36,8 +36,10 @@ func NewRelease4Payment(id string, sender protocol.Address, operation protocol.O
 // Release4Cancel closes the key of Target. Submit it only after the key of the ID is closed.
 type Release4Cancel struct {
 	*Draft
-	Target    Release4Payment
-	Operation keyed.Cancel
+	Target Release4Payment
+	// TargetOperation is the operation of Target, without its details.
+	TargetOperation protocol.Operation
+	Operation       keyed.Cancel
 	// IsInherited means that the cancel is another payer's, from the settlement file that the draft
 	// cancels. It has the validity window and the signatures of that file, and gains no signatures.
 	IsInherited bool
@@ -140,7 +142,7 @@ func (d *Draft) addStoredCancel(stored storedCancel) error {
 	if err != nil {
 		return err
 	}
-	d.Release4Cancels = append(d.Release4Cancels, Release4Cancel{draft, target, operation, isInherited})
+	d.Release4Cancels = append(d.Release4Cancels, Release4Cancel{draft, target, old.BuildOperation(), operation, isInherited})
 	return draft.restoreSignatures(stored.Signatures)
 }
 
