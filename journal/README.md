@@ -340,6 +340,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [typescript-calls-never-ended](typescript-calls-never-ended.md): TypeScript calls skipped nodes and outlasted their timeout.
 - [typescript-canceled-a-paid-id](typescript-canceled-a-paid-id.md): TypeScript made a paid ID read as canceled.
 - [typescript-failed-when-a-halt-ended](typescript-failed-when-a-halt-ended.md): TypeScript calls that had waited through a halt failed at its end.
+- [typescript-read-state-for-each-refusal](typescript-read-state-for-each-refusal.md): TypeScript lost the refusals of a large batch to its timeout.
 - [typescript-reconciliation-timeout](typescript-reconciliation-timeout.md): A long statement could not be reconciled in TypeScript.
 - [typescript-reference-at-release-4](typescript-reference-at-release-4.md): TypeScript could not search by reference at releases 3 and 4.
 - [typescript-rejected-genuine-receipts](typescript-rejected-genuine-receipts.md): Concurrent calls of a new TypeScript client rejected genuine receipts.

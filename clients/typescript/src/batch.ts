@@ -205,7 +205,13 @@ async function recordRefusals(
   const refusals = new Map(outcomes.refusals?.map((refusal) => [Number(refusal.entry_index ?? 0), refusal]));
   for (const [index, submission] of submissions.entries())
     submission.resolveCopy(!refusals.has(index) || !!refusals.get(index)?.was_admitted);
-  const readState = (key: Uint8Array) => fetchState(pool, node, key);
+  // One read for each refusal of a large batch would exceed the attempt's timeout.
+  const reads = new Map<string, ReturnType<typeof fetchState>>();
+  const readState = (key: Uint8Array): ReturnType<typeof fetchState> => {
+    const read = reads.get(key.join()) ?? fetchState(pool, node, key);
+    reads.set(key.join(), read);
+    return read;
+  };
   let expiryHeader: Header | undefined;
   for (const [index, submission] of submissions.entries()) {
     const refusal = refusals.get(index);

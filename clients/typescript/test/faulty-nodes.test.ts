@@ -450,6 +450,29 @@ test("a statement omits the reference that releases 3 and 4 reject", async (cont
   assert.equal((await client.getStatement({ address, reference: "rent" })).next.height, 8n);
 });
 
+test("the refusals of one response share their state reads", async (context) => {
+  const network = new FakeNetwork(context);
+  const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
+  const refusals = Array.from({ length: 10 }, (_, index) => ({
+    code: "feature_not_active",
+    node_height: "7",
+    entry_index: `${index}`,
+  }));
+  let readCount = 0;
+  const node = {
+    get latest() {
+      readCount++;
+      return latest;
+    },
+  };
+  const endpoint = await network.startNode(node, { SubmitBatch: () => ({ outcomes: { refusals } }) });
+  const client = createClient(network, [endpoint], { attemptTimeoutMs: 60_000, timeoutMs: 120_000 });
+  const transaction = await client.signTransaction({ ...transfer, reference: "rent" }, [payer]);
+  for (const outcome of await client.submitBatch(refusals.map(() => transaction)))
+    assert.match(`${outcome}`, /feature_not_active/);
+  assert.ok(readCount < refusals.length, `readCount is ${readCount}`);
+});
+
 test("a batch that times out is sent again in small requests", async (context) => {
   const network = new FakeNetwork(context);
   const latest = await network.certifyBlock({ height: 7, ageMs: 0, signer: network.founder });
